@@ -364,6 +364,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A slow member](slow-members.md)
 - [A third answer for a broken cut: not known yet](not-known-yet.md)
 - [Mending an old copy](mending-copies.md)
+- [Sites and a witness](sites.md)
 - [A displaced gateway stays up](displaced-gateway.md)
 - [A gateway's planning, in turns](planning-in-turns.md)
 - [A lab whose verdict can be trusted](lab-verdict.md)

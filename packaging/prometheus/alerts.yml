@@ -175,6 +175,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Member {{ $labels.member }} of the group of {{ $labels.instance }} leaves its shards to the others."
+      - alert: SitesAtRisk
+        expr: relaymesh_group_sites_at_risk == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The group of {{ $labels.instance }} might not survive the loss of a site."
       - alert: GroupStopped
         expr: relaymesh_group_unserved_shards > 0
         for: 15s

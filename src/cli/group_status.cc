@@ -12,16 +12,20 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr uint64_t kFullCopies = 3;
-
 uint64_t number(const json::value& row, std::string_view key) { return row.at(key).to_number<uint64_t>(); }
 std::string text(const json::value& row, std::string_view key) {
   return row.at(key).is_null() ? "" : json::value_to<std::string>(row.at(key));
 }
 
+/// A gateway of 0.3.3 has no such key.
+bool has_sites(const json::value& group) {
+  return group.as_object().contains("sites") && !group.at("sites").as_array().empty();
+}
+
 void print_members(const json::value& group) {
   const json::array& shards = group.at("shards").as_array();
   std::vector<TextRow> rows{{"member", "address", "state", "owns", "second holder of"}};
+  if (has_sites(group)) rows.back().emplace_back("site");
   for (const json::value& member : group.at("members").as_array()) {
     const auto holds_as = [&](std::string_view role) {
       return std::to_string(std::ranges::count_if(shards, [&](const json::value& shard) {
@@ -33,6 +37,8 @@ void print_members(const json::value& group) {
     const std::string address = text(member, "address");
     rows.push_back({std::to_string(number(member, "member")), address.empty() ? "being removed" : address, state,
                     holds_as("owner"), holds_as("second")});
+    if (has_sites(group))
+      rows.back().push_back(text(member, "site") + (member.at("witness").as_bool() ? " (witness)" : ""));
   }
   print_table(rows);
 }
@@ -42,8 +48,9 @@ void print_troubles(const json::value& group) {
   std::map<std::string, std::pair<size_t, std::vector<std::string>>> troubles;
   for (const json::value& shard : group.at("shards").as_array()) {
     const bool served = shard.at("served").as_bool();
-    if (served && number(shard, "copies") >= kFullCopies) continue;
-    auto& [shards, peers] = troubles[served ? fmt::format("only {} of {} copies", number(shard, "copies"), kFullCopies)
+    const uint64_t wanted = has_sites(group) ? number(shard, "wanted_copies") : group::kCopies;
+    if (served && number(shard, "copies") >= wanted) continue;
+    auto& [shards, peers] = troubles[served ? fmt::format("only {} of {} copies", number(shard, "copies"), wanted)
                                             : "not served: " + text(shard, "problem")];
     ++shards;
     for (const json::value& peer : shard.at("peers").as_array()) peers.emplace_back(peer.as_string());
@@ -63,10 +70,30 @@ void print_troubles(const json::value& group) {
     fmt::print("{} shards, {}. Their peers: {}\n", where.first, trouble,
                where.second.empty() ? "none" : fmt::format("{}", fmt::join(where.second, ", ")));
   }
-  if (troubles.empty()) fmt::print("Every shard is served, and has three copies.\n");
+  if (troubles.empty())
+    fmt::print("Every shard is served, and has three copies{}.\n", has_sites(group) ? " or more" : "");
+  if (!has_sites(group)) return;
+  const std::string problem = text(group, "site_problem");
+  fmt::print("{}.\n", problem.empty() ? "The group can lose any one site"
+                                      : "The group may not survive the loss of a site: " + problem);
 }
 
 }  // namespace
+
+std::vector<group::Listing> listings_in_status(const json::value& answer) {
+  try {
+    std::vector<group::Listing> listings;
+    for (const json::value& member : answer.at("members").as_array()) {
+      listings.push_back({.member = static_cast<group::MemberId>(number(member, "member")),
+                          .is_removed = text(member, "address").empty(),
+                          .site = text(member, "site"),
+                          .is_witness = member.at("witness").as_bool()});
+    }
+    return listings;
+  } catch (const std::exception&) {
+    return {};
+  }
+}
 
 Status print_group_status(const json::value& answer, bool as_json) {
   try {

@@ -227,9 +227,9 @@ void Group::on_owners_changed() {
 void Group::on_event(std::string_view name, std::optional<group::ShardId> shard, const std::string& detail) {
   // The log would otherwise leave out the lines of the shards that matter.
   if (shard && peers_in(*shard).empty()) return;
-  const auto log = name.ends_with("failed")     ? io::log_error
-                   : name.ends_with("impaired") ? io::log_warning
-                                                : io::log_info;
+  const auto log = name.ends_with("failed")                               ? io::log_error
+                   : name.ends_with("impaired") || name.ends_with("lost") ? io::log_warning
+                                                                          : io::log_info;
   shard ? log(name, {{"shard", int{*shard}}, {"detail", detail}}) : log(name, {{"detail", detail}});
 }
 
@@ -244,6 +244,7 @@ std::vector<std::string> group_problems(const group::GroupReport& report) {
     if (!member.problem.empty())
       problems.push_back(fmt::format("member {} is impaired: {}", member.member, member.problem));
   }
+  if (!report.site_problem.empty()) problems.push_back("it may not survive the loss of a site: " + report.site_problem);
   return problems;
 }
 

@@ -105,6 +105,43 @@ struct Extensions {
   static void read(Reader& in, T& /*value*/) { skip_extensions(in); }
 };
 
+/// The rest of a Listing. Whatever holds a directory has these in an extension.
+struct Siting {
+  MemberId member = 0;
+  std::string site;
+  bool is_witness = false;
+};
+BOOST_DESCRIBE_STRUCT(Siting, (), (member, site, is_witness))
+
+inline void put_sites(Writer& out, uint64_t tag, const Directory& directory) {
+  std::vector<Siting> sitings;
+  for (const Listing& listing : directory.listings) {
+    if (!listing.site.empty()) sitings.push_back({listing.member, listing.site, listing.is_witness});
+  }
+  put_extension(out, tag, sitings);
+}
+
+inline void get_sites(Reader& in, Directory& directory) {
+  std::vector<Siting> sitings;
+  get_extension(in, sitings);
+  for (Listing& listing : directory.listings) {
+    const auto found = std::ranges::find(sitings, listing.member, &Siting::member);
+    if (found != sitings.end()) std::tie(listing.site, listing.is_witness) = std::tie(found->site, found->is_witness);
+  }
+}
+
+template <>
+struct Extensions<Directory> {
+  static constexpr uint64_t kSites = 1;
+
+  static void write(Writer& out, const Directory& directory) { put_sites(out, kSites, directory); }
+  static void read(Reader& in, Directory& directory) {
+    read_extensions(in, [&](uint64_t tag, Reader& value) {
+      if (tag == kSites) get_sites(value, directory);
+    });
+  }
+};
+
 /// The first byte is `kind`.
 template <typename T>
 std::vector<Buffer> encode_pieces(uint8_t kind, const T& value) {

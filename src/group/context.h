@@ -3,6 +3,7 @@
 #include <map>
 
 #include "group/election/pledges.h"
+#include "group/election/sites.h"
 #include "group/messages.h"
 #include "group/ports.h"
 #include "group/recent_peak.h"
@@ -86,11 +87,18 @@ class Context {
   }
   /// Its disk would hold the others up, and two of them can do without it.
   [[nodiscard]] bool stands_aside(MemberId member) const {
-    const auto is_fit = [this](MemberId other) { return is_willing(other) && !health_of(other).has_bad_disk(); };
+    const auto is_fit = [this](MemberId other) {
+      return is_willing(other) && !sites.is_witness(other) && !health_of(other).has_bad_disk();
+    };
     return health_of(member).has_bad_disk() && std::ranges::count_if(listed, is_fit) >= 2;
   }
   /// It should hold shards.
-  [[nodiscard]] bool is_staying(MemberId member) const { return is_willing(member) && !stands_aside(member); }
+  [[nodiscard]] bool is_staying(MemberId member) const {
+    return is_willing(member) && !sites.is_witness(member) && !stands_aside(member);
+  }
+  [[nodiscard]] bool works_in_another_site(MemberId member) const {
+    return sites.are_apart(self, member) && is_staying(member) && is_in_touch(member);
+  }
   /// The operator has removed it, and it does not answer, so it is like a member whose disk is lost.
   [[nodiscard]] bool is_gone(MemberId member) const { return !listed.contains(member) && heard(member) == nullptr; }
 
@@ -98,7 +106,8 @@ class Context {
   [[nodiscard]] uint64_t smallest_disk_bytes() const {
     uint64_t least = UINT64_MAX;
     for (const auto& [member, other] : others) {
-      if (listed.contains(member) && !other.said.health.is_full) least = std::min(least, other.disk_bytes);
+      if (listed.contains(member) && !sites.is_witness(member) && !other.said.health.is_full)
+        least = std::min(least, other.disk_bytes);
     }
     return least;
   }
@@ -121,6 +130,7 @@ class Context {
   std::vector<std::shared_ptr<void>> doomed;  ///< Copies whose files are being removed.
   size_t fills = 0;                           ///< Feeds that are making a whole copy.
   Members listed;
+  Sites sites;
   bool has_just_founded = false;
   bool is_draining = false;
   Health health;

@@ -9,6 +9,7 @@
 #include "group/election/placement.h"
 #include "group/election/slowness.h"
 #include "group/shard.h"
+#include "group/site_report.h"
 
 namespace relaymesh::group {
 namespace {
@@ -62,7 +63,8 @@ class MemberCore final : public Member {
     if (!message || from == context_.self) return;
     auto* heartbeat = std::get_if<Heartbeat>(&*message);
     if (heartbeat != nullptr) note_group_of(from, *heartbeat);
-    if (strangers_.contains(from)) return;
+    if (heartbeat != nullptr) note_release_of(from, *heartbeat);
+    if (strangers_.contains(from) || (outdated_.contains(from) && directory().has_sites())) return;
     if (heartbeat != nullptr) return on_heartbeat(from, std::move(*heartbeat));
     // One that was taken for dead is back only with a heartbeat, since what is known of its copies is out of date.
     if (context_.heard(from) != nullptr) hear(context_.others.at(from));
@@ -78,12 +80,13 @@ class MemberCore final : public Member {
 
   void on_hung_up(MemberId member) override {
     if (context_.others.contains(member)) context_.others.at(member).has_hung_up = true;
+    outdated_.erase(member);
     context_.on_news();
   }
 
   void set_weights(const std::array<double, kShards>& weights) override {
     weights_ = weights;
-    placement_ = place_shards(context_.listed, weights_);
+    placement_ = place_shards(directory().keepers(), weights_, context_.sites);
   }
 
   void set_reach(uint64_t relays) override { reach_ = relays; }
@@ -119,7 +122,7 @@ class MemberCore final : public Member {
     context_.on_news();
   }
 
-  void change_member(MemberId member, std::optional<std::string> address, std::function<void(Status)> done) override {
+  void change_member(Listing wanted, std::function<void(Status)> done) override {
     // The register's list may be an earlier group's, which an empty member could not tell.
     if (!knows_its_group())
       return context_.post([done] { done(fail("this member has not yet heard from its group. Ask another member")); });
@@ -128,7 +131,7 @@ class MemberCore final : public Member {
       changes_.erase(change);
       done(std::move(outcome));
     };
-    change->emplace(context_, member, std::move(address),
+    change->emplace(context_, std::move(wanted),
                     Change::Hooks{[this] { return census(); }, std::bind_front(&MemberCore::adopt, this), end});
   }
 
@@ -142,7 +145,9 @@ class MemberCore final : public Member {
     shards_[shard]->confirm_owner(std::move(done));
   }
 
-  [[nodiscard]] bool is_outreached() const override { return another_reaches_over(reach_); }
+  [[nodiscard]] bool is_outreached() const override {
+    return !context_.sites.is_witness(context_.self) && another_reaches_over(reach_);
+  }
 
   [[nodiscard]] bool has_newest_map() const override {
     return state_ != State::kCatchingUp && hears_majority() &&
@@ -171,15 +176,17 @@ class MemberCore final : public Member {
       report.members.push_back({listing.member, listing.is_removed ? "" : listing.address, is_self || said != nullptr,
                                 is_self ? state_ == State::kTakingPart : context_.takes_part(listing.member),
                                 said != nullptr && said->map_version < map_version_, is_self ? boot_ : heard_boot,
-                                describe(context_.health_of(listing.member))});
+                                describe(context_.health_of(listing.member)), listing.site, listing.is_witness});
     }
     for (ShardId shard = 0; shard < kShards; ++shard) {
       report.shards[shard] = shards_[shard]->report();
+      report.shards[shard].wanted_copies = std::max(kCopies, context_.sites.copy_keepers(placement_[shard]).size());
       if (state_ != State::kTakingPart && !report.shards[shard].is_served) {
         report.shards[shard].problem = "this member waits for " + waits_for_;
       }
     }
     report.terms_begun = context_.terms_begun;
+    report_sites(context_, report);
     return report;
   }
 
@@ -197,7 +204,7 @@ class MemberCore final : public Member {
   }
 
   [[nodiscard]] Census census() const {
-    Census census{.present = {{context_.self, heartbeat()}}, .weights = weights_};
+    Census census{.present = {{context_.self, heartbeat()}}, .weights = weights_, .outdated = outdated_};
     for (const auto& [member, other] : context_.others) {
       if (context_.heard(member) != nullptr) census.present.emplace(member, other.said);
     }
@@ -216,6 +223,7 @@ class MemberCore final : public Member {
 
   void follow_directory() {
     context_.listed = directory().members();
+    context_.sites = Sites(directory());
     set_weights(weights_);
     context_.on_news();
   }
@@ -257,6 +265,23 @@ class MemberCore final : public Member {
     context_.host.on_event("member_call_failed", std::nullopt, stranger_problem(member));
   }
 
+  /// One that would ignore the sites is not heard, so it never catches up.
+  void note_release_of(MemberId member, const Heartbeat& said) {
+    if (said.knows_sites) return void(outdated_.erase(member));
+    if (!outdated_.insert(member).second || !directory().has_sites()) return;
+    context_.host.on_event("member_call_failed", std::nullopt,
+                           fmt::format("member {} runs a release that knows no sites. Upgrade it", member));
+  }
+
+  void log_sites() {
+    for (const SiteReport& site : report().sites) {
+      if (site.state == SiteState::kUp && lost_sites_.erase(site.name) > 0)
+        context_.host.on_event("site_caught_up", std::nullopt, site.name);
+      if (site.state != SiteState::kUp && lost_sites_.insert(site.name).second)
+        context_.host.on_event("site_lost", std::nullopt, site.name);
+    }
+  }
+
   void on_heartbeat(MemberId from, Heartbeat heartbeat) {
     adopt(heartbeat.directory);
     const bool is_new = context_.heard(from) == nullptr || context_.heard(from)->boot != heartbeat.boot;
@@ -281,6 +306,7 @@ class MemberCore final : public Member {
     context_.is_stranded = context_.health.goes_last && another_reaches_over(2 * reach_);
     if (state_ == State::kTakingPart) {
       for (const auto& shard : shards_) shard->tick();
+      if (directory().has_sites()) log_sites();
     }
     review_and_tell();
   }
@@ -377,7 +403,7 @@ class MemberCore final : public Member {
   [[nodiscard]] bool is_in_full_touch() const {
     return state_ == State::kTakingPart && std::ranges::all_of(context_.listed, [&](MemberId member) {
              const Heartbeat* said = context_.is_prompt(member) ? context_.heard(member) : nullptr;
-             return context_.is_staying(member) &&
+             return (context_.sites.is_witness(member) ? context_.is_willing(member) : context_.is_staying(member)) &&
                     (member == context_.self || (said != nullptr && said->directory == directory() &&
                                                  said->heard.size() + 1 >= context_.listed.size()));
            });
@@ -428,6 +454,8 @@ class MemberCore final : public Member {
   Placement placement_;
   std::vector<Listing> reachable_;
   Members strangers_;
+  Members outdated_;  ///< As in `Census`.
+  std::set<std::string> lost_sites_;
   std::array<std::optional<MemberId>, kShards> owners_;
   std::optional<std::pair<Instant, Task>> drained_;
   Timer tick_timer_;
@@ -454,10 +482,11 @@ Result<Directory> Member::first_directory(MemberId self, const std::vector<Listi
   Directory directory;
   for (const Listing& listing : listings) {
     if (directory.members().contains(listing.member)) return fail("member {} is named twice", listing.member);
-    RM_ASSIGN(directory, changed(directory, listing.member, listing.address));
+    RM_ASSIGN(directory, changed(directory, listing));
+    if (listing.site.empty() != listings.front().site.empty()) return fail("name the site of every member, or of none");
   }
-  if (!directory.members().contains(self) || listings.size() < kCopies) {
-    return fail("name {} members or more, and member {} among them", kCopies, self);
+  if (!directory.keepers().contains(self) || directory.keepers().size() < kCopies) {
+    return fail("name {} members or more, and member {} among them, beside any witness", kCopies, self);
   }
   return directory;
 }

@@ -11,6 +11,7 @@ struct ShardReport {
   uint32_t copies = 0;
   /// Why it is not served, and what would help. Otherwise empty.
   std::string problem;
+  uint32_t wanted_copies = kCopies;
 };
 
 struct MemberReport {
@@ -21,6 +22,16 @@ struct MemberReport {
   bool lacks_map = false;  ///< It answers, and has an earlier map than this member.
   uint64_t boot = 0;       ///< Random, for each start of one that answers.
   std::string problem;     ///< Why it leaves its shards to the others, if it does.
+  std::string site;
+  bool is_witness = false;
+};
+
+/// One that is catching up still counts as lost (rule 13).
+enum class SiteState : uint8_t { kUp, kCatchingUp, kLost };
+
+struct SiteReport {
+  std::string name;
+  SiteState state = SiteState::kUp;
 };
 
 struct GroupReport {
@@ -31,7 +42,10 @@ struct GroupReport {
   std::string register_problem;
   std::vector<MemberReport> members;
   std::array<ShardReport, kShards> shards;
-  uint64_t terms_begun = 0;  ///< By this member, since it started.
+  uint64_t terms_begun = 0;       ///< By this member, since it started.
+  std::vector<SiteReport> sites;  ///< Empty unless a member names one.
+  /// Why a group with sites might not survive the loss of one now. Otherwise empty.
+  std::string site_problem;
 };
 
 /// One machine's part in its bank's group. Everything runs on the runtime's thread, and a `done` is called once,
@@ -76,9 +90,10 @@ class Member {
   virtual void drain(Task done) = 0;
   /// Not while it is empty, or hears another group and too few of its own. It then takes no change of members.
   [[nodiscard]] virtual bool knows_its_group() const = 0;
-  /// Adds a member or changes its address, or with no address removes it. One that is removed while it cannot be
-  /// reached must never start again on its old disk.
-  virtual void change_member(MemberId member, std::optional<std::string> address, std::function<void(Status)> done) = 0;
+  /// Adds a member, changes it, or with `is_removed` removes it. One that is listed keeps its site unless another is
+  /// named, and a witness stays one. One that is removed while it cannot be reached must never start again on its old
+  /// disk.
+  virtual void change_member(Listing wanted, std::function<void(Status)> done) = 0;
 
   /// Where a request for the shard should go now. Nothing while no member serves it.
   [[nodiscard]] virtual std::optional<MemberId> owner(ShardId shard) const = 0;

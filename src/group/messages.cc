@@ -36,6 +36,7 @@ struct Extensions<Heartbeat> {
   static constexpr uint64_t kPromised = 1;
   static constexpr uint64_t kFree = 2;
   static constexpr uint64_t kPace = 3;
+  static constexpr uint64_t kSites = 4;
 
   static void write(Writer& out, const Heartbeat& heartbeat) {
     write_extension(out, kPromised, [&](Writer& value) { value.varint(heartbeat.promised_bytes); });
@@ -45,11 +46,14 @@ struct Extensions<Heartbeat> {
       value.varint(heartbeat.clogged.size());
       for (const MemberId member : heartbeat.clogged) value.varint(member);
     });
+    put_sites(out, kSites, heartbeat.directory);
   }
   static void read(Reader& in, Heartbeat& heartbeat) {
     read_extensions(in, [&](uint64_t tag, Reader& value) {
       if (tag == kPromised) heartbeat.promised_bytes = value.varint();
       if (tag == kFree) heartbeat.free_bytes = value.varint();
+      if (tag == kSites) get_sites(value, heartbeat.directory);
+      heartbeat.knows_sites |= tag == kSites;
       if (tag != kPace) return;
       heartbeat.health.slowness = static_cast<Slowness>(value.varint());
       heartbeat.save_time = static_cast<int64_t>(value.varint()) * 1ms;

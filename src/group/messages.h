@@ -85,11 +85,12 @@ struct Heartbeat {
   uint64_t reach = 0;  ///< How many of the bank's relays answer it.
   uint64_t map_version = 0;
 
-  // The rest are extensions. A member of 0.3.3 leaves out the last two.
+  // The rest are extensions. A member of 0.3.3 leaves out all from `save_time` on, and the sites in the directory.
   uint64_t promised_bytes = 0;  ///< See `Member::set_promised`.
   uint64_t free_bytes = 0;
-  Duration save_time{};  ///< As `PledgeBook::save_time`.
-  Members clogged;       ///< As `SlownessWatch::clogged`.
+  Duration save_time{};      ///< As `PledgeBook::save_time`.
+  Members clogged;           ///< As `SlownessWatch::clogged`.
+  bool knows_sites = false;  ///< True of any that this release has sent.
 };
 
 /// Every other message is about one term of one shard.

@@ -62,12 +62,16 @@ class Shard final : private Claim::Claimant {
   [[nodiscard]] bool gives_way() const;
   void review_feeds();
   void review_term(bool is_calm);
+  /// The second holder is first in the order, or is the way to one in this site who is.
+  [[nodiscard]] bool second_leads_to_first() const;
   [[nodiscard]] bool should_take_over() const;
   /// Another member's claim is under way. It ends by itself, while two that overtake each other might never.
   [[nodiscard]] bool has_rival() const;
-  /// The first three members of the order each have one that is ready.
+  /// Those who should have a copy each have one that is ready.
   [[nodiscard]] bool has_wanted_copies() const;
-  /// A follower that could be second holder at once, or zero.
+  /// It is in another site that does not count as lost, so no member of this one may be chosen before it (rule 13).
+  [[nodiscard]] bool is_fed_in_another_site(MemberId member) const;
+  /// A follower that could be second holder at once, or else the present one.
   [[nodiscard]] MemberId best_ready(const Members& roster) const;
   /// This tenure has served in the latest record's term.
   [[nodiscard]] bool record_is_chosen() const { return tenure_ && pledge().record.term == served_; }
@@ -80,7 +84,7 @@ class Shard final : private Claim::Claimant {
   std::unique_ptr<Tenure> tenure_;
   std::unique_ptr<Claim> claim_;
   std::vector<MemberId> order_;
-  MemberId stand_in_ = 0;  ///< The third of the order, if it is there only while another ails or is absent.
+  Members stand_ins_;  ///< Followers that are wanted only while another ails or is absent.
   uint64_t last_batch_bytes_ = 0;
   Term served_;     ///< The last term that this member won.
   Term own_stamp_;  ///< The last that it stamped its own copy with, on disk.

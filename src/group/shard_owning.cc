@@ -30,15 +30,18 @@ void Shard::arrange(const std::vector<MemberId>& order) {
   std::erase_if(order_, [&](MemberId member) { return !context_.is_staying(member); });
   std::stable_partition(order_.begin(), order_.end(),
                         [&](MemberId member) { return !context_.health_of(member).goes_last; });
-  const bool stands_in =
-      order_.size() >= kCopies && std::ranges::count(std::span(order).first(kCopies), order_[kCopies - 1]) == 0;
-  stand_in_ = stands_in ? order_[kCopies - 1] : 0;
+  context_.sites.interleave(order_);
+  stand_ins_.clear();
+  const std::span wanted = context_.sites.copy_keepers(order_);
+  for (size_t rank = kCopies - 1; rank < wanted.size(); ++rank) {
+    if (std::ranges::count(context_.sites.copy_keepers(order), wanted[rank]) == 0) stand_ins_.insert(wanted[rank]);
+  }
   last_batch_bytes_ = batch_bytes().value_or(last_batch_bytes_);
 }
 
 uint64_t Shard::bytes_lacked_by(MemberId member) const {
   const Stance* theirs = stance_of(member);
-  const std::span wanted = copy_keepers(order_);
+  const std::span wanted = context_.sites.copy_keepers(order_);
   return theirs != nullptr && !theirs->holding.exists && std::ranges::count(wanted, member) > 0 ? last_batch_bytes_ : 0;
 }
 
@@ -122,12 +125,12 @@ void Shard::review_feeds() {
   }
   if (!tenure_->is_serving()) return;
 
-  const std::span wanted = copy_keepers(order_);
+  const std::span wanted = context_.sites.copy_keepers(order_);
   for (const MemberId member : wanted) {
     if (member == context_.self || !context_.is_prompt(member)) continue;
     const Holding& theirs = stance_of(member)->holding;
     // Two copies are better than a third that fills the disk, and so costs that member all of its others.
-    if (member == stand_in_ && !theirs.exists && !context_.others.at(member).has_room) continue;
+    if (stand_ins_.contains(member) && !theirs.exists && !context_.others.at(member).has_room) continue;
     if (tenure_->feed_of(member) == nullptr && (context_.fills < kMostFills || tenure_->can_continue(theirs)))
       tenure_->feed(member, theirs);
   }
@@ -144,19 +147,29 @@ void Shard::review_feeds() {
 }
 
 bool Shard::has_wanted_copies() const {
-  return order_.size() >= kCopies && std::ranges::all_of(std::span(order_).first(kCopies), [&](MemberId member) {
+  return order_.size() >= kCopies && std::ranges::all_of(context_.sites.copy_keepers(order_), [&](MemberId member) {
            const Feed* feed = tenure_->feed_of(member);
            return member == context_.self || (feed != nullptr && feed->is_ready());
          });
 }
 
+bool Shard::is_fed_in_another_site(MemberId member) const {
+  const Feed* feed = context_.works_in_another_site(member) ? tenure_->feed_of(member) : nullptr;
+  if (feed == nullptr || feed->awaits_adoption() || feed->stalled_for() >= kLongestStall) return false;
+  // One that lags is waited for, unless its site has yet to catch up.
+  return feed->is_ready() || context_.sites.spans(pledge().record);
+}
+
 MemberId Shard::best_ready(const Members& roster) const {
+  const auto is_across = [&](MemberId member) { return roster.contains(member) && is_fed_in_another_site(member); };
+  const auto across = std::ranges::find_if(order_, is_across);
   const auto best = std::ranges::find_if(order_, [&](MemberId member) {
     const Feed* feed = tenure_->feed_of(member);
     return roster.contains(member) && feed != nullptr && feed->is_ready() && feed->stalled_for() < kLongestStall &&
-           context_.is_prompt(member);
+           context_.is_prompt(member) && (across == order_.end() || is_across(member));
   });
-  return best == order_.end() ? tenure_->second() : *best;
+  if (best != order_.end()) return *best;
+  return across == order_.end() || is_across(tenure_->second()) ? tenure_->second() : *across;
 }
 
 Members Shard::next_roster() const {
@@ -166,6 +179,11 @@ Members Shard::next_roster() const {
     // The first to join must be second holder, so it waits until that takes no time.
     const Feed* feed = tenure_->feed_of(member);
     if ((roster.size() > 1 || (feed != nullptr && feed->is_ready())) && roster.insert(member).second) return roster;
+  }
+  for (const MemberId member : context_.listed) {
+    if (roster.size() > 1 && context_.sites.is_witness(member) && context_.is_willing(member) &&
+        roster.insert(member).second)
+      return roster;
   }
   for (const MemberId member : pledge().record.roster) {
     if (roster.size() <= kCopies || context_.listed.contains(member) || pledge().record.is_held_by(member)) continue;
@@ -178,19 +196,28 @@ Members Shard::next_roster() const {
   return roster;
 }
 
+bool Shard::second_leads_to_first() const {
+  const MemberId first = order_.front();
+  const Feed* feed = tenure_->feed_of(first);
+  return first == tenure_->second() ||
+         (context_.sites.spans(pledge().record) && !context_.sites.are_apart(context_.self, first) && feed != nullptr &&
+          feed->is_ready());
+}
+
 void Shard::review_term(bool is_calm) {
   const MemberId second = tenure_->second();
   const MemberId best = best_ready(pledge().record.roster);
   const bool second_will_do = context_.is_staying(second) && context_.is_prompt(second) &&
                               tenure_->feed_of(second)->stalled_for() < kLongestStall;
+  const bool regains_site = !context_.sites.spans(pledge().record) && is_fed_in_another_site(best);
   // The term after a change of roster ends the wait for the former one.
   if (next_roster() != pledge().record.roster || pledge().record.former != pledge().record.roster ||
       (best != second &&
-       ((is_calm && context_.now() >= next_choice_) || !second_will_do || context_.is_slow(second)))) {
+       ((is_calm && context_.now() >= next_choice_) || !second_will_do || context_.is_slow(second) || regains_site))) {
     return tenure_->suspend();
   }
   if (!second_will_do || !tenure_->is_open() || !tenure_->feed_of(second)->is_ready()) return;
-  const bool second_is_better = (is_calm && order_.front() == second) ||
+  const bool second_is_better = (is_calm && second_leads_to_first()) ||
                                 (context_.is_slow(context_.self) && !context_.health_of(second).goes_last);
   if (context_.is_staying(context_.self) && !second_is_better) return due_since_.reset();
   const bool is_stranded = context_.is_stranded || (context_.health.goes_last && context_.host.has_cut_off_peer(id_));
@@ -220,21 +247,23 @@ Result<Record> Shard::propose(const Term& term, const std::map<MemberId, Holding
   const auto holding_of = [&](MemberId member) {
     return votes.contains(member) ? votes.at(member) : stance_of(member)->holding;
   };
-  // Best is one whose disk answers and that needs only the log's tail, then one that answers, then one that stays, then
-  // the order. A vote has been synced, so it shows a disk that hangs before its member does. A whole copy is best made
-  // for one that is no holder, which can first give up its old one, and so needs no room for two.
+  // After rule 13, best is one whose disk answers and that needs only the log's tail, then one that answers, then one
+  // that stays, then the order. A vote has been synced, so it shows a disk that hangs before its member does. A whole
+  // copy is best made for one that is no holder, which can first give up its old one, and so needs no room for two.
   const auto merit = [&](MemberId member) {
     const Feed* feed = tenure_->feed_of(member);
     const bool is_quick = feed != nullptr ? feed->is_ready() && feed->stalled_for() < kLongestStall
                                           : tenure_->can_continue(holding_of(member));
     const bool has_room = is_quick || (context_.is_staying(member) && !holding_of(member).counts_for(pledge().record));
-    return std::tuple(!context_.health_of(member).is_stalled, is_quick, !context_.is_slow(member),
+    const bool is_across = context_.works_in_another_site(member);
+    return std::tuple(feed != nullptr ? is_fed_in_another_site(member) : is_across && is_quick,
+                      !context_.health_of(member).is_stalled, is_quick, is_across, !context_.is_slow(member),
                       context_.is_prompt(member), has_room, votes.contains(member),
                       order_.end() - std::ranges::find(order_, member));
   };
   for (const MemberId member : record.roster) {
-    if (stance_of(member) != nullptr && (record.second == 0 || merit(member) > merit(record.second)))
-      record.second = member;
+    if (stance_of(member) == nullptr || context_.sites.is_witness(member)) continue;
+    if (record.second == 0 || merit(member) > merit(record.second)) record.second = member;
   }
   if (record.second == 0 && record.roster.size() > 1) return fail("no other member can hold it");
   // The best may be passed over at every try, if its votes come late, and each try holds the shard up.

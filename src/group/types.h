@@ -70,6 +70,8 @@ struct Listing {
   bool is_removed = false;
   /// Counts the changes to this member. Directories merge by it, so no change undoes another member's.
   uint64_t version = 0;
+  std::string site;         ///< Empty if it names none.
+  bool is_witness = false;  ///< It votes, and holds no copy.
 
   auto operator<=>(const Listing&) const = default;
 };
@@ -84,6 +86,17 @@ struct Directory {
       if (!listing.is_removed) all.insert(listing.member);
     }
     return all;
+  }
+  /// Those that are no witnesses.
+  [[nodiscard]] Members keepers() const {
+    Members all;
+    for (const Listing& listing : listings) {
+      if (!listing.is_removed && !listing.is_witness) all.insert(listing.member);
+    }
+    return all;
+  }
+  [[nodiscard]] bool has_sites() const {
+    return std::ranges::any_of(listings, [](const Listing& one) { return !one.is_removed && !one.site.empty(); });
   }
   /// Tells one group of a bank from another. It is stored as the address of a removed member zero. Empty
   /// for a group that was founded before 0.3.2.

@@ -17,6 +17,7 @@ endif()
 add_test(NAME group_simulator COMMAND group_simulator 1 200)
 add_test(NAME group_simulator_ailing COMMAND group_simulator 1000000 60)
 add_test(NAME group_simulator_slow COMMAND group_simulator 2000000 40)
+add_test(NAME group_simulator_sites COMMAND group_simulator 3000000 60)
 
 include(../planted_bugs.cmake)
 file(GLOB bugs CONFIGURE_DEPENDS bugs/*.cmake)

@@ -55,7 +55,9 @@ TEST_F(OfFour, WithTwoDeadNobodyIsRemoved) {
 
 TEST_F(OfFour, AShardGoesOnIfTwoDieJustAfterARemoval) {
   group.register_delay = 100ms;
-  group.member(held.owner)->change_member(others[0], std::nullopt, [](const Status& taken) { EXPECT_TRUE(taken); });
+  group.member(held.owner)->change_member(listing(others[0], std::nullopt), [](const Status& taken) {
+    EXPECT_TRUE(taken);
+  });
   group.time.run_for(150ms);
   for (const MemberId id : others) group.kill(id);
   EXPECT_TRUE(first_shard_serves());

@@ -32,7 +32,7 @@ class EarlierGroup : public ::testing::Test {
  protected:
   void SetUp() override {
     ASSERT_TRUE(earlier.run_until_whole({1, 2, 3}));
-    earlier.member(1)->change_member(2, "elsewhere", [](const Status& changed) { EXPECT_TRUE(changed); });
+    earlier.member(1)->change_member({2, "elsewhere"}, [](const Status& changed) { EXPECT_TRUE(changed); });
     earlier.run_traffic(1s);
     for (int round = 0; round < 3; ++round) {
       earlier.kill(1);
@@ -140,7 +140,7 @@ TEST_F(EarlierGroup, DoesNotGiveItsIdentityToAnEmptyMemberThroughTheRegister) {
   for (const MemberId other : {1, 2}) group.cut(other, 3, true);
   group.start(3);
   std::optional<Status> changed;
-  group.member(3)->change_member(3, "a new machine", [&](const Status& outcome) { changed = outcome; });
+  group.member(3)->change_member({3, "a new machine"}, [&](const Status& outcome) { changed = outcome; });
   group.run_traffic(1s);
   EXPECT_TRUE(changed && !*changed);
   for (const MemberId other : {1, 2}) group.cut(other, 3, false);
@@ -155,7 +155,7 @@ TEST_F(EarlierGroup, ItsMemberTakesNoChangeThatTheNewGroupWouldNeverHearOf) {
   group.run_traffic(2s);
   std::vector<bool> answers;
   for (const MemberId asked : {3, 2}) {
-    group.member(asked)->change_member(4, "there",
+    group.member(asked)->change_member({4, "there"},
                                        [&](const Status& status) { answers.push_back(status.has_value()); });
     group.run_traffic(1s);
   }

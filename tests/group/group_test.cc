@@ -115,7 +115,7 @@ TEST_F(Group, ReplacesAMemberThatWillNotReturn) {
   const auto note = [&](const Status& status) { answers.push_back(status.has_value()); };
   for (const auto& [id, address] :
        std::vector<std::pair<MemberId, std::optional<std::string>>>{{3, {}}, {4, "there"}, {3, {}}}) {
-    group.member(1)->change_member(id, address, note);
+    group.member(1)->change_member(listing(id, address), note);
     group.run_traffic(200ms);
   }
   EXPECT_THAT(answers, ::testing::ElementsAre(false, true, true));
@@ -125,9 +125,9 @@ TEST_F(Group, ReplacesAMemberThatWillNotReturn) {
 
 TEST_F(Group, ListsARemovedMemberThatRunsOnlyUntilItMayStop) {
   group.start(4);
-  group.member(1)->change_member(4, "there", [](const Status&) {});
+  group.member(1)->change_member({4, "there"}, [](const Status&) {});
   ASSERT_TRUE(group.run_until_whole({1, 2, 3, 4}));
-  group.member(1)->change_member(2, std::nullopt, [](const Status&) {});
+  group.member(1)->change_member(listing(2, std::nullopt), [](const Status&) {});
   group.run_traffic(20ms);
   EXPECT_EQ(group.member(1)->report().members.size(), 4U);
   ASSERT_TRUE(group.run_until_whole({1, 3, 4}));
@@ -137,10 +137,10 @@ TEST_F(Group, ListsARemovedMemberThatRunsOnlyUntilItMayStop) {
 
 TEST_F(Group, ARemovedMemberKeepsItsVoteUntilAnotherHasItsCopy) {
   group.start(4);
-  group.member(1)->change_member(4, "there", [](const Status&) {});
+  group.member(1)->change_member({4, "there"}, [](const Status&) {});
   ASSERT_TRUE(group.run_until_whole({1, 2, 3, 4}));
   group.run_traffic(5s);
-  group.member(1)->change_member(4, std::nullopt, [](const Status&) {});
+  group.member(1)->change_member(listing(4, std::nullopt), [](const Status&) {});
   std::set<group::ShardId> left;
   for (int step = 0; step < 2000 && left.size() < group::kShards; ++step) {
     group.time.run_for(5ms);
@@ -384,7 +384,7 @@ TEST_F(Group, RefusesOnlyAChangeThatEtcdCannotHaveTaken) {
   const auto change = [&](const std::string& address, Duration etcd_answers_for) {
     std::optional<Status> outcome;
     group.register_is_down = etcd_answers_for == 0ms;
-    group.member(1)->change_member(2, address, [&](const Status& status) { outcome = status; });
+    group.member(1)->change_member(listing(2, address), [&](const Status& status) { outcome = status; });
     group.run_traffic(etcd_answers_for);
     group.register_is_down = true;
     group.run_traffic(2s);
@@ -392,7 +392,7 @@ TEST_F(Group, RefusesOnlyAChangeThatEtcdCannotHaveTaken) {
     return outcome.value().has_value();
   };
   const auto address_after_another_change = [&] {
-    group.member(3)->change_member(3, "anywhere", [](const Status& status) { EXPECT_TRUE(status); });
+    group.member(3)->change_member({3, "anywhere"}, [](const Status& status) { EXPECT_TRUE(status); });
     group.run_traffic(1s);
     return group.member(3)->report().members.at(1).address;
   };
@@ -406,7 +406,7 @@ TEST_F(Group, RefusesOnlyAChangeThatEtcdCannotHaveTaken) {
 TEST_F(Group, KeepsBothOfTwoChangesThatWereMadeApart) {
   const auto add = [&](MemberId asked, MemberId added) {
     group.start(added);
-    group.member(asked)->change_member(added, "there", [](const Status& status) { EXPECT_TRUE(status); });
+    group.member(asked)->change_member({added, "there"}, [](const Status& status) { EXPECT_TRUE(status); });
     group.run_traffic(300ms);
   };
   for (const MemberId other : {1, 2, 4}) group.cut(other, 3, true);

@@ -13,18 +13,29 @@ using group::MemberId;
 constexpr uint64_t kFirstAilingSeed = 1'000'000;
 /// And from this one on, they are slow too.
 constexpr uint64_t kFirstSlowSeed = 2'000'000;
+/// And from this one on, they are in sites, which fail whole. Only every other seed has ailing and slow members.
+constexpr uint64_t kFirstSitesSeed = 3'000'000;
+
+std::string sites_for(uint64_t seed) {
+  if (seed < kFirstSitesSeed) return std::string(3 + seed % 3, '-');  // NOLINT(modernize-return-braced-init-list)
+  return std::array{"ababw", "ababw", "ababc", "abc", "abab"}[seed % 5];
+}
 
 class Storm {
  public:
-  Storm(uint64_t seed, bool verbose) : last_id_(3 + seed % 3), group_(last_id_, seed, verbose) {
+  Storm(uint64_t seed, bool verbose) : sites_(sites_for(seed)), group_(layout(sites_), seed, verbose) {
     group_.set_clock_creep(seed % 2 * 2us);
-    for (MemberId id = 1; id <= last_id_; ++id) listed_.insert(id);
+    for (const group::Listing& first : layout(sites_)) listed_.insert(first.member);
     group_.most_delay = std::array{1ms, 5ms, 40ms}[random_.below(3)];
     group_.disk_delay = std::array{1ms, 10ms, 40ms}[random_.below(3)];
     for (const Fault fault : {&Storm::kill, &Storm::kill_all, &Storm::pause, &Storm::cut, &Storm::isolate,
                               &Storm::reset, &Storm::upset_register, &Storm::lose_disk, &Storm::lose_disk,
                               &Storm::fail_disk, &Storm::drain, &Storm::change_members}) {
       if (random_.below(2) == 0) kinds_.push_back(fault);
+    }
+    if (seed >= kFirstSitesSeed) {
+      kinds_.insert(kinds_.end(), {&Storm::lose_site, &Storm::lose_disks_of_site});
+      if (seed / 5 % 2 == 0) return;
     }
     if (seed >= kFirstAilingSeed)
       kinds_.insert(kinds_.end(), {&Storm::hang_disk, &Storm::fill_disk, &Storm::unlink, &Storm::meet_damage});
@@ -111,21 +122,66 @@ class Storm {
     undo_later([this] { group_.register_is_down = false; });
   }
 
-  void lose_disk() {
-    const MemberId id = any();
+  void back_up(MemberId id) {
     std::vector<SimulatedDisk::Image>& backups = backups_[id];
     if (backups.empty()) backups.emplace_back();
     backups.push_back(group_.disk(id).snapshot());
+  }
+  void restore(MemberId id) {
+    crash(id);
+    const size_t chosen = random_.below(backups_[id].size());
+    group_.note("FAULT {} has backup {}", id, chosen);
+    group_.disk(id).restore(backups_[id][chosen]);
+  }
+
+  void lose_disk() {
+    const MemberId id = any();
+    back_up(id);
     if (!may_lose_a_disk_ || random_.below(3) == 0) return;
     may_lose_a_disk_ = false;
     // So the newest backup lacks a little, and is of the same term, which is the hardest to tell from a true copy.
     group_.run_traffic(100ms);
-    crash(id);
-    const size_t chosen = random_.below(backups.size());
-    group_.note("FAULT {} has backup {}", id, chosen);
-    group_.disk(id).restore(backups[chosen]);
+    restore(id);
     // Most can go wrong while the others cannot say what they had.
     if (random_.below(2) == 0) kill_all();
+  }
+
+  group::Members any_site() {
+    group::Members members;
+    const char site = sites_[any() - 1];
+    for (const MemberId id : listed_) {
+      if (sites_[id - 1] == site) members.insert(id);
+    }
+    return members;
+  }
+
+  void lose_site() {
+    const group::Members site = any_site();
+    const uint64_t how = random_.below(3);
+    const auto set = [=, this, all = listed_](bool is_lost) {
+      for (const MemberId id : site) {
+        if (how == 0) is_lost ? group_.kill(id, true) : group_.start(id);
+        if (how == 1) group_.set_paused(id, is_lost);
+        for (const MemberId other : all) {
+          if (how != 2 || site.contains(other)) continue;
+          group_.cut(id, other, is_lost);
+          group_.cut(other, id, is_lost);
+        }
+      }
+    };
+    set(true);
+    undo_later([set] { set(false); });
+  }
+
+  /// They are within the budget together while the group says that it can lose a site.
+  void lose_disks_of_site() {
+    const group::Members site = any_site();
+    for (const MemberId id : site) back_up(id);
+    group_.run_traffic(100ms);
+    const auto is_sure = [&](MemberId id) { return group_.member(id)->report().site_problem.empty(); };
+    if (!may_lose_a_disk_ || !group_.is_whole(listed_) || !std::ranges::all_of(listed_, is_sure)) return;
+    may_lose_a_disk_ = false;
+    for (const MemberId id : site) restore(id);
   }
 
   void fail_disk() {
@@ -194,8 +250,10 @@ class Storm {
   /// The operator repeats the change until some member has taken it and the rest have heard.
   void change_members() {
     if (!std::exchange(may_lose_a_disk_, false)) return;
-    const bool adds = listed_.size() == 3 || (listed_.size() < 6 && random_.below(2) == 0);
-    const MemberId id = adds ? ++last_id_ : any();
+    const bool adds = std::ranges::count_if(listed_, [&](MemberId id) { return sites_[id - 1] != 'w'; }) == 3 ||
+                      (listed_.size() < 6 && random_.below(2) == 0);
+    if (adds) sites_.push_back(sites_[sites_.size() % 2]);
+    const MemberId id = adds ? sites_.size() : any();
     group_.note("FAULT {} {}", id, adds ? "joins" : "is removed");
     adds ? void(listed_.insert(id)) : void(listed_.erase(id));
     group_.start(id);
@@ -208,7 +266,7 @@ class Storm {
       const auto members = asked->report().members;
       const auto found = std::ranges::find(members, id, &group::MemberReport::member);
       if (adds != (found != members.end() && !found->address.empty())) {
-        asked->change_member(id, adds ? std::optional<std::string>("anywhere") : std::nullopt, [](const Status&) {});
+        asked->change_member(adds ? layout(sites_)[id - 1] : listing(id, std::nullopt), [](const Status&) {});
       }
     }
     group_.time.schedule(group_.time.now() + 300ms, [=, this] {
@@ -221,7 +279,7 @@ class Storm {
       const group::GroupReport report = group_.member(id)->report();
       if (!report.waits_for.empty()) return fmt::format("member {} waits for {}", id, report.waits_for);
       for (const group::ShardReport& shard : report.shards) {
-        if (shard.is_served && shard.copies >= 3 && shard.record.roster == listed_) continue;
+        if (shard.is_served && shard.copies >= shard.wanted_copies && shard.record.roster == listed_) continue;
         return fmt::format("member {} sees shard {} at {} and {} of {} members, with {} copies: {}", id,
                            &shard - report.shards.data(), shard.record.owner, shard.record.second,
                            shard.record.roster.size(), shard.copies, shard.problem);
@@ -230,7 +288,7 @@ class Storm {
     return "nothing is confirmed";
   }
 
-  MemberId last_id_;
+  std::string sites_;  ///< As for `layout`, with every member that was ever listed.
   VirtualGroup group_;
   Random& random_ = group_.time.random();
   group::Members listed_;

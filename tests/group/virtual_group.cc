@@ -2,10 +2,26 @@
 
 #include <utility>
 
+#include "group/messages.h"
+
 namespace relaymesh::testing {
 
 using group::MemberId;
 using group::ShardId;
+
+namespace {
+
+/// They are a heartbeat's last extension.
+Buffer without_sites(Buffer message) {
+  while (message.view().front() == group::Heartbeat::kKind) {
+    const std::optional<group::Message> parsed = group::parse_message(message);
+    if (parsed && !std::get<group::Heartbeat>(*parsed).knows_sites) break;
+    message = message.slice(0, message.size() - 1);
+  }
+  return message;
+}
+
+}  // namespace
 
 class VirtualGroup::Process final : public VirtualProcess, group::Network, group::Register, group::Host {
  public:
@@ -52,6 +68,7 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
   void send(MemberId to, group::Parcel message) override {
     RM_CHECK(size_of(message.pieces) <= group::kMaxMessageBytes);
     if (!alive() || std::ranges::count(called_, to, &group::Listing::member) == 0) return;
+    if (group_.outdated.contains(id_)) message.pieces = {without_sites(flatten(message.pieces))};
     group_.sent_bytes[message.channel] += size_of(message.pieces);
     group_.carry(
         id_, to, message.channel, size_of(message.pieces),
@@ -146,13 +163,26 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
   std::shared_ptr<void> first_store_;
 };
 
-VirtualGroup::VirtualGroup(MemberId count, uint64_t seed, bool verbose, Duration age) : time(seed), verbose_(verbose) {
+std::vector<group::Listing> layout(std::string_view sites) {
   std::vector<group::Listing> listings;
-  for (MemberId id = 1; id <= count; ++id) listings.push_back({id, "anywhere"});
+  for (const char site : sites) {
+    listings.push_back({.member = static_cast<MemberId>(listings.size() + 1),
+                        .address = "anywhere",
+                        .site = site == '-' ? "" : std::string(1, site),
+                        .is_witness = site == 'w'});
+  }
+  return listings;
+}
+
+VirtualGroup::VirtualGroup(MemberId count, uint64_t seed, bool verbose, Duration age)
+    : VirtualGroup(layout(std::string(count, '-')), seed, verbose, age) {}
+
+VirtualGroup::VirtualGroup(const std::vector<group::Listing>& listings, uint64_t seed, bool verbose, Duration age)
+    : time(seed), verbose_(verbose) {
   const group::Directory directory = group::Member::first_directory(1, listings).value();
   RM_CHECK(group::Member::found(disk(1).mount(), 1, directory, time.random(), time.wall_time() - age).has_value());
   if (seed % 4 < 2) start(1, group::Member::Origin::kJustFounded);
-  for (MemberId id = 1; id <= count; ++id) start(id);
+  for (const group::Listing& listed : listings) start(listed.member);
   last_confirmed_.fill(time.now());
 }
 
@@ -257,8 +287,9 @@ void VirtualGroup::carry(MemberId from, MemberId to, group::Channel channel, siz
 
 void VirtualGroup::append(MemberId id, ShardId shard) {
   if (!running_.contains(id)) return;
-  running_.at(id)->with_ledger(shard, [this, shard, entry = ++entries_](Ledger& ledger) {
-    ledger.append(entry, [this, shard, &ledger](size_t /*place*/) {
+  running_.at(id)->with_ledger(shard, [this, id, shard, entry = ++entries_](Ledger& ledger) {
+    ledger.append(entry, [this, id, shard, &ledger](size_t /*place*/) {
+      if (on_confirmed) on_confirmed(id, shard);
       longest_gap[shard] = std::max(longest_gap[shard], time.now() - std::exchange(last_confirmed_[shard], time.now()));
       on_shown(shard, ledger.entries(), 0);
     });
@@ -301,16 +332,18 @@ bool VirtualGroup::is_whole(const group::Members& members) const {
   return std::ranges::all_of(members, [&](MemberId id) {
     if (member(id) == nullptr || !running_.at(id)->running()) return false;
     const group::GroupReport report = member(id)->report();
-    return report.waits_for.empty() && std::ranges::all_of(report.shards, [&](const group::ShardReport& shard) {
-             return shard.is_served && shard.copies >= 3 && shard.record.roster == members &&
+    const auto is_up = [](const group::SiteReport& site) { return site.state == group::SiteState::kUp; };
+    return report.waits_for.empty() && std::ranges::all_of(report.sites, is_up) &&
+           std::ranges::all_of(report.shards, [&](const group::ShardReport& shard) {
+             return shard.is_served && shard.copies >= shard.wanted_copies && shard.record.roster == members &&
                     shard.record.former == members;
            });
   });
 }
 
-std::string VirtualGroup::refusal_of_change(MemberId asked, MemberId id, std::optional<std::string> address) {
+std::string VirtualGroup::refusal_of_change(MemberId asked, group::Listing wanted) {
   const auto refusal = std::make_shared<std::optional<std::string>>();
-  member(asked)->change_member(id, std::move(address),
+  member(asked)->change_member(std::move(wanted),
                                [refusal](const Status& outcome) { *refusal = outcome ? "" : outcome.error().message; });
   for (const Instant end = time.now() + 10s; !*refusal && time.now() < end && !violation;) run_traffic(20ms);
   return refusal->value_or("no answer");

@@ -10,6 +10,14 @@
 
 namespace relaymesh::testing {
 
+/// With no address, its removal.
+inline group::Listing listing(group::MemberId id, const std::optional<std::string>& address) {
+  return {id, address.value_or(""), !address};
+}
+
+/// A member for each letter, which is its site. `w` is a witness, and `-` names none.
+std::vector<group::Listing> layout(std::string_view sites);
+
 /// The real members of one group on virtual time, each shard a Ledger. It judges all that any member confirms or shows.
 class VirtualGroup {
  public:
@@ -18,6 +26,7 @@ class VirtualGroup {
 
   /// Members 1 to `count` have started, and the first has founded the group, `age` ago.
   VirtualGroup(group::MemberId count, uint64_t seed, bool verbose = false, Duration age = {});
+  VirtualGroup(const std::vector<group::Listing>& listings, uint64_t seed, bool verbose = false, Duration age = {});
   ~VirtualGroup();
 
   /// Does nothing to one that is alive.
@@ -41,11 +50,15 @@ class VirtualGroup {
   void read(group::MemberId id, group::ShardId shard);
   /// Appends and reads at every member, on the first few shards, every 20 ms.
   void run_traffic(Duration duration);
-  /// Every listed member has caught up, and each shard is served by them with three copies. `members` are those listed.
+  /// Every listed member has caught up, and each shard is served by them with all its copies. `members` are those
+  /// listed.
   [[nodiscard]] bool is_whole(const group::Members& members) const;
   bool run_until_whole(const group::Members& members, Duration limit = 30s);
   /// Runs traffic until the member has answered. Empty if it has taken the change.
-  std::string refusal_of_change(group::MemberId asked, group::MemberId id, std::optional<std::string> address);
+  std::string refusal_of_change(group::MemberId asked, group::MemberId id, const std::optional<std::string>& address) {
+    return refusal_of_change(asked, listing(id, address));
+  }
+  std::string refusal_of_change(group::MemberId asked, group::Listing wanted);
 
   /// Null unless it is alive.
   [[nodiscard]] group::Member* member(group::MemberId id) const;
@@ -89,6 +102,10 @@ class VirtualGroup {
   std::map<group::MemberId, double> port_mbps;
   std::map<group::MemberId, Duration> added_delays;  ///< To all that they send or are sent.
   std::map<group::Channel, uint64_t> sent_bytes;
+  /// Told of the owner, at each confirmation.
+  std::function<void(group::MemberId, group::ShardId)> on_confirmed;
+  /// Their heartbeats end as those of 0.3.3 do.
+  group::Members outdated;
   /// The first wrong answer.
   std::optional<std::string> violation;
   /// For each shard, the longest time between two confirmations.

@@ -27,6 +27,7 @@ from gateway_faults import GatewayFaults  # noqa: E402
 from gateways import Gateways, Process  # noqa: E402
 from judge import histories_in, judge  # noqa: E402
 from record import Bank, Record, Recorder, Routes, Session  # noqa: E402
+from site_faults import SiteFaults  # noqa: E402
 from timing import Progress, calm_waits, p99, pauses, resumptions, spared_waits  # noqa: E402
 
 EXAMPLES_OF_EACH = 3
@@ -131,6 +132,8 @@ def faults_for(options: argparse.Namespace) -> type[Faults]:
         return BystanderFaults
     if options.founding:
         return FoundingFaults
+    if options.sites:
+        return SiteFaults
     return ChangingGroupFaults if options.members else GatewayFaults
 
 
@@ -141,7 +144,9 @@ def in_lab(options: argparse.Namespace) -> bool:
     network = options.network or (hub_network().write(folder / "network") if options.load == "light" else OCEAN)
     retention_s = 1 if options.seed % 2 else LOADED_RETENTION_S if options.load == "heavy" else 3600
     settings = ("--retention", retention_s, "--compression", "--loss-percent", options.loss_percent,
-                *(("--members", options.members) if options.members else ()))
+                *(("--members", options.members) if options.members else ()),
+                *(("--sites", options.sites, "--site-latency-ms", options.site_latency_ms) if options.sites else ()),
+                *(("--witness",) if options.witness else ()))
     relaymesh("lab", "up", network, "--dir", lab.dir, *settings)
     try:
         record_in_lab(lab, network, path, options)
@@ -179,6 +184,9 @@ def main() -> int:
     lab.set_defaults(run=in_lab)
     lab.add_argument("--loss-percent", type=float, default=0, help="packets that each long link loses")
     lab.add_argument("--members", type=int, default=0, help="make each bank a group of this many")
+    lab.add_argument("--sites", type=int, default=0, help="deal them to this many sites, which can lose any one")
+    lab.add_argument("--witness", action="store_true", help="add a witness, in a site of its own")
+    lab.add_argument("--site-latency-ms", type=float, default=10, help="one way between sites (default: 10)")
     lab.add_argument("--resume-seconds", type=float, default=2, help="the limit for a failover (default: 2)")
     lab.add_argument("--spared-seconds", type=float, default=0.5,
                      help="what a member's failure may add to the p99 of other members' sessions (default: 0.5)")

@@ -22,5 +22,6 @@ def has_caught_up(view: Any) -> bool:
 
 
 def is_whole(members: list[Process]) -> bool:
-    return all(has_caught_up(view) and all(shard["served"] and shard["copies"] >= COPIES for shard in view["shards"])
+    return all(has_caught_up(view) and not view.get("site_problem")
+               and all(one["served"] and one["copies"] >= one.get("wanted_copies", COPIES) for one in view["shards"])
                for view in map(view_of, members))

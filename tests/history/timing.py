@@ -61,8 +61,9 @@ class Progress:
 
 
 def _is_alone(history: History, fault: Fault, until: float) -> bool:
-    """Whether nothing else was amiss but z relays, until then and in the grace before."""
-    others = {other.target for other in history.faults(fault.start - GRACE_S, until) if other is not fault}
+    """Whether nothing else was amiss but z relays, until then and in the grace before. A site fails as one."""
+    others = {other.target for other in history.faults(fault.start - GRACE_S, until)
+              if other is not fault and (fault.applied is None or other.applied != fault.applied)}
     if not history.routes:
         return not others
     return others <= set(history.routes.links) - {history.session.sender} and len(others) <= history.routes.z

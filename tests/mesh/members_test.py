@@ -43,3 +43,18 @@ class MembersTest(MeshTest):
         self.assertEqual(report["batches"]["acknowledged"], len(workload.trace))
         self.assertEqual(set(report["resume_ms"]), {action for action, _ in spells})
         self.assertGreater(report["batches"]["retried"], 0)
+
+    def test_no_fault_of_a_whole_site_loses_a_batch(self) -> None:
+        lab = self.start(parallel_paths(3), "--witness", "--members", 4, "--sites", 2, "--site-latency-ms", 10)
+        witness = lab.gateway("a.5")
+        spells = [("kill", "start"), ("wipe", "start"), ("pause", "resume"), ("cut", "heal")]
+        for number, (action, ending) in enumerate(spells):
+            site = number % 2 + 1
+            eventually(lambda: not witness.request("GET", "/v1/group").json()["site_problem"], "a site could be lost")
+            self.assertIn(witness.put("b", f"before-{action}", b"x", wait=0).status, (200, 202))
+            self.assertEqual(lab.fault(action, f"site:a:{site}"), [f"a.{site}", f"a.{site + 2}"])
+            self.assertEqual(lab.gateway(f"a.{3 - site}").send("b", f"after-{action}", b"y")["seq"], 2 * number + 2)
+            eventually(lambda: witness.request("GET", "/v1/group").json()["site_problem"] == f"site {site} is lost",
+                       "the site was named")
+            lab.fault(ending, f"site:a:{site}")
+        self.assertIn("no member", relaymesh("lab", "fault", "--dir", lab.dir, "kill", "site:a:4", check=False).stderr)

@@ -74,6 +74,17 @@ void add_mesh_options(CLI::App& command, MeshOptions& options) {
       ->check(CLI::Range(0, 64));
   command.add_option("--members", options.members, "Make each bank a group of this many gateways. It needs etcd")
       ->check(CLI::Range(1U, uint32_t{group::kMaxMembers}));
+  command.add_option("--sites", options.sites.count, "Deal each bank's members in turn to this many sites")
+      ->check(CLI::Range(1U, uint32_t{group::kMaxMembers}))
+      ->needs("--members");
+  // CLI11 takes options in the order in which they are added.
+  command
+      .add_flag_callback(
+          "--witness", [&options] { options.sites.witness = ++options.members; }, "Add a witness, in a site of its own")
+      ->needs("--sites");
+  command.add_option("--site-latency-ms", options.sites.latency_ms, "One way between any two sites")
+      ->check(CLI::Range(0.0, kLongestDelayMs))
+      ->needs("--sites");
   command.add_option("--retention", options.retention_seconds, "Seconds that gateways keep a collected batch")
       ->check(CLI::Range(0.0, kLongestSeconds));
   command.add_option("--name-retention", options.name_retention_seconds, "Seconds that gateways keep its name")
@@ -182,7 +193,8 @@ void add_run(CLI::App& lab) {
       given->run.payload = PayloadKind::kXml;
       given->mesh.compression = given->mesh.compression.value_or(true);
     }
-    RM_ASSIGN(const Workload workload, load_workload(given->workload, given->mesh.surplus, given->mesh.members));
+    RM_ASSIGN(const Workload workload,
+              load_workload(given->workload, given->mesh.surplus, given->mesh.members, given->mesh.sites));
     RM_ASSIGN(const Record record, play(workload, given->mesh, given->run));
     if (!given->record.empty()) RM_TRY(replace_file(given->record, as_bytes(encode(record))));
     return alone ? conclude(workload, record, given->report) : Status();
@@ -208,7 +220,8 @@ void add_merge(CLI::App& lab) {
   command.add_option("RECORD", given->records, "Each host's --record")->required();
   command.add_option("--report", given->report, "Write the report to this file, as JSON");
   on_run(command, [given]() -> Status {
-    RM_ASSIGN(const Workload workload, load_workload(given->workload, std::nullopt, group::kMaxMembers));
+    RM_ASSIGN(const Workload workload,
+              load_workload(given->workload, std::nullopt, group::kMaxMembers, {group::kMaxMembers}));
     std::vector<Record> parts;
     for (const fs::path& file : given->records) {
       RM_ASSIGN(parts.emplace_back(), read_record(file, workload));
@@ -229,6 +242,9 @@ void add_node(CLI::App& lab) {
   node.add_option("--map", options->map_file, "The map that the lab started with")->required();
   node.add_option("--slot", options->slot, "Its place in the lab's shared memory")->required();
   node.add_option("--member", options->member, "Its number in its bank's group");
+  node.add_option("--sites", options->sites.count, "How many its bank has");
+  node.add_option("--witness", options->sites.witness, "The number of its bank's witness");
+  node.add_option("--site-latency-ms", options->sites.latency_ms, "One way between any two sites");
   node.add_option("--copies", options->copies, "Send at least this many full copies");
   on_run(node, [options, role] {
     options->role = static_cast<Role>(std::ranges::find(kRoleNames, *role) - kRoleNames.begin());

@@ -11,6 +11,7 @@ namespace {
 constexpr std::array<std::string_view, 9> kActionNames{"kill", "wipe", "start",     "pause", "resume",
                                                        "cut",  "heal", "misbehave", "behave"};
 constexpr std::string_view kCarrierPrefix = "carrier:";
+constexpr std::string_view kSitePrefix = "site:";
 constexpr std::string_view kThinnestCutPrefix = "thinnest-cut:";
 
 std::string lower_case(std::string_view text) { return boost::to_lower_copy(std::string(text)); }
@@ -29,7 +30,7 @@ Result<std::pair<NodeId, NodeId>> parse_ends(const network::Network& network, st
   }
   return fail(
       "unknown target {:?}: name a node of nodes.csv, coordinator, A>B, carrier:NAME or thinnest-cut:FROM>TO, or with "
-      "--members, BANK.NUMBER or etcd",
+      "--members, BANK.NUMBER, site:BANK:NUMBER or etcd",
       text);
 }
 
@@ -52,11 +53,27 @@ std::optional<NodeId> find_member(const network::Network& network, std::string_v
   return std::nullopt;
 }
 
-Result<Target> parse_target(const network::Network& network, std::string_view text, uint32_t members) {
+/// From `BANK:NUMBER`.
+Result<Target> members_in(const network::Network& network, std::string_view site, uint32_t members,
+                          const Sites& sites) {
+  const size_t colon = site.rfind(':');
+  const auto bank = network.find_node(site.substr(0, colon));
+  std::vector<NodeId> slots;
+  for (uint32_t member = 1; bank && !network.is_relay(*bank) && sites.count != 0 && member <= members; ++member) {
+    if (site.substr(colon + 1) == std::to_string(sites.site_of(member)))
+      slots.push_back(slots_of(network, *bank, members)[member - 1]);
+  }
+  if (slots.empty()) return fail("no member is in the site {:?}: write site:BANK:NUMBER, with --sites", site);
+  return slots;
+}
+
+Result<Target> parse_target(const network::Network& network, std::string_view text, uint32_t members,
+                            const Sites& sites) {
   if (text == kCoordinatorName) return std::vector{coordinator_slot(network)};
   if (const auto node = network.find_node(text)) return slots_of(network, *node, members);
   if (const auto member = find_member(network, text, members)) return std::vector{*member};
   if (text == kEtcdName && members != 0) return std::vector{etcd_slot(network)};
+  if (text.starts_with(kSitePrefix)) return members_in(network, text.substr(kSitePrefix.size()), members, sites);
   if (text.starts_with(kCarrierPrefix)) return relays_of(network, text.substr(kCarrierPrefix.size()));
   const bool of_session = text.starts_with(kThinnestCutPrefix);
   if (of_session) text.remove_prefix(kThinnestCutPrefix.size());
@@ -98,10 +115,10 @@ std::string_view Fault::name() const {
 }
 
 Result<Fault> parse_fault(const network::Network& network, std::string_view action, std::string_view target,
-                          std::string_view argument, uint32_t members) {
+                          std::string_view argument, uint32_t members, const Sites& sites) {
   Fault fault;
   RM_ASSIGN(fault.action, parse_action(action));
-  RM_ASSIGN(fault.target, parse_target(network, target, members));
+  RM_ASSIGN(fault.target, parse_target(network, target, members, sites));
   if (std::holds_alternative<LinkId>(fault.target) && fault.action < Action::kCut) {
     return fail("a link has no process to {}: use cut, heal, misbehave or behave", fault.name());
   }

@@ -6,6 +6,7 @@
 
 #include "adversary/misbehaviour.h"
 #include "base/result.h"
+#include "lab/sites.h"
 #include "lab/slots.h"
 
 namespace relaymesh::lab {
@@ -37,6 +38,6 @@ struct Fault {
 
 /// From the cells of one row of faults.csv, for a lab whose banks have so many members.
 Result<Fault> parse_fault(const network::Network& network, std::string_view action, std::string_view target,
-                          std::string_view argument, uint32_t members = 0);
+                          std::string_view argument, uint32_t members = 0, const Sites& sites = {});
 
 }  // namespace relaymesh::lab

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "lab/sites.h"
 #include "network/network.h"
 
 namespace relaymesh::lab {
@@ -37,8 +38,9 @@ struct MeshOptions {
   std::optional<network::Surplus> surplus;
   /// If not zero, gateways send this many full copies, or z+1 where that is more.
   uint32_t copies = 0;
-  /// If not zero, each bank is a group of this many.
+  /// If not zero, each bank is a group of this many, with any witness.
   uint32_t members = 0;
+  Sites sites;
   /// For the gateways.
   std::optional<uint32_t> link_threads;
   std::optional<double> retention_seconds;

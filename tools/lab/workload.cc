@@ -27,13 +27,14 @@ Result<std::vector<Batch>> load_trace(const std::filesystem::path& path, const n
   return batches;
 }
 
-Result<Schedule> load_faults(const std::filesystem::path& path, const network::Network& network, uint32_t members) {
+Result<Schedule> load_faults(const std::filesystem::path& path, const network::Network& network, uint32_t members,
+                             const Sites& sites) {
   Schedule faults;
   if (std::error_code error; !std::filesystem::exists(path, error) && !error) return faults;
   RM_ASSIGN(const auto table, network::Table::read(path, {{"at_ms", "action", "target"}, {"arg"}}));
   for (const network::Row& row : table.rows()) {
     RM_ASSIGN(const double at_ms, row.number("at_ms", 0, kLatestMs));
-    auto fault = parse_fault(network, row.text("action"), row.text("target"), row.text("arg"), members);
+    auto fault = parse_fault(network, row.text("action"), row.text("target"), row.text("arg"), members, sites);
     if (!fault) return row.fault("{}", fault.error().message);
     faults.emplace(at_ms, std::move(*fault));
   }
@@ -79,10 +80,10 @@ Result<network::Network> load_lab_network(const std::filesystem::path& folder,
 }
 
 Result<Workload> load_workload(const std::filesystem::path& folder, std::optional<network::Surplus> surplus,
-                               uint32_t members) {
+                               uint32_t members, const Sites& sites) {
   RM_ASSIGN(network::Network network, load_lab_network(folder, surplus));
   RM_ASSIGN(std::vector<Batch> batches, load_trace(folder / "trace.csv", network));
-  RM_ASSIGN(Schedule faults, load_faults(folder / "faults.csv", network, members));
+  RM_ASSIGN(Schedule faults, load_faults(folder / "faults.csv", network, members, sites));
   return Workload(std::move(network), std::move(batches), std::move(faults));
 }
 

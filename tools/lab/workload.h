@@ -37,6 +37,6 @@ Result<network::Network> load_lab_network(const std::filesystem::path& folder, s
 
 /// Adds trace.csv, and faults.csv if there is one. Faults may name so many members of each bank.
 Result<Workload> load_workload(const std::filesystem::path& folder, std::optional<network::Surplus> surplus,
-                               uint32_t members = 0);
+                               uint32_t members = 0, const Sites& sites = {});
 
 }  // namespace relaymesh::lab

@@ -7,6 +7,9 @@ namespace {
 
 namespace json = boost::json;
 
+constexpr std::string_view kOptionalKeys = R"(. A member may also have "site": "NAME" and "witness": true)";
+constexpr std::array kSiteStates{"up", "catching_up", "lost"};
+
 Group* find_group(const Call& call) {
   Group* group = call.gateway().group();
   if (group == nullptr) call.refuse(404, "no_group", "this bank has one gateway, and no group");
@@ -17,17 +20,32 @@ bool is_address(const json::value* given) {
   return given != nullptr && given->is_string() && io::parse_host_port(given->get_string());
 }
 
-void change_member(const Call& call, std::optional<std::string> address) {
+/// All but its number. `other_keys` is how many the caller reads.
+std::optional<group::Listing> parse_listing(const json::object& given, size_t other_keys) {
+  const json::value* address = given.if_contains("address");
+  const json::value* site = given.if_contains("site");
+  const json::value* witness = given.if_contains("witness");
+  if (!is_address(address) || (site != nullptr && !site->is_string()) || (witness != nullptr && !witness->is_bool()) ||
+      given.size() != other_keys + 1 + given.count("site") + given.count("witness")) {
+    return std::nullopt;
+  }
+  return group::Listing{.address = std::string(address->get_string()),
+                        .site = site != nullptr ? std::string(site->get_string()) : "",
+                        .is_witness = witness != nullptr && witness->get_bool()};
+}
+
+void change_member(const Call& call, group::Listing wanted) {
   Group* group = find_group(call);
   if (group == nullptr) return;
   const uint64_t member = parse_seq(call.request().path.back(), "").value_or(0);
   if (member == 0 || member > group::kMaxMembers) {
     return call.refuse_as_invalid(fmt::format("a member's number is from 1 to {}", int{group::kMaxMembers}));
   }
-  call.note(address.value_or(""));
+  call.note(wanted.address);
   if (!group->member().knows_its_group())
     return call.refuse(503, "catching_up", "this member has not yet heard from its group. Ask another member");
-  group->member().change_member(static_cast<group::MemberId>(member), std::move(address), [call](const Status& done) {
+  wanted.member = static_cast<group::MemberId>(member);
+  group->member().change_member(std::move(wanted), [call](const Status& done) {
     done ? call.answer_no_content() : call.refuse(409, "group_unchanged", done.error().message);
   });
 }
@@ -44,6 +62,7 @@ json::value shard_view(const Gateway& gateway, group::ShardId shard, const group
           {"roster", json::array(record.roster.begin(), record.roster.end())},
           {"served", report.is_served},
           {"copies", report.copies},
+          {"wanted_copies", report.wanted_copies},
           {"problem", report.problem}};
 }
 
@@ -54,12 +73,14 @@ std::optional<std::vector<group::Listing>> parse_listings(const json::object& bo
   for (const json::value& item : members->get_array()) {
     json::error_code missing;
     const json::value* member = item.find_pointer("/member", missing);
-    const json::value* address = item.find_pointer("/address", missing);
     if (member == nullptr || !member->is_int64() || member->get_int64() < 1 ||
-        member->get_int64() > group::kMaxMembers || !is_address(address) || item.get_object().size() != 2) {
+        member->get_int64() > group::kMaxMembers) {
       return std::nullopt;
     }
-    listings.push_back({static_cast<group::MemberId>(member->get_int64()), std::string(address->get_string())});
+    std::optional<group::Listing> listing = parse_listing(item.get_object(), 1);
+    if (!listing) return std::nullopt;
+    listing->member = static_cast<group::MemberId>(member->get_int64());
+    listings.push_back(std::move(*listing));
   }
   return listings;
 }
@@ -73,8 +94,8 @@ void put_group(const Call& request) {
     const auto listings = parse_listings(body);
     if (!listings) {
       return call.refuse_as_invalid(
-          fmt::format(R"(the body must be {{"members": [{{"member": 1 to {}, "address": "HOST:PORT"}}, ...]}})",
-                      group::kMaxMembers));
+          fmt::format(R"(the body must be {{"members": [{{"member": 1 to {}, "address": "HOST:PORT"}}, ...]}}{})",
+                      group::kMaxMembers, kOptionalKeys));
     }
     call.api().founding.ask(*listings, wait, [call](const Result<std::optional<uint64_t>>& copied_bytes) {
       if (!copied_bytes) return call.refuse(409, "group_unchanged", copied_bytes.error().message);
@@ -91,10 +112,15 @@ void get_group(const Call& call) {
   for (const group::MemberReport& member : report.members) {
     members.push_back({{"member", member.member},
                        {"address", member.address},
+                       {"site", member.site},
+                       {"witness", member.is_witness},
                        {"answers", member.answers},
                        {"has_caught_up", member.has_caught_up},
                        {"problem", member.problem}});
   }
+  json::array sites;
+  for (const group::SiteReport& site : report.sites)
+    sites.push_back({{"site", site.name}, {"state", kSiteStates.at(static_cast<size_t>(site.state))}});
   json::array shards;
   for (group::ShardId shard = 0; shard < group::kShards; ++shard) {
     shards.push_back(shard_view(call.gateway(), shard, report.shards[shard]));
@@ -104,19 +130,20 @@ void get_group(const Call& call) {
                     {"register_problem", report.register_problem},
                     {"terms_begun", report.terms_begun},
                     {"members", std::move(members)},
+                    {"sites", std::move(sites)},
+                    {"site_problem", report.site_problem},
                     {"shards", std::move(shards)}});
 }
 
 void put_member(const Call& request) {
   request.read_object([](const Call& call, const json::object& body) {
-    const json::value* address = body.if_contains("address");
-    if (!is_address(address) || body.size() != 1) {
-      return call.refuse_as_invalid(R"(the body must be {"address": "HOST:PORT"})");
-    }
-    change_member(call, std::string(address->get_string()));
+    std::optional<group::Listing> wanted = parse_listing(body, 0);
+    if (!wanted)
+      return call.refuse_as_invalid(fmt::format(R"(the body must be {{"address": "HOST:PORT"}}{})", kOptionalKeys));
+    change_member(call, std::move(*wanted));
   });
 }
 
-void delete_member(const Call& call) { change_member(call, std::nullopt); }
+void delete_member(const Call& call) { change_member(call, {.is_removed = true}); }
 
 }  // namespace relaymesh::gateway

@@ -126,6 +126,8 @@ void write_group(io::Metrics& metrics, const group::GroupReport& report) {
   metrics.gauge("group_owned_shards", "Shards that this member serves.", std::ranges::count_if(report.shards, is_own));
   metrics.gauge("group_unserved_shards", "Shards that no member serves.", status.unserved_shards);
   metrics.gauge("group_shards_with_one_copy", "Shards that only their owner has.", status.shards_with_one_copy);
+  metrics.gauge("group_sites_at_risk", "1 while a group with sites might not survive the loss of one.",
+                !report.site_problem.empty());
   metrics.counter("group_terms_begun_total", "Terms that this member has begun.", report.terms_begun);
   for (const group::MemberReport& member : report.members) {
     if (member.address.empty()) continue;

@@ -42,7 +42,12 @@ Status catch_up(Context& context, uint64_t boot) {
   for (const MemberId member : Members(empty)) {
     if (!voters.contains(member)) empty.erase(member);
   }
-  if (empty.size() > 1)
+  // Otherwise every majority that has promised or noted anything has a member who remembers it.
+  const auto is_empty = [&](MemberId member) { return empty.contains(member); };
+  const bool may_have_forgotten = std::ranges::any_of(merged.shards, [&](const Pledge& pledge) {
+    return is_majority(pledge.record.roster, is_empty) || is_majority(pledge.record.former, is_empty);
+  });
+  if (empty.size() > 1 && may_have_forgotten)
     return fail("the disk of one of members {}, which are all empty or gone", fmt::join(empty, ", "));
 
   context.book.pledges.shards = merged.shards;

@@ -14,10 +14,9 @@ constexpr Duration kLookInterval = 10ms;
 
 }  // namespace
 
-Change::Change(Context& context, MemberId member, std::optional<std::string> address, Hooks hooks)
+Change::Change(Context& context, Listing wanted, Hooks hooks)
     : context_(context),
-      member_(member),
-      address_(std::move(address)),
+      wanted_(std::move(wanted)),
       hooks_(std::move(hooks)),
       began_(context.now()),
       timer_(context.runtime, [this] { await_newcomer(); }) {
@@ -26,12 +25,13 @@ Change::Change(Context& context, MemberId member, std::optional<std::string> add
 }
 
 std::optional<Listing> Change::newcomer() const {
-  if (!address_ || context_.listed.contains(member_) || member_ == context_.self) return std::nullopt;
-  return Listing{member_, *address_};
+  if (wanted_.is_removed || context_.listed.contains(wanted_.member) || wanted_.member == context_.self)
+    return std::nullopt;
+  return wanted_;
 }
 
 void Change::await_newcomer() {
-  if (newcomer() && context_.heard(member_) == nullptr && context_.now() < began_ + kNewcomerAnswersWithin)
+  if (newcomer() && context_.heard(wanted_.member) == nullptr && context_.now() < began_ + kNewcomerAnswersWithin)
     return timer_.set_after(kLookInterval);
   read([this](const Result<Register::Value>& found) { found ? write(*found) : end(tl::unexpected(found.error())); });
 }
@@ -46,16 +46,16 @@ void Change::read(std::function<void(const Result<Register::Value>&)> then) {
 }
 
 void Change::write(const Register::Value& expected) {
-  Result<Directory> next = changed(context_.book.pledges.directory, member_, address_);
+  Result<Directory> next = changed(context_.book.pledges.directory, wanted_);
   if (!next) return end(tl::unexpected(next.error()));
-  if (const Status allowed = check_change(hooks_.census(), context_.listed, next->members()); !allowed)
+  if (const Status allowed = check_change(hooks_.census(), context_.book.pledges.directory, *next); !allowed)
     return end(allowed);
   const auto stand = [this, next] {
     hooks_.adopt(*next);
     end({});
   };
   // With no answer it may yet be written, so it stands, as if the register had been emptied.
-  const auto on_swapped = [this, stand, own = listing_of(*next, member_)](const Result<bool>& swapped) {
+  const auto on_swapped = [this, stand, own = listing_of(*next, wanted_.member)](const Result<bool>& swapped) {
     if (swapped.value_or(true)) return stand();
     // A request that was sent twice may have lost to a change that was made on top of it.
     read([this, stand, own](const Result<Register::Value>& found) {

@@ -18,7 +18,7 @@ class Change {
     std::function<void(Status)> done;
   };
 
-  Change(Context& context, MemberId member, std::optional<std::string> address, Hooks hooks);
+  Change(Context& context, Listing wanted, Hooks hooks);
 
   /// The member keeps a connection to it meanwhile.
   [[nodiscard]] std::optional<Listing> newcomer() const;
@@ -31,8 +31,7 @@ class Change {
   void end(Status outcome);
 
   Context& context_;
-  MemberId member_;
-  std::optional<std::string> address_;
+  Listing wanted_;
   Hooks hooks_;
   Instant began_;
   Timer timer_;

@@ -24,6 +24,7 @@ namespace {
 
 constexpr Duration kLongestPhase = 1500ms;
 constexpr Duration kWaitForLastVotes = 150ms;
+constexpr Duration kWaitForAnotherSite = 1s;
 
 }  // namespace
 
@@ -112,6 +113,7 @@ void Claim::count_votes() {
     return !votes_.contains(member) && context_.takes_part(member) && context_.is_prompt(member);
   };
   if (context_.now() - entered_ < kWaitForLastVotes && std::ranges::any_of(last.roster, is_due)) return;
+  if (context_.now() - entered_ < kWaitForAnotherSite && awaits_another_site()) return;
   const Holding own = claimant_.holding();
   if (!claimant_.may_follow_record()) return claimant_.on_lost("its copy is out of date");
   const MemberId other = last.other_holder(context_.self);
@@ -127,6 +129,16 @@ void Claim::count_votes() {
   if (!record) return claimant_.on_lost(record.error().message);
   record_ = *record;
   enter(Phase::kCopying);
+}
+
+bool Claim::awaits_another_site() const {
+  bool awaits = false;
+  for (const MemberId member : claimant_.pledge().record.roster) {
+    if (!context_.works_in_another_site(member)) continue;
+    if (votes_.contains(member) && votes_.at(member).is_live) return false;
+    awaits = awaits || (!votes_.contains(member) && context_.heard(member)->shards[topic_.shard].holding.is_live);
+  }
+  return awaits;
 }
 
 void Claim::on_copied() {

@@ -56,6 +56,8 @@ class Claim {
   bool heed(const Status& from_register);
   void ask_the_rest();
   void count_votes();
+  /// A member there has a live copy, and none such has voted.
+  [[nodiscard]] bool awaits_another_site() const;
   void count_notes();
   /// For one phase.
   [[nodiscard]] Duration patience() const;

@@ -33,12 +33,16 @@ Status check_votes(const Census& census, const Members& after, MemberId leaver) 
   const auto will_vote = [&](MemberId member) {
     return census.present.contains(member) && (census.present.at(member).has_caught_up || absent.empty());
   };
+  // Those that replace a lost site can catch up only once all of its members have been removed.
+  const auto may_vote = [&](MemberId member) {
+    return census.present.contains(leaver) ? will_vote(member) : census.present.contains(member);
+  };
   for (ShardId shard = 0; shard < kShards; ++shard) {
     const Record record = latest_record(census, shard);
     Members rest = record.roster;
     if (rest.size() > kCopies) rest.erase(leaver);
     if (is_majority(record.former, will_vote) && is_majority(record.roster, will_vote) &&
-        is_majority(rest, will_vote) && is_majority(after, will_vote))
+        is_majority(rest, will_vote) && is_majority(after, may_vote))
       continue;
     if (absent.empty()) return fail("an earlier change of members has yet to end. See `relaymesh group status`");
     return fail("too few members answer for the group to go on without member {}. Start member {} first", leaver,
@@ -63,20 +67,50 @@ Status check_holders(const Census& census, MemberId leaver) {
   return {};
 }
 
-Status check_room(const Census& census, const Members& before, const Members& after) {
-  const Placement now = place_shards(before, census.weights);
-  const Placement then = place_shards(after, census.weights);
+/// A majority may be mostly witnesses.
+Status check_keepers(const Census& census, const Members& after, MemberId leaver) {
+  const auto is_present = [&](MemberId member) { return census.present.contains(member); };
+  if (!is_present(leaver) || std::ranges::count_if(after, is_present) >= 2) return {};
+  return fail("without member {}, fewer than two that hold batches would answer. Start another first", leaver);
+}
+
+Status check_releases(const Census& census, const Directory& before, const Directory& after) {
+  if (!after.has_sites()) return {};
+  for (const MemberId member : after.members()) {
+    const bool is_new = !before.members().contains(member);
+    if (before.has_sites() && !is_new) continue;
+    if (census.outdated.contains(member))
+      return fail("member {} runs a release that knows no sites. Upgrade it first", member);
+    if (!is_new && !census.present.contains(member))
+      return fail("member {} does not answer, and may run a release that knows no sites. Start it first", member);
+  }
+  return {};
+}
+
+/// For each shard, who should have a copy.
+std::array<Members, kShards> keepers_by_shard(const Directory& directory, const Census& census) {
+  const Sites sites(directory);
+  const Placement placement = place_shards(directory.keepers(), census.weights, sites);
+  std::array<Members, kShards> keepers;
+  for (ShardId shard = 0; shard < kShards; ++shard) {
+    const std::span wanted = sites.copy_keepers(placement[shard]);
+    keepers[shard].insert(wanted.begin(), wanted.end());
+  }
+  return keepers;
+}
+
+Status check_room(const Census& census, const Directory& before, const Directory& after) {
+  const std::array<Members, kShards> now = keepers_by_shard(before, census);
+  const std::array<Members, kShards> then = keepers_by_shard(after, census);
+  const bool adds = after.members().size() > before.members().size();
   for (const auto& [member, present] : census.present) {
     // A full one takes no copies, and a newcomer may be the remedy.
-    if (present.health.is_full && before.contains(member) && after.size() > before.size()) continue;
-    const auto is_wanted = [id = member](const std::vector<MemberId>& order) {
-      return std::ranges::count(copy_keepers(order), id) > 0;
-    };
+    if (present.health.is_full && before.members().contains(member) && adds) continue;
     bool gains = false;
     uint64_t lacked = 0;  // With the copies that an earlier change has yet to give it.
     for (ShardId shard = 0; shard < kShards; ++shard) {
-      if (!is_wanted(then[shard]) || present.shards[shard].holding.exists) continue;
-      gains = gains || !is_wanted(now[shard]);
+      if (!then[shard].contains(member) || present.shards[shard].holding.exists) continue;
+      gains = gains || !now[shard].contains(member);
       lacked += batch_bytes(census, shard);
     }
     if (!gains || has_room_for_copies(present.free_bytes, lacked)) continue;
@@ -86,6 +120,13 @@ Status check_room(const Census& census, const Members& before, const Members& af
         member, ((lacked + kLeastRoomAfterCopies) >> 20) + 1, present.free_bytes >> 20);
   }
   return {};
+}
+
+bool is_site_name(std::string_view name) {
+  constexpr size_t kLongestName = 32;
+  return name.size() <= kLongestName && std::ranges::all_of(name, [](unsigned char letter) {
+           return std::isalnum(letter) != 0 || letter == '-' || letter == '_';
+         });
 }
 
 }  // namespace
@@ -104,28 +145,41 @@ Directory merged(Directory directory, const Directory& other) {
   return directory;
 }
 
-Result<Directory> changed(Directory directory, MemberId member, const std::optional<std::string>& address) {
+Result<Directory> changed(Directory directory, const Listing& wanted) {
+  const MemberId member = wanted.member;
   if (member == 0 || member > kMaxMembers) return fail("members are numbered from 1 to {}", kMaxMembers);
+  if (!is_site_name(wanted.site)) return fail("a site's name has up to 32 letters, digits, '-' and '_'");
+  const bool had_sites = directory.has_sites();
+  const size_t keepers_before = directory.keepers().size();
   Listing& listing = listing_of(directory, member);
-  if (address) {
-    listing = {member, *address, false, listing.version};
-  } else if (listing.version == 0 || listing.is_removed) {
-    return fail("the group has no member {}", member);
-  } else if (directory.members().size() <= kCopies) {
-    return fail("a group keeps {} members or more. Add another first", kCopies);
-  } else {
-    listing.is_removed = true;
-  }
+  const bool is_listed = listing.version != 0 && !listing.is_removed;
   ++listing.version;
+  if (wanted.is_removed) {
+    if (!is_listed) return fail("the group has no member {}", member);
+    listing.is_removed = true;
+  } else {
+    if (!is_listed) listing = {.member = member, .version = listing.version};
+    listing.address = wanted.address;
+    if (!wanted.site.empty()) listing.site = wanted.site;
+    listing.is_witness |= wanted.is_witness;
+    if (listing.site.empty() && (listing.is_witness || (had_sites && !is_listed)))
+      return fail("member {} must name its site", member);
+  }
+  if (directory.keepers().size() < std::min(keepers_before, kCopies))
+    return fail("a group keeps {} members or more, beside any witness. Add another first", kCopies);
   return directory;
 }
 
-Status check_change(const Census& census, const Members& before, const Members& after) {
-  for (const MemberId member : before) {
-    if (after.contains(member)) continue;
-    RM_TRY(check_votes(census, after, member));
+Status check_change(const Census& census, const Directory& before, const Directory& after) {
+  for (const MemberId member : before.members()) {
+    if (after.members().contains(member)) continue;
+    RM_TRY(check_votes(census, after.members(), member));
     RM_TRY(check_holders(census, member));
   }
+  for (const MemberId member : before.keepers()) {
+    if (!after.keepers().contains(member)) RM_TRY(check_keepers(census, after.keepers(), member));
+  }
+  RM_TRY(check_releases(census, before, after));
   return check_room(census, before, after);
 }
 

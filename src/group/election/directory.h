@@ -15,8 +15,8 @@ Listing& listing_of(Directory& directory, MemberId member);
 
 Directory merged(Directory directory, const Directory& other);
 
-/// Adds a member or changes its address, or with no address removes it.
-Result<Directory> changed(Directory directory, MemberId member, const std::optional<std::string>& address);
+/// As `Member::change_member`.
+Result<Directory> changed(Directory directory, const Listing& wanted);
 
 /// The group as one member sees it.
 struct Census {
@@ -24,9 +24,11 @@ struct Census {
   /// As last heard, for a shard that has no owner now.
   std::array<uint64_t, kShards> batch_bytes{};
   std::array<double, kShards> weights{};
+  Members outdated;  ///< They run a release that knows no sites.
 };
 
-/// Refuses a change of one member that would stop a shard, keep one stopped, or overfill a disk.
-Status check_change(const Census& census, const Members& before, const Members& after);
+/// Refuses a change of one member that would stop a shard, keep one stopped, or overfill a disk, and sites that a
+/// member would ignore.
+Status check_change(const Census& census, const Directory& before, const Directory& after);
 
 }  // namespace relaymesh::group

@@ -6,7 +6,7 @@
 
 namespace relaymesh::group {
 
-Placement place_shards(const Members& members, const std::array<double, kShards>& weights) {
+Placement place_shards(const Members& members, const std::array<double, kShards>& weights, const Sites& sites) {
   std::array<ShardId, kShards> heaviest_first{};
   std::iota(heaviest_first.begin(), heaviest_first.end(), ShardId{0});
   std::ranges::stable_sort(heaviest_first, std::greater(), [&](ShardId shard) { return weights[shard]; });
@@ -22,7 +22,8 @@ Placement place_shards(const Members& members, const std::array<double, kShards>
       std::vector<MemberId>& order = placement[shard];
       const MemberId owner = order.empty() ? 0 : order.front();
       const MemberId next = *std::ranges::min_element(members, {}, [&](MemberId member) {
-        return std::pair(std::ranges::count(order, member), load[member] + load_behind[{owner, member}]);
+        return std::tuple(std::ranges::count(order, member), sites.count_beside(member, order),
+                          load[member] + load_behind[{owner, member}]);
       });
       order.push_back(next);
       load[next] += std::max(weights[shard], least_weight);

@@ -1,21 +1,14 @@
 #pragma once
 
-#include <span>
-
-#include "group/types.h"
+#include "group/election/sites.h"
 
 namespace relaymesh::group {
 
 /// For each shard, all the members, from the one that should own it to the one least wanted for a copy. Each member
-/// gets about the same weight as owner, as second holder and as follower.
+/// gets about the same weight as owner, as second holder and as follower, and the sites take turns.
 using Placement = std::array<std::vector<MemberId>, kShards>;
 
-Placement place_shards(const Members& members, const std::array<double, kShards>& weights);
-
-/// Those of a shard's order who should have a copy.
-inline std::span<const MemberId> copy_keepers(const std::vector<MemberId>& order) {
-  return {order.data(), std::min(order.size(), kCopies)};
-}
+Placement place_shards(const Members& members, const std::array<double, kShards>& weights, const Sites& sites = {});
 
 /// Twice what the stores keep free, since batches go on arriving while the copies are made.
 inline constexpr uint64_t kLeastRoomAfterCopies = 256 << 20;

@@ -10,9 +10,17 @@ namespace relaymesh::group {
 BOOST_DESCRIBE_STRUCT(Pledge, (), (promise, record, stamp, copy))
 BOOST_DESCRIBE_STRUCT(Pledges, (), (self, directory, shards))
 
+template <>
+struct Extensions<Pledges> {
+  static void write(Writer& out, const Pledges& pledges) { Extensions<Directory>::write(out, pledges.directory); }
+  static void read(Reader& in, Pledges& pledges) { Extensions<Directory>::read(in, pledges.directory); }
+};
+
 namespace {
 
 constexpr std::string_view kMagic = "relaymesh group 1\n";
+/// So that a release which would ignore the sites does not start.
+constexpr std::string_view kMagicWithSites = "relaymesh group 2\n";
 
 }  // namespace
 
@@ -21,7 +29,8 @@ Result<Pledges> read_pledges(store::Disk& disk) {
   RM_ASSIGN(const uint64_t size, file->size());
   RM_ASSIGN(const Buffer bytes, disk.read_once(kPledgesName, 0, size));
   Reader in(bytes.view());
-  const bool has_magic = as_text(in.raw(kMagic.size())) == kMagic;
+  const std::string_view magic = as_text(in.raw(kMagic.size()));
+  const bool has_magic = magic == kMagic || magic == kMagicWithSites;
   const crypto::Digest digest = in.array<32>();
   const Buffer fields = bytes.slice(size - in.remaining());
   auto pledges = has_magic && digest == crypto::sha256(fields.view()) ? decode_fields<Pledges>(fields) : std::nullopt;
@@ -35,7 +44,8 @@ store::DiskStatus write_pledges(store::Disk& disk, const Pledges& pledges) {
   const Bytes fields = encode_fields(pledges);
   const crypto::Digest digest = crypto::sha256(fields);
   RM_ASSIGN(const store::FilePtr file, disk.create(draft));
-  RM_TRY(file->write(0, std::array{as_bytes(kMagic), ByteView(digest), ByteView(fields)}));
+  const std::string_view magic = pledges.directory.has_sites() ? kMagicWithSites : kMagic;
+  RM_TRY(file->write(0, std::array{as_bytes(magic), ByteView(digest), ByteView(fields)}));
   RM_TRY(file->sync());
   RM_TRY(disk.rename(draft, kPledgesName));
   return disk.sync_names();

@@ -1,5 +1,7 @@
 #include "lab/links/member_cuts.h"
 
+#include <deque>
+
 namespace relaymesh::lab {
 namespace {
 
@@ -7,20 +9,47 @@ constexpr Duration kTimeout = 1s;
 
 class CutNetwork final : public group::Network {
  public:
-  CutNetwork(std::unique_ptr<group::Network> network, std::span<const NodeSlot> members, const NodeSlot& self)
-      : network_(std::move(network)), members_(members), self_(self) {}
+  CutNetwork(std::unique_ptr<group::Network> network, Runtime& runtime, std::span<const NodeSlot> members,
+             uint32_t self, const Sites& sites)
+      : network_(std::move(network)),
+        runtime_(runtime),
+        members_(members),
+        self_(self),
+        sites_(sites),
+        timer_(runtime, [this] { send_due(); }) {}
 
   void set_members(const std::vector<group::Listing>& others) override { network_->set_members(others); }
   void send(group::MemberId to, group::Parcel message) override {
-    const bool is_cut = self_.cut || (to - 1U < members_.size() && members_[to - 1].cut);
-    if (!is_cut) network_->send(to, std::move(message));
+    const bool is_near = sites_.site_of(to) == sites_.site_of(self_);
+    const bool is_cut = members_[self_ - 1].cut;
+    const bool other_is_cut = to - 1U < members_.size() && members_[to - 1].cut;
+    if (is_near && sites_.count != 0 ? is_cut != other_is_cut : is_cut || other_is_cut) return;
+    if (is_near || sites_.latency_ms == 0) return network_->send(to, std::move(message));
+    on_the_way_.push_back({runtime_.now() + from_ms(sites_.latency_ms), to, std::move(message)});
+    timer_.set_by(on_the_way_.front().due);
   }
   [[nodiscard]] Duration wait_to_send(group::MemberId to) const override { return network_->wait_to_send(to); }
 
  private:
+  struct Delayed {
+    Instant due;
+    group::MemberId to = 0;
+    group::Parcel message;
+  };
+
+  void send_due() {
+    for (; !on_the_way_.empty() && on_the_way_.front().due <= runtime_.now(); on_the_way_.pop_front())
+      network_->send(on_the_way_.front().to, std::move(on_the_way_.front().message));
+    if (!on_the_way_.empty()) timer_.set_by(on_the_way_.front().due);
+  }
+
   std::unique_ptr<group::Network> network_;
+  Runtime& runtime_;
   std::span<const NodeSlot> members_;
-  const NodeSlot& self_;
+  uint32_t self_;
+  Sites sites_;
+  std::deque<Delayed> on_the_way_;
+  Timer timer_;
 };
 
 class CutRegister final : public group::Register {
@@ -51,9 +80,10 @@ class CutRegister final : public group::Register {
 
 }  // namespace
 
-std::unique_ptr<group::Network> with_cuts(std::unique_ptr<group::Network> network, const Board& board, NodeId first,
-                                          const NodeSlot& self) {
-  return std::make_unique<CutNetwork>(std::move(network), board.nodes().subspan(index(first)), self);
+std::unique_ptr<group::Network> with_cuts(std::unique_ptr<group::Network> network, Runtime& runtime, const Board& board,
+                                          NodeId slot, uint32_t member, const Sites& sites) {
+  return std::make_unique<CutNetwork>(std::move(network), runtime, board.nodes().subspan(index(slot) + 1 - member),
+                                      member, sites);
 }
 
 std::unique_ptr<group::Register> with_cuts(std::unique_ptr<group::Register> shared, Runtime& runtime,

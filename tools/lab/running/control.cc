@@ -39,8 +39,8 @@ void answer_when_serving(Mesh& mesh, const io::HttpExchangePtr& exchange, const 
 
 void apply_fault(Mesh& mesh, const io::HttpExchangePtr& exchange) {
   auto query = exchange->request().query;
-  const Result<Fault> fault =
-      parse_fault(mesh.network(), query["action"], query["target"], query["arg"], mesh.options().members);
+  const Result<Fault> fault = parse_fault(mesh.network(), query["action"], query["target"], query["arg"],
+                                          mesh.options().members, mesh.options().sites);
   if (!fault) return exchange->respond(plain(400, fault.error().message));
   // Or a node that has only just ended would not be started.
   mesh.reap();

@@ -115,8 +115,7 @@ class Harness {
       return endpoint;
     };
     const auto cut_from_members = [this](std::unique_ptr<group::Network> network) {
-      return with_cuts(std::move(network), board_, static_cast<NodeId>(index(options_.slot) + 1 - options_.member),
-                       *slot_);
+      return with_cuts(std::move(network), loop_, board_, options_.slot, options_.member, options_.sites);
     };
     const auto cut_from_etcd = [this](std::unique_ptr<group::Register> etcd) {
       return with_cuts(std::move(etcd), loop_, *slot_);

@@ -5,6 +5,7 @@
 
 #include "base/ids.h"
 #include "base/result.h"
+#include "lab/sites.h"
 
 namespace relaymesh::lab {
 
@@ -16,6 +17,7 @@ struct NodeOptions {
   Role role = Role::kRelay;
   NodeId slot{};
   uint32_t member = 0;
+  Sites sites;
   std::filesystem::path settings_file;
   /// The map that the lab started with.
   std::filesystem::path map_file;

@@ -91,8 +91,11 @@ Status Processes::start(NodeId slot) {
   std::vector<std::string> words{
       program_, "node",          std::string(kRoleNames[static_cast<size_t>(berth.role)]), berth.settings_file(),
       "--map",  layout_.map_file};
-  words.insert(words.end(), {fmt::format("--slot={}", index(slot)), fmt::format("--member={}", berth.member),
-                             fmt::format("--copies={}", options_.copies)});
+  words.insert(words.end(),
+               {fmt::format("--slot={}", index(slot)), fmt::format("--member={}", berth.member),
+                fmt::format("--copies={}", options_.copies), fmt::format("--sites={}", options_.sites.count),
+                fmt::format("--witness={}", options_.sites.witness),
+                fmt::format("--site-latency-ms={}", options_.sites.latency_ms)});
   RM_ASSIGN(entry.pid, spawn(std::move(words), berth.log_file(), inherited_));
   entry.running = true;
   return {};
@@ -103,7 +106,10 @@ Status Processes::create_group(NodeId bank) {
   const Berth& founder = layout_.berth(members.front());
   std::vector<std::string> words{program_.parent_path() / "relaymesh", "group", "create", founder.settings_file()};
   for (const NodeId slot : members) {
-    words.push_back(fmt::format("--member={}={}", layout_.berth(slot).member, layout_.berth(slot).group_address));
+    const Berth& berth = layout_.berth(slot);
+    words.push_back(fmt::format("--{}={}={}", berth.member == options_.sites.witness ? "witness" : "member",
+                                berth.member, berth.group_address));
+    if (options_.sites.count != 0) words.back() += fmt::format("@{}", options_.sites.site_of(berth.member));
   }
   RM_ASSIGN(const pid_t pid, spawn(std::move(words), founder.log_file(), inherited_));
   int status = 0;

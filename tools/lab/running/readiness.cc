@@ -85,9 +85,15 @@ Obstacle unready_session(const json::value& status) {
 
 /// The founder begins with every shard, and hands them on once the others have joined.
 Obstacle unsettled_group(uint32_t members, const json::value& group) {
+  const json::array& sites = group.at("sites").as_array();
+  if (std::ranges::any_of(sites, [](const json::value& site) { return site.at("state") != "up"; }))
+    return "a site has yet to catch up";
   std::set<int64_t> owners;
   for (const json::value& shard : group.at("shards").as_array()) {
     if (shard.at("copies").to_number<uint32_t>() < std::min(members, 2U)) return "a group lacks a shard's second copy";
+    if (!sites.empty() && (shard.at("copies") != shard.at("wanted_copies") ||
+                           shard.at("roster").as_array().size() != group.at("members").as_array().size()))
+      return "a site lacks a copy or a vote";
     owners.insert(shard.at("owner").to_number<int64_t>());
   }
   return owners.size() >= std::min<size_t>(members, group.at("shards").as_array().size()) ? ""
@@ -134,7 +140,7 @@ Result<std::vector<Optimum>> make_ready(Mesh& mesh) {
   }));
   for (const auto& gateway : gateways) {
     if (const uint32_t members = mesh.options().members; members != 0) {
-      const auto look = std::bind_front(unsettled_group, members);
+      const auto look = std::bind_front(unsettled_group, mesh.options().sites.witness != 0 ? members - 1 : members);
       RM_TRY(wait_for(mesh, kPatience, [&] { return ask(mesh, gateway.second, "/v1/group", look); }));
     }
     RM_TRY(wait_for(mesh, kPatience, [&] { return ask(mesh, gateway.second, "/v1/sessions", unready_session); }));

@@ -1,0 +1,47 @@
+#include "group/site_report.h"
+
+namespace relaymesh::group {
+namespace {
+
+SiteState state_of(const Context& context, const Sites::Site& site, const GroupReport& report) {
+  if (std::ranges::none_of(site.members,
+                           [&](MemberId member) { return member == context.self || context.heard(member) != nullptr; }))
+    return SiteState::kLost;
+  const bool votes = std::ranges::any_of(site.members, [&](MemberId member) { return context.takes_part(member); });
+  const bool only_votes =
+      std::ranges::all_of(site.members, [&](MemberId member) { return context.sites.is_witness(member); });
+  const bool is_left_out = !only_votes && std::ranges::any_of(report.shards, [&](const ShardReport& shard) {
+    return !context.sites.spans(shard.record) && context.sites.are_apart(shard.record.owner, *site.members.begin());
+  });
+  return votes && !is_left_out ? SiteState::kUp : SiteState::kCatchingUp;
+}
+
+std::string find_problem(const Context& context, const GroupReport& report) {
+  if (std::string weakness = context.sites.weakness(); !weakness.empty()) return weakness;
+  for (const SiteReport& site : report.sites) {
+    if (site.state == SiteState::kLost) return fmt::format("site {} is lost", site.name);
+    if (site.state == SiteState::kCatchingUp)
+      return fmt::format("site {} counts as lost until it has caught up", site.name);
+  }
+  for (const ShardReport& shard : report.shards) {
+    for (const Sites::Site& site : context.sites.all()) {
+      const auto is_left = [&](MemberId member) {
+        return context.takes_part(member) && !site.members.contains(member);
+      };
+      if (!is_majority(shard.record.roster, is_left) || !is_majority(shard.record.former, is_left))
+        return fmt::format("too few members outside site {} can vote", site.name);
+    }
+    if (shard.copies < shard.wanted_copies) return "a shard lacks a copy";
+  }
+  return "";
+}
+
+}  // namespace
+
+void report_sites(const Context& context, GroupReport& report) {
+  for (const Sites::Site& site : context.sites.all())
+    report.sites.push_back({site.name, state_of(context, site, report)});
+  if (!report.sites.empty()) report.site_problem = find_problem(context, report);
+}
+
+}  // namespace relaymesh::group

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "group/context.h"
+#include "group/member.h"
+
+namespace relaymesh::group {
+
+/// Fills in the report's sites and `site_problem`, from its shards.
+void report_sites(const Context& context, GroupReport& report);
+
+}  // namespace relaymesh::group
