@@ -14,10 +14,9 @@ constexpr Duration kOutOfTouchAfter = 10s;
 constexpr size_t kMostTroublesLogged = 16;
 /// Each takes a quarter of a millisecond of CPU.
 constexpr double kHellosPerSecond = 10;
-/// A repair can make tens of megabytes whole at once, and every socket would overflow while the core took them all.
-constexpr size_t kMostDeliveredInATurn = 512 * 1024;
-/// A frame is about as much work as so many of its bytes.
-constexpr size_t kFrameWorkBytes = 2048;
+/// Of the core's time, for one link's frames. Their size says little: a small forged one can cost a signature's check,
+/// and every other link waits for the turn to end.
+constexpr Duration kMostWorkInATurn = 500us;
 
 }  // namespace
 
@@ -32,7 +31,7 @@ LinkKeeper::LinkKeeper(LinkCommons& commons, NodeId id, wire::Member member, Lin
       hellos_(kHellosPerSecond, 2 * kHellosPerSecond),
       renewal_(commons.loop, [this] { ask_for_renewal(); }),
       down_since_(commons.loop.now()),
-      wake_(commons.loop, [this] { deliver(kMostDeliveredInATurn); }) {}
+      wake_(commons.loop, [this] { deliver(kMostWorkInATurn); }) {}
 
 LinkKeeper::~LinkKeeper() {
   if (link_) link_->path().send(link_->connection().close(commons_.loop.now()));
@@ -66,15 +65,16 @@ void LinkKeeper::take(const Arrival& arrival, const Flow& flow) {
     }
   }
   if (has_newest) link_->follow(flow);
-  deliver(kMostDeliveredInATurn);
+  deliver(kMostWorkInATurn);
 }
 
-void LinkKeeper::deliver(size_t most_bytes) {
-  while (link_ && delivered_bytes_ < most_bytes) {
+void LinkKeeper::deliver(Duration most_work) {
+  while (link_ && work_in_turn_ < most_work) {
     Buffer frame = link_->connection().take_frame();
     if (frame.empty()) break;
-    delivered_bytes_ += frame.size() + kFrameWorkBytes;
+    const Instant began = commons_.loop.now();
     commons_.listener->on_frame(id_, std::move(frame));
+    work_in_turn_ += commons_.loop.now() - began;
   }
   flush_soon();
 }
@@ -100,12 +100,12 @@ void LinkKeeper::flush_soon() {
 
 void LinkKeeper::flush() {
   flush_due_ = false;
-  delivered_bytes_ = 0;
+  work_in_turn_ = {};
   dialler_.check_socket();
   if (link_) link_->transmit();
   // The neighbour may close the link as soon as its frames are acknowledged.
   if (const auto ending = link_ ? link_->connection().ending() : std::nullopt) {
-    if (!ending->malformed) deliver(SIZE_MAX);
+    if (!ending->malformed) deliver(Duration::max());
     if (link_) end_link(*ending);
   }
   if (!link_) return announce_loss(wire::LinkLoss::kClosed);

@@ -86,8 +86,8 @@ class LinkKeeper final : private Dialler::Owner {
   void on_dial_sent(size_t ip_bytes) override { account_.sent_ip_bytes += ip_bytes; }
 
   void take(const Arrival& arrival, const Flow& flow);
-  /// Gives the core frames, until it has had so much in this turn.
-  void deliver(size_t most_bytes);
+  /// Gives the core frames, until it has spent so long on them in this turn.
+  void deliver(Duration most_work);
   void flush_soon();
   void flush();
   void follow_silence(bool silent);
@@ -146,7 +146,7 @@ class LinkKeeper final : private Dialler::Owner {
   std::set<std::string> logged_troubles_;
   std::string refusal_;
   uint64_t own_drops_ = 0;
-  size_t delivered_bytes_ = 0;
+  Duration work_in_turn_{};
   bool flush_due_ = false;
   Instant wake_at_;
   Timer wake_;

@@ -46,6 +46,7 @@ void TestNode::on_link_down(NodeId neighbour, wire::LinkLoss loss) {
 void TestNode::on_frame(NodeId neighbour, Buffer frame) {
   EXPECT_TRUE(up[neighbour]);
   frames.push_back(std::move(frame));
+  if (work) work(neighbour);
 }
 
 void TestNode::on_member(NodeId neighbour, wire::Member member, wire::MemberLink state) {

@@ -45,6 +45,8 @@ class TestNode final : public wire::LinkListener {
   std::vector<wire::LinkLoss> losses;
   std::vector<Buffer> frames;
   int writable_calls = 0;
+  /// What the core does with each frame.
+  std::function<void(NodeId)> work;
   Underlay underlay;
   std::unique_ptr<UdpLinks> links;
 };

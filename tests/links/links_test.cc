@@ -79,6 +79,18 @@ TEST_P(Links, AStalledNeighbourHoldsBackOnlyItsOwnLink) {
   EXPECT_TRUE(until([&] { return a->writable_calls > 0 && b->frames.size() == sent; }));
 }
 
+TEST_P(Links, SmallFramesThatAreMuchWorkKeepNoOtherLinkWaiting) {
+  std::optional<size_t> place;
+  b->work = [&](NodeId from) {
+    if (from == kC) return void(place = b->frames.size());
+    if (b->frames.size() == 1) c->links->send(kB, frame_of(noise(50, 2), 50));
+    std::this_thread::sleep_for(1ms);
+  };
+  for (int i = 0; i < 200; ++i) a->links->send(kB, frame_of(noise(100, 1), 100));
+  ASSERT_TRUE(until([&] { return b->frames.size() == 201; }));
+  EXPECT_LT(place, 20);
+}
+
 TEST_P(Links, GiveUpANeighbourRatherThanQueueWithoutBound) {
   b->underlay.deaf = true;
   const Buffer bytes = noise(1'000'000, 1);
