@@ -121,6 +121,10 @@ void Dialler::begin_attempt() {
 
 bool Dialler::is_unanswered() const { return waiting_since_ && commons_.loop.now() > *waiting_since_ + kResendAfter; }
 
+void Dialler::presume_unanswered() {
+  if (dialling_) waiting_since_ = Instant();
+}
+
 void Dialler::send_hello(const Handshake& hello, const crypto::Ephemeral& ephemeral, Duration delay) {
   if (!attempt_) return;
   attempt_->said = hello;

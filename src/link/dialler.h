@@ -49,6 +49,8 @@ class Dialler {
 
   /// Whether a dial has had time for an answer, and none has failed in any other way since.
   [[nodiscard]] bool is_unanswered() const;
+  /// The last link ended with no sign that the neighbour has gone, so that holds from now.
+  void presume_unanswered();
   [[nodiscard]] Attempt* attempt() { return attempt_ ? &*attempt_ : nullptr; }
   /// Goes on with a hello, at once or after `delay`.
   void send_hello(const Handshake& hello, const crypto::Ephemeral& ephemeral, Duration delay);

@@ -139,7 +139,9 @@ void LinkKeeper::close(std::string_view reason) {
 
 void LinkKeeper::end_link(const Connection::Ending& ending) {
   if (ending.malformed) ++commons_.statistics.malformed_frames;
+  const bool may_have_stalled = !ending.malformed && !link_->connection().refused(commons_.loop.now());
   drop_link(ending.reason);
+  if (may_have_stalled) dialler_.presume_unanswered();
   if (ending.close) step_down(ending.close->succession);
 }
 

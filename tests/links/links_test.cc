@@ -97,6 +97,7 @@ TEST_P(Links, GiveUpANeighbourRatherThanQueueWithoutBound) {
   for (int i = 0; i < 100; ++i) a->links->send(kB, frame_of(bytes, 40));
   EXPECT_TRUE(until([&] { return !a->losses.empty(); }));
   EXPECT_LT(a->underlay.sent_bytes, 20'000'000);
+  EXPECT_TRUE(a->links->measures(kB).dials_unanswered) << "nothing shows that it has gone";
 }
 
 TEST_P(Links, AShaperMayUseItsSocketsAfterTheLinksAreGone) {
@@ -161,6 +162,7 @@ TEST_P(Links, AKilledNeighbourIsFoundByIcmpAndCostsTheOtherLinksNothing) {
     return !a->up[kB];
   }));
   EXPECT_THAT(a->report(kB).trouble, HasSubstr("nothing listens"));
+  EXPECT_FALSE(a->links->measures(kB).dials_unanswered);
   EXPECT_TRUE(until([&] { return c->frames.size() == sent; }));
   EXPECT_EQ(a->losses.size(), 1);
   b = mesh.start(kB);

@@ -105,6 +105,7 @@ class Connection {
   [[nodiscard]] const std::optional<Ending>& ending() const { return ending_; }
   [[nodiscard]] wire::LinkMeasures measures(Instant now) const;
   [[nodiscard]] bool silent(Instant now) const { return liveness_.silent(now); }
+  [[nodiscard]] bool refused(Instant now) const { return liveness_.refused(now); }
   [[nodiscard]] double share_of_rented_rate() const { return rate_.share(); }
   [[nodiscard]] bool policed() const { return rate_.policed(); }
   [[nodiscard]] const PathMtu& mtu() const { return mtu_; }

@@ -56,9 +56,12 @@ Duration Liveness::silent_for(Instant now) const {
 
 bool Liveness::silent(Instant now) const { return pings_ >= kLeastPingsForSilence && silent_for(now) >= kSilentAfter; }
 
+bool Liveness::refused(Instant now) const {
+  return refusals_ >= 2 && pings_ >= 3 && std::min(now, read_until_) >= refusals_believed_;
+}
+
 std::optional<std::string_view> Liveness::verdict(Instant now) const {
-  if (refusals_ >= 2 && pings_ >= 3 && std::min(now, read_until_) >= refusals_believed_)
-    return "nothing listens on its port";
+  if (refused(now)) return "nothing listens on its port";
   // Until then, what the link holds is still of use to a neighbour that was only paused.
   if (pings_ >= kLeastPingsToGiveUp && silent_for(now) >= wire::kLongestLateness) return "it has not answered for 30 s";
   return std::nullopt;

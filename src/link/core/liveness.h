@@ -29,6 +29,7 @@ class Liveness {
   [[nodiscard]] Duration silent_for(Instant now) const;
   /// Whether the link's owner should look for another way.
   [[nodiscard]] bool silent(Instant now) const;
+  [[nodiscard]] bool refused(Instant now) const;
   /// Why the link is lost, if it is. That is only ever just after `ping_at()`.
   [[nodiscard]] std::optional<std::string_view> verdict(Instant now) const;
 

@@ -96,7 +96,21 @@ void Saboteur::note(const Fault& fault, bool on_link, uint32_t place) {
 }
 
 void Saboteur::end_spell(const SpellKey& key) {
-  if (const auto open = open_spells_.extract(key)) spells_[open.mapped()].until_ms = board_.now_ms();
+  const auto open = open_spells_.extract(key);
+  if (!open) return;
+  spells_[open.mapped()].until_ms = board_.now_ms();
+  const auto& [on_link, place, ending] = key;
+  if (!on_link && ending == Action::kStart) prolong_while_starting(open.mapped(), static_cast<NodeId>(place));
+}
+
+void Saboteur::prolong_while_starting(size_t spell, NodeId slot) {
+  constexpr Duration kLookEvery = 100ms;
+  const auto look = [this, spell, slot] {
+    if (!layout_.berth(slot).local || !processes_.running(slot) || board_.node(slot).stage != Stage::kStarting) return;
+    spells_[spell].until_ms = board_.now_ms();
+    prolong_while_starting(spell, slot);
+  };
+  runtime_.schedule(runtime_.now() + kLookEvery, lifetime_.guard(look));
 }
 
 void Saboteur::on_exit(NodeId slot) { note({Action::kKill}, false, index(slot)); }

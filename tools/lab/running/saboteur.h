@@ -39,6 +39,8 @@ class Saboteur {
   static void set_switches(const Fault& fault, Switches& switches);
   void note(const Fault& fault, bool on_link, uint32_t place);
   void end_spell(const SpellKey& key);
+  /// On a busy machine a process takes seconds to start, and is as good as dead until it has.
+  void prolong_while_starting(size_t spell, NodeId slot);
   Result<std::vector<NodeId>> pursue(const Fault& fault, SessionIndex session);
   Status move(Pursuit& pursuit, std::vector<NodeId> victims);
   [[nodiscard]] std::vector<NodeId> pick_victims(SessionIndex session) const;
@@ -55,6 +57,7 @@ class Saboteur {
   std::map<SpellKey, size_t> open_spells_;
   std::vector<Spell> spells_;
   Timer follow_timer_;
+  Lifetime lifetime_;
 };
 
 }  // namespace relaymesh::lab
