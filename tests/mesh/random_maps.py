@@ -4,7 +4,7 @@
 On each map a bank offers five batches a second with no wait, through four phases: an attacker that moves among z
 relays, the same with any number of others starved, lasting failures, and the repair. The judge is a search of its own.
 
-    tests/mesh/random_maps.py FIRST_SEED COUNT [--jobs N]
+    tests/mesh/random_maps.py FIRST_SEED COUNT [--jobs N] [--unstarved]
 """
 
 import argparse
@@ -22,7 +22,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from functools import cache
-from itertools import combinations, count
+from itertools import combinations, count, repeat
 from pathlib import Path
 
 from fixture import Lab, Workload, eventually, relaymesh
@@ -31,7 +31,8 @@ from fixture import Lab, Workload, eventually, relaymesh
 TO_NOTICE_S = 3
 TO_RECOVER_S = 2
 LONGEST_STALL_S = 10
-TO_REFUSE_S = 23  # In a congested mesh.
+TO_REFUSE_S = TO_NOTICE_S + LONGEST_STALL_S
+TO_REFUSE_IF_CONGESTED_S = TO_REFUSE_S + 10
 
 LONGEST_GAP_S = 8
 ATTACKS = ("flip", "forge", "drop", "selective-drop", "delay", "lie", "replay", "rumour")
@@ -114,8 +115,9 @@ def judge(network: Map, faults: list[Fault], offers: list[Offer]) -> Iterator[st
         if offer.status in (200, 202):
             is_right = offer.word == "peer_down" or not must_refuse(out_since(offer.start - TO_NOTICE_S, offer))
         elif offer.word == "checking_routes":
+            was_starved = any(fault.action == "pause" and fault.end < offer.start for fault in faults)
             is_right = network.may_refuse({fault.relay for fault in recent}) and not must_refuse(
-                out_since(offer.start - TO_REFUSE_S, offer))
+                out_since(offer.start - (TO_REFUSE_IF_CONGESTED_S if was_starved else TO_REFUSE_S), offer))
         else:
             grave = [fault for fault in recent if fault.action not in ("pause", "cut")
                      or min(fault.end, offer.end) - fault.start >= LONGEST_STALL_S]
@@ -135,14 +137,15 @@ class Trial:
         self._began = time.monotonic()
         self._is_over = threading.Event()
 
-    def run(self) -> None:
+    def run(self, starves: bool) -> None:
         self._sender.send("b", "first", b"")
         with ThreadPoolExecutor(1 + len(self._network.relays)) as threads:
             bank = threads.submit(self._offer)
             try:
                 self._attack(self._network.relays, self._now() + 5)
-                self._attack_and_starve(threads, self._now() + 2 * LONGEST_GAP_S)
-                self._fail_for(TO_REFUSE_S + 1)
+                if starves:
+                    self._attack_and_starve(threads, self._now() + 2 * LONGEST_GAP_S)
+                self._fail_for(TO_REFUSE_IF_CONGESTED_S + 1)
                 time.sleep(TO_RECOVER_S + 1)
             finally:
                 self._is_over.set()
@@ -220,7 +223,7 @@ class Trial:
             self._end(fault)
 
 
-def play(seed: int) -> tuple[Counter[int], list[str]]:
+def play(seed: int, starves: bool) -> tuple[Counter[int], list[str]]:
     """Returns how often each status came, and what was wrong. The logs of a run that fails are kept."""
     chance = random.Random(seed)
     network = Map.draw(chance)
@@ -229,7 +232,7 @@ def play(seed: int) -> tuple[Counter[int], list[str]]:
     relaymesh("lab", "up", network.workload(chance).write(folder / "network"), "--dir", lab.dir)
     try:
         trial = Trial(lab, network, chance)
-        trial.run()
+        trial.run(starves)
     finally:
         lab.down()
     wrong = list(judge(network, trial.faults, trial.offers))
@@ -246,9 +249,10 @@ def main() -> int:
     parser.add_argument("first", type=int)
     parser.add_argument("count", type=int)
     parser.add_argument("--jobs", type=int, default=4)
+    parser.add_argument("--unstarved", action="store_true", help="starve no relay, so that a 422 is due 10 s sooner")
     args = parser.parse_args()
     with ThreadPoolExecutor(args.jobs) as threads:
-        results = list(threads.map(play, range(args.first, args.first + args.count)))
+        results = list(threads.map(play, range(args.first, args.first + args.count), repeat(not args.unstarved)))
     statuses: Counter[int] = sum((counted for counted, _ in results), Counter())
     failed = sum(bool(wrong) for _, wrong in results)
     print(f"{failed} of {args.count} maps had a wrong answer. By status: {dict(sorted(statuses.items()))}")

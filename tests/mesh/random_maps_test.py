@@ -22,5 +22,9 @@ class JudgeTest(unittest.TestCase):
 
     def test_a_silence_is_doubted_and_then_refused_until_it_ends(self) -> None:
         faults = Fault("kill", "p", 0), Fault("pause", "q", 0, 30)
-        self.assertEqual([lawful_at(at, *faults) for at in (2, 4, 11, 24, 33)],
+        self.assertEqual([lawful_at(at, *faults) for at in (2, 4, 11, 14, 33)],
                          [{202, 503}, {503}, {503, 422}, {422}, {202}])
+
+    def test_only_after_starvation_may_the_refusal_come_later(self) -> None:
+        faults = Fault("pause", "r", -5, -1), Fault("kill", "p", 0), Fault("pause", "q", 0, 30)
+        self.assertEqual([lawful_at(at, *faults) for at in (14, 24)], [{503, 422}, {422}])
