@@ -5,7 +5,7 @@
 #include <sys/mman.h>
 
 #include "bank/client/file_names.h"
-#include "bank/fake_gateway.h"
+#include "bank/dispatcher_fixture.h"
 #include "bank/folder_contents.h"
 #include "bank/folders/collector.h"
 #include "bank/folders/drop_folder.h"
@@ -93,6 +93,25 @@ TEST_F(RareInOutbox, AFilePassesNoneThatBecameReadyBeforeItInTheMiddleOfAnyLook)
     ASSERT_GE(names.size(), 2);
     EXPECT_EQ(names.front(), "a") << "in look " << look;
   }
+}
+
+using RareInSending = DispatcherTest;
+
+TEST_F(RareInSending, ADoubtOutlastsARestartBetweenTwoOfItsFiles) {
+  gateway_.receipted = 0;
+  // Files of one name never share a group.
+  for (const char* text : {"monday", "tuesday"}) {
+    drop("daily", text);
+    ASSERT_TRUE(step());
+  }
+  ASSERT_EQ(std::exchange(gateway_.outbox, {}).size(), 2);
+  gateway_.epoch = gateway_.peer_epoch = "second";
+  for (const size_t held : {1, 2}) {
+    restart();
+    ASSERT_TRUE(dispatcher_->step(0s));
+    EXPECT_EQ(in("failed").size(), held);
+  }
+  EXPECT_THAT(gateway_.outbox, IsEmpty());
 }
 
 class RareInInbox : public ::testing::Test {
