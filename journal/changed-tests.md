@@ -63,15 +63,61 @@ None of these found a bug in the product.
 Hedging helps little if every copy of a lone small batch is dropped, since no receiver knows to ask. On five routes of 20 ms, with both of the plan's relays dropping, such a batch took 0.70 to 0.89 s, and 0.86 to 0.94 s with hedging off.
 A batch of which one stripe arrived took 0.19 s, against 0.67.
 
+## A second check, with planted faults
+
+Another model, which wrote none of the changes, put one fault at a time into a copy of the program.
+
+### The hot folders, from 71352cd to 3cb14b2
+
+**They had become weaker, and are strict again but for two races.** Over a hundred cases went with the guessing, and some had also guarded rules that stayed. `bank_test` caught 23 of 37 faults.
+
+| Faults that passed | Now caught by |
+|---|---|
+| A marked file goes while it is open for writing. A failed move loses the marker. A write that changes no byte does not put off settling. A write through a mapping is never seen | `RareInOutbox` |
+| No second look, so a file passes one that was ready first. The test with two writing threads passed without that rule | The same, with the race made to happen |
+| Deleting a held file collects it. A held file comes into view when the cursor goes. Removing collects nothing once the inbox has been copied. A staged file that is tidied away never comes | `RareInInbox` |
+| The inbox is replaced during a look. A crash comes between making a new inbox and saving the doubt. Both matter only under `--collect removed` | Nothing |
+| Three that leave out a sync | Nothing, since no test cuts the power under the folders |
+
+The tests on real processes were read, and not run against those faults. They keep their workloads and assertions, but for the order of arrival, which was given up.
+
+### The simulator's checkers
+
+**As strict.** Each fault failed the checker that was meant for it. With none, the first 60 seeds passed.
+
+| Fault | Checker | Seeds that failed |
+|---|---|---|
+| `422` after 8 s of silence, or after 15 s | `cut_timing` | 13 and 14 of 60 |
+| A dead relay counts as a stall | `cut_timing` | 14 of 60 |
+| Batches are accepted in doubt | `cut_timing` | 27 of 60 |
+| Data is sent in doubt | `restraint` | 10 of 60 |
+| A mixer tops up with what a bad relay repeats | `containment` | 1 of 300, which is little margin |
+| A mixer drops its late inputs | `carriage`, with its new excuse for a link that was down | 11 of 100 |
+
+### The deadline of `random_maps.py`
+
+**It had become weaker.** It allowed 23 s for every `422`, which the manual allows only in a congested mesh. A gateway that waits 15 s in place of 10 passed 6 maps of 6.
+The judge now gives 13 s unless a relay was starved before, and `--unstarved` leaves that phase out. That gateway then fails 3 of the 6, and the real one passed 36 of 36.
+
+### Later changes
+
+| Commit | Verdict |
+|---|---|
+| 011caf6, a member's lost run | Stricter, by reading |
+| db972b7, a restored receiver's remnants | As strict, by reading. The old assertion demanded the loss |
+| 77e1752, who vouches for a lost file | As strict for the new contract, with one more case. Six of seven faults were caught. The seventh forgot a doubt at a restart, and `RareInSending` now catches it |
+
 ## A member's lost run
 
 `BillTest.AndThoughThatMemberRunsAgainOnAnEmptyDisk` expected only a note for the run that a backup had replaced. It now expects that run to be missing, which is stricter.
+
 ## A restored receiver's remnants
 
 | Test | Was | Is |
 |---|---|---|
 | `Vault.ASendersVolumesJoinAnOldInboxToItsChainUnlessOneIsDamaged` | Expected the loss: `410` for a batch within its retention | Expects the skip, and that the batch is still read |
 | `Vault.AnOldDiskMovesItsReceiptsThereAFewInEachTurn` | Waited for the store to have under 10 names | The remnant's names count too, so for a receiver it waits for the refill, and expects under 10 in the chain. The limit for each turn is the same |
+
 ## [Who vouches for a lost file](who-vouches-for-a-lost-file.md)
 
 | Test | Change |
