@@ -110,7 +110,9 @@ class ManyTest(TwoBanks):
         encoded.set_boundary("frontier")
         for body in (whole[:-6], whole + b"more", whole.replace(b"\r\n", b"\n"), multipart([]), bytes(encoded),
                      multipart([good, ("Content-Type: text/plain", b"no id")]),
-                     multipart([good, ('Content-Disposition: form-data; filename="a%22b"', b"")]),
+                     *(multipart([good, (f"Content-Disposition: form-data; filename={name}", b"")])
+                       for name in ('"a%22b"', "pay 1.xml", "Zürich", "q(1)", '"=?utf-8?B?YQ==?="', '"a"b"',
+                                    "a; filename=b")),
                      multipart([good, ("Batch-Id: long\r\nContent-Length: 1", b"22")]),
                      multipart([good, ("Batch-Id: a\r\nBatch-Id: b", b"")]),
                      multipart([good, ("Batch-Id: a\r\nAfter: good", b"")]),

@@ -30,11 +30,20 @@ std::optional<std::string> id_of(const io::HttpHeaders& headers) {
   const std::string_view disposition = headers.find("Content-Disposition").value_or("");
   // Clients escape a file's name in several ways, which cannot be told apart.
   if (disposition.find_first_of("%\\") != std::string_view::npos) return std::nullopt;
-  const size_t parameters = std::min(disposition.find(';'), disposition.size());
-  for (const auto& [name, value] : boost::beast::http::param_list(disposition.substr(parameters))) {
-    if (boost::beast::iequals(name, "filename")) return std::string(value);
+  std::optional<std::string> id;
+  // The parser stops without a word at what it cannot read, so what it has read must add up to the whole.
+  const std::string_view parameters = disposition.substr(std::min(disposition.find(';'), disposition.size()));
+  const auto letters_in = [](std::string_view text) {
+    return std::ranges::count_if(text, [](char c) { return c != ' ' && c != ';' && c != '=' && c != '"'; });
+  };
+  auto unread = letters_in(parameters);
+  for (const auto& [name, value] : boost::beast::http::param_list(parameters)) {
+    unread -= letters_in(name) + letters_in(value);
+    if (!boost::beast::iequals(name.substr(0, 8), "filename")) continue;
+    if (id || name.size() > 8 || value.starts_with("=?")) return std::nullopt;
+    id = value;
   }
-  return std::nullopt;
+  return unread == 0 ? id : std::nullopt;
 }
 
 custody::Outcome<BatchPart> parse_part(io::HttpHeaders headers, Buffer bytes) {
@@ -49,7 +58,7 @@ custody::Outcome<BatchPart> parse_part(io::HttpHeaders headers, Buffer bytes) {
   std::optional<std::string> id = id_of(part.headers);
   if (!id) {
     return custody::refuse(Code::kInvalid,
-                           "it needs a Batch-Id, percent-encoded, or else a filename that has no % or backslash");
+                           "it needs a Batch-Id, percent-encoded, or else one filename in quotes, with no escapes");
   }
   submission.id = std::move(*id);
   submission.bytes = bytes.size();

@@ -65,8 +65,10 @@ void answer(const Call& call, NodeId to, const std::shared_ptr<Report>& report) 
   if (report->verdicts.empty() && report->rejected) return call.refuse(*report->rejected);
   if (report->rejected) ++call.api().refusals[report->rejected->code];
   describe_session(call, to, report->session);
-  call.note(fmt::format("{} of {} batches, from {} to {}", report->verdicts.size(), report->ids.size(),
-                        report->ids.front(), report->ids[report->verdicts.size() - 1]));
+  std::string taken = fmt::format("{} of {}:", report->verdicts.size(), report->ids.size());
+  for (size_t place = 0; place < report->verdicts.size(); ++place)
+    taken.append(" ").append(io::percent_encode(report->ids[place]));
+  call.note(std::move(taken));
   call.answer_with_text(report->status(), report->ids.size(), [report] { return report->text(); });
 }
 
