@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <boost/json/serialize.hpp>
 
 #include "bank/client/fields.h"
@@ -17,11 +18,48 @@ using bank::list_at;
 using bank::number_at;
 using bank::text_at;
 
+/// With more peers than this, each table and list is cut to a few lines.
+constexpr size_t kMostPeersInFull = 20;
+constexpr size_t kBriefLines = 8;
+constexpr size_t kBriefEvidence = 2;
+
 struct StatusOptions {
   GatewayAccess gateway;
   std::string peer;
   bool json = false;
+  bool all = false;
 };
+
+enum class Trouble : uint8_t { kNone, kSome, kStopped };
+
+struct PeerRow {
+  TextRow cells;
+  Trouble trouble = Trouble::kNone;
+  double waiting = 0;
+  double carried = 0;
+};
+
+/// If not all fit, shows the worst and then the busiest.
+void print_peers(const TextRow& titles, std::vector<PeerRow> peers, size_t most) {
+  if (peers.size() > most) {
+    std::ranges::stable_sort(peers, std::greater(),
+                             [](const PeerRow& peer) { return std::tuple(peer.trouble, peer.waiting, peer.carried); });
+  }
+  std::vector<TextRow> rows{titles};
+  size_t hidden_troubles = 0;
+  for (PeerRow& peer : peers) {
+    if (rows.size() <= most) {
+      rows.push_back(std::move(peer.cells));
+    } else if (peer.trouble != Trouble::kNone) {
+      ++hidden_troubles;
+    }
+  }
+  fmt::print("\n");
+  print_table(rows);
+  if (peers.size() <= most) return;
+  fmt::print("and {} more, {} in trouble. --all lists them.\n", peers.size() - most,
+             hidden_troubles == 0 ? "none" : std::to_string(hidden_troubles));
+}
 
 std::string describe_plan(const json::value& session) {
   const size_t links = list_at(session, "/plan/links").size();
@@ -78,38 +116,57 @@ void print_compression(const json::array& sessions) {
              100 * saving / streamed, format_bytes(streamed));
 }
 
-void print_folders(const json::value& view) {
+/// Prints the first of the items, and says how many more there are.
+template <typename Print>
+void print_some(const json::array& items, size_t most, Print print) {
+  for (size_t at = 0; at < std::min(items.size(), most); ++at) print(items[at]);
+  if (items.size() > most) fmt::print("  and {} more\n", items.size() - most);
+}
+
+void print_folders(const json::value& view, size_t most) {
   if (!bank::has(view, "/hot_folders")) return;
-  std::vector<TextRow> rows{{"HOT FOLDERS", "WAITING", "SENDING", "FAILED", "UNREAD", "VANISHED", ""}};
+  std::vector<PeerRow> rows;
   for (const json::value& peer : list_at(view, "/hot_folders/peers")) {
-    TextRow& row = rows.emplace_back(TextRow{text_at(peer, "/peer")});
+    const bool needs_help = count_at(peer, "/failed_files") + count_at(peer, "/vanished_files") > 0;
+    PeerRow& row = rows.emplace_back(PeerRow{{text_at(peer, "/peer")}, needs_help ? Trouble::kSome : Trouble::kNone});
     for (const char* count :
          {"/waiting_files", "/sending_files", "/failed_files", "/unread_files", "/vanished_files"}) {
-      row.push_back(std::to_string(count_at(peer, count)));
+      row.cells.push_back(std::to_string(count_at(peer, count)));
+      row.waiting += number_at(peer, count);
     }
     const std::string oldest = text_at(peer, "/oldest_unread");
-    row.push_back(oldest.empty() ? "" : fmt::format("nothing more is collected before {}", oldest));
+    row.cells.push_back(oldest.empty() ? "" : fmt::format("nothing more is collected before {}", oldest));
   }
-  fmt::print("\n");
-  print_table(rows);
-  for (const json::value& problem : list_at(view, "/hot_folders/problems")) fmt::print("  {}\n", text_at(problem, ""));
+  print_peers({"HOT FOLDERS", "WAITING", "SENDING", "FAILED", "UNREAD", "VANISHED", ""}, std::move(rows), most);
+  print_some(list_at(view, "/hot_folders/problems"), most,
+             [](const json::value& problem) { fmt::print("  {}\n", text_at(problem, "")); });
   if (const double age = number_at(view, "/hot_folders/age_ms") / 1000; age > 10) {
     fmt::print("The hot folders last reported {:.0f} s ago, and may have stopped.\n", age);
   }
 }
 
-void print_outbound(const json::array& sessions) {
-  std::vector<TextRow> rows{{"TO", "STATE", "Z", "PLAN", "RECEIPTS", "PENDING", "BILLED", ""}};
+Trouble outbound_trouble(const json::value& session) {
+  if (!text_at(session, "/refusing").empty()) return Trouble::kStopped;
+  return bank::has(session, "/problem") || text_at(session, "/state") != "protected" ? Trouble::kSome : Trouble::kNone;
+}
+
+void print_outbound(const json::array& sessions, size_t most) {
+  std::vector<PeerRow> rows;
   for (const json::value& session : sessions) {
     const uint64_t pending = count_at(session, "/backlog/batches");
-    rows.push_back(
-        {text_at(session, "/to"), text_at(session, "/state"), std::to_string(count_at(session, "/z")),
-         describe_plan(session), std::to_string(count_at(session, "/receipted_through")),
-         pending == 0 ? "0" : fmt::format("{} ({})", pending, format_bytes(number_at(session, "/backlog/bytes"))),
-         fmt::format("${:.4f}", number_at(session, "/dollars/total")), explain(session)});
+    const double bytes = number_at(session, "/backlog/bytes");
+    const double dollars = number_at(session, "/dollars/total");
+    TextRow cells{text_at(session, "/to"),
+                  text_at(session, "/state"),
+                  std::to_string(count_at(session, "/z")),
+                  describe_plan(session),
+                  std::to_string(count_at(session, "/receipted_through")),
+                  pending == 0 ? "0" : fmt::format("{} ({})", pending, format_bytes(bytes)),
+                  fmt::format("${:.4f}", dollars),
+                  explain(session)};
+    rows.push_back({std::move(cells), outbound_trouble(session), bytes, dollars});
   }
-  fmt::print("\n");
-  print_table(rows);
+  print_peers({"TO", "STATE", "Z", "PLAN", "RECEIPTS", "PENDING", "BILLED", ""}, std::move(rows), most);
 }
 
 std::string inbound_state(const json::value& session) {
@@ -119,16 +176,22 @@ std::string inbound_state(const json::value& session) {
   return "not connected";
 }
 
-void print_inbound(const json::array& sessions) {
-  std::vector<TextRow> rows{{"FROM", "STATE", "STORED", "COLLECTED", "UNDECODABLE", ""}};
+void print_inbound(const json::array& sessions, size_t most) {
+  std::vector<PeerRow> rows;
   for (const json::value& session : sessions) {
-    rows.push_back({text_at(session, "/from"), inbound_state(session),
-                    std::to_string(count_at(session, "/stored_through")),
-                    std::to_string(count_at(session, "/collected_through")),
-                    std::to_string(count_at(session, "/undecodable")), problem_of(session)});
+    TextRow cells{text_at(session, "/from"),
+                  inbound_state(session),
+                  std::to_string(count_at(session, "/stored_through")),
+                  std::to_string(count_at(session, "/collected_through")),
+                  std::to_string(count_at(session, "/undecodable")),
+                  problem_of(session)};
+    const double stored = number_at(session, "/stored_through");
+    const bool is_stopped = flag_at(session, "/forked") || flag_at(session, "/full");
+    const Trouble lesser = bank::has(session, "/problem") ? Trouble::kSome : Trouble::kNone;
+    rows.push_back({std::move(cells), is_stopped ? Trouble::kStopped : lesser,
+                    stored - number_at(session, "/collected_through"), stored});
   }
-  fmt::print("\n");
-  print_table(rows);
+  print_peers({"FROM", "STATE", "STORED", "COLLECTED", "UNDECODABLE", ""}, std::move(rows), most);
 }
 
 void print_plan(const json::value& session) {
@@ -141,22 +204,22 @@ void print_plan(const json::value& session) {
   print_table(rows);
 }
 
-void print_evidence(const json::array& links) {
-  for (const json::value& link : links) {
+void print_evidence(const json::array& links, size_t most) {
+  print_some(links, most, [](const json::value& link) {
     fmt::print("  {} > {}: {}, {:.0f} s ago\n", text_at(link, "/from"), text_at(link, "/to"), text_at(link, "/fault"),
                number_at(link, "/age_ms") / 1000);
-  }
+  });
 }
 
-void print_faults(const json::value& view) {
+void print_faults(const json::value& view, size_t most, size_t most_evidence) {
   if (const json::array& links = list_at(view, "/failing_links"); !links.empty()) {
     fmt::print("\nFailing links:\n");
-    print_evidence(links);
+    print_evidence(links, most);
   }
-  for (const json::value& suspect : list_at(view, "/suspects")) {
+  print_some(list_at(view, "/suspects"), most, [&](const json::value& suspect) {
     fmt::print("\nSuspect relay {}:\n", text_at(suspect, "/relay"));
-    print_evidence(list_at(suspect, "/evidence"));
-  }
+    print_evidence(list_at(suspect, "/evidence"), most_evidence);
+  });
   for (const json::value& problem : list_at(view, "/problems")) fmt::print("\nWarning: {}\n", text_at(problem, ""));
 }
 
@@ -170,12 +233,15 @@ Status show_status(const StatusOptions& options) {
   }
   fmt::print("Gateway of {}, on map version {}\n", text_at(view, "/gateway"), count_at(view, "/map_version"));
   const json::array& sessions = list_at(view, "/sessions");
-  if (!sessions.empty()) print_outbound(sessions);
-  if (!list_at(view, "/inbound").empty()) print_inbound(list_at(view, "/inbound"));
+  const json::array& inbound = list_at(view, "/inbound");
+  const bool is_brief = !options.all && std::max(sessions.size(), inbound.size()) > kMostPeersInFull;
+  const size_t most = is_brief ? kBriefLines : SIZE_MAX;
+  print_faults(view, most, is_brief ? kBriefEvidence : SIZE_MAX);
+  if (!sessions.empty()) print_outbound(sessions, most);
+  if (!inbound.empty()) print_inbound(inbound, most);
   if (!options.peer.empty() && !sessions.empty()) print_plan(sessions.front());
-  print_folders(view);
+  print_folders(view, most);
   print_compression(sessions);
-  print_faults(view);
   return {};
 }
 
@@ -185,6 +251,7 @@ void add_status(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("status", "Show a gateway's sessions, backlogs, bill and suspects");
   const auto options = std::make_shared<StatusOptions>();
   command.add_option("PEER", options->peer, "Only this bank, with the plan's links");
+  command.add_flag("--all", options->all, "List every peer, even if there are over 20");
   command.add_flag("--json", options->json, "Print the answer of GET /v1/sessions");
   options->gateway.add_options(command);
   command.footer(
