@@ -55,3 +55,33 @@ Six changes of one price on a running coordinator, on 4 threads of a busy machin
 | Four at random | 0.21 to 0.53 s | 1 to 83 | 9 to 10 |
 
 After all six, the allocation had the same bytes as that of a new coordinator.
+
+## Thirty thousand sessions
+
+`hub`, with 170 banks that talk to each other, has 29,922 sessions. Planning took 815 and 917 CPU-s, and stripes alone 13. Every session got the same least search, of about 25 ms,
+though the cheapest 20,000 have 1.8% of the bill. All times here are from a busy machine, and like runs differ by a sixth.
+
+The first guess was that the tail gains nothing by recoding. It gains 9%, as the rest do, so leaving sessions out is not enough. A shorter search, on 500 middling sessions:
+
+| Rounds | ms a session | Of the saving |
+|---|---|---|
+| 1 | 2.0 | 12% |
+| 2 | 3.6 | 54% |
+| 3 | 5.8 | 77% |
+| 4 | 6.8 | 88% |
+| 6 | 11 | 98% |
+| Until it stops paying, in three shapes | 22 | 100% |
+
+A looser LP saved no time that could be told from noise.
+
+| In full | Four rounds, up to | CPU-s | Bill |
+|---|---|---|---|
+| The dearest 2,000 | None | 84 | +0.71% |
+| 1,500 | 8,000 | 137 | +0.31% |
+| 1,000 | 9,000 | 133 | +0.32% |
+| 1,000 | 12,000 | 167 | +0.26% |
+| 500 | 10,000, with five rounds | 164 | +0.31% |
+| **86% of the bill** | **98.2% of it** | 144 | +0.30% |
+
+Parts of the bill were chosen over counts of sessions, since they bound the loss on any map. One whose sessions are all alike is still searched nearly in full. The stated optimum rises by the same 0.3%.
+The profile is flat: the simplex has a third, finding cuts a third, and `malloc` an eighth.

@@ -17,6 +17,11 @@ namespace {
 using network::Session;
 
 constexpr int kMaxRecodingPasses = 3;
+/// With more sessions than this, the cheapest of them, which together have these parts of the bill, get a short search
+/// or none. journal/planning-speed.md has what that costs.
+constexpr size_t kMostSearchedInFull = 2000;
+constexpr double kBillSearchedShortly = 0.14;
+constexpr double kBillNotSearched = 0.018;
 /// Typical of the generations that are too small to recode.
 constexpr double kStripeFrameBytes = 50'000;
 
@@ -155,8 +160,19 @@ class Allocator {
     allocation_.stripes_bound_per_gb = bound / mbps;
   }
 
+  /// The first rank of the cheapest sessions that together have less than this part of the stripes' bill.
+  [[nodiscard]] size_t start_of_tail(double part) {
+    if (ranked_.size() <= kMostSearchedInFull) return ranked_.size();
+    std::vector<double> before{0};
+    for (size_t rank = 0; rank < ranked_.size(); ++rank) {
+      before.push_back(before.back() + advice(rank).reserved_mbps * advice(rank).optimum_per_gb);
+    }
+    return std::upper_bound(before.begin(), before.end() - 1, (1 - part) * before.back()) - before.begin();
+  }
+
   void recode() {
-    std::vector<size_t> ranks(ranked_.size());
+    const size_t first_short = start_of_tail(kBillSearchedShortly);
+    std::vector<size_t> ranks(start_of_tail(kBillNotSearched));
     std::iota(ranks.begin(), ranks.end(), 0);
     const auto ends = [&](size_t rank) { return std::pair(advice(rank).from, advice(rank).to); };
     Trails trails;
@@ -166,7 +182,8 @@ class Allocator {
       if (stopped()) return Refinement{advice(rank)};
       return refine_within(network_, as_reserved(rank), advice(rank).plans.front(), closed_, room_for(rank),
                            options_.stop,
-                           options_.trails != nullptr ? &options_.trails->by_session.at(ends(rank)) : nullptr);
+                           options_.trails != nullptr ? &options_.trails->by_session.at(ends(rank)) : nullptr,
+                           rank < first_short ? Search::kFull : Search::kShort);
     };
     const auto take = [&](size_t rank, Refinement refined, bool final) {
       if (!refined.trail.empty()) {

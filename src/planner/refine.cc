@@ -45,6 +45,7 @@ constexpr double kWorkForAll = 70e9;
 constexpr double kLeastWork = 11e6;
 constexpr double kMostWork = 1.2e9;
 constexpr double kShareOfBusySession = 0.002;
+constexpr recoding::Effort kShortEffort{.rounds = 4, .work = static_cast<uint64_t>(kLeastWork)};
 constexpr recoding::Effort kEffortToEstimate{.rounds = 4, .work = 50'000'000};
 
 double share_of_traffic(const network::Network& network, const network::Session& session) {
@@ -134,23 +135,26 @@ std::vector<Plan> roundings(const recoding::Terrain& terrain, const recoding::Sh
 }
 
 /// The winners, with the stripes last.
-std::vector<Plan> whole_plans(const recoding::Terrain& terrain, const recoding::Shares& optimum, const Plan& stripes) {
+std::vector<Plan> whole_plans(const recoding::Terrain& terrain, const recoding::Shares& optimum, const Plan& stripes,
+                              std::span<const Shape> shapes) {
   const network::Network& network = terrain.network();
-  std::vector<Plan> candidates = roundings(terrain, optimum, stripes, kShapes);
-  std::vector<Plan> plans = winners(network, candidates, kShapes);
+  std::vector<Plan> candidates = roundings(terrain, optimum, stripes, shapes);
+  std::vector<Plan> plans = winners(network, candidates, shapes);
   if (cost_per_gb(network, plans.front()) <= kMostOverOptimum * per_gb_of(network, optimum)) return plans;
   // Where room is short, whether a count rounds well depends on what fits, which no guess foresees.
   recoding::Rounding rounding(terrain, optimum);
   for (uint32_t count = kFewestSourceSymbols; count <= kMaxRecodedSymbols && !terrain.stopped(); ++count) {
     if (std::optional<Plan> plan = rounding.plan(count)) candidates.push_back(std::move(*plan));
   }
-  return winners(network, candidates, kShapes);
+  return winners(network, candidates, shapes);
 }
 
 /// Sets the trail of `refined`.
-std::optional<recoding::Finding> find(const recoding::Terrain& terrain, const Plan& stripes,
-                                      const recoding::Effort& effort, const std::vector<Bytes>* earlier,
-                                      Refinement& refined) {
+std::optional<recoding::Finding> find(const recoding::Terrain& terrain, const Plan& stripes, Search search,
+                                      const std::vector<Bytes>* earlier, Refinement& refined) {
+  const bool is_full = search == Search::kFull;
+  const recoding::Effort effort = is_full ? effort_for(terrain.network(), terrain.session()) : kShortEffort;
+  const auto shapes = std::span(kShapes).first(is_full ? kShapes.size() : 1);
   recoding::Trail trail(terrain, stripes, effort);
   for (size_t at = 0; earlier != nullptr && at < earlier->size(); ++at) {
     std::optional<recoding::Finding> finding = trail.retrace((*earlier)[at]);
@@ -161,7 +165,7 @@ std::optional<recoding::Finding> find(const recoding::Terrain& terrain, const Pl
   }
   const auto optimum = find_optimum(terrain, stripes, effort, {}, earlier != nullptr ? &trail : nullptr);
   if (!optimum || terrain.stopped()) return std::nullopt;
-  recoding::Finding finding{*optimum, whole_plans(terrain, *optimum, stripes)};
+  recoding::Finding finding{*optimum, whole_plans(terrain, *optimum, stripes, shapes)};
   if (earlier != nullptr) refined.trail = trail.seal(finding);
   return finding;
 }
@@ -201,14 +205,14 @@ Advice refine(const network::Network& network, const network::Session& session, 
 
 Refinement refine_within(const network::Network& network, const network::Session& session, const Plan& stripes,
                          const Conditions& conditions, const Room& room, std::stop_token stop,
-                         const std::vector<Bytes>* earlier) {
+                         const std::vector<Bytes>* earlier, Search search) {
   Refinement advice{
       {session.from, session.to, session.mbps, cost_per_gb(network, stripes), link_bytes(stripes), {stripes}},
       load_of(network, session, stripes)};
   // With no failure to survive, the cheapest flow is the optimum, and the stripes are that flow.
   if (session.z == 0) return advice;
   const recoding::Terrain terrain(network, session, conditions, stripes, room, std::move(stop));
-  std::optional<recoding::Finding> finding = find(terrain, stripes, effort_for(network, session), earlier, advice);
+  std::optional<recoding::Finding> finding = find(terrain, stripes, search, earlier, advice);
   if (!finding) return advice;
   const recoding::Shares& optimum = finding->optimum;
 

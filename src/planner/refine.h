@@ -20,12 +20,15 @@ struct Refinement : Advice {
   bool was_retraced = false;
 };
 
+/// A short search takes under a third of the time, and finds about seven eighths of the saving.
+enum class Search : uint8_t { kFull, kShort };
+
 /// The same, from certified stripes that fit the room. So does every plan given, at `session.mbps`. Effort follows
 /// the session's share of the network's traffic, and never the clock.
 /// The trails of `earlier` searches for the session save time, and change no result.
 Refinement refine_within(const network::Network& network, const network::Session& session, const Plan& stripes,
                          const Conditions& conditions, const Room& room, std::stop_token stop = {},
-                         const std::vector<Bytes>* earlier = nullptr);
+                         const std::vector<Bytes>* earlier = nullptr, Search search = Search::kFull);
 
 /// Solves the LP on what the conditions leave of a recoded plan, and on the stripes that stand in for it, with a
 /// short search for other links. Gives certified recoded plans that beat those stripes, or none.

@@ -6,6 +6,7 @@
 #include "planner/advice_codec.h"
 #include "planner/brute_force.h"
 #include "planner/losses.h"
+#include "planner/refine.h"
 #include "planner/sharing/filling.h"
 #include "support/enrolled_network.h"
 
@@ -53,6 +54,50 @@ void expect_sound(const Network& network, const Allocation& allocation) {
   const Room capacity = idle_room(network);
   for (const auto& [place, mbps] : total) EXPECT_LE(mbps, capacity[place] * (1 + 1e-7)) << name_of(network, place);
   EXPECT_LE(allocation.stripes_bound_per_gb, allocation.stripes_per_gb + 1e-12);
+}
+
+/// The relays of `small`, with 48 new banks of falling size that all send to each other.
+Network with_many_banks() {
+  const Network small = network::load_network(RELAYMESH_SOURCE_DIR "/examples/small").value();
+  std::vector<network::Node> nodes = small.nodes();
+  std::vector<network::Link> links = small.links();
+  std::vector<Session> sessions;
+  constexpr size_t kBanks = 48;
+  const auto bank = [&](size_t at) { return static_cast<NodeId>(small.nodes().size() + at); };
+  for (size_t from = 0; from < kBanks; ++from) {
+    const NodeId model = small.sessions()[from % small.sessions().size()].from;
+    nodes.emplace_back(small.node(model)).name = "new-" + std::to_string(from);
+    for (const LinkId uplink : small.links_from(model)) {
+      links.push_back({bank(from), small.link(uplink).to, 0.004, 1000, 1});
+      links.push_back({small.link(uplink).to, bank(from), 0.004, 1000, 1});
+    }
+    for (size_t to = 0; to < kBanks; ++to) {
+      if (from != to) sessions.push_back({bank(from), bank(to), 1 / static_cast<double>((1 + from) * (1 + to)), 1});
+    }
+  }
+  return {nodes, links, sessions};
+}
+
+TEST(Allocation, AmongManySessionsOnlyTheCheapestGoWithoutASearch) {
+  const Network network = with_many_banks();
+  Trails trails;
+  const Allocation allocation = allocate(network, {.trails = &trails});
+  double dollars = 0;
+  double in_full = 0;
+  double on_stripes = 0;
+  size_t feasible = 0;
+  for (size_t at = 0; at < network.sessions().size(); ++at) {
+    const Session& session = network.sessions()[at];
+    if (!allocation.verdicts[at].advice) continue;
+    ++feasible;
+    const Advice alone = refine(network, session);
+    dollars += session.mbps * cost_per_gb(network, allocation.verdicts[at].advice->plans.front());
+    in_full += session.mbps * cost_per_gb(network, alone.plans.front());
+    on_stripes += session.mbps * cost_per_gb(network, alone.plans.back());
+  }
+  ASSERT_GT(on_stripes, 1.01 * in_full);
+  EXPECT_LT(dollars, 1.003 * in_full);
+  EXPECT_LT(trails.searched, feasible * 9 / 10);
 }
 
 TEST(Allocation, NeverOverloadsOrThinsOnRandomNetworks) {

@@ -29,6 +29,7 @@ class Terrain {
           const Plan& stripes, const Room& room, std::stop_token stop = {});
 
   [[nodiscard]] const network::Network& network() const { return network_; }
+  [[nodiscard]] const network::Session& session() const { return session_; }
   /// Whether its searches should give up.
   [[nodiscard]] bool stopped() const { return stop_.stop_requested(); }
   [[nodiscard]] NodeId source() const { return session_.from; }
