@@ -54,3 +54,18 @@ The root is what every node may see anyway, and is its own proof, so no new sign
 
 The wait at a gateway's start has an end, for the reason in the third row. So someone who holds the coordinator and a revoked key, and can also keep every honest uplink down, still has the
 old map's keys until one comes up. The price of the whole is that a stolen operator's key now needs only one enrolled node to spread a map's keys, and not the coordinator. The cure is the same.
+
+## Sending only what changed
+
+With 900 nodes and 29,922 sessions, each version was 643 MB of views, since every node gets the root and its 16 bytes for each session.
+
+| Option | Why not |
+|---|---|
+| Compress the view | The root is hashes and keys |
+| Sign a list of changes | A second signed format, and a node could no longer check a map by itself |
+| A tree over the entries | Every plan would carry a proof, which changes with each version |
+| One Zstandard patch for each node's whole view | The root would be compressed 900 times, on the coordinator's loop |
+| **A patch for each piece, so that the root and the links are compressed once** | Built. The others were not |
+
+A new price, rate and key together now take 26 MB, and 0.53 CPU-s for all 900 nodes. Of a node's 29.2 kB, 28.8 are the parts' hashes, whose salts change with each version. Salts that
+lasted would remove those, but would show every relay whose prices and sessions had changed.

@@ -13,6 +13,20 @@ MapShelf::MapShelf(node::SignedMap whole) : whole_(std::move(whole)), views_(who
   }
 }
 
+void MapShelf::replace(node::SignedMap next) {
+  const MapShelf before = std::exchange(*this, MapShelf(std::move(next)));
+  nodes_before_ = before.map()->enrolments.size();
+  deltas_.emplace(before.views_, views_);
+}
+
+std::vector<Buffer> MapShelf::view_for(KnownNode node, std::string_view held) {
+  if (node.withdrawn) return views_.pieces(network::kOutsider);
+  if (!held.empty() && deltas_ && index(node.id) < nodes_before_) {
+    if (std::optional<Buffer> delta = deltas_->of(node.id, held)) return {*delta};
+  }
+  return views_.pieces(node.id);
+}
+
 std::optional<KnownNode> MapShelf::identify(const io::HttpRequest& request, WallTime now) const {
   const auto proofs = node::parse_key_proofs(request.headers.find(node::kKeyProofHeader).value_or(""));
   for (const bool withdrawn : {false, true}) {

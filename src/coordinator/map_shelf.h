@@ -1,7 +1,7 @@
 #pragma once
 
 #include "http/http_server.h"
-#include "network/signed_map.h"
+#include "network/view_delta.h"
 #include "node/map_files.h"
 
 namespace relaymesh::coordinator {
@@ -17,11 +17,12 @@ class MapShelf {
  public:
   explicit MapShelf(node::SignedMap whole);
 
+  void replace(node::SignedMap next);
+
   [[nodiscard]] const network::MapPtr& map() const { return whole_.map; }
   [[nodiscard]] const Buffer& bytes() const { return whole_.bytes; }
-  [[nodiscard]] std::vector<Buffer> view_for(KnownNode node) const {
-    return views_.pieces(node.withdrawn ? network::kOutsider : node.id);
-  }
+  /// Only what has changed, if `held` is the `view_name` of the node's view of the map before.
+  [[nodiscard]] std::vector<Buffer> view_for(KnownNode node, std::string_view held);
 
   /// By the proofs of keys in the request. One that the map accepts goes before one that it has withdrawn.
   [[nodiscard]] std::optional<KnownNode> identify(const io::HttpRequest& request, WallTime now) const;
@@ -29,6 +30,8 @@ class MapShelf {
  private:
   node::SignedMap whole_;
   network::MapViews views_;
+  size_t nodes_before_ = 0;
+  std::optional<network::ViewDeltas> deltas_;
   std::map<crypto::PublicKey, KnownNode> by_key_;
 };
 

@@ -160,7 +160,7 @@ void Service::get_map(const Call& call) {
     // The map that has come meanwhile may have withdrawn the key.
     const KnownNode node = shelf_.identify(request, asked).value_or(KnownNode{.withdrawn = true});
     if (may_widen && !conflicts && node.withdrawn) return false;
-    respond_in_pieces(exchange, shelf_.view_for(node));
+    respond_in_pieces(exchange, shelf_.view_for(node, query_text(request, "held").value_or("")));
     return true;
   });
 }
@@ -212,7 +212,7 @@ tl::expected<void, std::pair<int, Error>> Service::publish(Buffer signed_map) {
     return tl::unexpected(std::pair(next ? 507 : 422, kept.error()));
   }
   board_.on_map_changed(map(), *next->map);
-  shelf_ = MapShelf(std::move(*next));
+  shelf_.replace(std::move(*next));
   io::log_info("map_changed", {{"version", map().version}});
   adviser_.set_map(shelf_.map());
   waiters_.wake();

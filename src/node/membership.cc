@@ -7,7 +7,7 @@
 
 #include "base/files.h"
 #include "io/log.h"
-#include "network/signed_map.h"
+#include "network/view_delta.h"
 #include "node/background_writer.h"
 #include "node/key_file.h"
 #include "node/long_poll.h"
@@ -106,7 +106,7 @@ class Member final : public Membership {
     for (const auto& coordinator : coordinators_) {
       polls_.emplace_back(loop, std::span(&coordinator, 1),
                           LongPoll::Subject{.name = "map",
-                                            .target = [this] { return map_question(settings_, map_); },
+                                            .target = [this] { return question(); },
                                             .take = [this](Buffer bytes) { return offer(std::move(bytes)); }});
     }
     return {};
@@ -187,12 +187,19 @@ class Member final : public Membership {
   }
 
  private:
+  [[nodiscard]] std::string question() const {
+    return map_question(settings_, map_) + "&held=" + network::view_name(signed_view_.view());
+  }
+
   Status offer(Buffer bytes) {
     // The answer was for the keys that were proved, and the file may since have gained the one that the map lists.
     if (read_keys()) {
       announce();
       ask_afresh();
       return {};
+    }
+    if (network::is_view_delta(bytes.view())) {
+      RM_ASSIGN(bytes, network::apply_view_delta(signed_view_.view(), bytes.view()));
     }
     RM_ASSIGN(const SignedMap next, accept_from_coordinator(settings_, keys_, map_, std::move(bytes)));
     take(next);
@@ -215,8 +222,8 @@ class Member final : public Membership {
     writer_.write(kept_map_path(settings_), view);
     if (!view_->network.is_relay(credentials_.self)) {
       writer_.write(archived_map_path(settings_, view_->version), view);
-      signed_view_ = view;
     }
+    signed_view_ = view;
     own_keys_ = views.joined(network::kOutsider);
   }
 

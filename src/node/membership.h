@@ -23,7 +23,7 @@ class Membership {
   [[nodiscard]] virtual uint64_t keys_version() const = 0;
   /// That version as the operator signed it, cut down to the nodes and their keys if its format allows that.
   [[nodiscard]] virtual const Buffer& signed_keys() const = 0;
-  /// A gateway's view of the map, as the operator signed it.
+  /// This node's view of the map, as the operator signed it.
   [[nodiscard]] virtual const Buffer& signed_view() const = 0;
   /// Only the keys that the map lists, since a withdrawn one may be in a neighbour's hands. If it lists none, one key.
   [[nodiscard]] virtual const network::Credentials& credentials() const = 0;

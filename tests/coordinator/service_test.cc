@@ -1,4 +1,5 @@
 #include "coordinator/fixture.h"
+#include "network/view_delta.h"
 #include "support/thread_shortage.h"
 
 namespace relaymesh::coordinator {
@@ -87,6 +88,22 @@ TEST_F(CoordinatorTest, KnowsANodeByItsKeyAndGivesItOnlyItsOwn) {
   old.headers.add(std::string(node::kKeyProofHeader),
                   node::prove_keys(std::span(&key(kOak), 1), loop.wall_time() - 1h));
   EXPECT_THAT(fault_of(call(old, kNodeToken)), HasSubstr("401"));
+}
+
+TEST_F(CoordinatorTest, SendsOnlyTheChangesToANodeThatHoldsItsOwnViewOfTheMapBefore) {
+  start();
+  const Buffer before = call_with_key("/v1/map", key(kEast)).value();
+  const std::string question = "/v1/map?after=1&held=" + network::view_name(before.view());
+  ASSERT_TRUE(publish(sign(map(2, 0.02))));
+  const Buffer whole = call_with_key("/v1/map?after=1", key(kEast)).value();
+  const Buffer delta = call_with_key(question, key(kEast)).value();
+  ASSERT_TRUE(network::is_view_delta(delta.view()));
+  EXPECT_LT(delta.size(), whole.size());
+  EXPECT_EQ(to_bytes(network::apply_view_delta(before.view(), delta.view()).value().view()), to_bytes(whole.view()));
+
+  EXPECT_EQ(network::inspect_map(call_with_key(question, key(kOak))->view())->view_of, kOak);
+  ASSERT_TRUE(publish(sign(map(3))));
+  EXPECT_EQ(network::inspect_map(call_with_key(question, key(kEast))->view())->version, 3);
 }
 
 TEST_F(CoordinatorTest, ARevokedKeyLearnsOnlyThatAndItsSuccessorGetsTheView) {

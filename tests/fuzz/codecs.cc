@@ -3,7 +3,7 @@
 #include "custody/messages.h"
 #include "fuzz/fixture.h"
 #include "fuzz/target.h"
-#include "network/signed_map.h"
+#include "network/view_delta.h"
 #include "node/messages.h"
 #include "planner/advice_codec.h"
 #include "planner/billing.h"
@@ -122,6 +122,7 @@ Bytes signed_as_map(ByteView input) {
 
 void run_map(ByteView input) {
   (void)network::inspect_map(input);
+  (void)network::apply_view_delta(input, input);
   const Result<network::Map> map = network::inspect_map(signed_as_map(input));
   if (!map) return;
   RM_CHECK(network::inspect_map(network::sign_map(*map, crypto::Identity({}))));
