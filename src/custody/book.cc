@@ -20,7 +20,12 @@ Book::Book(uint64_t number, BookKey key, History history, Writer& changes, Total
       bytes_(totals.bytes),
       retained_bytes_(totals.retained_bytes),
       names_(totals.names),
-      history_(std::move(history)) {}
+      padding_(totals.padding),
+      retained_padding_(totals.retained_padding),
+      sessions_(totals.sessions),
+      history_(std::move(history)) {
+  if (!is_remnant()) sessions_.add(1);
+}
 
 uint64_t Book::receipted() const {
   const SignedHead* head = newest_head();
@@ -81,6 +86,7 @@ void Book::recount() {
   const Sums retained = history_.sums(expired(), collected());
   retained_.set(retained.held_bytes);
   retained_disk_bytes_ = retained.disk_bytes;
+  count_padding();
   listed_.set(history_.size());
   pending_bytes_ = side() == Side::kOutbox ? history_.sums(receipted(), last()).bytes : 0;
 }
@@ -89,6 +95,13 @@ void Book::count_held(const Entry& entry) {
   if (!entry.payload) return;
   held_.set(held_.amount() + entry.label.bytes);
   disk_bytes_ += store::disk_bytes_of(entry.payload->extents());
+  count_padding();
+}
+
+void Book::count_padding() {
+  padding_.change(padding_.used(), disk_bytes_ - std::min(disk_bytes_, held_.amount()));
+  const uint64_t retained = retained_disk_bytes_ - std::min(retained_disk_bytes_, retained_.amount());
+  retained_padding_.change(retained_padding_.used(), std::min(padding_.used(), retained));
 }
 
 void Book::announce_dropping(uint64_t after, uint64_t through) const {
@@ -130,6 +143,7 @@ void Book::attach(uint64_t seq, store::PayloadPtr payload) {
   if (seq <= collected()) return recount();
   disk_bytes_ +=
       store::disk_bytes_of(history_.recent(seq).payload->extents()) - store::disk_bytes_of(replaced->extents());
+  count_padding();
 }
 
 bool Book::note_losses(const store::Segments& segments) {
@@ -211,6 +225,7 @@ void Book::collect(uint64_t through, Duration at) {
   const Sums sums = history_.sums(collected(), through);
   retained_.set(retained_.amount() + sums.held_bytes);
   retained_disk_bytes_ += sums.disk_bytes;
+  count_padding();
   while (!collections_.empty() && collections_.back().at / 1s >= at / 1s) collections_.pop_back();
   collections_.push_back({through, at});
   write_collection(changes_, collections_.back());
@@ -365,6 +380,7 @@ void Book::expire(uint64_t through) {
   retained_.set(retained_.amount() - sums.held_bytes);
   disk_bytes_ -= sums.disk_bytes;
   retained_disk_bytes_ -= sums.disk_bytes;
+  count_padding();
   history_.expire(through);
 }
 

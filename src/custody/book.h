@@ -16,6 +16,9 @@ struct Totals {
   uint64_t bytes = 0;
   uint64_t retained_bytes = 0;
   uint64_t names = 0;
+  uint64_t padding = 0;
+  uint64_t retained_padding = 0;
+  uint64_t sessions = 0;
 };
 /// By side.
 using BothTotals = std::array<Totals, 2>;
@@ -68,10 +71,8 @@ class Book {
   /// Those of the bytes that are collected.
   [[nodiscard]] const Share& retained_bytes() const { return retained_bytes_; }
   /// What the batches, and those that are collected, take of the disk beyond their own bytes.
-  [[nodiscard]] uint64_t padding() const { return disk_bytes_ - std::min(disk_bytes_, held_.amount()); }
-  [[nodiscard]] uint64_t retained_padding() const {
-    return std::min(padding(), retained_disk_bytes_ - std::min(retained_disk_bytes_, retained_.amount()));
-  }
+  [[nodiscard]] const Share& padding() const { return padding_; }
+  [[nodiscard]] const Share& retained_padding() const { return retained_padding_; }
   /// When the oldest retained bytes were collected. There are some. A forked session has the newest, which go last.
   [[nodiscard]] Duration retained_since() const;
   [[nodiscard]] const Share& names() const { return names_; }
@@ -203,6 +204,7 @@ class Book {
   void replay_part(Reader& reader);
 
   void recount();
+  void count_padding();
   /// Brings the entries from this one on, which are not collected, back into memory.
   Read<void> unarchive(uint64_t first);
   void drop_heads(size_t count);
@@ -221,6 +223,9 @@ class Book {
   Share bytes_;
   Share retained_bytes_;
   Share names_;
+  Share padding_;
+  Share retained_padding_;
+  Share sessions_;
   // The history's part of those shares.
   Reservation held_{bytes_};
   Reservation retained_{retained_bytes_};

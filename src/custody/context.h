@@ -1,6 +1,8 @@
 #pragma once
 
 #include "custody/books.h"
+#include "custody/room/oldest_copies.h"
+#include "custody/room/peers_disks.h"
 #include "custody/types.h"
 #include "network/map.h"
 
@@ -30,8 +32,9 @@ struct Commons {
   uint64_t unhashed_bytes = 0;
   /// In every download together.
   uint64_t chunks_ahead = 0;
-  /// What each peer that has been heard last said that its disk could take.
-  std::map<std::string, LargestBatch> largest_batches;
+  PeersDisks peers_disks;
+  OldestCopies oldest_in_spool{Side::kOutbox};
+  OldestCopies oldest_in_inbox{Side::kInbox};
   /// When the next answer that carries names or bytes may go, to any peer.
   Instant next_answer_at;
 };

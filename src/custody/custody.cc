@@ -20,7 +20,11 @@ class GatewayCustody : public Custody {
         archiver_(context_, [this] { archiver_.tend_books(); }),
         age_timer_(context_.runtime, [this] { age(); }),
         tick_timer_(context_.runtime, [this] { tick(); }) {}
-  ~GatewayCustody() override { std::erase(context_.commons->stores, &context_); }
+  ~GatewayCustody() override {
+    std::erase(context_.commons->stores, &context_);
+    context_.commons->oldest_in_spool.forget();
+    context_.commons->oldest_in_inbox.forget();
+  }
 
   Status open(store::DiskPtr disk, std::shared_ptr<store::Segments> segments) {
     RM_ASSIGN(context_.store, store::Store::open(

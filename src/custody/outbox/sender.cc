@@ -85,7 +85,8 @@ void Sender::set_standing(Standing standing) {
 
 void Sender::take_as_settled(const LargestBatch& largest) {
   caught_up_ = !book_.forked();
-  context_.commons->largest_batches[book_.peer()] = largest_batch_ = largest;
+  largest_batch_ = largest;
+  context_.commons->peers_disks.note(book_.peer(), largest_batch_);
 }
 
 void Sender::ask_head(std::function<void(const HeadAnswer&)> answered) {
@@ -148,7 +149,8 @@ void Sender::offer(const Progress& progress) {
     newest.stored = progress.stored;
     newest.full = progress.full;
     newest.cursor = progress.cursor;
-    context_.commons->largest_batches[book_.peer()] = largest_batch_ = progress.largest_batch;
+    largest_batch_ = progress.largest_batch;
+    context_.commons->peers_disks.note(book_.peer(), largest_batch_);
   }
   if (fork_ && link_->round > 0 && !link_->survey && can_stream()) return start_stream();
   take_progress();

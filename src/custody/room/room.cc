@@ -16,17 +16,6 @@ uint64_t on_both_sides(const Context& context, uint64_t Totals::*amount) {
   return context.books->totals(Side::kOutbox).*amount + context.books->totals(Side::kInbox).*amount;
 }
 
-/// Over the books of every store, on one side or on both.
-template <typename Amount>
-uint64_t sum_over_books(const Context& context, std::optional<Side> side, Amount amount) {
-  uint64_t sum = 0;
-  for (const Context* store : context.commons->stores) {
-    for (const Book& book : store->books->all())
-      sum += book.side() == side.value_or(book.side()) ? std::invoke(amount, book) : 0;
-  }
-  return sum;
-}
-
 /// Whoever it is promised to.
 uint64_t unfilled_room(const Context& context) {
   uint64_t bytes = context.store->room_bytes();
@@ -36,7 +25,7 @@ uint64_t unfilled_room(const Context& context) {
 
 /// The bytes of the disk that batches hold or may still take.
 uint64_t capacity(const Context& context) {
-  const uint64_t held = on_both_sides(context, &Totals::bytes) + sum_over_books(context, {}, &Book::padding);
+  const uint64_t held = on_both_sides(context, &Totals::bytes) + on_both_sides(context, &Totals::padding);
   return less(held + unfilled_room(context), context.commons->promised_bytes);
 }
 
@@ -74,15 +63,12 @@ uint64_t steady(uint64_t bytes) {
 /// empty. But the one of them with the largest disk keeps half of it free, and no other's batch is larger than that.
 uint64_t spool_capacity(const Context& context, uint64_t capacity, uint64_t LargestBatch::*when = &LargestBatch::now) {
   if (!context.receives) return capacity;
-  uint64_t least = kMaxBatchBytes;
-  for (const auto& [peer, largest] : context.commons->largest_batches) least = std::min(least, largest.*when);
+  const uint64_t least = context.commons->peers_disks.least().*when;
   // A peer's largest batch is three quarters of its disk.
   return std::clamp(least / 3 * 2, capacity / 2, capacity);
 }
 
-uint64_t sessions_on(const Context& context, Side side) {
-  return sum_over_books(context, side, [](const Book&) { return 1; });
-}
+uint64_t sessions_on(const Context& context, Side side) { return context.books->totals(side).sessions; }
 
 /// Otherwise there is no other session to leave room for.
 bool spool_is_shared(const Context& context) { return sessions_on(context, Side::kOutbox) > 1; }
@@ -90,6 +76,8 @@ bool spool_is_shared(const Context& context) { return sessions_on(context, Side:
 /// An inbox takes one batch of any size from each session, which a bad peer need only announce. So a large one of those
 /// does not count against the other sessions.
 uint64_t large_first_batches(const Context& context, const Book& beside) {
+  const uint64_t own = beside.bytes().used() - beside.retained_bytes().used();
+  if (beside.bytes().total() - beside.retained_bytes().total() - own <= context.options.inbox_bytes / 16) return 0;
   uint64_t bytes = 0;
   for (const Context* store : context.commons->stores) {
     for (const Book& book : store->books->all()) {
@@ -111,13 +99,13 @@ bool is_within_own_part(const Context& context, Side side, uint64_t amount, uint
 
 Lack find_lack(const Context& context, const Book& book, uint64_t bytes, uint64_t counted, bool without_retained) {
   const auto held = [&](uint64_t all, uint64_t retained) { return all - counted - (without_retained ? retained : 0); };
-  const auto padding = [&](const Book& one) { return one.padding() - (without_retained ? one.retained_padding() : 0); };
+  const auto padding = [&](uint64_t all, uint64_t retained) { return all - (without_retained ? retained : 0); };
   const uint64_t used = held(book.bytes().used(), book.retained_bytes().used());
   const uint64_t total = held(book.bytes().total(), book.retained_bytes().total());
   const uint64_t disk = capacity(context);
-  const uint64_t free =
-      less(disk, held(on_both_sides(context, &Totals::bytes), on_both_sides(context, &Totals::retained_bytes)) +
-                     sum_over_books(context, {}, padding));
+  const uint64_t free = less(
+      disk, held(on_both_sides(context, &Totals::bytes), on_both_sides(context, &Totals::retained_bytes)) +
+                padding(on_both_sides(context, &Totals::padding), on_both_sides(context, &Totals::retained_padding)));
   if (bytes + (minds_sharers(context, bytes) ? context.commons->sharers->lately_promised() : 0) >= free)
     return Lack::kDisk;
   const bool is_inbox = book.side() == Side::kInbox;
@@ -128,31 +116,42 @@ Lack find_lack(const Context& context, const Book& book, uint64_t bytes, uint64_
   const auto fits = [&](uint64_t own, uint64_t all, uint64_t limit) {
     return may_take_all ? all + bytes <= limit : Share::leaves_a_fifth(own, all, bytes, limit);
   };
-  const uint64_t on_disk = used + padding(book);
+  const uint64_t on_disk = used + padding(book.padding().used(), book.retained_padding().used());
   const uint64_t limit = is_inbox ? context.options.inbox_bytes : context.options.spool_bytes;
   if (!fits(used, total, limit) && !(is_inbox && fits(used, total - large_first_batches(context, book), limit)) &&
       !is_within_own_part(context, book.side(), used + bytes, limit))
     return Lack::kShare;
-  if (!is_inbox &&
-      !fits(on_disk, total + sum_over_books(context, Side::kOutbox, padding), spool_capacity(context, disk)))
+  if (!is_inbox && !fits(on_disk, total + padding(book.padding().total(), book.retained_padding().total()),
+                         spool_capacity(context, disk)))
     return Lack::kShare;
   const uint64_t with_records = on_disk + kRecordBytes * (book.last() - book.collected());
   return fits(with_records, 0, free) ? Lack::kNothing : Lack::kDisk;
 }
 
 /// On one side, or on either. Returns whether there was one.
-bool expire_oldest_copy(std::span<Context* const> stores, std::optional<Side> side = std::nullopt) {
-  Book* oldest = nullptr;
-  Duration oldest_age{};
-  for (Context* store : stores) {
-    for (Book& book : store->books->all()) {
-      if (book.retained_bytes().used() == 0 || book.side() != side.value_or(book.side())) continue;
-      const Duration age = store->clock() - book.retained_since();
-      if (oldest == nullptr || age > oldest_age) std::tie(oldest, oldest_age) = std::pair(&book, age);
-    }
+bool expire_oldest_copy(const Context& context, std::optional<Side> only = std::nullopt) {
+  Commons& commons = *context.commons;
+  std::optional<OldestCopies::Found> oldest;
+  for (const Side side : {Side::kOutbox, Side::kInbox}) {
+    if (side != only.value_or(side) || context.books->totals(side).retained_bytes == 0) continue;
+    OldestCopies& copies = side == Side::kInbox ? commons.oldest_in_inbox : commons.oldest_in_spool;
+    const auto found = copies.find(commons.stores, context.runtime.now());
+    if (found && (!oldest || found->since < oldest->since)) oldest = found;
   }
-  if (oldest != nullptr) oldest->expire_oldest();
-  return oldest != nullptr;
+  if (oldest) oldest->book->expire_oldest();
+  return oldest.has_value();
+}
+
+/// Of this store alone, oldest first. Returns whether that was enough.
+template <typename Condition>
+bool expire_own_copies_until(Context& context, Condition is_enough) {
+  OldestCopies copies;
+  while (!is_enough()) {
+    const auto oldest = copies.find(std::array{&context}, context.runtime.now());
+    if (!oldest) return false;
+    oldest->book->expire_oldest();
+  }
+  return true;
 }
 
 }  // namespace
@@ -169,19 +168,16 @@ Lack make_room(Context& context, Book& book, uint64_t bytes, uint64_t counted) {
         book.retained_bytes().used() > 0 && bytes > context.options.inbox_bytes) {
       // Only its own emptiness lets this one in, so the others' copies would go for nothing.
       book.expire_oldest();
-    } else if (!expire_oldest_copy(context.commons->stores,
-                                   lack == Lack::kShare ? std::optional(book.side()) : std::nullopt)) {
+    } else if (!expire_oldest_copy(context, lack == Lack::kShare ? std::optional(book.side()) : std::nullopt)) {
       return lack;
     }
   }
 }
 
 bool make_headroom(Context& context, uint64_t bytes_left) {
-  while (context.store->is_full()) {
-    if (!expire_oldest_copy(std::array{&context})) return false;
-  }
+  if (!expire_own_copies_until(context, [&] { return !context.store->is_full(); })) return false;
   while (!fits_beside_sharers(context, bytes_left)) {
-    if (!expire_oldest_copy(context.commons->stores)) return false;
+    if (!expire_oldest_copy(context)) return false;
   }
   return true;
 }
@@ -216,7 +212,7 @@ void leave_room_for_other_stores(Context& context) {
     for (const Book& book : context.books->all()) bytes += book.forked() ? 0 : book.retained_bytes().used();
     return bytes;
   };
-  while (retained() > context.store->room_bytes() / kFreeBytesPerRetained) expire_oldest_copy(std::array{&context});
+  expire_own_copies_until(context, [&] { return retained() <= context.store->room_bytes() / kFreeBytesPerRetained; });
 }
 
 bool names_fit(const Context& context, const Book& book, uint64_t names) {
