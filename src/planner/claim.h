@@ -19,6 +19,7 @@ class Claim {
 
   /// Takes the relays that these close or surcharge, at either end of a link, as the ones that failed.
   void displace(const network::Network& network, const Conditions& doubts);
+  void settle() { displaced_share_ = 0; }
 
   [[nodiscard]] const Load& held() const { return held_; }
   /// With its share taken this many times, up to all of the spare.

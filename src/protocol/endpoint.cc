@@ -2,18 +2,13 @@
 
 #include "base/overloaded.h"
 #include "protocol/blame/test_routes.h"
-#include "protocol/blame/tester.h"
 #include "protocol/key_finder.h"
 #include "protocol/receiving/receiver.h"
 #include "protocol/sending/refiner.h"
+#include "protocol/sending/reviewer.h"
 
 namespace relaymesh::protocol {
 namespace {
-
-/// An idle session's state may lag this far. Its plans never do, since it reviews them before it sends.
-constexpr Duration kIdleReviewDelay = 150ms;
-/// How soon the tester hears what a review found that had to wait for its turn.
-constexpr Duration kLateReviewDelay = 30ms;
 
 /// Idle sessions take turns, so an idle gateway costs the same however many peers it has.
 constexpr Duration kIdleCheckGap = 500ms;
@@ -30,12 +25,10 @@ class EndpointCore final : public Endpoint, private Site {
         started_(links.started().value_or(runtime.wall_time())),
         turns_(runtime),
         start_timer_(runtime, [this] { start_senders(); }),
-        review_timer_(runtime, [this] { review(true); }),
-        idle_review_timer_(runtime, [this] { review(false); }),
         attach_timer_(runtime, [this] { attach(); }),
         connect_timer_(runtime, [this] { note_missing_links(); }),
         idle_check_timer_(runtime, [this] { check_an_idle_session(); }),
-        health_(runtime, context_.keyring, [this] { on_health_changed(); }),
+        health_(runtime, context_.keyring, [this] { on_health_changed_(); }),
         outlook_(context_.keyring, health_, options.replanning),
         detours_(runtime, context_.keyring),
         meter_(context_.keyring, health_),
@@ -44,7 +37,9 @@ class EndpointCore final : public Endpoint, private Site {
         auditor_(exchange_, health_, meter_, std::bind_front(&EndpointCore::on_failure, this)),
         tester_(exchange_, outlook_, auditor_, meter_, turns_),
         services_{exchange_, health_, outlook_, detours_, meter_, uplinks_, auditor_, owner, options},
-        refiner_(runtime, outlook_, senders_) {
+        refiner_(runtime, outlook_, senders_),
+        reviewer_(services_, tester_, senders_) {
+    on_health_changed_ = [this] { reviewer_.on_health_changed(); };
     if (options.refining && options.recoding) {
       services_.on_traffic = [this] { refiner_.wake(); };
       services_.mend = std::bind_front(&Refiner::mend, &refiner_);
@@ -65,6 +60,7 @@ class EndpointCore final : public Endpoint, private Site {
     exchange_.set_keyring({std::move(map), std::move(credentials)});
     health_.on_new_map();
     outlook_.on_new_map();
+    reviewer_.on_new_map();
     key_finder_.on_new_map();
     uplinks_.on_new_map();
     kept_advice_.clear();
@@ -107,9 +103,12 @@ class EndpointCore final : public Endpoint, private Site {
     return sender != nullptr ? sender->report()
                              : SessionReport{.to = to, .state = state_without_sender(to), .held_by = Hold::kPeer};
   }
-  [[nodiscard]] std::vector<SessionReport> sessions() const override {
+  [[nodiscard]] std::vector<SessionReport> sessions() const override { return sessions_active_since(Instant::min()); }
+  [[nodiscard]] std::vector<SessionReport> sessions_active_since(Instant since) const override {
     std::vector<SessionReport> reports;
-    for (const auto& [peer, sender] : senders_) reports.push_back(sender->report());
+    for (const auto& [peer, sender] : senders_) {
+      if (sender->is_active_since(since)) reports.push_back(sender->report());
+    }
     for (const NodeId peer : unstarted_) reports.push_back(session(peer));
     return reports;
   }
@@ -169,6 +168,7 @@ class EndpointCore final : public Endpoint, private Site {
     std::vector<NodeId> peers;
     for (const auto& [peer, sender] : senders_) peers.push_back(peer);
     std::stable_partition(peers.begin(), peers.end(), [this](NodeId peer) { return senders_.at(peer)->is_busy(); });
+    unattached_.insert(unattached_.end(), peers.begin(), peers.end());
     // Reading such a map has been a turn's work already.
     const bool is_large = peers.size() * 2 * context_.network().nodes().size() > PlanningTurns::kMostSteps / 2;
     for (const NodeId peer : peers) {
@@ -229,6 +229,7 @@ class EndpointCore final : public Endpoint, private Site {
     if (kept_advice_.contains(peer)) std::ignore = sender.advise(kept_advice_.at(peer));
     if (context_.member == 0) kept_advice_.erase(peer);
     if (to_start_again_.erase(peer) > 0) sender.caller().poll();
+    unattached_.push_back(peer);
     attach_timer_.set_within(0ms);
   }
 
@@ -248,7 +249,10 @@ class EndpointCore final : public Endpoint, private Site {
   /// Joins new sessions to the layer above, which may not be called while it is still creating this.
   void attach() {
     attach_timer_.cancel();
-    for (const auto& [peer, sender] : senders_) sender->attach();
+    const std::vector<NodeId> peers = std::exchange(unattached_, {});
+    for (const NodeId peer : peers) {
+      if (Sender* sender = find(senders_, peer)) sender->attach();
+    }
     for (const network::Session& session : context_.network().sessions()) {
       if (session.to != context_.self() || receivers_.contains(session.from) || !serves(session.from, session.to) ||
           displaced_)
@@ -257,7 +261,7 @@ class EndpointCore final : public Endpoint, private Site {
           std::make_unique<Receiver>(exchange_, detours_, turns_, uplinks_, credit_, session.from,
                                      services_.incarnations.at(session.from), services_.owner.sink_for(session.from));
     }
-    review(false);
+    reviewer_.review(peers);
   }
 
   void on_failure(LinkEnds link, NodeId peer) {
@@ -296,31 +300,6 @@ class EndpointCore final : public Endpoint, private Site {
       if (has_checked) break;
     }
     if (!senders_.empty() || !unstarted_.empty()) idle_check_timer_.set_after(kIdleCheckGap);
-  }
-
-  void on_health_changed() {
-    if (!review_timer_.armed()) learned_ = context_.now();
-    review_timer_.set_within(0ms);
-  }
-
-  void review(bool only_busy) {
-    if (only_busy) {
-      if (context_.now() < services_.planning.free_at()) return review_timer_.set(services_.planning.free_at());
-      outlook_.refresh();
-      idle_review_timer_.set_within(kIdleReviewDelay);
-    }
-    std::map<LinkEnds, NodeId> wanted;
-    bool is_urgent = false;
-    for (const auto& [peer, sender] : senders_) {
-      if (!only_busy || sender->is_busy()) sender->review(only_busy ? learned_ : context_.now());
-      if (sender->awaits_its_turn()) idle_review_timer_.set_within(kLateReviewDelay);
-      for (const auto* links : {&sender->standing().to_restore.closed_links, &sender->standing().to_bear_out}) {
-        for (const LinkId id : *links)
-          wanted.try_emplace({context_.network().link(id).from, context_.network().link(id).to}, peer);
-      }
-      is_urgent = is_urgent || sender->standing().exceeded_since;
-    }
-    tester_.set_wanted(std::move(wanted), is_urgent);
   }
 
   /// One proof is enough, since only the newer of two processes signs one.
@@ -418,12 +397,10 @@ class EndpointCore final : public Endpoint, private Site {
   Exchange exchange_;
   Context& context_;
   WallTime started_;
-  Instant learned_;
+  Task on_health_changed_ = [] {};  ///< Health calls it before there is a reviewer.
 
   PlanningTurns turns_;
   Timer start_timer_;
-  Timer review_timer_;
-  Timer idle_review_timer_;
   Timer attach_timer_;
   Timer connect_timer_;
   Timer idle_check_timer_;
@@ -442,9 +419,12 @@ class EndpointCore final : public Endpoint, private Site {
   std::set<NodeId> unstarted_;
   /// Those of them whose plans a new map has broken.
   std::set<NodeId> to_start_again_;
+  /// Peers whose senders are new, or have a new map.
+  std::vector<NodeId> unattached_;
   CreditPool credit_;
   std::map<NodeId, std::unique_ptr<Receiver>> receivers_;
   Refiner refiner_;
+  Reviewer reviewer_;
   std::map<NodeId, uint64_t> terms_;
   std::map<NodeId, planner::Advice> kept_advice_;
   bool displaced_ = false;

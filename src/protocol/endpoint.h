@@ -61,6 +61,8 @@ class Endpoint : public wire::LinkListener {
   [[nodiscard]] virtual SessionState state(NodeId to) const = 0;
   [[nodiscard]] virtual SessionReport session(NodeId to) const = 0;
   [[nodiscard]] virtual std::vector<SessionReport> sessions() const = 0;
+  /// Leaves out sessions that have had no traffic, and no change of plan or state.
+  [[nodiscard]] virtual std::vector<SessionReport> sessions_active_since(Instant /*since*/) const { return sessions(); }
   [[nodiscard]] virtual std::vector<InboundReport> inbound() const = 0;
   [[nodiscard]] virtual HealthReport health() const = 0;
   [[nodiscard]] virtual NodeCounters counters() const = 0;

@@ -220,6 +220,14 @@ bool Health::wants_word_from(NodeId bank) const {
   });
 }
 
+std::vector<NodeId> Health::banks_to_hear_from() const {
+  std::vector<NodeId> banks;
+  for (const auto& [link, record] : records_) {
+    if (keyring_.is_site(link.to) && record.state(runtime_.now()) == LinkState::kSuspect) banks.push_back(link.to);
+  }
+  return banks;
+}
+
 planner::Conditions Health::closures(const LinkFilter& counts) const {
   const LinkFilter closes = [&, now = runtime_.now()](LinkEnds link, const LinkRecord& record) {
     return record.state(now) == LinkState::kClosed && counts(link, record);

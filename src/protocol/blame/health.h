@@ -44,6 +44,7 @@ class Health {
   /// The bank itself was down.
   void excuse_links_to(NodeId bank);
   [[nodiscard]] bool wants_word_from(NodeId bank) const;
+  [[nodiscard]] std::vector<NodeId> banks_to_hear_from() const;
 
   void on_new_map();
 

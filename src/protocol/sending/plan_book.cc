@@ -269,13 +269,13 @@ bool PlanBook::review(Instant now) {
   reviewed_ = now;
   reviewed_version_ = outlook_.version();
   const Candidates before = std::exchange(usable_, {});
-  doubt_cost_ = usual_cost_ * credence();
-  claim_.displace(outlook_.network(), outlook_.doubts());
   add_open(preferred_);
   const bool has_clean_stripes = std::ranges::any_of(
       usable_, [](const auto& candidate) { return is_stripes(candidate) && candidate->exposure == 0; });
   const bool is_touched = usable_.size() < preferred_.size() ||
                           std::ranges::any_of(usable_, [](const auto& candidate) { return candidate->exposure > 0; });
+  doubt_cost_ = is_touched ? usual_cost_ * credence() : usual_cost_;
+  is_touched ? claim_.displace(outlook_.network(), outlook_.doubts()) : claim_.settle();
   if (!advice_ || is_touched) add_open(refined_);
   if (has_clean_stripes || (!is_touched && !usable_.empty())) {
     repair_.reset();
@@ -362,7 +362,8 @@ void PlanBook::fall_short() {
 }
 
 double PlanBook::price_of(const Candidate& candidate, size_t generation_bytes) const {
-  return candidate.tariff.dollars(generation_bytes) +
+  const bool is_full = generation_bytes == kMaxGenerationBytes;
+  return (is_full ? candidate.full_size_dollars : candidate.tariff.dollars(generation_bytes)) +
          candidate.exposure * doubt_cost_ * static_cast<double>(generation_bytes) / 1e9;
 }
 

@@ -4,8 +4,6 @@
 
 namespace relaymesh::protocol {
 
-using Senders = std::map<NodeId, std::unique_ptr<Sender>>;
-
 /// Runs the recoding LP in the background for busy sessions that have no advice, or that a lasting failure keeps
 /// off their recoded plans. A plan that a failure has broken is mended as soon as that is worth its time. One LP
 /// runs at a time.

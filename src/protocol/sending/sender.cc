@@ -79,6 +79,7 @@ void Sender::plan_afresh(const network::Session& session) {
   session_.routes.on_new_map();
   session_.routes.review(session, book().usual_cost());
   if (turns_.has_run_long()) review_timer_.set_within(0s);
+  note_concerns();
   caller_.on_new_map();
   if (!transmitter_) return;
   transmitter_->plans().on_new_map();
@@ -117,6 +118,7 @@ void Sender::take_refined(const planner::Advice& refined) {
 void Sender::review(Instant learned) {
   if (!review_timer_.armed()) learned_ = learned;
   turns_.run_or_wait(review_timer_, haste(), [this] { review_now(); });
+  if (!is_settled()) session_.services.concerns.unsettled.insert(session_.peer);
 }
 
 void Sender::review_now() {
@@ -158,10 +160,12 @@ void Sender::review_stage() {
 
 void Sender::review_plans(Instant learned) {
   PlanBook& plans = *session_.book;
-  const planner::Plan before = plans.usable().empty() ? planner::Plan{} : plans.choose(kMaxGenerationBytes).plan;
+  const planner::Plan none;
+  const auto were_usable = plans.usable();
+  const planner::Plan& before = were_usable.empty() ? none : plans.choose(kMaxGenerationBytes).plan;
   const bool lost_a_plan = plans.review(context_.now());
-  Candidate& best = plans.choose(kMaxGenerationBytes);
-  if (best.plan != before) {
+  if (plans.usable() != were_usable || plans.falls_short()) note_concerns();
+  if (const planner::Plan& best = plans.choose(kMaxGenerationBytes).plan; &best != &before && best != before) {
     ++session_.totals.plan_changes;
     assessed_version_ = 0;
   }
@@ -221,9 +225,25 @@ void Sender::review_routes() {
   // A change costs as much as two acknowledgements, and the failure may be over before the session next sends.
   const bool in_use = has_work() || !transmitter_;
   if (!in_use && context_.now() - checked_ > kFollowUpFor) return;
-  if (!session_.routes.review(book().session(), book().usual_cost()) || !transmitter_) return;
+  if (!choose_routes() || !transmitter_) return;
   caller_.poll();
   if (!in_use) route_check_.trace();
+}
+
+bool Sender::choose_routes() {
+  const bool have_changed = session_.routes.review(book().session(), book().usual_cost());
+  if (have_changed) note_concerns();
+  return have_changed;
+}
+
+void Sender::note_concerns() {
+  Concerns::Nodes nodes{context_.self()};
+  for (const wire::Route& route : session_.routes.usual()) nodes.insert(route.begin(), route.end());
+  for (const auto& candidate : book().usable()) {
+    for (const planner::PlanLink& link : candidate->plan.links) nodes.insert(link.to);
+  }
+  session_.services.concerns.set_crossed(session_.peer, std::move(nodes));
+  if (!is_settled()) session_.services.concerns.unsettled.insert(session_.peer);
 }
 
 bool Sender::check_while_idle() {
@@ -239,7 +259,7 @@ void Sender::review_for_check() {
   if (book().is_stale(context_.now())) review_plans(context_.now());
   review_standing();
   announce_state();
-  if (session_.routes.review(book().session(), book().usual_cost())) caller_.poll();
+  if (choose_routes()) caller_.poll();
 }
 
 void Sender::check_if_stale() {
@@ -293,6 +313,7 @@ void Sender::seek_word() {
 }
 
 void Sender::announce_state() {
+  reviewed_ = context_.now();
   const SessionState now = state();
   if (std::exchange(announced_, now) == now) return;
   session_.services.owner.on_session_state(session_.peer, now);

@@ -11,6 +11,7 @@ namespace relaymesh::protocol {
 class Sender final : private Caller::Listener {
  public:
   Sender(Services& services, PlanningTurns& turns, const network::Session& session);
+  ~Sender() override { session_.services.concerns.set_crossed(session_.peer, {}); }
 
   /// Finds its source. This comes before any message is handled.
   void attach();
@@ -27,6 +28,8 @@ class Sender final : private Caller::Listener {
   /// to wait for its turn.
   void review(Instant learned);
   [[nodiscard]] bool awaits_its_turn() const { return review_timer_.armed(); }
+  /// Whether only a new failure on its own routes can change its standing.
+  [[nodiscard]] bool is_settled() const { return !book().falls_short() && !awaits_its_turn(); }
   /// Tests that z+1 disjoint routes still answer, since an idle session has no traffic to show a failure. Returns
   /// false if there is no need.
   bool check_while_idle();
@@ -43,6 +46,8 @@ class Sender final : private Caller::Listener {
   [[nodiscard]] const Standing& standing() const { return session_.standing; }
   [[nodiscard]] SessionState state() const;
   [[nodiscard]] SessionReport report() const;
+  /// See `Endpoint::sessions_active_since`.
+  [[nodiscard]] bool is_active_since(Instant since) const { return reviewed_ >= since || has_work() || !is_settled(); }
 
  private:
   enum class Stage : uint8_t { kPlans, kStanding, kRoutes };
@@ -70,11 +75,13 @@ class Sender final : private Caller::Listener {
   void review_stage();
   void review_plans(Instant learned);
   void review_routes();
+  bool choose_routes();
   void review_standing();
   void review_for_check();
   void check_if_stale();
   void on_survey_timer();
   void seek_word();
+  void note_concerns();
   void announce_state();
 
   Outbound session_;
@@ -87,6 +94,7 @@ class Sender final : private Caller::Listener {
   CutWarning warning_;
   SessionState announced_ = SessionState::kProtected;
   uint64_t assessed_version_ = 0;
+  Instant reviewed_;
   Instant checked_;
   Instant surveyed_;
   Instant looked_;
@@ -101,5 +109,7 @@ class Sender final : private Caller::Listener {
   Timer word_timer_;
   Timer survey_timer_;
 };
+
+using Senders = std::map<NodeId, std::unique_ptr<Sender>>;
 
 }  // namespace relaymesh::protocol

@@ -5,6 +5,7 @@
 #include "protocol/detours.h"
 #include "protocol/endpoint.h"
 #include "protocol/sending/admission.h"
+#include "protocol/sending/concerns.h"
 #include "protocol/sending/duty_limit.h"
 #include "protocol/sending/frame_price.h"
 #include "protocol/sending/hedge_policy.h"
@@ -37,6 +38,7 @@ struct Services {
   TokenBucket surveys{1, 4};
   DutyLimit planning = planning_duty();
   Admission admission{exchange.context.runtime};
+  Concerns concerns;
   FramePrice frame_price;
   HedgePolicy hedging;
   SpillAllowance spill{options.spill_share};

@@ -1,0 +1,78 @@
+#include "protocol/sending/reviewer.h"
+
+namespace relaymesh::protocol {
+namespace {
+
+/// An idle session's state may lag this far. Its plans never do, since it reviews them before it sends.
+constexpr Duration kIdleReviewDelay = 150ms;
+/// How soon the tester hears what a review found that had to wait for its turn.
+constexpr Duration kLateReviewDelay = 30ms;
+
+}  // namespace
+
+Reviewer::Reviewer(Services& services, Tester& tester, const Senders& senders)
+    : services_(services),
+      context_(services.exchange.context),
+      tester_(tester),
+      senders_(senders),
+      busy_timer_(context_.runtime, [this] { take_in_health(); }),
+      idle_timer_(context_.runtime, [this] { review_due(false); }) {}
+
+void Reviewer::on_health_changed() {
+  if (!busy_timer_.armed()) learned_ = context_.now();
+  busy_timer_.set_within(0ms);
+}
+
+void Reviewer::review(std::span<const NodeId> peers) {
+  due_.insert(peers.begin(), peers.end());
+  review_due(false);
+}
+
+void Reviewer::take_in_health() {
+  if (context_.now() < services_.planning.free_at()) return busy_timer_.set(services_.planning.free_at());
+  services_.outlook.refresh();
+  const planner::Conditions& doubts = services_.outlook.doubts();
+  const auto add = [this](const auto& peers) { due_.insert(peers.begin(), peers.end()); };
+  for (const NodeId relay : doubts.closed_relays) {
+    if (!closed_.closed_relays.contains(relay)) add(services_.concerns.crossing(relay));
+  }
+  for (const LinkId id : doubts.closed_links) {
+    const network::Link& link = context_.network().link(id);
+    if (!closed_.closed_links.contains(id)) add(services_.concerns.crossing({link.from, link.to}));
+  }
+  closed_.closed_relays = doubts.closed_relays;
+  closed_.closed_links = doubts.closed_links;
+  add(services_.health.banks_to_hear_from());
+  idle_timer_.set_within(kIdleReviewDelay);
+  review_due(true);
+}
+
+void Reviewer::review_due(bool only_busy) {
+  due_.insert(services_.concerns.unsettled.begin(), services_.concerns.unsettled.end());
+  for (const NodeId peer : only_busy ? due_ : std::exchange(due_, {})) {
+    const auto found = senders_.find(peer);
+    if (found != senders_.end() && (!only_busy || found->second->is_busy()))
+      found->second->review(only_busy ? learned_ : context_.now());
+  }
+  tell_tester();
+}
+
+void Reviewer::tell_tester() {
+  std::map<LinkEnds, NodeId> wanted;
+  bool is_urgent = false;
+  for (const NodeId peer : std::exchange(services_.concerns.unsettled, {})) {
+    const auto found = senders_.find(peer);
+    if (found == senders_.end() || found->second->is_settled()) continue;
+    services_.concerns.unsettled.insert(peer);
+    if (found->second->awaits_its_turn()) idle_timer_.set_within(kLateReviewDelay);
+    const Standing& standing = found->second->standing();
+    for (const auto* links : {&standing.to_restore.closed_links, &standing.to_bear_out}) {
+      for (const LinkId id : *links)
+        wanted.try_emplace({context_.network().link(id).from, context_.network().link(id).to}, peer);
+    }
+    is_urgent = is_urgent || standing.exceeded_since;
+  }
+  tester_.set_wanted(std::move(wanted), is_urgent);
+}
+
+}  // namespace relaymesh::protocol

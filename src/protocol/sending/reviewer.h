@@ -1,0 +1,38 @@
+#pragma once
+
+#include "protocol/blame/tester.h"
+#include "protocol/sending/sender.h"
+
+namespace relaymesh::protocol {
+
+/// Takes each change of the mesh's health to the sessions whose routes it closes, and to those that already fall short.
+/// The rest learn of new prices when they next send. It tells the tester which links the sessions need.
+class Reviewer {
+ public:
+  Reviewer(Services& services, Tester& tester, const Senders& senders);
+
+  void on_health_changed();
+  /// Links are numbered afresh in each map.
+  void on_new_map() { closed_ = {}; }
+  /// Reviews these sessions now, whatever has changed.
+  void review(std::span<const NodeId> peers);
+
+ private:
+  void take_in_health();
+  void review_due(bool only_busy);
+  void tell_tester();
+
+  Services& services_;
+  Context& context_;
+  Tester& tester_;
+  const Senders& senders_;
+  /// As the sessions were last told.
+  planner::Conditions closed_;
+  /// A busy session stays until the idle ones' turn, since its control routes may have had to wait.
+  Concerns::Nodes due_;
+  Instant learned_;
+  Timer busy_timer_;
+  Timer idle_timer_;
+};
+
+}  // namespace relaymesh::protocol
