@@ -20,6 +20,7 @@ class TokenBucket {
     tokens_ -= tokens;
     return true;
   }
+  void raise_to(double per_second) { per_second_ = std::max(per_second_, per_second); }
   /// It is then as good as a new one.
   [[nodiscard]] bool is_full(Instant now) const { return tokens_ + to_seconds(now - filled_) * per_second_ >= burst_; }
 

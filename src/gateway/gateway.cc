@@ -22,11 +22,11 @@ void log_event(const custody::Event& event) {
 }
 
 protocol::InboundReport report_of(NodeId from, const std::vector<protocol::InboundReport>& reports) {
-  const auto found = std::ranges::find(reports, from, &protocol::InboundReport::from);
-  return found != reports.end() ? *found : protocol::InboundReport{.from = from};
+  const auto found = std::ranges::lower_bound(reports, from, {}, &protocol::InboundReport::from);
+  return found != reports.end() && found->from == from ? *found : protocol::InboundReport{.from = from};
 }
 
-/// A peer that has not answered by then is away, and must not keep the gateway from serving the others.
+/// A peer that has been called for this long is away, and must not keep the gateway from serving the others.
 constexpr Duration kStartUpTime = 10s;
 constexpr Duration kCauseInterval = 2s;
 constexpr Duration kSpoolFullMemory = 10s;
@@ -147,6 +147,9 @@ Status Gateway::start_transport() {
   planning.member = settings_.group.member;
   endpoint = parts_.make_endpoint(loop_, *links, *this, map, credentials, planning);
   apply_peers();
+  for (const node::Backlog& backlog : backlogs()) {
+    if (backlog.pending_batches > 0) endpoint->start_now(backlog.to);
+  }
   coordinator = node::CoordinatorLink::create(
       loop_, *membership_, *endpoint,
       {[this] { return backlogs(); }, [this](node::NodeStatus& status) { describe(status); }, settings_.group.member,
@@ -211,7 +214,8 @@ Status Gateway::check_ready() const {
   for (const NodeId from : stores_.inbox_peers()) {
     if (receives_from(from)) count(custody(from).inbox_stats(from).catching_up);
   }
-  if (catching_up > 0 && (catching_up == sessions || loop_.now() < started_ + kStartUpTime)) {
+  const Instant called = std::max(started_, transport_->endpoint->calling_since().value_or(loop_.now()));
+  if (catching_up > 0 && (catching_up == sessions || loop_.now() < called + kStartUpTime)) {
     return fail("it has yet to compare chains with its peers");
   }
   return {};

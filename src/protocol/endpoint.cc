@@ -12,6 +12,10 @@ namespace {
 
 /// Idle sessions take turns, so an idle gateway costs the same however many peers it has.
 constexpr Duration kIdleCheckGap = 500ms;
+/// One session waits this long for each bank of the map, so a hub's many small peers do not add up either.
+constexpr Duration kIdleCheckGapForEachBank = 50ms;
+/// Every session of a hub can repeat a message within this.
+constexpr Duration kAllRetries = 4s;
 /// A link that has not come up by then is down.
 constexpr Duration kFirstConnectTime = 1s;
 
@@ -87,7 +91,10 @@ class EndpointCore final : public Endpoint, private Site {
 
   void start_now(NodeId to) override {
     if (unstarted_.contains(to)) turns_.run([&] { start_sender(to); });
+    if (Sender* sender = find(senders_, to)) sender->caller().skip_turn();
   }
+
+  [[nodiscard]] std::optional<Instant> calling_since() const override { return calling_since_; }
 
   Intake intake(NodeId to) override {
     if (Sender* sender = find(senders_, to)) return sender->intake();
@@ -124,6 +131,8 @@ class EndpointCore final : public Endpoint, private Site {
 
   void on_link_up(NodeId neighbour) override {
     exchange_.on_link_up(neighbour);
+    has_had_a_link_ = true;
+    note_calling();
     tester_.hurry({context_.self(), neighbour});
     for (const auto& [peer, sender] : senders_) sender->caller().hurry();
     for (const auto& [peer, receiver] : receivers_) receiver->on_link_up();
@@ -203,6 +212,9 @@ class EndpointCore final : public Endpoint, private Site {
       if (sends && !senders_.contains(peer)) unstarted_.insert(peer);
     }
     credit_.set_senders(inbound);
+    services_.retries.raise_to(static_cast<double>(senders_.size() + unstarted_.size()) / to_seconds(kAllRetries));
+    least_idle_time_ = kIdleCheckGapForEachBank *
+                       std::ranges::count(context_.network().nodes(), network::NodeKind::kSite, &network::Node::kind);
     services_.admission.set_declared_mbps(declared_mbps);
     start_senders();
     attach_timer_.set_after(0ms);
@@ -219,6 +231,11 @@ class EndpointCore final : public Endpoint, private Site {
     const auto rate = [this](NodeId peer) { return context_.network().find_session(context_.self(), peer)->mbps; };
     while (!unstarted_.empty() && !start_timer_.armed())
       turns_.run_or_wait(start_timer_, Haste::kIdle, [&] { start_sender(std::ranges::max(unstarted_, {}, rate)); });
+    note_calling();
+  }
+
+  void note_calling() {
+    if (!calling_since_ && has_had_a_link_ && unstarted_.empty()) calling_since_ = context_.now();
   }
 
   void start_sender(NodeId peer) {
@@ -291,15 +308,20 @@ class EndpointCore final : public Endpoint, private Site {
   }
 
   void check_an_idle_session() {
+    const Instant soonest = context_.now() + kIdleCheckGap;
+    Instant next = context_.now() + least_idle_time_;
     for (size_t tries = 0; tries < senders_.size(); ++tries) {
       const auto after = senders_.upper_bound(checked_);
       const auto& [peer, sender] = after != senders_.end() ? *after : *senders_.begin();
       checked_ = peer;
+      const Instant due = sender->idle_since() + least_idle_time_;
+      next = std::min(next, due);
       bool has_checked = false;
-      if (turns_.is_free(Haste::kIdle)) turns_.run([&, &sender = sender] { has_checked = sender->check_while_idle(); });
+      if (due <= context_.now() && turns_.is_free(Haste::kIdle))
+        turns_.run([&, &sender = sender] { has_checked = sender->check_while_idle(); });
       if (has_checked) break;
     }
-    if (!senders_.empty() || !unstarted_.empty()) idle_check_timer_.set_after(kIdleCheckGap);
+    if (!senders_.empty() || !unstarted_.empty()) idle_check_timer_.set(std::max(soonest, next));
   }
 
   /// One proof is enough, since only the newer of two processes signs one.
@@ -404,6 +426,7 @@ class EndpointCore final : public Endpoint, private Site {
   Timer attach_timer_;
   Timer connect_timer_;
   Timer idle_check_timer_;
+  Duration least_idle_time_{};
   NodeId checked_{};
   Health health_;
   Outlook outlook_;
@@ -427,6 +450,8 @@ class EndpointCore final : public Endpoint, private Site {
   Reviewer reviewer_;
   std::map<NodeId, uint64_t> terms_;
   std::map<NodeId, planner::Advice> kept_advice_;
+  bool has_had_a_link_ = false;
+  std::optional<Instant> calling_since_;
   bool displaced_ = false;
 };
 

@@ -51,8 +51,11 @@ class Endpoint : public wire::LinkListener {
   /// why and changes nothing. A member keeps advice for a peer that it may serve later.
   virtual Status advise(const planner::Advice& advice) = 0;
 
-  /// On a large map sessions are planned in turn, and are `kPeerDown` until then. This one is wanted now.
+  /// Sessions call their peers in turn. On a large map they are planned in turn too, and are `kPeerDown` until then.
+  /// This one is wanted now.
   virtual void start_now(NodeId /*to*/) {}
+  /// When it first had both a link and a plan for every session, from when all peers are soon called.
+  [[nodiscard]] virtual std::optional<Instant> calling_since() const { return Instant(); }
 
   /// Asking starts a check of the routes, if what is known of them is too old.
   virtual Intake intake(NodeId to) = 0;
@@ -63,6 +66,7 @@ class Endpoint : public wire::LinkListener {
   [[nodiscard]] virtual std::vector<SessionReport> sessions() const = 0;
   /// Leaves out sessions that have had no traffic, and no change of plan or state.
   [[nodiscard]] virtual std::vector<SessionReport> sessions_active_since(Instant /*since*/) const { return sessions(); }
+  /// In the order of their peers.
   [[nodiscard]] virtual std::vector<InboundReport> inbound() const = 0;
   [[nodiscard]] virtual HealthReport health() const = 0;
   [[nodiscard]] virtual NodeCounters counters() const = 0;

@@ -84,6 +84,10 @@ void Caller::poll(bool by_every_way) {
   try_timer_.set_by(last_try_ + interval(tries_));
 }
 
+void Caller::skip_turn() {
+  if (last_try_ == Instant()) try_timer_.set_within(kLeastTryGap);
+}
+
 void Caller::hurry() {
   if (tries_ > 0) try_timer_.set_by(std::max(context_.now() + kLeastTryGap, last_try_ + interval(0)));
 }

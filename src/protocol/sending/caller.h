@@ -39,6 +39,8 @@ class Caller {
   /// Asks for an acknowledgement, or for a handshake if there is none, unless it is already asking.
   /// The first try takes the usual routes, or every way if those are in doubt.
   void poll(bool by_every_way = false);
+  /// Batches wait, so its first try does not wait for its turn.
+  void skip_turn();
   /// Something has changed that may let a try succeed, so the next comes soon.
   void hurry();
   /// The question is not sent while `must_wait`, if there is one.

@@ -33,6 +33,8 @@ class Sender final : private Caller::Listener {
   /// Tests that z+1 disjoint routes still answer, since an idle session has no traffic to show a failure. Returns
   /// false if there is no need.
   bool check_while_idle();
+  /// The last such check, or batch.
+  [[nodiscard]] Instant idle_since() const { return std::max(checked_, session_.written); }
   /// Tests the routes that a busy session could turn to. Relays often go out together, and its traffic would find them
   /// only one at a time.
   void survey();
