@@ -31,6 +31,8 @@ class SharedBudget {
 
   SharedBudget(uint64_t bytes, uint64_t least_share_bytes) : bytes_(bytes), least_share_bytes_(least_share_bytes) {}
 
+  [[nodiscard]] uint64_t held_bytes() const { return held_bytes_; }
+
  private:
   uint64_t bytes_;
   uint64_t least_share_bytes_;

@@ -16,13 +16,34 @@ TEST(Credit, GrantsTogetherStayWithinThePoolThoughNothingHasArrived) {
     uint64_t total = 0;
     for (Credit& credit : credits) {
       const uint64_t granted = credit.grant(0);
-      EXPECT_GE(granted, CreditPool::kLeastBaseBytes);
+      EXPECT_GE(granted, CreditPool::kAssumedBytes);
       EXPECT_TRUE(credit.covers(granted));
       EXPECT_FALSE(credit.covers(granted + 1));
       total += granted;
     }
     EXPECT_LE(total, CreditPool::kBytes);
     EXPECT_GT(total, CreditPool::kBytes * 9 / 10);
+  }
+}
+
+TEST(Credit, AndSoDoAHubsThoughEverySenderOverdraws) {
+  for (const size_t senders : {61, 299, 1000}) {
+    CreditPool pool;
+    pool.set_senders(senders);
+    std::list<Credit> credits;
+    while (credits.size() < senders) {
+      credits.emplace_back(pool).on_backlog(1ULL << 40);
+      credits.back().grant(0);
+    }
+    EXPECT_TRUE(credits.back().admit(CreditPool::kAssumedBytes, 0)) << "though all the loans are out";
+    EXPECT_FALSE(credits.back().admit(CreditPool::kAssumedBytes + 1, 0));
+    uint64_t total = 0;
+    for (Credit& credit : credits) {
+      const bool is_admitted = credit.admit(CreditPool::kAssumedBytes, 0);
+      EXPECT_EQ(is_admitted, credit.covers(CreditPool::kAssumedBytes));
+      total += credit.grant(0);
+    }
+    EXPECT_LE(total, CreditPool::kBytes) << senders;
   }
 }
 

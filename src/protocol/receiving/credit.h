@@ -10,11 +10,13 @@ namespace relaymesh::protocol {
 class CreditPool {
  public:
   static constexpr uint64_t kBytes = 480 << 20;
-  /// A sender may always send one generation, whatever the sink keeps.
-  static constexpr uint64_t kLeastBaseBytes = 2 * kMaxGenerationBytes;
+  /// A sender of 0.3.3 sends a whole generation, whatever its credit and whatever the sink keeps.
+  static constexpr uint64_t kAssumedBytes = 2 * kMaxGenerationBytes;
 
   void set_senders(size_t senders) {
-    base_bytes_ = std::max(kLeastBaseBytes, kBytes / 2 / std::max<size_t>(senders, 1));
+    senders = std::max<size_t>(senders, 1);
+    base_bytes_ = kBytes / 2 / senders;
+    if (base_bytes_ < kAssumedBytes) base_bytes_ = (kBytes / 2 - kOverdraftBytes) / senders;
   }
 
   /// For generations that wait to be filled in.
@@ -22,7 +24,10 @@ class CreditPool {
 
  private:
   friend class Credit;
-  uint64_t base_bytes_ = kLeastBaseBytes;
+  /// Kept back from a hub's even shares, for such senders.
+  static constexpr uint64_t kOverdraftBytes = 32 << 20;
+
+  uint64_t base_bytes_ = kAssumedBytes;
   SharedBudget loans_{kBytes / 2, 0};
 };
 
@@ -44,6 +49,17 @@ class Credit {
     const uint64_t bytes = limit_ - consumed;
     loan_.hold(bytes - std::min(bytes, base));
     return bytes;
+  }
+
+  /// Whether bytes up to `end` may be kept. If they go a little past the credit, it grows while the pool lasts.
+  bool admit(uint64_t end, uint64_t consumed) {
+    if (covers(end)) return true;
+    const uint64_t lent = pool_.loans_.held_bytes() + (end - limit_);
+    if (end > consumed + CreditPool::kAssumedBytes || lent > CreditPool::kBytes / 2 + CreditPool::kOverdraftBytes)
+      return false;
+    limit_ = end;
+    grant(consumed);
+    return true;
   }
 
  private:

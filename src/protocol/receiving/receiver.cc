@@ -200,7 +200,7 @@ void Receiver::on_opened(wire::Trouble trouble, bool resent, const std::optional
   const uint64_t end = segment->offset + segment->bytes.size();
   stream_->credit.on_backlog(end + segment->backlog);
   acknowledge_within(stream_->credit.covers_backlog() ? kAckDelay : 0ms);
-  if (!stream_->credit.covers(end)) return context_.tally.drop(Drop::kOverBudget);
+  if (!stream_->credit.admit(end, stream_->consumed)) return context_.tally.drop(Drop::kOverBudget);
   const uint64_t known_bytes = stream_->reassembly.distinct_bytes();
   std::vector<Buffer> ready = stream_->reassembly.add(*segment);
   if (resent && stream_->reassembly.distinct_bytes() == known_bytes) ++stream_->needless_resends;

@@ -61,7 +61,7 @@ Transmitter::Transmitter(Outbound& session, Caller& caller, PlanningTurns& turns
       hedge_(session),
       unsent_(session.services.unsent),
       unconsumed_(session.services.unconsumed),
-      credit_bytes_(CreditPool::kLeastBaseBytes),
+      credit_bytes_(CreditPool::kAssumedBytes),
       pump_timer_(context_.runtime, [this] { pump(); }),
       probe_timer_(context_.runtime, [this] { on_probe_timeout(); }),
       marker_timer_(context_.runtime, [this] { send_marker(); }) {}
@@ -223,7 +223,10 @@ std::optional<Hold> Transmitter::send_on(Candidate* spill) {
 size_t Transmitter::most_generation_bytes() const {
   const double throttled =
       std::clamp<double>(throttle_.bytes(context_.now()), 4 * kGenerationLoadBytes, kMaxGenerationBytes);
-  return static_cast<size_t>(std::min(throttled, std::max<double>(rate_.bytes_in(kLongestSlot), kGenerationLoadBytes)));
+  const double paced = std::max<double>(rate_.bytes_in(kLongestSlot), kGenerationLoadBytes);
+  // A hub gives little credit until it has seen a backlog.
+  return std::min<size_t>(static_cast<size_t>(std::min(throttled, paced)),
+                          std::max(credit_bytes_ / 2, 2 * kMaxKeptBytes));
 }
 
 bool Transmitter::may_recode() const {
