@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kGatherFor = 50ms;
 /// These keep a message well within a socket's buffer.
-constexpr size_t kMostLaunches = 16;
+constexpr size_t kMostPlans = 16;
 constexpr size_t kMostSmallNotes = 256;
 
 }  // namespace
@@ -20,7 +20,7 @@ Witness::Witness(Runtime& runtime, const Board& board, Descriptor socket)
 Observations& Witness::notes() {
   const size_t small_notes = notes_.crossings.size() + notes_.seizures.size() + notes_.strandings.size() +
                              notes_.sightings.size() + notes_.holds.size();
-  if (notes_.launches.size() >= kMostLaunches || small_notes >= kMostSmallNotes) flush();
+  if (notes_.launches.size() + notes_.views.size() >= kMostPlans || small_notes >= kMostSmallNotes) flush();
   timer_.set_within(kGatherFor);
   return notes_;
 }

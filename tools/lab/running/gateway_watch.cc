@@ -4,6 +4,8 @@ namespace relaymesh::lab {
 namespace {
 
 constexpr Duration kLookEvery = 100ms;
+/// Idle sessions get a look this often. That is less than a run waits for its last symbols.
+constexpr Duration kLookAtAllEvery = 500ms;
 /// Long enough for all the sessions that one failure touches to change.
 constexpr Duration kLookSoon = 5ms;
 /// A look that is this late shows that the gateway's loop was not turning.
@@ -18,7 +20,8 @@ std::string_view hold_of(const protocol::SessionReport& report) {
 
 GatewayWatch::GatewayWatch(Runtime& runtime, protocol::EndpointOwner& owner, Witness& witness, Tap& tap,
                            const network::Network& network, NodeId self)
-    : owner_(owner),
+    : runtime_(runtime),
+      owner_(owner),
       witness_(witness),
       tap_(tap),
       network_(network),
@@ -59,20 +62,27 @@ void GatewayWatch::look() {
   }
   // Before the trace, relays on other hosts may not have started. A name that outlasts that counts afresh.
   if (activity.from_ms < kGraceMs && now_ms >= kGraceMs) suspects_.clear();
-  const std::vector<protocol::SessionReport> reports = endpoint_->sessions();
-  for (const protocol::SessionReport& report : reports) look_at_session(report, activity);
+  const Instant now = runtime_.now();
+  const bool is_whole = now >= looked_at_all_ + kLookAtAllEvery;
+  if (is_whole) looked_at_all_ = now;
+  const std::vector<protocol::SessionReport> reports =
+      endpoint_->sessions_active_since(is_whole ? Instant::min() : looked_);
+  looked_ = now;
+  look_at_totals(reports, is_whole);
+  bool has_news = false;
+  for (const protocol::SessionReport& report : reports) has_news = look_at_session(report, activity) || has_news;
   if (!activity.sending.empty() || !activity.advancing.empty()) {
     witness_.notes().activity.push_back(std::move(activity));
+    has_news = true;
   }
-  look_at_totals(reports);
   look_at_suspects();
+  if (has_news) witness_.flush();
 }
 
-void GatewayWatch::look_at_session(const protocol::SessionReport& report, Activity& activity) {
+bool GatewayWatch::look_at_session(const protocol::SessionReport& report, Activity& activity) {
   const auto session = find_session(network_, self_, report.to);
-  if (!session) return;
+  if (!session) return false;
   Known& known = sessions_[*session];
-  if (!running_.contains(report.to)) known = {};
   if (report.delivered_bytes > known.acknowledged_bytes) activity.advancing.push_back(*session);
   known.acknowledged_bytes = report.delivered_bytes;
 
@@ -83,29 +93,39 @@ void GatewayWatch::look_at_session(const protocol::SessionReport& report, Activi
   if (activity.until_ms > due_ms + kLapseMs) note_hold(due_ms, "stopped_loop");
   note_hold(activity.until_ms, hold_of(report));
 
-  if (known.view && known.view->state == report.state && known.view->plan == report.plan) return;
+  if (known.view && known.view->state == report.state && known.view->plan == report.plan) return false;
   known.view = {activity.until_ms, *session, report.state, report.plan};
   witness_.notes().views.push_back(*known.view);
-  witness_.flush();
+  return true;
 }
 
-void GatewayWatch::look_at_totals(const std::vector<protocol::SessionReport>& reports) {
-  GatewayTotals totals{.process = process_, .before_trace = looked_ms_ < 0};
-  const std::map<NodeId, GatewayTotals> before = std::exchange(running_, {});
+void GatewayWatch::look_at_totals(const std::vector<protocol::SessionReport>& reports, bool are_all) {
+  const auto end = [this](NodeId peer) {
+    ended_.add(running_.extract(peer).mapped());
+    if (const auto session = find_session(network_, self_, peer)) sessions_.erase(*session);
+  };
   for (const protocol::SessionReport& report : reports) {
-    totals.add(running_[report.to] = {.stream_bytes = report.stream_bytes,
-                                      .generations = report.generations,
-                                      .recoded_generations = report.recoded_generations,
-                                      .resent_generations = report.resent_generations,
-                                      .bytes = report.bytes,
-                                      .dollars = report.dollars});
+    if (report.bytes.total() < running_[report.to].bytes.total()) end(report.to);
+    running_[report.to] = {.stream_bytes = report.stream_bytes,
+                           .generations = report.generations,
+                           .recoded_generations = report.recoded_generations,
+                           .resent_generations = report.resent_generations,
+                           .bytes = report.bytes,
+                           .dollars = report.dollars};
   }
-  for (const auto& [peer, counts] : before) {
-    const auto now = running_.find(peer);
-    if (now == running_.end() || now->second.bytes.total() < counts.bytes.total()) ended_.add(counts);
+  if (are_all && running_.size() > reports.size()) {
+    std::map<NodeId, GatewayTotals> gone = running_;
+    for (const protocol::SessionReport& report : reports) gone.erase(report.to);
+    for (const auto& [peer, counts] : gone) end(peer);
   }
+  if (are_all) {
+    undecodable_ = 0;
+    for (const protocol::InboundReport& report : endpoint_->inbound()) undecodable_ += report.undecodable;
+  }
+  GatewayTotals totals{.process = process_, .before_trace = looked_ms_ < 0};
+  for (const auto& [peer, counts] : running_) totals.add(counts);
   totals.add(ended_);
-  for (const protocol::InboundReport& report : endpoint_->inbound()) totals.undecodable += report.undecodable;
+  totals.undecodable += undecodable_;
   const double mark = totals.bytes.total() + static_cast<double>(totals.undecodable);
   if (std::exchange(totals_mark_, mark) != mark) witness_.notes().totals.push_back(totals);
 }

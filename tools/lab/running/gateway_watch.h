@@ -30,10 +30,12 @@ class GatewayWatch final : public protocol::EndpointOwner {
   };
 
   void look();
-  void look_at_session(const protocol::SessionReport& report, Activity& activity);
-  void look_at_totals(const std::vector<protocol::SessionReport>& reports);
+  /// Returns whether its plan or state is new.
+  bool look_at_session(const protocol::SessionReport& report, Activity& activity);
+  void look_at_totals(const std::vector<protocol::SessionReport>& reports, bool are_all);
   void look_at_suspects();
 
+  Runtime& runtime_;
   protocol::EndpointOwner& owner_;
   Witness& witness_;
   Tap& tap_;
@@ -46,6 +48,9 @@ class GatewayWatch final : public protocol::EndpointOwner {
   std::map<NodeId, GatewayTotals> running_;
   GatewayTotals ended_;
   std::set<NodeId> suspects_;
+  uint64_t undecodable_ = 0;
+  Instant looked_;
+  Instant looked_at_all_;
   double looked_ms_ = 0;
   double totals_mark_ = 0;  ///< Changes whenever the totals do.
   Timer timer_;
