@@ -49,10 +49,10 @@ def make_network(peers: int, rates: Rates) -> Workload:
             workload.nodes.append((f"far{region}-{carrier}", "relay", f"carrier{carrier}", f"far{region}", 100_000))
             workload.connect(f"home-{carrier}", f"far{region}-{carrier}", 0.02, 10_000, 5 + 5 * region)
     for rank in range(1, peers + 1):
-        region = f"far{rank % REGIONS}"
-        workload.nodes.append((f"peer-{rank}", "site", "", region, 100_000))
+        place = f"far{rank % REGIONS}"
+        workload.nodes.append((f"peer-{rank}", "site", "", place, 100_000))
         for carrier in random.Random(rank).sample(range(UPLINKS), RELAYS_OF_A_PEER):
-            workload.connect(f"peer-{rank}", f"{region}-{carrier}", 0.004, 1000, 0.5)
+            workload.connect(f"peer-{rank}", f"{place}-{carrier}", 0.004, 1000, 0.5)
     workload.sessions = [(*session, round(rate * BATCH_BYTES * 8 / 1e6, 4), 1) for session, rate in rates.items()]
     return workload
 

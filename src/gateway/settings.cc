@@ -1,5 +1,7 @@
 #include "gateway/settings.h"
 
+#include "network/network_files.h"
+
 namespace relaymesh::gateway {
 namespace {
 
@@ -53,6 +55,8 @@ Result<Settings> load_settings(const std::filesystem::path& path) {
     file.reject("api.token_file", "is missing: a gateway's API needs a token, even on loopback");
   }
   settings.file = path;
+  settings.peers_in_metrics =
+      file.integer("api.peers_in_metrics", static_cast<int64_t>(settings.peers_in_metrics), 0, network::kMaxNodes);
   settings.group = node::read_group_settings(file, settings.node.name);
   RM_TRY(file.finish());
   return settings;

@@ -15,6 +15,8 @@ struct Settings {
   protocol::EndpointOptions planning;
   node::GroupSettings group;
   std::filesystem::path file;
+  /// How many have every series of their own.
+  size_t peers_in_metrics = 64;
 };
 
 Result<Settings> load_settings(const std::filesystem::path& path);

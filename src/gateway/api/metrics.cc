@@ -8,109 +8,154 @@
 namespace relaymesh::gateway {
 namespace {
 
-/// Writes samples that are labelled with one peer.
-class PeerMetrics {
- public:
-  PeerMetrics(io::Metrics& metrics, std::string_view label, std::string_view peer)
-      : metrics_(metrics), label_(label), peer_(peer) {}
+/// No bank can have this name.
+constexpr std::string_view kOthers = "(others)";
 
-  void counter(std::string_view name, std::string_view help, double value) const {
-    metrics_.counter(name, help, value, {{label_, peer_}});
+/// Samples by peer. A hub's busiest peers have all of their own. The rest are summed, but for what an alert must name.
+class ByPeer {
+ public:
+  using Label = std::pair<std::string_view, std::string_view>;
+
+  ByPeer(io::Metrics& metrics, const Gateway& gateway) : metrics_(metrics) {
+    std::map<NodeId, double> mbps;
+    for (const network::Session& session : gateway.map().network.sessions()) {
+      if (session.from == gateway.self()) mbps[session.to] += session.mbps;
+      if (session.to == gateway.self()) mbps[session.from] += session.mbps;
+    }
+    std::vector<std::pair<NodeId, double>> peers(mbps.begin(), mbps.end());
+    std::ranges::stable_sort(peers, std::greater(), &std::pair<NodeId, double>::second);
+    for (size_t rank = gateway.settings().peers_in_metrics; rank < peers.size(); ++rank)
+      others_.insert(gateway.name_of(peers[rank].first));
   }
-  void gauge(std::string_view name, std::string_view help, double value) const {
-    metrics_.gauge(name, help, value, {{label_, peer_}});
+
+  [[nodiscard]] bool has_its_own(Label peer) const { return !others_.contains(peer.second); }
+
+  void write(std::string_view name, std::string_view help, double value, Label peer, Label more = {}) const {
+    const auto write = name.ends_with("_total") ? &io::Metrics::counter : &io::Metrics::gauge;
+    more.first.empty() ? (metrics_.*write)(name, help, value, {peer})
+                       : (metrics_.*write)(name, help, value, {peer, more});
+  }
+  /// The texts outlive this.
+  void add(std::string_view name, std::string_view help, double value, Label peer, Label more = {}) {
+    has_its_own(peer) ? write(name, help, value, peer, more) : void(sums_[{name, help, peer.first, more}] += value);
+  }
+  void write_sums() const {
+    for (const auto& [key, sum] : sums_) {
+      const auto& [name, help, label, more] = key;
+      write(name, help, sum, {label, kOthers}, more);
+    }
   }
 
  private:
   io::Metrics& metrics_;
-  std::string_view label_;
-  std::string_view peer_;
+  std::set<std::string_view> others_;
+  std::map<std::tuple<std::string_view, std::string_view, std::string_view, Label>, double> sums_;
 };
 
-void write_session(io::Metrics& metrics, const ApiState& api, const protocol::SessionReport& report) {
+/// Writes the samples of one peer.
+class PeerMetrics {
+ public:
+  PeerMetrics(ByPeer& all, std::string_view label, std::string_view peer) : all_(all), peer_(label, peer) {}
+
+  void sum(std::string_view name, std::string_view help, double value, ByPeer::Label more = {}) const {
+    all_.add(name, help, value, peer_, more);
+  }
+  /// Never summed. A lesser peer has it only if it `matters`.
+  void own(std::string_view name, std::string_view help, double value, bool matters, ByPeer::Label more = {}) const {
+    if (matters || all_.has_its_own(peer_)) all_.write(name, help, value, peer_, more);
+  }
+  /// The same, for one that matters unless it is zero.
+  void sign(std::string_view name, std::string_view help, double value, ByPeer::Label more = {}) const {
+    own(name, help, value, value != 0, more);
+  }
+
+ private:
+  ByPeer& all_;
+  ByPeer::Label peer_;
+};
+
+void write_session(ByPeer& metrics, const ApiState& api, const protocol::SessionReport& report) {
   const Gateway& gateway = api.gateway;
-  const std::string& to = gateway.name_of(report.to);
+  const PeerMetrics session(metrics, "to", gateway.name_of(report.to));
   const std::string_view current = gateway.state_name(report.to);
   std::vector<std::string_view> states(node::kStateNames.begin(), node::kStateNames.end());
   if (current == kRemovedName) states.push_back(current);
   for (std::string_view state : states) {
-    metrics.gauge("session_state", "1 for the state that the session is in.", state == current,
-                  {{"to", to}, {"state", state}});
+    session.own("session_state", "1 for the state that the session is in.", state == current,
+                state == current && state != node::name_of(protocol::SessionState::kProtected), {"state", state});
   }
   if (const std::optional<Cause> cause = outbound_cause(gateway, report)) {
-    metrics.gauge("session_problem", "1 for what stands in the session's way.", 1,
-                  {{"to", to}, {"cause", cause->code}});
+    session.sign("session_problem", "1 for what stands in the session's way.", 1, {"cause", cause->code});
   }
   if (report.held_by != protocol::Hold::kNone) {
-    metrics.gauge("session_held", "1 for what limits the session's pace.", 1,
-                  {{"to", to}, {"by", protocol::name(report.held_by)}});
+    session.sum("session_held", "1 for what limits the session's pace.", 1, {"by", protocol::name(report.held_by)});
   }
   for (const auto& [name, part] : node::kBillParts) {
-    metrics.counter("session_link_bytes_total", "Bytes on all links, by what they were for.", report.bytes.*part,
-                    {{"to", to}, {"part", name}});
+    session.sum("session_link_bytes_total", "Bytes on all links, by what they were for.", report.bytes.*part,
+                {"part", name});
   }
-  const PeerMetrics session(metrics, "to", to);
   const Replans& replans = gateway.replans(report.to);
-  session.gauge("session_refusing", "1 while new batches are refused.", !refusal_of_new(api, report).empty());
-  session.gauge("session_peer_clock_ahead_seconds", "How far the peer's clock is out, if by a minute or more.",
-                to_seconds(report.peer_clock_ahead));
-  session.counter("session_aborted_streams_total", "Streams that one end could not go on with.", report.aborts.count);
-  session.counter("session_billed_dollars_total", "The price of the session's bytes on all links.",
-                  report.dollars.total());
-  session.gauge("session_round_trip_seconds", "From sending a generation to its acknowledgement.",
-                to_seconds(report.round_trip));
-  session.counter("session_doubts_total", "Times that tests have put the cut condition in doubt.", report.doubts);
-  session.counter("session_doubt_seconds_total", "For how long it has been in doubt, or broken by failures.",
-                  to_seconds(report.time_in_doubt));
-  session.counter("session_generations_total", "Generations sent.", report.generations);
-  session.counter("session_resent_generations_total", "Generations sent again.", report.resent_generations);
-  session.counter("session_replans_total", "Plans made because of a failure.", replans.count);
-  session.counter("session_replan_seconds_total", "From learning of failures to using plans without them.",
-                  to_seconds(replans.total));
+  session.sign("session_refusing", "1 while new batches are refused.", !refusal_of_new(api, report).empty());
+  session.sign("session_peer_clock_ahead_seconds", "How far the peer's clock is out, if by a minute or more.",
+               to_seconds(report.peer_clock_ahead));
+  session.sum("session_aborted_streams_total", "Streams that one end could not go on with.", report.aborts.count);
+  session.sum("session_billed_dollars_total", "The price of the session's bytes on all links.", report.dollars.total());
+  session.own("session_round_trip_seconds", "From sending a generation to its acknowledgement.",
+              to_seconds(report.round_trip), false);
+  session.sum("session_doubts_total", "Times that tests have put the cut condition in doubt.", report.doubts);
+  session.sum("session_doubt_seconds_total", "For how long it has been in doubt, or broken by failures.",
+              to_seconds(report.time_in_doubt));
+  session.sum("session_generations_total", "Generations sent.", report.generations);
+  session.sum("session_resent_generations_total", "Generations sent again.", report.resent_generations);
+  session.sum("session_replans_total", "Plans made because of a failure.", replans.count);
+  session.sum("session_replan_seconds_total", "From learning of failures to using plans without them.",
+              to_seconds(replans.total));
 }
 
-void write_outbox(io::Metrics& metrics, const Gateway& gateway, NodeId to) {
+void write_outbox(ByPeer& metrics, const Gateway& gateway, NodeId to) {
   const custody::OutboxStats stats = gateway.custody(to).outbox_stats(to);
   const PeerMetrics outbox(metrics, "to", gateway.name_of(to));
-  outbox.gauge("outbox_pending_batches", "Accepted batches with no receipt.", gateway.backlog(to).pending_batches);
-  outbox.gauge("outbox_pending_bytes", "Bytes of accepted batches with no receipt.", stats.pending_bytes);
-  outbox.gauge("outbox_stored_bytes", "Bytes in the spool.", stats.stored_bytes);
-  outbox.gauge("outbox_catching_up", "1 while the sender has not compared chains since its start.", stats.catching_up);
-  outbox.counter("outbox_accepted_batches_total", "Batches accepted.", stats.accepted_batches);
-  outbox.counter("outbox_accepted_bytes_total", "Bytes of the batches accepted.", stats.accepted_bytes);
-  outbox.counter("outbox_receipted_bytes_total", "Bytes of the batches that got a receipt.", stats.receipted_bytes);
-  outbox.counter("outbox_compression_saved_bytes_total", "Bytes that compression took out.",
-                 stats.compression_saved_bytes);
-  outbox.counter("outbox_compression_would_save_bytes_total", "Bytes that compression would take out, if it were on.",
-                 stats.compression_would_save_bytes);
-  outbox.gauge("outbox_uncollected_batches", "Batches with receipts that the peer has not collected.",
-               stats.receipted_seq - std::min(stats.receipted_seq, stats.collected_seq));
-  outbox.gauge("outbox_one_copy_batches", "Batches that only the peer holds, after this disk was lost.",
-               stats.batches_to_fetch);
+  outbox.sign("outbox_pending_batches", "Accepted batches with no receipt.", gateway.backlog(to).pending_batches);
+  outbox.sum("outbox_pending_bytes", "Bytes of accepted batches with no receipt.", stats.pending_bytes);
+  outbox.sum("outbox_stored_bytes", "Bytes in the spool.", stats.stored_bytes);
+  outbox.sum("outbox_catching_up", "1 while the sender has not compared chains since its start.", stats.catching_up);
+  outbox.sum("outbox_accepted_batches_total", "Batches accepted.", stats.accepted_batches);
+  outbox.sum("outbox_accepted_bytes_total", "Bytes of the batches accepted.", stats.accepted_bytes);
+  outbox.own("outbox_receipted_bytes_total", "Bytes of the batches that got a receipt.", stats.receipted_bytes,
+             stats.last_seq > stats.receipted_seq);
+  outbox.sum("outbox_compression_saved_bytes_total", "Bytes that compression took out.", stats.compression_saved_bytes);
+  outbox.sum("outbox_compression_would_save_bytes_total", "Bytes that compression would take out, if it were on.",
+             stats.compression_would_save_bytes);
+  outbox.sum("outbox_uncollected_batches", "Batches with receipts that the peer has not collected.",
+             stats.receipted_seq - std::min(stats.receipted_seq, stats.collected_seq));
+  outbox.sign("outbox_one_copy_batches", "Batches that only the peer holds, after this disk was lost.",
+              stats.batches_to_fetch);
 }
 
-void write_inbox(io::Metrics& metrics, const Gateway& gateway, const protocol::InboundReport& report) {
+void write_inbox(ByPeer& metrics, const Gateway& gateway, const protocol::InboundReport& report) {
   const custody::InboxStats stats = gateway.custody(report.from).inbox_stats(report.from);
   const PeerMetrics inbox(metrics, "from", gateway.name_of(report.from));
-  inbox.gauge("inbox_uncollected_batches", "Stored batches that the bank has not collected.",
-              stats.last_seq - std::min(stats.last_seq, stats.collected_seq));
-  inbox.gauge("inbox_collected_through", "The last batch that the bank has collected.", stats.collected_seq);
-  inbox.gauge("inbox_stored_bytes", "Bytes in the inbox.", stats.stored_bytes);
-  inbox.gauge("inbox_full", "1 while the inbox has no room.", stats.full);
-  inbox.gauge("inbox_forked", "1 while the chains disagree.", stats.forked || stats.reader_forked);
-  inbox.counter("inbox_received_batches_total", "Batches stored.", stats.received_batches);
-  inbox.counter("inbox_received_bytes_total", "Bytes of the batches stored.", stats.received_bytes);
-  inbox.counter("inbox_undecodable_generations_total", "Generations refused and reported.", report.undecodable);
+  inbox.sign("inbox_uncollected_batches", "Stored batches that the bank has not collected.",
+             stats.last_seq - std::min(stats.last_seq, stats.collected_seq));
+  inbox.own("inbox_collected_through", "The last batch that the bank has collected.", stats.collected_seq,
+            stats.last_seq > stats.collected_seq);
+  inbox.sum("inbox_stored_bytes", "Bytes in the inbox.", stats.stored_bytes);
+  inbox.sign("inbox_full", "1 while the inbox has no room.", stats.full);
+  inbox.sign("inbox_forked", "1 while the chains disagree.", stats.forked || stats.reader_forked);
+  inbox.sum("inbox_received_batches_total", "Batches stored.", stats.received_batches);
+  inbox.sum("inbox_received_bytes_total", "Bytes of the batches stored.", stats.received_bytes);
+  inbox.sum("inbox_undecodable_generations_total", "Generations refused and reported.", report.undecodable);
 }
 
-void write_folders(io::Metrics& metrics, const FolderReport& report, const std::string& bank, Instant now) {
+void write_folders(io::Metrics& metrics, ByPeer& by_peer, const FolderReport& report, const std::string& bank,
+                   Instant now) {
   // They report to any one member of a group, so an alert must know which members belong together.
   metrics.gauge("folders_report_age_seconds", "Since the hot folders last reported.", to_seconds(now - report.time),
                 {{"bank", bank}});
   for (const auto& [name, peer] : report.peers) {
     for (size_t i = 0; i < FolderReport::kCounts.size(); ++i) {
       const auto& [count, help] = FolderReport::kCounts[i];
-      metrics.gauge(fmt::format("folders_{}", count), help, peer.counts[i], {{"peer", name}});
+      PeerMetrics(by_peer, "peer", name).sign(fmt::format("folders_{}", count), help, peer.counts[i]);
     }
   }
 }
@@ -152,14 +197,14 @@ void write_disk(io::Metrics& metrics, const custody::DiskStats& disk) {
   }
 }
 
-void write_transport(io::Metrics& metrics, const ApiState& api, const Transport& transport) {
+void write_transport(io::Metrics& metrics, ByPeer& by_peer, const ApiState& api, const Transport& transport) {
   const Gateway& gateway = api.gateway;
   const protocol::Endpoint& endpoint = *transport.endpoint;
   for (const NodeId to : gateway.outbound_peers()) {
-    write_session(metrics, api, gateway.session(to));
-    write_outbox(metrics, gateway, to);
+    write_session(by_peer, api, gateway.session(to));
+    write_outbox(by_peer, gateway, to);
   }
-  for (const protocol::InboundReport& report : gateway.inbound()) write_inbox(metrics, gateway, report);
+  for (const protocol::InboundReport& report : gateway.inbound()) write_inbox(by_peer, gateway, report);
   const protocol::HealthReport health = endpoint.health();
   metrics.gauge("failing_links", "Links that this gateway has evidence against.", health.failing_links.size());
   for (const protocol::Suspect& suspect : health.suspects) {
@@ -177,8 +222,11 @@ void write_metrics(io::Metrics& metrics, const ApiState& api) {
   gateway.membership().write_metrics(metrics);
   const Transport* transport = gateway.transport();
   metrics.gauge("gateway_displaced", "1 once a newer process has taken this gateway's place.", transport == nullptr);
-  if (transport != nullptr) write_transport(metrics, api, *transport);
-  if (api.folders) write_folders(metrics, *api.folders, gateway.name_of(gateway.self()), gateway.runtime().now());
+  ByPeer by_peer(metrics, gateway);
+  if (transport != nullptr) write_transport(metrics, by_peer, api, *transport);
+  if (api.folders)
+    write_folders(metrics, by_peer, *api.folders, gateway.name_of(gateway.self()), gateway.runtime().now());
+  by_peer.write_sums();
 
   if (gateway.group() != nullptr) write_group(metrics, gateway.group()->report());
   if (!gateway.stores().all().empty()) write_disk(metrics, gateway.stores().disk_stats());
