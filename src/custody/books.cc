@@ -31,6 +31,7 @@ Result<std::unique_ptr<Books>> Books::load_journal(store::Disk& disk, const std:
   auto books = std::make_unique<Books>(segments);
   books->totals_ = std::move(totals);
   books->was_torn_ = journal.torn;
+  books->unproven_chunks_ = journal.unproven_chunks;
   books->journal_damage_ = journal.damage;
   for (const Buffer& group : journal.groups) {
     Reader reader(group.view());

@@ -54,6 +54,7 @@ class Books : public store::Journaled {
   Bytes take_changes() override { return std::exchange(changes_, {}).take(); }
   [[nodiscard]] Bytes snapshot() const override;
   [[nodiscard]] uint64_t rough_snapshot_bytes() const override;
+  [[nodiscard]] std::span<const store::Extent> unproven_chunks() const override { return unproven_chunks_; }
 
  private:
   void replay(RecordKind kind, RecordReader record);
@@ -61,6 +62,7 @@ class Books : public store::Journaled {
   Shelf shelf_;
   std::string owner_;
   bool was_torn_ = false;
+  Extents unproven_chunks_;
   std::optional<Error> journal_damage_;
   std::optional<Error> loss_;
   Duration clock_{};

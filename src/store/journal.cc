@@ -14,68 +14,122 @@ constexpr std::array kDraftNames{"journal.new", "second-journal.new"};
 constexpr const char* kMarkerName = "in-use";
 
 constexpr std::string_view kMagic = "RMJOURNL";
-constexpr uint32_t kVersion = 3;
 /// It is rewritten, as every journal is, when the store is opened.
 constexpr uint32_t kOldestVersion = 1;
-/// Before it, the header ends with the version.
-constexpr uint32_t kFirstSaltedVersion = 3;
-/// After the salt comes the synced length, and its complement.
-constexpr size_t kSyncedLengthOffset = kMagic.size() + sizeof(kVersion) + sizeof(uint64_t);
-constexpr size_t kFrameHeaderBytes = 24;
+/// Before it, the header ends with the version. It is still written where there is to be no trail.
+constexpr uint32_t kSaltedVersion = 3;
+constexpr uint32_t kTrailVersion = 4;
+/// After the salt come the durable length and, with a trail, the settled one. Each is followed by its complement.
+constexpr size_t kLengthsOffset = kMagic.size() + sizeof(uint32_t) + sizeof(uint64_t);
+constexpr size_t kLengthBytes = 2 * sizeof(uint64_t);
 
-/// The body of the sound frame at this offset, if there is one.
-std::optional<Buffer> frame_at(const Buffer& file, size_t offset, uint64_t salt) {
-  Reader reader(file.view().subspan(offset));
-  const auto size = reader.fixed<uint64_t>();
-  const auto body_checksum = reader.fixed<uint64_t>();
-  const auto header_checksum = reader.fixed<uint64_t>();
-  if (!reader.ok() || size > reader.remaining()) return std::nullopt;
-  if (header_checksum != checksum(file.view().subspan(offset, 16), salt + offset)) return std::nullopt;
-  Buffer body = file.slice(offset + kFrameHeaderBytes, size);
-  if (body_checksum != checksum(body.view())) return std::nullopt;
-  return body;
+constexpr size_t header_bytes(uint32_t version) {
+  return kLengthsOffset + (version == kTrailVersion ? 2 : 1) * kLengthBytes;
 }
 
-/// A frame is written only after those before it are synced, so a later one shows that a bad one was not torn.
-bool has_frame_after(const Buffer& file, size_t offset, uint64_t salt) {
-  while (++offset < file.size()) {
-    if (frame_at(file, offset, salt)) return true;
+/// Zero after a write that failed half way. No record depends on it.
+uint64_t read_length(Reader& reader) {
+  const auto length = reader.fixed<uint64_t>();
+  return reader.fixed<uint64_t>() == ~length ? length : 0;
+}
+
+struct Frame {
+  Buffer whole;
+  Buffer group;
+  Place next;
+};
+
+/// The sound frame that starts at `start` in these bytes, and belongs at `offset` in the journal, if there is one.
+std::optional<Frame> frame_at(const Buffer& bytes, size_t start, size_t offset, const JournalContents& journal) {
+  Reader reader(bytes.view().subspan(std::min(start, bytes.size())));
+  const bool has_trail = journal.version == kTrailVersion;
+  const uint64_t size = has_trail ? reader.varint() : reader.fixed<uint64_t>();
+  const Place next =
+      has_trail ? Place{reader.varint(), static_cast<uint32_t>(reader.varint(kMaxSegmentBytes))} : Place{};
+  const auto group_checksum = reader.fixed<uint64_t>();
+  const auto head_checksum = reader.fixed<uint64_t>();
+  if (!reader.ok() || size > reader.remaining()) return std::nullopt;
+  const size_t head_bytes = bytes.size() - reader.remaining() - start;
+  if (head_checksum != checksum(bytes.view().subspan(start, head_bytes - sizeof head_checksum), journal.salt + offset))
+    return std::nullopt;
+  Frame frame{bytes.slice(start, head_bytes + size), bytes.slice(start + head_bytes, size), next};
+  if (group_checksum != checksum(frame.group.view())) return std::nullopt;
+  return frame;
+}
+
+/// A frame is written only after those before it are durable, so a later one shows that a bad one was not torn.
+bool has_frame_after(const Buffer& file, const JournalContents& journal) {
+  for (size_t offset = journal.sound_bytes + 1; offset < file.size(); ++offset) {
+    if (frame_at(file, offset, offset, journal)) return true;
   }
   return false;
 }
 
-Result<JournalContents> parse(const Buffer& file, const std::string& path) {
+struct Lengths {
+  uint64_t durable = 0;
+  uint64_t settled = 0;
+};
+
+/// From `sound_bytes` on, each from the file or else from the trail.
+Status read_frames(Disk& disk, const Buffer& file, const Lengths& lengths, JournalContents& contents) {
+  RM_ASSIGN(const std::vector<std::string> names, disk.list());
+  size_t& offset = contents.sound_bytes;
+  std::optional<Trailer> last_trailer;
+  for (Place trail;;) {
+    std::optional<Frame> frame = frame_at(file, offset, offset, contents);
+    std::optional<Trailer> trailer;
+    if (!frame && offset >= lengths.settled && std::ranges::count(names, segment_name(trail.segment)) > 0) {
+      RM_ASSIGN(trailer, find_trailer(disk, trail, contents.salt + offset));
+      if (trailer) frame = frame_at(trailer->frame, 0, offset, contents);
+    }
+    if (!frame) break;
+    contents.torn = contents.torn || trailer;
+    last_trailer = std::move(trailer);
+    trail = frame->next;
+    offset += frame->whole.size();
+    contents.groups.push_back(std::move(frame->group));
+    contents.frames.push_back(std::move(frame->whole));
+  }
+  if (!last_trailer || offset <= lengths.durable) return {};
+  RM_ASSIGN(const bool is_whole, has_chunks(disk, *last_trailer));
+  if (is_whole) {
+    contents.unproven_chunks = std::move(last_trailer->chunks);
+  } else {
+    offset -= contents.frames.back().size();
+    contents.groups.pop_back();
+    contents.frames.pop_back();
+  }
+  return {};
+}
+
+Result<JournalContents> parse(Disk& disk, const Buffer& file, const std::string& path) {
   Reader reader(file.view());
   if (as_text(reader.raw(kMagic.size())) != kMagic) return fail("{} is not a journal", path);
   JournalContents contents{.version = reader.fixed<uint32_t>()};
-  if (contents.version < kOldestVersion || contents.version > kVersion) {
+  if (contents.version < kOldestVersion || contents.version > kTrailVersion) {
     return fail("{} has format version {}, and this program reads {} to {}. If a newer release wrote it, run that one",
-                path, contents.version, kOldestVersion, kVersion);
+                path, contents.version, kOldestVersion, kTrailVersion);
   }
-  uint64_t synced_bytes = 0;
-  if (contents.version >= kFirstSaltedVersion) {
+  Lengths lengths;
+  if (contents.version >= kSaltedVersion) {
     contents.salt = reader.fixed<uint64_t>();
-    synced_bytes = reader.fixed<uint64_t>();
-    // A write that failed half way. No record depends on it.
-    if (reader.fixed<uint64_t>() != ~synced_bytes) synced_bytes = 0;
+    lengths.durable = read_length(reader);
   }
-  size_t offset = file.size() - reader.remaining();
-  while (auto body = frame_at(file, offset, contents.salt)) {
-    offset += kFrameHeaderBytes + body->size();
-    contents.groups.push_back(std::move(*body));
+  if (contents.version == kTrailVersion) lengths.settled = read_length(reader);
+  contents.sound_bytes = file.size() - reader.remaining();
+  RM_TRY(read_frames(disk, file, lengths, contents));
+  if (contents.groups.empty() || contents.sound_bytes < lengths.durable || has_frame_after(file, contents)) {
+    return fail("{} is damaged at byte {}", path, contents.sound_bytes);
   }
-  if (contents.groups.empty() || offset < synced_bytes || has_frame_after(file, offset, contents.salt)) {
-    return fail("{} is damaged at byte {}", path, offset);
-  }
-  contents.sound_bytes = offset;
-  contents.torn = std::ranges::any_of(file.view().subspan(offset), [](uint8_t byte) { return byte != 0; });
+  const ByteView rest = file.view().subspan(std::min(contents.sound_bytes, file.size()));
+  contents.torn = contents.torn || std::ranges::any_of(rest, [](uint8_t byte) { return byte != 0; });
   return contents;
 }
 
 /// A store may be appending. The header is read before the size is taken, so that it never claims more.
 Result<Buffer> read_whole(File& file) {
   RM_ASSIGN(const uint64_t earlier_size, file.size());
-  Bytes header(std::min<uint64_t>(earlier_size, kSyncedLengthOffset + 2 * sizeof(uint64_t)));
+  Bytes header(std::min<uint64_t>(earlier_size, header_bytes(kTrailVersion)));
   RM_TRY(file.read(0, header));
   RM_ASSIGN(const uint64_t size, file.size());
   Buffer bytes = Buffer::allocate(std::max(size, earlier_size));
@@ -87,7 +141,7 @@ Result<Buffer> read_whole(File& file) {
 Result<JournalContents> read_one(Disk& disk, const std::string& name) {
   RM_ASSIGN(const FilePtr file, disk.open_to_read(name));
   RM_ASSIGN(const Buffer bytes, read_whole(*file));
-  RM_ASSIGN(JournalContents contents, parse(bytes, disk.path_of(name)));
+  RM_ASSIGN(JournalContents contents, parse(disk, bytes, disk.path_of(name)));
   contents.name = name;
   return contents;
 }
@@ -120,17 +174,21 @@ Result<JournalContents> read_journal(Disk& disk) {
   };
   Result<JournalContents> contents = read(kNames[0]);
   // A crash may come between the two renames of the first journal of this version.
-  const bool had_second = contents && contents->version == kVersion && has(kMarkerName) && !has(kDraftNames[1]);
+  const bool had_second = contents && contents->version >= kSaltedVersion && has(kMarkerName) && !has(kDraftNames[1]);
   if (has(kNames[1]) || had_second) contents = better_of(std::move(contents), read(kNames[1]));
   if (!contents) return fail("{}. {}", contents.error().message, kDamageAdvice);
   return contents;
 }
 
 Journal::Journal(const JournalContents& contents)
-    : end_(contents.sound_bytes),
+    : version_(contents.version),
+      end_(contents.sound_bytes),
       salt_(contents.salt),
-      snapshot_bytes_(contents.groups.front().size()),
-      is_of_older_version_(contents.version != kVersion) {}
+      snapshot_bytes_(contents.groups.front().size()) {}
+
+Journal::Journal(uint32_t version, uint64_t salt) : version_(version), end_(header_bytes(version)), salt_(salt) {}
+
+bool Journal::is_of_older_version() const { return version_ < kSaltedVersion; }
 
 DiskStatus Journal::open_files(Disk& disk, size_t count) {
   files_.resize(count);
@@ -141,16 +199,22 @@ DiskStatus Journal::open_files(Disk& disk, size_t count) {
 }
 
 DiskResult<Journal> Journal::create(Disk& disk, ByteView snapshot, WallTime now) {
-  const uint64_t salt = checksum(snapshot, now.time_since_epoch().count());
+  return create(disk, {kSaltedVersion, checksum(snapshot, now.time_since_epoch().count())}, snapshot, {});
+}
+
+DiskResult<Journal> Journal::create_with_trail(Disk& disk, ByteView snapshot, uint64_t salt, const Place& next) {
+  return create(disk, {kTrailVersion, salt}, snapshot, next);
+}
+
+DiskResult<Journal> Journal::create(Disk& disk, Journal journal, ByteView snapshot, const Place& next) {
   Writer header;
-  header.raw(as_bytes(kMagic)).fixed(kVersion).fixed(salt).fixed<uint64_t>(0).fixed<uint64_t>(0);
-  Journal journal(header.view().size(), salt);
+  header.raw(as_bytes(kMagic)).fixed(journal.version_).fixed(journal.salt_).raw(Bytes(journal.end_ - kLengthsOffset));
   for (const char* name : kDraftNames) {
     RM_ASSIGN(FilePtr file, disk.create(name));
     journal.files_.push_back(std::move(file));
   }
   RM_TRY(journal.write(0, std::array{header.view()}));
-  RM_TRY(journal.append(snapshot));
+  RM_TRY(journal.append(snapshot, next));
   journal.snapshot_bytes_ = journal.end_;
   for (size_t i = 0; i < kNames.size(); ++i) RM_TRY(disk.rename(kDraftNames.at(i), kNames.at(i)));
   RM_TRY(disk.sync_names());
@@ -164,7 +228,7 @@ Result<Journal> Journal::resume(Disk& disk) {
   if (!disk.is_settled()) return fail("it may not be durable");
   RM_TRY(disk.open(kMarkerName));
   RM_ASSIGN(const JournalContents contents, read_journal(disk));
-  if (contents.version != kVersion || contents.torn || !contents.has_twin) return fail("it must be rewritten");
+  if (contents.version < kSaltedVersion || contents.torn || !contents.has_twin) return fail("it must be rewritten");
   Journal journal(contents);
   RM_TRY(journal.open_files(disk, kNames.size()));
   return journal;
@@ -181,10 +245,12 @@ Result<Journal> Journal::reuse(Disk& disk) {
   }
   Journal journal(contents);
   RM_TRY(journal.open_files(disk, contents.has_twin ? kNames.size() : 1));
-  // Each sector gets the bytes that it has, so a crash here harms nothing.
+  // Each sector gets the bytes that it has or should have, so a crash here harms nothing.
+  const std::vector<Buffer>& frames = contents.frames;
+  Bytes header(contents.sound_bytes - size_of(frames));
   for (const FilePtr& file : journal.files_) {
-    RM_ASSIGN(const Buffer bytes, read_whole(*file));
-    RM_TRY(file->write(0, std::array{bytes.view().first(contents.sound_bytes)}));
+    RM_TRY(file->read(0, header));
+    RM_TRY(file->write(0, std::array{ByteView(header), flatten(frames).view()}));
   }
   RM_TRY(journal.sync());
   RM_TRY(disk.sync_names());
@@ -192,11 +258,34 @@ Result<Journal> Journal::reuse(Disk& disk) {
   return journal;
 }
 
-DiskStatus Journal::append(ByteView group) {
-  RM_CHECK(!is_of_older_version_);
-  RM_TRY(write_frame(group));
+DiskStatus Journal::append(ByteView group, const Place& next) {
+  RM_CHECK(!is_of_older_version());
+  const Bytes head = frame_head(group, next);
+  RM_TRY(write(end_, std::array{ByteView(head), group}));
   RM_TRY(sync());
-  end_ += kFrameHeaderBytes + group.size();
+  settled_end_ = end_ + head.size() + group.size();
+  return advance(head.size() + group.size(), next);
+}
+
+Buffer Journal::next_frame(ByteView group, const Place& next) const {
+  return Buffer::copy_of(Writer().raw(frame_head(group, next)).raw(group).view());
+}
+
+DiskStatus Journal::append_trailed(ByteView frame, const Place& next) {
+  RM_TRY(write(end_, std::array{frame}));
+  return advance(frame.size(), next);
+}
+
+DiskStatus Journal::settle() {
+  if (settled_end_ == end_) return {};
+  RM_TRY(sync());
+  settled_end_ = end_;
+  return vouch();
+}
+
+DiskStatus Journal::advance(uint64_t frame_bytes, const Place& next) {
+  end_ += frame_bytes;
+  if (version_ == kTrailVersion && has_twin()) trail_ = next;
   if (reserved_end_ < end_ + kReservedBytes / 2) {
     for (const FilePtr& file : files_) file->reserve(end_, kReservedBytes);
     reserved_end_ = end_ + kReservedBytes;
@@ -208,16 +297,20 @@ DiskStatus Journal::append(ByteView group) {
 // for a torn write. It follows the sync, so it never claims too much. It needs a sync of its own only in a file that
 // is alone: otherwise each file is the other's witness.
 DiskStatus Journal::vouch() {
-  DiskStatus vouched = write(kSyncedLengthOffset, std::array{Writer().fixed(end_).fixed(~end_).view()});
+  Writer lengths;
+  lengths.fixed(end_).fixed(~end_);
+  if (version_ == kTrailVersion) lengths.fixed(settled_end_).fixed(~settled_end_);
+  DiskStatus vouched = write(kLengthsOffset, std::array{lengths.view()});
   if (!vouched && !vouched.error().is_shortage) return vouched;
   return has_twin() ? DiskStatus() : sync();
 }
 
-DiskStatus Journal::write_frame(ByteView body) {
-  Writer header;
-  header.fixed<uint64_t>(body.size()).fixed(checksum(body));
-  header.fixed(checksum(header.view(), salt_ + end_));
-  return write(end_, std::array{header.view(), body});
+Bytes Journal::frame_head(ByteView group, const Place& next) const {
+  Writer head;
+  version_ == kTrailVersion ? head.varint(group.size()).varint(next.segment).varint(next.offset)
+                            : head.fixed<uint64_t>(group.size());
+  head.fixed(checksum(group));
+  return head.fixed(checksum(head.view(), salt_ + end_)).take();
 }
 
 DiskStatus Journal::write(uint64_t offset, std::span<const ByteView> parts) {

@@ -2,10 +2,11 @@
 
 #include "base/buffer.h"
 #include "base/time.h"
-#include "store/disk.h"
+#include "store/trail.h"
 
 // The journal is a snapshot followed by groups of changes. A group is kept whole or not at all. It is kept in two
-// files with the same bytes, so that damage to one loses nothing. These calls block.
+// files with the same bytes, so that damage to one loses nothing. Its newest frames may be synced only
+// in its trail (trail.h). These calls block.
 
 namespace relaymesh::store {
 
@@ -21,7 +22,11 @@ struct JournalContents {
   uint32_t version = 0;
   /// The snapshot first. None in a new directory.
   std::vector<Buffer> groups;
-  /// Whether a group that was being written when the power failed was left out.
+  /// Each group with its framing, as the file should hold it.
+  std::vector<Buffer> frames;
+  /// Those of a last group that only the trail has, whose sync may never have ended.
+  std::vector<Extent> unproven_chunks;
+  /// Whether a group that was being written when the power failed was left out, or taken from the trail.
   bool torn = false;
   /// Of the file, through its last sound frame.
   size_t sound_bytes = 0;
@@ -47,6 +52,8 @@ class Journal {
   /// Durably replaces the directory's journal. A crash leaves the old one or the new. It takes no frame from one with
   /// another snapshot or time, whose blocks some file systems show again after a crash.
   static DiskResult<Journal> create(Disk& disk, ByteView snapshot, WallTime now = {});
+  /// The same for one that may have a trail, from `next` on. The salt is random.
+  static DiskResult<Journal> create_with_trail(Disk& disk, ByteView snapshot, uint64_t salt, const Place& next);
   /// Carries on with the directory's journal, which it makes durable where it lies. That needs no more space.
   /// If its files differ, only the better one is kept.
   static Result<Journal> reuse(Disk& disk);
@@ -54,31 +61,48 @@ class Journal {
   static Result<Journal> resume(Disk& disk);
 
   /// Such a journal takes no group, and must be replaced first.
-  [[nodiscard]] bool is_of_older_version() const { return is_of_older_version_; }
+  [[nodiscard]] bool is_of_older_version() const;
   /// Only a journal that was reused can lack its second file.
   [[nodiscard]] bool has_twin() const { return files_.size() > 1; }
-  /// Returns once the group is synced.
-  DiskStatus append(ByteView group);
+  /// Returns once the group and all before it are synced. The next group's trailer may follow `next`.
+  DiskStatus append(ByteView group, const Place& next = {});
+
+  /// What the next group's trailer must follow, or zero if it can have none. These three do not block.
+  [[nodiscard]] const Place& trail() const { return trail_; }
+  [[nodiscard]] uint64_t trailer_key() const { return salt_ + end_; }
+  [[nodiscard]] Buffer next_frame(ByteView group, const Place& next) const;
+  /// For that frame, once its trailer is synced. It syncs nothing.
+  DiskStatus append_trailed(ByteView frame, const Place& next);
+  /// After it, no trailer so far is needed.
+  DiskStatus settle();
+
   [[nodiscard]] uint64_t bytes() const { return end_; }
   [[nodiscard]] uint64_t snapshot_bytes() const { return snapshot_bytes_; }
 
  private:
-  Journal(uint64_t end, uint64_t salt) : end_(end), salt_(salt) {}
+  Journal(uint32_t version, uint64_t salt);
+  static DiskResult<Journal> create(Disk& disk, Journal journal, ByteView snapshot, const Place& next);
   explicit Journal(const JournalContents& contents);
   DiskStatus open_files(Disk& disk, size_t count);
   /// Each does the same to every file.
   DiskStatus write(uint64_t offset, std::span<const ByteView> parts);
   DiskStatus sync();
-  DiskStatus write_frame(ByteView body);
-  /// Notes in the header that every frame is synced.
+  /// All of a frame that comes before its group.
+  [[nodiscard]] Bytes frame_head(ByteView group, const Place& next) const;
+  /// Follows the writing of a frame that is durable.
+  DiskStatus advance(uint64_t frame_bytes, const Place& next);
+  /// Notes in the header that every frame is durable.
   DiskStatus vouch();
 
   std::vector<FilePtr> files_;
+  uint32_t version_;
   uint64_t end_;
+  /// Through here the files themselves are synced.
+  uint64_t settled_end_ = end_;
   uint64_t salt_;
   uint64_t snapshot_bytes_ = 0;
   uint64_t reserved_end_ = 0;
-  bool is_of_older_version_ = false;
+  Place trail_;
 };
 
 }  // namespace relaymesh::store

@@ -31,6 +31,12 @@ struct Extent {
   bool operator==(const Extent&) const = default;
 };
 
+/// Between two bytes of a segment. There is no segment zero.
+struct Place {
+  uint64_t segment = 0;
+  uint32_t offset = 0;
+};
+
 /// Of the pages that begin in them. Each write starts on a new page, so a small batch that comes alone takes a whole
 /// one.
 uint64_t disk_bytes_of(std::span<const Extent> extents);
@@ -80,6 +86,8 @@ class Segments {
   /// The lane's next chunk will start on a page.
   void align(size_t lane);
   [[nodiscard]] bool has_open_segment(size_t lane) const { return open_.at(lane).has_value(); }
+  /// Where the lane's next chunk would go, if so many bytes still fit in its segment. Otherwise zero.
+  [[nodiscard]] Place end_of(size_t lane, size_t room_bytes = 0) const;
   void hold(const Extent& extent);
   void release(const Extent& extent);
 

@@ -1,5 +1,6 @@
 #include "store/store.h"
 
+#include "base/codec.h"
 #include "store/checksum.h"
 
 namespace relaymesh::store {
@@ -19,8 +20,16 @@ constexpr uint64_t kReserveBytes = 128 * kMiB;
 constexpr uint64_t kLeastJournalWasteBytes = 4 * kMiB;
 /// Its snapshot does not hold up the loop for long.
 constexpr uint64_t kSmallStateBytes = 32 * kMiB;
-/// A commit costs about as much CPU as hashing half a megabyte, so a busy store gathers more into each.
-constexpr Duration kLeastCommitInterval = 15ms;
+/// A commit costs about as much CPU as hashing 300 kB. So one that was shared is followed by the next no sooner than so
+/// many times its own length, within these bounds. See journal/one-sync.md.
+constexpr int kCommitLengthsInInterval = 3;
+constexpr Duration kLeastCommitInterval = 2ms;
+constexpr Duration kMostCommitInterval = 15ms;
+/// Calls that are closer together than this are taken for one request's.
+constexpr Duration kOneRequestTime = 100us;
+/// With less room than this, a commit must be sure to cost no more than its chunks.
+constexpr uint64_t kRoomForTrailBytes = 1024 * kMiB;
+constexpr uint64_t kChunkBytesPerTrailerByte = 4;
 constexpr Duration kRetryInterval = 250ms;
 constexpr Duration kSpareLife = 10s;
 /// With less room than this, all unused space is given back at once.
@@ -51,11 +60,33 @@ void add_once(std::vector<FilePtr>& files, const std::vector<FilePtr>& more) {
   }
 }
 
-DiskResult<Journal> start_journal(Disk& disk, Journaled& state, WallTime now) {
+/// Takes them off the list.
+DiskStatus sync_all(std::vector<FilePtr>& files) {
+  for (const FilePtr& file : std::exchange(files, {})) RM_TRY(file->sync());
+  return {};
+}
+
+/// A journal that is to be written on any thread.
+struct JournalPlan {
+  JournalPlan(Runtime& runtime, Place next)
+      : now(runtime.wall_time()), salt(Reader(runtime.random().array<8>()).fixed<uint64_t>()), next(next) {}
+
+  [[nodiscard]] DiskResult<Journal> create(Disk& disk, ByteView snapshot) const {
+    return disk.takes_trail() ? Journal::create_with_trail(disk, snapshot, salt, next)
+                              : Journal::create(disk, snapshot, now);
+  }
+
+  WallTime now;
+  uint64_t salt;
+  Place next;
+};
+
+DiskResult<Journal> start_journal(Runtime& runtime, Disk& disk, Journaled& state) {
   if (Result<Journal> resumed = Journal::resume(disk)) return std::move(*resumed);
   // What was just read may be in the kernel's memory only, after a kill or a failed sync. Writing it again is the
   // one sure way to make it durable.
-  DiskResult<Journal> fresh = Journal::create(disk, state.snapshot(), now);
+  RM_TRY(make_durable(disk, state.unproven_chunks()));
+  DiskResult<Journal> fresh = JournalPlan(runtime, {}).create(disk, state.snapshot());
   // The old journal still needs the changes that were made since it was read.
   if (fresh) state.take_changes();
   if (!fresh && fresh.error().is_shortage) {
@@ -68,7 +99,7 @@ DiskResult<Journal> start_journal(Disk& disk, Journaled& state, WallTime now) {
 
 Result<std::unique_ptr<Store>> Store::open(Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments,
                                            Journaled& state, Task on_trouble, std::shared_ptr<uint64_t> recent_bytes) {
-  DiskResult<Journal> journal = start_journal(*disk, state, runtime.wall_time());
+  DiskResult<Journal> journal = start_journal(runtime, *disk, state);
   if (!journal && !journal.error().is_read_only) return tl::unexpected<Error>(journal.error());
   RM_ASSIGN(const uint64_t free_bytes, disk->free_bytes());
   std::unique_ptr<Store> store(
@@ -101,6 +132,7 @@ void Store::put(Payload& payload, Pieces chunk, uint64_t checksum) {
   const Extent extent = segments_->place(index, size_of(chunk), checksum,
                                          disk_->writes_in_place() ? best_start_in_page(chunk) : std::nullopt);
   payload.add(extent);
+  if (index == 0 && !failure_) first_lane_chunks_.push_back(extent);
   if (!failure_ && payload.extents().size() <= kMostRecentChunksOfBatch) recent_.add(extent, chunk);
   enqueue(index, extent, std::move(chunk));
 }
@@ -138,7 +170,9 @@ size_t Store::lane_for_chunk() const {
 
 void Store::when_durable(Task task, Duration patience) {
   durable_tasks_.push_back(std::move(task));
-  commit_wanted_ = std::min(commit_wanted_, runtime_.now() + patience);
+  const Instant now = runtime_.now();
+  commit_wanted_ = std::min(commit_wanted_, now + patience);
+  if (patience == Duration()) last_asked_ = now;
   if (!group_ || failure_) step_timer_.set_by(commit_due());
 }
 
@@ -222,7 +256,12 @@ bool Store::wants_snapshot() const {
 }
 
 void Store::close_group() {
-  Group group{.records = state_.take_changes(), .tasks = std::exchange(durable_tasks_, {})};
+  Group group{.records = state_.take_changes(),
+              .chunks = std::exchange(first_lane_chunks_, {}),
+              .end = segments_->end_of(0),
+              .settles = std::exchange(must_settle_, false),
+              .tasks = std::exchange(durable_tasks_, {})};
+  if (last_asked_ > commit_wanted_ + kOneRequestTime) group.shared_since = runtime_.now();
   commit_wanted_ = Instant::max();
   std::ranges::transform(lanes_, group.needs_written_bytes.begin(), &Lane::added_bytes);
   if (wants_snapshot()) {
@@ -230,10 +269,7 @@ void Store::close_group() {
     group.records = state_.snapshot();
     group.is_snapshot = true;
   }
-  if (!group.records.empty()) {
-    next_group_ = runtime_.now() + kLeastCommitInterval;
-    ++commits_;
-  }
+  if (!group.records.empty()) ++commits_;
   group_ = std::move(group);
 }
 
@@ -268,37 +304,68 @@ void Store::sync_group() {
   for (size_t lane = 1; lane < kLanes; ++lane) {
     if (group_awaits(lane)) return;
   }
+  Group& group = *group_;
+  Lane& lane = lanes_[0];
   // A short write is done by the job that syncs it, which saves a trip between threads.
-  std::shared_ptr<Lane::Write> write;
-  uint64_t through = written_bytes_;
-  if (group_awaits(0)) {
-    if (lanes_[0].writing() || lanes_[0].queued_bytes() >= kLeastWriteBytes) return;
-    through += lanes_[0].queued_bytes();
-    write = begin_write(0);
-  }
-  group_->syncing = true;
+  if (group_awaits(0) && (lane.writing() || lane.queued_bytes() >= kLeastWriteBytes)) return;
+  const Buffer frame = lane.writing() || lane.queued_bytes() >= kLeastWriteBytes ? Buffer() : add_trailer(group);
+  const bool writes = group_awaits(0) || !frame.empty();
+  const uint64_t through = written_bytes_ + (writes ? lane.queued_bytes() : 0);
+  const std::shared_ptr<Lane::Write> write = writes ? begin_write(0) : nullptr;
+  // A trailer may be written only once the other segments are synced.
+  if (write && !frame.empty()) std::erase(unsynced_files_, write->open_file());
+  group.syncing = true;
   run(
-      [write, files = std::exchange(unsynced_files_, {}), records = std::move(group_->records),
-       is_snapshot = group_->is_snapshot, journal = journal_, disk = disk_,
-       now = runtime_.wall_time()]() mutable -> DiskStatus {
+      [write, frame, files = std::exchange(unsynced_files_, {}), records = std::move(group.records), end = group.end,
+       settles = group.settles, journal = journal_, disk = disk_,
+       plan =
+           group.is_snapshot ? std::optional(JournalPlan(runtime_, group.end)) : std::nullopt]() mutable -> DiskStatus {
+        if (!frame.empty()) RM_TRY(sync_all(files));
         if (write) {
           RM_TRY(write->run(*disk));
           add_once(files, write->touched());
         }
-        for (const FilePtr& file : files) RM_TRY(file->sync());
-        if (!is_snapshot) return records.empty() ? DiskStatus() : journal->append(records);
-        RM_ASSIGN(*journal, Journal::create(*disk, records, now));
-        return {};
+        RM_TRY(sync_all(files));
+        if (plan) return plan->create(*disk, records).map([&](Journal fresh) { *journal = std::move(fresh); });
+        if (!frame.empty()) return journal->append_trailed(frame.view(), end);
+        if (!records.empty()) return journal->append(records, end);
+        return settles ? journal->settle() : DiskStatus();
       },
       [this, write, through] {
         if (write) end_write(0, *write);
-        Group group = *std::exchange(group_, std::nullopt);
         synced_bytes_ = through;
-        journal_bytes_ = journal_->bytes();
-        if (group.is_snapshot) snapshot_bytes_ = journal_bytes_;
-        step();
-        run_all(group.tasks);
+        finish_group();
       });
+}
+
+Buffer Store::add_trailer(Group& group) {
+  const Place& trail = journal_->trail();
+  // A trailer takes room for as long as its neighbours are kept, so it must be small beside them.
+  if (group.records.empty() || group.records.size() > disk_bytes_of(group.chunks) / kChunkBytesPerTrailerByte ||
+      group.is_snapshot || group.settles || group.chunks.front().segment != trail.segment ||
+      unclaimed_bytes() < kRoomForTrailBytes) {
+    return {};
+  }
+  const Trailer trailer{journal_->next_frame(group.records, group.end), std::move(group.chunks)};
+  Buffer bytes = encode(trailer, journal_->trailer_key());
+  const size_t most_bytes = bytes.size() + kPageBytes;
+  const Place end = segments_->end_of(0, most_bytes);
+  if (end.segment != trail.segment || end.offset + most_bytes > trail.offset + kTrailReachBytes) return {};
+  const Extent extent = segments_->place(0, bytes.size(), 0, round_up_to_page(bytes.size()) - bytes.size());
+  enqueue(0, extent, {std::move(bytes)});
+  return trailer.frame;
+}
+
+void Store::finish_group() {
+  Group group = std::exchange(group_, std::nullopt).value_or(Group{});
+  journal_bytes_ = journal_->bytes();
+  if (group.is_snapshot) snapshot_bytes_ = journal_bytes_;
+  if (const std::optional<Instant> since = group.shared_since) {
+    next_group_ = *since + std::clamp<Duration>(kCommitLengthsInInterval * (runtime_.now() - *since),
+                                                kLeastCommitInterval, kMostCommitInterval);
+  }
+  step();
+  run_all(group.tasks);
 }
 
 void Store::tidy() {
@@ -310,7 +377,8 @@ void Store::tidy() {
   const bool is_short = unclaimed_bytes() < kRoomForSparesBytes + returning_bytes();
   Garbage taken = segments_->take_garbage(is_short ? kEverything : holes ? kOldHoles : kSegments);
   bytes_being_removed_ = taken.bytes;
-  // The records that let go of this space are synced before it is removed.
+  // The records that let go of this space are synced before it is removed, and so are those whose trailers lie in it.
+  must_settle_ = true;
   when_durable([this, garbage = std::move(taken)]() mutable {
     if (failure_) return;
     for (size_t lane = 0; lane < kLanes; ++lane) {

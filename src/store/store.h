@@ -20,10 +20,12 @@ class Journaled {
   /// Records that rebuild the present state.
   [[nodiscard]] virtual Bytes snapshot() const = 0;
   [[nodiscard]] virtual uint64_t rough_snapshot_bytes() const = 0;
+  /// Of the journal that it was read from.
+  [[nodiscard]] virtual std::span<const Extent> unproven_chunks() const { return {}; }
 };
 
-/// Writes chunks and changes off the runtime's thread, and syncs them in groups: first the chunks, then the records
-/// that refer to them. Work that meets a shortage is tried until it succeeds, and any other failure is final.
+/// Writes chunks and changes off the runtime's thread, and syncs them in groups. No record counts without the chunks
+/// that it refers to. Work that meets a shortage is tried until it succeeds, and any other failure is final.
 /// No call calls back before it returns.
 class Store {
  public:
@@ -89,6 +91,13 @@ class Store {
     Bytes records;
     bool is_snapshot = false;
     std::array<uint64_t, kLanes> needs_written_bytes{};
+    /// Those of the first lane, and where it ended as the group closed.
+    std::vector<Extent> chunks;
+    Place end;
+    /// Whether the journal's own files must be synced.
+    bool settles = false;
+    /// Set if it was asked for at several times, so that waiting may gather more for the next.
+    std::optional<Instant> shared_since;
     std::vector<Task> tasks;
     bool syncing = false;
   };
@@ -109,6 +118,9 @@ class Store {
   void write_chunks(size_t lane);
   /// Starts the group's sync, unless it must wait for writes.
   void sync_group();
+  /// Queues the group's trailer and returns its frame, or an empty one if it cannot have one.
+  Buffer add_trailer(Group& group);
+  void finish_group();
   /// Takes the full segments as spares, and adds the spares that are not needed.
   void sort_spares(Garbage& garbage);
   /// Offloads `job`. Then runs `done`, or fails the store.
@@ -140,6 +152,10 @@ class Store {
   std::vector<Task> durable_tasks_;
   /// When the least patient of those wants its commit.
   Instant commit_wanted_ = Instant::max();
+  /// When the last of those with no patience came.
+  Instant last_asked_;
+  std::vector<Extent> first_lane_chunks_;
+  bool must_settle_ = false;
   std::vector<Task> uncrowded_tasks_;
   std::optional<Group> group_;
   Instant next_group_;

@@ -51,8 +51,18 @@ class Damage : public ::testing::Test, public TwoBanks {
 TEST_F(Damage, AJournalThatHasLostItsEndIsNotTakenForATornOne) {
   channel.reset();
   for (const std::string& id : numbered("a", 150)) ASSERT_THAT(put(id, 0s), IsNotYet());
+  // Until its own files are synced, the trail makes good what they lack.
+  SimulatedDisk::Image unsettled = alpha.disk.snapshot();
+  time.run_for(2s);
   kill(alpha);
   const SimulatedDisk::Image sound = alpha.disk.snapshot();
+  for (size_t end = unsettled.at("journal").size(); end > 1024;) {
+    for (const char* name : {"journal", "second-journal"}) unsettled[name].resize(end - 512);
+    end -= 512;
+    alpha.disk.restore(unsettled);
+    const auto report = custody::check_store(*alpha.disk.mount());
+    ASSERT_TRUE(!report || report->sessions.front().last_seq == 150) << end;
+  }
   const size_t size = sound.at("journal").size();
   ASSERT_GT(size, 2 * store::kPageBytes);
   for (size_t end = 512; end < size - 100; end += 512) {
@@ -448,7 +458,11 @@ TEST_F(Damage, SoundBatchesAreSalvagedWhicheverOtherFileOrPageOfNamesIsDamaged) 
     const size_t saved = count_saved(image);
     losses += 29 - saved;
     const size_t at = as_text(bytes).find("batch-");
-    if (!store::segment_number(name) || at == std::string_view::npos) continue;
+    // A file of batches has their names too, in its trailers.
+    const auto is_here = [text = as_text(bytes)](const std::string& id) {
+      return text.starts_with(as_text(content(id)));
+    };
+    if (!store::segment_number(name) || at == std::string_view::npos || std::ranges::any_of(ids, is_here)) continue;
     ++files_of_names;
     image = sound;
     image[name][at] ^= 1;

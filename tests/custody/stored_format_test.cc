@@ -99,7 +99,7 @@ TEST_F(Version1, AnUpgradeThatIsCutShortAtAnyStepLosesNothing) {
     ASSERT_THAT(put("expired"), HasReceipt(10));
     ASSERT_EQ(beta->inbox_stats(kAlpha).collected_seq, 11);
   }
-  EXPECT_THAT(versions_left, ElementsAre(1, 3));
+  EXPECT_THAT(versions_left, ElementsAre(1, 4));
 }
 
 TEST_F(Version1, StartsOnAFullDisk) {

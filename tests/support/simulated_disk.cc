@@ -164,6 +164,7 @@ class Mount : public store::Disk {
   explicit Mount(StatePtr state) : state_(std::move(state)), mount_(state_->mount) {}
 
   [[nodiscard]] std::string path_of(const std::string& name) const override { return name; }
+  [[nodiscard]] bool takes_trail() const override { return true; }
 
   DiskResult<std::vector<std::string>> list() override {
     RM_TRY(state_->check(mount_));

@@ -123,7 +123,9 @@ Outbox::Outbox(Context& context, Book& book)
       awaiting_receipt_(context.runtime),
       awaiting_predecessor_(context.runtime),
       arrival_timer_(context.runtime, [this] { wake_successors(); }),
-      sender_(context, book, [this](uint64_t seq) { awaiting_receipt_.wake(0, seq); }) {}
+      sender_(
+          context, book, [this](uint64_t seq) { awaiting_receipt_.wake(0, seq); },
+          [this] { return !awaiting_receipt_.empty(); }) {}
 
 bool Outbox::has_at_least(uint64_t seq, uint64_t bytes) const {
   const Read<EntryPtr> entry = book_.chain().at(seq);
@@ -389,8 +391,14 @@ void Outbox::receipt(const std::string& id, const Deadline& deadline, ReceiptRep
   const bool awaits_sync = *seq > sender_.durable() || *seq <= book_.receipted();
   if (!waits && !awaits_sync) return reply(std::nullopt);
   Task again = [=, this, reply = std::move(reply)] { receipt(id, deadline, reply, put); };
-  if (waits) return awaiting_receipt_.add(*seq, deadline, std::move(again));
+  if (waits) return await_receipt(*seq, deadline, std::move(again));
   context_.store->when_durable(std::move(again));
+}
+
+void Outbox::await_receipt(uint64_t seq, const Deadline& deadline, Task task) {
+  awaiting_receipt_.add(seq, deadline, std::move(task));
+  // Its commit may be waiting for another to share.
+  if (seq <= book_.receipted()) context_.store->when_durable([] {});
 }
 
 void Outbox::receipts(uint64_t after, const Deadline& deadline, Reply<std::vector<Receipt>> reply) {
@@ -405,7 +413,7 @@ void Outbox::receipts(uint64_t after, const Deadline& deadline, Reply<std::vecto
   if (!page.empty()) return reply(std::move(page));
   const Outcome<void> open = check_current(after + 1);
   if ((open || (open.error().code == Code::kCatchingUp && !context_.displaced)) && awaiting_receipt_.may_wait(deadline))
-    return awaiting_receipt_.add(after + 1, deadline, [=, this] { receipts(after, deadline, reply); });
+    return await_receipt(after + 1, deadline, [=, this] { receipts(after, deadline, reply); });
   reply(open.map([] { return std::vector<Receipt>(); }));
 }
 

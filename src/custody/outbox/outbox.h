@@ -56,6 +56,7 @@ class Outbox {
   /// A forked spool cannot empty, so the bytes that it waits for need no share of it.
   [[nodiscard]] bool mends_fork(std::string_view id, uint64_t bytes) const;
   [[nodiscard]] Outcome<void> reserve(Incoming& incoming, uint64_t bytes);
+  void await_receipt(uint64_t seq, const Deadline& deadline, Task task);
   void note_arrival(std::string_view id);
   void wake_successors();
   /// The outbox owns it from here until it is placed.

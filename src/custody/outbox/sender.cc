@@ -7,13 +7,16 @@ namespace {
 constexpr Duration kFirstPollInterval = 10s;
 constexpr Duration kLongestPollInterval = 1h;
 constexpr Duration kLongestRefresh = 2s;
+/// A receipt that nobody waits for should not hold up the next batch with a commit of its own.
+constexpr Duration kReceiptPatience = 15ms;
 
 }  // namespace
 
-Sender::Sender(Context& context, Book& book, std::function<void(uint64_t)> on_news)
+Sender::Sender(Context& context, Book& book, std::function<void(uint64_t)> on_news, std::function<bool()> is_awaited)
     : context_(context),
       book_(book),
       on_news_(std::move(on_news)),
+      is_awaited_(std::move(is_awaited)),
       notary_(context, book),
       signing_key_(notary_.public_key()),
       durable_(book.last()),
@@ -191,7 +194,7 @@ void Sender::take_stored(const Progress& progress) {
   book_.add_head({seq, progress.stored, has_sent ? sent.front().second : notary_.sign(Claim::kSent, *head)});
   if (has_sent) sent.pop_front();
   stats_.problem.clear();
-  commit();
+  commit(is_awaited_() ? Duration() : kReceiptPatience);
 }
 
 void Sender::count(uint64_t bytes) {
@@ -352,7 +355,7 @@ void Sender::report_missing() {
   });
 }
 
-void Sender::commit() {
+void Sender::commit(Duration patience) {
   context_.store->when_durable(numbering_.guard([this, seq = book_.last(), receipted = book_.receipted()] {
     if (context_.failed()) return;
     if (std::exchange(durable_, seq) != seq) send_timer_.set_within(0us);
@@ -366,7 +369,8 @@ void Sender::commit() {
       return on_news_(kMaxSeq);
     }
     if (has_receipts) on_news_(receipted);
-  }));
+  }),
+                               patience);
 }
 
 void Sender::send() {

@@ -13,7 +13,8 @@ namespace relaymesh::custody {
 class Sender : public protocol::StreamSource {
  public:
   /// `on_news(seq)` follows a change for the batches through `seq`: a receipt, a new number, or a fork.
-  Sender(Context& context, Book& book, std::function<void(uint64_t seq)> on_news);
+  /// `is_awaited` tells whether any request waits for that.
+  Sender(Context& context, Book& book, std::function<void(uint64_t seq)> on_news, std::function<bool()> is_awaited);
 
   void on_open(protocol::SendChannel& channel) override;
   void on_close() override;
@@ -97,7 +98,7 @@ class Sender : public protocol::StreamSource {
   /// A count of zero tells the operator that two copies exist again, so it falls only once its cause is synced.
   void report_missing();
   /// Syncs the book, and then lets its new batches go and its new receipts show.
-  void commit();
+  void commit(Duration patience = {});
   void send();
   void await_status();
 
@@ -141,6 +142,7 @@ class Sender : public protocol::StreamSource {
   Context& context_;
   Book& book_;
   std::function<void(uint64_t)> on_news_;
+  std::function<bool()> is_awaited_;
   Notary notary_;
   std::optional<Epoch> previous_epoch_ = book_.epoch();
   crypto::PublicKey signing_key_;
