@@ -6,7 +6,7 @@
 namespace relaymesh::custody {
 namespace {
 
-/// Bounds the work on signatures that one sender can cause. The store commits far less often than this.
+/// Bounds the work on signatures that one sender can cause.
 constexpr Duration kLeastSettleInterval = 2ms;
 constexpr size_t kMostHeadQuestions = 16;
 constexpr size_t kMostCheckedCursors = 16;
@@ -42,7 +42,7 @@ Receiver::Receiver(Context& context, Book& book, Task on_change)
       awaiting_echo_(context.runtime),
       signing_key_(notary_.public_key()),
       other_keys_through_(book.last()),
-      commit_timer_(context.runtime, [this] { commit(); }),
+      commit_timer_(context.runtime, [this] { check_and_commit(); }),
       status_timer_(context.runtime, [this] { send_status(); }) {}
 
 void Receiver::on_open(protocol::ReceiveChannel& channel) {
@@ -147,11 +147,26 @@ void Receiver::on_taken(const Status& taken) {
   commit_timer_.set_by(std::max(context_.runtime.now(), settled_at_ + kLeastSettleInterval));
 }
 
+void Receiver::check_and_commit() {
+  if (!link_ || !link_->tail.has_signature()) return commit();
+  if (link_->tail.is_settling()) return;
+  settled_at_ = context_.runtime.now();
+  link_->tail.settle_later([this, before = book_.last()](const Status& settled) {
+    note_settled(before, settled);
+    sync({});
+    if (link_->tail.has_signature()) on_taken({});
+  });
+}
+
 void Receiver::settle() {
   if (!link_ || !link_->tail.has_signature()) return;
   settled_at_ = context_.runtime.now();
   const uint64_t before = book_.last();
-  if (const Status settled = link_->tail.settle(); !settled) return abort(settled.error().message);
+  note_settled(before, link_->tail.settle());
+}
+
+void Receiver::note_settled(uint64_t before, const Status& settled) {
+  if (!settled) return abort(settled.error().message);
   stats_.problem.clear();
   for (uint64_t seq = before + 1; seq <= book_.last(); ++seq) {
     ++stats_.received_batches;
@@ -177,8 +192,12 @@ void Receiver::abort(const std::string& cause) {
 }
 
 void Receiver::commit(Duration patience) {
-  if (commit_timer_.armed()) patience = {};
+  if (commit_timer_.armed() || (link_ && link_->tail.has_signature())) patience = {};
   settle();
+  sync(patience);
+}
+
+void Receiver::sync(Duration patience) {
   apply_collected_ahead();
   commit_timer_.cancel();
   context_.store->when_durable(

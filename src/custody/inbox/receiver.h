@@ -59,7 +59,11 @@ class Receiver : public protocol::StreamSink {
   [[nodiscard]] uint64_t awaited() const { return position_ && forked() ? position_->awaited : 0; }
   [[nodiscard]] bool knows_collection() const;
   void on_taken(const Status& taken);
+  /// As `commit`, once the signatures have been seen to off the loop.
+  void check_and_commit();
   void settle();
+  void note_settled(uint64_t last_before, const Status& settled);
+  void sync(Duration patience);
   /// Marks the batches that the bank collected before they came again, once the sender has said that they are those.
   void apply_collected_ahead();
   void abort(const std::string& cause);

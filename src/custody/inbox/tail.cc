@@ -170,9 +170,24 @@ Read<void> Tail::copy_slice(const Refill& refill) {
 }
 
 Status Tail::settle() {
-  if (!sent_) return {};
-  const Sent sent = *sent_;
+  const std::optional<Sent> sent = sent_ ? sent_ : being_checked_;
+  sent_ = being_checked_ = std::nullopt;
+  checking_.renew();
+  return sent ? settle_through(*sent) : Status();
+}
+
+void Tail::settle_later(std::function<void(const Status&)> done) {
+  RM_CHECK(sent_ && !being_checked_);
+  const Sent sent = being_checked_.emplace(*sent_);
   sent_.reset();
+  const Head head = chain_.head(sent.seq);
+  notary_.prepare({{Claim::kSent, head, sent.signed_by}}, head, checking_.guard([this, sent, done = std::move(done)] {
+    being_checked_.reset();
+    done(settle_through(sent));
+  }));
+}
+
+Status Tail::settle_through(const Sent& sent) {
   RM_TRY(check_sent(chain_.head(sent.seq), sent.signed_by));
   for (; book_.last() < sent.seq; rooms_.pop_front()) {
     Entry& entry = chain_.at(book_.last() + 1);

@@ -26,9 +26,12 @@ class Tail {
   Status take(Arrival arrival);
   /// Checks the newest signature, which stands for those before it, and moves what it covers into the book.
   Status settle();
+  /// The same, with the signatures off the loop. `done` never runs inside the call, and not at all after a `settle`.
+  void settle_later(std::function<void(const Status&)> done);
+  [[nodiscard]] bool is_settling() const { return being_checked_.has_value(); }
 
   [[nodiscard]] bool empty() const { return chain_.last() == book_.last() && !refill_; }
-  [[nodiscard]] bool has_signature() const { return sent_.has_value(); }
+  [[nodiscard]] bool has_signature() const { return sent_ || being_checked_; }
   /// Whether the names of a refill wait for room on the disk.
   [[nodiscard]] bool lacks_room() const { return refill_ && refill_->lacks_room; }
   /// Whether so many names wait to be archived or copied, or to go, that nothing more may be taken.
@@ -51,6 +54,7 @@ class Tail {
   };
 
   Status check_sent(const Head& head, const Signed& sent) const;
+  Status settle_through(const Sent& sent);
   Status finish_refill(Refill& refill, const Signed& sent);
   /// A slice of them in each turn of the loop.
   void copy_names(Refill& refill);
@@ -75,6 +79,9 @@ class Tail {
   /// For each batch in the chain.
   std::deque<std::unique_ptr<Reservation>> rooms_;
   std::optional<Sent> sent_;
+  /// An earlier one, for as long as `checking_` lasts.
+  std::optional<Sent> being_checked_;
+  Lifetime checking_;
   /// Of batches in the chain.
   std::deque<SignedHead> old_heads_;
   /// No old head through this number is looked at, which bounds the checks that a sender can cause.

@@ -65,7 +65,31 @@ void Sender::on_status(ByteView status) {
     return;
   }
   const std::optional<Progress> progress = decode_progress(status, link_->head.epoch);
-  progress ? offer(*progress) : abort("the receiver sent a status that this release cannot read");
+  if (!progress) return abort("the receiver sent a status that this release cannot read");
+  const Mark earlier = link_->next_status.value_or(Progress{}).mark;
+  if (Progress& next = link_->next_status.emplace(*progress); next.mark.seq == 0) next.mark = earlier;
+  check_next_status();
+}
+
+void Sender::check_next_status() {
+  if (link_->is_checking_status || link_->aborted) return;
+  const std::optional<Progress> status = std::exchange(link_->next_status, std::nullopt);
+  if (!status) return;
+  std::vector<Notary::Claimed> claims;
+  const auto add = [&](Claim claim, uint64_t seq, const Signed& signed_by) {
+    if (seq > book_.chain().archived() && seq <= book_.last())
+      claims.push_back({claim, book_.chain().head(seq).value(), signed_by});
+  };
+  if (status->seq > book_.receipted() && status->stored != link_->checked.stored)
+    add(Claim::kStored, status->seq, status->stored);
+  if (status->mark != link_->checked.mark) add(Claim::kCollected, status->mark.seq, status->mark.collected);
+  if (claims.empty()) return offer(*status);
+  link_->is_checking_status = true;
+  notary_.prepare(std::move(claims), std::nullopt, link_->lifetime.guard([this, status = *status] {
+    link_->is_checking_status = false;
+    if (!link_->aborted) offer(status);
+    check_next_status();
+  }));
 }
 
 void Sender::set_standing(Standing standing) {

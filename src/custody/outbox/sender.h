@@ -76,6 +76,8 @@ class Sender : public protocol::StreamSource {
   void ask_head(std::function<void(const HeadAnswer&)> answered);
   void poll();
   void poll_if_awaited();
+  /// Has its signatures checked, and then offers it. One at a time, so that they keep their order.
+  void check_next_status();
   void offer(const Progress& progress);
   /// Records the newest head and collection, if the map has a key for them.
   void take_progress();
@@ -185,6 +187,8 @@ class Sender : public protocol::StreamSource {
     HeadAnswer head;
     /// The newest, until the head has come and it can be read.
     Bytes early_status;
+    std::optional<Progress> next_status;
+    bool is_checking_status = false;
     Progress progress;
     /// The signatures that have been looked at under this map.
     Progress checked;

@@ -1,6 +1,15 @@
 #include "custody/receipts/notary.h"
 
 namespace relaymesh::custody {
+namespace {
+
+bool counts_in(const network::Map& map, const Statement& said, const Signed& signed_by) {
+  const std::optional<crypto::PublicKey> signer = said.signer(map, signed_by);
+  const std::optional<NodeId> bank = map.network.find_node(said.bank());
+  return signer && bank && map.enrolment(*bank).standing(*signer) != network::KeyStanding::kRevoked;
+}
+
+}  // namespace
 
 Statement Notary::statement(Claim claim, const Head& head) const {
   const std::string& self = context_.books->owner();
@@ -15,13 +24,37 @@ const network::Enrolment& Notary::enrolment(std::string_view bank) const {
 }
 
 Signed Notary::sign(Claim claim, const Head& head) const {
+  if (const std::optional<Claimed>& ready = prepared_.stored;
+      ready && ready->claim == claim && ready->head == head && ready->signed_by.epoch == epoch()) {
+    return ready->signed_by;
+  }
   return statement(claim, head).sign(key(), epoch(), context_.runtime.wall_time());
 }
 
 bool Notary::is_genuine(Claim claim, const Head& head, const Signed& signed_by) const {
-  const Statement said = statement(claim, head);
-  const std::optional<crypto::PublicKey> signer = said.signer(*context_.map, signed_by);
-  return signer && enrolment(said.bank()).standing(*signer) != network::KeyStanding::kRevoked;
+  return std::ranges::count(prepared_.genuine, Claimed{claim, head, signed_by}) > 0 ||
+         counts_in(*context_.map, statement(claim, head), signed_by);
+}
+
+void Notary::prepare(std::vector<Claimed> to_check, std::optional<Head> to_store, Task then) {
+  const auto work = std::make_shared<Prepared>(Prepared{std::move(to_check)});
+  if (to_store) work->stored = {Claim::kStored, *to_store, {.epoch = epoch()}};
+  const Statement banks = statement({}, {});
+  Task job = [work, from = std::string(banks.from), to = std::string(banks.to), map = context_.map, key = key(),
+              now = context_.runtime.wall_time()] {
+    std::erase_if(work->genuine, [&](const Claimed& one) {
+      return !counts_in(*map, {one.claim, from, to, one.head}, one.signed_by);
+    });
+    if (std::optional<Claimed>& own = work->stored)
+      own->signed_by = Statement{own->claim, from, to, own->head}.sign(key, own->signed_by.epoch, now);
+  };
+  context_.runtime.offload(
+      Work::kCompute, std::move(job),
+      lifetime_.guard([this, work, map = context_.map, key = public_key(), then = std::move(then)] {
+        if (map == context_.map && key == public_key()) prepared_ = std::move(*work);
+        then();
+        prepared_ = {};
+      }));
 }
 
 bool Notary::is_known(const Head& head, const SignedHead& signatures) const {

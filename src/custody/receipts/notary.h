@@ -24,6 +24,17 @@ class Notary {
   [[nodiscard]] bool is_current(Claim claim, const Head& head, const Signed& signed_by) const;
   [[nodiscard]] bool is_genuine(const Head& head, const SignedHead& signatures) const;
 
+  struct Claimed {
+    Claim claim = Claim::kSent;
+    Head head;
+    Signed signed_by;
+
+    bool operator==(const Claimed&) const = default;
+  };
+  /// Checks these, off the loop if that is busy, and signs `to_store` as stored if there is one. While `then` runs,
+  /// `is_genuine` and `sign` have those answers ready. No answer depends on it.
+  void prepare(std::vector<Claimed> to_check, std::optional<Head> to_store, Task then);
+
   /// Nothing unless a signed head covers the batch. None past `through` is used.
   [[nodiscard]] Read<std::optional<Receipt>> receipt(uint64_t seq, uint64_t through = kMaxSeq) const;
 
@@ -35,6 +46,13 @@ class Notary {
   const Context& context_;
   const Book& book_;
   Epoch epoch_{};
+
+  struct Prepared {
+    std::vector<Claimed> genuine;
+    std::optional<Claimed> stored;
+  };
+  Prepared prepared_;
+  Lifetime lifetime_;
 };
 
 }  // namespace relaymesh::custody
