@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times the interfaces that move files: the hot folders, and the commands from `send` to `store check`.
+"""Times the interfaces that move files: the hot folders, the commands and curl, and their floors.
 
     bench/gateway/files.py PROGRAM [--files N] [--bytes N] [--rate N] [--dir FOLDER] [--only NAME]
 """
@@ -8,14 +8,16 @@ import argparse
 import hashlib
 import json
 import os
+import ssl
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 NETWORK = Path(__file__).resolve().parents[2] / "packaging" / "examples" / "network"
+BLOCK_BYTES = 1 << 20
 Environments = dict[str, dict[str, str]]
 
 
@@ -28,6 +30,30 @@ def until(condition: Callable[[], bool]) -> None:
         time.sleep(0.05)
 
 
+def make_files(given: argparse.Namespace, folder: Path) -> dict[Path, str]:
+    """With their hashes."""
+    folder.mkdir()
+    files = {}
+    for number in range(given.files):
+        sha256 = hashlib.sha256()
+        with open(folder / str(number), "wb") as file:
+            for left in range(given.bytes, 0, -BLOCK_BYTES):
+                block = ssl.RAND_bytes(min(left, BLOCK_BYTES))
+                file.write(block)
+                sha256.update(block)
+        files[folder / str(number)] = sha256.hexdigest()
+    return files
+
+
+@contextmanager
+def timed(title: str, files: int, size: int) -> Iterator[None]:
+    began = time.monotonic()
+    yield
+    seconds = time.monotonic() - began
+    rates = f", {files / seconds:.0f} files/s, {files * size / seconds / 1e6:.0f} MB/s" if files else ""
+    print(f"{title}: {seconds:.3f} s{rates}")
+
+
 def time_folders(given: argparse.Namespace, work: Path, banks: Environments, stack: ExitStack) -> None:
     """Both banks drop files at once, each for the other."""
     pairs = (("bank-a", "bank-b"), ("bank-b", "bank-a"))
@@ -38,11 +64,8 @@ def time_folders(given: argparse.Namespace, work: Path, banks: Environments, sta
         until((work / bank / "outbox" / peer).exists)
     # Written beforehand, or this program would be the slowest part.
     for bank, peer in pairs:
-        (work / f"drafts-{bank}").mkdir()
-        for number in range(given.files):
-            body = os.urandom(given.bytes)
-            (work / f"drafts-{bank}" / str(number)).write_bytes(body)
-            (work / f"drafts-{bank}" / f"{number}.sha256").write_text(hashlib.sha256(body).hexdigest())
+        for file, sha256 in make_files(given, work / f"drafts-{bank}").items():
+            file.with_suffix(".sha256").write_text(sha256)
     began = time.monotonic()
     for number in range(given.files):
         if (early := began + number / given.rate - time.monotonic()) > 0:
@@ -59,18 +82,40 @@ def time_folders(given: argparse.Namespace, work: Path, banks: Environments, sta
           f"{given.files / ends[1]:.0f} files/s each way")
 
 
+def time_http(given: argparse.Namespace, work: Path, banks: Environments, _: ExitStack) -> None:
+    """One curl after another, with as many batches as fit. What is read is saved, but not checked or synced."""
+    def curl(bank: str, target: str, *words: object) -> None:
+        subprocess.run(["curl", "-fsS", "--noproxy", "*", "--oauth2-bearer", banks[bank]["RELAYMESH_TOKEN"],
+                        "-o", work / "answer", banks[bank]["RELAYMESH_GATEWAY"] + target, *map(str, words)], check=True)
+
+    files = list(make_files(given, work / "files"))
+    step = max(1, min(1000, 4_000_000 // (given.bytes + 300)))
+    with timed("http submit", given.files, given.bytes):
+        for first in range(0, given.files, step):
+            wait = f"?wait={0 if first + step < given.files else 600}"
+            if step == 1:
+                curl("bank-a", f"/v1/outbox/bank-b/{first}{wait}", "-T", files[first])
+            else:
+                curl("bank-a", f"/v1/outbox/bank-b{wait}", *(f"-Fbatch=@{file}" for file in files[first:first + step]))
+    with timed("http read", given.files, given.bytes):
+        for first in range(0, given.files, step):
+            curl("bank-b", f"/v1/inbox/bank-a/{first + 1}/onward?limit={step}")
+
+
+def time_floors(given: argparse.Namespace, work: Path, *_: object) -> None:
+    files = make_files(given, work / "files")
+    with timed("floor, hashing", given.files, given.bytes):
+        subprocess.run(["openssl", "dgst", "-sha256", *files], check=True, stdout=subprocess.DEVNULL)
+    with timed("floor, copying and syncing", given.files, given.bytes):
+        subprocess.run("cp -r files copies && sync --file-system copies", shell=True, cwd=work, check=True)
+
+
 def time_commands(given: argparse.Namespace, work: Path, banks: Environments, _: ExitStack) -> None:
-    files = [work / f"sent-{number}" for number in range(given.files)]
-    for file in files:
-        file.write_bytes(os.urandom(given.bytes))
+    files = list(make_files(given, work / "files"))
 
     def run(title: str, bank: str, count: int, *words: object) -> bytes:
-        began = time.monotonic()
-        done = subprocess.run([given.program, *map(str, words)], env=banks[bank], check=True, stdout=subprocess.PIPE)
-        seconds = time.monotonic() - began
-        rates = f", {count / seconds:.0f} files/s, {count * given.bytes / seconds / 1e6:.0f} MB/s" if count else ""
-        print(f"{title}: {seconds:.3f} s{rates}")
-        return done.stdout
+        with timed(title, count, given.bytes):
+            return subprocess.check_output([given.program, *map(str, words)], env=banks[bank])
 
     lab = work / "lab"
     trust = ("--operator-key", lab / "operator.pub")
@@ -92,9 +137,11 @@ def main() -> None:
     parser.add_argument("--bytes", type=int, default=3000)
     parser.add_argument("--rate", type=float, default=float("inf"), help="files dropped each second, at each bank")
     parser.add_argument("--dir", help="on the file system to be measured")
-    parser.add_argument("--only", choices=["folders", "commands"])
+    measures: dict[str, Callable[..., None]] = {"floors": time_floors, "http": time_http, "commands": time_commands,
+                                                "folders": time_folders}
+    parser.add_argument("--only", choices=measures)
     given = parser.parse_args()
-    for name, measure in (("folders", time_folders), ("commands", time_commands)):
+    for name, measure in measures.items():
         if given.only not in (None, name):
             continue
         with ExitStack() as stack:

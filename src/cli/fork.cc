@@ -67,10 +67,11 @@ Result<bool> is_carried_out(bank::Client& client, const std::string& peer, const
   std::vector<std::string> ids;
   ids.reserve(decisions.size());
   for (const Decision& decision : decisions) ids.push_back(decision.id);
-  RM_ASSIGN(const std::vector<bank::Page> pages, client.find_sent(peer, ids));
-  return std::ranges::equal(decisions, pages, [](const Decision& decision, const bank::Page& page) {
-    return decision.is_resent == (!page.batches.empty() && page.batches.front().sha256 == decision.sha256);
-  });
+  RM_ASSIGN(const bank::Page page, client.find_sent(peer, ids));
+  std::map<std::string, std::string> hashes;
+  for (const bank::Batch& batch : page.batches) hashes[batch.id] = batch.sha256;
+  return std::ranges::all_of(decisions,
+                             [&](const Decision& one) { return one.is_resent == (hashes[one.id] == one.sha256); });
 }
 
 /// The client repeats a request whose answer is lost, so a refusal may be of the repeat. The gateway's state tells.

@@ -2,6 +2,7 @@
 #include <thread>
 
 #include "bank/client/fields.h"
+#include "bank/folders/checksum.h"
 #include "cli/gateway_access.h"
 #include "cli/progress.h"
 #include "cli/run.h"
@@ -12,10 +13,9 @@ namespace {
 namespace fs = std::filesystem;
 using Clock = std::chrono::steady_clock;
 
-/// Small files go side by side. Each waits only a moment for the one before, so a group ends with any large one.
-constexpr size_t kFilesInGroup = 256;
-constexpr uint64_t kBytesInGroup = 4 * 1024 * 1024;
-constexpr size_t kFilesAskedAbout = 32;
+/// Enough to fill a request.
+constexpr size_t kFilesReadAhead = 1000;
+constexpr uint64_t kBytesReadAhead = 4 * 1024 * 1024;
 /// For a fork to end once it has the bytes that it lacked. No answer says whether it will.
 constexpr Duration kMendingPatience = 10s;
 
@@ -44,27 +44,32 @@ Result<std::vector<bank::Submission>> plan_submissions(const SendOptions& option
     }
     const std::string id = options.id.empty() ? file.filename().string() : options.id;
     if (!ids.insert(id).second) return fail("two files are named {}, and a name is a batch's id: rename one", id);
-    submissions.push_back({.peer = options.peer, .id = id, .file = file, .name = options.name});
+    submissions.push_back({.id = id, .file = file, .name = options.name});
   }
   return submissions;
 }
 
-bool will_pass(const bank::Answer& refusal) {
-  const std::string code = refusal.code();
+/// A file whose writer has paused looks whole. Only a checksum beside it can tell.
+Result<bank::Content> read_whole(const fs::path& file) {
+  RM_ASSIGN(const bank::Content content, bank::hash_file(file));
+  const std::string checksum = file.string().append(bank::kChecksumSuffix);
+  if (std::error_code absent;
+      !fs::is_regular_file(checksum, absent) || !bank::contradicts(checksum, file.filename().string(), content.sha256))
+    return content;
+  return fail("{} does not match {}, so it may be half written, and is not sent", file.string(), checksum);
+}
+
+bool will_pass(std::string_view code) {
   return code == "catching_up" || code == "checking_routes" || code == "spool_full" || code == "no_owner" ||
          code == "in_doubt";
 }
 
-/// A proxy may answer for a gateway that has taken the batch.
-bool is_unsure(const bank::Answer& answer) { return answer.status / 100 != 4 && !answer.had_no_effect(); }
-
 /// Gives the gateway the bytes of a batch that it already has under that id, and says whether it took them.
-bool supply(bank::Client& client, bank::Submission submission) {
+bool supply(bank::Client& client, const std::string& peer, bank::Submission submission) {
   const Result<bank::Content> content = bank::hash_file(submission.file);
   if (!content) return false;
   submission.content = *content;
-  const Result<bank::Answer> answer = client.submit({&submission, 1}).front();
-  return answer && answer->succeeded();
+  return !client.submit(peer, {&submission, 1}).accepted.empty();
 }
 
 /// A batch in doubt still has its old receipt, though the peer may have lost it. But the fork may only lack its bytes.
@@ -73,7 +78,8 @@ Status check_none_in_doubt(bank::Client& client, const std::string& peer, std::s
   const auto is_in_doubt = [&](const bank::Submission& one) { return in_doubt && in_doubt->contains(one.id); };
   bool has_supplied = false;
   for (const bank::Submission& submission : submissions) {
-    if (in_doubt && is_in_doubt(submission) && !in_doubt->at(submission.id)) has_supplied |= supply(client, submission);
+    if (in_doubt && is_in_doubt(submission) && !in_doubt->at(submission.id))
+      has_supplied |= supply(client, peer, submission);
   }
   for (const auto deadline = Clock::now() + kMendingPatience; has_supplied && in_doubt && Clock::now() < deadline;) {
     std::this_thread::sleep_for(200ms);
@@ -91,25 +97,22 @@ class Sender {
 
   /// Submits some from the front, and says how many were accepted. It waits out a gateway that is catching up or full.
   Result<size_t> submit(std::span<bank::Submission> rest) {
-    RM_ASSIGN(std::span<bank::Submission> group, next_group(rest));
+    RM_ASSIGN(std::span<bank::Submission> group, read_ahead(rest));
     const std::string& id = group.front().id;
-    for (size_t i = 0; i < group.size(); ++i) group[i].after = i == 0 ? predecessor_ : group[i - 1].id;
+    // `After` is for the first file only, and a repeat passes without it.
+    if (!options_.after.empty() && predecessor_seq_ == 0) group = group.first(1);
+    const auto show = [&](uint64_t done, uint64_t total) { progress_.show_transfer(id, done, total); };
     for (const auto deadline = next_deadline();; std::this_thread::sleep_for(500ms)) {
-      const std::vector<Result<bank::Answer>> answers = client_.submit(group);
-      const auto refused =
-          std::ranges::find_if(answers, [](const auto& answer) { return !answer || !answer->succeeded(); });
-      const size_t accepted = refused - answers.begin();
-      for (size_t i = 0; i < accepted; ++i) follow(group[i].id, *answers[i]);
-      for (size_t i = accepted; i < answers.size(); ++i) {
-        if (!answers[i] || answers[i]->follows_unsure_try) in_doubt_.insert(group[i].id);
-        if (in_doubt_.contains(group[i].id) || is_unsure(*answers[i])) perhaps_sent_.insert(group[i].id);
-      }
+      const bank::Submitted done = client_.submit(options_.peer, group, predecessor_, "", show);
+      const size_t accepted = done.accepted.size();
+      unsure_ = std::max(unsure_ - std::min(unsure_, accepted), done.unsure);
+      read_ -= accepted;
+      if (accepted > 0 && accepted < rest.size()) follow(group, done.accepted);
       if (accepted > 0) return accepted;
-      RM_ASSIGN(const bank::Answer answer, Result<bank::Answer>(*refused));
-      const std::string why = answer.refusal().value().message;
-      const bool may_be_sent = (answer.status / 100 == 5 && is_unsure(answer)) || in_doubt_.contains(id);
-      if (!will_pass(answer) || Clock::now() >= deadline) {
-        return fail("{} {}: {}", id, may_be_sent ? "may have been accepted, so run this again" : "was refused", why);
+      const std::string why = done.stop.error().message;
+      if (done.status == 0 && unsure_ == 0) return tl::unexpected(done.stop.error());
+      if (!will_pass(done.code) || Clock::now() >= deadline) {
+        return fail("{} {}: {}", id, unsure_ > 0 ? "may have been accepted, so run this again" : "was refused", why);
       }
       progress_.show(fmt::format("{}: trying again: {}", id, why));
       group = group.first(1);
@@ -119,15 +122,12 @@ class Sender {
   /// Prints the receipts of some from the front, and says how many.
   Result<size_t> await_receipts(std::span<const bank::Submission> rest) {
     const std::string& id = rest.front().id;
-    const size_t at_once = std::min(rest.size(), kFilesAskedAbout);
     bool was_catching_up = false;
     for (const auto deadline = next_deadline();;) {
-      const auto answers = client_.receipts(rest.first(at_once), options_.no_wait ? 0ms : 500ms);
-      const auto is_final = [&](const Result<bank::Answer>& answer) {
-        return answer && answer->succeeded() && (answer->status == 200 || options_.no_wait);
-      };
-      const size_t printed = std::ranges::find_if_not(answers, is_final) - answers.begin();
-      if (std::ranges::any_of(std::span(answers).first(printed), [](const auto& one) { return one->status == 200; })) {
+      RM_ASSIGN(const auto answers, client_.receipts(options_.peer, rest, options_.no_wait ? 0ms : 500ms));
+      const bank::Answer& answer = answers.front();
+      const size_t printed = answer.status == 200 || (answer.succeeded() && options_.no_wait) ? answers.size() : 0;
+      if (answer.status == 200) {
         // A gateway that was catching up has only now been able to tell.
         const auto in_doubt = client_.in_doubt(options_.peer);
         // One that gives receipts and stays so has a session that has left the map, and never learns of a fork.
@@ -140,13 +140,12 @@ class Sender {
         }
         RM_TRY(check_none_in_doubt(client_, options_.peer, rest.first(printed), in_doubt.value_or(std::nullopt)));
       }
-      for (size_t i = 0; i < printed; ++i) print(rest[i].id, *answers[i]);
+      for (size_t i = 0; i < printed; ++i) print(rest[i].id, answers[i]);
       RM_TRY(flush_output());
       if (printed > 0) return printed;
-      RM_ASSIGN(const bank::Answer answer, Result<bank::Answer>(answers.front()));
       if (!answer.succeeded()) {
         const std::string why = answer.refusal().value().message;
-        if (!will_pass(answer)) return fail("{}: {}", id, why);
+        if (!will_pass(answer.code())) return fail("{}: {}", id, why);
         RM_TRY(pause_to_ask_again(id, why, deadline));
         continue;
       }
@@ -165,10 +164,8 @@ class Sender {
     }
   }
 
-  /// Whether a try at any of them was not plainly refused.
-  [[nodiscard]] bool may_have_sent(std::span<const bank::Submission> rest) const {
-    return std::ranges::any_of(rest, [&](const bank::Submission& one) { return perhaps_sent_.contains(one.id); });
-  }
+  /// So many files after the accepted ones may have been too.
+  [[nodiscard]] size_t unsure() const { return unsure_; }
 
  private:
   Status pause_to_ask_again(const std::string& id, const std::string& why, Clock::time_point deadline) {
@@ -179,41 +176,30 @@ class Sender {
   }
 
   /// A repeated file keeps its old number, so it would not hold the next one behind those before it.
-  void follow(const std::string& id, const bank::Answer& answer) {
-    const uint64_t seq = bank::count_at(answer.body, "/seq");
-    if ((seq != 0 && seq < predecessor_seq_) || (answer.status == 200 && predecessor_seq_ == 0)) return;
-    // Nothing says that a pending repeat is behind the batch that the user named.
-    if (!group_is_new_ && predecessor_seq_ == 0 && !options_.after.empty()) return;
-    predecessor_ = id;
-    predecessor_seq_ = std::max(predecessor_seq_, seq);
+  void follow(std::span<const bank::Submission> group, const std::vector<uint64_t>& numbers) {
+    if (!options_.after.empty() && predecessor_seq_ == 0) {
+      const bank::Page named = client_.find_sent(options_.peer, {&options_.after, 1}).value_or(bank::Page());
+      if (named.batches.empty()) return;
+      predecessor_seq_ = named.batches.front().seq;
+    }
+    for (size_t i = 0; i < numbers.size(); ++i) {
+      if (numbers[i] == 0 || numbers[i] > predecessor_seq_) predecessor_ = group[i].id;
+      predecessor_seq_ = std::max(predecessor_seq_, numbers[i]);
+    }
   }
 
   [[nodiscard]] Clock::time_point next_deadline() const { return Clock::now() + from_seconds(options_.wait_seconds); }
 
-  /// A file whose id is taken goes alone: `After` would let its successor pass, though it is refused. For the same
-  /// reason, repeats and new files go apart.
-  Result<std::span<bank::Submission>> next_group(std::span<bank::Submission> rest) {
-    size_t count = 0;
-    for (uint64_t bytes = 0; count < std::min(rest.size(), kFilesInGroup) && bytes < kBytesInGroup; ++count) {
-      bank::Submission& submission = rest[count];
-      const Result<bank::Content> content = bank::hash_file(submission.file);
-      if (!content && count > 0) break;
-      RM_ASSIGN(submission.content, Result<bank::Content>(content));
-      submission.progress = [&](uint64_t done, uint64_t total) { progress_.show_transfer(submission.id, done, total); };
+  Result<std::span<bank::Submission>> read_ahead(std::span<bank::Submission> rest) {
+    uint64_t bytes = 0;
+    for (const bank::Submission& one : rest.first(read_)) bytes += one.content.stamp.bytes;
+    for (; read_ < std::min(rest.size(), kFilesReadAhead) && bytes < kBytesReadAhead; ++read_) {
+      const Result<bank::Content> content = read_whole(rest[read_].file);
+      if (!content && read_ > 0) break;
+      RM_ASSIGN(rest[read_].content, Result<bank::Content>(content));
       bytes += content->stamp.bytes;
     }
-    if (rest.size() == 1) return rest;
-    std::vector<std::string> ids;
-    for (const bank::Submission& submission : rest.first(count)) ids.push_back(submission.id);
-    const Result<std::vector<bank::Page>> pages = client_.find_sent(options_.peer, ids);
-    group_is_new_ = pages && pages->front().batches.empty();
-    size_t alike = 0;
-    const auto is_alike = [&](const bank::Page& page) {
-      if (pages->front().batches.empty()) return page.batches.empty();
-      return !page.batches.empty() && page.batches.front().sha256 == to_hex(rest[alike].content.sha256);
-    };
-    while (pages && alike < count && is_alike((*pages)[alike])) ++alike;
-    return rest.first(std::max<size_t>(alike, 1));
+    return rest.first(read_);
   }
 
   void print(const std::string& id, const bank::Answer& answer) {
@@ -234,15 +220,14 @@ class Sender {
   /// The id that the next new file must follow.
   std::string predecessor_;
   uint64_t predecessor_seq_ = 0;
-  bool group_is_new_ = false;
-  std::set<std::string> perhaps_sent_;
-  /// Those of them that no later refusal can clear.
-  std::set<std::string> in_doubt_;
+  /// These count from the first file that is not accepted.
+  size_t read_ = 0;
+  size_t unsure_ = 0;
 };
 
 /// The bytes that a fork lacks count only under the batch's own file name, as the hot folders give a daily file.
-void take_name_from_fork(bank::Client& client, bank::Submission& submission) {
-  const boost::json::value fork = client.fork(submission.peer).value_or(nullptr);
+void take_name_from_fork(bank::Client& client, const std::string& peer, bank::Submission& submission) {
+  const boost::json::value fork = client.fork(peer).value_or(nullptr);
   for (const boost::json::value& batch : bank::list_at(fork, "/in_doubt")) {
     if (bank::text_at(batch, "/id") == submission.id) submission.name = bank::text_at(batch, "/name");
   }
@@ -252,7 +237,8 @@ Status send(const SendOptions& options) {
   RM_ASSIGN(auto submissions, plan_submissions(options));
   RM_ASSIGN(bank::Client client, options.gateway.client());
   if (options.no_wait) client.accept_stale_answers();
-  if (!options.id.empty() && submissions.front().name.empty()) take_name_from_fork(client, submissions.front());
+  if (!options.id.empty() && submissions.front().name.empty())
+    take_name_from_fork(client, options.peer, submissions.front());
   // If it cannot be asked, the submissions will say why.
   RM_TRY(check_none_in_doubt(client, options.peer, submissions, client.in_doubt(options.peer).value_or(std::nullopt)));
   Sender sender(client, options);
@@ -267,7 +253,7 @@ Status send(const SendOptions& options) {
     printed += count;
   }
   if (submitted || accepted + 1 == submissions.size()) return submitted;
-  if (sender.may_have_sent(std::span(submissions).subspan(accepted + 1))) {
+  if (sender.unsure() > 0) {
     return fail("{}. Some of the files from {} on may have been accepted: run this again", submitted.error().message,
                 submissions[accepted].id);
   }

@@ -225,24 +225,14 @@ Result<BlockingHttpClient> BlockingHttpClient::create(HttpClientOptions options)
   return blocking;
 }
 
-Result<HttpResponse> BlockingHttpClient::call(HttpCall call) { return std::move(call_all({std::move(call)}).front()); }
-
-std::vector<Result<HttpResponse>> BlockingHttpClient::call_all(std::vector<HttpCall> calls, size_t most_at_once) {
-  std::vector<Result<HttpResponse>> outcomes(calls.size());
-  size_t unanswered = calls.size();
-  if (unanswered == 0) return outcomes;
-  size_t begun = 0;
-  const Task begin_next = [&] {
-    const size_t place = begun++;
-    client_->call(std::move(calls[place]), [&, place](Result<HttpResponse> answer) {
-      outcomes[place] = std::move(answer);
-      if (begun < calls.size()) begin_next();
-      if (--unanswered == 0) loop_->stop();
-    });
-  };
-  while (begun < std::min(calls.size(), most_at_once)) begin_next();
+Result<HttpResponse> BlockingHttpClient::call(HttpCall call) {
+  Result<HttpResponse> outcome;
+  client_->call(std::move(call), [&](Result<HttpResponse> answer) {
+    outcome = std::move(answer);
+    loop_->stop();
+  });
   loop_->run();
-  return outcomes;
+  return outcome;
 }
 
 }  // namespace relaymesh::io

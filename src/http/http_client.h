@@ -58,8 +58,6 @@ class BlockingHttpClient {
   static Result<BlockingHttpClient> create(HttpClientOptions options);
 
   Result<HttpResponse> call(HttpCall call);
-  /// Up to so many side by side, begun in order. The answers are in the same order.
-  std::vector<Result<HttpResponse>> call_all(std::vector<HttpCall> calls, size_t most_at_once = SIZE_MAX);
 
  private:
   BlockingHttpClient() = default;

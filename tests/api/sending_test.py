@@ -83,6 +83,22 @@ class SendingTest(TwoBanks):
         self.assertIn("predecessor", refusal)
         self.assertEqual(self.a.session()["accepted_through"], 1)
 
+    def test_half_a_file_is_not_sent_if_its_checksum_lies_beside_it(self) -> None:
+        files = [self.file(name, b"half") for name in ("first", "pay", "last")]
+        checksum = self.file("pay.sha256", hashlib.sha256(b"half and half").hexdigest().encode())
+        self.assertIn("may be half written", self.a.command("send", "bank-b", *files, status=1))
+        self.assertEqual(self.delivered(), ["first"])
+        self.file("pay", b"half and half")
+        self.a.command("send", "bank-b", *files, checksum)
+        self.assertEqual(self.delivered(), ["first", "pay", "last", "pay.sha256"])
+
+    def test_many_ids_are_looked_up_at_once(self) -> None:
+        self.a.command("send", "bank-b", self.file("a", b"1"), self.file("b", b"2"))
+        page = self.a.curl("POST", "/v1/lookups/bank-b", "--data", json.dumps({"ids": ["b", "none", "a"]})).json
+        self.assertEqual([(batch["id"], batch["seq"]) for batch in page["batches"]], [("b", 2), ("a", 1)])
+        for ids in ("a", [1], ["a"] * 2001):
+            self.assertEqual(self.a.curl("POST", "/v1/lookups/bank-b", "--data", json.dumps({"ids": ids})).status, 400)
+
     def test_a_repeat_waits_for_a_gateway_that_is_catching_up(self) -> None:
         pay = self.file("pay", b"1")
         self.a.command("send", "bank-b", pay)

@@ -27,7 +27,7 @@ TEST(ChangingFile, AStoreThroughAMappingLeavesTheUploadWithADigestThatTheGateway
   auto* mapped = static_cast<char*>(::mmap(nullptr, 3, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0));
   ASSERT_NE(mapped, MAP_FAILED);
   mapped[0] = '1';
-  const Submission submission{.peer = "peer", .id = "ledger", .file = path, .content = hash_file(path).value()};
+  const Submission submission{.id = "ledger", .file = path, .content = hash_file(path).value()};
   mapped[2] = '2';
   ::munmap(mapped, 3);
 
@@ -36,7 +36,7 @@ TEST(ChangingFile, AStoreThroughAMappingLeavesTheUploadWithADigestThatTheGateway
   gateway.tamper = [&](const io::HttpRequest& request, io::HttpResponse&) {
     stated.set_value(std::string(request.headers.find("Batch-Sha256").value_or("")));
   };
-  EXPECT_FALSE(gateway.client().submit({&submission, 1}).front());
+  EXPECT_FALSE(gateway.client().submit("peer", {&submission, 1}).stop);
   // If the page was written out in between, the second store shows in the file's time, and no upload ends.
   if (gateway.outbox.empty()) return;
   EXPECT_EQ(stated.get_future().get(), to_hex(crypto::sha256(as_bytes("100"))));

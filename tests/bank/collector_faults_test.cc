@@ -240,7 +240,7 @@ TEST_F(CollectorFaults, ADownloadOutlivesTheEmptyFolderThatIsTidiedAwayMeanwhile
   Collector collector = open().value();
   int downloads = 0;
   gateway_.tamper = [&](const io::HttpRequest& request, io::HttpResponse&) {
-    if (request.path.back() == "1" && ++downloads == 1) fs::rename(inbox_, root_ / "tidied");
+    if (request.path.size() >= 4 && request.path[3] == "1" && ++downloads == 1) fs::rename(inbox_, root_ / "tidied");
   };
   ASSERT_TRUE(collector.collect(0s));
   EXPECT_THAT(announced_, ElementsAre("000000000001-slow"));

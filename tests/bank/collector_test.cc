@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include "bank/client/file_names.h"
 #include "bank/fake_gateway.h"
 #include "bank/folder_contents.h"
@@ -56,6 +58,13 @@ TEST_F(CollectorTest, ShowsEachBatchOnceThoughItsReaderRemovesIt) {
   EXPECT_EQ(contents_of(inbox_), (Contents{{"000000000003-b.xml", "three"}}));
 }
 
+TEST_F(CollectorTest, GetsThemSinglyFromAnEarlierRelease) {
+  gateway_.serves_many = false;
+  gateway_.inbox = {{"a.xml", "one"}, {"empty", ""}};
+  ASSERT_TRUE(collect_all());
+  EXPECT_EQ(contents_of(inbox_), (Contents{{"000000000001-a.xml", "one"}, {"000000000002-empty", ""}}));
+}
+
 TEST_F(CollectorTest, APeersIdCannotLeaveTheFolder) {
   gateway_.inbox = {{"../../x", "1"}, {"/etc/x", "2"}, {"..", "3"}, {"$(x); *\n", "4"}, {std::string(255, 'n'), "5"}};
   ASSERT_TRUE(collect_all());
@@ -76,7 +85,20 @@ TEST(FileNames, ArriveAsTheyWereUnlessTheyAreUnsafe) {
   EXPECT_EQ(file_name_for("支払支払支払支払支払.xml.gz", 18), "支払支.xml.gz");
 }
 
+TEST_F(CollectorTest, TakesNoPartButTheBatchThatItAskedFor) {
+  gateway_.inbox = {{"a", "one"}};
+  for (const auto& change : {std::pair("\r\none", "\r\ntwo"), {"Batch-Seq: 1", "Batch-Seq: 7"}}) {
+    gateway_.tamper = [&](const io::HttpRequest&, io::HttpResponse& answer) {
+      answer.body = Buffer::copy_of(
+          as_bytes(boost::replace_all_copy(std::string(answer.body_text()), change.first, change.second)));
+    };
+    EXPECT_THAT(collect_all().error().message, HasSubstr("the answer is not"));
+    EXPECT_EQ(contents_of(inbox_), Contents());
+  }
+}
+
 TEST_F(CollectorTest, TakesNothingButTheBatchThatItAskedFor) {
+  gateway_.serves_many = false;
   gateway_.inbox = {{"a", "one"}};
   const std::vector<std::function<void(io::HttpResponse&)>> changes{
       [](io::HttpResponse& answer) { answer = io::HttpResponse::text(200, "text/html", "Back in a minute"); },
@@ -86,7 +108,7 @@ TEST_F(CollectorTest, TakesNothingButTheBatchThatItAskedFor) {
       }};
   for (const auto& change : changes) {
     gateway_.tamper = [&](const io::HttpRequest& request, io::HttpResponse& answer) {
-      if (request.path.size() == 4) change(answer);
+      if (request.path.size() >= 4) change(answer);
     };
     EXPECT_THAT(collect_all().error().message, HasSubstr("the answer is not"));
     EXPECT_EQ(contents_of(inbox_), Contents());

@@ -47,18 +47,22 @@ void FakeGateway::respond(io::HttpExchange& exchange, io::HttpResponse response)
 void FakeGateway::handle(const io::HttpExchangePtr& exchange) {
   const io::HttpRequest& request = exchange->request();
   const std::vector<std::string>& path = request.path;
+  const bool is_for_many = path[1] == "lookups" || path[1] == "receipts" || path.size() == 5 ||
+                           (path[1] == "outbox" && request.method == "POST");
+  if (is_for_many && !serves_many) return respond(*exchange, refuse(404, "not_found"));
   if (request.method != "GET") {
-    return exchange->read_whole_body(1024, [this, exchange](const Buffer& body) {
-      if (exchange->request().method == "PUT")
-        return respond(*exchange, submit(exchange->request(), as_text(body.view())));
-      respond(*exchange, collect(json::parse(as_text(body.view()))));
+    return exchange->read_whole_body(4 * 1024 * 1024, [this, exchange](const Buffer& body) {
+      const io::HttpRequest& whole = exchange->request();
+      if (whole.method == "PUT") return respond(*exchange, submit(whole.path[3], whole.headers, as_text(body.view())));
+      if (whole.path[1] == "outbox") return respond(*exchange, submit_many(whole, body.view()));
+      const json::value object = json::parse(as_text(body.view()));
+      respond(*exchange, whole.path[1] == "lookups" ? find(list_at(object, "/ids")) : collect(object));
     });
   }
   if (path[1] == "forks") return respond(*exchange, fork());
-  if (path[1] == "outbox" && request.query.contains("after"))
-    return respond(*exchange, list_sent(std::stoull(request.query.at("after"))));
+  if (path[1] == "receipts") return respond(*exchange, receipts(std::stoull(request.query.at("after"))));
   if (path[1] == "outbox")
-    return respond(*exchange, path.size() == 3 ? find(request.query.at("id")) : receipt(path[3]));
+    return respond(*exchange, path.size() == 3 ? find(json::array{request.query.at("id")}) : receipt(path[3]));
   if (path.size() == 3) return respond(*exchange, list(std::stoull(request.query.at("after"))));
   if (path[3] != "collected") return read(*exchange, std::stoull(path[3]));
   exchange->respond(
@@ -73,14 +77,16 @@ size_t FakeGateway::seq_of(std::string_view id) const {
   return 0;
 }
 
-io::HttpResponse FakeGateway::find(std::string_view id) const {
+io::HttpResponse FakeGateway::find(const json::array& ids) const {
   json::array batches;
-  if (const size_t seq = seq_of(id)) batches.push_back(view_of(outbox[seq - 1], seq));
-  if (batches.empty() && !in_doubt.empty()) return refuse(409, "forked");
   json::array hashes;
-  for (const Batch& batch : dropped) {
-    if (batch.id == id) hashes.push_back(view_of(batch, 0).at("sha256"));
+  for (const json::value& id : ids) {
+    if (const size_t seq = seq_of(id.as_string())) batches.push_back(view_of(outbox[seq - 1], seq));
+    for (const Batch& batch : dropped) {
+      if (id.as_string() == batch.id) hashes.push_back(view_of(batch, 0).at("sha256"));
+    }
   }
+  if (batches.size() < ids.size() && !in_doubt.empty()) return refuse(409, "forked");
   return answer(200, {{"to", "peer"},
                       {"epoch", epoch},
                       {"peer_epoch", peer_epoch},
@@ -97,12 +103,11 @@ crypto::Digest FakeGateway::sent_chain(uint64_t seq) const {
   return crypto::sha256(as_bytes(ids));
 }
 
-io::HttpResponse FakeGateway::list_sent(uint64_t after) const {
-  json::array batches;
-  for (uint64_t seq = std::max<uint64_t>(after, forgotten) + 1; seq <= outbox.size() && batches.size() < 100; ++seq) {
-    batches.emplace_back(view_of(outbox[seq - 1], seq)).get_object()["chain"] = to_hex(sent_chain(seq));
-  }
-  return answer(200, {{"batches", batches}, {"accepted_through", outbox.size()}, {"collected_through", forgotten}});
+io::HttpResponse FakeGateway::receipts(uint64_t after) const {
+  json::array page;
+  for (size_t seq = after + 1; seq <= std::min(receipted, outbox.size()); ++seq)
+    page.push_back(json::parse(receipt(outbox[seq - 1].id).body_text()));
+  return answer(200, {{"receipts", page}});
 }
 
 io::HttpResponse FakeGateway::list(uint64_t after) const {
@@ -122,10 +127,41 @@ io::HttpResponse FakeGateway::collect(const json::value& body) {
   return {.status = 204};
 }
 
-io::HttpResponse FakeGateway::submit(const io::HttpRequest& request, std::string_view bytes) {
-  const std::string& id = request.path[3];
+io::HttpResponse FakeGateway::submit_many(const io::HttpRequest& request, ByteView body) {
+  std::vector<std::pair<io::HttpHeaders, std::string>> parts;
+  const auto on_head = [&](io::HttpHeaders headers) {
+    std::ranges::copy(request.headers.fields, std::back_inserter(headers.fields));
+    parts.emplace_back(std::move(headers), "");
+    return Status();
+  };
+  const auto on_bytes = [&](ByteView bytes) {
+    parts.back().second += as_text(bytes);
+    return Status();
+  };
+  auto reader = io::MultipartReader::create(request.headers.find("Content-Type").value_or(""),
+                                            {on_head, on_bytes, [] { return Status(); }});
+  if (!reader || !reader->add(body) || !reader->finish()) return refuse(400, "bad_request");
+
+  json::array verdicts;
+  int status = 202;
+  for (const auto& [headers, bytes] : parts) {
+    io::HttpResponse alone =
+        submit(io::percent_decode(headers.find("Batch-Id").value_or("")).value_or(""), headers, bytes);
+    if (alone.status >= 400 && verdicts.empty()) return alone;
+    json::object verdict = json::parse(alone.body_text()).as_object();
+    if (alone.status == 200) verdict = {{"receipt", verdict}};
+    verdict["status"] = alone.status;
+    verdicts.push_back(verdict);
+    if (alone.status < 400) continue;
+    status = 207;
+    break;
+  }
+  return answer(status, {{"to", "peer"}, {"state", "protected"}, {"batches", verdicts}});
+}
+
+io::HttpResponse FakeGateway::submit(const std::string& id, const io::HttpHeaders& headers, std::string_view bytes) {
   const auto header = [&](std::string_view name) {
-    return io::percent_decode(request.headers.find(name).value_or("")).value_or("");
+    return io::percent_decode(headers.find(name).value_or("")).value_or("");
   };
   if (!in_doubt.empty()) return refuse(409, "forked");
   if (!header("Peer-Keys").empty() && header("Peer-Keys").find(peer_key) == std::string::npos)
@@ -171,20 +207,38 @@ void FakeGateway::read(io::HttpExchange& exchange, uint64_t seq) const {
   if (seq <= expired) return exchange.respond(refuse(410, "expired"));
   if (seq > inbox.size()) return exchange.respond({.status = 204});
 
-  const Batch& batch = inbox[seq - 1];
+  Random random = Random::from_seed(1);
+  const io::MultipartWriter parts(random);
+  const bool are_many = exchange.request().path.back() == "onward";
+  const uint64_t end =
+      std::min(inbox.size() + 1, seq + (are_many ? std::stoul(exchange.request().query.at("limit")) : 1));
   io::HttpResponse head;
-  head.headers.add("Batch-Id", io::percent_encode(batch.id))
-      .add("Chain", chain(seq))
-      .add("Batch-From", "peer")
-      .add("Batch-Seq", std::to_string(seq))
-      .add("Batch-Name", io::percent_encode(batch.name))
-      .add("Batch-Sha256", to_hex(crypto::sha256(as_bytes(batch.bytes))));
-  head.body = Buffer::copy_of(as_bytes(batch.bytes));
-  if (seq != broken_seq) return respond(exchange, std::move(head));
-  const size_t sent_bytes = batch.bytes.size() / 2;
-  auto next = [piece = Buffer::copy_of(as_bytes(batch.bytes).first(sent_bytes))](
-                  const io::PieceCallback& give) mutable { give(std::exchange(piece, {})); };
-  exchange.respond(std::move(head), {batch.bytes.size(), next});
+  std::string body;
+  std::optional<size_t> breaks_at;
+  for (; seq < end; ++seq) {
+    const Batch& batch = inbox[seq - 1];
+    head.headers = {};
+    head.headers.add("Batch-Id", io::percent_encode(batch.id))
+        .add("Chain", chain(seq))
+        .add("Batch-From", "peer")
+        .add("Batch-Seq", std::to_string(seq))
+        .add("Batch-Name", io::percent_encode(batch.name))
+        .add("Batch-Sha256", to_hex(crypto::sha256(as_bytes(batch.bytes))));
+    if (are_many) body += parts.head(head.headers, batch.bytes.size());
+    if (seq == broken_seq) breaks_at = body.size() + batch.bytes.size() / 2;
+    body += batch.bytes;
+  }
+  if (are_many) {
+    head.headers = {};
+    head.headers.add("Content-Type", parts.content_type()).add("Batch-From", "peer");
+    body += parts.ending();
+  }
+  head.body = Buffer::copy_of(as_bytes(body));
+  if (!breaks_at) return respond(exchange, std::move(head));
+  auto next = [piece = head.body.slice(0, *breaks_at)](const io::PieceCallback& give) mutable {
+    give(std::exchange(piece, {}));
+  };
+  exchange.respond(std::move(head), {body.size(), next});
 }
 
 }  // namespace relaymesh::bank

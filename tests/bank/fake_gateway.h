@@ -57,6 +57,8 @@ class FakeGateway {
   std::string history = "first";
   /// The connection breaks half way through this batch.
   uint64_t broken_seq = 0;
+  /// If not, it has no requests for many batches, as in 0.3.3.
+  bool serves_many = true;
   /// Changes any answer, as a proxy might.
   std::function<void(const io::HttpRequest&, io::HttpResponse&)> tamper;
 
@@ -65,12 +67,13 @@ class FakeGateway {
   void respond(io::HttpExchange& exchange, io::HttpResponse response) const;
   /// Zero if it is unknown.
   [[nodiscard]] size_t seq_of(std::string_view id) const;
-  [[nodiscard]] io::HttpResponse find(std::string_view id) const;
+  [[nodiscard]] io::HttpResponse find(const boost::json::array& ids) const;
   [[nodiscard]] crypto::Digest sent_chain(uint64_t seq) const;
-  [[nodiscard]] io::HttpResponse list_sent(uint64_t after) const;
+  [[nodiscard]] io::HttpResponse receipts(uint64_t after) const;
   [[nodiscard]] io::HttpResponse list(uint64_t after) const;
   io::HttpResponse collect(const boost::json::value& body);
-  io::HttpResponse submit(const io::HttpRequest& request, std::string_view bytes);
+  io::HttpResponse submit(const std::string& id, const io::HttpHeaders& headers, std::string_view bytes);
+  io::HttpResponse submit_many(const io::HttpRequest& request, ByteView body);
   [[nodiscard]] io::HttpResponse receipt(const std::string& id) const;
   [[nodiscard]] io::HttpResponse fork() const;
   void read(io::HttpExchange& exchange, uint64_t seq) const;

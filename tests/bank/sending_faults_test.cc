@@ -247,23 +247,36 @@ TEST_F(SendingFaults, AnUploadThatWasCutShortIsNotRefusedForGood) {
   EXPECT_EQ(gateway_.outbox, (Batches{{"a", "a"}, {"b", "b"}}));
 }
 
-/// As over a slow link, where an upload can lag for longer than the gateway lets the next one wait.
-TEST_F(SendingFaults, FilesThatOftenComeTooSoonAreNotUploadedOverAndOver) {
-  std::vector<Submission> files;
-  for (size_t i = 0; i < 200; ++i) {
-    const std::string id = std::to_string(i);
-    std::ofstream(at(id)) << id;
-    files.push_back({"peer", id, at(id), hash_file(at(id)).value(), i == 0 ? "" : files.back().id});
-    if (i % 10 == 9) gateway_.refusals[id] = {412, "predecessor_missing"};
+TEST_F(SendingFaults, ManyFilesTakeFewRequestsOrGoSinglyToAnEarlierRelease) {
+  gateway_.receipted = 999;
+  Batches all;
+  for (const bool serves_many : {true, false}) {
+    gateway_.serves_many = serves_many;
+    for (size_t i = 0; i < 200; ++i) {
+      all.push_back({std::to_string(1000 + all.size()), std::string(i % 3, 'x')});
+      drop(all.back().id, all.back().bytes);
+    }
+    size_t requests = 0;
+    gateway_.tamper = [&](const io::HttpRequest&, io::HttpResponse&) { ++requests; };
+    for (size_t steps = 0; steps < 200 && in("sent").size() < all.size(); ++steps) ASSERT_TRUE(step());
+    EXPECT_EQ(gateway_.outbox, all);
+    EXPECT_EQ(in("sent").size(), all.size());
+    EXPECT_EQ(requests < 20, serves_many);
   }
-  size_t uploads = 0;
-  gateway_.tamper = [&](const io::HttpRequest& request, io::HttpResponse&) {
-    ++uploads;
-    if (request.path.back() == std::to_string(gateway_.outbox.size())) gateway_.refusals.erase(request.path.back());
-  };
-  while (gateway_.outbox.size() < files.size() && uploads < 5 * files.size())
-    client_.submit(std::span(files).subspan(gateway_.outbox.size()));
-  EXPECT_EQ(gateway_.outbox.size(), files.size());
+}
+
+TEST_F(SendingFaults, AFileThatChangesInARequestHoldsBackNoneBeforeIt) {
+  std::vector<Submission> files;
+  for (const char* id : {"a", "b", "c", "d"}) {
+    std::ofstream(at(id)) << id;
+    files.push_back({id, at(id), hash_file(at(id)).value()});
+  }
+  std::ofstream(at("c")) << "changed";
+  EXPECT_THAT(client_.submit("peer", files).accepted, ElementsAre(1, 2));
+  const Submitted rest = client_.submit("peer", std::span(files).subspan(2));
+  EXPECT_THAT(rest.stop.error().message, HasSubstr("changed while"));
+  EXPECT_EQ(rest.unsure, 0);
+  EXPECT_EQ(gateway_.outbox.size(), 2);
 }
 
 TEST_F(SendingFaults, ABatchThatWasDroppedInAForkThatWentUnseenIsNotSentAgain) {

@@ -31,7 +31,7 @@ struct Page {
   std::string epoch;
   /// The same for what is dropped, by the peer's word, so that it outlives the disk. A peer of 0.3.3 gives none.
   std::string peer_epoch;
-  /// Of a lookup in an outbox: the SHA-256 of each batch of that id that was dropped when a fork was resolved.
+  /// Of a lookup in an outbox: the SHA-256 of each batch of those ids that was dropped when a fork was resolved.
   std::set<std::string> dropped;
 };
 

@@ -1,12 +1,6 @@
 #include "bank/client/client.h"
 
-#include <unistd.h>
-
-#include <atomic>
 #include <boost/json/serialize.hpp>
-#include <charconv>
-#include <future>
-#include <numeric>
 #include <sstream>
 
 #include "bank/client/fields.h"
@@ -17,128 +11,9 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr size_t kPieceBytes = 1024 * 1024;
-/// Each submission waits for one of the gateway's commits, so it takes many at once to be quick.
-constexpr size_t kMostSubmissions = 256;
-/// When many peers are busy in one process, they share this many, though each has `kConnections`.
-constexpr size_t kSharedSubmissions = 1024;
+constexpr size_t kMostLookups = 2000;
 /// Where there is another member to ask. It outlasts a change of owner.
 constexpr Duration kMemberPatience = 8s;
-
-/// A file on its way up. It is open only while it is read.
-class Upload {
- public:
-  explicit Upload(const Submission& submission) : submission_(submission) {}
-
-  io::HttpCall call(std::string target) {
-    const uint64_t bytes = submission_.content.stamp.bytes;
-    const auto next = [this](const io::PieceCallback& give) {
-      Result<Buffer> piece = read_piece();
-      if (!piece) fault = piece.error();
-      give(std::move(piece));
-    };
-    io::HttpCall put{.method = "PUT", .target = std::move(target), .streamed_body = io::StreamedBody{bytes, next}};
-    put.headers.add("Batch-Sha256", to_hex(submission_.content.sha256));
-    // A refusal then comes before the bytes, at the price of a round trip.
-    if (bytes > kPieceBytes) put.headers.add("Expect", "100-continue");
-    if (!submission_.after.empty()) put.headers.add("After", io::percent_encode(submission_.after));
-    if (!submission_.name.empty()) put.headers.add("Batch-Name", io::percent_encode(submission_.name));
-    if (!submission_.peer_keys.empty()) put.headers.add("Peer-Keys", submission_.peer_keys);
-    return put;
-  }
-
-  /// No gateway accepts it before that.
-  [[nodiscard]] bool gave_all() const { return read_bytes_ == submission_.content.stamp.bytes; }
-
-  std::optional<Error> fault;
-
- private:
-  Result<Buffer> read_piece() {
-    if (read_bytes_ == 0) {
-      RM_ASSIGN(file_, open_to_read(submission_.file));
-    }
-    const uint64_t bytes = submission_.content.stamp.bytes;
-    Buffer piece = Buffer::allocate(std::min<uint64_t>(kPieceBytes, bytes - read_bytes_));
-    const ssize_t got = ::read(file_.descriptor.get(), piece.writable().data(), piece.size());
-    if (got < 0) return cannot("read", submission_.file);
-    const FileStamp now = stamp_of(file_.descriptor).value_or(FileStamp());
-    if (got == 0 || now.bytes != bytes || now.written_ns != submission_.content.stamp.written_ns) {
-      return fail("{} changed while it was being sent, so nothing is delivered", submission_.file.string());
-    }
-    read_bytes_ += got;
-    if (read_bytes_ == bytes) file_ = OpenFile();
-    if (submission_.progress) submission_.progress(read_bytes_, bytes);
-    return piece.slice(0, got);
-  }
-
-  const Submission& submission_;
-  OpenFile file_;
-  uint64_t read_bytes_ = 0;
-};
-
-/// A batch on its way into a file, which is made when the first of its bytes comes.
-class Arrival {
- public:
-  explicit Arrival(const Download& download) : download_(download) {}
-
-  io::HttpCall call() {
-    io::HttpCall get{.target = fmt::format("{}/{}?wait={}", peer_path("inbox", download_.peer), download_.seq,
-                                           to_seconds(download_.wait))};
-    if (!download_.previous_chain.empty()) get.headers.add("Previous-Chain", download_.previous_chain);
-    get.on_body = [this](const io::HttpResponse& head, ByteView piece) {
-      written = write(head, piece);
-      return written;
-    };
-    return get;
-  }
-
-  Result<Batch> finish(const io::HttpResponse& head) {
-    if (bytes_ == 0) RM_TRY(open_to_write(download_.file));
-    const auto header = [&](std::string_view name) { return std::string(head.headers.find(name).value_or("")); };
-    Batch batch{download_.seq,
-                io::percent_decode(header("Batch-Id")).value_or(""),
-                io::percent_decode(header("Batch-Name")).value_or(""),
-                bytes_,
-                to_hex(sha256_.finish()),
-                header("Chain")};
-    if (batch.name.empty()) batch.name = batch.id;
-    if (batch.id.empty() || batch.chain.empty() || batch.sha256 != header("Batch-Sha256") ||
-        header("Batch-Seq") != std::to_string(batch.seq) ||
-        io::percent_decode(header("Batch-From")) != download_.peer) {
-      return not_a_gateway(
-          fmt::format("batch {} from {}, with the bytes that it should have", batch.seq, download_.peer));
-    }
-    return batch;
-  }
-
-  Status written;
-
- private:
-  Status write(const io::HttpResponse& head, ByteView piece) {
-    if (bytes_ == 0) {
-      RM_ASSIGN(file_, open_to_write(download_.file));
-      const std::string_view length = head.headers.find("Content-Length").value_or("");
-      std::from_chars(length.data(), length.data() + length.size(), total_bytes_);
-      // Each try would otherwise fill the disk that the bank's other programs use.
-      if (total_bytes_ > piece.size() && lacks_room(file_, total_bytes_)) {
-        return fail("No space left in {} for the {} bytes of batch {}", download_.file.parent_path().string(),
-                    total_bytes_, download_.seq);
-      }
-    }
-    if (!write_all(file_, piece)) return cannot("write", download_.file);
-    sha256_.update(piece);
-    bytes_ += piece.size();
-    if (bytes_ == total_bytes_) file_ = Descriptor();
-    if (download_.progress) download_.progress(bytes_, total_bytes_);
-    return {};
-  }
-
-  const Download& download_;
-  Descriptor file_;
-  crypto::Sha256 sha256_;
-  uint64_t bytes_ = 0;
-  uint64_t total_bytes_ = 0;
-};
 
 /// The gateway then answers without asking the peer, and so even while that is down.
 io::HttpCall perhaps_stale(io::HttpCall call, bool accepts_stale = true) {
@@ -146,9 +21,15 @@ io::HttpCall perhaps_stale(io::HttpCall call, bool accepts_stale = true) {
   return call;
 }
 
-std::string batch_target(const Submission& submission, Duration wait) {
-  return fmt::format("{}/{}?wait={}", peer_path("outbox", submission.peer), io::percent_encode(submission.id),
-                     to_seconds(wait));
+io::HttpCall with_body(std::string method, std::string target, const json::value& body) {
+  return {.method = std::move(method),
+          .target = std::move(target),
+          .body = Buffer::copy_of(as_bytes(json::serialize(body)))};
+}
+
+/// Whether a request for fewer batches may fare better.
+bool is_turned_down(const Result<io::HttpResponse>& response) {
+  return response && std::ranges::count(std::array{400, 403, 404, 405, 413, 501}, response->status) > 0;
 }
 
 /// A gateway's own 503 has had no effect, but a proxy's may have.
@@ -158,27 +39,33 @@ bool may_hide_effect(const Result<io::HttpResponse>& response) {
   return text_at(parse_json(response->body_text()), "/error").empty();
 }
 
-/// A success must be a whole receipt, or word of a pending batch, for exactly this file.
-Result<Answer> check_against(const Submission& submission, Result<Answer> answer) {
-  if (!answer || !answer->succeeded()) return answer;
-  const json::value& body = answer->body;
-  const bool is_whole = answer->status == 200 ? custody::parse_receipt(json::serialize(body)).has_value()
-                                              : answer->status == 202 && has(body, "/state");
-  if (is_whole && text_at(body, "/to") == submission.peer && text_at(body, "/id") == submission.id &&
-      count_at(body, "/bytes") == submission.content.stamp.bytes &&
-      text_at(body, "/sha256") == to_hex(submission.content.sha256)) {
-    return answer;
-  }
-  return not_a_gateway(fmt::format("a receipt for the bytes of {}", submission.id));
+/// Whether it is a whole receipt, or word of a pending batch, for exactly this file.
+bool is_about(std::string_view peer, const Submission& file, const Answer& answer) {
+  const json::value& body = answer.body;
+  const bool is_whole = answer.status == 200 ? custody::parse_receipt(json::serialize(body)).has_value()
+                                             : answer.status == 202 && has(body, "/state");
+  return is_whole && text_at(body, "/to") == peer && text_at(body, "/id") == file.id &&
+         count_at(body, "/bytes") == file.content.stamp.bytes &&
+         text_at(body, "/sha256") == to_hex(file.content.sha256);
+}
+
+tl::unexpected<Error> not_a_receipt(const Submission& file) {
+  return not_a_gateway(fmt::format("a receipt for the bytes of {}", file.id));
+}
+
+/// What one of a request's many batches would have been answered alone.
+Answer answer_to_part(const Answer& whole, size_t place) {
+  const json::array& parts = list_at(whole.body, "/batches");
+  if (!whole.succeeded() || place >= parts.size() || !parts[place].is_object()) return whole;
+  if (has(parts[place], "/receipt")) return {200, parts[place].at("receipt")};
+  json::object body = parts[place].get_object();
+  body.insert({{"to", text_at(whole.body, "/to")}, {"state", text_at(whole.body, "/state")}});
+  return {static_cast<int>(count_at(parts[place], "/status")), std::move(body)};
 }
 
 }  // namespace
 
 std::string Answer::code() const { return text_at(body, "/error"); }
-
-bool Answer::had_no_effect() const {
-  return !follows_unsure_try && ((status / 100 == 4 && !code().empty()) || code() == "checking_routes");
-}
 
 tl::unexpected<Error> Answer::refusal() const {
   if (code().empty()) return fail("the server answered {}: check that the URL is a gateway's", status);
@@ -192,144 +79,135 @@ std::string peer_path(std::string_view collection, std::string_view peer) {
 Result<Client> Client::create(io::HttpClientOptions options) {
   std::vector<io::BlockingHttpClient> members;
   std::istringstream urls(options.url + ",");
-  for (io::HttpClientOptions one = options; std::getline(urls >> std::ws, one.url, ',');) {
-    RM_ASSIGN(auto member, io::BlockingHttpClient::create(one));
+  while (std::getline(urls >> std::ws, options.url, ',')) {
+    RM_ASSIGN(auto member, io::BlockingHttpClient::create(options));
     members.push_back(std::move(member));
   }
-  return Client(std::move(options), std::move(members));
+  return Client(std::move(members));
 }
 
-std::vector<Result<io::HttpResponse>> Client::call_all(size_t count, Duration wait, const MakeCall& make,
-                                                       size_t most_at_once, const SeeTry& see) {
-  std::vector<Result<io::HttpResponse>> responses(count);
-  std::vector<size_t> places(count);
-  std::iota(places.begin(), places.end(), 0);
-  for (size_t tried = 0; tried < members_.size() && !places.empty(); ++tried) {
-    std::vector<io::HttpCall> calls;
-    for (const size_t place : places) {
-      io::HttpCall& call = calls.emplace_back(make(place));
-      call.patience = wait + (members_.size() > 1 ? kMemberPatience : call.patience);
-    }
-    auto answers = members_[current_].call_all(std::move(calls), most_at_once);
-    for (size_t i = 0; i < places.size(); ++i) {
-      if (see) see(places[i], answers[i]);
-      // A dead member must not hide that another has said to wait.
-      if (tried == 0 || answers[i] || !responses[places[i]]) responses[places[i]] = std::move(answers[i]);
-    }
-    std::erase_if(places, [&](size_t place) {
-      return responses[place] && responses[place]->status != 503 && responses[place]->status != 504;
-    });
-    if (!places.empty()) current_ = (current_ + 1) % members_.size();
+Result<io::HttpResponse> Client::call(Duration wait, const std::function<io::HttpCall()>& make,
+                                      const std::function<void(const Result<io::HttpResponse>&)>& see_try) {
+  Result<io::HttpResponse> response;
+  for (size_t tried = 0; tried < members_.size(); ++tried, current_ = (current_ + 1) % members_.size()) {
+    io::HttpCall call = make();
+    call.patience = wait + (members_.size() > 1 ? kMemberPatience : call.patience);
+    Result<io::HttpResponse> answer = members_[current_].call(std::move(call));
+    if (see_try) see_try(answer);
+    // A dead member must not hide that another has said to wait.
+    if (tried == 0 || answer || !response) response = std::move(answer);
+    if (response && response->status != 503 && response->status != 504) break;
   }
-  return responses;
+  return response;
 }
 
-std::vector<Result<io::HttpResponse>> Client::ask_all(size_t count, Duration wait, const MakeCall& make) {
-  const bool are_many = count >= 2 * kConnections;
-  if (are_many && !twin_) {
-    if (Result<Client> made = create(options_)) twin_ = std::make_unique<Client>(std::move(*made));
+Result<io::HttpResponse> Client::call(const io::HttpCall& same, Duration wait) {
+  return call(wait, [&] { return same; });
+}
+
+Submitted Client::submit(std::string_view peer, std::span<const Submission> files, const std::string& after,
+                         const std::string& peer_keys, const Progress& progress) {
+  files = files.first(Upload::most_together(files));
+  Submitted done;
+  Upload upload(files, progress);
+  const auto make = [&] {
+    upload = Upload(files, progress);
+    io::HttpCall call = upload.call(peer_path("outbox", peer));
+    if (!after.empty()) call.headers.add("After", io::percent_encode(after));
+    if (!peer_keys.empty()) call.headers.add("Peer-Keys", peer_keys);
+    return perhaps_stale(std::move(call), accepts_stale_);
+  };
+  // No other member's refusal rules out the effect of such a try.
+  size_t unsure = 0;
+  const auto see_try = [&](const Result<io::HttpResponse>& tried) {
+    if (upload.gave_all() && may_hide_effect(tried) && !is_turned_down(tried)) unsure = std::max(unsure, files.size());
+  };
+  Result<io::HttpResponse> response = call(0s, make, see_try);
+  while (files.size() > 1 && (!upload.fault() || is_turned_down(response))) {
+    files = files.first(std::max<size_t>(1, upload.fault() ? files.size() / 16 : upload.files_read()));
+    response = call(0s, make, see_try);
   }
-  if (!are_many || !twin_) return call_all(count, wait, make);
-  const size_t half = count / 2;
-  twin_->current_ = current_;
-  // Deferred only if no thread can be had.
-  auto rest = std::async(std::launch::async | std::launch::deferred, [&] {
-    return twin_->call_all(
-        count - half, wait, [&](size_t place) { return make(half + place); }, kConnections / 2);
-  });
-  std::vector<Result<io::HttpResponse>> responses = call_all(half, wait, make, kConnections / 2);
-  std::ranges::move(rest.get(), std::back_inserter(responses));
-  return responses;
+
+  const Result<Answer> whole = answer_from(response);
+  if (!whole) done.stop = tl::unexpected(upload.fault() ? whole.error() : upload.fault().error());
+  for (size_t place = 0; done.stop && place < files.size(); ++place) {
+    const Answer answer = answer_to_part(*whole, place);
+    if (is_about(peer, files[place], answer)) {
+      done.accepted.push_back(count_at(answer.body, "/seq"));
+      continue;
+    }
+    done.stop = answer.succeeded() ? not_a_receipt(files[place]) : answer.refusal();
+    done.status = answer.status;
+    done.code = answer.code();
+    if ((answer.status / 100 != 4 || done.code.empty()) && done.code != "checking_routes") unsure = files.size();
+  }
+  done.unsure = done.stop ? 0 : unsure - std::min(unsure, done.accepted.size());
+  return done;
 }
 
-std::vector<Result<Answer>> Client::submit(std::span<const Submission> submissions) {
-  std::vector<Result<Answer>> answers;
-  while (answers.size() < submissions.size()) {
-    const size_t first = answers.size();
-    const size_t count = std::min(window_, submissions.size() - first);
-    std::ranges::move(submit_together(submissions.subspan(first, count)), std::back_inserter(answers));
-    const auto together = std::span(answers).subspan(first);
-    const auto refused = std::ranges::find_if(together, [](const auto& one) { return !one || !one->succeeded(); });
-    if (refused != together.end()) {
-      const bool came_too_soon = refused != together.begin() && *refused && (*refused)->code() == "predecessor_missing";
-      if (came_too_soon) window_ = std::max<size_t>(1, count / 4);
-      break;
-    }
-    if (count == window_) window_ += window_ / 8 + 1;
+Result<std::vector<Answer>> Client::receipts(std::string_view peer, std::span<const Submission> files, Duration wait) {
+  std::vector<Answer> answers;
+  const std::string first =
+      fmt::format("{}/{}?wait={}", peer_path("outbox", peer), io::percent_encode(files[0].id), to_seconds(wait));
+  RM_ASSIGN(answers.emplace_back(), answer_from(call({.target = first}, wait)));
+  if (answers[0].succeeded() && !is_about(peer, files[0], answers[0])) return not_a_receipt(files[0]);
+  if (answers[0].status != 200 || files.size() == 1) return answers;
+
+  const std::string next = fmt::format("{}?after={}", peer_path("receipts", peer), count_at(answers[0].body, "/seq"));
+  const json::value page = parse_json(call(perhaps_stale({.target = next})).value_or(io::HttpResponse()).body_text());
+  for (const json::value& receipt : list_at(page, "/receipts")) {
+    if (answers.size() == files.size() || text_at(receipt, "/id") != files[answers.size()].id) continue;
+    if (Answer answer{200, receipt}; is_about(peer, files[answers.size()], answer))
+      answers.push_back(std::move(answer));
   }
   return answers;
 }
 
-std::vector<Result<Answer>> Client::submit_together(std::span<const Submission> submissions) {
-  std::vector<std::unique_ptr<Upload>> uploads(submissions.size());
-  const auto make = [&](size_t place) {
-    uploads[place] = std::make_unique<Upload>(submissions[place]);
-    return perhaps_stale(uploads[place]->call(batch_target(submissions[place], 0s)), accepts_stale_);
+Result<Downloaded> Client::download(Download download) {
+  std::unique_ptr<Arrival> arrival;
+  Status written;
+  const auto make = [&] {
+    arrival = std::make_unique<Arrival>(download);
+    const std::string onward =
+        download.most_batches > 1 ? fmt::format("/onward?limit={}&", download.most_batches) : "?";
+    io::HttpCall get{.target = fmt::format("{}/{}{}wait={}", peer_path("inbox", download.peer), download.seq, onward,
+                                           to_seconds(download.wait))};
+    if (!download.previous_chain.empty()) get.headers.add("Previous-Chain", download.previous_chain);
+    get.on_body = [&](const io::HttpResponse& head, ByteView piece) { return written = arrival->add(head, piece); };
+    return perhaps_stale(std::move(get), accepts_stale_);
   };
-  std::vector<Result<Answer>> answers;
-  static std::atomic<size_t> busy_clients;
-  const size_t at_once = std::clamp(kSharedSubmissions / ++busy_clients, kConnections, kMostSubmissions);
-  std::vector<bool> is_unsure(submissions.size());
-  const auto see = [&](size_t place, const Result<io::HttpResponse>& response) {
-    if (uploads[place]->gave_all() && may_hide_effect(response)) is_unsure[place] = true;
-  };
-  const auto responses = call_all(submissions.size(), 0s, make, at_once, see);
-  --busy_clients;
-  for (const auto& response : responses) {
-    const std::optional<Error>& fault = uploads[answers.size()]->fault;
-    answers.push_back(fault ? tl::unexpected(*fault)
-                            : check_against(submissions[answers.size()], answer_from(response)));
-    if (answers.back()) answers.back()->follows_unsure_try = is_unsure[answers.size() - 1];
-  }
-  return answers;
+  Result<io::HttpResponse> response = call(download.wait, make);
+  // A later batch's fault must not hold back the first.
+  const bool may_come_alone =
+      response ? is_turned_down(response) || response->status == 507 : written && arrival->saved.empty();
+  if (may_come_alone && std::exchange(download.most_batches, 1) > 1) response = call(download.wait, make);
+  if (written && response && response->status / 100 == 2 && response->status != 204)
+    written = arrival->finish(*response);
+  gateway_is_away_ = false;
+  if (!arrival->saved.empty()) return Downloaded{{200}, std::move(arrival->saved)};
+  RM_TRY(written);
+  return answer_from(response).map([](Answer answer) { return Downloaded{std::move(answer)}; });
 }
 
-std::vector<Result<Answer>> Client::receipts(std::span<const Submission> submissions, Duration wait) {
-  const auto make = [&](size_t place) { return io::HttpCall{.target = batch_target(submissions[place], wait)}; };
-  std::vector<Result<Answer>> answers;
-  for (const auto& response : ask_all(submissions.size(), wait, make)) {
-    answers.push_back(check_against(submissions[answers.size()], answer_from(response)));
-  }
-  return answers;
-}
-
-std::vector<Result<Downloaded>> Client::download(std::span<const Download> downloads) {
-  std::vector<std::unique_ptr<Arrival>> arrivals(downloads.size());
-  const auto make = [&](size_t place) {
-    arrivals[place] = std::make_unique<Arrival>(downloads[place]);
-    return perhaps_stale(arrivals[place]->call(), accepts_stale_);
-  };
-  const auto finish = [this](Arrival& arrival, const Result<io::HttpResponse>& response) -> Result<Downloaded> {
-    gateway_is_away_ = false;
-    RM_TRY(arrival.written);
-    Downloaded done;
-    RM_ASSIGN(done.answer, answer_from(response));
-    if (done.answer.succeeded() && done.answer.status != 204) {
-      RM_ASSIGN(done.batch, arrival.finish(*response));
-    }
-    return done;
-  };
-  std::vector<Result<Downloaded>> outcomes;
-  for (const auto& response : call_all(downloads.size(), downloads.empty() ? 0s : downloads.front().wait, make)) {
-    outcomes.push_back(finish(*arrivals[outcomes.size()], response));
-  }
-  return outcomes;
-}
-
-Result<std::vector<Page>> Client::find_sent(std::string_view peer, const std::vector<std::string>& ids) {
-  const auto make = [&](size_t place) {
-    return perhaps_stale(
-        {.target = fmt::format("{}?id={}", peer_path("outbox", peer), io::percent_encode(ids[place]))});
-  };
-  std::vector<Page> pages;
-  for (const auto& response : ask_all(ids.size(), 0s, make)) {
+Result<Page> Client::find_sent(std::string_view peer, std::span<const std::string> ids) {
+  Page all;
+  for (size_t most = kMostLookups; !ids.empty();) {
+    const auto asked = ids.first(std::min(most, ids.size()));
+    io::HttpCall lookup{.target = fmt::format("{}?id={}", peer_path("outbox", peer), io::percent_encode(ids[0]))};
+    if (most > 1)
+      lookup = with_body("POST", peer_path("lookups", peer), {{"ids", json::array(asked.begin(), asked.end())}});
+    const Result<io::HttpResponse> response = call(perhaps_stale(std::move(lookup)));
+    if (is_turned_down(response) && std::exchange(most, 1) > 1) continue;
     RM_ASSIGN(const json::value body, success_from(response));
+    if (text_at(body, "/to") != peer) return not_a_gateway("about the batches that were asked for");
     RM_ASSIGN(Page page, parse_page(body));
-    const bool is_other = !page.batches.empty() && page.batches.front().id != ids[pages.size()];
-    if (is_other || text_at(body, "/to") != peer) return not_a_gateway("about the batch that was asked for");
-    pages.push_back(std::move(page));
+    // The last page has the latest word on the rest.
+    std::ranges::move(all.batches, std::back_inserter(page.batches));
+    page.dropped.merge(all.dropped);
+    all = std::move(page);
+    ids = ids.subspan(asked.size());
   }
-  return pages;
+  return all;
 }
 
 Result<json::value> Client::fork(std::string_view peer) {
@@ -359,16 +237,13 @@ Result<std::optional<std::map<std::string, bool>>> Client::in_doubt(std::string_
   return ids;
 }
 
-Result<Page> Client::list(std::string_view collection, std::string_view peer, uint64_t after) {
-  const auto make = [&](size_t) {
-    return perhaps_stale({.target = fmt::format("{}?after={}", peer_path(collection, peer), after)});
-  };
-  return success_from(call_all(1, 0s, make).front()).and_then(parse_page);
+Result<Page> Client::list_received(std::string_view peer, uint64_t after) {
+  const std::string target = fmt::format("{}?after={}", peer_path("inbox", peer), after);
+  return success_from(call(perhaps_stale({.target = target}))).and_then(parse_page);
 }
 
 Result<json::value> Client::get(const std::string& target, std::string_view member, Duration wait) {
-  const auto make = [&](size_t) { return perhaps_stale({.target = target}, accepts_stale_); };
-  RM_ASSIGN(json::value body, success_from(call_all(1, wait, make).front()));
+  RM_ASSIGN(json::value body, success_from(call(perhaps_stale({.target = target}, accepts_stale_), wait)));
   if (!has(body, member)) return not_a_gateway("a gateway's");
   return body;
 }
@@ -379,9 +254,7 @@ Status Client::post(const std::string& target, const json::value& body, const st
 }
 
 Result<Answer> Client::offer(const std::string& target, const json::value& body, const std::string& method) {
-  const Buffer text = Buffer::copy_of(as_bytes(json::serialize(body)));
-  const auto make = [&](size_t) { return io::HttpCall{.method = method, .target = target, .body = text}; };
-  RM_ASSIGN(Answer answer, answer_from(call_all(1, 0s, make).front()));
+  RM_ASSIGN(Answer answer, answer_from(call(with_body(method, target, body))));
   if (answer.succeeded() && answer.status != 204) return not_a_gateway("a gateway's");
   return answer;
 }
@@ -392,7 +265,7 @@ Result<Answer> Client::answer_from(const Result<io::HttpResponse>& response) {
   if (!response) return fail("no answer from the gateway at {}", response.error().message);
   Answer answer{response->status, parse_json(response->body_text())};
   // A proxy then answers in its place.
-  const bool is_gateways = answer.status == 204 || answer.body.is_object() || response->headers.find("Chain");
+  const bool is_gateways = answer.status == 204 || answer.body.is_object();
   gateway_is_away_ = !is_gateways || (answer.status >= 502 && answer.status <= 504);
   gateway_catches_up_ = answer.code() == "catching_up";
   return answer;

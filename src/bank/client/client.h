@@ -1,11 +1,8 @@
 #pragma once
 
 #include <map>
-#include <set>
 
-#include "bank/client/batch.h"
-#include "bank/client/local_files.h"
-#include "http/http_client.h"
+#include "bank/client/transfers.h"
 
 namespace relaymesh::bank {
 
@@ -13,78 +10,60 @@ namespace relaymesh::bank {
 struct Answer {
   int status = 0;
   boost::json::value body;  ///< Null unless it is JSON.
-  /// Of a submission: a member had all of it and did not say what came of it. No other's refusal rules out its effect.
-  bool follows_unsure_try = false;
 
   [[nodiscard]] bool succeeded() const { return status / 100 == 2; }
   /// The `error` code of a refusal.
   [[nodiscard]] std::string code() const;
-  /// Of a submission. A failed disk may have taken the batch, and so may a gateway whose proxy gave up on it.
-  [[nodiscard]] bool had_no_effect() const;
   /// The refusal in words.
   [[nodiscard]] tl::unexpected<Error> refusal() const;
 };
 
-using Progress = std::function<void(uint64_t done_bytes, uint64_t total_bytes)>;
-
-struct Submission {
-  std::string peer;
-  std::string id;
-  std::filesystem::path file;
-  /// The file is sent only if it is still so, and only a receipt for these bytes is taken.
-  Content content;
-  /// If not empty, the batch is accepted only behind the one with this id.
-  std::string after;
-  /// If not empty, what the peer should call the file instead of the id.
-  std::string name;
-  /// If not empty, the batch is accepted only while the map knows one of these as the peer's. They have commas between.
-  std::string peer_keys;
-  Progress progress;
-};
-
-struct Download {
-  std::string peer;
-  uint64_t seq = 0;
-  /// The `Chain` of the batch before, if it is known.
-  std::string previous_chain;
-  std::filesystem::path file;
-  Duration wait{};
-  Progress progress;
+/// What became of the files of one request.
+struct Submitted {
+  /// The numbers of those that were accepted, from the front. Zero for one that the gateway did not tell.
+  std::vector<uint64_t> accepted;
+  /// Why the next was not, unless it only did not fit. The status and code are of a refusal.
+  Status stop;
+  int status = 0;
+  std::string code;
+  /// So many from there on may have been all the same, as by a gateway whose disk failed or whose proxy gave up.
+  size_t unsure = 0;
 };
 
 struct Downloaded {
   Answer answer;
-  /// If the status is 200. The file then has exactly its bytes, not yet synced.
-  Batch batch;
+  /// In order, and at least one if the status is 200. A fault after those comes up again in the next call.
+  std::vector<SavedBatch> batches;
 };
 
-/// Blocking calls to a gateway's HTTP API, from one thread. The requests of one call run side by side, and their
-/// answers come in the same order. An error means that no answer came, or one that does not fit its request.
+/// Blocking calls to a gateway's HTTP API, from one thread. An error means that no answer came, or one that does not
+/// fit its request. Where requests for many batches are turned down, as by 0.3.3 or a proxy, they go singly.
 class Client {
  public:
   /// The URL may be a list with commas, of a bank's members. A request that one leaves unanswered goes to the next.
   static Result<Client> create(io::HttpClientOptions options);
 
-  /// Each is answered 200 or 202 as soon as it is spooled. A file that changes meanwhile is never delivered.
-  /// The answers may end early, after one that is no success: the rest were not sent.
-  std::vector<Result<Answer>> submit(std::span<const Submission> submissions);
-  std::vector<Result<Answer>> receipts(std::span<const Submission> submissions, Duration wait);
-  std::vector<Result<Downloaded>> download(std::span<const Download> downloads);
+  /// As many from the front as fit in a request, in order. A file that changes meanwhile is never delivered. If they
+  /// are not empty, `after` and `peer_keys` are the headers of those names.
+  Submitted submit(std::string_view peer, std::span<const Submission> files, const std::string& after = "",
+                   const std::string& peer_keys = "", const Progress& progress = {});
+  /// The answer about the first. If that is its receipt, those of some of the next follow.
+  Result<std::vector<Answer>> receipts(std::string_view peer, std::span<const Submission> files, Duration wait);
+  Result<Downloaded> download(Download download);
   /// A success must be 204.
   Result<Answer> offer(const std::string& target, const boost::json::value& body, const std::string& method = "POST");
 
   // For the rest, a refusal is an error too.
 
-  /// For each id, a page with that batch of the outbox, or with none. It may be stale: only a receipt is final.
-  Result<std::vector<Page>> find_sent(std::string_view peer, const std::vector<std::string>& ids);
+  /// A page with the outbox's batches of these ids. It may be stale: only a receipt is final.
+  Result<Page> find_sent(std::string_view peer, std::span<const std::string> ids);
   /// The answer of `GET /v1/forks/PEER`, with every page of its batches.
   Result<boost::json::value> fork(std::string_view peer);
   /// The ids that a fork of the outbox puts in doubt, and whether the gateway can resend each. Nothing if it is not
   /// forked, or will go on by itself.
   Result<std::optional<std::map<std::string, bool>>> in_doubt(std::string_view peer);
-  /// Either may end early, if the gateway has been replaced.
-  Result<Page> list_sent(std::string_view peer, uint64_t after) { return list("outbox", peer, after); }
-  Result<Page> list_received(std::string_view peer, uint64_t after) { return list("inbox", peer, after); }
+  /// It may end early, if the gateway has been replaced.
+  Result<Page> list_received(std::string_view peer, uint64_t after);
   /// The answer must have `member`, a JSON pointer.
   Result<boost::json::value> get(const std::string& target, std::string_view member, Duration wait = {});
   /// The answer must be 204.
@@ -99,29 +78,16 @@ class Client {
   [[nodiscard]] bool gateway_catches_up() const { return gateway_is_away_ && gateway_catches_up_; }
 
  private:
-  static constexpr size_t kConnections = 64;
-  using MakeCall = std::function<io::HttpCall(size_t place)>;
-  using SeeTry = std::function<void(size_t place, const Result<io::HttpResponse>&)>;
-
-  Client(io::HttpClientOptions options, std::vector<io::BlockingHttpClient> members)
-      : options_(std::move(options)), members_(std::move(members)) {}
-  /// A call is made afresh for each member that is tried. The gateway may take `wait` to answer it.
-  std::vector<Result<io::HttpResponse>> call_all(size_t count, Duration wait, const MakeCall& make,
-                                                 size_t most_at_once = kConnections, const SeeTry& see = nullptr);
-  /// The same for small questions, which cost only processor time. If there are many, a second thread asks half.
-  std::vector<Result<io::HttpResponse>> ask_all(size_t count, Duration wait, const MakeCall& make);
-  std::vector<Result<Answer>> submit_together(std::span<const Submission> submissions);
-  Result<Page> list(std::string_view collection, std::string_view peer, uint64_t after);
+  explicit Client(std::vector<io::BlockingHttpClient> members) : members_(std::move(members)) {}
+  /// The call is made afresh for each member that is tried. The gateway may take `wait` to answer it.
+  Result<io::HttpResponse> call(Duration wait, const std::function<io::HttpCall()>& make,
+                                const std::function<void(const Result<io::HttpResponse>&)>& see_try = nullptr);
+  Result<io::HttpResponse> call(const io::HttpCall& same, Duration wait = {});
   Result<Answer> answer_from(const Result<io::HttpResponse>& response);
   Result<boost::json::value> success_from(const Result<io::HttpResponse>& response);
 
-  io::HttpClientOptions options_;
   std::vector<io::BlockingHttpClient> members_;
-  /// For that thread.
-  std::unique_ptr<Client> twin_;
   size_t current_ = 0;
-  /// How many files go together. Each waits only a second for the one before, so a slow link takes few.
-  size_t window_ = 1024;
   bool gateway_is_away_ = false;
   bool gateway_catches_up_ = false;
   bool accepts_stale_ = false;

@@ -10,10 +10,8 @@ namespace fs = std::filesystem;
 namespace icl = boost::icl;
 
 /// A group shares its syncs, and none of it is shown until all of it has come.
-constexpr size_t kFilesInGroup = 512;
+constexpr size_t kFilesInGroup = 1000;
 constexpr uint64_t kBytesInGroup = 64 * 1024 * 1024;
-/// Their sizes are not known beforehand.
-constexpr size_t kFilesInRefill = 32;
 
 /// The bank's other programs, and the cursor, need some of the disk too.
 uint64_t room_for_group(const fs::path& folder) {
@@ -170,18 +168,11 @@ Status Collector::hold(Cursor from, uint64_t through) {
   RM_TRY(make_folder(folder));
   const uint64_t first = from.seq + 1;
   std::vector<fs::path> files;
-  // In groups, so that a run that is cut short has not been for nothing.
-  while (from.seq < through && files.size() < kFilesInGroup) {
-    const Download download = download_of(from.seq + 1, from.chain);
-    const Result<Downloaded> done = client_.download({&download, 1}).front();
-    if (!done || done->answer.status != 200) {
-      std::error_code never_made;
-      fs::remove(download.file, never_made);
-      RM_TRY(done);
-      return done->answer.refusal();
-    }
-    RM_ASSIGN(files.emplace_back(), staging_.hold(download.file, download.seq, done->batch.name));
-    from = {.seq = download.seq, .chain = done->batch.chain};
+  RM_ASSIGN(const Downloaded done, client_.download(download_of(first, from.chain, through - from.seq)));
+  if (done.batches.empty()) return done.answer.refusal();
+  for (const SavedBatch& batch : done.batches) {
+    RM_ASSIGN(files.emplace_back(), staging_.hold(batch));
+    from = {.seq = batch.seq, .chain = batch.chain};
   }
   RM_TRY(sync_files(files));
   RM_TRY(sync_folder(folder));
@@ -209,63 +200,47 @@ Result<Answer> Collector::refill(size_t most_files, Group& group) {
     if (group.next != cursor_) return Answer{204};
   }
 
-  // The first goes alone, so that the others cannot take its room.
-  for (const size_t count : {size_t{1}, std::min(most_files, kFilesInRefill) - 1}) {
-    std::vector<Download> downloads;
-    for (auto seq = icl::elements_begin(missing); seq != icl::elements_end(missing) && downloads.size() < count;
-         ++seq) {
-      downloads.push_back(download_of(*seq, ""));
-    }
-    const auto outcomes = client_.download(downloads);
-    for (size_t i = 0; i < outcomes.size(); ++i) {
-      RM_ASSIGN(const Downloaded done, Result<Downloaded>(outcomes[i]));
-      if (done.answer.status == 200) {
-        RM_TRY(stage(downloads[i], done.batch, group));
-      } else if (done.answer.code() == "expired") {
-        io::log_error("file_not_refilled", {{"peer", peer_}, {"reason", done.answer.refusal().value().message}});
-      } else {
-        if (done.answer.succeeded()) return fail("the gateway no longer has batch {}", downloads[i].seq);
-        return done.answer;
-      }
-      missing -= downloads[i].seq;
-    }
-  }
+  const auto run = *missing.begin();
+  RM_ASSIGN(const Downloaded done,
+            client_.download(download_of(icl::first(run), "", std::min(most_files, icl::length(run)))));
+  for (const SavedBatch& batch : done.batches) RM_TRY(stage(batch, group));
+  if (done.answer.status == 204) return fail("the gateway no longer has batch {}", icl::first(run));
+  if (done.answer.code() != "expired") return done.answer;
+  io::log_error("file_not_refilled", {{"peer", peer_}, {"reason", done.answer.refusal().value().message}});
+  missing -= icl::first(run);
   return Answer{200};
 }
 
 Result<Answer> Collector::fetch_new(Duration wait, const Progress& progress, size_t most_files, Group& group) {
   Cursor& next = group.next;
-  Download first = download_of(next.seq + 1, next.chain);
-  first.wait = wait;
-  first.progress = progress;
-  RM_ASSIGN(const Downloaded done, std::move(client_.download({&first, 1}).front()));
+  const auto fetch = [&] {
+    Download download = download_of(next.seq + 1, next.chain, most_files - (next.seq - cursor_.seq));
+    download.wait = std::exchange(wait, 0s);
+    download.progress = progress;
+    return client_.download(std::move(download));
+  };
+  RM_ASSIGN(Downloaded done, fetch());
   const bool is_gone = done.answer.code() == "expired";
-  if (done.answer.status != 200 && !is_gone) return done.answer;
+  if (done.batches.empty() && !is_gone) return done.answer;
   RM_ASSIGN(const Page page, client_.list_received(peer_, next.seq));
   // The bank has removed such a file once already, and these folders have come back from a backup.
   if (is_gone || (when_ != Collected::kOnceSaved && page.collected_through > next.seq)) {
     RM_TRY(pass_collected(next));
     if (is_gone || next != cursor_) return done.answer;
   }
-  RM_TRY(stage(first, done.batch, group));
+  for (const SavedBatch& batch : done.batches) RM_TRY(stage(batch, group));
 
   // A later fault ends the group early, and comes up again at the start of the next.
-  std::vector<Download> downloads;
-  uint64_t bytes = done.batch.bytes;
+  uint64_t bytes = 0;
   const uint64_t most_bytes = room_for_group(inbox_.own);
-  std::string chain = next.chain;
-  for (const Batch& batch : page.batches) {
-    if (batch.seq == first.seq) continue;
-    bytes += batch.bytes;
-    if (bytes > most_bytes || downloads.size() + 1 == most_files || batch.seq != next.seq + downloads.size() + 1) break;
-    downloads.push_back(download_of(batch.seq, std::exchange(chain, batch.chain)));
+  for (const Batch& listed : page.batches) {
+    bytes += listed.bytes;
+    if (bytes > most_bytes || listed.seq > cursor_.seq + most_files) break;
+    if (listed.seq != next.seq + 1) continue;
+    done = fetch().value_or(Downloaded());
+    for (const SavedBatch& batch : done.batches) RM_TRY(stage(batch, group));
   }
-  const auto outcomes = client_.download(downloads);
-  for (size_t i = 0; i < outcomes.size(); ++i) {
-    const bool follows = outcomes[i] && outcomes[i]->answer.status == 200 && downloads[i].previous_chain == next.chain;
-    if (!follows || !stage(downloads[i], outcomes[i]->batch, group)) break;
-  }
-  return done.answer;
+  return Answer{200};
 }
 
 Status Collector::pass_collected(Cursor& next) {
@@ -287,19 +262,21 @@ Status Collector::pass_collected(Cursor& next) {
   return {};
 }
 
-Download Collector::download_of(uint64_t seq, std::string previous_chain) const {
-  return {peer_, seq, std::move(previous_chain), staging_.new_draft(seq)};
+Download Collector::download_of(uint64_t seq, std::string previous_chain, uint64_t most) const {
+  return {peer_, seq, std::move(previous_chain), std::min(most, kFilesInGroup),
+          std::bind_front(&Staging::new_draft, &staging_)};
 }
 
-Status Collector::stage(const Download& download, const Batch& batch, Group& group) {
+Status Collector::stage(const SavedBatch& batch, Group& group) {
   Cursor& next = group.next;
   if (!has_file_of(batch, done_ahead_)) {
     RM_TRY(set_aside(batch.seq, done_ahead_));
-    RM_ASSIGN(fs::path file, staging_.stage(download.file, batch.seq, batch.name));
+    RM_ASSIGN(fs::path file, staging_.stage(batch));
     group.files.push_back(std::move(file));
     group.batches += batch.seq;
     if (when_ != Collected::kOnceSaved) next.unread += batch.seq;
   }
+  next.missing -= batch.seq;
   if (batch.seq > next.seq) std::tie(next.seq, next.chain) = std::pair(batch.seq, batch.chain);
   return {};
 }

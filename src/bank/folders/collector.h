@@ -49,7 +49,7 @@ class Collector {
   Result<Cursor> starting_cursor();
   /// A cursor at the last batch that is collected, from a gateway that is sure of it.
   Result<Cursor> gateways_mark();
-  /// Saves and collects the batches of a disk that is too old for anyone to check its chain.
+  /// Saves and collects some batches of a disk that is too old for anyone to check its chain.
   Status hold(Cursor from, uint64_t through);
 
   // These give the answer about the group's first batch.
@@ -58,8 +58,8 @@ class Collector {
 
   /// Moves past the batches that are collected, and are gone or not to be handed over again.
   Status pass_collected(Cursor& next);
-  [[nodiscard]] Download download_of(uint64_t seq, std::string previous_chain) const;
-  Status stage(const Download& download, const Batch& batch, Group& group);
+  [[nodiscard]] Download download_of(uint64_t seq, std::string previous_chain, uint64_t most) const;
+  Status stage(const SavedBatch& batch, Group& group);
   Status commit(Group group);
   Status show_staged(std::vector<std::filesystem::path>& shown);
   /// Makes it if need be. If it is a new one, the unread files are doubted.

@@ -15,24 +15,23 @@ namespace {
 namespace fs = std::filesystem;
 namespace json = boost::json;
 
-constexpr size_t kFilesInGroup = 512;
-/// A file waits at the gateway for only a second for the one before it, so a group ends with any large file.
-constexpr uint64_t kBytesInGroup = 4 * 1024 * 1024;
+constexpr size_t kFilesInGroup = 1000;
+constexpr uint64_t kBytesInGroup = 64 * 1024 * 1024;
 constexpr size_t kFilesSoughtInStep = 32;
 constexpr std::string_view kPositionFile = "position.json";
 
-bool has_same_bytes(const Page& page, const Content& content) {
-  return !page.batches.empty() && page.batches.front().sha256 == to_hex(content.sha256);
+bool has_same_bytes(const Batch* batch, const Content& content) {
+  return batch != nullptr && batch->sha256 == to_hex(content.sha256);
 }
 
 }  // namespace
 
 std::string Dispatcher::Parcel::id() const {
-  return file.separator == kNameIsReused && content ? id_for_reused_name(file.name, content->sha256) : file.name;
+  return file.separator == kNameIsReused ? id_for_reused_name(file.name, content.sha256) : file.name;
 }
 
-void Dispatcher::Parcel::find_content() {
-  if (!content) std::ignore = hash_file(file.path).map([this](const Content& found) { content = found; });
+Submission Dispatcher::Parcel::submission() const {
+  return {id(), file.path, content, file.separator == kNameIsReused ? file.name : ""};
 }
 
 Status Dispatcher::step(Duration wait) {
@@ -119,7 +118,7 @@ Result<Dispatcher::Group> Dispatcher::next_group() {
     if (!names.insert(parcel.file.name).second) break;
     RM_ASSIGN(const bool is_read, read(parcel));
     if (!is_read) break;
-    bytes += parcel.content.value_or(Content()).stamp.bytes;
+    bytes += parcel.content.stamp.bytes;
     group.push_back(&parcel);
   }
   return group;
@@ -136,7 +135,7 @@ Result<bool> Dispatcher::read(Parcel& parcel) {
     RM_TRY(give_up(parcel, "this user may no longer read it"));
     return false;
   }
-  if (parcel.content && stamp->has_same_writes(parcel.content->stamp)) return true;
+  if (stamp->has_same_writes(parcel.content.stamp)) return true;
   RM_ASSIGN(parcel.content, hash_file(parcel.file.path));
   if (parcel.state == State::kUnsent) parcel.state = State::kPerhapsSent;
   return true;
@@ -146,33 +145,33 @@ Status Dispatcher::identify(const Group& group) {
   Group unknown;
   std::vector<std::string> ids;
   for (Parcel* parcel : group) {
-    // An unsent one too: `After` would let its successor pass if another program has taken its id meanwhile.
     if (parcel->state == State::kAccepted || parcel->state == State::kGone) continue;
     unknown.push_back(parcel);
     ids.push_back(parcel->file.name);
-    ids.push_back(id_for_reused_name(parcel->file.name, parcel->content.value_or(Content()).sha256));
+    ids.push_back(id_for_reused_name(parcel->file.name, parcel->content.sha256));
   }
   if (unknown.empty()) return {};
-  RM_ASSIGN(const std::vector<Page> pages, client_.find_sent(folder_.peer(), ids));
-  RM_TRY(follow(pages));
+  RM_ASSIGN(const Page page, client_.find_sent(folder_.peer(), ids));
+  RM_TRY(follow(page));
+  std::map<std::string, const Batch*> known;
+  for (const Batch& batch : page.batches) known[batch.id] = &batch;
   for (size_t i = 0; i < unknown.size(); ++i) {
     Parcel& parcel = *unknown[i];
-    const Page& own = pages[2 * i + (parcel.file.separator == kNameIsReused ? 1 : 0)];
-    if (parcel.state == State::kUnsent && !own.batches.empty()) parcel.state = State::kPerhapsSent;
-    if (parcel.state == State::kPerhapsSent) RM_TRY(find_earlier_try(parcel, own));
+    if (parcel.state == State::kUnsent && known[parcel.id()] != nullptr) parcel.state = State::kPerhapsSent;
+    if (parcel.state == State::kPerhapsSent) RM_TRY(find_earlier_try(parcel, known[parcel.id()], page));
     const bool is_to_send = parcel.state == State::kHasNoId || parcel.state == State::kUnsent;
-    if (is_to_send && folder_.was_written_since_taken(parcel.file, parcel.content.value_or(Content()))) {
+    if (is_to_send && folder_.was_written_since_taken(parcel.file, parcel.content)) {
       RM_TRY(give_up(parcel, "it was written to after it was taken, so it may be half written"));
     }
-    if (parcel.state == State::kHasNoId) RM_TRY(give_id(parcel, pages[2 * i], pages[2 * i + 1]));
+    if (parcel.state == State::kHasNoId) RM_TRY(give_id(parcel, known[ids[2 * i]], known[ids[2 * i + 1]]));
   }
   return {};
 }
 
-Status Dispatcher::find_earlier_try(Parcel& parcel, const Page& page) {
-  if (has_same_bytes(page, parcel.content.value_or(Content()))) {
+Status Dispatcher::find_earlier_try(Parcel& parcel, const Batch* found, const Page& page) {
+  if (has_same_bytes(found, parcel.content)) {
     parcel.state = State::kAccepted;
-  } else if (page.dropped.contains(to_hex(parcel.content.value_or(Content()).sha256)) &&
+  } else if (page.dropped.contains(to_hex(parcel.content.sha256)) &&
              parcel.file.number <= std::max(position_.doubted, position_.inherited)) {
     return file_as_failed(parcel,
                           "it was in doubt after a fork, and `relaymesh fork resolve` dropped it. To send it all the "
@@ -189,19 +188,19 @@ Status Dispatcher::find_earlier_try(Parcel& parcel, const Page& page) {
                                               folder_.peer()));
   } else {
     // Another program of this bank may have taken the id.
-    parcel.state = page.batches.empty() ? State::kUnsent : State::kHasNoId;
+    parcel.state = found == nullptr ? State::kUnsent : State::kHasNoId;
   }
   return {};
 }
 
-Status Dispatcher::give_id(Parcel& parcel, const Page& by_name, const Page& by_content) {
-  for (const Page* page : {&by_name, &by_content}) {
-    if (!has_same_bytes(*page, parcel.content.value_or(Content()))) continue;
+Status Dispatcher::give_id(Parcel& parcel, const Batch* by_name, const Batch* by_content) {
+  for (const Batch* batch : {by_name, by_content}) {
+    if (!has_same_bytes(batch, parcel.content)) continue;
     return file_as_failed(parcel, fmt::format("a duplicate, so it was not sent: batch {} to {} has this name and these "
                                               "very bytes. To send it all the same, give it another name",
-                                              page->batches.front().seq, folder_.peer()));
+                                              batch->seq, folder_.peer()));
   }
-  const char separator = by_name.batches.empty() ? kNameIsId : kNameIsReused;
+  const char separator = by_name == nullptr ? kNameIsId : kNameIsReused;
   const fs::path path = folder_.folder("sending") / numbered_name(parcel.file.number, parcel.file.name, separator);
   if (path != parcel.file.path) RM_TRY(move_file(parcel.file.path, path));
   parcel.file.separator = separator;
@@ -210,26 +209,16 @@ Status Dispatcher::give_id(Parcel& parcel, const Page& by_name, const Page& by_c
   return {};
 }
 
-Submission Dispatcher::submission_of(const Parcel& parcel) const {
-  return {.peer = folder_.peer(),
-          .id = parcel.id(),
-          .file = parcel.file.path,
-          .content = parcel.content.value_or(Content()),
-          .name = parcel.file.separator == kNameIsReused ? parcel.file.name : ""};
-}
-
 Status Dispatcher::submit(const Group& group) {
   Group unsent;
   std::vector<Submission> submissions;
   std::string previous = accepted_ > 0 ? queue_[accepted_ - 1].id() : "";
   for (Parcel* parcel : group) {
-    if (parcel->state == State::kGone) continue;
-    // Its number may be older than the files before it, and would not keep the next one behind those.
-    if (parcel->state == State::kAccepted && !unsent.empty()) continue;
-    const std::string after = std::exchange(previous, parcel->id());
-    if (parcel->state == State::kAccepted) continue;
+    // A later one's number may be older than the files before it, and would not keep the next one behind those.
+    if (parcel->state == State::kAccepted && unsent.empty()) previous = parcel->id();
+    if (parcel->state != State::kUnsent) continue;
     unsent.push_back(parcel);
-    submissions.emplace_back(submission_of(*parcel)).after = after;
+    submissions.push_back(parcel->submission());
   }
   if (unsent.empty()) return {};
   RM_ASSIGN(const std::string peer_keys, load_peer_keys(folder_.root(), folder_.peer()));
@@ -239,33 +228,27 @@ Status Dispatcher::submit(const Group& group) {
         "now, run `relaymesh files release {1} {0}`",
         folder_.peer(), folder_.root().string());
   }
-  for (Submission& submission : submissions) submission.peer_keys = peer_keys;
   RM_TRY(sync_folder(folder_.folder("sending")));
   Position position = position_;
   position.tried = std::max(position.tried, unsent.back()->file.number);
   RM_TRY(set_position(position));
 
-  const std::vector<Result<Answer>> answers = client_.submit(submissions);
-  for (size_t i = 0; i < answers.size(); ++i) {
-    const bool is_refused = answers[i] && answers[i]->had_no_effect();
-    const bool is_accepted = answers[i] && answers[i]->succeeded();
-    unsent[i]->state = is_accepted ? State::kAccepted : is_refused ? State::kUnsent : State::kPerhapsSent;
+  Submitted done;
+  size_t count = 0;
+  while (done.stop && count < unsent.size()) {
+    if (count > 0) previous = submissions[count - 1].id;
+    done = client_.submit(folder_.peer(), std::span(submissions).subspan(count), previous, peer_keys);
+    for (size_t i = 0; i < done.accepted.size(); ++i) unsent[count++]->state = State::kAccepted;
   }
-  const auto first =
-      std::ranges::find_if(unsent, [](const Parcel* parcel) { return parcel->state != State::kAccepted; });
-  if (first == unsent.end()) return {};
-  RM_ASSIGN(const Answer answer, Result<Answer>(answers[first - unsent.begin()]));
-  const std::string code = answer.code();
+  if (done.stop) return {};
+  for (Parcel* parcel : std::span(unsent).subspan(count, done.unsure)) parcel->state = State::kPerhapsSent;
+  Parcel& refused = *unsent[count];
   // That is also the answer to an upload that was cut short or spoiled on its way.
-  if (code == "bad_request" && !std::exchange((*first)->had_bad_request, true)) return {};
-  if (code == "bad_request" || code == "too_large") return file_as_failed(**first, answer.refusal().value().message);
-  if (code == "id_conflict") (*first)->state = State::kPerhapsSent;
-  if (code == "predecessor_missing") {
-    // It only came too soon, or else the gateway has lost its disk.
-    if (first != unsent.begin()) return {};
-    doubt_accepted();
-  }
-  return answer.refusal();
+  if (done.code == "bad_request" && !std::exchange(refused.had_bad_request, true)) return {};
+  if (done.code == "bad_request" || done.code == "too_large") return file_as_failed(refused, done.stop.error().message);
+  // The gateway has lost its disk.
+  if (done.code == "predecessor_missing") doubt_accepted();
+  return done.stop;
 }
 
 void Dispatcher::tidy_queue(size_t end) {
@@ -293,7 +276,7 @@ Status Dispatcher::set_aside_doubts() {
   Status filed;
   for (Parcel& parcel : queue_) {
     if (parcel.state == State::kHasNoId) continue;
-    parcel.find_content();
+    if (parcel.file.separator == kNameIsReused) parcel.content = hash_file(parcel.file.path).value_or(parcel.content);
     if (filed && in_doubt->contains(parcel.id())) filed = file_as_failed(parcel, why);
   }
   tidy_queue(queue_.size());
@@ -317,27 +300,20 @@ Result<std::vector<json::value>> Dispatcher::fetch_receipts(Duration wait) {
   problem_.clear();
   if (accepted_ == 0) return {};
   std::vector<Submission> submissions;
-  for (size_t i = 0; i < std::min(accepted_, receipts_to_ask_); ++i) submissions.push_back(submission_of(queue_[i]));
-  std::vector<Result<Answer>> answers = client_.receipts(std::span(submissions).first(1), wait);
-  if (answers.front() && answers.front()->status == 200) {
-    std::ranges::move(client_.receipts(std::span(submissions).subspan(1), 0s), std::back_inserter(answers));
+  for (size_t i = 0; i < std::min(accepted_, kFilesInGroup); ++i) submissions.push_back(queue_[i].submission());
+  Result<std::vector<Answer>> answers = client_.receipts(folder_.peer(), submissions, wait);
+  if (answers && answers->front().status == 200) {
+    std::vector<json::value> receipts;
+    for (Answer& answer : *answers) receipts.push_back(std::move(answer.body));
+    return receipts;
   }
-  std::vector<json::value> receipts;
-  for (Result<Answer>& answer : answers) {
-    if (!answer || answer->status != 200) break;
-    receipts.push_back(std::move(answer->body));
-  }
-  receipts_to_ask_ = std::clamp<size_t>(std::max(4 * receipts.size(), receipts_to_ask_ / 2), 8, 2 * kFilesInGroup);
-  if (!receipts.empty()) return receipts;
-
-  const Result<Answer>& answer = answers.front();
-  if (answer && answer->succeeded() && text_at(answer->body, "/state") != "forked") {
-    problem_ = text_at(answer->body, "/problem");
+  if (answers && answers->front().succeeded() && text_at(answers->front().body, "/state") != "forked") {
+    problem_ = text_at(answers->front().body, "/problem");
     return {};
   }
   doubt_accepted();
-  RM_TRY(answer);
-  return answer->succeeded() ? fail("the session is forked") : answer->refusal();
+  RM_TRY(answers);
+  return answers->front().succeeded() ? fail("the session is forked") : answers->front().refusal();
 }
 
 Status Dispatcher::file_as_sent(const std::vector<json::value>& receipts, const Task& meanwhile) {
@@ -369,7 +345,7 @@ Status Dispatcher::write_as_sent(const std::vector<json::value>& receipts, const
   for (const Parcel& parcel : parcels) files.push_back(parcel.file);
   RM_TRY(folder_.file_receipts(receipts, files));
   for (; moved < parcels.size() && !is_absent(files[moved].path); ++moved) {
-    const Content sent = parcels[moved].content.value_or(Content());
+    const Content sent = parcels[moved].content;
     RM_TRY(folder_.file_as_sent(files[moved], sent, count_at(receipts[moved], "/seq")));
   }
   return {};
@@ -391,16 +367,12 @@ Status Dispatcher::find_position() {
   return {};
 }
 
-Status Dispatcher::follow(const std::vector<Page>& pages) {
-  const uint64_t last = pages.front().accepted_through;
+Status Dispatcher::follow(const Page& page) {
   // Ids are given in order, so if the first file has none, no file has.
-  Position position = queue_.front().file.separator == kNoIdYet ? Position{.after = last} : position_;
+  Position position = queue_.front().file.separator == kNoIdYet ? Position{.after = page.accepted_through} : position_;
   // After a rollback, the files that are sent again get lower numbers.
-  position.after = std::min(position.after, last);
-  for (const Page& page : pages) {
-    // One that still catches up says only what it has.
-    if (page.batches.empty()) position.follow(page);
-  }
+  position.after = std::min(position.after, page.accepted_through);
+  position.follow(page);
   return set_position(position);
 }
 

@@ -32,12 +32,12 @@ class Dispatcher {
   struct Parcel {
     NumberedFile file;
     State state = State::kHasNoId;
-    std::optional<Content> content;
+    /// Until the file is read, it is that of none.
+    Content content;
     bool had_bad_request = false;
 
     [[nodiscard]] std::string id() const;
-    /// Unless it is known, or the file cannot be read.
-    void find_content();
+    [[nodiscard]] Submission submission() const;
   };
   using Group = std::vector<Parcel*>;
 
@@ -49,10 +49,9 @@ class Dispatcher {
   /// False if the file cannot be in the group.
   Result<bool> read(Parcel& parcel);
   Status identify(const Group& group);
-  Status find_earlier_try(Parcel& parcel, const Page& page);
-  Status give_id(Parcel& parcel, const Page& by_name, const Page& by_content);
+  Status find_earlier_try(Parcel& parcel, const Batch* found, const Page& page);
+  Status give_id(Parcel& parcel, const Batch* by_name, const Batch* by_content);
   Status submit(const Group& group);
-  [[nodiscard]] Submission submission_of(const Parcel& parcel) const;
 
   /// For the first of the accepted files, and as many after it as have one.
   Result<std::vector<boost::json::value>> fetch_receipts(Duration wait);
@@ -70,7 +69,7 @@ class Dispatcher {
   void tidy_queue(size_t end);
 
   Status find_position();
-  Status follow(const std::vector<Page>& pages);
+  Status follow(const Page& page);
   Status set_position(const Position& position);
 
   Client& client_;
@@ -86,7 +85,6 @@ class Dispatcher {
   bool knows_position_ = false;
   /// One after a refusal, so that a gateway that takes nothing is not offered hundreds of files each second.
   size_t files_to_offer_ = 1;
-  size_t receipts_to_ask_ = 1;
   /// Why the oldest accepted file has no receipt, if something is wrong.
   std::string problem_;
 };

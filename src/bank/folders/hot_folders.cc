@@ -266,7 +266,7 @@ class HotFolders {
 }  // namespace
 
 Status serve_hot_folders(const io::HttpClientOptions& gateway, const fs::path& root, FolderRules rules) {
-  // Each busy peer has dozens of connections.
+  // Each peer has a dozen descriptors.
   if (rlimit limit{}; ::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
     limit.rlim_cur = limit.rlim_max;
     ::setrlimit(RLIMIT_NOFILE, &limit);

@@ -32,11 +32,6 @@ bool is_same_batch(const fs::path& filed, const json::value& receipt) {
          text_at(other, "/sha256") == text_at(receipt, "/sha256");
 }
 
-/// A checksum is not synced, so one that cannot be read says nothing.
-bool contradicts(const fs::path& checksum, std::string_view name, const Content& content) {
-  return read_checksum(checksum, name).value_or(to_hex(content.sha256)) != to_hex(content.sha256);
-}
-
 }  // namespace
 
 Result<std::unique_ptr<SendingFolder>> SendingFolder::open(fs::path root, std::string peer, DropRules rules) {
@@ -137,7 +132,7 @@ Status SendingFolder::clear_checksums(const std::vector<NumberedFile>& files) co
     if (std::ranges::binary_search(files, checksum.number, {}, &NumberedFile::number)) continue;
     const fs::path untaken = outbox_.path() / checksum.name;
     const auto is_its_file = [&](const Content& content) {
-      return !contradicts(checksum.path, checksum.name, content);
+      return !contradicts(checksum.path, checksum.name, content.sha256);
     };
     if (checksum.separator != kChecksum) {
       // An earlier release's note.
@@ -178,7 +173,7 @@ fs::path SendingFolder::checksum_of(const NumberedFile& file) const {
 }
 
 bool SendingFolder::was_written_since_taken(const NumberedFile& file, const Content& now) const {
-  return contradicts(checksum_of(file), file.name, now);
+  return contradicts(checksum_of(file), file.name, now.sha256);
 }
 
 void SendingFolder::check_sent(Instant now) {

@@ -25,14 +25,13 @@ bool have_same_bytes(const fs::path& a, const fs::path& b) {
 }
 
 /// Moves a batch's draft to the path that `place` gives for its file's name.
-Result<fs::path> name_draft(const fs::path& draft, uint64_t seq, std::string_view name,
-                            const std::function<fs::path(const std::string&)>& place) {
-  fs::path path = place(numbered_name(seq, file_name_for(name), kWhole));
-  if (move_file(draft, path)) return path;
+Result<fs::path> name_draft(const SavedBatch& batch, const std::function<fs::path(const std::string&)>& place) {
+  fs::path path = place(numbered_name(batch.seq, file_name_for(batch.name), kWhole));
+  if (move_file(batch.file, path)) return path;
   // These are how SMB, FAT and others refuse a character.
   if (errno == ENOENT || errno == EINVAL || errno == EILSEQ)
-    path = place(numbered_name(seq, plain_file_name_for(name), kWhole));
-  RM_TRY(move_file(draft, path));
+    path = place(numbered_name(batch.seq, plain_file_name_for(batch.name), kWhole));
+  RM_TRY(move_file(batch.file, path));
   return path;
 }
 
@@ -53,14 +52,15 @@ fs::path Staging::new_draft(uint64_t seq) const {
   return inbox_.own / numbered_name(seq, fmt::format("{:016x}", random()), kDraft);
 }
 
-Result<fs::path> Staging::stage(const fs::path& draft, uint64_t seq, std::string_view name) const {
-  return name_draft(draft, seq, name, [&](const std::string& file) { return inbox_.own / file; });
+Result<fs::path> Staging::stage(const SavedBatch& batch) const {
+  return name_draft(batch, [&](const std::string& file) { return inbox_.own / file; });
 }
 
-Result<fs::path> Staging::hold(const fs::path& draft, uint64_t seq, std::string_view name) const {
-  return name_draft(draft, seq, name, [&](const std::string& file) {
+Result<fs::path> Staging::hold(const SavedBatch& batch) const {
+  return name_draft(batch, [&](const std::string& file) {
     // An earlier try may have left the same batch.
-    if (std::error_code absent; have_same_bytes(inbox_.held() / file, draft)) fs::remove(inbox_.held() / file, absent);
+    if (std::error_code absent; have_same_bytes(inbox_.held() / file, batch.file))
+      fs::remove(inbox_.held() / file, absent);
     return free_path(inbox_.held(), file);
   });
 }

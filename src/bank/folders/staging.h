@@ -18,9 +18,9 @@ class Staging {
 
   /// No other draft has had this name, so one that an earlier run left half written cannot be taken for it.
   [[nodiscard]] std::filesystem::path new_draft(uint64_t seq) const;
-  Result<std::filesystem::path> stage(const std::filesystem::path& draft, uint64_t seq, std::string_view name) const;
+  Result<std::filesystem::path> stage(const SavedBatch& batch) const;
   /// Straight to the held folder.
-  Result<std::filesystem::path> hold(const std::filesystem::path& draft, uint64_t seq, std::string_view name) const;
+  Result<std::filesystem::path> hold(const SavedBatch& batch) const;
   /// Removes the drafts, and the files that the cursor has yet to pass.
   Status discard(const Cursor& cursor) const;
   /// Shows and announces every staged file, in order. Adds the new files to `shown`, and takes from `unshown`.

@@ -135,6 +135,7 @@ const std::vector<Route>& routes() {
       {"GET", {"v1", "inbox", "*", "*", "receipt"}, with_peer<kInbound, get_proof>, {{kRead}}},
       {"GET", {"v1", "inbox"}, list_all_batches, {{kRead}}, {{"after", "wait"}}},
       {"GET", {"v1", "outbox", "*"}, with_peer<kOutbound, list_sent>, {{kSend}}, {{"after", "id"}}},
+      {"POST", {"v1", "lookups", "*"}, with_peer<kOutbound, look_up_sent>, {{kSend}}},
       {"GET", {"v1", "archive"}, get_archive, {{kSend, kRead}}},
       {"GET", {"v1", "archive", "*", "sent"}, with_peer<kEitherOrNone, get_archive_page>, {{kSend}}, archive},
       {"GET", {"v1", "archive", "*", "received"}, with_peer<kEitherOrNone, get_archive_page>, {{kRead}}, archive},

@@ -131,6 +131,7 @@ void send_batches(size_t most, const Call& call, NodeId from, std::unique_ptr<cu
   const uint64_t bytes = reading->multipart.emplace(*reading->download, writer).bytes();
   io::HttpResponse head;
   head.headers.add("Content-Type", writer.content_type()).add("X-Content-Type-Options", "nosniff");
+  head.headers.add("Batch-From", io::percent_encode(call.gateway().name_of(from)));
   call.note(fmt::format("through {}", reading->download->batches().back().seq));
   stream(call, from, std::move(head), reading, bytes);
 }

@@ -11,6 +11,7 @@ void put_batch(const Call& call, NodeId to, const std::string& id);
 void get_receipt(const Call& call, NodeId to, const std::string& id);
 void get_receipts(const Call& call, NodeId to);
 void list_sent(const Call& call, NodeId to);
+void look_up_sent(const Call& request, NodeId to);
 
 // submit_many.cc
 void post_batches(const Call& call, NodeId to);

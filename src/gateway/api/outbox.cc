@@ -7,6 +7,8 @@ namespace relaymesh::gateway {
 namespace {
 
 namespace json = boost::json;
+
+constexpr size_t kMaxLookups = 2000;
 using protocol::Intake;
 
 bool refuse_if_unsendable(const Call& call, NodeId to, std::string_view id, Intake intake) {
@@ -63,6 +65,39 @@ void submit_once_sure(const Call& call, NodeId to, const std::string& id, const 
     submit(call, to, id, std::move(whole->upload), intake, wait_left);
   };
   call.gateway().custody(to).knows(to, id) ? go_on(Intake::kOpen, wait) : once_sure_of_session(call, to, wait, go_on);
+}
+
+json::object page_view(const Call& call, NodeId to, const std::vector<custody::SentBatch>& page,
+                       std::span<const std::string> ids) {
+  const custody::Custody& custody = call.gateway().custody(to);
+  json::array batches;
+  for (const custody::SentBatch& sent : page) batches.push_back(sent_view(sent));
+  json::array dropped;
+  for (const std::string& id : ids) {
+    for (const crypto::Digest& sha256 : custody.dropped(to, id)) dropped.emplace_back(to_hex(sha256));
+  }
+  const custody::OutboxStats outbox = custody.outbox_stats(to);
+  return {{"to", call.gateway().name_of(to)},
+          {"batches", std::move(batches)},
+          {"epoch", outbox.epoch},
+          {"previous_epoch", outbox.previous_epoch},
+          {"peer_epoch", outbox.peer_epoch},
+          {"dropped", std::move(dropped)},
+          {"accepted_through", outbox.last_seq},
+          {"collected_through", outbox.collected_seq},
+          {"forgotten_through", outbox.forgotten_seq}};
+}
+
+void answer_lookup(const Call& call, NodeId to, const std::vector<std::string>& ids) {
+  if (call.gateway().transport() == nullptr) return call.refuse_as_displaced();
+  std::vector<custody::SentBatch> page;
+  for (const std::string& id : ids) {
+    custody::Outcome<custody::SentBatch> sent = call.gateway().custody(to).find_sent(to, id);
+    if (!sent && sent.error().code != custody::Refusal::Code::kUnknownBatch) return call.refuse(sent.error());
+    if (sent) page.push_back(std::move(*sent));
+  }
+  Task answer = [call, view = page_view(call, to, page, ids)] { call.answer(200, view); };
+  page.size() == ids.size() ? answer() : call.once_confirmed({session_to(to)}, std::move(answer));
 }
 
 }  // namespace
@@ -131,23 +166,21 @@ void list_sent(const Call& call, NodeId to) {
   const auto page = call.page<custody::SentBatch>([&](uint64_t after) { return custody.list_sent(to, after); },
                                                   [&](std::string_view id) { return custody.find_sent(to, id); });
   if (!page) return call.refuse(page.error());
-  json::array batches;
-  for (const custody::SentBatch& sent : *page) batches.push_back(sent_view(sent));
-  const custody::OutboxStats outbox = custody.outbox_stats(to);
-  json::array dropped;
-  if (const auto id = call.request().query.find("id"); id != call.request().query.end()) {
-    for (const crypto::Digest& sha256 : custody.dropped(to, id->second)) dropped.emplace_back(to_hex(sha256));
-  }
-  json::object answer{{"to", call.gateway().name_of(to)},
-                      {"batches", std::move(batches)},
-                      {"epoch", outbox.epoch},
-                      {"previous_epoch", outbox.previous_epoch},
-                      {"peer_epoch", outbox.peer_epoch},
-                      {"dropped", std::move(dropped)},
-                      {"accepted_through", outbox.last_seq},
-                      {"collected_through", outbox.collected_seq},
-                      {"forgotten_through", outbox.forgotten_seq}};
-  call.answer_with_page(session_to(to), std::move(answer), "accepted_through");
+  std::vector<std::string> ids;
+  if (const auto id = call.request().parameter("id")) ids.emplace_back(*id);
+  call.answer_with_page(session_to(to), page_view(call, to, *page, ids), "accepted_through");
+}
+
+void look_up_sent(const Call& request, NodeId to) {
+  request.read_object([to](const Call& call, const json::object& body) {
+    const json::array* given = body.size() == 1 && body.contains("ids") ? body.at("ids").if_array() : nullptr;
+    if (given == nullptr || given->size() > kMaxLookups || !std::ranges::all_of(*given, &json::value::is_string))
+      return call.refuse_as_invalid(
+          fmt::format(R"(the body must be {{"ids": [ID, ...]}}, with at most {})", kMaxLookups));
+    custody::Lookup lookup{.sent = true};
+    for (const json::value& id : *given) lookup.ids.emplace_back(id.get_string());
+    call.gateway().custody(to).prefetch(to, lookup, [call, to, ids = lookup.ids] { answer_lookup(call, to, ids); });
+  });
 }
 
 }  // namespace relaymesh::gateway

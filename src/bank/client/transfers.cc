@@ -1,0 +1,148 @@
+#include "bank/client/transfers.h"
+
+#include <unistd.h>
+
+namespace relaymesh::bank {
+namespace {
+
+constexpr uint64_t kPieceBytes = 256 * 1024;
+// The gateway's limits.
+constexpr size_t kMostParts = 1000;
+constexpr uint64_t kMostBodyBytes = 4 * 1024 * 1024;
+/// Apart from its id and name.
+constexpr uint64_t kMostPartHeadBytes = 256;
+
+tl::unexpected<Error> not_the_batch(uint64_t seq, std::string_view peer) {
+  return not_a_gateway(fmt::format("batch {} from {}, with the bytes that it should have", seq, peer));
+}
+
+}  // namespace
+
+size_t Upload::most_together(std::span<const Submission> files) {
+  size_t count = 0;
+  for (uint64_t bytes = 0; count < std::min(files.size(), kMostParts); ++count) {
+    const Submission& one = files[count];
+    bytes += one.content.stamp.bytes + kMostPartHeadBytes + 3 * (one.id.size() + one.name.size());
+    if (bytes > kMostBodyBytes) break;
+  }
+  return std::max<size_t>(count, 1);
+}
+
+io::HttpCall Upload::call(const std::string& outbox_path) {
+  io::HttpCall call{.method = "POST", .target = outbox_path + "?wait=0"};
+  Random random = Random::from_system();
+  const io::MultipartWriter parts(random);
+  for (size_t i = 0; i < files_.size(); ++i) {
+    const Submission& one = files_[i];
+    io::HttpHeaders headers;
+    headers.add("Batch-Sha256", to_hex(one.content.sha256));
+    if (!one.name.empty()) headers.add("Batch-Name", io::percent_encode(one.name));
+    if (files_.size() == 1) {
+      call = {"PUT", fmt::format("{}/{}?wait=0", outbox_path, io::percent_encode(one.id)), std::move(headers)};
+    } else {
+      texts_[i] = parts.head(headers.add("Batch-Id", io::percent_encode(one.id)), one.content.stamp.bytes);
+    }
+    bytes_left_ += texts_[i].size() + one.content.stamp.bytes;
+  }
+  if (files_.size() > 1) {
+    call.headers.add("Content-Type", parts.content_type());
+    texts_.back() = parts.ending();
+    bytes_left_ += texts_.back().size();
+  }
+  // A refusal then comes before the bytes, at the price of a round trip.
+  if (bytes_left_ > kPieceBytes) call.headers.add("Expect", "100-continue");
+  const auto next = [this](const io::PieceCallback& give) {
+    Result<Buffer> piece = next_piece();
+    fault_ = piece.map([this](const Buffer& given) { bytes_left_ -= given.size(); });
+    give(std::move(piece));
+  };
+  call.streamed_body = io::StreamedBody{bytes_left_, next};
+  return call;
+}
+
+Result<Buffer> Upload::next_piece() {
+  while (texts_[place_].empty() && read_bytes_ == files_[place_].content.stamp.bytes) {
+    ++place_;
+    read_bytes_ = 0;
+  }
+  if (!texts_[place_].empty()) return Buffer::copy_of(as_bytes(std::exchange(texts_[place_], "")));
+  const Submission& one = files_[place_];
+  if (read_bytes_ == 0) {
+    RM_ASSIGN(file_, open_to_read(one.file));
+  }
+  const uint64_t bytes = one.content.stamp.bytes;
+  Buffer piece = Buffer::allocate(std::min(kPieceBytes, bytes - read_bytes_));
+  const ssize_t got = ::read(file_.descriptor.get(), piece.writable().data(), piece.size());
+  if (got < 0) return cannot("read", one.file);
+  const FileStamp now = stamp_of(file_.descriptor).value_or(FileStamp());
+  if (got == 0 || now.bytes != bytes || now.written_ns != one.content.stamp.written_ns) {
+    return fail("{} changed while it was being sent, so nothing is delivered", one.file.string());
+  }
+  read_bytes_ += got;
+  if (progress_ && files_.size() == 1) progress_(read_bytes_, bytes);
+  return piece.slice(0, got);
+}
+
+Arrival::~Arrival() {
+  if (file_.valid()) ::unlink(batch_.file.c_str());
+}
+
+Status Arrival::add(const io::HttpResponse& head, ByteView piece) {
+  if (!std::exchange(has_begun_, true)) {
+    if (io::percent_decode(head.headers.find("Batch-From").value_or("")) != download_.peer)
+      return not_the_batch(download_.seq, download_.peer);
+    auto parts = io::MultipartReader::create(
+        head.headers.find("Content-Type").value_or(""),
+        {std::bind_front(&Arrival::begin_batch, this), std::bind_front(&Arrival::write, this),
+         std::bind_front(&Arrival::end_batch, this)});
+    if (parts) parts_ = std::move(*parts);
+    if (!parts_) RM_TRY(begin_batch(head.headers));
+  }
+  return parts_ ? parts_->add(piece) : write(piece);
+}
+
+Status Arrival::finish(const io::HttpResponse& head) {
+  RM_TRY(add(head, {}));
+  RM_TRY(parts_ ? parts_->finish() : end_batch());
+  return saved.empty() ? not_the_batch(download_.seq, download_.peer) : Status();
+}
+
+Status Arrival::begin_batch(const io::HttpHeaders& headers) {
+  const auto header = [&](std::string_view name) {
+    return io::percent_decode(headers.find(name).value_or("")).value_or("");
+  };
+  const uint64_t seq = download_.seq + saved.size();
+  const uint64_t bytes = std::strtoull(header("Content-Length").c_str(), nullptr, 10);
+  batch_ = {{seq, header("Batch-Id"), header("Batch-Name"), bytes, header("Batch-Sha256"), header("Chain")},
+            download_.new_file(seq)};
+  if (batch_.name.empty()) batch_.name = batch_.id;
+  if (batch_.id.empty() || batch_.chain.empty() || header("Batch-Seq") != std::to_string(seq) ||
+      saved.size() == download_.most_batches) {
+    return not_the_batch(seq, download_.peer);
+  }
+  RM_ASSIGN(file_, open_to_write(batch_.file));
+  // Each try would otherwise fill the disk that the bank's other programs use. A later batch leaves them some room.
+  if (lacks_room(file_, saved.empty() ? bytes : 2 * bytes + saved_bytes_))
+    return fail("No space left in {} for the {} bytes of batch {}", batch_.file.parent_path().string(), bytes, seq);
+  sha256_ = std::make_unique<crypto::Sha256>();
+  written_bytes_ = 0;
+  return {};
+}
+
+Status Arrival::write(ByteView piece) {
+  if (!write_all(file_, piece)) return cannot("write", batch_.file);
+  sha256_->update(piece);
+  written_bytes_ += piece.size();
+  if (download_.progress) download_.progress(written_bytes_, batch_.bytes);
+  return {};
+}
+
+Status Arrival::end_batch() {
+  if (to_hex(sha256_->finish()) != batch_.sha256) return not_the_batch(batch_.seq, download_.peer);
+  file_ = Descriptor();
+  saved_bytes_ += written_bytes_;
+  saved.push_back(batch_);
+  return {};
+}
+
+}  // namespace relaymesh::bank

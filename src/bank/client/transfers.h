@@ -1,0 +1,98 @@
+#pragma once
+
+#include "bank/client/batch.h"
+#include "bank/client/local_files.h"
+#include "http/http_client.h"
+#include "http/multipart.h"
+
+// Files as the bodies of requests and answers. One batch is a plain body, and several are the parts of one.
+
+namespace relaymesh::bank {
+
+using Progress = std::function<void(uint64_t done_bytes, uint64_t total_bytes)>;
+
+struct Submission {
+  std::string id;
+  std::filesystem::path file;
+  /// The file is sent only if it is still so, and only a receipt for these bytes is taken.
+  Content content;
+  /// If not empty, what the peer should call the file instead of the id.
+  std::string name;
+};
+
+/// Files on their way up. Each is open only while it is read.
+class Upload {
+ public:
+  /// How many from the front fit in one request. The first always does.
+  static size_t most_together(std::span<const Submission> files);
+
+  Upload(std::span<const Submission> files, Progress progress) : files_(files), progress_(std::move(progress)) {}
+
+  /// This object outlives the call.
+  io::HttpCall call(const std::string& outbox_path);
+  /// No gateway accepts any of them before that.
+  [[nodiscard]] bool gave_all() const { return bytes_left_ == 0; }
+  /// Why the file after those that were read could not be.
+  [[nodiscard]] const Status& fault() const { return fault_; }
+  [[nodiscard]] size_t files_read() const { return place_; }
+
+ private:
+  Result<Buffer> next_piece();
+
+  std::span<const Submission> files_;
+  Progress progress_;
+  /// What has yet to go before each file, and after the last.
+  std::vector<std::string> texts_ = std::vector<std::string>(files_.size() + 1);
+  uint64_t bytes_left_ = 0;
+  size_t place_ = 0;
+  OpenFile file_;
+  uint64_t read_bytes_ = 0;
+  Status fault_;
+};
+
+struct Download {
+  std::string peer;
+  uint64_t seq = 0;
+  /// The `Chain` of the batch before, if it is known.
+  std::string previous_chain;
+  uint64_t most_batches = 1;
+  std::function<std::filesystem::path(uint64_t seq)> new_file;
+  Duration wait{};
+  Progress progress;
+};
+
+/// Its file has exactly its bytes, not yet synced.
+struct SavedBatch : Batch {
+  std::filesystem::path file;
+};
+
+/// Batches on their way into files. The download outlives it.
+class Arrival {
+ public:
+  explicit Arrival(const Download& download) : download_(download) {}
+  Arrival(const Arrival&) = delete;
+  Arrival& operator=(const Arrival&) = delete;
+  /// Leaves no half file.
+  ~Arrival();
+
+  Status add(const io::HttpResponse& head, ByteView piece);
+  Status finish(const io::HttpResponse& head);
+
+  std::vector<SavedBatch> saved;
+
+ private:
+  Status begin_batch(const io::HttpHeaders& headers);
+  Status write(ByteView piece);
+  Status end_batch();
+
+  const Download& download_;
+  bool has_begun_ = false;
+  std::optional<io::MultipartReader> parts_;
+  SavedBatch batch_;
+  Descriptor file_;
+  std::unique_ptr<crypto::Sha256> sha256_;
+  uint64_t written_bytes_ = 0;
+  uint64_t saved_bytes_ = 0;
+};
+
+}  // namespace relaymesh::bank
