@@ -12,6 +12,8 @@ namespace json = boost::json;
 void Position::follow(const Page& page) {
   const auto lasts = [](const std::string& before, const std::string& now) { return !now.empty() && now == before; };
   if (!lasts(epoch, page.epoch) && !lasts(peer_epoch, page.peer_epoch)) doubted = std::max(doubted, tried);
+  // After a rollback, the files that are sent again get lower numbers.
+  after = std::min(after, page.accepted_through);
   epoch = page.epoch;
   peer_epoch = page.peer_epoch;
 }

@@ -23,7 +23,7 @@ struct Position {
   uint64_t inherited = 0;
 
   bool operator==(const Position&) const = default;
-  /// Takes the epochs of a gateway that has caught up.
+  /// Takes the word of a gateway that has caught up.
   void follow(const Page& page);
 };
 

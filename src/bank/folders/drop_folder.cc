@@ -142,7 +142,7 @@ Result<bool> DropFolder::judge(const std::string& name, Sighting& file) const {
     if (!stamp_of(folder_ / file.checksum)) return waits("its checksum is not a regular file");
     const Result<std::string> wanted = read_checksum(folder_ / file.checksum, name);
     if (!wanted) return waits(wanted.error().message);
-    if (*wanted != to_hex(file.content.value_or(Content()).sha256))
+    if (*wanted != to_hex(file.content.sha256))
       return waits(fmt::format("it does not match {}, so it may be half written: copy both again", file.checksum));
   }
   return now_ - file.since >= rule.settle;
@@ -150,12 +150,12 @@ Result<bool> DropFolder::judge(const std::string& name, Sighting& file) const {
 
 Result<bool> DropFolder::hash(const std::string& name, Sighting& file) const {
   // A stamp can miss a write, within one tick or through a mapping. So a file that stays is read ever more rarely.
-  if (file.content && file.content->stamp == file.stamp && now_ < file.hash_again_at) return true;
+  if (file.content.stamp == file.stamp && now_ < file.hash_again_at) return true;
   const Result<Content> content = hash_file(folder_ / name);
   const FileStamp after = content ? content->stamp : stamp_of(folder_ / name).value_or(FileStamp());
   if (!after.has_same_writes(file.stamp.value_or(FileStamp()))) return false;
   RM_TRY(content);
-  if (file.content && file.content->sha256 != content->sha256) file.since = now_;
+  if (file.content.stamp != FileStamp() && file.content.sha256 != content->sha256) file.since = now_;
   file.content = *content;
   file.hash_again_at = now_ + std::max<Duration>(1s, now_ - file.since);
   return true;
@@ -164,7 +164,7 @@ Result<bool> DropFolder::hash(const std::string& name, Sighting& file) const {
 Result<bool> DropFolder::take(const std::string& name, const fs::path& to, const fs::path& checksum_to) {
   Sighting& file = seen_.at(name);
   const fs::path path = folder_ / name;
-  const Content content = file.content.value_or(Content());
+  const Content content = file.content;
   if (!content.stamp.has_same_writes(stamp_of(path).value_or(FileStamp())))
     return fail("{} changed just as it was to be taken", path.string());
   // The checksum goes first, so that it never meets the next file of this name.

@@ -33,6 +33,8 @@ class DropFolder {
   /// False if it has a fault of its own. After an error no later file may be taken.
   Result<bool> take(const std::string& name, const std::filesystem::path& to, const std::filesystem::path& checksum_to);
 
+  /// Of a file that is ready.
+  [[nodiscard]] Content content_of(const std::string& name) const { return seen_.at(name).content; }
   /// Why the files that have lain unchanged for a while are still here.
   [[nodiscard]] Notices::Reasons waiting() const;
   /// It may end early, if a name has come since this thread last asked which files are ready.
@@ -45,7 +47,7 @@ class DropFolder {
     std::optional<FileStamp> stamp;
     /// Its bytes are not known to have changed since.
     Instant since;
-    std::optional<Content> content;
+    Content content;
     Instant hash_again_at;
     Instant move_again_at;
     /// The name of its checksum, if it has one.

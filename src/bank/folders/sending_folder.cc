@@ -54,10 +54,7 @@ Status SendingFolder::make_folders() const {
 
 Status SendingFolder::take_files(Instant now) {
   // Its files keep their places before the new ones, and so does one whose checksum alone was taken.
-  if (const std::lock_guard lock(mutex_); is_in_doubt_ || is_other_folder()) {
-    is_in_doubt_ = true;
-    RM_TRY(list_sending());
-  }
+  if (const std::lock_guard lock(mutex_); identity_of_folder(folder("sending")) != identity_) RM_TRY(list_sending());
   RM_ASSIGN(const auto names, outbox_.ready(now));
   Status taken;
   for (size_t first = 0; taken && first < names.size(); first += kFilesInGroup) {
@@ -81,7 +78,7 @@ Status SendingFolder::take_group(std::span<const std::string> names) {
   Status taken;
   for (size_t i = 0; taken && i < names.size(); ++i) taken = take(names[i]);
   // On NFS, a move that fails may have had its effect.
-  if (!taken) is_in_doubt_ = true;
+  if (!taken) identity_.clear();
   if (taken_.size() == before) return taken;
   taken_changed_.notify_one();
   lock.unlock();
@@ -98,32 +95,25 @@ Status SendingFolder::take(const std::string& name) {
     file.name = file_name_for(name, kMaxNameBytes);
     RM_ASSIGN(file.path, write_reason(file.name, why_it_fails));
   }
+  const Content content = outbox_.content_of(name);
   RM_ASSIGN(const bool moved, outbox_.take(name, file.path, checksum_of(file)));
   if (moved && !why_it_fails.empty()) {
     io::log_error("file_failed", {{"peer", peer_}, {"file", file.name}, {"reason", why_it_fails}});
     return remove_file(checksum_of(file));
   }
-  if (moved) taken_.push_back(std::move(file));
+  if (moved) taken_[number] = content;
   return {};
-}
-
-bool SendingFolder::is_other_folder() const {
-  return identity_of_folder(folder("sending")).value_or("none") != identity_;
 }
 
 Result<std::vector<NumberedFile>> SendingFolder::list_sending() {
   RM_TRY(make_folder(folder("sending")));
   RM_ASSIGN(const std::string identity, identity_of_folder(folder("sending")));
-  RM_ASSIGN(auto listed, list_numbered(folder("sending")));
-  std::vector<NumberedFile> files;
-  for (NumberedFile& file : listed) {
-    last_number_ = std::max(last_number_, file.number);
-    RM_ASSIGN(const std::optional<FileStamp> stamp, look_at(file.path));
-    if (stamp) files.push_back(std::move(file));
-  }
-  identity_ = identity;
-  if (is_other_folder()) return fail("{} went away while it was being read", folder("sending").string());
+  RM_ASSIGN(auto files, list_numbered(folder("sending")));
+  if (!files.empty()) last_number_ = std::max(last_number_, files.back().number);
+  if (identity_of_folder(folder("sending")) != identity)
+    return fail("{} went away while it was being read", folder("sending").string());
   RM_TRY(clear_checksums(files));
+  identity_ = identity;
   return files;
 }
 
@@ -152,15 +142,22 @@ Status SendingFolder::clear_checksums(const std::vector<NumberedFile>& files) co
   return {};
 }
 
-Result<SendingFolder::Taken> SendingFolder::fetch_taken(bool all) {
-  const std::lock_guard lock(mutex_);
-  is_in_doubt_ = is_in_doubt_ || all || is_other_folder();
-  Taken taken{is_in_doubt_, std::exchange(taken_, {})};
-  if (is_in_doubt_) {
-    RM_ASSIGN(taken.files, list_sending());
+Status SendingFolder::update(std::vector<Parcel>& queue) {
+  std::unique_lock lock(mutex_);
+  RM_ASSIGN(auto files, list_sending());
+  auto taken = std::exchange(taken_, {});
+  lock.unlock();
+  std::vector<Parcel> before = std::exchange(queue, {});
+  for (NumberedFile& file : files) {
+    const auto known = std::ranges::lower_bound(before, file.number, {}, &Parcel::number);
+    if (known != before.end() && known->path.native() == file.path.native()) {
+      queue.push_back(std::move(*known));
+    } else if (std::error_code gone; fs::is_regular_file(fs::symlink_status(file.path, gone)) || gone) {
+      const Content content = taken[file.number];
+      queue.push_back({std::move(file), content});
+    }
   }
-  is_in_doubt_ = false;
-  return taken;
+  return {};
 }
 
 void SendingFolder::await_taken(Duration most) {
@@ -172,8 +169,10 @@ fs::path SendingFolder::checksum_of(const NumberedFile& file) const {
   return private_folder() / numbered_name(file.number, file.name, kChecksum);
 }
 
-bool SendingFolder::was_written_since_taken(const NumberedFile& file, const Content& now) const {
-  return contradicts(checksum_of(file), file.name, now.sha256);
+Status SendingFolder::read_again(Parcel& parcel) const {
+  RM_ASSIGN(parcel.content, hash_file(parcel.path));
+  parcel.is_rewritten = contradicts(checksum_of(parcel), parcel.name, parcel.content.sha256);
+  return {};
 }
 
 void SendingFolder::check_sent(Instant now) {
@@ -192,22 +191,28 @@ void SendingFolder::check_sent(Instant now) {
   }
 }
 
-Status SendingFolder::file_receipts(std::span<const json::value> receipts, std::span<const NumberedFile> files) const {
+Result<bool> SendingFolder::file_as_sent(std::span<const Parcel> files, std::span<const Answer> receipts) const {
   std::vector<fs::path> drafts;
   std::vector<std::string> names;
   for (size_t i = 0; i < receipts.size(); ++i) {
-    std::string name = numbered_name(count_at(receipts[i], "/seq"), files[i].name + ".json");
-    if (is_same_batch(folder("receipts") / name, receipts[i])) continue;
+    std::string name = numbered_name(count_at(receipts[i].body, "/seq"), files[i].name + ".json");
+    if (is_same_batch(folder("receipts") / name, receipts[i].body)) continue;
     names.push_back(std::move(name));
     const fs::path& path = drafts.emplace_back(private_folder() / fmt::format("receipt-{}", drafts.size()));
-    RM_TRY(write_text(path, json::serialize(receipts[i])));
+    RM_TRY(write_text(path, json::serialize(receipts[i].body)));
   }
   RM_TRY(sync_files(drafts));
   for (size_t i = 0; i < drafts.size(); ++i) RM_TRY(move_file(drafts[i], free_path(folder("receipts"), names[i])));
-  return sync_folder(folder("receipts"));
+  RM_TRY(sync_folder(folder("receipts")));
+  for (size_t i = 0; i < receipts.size(); ++i) {
+    if (is_absent(files[i].path)) return false;
+    RM_TRY(move_to_sent(files[i], count_at(receipts[i].body, "/seq")));
+  }
+  return true;
 }
 
-Status SendingFolder::file_as_sent(const NumberedFile& file, const Content& content, uint64_t seq) const {
+Status SendingFolder::move_to_sent(const Parcel& file, uint64_t seq) const {
+  const Content& content = file.content;
   const auto has_sent_bytes = [&](const Content& now) { return now.sha256 == content.sha256; };
   if (!content.stamp.has_same_writes(stamp_of(file.path).value_or(FileStamp())) &&
       !hash_file(file.path).map(has_sent_bytes).value_or(false)) {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <boost/json/value.hpp>
 #include <condition_variable>
 
+#include "bank/client/client.h"
 #include "bank/folders/drop_folder.h"
 
 namespace relaymesh::bank {
@@ -19,6 +19,16 @@ inline constexpr char kNameIsReused = '+';
 /// Ends the name of a warning in `reasons/PEER`, which status shows until the bank deletes it.
 inline constexpr std::string_view kWithdrawnSuffix = ".withdrawn.txt";
 
+/// A file in `sending/PEER`, and what this process has learned of it.
+struct Parcel : NumberedFile {
+  /// Until the file is read, it is that of none.
+  Content content;
+  /// Since it was taken, as through another link.
+  bool is_rewritten = false;
+  bool is_accepted = false;
+  bool had_bad_request = false;
+};
+
 /// One peer's folders on the way out, and the files that have been taken from its outbox.
 ///
 /// Taking needs no gateway, and has a thread of its own, since it fixes the order and must not wait for an upload. The
@@ -30,24 +40,16 @@ class SendingFolder {
   /// Moves the ready files from `outbox/PEER` to `sending/PEER`, under numbers that fix their order.
   Status take_files(Instant now);
 
-  struct Taken {
-    /// Whether these are all that `sending/PEER` holds, or only those that have come since the last call.
-    bool are_all = false;
-    std::vector<NumberedFile> files;
-  };
-  /// In order. They are all, even unasked, if the folder may have changed in any other way, as when its volume is away
-  /// or has come back.
-  Result<Taken> fetch_taken(bool all);
+  /// Makes it all that `sending/PEER` holds, in order. Those that it had keep what is known of them.
+  Status update(std::vector<Parcel>& queue);
   void await_taken(Duration most);
-  /// As through another link.
-  [[nodiscard]] bool was_written_since_taken(const NumberedFile& file, const Content& now) const;
+  Status read_again(Parcel& parcel) const;
   /// Fails the files that only seemed to have settled, and have grown in their first day in `sent/PEER`.
   void check_sent(Instant now);
 
-  /// Durably, each beside any receipt that another batch of its number and name has there.
-  Status file_receipts(std::span<const boost::json::value> receipts, std::span<const NumberedFile> files) const;
-  /// Or as failed, if it no longer has that content.
-  Status file_as_sent(const NumberedFile& file, const Content& content, uint64_t seq) const;
+  /// As many as there are receipts, and those first. One that no longer has its content is filed as failed.
+  /// False if it stopped at one that is gone.
+  Result<bool> file_as_sent(std::span<const Parcel> files, std::span<const Answer> receipts) const;
   Status file_as_failed(const NumberedFile& file, std::string_view why) const;
 
   [[nodiscard]] const std::filesystem::path& root() const { return root_; }
@@ -60,13 +62,13 @@ class SendingFolder {
  private:
   SendingFolder(std::filesystem::path root, std::string peer, DropRules rules);
   Status take_group(std::span<const std::string> names);
-  /// These four are called with the mutex held.
+  /// These three are called with the mutex held.
   Status take(const std::string& name);
-  [[nodiscard]] bool is_other_folder() const;
   Result<std::vector<NumberedFile>> list_sending();
   /// Deals with the checksums that have none of these files.
   Status clear_checksums(const std::vector<NumberedFile>& files) const;
 
+  Status move_to_sent(const Parcel& file, uint64_t seq) const;
   Status file_as_outgrown(const NumberedFile& file, uint64_t sent_bytes, uint64_t seq) const;
   /// Gives the path in `failed/PEER` that the reason is for.
   [[nodiscard]] Result<std::filesystem::path> write_reason(const std::string& name, std::string_view why) const;
@@ -82,12 +84,11 @@ class SendingFolder {
 
   std::mutex mutex_;
   std::condition_variable taken_changed_;
-  std::vector<NumberedFile> taken_;
+  /// Since the last update, by their numbers.
+  std::map<uint64_t, Content> taken_;
   uint64_t last_number_ = 0;
-  /// Of `sending/PEER` when it was last listed.
+  /// Of `sending/PEER` when it was last listed. Empty if a move has failed since.
   std::string identity_;
-  /// Whether it may hold other files than have been fetched, and `taken_`.
-  bool is_in_doubt_ = true;
 };
 
 }  // namespace relaymesh::bank
