@@ -136,3 +136,14 @@ The judge now gives 13 s unless a relay was starved before, and `--unstarved` le
 | `Damage.SoundBatchesAreSalvaged...` | It knew a file of names by an id in it, which trailers have too |
 | `Sharing.SmallBatchesThatComeOneByOneLeaveAFifthOfTheDisk` | It now waits the 15 ms that the store used to. Without that, its names are archived only after the disk has filled, in pages of two, and take some of the fifth |
 | Two tests of the journal's version | 4 is now the present one |
+## Grants of room
+
+The members' guesses [became grants](room-grants.md), and their tests went with them.
+
+| Was | Is |
+|---|---|
+| `SharedDisk`: promised room is not given, and the junior waits or refuses | `AnInboxWritesNothingOfABatchUntilAllOfItIsGranted`, which allows 0.1 MB where 2 were, `AnUploadWaitsForItsGrantAndIsThenRefused`, and `TightDisk.GrantsOneOfTwo...` |
+| `SharedDisk`: one small batch passes, and a backlog does not | The same two, against a grant. A small batch no longer passes if every byte is promised |
+| `ReturningRoom` | `TightDisk.SpaceThatHasYetToComeBackIsNotGranted` |
+| `Promises`, and one line of `Ailing.WhatACopyHasYetToWrite...` | `TightDisk.AGrantComesInARoundTripAndEndsWithItsMember`, and that line against another owner's grant |
+| Two of `Commons`, on retaining a quarter | The same, with the cap in a grant |

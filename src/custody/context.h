@@ -13,19 +13,20 @@ struct Context;
 /// How long an answer waits for the peer to confirm it.
 inline constexpr Duration kConfirmationPatience = 5s;
 
-/// One that is no larger may be taken into room that another machine has promised.
-inline constexpr uint64_t kSmallBatchBytes = 2 << 20;
-
 /// What all the stores of one process share.
 struct Commons {
-  std::optional<Sharers> sharers;
+  /// Empty unless it is a member of a group.
+  Task ask_for_room;
   std::vector<Context*> stores;
   std::shared_ptr<BothTotals> totals = std::make_shared<BothTotals>();
   std::shared_ptr<uint64_t> recent_bytes = std::make_shared<uint64_t>();
   /// Given room and not yet put in a store, in every intake together.
   uint64_t promised_bytes = 0;
-  /// Given to small batches, since the disk last had room for all that any machine had promised.
-  uint64_t small_batch_bytes = 0;
+  /// Of those, and since the start, what the members' disks have granted.
+  uint64_t granted_bytes = 0;
+  uint64_t taken_bytes = 0;
+  /// What each batch that waits for a grant lacks.
+  std::multiset<uint64_t> requests;
   /// As in `Custody::set_lasting_file_bytes`.
   uint64_t lasting_file_bytes = 0;
   /// In every intake together.
@@ -74,6 +75,11 @@ struct Context {
   bool receives = false;
   /// The books', as of the last tick.
   uint64_t lasting_bytes = 0;
+  store::Grant grant;
+  /// They run soon after the next.
+  std::vector<Task> awaiting_grant;
+  /// As in `store::RoomUse`, since the last tick began.
+  uint64_t oversized_bytes = 0;
 
   [[nodiscard]] Duration clock() const { return runtime.now() - epoch; }
   [[nodiscard]] bool failed() const { return store->failure().has_value(); }

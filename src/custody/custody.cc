@@ -19,6 +19,10 @@ class GatewayCustody : public Custody {
       : context_(std::move(context)),
         archiver_(context_, [this] { archiver_.tend_books(); }),
         age_timer_(context_.runtime, [this] { age(); }),
+        grant_timer_(context_.runtime,
+                     [this] {
+                       for (const Task& task : std::exchange(context_.awaiting_grant, {})) task();
+                     }),
         tick_timer_(context_.runtime, [this] { tick(); }) {}
   ~GatewayCustody() override {
     std::erase(context_.commons->stores, &context_);
@@ -31,6 +35,7 @@ class GatewayCustody : public Custody {
                                   context_.runtime, std::move(disk), std::move(segments), *context_.books,
                                   [this] { report_trouble(); }, context_.commons->recent_bytes));
     context_.commons->stores.push_back(&context_);
+    if (context_.commons->ask_for_room) context_.grant.limit = 0;
     context_.lasting_bytes = context_.books->lasting_bytes();
     context_.books->shelf().on_failure([this](const Error& error) { context_.store->fail_to_read(error); });
     open_sessions();
@@ -73,6 +78,17 @@ class GatewayCustody : public Custody {
   }
   void release_space() override { holds_space_ = false; }
   void set_lasting_file_bytes(uint64_t bytes) override { context_.commons->lasting_file_bytes = bytes; }
+
+  void set_grant(const store::Grant& grant) override {
+    context_.grant = grant;
+    if (!context_.awaiting_grant.empty()) grant_timer_.set_within(0us);
+  }
+  [[nodiscard]] store::Yield yield() const override { return {retained_bytes_, context_.store->returning_bytes()}; }
+  [[nodiscard]] uint64_t batch_bytes() const override {
+    uint64_t bytes = 0;
+    for (const Book& book : context_.books->all()) bytes += book.bytes().used();
+    return bytes;
+  }
 
   [[nodiscard]] std::vector<NodeId> outbox_peers() const override { return outbox_peers_; }
   [[nodiscard]] std::vector<NodeId> inbox_peers() const override { return inbox_peers_; }
@@ -369,7 +385,8 @@ class GatewayCustody : public Custody {
     if (context_.failed()) return;
     tick_timer_.set_after(kTickInterval);
     age();
-    if (context_.options.commons) leave_room_for_other_stores(context_);
+    if (context_.options.commons) retained_bytes_ = limit_retention(context_);
+    context_.oversized_bytes = 0;
     archiver_.tend_books();
     context_.lasting_bytes = context_.books->lasting_bytes();
     holds_space_ ? context_.store->when_durable([] {}) : context_.store->tidy();
@@ -383,8 +400,10 @@ class GatewayCustody : public Custody {
   std::vector<NodeId> outbox_peers_;
   std::vector<NodeId> inbox_peers_;
   std::function<void(NodeId)> on_stored_ = [](NodeId) {};
+  uint64_t retained_bytes_ = 0;
   Archiver archiver_;
   Timer age_timer_;
+  Timer grant_timer_;
   Timer tick_timer_;
   bool is_ageing_ = false;
   bool holds_space_ = false;
@@ -393,8 +412,18 @@ class GatewayCustody : public Custody {
 
 }  // namespace
 
-std::shared_ptr<Commons> make_commons(std::optional<Sharers> sharers) {
-  return std::make_shared<Commons>(Commons{.sharers = std::move(sharers)});
+store::RoomUse room_use(const Commons& commons) {
+  store::RoomUse use{commons.taken_bytes, commons.granted_bytes,
+                     commons.requests.empty() ? 0 : *commons.requests.begin()};
+  for (const Context* context : commons.stores) {
+    use.unwritten += context->store->unwritten_bytes();
+    use.oversized = std::max(use.oversized, context->oversized_bytes);
+  }
+  return use;
+}
+
+std::shared_ptr<Commons> make_commons(Task ask_for_room) {
+  return std::make_shared<Commons>(Commons{.ask_for_room = std::move(ask_for_room)});
 }
 
 Result<std::unique_ptr<Custody>> Custody::open(Runtime& runtime, store::DiskPtr disk, network::MapPtr map,

@@ -7,6 +7,7 @@
 #include "custody/wait.h"
 #include "protocol/channel.h"
 #include "store/disk.h"
+#include "store/shared_room.h"
 
 namespace relaymesh::custody {
 
@@ -82,6 +83,12 @@ class Custody {
   virtual void release_space() = 0;
   /// What this process keeps for good on the same disk, outside its stores. No batch will ever have that room.
   virtual void set_lasting_file_bytes(uint64_t bytes) = 0;
+  /// A member's store takes no batch before the first, and needs one several times a second.
+  virtual void set_grant(const store::Grant& grant) = 0;
+  /// Up to a second old.
+  [[nodiscard]] virtual store::Yield yield() const = 0;
+  /// Of all the batches that it holds or has given room.
+  [[nodiscard]] virtual uint64_t batch_bytes() const = 0;
 
   /// The peers of the sessions in the map, and of those that have left it and once carried a batch. Ascending.
   [[nodiscard]] virtual std::vector<NodeId> outbox_peers() const = 0;
@@ -154,5 +161,7 @@ class Custody {
   [[nodiscard]] virtual InboxStats inbox_stats(NodeId from) const = 0;
   [[nodiscard]] virtual DiskStats disk_stats() const = 0;
 };
+
+store::RoomUse room_use(const Commons& commons);
 
 }  // namespace relaymesh::custody

@@ -32,10 +32,7 @@ Intake::Intake(Context& context, bool keep, Task on_progress)
       on_progress_(std::move(on_progress)),
       payload_(keep ? context.store->new_payload() : nullptr) {}
 
-Intake::~Intake() {
-  context_.commons->unhashed_bytes -= unhashed_bytes_;
-  expect(0);
-}
+Intake::~Intake() { context_.commons->unhashed_bytes -= unhashed_bytes_; }
 
 void Intake::resume(const Book::Part& part) {
   for (const store::Extent& extent : std::span(part.payload->extents()).first(part.chunks)) payload_->add(extent);
@@ -46,13 +43,8 @@ void Intake::resume(const Book::Part& part) {
 }
 
 void Intake::expect(uint64_t bytes) {
-  if (bytes <= kSmallBatchBytes && bytes > expected_bytes_)
-    context_.commons->small_batch_bytes += bytes - expected_bytes_;
   expected_bytes_ = bytes;
-  context_.commons->promised_bytes -= promised_bytes_;
-  promised_bytes_ = bytes - std::min(bytes, stored_bytes_);
-  context_.commons->promised_bytes += promised_bytes_;
-  if (const auto& sharers = context_.commons->sharers) sharers->tell(context_.commons->promised_bytes);
+  promise_.set(bytes - std::min(bytes, stored_bytes_));
 }
 
 void Intake::add(Buffer bytes) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "custody/context.h"
+#include "custody/room/promise.h"
 
 namespace relaymesh::custody {
 
@@ -29,7 +29,7 @@ class Intake {
   void end();
 
   [[nodiscard]] uint64_t bytes() const { return bytes_; }
-  [[nodiscard]] uint64_t promised_bytes() const { return promised_bytes_; }
+  Promise& promise() { return promise_; }
   [[nodiscard]] uint64_t unhashed_bytes() const { return unhashed_bytes_; }
   /// Whether so much waits to be hashed in this gateway that the owner should wait for `on_progress`.
   [[nodiscard]] bool crowded() const;
@@ -75,7 +75,7 @@ class Intake {
   uint64_t stored_bytes_ = 0;
   uint64_t unhashed_bytes_ = 0;
   uint64_t expected_bytes_ = 0;
-  uint64_t promised_bytes_ = 0;
+  Promise promise_{context_};
   size_t whole_chunks_ = 0;
   crypto::Sha256::Midstate midstate_{};
   bool hashing_ = false;

@@ -16,20 +16,10 @@ inline constexpr uint64_t kMaxBatchBytes = uint64_t{64} << 30;
 inline constexpr uint64_t kMaxSeq = uint64_t{1} << 62;
 inline constexpr size_t kMaxPageBatches = 1000;
 
-/// The other machines whose stores are copied to this disk. A promise is room that batches have been given, and have
-/// yet to fill.
-struct Sharers {
-  /// Of this process's promises, at each change.
-  std::function<void(uint64_t bytes)> tell;
-  /// With what they have filled so lately that the last measure of the disk may lack it.
-  std::function<uint64_t()> lately_promised;
-  /// Two may promise the same room before either hears of the other. These then go first.
-  std::function<uint64_t()> promised_by_seniors;
-};
-
 struct Commons;
-/// For a process with several stores on one disk, which share their limits and their memory.
-std::shared_ptr<Commons> make_commons(std::optional<Sharers> sharers = std::nullopt);
+/// For a process with several stores on one disk, which share their limits and their memory. A member of a group gives
+/// `ask_for_room`, which follows when a batch begins to wait for a grant.
+std::shared_ptr<Commons> make_commons(std::function<void()> ask_for_room = {});
 
 struct Options {
   /// How long bytes are kept after they are collected. Only time while the gateway runs counts.

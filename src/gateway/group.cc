@@ -49,10 +49,7 @@ Group::Group(io::EventLoop& loop, const Settings& settings, node::Membership& me
       self_(settings.group.member),
       options_(settings.batches) {
   // Stores open and close while there is no member: as it starts, and as it ends.
-  options_.commons = custody::make_commons(
-      custody::Sharers{.tell = [this](uint64_t bytes) { member_ ? member_->set_promised(bytes) : void(); },
-                       .lately_promised = [this] { return member_ ? member_->lately_promised() : 0; },
-                       .promised_by_seniors = [this] { return member_ ? member_->promised_by_seniors() : 0; }});
+  options_.commons = custody::make_commons([this] { member_ ? member_->ask_for_room() : void(); });
 }
 
 // The member closes its shards as it ends, which needs the rest of this.
@@ -161,14 +158,6 @@ bool Group::has_cut_off_peer(group::ShardId shard) const {
   return std::ranges::any_of(shards_[shard].custody->outbox_peers(), [&](NodeId to) {
     return owner_.is_in_state(to, protocol::SessionState::kInfeasible) || owner_.is_checking_routes(to);
   });
-}
-
-uint64_t Group::batch_bytes(group::ShardId shard) const {
-  const custody::Custody& custody = *shards_[shard].custody;
-  uint64_t bytes = 0;
-  for (const NodeId to : custody.outbox_peers()) bytes += custody.outbox_stats(to).stored_bytes;
-  for (const NodeId from : custody.inbox_peers()) bytes += custody.inbox_stats(from).stored_bytes;
-  return bytes;
 }
 
 void Group::verify(group::ShardId shard, store::DiskPtr disk, std::function<void(Status)> done) {

@@ -86,7 +86,12 @@ class Group final : private group::Host {
   }
   [[nodiscard]] Bytes briefing(group::ShardId shard) const override;
   [[nodiscard]] bool has_cut_off_peer(group::ShardId shard) const override;
-  [[nodiscard]] uint64_t batch_bytes(group::ShardId shard) const override;
+  [[nodiscard]] uint64_t batch_bytes(group::ShardId shard) const override {
+    return shards_[shard].custody->batch_bytes();
+  }
+  [[nodiscard]] store::RoomUse room_use() const override { return custody::room_use(*options_.commons); }
+  [[nodiscard]] store::Yield yield(group::ShardId shard) const override { return shards_[shard].custody->yield(); }
+  void set_grant(group::ShardId shard, const store::Grant& grant) override { shards_[shard].custody->set_grant(grant); }
   void verify(group::ShardId shard, store::DiskPtr disk, std::function<void(Status)> done) override;
   [[nodiscard]] Status condition(group::ShardId shard) const override;
   void close(group::ShardId shard) override;

@@ -6,7 +6,6 @@
 #include "group/election/sites.h"
 #include "group/messages.h"
 #include "group/ports.h"
-#include "group/recent_peak.h"
 
 namespace relaymesh::group {
 
@@ -23,8 +22,6 @@ struct Acquaintance {
   Duration longest_gap{};
   /// The size of its disk, when it last took a shipment from here.
   uint64_t disk_bytes = UINT64_MAX;
-  /// An idle store measures the disk once a second, so bytes that filled a promise may not show there yet.
-  RecentPeak promised{2s};
   /// All the copies that it should hold and lacks would fit on its disk.
   bool has_room = true;
 

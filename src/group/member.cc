@@ -8,6 +8,7 @@
 #include "group/election/health.h"
 #include "group/election/placement.h"
 #include "group/election/slowness.h"
+#include "group/room/gauge.h"
 #include "group/shard.h"
 #include "group/site_report.h"
 
@@ -19,7 +20,8 @@ constexpr Duration kCalmAfter = 2s;
 constexpr Duration kLongestDrain = 3s;
 /// With each tick, a gap counts for this part less. So it halves in about 2 s.
 constexpr int kGapFading = 30;
-constexpr uint64_t kLeastUrgentPromiseBytes = 8 << 20;
+/// Later, its disk has bounded what the peers may send, and no peer's word should cost the group a copy.
+constexpr Duration kNewcomerFor = 1h;
 constexpr uint64_t kRoomForPledges = 64 << 10;
 constexpr uint64_t kFirstCopy = 1;
 
@@ -32,6 +34,11 @@ bool is_older_than_its_identity(const Heartbeat& said, const Directory& own) {
   });
 }
 
+bool asks_anew(const Heartbeat& before, const Heartbeat& said) {
+  return before.room && said.room && said.room->use.asked > 0 &&
+         (said.room->use.asked != before.room->use.asked || said.room->use.taken != before.room->use.taken);
+}
+
 std::string stranger_problem(MemberId member) {
   return fmt::format(
       "member {} is of another group than this one. Keep the group that `relaymesh group create` made last: stop all "
@@ -41,9 +48,11 @@ std::string stranger_problem(MemberId member) {
 
 class MemberCore final : public Member {
  public:
-  MemberCore(Runtime& runtime, const store::DiskPtr& disk, Pledges pledges, Network& network, Register& shared,
+  MemberCore(Runtime& runtime, const std::shared_ptr<Gauge>& disk, Pledges pledges, Network& network, Register& shared,
              Host& host, Origin origin)
-      : watch_(runtime, disk, pledges.has_given_up_its_copies()),
+      : disk_(disk),
+        newcomer_until_(runtime.now() + (pledges.is_empty() ? kNewcomerFor : Duration())),
+        watch_(runtime, disk, pledges.has_given_up_its_copies()),
         context_(
             watch_, disk, std::move(pledges), network, shared, host,
             [this](const Error& error) { context_.post([this, error] { fail_for_good(error); }); },
@@ -91,26 +100,7 @@ class MemberCore final : public Member {
 
   void set_reach(uint64_t relays) override { reach_ = relays; }
 
-  void set_promised(uint64_t bytes) override {
-    promised_ = bytes;
-    if (bytes > told_promised_ + kLeastUrgentPromiseBytes) context_.on_news();
-  }
-
-  [[nodiscard]] uint64_t promised_by_seniors() const override {
-    uint64_t bytes = 0;
-    for (const auto& [member, other] : context_.others) {
-      if (member < context_.self && context_.heard(member) != nullptr) bytes += other.said.promised_bytes;
-    }
-    return bytes;
-  }
-
-  [[nodiscard]] uint64_t lately_promised() const override {
-    uint64_t bytes = 0;
-    for (const auto& [member, other] : context_.others) {
-      if (context_.heard(member) != nullptr) bytes += other.promised.peak();
-    }
-    return bytes;
-  }
+  void ask_for_room() override { context_.on_news(); }
 
   void set_map_version(uint64_t version) override {
     if (std::exchange(map_version_, version) != version) context_.on_news();
@@ -288,13 +278,13 @@ class MemberCore final : public Member {
     Acquaintance& other = context_.others.try_emplace(from, Acquaintance{.heard = context_.now()}).first->second;
     hear(other);
     if (other.said.health != heartbeat.health) unsettled_ = context_.now();
-    other.promised.set(heartbeat.promised_bytes, context_.now());
+    const bool is_asking = asks_anew(other.said, heartbeat);
     other.said = std::move(heartbeat);
     other.has_hung_up = false;
     if (state_ == State::kTakingPart) {
       for (ShardId shard = 0; shard < kShards; ++shard) shards_[shard]->learn(other.said.shards[shard].record);
     }
-    is_new ? context_.on_news() : review();
+    is_new || is_asking ? context_.on_news() : review();
   }
 
   void tick() {
@@ -302,6 +292,7 @@ class MemberCore final : public Member {
     tick_timer_.set_after(kHeartbeatInterval);
     watch_.set_linked(state_ != State::kTakingPart || !is_outreached());
     watch_.set_batch_bytes(batch_bytes());
+    if (context_.now() < newcomer_until_ && steward_.is_too_small(disk_->size_bytes())) watch_.count_as_full();
     note_health(watch_.health(state_ == State::kTakingPart ? slowness_.judge(watch_.oldest_job()) : Slowness::kNone));
     context_.is_stranded = context_.health.goes_last && another_reaches_over(2 * reach_);
     if (state_ == State::kTakingPart) {
@@ -327,11 +318,10 @@ class MemberCore final : public Member {
     return sum;
   }
 
-  /// No other member's measure of its disk shows these yet. In whole MiB, since a little is always on its way.
-  [[nodiscard]] uint64_t unapplied_bytes() const {
-    uint64_t bytes = 0;
-    for (const auto& shard : shards_) bytes += shard->unapplied_bytes();
-    return bytes >> 20 << 20;
+  [[nodiscard]] Steward::Stakes stakes() const {
+    Steward::Stakes stakes;
+    std::ranges::transform(shards_, stakes.begin(), &Shard::stake);
+    return stakes;
   }
 
   void note_health(const Health& health) {
@@ -346,12 +336,13 @@ class MemberCore final : public Member {
   [[nodiscard]] Heartbeat heartbeat() const {
     Heartbeat heartbeat{boot_, {}, state_ == State::kTakingPart, context_.is_draining, directory()};
     heartbeat.health = context_.health;
-    heartbeat.free_bytes = watch_.free_bytes();
+    heartbeat.free_bytes = disk_->last_free_bytes();
     heartbeat.save_time = context_.book.save_time();
     heartbeat.clogged = slowness_.clogged();
     heartbeat.reach = reach_;
     heartbeat.map_version = map_version_;
-    heartbeat.promised_bytes = promised_ + unapplied_bytes();
+    heartbeat.promised_bytes = steward_.news().use.unwritten;
+    heartbeat.room = steward_.news();
     for (const auto& [member, other] : context_.others) {
       if (context_.heard(member) != nullptr) heartbeat.heard.push_back({member, other.said.boot});
     }
@@ -360,9 +351,9 @@ class MemberCore final : public Member {
   }
 
   void review_and_tell() {
+    steward_.allot(disk_->last_free_bytes(), stakes());
     review();
     news_timer_.cancel();
-    told_promised_ = promised_;
     const Parcel parcel = encode(heartbeat());
     for (const Listing& listing : reachable_) {
       if (listing.member != context_.self) context_.network.send(listing.member, parcel);
@@ -384,6 +375,7 @@ class MemberCore final : public Member {
       if (state_ == State::kTakingPart) shards_[shard]->review(context_.now() - unsettled_ > kCalmAfter);
       owners[shard] = owner(shard);
     }
+    steward_.tell_stores(stakes());
     if (std::exchange(owners_, owners) != owners) context_.host.on_owners_changed();
     if (drained_ && (context_.now() > drained_->first || std::ranges::none_of(shards_, &Shard::is_held))) {
       context_.post(std::exchange(drained_, std::nullopt)->second);
@@ -439,17 +431,18 @@ class MemberCore final : public Member {
     context_.on_news();
   }
 
+  std::shared_ptr<Gauge> disk_;
+  Instant newcomer_until_;
   HealthWatch watch_;
   Context context_;
   SlownessWatch slowness_{context_};
   uint64_t boot_;
+  Steward steward_{context_, boot_};
   State state_ = State::kCatchingUp;
   std::string waits_for_ = "word from the other members";
   Instant unsettled_;
   uint64_t reach_ = 0;
   uint64_t map_version_ = 0;
-  uint64_t promised_ = 0;
-  uint64_t told_promised_ = 0;
   std::array<double, kShards> weights_{};
   Placement placement_;
   std::vector<Listing> reachable_;
@@ -531,7 +524,8 @@ Result<std::unique_ptr<Member>> Member::open(Runtime& runtime, store::DiskPtr di
     if (has_no_room && pledge.stamp == Term{}) pledge.copy = 0;
   }
   RM_TRY(remove_strays(*disk, names, pledges));
-  return std::make_unique<MemberCore>(runtime, disk, std::move(pledges), network, shared, host, origin);
+  return std::make_unique<MemberCore>(runtime, std::make_shared<Gauge>(std::move(disk)), std::move(pledges), network,
+                                      shared, host, origin);
 }
 
 }  // namespace relaymesh::group

@@ -77,13 +77,8 @@ class Member {
   virtual void set_weights(const std::array<double, kShards>& weights) = 0;
   /// How many of the bank's relays answer it. Once another member has had more for a while, it owns no shard.
   virtual void set_reach(uint64_t relays) = 0;
-  /// The room that its stores have given to batches which have yet to fill it. Their copies take as much. It tells
-  /// the others of that, and of what is filled here and not yet in the copies.
-  virtual void set_promised(uint64_t bytes) = 0;
-  /// What the members with lower numbers last said of that.
-  [[nodiscard]] virtual uint64_t promised_by_seniors() const = 0;
-  /// The most that each other member has said in the last few seconds, summed.
-  [[nodiscard]] virtual uint64_t lately_promised() const = 0;
+  /// A batch has begun to wait for a grant.
+  virtual void ask_for_room() = 0;
   /// It only tells the others.
   virtual void set_map_version(uint64_t version) = 0;
   /// Hands every shard on, before a planned stop. `done` comes when this member holds none, or after a few seconds.

@@ -2,6 +2,11 @@
 
 #include "group/codec.h"
 
+namespace relaymesh::store {
+BOOST_DESCRIBE_STRUCT(RoomUse, (), (taken, unwritten, asked, oversized))
+BOOST_DESCRIBE_STRUCT(Yield, (), (retained, returning))
+}  // namespace relaymesh::store
+
 namespace relaymesh::group {
 
 BOOST_DESCRIBE_STRUCT(Operation, (), (kind, name, new_name, offset, discarded_bytes, bytes, is_uncached))
@@ -11,6 +16,8 @@ BOOST_DESCRIBE_STRUCT(Stance, (),
                       (promise, record, holding, is_open, is_serving, is_copying, has_yielded, copies, is_claiming,
                        batch_bytes))
 BOOST_DESCRIBE_STRUCT(Life, (), (member, boot))
+BOOST_DESCRIBE_STRUCT(Allowance, (), (to, limit, heard_round))
+BOOST_DESCRIBE_STRUCT(RoomNews, (), (use, yields, round, allowances, yield, most_retained))
 BOOST_DESCRIBE_STRUCT(Health, (), (is_full, is_stalled, goes_last))
 BOOST_DESCRIBE_STRUCT(Heartbeat, (),
                       (boot, heard, has_caught_up, is_draining, directory, shards, health, reach, map_version))
@@ -37,6 +44,7 @@ struct Extensions<Heartbeat> {
   static constexpr uint64_t kFree = 2;
   static constexpr uint64_t kPace = 3;
   static constexpr uint64_t kSites = 4;
+  static constexpr uint64_t kRoom = 5;
 
   static void write(Writer& out, const Heartbeat& heartbeat) {
     write_extension(out, kPromised, [&](Writer& value) { value.varint(heartbeat.promised_bytes); });
@@ -47,6 +55,7 @@ struct Extensions<Heartbeat> {
       for (const MemberId member : heartbeat.clogged) value.varint(member);
     });
     put_sites(out, kSites, heartbeat.directory);
+    if (heartbeat.room) put_extension(out, kRoom, *heartbeat.room);
   }
   static void read(Reader& in, Heartbeat& heartbeat) {
     read_extensions(in, [&](uint64_t tag, Reader& value) {
@@ -54,6 +63,7 @@ struct Extensions<Heartbeat> {
       if (tag == kFree) heartbeat.free_bytes = value.varint();
       if (tag == kSites) get_sites(value, heartbeat.directory);
       heartbeat.knows_sites |= tag == kSites;
+      if (tag == kRoom) get_extension(value, heartbeat.room.emplace());
       if (tag != kPace) return;
       heartbeat.health.slowness = static_cast<Slowness>(value.varint());
       heartbeat.save_time = static_cast<int64_t>(value.varint()) * 1ms;

@@ -72,6 +72,24 @@ struct Health {
   bool operator==(const Health&) const = default;
 };
 
+/// From one member to another, about both of their disks.
+struct Allowance {
+  Life to;
+  uint64_t limit = 0;        ///< As in `store::Grant`, for the sender's disk.
+  uint64_t heard_round = 0;  ///< Of the news from the other's disk that the sender goes by.
+};
+
+struct RoomNews {
+  // Of its stores.
+  store::RoomUse use;
+  std::array<store::Yield, kShards> yields{};
+  // Of its disk.
+  uint64_t round = 0;
+  std::vector<Allowance> allowances;
+  uint64_t yield = 0;                   ///< Of all the shards that have a copy on it.
+  uint64_t most_retained = UINT64_MAX;  ///< By each of those.
+};
+
 struct Heartbeat {
   static constexpr uint8_t kKind = 1;
   uint64_t boot = 0;
@@ -86,11 +104,12 @@ struct Heartbeat {
   uint64_t map_version = 0;
 
   // The rest are extensions. A member of 0.3.3 leaves out all from `save_time` on, and the sites in the directory.
-  uint64_t promised_bytes = 0;  ///< See `Member::set_promised`.
+  uint64_t promised_bytes = 0;  ///< `RoomUse::unwritten`, which is all that 0.3.3 says or reads of room.
   uint64_t free_bytes = 0;
   Duration save_time{};      ///< As `PledgeBook::save_time`.
   Members clogged;           ///< As `SlownessWatch::clogged`.
   bool knows_sites = false;  ///< True of any that this release has sent.
+  std::optional<RoomNews> room;
 };
 
 /// Every other message is about one term of one shard.

@@ -5,6 +5,7 @@
 #include "base/runtime.h"
 #include "group/types.h"
 #include "store/disk.h"
+#include "store/shared_room.h"
 
 // All that a member knows of the world, beside its runtime and its disk. No call here calls back before it returns.
 
@@ -73,6 +74,11 @@ class Host {
   [[nodiscard]] virtual bool has_cut_off_peer(ShardId shard) const = 0;
   /// Of the batches in the open store, which will give their space back in time.
   [[nodiscard]] virtual uint64_t batch_bytes(ShardId shard) const = 0;
+  /// Of all the open stores.
+  [[nodiscard]] virtual store::RoomUse room_use() const = 0;
+  [[nodiscard]] virtual store::Yield yield(ShardId shard) const = 0;
+  /// For an open store, with each heartbeat that is sent or heard.
+  virtual void set_grant(ShardId shard, const store::Grant& grant) = 0;
   /// Reads all of the store, which may be open or not, off the runtime's thread. `done` is told of any damage.
   virtual void verify(ShardId shard, store::DiskPtr disk, std::function<void(Status)> done) = 0;
   /// What the open store has found wrong with its disk, if anything.

@@ -149,6 +149,18 @@ std::optional<uint64_t> Shard::batch_bytes() const {
   return *member == context_.self ? context_.host.batch_bytes(id_) : stance_of(*member)->batch_bytes;
 }
 
+Steward::Stake Shard::stake() const {
+  Steward::Stake stake{.has_copy = holding().exists};
+  if (!tenure_) return stake;
+  stake.unapplied_bytes = tenure_->unapplied_bytes();
+  if (!tenure_->is_open()) return stake;
+  stake.disks.insert(context_.self);
+  for (const MemberId member : tenure_->fed()) {
+    if (!tenure_->feed_of(member)->awaits_adoption()) stake.disks.insert(member);
+  }
+  return stake;
+}
+
 ShardReport Shard::report() const {
   const Record& record = pledge().record;
   const Stance own = stance();

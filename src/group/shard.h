@@ -4,6 +4,7 @@
 #include "group/member.h"
 #include "group/replication/replica.h"
 #include "group/replication/tenure.h"
+#include "group/room/steward.h"
 
 namespace relaymesh::group {
 
@@ -37,7 +38,7 @@ class Shard final : private Claim::Claimant {
   [[nodiscard]] uint64_t last_batch_bytes() const { return last_batch_bytes_; }
   /// Of the batches, if that member should have a copy and has none.
   [[nodiscard]] uint64_t bytes_lacked_by(MemberId member) const;
-  [[nodiscard]] uint64_t unapplied_bytes() const { return tenure_ ? tenure_->unapplied_bytes() : 0; }
+  [[nodiscard]] Steward::Stake stake() const;
   [[nodiscard]] ShardReport report() const;
 
  private:

@@ -15,8 +15,6 @@ constexpr uint64_t kMostUnsyncedBytes = 128 * kMiB;
 constexpr uint64_t kMostRecentBytes = 64 * kMiB;
 /// The rest of a huge batch would only push out its own start, and every other batch.
 constexpr size_t kMostRecentChunksOfBatch = 16 * kMiB / kChunkBytes;
-/// Left free, so that a filling disk refuses batches before a write fails. Half of it may be needed for a new journal.
-constexpr uint64_t kReserveBytes = 128 * kMiB;
 constexpr uint64_t kLeastJournalWasteBytes = 4 * kMiB;
 /// Its snapshot does not hold up the loop for long.
 constexpr uint64_t kSmallStateBytes = 32 * kMiB;
@@ -183,8 +181,6 @@ bool Store::crowded() const {
 }
 
 bool Store::is_full() const { return unclaimed_bytes() + returning_bytes() < kReserveBytes / 2; }
-
-bool Store::is_near_reserve(uint64_t bytes) const { return unclaimed_bytes() < reserve_bytes(journal_bytes_) + bytes; }
 
 uint64_t Store::unclaimed_bytes() const { return free_bytes_ - std::min(free_bytes_, put_bytes_ - written_bytes_); }
 

@@ -7,6 +7,7 @@
 #include "store/journal.h"
 #include "store/lane.h"
 #include "store/recent_chunks.h"
+#include "store/shared_room.h"
 
 namespace relaymesh::store {
 
@@ -57,8 +58,8 @@ class Store {
   [[nodiscard]] uint64_t journal_room_bytes() const;
   /// Whether so little is left that even chunks which were given room should wait.
   [[nodiscard]] bool is_full() const;
-  /// Whether that many more would touch the reserve, while released chunks are still on the disk.
-  [[nodiscard]] bool is_near_reserve(uint64_t bytes) const;
+  /// Put, and not yet written.
+  [[nodiscard]] uint64_t unwritten_bytes() const { return put_bytes_ - written_bytes_; }
 
   /// A chunk that was put lately is still in memory for its first reader. Otherwise this is empty, and a job
   /// reads the chunk from `disk()`.

@@ -2,7 +2,6 @@
 
 #include "custody/exporting.h"
 #include "custody/two_banks.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -121,7 +120,10 @@ TEST(Commons, RetainedCopiesLeaveRoomForOtherMachinesStores) {
   banks.connect();
   for (const std::string& id : numbered("a", 6)) ASSERT_TRUE(banks.put_sized(id, 300'000));
   ASSERT_TRUE(banks.collect(6));
-  banks.time.run_for(5s);
+  banks.time.run_for(2s);
+  EXPECT_NEAR(banks.beta->yield().retained, 1'800'000, 50'000);
+  banks.beta->set_grant({.most_retained = 700'000});
+  banks.time.run_for(3s);
   EXPECT_THAT(banks.inbox(), ElementsAre("a5", "a6"));
 }
 
@@ -145,6 +147,7 @@ TEST(Commons, ButNotThoseOfAForkedSessionWhichMayBeTheOnlyOnes) {
   banks.alpha.options.commons = custody::make_commons();
   banks.alpha.disk.set_capacity((128 << 20) + 4'000'000);
   banks.restart(banks.alpha);
+  banks.alpha->set_grant({.most_retained = 0});
   banks.connect(5s);
   ASSERT_TRUE(banks.resolve(numbered("a", 6)));
   EXPECT_THAT(banks.receipt("a6"), HasReceipt(7));
@@ -176,7 +179,7 @@ TEST(Commons, NoCopyGoesWhileNoBatchNeedsTheRoom) {
   ASSERT_TRUE(banks.put_sized("a", 5'000'000));
   ASSERT_TRUE(banks.collect(1));
   banks.time.run_for(5s);
-  known_bug("most of the room is free", [&] { EXPECT_TRUE(banks.get(1)) << "gone, though most of the room is free"; });
+  EXPECT_TRUE(banks.get(1));
 }
 
 TEST(Commons, AStoreCanBeClosedAtAnyMomentOfItsWork) {

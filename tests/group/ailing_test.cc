@@ -343,15 +343,17 @@ TEST_F(Ailing, WhatACopyHasYetToWriteIsNotTakenForFreeSpace) {
   group.time.run_for(1s);
   const store::DiskPtr disk = group.disk_of_store(1, 0);
   const uint64_t before = disk->free_bytes().value();
+  const uint64_t share = group.grants[1].limit;
   group.set_disk_hangs(3, true);
   const Bytes bytes(kBytes);
   ASSERT_TRUE(disk->create("bulk").value()->write(0, std::array{ByteView(bytes)}));
   group.time.run_for(300ms);
   EXPECT_LE(disk->free_bytes().value(), before - kBytes);
-  EXPECT_GE(group.member(2)->lately_promised(), kBytes);
+  // Each of the three has a sixth of the room.
+  EXPECT_LE(group.grants[1].limit, share - kBytes / 6);
 }
 
-TEST_F(Ailing, AnIdleOwnerHearsThatATightDiskHasFilledBeforeItForgetsThePromise) {
+TEST_F(Ailing, AnIdleOwnerHearsThatATightDiskHasFilledWithinASecond) {
   group.disk(2).set_capacity(500 << 20);
   group.run_traffic(4s);
   group.time.run_for(600ms);

@@ -319,21 +319,6 @@ TEST(NewGroup, IsNotTakenOverByTheDisksOfAnEarlierOne) {
   EXPECT_EQ(group.violation, std::nullopt);
 }
 
-TEST(Promises, CountAtTheOthersUntilFilledAndAreThenRememberedForSeconds) {
-  VirtualGroup group{3, 1};
-  ASSERT_TRUE(group.run_until_whole({1, 2, 3}));
-  group.member(2)->set_promised(250'000'000);
-  group.time.run_for(20ms);
-  EXPECT_EQ(group.member(3)->promised_by_seniors(), 250'000'000);
-  EXPECT_EQ(group.member(1)->promised_by_seniors(), 0);
-  group.member(2)->set_promised(0);
-  group.time.run_for(200ms);
-  EXPECT_EQ(group.member(3)->promised_by_seniors(), 0);
-  EXPECT_EQ(group.member(3)->lately_promised(), 250'000'000);
-  group.time.run_for(5s);
-  EXPECT_EQ(group.member(3)->lately_promised(), 0);
-}
-
 TEST(UnheardMember, NamesNoOwnerThatARequestWouldNotReach) {
   VirtualGroup group{3, 1};
   ASSERT_TRUE(group.run_until_whole({1, 2, 3}));

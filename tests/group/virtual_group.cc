@@ -11,7 +11,7 @@ using group::ShardId;
 
 namespace {
 
-/// They are a heartbeat's last extension.
+/// Cuts a heartbeat off before that extension.
 Buffer without_sites(Buffer message) {
   while (message.view().front() == group::Heartbeat::kKind) {
     const std::optional<group::Message> parsed = group::parse_message(message);
@@ -134,6 +134,9 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
   [[nodiscard]] Bytes briefing(ShardId shard) const override { return briefings.at(shard); }
   [[nodiscard]] bool has_cut_off_peer(ShardId /*shard*/) const override { return group_.peers_are_cut_off; }
   [[nodiscard]] uint64_t batch_bytes(ShardId shard) const override { return shard == 0 ? group_.backlog_bytes : 0; }
+  [[nodiscard]] store::RoomUse room_use() const override { return group_.room_uses[id_]; }
+  [[nodiscard]] store::Yield yield(ShardId shard) const override { return group_.yields[shard]; }
+  void set_grant(ShardId shard, const store::Grant& grant) override { group_.grants[shard] = grant; }
   void verify(ShardId shard, store::DiskPtr disk, std::function<void(Status)> done) override {
     if (!has_ledger(shard)) return post([done] { done({}); });
     const auto verified = std::make_shared<Status>();

@@ -87,6 +87,10 @@ class VirtualGroup {
   bool peers_are_cut_off = false;
   /// What the first shard's store says that it holds.
   uint64_t backlog_bytes = 0;
+  /// What the members' stores say of room, and what each shard's was last told.
+  std::map<group::MemberId, store::RoomUse> room_uses;
+  std::array<store::Yield, group::kShards> yields{};
+  std::array<store::Grant, group::kShards> grants{};
   /// Otherwise a store that does not open is a violation.
   bool may_be_damaged = false;
   /// As if all had the same damage, in something that a store needs not to open.

@@ -5,7 +5,6 @@ from contextlib import suppress
 
 from fixture import PROGRAM, eventually, is_running, relaymesh
 from group_site import GroupSite
-from known_bug import known_bug
 from operator_tools import samples
 
 
@@ -66,7 +65,6 @@ class SmallMemberTest(GroupSite):
         with ThreadPoolExecutor() as pool:
             list(pool.map(deliver, "bc"))
 
-    @known_bug("inbox_full")
     def test_one_that_joins_does_not_stop_a_batch_that_is_already_pending(self) -> None:
         self.leave_pending(200_000_000, "b")
         for number in (1, 2):
@@ -75,11 +73,4 @@ class SmallMemberTest(GroupSite):
         self.await_members(1, 2, 3)
         self.await_small_disk(300e6)
         self.spawn(PROGRAM, "gateway", self.lab.nodes()["b"]["settings"])
-
-        def problem() -> str:
-            with suppress(ConnectionError):
-                return str(self.lab.gateway("b").session("a")["problem"])
-            return ""
-
-        eventually(lambda: self.has_its_receipt("b") or "inbox_full" in problem(), "the batch came, or found no room")
-        self.assertNotIn("inbox_full", problem())
+        eventually(lambda: self.has_its_receipt("b"), "the batch came")

@@ -51,15 +51,21 @@ void StreamReader::stop() {
 bool StreamReader::may_read() {
   if (stopped_ || unread_.empty() || context_.failed() || pending_.size() >= kMostPendingRecords) return false;
   if (tail_.crowded() || (!pending_.empty() && pending_.front().intake->crowded())) return false;
-  if (must_wait_for_store(context_, batch_bytes_left_)) {
-    if (std::exchange(awaits_store_, true)) return false;
-    context_.store->when_uncrowded(lifetime_.guard([this] {
-      awaits_store_ = false;
-      advance();
-    }));
+  const auto go_on = [this] {
+    awaits_store_ = false;
+    advance();
+  };
+  if (context_.store->crowded()) {
+    if (!std::exchange(awaits_store_, true)) context_.store->when_uncrowded(lifetime_.guard(go_on));
     return false;
   }
-  full_ = batch_bytes_left_ > 0 && !make_headroom(context_, batch_bytes_left_);
+  if (batch_bytes_left_ == 0) return true;
+  if (Promise& promise = pending_.back().intake->promise(); !promise.obtain()) {
+    if (!std::exchange(awaits_store_, true)) context_.awaiting_grant.emplace_back(lifetime_.guard(go_on));
+    full_ = promise.is_denied();
+    return false;
+  }
+  full_ = !make_headroom(context_);
   return !full_;
 }
 
@@ -96,13 +102,15 @@ bool StreamReader::begin_batch(const BatchRecord& batch, Pending& pending) {
     return refuse_stream(fail("too many batches came without the sender's signature"));
   }
   has_read_a_batch_ = true;
-  run_weight_ += run_weight(batch.bytes);
   batch_bytes_left_ = batch.bytes - kept_bytes;
   pending.arrival.room = std::make_unique<Reservation>(book_.bytes());
   pending.arrival.room->set(batch_bytes_left_);
   pending.intake = std::make_unique<Intake>(context_, true, [this] { advance(); });
   if (resumes && part) pending.intake->resume(*part);
   pending.intake->expect(batch.bytes);
+  // Those before it in the run cannot be collected until its signature has come.
+  if (run_weight_ > 0) pending.intake->promise().take();
+  run_weight_ += run_weight(batch.bytes);
   if (batch.bytes == 0) pending.intake->end();
   return true;
 }

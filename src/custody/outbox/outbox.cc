@@ -62,6 +62,11 @@ class Outbox::Incoming : public Upload {
       return outbox.sender_.refresh(lifetime_.guard([this, bytes, ready] { write(bytes, ready); }));
     }
     if (!fits) return ready(fits);
+    if (!intake.promise().obtain()) {
+      if (intake.promise().is_denied()) return ready(refuse_disk_full());
+      return void(
+          outbox.context_.awaiting_grant.emplace_back(lifetime_.guard([this, bytes, ready] { write(bytes, ready); })));
+    }
     intake.add(std::move(bytes));
     ready_ = std::move(ready);
     advance();
@@ -84,7 +89,7 @@ class Outbox::Incoming : public Upload {
   void advance() {
     if (reply && intake.done()) return outbox.place(*this);
     if (!ready_ || intake.crowded() || intake.unhashed_bytes() > kMostUnhashedUploadBytes) return;
-    if (!must_wait_for_store(outbox.context_, intake.promised_bytes())) return std::exchange(ready_, nullptr)({});
+    if (!outbox.context_.store->crowded()) return std::exchange(ready_, nullptr)({});
     if (std::exchange(awaits_store_, true)) return;
     outbox.context_.store->when_uncrowded(lifetime_.guard([this] {
       awaits_store_ = false;
@@ -107,7 +112,7 @@ class Outbox::Incoming : public Upload {
     RM_TRY(outbox.check_size(submission.id, bytes));
     if (!intake.payload()) return {};
     if (bytes > room.amount()) return outbox.reserve(*this, bytes);
-    if (!make_headroom(outbox.context_, intake.promised_bytes())) return refuse_disk_full();
+    if (!make_headroom(outbox.context_)) return refuse_disk_full();
     return {};
   }
 

@@ -18,7 +18,7 @@ uint64_t on_both_sides(const Context& context, uint64_t Totals::*amount) {
 
 /// Whoever it is promised to.
 uint64_t unfilled_room(const Context& context) {
-  uint64_t bytes = context.store->room_bytes();
+  uint64_t bytes = context.store->room_bytes() + context.grant.others_yield;
   for (const Context* other : context.commons->stores) bytes += other != &context ? other->store->returning_bytes() : 0;
   return bytes;
 }
@@ -27,22 +27,6 @@ uint64_t unfilled_room(const Context& context) {
 uint64_t capacity(const Context& context) {
   const uint64_t held = on_both_sides(context, &Totals::bytes) + on_both_sides(context, &Totals::padding);
   return less(held + unfilled_room(context), context.commons->promised_bytes);
-}
-
-/// Their promises may count twice, or be of room that they are about to give back. The reserve can take a few small
-/// batches.
-bool minds_sharers(const Context& context, uint64_t bytes) {
-  constexpr uint64_t kMostUnmindfulBytes = 2 * kSmallBatchBytes;
-  return context.commons->sharers &&
-         (bytes > kSmallBatchBytes || context.commons->small_batch_bytes > kMostUnmindfulBytes);
-}
-
-bool fits_beside_sharers(const Context& context, uint64_t bytes_left) {
-  // The first may go into the reserve, by as much as the others wrote before they heard of it.
-  constexpr uint64_t kOverlapBytes = 64 << 20;
-  if (!context.commons->sharers || bytes_left <= kSmallBatchBytes) return true;
-  const uint64_t ahead = context.commons->sharers->promised_by_seniors();
-  return unfilled_room(context) + (ahead == 0 ? kOverlapBytes : 0) >= ahead + bytes_left;
 }
 
 /// What `capacity` would be if no other program used the disk.
@@ -94,7 +78,7 @@ uint64_t large_first_batches(const Context& context, const Book& beside) {
 /// Each member of a group hands out the whole of a limit, so shards that move to one may bring more than all of it.
 /// Every session therefore keeps a part that no other can take.
 bool is_within_own_part(const Context& context, Side side, uint64_t amount, uint64_t limit) {
-  return context.commons->sharers && amount <= limit / 5 / std::max<uint64_t>(sessions_on(context, side), 1);
+  return context.commons->ask_for_room && amount <= limit / 5 / std::max<uint64_t>(sessions_on(context, side), 1);
 }
 
 Lack find_lack(const Context& context, const Book& book, uint64_t bytes, uint64_t counted, bool without_retained) {
@@ -106,8 +90,7 @@ Lack find_lack(const Context& context, const Book& book, uint64_t bytes, uint64_
   const uint64_t free = less(
       disk, held(on_both_sides(context, &Totals::bytes), on_both_sides(context, &Totals::retained_bytes)) +
                 padding(on_both_sides(context, &Totals::padding), on_both_sides(context, &Totals::retained_padding)));
-  if (bytes + (minds_sharers(context, bytes) ? context.commons->sharers->lately_promised() : 0) >= free)
-    return Lack::kDisk;
+  if (bytes >= free) return Lack::kDisk;
   const bool is_inbox = book.side() == Side::kInbox;
   // An empty inbox takes a batch whatever its limit, or a large one would stop its session for good.
   if (is_inbox && used == 0) return bytes <= disk / 5 * 4 ? Lack::kNothing : Lack::kShare;
@@ -157,10 +140,11 @@ bool expire_own_copies_until(Context& context, Condition is_enough) {
 }  // namespace
 
 Lack make_room(Context& context, Book& book, uint64_t bytes, uint64_t counted) {
-  Commons& commons = *context.commons;
-  if (commons.sharers && unfilled_room(context) > commons.promised_bytes + commons.sharers->lately_promised())
-    commons.small_batch_bytes = 0;
-  if (const Lack lack = find_lack(context, book, bytes, counted, true); lack != Lack::kNothing) return lack;
+  if (const Lack lack = find_lack(context, book, bytes, counted, true); lack != Lack::kNothing) {
+    if (book.side() == Side::kInbox && book.collected() == book.last())
+      context.oversized_bytes = std::max(context.oversized_bytes, bytes);
+    return lack;
+  }
   for (;;) {
     const Lack lack = find_lack(context, book, bytes, counted, false);
     if (lack == Lack::kNothing) return lack;
@@ -174,28 +158,8 @@ Lack make_room(Context& context, Book& book, uint64_t bytes, uint64_t counted) {
   }
 }
 
-bool make_headroom(Context& context, uint64_t bytes_left) {
-  if (!expire_own_copies_until(context, [&] { return !context.store->is_full(); })) return false;
-  while (!fits_beside_sharers(context, bytes_left)) {
-    if (!expire_oldest_copy(context)) return false;
-  }
-  return true;
-}
-
-bool must_wait_for_store(const Context& context, uint64_t bytes_left) {
-  constexpr uint64_t kMiB = 1 << 20;
-  const store::Store& store = *context.store;
-  if (store.crowded()) return true;
-  if (!context.commons->sharers || bytes_left == 0 || context.failed()) return false;
-  // The margin is for chunks that are on their way to the disk, here and at other machines.
-  const uint64_t margin = bytes_left > store::kChunkBytes ? 64 * kMiB : 0;
-  const uint64_t promised = margin > 0 ? context.commons->sharers->lately_promised() : 0;
-  if (store.returning_bytes() >= 4 * kMiB && store.is_near_reserve(margin + promised)) return true;
-  // Half of it, so that another store which keeps giving space back stops first, and cannot keep this one waiting.
-  return bytes_left > kSmallBatchBytes && store.is_near_reserve(margin / 2) &&
-         std::ranges::any_of(context.commons->stores, [&](const Context* other) {
-           return !other->failed() && other->store->returning_bytes() >= margin / 2;
-         });
+bool make_headroom(Context& context) {
+  return expire_own_copies_until(context, [&] { return !context.store->is_full(); });
 }
 
 bool make_room_for_learned_names(Context& context, uint64_t names) {
@@ -203,16 +167,22 @@ bool make_room_for_learned_names(Context& context, uint64_t names) {
   return names <= kMostOnFullDisk || make_headroom(context);
 }
 
-void leave_room_for_other_stores(Context& context) {
-  // Then a seventh of the disk stays free even if 24 stores retain all that they may.
-  constexpr uint64_t kFreeBytesPerRetained = 4;
-  const auto retained = [&] {
-    uint64_t bytes = 0;
-    // A forked session's copies may be the only ones.
-    for (const Book& book : context.books->all()) bytes += book.forked() ? 0 : book.retained_bytes().used();
-    return bytes;
+uint64_t limit_retention(Context& context) {
+  uint64_t own = 0;
+  // A forked session's copies may be the only ones.
+  for (const Book& book : context.books->all())
+    own += book.forked() ? 0 : book.retained_bytes().used() + book.retained_padding().used();
+  const auto all = [&] {
+    return on_both_sides(context, &Totals::retained_bytes) + on_both_sides(context, &Totals::retained_padding);
   };
-  expire_own_copies_until(context, [&] { return retained() <= context.store->room_bytes() / kFreeBytesPerRetained; });
+  const uint64_t rest = all() - own;
+  OldestCopies copies;
+  while (all() - rest > context.grant.most_retained) {
+    const auto oldest = copies.find(std::array{&context}, context.runtime.now());
+    if (!oldest || oldest->book->forked()) break;
+    oldest->book->expire_oldest();
+  }
+  return all() - rest;
 }
 
 bool names_fit(const Context& context, const Book& book, uint64_t names) {

@@ -13,20 +13,15 @@ enum class Lack { kNothing, kDisk, kShare };
 Lack make_room(Context& context, Book& book, uint64_t bytes, uint64_t counted = 0);
 
 /// For batches that were given room, which other programs may have taken since. Returns whether they may go on.
-/// On a disk that other machines fill too, the rest of one, `bytes_left`, must fit beside those that go first.
-bool make_headroom(Context& context, uint64_t bytes_left = 0);
-
-/// Whether a batch that has `bytes_left` to come must wait for the store's `when_uncrowded` first. Other machines see
-/// only what is free, so on a shared disk it does not fill the reserve ahead of space that is on its way back.
-bool must_wait_for_store(const Context& context, uint64_t bytes_left);
+bool make_headroom(Context& context);
 
 /// For names that come back from a peer, which would otherwise take what the journal sets aside for collections.
 /// Returns whether they may be written.
 bool make_room_for_learned_names(Context& context, uint64_t names);
 inline constexpr Duration kRoomRetryInterval = 1s;
 
-/// For a store that shares its disk with copies of other machines' stores, which cannot ask it for room.
-void leave_room_for_other_stores(Context& context);
+/// Lets go of the copies that the store's grant has no room for. Returns `Yield::retained`.
+uint64_t limit_retention(Context& context);
 
 /// Beside those that the book has.
 bool names_fit(const Context& context, const Book& book, uint64_t names);

@@ -30,15 +30,20 @@ std::string describe(const Health& health) {
 HealthWatch::HealthWatch(Runtime& runtime, store::DiskPtr disk, bool was_full)
     : runtime_(runtime),
       disk_(std::move(disk)),
-      free_bytes_(disk_->free_bytes().value_or(0)),
       is_full_(was_full),
       space_timer_(runtime, [this] { measure_space(); }) {
-  if (was_full) judge_space(free_bytes_);
+  const uint64_t free_bytes = disk_->free_bytes().value_or(0);
+  if (was_full) judge_space(free_bytes);
   space_timer_.set_after(kSpaceInterval);
 }
 
 void HealthWatch::set_linked(bool is_linked) {
   unlinked_since_ = is_linked ? std::nullopt : std::optional(unlinked_since_.value_or(now()));
+}
+
+void HealthWatch::count_as_full() {
+  is_full_ = true;
+  full_until_ = now() + kLongestTimeCramped;
 }
 
 Health HealthWatch::health(Slowness slowness) const {
@@ -58,7 +63,7 @@ void HealthWatch::offload(Work kind, Task job, Task done) {
 }
 
 void HealthWatch::judge_space(uint64_t free_bytes) {
-  free_bytes_ = free_bytes;
+  if (now() < full_until_) return;
   const bool is_cramped =
       free_bytes < kTakenBelowBytes || (batch_bytes_ && free_bytes + batch_bytes_->held < kCrampedBelowBytes);
   cramped_since_ = is_cramped ? std::optional(cramped_since_.value_or(now())) : std::nullopt;

@@ -30,8 +30,8 @@ class HealthWatch final : public Runtime {
   [[nodiscard]] Health health(Slowness slowness) const;
   /// The age of the oldest disk job under way.
   [[nodiscard]] Duration oldest_job() const { return jobs_->empty() ? Duration() : now() - *jobs_->begin(); }
-  /// When it last looked.
-  [[nodiscard]] uint64_t free_bytes() const { return free_bytes_; }
+  /// For the next few seconds, and then for as long as a disk that was full would.
+  void count_as_full();
 
   [[nodiscard]] Instant now() const override { return runtime_.now(); }
   [[nodiscard]] WallTime wall_time() const override { return runtime_.wall_time(); }
@@ -48,7 +48,7 @@ class HealthWatch final : public Runtime {
   store::DiskPtr disk_;
   /// When each disk job that is under way began. Their ends may come after this is gone.
   std::shared_ptr<std::multiset<Instant>> jobs_ = std::make_shared<std::multiset<Instant>>();
-  uint64_t free_bytes_ = 0;
+  Instant full_until_;
   bool is_full_ = false;
   std::optional<Batches> batch_bytes_;
   std::optional<Instant> cramped_since_;

@@ -11,7 +11,7 @@ constexpr uint64_t kWindowBytes = 8 << 20;
 constexpr uint64_t kFillingWindowBytes = 2 << 20;
 constexpr uint64_t kShipmentBytes = 256 * 1024;
 constexpr Duration kRoomInterval = 3s;
-/// Other owners' promises are remembered for 2 s, and by then a store's measure must show what they have filled.
+/// Space that other owners give back counts as on its way for 1.5 s more, and by then a store's measure must show it.
 constexpr Duration kTightRoomInterval = 500ms;
 constexpr uint64_t kTightBytes = 1 << 30;
 /// Each shipment wakes four threads, so operations that nothing waits for are gathered for up to this long.

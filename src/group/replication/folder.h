@@ -5,7 +5,7 @@
 namespace relaymesh::group {
 
 /// The files of a disk whose names have one prefix, as a disk of their own.
-class Folder final : public store::Disk {
+class Folder : public store::Disk {
  public:
   Folder(store::DiskPtr disk, std::string prefix) : disk_(std::move(disk)), prefix_(std::move(prefix)) {}
 

@@ -1,0 +1,43 @@
+#include "custody/room/promise.h"
+
+namespace relaymesh::custody {
+
+void Promise::set(uint64_t bytes) {
+  if (bytes == bytes_) return;
+  withdraw_request();
+  commons_.promised_bytes += bytes - std::exchange(bytes_, bytes);
+  if (granted_ > bytes) commons_.granted_bytes -= std::exchange(granted_, bytes) - bytes;
+}
+
+bool Promise::obtain() {
+  const uint64_t lacking = bytes_ - granted_;
+  if (lacking == 0 || commons_.taken_bytes + lacking <= context_.grant.limit) {
+    take();
+    return true;
+  }
+  if (request_) return false;
+  request_ = commons_.requests.insert(lacking);
+  asked_at_ = context_.runtime.now();
+  commons_.ask_for_room();
+  return false;
+}
+
+void Promise::take() {
+  withdraw_request();
+  const uint64_t lacking = bytes_ - std::exchange(granted_, bytes_);
+  commons_.taken_bytes += lacking;
+  commons_.granted_bytes += lacking;
+}
+
+bool Promise::is_denied() const {
+  // Another member's copies take about 2 s to give their space back.
+  constexpr Duration kPatience = 5s;
+  return request_ && context_.runtime.now() > asked_at_ + kPatience;
+}
+
+void Promise::withdraw_request() {
+  if (request_) commons_.requests.erase(*request_);
+  request_.reset();
+}
+
+}  // namespace relaymesh::custody
