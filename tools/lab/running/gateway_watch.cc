@@ -6,6 +6,8 @@ namespace {
 constexpr Duration kLookEvery = 100ms;
 /// Idle sessions get a look this often. That is less than a run waits for its last symbols.
 constexpr Duration kLookAtAllEvery = 500ms;
+/// So do the suspects, once they are this dear to work out.
+constexpr size_t kManyFailingLinks = 32;
 /// Long enough for all the sessions that one failure touches to change.
 constexpr Duration kLookSoon = 5ms;
 /// A look that is this late shows that the gateway's loop was not turning.
@@ -75,7 +77,7 @@ void GatewayWatch::look() {
     witness_.notes().activity.push_back(std::move(activity));
     has_news = true;
   }
-  look_at_suspects();
+  if (is_whole || failing_links_ < kManyFailingLinks) look_at_suspects();
   if (has_news) witness_.flush();
 }
 
@@ -132,7 +134,9 @@ void GatewayWatch::look_at_totals(const std::vector<protocol::SessionReport>& re
 
 void GatewayWatch::look_at_suspects() {
   std::set<NodeId> suspects;
-  for (const protocol::Suspect& suspect : endpoint_->health().suspects) {
+  const protocol::HealthReport health = endpoint_->health();
+  failing_links_ = health.failing_links.size();
+  for (const protocol::Suspect& suspect : health.suspects) {
     suspects.insert(suspect.relay);
     if (looked_ms_ < 0 || suspects_.contains(suspect.relay)) continue;
     witness_.notes().accusations.push_back({looked_ms_, suspect.relay});

@@ -48,6 +48,7 @@ class GatewayWatch final : public protocol::EndpointOwner {
   std::map<NodeId, GatewayTotals> running_;
   GatewayTotals ended_;
   std::set<NodeId> suspects_;
+  size_t failing_links_ = 0;
   uint64_t undecodable_ = 0;
   Instant looked_;
   Instant looked_at_all_;

@@ -1,8 +1,5 @@
 #include "lab/running/node.h"
 
-#include <sched.h>
-#include <sys/resource.h>
-
 #include <sys/prctl.h>
 #include <unistd.h>
 
@@ -17,18 +14,13 @@
 #include "lab/layout.h"
 #include "lab/links/member_cuts.h"
 #include "lab/running/gateway_watch.h"
+#include "lab/running/priority.h"
 #include "network/signed_map.h"
 #include "planner/routes.h"
 #include "relay/role.h"
 
 namespace relaymesh::lab {
 namespace {
-
-constexpr int kRelayNiceness = 6;
-constexpr size_t kLeastNodesToGiveWay = 32;
-/// From these on, relays also leave a quarter of the cores alone.
-constexpr size_t kLeastCoresToShareOut = 16;
-constexpr size_t kCrowdedNodesPerCore = 8;
 
 constexpr Duration kLinkCheckInterval = 100ms;
 constexpr Duration kWeighHeapEvery = 10s;
@@ -51,22 +43,6 @@ std::vector<Descriptor> inherit_timers(const Board& board) {
   std::vector<Descriptor> timers(board.nodes().size());
   for (size_t slot = 0; slot < timers.size(); ++slot) timers[slot] = Descriptor(Board::kFirstInheritedTimer + slot);
   return timers;
-}
-
-/// On machines of their own they would not compete. Here a busy gateway's thread would get no more of a crowded
-/// processor than each of hundreds of relays. A few relays are no such crowd, and would only starve beside the
-/// machine's other programs.
-void give_way_to_gateways(const Board& board) {
-  if (board.nodes().size() < kLeastNodesToGiveWay) return;
-  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kRelayNiceness);
-  cpu_set_t cores;
-  if (!board.header().has_every_node || sched_getaffinity(0, sizeof cores, &cores) != 0) return;
-  const size_t count = CPU_COUNT(&cores);
-  if (count < kLeastCoresToShareOut || board.nodes().size() < kCrowdedNodesPerCore * count) return;
-  for (int core = 0; static_cast<size_t>(CPU_COUNT(&cores)) > count - count / 4; ++core) CPU_CLR(core, &cores);
-  sched_setaffinity(0, sizeof cores, &cores);
-  const sched_param none{};
-  sched_setscheduler(0, SCHED_BATCH, &none);
 }
 
 /// The lab's parts inside one relay or gateway. They outlive the role.
@@ -133,6 +109,7 @@ class Harness {
                       map->network.links().size() == first->network.links().size();
     first_map_ = same ? map : std::make_shared<network::Map>(std::move(*first));
     self_ = self;
+    give_way_to_hubs(board_, first_map_->network, self);
     unlinked_ = first_map_->network.neighbours(self);
     if (options_.slot == self)
       doorbell_ = std::make_unique<Doorbell>(loop_, board_, first_map_->network, self, timers_);
