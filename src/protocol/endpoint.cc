@@ -44,6 +44,7 @@ class EndpointCore final : public Endpoint, private Site {
         refiner_(runtime, outlook_, senders_),
         reviewer_(services_, tester_, senders_) {
     on_health_changed_ = [this] { reviewer_.on_health_changed(); };
+    turns_.congestion = [this] { return health_.lag(); };
     if (options.refining && options.recoding) {
       services_.on_traffic = [this] { refiner_.wake(); };
       services_.mend = std::bind_front(&Refiner::mend, &refiner_);

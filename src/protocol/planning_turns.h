@@ -20,6 +20,10 @@ class PlanningTurns {
 
   explicit PlanningTurns(Runtime& runtime) : runtime_(runtime), rest_(runtime, [this] { on_rested(); }) {}
 
+  /// How late the mesh answers. Its links then seem to fail and mend all the time, and each gateway's searches would
+  /// keep a machine that they share starved. So rests last that long.
+  std::function<Duration()> congestion = [] { return Duration{}; };
+
   [[nodiscard]] bool is_free(Haste haste) const {
     return running_ || owed_ < (haste == Haste::kBusy ? kMostSteps : kMostSteps / 2);
   }
@@ -39,8 +43,8 @@ class PlanningTurns {
     running_ = false;
     if (planner::steps_on_this_thread == began_at_) return;
     owed_ += planner::steps_on_this_thread - began_at_;
-    if (rest_.armed() && is_free(Haste::kIdle)) return;
-    rest_for(kRest);
+    if (rest_.armed() && (is_free(Haste::kIdle) || rested_at_ > runtime_.now() + kRest)) return;
+    rest_for(std::clamp(congestion(), kRest, kLongestRest));
   }
 
   /// After long work of another kind, behind which requests have queued.
@@ -57,6 +61,7 @@ class PlanningTurns {
 
  private:
   static constexpr Duration kRest = 5ms;
+  static constexpr Duration kLongestRest = 1s;
   static constexpr Duration kLate = 2ms;
   static constexpr int kMostLateRests = 3;
 

@@ -154,12 +154,17 @@ std::vector<LinkEnds> Health::lagging_links() const {
 
 Congestion::Lags Health::unexplained_lags() const {
   std::vector<std::pair<Duration, LinkEnds>> late;
-  for (const LinkEnds link : lagging_links()) late.emplace_back(lag(link), link);
-  std::ranges::sort(late, std::greater());
+  const Instant now = runtime_.now();
+  for (const auto& [link, record] : records_) {
+    if (const Duration by = record.lag(now); by > 0s) late.emplace_back(by, link);
+  }
+  std::ranges::make_heap(late);
   // Either end of a link can make it late, so only links that share no relay need a culprit each.
   std::set<NodeId> blamed;
   std::vector<Duration> lags;
-  for (const auto& [by, link] : late) {
+  for (; !late.empty() && lags.size() <= 2 * size_t{most_bad_}; late.pop_back()) {
+    std::ranges::pop_heap(late);
+    const auto& [by, link] = late.back();
     if (blamed.contains(link.from) || blamed.contains(link.to)) continue;
     lags.push_back(by);
     for (const NodeId end : {link.from, link.to}) {

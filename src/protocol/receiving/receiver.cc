@@ -45,7 +45,9 @@ Receiver::Receiver(Exchange& exchange, Detours& detours, PlanningTurns& turns, c
       wake_timer_(
           context_.runtime,
           [this, &turns] { turns.run_or_wait(wake_timer_, PlanningTurns::Haste::kIdle, [this] { wake_sender(); }); }),
-      warning_timer_(context_.runtime, [this] { warn_sender(); }) {
+      warning_timer_(context_.runtime, [this, &turns] {
+        turns.run_or_wait(warning_timer_, PlanningTurns::Haste::kBusy, [this] { warn_sender(); });
+      }) {
   on_link_up();
   // A member takes a peer over on links that are already up.
   if (context_.member != 0) wake_timer_.set_within(turn_);
