@@ -147,7 +147,7 @@ void Sender::review_stage() {
     case Stage::kPlans:
       stage_ = Stage::kStanding;
       // Under attack prices change many times for each batch of most sessions.
-      if (book().is_stale(context_.now()) && (has_work() || !book().still_works())) review_plans(learned_);
+      if (book().is_stale(context_.now()) && (has_more_to_send() || !book().still_works())) review_plans(learned_);
       return;
     case Stage::kStanding:
       stage_ = Stage::kRoutes;

@@ -64,6 +64,7 @@ class Sender final : private Caller::Listener {
   [[nodiscard]] PlanningTurns::Haste haste() const {
     return is_busy() ? PlanningTurns::Haste::kBusy : PlanningTurns::Haste::kIdle;
   }
+  [[nodiscard]] bool has_more_to_send() const { return transmitter_ && transmitter_->has_more_to_send(); }
   [[nodiscard]] Hold held_by() const;
   /// A refusal does not outlast a pause of the gateway, in which the failures may have ended.
   [[nodiscard]] bool refuses() const;
