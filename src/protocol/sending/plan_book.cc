@@ -26,7 +26,6 @@ constexpr Duration kLongBacklog = 500ms;
 constexpr Duration kKeepsReserveFor = 10s;
 /// An attacker on the move comes back, so plans made for earlier failures are kept.
 constexpr size_t kMostRefinedPlans = 12;
-constexpr size_t kMostEarlierRepairs = 4;
 /// What checking a new plan costs a relay, in frames.
 constexpr double kInstallFrames = 0.5;
 /// Mending at z = 1 takes as long as relays take over forty frames, and wins back half of what stripes cost.
@@ -72,7 +71,6 @@ bool PlanBook::carry_over(const network::Network& before) {
   wants_its_reserve_ = false;
   refined_.clear();
   repair_.reset();
-  earlier_repairs_.clear();
   standby_.reset();
   copies_.reset();
   return !usable_.empty();
@@ -331,38 +329,16 @@ bool PlanBook::may_improve_repair(Instant now) const {
   return repair_version_ != outlook_.version() && now >= repaired_ + (is_dear ? kLeastDearRepairGap : kLeastRepairGap);
 }
 
-bool PlanBook::recall_repair() {
-  const auto price = [&](const EarlierRepair& earlier) {
-    const std::optional<double> exposure = outlook_.exposure(earlier.stripes->plan);
-    earlier.stripes->exposure = exposure.value_or(0);
-    return exposure ? price_of(*earlier.stripes, kMaxGenerationBytes) : HUGE_VAL;
-  };
-  const auto best = std::ranges::min_element(earlier_repairs_, {}, price);
-  if (best == earlier_repairs_.end() || price(*best) == HUGE_VAL || best->stripes->exposure > 1) return false;
-  repair_ = best->stripes;
-  shares_ = best->shares;
-  repair_exposure_ = repair_->exposure;
-  return true;
-}
-
 void PlanBook::repair(Instant now) {
   const auto exposure = repair_ ? outlook_.exposure(repair_->plan) : std::nullopt;
-  if (exposure ? *exposure > repair_exposure_ + 0.15 || may_improve_repair(now) : !recall_repair()) {
+  if (!exposure || *exposure > repair_exposure_ || may_improve_repair(now)) {
     auto stripes = working_stripes();
-    !repair_                       ? "new"
-    : !exposure                    ? "closed"
-    : *exposure > repair_exposure_ ? "dearer"
-                                   : "improve",
-        repair_version_ = outlook_.version();
+    repair_version_ = outlook_.version();
     repaired_ = now;
     repair_dollars_ = 0;
     if (!stripes) return;
     repair_ = own_candidate(std::move(*stripes));
     repair_exposure_ = outlook_.exposure(repair_->plan).value_or(0);
-    std::erase_if(earlier_repairs_,
-                  [&](const EarlierRepair& earlier) { return earlier.stripes->plan == repair_->plan; });
-    if (earlier_repairs_.size() == kMostEarlierRepairs) earlier_repairs_.erase(earlier_repairs_.begin());
-    if (shares_) earlier_repairs_.push_back({repair_, *shares_});
   }
   if (std::ranges::count(usable_, repair_) == 0) add_open({repair_});
 }

@@ -132,7 +132,6 @@ class PlanBook {
   void add_open(const Candidates& candidates);
   [[nodiscard]] tl::expected<planner::Plan, planner::Refusal> working_stripes();
   [[nodiscard]] bool may_improve_repair(Instant now) const;
-  bool recall_repair();
   void repair(Instant now);
   /// Whether the repair has no room for the reserved rate, while the advised stripes that are open still decode.
   [[nodiscard]] bool only_advice_has_room() const;
@@ -155,11 +154,6 @@ class PlanBook {
   Candidates preferred_;  ///< The advice, or else stripes on the whole map.
   Candidates refined_;
   std::shared_ptr<Candidate> repair_;
-  struct EarlierRepair {
-    std::shared_ptr<Candidate> stripes;
-    double shares = 1;
-  };
-  std::vector<EarlierRepair> earlier_repairs_;
   std::shared_ptr<Candidate> standby_;
   std::optional<ShortCopies> copies_;  ///< None if the map is infeasible.
   Candidates usable_;
