@@ -71,15 +71,14 @@ double Claim::mbps(const network::Network& network, Place place, double shares) 
 }
 
 // A gateway makes a room for each repair, on its loop. So only the few places that are held are looked up.
-Room Claim::room(const network::Network& network, double shares) const {
-  Room room = idle_room(network);
+Room Claim::room(const network::Network& network, const Room& capacity, double shares) const {
+  Room room = capacity;
   const double of_unlisted = with_spare(0, kListedShare, 1, shares);
   for (double& mbps : room.link_mbps) mbps *= of_unlisted;
   for (double& mbps : room.node_mbps) mbps *= of_unlisted;
   for (const auto& [place, free] : listed()) {
-    if (!is_in(network, place)) continue;
-    const double capacity = capacity_at(network, place);
-    room[place] = with_spare(0, std::max(0.0, capacity - free), capacity, shares);
+    if (is_in(network, place))
+      room[place] = with_spare(0, std::max(0.0, capacity[place] - free), capacity[place], shares);
   }
   for (const auto& [place, held] : held_) {
     if (is_in(network, place)) room[place] = mbps(network, place, shares);
@@ -87,13 +86,18 @@ Room Claim::room(const network::Network& network, double shares) const {
   return room;
 }
 
-Room Claim::whole_room(const network::Network& network) const {
-  Room room = idle_room(network);
+double Claim::whole_mbps(const Room& capacity, Place place) const {
+  const auto found = listed().find(place);
+  return found == listed().end() ? capacity[place] : std::min(capacity[place], found->second + held_at(place));
+}
+
+Room Claim::whole_room(const network::Network& network, const Room& capacity) const {
+  Room room = capacity;
   for (const auto& [place, free] : listed()) {
     if (is_in(network, place)) room[place] = std::min(room[place], free);
   }
   for (const auto& [place, held] : held_) {
-    if (is_in(network, place)) room[place] = std::min(room[place] + held, capacity_at(network, place));
+    if (is_in(network, place)) room[place] = whole_mbps(capacity, place);
   }
   return room;
 }

@@ -24,9 +24,11 @@ class Claim {
   [[nodiscard]] const Load& held() const { return held_; }
   /// With its share taken this many times, up to all of the spare.
   [[nodiscard]] double mbps(const network::Network& network, Place place, double shares = 1) const;
-  [[nodiscard]] Room room(const network::Network& network, double shares = 1) const;
+  /// `capacity` is the network's `idle_room`.
+  [[nodiscard]] Room room(const network::Network& network, const Room& capacity, double shares = 1) const;
   /// With all of the spare, and the headroom too.
-  [[nodiscard]] Room whole_room(const network::Network& network) const;
+  [[nodiscard]] double whole_mbps(const Room& capacity, Place place) const;
+  [[nodiscard]] Room whole_room(const network::Network& network, const Room& capacity) const;
 
  private:
   [[nodiscard]] const Load& listed() const;

@@ -60,7 +60,7 @@ TEST_F(Claims, ARoomHoldsTheReservationAndAgreesWithEachPlace) {
   Claim& claim = claims.front();
   claim.displace(network, {.closed_links = {std::get<LinkId>(claim.held().begin()->first)}});
   for (const double shares : {1, 4}) {
-    const Room room = claim.room(network, shares);
+    const Room room = claim.room(network, idle_room(network), shares);
     EXPECT_TRUE(fits(claim.held(), room));
     for (size_t at = 0; at < network.links().size(); ++at)
       EXPECT_NEAR(room.link_mbps[at], claim.mbps(network, static_cast<LinkId>(at), shares), 1e-6);

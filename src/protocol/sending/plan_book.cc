@@ -191,7 +191,7 @@ network::Session PlanBook::as_reserved() const {
 }
 
 planner::Room PlanBook::fair_room() const {
-  return advice_ && shares_ ? claim_.room(outlook_.network(), *shares_) : room();
+  return advice_ && shares_ ? claim_.room(outlook_.network(), outlook_.whole().capacity(), *shares_) : room();
 }
 
 bool PlanBook::is_reserved(const Candidate& candidate) const {
@@ -201,8 +201,11 @@ bool PlanBook::is_reserved(const Candidate& candidate) const {
 double PlanBook::floor_mbps(Candidate& candidate) const {
   const network::Session reserved = as_reserved();
   if (!candidate.has_room) {
-    candidate.has_room =
-        is_reserved(candidate) || planner::fits(planner::load_of(outlook_.network(), reserved, candidate.plan), room());
+    const auto fits = [&](const auto& at) {
+      return planner::fits(at.second, claim_.whole_mbps(outlook_.whole().capacity(), at.first));
+    };
+    candidate.has_room = is_reserved(candidate) ||
+                         std::ranges::all_of(planner::load_of(outlook_.network(), reserved, candidate.plan), fits);
   }
   return *candidate.has_room ? std::min(reserved.mbps, candidate.bottleneck_mbps) : 0;
 }

@@ -70,7 +70,9 @@ class PlanBook {
   /// Where plans that stand in may go: that share, or as many times it as the stripes needed.
   [[nodiscard]] planner::Room fair_room() const;
   /// What it holds and all that nobody does, for what is brief or small.
-  [[nodiscard]] planner::Room room() const { return claim_.whole_room(outlook_.network()); }
+  [[nodiscard]] planner::Room room() const {
+    return claim_.whole_room(outlook_.network(), outlook_.whole().capacity());
+  }
   [[nodiscard]] bool heeds_every_doubt() const { return doubt_cost_ == usual_cost_; }
 
   /// The rate that marks cannot take the session below on this plan: what is reserved for it, if the plan's links have
