@@ -213,7 +213,9 @@ class EndpointCore final : public Endpoint, private Site {
       if (sends && !senders_.contains(peer)) unstarted_.insert(peer);
     }
     credit_.set_senders(inbound);
-    services_.retries.raise_to(static_cast<double>(senders_.size() + unstarted_.size()) / to_seconds(kAllRetries));
+    const size_t outbound = senders_.size() + unstarted_.size();
+    auditor_.set_sessions(outbound);
+    services_.retries.raise_to(static_cast<double>(outbound) / to_seconds(kAllRetries));
     least_idle_time_ = kIdleCheckGapForEachBank *
                        std::ranges::count(context_.network().nodes(), network::NodeKind::kSite, &network::Node::kind);
     services_.admission.set_declared_mbps(declared_mbps);

@@ -13,7 +13,8 @@ constexpr Duration kTick = 200ms;
 constexpr int kTicksToAsk = 2;
 constexpr int kTicksToSilence = 4;
 constexpr Duration kSlowLinkTime = 1s;
-constexpr Duration kAwakeFor = 30s;
+/// A later batch waits for a check of its own routes.
+constexpr Duration kAwakeFor = 5s;
 
 }  // namespace
 

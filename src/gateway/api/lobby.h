@@ -34,6 +34,7 @@ class Lobby {
 
   void look_again() {
     for (const auto& [peer, line] : lines_) let_through(peer);
+    std::erase_if(lines_, [](const auto& entry) { return entry.second.empty(); });
   }
   void let_through(NodeId peer) {
     std::list<Guest>& line = lines_[peer];

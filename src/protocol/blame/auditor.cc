@@ -11,6 +11,7 @@ constexpr double kBytesAhead = 256 << 10;
 constexpr Duration kMostPatience = 300ms;
 constexpr Duration kCongestedPatience = 3s;
 constexpr size_t kMostOutstanding = 64;
+constexpr size_t kMostForEachSession = 2;
 
 wire::Route route_of(const wire::Plan& plan, std::span<const uint16_t> path) {
   wire::Route route{plan.vertices.front()};
@@ -76,7 +77,9 @@ bool Auditor::audit(NodeId peer, const LivePlan& plan, uint64_t generation, cons
 }
 
 bool Auditor::trace_routes(NodeId peer, std::span<const wire::Route> routes, bool is_urgent, const Listener& listener) {
-  if (outstanding_ >= kMostOutstanding || (health_.is_congested() && !is_urgent)) return false;
+  // Batches wait for these, and at a hub they may wait in every session at once.
+  const size_t most = kMostOutstanding + (is_urgent ? kMostForEachSession * sessions_ : 0);
+  if (outstanding_ >= most || (health_.is_congested() && !is_urgent)) return false;
   for (const wire::Route& route : routes) knock(peer, route, counted(listener));
   return true;
 }

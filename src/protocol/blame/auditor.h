@@ -29,6 +29,8 @@ class Auditor {
   void audit_probe(NodeId peer, const LivePlan& probe, size_t links, const Listener& listener);
   void knock(NodeId peer, const wire::Route& route, const Listener& listener);
 
+  void set_sessions(size_t sessions) { sessions_ = sessions; }
+
  private:
   struct Inquiry {
     NodeId peer{};
@@ -50,6 +52,7 @@ class Auditor {
   Health& health_;
   Meter& meter_;
   Alarm alarm_;
+  size_t sessions_ = 0;
   size_t outstanding_ = 0;  ///< Of the sessions' traces.
 };
 

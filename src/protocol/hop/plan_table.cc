@@ -136,17 +136,19 @@ std::shared_ptr<InstalledPlan> PlanTable::admit(Sponsor& sponsor, const wire::Si
 
 void PlanTable::hold(Sponsor& sponsor, std::shared_ptr<InstalledPlan> plan) {
   Hold& hold = sponsor.holds[plan->facts.id];
-  if (!hold.plan) sponsor.held_bytes[plan->facts.flow.from] += plan->memory_bytes;
+  size_t& banks_bytes = sponsor.held_bytes[plan->facts.flow.from];
+  if (!hold.plan) {
+    banks_bytes += plan->memory_bytes;
+    sponsor.all_held_bytes += plan->memory_bytes;
+  }
   hold = {std::move(plan), context_.now()};
-  for (;;) {
-    size_t bytes = 0;
-    for (const auto& [bank, held] : sponsor.held_bytes) bytes += held;
+  while (sponsor.all_held_bytes > kLinkPlanBytes || banks_bytes > kBankPlanBytes) {
     const auto most = std::ranges::max_element(sponsor.held_bytes, {}, [](auto& entry) { return entry.second; });
-    if (bytes <= kLinkPlanBytes && most->second <= kBankPlanBytes) return;
     const auto idlest = std::ranges::min_element(sponsor.holds, {}, [&](const auto& entry) {
       return entry.second.plan->facts.flow.from == most->first ? entry.second.used : Instant::max();
     });
     most->second -= idlest->second.plan->memory_bytes;
+    sponsor.all_held_bytes -= idlest->second.plan->memory_bytes;
     sponsor.holds.erase(idlest);
   }
 }
@@ -155,6 +157,7 @@ void PlanTable::release_if(Sponsor& sponsor, const std::function<bool(const Hold
   erase_if(sponsor.holds, [&](const auto& entry) {
     if (!goes(entry.second)) return false;
     sponsor.held_bytes[entry.second.plan->facts.flow.from] -= entry.second.plan->memory_bytes;
+    sponsor.all_held_bytes -= entry.second.plan->memory_bytes;
     return true;
   });
 }

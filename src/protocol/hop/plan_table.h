@@ -55,6 +55,7 @@ class PlanTable {
   struct Sponsor {
     boost::unordered_flat_map<wire::PlanId, Hold> holds;
     std::map<NodeId, size_t> held_bytes;  ///< By bank.
+    size_t all_held_bytes = 0;
     SplitBudget signature_checks{4000, 16'000};
     /// Plans that were lately refused. Their symbols do not use up the requests that other banks may need.
     boost::unordered_flat_map<wire::PlanId, Instant> refused;
