@@ -412,8 +412,8 @@ class EndpointCore final : public Endpoint, private Site {
   void on_congestion(const PlanFacts& plan) override {
     if (Receiver* receiver = find(receivers_, plan.flow.from)) receiver->on_congestion(plan);
   }
-  void on_landed(const PlanFacts& plan, const wire::GenerationHeader& generation) override {
-    if (Receiver* receiver = find(receivers_, plan.flow.from)) receiver->on_landed(plan, generation);
+  void on_landed(const PlanFacts& plan, const wire::GenerationHeader& generation, bool is_whole) override {
+    if (Receiver* receiver = find(receivers_, plan.flow.from)) receiver->on_landed(plan, generation, is_whole);
   }
   void on_top_up(const PlanFacts& plan) override {
     if (Receiver* receiver = find(receivers_, plan.flow.from)) receiver->on_top_up(plan);

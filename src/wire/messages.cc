@@ -14,7 +14,8 @@ constexpr uint64_t kMaxOffset = 1ULL << 56;
 /// Beyond the year 2200, and well within what a WallTime holds.
 constexpr uint64_t kMaxClockSeconds = 1ULL << 33;
 
-enum PollTag : uint8_t { kPollClock = 1, kPollSuccession = 2 };
+enum PollTag : uint8_t { kPollClock = 1, kPollSuccession = 2, kPollAloneAfter = 3 };
+enum AckFlag : uint8_t { kCutOff = 1, kAlone = 2 };
 /// 0.3.3 also sends 4.
 enum AckTag : uint8_t {
   kAckStatus = 1,
@@ -99,6 +100,8 @@ void write(Writer& writer, const Poll& poll) {
   for (const Route& route : poll.ack_routes) write_nodes(writer, route);
   write_clock(writer, kPollClock, poll.clock);
   if (poll.succession) write_extension(writer, kPollSuccession, [&](Writer& value) { value.raw(*poll.succession); });
+  if (poll.alone_after)
+    write_extension(writer, kPollAloneAfter, [&](Writer& value) { value.varint(*poll.alone_after / 1ms); });
 }
 void read(Reader& reader, Poll& poll) {
   poll.ack_routes.resize(reader.count(kMaxAckRoutes));
@@ -106,6 +109,7 @@ void read(Reader& reader, Poll& poll) {
   read_extensions(reader, [&](uint64_t tag, Reader& value) {
     if (tag == kPollClock) poll.clock = read_clock(value);
     if (tag == kPollSuccession) poll.succession = value.array<64>();
+    if (tag == kPollAloneAfter) poll.alone_after = std::chrono::milliseconds(value.varint(UINT32_MAX));
   });
 }
 
@@ -140,7 +144,7 @@ void write(Writer& writer, const Ack& ack) {
       .varint(ack.credit)
       .varint(ack.congestion_marks)
       .varint(ack.top_ups)
-      .varint(ack.cut_off);
+      .varint((ack.cut_off ? kCutOff : 0) | (ack.alone ? kAlone : 0));
   writer.varint(ack.beyond.size());
   uint64_t at = ack.received;
   for (const Range& range : ack.beyond) {
@@ -166,7 +170,9 @@ void read(Reader& reader, Ack& ack) {
   ack.credit = reader.varint(kMaxWindowBytes);
   ack.congestion_marks = reader.varint();
   ack.top_ups = reader.varint();
-  ack.cut_off = read_flag(reader);
+  const uint64_t flags = reader.varint(kCutOff | kAlone);
+  ack.cut_off = (flags & kCutOff) != 0;
+  ack.alone = (flags & kAlone) != 0;
   ack.beyond.resize(reader.count(kMaxAckRanges));
   uint64_t at = ack.received;
   for (Range& range : ack.beyond) {

@@ -10,6 +10,8 @@
 namespace relaymesh::wire {
 
 inline constexpr size_t kMaxCauseBytes = 200;
+/// A generation that has come whole speaks for those that are decoded this soon after it.
+inline constexpr Duration kWholeFor = 150ms;
 
 /// A kind that a later release has added. It is ignored.
 struct Unknown {
@@ -90,6 +92,8 @@ struct Poll {
   std::optional<WallTime> clock;  ///< In whole seconds. Only so that a wrong clock can be named.
   /// In a Confirm: the sender's word that it has replaced the welcome's `last_peer`.
   std::optional<crypto::Signature> succession;
+  /// From how soon an acknowledgement may go `alone`. Without it, never.
+  std::optional<Duration> alone_after;
 };
 
 /// Bytes of a session's stream, from `begin` up to but not including `end`.
@@ -136,6 +140,8 @@ struct Ack {
   /// The answer to a poll has this, if only empty, unless its release tells of no landings.
   std::optional<std::vector<Landed>> landed;
   uint64_t needless_resends = 0;  ///< Those that brought nothing new.
+  /// It takes one route only, since a generation has just come whole, by every route of its plan.
+  bool alone = false;
 };
 
 struct Question {

@@ -175,7 +175,10 @@ void Station::accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& f
   // A bad relay can hold its top-ups back for seconds, and every generation until then would be billed for them.
   if (terminus_ != nullptr && arrival.owes_more && !is_top_up) terminus_->on_top_up(facts_);
   if (terminus_ != nullptr && (marks & ~passage.marks & wire::kMarkCongested) != 0) terminus_->on_congestion(facts_);
-  if (terminus_ != nullptr && !expects(passage, true)) terminus_->on_landed(facts_, passage.header);
+  if (terminus_ != nullptr && !expects(passage, true)) {
+    const bool is_flawed = passage.overdue || is_short(passage) || ((passage.marks | marks) & wire::kMarkShort) != 0;
+    terminus_->on_landed(facts_, passage.header, inlets_.size() > 1 && !is_flawed);
+  }
   if (has_left) {
     if (!passage.owes_more) return context_.tally.drop(Drop::kLate);
     passage.late_marks |= marks & wire::kMarkCongested;

@@ -36,8 +36,9 @@ class Terminus {
                           const std::vector<coding::Symbols>& /*symbols*/) {}
   virtual void on_trouble(const PlanFacts& plan, uint64_t generation, bool undecodable) = 0;
   virtual void on_congestion(const PlanFacts& plan) = 0;
-  /// Every input of the generation is in, with its top-ups, or will not come.
-  virtual void on_landed(const PlanFacts& /*plan*/, const wire::GenerationHeader& /*generation*/) {}
+  /// Every input of the generation is in, with its top-ups, or will not come. It is whole if it had several, and none
+  /// was short or late anywhere on its way.
+  virtual void on_landed(const PlanFacts& /*plan*/, const wire::GenerationHeader& /*generation*/, bool /*is_whole*/) {}
   /// One has been promised.
   virtual void on_top_up(const PlanFacts& plan) = 0;
 };

@@ -41,7 +41,7 @@ Receiver::Receiver(Exchange& exchange, Detours& detours, PlanningTurns& turns, c
       sink_(sink),
       turn_(turn_of(context_, peer, &network::Session::to)),
       responder_(context_, peer, incarnation),
-      ack_timer_(context_.runtime, [this] { acknowledge(stream_->ack_routes); }),
+      ack_timer_(context_.runtime, [this] { on_ack_timer(); }),
       wake_timer_(
           context_.runtime,
           [this, &turns] { turns.run_or_wait(wake_timer_, PlanningTurns::Haste::kIdle, [this] { wake_sender(); }); }),
@@ -104,7 +104,7 @@ void Receiver::on_confirm(const wire::Confirm& confirm, const wire::Route& back)
 
 void Receiver::open(const Epoch& epoch, const wire::Poll& first) {
   close();
-  stream_.emplace(context_.runtime, epoch, credit_);
+  stream_.emplace(context_, peer_, epoch, credit_);
   responder_.confirm(stream_->epoch, first.succession);
   wake_timer_.cancel();
   on_uplinks_changed();
@@ -143,11 +143,7 @@ void Receiver::on_poll(const wire::Poll& poll, uint64_t nonce, const wire::Route
   if (nonce > stream_->routes_nonce) {
     stream_->routes_nonce = nonce;
     if (poll.clock) totals_.peer_clock_ahead = clock_lead(*poll.clock, context_.runtime.wall_time());
-    stream_->ack_routes.clear();
-    for (const wire::Route& route : poll.ack_routes) {
-      if (route.front() == peer_ && route.back() == context_.self())
-        stream_->ack_routes.emplace_back(route.rbegin(), route.rend());
-    }
+    stream_->ack_routes.on_poll(poll);
   }
   wire::Ack ack = make_ack(true);
   ack.clock = context_.runtime.wall_time();
@@ -164,6 +160,7 @@ void Receiver::on_decodable(const PlanFacts& plan, const wire::GenerationHeader&
   // Anything else is a probe, or was sealed for an earlier handshake.
   if (!is_current(plan)) return;
   stream_->partials.take(plan.id, generation.number);
+  stream_->ack_routes.on_decodable();
   decode(plan.hash, generation.number, std::move(symbols), {plan.id, generation.number, true}, generation.resent);
 }
 
@@ -201,6 +198,8 @@ void Receiver::on_opened(wire::Trouble trouble, bool resent, const std::optional
   ++totals_.generations;
   const uint64_t end = segment->offset + segment->bytes.size();
   stream_->credit.on_backlog(end + segment->backlog);
+  stream_->ack_is_awaited = stream_->ack_is_awaited || !segment->bytes.empty();
+  if (resent) stream_->ack_routes.on_trouble();
   acknowledge_within(stream_->credit.covers_backlog() ? kAckDelay : 0ms);
   if (!stream_->credit.admit(end, stream_->consumed)) return context_.tally.drop(Drop::kOverBudget);
   const uint64_t known_bytes = stream_->reassembly.distinct_bytes();
@@ -217,6 +216,7 @@ void Receiver::on_trouble(const PlanFacts& plan, uint64_t generation, bool undec
 
 void Receiver::note_trouble(wire::Trouble trouble) {
   totals_.undecodable += trouble.undecodable ? 1 : 0;
+  stream_->ack_routes.on_trouble();
   std::vector<wire::Trouble>& troubles = stream_->troubles;
   // One generation is enough to trace, but each that is lost must be resent.
   if (troubles.size() < (trouble.undecodable ? wire::kMaxTroubles : 1)) troubles.push_back(trouble);
@@ -226,11 +226,13 @@ void Receiver::note_trouble(wire::Trouble trouble) {
 void Receiver::on_congestion(const PlanFacts& plan) {
   if (!is_current(plan)) return;
   ++stream_->congestion_marks;
+  stream_->ack_routes.on_trouble();
   acknowledge_within(kAckDelay);
 }
 
-void Receiver::on_landed(const PlanFacts& plan, const wire::GenerationHeader& generation) {
+void Receiver::on_landed(const PlanFacts& plan, const wire::GenerationHeader& generation, bool is_whole) {
   if (!is_current(plan)) return;
+  if (is_whole) stream_->ack_routes.on_whole();
   stream_->landings.add({plan.id, generation.number}, weight_of(generation.geometry.source_bytes()));
   if (stream_->landings.are_awaited()) acknowledge_within(kAckDelay);
 }
@@ -243,6 +245,7 @@ void Receiver::on_top_up(const PlanFacts& plan) {
 
 void Receiver::consumed(size_t bytes) {
   stream_->consumed += bytes;
+  stream_->ack_is_awaited = true;
   RM_CHECK(stream_->consumed <= stream_->reassembly.received());
   acknowledge_within(stream_->consumed - stream_->consumed_told >= kAckEveryBytes ? 0ms : kAckDelay);
 }
@@ -251,6 +254,7 @@ void Receiver::set_status(Bytes status, bool urgent) {
   RM_CHECK(status.size() <= kMaxStatusBytes);
   stream_->status = std::move(status);
   stream_->status_is_news = true;
+  stream_->ack_is_awaited = stream_->ack_is_awaited || urgent;
   acknowledge_within(urgent ? 0ms : kLazyStatusDelay);
 }
 
@@ -283,15 +287,24 @@ wire::Ack Receiver::make_ack(bool with_status) {
           stream_->needless_resends};
 }
 
-void Receiver::acknowledge(std::span<const wire::Route> routes) {
+void Receiver::on_ack_timer() {
+  const bool is_routine = stream_->ack_is_awaited && !stream_->aborted && !stream_->cut_off;
+  const wire::Route* one = is_routine ? stream_->ack_routes.one() : nullptr;
+  one != nullptr ? acknowledge({one, 1}, true) : acknowledge(stream_->ack_routes.all());
+}
+
+void Receiver::acknowledge(std::span<const wire::Route> routes, bool alone) {
   wire::Ack ack = make_ack(stream_->status_is_news);
   ack.landed = stream_->landings.take_news();
+  ack.alone = alone;
   const wire::Message sealed = seal(ack);
   for (const wire::Route& route : routes) send(route, sealed);
   acknowledged_ = context_.now();
   if (!stream_->troubles.empty()) trouble_told_ = acknowledged_;
   stream_->troubles.clear();
-  stream_->status_is_news = false;
+  // Or a relay could pass only those with no status, which keep the sender from polling.
+  stream_->status_is_news = stream_->status_is_news && alone;
+  stream_->ack_is_awaited = false;
   stream_->consumed_told = stream_->consumed;
 }
 

@@ -4,6 +4,7 @@
 #include "protocol/detours.h"
 #include "protocol/hop/exchange.h"
 #include "protocol/planning_turns.h"
+#include "protocol/receiving/ack_routes.h"
 #include "protocol/receiving/landings.h"
 #include "protocol/receiving/partials.h"
 #include "protocol/receiving/reassembly.h"
@@ -28,7 +29,7 @@ class Receiver final : public ReceiveChannel {
   void on_partial(const PlanFacts& plan, uint64_t generation, const std::vector<coding::Symbols>& symbols);
   void on_trouble(const PlanFacts& plan, uint64_t generation, bool undecodable);
   void on_congestion(const PlanFacts& plan);
-  void on_landed(const PlanFacts& plan, const wire::GenerationHeader& generation);
+  void on_landed(const PlanFacts& plan, const wire::GenerationHeader& generation, bool is_whole);
   void on_top_up(const PlanFacts& plan);
   void on_uplinks_changed() { warning_timer_.set_within(0ms); }
   void on_link_up();
@@ -45,8 +46,8 @@ class Receiver final : public ReceiveChannel {
  private:
   /// All that lasts only as long as one handshake.
   struct Stream {
-    Stream(Runtime& runtime, const Epoch& epoch, CreditPool& pool)
-        : epoch(epoch), credit(pool), partials(runtime, pool) {}
+    Stream(const Context& context, NodeId peer, const Epoch& epoch, CreditPool& pool)
+        : epoch(epoch), credit(pool), partials(context.runtime, pool), ack_routes(context, peer) {}
 
     Epoch epoch;
     Credit credit;
@@ -63,7 +64,8 @@ class Receiver final : public ReceiveChannel {
     std::vector<wire::Trouble> troubles;
     std::optional<Bytes> status;
     bool status_is_news = false;
-    std::vector<wire::Route> ack_routes;
+    bool ack_is_awaited = false;  ///< The next tells what the sender would poll for.
+    AckRoutes ack_routes;
     uint64_t routes_nonce = 0;
     Lifetime lifetime;
   };
@@ -79,7 +81,8 @@ class Receiver final : public ReceiveChannel {
   [[nodiscard]] bool is_current(const PlanFacts& plan);
   [[nodiscard]] wire::Ack make_ack(bool with_status);
   wire::Sealed seal(const wire::Note& note) { return stream_->epoch.seal(note, context_.runtime.random()); }
-  void acknowledge(std::span<const wire::Route> routes);
+  void on_ack_timer();
+  void acknowledge(std::span<const wire::Route> routes, bool alone = false);
   void acknowledge_within(Duration delay);
   void warn_sender();
   std::vector<wire::Route> detours();

@@ -94,6 +94,7 @@ void Caller::hurry() {
 
 void Caller::send_poll(std::span<const wire::Route> routes) {
   wire::Poll poll{routes_.usual(), context_.runtime.wall_time()};
+  poll.alone_after = std::max(routes_.alone_from() - context_.now(), Duration{});
   if (confirmed_) return send(routes, epoch_->seal(poll, context_.runtime.random()));
   poll.succession = own_succession_;
   send(routes, wire::Confirm{offer_->hello(), epoch_->seal(poll, context_.runtime.random())});
@@ -225,7 +226,8 @@ void Caller::on_sealed(const wire::Sealed& sealed, const wire::Route& route) {
 }
 
 void Caller::on_ack(const wire::Ack& ack, uint64_t nonce, const wire::Route& route) {
-  const bool stale_route = !routes_.on_copy(route, nonce);
+  const bool stale_route =
+      !routes_.on_copy(route, nonce, ack.alone) || (ack.alone && context_.now() < routes_.alone_from());
   if (stale_route && context_.now() - last_try_ > routes_.round_trip() + kStaleRoutesFor) poll();
   if (nonce > ack_nonce_) {
     ack_nonce_ = nonce;

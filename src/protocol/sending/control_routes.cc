@@ -107,7 +107,7 @@ std::vector<wire::Route> ControlRoutes::for_try(uint32_t tries) const {
 }
 
 Instant ControlRoutes::heard_by(size_t routes) const {
-  Instant latest = Instant::min();
+  Instant latest = whole_heard_;
   for (const Instant heard : heard_) {
     const size_t since = std::ranges::count_if(heard_, [&](Instant other) { return other >= heard; });
     if (since >= std::min(routes, heard_.size())) latest = std::max(latest, heard);
@@ -115,13 +115,25 @@ Instant ControlRoutes::heard_by(size_t routes) const {
   return latest;
 }
 
-bool ControlRoutes::on_copy(const wire::Route& route, uint64_t nonce) {
+bool ControlRoutes::distrust_one() {
+  const Instant now = services_.exchange.context.now();
+  const bool was_trusted = !distrust_.is_on(now);
+  if (was_trusted) distrusted_ = now;
+  distrust_.renew(now);
+  return was_trusted;
+}
+
+bool ControlRoutes::may_be_alone(Instant sent) const {
+  return sent <= distrusted_ || !distrust_.is_on(services_.exchange.context.now());
+}
+
+bool ControlRoutes::on_copy(const wire::Route& route, uint64_t nonce, bool alone) {
   const size_t place = std::ranges::find(routes_, route) - routes_.begin();
   if (place == routes_.size()) return false;
   const Instant now = services_.exchange.context.now();
   behind_since_[place].reset();
   heard_[place] = now;
-  if (nonce <= newest_nonce_) return true;
+  if (alone || nonce <= newest_nonce_) return true;
   for (size_t other = 0; other < routes_.size(); ++other) {
     if (other == place) continue;
     std::optional<Instant>& behind_since = behind_since_[other];

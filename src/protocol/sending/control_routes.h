@@ -1,11 +1,12 @@
 #pragma once
 
+#include "protocol/back_off.h"
 #include "protocol/sending/services.h"
 
 namespace relaymesh::protocol {
 
 /// The routes that one session's control messages take: z+1 disjoint ones, and one more while any of them
-/// loses acknowledgements.
+/// loses acknowledgements. The receiver may use one alone, until an acknowledgement is late.
 class ControlRoutes {
  public:
   /// The first try that takes every disjoint route of the map.
@@ -27,8 +28,16 @@ class ControlRoutes {
   bool review(const network::Session& session, double usual_cost);
   void on_new_map();
   /// A copy of an acknowledgement came by this route. Returns whether it is one of the usual.
-  bool on_copy(const wire::Route& route, uint64_t nonce);
-  /// This many of them, or all, have each brought a copy since then.
+  bool on_copy(const wire::Route& route, uint64_t nonce, bool alone = false);
+  /// A generation that left then has crossed every route of its plan.
+  void on_whole(Instant sent) { whole_heard_ = std::max(whole_heard_, sent + round_trip_); }
+  /// An acknowledgement is late. Returns whether one route may be the cause, and a poll must ask for all.
+  bool distrust_one();
+  /// From when one alone may be used.
+  [[nodiscard]] Instant alone_from() const { return distrust_.until(); }
+  /// Whether what was sent then may have been acknowledged by one route alone.
+  [[nodiscard]] bool may_be_alone(Instant sent) const;
+  /// This many of them, or all, have each brought a copy since then, or a whole generation has shown as much.
   [[nodiscard]] Instant heard_by(size_t routes) const;
   void on_new_epoch();
 
@@ -51,6 +60,9 @@ class ControlRoutes {
   Instant chosen_;
   Instant widened_until_;
   bool widened_ = false;
+  Instant whole_heard_ = Instant::min();
+  Instant distrusted_;
+  BackOff distrust_{3s, 1min};
 };
 
 }  // namespace relaymesh::protocol

@@ -335,10 +335,24 @@ void Transmitter::on_landings(const wire::Ack& ack) {
   window_.forget([&](wire::PlanId plan) { return !plans_.has(plan); });
 }
 
+void Transmitter::allow_for_one_route(const wire::Ack& ack, Arrival& arrival) {
+  ControlRoutes& routes = session_.routes;
+  if (ack.alone) routes.on_whole(arrival.sent - wire::kWholeFor);
+  const Duration late_by = context_.now() - arrival.expected;
+  const bool answers_poll = ack.clock.has_value();
+  if (late_by <= kLateAfter || !(ack.alone || (answers_poll && routes.may_be_alone(arrival.sent)))) return;
+  if (ack.alone && routes.distrust_one()) caller_.poll();
+  // One relay can cause this much, until a poll has gone round it.
+  const Duration excused = std::min(late_by, 2 * kLateAfter + routes.round_trip());
+  arrival.expected += excused;
+  arrival.first_expected += excused;
+}
+
 void Transmitter::on_ack(const wire::Ack& ack) {
   const Instant now = context_.now();
   const uint64_t unconsumed = stream_.window_bytes();
-  if (const auto arrival = stream_.acknowledge(ack, now, session_.routes.least_latency())) {
+  if (auto arrival = stream_.acknowledge(ack, now, session_.routes.least_latency())) {
+    allow_for_one_route(ack, *arrival);
     const bool is_late = now > arrival->expected + kLateAfter;
     arrived_ = now;
     hedge_.on_arrival(now - arrival->expected);
@@ -486,6 +500,7 @@ void Transmitter::on_probe_timeout() {
   if (session_.stands_by() && first != nullptr && Recovery::first_due(*first) > context_.now())
     return probe_timer_.set(Recovery::first_due(*first));
   ++fruitless_polls_;
+  session_.routes.distrust_one();
   if (session_.stands_by()) {
     // One route has no surplus, so its silence is enough.
     lose_if([](const Flight&) { return true; });

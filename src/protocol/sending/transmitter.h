@@ -63,6 +63,8 @@ class Transmitter final : public SendChannel {
   void send_marker();
 
   void note_transit(Instant sent, Instant expected, Load load);
+  /// Takes off the lateness that the one route of an acknowledgement may have caused.
+  void allow_for_one_route(const wire::Ack& ack, Arrival& arrival);
   void on_landings(const wire::Ack& ack);
   void write_off_failures();
   void on_trouble(const wire::Trouble& trouble);
