@@ -11,6 +11,7 @@ constexpr int64_t kMaxStoreBytes = int64_t{1} << 50;
 constexpr size_t kDefaultLinkThreads = 3;
 /// With the overhead, more could take the bill past 15% over the optimum.
 constexpr double kMostSpillPercent = 5;
+constexpr double kMostLingerMs = 1000;
 constexpr int64_t kMaxNames = 1'000'000'000;
 
 custody::Options read_batch_options(node::SettingsFile& file) {
@@ -42,6 +43,7 @@ protocol::EndpointOptions read_planning_options(node::SettingsFile& file) {
   options.replanning = file.flag("planning.replanning", options.replanning);
   options.refining = file.flag("planning.refining", options.refining);
   options.spill_share = file.number("planning.spill_percent", 100 * options.spill_share, 0, kMostSpillPercent) / 100;
+  options.linger = from_ms(file.number("planning.linger_ms", to_ms(options.linger), 0, kMostLingerMs));
   return options;
 }
 

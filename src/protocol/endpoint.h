@@ -16,6 +16,8 @@ struct EndpointOptions {
   bool refining = true;
   /// The share of the bill that may go on dearer links, for bursts that would wait long for full ones.
   double spill_share = 0.02;
+  /// The longest that a small batch waits for company, with its session's round trip.
+  Duration linger = 600ms;
   /// Not zero for one of a bank's several gateways, which serves no peer until `set_peers`.
   wire::Member member = 0;
 };

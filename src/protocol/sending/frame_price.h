@@ -19,8 +19,12 @@ class FramePrice {
   [[nodiscard]] double worth_bytes() const {
     return std::clamp(kShare * mean_bytes_, planner::kLeastFrameWorthBytes, planner::kFrameWorthBytes);
   }
+  /// Whether there are no large generations, beside which the fixed costs of the small ones would not show.
+  [[nodiscard]] bool is_all_small() const { return generations_ >= kFewestToJudge && mean_bytes_ < kSmallBytes; }
 
  private:
+  static constexpr double kSmallBytes = 48'000;
+  static constexpr double kFewestToJudge = 8;
   static constexpr double kShare = 0.01;
   static constexpr double kMemory = 256;
 

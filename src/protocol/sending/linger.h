@@ -1,38 +1,34 @@
 #pragma once
 
-#include <algorithm>
-
-#include "base/time.h"
+#include "protocol/back_off.h"
 
 namespace relaymesh::protocol {
 
-/// How long a small generation waits for company. Each one costs its frames and an acknowledgement, whatever it holds.
+/// How long a small generation waits for company. Each one costs its frames, two signatures and an acknowledgement,
+/// whatever it holds. It waits only where batches come without regard to receipts, since a bank that sends the next
+/// once the last has a receipt would only be slowed.
 class Linger {
  public:
-  static constexpr Duration kBrief = 20ms;
-  static constexpr Duration kLong = 50ms;
+  /// The longest wait, unless the gateway sends nothing but small generations.
+  static constexpr Duration kUsual = 50ms;
+  /// Or once it has this much, of which its fixed costs are 4%.
+  static constexpr size_t kEnoughBytes = 24'000;
 
-  /// `gap` is since the batch before. `waited` is how long the generation that it joins has, or zero.
-  void on_batch(Duration gap, Duration waited) {
-    gap_ += (std::min<Duration>(gap, 1s) - gap_) / 4;
-    if (waited > kBrief) fruitless_ = 0;
-  }
-  void on_generation() { fruitless_ += wait() > Duration{} ? 1 : 0; }
-
-  /// Nothing unless batches come often. The long wait is only tried now and then while it brings no more of them, as
-  /// when a bank sends the next once the last has a receipt.
-  [[nodiscard]] Duration wait() const {
-    if (gap_ >= kOften) return {};
-    return fruitless_ < kMostFruitless || fruitless_ % kTryEvery == 0 ? kLong : kBrief;
-  }
+  /// `gap` is since the batch before. It `overlaps` if an earlier batch has no receipt yet.
+  void on_batch(Instant now, Duration gap, bool overlaps);
+  /// When the generation may leave whose first batch came at `since`.
+  [[nodiscard]] Instant ripe_at(Instant since, Duration longest) const;
+  /// That generation has left, at that time or later.
+  void on_generation(Instant since, Duration longest);
 
  private:
-  static constexpr Duration kOften = 80ms;
-  static constexpr uint64_t kMostFruitless = 6;
-  static constexpr uint64_t kTryEvery = 16;
-
-  Duration gap_ = 1s;  ///< Smoothed.
-  uint64_t fruitless_ = kTryEvery;
+  Instant last_batch_;
+  Duration gap_{};  ///< Smoothed.
+  int64_t gaps_ = 0;
+  bool has_overlapped_ = false;
+  /// The batches that should have come late in a wait, since one last did.
+  double missed_ = 0;
+  BackOff fruitless_{2s, 30s};
 };
 
 }  // namespace relaymesh::protocol

@@ -79,8 +79,7 @@ void Transmitter::write(Buffer bytes, uint64_t following) {
   const Instant now = context_.now();
   session_.on_write();
   const Duration gap = now - std::exchange(session_.written, now);
-  if (stream_.following_bytes() == 0)
-    linger_.on_batch(gap, stream_.unsent_bytes() > 0 ? now - stream_.unsent_since() : Duration{});
+  if (stream_.following_bytes() == 0) linger_.on_batch(now, gap, has_traffic());
   session_.totals.stream_bytes += bytes.size();
   session_.services.on_traffic();
   session_.services.uplinks.on_traffic();
@@ -212,6 +211,7 @@ std::optional<Hold> Transmitter::send_on(Candidate* spill) {
   // The full plan waits at every relay for when it is needed.
   if (single_route) plans_.signed_form(book.plainest(total));
   const uint32_t fill_in = lost > 0 ? symbols_to_fill_in(*stream_.first_lost(), partials_, candidate.most_bytes) : 0;
+  if (lost == 0) linger_.on_generation(stream_.unsent_since(), longest_linger(even_part(total, most), most));
   bytes = launch(plan, fill_in > 0 ? lost : bytes, fill_in);
   if (spill == nullptr) rate_.on_sent(bytes, recovery_.round_trip(), now);
   spillway_.on_sent(candidate, usual, bytes);
@@ -238,10 +238,16 @@ bool Transmitter::may_recode() const {
          kMostForStripes * dollars(session_.book->choose(kMaxGenerationBytes));
 }
 
+Duration Transmitter::longest_linger(size_t generation_bytes, size_t most_bytes) const {
+  if (generation_bytes >= most_bytes / 2) return {};
+  const Duration allowed = session_.services.options.linger;
+  const bool is_dear = generation_bytes < Linger::kEnoughBytes && session_.services.frame_price.is_all_small();
+  return std::max(std::min(allowed, Linger::kUsual), is_dear ? allowed - session_.routes.round_trip() : 0s);
+}
+
 Instant Transmitter::ripe_at(size_t generation_bytes, size_t most_bytes) const {
-  const bool awaits_disk = stream_.unsent_bytes() < generation_bytes;
-  const bool wants_company = generation_bytes < most_bytes / 2;
-  return stream_.unsent_since() + (awaits_disk ? kMostWaitForDisk : wants_company ? linger_.wait() : 0ms);
+  if (stream_.unsent_bytes() < generation_bytes) return stream_.unsent_since() + kMostWaitForDisk;
+  return linger_.ripe_at(stream_.unsent_since(), longest_linger(generation_bytes, most_bytes));
 }
 
 Window::Opening Transmitter::opening_on(const Candidate& candidate, bool spills) {
@@ -301,7 +307,6 @@ size_t Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t stream_
 
   window_.on_sent(plan->id(), draft->header, now, plan->layout.delay);
   caller_.on_generation();
-  linger_.on_generation();
   session_.services.frame_price.on_generation(bytes);
   fruitless_polls_ = 0;
   if (recoded) session_.topped_up.on_recoded_generation();

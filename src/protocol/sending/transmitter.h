@@ -52,6 +52,7 @@ class Transmitter final : public SendChannel {
   Hold wait_until(Instant when, Hold hold);
   [[nodiscard]] size_t most_generation_bytes() const;
   [[nodiscard]] bool may_recode() const;
+  [[nodiscard]] Duration longest_linger(size_t generation_bytes, size_t most_bytes) const;
   [[nodiscard]] Instant ripe_at(size_t generation_bytes, size_t most_bytes) const;
   /// These three are for bytes that are sent for the first time.
   Window::Opening opening_on(const Candidate& candidate, bool spills);
