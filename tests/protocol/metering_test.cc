@@ -34,7 +34,7 @@ struct Metering : ::testing::Test {
     for (const auto& [link, bytes] : carried) {
       if (bytes > 1e6 && std::abs(bytes / counted[link] - 1) > std::abs(worst - 1)) worst = bytes / counted[link];
     }
-    EXPECT_NE(worst, 1) << "no link was busy";
+    EXPECT_TRUE(std::ranges::any_of(carried, [](auto& link) { return link.second > 1e6; })) << "no link was busy";
     return worst;
   }
 

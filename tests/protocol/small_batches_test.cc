@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 #include "protocol/small_mesh.h"
 
 namespace relaymesh::testing {
@@ -43,6 +45,39 @@ TEST_F(SmallBatches, ThatEachFollowTheLastDoNotWaitLongForCompanyThatCannotCome)
     mesh.mesh.time.run_for(2ms);
   }
   EXPECT_LT(waited / kBatches, 24ms);
+}
+
+TEST_F(SmallBatches, ThatComeFifteenTimesASecondShareGenerationsAndArriveWithinTheLinger) {
+  Random random = Random::from_seed(7);
+  for (int batch = 0; batch < 600; ++batch) {
+    mesh.offer(3'000);
+    mesh.mesh.time.run_for(from_seconds(-std::log(1 - random.fraction()) / 15));
+  }
+  EXPECT_TRUE(mesh.drain());
+  EXPECT_LT(mesh.report().generations, 600U / 5);
+  EXPECT_LT(mesh.longest_stall, protocol::EndpointOptions().linger);
+}
+
+TEST_F(SmallBatches, ThatEachWaitForTheLastOnesReceiptNeverLinger) {
+  for (int batch = 0; batch < 100; ++batch) {
+    const uint64_t generations = mesh.report().generations;
+    mesh.offer(3'000);
+    mesh.mesh.time.run_for(1ms);
+    ASSERT_TRUE(batch == 0 || mesh.report().generations > generations) << batch;
+    ASSERT_TRUE(mesh.drain());
+    ASSERT_TRUE(mesh.mesh.time.run_until([&] { return mesh.report().in_flight_bytes == 0; }, 1s));
+  }
+}
+
+TEST(SmallBatchesWithNoLinger, LeaveOneByOne) {
+  StreamMesh mesh(small_network(), small_session(1), {.linger = 0s});
+  mesh.offer(3'000);
+  ASSERT_TRUE(mesh.drain());
+  for (int batch = 0; batch < 100; ++batch) {
+    mesh.offer(3'000);
+    mesh.mesh.time.run_for(10ms);
+  }
+  EXPECT_EQ(mesh.report().generations, 101U);
 }
 
 }  // namespace

@@ -3,7 +3,7 @@
 namespace relaymesh::protocol {
 namespace {
 
-/// Enough for the clients that one receipt has released to send together again.
+/// A silence this short may only be a wait for the disk.
 constexpr Duration kBrief = 20ms;
 /// Batches that come closer than this were submitted as one.
 constexpr Duration kTogether = 1ms;
@@ -24,18 +24,17 @@ void Linger::on_batch(Instant now, Duration gap, bool overlaps) {
 }
 
 Instant Linger::ripe_at(Instant since, Duration longest) const {
-  if (fruitless_.is_on(since)) longest = std::min(longest, kBrief);
-  if (!has_overlapped_ || gap_ > 2 * longest) return since;
+  if (!has_overlapped_ || fruitless_.is_on(since) || gap_ > 2 * longest) return since;
   return std::min(since + longest, last_batch_ + std::max(kSilentGaps * gap_, kBrief));
 }
 
 void Linger::on_generation(Instant since, Duration longest) {
   const Duration half = (ripe_at(since, longest) - since) / 2;
   if (half <= kBrief / 2) return;
-  missed_ =
-      last_batch_ > since + half ? 0 : missed_ + to_seconds(half) / to_seconds(std::max(gap_, kBrief / kSilentGaps));
+  if (last_batch_ > since + half) return void(missed_ = 0);
+  const Duration silence = last_batch_ < since + kTogether ? 2 * half : half;
+  missed_ += to_seconds(silence) / to_seconds(gap_);
   if (missed_ < kMostMissed) return;
-  missed_ = 0;
   has_overlapped_ = false;
   fruitless_.start(since);
 }

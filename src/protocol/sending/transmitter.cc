@@ -344,9 +344,11 @@ void Transmitter::allow_for_one_route(const wire::Ack& ack, Arrival& arrival) {
   ControlRoutes& routes = session_.routes;
   if (ack.alone) routes.on_whole(arrival.sent - wire::kWholeFor);
   const Duration late_by = context_.now() - arrival.expected;
+  if (late_by <= kLateAfter) return;
   const bool answers_poll = ack.clock.has_value();
-  if (late_by <= kLateAfter || !(ack.alone || (answers_poll && routes.may_be_alone(arrival.sent)))) return;
-  if (ack.alone && routes.distrust_one()) caller_.poll();
+  const bool is_excused = ack.alone || (answers_poll && routes.may_be_alone(arrival.sent));
+  if (routes.distrust_one() && ack.alone) caller_.poll();
+  if (!is_excused) return;
   // One relay can cause this much, until a poll has gone round it.
   const Duration excused = std::min(late_by, 2 * kLateAfter + routes.round_trip());
   arrival.expected += excused;
