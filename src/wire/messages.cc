@@ -23,7 +23,8 @@ enum AckTag : uint8_t {
   kAckAbort = 3,
   kAckPartials = 5,
   kAckLanded = 6,
-  kAckNeedless = 7
+  kAckNeedless = 7,
+  kAckSoundInputs = 8
 };
 
 Writer& write(Writer& writer, Incarnation incarnation) { return writer.fixed(static_cast<uint64_t>(incarnation)); }
@@ -163,6 +164,10 @@ void write(Writer& writer, const Ack& ack) {
   if (ack.landed) write_extension(writer, kAckLanded, [&](Writer& value) { write(value, *ack.landed); });
   if (ack.needless_resends > 0)
     write_extension(writer, kAckNeedless, [&](Writer& value) { value.varint(ack.needless_resends); });
+  if (ack.troubles.empty()) return;
+  write_extension(writer, kAckSoundInputs, [&](Writer& value) {
+    for (const Trouble& trouble : ack.troubles) value.varint(trouble.sound_inputs);
+  });
 }
 void read(Reader& reader, Ack& ack) {
   ack.consumed = reader.varint(kMaxOffset);
@@ -188,6 +193,8 @@ void read(Reader& reader, Ack& ack) {
     if (tag == kAckPartials) read(value, ack.partials);
     if (tag == kAckLanded) read(value, ack.landed.emplace());
     if (tag == kAckNeedless) ack.needless_resends = value.varint();
+    if (tag != kAckSoundInputs) return;
+    for (Trouble& trouble : ack.troubles) trouble.sound_inputs = value.varint();
   });
 }
 

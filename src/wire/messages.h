@@ -107,6 +107,8 @@ struct Trouble {
   PlanId plan{};
   uint64_t generation = 0;
   bool undecodable = false;
+  /// A bit for each of the plan's last edges, in order, that brought all it should, in time and unmarked.
+  uint64_t sound_inputs = 0;
 };
 
 /// A generation of which the receiver holds all but so many symbols.

@@ -1,5 +1,7 @@
 #include "protocol/blame/auditor.h"
 
+#include <utility>
+
 namespace relaymesh::protocol {
 namespace {
 
@@ -19,6 +21,21 @@ wire::Route route_of(const wire::Plan& plan, std::span<const uint16_t> path) {
   return route;
 }
 
+/// The edges that lead to a sound input of the last vertex. A mixer marks all that it sends if it lacked anything.
+std::vector<bool> sound_edges(const wire::Plan& plan, uint64_t sound_inputs) {
+  std::vector<bool> sound(plan.edges.size());
+  std::vector<bool> leads_there(plan.vertices.size());
+  for (size_t vertex = plan.vertices.size(); vertex-- > 0;) {
+    const bool is_last = vertex + 1 == plan.vertices.size();
+    for (size_t number = 0; number < plan.edges.size(); ++number) {
+      if (plan.edges[number].to != vertex) continue;
+      sound[number] = is_last ? std::exchange(sound_inputs, sound_inputs / 2) % 2 == 1 : leads_there[vertex];
+      if (sound[number]) leads_there[plan.edges[number].from] = true;
+    }
+  }
+  return sound;
+}
+
 }  // namespace
 
 Duration time_across(const Exchange& exchange, LinkEnds link) {
@@ -32,8 +49,9 @@ Duration time_across(const Exchange& exchange, LinkEnds link) {
 Auditor::Auditor(Exchange& exchange, Health& health, Meter& meter, Alarm alarm)
     : exchange_(exchange), health_(health), meter_(meter), alarm_(std::move(alarm)) {}
 
-std::vector<std::vector<uint16_t>> Auditor::covering_paths(const wire::Plan& plan) const {
-  std::vector<bool> covered(plan.edges.size());
+std::vector<std::vector<uint16_t>> Auditor::covering_paths(const wire::Plan& plan, uint64_t sound_inputs) const {
+  std::vector<bool> covered = sound_edges(plan, sound_inputs);
+  if (std::ranges::count(covered, false) == 0) covered.flip();
   // The next edge at a vertex: one that works before one that fails, then one that no path has yet.
   const auto next = [&](uint8_t vertex, uint8_t wire::Edge::*end) {
     std::optional<std::tuple<bool, bool, uint16_t>> best;
@@ -54,6 +72,7 @@ std::vector<std::vector<uint16_t>> Auditor::covering_paths(const wire::Plan& pla
       path.insert(path.begin(), next(plan.edges[path.front()].from, &wire::Edge::to));
     while (plan.edges[path.back()].to + 1U != plan.vertices.size())
       path.push_back(next(plan.edges[path.back()].to, &wire::Edge::from));
+    while (covered[path.back()]) path.pop_back();
     for (uint16_t edge : path) covered[edge] = true;
     paths.push_back(std::move(path));
   }
@@ -68,10 +87,11 @@ Auditor::Listener Auditor::counted(Listener listener) {
   };
 }
 
-bool Auditor::audit(NodeId peer, const LivePlan& plan, uint64_t generation, const Listener& listener) {
+bool Auditor::audit(NodeId peer, const LivePlan& plan, uint64_t generation, const Listener& listener,
+                    uint64_t sound_inputs) {
   const auto sent = plan.sent_at(generation, exchange_.context.now());
   if (!sent || outstanding_ >= (health_.is_swamped() ? 1 : kMostOutstanding)) return false;
-  for (std::vector<uint16_t>& path : covering_paths(plan.layout.plan))
+  for (std::vector<uint16_t>& path : covering_paths(plan.layout.plan, sound_inputs))
     trace_path({.peer = peer, .listener = counted(listener), .sent = *sent}, plan, generation, std::move(path));
   return true;
 }

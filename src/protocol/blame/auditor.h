@@ -21,7 +21,9 @@ class Auditor {
   /// These two are for sessions, and do nothing while too many of their traces are out. The first asks every node of
   /// the plan what became of one generation. The second asks only how far routes answer, and in a congested mesh only
   /// if that is urgent. Each returns whether it did.
-  bool audit(NodeId peer, const LivePlan& plan, uint64_t generation, const Listener& listener);
+  /// It leaves out what leads to `sound_inputs`, which are as in `wire::Trouble`.
+  bool audit(NodeId peer, const LivePlan& plan, uint64_t generation, const Listener& listener,
+             uint64_t sound_inputs = 0);
   bool trace_routes(NodeId peer, std::span<const wire::Route> routes, bool is_urgent = false,
                     const Listener& listener = {});
 
@@ -42,7 +44,8 @@ class Auditor {
     Duration timeout{};
   };
 
-  [[nodiscard]] std::vector<std::vector<uint16_t>> covering_paths(const wire::Plan& plan) const;
+  [[nodiscard]] std::vector<std::vector<uint16_t>> covering_paths(const wire::Plan& plan,
+                                                                  uint64_t sound_inputs = 0) const;
   Listener counted(Listener listener);
   void trace_path(Inquiry inquiry, const LivePlan& plan, uint64_t generation, std::vector<uint16_t> path);
   void launch(Inquiry inquiry, wire::TraceQuery query);

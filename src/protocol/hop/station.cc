@@ -1,5 +1,6 @@
 #include "protocol/hop/station.h"
 
+#include <bitset>
 #include <utility>
 
 #include "coding/decoder.h"
@@ -434,6 +435,17 @@ void Station::tidy() {
     if (oldest.deadline || is_owed(oldest) || due > now) return tidy_after(std::max(due, now));
     forget_oldest();
   }
+}
+
+uint64_t Station::sound_inputs(uint64_t generation) const {
+  const auto passage = passages_.find(generation);
+  std::bitset<64> sound;
+  for (size_t i = 0; passage != passages_.end() && i < std::min(inlets_.size(), sound.size()); ++i) {
+    const Arrival& arrival = passage->second.arrivals[i];
+    sound[i] = arrival.state == wire::Input::kArrived && (arrival.marks & wire::kMarkShort) == 0 &&
+               arrival.symbols >= std::min(inlets_[i].quota, facts_.source_symbols);
+  }
+  return sound.to_ullong();
 }
 
 void Station::report_input(uint16_t edge, uint64_t generation, wire::HopReport& report) const {

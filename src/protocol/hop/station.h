@@ -74,6 +74,9 @@ class Station {
   void report_input(uint16_t edge, uint64_t generation, wire::HopReport& report) const;
   void report_output(uint16_t edge, uint64_t generation, wire::HopReport& report) const;
 
+  /// As in `wire::Trouble`.
+  [[nodiscard]] uint64_t sound_inputs(uint64_t generation) const;
+
   /// Above every generation that has been here.
   [[nodiscard]] uint64_t ceiling() const { return passages_.empty() ? floor_ : passages_.rbegin()->first + 1; }
 

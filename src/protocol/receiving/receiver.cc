@@ -211,7 +211,9 @@ void Receiver::on_opened(wire::Trouble trouble, bool resent, const std::optional
 }
 
 void Receiver::on_trouble(const PlanFacts& plan, uint64_t generation, bool undecodable) {
-  if (is_current(plan)) note_trouble({plan.id, generation, undecodable});
+  if (!is_current(plan)) return;
+  const Station& station = exchange_.plans.find(plan.id)->stations.back();
+  note_trouble({plan.id, generation, undecodable, station.sound_inputs(generation)});
 }
 
 void Receiver::note_trouble(wire::Trouble trouble) {

@@ -31,7 +31,7 @@ class SignedPlans {
     kNarrow,    ///< It grows at the reserved rate, so only another plan can keep it from overflowing.
   };
   /// Does nothing if the last audit was too recent, or a known failure explains the trouble.
-  void audit(wire::PlanId id, uint64_t generation, Queue queue = Queue::kPassing);
+  void audit(wire::PlanId id, uint64_t generation, Queue queue = Queue::kPassing, uint64_t sound_inputs = 0);
 
  private:
   Outbound& session_;
@@ -40,6 +40,8 @@ class SignedPlans {
   BackOff audit_gap_{150ms, 800ms};
   /// A narrow link must be found while its queue has room, whatever else is being audited.
   BackOff narrow_gap_{300ms, 300ms};
+  /// The last left links out and has found nothing. One bad relay can wipe the mark that shows another.
+  bool wants_full_audit_ = false;
   Lifetime lifetime_;
 };
 

@@ -422,7 +422,8 @@ void Transmitter::hedge() {
 
 void Transmitter::on_trouble(const wire::Trouble& trouble) {
   // While the mesh queues, most generations are late on some route, and tracing them would add to the queues.
-  if (trouble.undecodable || !session_.services.health.is_swamped()) plans_.audit(trouble.plan, trouble.generation);
+  if (trouble.undecodable || !session_.services.health.is_swamped())
+    plans_.audit(trouble.plan, trouble.generation, SignedPlans::Queue::kPassing, trouble.sound_inputs);
   session_.full_surplus.renew(context_.now());
   // A new nonce outlives a sealing that failed, and sets the mixers' clocks afresh.
   plans_.renew(trouble.plan, trouble.undecodable ? kRenewAfterLoss : kRenewAfterTrouble);
