@@ -14,8 +14,9 @@ constexpr Duration kLeastHoldDown = 50ms;
 constexpr Duration kLongestHoldDown = 1s;
 /// Links that fail together go in one piece of news.
 constexpr Duration kGatherFor = 2ms;
-/// Less than a relay that drains stays quiet for before it exits.
-constexpr Duration kGatherTopUpsFor = 300ms;
+/// Only the ledger waits for these. The second is less than a relay that drains stays quiet for before it exits.
+constexpr Duration kGatherTopUpsFor = 1s;
+constexpr Duration kGatherTopUpsWhileDraining = 300ms;
 /// Round trips drift, so they only ride on news and answers that are sent anyway.
 constexpr Duration kRemeasureAfter = 5s;
 /// But the end of a slow spell is news, since gateways wait longer for every trace across a slow link.
@@ -64,6 +65,7 @@ void Reporter::on_link(NodeId neighbour, bool works) {
 
 void Reporter::drain() {
   draining_ = has_news_ = true;
+  top_ups_timer_.set_within(kGatherTopUpsWhileDraining);
   signed_at_.reset();
   review();
 }
@@ -141,7 +143,8 @@ void Reporter::on_top_up(const Flow& flow, NodeId neighbour, size_t bytes) {
   wire::TopUps& sent = untold.try_emplace({flow.to, neighbour}, wire::TopUps{flow.to, neighbour}).first->second;
   ++sent.frames;
   sent.bytes += bytes;
-  untold.size() < wire::kMaxNewsLinks ? top_ups_timer_.set_within(kGatherTopUpsFor) : tell_top_ups();
+  if (untold.size() >= wire::kMaxNewsLinks) return tell_top_ups();
+  top_ups_timer_.set_within(draining_ ? kGatherTopUpsWhileDraining : kGatherTopUpsFor);
 }
 
 void Reporter::tell_top_ups() {
