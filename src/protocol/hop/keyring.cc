@@ -5,7 +5,9 @@
 namespace relaymesh::protocol {
 
 Keyring::Keyring(network::MapPtr map, network::Credentials credentials)
-    : map_(std::move(map)), credentials_(std::move(credentials)) {}
+    : map_(std::move(map)), credentials_(std::move(credentials)) {
+  for (const network::Node& node : network().nodes()) sites_.push_back(node.kind != network::NodeKind::kRelay);
+}
 
 const std::vector<crypto::Key>& Keyring::secrets(NodeId other) {
   static const std::vector<crypto::Key> none;
@@ -29,13 +31,20 @@ const std::vector<crypto::Key>& Keyring::secrets(NodeId other) {
   return shared.secrets;
 }
 
+const Keyring::Current* Keyring::current(NodeId other) {
+  if (const auto found = current_.find(other); found != current_.end()) return &found->second;
+  if (secrets(other).empty()) return nullptr;
+  return &(current_[other] = {secrets(other).front(), current_key(other)});
+}
+
 size_t Keyring::current_key(NodeId other) const {
   const auto found = shared_.find(other);
   return found == shared_.end() || found->second.places.empty() ? 0 : found->second.places.front();
 }
 
 void Keyring::set_current_key(NodeId other, size_t place) {
-  if (place == current_key(other) || secrets(other).empty()) return;
+  if (const Current* known = current(other); known == nullptr || known->place == place) return;
+  current_.erase(other);
   // The secrets of this node's own current key come before all others, and only they change places.
   Shared& shared = shared_.at(other);
   const size_t first = std::ranges::find(shared.places, place) - shared.places.begin();
@@ -52,13 +61,15 @@ void Keyring::learn_from(const Keyring& earlier) {
 }
 
 crypto::ShortMac Keyring::mac(NodeId other, ByteView message) {
-  const auto& shared = secrets(other);
-  return shared.empty() ? crypto::ShortMac{} : crypto::short_mac(shared.front(), message);
+  const Current* known = current(other);
+  return known == nullptr ? crypto::ShortMac{} : crypto::short_mac(known->secret, message);
 }
 
 std::optional<size_t> Keyring::mac_key(NodeId other, ByteView message, const crypto::ShortMac& mac) {
+  const Current* known = current(other);
+  if (known != nullptr && crypto::equal_secrets(crypto::short_mac(known->secret, message), mac)) return known->place;
   const std::vector<crypto::Key>& all = secrets(other);
-  for (size_t number = 0; number < all.size(); ++number) {
+  for (size_t number = 1; number < all.size(); ++number) {
     if (crypto::equal_secrets(crypto::short_mac(all[number], message), mac)) return shared_.at(other).places[number];
   }
   return std::nullopt;

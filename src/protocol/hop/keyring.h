@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <unordered_map>
 
 #include "network/map.h"
@@ -16,7 +17,7 @@ class Keyring {
   [[nodiscard]] const network::MapPtr& map() const { return map_; }
   [[nodiscard]] const network::Network& network() const { return map_->network; }
   [[nodiscard]] const crypto::Identity& identity() const { return credentials_.current(*map_); }
-  [[nodiscard]] bool is_site(NodeId node) const { return network().has(node) && !network().is_relay(node); }
+  [[nodiscard]] bool is_site(NodeId node) const { return index(node) < sites_.size() && sites_[index(node)]; }
 
   /// The secret of the two current keys, then any others that a rotation leaves in use. None for a node that
   /// is unknown or revoked.
@@ -43,10 +44,20 @@ class Keyring {
     std::vector<crypto::Key> secrets;
     std::vector<size_t> places;  ///< Of the other's key in each.
   };
+  struct Current {
+    crypto::Key secret;
+    size_t place = 0;
+  };
+
+  /// The first of `secrets`, or null.
+  const Current* current(NodeId other);
 
   network::MapPtr map_;
   network::Credentials credentials_;
   std::unordered_map<NodeId, Shared> shared_;
+  /// These two repeat what is above in fewer lines of cache, since a relay that wakes for one envelope has none.
+  std::vector<bool> sites_;
+  boost::unordered_flat_map<NodeId, Current> current_;
 };
 
 /// The key to one vertex's tags, from the secret that its node shares with the plan's sender.

@@ -26,7 +26,12 @@ size_t footprint(const wire::Frame& frame) { return std::max(frame.size(), kLeas
 }  // namespace
 
 LinkQueue::LinkQueue(Runtime& runtime, wire::Links& links, Tally& tally, Connection connection)
-    : runtime_(runtime), links_(links), tally_(tally), connection_(connection) {}
+    : runtime_(runtime),
+      links_(links),
+      tally_(tally),
+      connection_(connection),
+      counters_(tally.link(connection.neighbour)),
+      at_once_(std::make_shared<Delivery>(Delivery{wire::Output::kWritten, connection.number})) {}
 
 LinkQueue::~LinkQueue() {
   while (!flows_.empty()) {
@@ -49,7 +54,7 @@ bool LinkQueue::writable() {
 }
 
 void LinkQueue::write(wire::Frame frame) {
-  tally_.link(connection_.neighbour).sent_bytes += frame.size();
+  counters_.sent_bytes += frame.size();
   frame.member = connection_.member;
   links_.send(connection_.neighbour, std::move(frame));
 }
@@ -67,13 +72,13 @@ void LinkQueue::send_control(wire::Frame frame, Ends owner) {
   control.frames.push_back(std::move(frame));
 }
 
-void LinkQueue::send_symbols(const Flow& flow, wire::Frame frame, std::shared_ptr<Delivery> delivery) {
-  delivery->connection = connection_.number;
+std::shared_ptr<const Delivery> LinkQueue::send_symbols(const Flow& flow, wire::Frame frame) {
   if (is_empty() && writable()) {
-    delivery->state = wire::Output::kWritten;
     served_ = runtime_.now();
-    return write(std::move(frame));
+    write(std::move(frame));
+    return at_once_;
   }
+  auto delivery = std::make_shared<Delivery>(Delivery{.connection = connection_.number});
 
   // Start-time fair queueing.
   if (finishes_.size() > flows_.size() + kMostIdleFlows)
@@ -85,11 +90,12 @@ void LinkQueue::send_symbols(const Flow& flow, wire::Frame frame, std::shared_pt
   const double least_mbps = kLeastShareOfLink * std::max(flow.link_mbps, 1.0) / static_cast<double>(bank_flows);
   const size_t bytes = footprint(frame);
   const double cost = static_cast<double>(bytes) / std::max(flow.declared_mbps, least_mbps);
-  own.frames.push_back({std::move(frame), runtime_.now(), cost, std::move(delivery)});
+  own.frames.push_back({std::move(frame), runtime_.now(), cost, delivery});
   room_.add(flow, bytes);
   bytes_ += bytes;
-  tally_.link(connection_.neighbour).queued_bytes += bytes;
+  counters_.queued_bytes += bytes;
   while (room_.is_exceeded_by(flow.from)) shed(flow.from);
+  return delivery;
 }
 
 LinkQueue::Waiting LinkQueue::take(Flows::iterator flow) {
@@ -98,7 +104,7 @@ LinkQueue::Waiting LinkQueue::take(Flows::iterator flow) {
   const size_t bytes = footprint(next.frame);
   room_.remove(flow->first, bytes);
   bytes_ -= bytes;
-  tally_.link(connection_.neighbour).queued_bytes -= bytes;
+  counters_.queued_bytes -= bytes;
   if (flow->second.frames.empty()) flows_.erase(flow);
   if (flows_.empty()) finishes_.clear();
   return next;

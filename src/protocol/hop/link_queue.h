@@ -34,7 +34,7 @@ class LinkQueue {
   ~LinkQueue();
 
   void send_control(wire::Frame frame, Ends owner);
-  void send_symbols(const Flow& flow, wire::Frame frame, std::shared_ptr<Delivery> delivery);
+  std::shared_ptr<const Delivery> send_symbols(const Flow& flow, wire::Frame frame);
   /// Writes all that the connection will take.
   void flush();
 
@@ -77,6 +77,8 @@ class LinkQueue {
   wire::Links& links_;
   Tally& tally_;
   Connection connection_;
+  LinkCounters& counters_;
+  std::shared_ptr<const Delivery> at_once_;  ///< For every frame that does not wait.
   ControlQueue control_;
   Buckets<NodeId, SplitBudget> rations_;  ///< Of `control_`, by origin.
   /// Control frames beyond their ration. They get a small share of a busy link.

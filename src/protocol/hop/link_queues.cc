@@ -58,15 +58,9 @@ void LinkQueues::send_to_each_member(NodeId neighbour, const wire::Frame& frame)
 }
 
 std::shared_ptr<const Delivery> LinkQueues::send_symbols(NodeId neighbour, const Flow& flow, wire::Frame frame) {
-  auto delivery = std::make_shared<Delivery>();
-  LinkQueue* queue = queue_for(neighbour, flow.from);
-  if (queue == nullptr) {
-    tally_.drop(Drop::kLinkDown);
-    delivery->state = wire::Output::kDown;
-    return delivery;
-  }
-  queue->send_symbols(flow, std::move(frame), delivery);
-  return delivery;
+  if (LinkQueue* queue = queue_for(neighbour, flow.from)) return queue->send_symbols(flow, std::move(frame));
+  tally_.drop(Drop::kLinkDown);
+  return std::make_shared<Delivery>(Delivery{wire::Output::kDown});
 }
 
 void LinkQueues::connect(NodeId neighbour, Link& link, wire::Member member) {

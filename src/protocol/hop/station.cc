@@ -75,6 +75,7 @@ Station::Station(Context& context, const PlanFacts& facts, const wire::Plan& pla
     outputs_.push_back({edge.symbols, tag_places(reach, vertex, edge.to)});
   }
   if (inlets_.empty()) return;
+  forwards_ = inlets_.size() == 1 && outlets_.size() == 1 && inlets_[0].quota == outputs_[0].count;
   for (const crypto::Key& secret : context.keyring.secrets(facts.flow.from)) {
     keys_.emplace_back(tag_key(secret, facts.hash, vertex));
   }
@@ -110,7 +111,8 @@ void Station::on_symbols(const wire::SymbolsFrame& frame, size_t bytes) {
   // Only here, so that a generation cannot come to wait for a link after it was given no deadline.
   for (Inlet& other : inlets_)
     other.written_off = other.written_off && context_.now() < other.deaf_until + kWrittenOffFor;
-  if (context_.holdings.obtain(inlet->neighbour).is_exceeded_by(facts_.flow.from)) return reject(Drop::kOverBudget);
+  if (!forwards_ && context_.holdings.obtain(inlet->neighbour).is_exceeded_by(facts_.flow.from))
+    return reject(Drop::kOverBudget);
   // The oldest would have to make way, and this is older still.
   if (known == passages_.end() && is_full() && frame.generation.number < passages_.begin()->first)
     return reject(Drop::kOverBudget);
@@ -190,9 +192,19 @@ void Station::accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& f
     return top_up(passage);
   }
   passage.marks |= marks & ~wire::kMarkMore;
+  if (forwards_ && !arrival.owes_more) return pass_through(passage, frame.symbols);
   if (!passage.done) hold(inlet, passage, frame.symbols, bytes);
   set_deadline(inlets_[inlet], passage);
   advance(passage);
+}
+
+void Station::pass_through(Passage& passage, const coding::Symbols& symbols) {
+  if (is_short(passage)) passage.marks |= wire::kMarkShort;
+  passage.done = true;
+  context_.tally.totals().forwarded_bytes += symbols.payload.size();
+  coding::Symbols output = coding::strip_own_tag(symbols);
+  send(passage, {&output, 1});
+  passage.departures[0].symbols = passage.arrivals[0].symbols;
 }
 
 void Station::hold(size_t inlet, Passage& passage, const coding::Symbols& symbols, size_t bytes) {
@@ -292,8 +304,7 @@ void Station::mix(Passage& passage) {
   const uint32_t most = is_top_up ? std::max(std::exchange(passage.news, 0), 1U) : UINT32_MAX;
   std::vector<coding::Output> fewer = is_top_up ? outputs_ : std::vector<coding::Output>();
   for (coding::Output& output : fewer) output.count = std::min(output.count, most);
-  const bool forwards =
-      inlets_.size() == 1 && outlets_.size() == 1 && inlets_[0].quota == outputs_[0].count && inputs[0].count <= most;
+  const bool forwards = forwards_ && inputs[0].count <= most;
   std::vector<coding::Symbols> outputs =
       forwards ? std::move(inputs) : coding::recode(inputs, is_top_up ? fewer : outputs_, context_.runtime.random());
   NodeCounters& totals = context_.tally.totals();
@@ -301,7 +312,7 @@ void Station::mix(Passage& passage) {
     (forwards ? totals.forwarded_bytes : totals.recoded_bytes) += output.payload.size();
   }
   const uint8_t independent = passage.arrivals[0].symbols;
-  send(passage, std::move(outputs));
+  send(passage, outputs);
   if (forwards) passage.departures[0].symbols = independent;
 }
 
@@ -339,7 +350,7 @@ void Station::conclude(Passage& passage) {
 void Station::emit(const wire::GenerationHeader& header, std::vector<coding::Symbols> outputs) {
   Passage& passage = open(header);
   passage.done = true;
-  send(passage, std::move(outputs));
+  send(passage, outputs);
 }
 
 void Station::on_plan(NodeId neighbour) {
@@ -359,7 +370,7 @@ void Station::announce() {
   }
 }
 
-void Station::send(Passage& passage, std::vector<coding::Symbols> outputs) {
+void Station::send(Passage& passage, std::span<coding::Symbols> outputs) {
   announce();
   const bool is_top_up = !passage.departures.empty();
   const uint8_t marks = passage.late_marks | (passage.owes_more ? passage.marks : passage.marks & ~wire::kMarkMore);

@@ -156,7 +156,9 @@ class Station {
   void stop_waiting(Passage& passage);
   void mix(Passage& passage);
   void conclude(Passage& passage);
-  void send(Passage& passage, std::vector<coding::Symbols> outputs);
+  /// Most frames are a relay's only input for its only output, and need not be held.
+  void pass_through(Passage& passage, const coding::Symbols& symbols);
+  void send(Passage& passage, std::span<coding::Symbols> outputs);
   std::vector<coding::Symbols> release(Passage& passage);
   void forget_oldest();
   void on_deadline();
@@ -170,6 +172,7 @@ class Station {
   Few<Outlet> outlets_;
   std::vector<coding::Output> outputs_;  ///< One for each outlet.
   uint32_t tags_per_symbol_;
+  bool forwards_ = false;  ///< It has one input, and one output of that size.
   /// More than one only until a tag shows which key of a rotation the sender used.
   Few<coding::TagKey> keys_;
   std::map<uint64_t, Passage> passages_;
