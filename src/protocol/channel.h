@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "base/buffer.h"
+#include "base/runtime.h"
 
 // What a session's transport offers to the custody of batches. A channel lasts from one confirmed handshake to
 // the next, between one incarnation of each gateway. All that crosses it is sealed, and is delivered exactly.
@@ -25,6 +26,9 @@ class SendChannel {
   /// Appends to the ordered, reliable stream. `following` is how many more bytes are on their way from the
   /// disk, so that generations are cut evenly. Nothing is sent while the session is infeasible.
   virtual void write(Buffer bytes, uint64_t following) = 0;
+  /// Calls `task` once, just before the next new bytes leave, so that what it writes goes with them. It replaces any
+  /// earlier task. False if this channel cannot.
+  virtual bool before_leaving(const Task& /*task*/) { return false; }
   /// Asks until the receiver answers, even while the session is infeasible. The receiver may hear a question
   /// more than once, and questions in any order. Keep 16 or fewer open. This bank's ledger counts no more of an answer
   /// than `answer_bytes`, the most that an honest one takes.

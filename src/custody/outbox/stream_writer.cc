@@ -92,7 +92,7 @@ void StreamWriter::allow(uint64_t seq) {
 
 bool StreamWriter::has_more() const {
   return !aborted_ && !awaits_vault() &&
-         (payload_ || recalled_ || mark_to_restore_ || owes_signature_ || run_weight_ > 0 ||
+         (payload_ || recalled_ || mark_to_restore_ || owes_signature_ || (run_weight_ > 0 && !signs_later_) ||
           seq_ < std::max(allowed_, names_through_));
 }
 
@@ -283,6 +283,10 @@ Record StreamWriter::begin_batch(const Entry& entry) {
   next_chunk_ = resumes ? part.chunks : 0;
   if (entry.label.bytes > 0) payload_ = entry.payload;
   run_weight_ += run_weight(entry.label.bytes);
+  signs_later_ = signs_later_ || channel_.before_leaving(lifetime_.guard([this] {
+    signs_later_ = false;
+    pump();
+  }));
   return BatchRecord{.id = entry.label.id,
                      .bytes = entry.label.bytes,
                      .check = check_of(entry.chain),

@@ -121,6 +121,7 @@ class StreamWriter {
   uint64_t most_run_weight_;
   uint64_t run_weight_ = 0;
   bool owes_signature_ = false;
+  bool signs_later_ = false;  ///< One signature serves all the batches that share a generation.
   RecordCodec codec_;
   WayBack& way_back_;
   /// The next to send back. Returned batches take turns with runs.

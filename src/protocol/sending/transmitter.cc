@@ -78,8 +78,10 @@ size_t Transmitter::room() const {
 void Transmitter::write(Buffer bytes, uint64_t following) {
   const Instant now = context_.now();
   session_.on_write();
-  const Duration gap = now - std::exchange(session_.written, now);
-  if (stream_.following_bytes() == 0) linger_.on_batch(now, gap, has_traffic());
+  if (!is_leaving_) {
+    const Duration gap = now - std::exchange(session_.written, now);
+    if (stream_.following_bytes() == 0) linger_.on_batch(now, gap, has_traffic());
+  }
   session_.totals.stream_bytes += bytes.size();
   session_.services.on_traffic();
   session_.services.uplinks.on_traffic();
@@ -87,6 +89,11 @@ void Transmitter::write(Buffer bytes, uint64_t following) {
   stream_.write(std::move(bytes), following, now);
   unsent_.hold(stream_.unsent_bytes());
   wake();
+}
+
+bool Transmitter::before_leaving(const Task& task) {
+  before_leaving_ = task;
+  return true;
 }
 
 void Transmitter::ask(Bytes question, size_t answer_bytes, std::function<void(ByteView)> answered) {
@@ -199,6 +206,12 @@ std::optional<Hold> Transmitter::send_on(Candidate* spill) {
     if (stake > 0 && session_.services.mend(session_.peer, stake) && now < stream_.unsent_since() + kMostWaitForMending)
       return wait_until(now + kLookAgain, Hold::kNone);
     if (const Instant ripe = ripe_at(bytes, most); ripe > now) return wait_until(ripe, Hold::kNone);
+    if (before_leaving_) {
+      is_leaving_ = true;
+      std::exchange(before_leaving_, {})();
+      is_leaving_ = false;
+      return std::nullopt;
+    }
     const Window::Opening opening = opening_on(candidate, spill != nullptr);
     bytes = std::min({bytes, stream_.unsent_bytes(), opening.most_bytes});
     if (is_throttled()) return Hold::kWindow;

@@ -38,6 +38,7 @@ class Transmitter final : public SendChannel {
 
   [[nodiscard]] size_t room() const override;
   void write(Buffer bytes, uint64_t following) override;
+  bool before_leaving(const Task& task) override;
   void ask(Bytes question, size_t answer_bytes, std::function<void(ByteView answer)> answered) override;
   void fetch(Bytes question, size_t answer_bytes, std::function<void(ByteView answer)> answered) override;
   void await_status(bool waiting) override;
@@ -118,6 +119,8 @@ class Transmitter final : public SendChannel {
   Instant troubled_;  ///< When the receiver last said that it had only part of a generation.
 
   Linger linger_;
+  Task before_leaving_;
+  bool is_leaving_ = false;  ///< That task is running, so what is written is no new batch.
   uint32_t fruitless_polls_ = 0;
   bool awaits_status_ = false;
   bool source_waits_ = false;  ///< It has been left with no room.
