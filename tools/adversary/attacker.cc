@@ -24,16 +24,12 @@ Attacker::Attacker(Runtime& runtime, wire::Links& links, Underlay& underlay, pro
       random(runtime.random().fork()) {}
 
 void Attacker::observe(const Outgoing& outgoing) {
-  last_member_[outgoing.to] = outgoing.frame.member;
+  if (outgoing.frame.member != 0 || !last_member_.empty()) last_member_[outgoing.to] = outgoing.frame.member;
   if (!outgoing.frame.body.empty()) return;
   if (wire::is_plan(outgoing.frame.head)) {
-    const wire::Plan seen = std::get<wire::SignedPlan>(outgoing.parse()).plan;
-    const wire::PlanId id = wire::id_of(wire::hash_of(seen));
-    if (plans_.emplace(id, seen).second) plan_order_.push_back(id);
-    if (plan_order_.size() > kMaxPlans) {
-      plans_.erase(plan_order_.front());
-      plan_order_.pop_front();
-    }
+    if (unread_plans_.empty() || unread_plans_.back().frame.head != outgoing.frame.head)
+      unread_plans_.push_back(outgoing);
+    if (unread_plans_.size() > kMaxPlans) unread_plans_.pop_front();
   }
   const uint64_t slot = random.below(++control_frames_);
   if (old_control_.size() < kMaxOldControl) {
@@ -43,7 +39,16 @@ void Attacker::observe(const Outgoing& outgoing) {
   }
 }
 
-const wire::Plan* Attacker::plan(wire::PlanId id) const {
+const wire::Plan* Attacker::plan(wire::PlanId id) {
+  for (; !unread_plans_.empty(); unread_plans_.pop_front()) {
+    const wire::Plan seen = std::get<wire::SignedPlan>(unread_plans_.front().parse()).plan;
+    const wire::PlanId id = wire::id_of(wire::hash_of(seen));
+    if (plans_.emplace(id, seen).second) plan_order_.push_back(id);
+    if (plan_order_.size() > kMaxPlans) {
+      plans_.erase(plan_order_.front());
+      plan_order_.pop_front();
+    }
+  }
   const auto found = plans_.find(id);
   return found == plans_.end() ? nullptr : &found->second;
 }

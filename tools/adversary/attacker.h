@@ -25,12 +25,12 @@ class Attacker {
 
   /// Learns plans, and keeps a fair sample of all control frames since the start.
   void observe(const Outgoing& outgoing);
-  [[nodiscard]] const wire::Plan* plan(wire::PlanId id) const;
+  [[nodiscard]] const wire::Plan* plan(wire::PlanId id);
   [[nodiscard]] const std::vector<Outgoing>& old_control() const { return old_control_; }
 
   /// In place of a frame that the core sent.
   void pass(Outgoing outgoing) {
-    if (outgoing.frame.member == 0) outgoing.frame.member = last_member_[outgoing.to];
+    if (outgoing.frame.member == 0 && !last_member_.empty()) outgoing.frame.member = last_member_[outgoing.to];
     links.send(outgoing.to, std::move(outgoing.frame));
   }
   /// Beyond what the core sent. Does nothing if the link is down.
@@ -55,6 +55,8 @@ class Attacker {
 
  private:
   std::map<NodeId, wire::Member> last_member_;  ///< Takes the frames that a tactic has made itself.
+  /// Nearly all of a lab's relays stay honest, so plans are parsed only once a tactic asks for one.
+  std::deque<Outgoing> unread_plans_;
   std::map<wire::PlanId, wire::Plan> plans_;
   std::deque<wire::PlanId> plan_order_;
   std::vector<Outgoing> old_control_;
