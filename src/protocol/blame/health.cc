@@ -247,8 +247,7 @@ planner::Conditions Health::closures(const LinkFilter& counts) const {
 Findings Health::tested() const {
   Findings findings;
   for (const auto& [link, record] : records_) {
-    if (record.fails_tests() && !record.is_excused() && record.state(runtime_.now()) == LinkState::kClosed)
-      findings[link] = record.failed();
+    if (record.fails_tests() && record.state(runtime_.now()) == LinkState::kClosed) findings[link] = record.failed();
   }
   return findings;
 }

@@ -55,8 +55,8 @@ class LinkRecord {
   [[nodiscard]] LinkFault fault() const { return fails_tests_ ? fault_ : LinkFault::kDown; }
   /// Symbols were lost or corrupt since it began to fail, which no slowness explains.
   [[nodiscard]] bool is_proved_wrong() const { return fails_tests_ && wrong_; }
-  /// Its last test met an outage while its bank's links may have been coming back one by one.
-  [[nodiscard]] bool is_excused() const { return !wrong_ && failed_ < excused_until_; }
+  /// Its last test found it down while its bank's links may have been coming back one by one.
+  [[nodiscard]] bool is_excused() const { return !wrong_ && fault_ == LinkFault::kDown && failed_ < excused_until_; }
   /// Whether tests show that symbols which left then may be gone, and not just late. It may have passed one since.
   [[nodiscard]] bool may_have_lost(Instant sent) const {
     return lost_ >= sent || is_proved_wrong() || (fails_tests_ && fault_ == LinkFault::kDown);

@@ -267,7 +267,9 @@ Standing assess(const planner::PricedGraph& whole, const Situation& situation, c
     standing.to_bear_out = untested_failures(serving ? *serving : whole, session, health.conditions(), tested);
     return standing;
   }
-  if (!breaks_cut(retested)) return standing;
+  LinkSet doubted = retested;
+  if (!before.in_doubt_since) std::erase_if(doubted, [&](LinkEnds link) { return health.find(link)->is_excused(); });
+  if (!breaks_cut(doubted)) return standing;
   standing.in_doubt_since = before.in_doubt_since.value_or(now);
   const Findings proved = health.proved();
   standing.rounds = before.rounds;
