@@ -24,20 +24,22 @@ bool is_laid_out_as(const planner::Plan& plan, const wire::Plan& laid) {
 /// Puts each frame's dollars down to their causes. They add up to the bill.
 class Causes {
  public:
-  Causes(const lab::Workload& workload, const planner::Allocation& allocation)
+  Causes(const lab::Workload& workload, const planner::Allocation& allocation, double from_ms)
       : network_(workload.network), allocation_(allocation) {
     const planner::PricedGraph graph(network_, {});
     for (lab::SessionIndex session = 0; session < workload.by_session.size(); ++session) {
       double gb = 0;
-      for (const lab::BatchIndex batch : workload.by_session[session])
-        gb += static_cast<double>(workload.batches[batch].bytes) / 1e9;
+      for (const lab::BatchIndex batch : workload.by_session[session]) {
+        if (workload.batches[batch].due_ms >= from_ms) gb += static_cast<double>(workload.batches[batch].bytes) / 1e9;
+      }
       if (gb == 0 || !allocation.verdicts[session].advice) continue;
       three_copies_ += gb * planner::baselines(graph, network_.sessions()[session]).three_copies_per_gb;
       optimum_ += gb * allocation.verdicts[session].advice->optimum_per_gb;
     }
-    rows_["The optimum"].dollars = optimum_;
-    rows_[kSealing].dollars = -optimum_;
+    start_counting();
   }
+
+  void start_counting() { rows_ = {{"The optimum", {optimum_}}, {kSealing, {-optimum_}}}; }
 
   void count(const network::Link& link, const wire::Frame& frame) {
     const double price = link.price_per_gb / 1e9;
@@ -136,9 +138,11 @@ int run(int argc, char** argv) {
   std::string folder;
   coordinator::PlanningSettings settings;
   uint64_t seed = 1;
+  int after_s = 0;
   app.add_option("WORKLOAD", folder)->required();
   app.add_option("--allocation-cache", settings.cache_dir, "Shared with lab runs. Empty it when the planner changes");
   app.add_option("--seed", seed);
+  app.add_option("--after", after_s, "Leave out this many seconds, in which plans and watches are first sent");
   CLI11_PARSE(app, argc, argv);
 
   const auto workload = lab::load_workload(folder, std::nullopt);
@@ -147,9 +151,12 @@ int run(int argc, char** argv) {
     return 1;
   }
   const planner::Allocation allocation = testing::allocation_for(workload->network, settings);
-  Causes causes(*workload, allocation);
+  Causes causes(*workload, allocation, 1e3 * after_s);
   testing::VirtualLab lab(*workload, allocation, seed);
   lab.on_billed = std::bind_front(&Causes::count, &causes);
+  lab.on_second = [&] {
+    if (--after_s == 0) causes.start_counting();
+  };
   const lab::Timings timings = lab::measure_timings(*workload, lab.run());
   causes.print();
   fmt::print("p99 {:.0f} ms, and {:.0f} within z\n", timings.waits.all.p99, timings.waits_within_z.all.p99);
