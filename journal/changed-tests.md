@@ -147,3 +147,9 @@ The members' guesses [became grants](room-grants.md), and their tests went with 
 | `ReturningRoom` | `TightDisk.SpaceThatHasYetToComeBackIsNotGranted` |
 | `Promises`, and one line of `Ailing.WhatACopyHasYetToWrite...` | `TightDisk.AGrantComesInARoundTripAndEndsWithItsMember`, and that line against another owner's grant |
 | Two of `Commons`, on retaining a quarter | The same, with the cap in a grant |
+
+## [Fewer frames](fewer-frames.md)
+
+| Test | Change |
+|---|---|
+| `Metering` | It took a count that was exact on every link for a sign that no link was busy. With one route for acknowledgements the count is exact, so it now looks for a busy link itself. The limit of 2% is the same |
