@@ -1,5 +1,7 @@
 #include "protocol/sending/linger.h"
 
+#include <bit>
+
 namespace relaymesh::protocol {
 namespace {
 
@@ -8,6 +10,8 @@ constexpr Duration kBrief = 20ms;
 /// Batches that come closer than this were submitted as one.
 constexpr Duration kTogether = 1ms;
 constexpr Duration kLongestGap = 2s;
+constexpr int kLeastTicks = 3;
+constexpr Duration kPhaseStep = 81ms;
 constexpr int64_t kGapMemory = 16;
 /// A silence of so many gaps is the end of a burst.
 constexpr int kSilentGaps = 4;
@@ -15,6 +19,8 @@ constexpr int kSilentGaps = 4;
 constexpr double kMostMissed = 6;
 
 }  // namespace
+
+Linger::Linger(NodeId gateway) : phase_(kPhaseStep * static_cast<int64_t>(index(gateway))) {}
 
 void Linger::on_batch(Instant now, Duration gap, bool overlaps) {
   last_batch_ = now;
@@ -25,7 +31,9 @@ void Linger::on_batch(Instant now, Duration gap, bool overlaps) {
 
 Instant Linger::ripe_at(Instant since, Duration longest) const {
   if (!has_overlapped_ || fruitless_.is_on(since) || gap_ > 2 * longest) return since;
-  return std::min(since + longest, last_batch_ + std::max(kSilentGaps * gap_, kBrief));
+  const Instant end = std::min(since + longest, last_batch_ + std::max(kSilentGaps * gap_, kBrief));
+  const Duration tick(std::bit_floor(static_cast<uint64_t>((end - since).count() / kLeastTicks + 1)));
+  return end - (end.time_since_epoch() + phase_) % tick;
 }
 
 void Linger::on_generation(Instant since, Duration longest) {

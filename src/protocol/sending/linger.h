@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/ids.h"
 #include "protocol/back_off.h"
 
 namespace relaymesh::protocol {
@@ -14,6 +15,9 @@ class Linger {
   /// Or once it has this much, of which its fixed costs are 4%.
   static constexpr size_t kEnoughBytes = 24'000;
 
+  /// Waits end on ticks that a gateway's sessions share, so that their frames share packets and wake-ups.
+  explicit Linger(NodeId gateway);
+
   /// `gap` is since the batch before. It `overlaps` if an earlier batch has no receipt yet.
   void on_batch(Instant now, Duration gap, bool overlaps);
   /// When the generation may leave whose first batch came at `since`.
@@ -22,6 +26,7 @@ class Linger {
   void on_generation(Instant since, Duration longest);
 
  private:
+  Duration phase_;
   Instant last_batch_;
   Duration gap_{};  ///< Smoothed.
   int64_t gaps_ = 0;

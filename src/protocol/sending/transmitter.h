@@ -118,7 +118,7 @@ class Transmitter final : public SendChannel {
   Instant arrived_;
   Instant troubled_;  ///< When the receiver last said that it had only part of a generation.
 
-  Linger linger_;
+  Linger linger_{context_.self()};
   Task before_leaving_;
   bool is_leaving_ = false;  ///< That task is running, so what is written is no new batch.
   uint32_t fruitless_polls_ = 0;
