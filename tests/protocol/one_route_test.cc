@@ -44,6 +44,13 @@ TEST_F(OneRoute, ServesWhileGenerationsComeWholeAndTheyStandForChecks) {
   EXPECT_EQ(traces, 0);
 }
 
+TEST_F(OneRoute, ServesBatchesThatWaitForCompanyToo) {
+  net.channel()->await_status(true);
+  send(200, 1'000, 60ms);
+  send(200, 1'000, 60ms);
+  EXPECT_EQ(copies.size(), 1U);
+}
+
 TEST_F(OneRoute, IsLeftBeforeTheSenderAsksIfItsRelayDropsSymbolsToo) {
   send(5, 100'000, 500ms);
   send(1, 100'000, 500ms);

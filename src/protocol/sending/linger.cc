@@ -10,7 +10,7 @@ constexpr Duration kBrief = 20ms;
 /// Batches that come closer than this were submitted as one.
 constexpr Duration kTogether = 1ms;
 constexpr Duration kLongestGap = 2s;
-constexpr int kLeastTicks = 3;
+constexpr int kLeastTicks = 6;
 constexpr Duration kPhaseStep = 81ms;
 constexpr int64_t kGapMemory = 16;
 /// A silence of so many gaps is the end of a burst.

@@ -499,9 +499,10 @@ void Transmitter::update() {
   // Only an acknowledgement can show a loss, so one is asked for as soon as it would. With nothing in flight the
   // session waits on the receiver's disk, which may take long.
   const Duration gap = std::max(recovery_.round_trip(), session_.routes.round_trip()) + 2 * kLateAfter;
+  const bool lingers = stream_.unsent_bytes() > 0 && held_by_ == Hold::kNone;
   if (first != nullptr && !is_overdue && !session_.stands_by()) {
     probe_timer_.set(probe_at(*first));
-  } else if (stream_.window_bytes() > 0 || (awaits_status_ && held_by_ != Hold::kGateway)) {
+  } else if (stream_.window_bytes() > 0 || (awaits_status_ && held_by_ != Hold::kGateway && !lingers)) {
     probe_timer_.set_within(doubled(std::min<Duration>(gap, 1s), first != nullptr ? 0 : fruitless_polls_, 2s));
   } else {
     probe_timer_.cancel();
