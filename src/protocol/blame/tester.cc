@@ -200,7 +200,9 @@ void Tester::send(LinkEnds link, bool can_wait) {
 
 void Tester::launch(LinkEnds link, planner::Route route, Test test) {
   ++outstanding_;
-  test.probes = test.probes || (fails_tests(link) && !is_outage(health_.find(link)->fault()));
+  if (!fails_tests(link)) answered_.erase(link);
+  test.probes =
+      test.probes || answered_.contains(link) || (fails_tests(link) && !is_outage(health_.find(link)->fault()));
   test.was_failing = fails_tests(link);
   const auto listener = [this, link, test, place = route.size() - 2](const wire::Route&,
                                                                      std::span<const Verdict> verdicts) {
@@ -247,6 +249,7 @@ void Tester::on_result(LinkEnds link, const Test& test, const std::optional<Verd
         sibling.due = std::min(sibling.due, sibling.last_sent + kLeastGap);
     }
   }
+  fails_tests(link) ? void(answered_.insert(link)) : void(answered_.erase(link));
   const bool is_in_question =
       health_.is_failing(link) || (test.explores && (is_closed(link.from) || is_closed(link.to)));
   if (!test.probes && is_in_question) schedule(link, {test.peer, now, {}, true, true});

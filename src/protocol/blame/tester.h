@@ -79,6 +79,8 @@ class Tester {
   bool is_urgent_ = false;  ///< Some session holds or refuses batches, or is about to.
   Instant last_round_;
   Instant next_round_;
+  /// Failing links that have answered a knock. One that answers only now and then would seldom answer the probe too.
+  std::set<LinkEnds> answered_;
   Timer timer_;
   Timer audit_timer_;
 };
