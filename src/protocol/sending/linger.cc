@@ -1,7 +1,5 @@
 #include "protocol/sending/linger.h"
 
-#include <bit>
-
 namespace relaymesh::protocol {
 namespace {
 
@@ -10,7 +8,8 @@ constexpr Duration kBrief = 20ms;
 /// Batches that come closer than this were submitted as one.
 constexpr Duration kTogether = 1ms;
 constexpr Duration kLongestGap = 2s;
-constexpr int kLeastTicks = 6;
+constexpr int kLeastTicks = 4;
+constexpr Duration kShortestTick = Linger::kUsual / 16;
 constexpr Duration kPhaseStep = 81ms;
 constexpr int64_t kGapMemory = 16;
 /// A silence of so many gaps is the end of a burst.
@@ -32,7 +31,8 @@ void Linger::on_batch(Instant now, Duration gap, bool overlaps) {
 Instant Linger::ripe_at(Instant since, Duration longest) const {
   if (!has_overlapped_ || fruitless_.is_on(since) || gap_ > 2 * longest) return since;
   const Instant end = std::min(since + longest, last_batch_ + std::max(kSilentGaps * gap_, kBrief));
-  const Duration tick(std::bit_floor(static_cast<uint64_t>((end - since).count() / kLeastTicks + 1)));
+  Duration tick = kShortestTick;
+  while (2 * tick * kLeastTicks <= end - since) tick *= 2;
   return end - (end.time_since_epoch() + phase_) % tick;
 }
 
