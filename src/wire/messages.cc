@@ -164,7 +164,7 @@ void write(Writer& writer, const Ack& ack) {
   if (ack.landed) write_extension(writer, kAckLanded, [&](Writer& value) { write(value, *ack.landed); });
   if (ack.needless_resends > 0)
     write_extension(writer, kAckNeedless, [&](Writer& value) { value.varint(ack.needless_resends); });
-  if (ack.troubles.empty()) return;
+  if (std::ranges::none_of(ack.troubles, &Trouble::sound_inputs)) return;
   write_extension(writer, kAckSoundInputs, [&](Writer& value) {
     for (const Trouble& trouble : ack.troubles) value.varint(trouble.sound_inputs);
   });

@@ -197,6 +197,17 @@ TEST(Notes, ComeBackAsTheyWereAndAreRefusedWhenCutShort) {
   EXPECT_FALSE(parse_note(encode(Note(ack))));
 }
 
+TEST(Notes, SayWhenOneRouteMayServeAndWhichInputsWereSound) {
+  const auto through = [](const auto& note) {
+    return std::get<std::decay_t<decltype(note)>>(parse_note(encode(Note(note))).value());
+  };
+  EXPECT_EQ(through(Poll{{kRoute}}).alone_after, std::nullopt);
+  EXPECT_EQ(through(Poll{.alone_after = 3s}).alone_after, 3s);
+  const Ack ack = through(Ack{.troubles = {{PlanId{4}, 1, false, 0}, {PlanId{4}, 2, true, 0b101}}, .alone = true});
+  EXPECT_TRUE(ack.alone && !ack.cut_off);
+  EXPECT_EQ(ack.troubles.at(1).sound_inputs, 0b101U);
+}
+
 TEST(Traces, ComeBackAsTheyWereAndAreRefusedWhenCutShort) {
   const auto query_again = again([](ByteView bytes) { return parse_trace_query(bytes, 2); });
   expect_exact(query_again, encode(TraceQuery{{300, 40}}));
