@@ -19,12 +19,13 @@ void RecentChunks::add(const Extent& extent, Pieces pieces) {
 }
 
 Pieces RecentChunks::take(const Extent& extent) {
-  const auto found = by_place_.extract(place_of(extent));
-  if (!found) return {};
-  Pieces pieces = std::move(found.mapped()->pieces);
-  bytes_ -= found.mapped()->extent.size;
-  *total_ -= found.mapped()->extent.size;
-  oldest_first_.erase(found.mapped());
+  const auto found = by_place_.find(place_of(extent));
+  if (found == by_place_.end()) return {};
+  Pieces pieces = std::move(found->second->pieces);
+  bytes_ -= found->second->extent.size;
+  *total_ -= found->second->extent.size;
+  oldest_first_.erase(found->second);
+  by_place_.erase(found);
   return pieces;
 }
 

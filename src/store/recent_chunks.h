@@ -1,7 +1,7 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
-#include <unordered_map>
 
 #include "store/segments.h"
 
@@ -31,7 +31,7 @@ class RecentChunks {
   std::shared_ptr<uint64_t> total_;
   uint64_t bytes_ = 0;
   std::list<Chunk> oldest_first_;
-  std::unordered_map<uint64_t, std::list<Chunk>::iterator> by_place_;
+  boost::unordered_flat_map<uint64_t, std::list<Chunk>::iterator> by_place_;
 };
 
 }  // namespace relaymesh::store

@@ -23,8 +23,6 @@ constexpr uint64_t kSmallStateBytes = 32 * kMiB;
 constexpr int kCommitLengthsInInterval = 3;
 constexpr Duration kLeastCommitInterval = 2ms;
 constexpr Duration kMostCommitInterval = 15ms;
-/// Calls that are closer together than this are taken for one request's.
-constexpr Duration kOneRequestTime = 100us;
 /// With less room than this, a commit must be sure to cost no more than its chunks.
 constexpr uint64_t kRoomForTrailBytes = 1024 * kMiB;
 constexpr uint64_t kChunkBytesPerTrailerByte = 4;
@@ -168,9 +166,12 @@ size_t Store::lane_for_chunk() const {
 
 void Store::when_durable(Task task, Duration patience) {
   durable_tasks_.push_back(std::move(task));
-  const Instant now = runtime_.now();
-  commit_wanted_ = std::min(commit_wanted_, now + patience);
-  if (patience == Duration()) last_asked_ = now;
+  commit_wanted_ = std::min(commit_wanted_, runtime_.now() + patience);
+  if (patience == Duration() && asked_ == Asked::kInOneTurn) asked_ = Asked::kInSeveralTurns;
+  if (patience == Duration() && asked_ == Asked::kNever) {
+    asked_ = Asked::kInThisTurn;
+    turn_timer_.set_within(0us);
+  }
   if (!group_ || failure_) step_timer_.set_by(commit_due());
 }
 
@@ -257,7 +258,8 @@ void Store::close_group() {
               .end = segments_->end_of(0),
               .settles = std::exchange(must_settle_, false),
               .tasks = std::exchange(durable_tasks_, {})};
-  if (last_asked_ > commit_wanted_ + kOneRequestTime) group.shared_since = runtime_.now();
+  if (std::exchange(asked_, Asked::kNever) == Asked::kInSeveralTurns) group.shared_since = runtime_.now();
+  turn_timer_.cancel();
   commit_wanted_ = Instant::max();
   std::ranges::transform(lanes_, group.needs_written_bytes.begin(), &Lane::added_bytes);
   if (wants_snapshot()) {

@@ -153,8 +153,10 @@ class Store {
   std::vector<Task> durable_tasks_;
   /// When the least patient of those wants its commit.
   Instant commit_wanted_ = Instant::max();
-  /// When the last of those with no patience came.
-  Instant last_asked_;
+  /// In how many turns of the loop those with no patience came. One request may ask several times.
+  enum class Asked : uint8_t { kNever, kInThisTurn, kInOneTurn, kInSeveralTurns };
+  Asked asked_ = Asked::kNever;
+  Timer turn_timer_{runtime_, [this] { asked_ = Asked::kInOneTurn; }};
   std::vector<Extent> first_lane_chunks_;
   bool must_settle_ = false;
   std::vector<Task> uncrowded_tasks_;

@@ -110,7 +110,9 @@ std::vector<ProofStep> Chain::prove(uint64_t seq, uint64_t head) const {
 }
 
 std::vector<Chain::Stop> Chain::way(uint64_t seq, uint64_t head) {
-  std::vector<Stop> stops{{seq}};
+  std::vector<Stop> stops;
+  stops.reserve(std::min<uint64_t>(head - seq + 1, 32));
+  stops.push_back({seq});
   while (seq < head) {
     size_t level = levels_at(seq) - 1;
     while (seq + stride(level) > head) --level;

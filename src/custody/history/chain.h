@@ -111,6 +111,8 @@ class Chain {
     uint64_t seq = 0;
     /// By which the proof arrives. Nothing at its start.
     std::optional<size_t> level;
+
+    bool operator==(const Stop&) const = default;
   };
   static std::vector<Stop> way(uint64_t seq, uint64_t head);
   void add_steps(const Stop& stop, std::vector<ProofStep>& proof) const;

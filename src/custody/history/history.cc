@@ -66,12 +66,27 @@ Read<crypto::Digest> History::link(uint64_t seq) const {
 }
 
 Read<std::vector<ProofStep>> History::prove(uint64_t seq, uint64_t head) const {
-  std::vector<ProofStep> proof;
-  for (const Chain::Stop& stop : Chain::way(seq, head)) {
+  LastProof proof{.way = Chain::way(seq, head)};
+  RM_ASSIGN(proof.head_link, link(head));
+  const LastProof& last = last_proof_;
+  const size_t shared =
+      last.head_link != proof.head_link
+          ? 0
+          : std::mismatch(proof.way.rbegin(), proof.way.rend(), last.way.rbegin(), last.way.rend()).first -
+                proof.way.rbegin();
+  proof.starts.reserve(proof.way.size());
+  proof.steps.reserve(proof.way.size() + 2 * kChainLevels);
+  for (const Chain::Stop& stop : std::span(proof.way).first(proof.way.size() - shared)) {
     RM_ASSIGN(const auto chain, chain_with(stop.seq));
-    chain->add_steps(stop, proof);
+    proof.starts.push_back(proof.steps.size());
+    chain->add_steps(stop, proof.steps);
   }
-  return proof;
+  if (const std::span<const size_t> starts = std::span(last.starts).last(shared); shared > 0) {
+    for (const size_t start : starts) proof.starts.push_back(proof.steps.size() + start - starts.front());
+    proof.steps.insert(proof.steps.end(), last.steps.begin() + starts.front(), last.steps.end());
+  }
+  last_proof_ = std::move(proof);
+  return last_proof_.steps;
 }
 
 std::vector<const PageInfo*> History::pages_with(std::string_view id) const {
@@ -164,8 +179,7 @@ const Entry& History::append(Label label, store::PayloadPtr payload) {
   Entry& entry = recent_.append(std::move(label));
   entry.payload = std::move(payload);
   // A receiver may remember a name that its sender forgot and used again. The newer use counts.
-  seq_by_id_.erase(entry.label.id);
-  seq_by_id_.emplace(entry.label.id, last());
+  while (!seq_by_id_.emplace(entry.label.id, last()).second) seq_by_id_.erase(entry.label.id);
   return entry;
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <unordered_map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "base/runtime.h"
 #include "custody/history/slice.h"
@@ -131,7 +131,16 @@ class History {
   Chain recent_;
   std::deque<SignedHead> heads_;
   /// The keys point into the recent entries.
-  std::unordered_map<std::string_view, uint64_t> seq_by_id_;
+  boost::unordered_flat_map<std::string_view, uint64_t, std::hash<std::string_view>> seq_by_id_;
+  /// Neighbours' proofs end alike, and most steps cost a hash or more.
+  struct LastProof {
+    crypto::Digest head_link{};
+    std::vector<Chain::Stop> way;
+    /// For each stop, how many steps come before its own.
+    std::vector<size_t> starts;
+    std::vector<ProofStep> steps;
+  };
+  mutable LastProof last_proof_;
   Lifetime drafts_;
 };
 

@@ -10,6 +10,8 @@ constexpr size_t kMostSlots = 8;
 constexpr size_t kMostPartsInSlot = 128;
 /// Otherwise a slot is one chunk, so that the chunks of one batch are compressed side by side.
 constexpr uint64_t kMostReadBytesInSlot = 4 * store::kChunkBytes;
+/// Copying a shorter one costs less than the transport spends on a piece.
+constexpr size_t kLeastLonePieceBytes = 16 * 1024;
 /// The transport cuts generations no differently if more than this is to come.
 constexpr uint64_t kLookAheadBytes = 16 * 1024 * 1024;
 constexpr uint64_t kLookAheadBatches = 512;
@@ -37,6 +39,10 @@ store::DiskStatus StreamWriter::Load::read(store::Disk& disk, bool any_damage_fa
 }
 
 void StreamWriter::Load::encode(bool compress) {
+  Writer joined;
+  const auto end_joined = [&] {
+    if (!joined.view().empty()) stream.push_back(Buffer::copy_of(std::exchange(joined, {}).view()));
+  };
   for (Part& part : parts) {
     if (part.extent) {
       const bool packs = part.seq > 0 && (compress || part.sample_weight > 0) && looks_compressible(part.chunk);
@@ -45,9 +51,17 @@ void StreamWriter::Load::encode(bool compress) {
       part.records.varint(frame && compress ? frame->size() : 0);
       if (frame && compress) part.chunk = {*frame};
     }
-    stream.push_back(Buffer::copy_of(part.records.view()));
-    std::ranges::move(part.chunk, std::back_inserter(stream));
+    joined.raw(part.records.view());
+    for (Buffer& piece : part.chunk) {
+      if (piece.size() < kLeastLonePieceBytes) {
+        joined.raw(piece.view());
+      } else {
+        end_joined();
+        stream.push_back(std::move(piece));
+      }
+    }
   }
+  end_joined();
 }
 
 StreamWriter::StreamWriter(Context& context, Book& book, protocol::SendChannel& channel, const Start& start,
