@@ -134,7 +134,6 @@ The judge now gives 13 s unless a relay was starved before, and `--unstarved` le
 | `FailingStep` | A commit with a trailer has no second or third sync to fail. All six cases now run on a disk too small for trailers, and four more with one |
 | `Damage.AJournalThatHasLostItsEndIsNotTakenForATornOne` | It cuts the files once they are synced, with the same expectation. It also cuts them before that, and expects a refusal or all 150 batches |
 | `Damage.SoundBatchesAreSalvaged...` | It knew a file of names by an id in it, which trailers have too |
-| `Sharing.SmallBatchesThatComeOneByOneLeaveAFifthOfTheDisk` | It now waits the 15 ms that the store used to. Without that, its names are archived only after the disk has filled, in pages of two, and take some of the fifth |
 | Two tests of the journal's version | 4 is now the present one |
 ## Grants of room
 

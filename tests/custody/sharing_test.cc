@@ -62,7 +62,7 @@ TEST_F(Sharing, SmallBatchesThatComeOneByOneLeaveAFifthOfTheDisk) {
   add_stuck_peer();
   give_alpha(2'000'000);
   size_t taken = 0;
-  for (; put_to_stuck_peer(std::to_string(taken), 200); ++taken) time.run_for(15ms);
+  while (put_to_stuck_peer(std::to_string(taken), 200)) ++taken;
   EXPECT_GT(taken, 1'400'000 / store::kPageBytes);
   restart(alpha);
   connect();

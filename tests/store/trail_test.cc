@@ -56,6 +56,8 @@ class Chunks : public Journaled {
     time.run_until([this] { return confirmed == listed_.size() || store_->failure(); }, 1s);
   }
 
+  /// With no record, so that no commit has to sync the journal.
+  void let_go() { kept_.clear(); }
   Store& store() { return *store_; }
 
   Bytes take_changes() override { return std::exchange(changes_, {}).take(); }
@@ -126,6 +128,19 @@ TEST(Trail, NoKillOrPowerLossOrFailedSyncLosesAGroupOrKeepsOneWithoutItsChunks) 
       if (random.below(2) == 0) chunks.disk.lose_power();
       chunks.start();
     }
+  }
+}
+
+TEST(Trail, NoSegmentGoesWhileItsTrailersAreNeeded) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    Chunks chunks(seed);
+    for (int i = 0; i < 5; ++i) chunks.put_and_wait(kChunkBytes);
+    chunks.let_go();
+    chunks.store().tidy();
+    chunks.time.run_for(1s);
+    ASSERT_FALSE(chunks.disk.snapshot().contains(segment_name(1)));
+    chunks.disk.lose_power();
+    EXPECT_EQ(read_journal(*chunks.disk.mount()).value().groups.size(), 6) << seed;
   }
 }
 

@@ -108,7 +108,9 @@ Lack find_lack(const Context& context, const Book& book, uint64_t bytes, uint64_
                          spool_capacity(context, disk)))
     return Lack::kShare;
   const uint64_t with_records = on_disk + kRecordBytes * (book.last() - book.collected());
-  return fits(with_records, 0, free) ? Lack::kNothing : Lack::kDisk;
+  // Its names are written once more when they are archived, which may be after the disk has filled.
+  const uint64_t to_archive = kRecordBytes * (book.last() - std::max(book.collected(), book.chain().archived()));
+  return fits(with_records, to_archive, free) ? Lack::kNothing : Lack::kDisk;
 }
 
 /// On one side, or on either. Returns whether there was one.
