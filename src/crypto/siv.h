@@ -1,6 +1,6 @@
 #pragma once
 
-#include "crypto/gcm.h"
+#include "crypto/siv_kernel.h"
 
 namespace relaymesh::crypto {
 
@@ -20,18 +20,13 @@ class Siv {
 
   /// Seals the pieces, joined. `out` is `kOverheadBytes` longer than they are, and overlaps none.
   void seal(uint64_t nonce, std::span<const ByteView> pieces, MutableBytes out);
+  /// Messages of one length are quicker together.
+  void seal(std::span<const SivKernel::Message> messages) { kernel_->seal(messages); }
   /// `out` is `kOverheadBytes` shorter than `sealed`. On failure it is junk.
   [[nodiscard]] bool open(uint64_t nonce, ByteView sealed, MutableBytes out);
 
  private:
-  uint64_t tag_of(uint64_t nonce, std::span<const ByteView> runs);
-  /// Cuts the pieces into runs of whole blocks. What lies across their seams is joined in its place in `out`.
-  void find_runs(std::span<const ByteView> pieces, MutableBytes out);
-
-  std::unique_ptr<Gmac> hash_;
-  std::unique_ptr<Ctr> tag_cipher_;
-  std::unique_ptr<Ctr> text_cipher_;
-  std::vector<ByteView> runs_;
+  std::unique_ptr<SivKernel> kernel_;
 };
 
 }  // namespace relaymesh::crypto

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/random.h"
+#include "crypto/gcm.h"
 
 namespace relaymesh::crypto {
 namespace {
@@ -45,6 +46,34 @@ TEST(Siv, AgreesWithOpensslAtEveryLengthAndSplit) {
     Bytes opened(size);
     ASSERT_TRUE(siv.open(nonce, whole, opened));
     ASSERT_EQ(opened, text);
+  }
+}
+
+TEST(Siv, EitherKernelSealsSeveralAsOpensslSealsEach) {
+  Random random = Random::from_seed(3);
+  const SivKernel::Keys keys{derive_key({1}, "siv hash"), derive_key({1}, "siv tag"), derive_key({1}, "siv text")};
+  for (const auto& kernel : {SivKernel::in_one_pass(keys), SivKernel::in_two_passes(keys)}) {
+    for (size_t size = 0; kernel && size < 1600; ++size) {
+      std::array<Bytes, 5> texts;
+      std::array<Bytes, 5> outs;
+      std::vector<SivKernel::Message> messages;
+      for (size_t i = 0; i < texts.size(); ++i) {
+        texts[i].resize(random.below(4) == 0 ? random.below(2000) : size);
+        random.fill(texts[i]);
+        (outs[i] = texts[i]).resize(texts[i].size() + Siv::kOverheadBytes);
+        const ByteView text = random.below(2) == 0 ? ByteView(outs[i]).first(texts[i].size()) : texts[i];
+        messages.push_back({random.next(), text, outs[i].data()});
+      }
+      kernel->seal(messages);
+      for (size_t i = 0; i < texts.size(); ++i) {
+        ASSERT_EQ(outs[i], sealed_plainly(messages[i].nonce, texts[i])) << size;
+        uint64_t tag = 0;
+        std::memcpy(&tag, &outs[i][texts[i].size()], sizeof tag);
+        Bytes opened(texts[i].size());
+        ASSERT_EQ(kernel->open(messages[i].nonce, tag, ByteView(outs[i]).first(opened.size()), opened.data()), tag);
+        ASSERT_EQ(opened, texts[i]);
+      }
+    }
   }
 }
 

@@ -507,6 +507,20 @@ TEST(Connection, OpensOnlyWhatWasSealedForThatPlaceInTheStream) {
 }
 
 /// Two ends with one key and one state are a process that was resumed twice from a memory snapshot.
+TEST(PacketCipher, SealsATrainAcrossSeamsAndAChangeOfKey) {
+  PacketCipher cipher(crypto::Key{1});
+  const Buffer text = noise(3500, 1);
+  const std::array pieces{text.view().first(7), text.view().subspan(7, 1993), text.view().subspan(2000)};
+  const uint64_t first = (uint64_t{1} << 36) - 1500;
+  const Datagrams train{Buffer::allocate(3500 + 4 * kPacketOverheadBytes), 1000 + kPacketOverheadBytes};
+  cipher.seal_train({0, first}, pieces, train.each, Buffer(train.bytes).writable());
+  for (size_t i = 0; i < 4; ++i) {
+    Bytes opened(train.at(i).size() - kPacketOverheadBytes);
+    ASSERT_TRUE(cipher.open({0, first + 1000 * i}, train.at(i).view(), opened)) << i;
+    EXPECT_EQ(opened, to_bytes(text.view().subspan(1000 * i, opened.size())));
+  }
+}
+
 TEST(Connection, TwoCopiesOfOneEndShareNoKeyStream) {
   std::array<Bytes, 2> sealed;
   for (const uint8_t copy : {0, 1}) {

@@ -15,8 +15,6 @@ constexpr double kPaceShare = 0.98;
 constexpr Duration kBurstTime = 3ms;
 /// On a slow link one datagram is a long burst. What follows it waits here, since a queue on the path may not hold it.
 constexpr Duration kLongestBurst = 50ms;
-/// What the kernel cuts up in one call.
-constexpr size_t kMostSegments = 64;
 constexpr size_t kEthernetBytes = 1500;
 
 /// What may wait below the core's fair queues.
@@ -335,12 +333,9 @@ Datagrams Connection::make_train(Range& range, uint8_t kind, bool cautious, Inst
   range.end = std::min(range.end, range.begin + count * payload);
 
   Buffer bytes = Buffer::allocate(range.size() + count * kPacketOverheadBytes);
-  for (size_t i = 0; i < count; ++i) {
-    const Range part{range.begin + i * payload, std::min(range.end, range.begin + (i + 1) * payload)};
-    views_.clear();
-    out_.gather(part, views_);
-    sealer_.seal({kind, part.begin}, views_, bytes.writable().subspan(i * each, part.size() + kPacketOverheadBytes));
-  }
+  views_.clear();
+  out_.gather(range, views_);
+  sealer_.seal_train({kind, range.begin}, views_, each, bytes.writable());
   return {std::move(bytes), each};
 }
 

@@ -1,5 +1,6 @@
 #include "link/core/packet.h"
 
+#include <boost/container/static_vector.hpp>
 #include <cstring>
 
 #include "base/extensions.h"
@@ -29,6 +30,33 @@ uint64_t nonce_of(PacketHead head, size_t datagram_bytes) {
   return (head.number & kNumberMask) | uint64_t{datagram_bytes} << 40 | uint64_t{head.kind} << 56;
 }
 
+void write_head(PacketHead head, MutableBytes datagram) {
+  const auto word = static_cast<uint32_t>(head.number << 3 | head.kind);
+  std::memcpy(datagram.data(), &word, kHeadBytes);
+}
+
+class PieceReader {
+ public:
+  explicit PieceReader(std::span<const ByteView> pieces) : rest_(pieces.front()), later_(pieces.subspan(1)) {}
+
+  /// As many bytes as the room has. They are joined there only if they lie across a seam.
+  ByteView next(MutableBytes room) {
+    if (rest_.size() >= room.size()) return take(room.size());
+    for (auto out = room.begin(); out != room.end();) {
+      if (rest_.empty()) rest_ = std::exchange(later_, later_.subspan(1)).front();
+      const ByteView part = take(std::min<size_t>(rest_.size(), room.end() - out));
+      out = std::copy(part.begin(), part.end(), out);
+    }
+    return room;
+  }
+
+ private:
+  ByteView take(size_t size) { return std::exchange(rest_, rest_.subspan(size)).first(size); }
+
+  ByteView rest_;
+  std::span<const ByteView> later_;
+};
+
 uint64_t held_us(Duration held) { return std::clamp<int64_t>(held.count(), 0, kMostHeldUs); }
 
 }  // namespace
@@ -56,9 +84,26 @@ crypto::Siv& PacketCipher::cipher_for(PacketHead head) {
 }
 
 void PacketCipher::seal(PacketHead head, std::span<const ByteView> pieces, MutableBytes datagram) {
-  const auto word = static_cast<uint32_t>(head.number << 3 | head.kind);
-  std::memcpy(datagram.data(), &word, kHeadBytes);
+  write_head(head, datagram);
   cipher_for(head).seal(nonce_of(head, datagram.size()), pieces, datagram.subspan(kHeadBytes));
+}
+
+void PacketCipher::seal_train(PacketHead first, std::span<const ByteView> pieces, size_t each, MutableBytes train) {
+  boost::container::static_vector<crypto::SivKernel::Message, kMostSegments> messages;
+  PieceReader texts(pieces);
+  crypto::Siv* cipher = &cipher_for(first);
+  for (PacketHead head = first; !train.empty(); head.number += each - kPacketOverheadBytes) {
+    if (&cipher_for(head) != cipher) {
+      std::exchange(cipher, &cipher_for(head))->seal({messages.data(), messages.size()});
+      messages.clear();
+    }
+    const size_t size = std::min(each, train.size());
+    write_head(head, train);
+    const MutableBytes out = train.subspan(kHeadBytes, size - kPacketOverheadBytes);
+    messages.push_back({nonce_of(head, size), texts.next(out), out.data()});
+    train = train.subspan(size);
+  }
+  cipher->seal({messages.data(), messages.size()});
 }
 
 bool PacketCipher::open(PacketHead head, ByteView datagram, MutableBytes out) {

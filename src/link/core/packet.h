@@ -16,6 +16,8 @@ namespace relaymesh::io {
 inline constexpr size_t kSafeDatagramBytes = 1200;
 /// A link falls back to this at the worst. Greetings are padded to it, so a path that carries less gets no link.
 inline constexpr size_t kLeastDatagramBytes = 228;
+/// What the kernel cuts up in one call.
+inline constexpr size_t kMostSegments = 64;
 inline constexpr size_t kMostHolesInAnAck = 128;
 /// So many fit the least datagram.
 inline constexpr size_t kMostHolesInASmallAck = 20;
@@ -49,6 +51,9 @@ class PacketCipher {
 
   /// `datagram` is `kPacketOverheadBytes` longer than the pieces.
   void seal(PacketHead head, std::span<const ByteView> pieces, MutableBytes datagram);
+  /// Cuts the pieces, joined, into data that begins at `first`. `train` takes datagrams of `each` bytes, and a last
+  /// one.
+  void seal_train(PacketHead first, std::span<const ByteView> pieces, size_t each, MutableBytes train);
   /// `out` is `kPacketOverheadBytes` shorter than the datagram. On failure it is junk.
   [[nodiscard]] bool open(PacketHead head, ByteView datagram, MutableBytes out);
 
