@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
+#include "io/run_until.h"
 #include "link/core/handshake.h"
 #include "links/two_ends.h"
 

@@ -48,6 +48,8 @@ constexpr Duration kLongestOverflow = 100ms;
 constexpr size_t kMostPings = 64;
 /// The loss is that of about so many bytes.
 constexpr double kLossMemoryBytes = 16e6;
+/// With more loss, so many frames end in a lost datagram that prompt acknowledgements are worth their wake-ups.
+constexpr double kLossWorthPromptness = 0.004;
 
 double bytes_per_second(double mbps) { return std::max(mbps, 0.01) * 1e6 / 8; }
 
@@ -97,6 +99,7 @@ void Connection::forget_path() {
 }
 
 Duration Connection::longest_ack_delay(Instant now) const {
+  if (is_troubled(now)) return 4 * kPromptTick;
   return 2 * (now < expects_brisk_until_ ? kBriskTick : kLazyTick);
 }
 
@@ -158,6 +161,18 @@ uint64_t Connection::sendable_bytes() const {
   const uint64_t limit =
       std::min(out_.seen() - peer_backlog_bytes_ + flight_bytes(), taken() + terms_.peer_window_bytes);
   return std::min(out_.unsent_bytes(), limit - std::min(limit, out_.next()));
+}
+
+double Connection::loss() const {
+  return recent_repair_bytes_ / std::max(recent_fresh_bytes_ + recent_repair_bytes_, 1.0);
+}
+
+bool Connection::is_troubled(Instant now) const {
+  return rate_.share() < 1 || loss() > kLossWorthPromptness || account_.repairs.share_left(now) < kShortOfRepairs;
+}
+
+uint8_t Connection::prompt_flag(Instant now) const {
+  return static_cast<double>(out_.unsent_bytes()) > pacer_.level(now) || is_troubled(now) ? kPromptFlag : 0;
 }
 
 Instant Connection::control_at() const {
@@ -293,7 +308,9 @@ Datagrams Connection::make_repair(const SendWindow::Repair& repair, Instant now)
   // After a deep cut, it would be long before any repair had its second turn.
   if (repair.lost_before || policed())
     mtu_.on_lost_twice(std::min(datagram_bytes(), range.size() + kPacketOverheadBytes), now);
-  Datagrams made = make_train(range, kRepairFlag | kPromptFlag, repair.lost_before || mtu_.in_doubt(), now);
+  // New bytes may be waiting for the window to pass the hole.
+  const uint8_t prompt = out_.unsent_bytes() > 0 ? kPromptFlag : prompt_flag(now);
+  Datagrams made = make_train(range, kRepairFlag | prompt, repair.lost_before || mtu_.in_doubt(), now);
   out_.note_repaired(range.end, now);
   repair_bytes_since_ping_ += made.bytes.size();
   const size_t ip_bytes = count_sent(made, now);
@@ -305,15 +322,14 @@ Datagrams Connection::make_repair(const SendWindow::Repair& repair, Instant now)
 
 Datagrams Connection::make_fresh(Instant now) {
   Range range{out_.next(), out_.next() + sendable_bytes()};
-  const bool prompt = static_cast<double>(out_.unsent_bytes()) > pacer_.level(now) || rate_.share() < 1 ||
-                      account_.repairs.share_left(now) < kShortOfRepairs;
-  Datagrams made = make_train(range, prompt ? kPromptFlag : 0, mtu_.in_doubt(), now);
+  const uint8_t prompt = prompt_flag(now);
+  Datagrams made = make_train(range, prompt, mtu_.in_doubt(), now);
   count_sent(made, now);
   out_.note_sent({range, now, sent_bytes_});
-  liveness_.expect(now + patience() + (prompt ? kPromptTick : longest_ack_delay(now)));
+  liveness_.expect(now + patience() + (prompt != 0 ? kPromptTick : longest_ack_delay(now)));
 
   // Both ends are awake for the data, so an acknowledgement that goes with it wakes neither.
-  if (ack_at_ != Instant::max() && now - control_sent_ >= kLazyTick) ack_at_ = std::min(ack_at_, now);
+  if (ack_at_ != Instant::max() && now - control_sent_ >= kBriskTick) ack_at_ = std::min(ack_at_, now);
 
   const auto bytes = static_cast<double>(range.size());
   account_.repairs.earn(kRepairShare * bytes);
@@ -358,7 +374,7 @@ wire::LinkMeasures Connection::measures(Instant now) const {
                               .repair_ip_bytes = account_.repair_ip_bytes,
                               .held_bytes = out_.next() + out_.unsent_bytes() - taken()};
   if (round_trip_.measured()) measures.round_trip = round_trip_.smoothed();
-  if (recent_fresh_bytes_ > 0) measures.loss = recent_repair_bytes_ / (recent_fresh_bytes_ + recent_repair_bytes_);
+  if (recent_fresh_bytes_ > 0) measures.loss = loss();
   return measures;
 }
 

@@ -135,6 +135,10 @@ class Connection {
   size_t count_sent(const Datagrams& datagrams, Instant now);
   void end(std::string reason, bool malformed = false);
 
+  /// The share of recent bytes that were repairs.
+  [[nodiscard]] double loss() const;
+  [[nodiscard]] bool is_troubled(Instant now) const;
+  [[nodiscard]] uint8_t prompt_flag(Instant now) const;
   [[nodiscard]] Instant control_at() const;
   [[nodiscard]] Instant path_clears_at() const;
   [[nodiscard]] Duration patience() const;

@@ -14,6 +14,8 @@ constexpr size_t kSlabBytes = 64 * 1024;
 constexpr Duration kMostReordering = 200ms;
 constexpr Duration kReorderingMemory = 10s;
 constexpr Duration kSecondAskAfter = 2ms;
+/// A path that has carried so much since its last hole is unlikely to lose the request, and is asked only once.
+constexpr uint64_t kCleanRunBytes = 300'000;
 /// An end that sends little may keep the round trip of a bad spell for long. The sender ignores what comes too soon.
 constexpr Duration kLongestAskGap = 400ms;
 
@@ -63,7 +65,8 @@ void ReceiveWindow::expect(uint64_t end, Instant now) {
   if (end <= newest_ || end > limit() || holes_.size() >= kMostHoles) return;
   if (now - reordered_at_ > kReorderingMemory) reordering_ = {};
   ask_at_ = std::min(ask_at(), now + reordering_);
-  holes_.emplace_hint(holes_.end(), newest_, Hole{end, now, now + reordering_});
+  const bool is_rare = newest_ - std::exchange(last_hole_, newest_) > kCleanRunBytes;
+  holes_.emplace_hint(holes_.end(), newest_, Hole{end, now, now + reordering_, is_rare ? 1U : 0U});
   newest_ = end;
 }
 

@@ -68,6 +68,7 @@ class ReceiveWindow {
   Duration reordering_{};
   Instant reordered_at_;
   Instant ask_at_ = Instant::max();
+  uint64_t last_hole_ = 0;  ///< Where the newest began.
   FrameCutter cutter_;
 };
 
