@@ -25,7 +25,7 @@ struct LinkCommons {
   LinkStatistics statistics;
   /// When a neighbour, or ICMP on its behalf, last showed that UDP gets through.
   Instant heard;
-  /// For sending on fast links, which take them in turn. Each starts when it is first needed.
+  /// For busy links, which take them in turn. Each starts when it is first needed.
   std::vector<std::unique_ptr<LoopThread>> threads;
   size_t next_thread = 0;
 

@@ -4,7 +4,7 @@
 
 #include "base/buffer.h"
 #include "base/ids.h"
-#include "base/time.h"
+#include "base/runtime.h"
 
 namespace relaymesh::io {
 
@@ -58,6 +58,8 @@ class DatagramShaper {
   virtual Instant rest(NodeId /*neighbour*/, Instant until) { return until; }
   /// Whether it knows when a link's socket, which holds so much, needs reading. It then calls `read` at those times.
   virtual bool calls_to_read(NodeId /*neighbour*/, size_t /*buffer_bytes*/, Read /*read*/) { return false; }
+  /// One for a link thread to use in its place while that runs a link. With none, links stay on the loop.
+  [[nodiscard]] virtual std::unique_ptr<DatagramShaper> for_thread(Runtime& /*thread*/) { return nullptr; }
   /// The largest IP packet that the node's interface to the neighbour takes, where that is less than the real one's.
   [[nodiscard]] virtual size_t mtu(NodeId /*neighbour*/) const { return 65535; }
 };

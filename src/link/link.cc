@@ -14,6 +14,11 @@ constexpr Duration kReadMtuEvery = 10s;
 constexpr int kPingsOnTrial = 3;
 /// So that a fast link cannot keep the loop from the others.
 constexpr size_t kMostBytesInATurn = 1 << 20;
+/// On a slower link the wake-ups of another thread cost more than they save the loop.
+constexpr double kBusyBytesPerSecond = 60e6;
+constexpr Duration kWeighEvery = 100ms;
+/// The loop then reads the MTU, and sees whether it still needs the thread.
+constexpr Duration kLongestLoan = 5s;
 
 }  // namespace
 
@@ -29,6 +34,79 @@ Link::Link(LinkCommons& commons, NodeId neighbour, Path::Listener& listener, std
       trial_gap_(kFirstTrialGap),
       moves_(kMovesPerSecond, kMovesPerSecond),
       logged_size_(connection_->mtu().datagram_bytes()) {}
+
+void Link::send(wire::Frame frame, Instant due) {
+  loan_ ? loan_->send(std::move(frame), due) : connection_->send(std::move(frame), due);
+}
+
+Buffer Link::take_frame() {
+  if (collected_.empty() && !loan_) return connection_->take_frame();
+  if (collected_.empty()) loan_->exchange(collected_);
+  if (collected_.empty()) return {};
+  Buffer frame = std::move(collected_.front());
+  collected_.pop_front();
+  return frame;
+}
+
+wire::LinkMeasures Link::measures() const {
+  return loan_ ? loan_->measures() : connection_->measures(commons_.loop.now());
+}
+
+Instant Link::wake_at() const {
+  if (!collected_.empty()) return {};
+  return loan_ ? loan_->check_at() : connection_->has_frames() ? Instant() : connection_->wake_at();
+}
+
+bool Link::wants_thread(Instant now) {
+  if (commons_.threads.empty() || now < weighed_at_ + kWeighEvery) return false;
+  const uint64_t bytes = connection_->carried_bytes() - std::exchange(weighed_bytes_, connection_->carried_bytes());
+  const bool is_busy =
+      static_cast<double>(bytes) > kBusyBytesPerSecond * to_seconds(now - std::exchange(weighed_at_, now));
+  return (commons_.options.lends_idle_links || (is_busy && commons_.loop.overworked())) && connection_->is_sound(now);
+}
+
+void Link::lend(Loan::Lender lender) {
+  if (!thread_) thread_ = commons_.next_thread++ % commons_.threads.size();
+  std::unique_ptr<LoopThread>& thread = commons_.threads[*thread_];
+  if (!thread) thread = LoopThread::try_start();
+  if (!thread) return;
+  std::unique_ptr<DatagramShaper> shaper =
+      commons_.shaper != nullptr ? commons_.shaper->for_thread(thread->loop()) : nullptr;
+  if (commons_.shaper != nullptr && !shaper) return;
+  path_->set_lent(true);
+  loan_ =
+      std::make_unique<Loan>(commons_.loop, thread->loop(), *connection_, *path_, std::move(shaper), std::move(lender));
+}
+
+bool Link::pass_on(const Arrival& arrival, const Flow& flow) {
+  if (!loan_ || !path_->carries(flow)) return false;
+  loan_->pass_on(arrival);
+  return true;
+}
+
+void Link::tend_loan() {
+  if (!loan_) return;
+  loan_->exchange(collected_);
+  const Instant now = commons_.loop.now();
+  if (loan_->is_over(now)) {
+    take_back();
+    weighed_at_ = now;
+    weighed_bytes_ = connection_->carried_bytes();
+  } else if (now > weighed_at_ + kLongestLoan) {
+    take_back();
+  }
+}
+
+void Link::take_back() {
+  if (!loan_) return;
+  std::exchange(loan_, nullptr)->end(collected_);
+  path_->set_lent(false);
+}
+
+Connection& Link::connection() {
+  take_back();
+  return *connection_;
+}
 
 void Link::follow(const Flow& flow) {
   if (path_->carries(flow)) return;

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "link/core/connection.h"
-#include "link/path.h"
+#include "base/token_bucket.h"
+#include "link/loan.h"
 
 namespace relaymesh::io {
 
@@ -12,8 +12,31 @@ class Link {
   Link(LinkCommons& commons, NodeId neighbour, Path::Listener& listener, std::unique_ptr<Path> path,
        std::unique_ptr<Connection> connection, bool dialled);
 
-  [[nodiscard]] Connection& connection() const { return *connection_; }
   [[nodiscard]] Path& path() const { return *path_; }
+
+  // As the connection's, wherever that is.
+  [[nodiscard]] bool writable() const { return loan_ ? loan_->writable() : connection_->writable(); }
+  void send(wire::Frame frame, Instant due);
+  Buffer take_frame();
+  [[nodiscard]] wire::LinkMeasures measures() const;
+  [[nodiscard]] uint64_t false_datagrams() const {
+    return loan_ ? loan_->false_datagrams() : connection_->false_datagrams();
+  }
+  [[nodiscard]] size_t packet_bytes() const { return logged_size_ + path_->socket().ip_udp_bytes(); }
+  /// At once if it has frames.
+  [[nodiscard]] Instant wake_at() const;
+
+  /// Whether the link is busy enough, and the loop, for a thread to pay.
+  [[nodiscard]] bool wants_thread(Instant now);
+  void lend(Loan::Lender lender);
+  [[nodiscard]] bool is_lent() const { return loan_ != nullptr; }
+  /// Returns whether a thread has the link on that flow, and takes these too.
+  bool pass_on(const Arrival& arrival, const Flow& flow);
+  /// Trades frames with the thread, and takes the connection back if the loan is over.
+  void tend_loan();
+  void take_back();
+  /// Takes it back first. What follows is only for a link that is not lent.
+  Connection& connection();
 
   /// The newest datagram came by this flow.
   void follow(const Flow& flow);
@@ -46,6 +69,13 @@ class Link {
   std::unique_ptr<Path> path_;
   /// One that is on trial, or else the last one, which is still read.
   std::unique_ptr<Path> spare_;
+  std::unique_ptr<Loan> loan_;
+  std::optional<size_t> thread_;
+  /// Frames from the thread. They come before any that the connection has.
+  std::deque<Buffer> collected_;
+  /// When its traffic was last weighed, and how much it had carried.
+  Instant weighed_at_;
+  uint64_t weighed_bytes_ = 0;
   bool spare_on_trial_ = false;
   bool dialled_;
   Instant slowed_since_;

@@ -48,9 +48,20 @@ bool LinkKeeper::is_at(const SocketAddress& peer) const {
   return link_ && link_->path().socket().flow().peer.same_host(peer);
 }
 
+void LinkKeeper::take_back() {
+  if (link_) link_->take_back();
+}
+
+void LinkKeeper::count_sent(size_t ip_bytes) {
+  take_back();
+  account_.sent_ip_bytes += ip_bytes;
+}
+
 void LinkKeeper::on_arrival(const Arrival& arrival, const Flow& flow) {
   if (commons_.shaper == nullptr) return take(arrival, flow);
-  commons_.shaper->receive(id_, arrival, lifetime_.guard([this, flow](const Arrival& shaped) { take(shaped, flow); }));
+  commons_.shaper->receive(id_, arrival, lifetime_.guard([this, flow](const Arrival& shaped) {
+    if (!link_ || !link_->pass_on(shaped, flow)) take(shaped, flow);
+  }));
 }
 
 void LinkKeeper::take(const Arrival& arrival, const Flow& flow) {
@@ -70,7 +81,7 @@ void LinkKeeper::take(const Arrival& arrival, const Flow& flow) {
 
 void LinkKeeper::deliver(Duration most_work) {
   while (link_ && work_in_turn_ < most_work) {
-    Buffer frame = link_->connection().take_frame();
+    Buffer frame = link_->take_frame();
     if (frame.empty()) break;
     const Instant began = commons_.loop.now();
     commons_.listener->on_frame(id_, std::move(frame));
@@ -80,7 +91,7 @@ void LinkKeeper::deliver(Duration most_work) {
 }
 
 bool LinkKeeper::writable() {
-  const bool room = link_ && link_->connection().writable();
+  const bool room = link_ && link_->writable();
   owes_writable_ = owes_writable_ || !room;
   return room;
 }
@@ -90,7 +101,7 @@ void LinkKeeper::send(wire::Frame frame) {
   if (!link_ || frame.size() == 0) return;
   const Instant due =
       frame.may_wait > 0s ? last_tick_within(commons_.loop.now(), frame.may_wait, commons_.phase()) : Instant();
-  link_->connection().send(std::move(frame), due);
+  link_->send(std::move(frame), due);
   flush_soon();
 }
 
@@ -102,27 +113,41 @@ void LinkKeeper::flush() {
   flush_due_ = false;
   work_in_turn_ = {};
   dialler_.check_socket();
-  if (link_) link_->transmit();
-  // The neighbour may close the link as soon as its frames are acknowledged.
-  if (const auto ending = link_ ? link_->connection().ending() : std::nullopt) {
-    if (!ending->malformed) deliver(Duration::max());
-    if (link_) end_link(*ending);
-  }
+  if (link_) link_->tend_loan();
+  if (link_ && !link_->is_lent()) transmit();
   if (!link_) return announce_loss(wire::LinkLoss::kClosed);
+  if (!link_->is_lent()) watch_over_link();
+  if (!link_) return;
 
-  if (link_->wants_new_path()) link_->try_path(dialler_.open_socket());
-  const Connection& connection = link_->connection();
-  const Instant when = connection.has_frames() ? Instant() : connection.wake_at();
+  const Instant when = link_->wake_at();
   if (!wake_.armed() || when != wake_at_) wake_.set(wake_at_ = when);
-  link_->path().rest(connection.needs_input_at(), connection.longest_unread());
-  const bool has_room = owes_writable_ && connection.writable();
-  follow_silence(connection.silent(commons_.loop.now()));
-  if (!has_room || !link_) return;
+  if (!owes_writable_ || !link_->writable()) return;
   owes_writable_ = false;
   // On the next turn, or a fast link could keep this one from ending.
   commons_.loop.post(lifetime_.guard([this] {
     if (link_) commons_.listener->on_writable(id_);
   }));
+}
+
+void LinkKeeper::transmit() {
+  link_->transmit();
+  // The neighbour may close the link as soon as its frames are acknowledged.
+  if (const auto ending = link_->connection().ending()) {
+    if (!ending->malformed) deliver(Duration::max());
+    if (link_) end_link(*ending);
+  }
+}
+
+void LinkKeeper::watch_over_link() {
+  if (link_->wants_new_path()) link_->try_path(dialler_.open_socket());
+  const Connection& connection = link_->connection();
+  const Instant now = commons_.loop.now();
+  link_->path().rest(connection.needs_input_at(), connection.longest_unread());
+  follow_silence(connection.silent(now));
+  // The links with a bank's members share an account, so they share a thread too.
+  if (!link_ || member_ != 0 || !link_->wants_thread(now)) return;
+  link_->lend({lifetime_.guard([this] { deliver(kMostWorkInATurn); }),
+               lifetime_.guard([this](const Arrival& arrival, const Flow& flow) { take(arrival, flow); })});
 }
 
 void LinkKeeper::follow_silence(bool silent) {
@@ -210,7 +235,7 @@ void LinkKeeper::dismiss(std::string_view reason, const Control::Close& close) {
 }
 
 wire::LinkMeasures LinkKeeper::measures() const {
-  if (link_) return link_->connection().measures(commons_.loop.now());
+  if (link_) return link_->measures();
   return {.dials_unanswered = dialler_.is_unanswered(),
           .sent_ip_bytes = account_.sent_ip_bytes,
           .repair_ip_bytes = account_.repair_ip_bytes};
@@ -224,8 +249,9 @@ LinkReport LinkKeeper::report() const {
           .measures = measures(),
           .map_round_trip = rented.round_trip,
           .map_mbps = rented.mbps,
-          .mtu = link_ ? link_->connection().mtu().datagram_bytes() + link_->path().socket().ip_udp_bytes() : 0,
-          .false_datagrams = account_.false_datagrams,
+          .mtu = link_ ? link_->packet_bytes() : 0,
+          .false_datagrams = link_ ? link_->false_datagrams() : account_.false_datagrams,
+          .is_on_thread = link_ && link_->is_lent(),
           .trouble = trouble_};
 }
 

@@ -47,6 +47,8 @@ class LinkKeeper final : private Dialler::Owner {
 
   /// Drops the link if its key has left the map. If that was only retired, the neighbour may prove its new one.
   void on_new_map();
+  /// From a link thread, so that the neighbour's account is the loop's alone.
+  void take_back();
   void set_dialling(bool dials) { dialler_.set_enabled(dials); }
   /// Ends the link, and tells the owner at once.
   void dismiss(std::string_view reason, const Control::Close& close);
@@ -83,13 +85,17 @@ class LinkKeeper final : private Dialler::Owner {
 
   void on_read() override { flush_soon(); }
   void on_dial_failed(std::string_view reason) override;
-  void on_dial_sent(size_t ip_bytes) override { account_.sent_ip_bytes += ip_bytes; }
+  void on_dial_sent(size_t ip_bytes) override { count_sent(ip_bytes); }
+  void count_sent(size_t ip_bytes);
 
   void take(const Arrival& arrival, const Flow& flow);
   /// Gives the core frames, until it has spent so long on them in this turn.
   void deliver(Duration most_work);
   void flush_soon();
   void flush();
+  /// These two are the work of a link that no thread has.
+  void transmit();
+  void watch_over_link();
   void follow_silence(bool silent);
   void end_link(const Connection::Ending& ending);
   void drop_link(std::string_view reason, const Control::Close& close = {});

@@ -66,7 +66,7 @@ void LinkKeeper::refuse(std::string_view reason) {
 }
 
 void LinkKeeper::reply(const Flow& flow, const Datagrams& datagram) {
-  account_.sent_ip_bytes += datagram.bytes.size() + (flow.peer.host().size() == 4 ? kIpv4UdpBytes : kIpv6UdpBytes);
+  count_sent(datagram.bytes.size() + (flow.peer.host().size() == 4 ? kIpv4UdpBytes : kIpv6UdpBytes));
   const auto deliver = [socket = commons_.listening, flow](const Datagrams& one) {
     socket->reply(flow, one.bytes.view());
   };
@@ -254,7 +254,7 @@ void LinkKeeper::send_on_link(const Handshake& said, const crypto::Key& secret) 
   Handshake own = said;
   own.member = commons_.options.member;
   const Datagrams datagram = own.encode(secret);
-  account_.sent_ip_bytes += datagram.bytes.size() + link_->path().socket().ip_udp_bytes();
+  count_sent(datagram.bytes.size() + link_->path().socket().ip_udp_bytes());
   link_->path().send(datagram);
 }
 

@@ -32,13 +32,15 @@ struct LinkOptions {
   /// `host:port` to listen on. If empty, the node's address in the map.
   std::string listen;
   ShaperSource shaper;
-  /// Threads that take over the sending on fast links. With none the loop does it all, which takes least CPU.
+  /// Threads that take busy links off a loop that is overworked. With none the loop does it all, which takes least CPU.
   size_t threads = 0;
   /// Whether the kernel cuts up and joins datagrams: GSO and GRO.
   bool offload = true;
   /// Which of its bank's machines this is, if there are several. A member only dials.
   wire::Member member = 0;
   std::shared_ptr<GroupProofs> group_proofs = std::make_shared<GroupProofs>();
+  /// For tests: a link goes to a thread however little it and the loop have to do, which only costs wake-ups.
+  bool lends_idle_links = false;
 };
 
 /// One neighbour, as measured and as the map has it.
@@ -53,6 +55,7 @@ struct LinkReport {
   uint64_t own_drops = 0;
   /// Datagrams from the neighbour's address whose tag was wrong.
   uint64_t false_datagrams = 0;
+  bool is_on_thread = false;
   /// Why it is down, if that is known.
   std::string trouble;
 

@@ -20,6 +20,7 @@ LinkKeeper& Neighbour::add_keeper(wire::Member member) {
 }
 
 void Neighbour::on_claim(wire::Member member, const Arrival& arrival, const Flow& flow) {
+  lone_.take_back();
   if (const auto known = keepers_.find(member); known != keepers_.end())
     return known->second->on_arrival(arrival, flow);
   const bool is_sound = commons_.keyring.is_site(id_) && commons_.secret_of(id_, arrival.first()) != nullptr;

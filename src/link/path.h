@@ -1,11 +1,10 @@
 #pragma once
 
 #include "link/commons.h"
-#include "link/outlet.h"
 
 namespace relaymesh::io {
 
-/// One flow to a neighbour: a connected socket that the loop reads, with the shaper and the link threads before it.
+/// One flow to a neighbour: a connected socket that one loop reads, with the shaper before it.
 class Path {
  public:
   class Listener {
@@ -18,16 +17,29 @@ class Path {
     virtual void on_read() = 0;
   };
 
+  /// What the paths of one thread share.
+  struct Host {
+    EventLoop& loop;
+    DatagramShaper* shaper;
+    const UdpSocket::Taker& on_stranger;
+  };
+
   /// The listener outlives any call to it.
-  Path(LinkCommons& commons, NodeId neighbour, std::shared_ptr<UdpSocket> socket, Listener& listener);
+  Path(Host host, NodeId neighbour, std::shared_ptr<UdpSocket> socket, Listener& listener);
+  Path(LinkCommons& commons, NodeId neighbour, std::shared_ptr<UdpSocket> socket, Listener& listener)
+      : Path(Host{commons.loop, commons.shaper, commons.on_stranger}, neighbour, std::move(socket), listener) {}
 
   void send(const Datagrams& datagrams);
   /// Leaves the socket unread until then, so that one wake-up takes all that comes meanwhile. A shaper may know that
   /// it can be left for longer. It is never left for more than `longest`.
   void rest(Instant until, Duration longest);
+  /// Leaves the reading to another thread's path, or takes it up again.
+  void set_lent(bool lent);
   /// All that came before this has been read. `Instant::max()` if the last read left nothing.
   [[nodiscard]] Instant read_until() const { return read_until_; }
   [[nodiscard]] UdpSocket& socket() const { return *socket_; }
+  [[nodiscard]] const std::shared_ptr<UdpSocket>& shared_socket() const { return socket_; }
+  [[nodiscard]] NodeId neighbour() const { return neighbour_; }
   [[nodiscard]] size_t mtu() const;
   [[nodiscard]] bool carries(const Flow& flow) const {
     return flow.peer == socket_->flow().peer && flow.local.port() == socket_->flow().local.port();
@@ -39,18 +51,18 @@ class Path {
   void read();
   void offer_reading_to_shaper();
 
-  LinkCommons& commons_;
+  Host host_;
   NodeId neighbour_;
   std::shared_ptr<UdpSocket> socket_;
   Listener& listener_;
   Watch watch_;
   Reading reading_ = Reading::kUndecided;
+  bool is_lent_ = false;
   Timer rest_timer_;
   Instant emptied_;
   Instant read_until_ = Instant::max();
   DatagramShaper::Deliver deliver_;
   std::shared_ptr<char> alive_ = std::make_shared<char>();
-  Outlet outlet_;
 };
 
 }  // namespace relaymesh::io

@@ -224,6 +224,8 @@ void UdpSocket::reply(const Flow& flow, ByteView datagram) const {
 
 bool UdpSocket::read(const std::function<Instant()>& now, const Taker& take) {
   thread_local Slots slots;
+  const std::unique_lock lock(reading_, std::try_to_lock);
+  if (!lock) return false;
   Flow flow = flow_;
   size_t bytes = 0;
   const size_t most_reads = connected_ ? kMostReadsInATurn : kMostListeningReadsInATurn;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 
 #include "base/descriptor.h"
 #include "io/address.h"
@@ -15,7 +16,7 @@ struct Flow {
 };
 
 /// A node's listening socket, or one that is connected to one neighbour. Each of those has a buffer of its own and
-/// hears only its own ICMP, so no neighbour or stranger can crowd out another. `send` may be called from any thread.
+/// hears only its own ICMP, so no neighbour or stranger can crowd out another. Any thread may send or read.
 class UdpSocket {
  public:
   /// What each socket asks for, both ways. The kernel doubles it, and packaging/sysctl.conf allows it.
@@ -57,6 +58,7 @@ class UdpSocket {
   [[nodiscard]] size_t receive_buffer_bytes() const;
   [[nodiscard]] size_t send_buffer_bytes() const;
 
+  [[nodiscard]] bool has_trouble() const { return troubled_; }
   Trouble take_trouble();
   /// Datagrams that found either buffer full since the last call.
   uint64_t take_drops() { return drops_.exchange(0); }
@@ -73,6 +75,7 @@ class UdpSocket {
   Flow flow_;
   bool offload_;
   bool connected_ = false;
+  std::mutex reading_;
   uint32_t kernel_drops_ = 0;
   /// Of the wall clock over that of arrivals.
   std::optional<Duration> lead_when_empty_;

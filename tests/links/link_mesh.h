@@ -15,7 +15,11 @@ class Underlay final : public DatagramShaper {
   void send(NodeId neighbour, const Datagrams& datagrams, const Deliver& deliver) override;
   void receive(NodeId neighbour, const Arrival& arrival, const Accept& accept) override;
   [[nodiscard]] size_t mtu(NodeId /*neighbour*/) const override { return interface_mtu; }
+  [[nodiscard]] std::unique_ptr<DatagramShaper> for_thread(Runtime& thread) override {
+    return make_for_thread ? make_for_thread(thread) : nullptr;
+  }
 
+  std::function<std::unique_ptr<DatagramShaper>(Runtime&)> make_for_thread;
   bool dark = false;  ///< What is sent is lost.
   bool deaf = false;  ///< What comes is lost.
   size_t interface_mtu = 65535;

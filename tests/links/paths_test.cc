@@ -2,11 +2,9 @@
 
 #include <gmock/gmock.h>
 
-#include <future>
 #include <list>
 
 #include "link/core/connection.h"
-#include "link/outlet.h"
 #include "link/udp_socket.h"
 #include "links/link_mesh.h"
 
@@ -249,27 +247,6 @@ TEST_F(Sockets, WithOffloadOffNoTrainIsTried) {
   writer->send(train);
   expect_whole_train();
   EXPECT_FALSE(writer->take_trouble().refuses_trains);
-}
-
-TEST_F(Sockets, DatagramsDoNotWaitForALinkThreadThatHasNoProcessor) {
-  const LinkMesh mesh(2);
-  LinkCommons commons{.loop = loop, .keyring = {mesh.snapshot(), mesh.credentials(kA)}};
-  std::promise<void> resume;
-  commons.threads.push_back(std::make_unique<LoopThread>());
-  commons.threads[0]->loop().post([resumed = resume.get_future().share()] { resumed.wait(); });
-  Outlet outlet(commons, writer);
-  size_t sent = 0;
-  size_t arrived = 0;
-  const auto send = [&](const Datagrams& datagrams) {
-    sent += datagrams.bytes.size();
-    outlet.send(datagrams);
-    reader->read([&] { return loop.now(); },
-                 [&](const Arrival& arrival, const Flow&) { arrived += arrival.bytes.size(); });
-  };
-  // Until it comes fast enough to be given to the thread.
-  while (arrived == sent && sent < 200'000'000) send(train);
-  EXPECT_TRUE(run_until(loop, [&] { return send(Datagrams::one(train.at(0))), arrived == sent; }));
-  resume.set_value();
 }
 
 TEST_F(Sockets, WhatAFullBufferDropsIsCountedAsTheHostsOwn) {

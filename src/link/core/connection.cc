@@ -124,10 +124,15 @@ size_t Connection::datagram_bytes() const {
   return std::min(mtu_.datagram_bytes(), static_cast<size_t>(burst_bytes()));
 }
 
-bool Connection::writable() const {
+size_t Connection::room_bytes() const {
+  if (ending_ || out_.pieces() >= terms_.peer_window_bytes / kPieceBytes) return 0;
   const double least = std::min(kLeastUnsentBytes, bytes_per_second(terms_.mbps) * to_seconds(kLongestUnsentTime));
-  return !ending_ && out_.pieces() < terms_.peer_window_bytes / kPieceBytes &&
-         static_cast<double>(out_.unsent_bytes()) < std::max(least, rate_.rate() * to_seconds(kUnsentTime));
+  const auto most = static_cast<uint64_t>(std::ceil(std::max(least, rate_.rate() * to_seconds(kUnsentTime))));
+  return most - std::min(most, out_.unsent_bytes());
+}
+
+bool Connection::is_sound(Instant now) const {
+  return !ending_ && !asked_to_move_ && !silent(now) && rate_.share() >= 0.5 && !mtu_.in_doubt() && mtu_.segments();
 }
 
 void Connection::send(wire::Frame frame, Instant due) {

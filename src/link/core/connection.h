@@ -63,7 +63,9 @@ class Connection {
              Instant now);
 
   /// Whether a frame sent now would leave soon.
-  [[nodiscard]] bool writable() const;
+  [[nodiscard]] bool writable() const { return room_bytes() > 0; }
+  /// How much can be sent before it no longer would.
+  [[nodiscard]] size_t room_bytes() const;
   /// The frame is not empty. Sending far past `writable()` ends the connection. It may wait for others until `due`.
   void send(wire::Frame frame, Instant due = {});
   /// Takes one datagram of any bytes. Returns whether it was authentic and
@@ -106,6 +108,11 @@ class Connection {
   [[nodiscard]] wire::LinkMeasures measures(Instant now) const;
   [[nodiscard]] bool silent(Instant now) const { return liveness_.silent(now); }
   [[nodiscard]] bool refused(Instant now) const { return liveness_.refused(now); }
+  /// Whether it needs nothing from its owner but datagrams.
+  [[nodiscard]] bool is_sound(Instant now) const;
+  /// Of both streams.
+  [[nodiscard]] uint64_t carried_bytes() const { return in_.whole() + out_.next(); }
+  [[nodiscard]] uint64_t false_datagrams() const { return account_.false_datagrams; }
   [[nodiscard]] double share_of_rented_rate() const { return rate_.share(); }
   [[nodiscard]] bool policed() const { return rate_.policed(); }
   [[nodiscard]] const PathMtu& mtu() const { return mtu_; }

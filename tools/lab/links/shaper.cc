@@ -48,17 +48,36 @@ Shaper::Shaper(Runtime& runtime, const Board& board, const network::Network& net
       doorbell_(doorbell),
       is_site_(!network.is_relay(self)),
       lead_(lead_of(board, network, self)),
-      uplink_({.capacity_mbps = board.node(self).real_mbps, .mtu = UINT32_MAX}),
-      timer_(runtime, [this] {
-        release();
-        set_timer();
-      }) {
+      uplink_(std::make_shared<Uplink>(board.node(self).real_mbps)) {
   for (const NodeId neighbour : network.neighbours(self)) {
     const auto outgoing = network.link_between(self, neighbour);
     const auto incoming = network.link_between(neighbour, self);
     if (!outgoing || !incoming) continue;
     paths_.obtain(neighbour, Path{neighbour, board.node(neighbour), board.link(*outgoing), board.link(*incoming)});
   }
+}
+
+Shaper::Shaper(Runtime& thread, const Shaper& original)
+    : runtime_(thread),
+      self_(original.self_),
+      doorbell_(nullptr),
+      is_site_(true),
+      lead_(0s),
+      uplink_(original.uplink_) {
+  for (const NodeId id : original.paths_.nodes()) {
+    const Path& path = *original.paths_.find(id);
+    paths_.obtain(id, Path{id, path.neighbour, path.outgoing, path.incoming});
+  }
+}
+
+// A relay rings its neighbours' bells, and plays its attacks, from its loop.
+std::unique_ptr<io::DatagramShaper> Shaper::for_thread(Runtime& thread) {
+  return std::unique_ptr<Shaper>(is_site_ ? new Shaper(thread, *this) : nullptr);
+}
+
+std::optional<Instant> Shaper::Uplink::carry(Instant now, size_t ip_bytes, Random& random) {
+  const std::lock_guard lock(mutex);
+  return line.carry(now, ip_bytes, random);
 }
 
 std::optional<adversary::Misbehaviour> Shaper::tampering(const Path& path) const {
@@ -102,7 +121,7 @@ void Shaper::tamper(Path& path, adversary::Misbehaviour misbehaviour, Buffer dat
 void Shaper::leave(const Path& path, const io::Datagrams& datagrams, const Deliver& deliver) {
   const Instant now = runtime_.now();
   const size_t ip_bytes = datagrams.bytes.size() + datagrams.count() * io::kIpv4UdpBytes;
-  const std::optional<Instant> gone = uplink_.carry(now, ip_bytes, runtime_.random());
+  const std::optional<Instant> gone = uplink_->carry(now, ip_bytes, runtime_.random());
   if (!gone) return;
   if (const Instant due = *gone - kNodeBurst; due > now || (!held_.empty() && held_.begin()->first <= due)) {
     return hold(due, [this, &path, deliver, datagrams] { emit(path, datagrams, deliver); });
@@ -193,6 +212,11 @@ void Shaper::set_timer() {
     first = std::min(first, needed_at(*entry));
   }
   timer_.set(tick_for(first, lead_));
+}
+
+void Shaper::on_timer() {
+  release();
+  set_timer();
 }
 
 void Shaper::release() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 
 #include "adversary/bad_relay.h"
 #include "base/node_table.h"
@@ -36,6 +37,7 @@ class Shaper final : public io::DatagramShaper, public adversary::Underlay {
   void receive(NodeId neighbour, const io::Arrival& arrival, const Accept& accept) override;
   Instant rest(NodeId neighbour, Instant until) override;
   bool calls_to_read(NodeId neighbour, size_t buffer_bytes, Read read) override;
+  [[nodiscard]] std::unique_ptr<io::DatagramShaper> for_thread(Runtime& thread) override;
   [[nodiscard]] size_t mtu(NodeId neighbour) const override;
 
   /// The meters for what this node sends to the neighbour, if any.
@@ -61,10 +63,20 @@ class Shaper final : public io::DatagramShaper, public adversary::Underlay {
     Instant rests_until;
     bool streams = false;  ///< The sender has said that it has a backlog.
   };
+  /// The node's own capacity, which its threads share.
+  struct Uplink {
+    explicit Uplink(double mbps) : line({.capacity_mbps = mbps, .mtu = UINT32_MAX}) {}
+    std::optional<Instant> carry(Instant now, size_t ip_bytes, Random& random);
+
+    std::mutex mutex;
+    Line line;
+  };
   struct Held {
     Task task;
     const Path* arrives_by;
   };
+
+  Shaper(Runtime& thread, const Shaper& original);
 
   [[nodiscard]] std::optional<adversary::Misbehaviour> tampering(const Path& path) const;
   void tamper(Path& path, adversary::Misbehaviour misbehaviour, Buffer datagram, const Deliver& deliver);
@@ -76,6 +88,7 @@ class Shaper final : public io::DatagramShaper, public adversary::Underlay {
   static Instant needed_at(const std::pair<const Instant, Held>& entry);
   void release();
   void set_timer();
+  void on_timer();
 
   Runtime& runtime_;
   NodeSlot& self_;
@@ -85,10 +98,10 @@ class Shaper final : public io::DatagramShaper, public adversary::Underlay {
   Duration lead_;
   /// The latest time for which it has been handed something.
   Instant ahead_until_;
-  Line uplink_;
+  std::shared_ptr<Uplink> uplink_;
   NodeTable<Path> paths_;
   std::multimap<Instant, Held> held_;
-  Timer timer_;
+  Timer timer_{runtime_, [this] { on_timer(); }};
   bool unplanned_ = false;
 };
 
