@@ -10,6 +10,8 @@ namespace relaymesh::io {
 namespace {
 
 constexpr size_t kBatch = 16;
+/// Trains are read few at a time, so that each lands in memory that the last one has brought into the cache.
+constexpr size_t kBatchOfTrains = 2;
 /// The kernel may join datagrams into 64 KiB. The rest keeps the slots from sharing the same lines of cache.
 constexpr size_t kSlotBytes = 65536 + 1536 + 64;
 /// After this much, other sockets get their turn. It is more than a busy loop can work through, or its sockets would
@@ -228,9 +230,10 @@ bool UdpSocket::read(const std::function<Instant()>& now, const Taker& take) {
   if (!lock) return false;
   Flow flow = flow_;
   size_t bytes = 0;
+  size_t batch = connected_ ? kBatchOfTrains : kBatch;
   const size_t most_reads = connected_ ? kMostReadsInATurn : kMostListeningReadsInATurn;
   for (size_t reads = 0; reads < most_reads && bytes < kMostBytesInATurn; ++reads) {
-    const int count = recvmmsg(socket_.get(), slots.messages.data(), kBatch, 0, nullptr);
+    const int count = recvmmsg(socket_.get(), slots.messages.data(), batch, 0, nullptr);
     if (count < 0) {
       const int error = errno;
       note_error(error == EAGAIN || error == EINTR ? 0 : error, 0);
@@ -241,7 +244,7 @@ bool UdpSocket::read(const std::function<Instant()>& now, const Taker& take) {
     // Stamps are by the wall clock, so those that were made before it stepped forward seem older by the step.
     const Duration lead = std::chrono::duration_cast<Duration>(wall_time) - read_at.time_since_epoch();
     const Duration step = std::max(lead - lead_when_empty_.value_or(lead), Duration::zero());
-    if (static_cast<size_t>(count) < kBatch) lead_when_empty_ = lead;
+    if (static_cast<size_t>(count) < batch) lead_when_empty_ = lead;
     for (int i = 0; i < count; ++i) {
       msghdr& message = slots.messages[i].msg_hdr;
       const size_t size = slots.messages[i].msg_len;
@@ -264,7 +267,8 @@ bool UdpSocket::read(const std::function<Instant()>& now, const Taker& take) {
       if (size > 0) take(arrival, flow);
     }
     slots.reset(count);
-    if (static_cast<size_t>(count) < kBatch) return true;
+    if (static_cast<size_t>(count) < batch) return true;
+    batch = slots.messages[0].msg_len + slots.messages[1].msg_len > kSlotBytes / 4 ? kBatchOfTrains : kBatch;
   }
   return false;
 }
