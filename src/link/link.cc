@@ -17,7 +17,7 @@ constexpr size_t kMostBytesInATurn = 1 << 20;
 /// On a slower link the wake-ups of another thread cost more than they save the loop.
 constexpr double kBusyBytesPerSecond = 60e6;
 constexpr Duration kWeighEvery = 100ms;
-/// The loop then reads the MTU, and sees whether it still needs the thread.
+/// The loop then reads the MTU, logs a slow path or tries another, and sees whether it still needs the thread.
 constexpr Duration kLongestLoan = 5s;
 
 }  // namespace

@@ -53,7 +53,6 @@ class Loan::Borrower final : public std::enable_shared_from_this<Borrower>, priv
 
   void start(NodeId neighbour, std::shared_ptr<UdpSocket> socket) {
     flow_ = socket->flow();
-    if (!getenv("RM_NOGATHER")) loop_.gather_input_when_busy();
     Path::Listener& listener = *this;
     path_ =
         std::make_unique<Path>(Path::Host{loop_, shaper_.get(), on_stranger_}, neighbour, std::move(socket), listener);

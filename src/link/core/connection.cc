@@ -132,7 +132,7 @@ size_t Connection::room_bytes() const {
 }
 
 bool Connection::is_sound(Instant now) const {
-  return !ending_ && !asked_to_move_ && !silent(now) && rate_.share() >= 0.5 && !mtu_.in_doubt() && mtu_.segments();
+  return !ending_ && !asked_to_move_ && !silent(now) && !mtu_.in_doubt() && mtu_.segments();
 }
 
 void Connection::send(wire::Frame frame, Instant due) {
