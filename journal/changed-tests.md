@@ -152,3 +152,8 @@ The members' guesses [became grants](room-grants.md), and their tests went with 
 | Test | Change |
 |---|---|
 | `Metering` | It took a count that was exact on every link for a sign that no link was busy. With one route for acknowledgements the count is exact, so it now looks for a busy link itself. The limit of 2% is the same |
+## [Links on threads](links-on-threads.md)
+
+| Test | Change |
+|---|---|
+| `Sockets.DatagramsDoNotWaitForALinkThreadThatHasNoProcessor` | Its `Outlet` is gone. `Loans.KeepNoFrameWaitingForAThreadThatHasNoProcessor` blocks the thread in the same way, and demands every frame, in order and both ways |

@@ -110,6 +110,7 @@ void LinkKeeper::flush_soon() {
 }
 
 void LinkKeeper::flush() {
+  if (link_ && !link_->is_lent() && link_->connection().is_about_to_ask(commons_.loop.now())) link_->path().catch_up();
   flush_due_ = false;
   work_in_turn_ = {};
   dialler_.check_socket();

@@ -97,7 +97,13 @@ class Loan::Borrower final : public std::enable_shared_from_this<Borrower>, priv
     home_.post([take = lender_.on_arrival, flow = flow_, kept = KeptArrival(arrival)] { take(kept.arrival, flow); });
   }
 
+  bool is_about_to_ask() {
+    const std::lock_guard lock(connection_mutex);
+    return connection != nullptr && connection->is_about_to_ask(loop_.now());
+  }
+
   void flush() {
+    if (path_ && is_about_to_ask()) path_->catch_up();
     flush_due_ = false;
     if (path_ && !work()) stop();
   }

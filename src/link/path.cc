@@ -57,6 +57,10 @@ void Path::read() {
   listener.on_read();
 }
 
+void Path::catch_up() {
+  if (read_until_ == Instant::max() && host_.loop.now() > emptied_ + kShortestRest) read();
+}
+
 void Path::offer_reading_to_shaper() {
   const auto read_if_alive = [this, alive = std::weak_ptr(alive_)] {
     if (!alive.expired()) read();

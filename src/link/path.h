@@ -33,6 +33,8 @@ class Path {
   /// Leaves the socket unread until then, so that one wake-up takes all that comes meanwhile. A shaper may know that
   /// it can be left for longer. It is never left for more than `longest`.
   void rest(Instant until, Duration longest);
+  /// Reads the socket now, unless that was done a moment ago. The listener may destroy the path.
+  void catch_up();
   /// Leaves the reading to another thread's path, or takes it up again.
   void set_lent(bool lent);
   /// All that came before this has been read. `Instant::max()` if the last read left nothing.

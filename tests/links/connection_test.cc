@@ -391,6 +391,22 @@ TEST(Connection, ANodeThatIsSlowToTakeFramesHoldsTheSenderBackAndLosesNothing) {
   }
 }
 
+TEST(Connection, AsksForNoRepairAgainThatMayLieUnreadInItsOwnSocket) {
+  TwoEnds link(1000, 1ms);
+  link.run(1s, 10);
+  link.ways[0].tamper = [count = 0](Bytes&) mutable { return ++count > 100; };
+  link.send(200'000);
+  link.run(2500us);
+  const Instant fell_behind = link.now;
+  link.ways[0].latency = 100ms;
+  for (int ms = 0; ms < 400; ++ms) {
+    link.end(1).set_read_until(std::max(fell_behind, link.now - 99ms));
+    link.run(1ms);
+  }
+  EXPECT_EQ(link.arrived_frames, link.sent_frames);
+  EXPECT_LT(link.measures().repair_ip_bytes, 1.1 * 100 * 1500);
+}
+
 TEST(Connection, JudgesNoSilenceByWhatItHasYetToRead) {
   TwoEnds link;
   link.run(1s);

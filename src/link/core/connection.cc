@@ -180,9 +180,13 @@ uint8_t Connection::prompt_flag(Instant now) const {
   return static_cast<double>(out_.unsent_bytes()) > pacer_.level(now) || is_troubled(now) ? kPromptFlag : 0;
 }
 
+Instant Connection::ask_at() const {
+  const Instant due = in_.ask_at();
+  return due == Instant::max() ? due : std::max(due + ask_grace_, account_.controls.holds_at(kAnswerReserveBytes));
+}
+
 Instant Connection::control_at() const {
-  const Instant wanted =
-      std::min({ack_at_, std::max(in_.ask_at(), account_.controls.holds_at(kAnswerReserveBytes)), liveness_.ping_at()});
+  const Instant wanted = std::min({ack_at_, ask_at(), liveness_.ping_at()});
   return std::max({wanted, control_sent_ + kLeastControlGap, account_.controls.holds_at(0)});
 }
 
@@ -216,6 +220,7 @@ Duration Connection::longest_unread() const {
 std::optional<Datagrams> Connection::poll(Instant now) {
   check_progress(now);
   if (ending_) return std::nullopt;
+  ask_grace_ = 2 * liveness_.unread_for(now);
   pacer_.reset(now, rate_.rate(), burst_bytes());
   if (now < path_clears_at()) return std::nullopt;
   const std::optional<SendWindow::Repair> repair = out_.next_repair();
@@ -271,7 +276,7 @@ Datagrams Connection::make_control(Instant now, Control control) {
   // Each size is reported twice, in case one report is lost.
   control.largest = std::max(std::exchange(largest_reported_, largest_received_), largest_received_);
   largest_received_ = 0;
-  if (account_.controls.level(now) > kAnswerReserveBytes) control.holes = in_.ask(now, round_trip_);
+  if (account_.controls.level(now) > kAnswerReserveBytes) control.holes = in_.ask(now, round_trip_, ask_grace_);
   if (!control.holes.empty()) acks_brisk_until_ = now + 2 * kBriskFor;
   if (const auto arrived = std::exchange(newest_arrived_, std::nullopt)) {
     control.timing = {static_cast<uint32_t>(arrived->time_since_epoch().count()), now - *arrived};

@@ -96,8 +96,11 @@ class Connection {
   void doubt(Instant now) { liveness_.expect(now); }
   /// ICMP says that the other end's port is closed.
   void on_refused(Instant now);
-  /// What came after this is still in the socket, so no silence is judged past it. `Instant::max()` if nothing is.
+  /// What came after this is still in the socket, so no silence or loss is judged past it. `Instant::max()` if nothing
+  /// is.
   void set_read_until(Instant time) { liveness_.set_read_until(time); }
+  /// Whether `poll` would ask for a repair. That may have come already, so the socket is best read first.
+  [[nodiscard]] bool is_about_to_ask(Instant now) const { return ask_at() <= now; }
   void set_mtu(size_t mtu) { mtu_.set_interface_mtu(mtu); }
   /// What it has learnt of the rate no longer holds.
   void forget_path();
@@ -146,6 +149,7 @@ class Connection {
   [[nodiscard]] double loss() const;
   [[nodiscard]] bool is_troubled(Instant now) const;
   [[nodiscard]] uint8_t prompt_flag(Instant now) const;
+  [[nodiscard]] Instant ask_at() const;
   [[nodiscard]] Instant control_at() const;
   [[nodiscard]] Instant path_clears_at() const;
   [[nodiscard]] Duration patience() const;
@@ -214,6 +218,8 @@ class Connection {
   std::optional<Ping> owed_answer_;
   Instant ack_at_ = Instant::max();
   Instant acks_brisk_until_;
+  /// Twice the age of what waits in the socket. Each needless repair would make that wait longer.
+  Duration ask_grace_{};
 };
 
 }  // namespace relaymesh::io

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string_view>
 
@@ -25,6 +26,7 @@ class Liveness {
   void on_refused(Duration timeout, Instant now);
   void on_ping(Duration timeout, Instant now);
 
+  [[nodiscard]] Duration unread_for(Instant now) const { return now - std::min(now, read_until_); }
   [[nodiscard]] Instant ping_at() const;
   [[nodiscard]] Duration silent_for(Instant now) const;
   /// Whether the link's owner should look for another way.

@@ -133,15 +133,15 @@ Buffer ReceiveWindow::take_frame() {
   return frame;
 }
 
-std::vector<Range> ReceiveWindow::ask(Instant now, const RoundTrip& round_trip) {
+std::vector<Range> ReceiveWindow::ask(Instant now, const RoundTrip& round_trip, Duration grace) {
   std::vector<Range> asked;
-  if (ask_at() > now) return asked;
+  if (ask_at() > now - grace) return asked;
   ask_at_ = Instant::max();
   size_t most = kMostHolesInAnAck;
   for (auto& [begin, hole] : holes_) {
     // A request that goes unanswered for long may be too large for the path.
     if (hole.due <= now && now - hole.since > kLongUnanswered) most = kMostHolesInASmallAck;
-    if (hole.due <= now && asked.size() < most) {
+    if (hole.due <= now - grace && asked.size() < most) {
       asked.push_back({begin, hole.end});
       // Twice at once, in case one request is lost. Then often, once the repair is overdue.
       const Duration often = std::max({kSecondAskAfter, round_trip.smoothed() / 8, (now - hole.since) / 16});

@@ -35,8 +35,8 @@ class ReceiveWindow {
 
   /// No later than the time at which a hole should next be asked for.
   [[nodiscard]] Instant ask_at() const { return holes_.empty() ? Instant::max() : ask_at_; }
-  /// The holes to ask for now.
-  std::vector<Range> ask(Instant now, const RoundTrip& round_trip);
+  /// The holes to ask for now, if each is given so much longer.
+  std::vector<Range> ask(Instant now, const RoundTrip& round_trip, Duration grace = {});
 
  private:
   struct Hole {
