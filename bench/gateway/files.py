@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
 """Times the interfaces that move files: the hot folders, the commands and curl, and their floors.
 
-    bench/gateway/files.py PROGRAM [--files N] [--bytes N] [--rate N] [--dir FOLDER] [--only NAME]
+    bench/gateway/files.py PROGRAM [--files N] [--bytes N] [--rate N] [--mbps N] [--dir FOLDER] [--only NAME]
 """
 
 import argparse
 import hashlib
 import json
 import os
+import shutil
 import ssl
 import subprocess
 import tempfile
@@ -136,6 +137,7 @@ def main() -> None:
     parser.add_argument("--files", type=int, default=20_000)
     parser.add_argument("--bytes", type=int, default=3000)
     parser.add_argument("--rate", type=float, default=float("inf"), help="files dropped each second, at each bank")
+    parser.add_argument("--mbps", type=int, default=100, help="of each session. The links have ten times that")
     parser.add_argument("--dir", help="on the file system to be measured")
     measures: dict[str, Callable[..., None]] = {"floors": time_floors, "http": time_http, "commands": time_commands,
                                                 "folders": time_folders}
@@ -147,7 +149,11 @@ def main() -> None:
         with ExitStack() as stack:
             work = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=given.dir)))
             lab = ["--dir", str(work / "lab")]
-            subprocess.run([given.program, "lab", "up", NETWORK, *lab], check=True, capture_output=True)
+            network = shutil.copytree(NETWORK, work / "network")
+            for table in network.glob("*.csv"):
+                zero = "" if table.stem == "sessions" else "0"
+                table.write_text(table.read_text().replace(f",100{zero},", f",{given.mbps}{zero},"))
+            subprocess.run([given.program, "lab", "up", network, *lab], check=True, capture_output=True)
             stack.callback(lambda: subprocess.run([given.program, "lab", "down", *lab], capture_output=True))
             nodes = json.loads((work / "lab" / "lab.json").read_text())["nodes"]
             banks = {bank: {"RELAYMESH_GATEWAY": node["api"], "RELAYMESH_TOKEN": node["token"]}

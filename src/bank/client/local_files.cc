@@ -56,10 +56,7 @@ Status sync_file(const fs::path& path) {
 
 }  // namespace
 
-std::optional<FileStamp> stamp_of(const fs::path& path) {
-  struct stat status {};
-  return ::lstat(path.c_str(), &status) == 0 ? stamp_from(status) : std::nullopt;
-}
+std::optional<FileStamp> stamp_of(const fs::path& path) { return look_at(path).value_or(std::nullopt); }
 
 std::optional<FileStamp> stamp_of(const Descriptor& file) {
   struct stat status {};

@@ -62,8 +62,7 @@ Result<std::vector<fs::path>> Collector::collect(Duration wait, const Progress& 
     // The gateway may have come back from a backup with these folders, and know no better than they do.
     if (when_ != Collected::kOnceSaved && !heard_mark_) RM_TRY(gateways_mark());
     Group group{.next = cursor_};
-    const Result<Answer> answer =
-        cursor_.missing.empty() ? fetch_new(wait, progress, most_files, group) : refill(most_files, group);
+    const Result<Answer> answer = fetch(wait, progress, most_files, group);
     RM_ASSIGN(const bool is_other_folder, keep_lock());
     if (is_other_folder) continue;
     // A download that filled the disk has left no room for the cursor.
@@ -168,7 +167,7 @@ Status Collector::hold(Cursor from, uint64_t through) {
   RM_TRY(make_folder(folder));
   const uint64_t first = from.seq + 1;
   std::vector<fs::path> files;
-  RM_ASSIGN(const Downloaded done, client_.download(download_of(first, from.chain, through - from.seq)));
+  RM_ASSIGN(const Downloaded done, client_.download({peer_, first, from.chain, through - from.seq, staging_.drafts()}));
   if (done.batches.empty()) return done.answer.refusal();
   for (const SavedBatch& batch : done.batches) {
     RM_ASSIGN(files.emplace_back(), staging_.hold(batch));
@@ -187,45 +186,24 @@ Status Collector::hold(Cursor from, uint64_t through) {
   return post_collection(from);
 }
 
-Result<Answer> Collector::refill(size_t most_files, Group& group) {
-  // These are asked for by number alone, so the chain is checked first.
-  if (!report_collected()) {
-    RM_TRY(gateways_mark());
-    RM_TRY(report_collected());
-  }
-  SeqSet& missing = group.next.missing;
-  RM_ASSIGN(const Page page, client_.list_received(peer_, icl::first(missing) - 1));
-  if (when_ != Collected::kOnceSaved && page.collected_through >= icl::first(missing)) {
-    RM_TRY(pass_collected(group.next));
-    if (group.next != cursor_) return Answer{204};
-  }
-
-  const auto run = *missing.begin();
-  RM_ASSIGN(const Downloaded done,
-            client_.download(download_of(icl::first(run), "", std::min(most_files, icl::length(run)))));
-  for (const SavedBatch& batch : done.batches) RM_TRY(stage(batch, group));
-  if (done.answer.status == 204) return fail("the gateway no longer has batch {}", icl::first(run));
-  if (done.answer.code() != "expired") return done.answer;
-  io::log_error("file_not_refilled", {{"peer", peer_}, {"reason", done.answer.refusal().value().message}});
-  missing -= icl::first(run);
-  return Answer{200};
-}
-
-Result<Answer> Collector::fetch_new(Duration wait, const Progress& progress, size_t most_files, Group& group) {
+Result<Answer> Collector::fetch(Duration wait, const Progress& progress, size_t most_files, Group& group) {
   Cursor& next = group.next;
-  const auto fetch = [&] {
-    Download download = download_of(next.seq + 1, next.chain, most_files - (next.seq - cursor_.seq));
-    download.wait = std::exchange(wait, 0s);
-    download.progress = progress;
-    return client_.download(std::move(download));
-  };
-  RM_ASSIGN(Downloaded done, fetch());
+  Download download{peer_, next.seq + 1, next.chain, most_files, staging_.drafts(), wait, progress};
+  if (!next.missing.empty()) {
+    // These are asked for by number alone, so the chain is checked first.
+    if (!report_collected()) RM_TRY(gateways_mark().and_then([this](const Cursor&) { return report_collected(); }));
+    download = {peer_, icl::first(next.missing), "", std::min(most_files, icl::length(*next.missing.begin())),
+                staging_.drafts()};
+  }
+  RM_ASSIGN(Downloaded done, client_.download(download));
   const bool is_gone = done.answer.code() == "expired";
+  if (done.answer.status == 204 && !next.missing.empty())
+    return fail("the gateway no longer has batch {}", download.seq);
   if (done.batches.empty() && !is_gone) return done.answer;
-  RM_ASSIGN(const Page page, client_.list_received(peer_, next.seq));
+  RM_ASSIGN(const Page page, client_.list_received(peer_, download.seq - 1));
   // The bank has removed such a file once already, and these folders have come back from a backup.
-  if (is_gone || (when_ != Collected::kOnceSaved && page.collected_through > next.seq)) {
-    RM_TRY(pass_collected(next));
+  if (is_gone || (when_ != Collected::kOnceSaved && page.collected_through >= download.seq)) {
+    RM_TRY(pass_collected(download.seq, page, next));
     if (is_gone || next != cursor_) return done.answer;
   }
   for (const SavedBatch& batch : done.batches) RM_TRY(stage(batch, group));
@@ -233,24 +211,23 @@ Result<Answer> Collector::fetch_new(Duration wait, const Progress& progress, siz
   // A later fault ends the group early, and comes up again at the start of the next.
   uint64_t bytes = 0;
   const uint64_t most_bytes = room_for_group(inbox_.own);
+  const uint64_t end = download.seq + download.most_batches;
   for (const Batch& listed : page.batches) {
     bytes += listed.bytes;
-    if (bytes > most_bytes || listed.seq > cursor_.seq + most_files) break;
+    if (bytes > most_bytes || listed.seq >= end) break;
     if (listed.seq != next.seq + 1) continue;
-    done = fetch().value_or(Downloaded());
+    done =
+        client_.download({peer_, listed.seq, next.chain, end - listed.seq, staging_.drafts()}).value_or(Downloaded());
     for (const SavedBatch& batch : done.batches) RM_TRY(stage(batch, group));
   }
   return Answer{200};
 }
 
-Status Collector::pass_collected(Cursor& next) {
+Status Collector::pass_collected(uint64_t first, const Page& kept, Cursor& next) {
   RM_ASSIGN(Cursor mark, gateways_mark());
-  if (when_ == Collected::kOnceSaved) {
-    // Nothing says that anyone has read those that are still kept, so they are saved again.
-    RM_ASSIGN(const Page kept, client_.list_received(peer_, next.seq));
-    if (!kept.batches.empty() && kept.batches.front().seq <= mark.seq) mark = {.seq = kept.batches.front().seq - 1};
-  }
-  const uint64_t first = next.missing.empty() ? next.seq + 1 : icl::first(next.missing);
+  // Nothing says that anyone has read those that are still kept, so they are saved again.
+  if (when_ == Collected::kOnceSaved && !kept.batches.empty() && kept.batches.front().seq <= mark.seq)
+    mark = {.seq = kept.batches.front().seq - 1};
   if (mark.seq < first) return {};
   io::log_warning("collected_batches_passed",
                   {{"peer", peer_},
@@ -262,18 +239,17 @@ Status Collector::pass_collected(Cursor& next) {
   return {};
 }
 
-Download Collector::download_of(uint64_t seq, std::string previous_chain, uint64_t most) const {
-  return {peer_, seq, std::move(previous_chain), std::min(most, kFilesInGroup),
-          std::bind_front(&Staging::new_draft, &staging_)};
-}
-
 Status Collector::stage(const SavedBatch& batch, Group& group) {
   Cursor& next = group.next;
   if (!has_file_of(batch, done_ahead_)) {
     RM_TRY(set_aside(batch.seq, done_ahead_));
     RM_ASSIGN(fs::path file, staging_.stage(batch));
-    group.files.push_back(std::move(file));
-    group.batches += batch.seq;
+    if (staging_.has_twin(batch, file)) {
+      RM_TRY(remove_file(file));
+    } else {
+      group.files.push_back(std::move(file));
+      group.batches += batch.seq;
+    }
     if (when_ != Collected::kOnceSaved) next.unread += batch.seq;
   }
   next.missing -= batch.seq;

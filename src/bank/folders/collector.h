@@ -52,13 +52,10 @@ class Collector {
   /// Saves and collects some batches of a disk that is too old for anyone to check its chain.
   Status hold(Cursor from, uint64_t through);
 
-  // These give the answer about the group's first batch.
-  Result<Answer> refill(size_t most_files, Group& group);
-  Result<Answer> fetch_new(Duration wait, const Progress& progress, size_t most_files, Group& group);
-
+  /// Those that are missing, or else new ones. Gives the answer about the first.
+  Result<Answer> fetch(Duration wait, const Progress& progress, size_t most_files, Group& group);
   /// Moves past the batches that are collected, and are gone or not to be handed over again.
-  Status pass_collected(Cursor& next);
-  [[nodiscard]] Download download_of(uint64_t seq, std::string previous_chain, uint64_t most) const;
+  Status pass_collected(uint64_t first, const Page& kept, Cursor& next);
   Status stage(const SavedBatch& batch, Group& group);
   Status commit(Group group);
   Status show_staged(std::vector<std::filesystem::path>& shown);

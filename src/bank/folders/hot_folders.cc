@@ -27,28 +27,27 @@ constexpr int kLooksBetweenLooks = 10;
 constexpr Duration kPeersInterval = 2s;
 constexpr size_t kMostReportedFiles = 20;
 constexpr size_t kMostNamedFiles = 5;
+constexpr std::string_view kMainJob = "listing peers";
 constexpr std::string_view kHeldBatches =
     "{} has batches that the bank may have had, as from the gateway's old backup: import any that it has not, and move "
     "them all to {}";
-
-/// Repeats the step for ever, more slowly while it fails. A lasting fault is logged once for each reason.
-[[noreturn]] void repeat(std::string_view job, const std::function<Status()>& step) {
-  std::string last_fault;
-  while (true) {
-    const Status status = step();
-    const std::string fault = status ? "" : status.error().message;
-    if (fault != last_fault && status) io::log_info("folders_resumed", {{"job", job}});
-    if (fault != last_fault && !status) io::log_warning("folders_waiting", {{"job", job}, {"reason", fault}});
-    last_fault = fault;
-    if (!status) std::this_thread::sleep_for(kRetryInterval);
-  }
-}
 
 /// Threads for each peer and direction, so that a large file or a stalled session delays no other.
 class HotFolders {
  public:
   HotFolders(io::HttpClientOptions gateway, fs::path root, FolderRules rules, FolderLock lock)
       : gateway_(std::move(gateway)), root_(std::move(root)), rules_(std::move(rules)), lock_(std::move(lock)) {}
+
+  using Step = std::function<Status()>;
+
+  /// For ever, and more slowly while it fails.
+  [[noreturn]] void repeat(const std::string& job, const Step& step) {
+    while (true) {
+      const Status status = keep_lock().and_then(step);
+      note(job, status);
+      if (!status) std::this_thread::sleep_for(kRetryInterval);
+    }
+  }
 
   /// No job takes a step without it, so none works beside another process, or on the mount point of an absent volume.
   Status keep_lock() {
@@ -89,8 +88,6 @@ class HotFolders {
   }
 
  private:
-  using Step = std::function<Status()>;
-
   struct Tally {
     uint64_t sending_files = 0;
     uint64_t unread_files = 0;
@@ -98,13 +95,13 @@ class HotFolders {
     std::string oldest_unread;
   };
 
-  /// One peer's fault stops no other, and is tried again with each list of peers.
-  void note(const std::string& job, const Status& started) {
-    const std::string fault = started ? "" : started.error().message;
+  /// One job's fault stops no other. A lasting one is logged once for each reason.
+  void note(const std::string& job, const Status& status) {
+    const std::string fault = status ? "" : status.error().message;
     const std::lock_guard lock(mutex_);
-    if (std::exchange(faults_[job], fault) != fault && !started) {
-      io::log_warning("folders_waiting", {{"job", job}, {"reason", fault}});
-    }
+    if (std::exchange(faults_[job], fault) == fault) return;
+    status ? io::log_info("folders_resumed", {{"job", job}})
+           : io::log_warning("folders_waiting", {{"job", job}, {"reason", fault}});
   }
 
   void try_sending(const std::string& peer) { note("starting to send to " + peer, start_sending(peer)); }
@@ -113,13 +110,7 @@ class HotFolders {
   Status start(const std::string& job, const std::function<Result<Step>()>& prepare) {
     if (jobs_.contains(job)) return {};
     RM_ASSIGN(const Step step, prepare());
-    const auto noted = [this, job, step] {
-      Status status = keep_lock().and_then(step);
-      const std::lock_guard lock(mutex_);
-      faults_[job] = status ? "" : status.error().message;
-      return status;
-    };
-    RM_ASSIGN(jobs_[job], start_thread(job, [job, noted] { repeat(job, noted); }));
+    RM_ASSIGN(jobs_[job], start_thread(job, [this, job, step] { repeat(job, step); }));
     return {};
   }
 
@@ -160,12 +151,8 @@ class HotFolders {
 
   Result<Step> receiving(const std::string& peer) {
     RM_ASSIGN(const auto client, new_client());
-    const auto announce = [peer](const fs::path& file, const std::function<Status()>& record) {
-      io::log_info("file_received", {{"peer", peer}, {"file", file.string()}});
-      return record();
-    };
     RM_ASSIGN(Collector opened,
-              Collector::open(*client, peer, Inbox::of_hot_folders(root_, peer), rules_.collecting(peer), announce));
+              Collector::open(*client, peer, Inbox::of_hot_folders(root_, peer), rules_.collecting(peer)));
     const auto collector = std::make_shared<Collector>(std::move(opened));
     return [this, client, collector, peer, next_look = std::make_shared<Clock::time_point>()]() -> Status {
       if (const Clock::time_point began = Clock::now(); began >= *next_look) {
@@ -174,7 +161,8 @@ class HotFolders {
             Clock::now() + std::max<Clock::duration>(kLookInterval, kLooksBetweenLooks * (Clock::now() - began));
         tally_inbox(peer, survey, name_files(*client, peer, survey.absent, kMostNamedFiles));
       }
-      RM_TRY(collector->collect(kLookInterval));
+      RM_ASSIGN(const auto files, collector->collect(kLookInterval));
+      for (const fs::path& file : files) io::log_info("file_received", {{"peer", peer}, {"file", file.string()}});
       return {};
     };
   }
@@ -214,7 +202,7 @@ class HotFolders {
     const auto tallies = tallies_;
     json::array problems;
     for (const auto& [job, fault] : faults_) {
-      if (!fault.empty()) problems.emplace_back(as_utf8(fmt::format("{}: {}", job, fault)));
+      if (!fault.empty() && job != kMainJob) problems.emplace_back(as_utf8(fmt::format("{}: {}", job, fault)));
     }
     lock.unlock();
 
@@ -279,8 +267,7 @@ Status serve_hot_folders(const io::HttpClientOptions& gateway, const fs::path& r
   HotFolders folders(gateway, root, std::move(rules), std::move(lock));
   folders.resume();
   io::log_info("folders_started", {{"root", root.string()}, {"gateway", gateway.url}});
-  repeat("listing peers", [&]() -> Status {
-    RM_TRY(folders.keep_lock());
+  folders.repeat(std::string(kMainJob), [&]() -> Status {
     folders.resume();
     RM_TRY(folders.follow_peers(client));
     std::this_thread::sleep_for(kPeersInterval);

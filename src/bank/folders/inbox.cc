@@ -54,10 +54,13 @@ Status Inbox::tidy(Cursor& cursor, uint64_t collected, std::time_t now) const {
   return {};
 }
 
+bool has_bytes_of(const Batch& batch, const fs::path& file) {
+  return stamp_of(file) && to_hex(hash_file(file).value_or(Content()).sha256) == batch.sha256;
+}
+
 bool is_file_of(const Batch& batch, const NumberedFile& file) {
-  const auto has_its_bytes = [&](const Content& content) { return to_hex(content.sha256) == batch.sha256; };
   return (has_name(file.name, file_name_for(batch.name)) || has_name(file.name, plain_file_name_for(batch.name))) &&
-         hash_file(file.path).map(has_its_bytes).value_or(false);
+         has_bytes_of(batch, file.path);
 }
 
 std::vector<std::string> name_files(Client& client, const std::string& peer, const SeqSet& batches, size_t most) {

@@ -40,7 +40,9 @@ struct Inbox {
   std::filesystem::path done;
 };
 
-/// Whether it has the batch's name, and can be read to have its bytes.
+/// False if it cannot be read.
+bool has_bytes_of(const Batch& batch, const std::filesystem::path& file);
+/// By its name too.
 bool is_file_of(const Batch& batch, const NumberedFile& file);
 
 /// The names of the first of these batches' files. One that the gateway does not list has only its number.

@@ -4,8 +4,6 @@
 #include <sys/file.h>
 #include <unistd.h>
 
-#include <random>
-
 #include "bank/client/file_names.h"
 #include "io/log.h"
 
@@ -17,12 +15,6 @@ namespace fs = std::filesystem;
 constexpr char kDraft = '_';
 constexpr char kWhole = '-';
 constexpr char kStandIn = '=';
-
-bool have_same_bytes(const fs::path& a, const fs::path& b) {
-  const Result<Content> first = hash_file(a);
-  return first &&
-         hash_file(b).map([&](const Content& second) { return second.sha256 == first->sha256; }).value_or(false);
-}
 
 /// Moves a batch's draft to the path that `place` gives for its file's name.
 Result<fs::path> name_draft(const SavedBatch& batch, const std::function<fs::path(const std::string&)>& place) {
@@ -47,9 +39,10 @@ Result<Descriptor> await_turn(const fs::path& folder) {
 
 }  // namespace
 
-fs::path Staging::new_draft(uint64_t seq) const {
-  thread_local std::mt19937_64 random(std::random_device{}());
-  return inbox_.own / numbered_name(seq, fmt::format("{:016x}", random()), kDraft);
+std::function<fs::path(uint64_t)> Staging::drafts() const {
+  return [this, name = to_hex(Random::from_system().array<8>())](uint64_t seq) {
+    return inbox_.own / numbered_name(seq, name, kDraft);
+  };
 }
 
 Result<fs::path> Staging::stage(const SavedBatch& batch) const {
@@ -59,10 +52,15 @@ Result<fs::path> Staging::stage(const SavedBatch& batch) const {
 Result<fs::path> Staging::hold(const SavedBatch& batch) const {
   return name_draft(batch, [&](const std::string& file) {
     // An earlier try may have left the same batch.
-    if (std::error_code absent; have_same_bytes(inbox_.held() / file, batch.file))
-      fs::remove(inbox_.held() / file, absent);
+    if (std::error_code absent; has_bytes_of(batch, inbox_.held() / file)) fs::remove(inbox_.held() / file, absent);
     return free_path(inbox_.held(), file);
   });
+}
+
+bool Staging::has_twin(const Batch& batch, const fs::path& staged) const {
+  // Another peer's twin is another batch.
+  return (has_bytes_of(batch, inbox_.view / staged.filename()) && !is_shared()) ||
+         has_bytes_of(batch, inbox_.held() / staged.filename());
 }
 
 Status Staging::discard(const Cursor& cursor) const {
@@ -84,7 +82,7 @@ Status Staging::show(std::vector<fs::path>& shown, SeqSet& unshown) const {
     };
     const fs::path path = inbox_.view / numbered_name(stand_in.number, stand_in.name);
     RM_ASSIGN(const auto in_view, look_at(path));
-    if (!in_view || std::ranges::any_of(files, is_unmoved)) {
+    if (!announce_ || !in_view || std::ranges::any_of(files, is_unmoved)) {
       RM_TRY(remove_file(stand_in.path));
       continue;
     }
@@ -96,16 +94,6 @@ Status Staging::show(std::vector<fs::path>& shown, SeqSet& unshown) const {
   const bool shared = is_shared();
   for (const NumberedFile& file : files) {
     if (file.separator != kWhole) continue;
-    // It is there already if the cursor was lost and the folder was not. But another peer's twin is another batch.
-    const auto has_twin_in = [&](const fs::path& folder) {
-      const fs::path twin = folder / file.path.filename();
-      return stamp_of(twin) && have_same_bytes(file.path, twin);
-    };
-    if ((!shared && has_twin_in(inbox_.view)) || has_twin_in(inbox_.held())) {
-      RM_TRY(remove_file(file.path));
-      unshown -= file.number;
-      continue;
-    }
     RM_ASSIGN(const NumberedFile stand_in, move_into_view(file, shared));
     unshown -= file.number;
     RM_TRY(announce(stand_in, shown));
@@ -132,7 +120,7 @@ Result<NumberedFile> Staging::move_into_view(const NumberedFile& file, bool shar
     const fs::path free = free_path(inbox_.view, file.path.filename());
     NumberedFile stand_in{file.number, kStandIn, free.filename().string().substr(number_bytes)};
     stand_in.path = inbox_.own / numbered_name(file.number, stand_in.name, kStandIn);
-    RM_TRY(open_to_write(stand_in.path));
+    if (announce_) RM_TRY(open_to_write(stand_in.path));
     const Status moved = move_file(file.path, free);
     if (moved) return stand_in;
     const bool was_taken = errno == EEXIST;
@@ -143,8 +131,7 @@ Result<NumberedFile> Staging::move_into_view(const NumberedFile& file, bool shar
 
 Status Staging::announce(const NumberedFile& stand_in, std::vector<fs::path>& shown) const {
   const fs::path& path = shown.emplace_back(inbox_.view / numbered_name(stand_in.number, stand_in.name));
-  const auto record = [&] { return remove_file(stand_in.path); };
-  return announce_ ? announce_(path, record) : record();
+  return announce_ ? announce_(path, [&] { return remove_file(stand_in.path); }) : Status();
 }
 
 }  // namespace relaymesh::bank

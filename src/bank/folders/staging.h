@@ -16,11 +16,13 @@ class Staging {
  public:
   Staging(Inbox inbox, Announce announce) : inbox_(std::move(inbox)), announce_(std::move(announce)) {}
 
-  /// No other draft has had this name, so one that an earlier run left half written cannot be taken for it.
-  [[nodiscard]] std::filesystem::path new_draft(uint64_t seq) const;
+  /// No other drafts have had these names, so none that an earlier run left half written can be taken for one.
+  [[nodiscard]] std::function<std::filesystem::path(uint64_t seq)> drafts() const;
   Result<std::filesystem::path> stage(const SavedBatch& batch) const;
   /// Straight to the held folder.
   Result<std::filesystem::path> hold(const SavedBatch& batch) const;
+  /// Whether the bank has the file already, as when the cursor was lost and the folder was not.
+  [[nodiscard]] bool has_twin(const Batch& batch, const std::filesystem::path& staged) const;
   /// Removes the drafts, and the files that the cursor has yet to pass.
   Status discard(const Cursor& cursor) const;
   /// Shows and announces every staged file, in order. Adds the new files to `shown`, and takes from `unshown`.
