@@ -96,9 +96,10 @@ class Causes {
 
   void learn(const wire::Plan& laid) {
     const auto [known, is_new] = plans_.try_emplace(wire::id_of(wire::hash_of(laid)));
-    if (!is_new || laid.lifetime == wire::kProbeLifetime) return;
-    const planner::Advice& advice =
-        *allocation_.verdicts[lab::find_session(network_, laid.vertices.front(), laid.vertices.back()).value()].advice;
+    // An attacker may have altered its ends.
+    const auto session = lab::find_session(network_, laid.vertices.front(), laid.vertices.back());
+    if (!is_new || laid.lifetime == wire::kProbeLifetime || !session) return;
+    const planner::Advice& advice = *allocation_.verdicts[*session].advice;
     const bool is_advised = std::ranges::any_of(advice.plans, [&](auto& plan) { return is_laid_out_as(plan, laid); });
     const char* shape = laid.recoded ? "recoded" : laid.source_symbols == 1 ? "copies" : "stripes";
     known->second = {fmt::format("Routes: {} {}", is_advised ? "advised" : "own", shape), advice.optimum_per_gb};
