@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 
 #include "base/runtime.h"
 #include "planner/budget.h"
@@ -47,6 +48,23 @@ class PlanningTurns {
     rest_for(std::clamp(congestion(), kRest, kLongestRest));
   }
 
+  /// Inside `run`: whether searches are dear enough to hand over. On a small map they never are.
+  [[nodiscard]] bool is_dear() const { return owed_ + planner::steps_on_this_thread - began_at_ > kMostSteps / 100; }
+
+  /// Inside `run`. Has another thread do the search if the loop is busy. The loop may do it after all, so it counts for
+  /// as much as the last one took.
+  template <typename Search, typename Done>
+  void run_apart(Search search, Done done) {
+    began_at_ -= *steps_apart_;
+    const auto answer = std::make_shared<decltype(search())>();
+    const auto job = [search = std::move(search), answer, steps = steps_apart_] {
+      const uint64_t began_at = planner::steps_on_this_thread;
+      *answer = search();
+      *steps = planner::steps_on_this_thread - began_at;
+    };
+    runtime_.offload(Work::kCompute, job, [answer, done = std::move(done)]() mutable { done(std::move(*answer)); });
+  }
+
   /// After long work of another kind, behind which requests have queued.
   void rest() {
     owed_ += kMostSteps;
@@ -81,6 +99,7 @@ class PlanningTurns {
   Runtime& runtime_;
   uint64_t owed_ = 0;
   uint64_t began_at_ = 0;
+  std::shared_ptr<std::atomic<uint64_t>> steps_apart_ = std::make_shared<std::atomic<uint64_t>>(kMostSteps / 8);
   bool running_ = false;
   int late_rests_ = 0;
   Instant rested_at_;

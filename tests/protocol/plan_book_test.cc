@@ -1,5 +1,8 @@
 #include <gtest/gtest.h>
 
+#include <future>
+
+#include "planner/budget.h"
 #include "planner/refine.h"
 #include "planner/stripes.h"
 #include "protocol/hand_mesh.h"
@@ -57,6 +60,46 @@ TEST_F(Book, SendsASmallGenerationAmongLargeOnesOnFewerLinks) {
   const planner::Plan repaired = send(5'000).plan;
   EXPECT_EQ(repaired.stripes.size(), session.z + 1);
   EXPECT_EQ(std::ranges::count(repaired.links, copies.links.front()), 0);
+}
+
+class DelegatingBook : public Book {
+ protected:
+  DelegatingBook() {
+    mesh.time.run_for(1ms);
+    health.fail({stripes.links.front().from, stripes.links.front().to}, protocol::LinkFault::kLost, node.now());
+    outlook.refresh();
+    EXPECT_FALSE(review_apart());
+    EXPECT_EQ(book.plainest(1).plan, stripes);
+  }
+  bool review_apart() {
+    return book.review(node.now(), [&](const protocol::RepairSearch& search) {
+      searches.push_back(search);
+      return true;
+    });
+  }
+
+  std::vector<protocol::RepairSearch> searches;
+};
+
+TEST_F(DelegatingBook, TakesWhatAnotherThreadFoundWithNoSearchOfItsOwn) {
+  const protocol::Repair found = std::async(std::launch::async, [&] { return searches.at(0).run(); }).get();
+  book.take_repair(found);
+  const uint64_t steps = planner::steps_on_this_thread;
+  EXPECT_TRUE(review_apart());
+  EXPECT_EQ(planner::steps_on_this_thread, steps);
+  EXPECT_EQ(&book.plainest(1), found.stripes.get());
+}
+
+TEST_F(DelegatingBook, SearchesItselfIfThatHasFailedMeanwhile) {
+  const protocol::Repair found = searches.at(0).run();
+  const planner::PlanLink link = found.stripes->plan.links.back();
+  health.fail({link.from, link.to}, protocol::LinkFault::kLost, node.now());
+  outlook.on_new_map();
+  EXPECT_EQ(searches.at(0).run().stripes->plan, found.stripes->plan) << "the search has its own graph";
+  book.take_repair(found);
+  EXPECT_TRUE(review_apart());
+  EXPECT_EQ(searches.size(), 1U);
+  EXPECT_TRUE(outlook.exposure(book.plainest(1).plan));
 }
 
 TEST_F(Book, SpendsAtMostAHundredthOfItsBillOnSavingFrames) {

@@ -13,6 +13,18 @@ double surcharge_at(const Map& surcharges, Key key) {
   return found == surcharges.end() ? 0 : found->second;
 }
 
+/// Keeps the map or the graph that it is built on alive.
+template <typename... Parts>
+std::shared_ptr<planner::PricedGraph> graph_on(std::shared_ptr<const void> base, const Parts&... parts) {
+  struct Both {
+    std::shared_ptr<const void> base;
+    std::optional<planner::PricedGraph> graph;
+  };
+  const auto both = std::make_shared<Both>();
+  both->base = std::move(base);
+  return {both, &both->graph.emplace(parts...)};
+}
+
 }  // namespace
 
 Outlook::Outlook(const Keyring& keyring, const Health& health, bool replanning)
@@ -53,8 +65,10 @@ planner::Conditions Outlook::conditions(double usual_cost) const {
 }
 
 const planner::PricedGraph& Outlook::whole() {
-  if (!whole_) whole_.emplace(network(), by_map_).hurry();
-  return *whole_;
+  if (whole_) return *whole_;
+  const auto graph = graph_on(map(), network(), by_map_);
+  graph->hurry();
+  return *(whole_ = graph);
 }
 
 const planner::PricedGraph& Outlook::brief() {
@@ -69,16 +83,17 @@ const planner::PricedGraph& Outlook::brief() {
   return *brief_;
 }
 
-const planner::PricedGraph& Outlook::working(double usual_cost) { return graph(usual_cost, false); }
-const planner::PricedGraph& Outlook::hopeful(double usual_cost) { return graph(usual_cost, true); }
+const planner::PricedGraph& Outlook::working(double usual_cost) { return *graph(usual_cost, false); }
+const planner::PricedGraph& Outlook::hopeful(double usual_cost) { return *graph(usual_cost, true); }
 
-const planner::PricedGraph& Outlook::graph(double usual_cost, bool hopeful) {
-  if (!has_doubts()) return whole();
+Outlook::GraphPtr Outlook::graph(double usual_cost, bool hopeful) {
+  const planner::PricedGraph& base = whole();
+  if (!has_doubts()) return whole_;
   const int power = 2 * static_cast<int>(std::lround(std::log2(usual_cost) / 2));
   if (const auto found = graphs_.find({power, hopeful}); found != graphs_.end()) return found->second;
   planner::Conditions priced = conditions(std::ldexp(1, power));
   if (hopeful) priced = soften(network(), std::move(priced));
-  return graphs_.try_emplace({power, hopeful}, whole(), priced).first->second;
+  return graphs_[{power, hopeful}] = graph_on(whole_, base, priced);
 }
 
 bool Outlook::map_allows(const planner::Plan& plan) const { return !crosses(plan, by_map_.closed_relays); }

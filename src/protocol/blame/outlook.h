@@ -9,6 +9,8 @@ namespace relaymesh::protocol {
 /// share one graph, which is what makes re-planning many of them quick.
 class Outlook {
  public:
+  using GraphPtr = std::shared_ptr<const planner::PricedGraph>;
+
   /// Without `replanning` it shows the map alone, whatever fails.
   Outlook(const Keyring& keyring, const Health& health, bool replanning);
 
@@ -34,6 +36,8 @@ class Outlook {
   /// The whole map with the mean price added to each link, for messages whose frames cost more than their bytes.
   const planner::PricedGraph& brief();
   const planner::PricedGraph& working(double usual_cost);
+  /// The same, for a job that may outlast this outlook and its map.
+  GraphPtr snapshot(double usual_cost) { return graph(usual_cost, false); }
   /// What fails is dear rather than closed.
   const planner::PricedGraph& hopeful(double usual_cost);
 
@@ -49,19 +53,19 @@ class Outlook {
 
  private:
   [[nodiscard]] bool is_closed(NodeId from, NodeId to) const;
-  const planner::PricedGraph& graph(double usual_cost, bool hopeful);
+  GraphPtr graph(double usual_cost, bool hopeful);
 
   const Keyring& keyring_;
   const Health& health_;
   bool replanning_;
   planner::Conditions by_map_;
-  std::optional<planner::PricedGraph> whole_;
+  GraphPtr whole_;
   std::optional<planner::PricedGraph> brief_;
   planner::Conditions doubts_;
   std::vector<bool> in_doubt_;  ///< By node: whether it is an end of a doubtful link.
   uint64_t version_ = 0;
   uint64_t evidence_version_ = 0;
-  std::map<std::pair<int, bool>, planner::PricedGraph> graphs_;
+  std::map<std::pair<int, bool>, GraphPtr> graphs_;
 };
 
 }  // namespace relaymesh::protocol

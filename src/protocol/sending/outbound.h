@@ -30,7 +30,9 @@ struct Outbound {
   SessionReport totals;
   Instant written;  ///< When the source last wrote.
   std::optional<Instant>
-      check_due;          ///< From when batches wait for the check that follows an idle time, while it lasts.
+      check_due;  ///< From when batches wait for the check that follows an idle time, while it lasts.
+  /// Until when batches wait for the plan that a job is seeking, while it does.
+  std::optional<Instant> plans_due;
   Task on_write = [] {};  ///< Called just before the source writes.
   /// Whether no batch's bytes may leave just now, since the cut condition fails, or seems to, or is being checked.
   std::function<bool()> holds_batches = [] { return false; };

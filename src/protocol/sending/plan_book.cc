@@ -1,10 +1,8 @@
 #include "protocol/sending/plan_book.h"
 
-#include <array>
 #include <cmath>
 #include <utility>
 
-#include "planner/carrier_lanes.h"
 #include "planner/certifier.h"
 
 namespace relaymesh::protocol {
@@ -16,7 +14,6 @@ constexpr Duration kLeastRepairGap = 2s;
 constexpr Duration kLeastDearRepairGap = 250ms;
 constexpr double kRepairWorthBytes = 100'000;
 constexpr size_t kMaxAdvisedPlans = 16;
-constexpr int64_t kStepsForCut = 1'000'000;
 /// How much dearer later maps may make advice, beside stripes.
 constexpr double kMostDrift = 1.02;
 /// A session that falls short is dear to assess, and its plan already has every route there is.
@@ -30,8 +27,6 @@ constexpr size_t kMostRefinedPlans = 12;
 constexpr double kInstallFrames = 0.5;
 /// Mending at z = 1 takes as long as relays take over forty frames, and wins back half of what stripes cost.
 constexpr double kMendingWorthBytes = 2 * 40 * 2000;
-/// A session that does not fit in its share of the spare takes more, since not all that are displaced go its way.
-constexpr std::array<std::optional<double>, 3> kSharesToTry{1, 4, std::nullopt};
 
 bool is_stripes(const std::shared_ptr<Candidate>& candidate) {
   return candidate->plan.kind == planner::PlanKind::kStripes;
@@ -76,11 +71,15 @@ bool PlanBook::carry_over(const network::Network& before) {
   return !usable_.empty();
 }
 
-Result<std::shared_ptr<Candidate>> PlanBook::candidate_for(planner::Plan plan) const {
+std::shared_ptr<Candidate> PlanBook::held(const planner::Plan& plan) const {
   for (const auto& candidate : usable_) {
     if (candidate->plan == plan) return candidate;
   }
-  if (repair_ && repair_->plan == plan) return repair_;
+  return repair_ && repair_->plan == plan ? repair_ : nullptr;
+}
+
+Result<std::shared_ptr<Candidate>> PlanBook::candidate_for(planner::Plan plan) const {
+  if (std::shared_ptr<Candidate> same = held(plan)) return same;
   RM_TRY(planner::certify(outlook_.network(), session_, plan));
   return std::make_shared<Candidate>(outlook_.network(), std::move(plan));
 }
@@ -267,10 +266,8 @@ void PlanBook::add_open(const Candidates& candidates) {
   }
 }
 
-bool PlanBook::review(Instant now) {
+bool PlanBook::review(Instant now, const Delegate& delegate) {
   if (!is_stale(now)) return false;
-  reviewed_ = now;
-  reviewed_version_ = outlook_.version();
   const Candidates before = std::exchange(usable_, {});
   add_open(preferred_);
   const bool has_clean_stripes = std::ranges::any_of(
@@ -283,9 +280,13 @@ bool PlanBook::review(Instant now) {
   if (has_clean_stripes || (!is_touched && !usable_.empty())) {
     repair_.reset();
     shares_ = 1;
-  } else {
-    repair(now);
+  } else if (!repair(now, delegate)) {
+    usable_ = before;
+    return false;
   }
+  found_.reset();
+  reviewed_ = now;
+  reviewed_version_ = outlook_.version();
 
   if (std::exchange(wants_its_reserve_, false)) keeps_reserve_until_ = now + kKeepsReserveFor;
   if (keeps_reserve_until_ && (now >= *keeps_reserve_until_ || !only_advice_has_room())) keeps_reserve_until_.reset();
@@ -302,29 +303,15 @@ bool PlanBook::review(Instant now) {
   return lost_a_plan && !falls_short_;
 }
 
-tl::expected<planner::Plan, planner::Refusal> PlanBook::working_stripes() {
-  const planner::PricedGraph& graph = outlook_.working(doubt_cost_);
-  // The planner looks for this proof last, after searches that all run to their limits if the cut is broken.
-  if (session_.unit == network::FailureUnit::kCarrier) {
-    planner::Budget budget(kStepsForCut);
-    const planner::SessionGraph allowed(graph, session_.policy);
-    const auto cover =
-        planner::CarrierLanes(*allowed, session_.from, session_.to, {.budget = &budget}).cover(session_.z);
-    if (!cover && cover.error().reason == planner::RefusalReason::kCut) return tl::unexpected(cover.error());
-  }
-  if (advice_ && advice_->unreserved) {
-    for (const std::optional<double> shares : kSharesToTry) {
-      shares_ = shares;
-      auto stripes = planner::plan_stripes(graph, as_reserved(), fair_room());
-      if (stripes) return stripes;
-      if (stripes.error().reason == planner::RefusalReason::kCut) break;
-    }
-  }
-  shares_.reset();
-  auto stripes = planner::plan_stripes(graph, session_);
-  if (stripes || stripes.error().reason != planner::RefusalReason::kCapacity) return stripes;
-  // The session slows down rather than thin its surplus.
-  return planner::plan_stripes(graph, at_rate(session_, 0));
+std::optional<Repair> PlanBook::find_repair(const Delegate& delegate) {
+  std::optional<Repair> found = std::exchange(found_, std::nullopt);
+  const bool is_current = found && found->outlook_version == outlook_.version();
+  if (is_current || (found && found->stripes && outlook_.exposure(found->stripes->plan))) return found;
+  const RepairSearch search{outlook_.snapshot(doubt_cost_), outlook_.version(), session_, as_reserved().mbps,
+                            advice_ && advice_->unreserved ? std::optional(claim_) : std::nullopt};
+  // Failures that come faster than the answers must not leave it with none.
+  if (!found && delegate && delegate(search)) return std::nullopt;
+  return search.run();
 }
 
 bool PlanBook::may_improve_repair(Instant now) const {
@@ -332,18 +319,22 @@ bool PlanBook::may_improve_repair(Instant now) const {
   return repair_version_ != outlook_.version() && now >= repaired_ + (is_dear ? kLeastDearRepairGap : kLeastRepairGap);
 }
 
-void PlanBook::repair(Instant now) {
+bool PlanBook::repair(Instant now, const Delegate& delegate) {
   const auto exposure = repair_ ? outlook_.exposure(repair_->plan) : std::nullopt;
   if (!exposure || *exposure > repair_exposure_ || may_improve_repair(now)) {
-    auto stripes = working_stripes();
-    repair_version_ = outlook_.version();
+    const std::optional<Repair> found = find_repair(delegate);
+    if (!found) return false;
+    repair_version_ = found->outlook_version;
+    shares_ = found->shares;
     repaired_ = now;
     repair_dollars_ = 0;
-    if (!stripes) return;
-    repair_ = own_candidate(std::move(*stripes));
+    if (!found->stripes) return true;
+    const std::shared_ptr<Candidate> same = held(found->stripes->plan);
+    repair_ = same ? same : found->stripes;
     repair_exposure_ = outlook_.exposure(repair_->plan).value_or(0);
   }
   if (std::ranges::count(usable_, repair_) == 0) add_open({repair_});
+  return true;
 }
 
 bool PlanBook::only_advice_has_room() const {

@@ -1,8 +1,7 @@
 #pragma once
 
 #include "base/result.h"
-#include "planner/claim.h"
-#include "planner/stripes.h"
+#include "protocol/sending/repair_search.h"
 #include "protocol/sending/short_copies.h"
 
 namespace relaymesh::protocol {
@@ -85,8 +84,12 @@ class PlanBook {
   [[nodiscard]] bool is_stale(Instant now) const;
   /// Whether it could change only prices, and leave the state as it is.
   [[nodiscard]] bool still_works() const;
-  /// Returns whether a plan that was fit to use is now closed.
-  bool review(Instant now);
+  /// Returns whether it will have the search run elsewhere.
+  using Delegate = std::function<bool(const RepairSearch&)>;
+  /// Returns whether a plan that was fit to use is now closed. If it delegates a search, the plans stay as they are
+  /// until a review that follows `take_repair`.
+  bool review(Instant now, const Delegate& delegate = {});
+  void take_repair(Repair repair) { found_ = std::move(repair); }
   /// The next review is not put off.
   void make_stale() { reviewed_version_.reset(); }
 
@@ -116,6 +119,7 @@ class PlanBook {
  private:
   using Candidates = std::vector<std::shared_ptr<Candidate>>;
 
+  [[nodiscard]] std::shared_ptr<Candidate> held(const planner::Plan& plan) const;
   /// Certifies the plan, unless it is one that the book holds.
   [[nodiscard]] Result<std::shared_ptr<Candidate>> candidate_for(planner::Plan plan) const;
   [[nodiscard]] std::shared_ptr<Candidate> own_candidate(planner::Plan stripes) const;
@@ -132,9 +136,10 @@ class PlanBook {
   /// attacker is on the move, and most of them are honest again.
   [[nodiscard]] double credence() const;
   void add_open(const Candidates& candidates);
-  [[nodiscard]] tl::expected<planner::Plan, planner::Refusal> working_stripes();
+  std::optional<Repair> find_repair(const Delegate& delegate);
   [[nodiscard]] bool may_improve_repair(Instant now) const;
-  void repair(Instant now);
+  /// False if that was delegated.
+  bool repair(Instant now, const Delegate& delegate);
   /// Whether the repair has no room for the reserved rate, while the advised stripes that are open still decode.
   [[nodiscard]] bool only_advice_has_room() const;
   void fall_short();
@@ -156,6 +161,7 @@ class PlanBook {
   Candidates preferred_;  ///< The advice, or else stripes on the whole map.
   Candidates refined_;
   std::shared_ptr<Candidate> repair_;
+  std::optional<Repair> found_;
   std::shared_ptr<Candidate> standby_;
   std::optional<ShortCopies> copies_;  ///< None if the map is infeasible.
   Candidates usable_;

@@ -18,6 +18,8 @@ constexpr Duration kPassingDoubt = 500ms;
 /// A session with traffic looks at the time this often, and takes a much longer gap for a pause of its gateway.
 constexpr Duration kLookEvery = 500ms;
 constexpr Duration kLongPause = 2s;
+/// Batches wait this long for another thread to find their plan. The loop then searches itself.
+constexpr Duration kLongestSearch = 20ms;
 
 }  // namespace
 
@@ -58,6 +60,7 @@ void Sender::on_new_map(const network::Session& session) {
 
 /// Links are numbered afresh in each map. A refusal stands until the failures are assessed on this one.
 void Sender::leave_old_map() {
+  end_search();
   session_.standing.to_restore = {};
   session_.standing.to_bear_out = {};
   stage_ = Stage::kPlans;
@@ -107,6 +110,7 @@ bool Sender::carry_over(const network::Session& session, const network::Network&
 Status Sender::advise(const planner::Advice& advice) {
   RM_TRY(session_.book->advise(advice));
   session_.totals.advised = true;
+  end_search();
   review(context_.now());
   return {};
 }
@@ -147,7 +151,7 @@ void Sender::review_stage() {
     case Stage::kPlans:
       stage_ = Stage::kStanding;
       // Under attack prices change many times for each batch of most sessions.
-      if (book().is_stale(context_.now()) && (has_more_to_send() || !book().still_works())) review_plans(learned_);
+      if (book().is_stale(context_.now()) && (has_more_to_send() || !book().still_works())) review_plans_apart();
       return;
     case Stage::kStanding:
       stage_ = Stage::kRoutes;
@@ -158,12 +162,41 @@ void Sender::review_stage() {
   }
 }
 
-void Sender::review_plans(Instant learned) {
+void Sender::review_plans_apart() {
+  if (session_.plans_due && (context_.now() < *session_.plans_due || !has_more_to_send())) return;
+  // A refusal takes several rounds of this, and cannot wait for each.
+  if (session_.plans_due || book().falls_short() || book().usable().empty()) return review_plans(learned_);
+  review_plans(learned_, [this](const RepairSearch& search) {
+    if (!is_busy() || !turns_.is_dear()) return false;
+    session_.plans_due = context_.now() + kLongestSearch;
+    turns_.run_apart([search] { return search.run(); },
+                     searching_.guard(std::bind_front(&Sender::on_repair, this, learned_)));
+    return true;
+  });
+}
+
+void Sender::on_repair(Instant learned, Repair repair) {
+  session_.book->take_repair(std::move(repair));
+  turns_.run([&] {
+    review_plans(learned);
+    review(learned);
+  });
+}
+
+void Sender::end_search() {
+  if (!std::exchange(session_.plans_due, std::nullopt)) return;
+  searching_.renew();
+  if (transmitter_) transmitter_->wake();
+}
+
+void Sender::review_plans(Instant learned, const PlanBook::Delegate& delegate) {
+  end_search();
   PlanBook& plans = *session_.book;
   const planner::Plan none;
   const auto were_usable = plans.usable();
   const planner::Plan& before = were_usable.empty() ? none : plans.choose(kMaxGenerationBytes).plan;
-  const bool lost_a_plan = plans.review(context_.now());
+  const bool lost_a_plan = plans.review(context_.now(), delegate);
+  if (session_.plans_due) return;
   if (plans.usable() != were_usable || plans.falls_short()) note_concerns();
   if (const planner::Plan& best = plans.choose(kMaxGenerationBytes).plan; &best != &before && best != before) {
     ++session_.totals.plan_changes;

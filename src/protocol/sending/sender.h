@@ -27,7 +27,7 @@ class Sender final : private Caller::Listener {
   /// Brings the plans and the state up to date with the mesh's health, which last changed at `learned`. That may have
   /// to wait for its turn.
   void review(Instant learned);
-  [[nodiscard]] bool awaits_its_turn() const { return review_timer_.armed(); }
+  [[nodiscard]] bool awaits_its_turn() const { return review_timer_.armed() || session_.plans_due; }
   /// Whether only a new failure on its own routes can change its standing.
   [[nodiscard]] bool is_settled() const { return !book().falls_short() && !awaits_its_turn(); }
   /// Tests that z+1 disjoint routes still answer, since an idle session has no traffic to show a failure. Returns
@@ -76,7 +76,10 @@ class Sender final : private Caller::Listener {
   void plan_afresh(const network::Session& session);
   void review_now();
   void review_stage();
-  void review_plans(Instant learned);
+  void review_plans(Instant learned, const PlanBook::Delegate& delegate = {});
+  void review_plans_apart();
+  void on_repair(Instant learned, Repair repair);
+  void end_search();
   void review_routes();
   bool choose_routes();
   void review_standing();
@@ -111,6 +114,7 @@ class Sender final : private Caller::Listener {
   Timer review_timer_;
   Timer word_timer_;
   Timer survey_timer_;
+  Lifetime searching_;
 };
 
 using Senders = std::map<NodeId, std::unique_ptr<Sender>>;

@@ -175,6 +175,7 @@ std::optional<Hold> Transmitter::send_next() {
   PlanBook& book = *session_.book;
   if (book.usable().empty()) return Hold::kCut;
   if (session_.holds_batches()) return wait_until(now + kLateAfter / 2, Hold::kCut);
+  if (now < session_.plans_due) return wait_until(*session_.plans_due, Hold::kNone);
 
   // All that follows a lost part waits for it, so it may take the next slot early.
   const bool is_early = rate_.next_sending() > now + (lost > 0 ? kLongestSlot : 0s);
