@@ -146,6 +146,7 @@ Status Gateway::start_transport() {
   protocol::EndpointOptions planning = settings_.planning;
   planning.member = settings_.group.member;
   endpoint = parts_.make_endpoint(loop_, *links, *this, map, credentials, planning);
+  endpoint->on_checked = [this](NodeId to) { on_checked(to); };
   apply_peers();
   for (const node::Backlog& backlog : backlogs()) {
     if (backlog.pending_batches > 0) endpoint->start_now(backlog.to);

@@ -97,6 +97,8 @@ class Gateway final : private protocol::EndpointOwner {
 
   /// Runs when an inbox has new batches, or comes to this member.
   Task on_stored;
+  /// As `Endpoint::on_checked`.
+  std::function<void(NodeId to)> on_checked = [](NodeId) {};
 
  private:
   Gateway(io::EventLoop& loop, Settings settings, Parts parts)

@@ -45,6 +45,7 @@ class EndpointCore final : public Endpoint, private Site {
         reviewer_(services_, tester_, senders_) {
     on_health_changed_ = [this] { reviewer_.on_health_changed(); };
     turns_.congestion = [this] { return health_.lag(); };
+    services_.on_checked = [this](NodeId peer) { on_checked(peer); };
     if (options.refining && options.recoding) {
       services_.on_traffic = [this] { refiner_.wake(); };
       services_.mend = std::bind_front(&Refiner::mend, &refiner_);

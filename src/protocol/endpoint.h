@@ -61,6 +61,8 @@ class Endpoint : public wire::LinkListener {
 
   /// Asking starts a check of the routes, if what is known of them is too old.
   virtual Intake intake(NodeId to) = 0;
+  /// Told when such a check has ended. It must not call back at once.
+  std::function<void(NodeId to)> on_checked = [](NodeId) {};
 
   /// For a session in the map.
   [[nodiscard]] virtual SessionState state(NodeId to) const = 0;

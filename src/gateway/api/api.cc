@@ -194,6 +194,7 @@ Api::Api(Gateway& gateway, const node::ApiSettings& settings)
       founding_(gateway, requests()),
       state_{gateway, founding_} {
   gateway.on_stored = lifetime_.guard([this] { state_.inbox_polls.wake(); });
+  gateway.on_checked = lifetime_.guard([this](NodeId to) { state_.lobby.wake(to); });
   if (gateway.group() == nullptr) return;
   start_router();
   router_->join(*gateway.group());

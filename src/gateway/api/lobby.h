@@ -28,9 +28,14 @@ class Lobby {
     lines_[peer].push_back(std::move(guest));
     let_through(peer);
   }
+  /// The peer's line may be able to move.
+  void wake(NodeId peer) {
+    if (lines_.contains(peer)) timer_.set_within(0s);
+  }
 
  private:
-  static constexpr Duration kLookAgain = 5ms;
+  /// For doubts, and for those that give up.
+  static constexpr Duration kLookAgain = 100ms;
 
   void look_again() {
     for (const auto& [peer, line] : lines_) let_through(peer);

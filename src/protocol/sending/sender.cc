@@ -44,6 +44,7 @@ Sender::Sender(Services& services, PlanningTurns& turns, const network::Session&
            warning_.holds(session_);
   };
   route_check_.on_ended = [this] {
+    session_.services.on_checked(session_.peer);
     if (transmitter_) transmitter_->wake();
   };
   on_new_map(session);

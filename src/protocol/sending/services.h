@@ -48,6 +48,7 @@ struct Services {
   SharedBudget unconsumed{600 << 20, 2 * kMaxGenerationBytes};
   /// Called whenever a session is given bytes to send.
   Task on_traffic = [] {};
+  std::function<void(NodeId peer)> on_checked = [](NodeId) {};
   /// As `Refiner::mend`.
   std::function<bool(NodeId peer, double stake)> mend = [](NodeId, double) { return false; };
 };
