@@ -15,6 +15,8 @@ namespace json = boost::json;
 constexpr Duration kReceiptWait = 60s;
 /// With more of a session's requests waiting to be accepted, the batches that fall due gather for the next.
 constexpr size_t kMostHastyCalls = 2;
+/// Fewer go one by one while there is room, and so keep their place behind a slow one.
+constexpr size_t kLeastGathered = 8;
 constexpr size_t kMostBatchesInCall = 1000;
 /// Leaves room for the parts' heads.
 constexpr uint64_t kMostBytesInCall = 3'900'000;
@@ -106,7 +108,7 @@ bool Submitter::may_wait() const {
 Submitter::Places Submitter::take_due() {
   Places places{to_put_.extract(to_put_.begin()).value()};
   uint64_t bytes = bytes_at(places.front());
-  if (bytes > kPieceBytes) return places;
+  if (bytes > kPieceBytes || (to_put_.size() + 1 < kLeastGathered && may_wait())) return places;
   for (size_t next = places.front() + 1; to_put_.contains(next) && places.size() < kMostBatchesInCall; ++next) {
     bytes += bytes_at(next);
     if (bytes_at(next) > kPieceBytes || bytes > kMostBytesInCall) break;

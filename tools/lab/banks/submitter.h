@@ -19,7 +19,7 @@ struct WaitingRoom {
 /// predecessor in `After`, so the order of submission is the trace's. After a failure it retries the oldest
 /// batch alone, and sends the rest once that is accepted.
 ///
-/// A batch that is due alone waits for its receipt on its own connection, if there is room. Otherwise all that are due
+/// While few are due and there is room, each waits for its receipt on its own connection. Otherwise all that are due
 /// go in one request, which returns once they are accepted, and one more request waits for the session's receipts.
 class Submitter {
  public:
