@@ -39,7 +39,7 @@ void Intake::resume(const Book::Part& part) {
   whole_chunks_ = part.chunks;
   midstate_ = part.midstate;
   bytes_ = stored_bytes_ = part.chunks * store::kChunkBytes;
-  hasher_->sha256 = crypto::Sha256(midstate_, bytes_);
+  hasher_ = std::make_shared<Hasher>(Hasher{crypto::Sha256(midstate_, bytes_)});
 }
 
 void Intake::expect(uint64_t bytes) {
@@ -72,7 +72,8 @@ void Intake::add_packed(store::Pieces frame, size_t size) {
 }
 
 void Intake::end() {
-  ended_ = true;
+  if (std::exchange(ended_, true)) return;
+  if (!hasher_ && filling_.size <= kInlineBytes) return store_short();
   if (filling_.size > 0) enqueue(std::exchange(filling_, {}));
   start();
 }
@@ -81,11 +82,24 @@ bool Intake::crowded() const { return unhashed_bytes_ > 0 && context_.commons->u
 
 std::optional<crypto::Digest> Intake::take_sha256() {
   RM_CHECK(done());
+  if (!hasher_) return short_sha256_;
   if (hasher_->broken) return std::nullopt;
   return hasher_->sha256.finish();
 }
 
+void Intake::store_short() {
+  store::Pieces& pieces = filling_.pieces;
+  if (pieces.size() != 1) pieces = {flatten(pieces)};
+  const ByteView bytes = pieces.front().view();
+  short_sha256_ = crypto::sha256(bytes);
+  stored_bytes_ = bytes.size();
+  if (payload_ && !bytes.empty()) context_.store->put(*payload_, std::move(pieces), store::checksum(bytes));
+  filling_ = {};
+  expect(expected_bytes_);
+}
+
 void Intake::enqueue(Chunk chunk) {
+  if (!hasher_) hasher_ = std::make_shared<Hasher>();
   unhashed_bytes_ += chunk.size;
   context_.commons->unhashed_bytes += chunk.size;
   queued_.push_back(std::move(chunk));

@@ -62,13 +62,16 @@ class Intake {
   };
 
   void enqueue(Chunk chunk);
+  void store_short();
   void start();
   void store_hashed();
 
   Context& context_;
   Task on_progress_;
   std::shared_ptr<store::Payload> payload_;
-  std::shared_ptr<Hasher> hasher_ = std::make_shared<Hasher>();
+  /// A short batch has only the second.
+  std::shared_ptr<Hasher> hasher_;
+  crypto::Digest short_sha256_{};
   Chunk filling_;
   std::vector<Chunk> queued_;
   uint64_t bytes_ = 0;

@@ -48,10 +48,10 @@ class Outbox::Incoming : public Upload {
         submission(std::move(submission)),
         room(outbox.book_.bytes()),
         intake(outbox.context_, keep, [this] { advance(); }) {
-    outbox.arriving_.insert(this->submission.id);
+    ++outbox.arriving_[this->submission.id];
   }
   ~Incoming() override {
-    outbox.arriving_.erase(outbox.arriving_.find(submission.id));
+    if (const auto count = outbox.arriving_.find(submission.id); --count->second == 0) outbox.arriving_.erase(count);
     outbox.note_arrival(submission.id);
   }
 
@@ -302,7 +302,8 @@ void Outbox::place(Incoming& incoming) {
       return awaiting_predecessor_.add(key_of(*after), patience, [this, &incoming] { place(incoming); });
     }
   }
-  const auto owned = submitted_.extract(&incoming);
+  const std::unique_ptr<Upload> owned = std::move(submitted_.at(&incoming));
+  submitted_.erase(&incoming);
   if (waits && turning_away_) return incoming.reply(refuse_spool_full(book_.peer()));
   const bool is_new = !knows(id);
   Outcome<Label> label = number(incoming);

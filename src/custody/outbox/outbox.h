@@ -1,6 +1,6 @@
 #pragma once
 
-#include <unordered_set>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "custody/custody.h"
 #include "custody/outbox/sender.h"
@@ -81,9 +81,9 @@ class Outbox {
   /// Successors are woken from a timer, so that a long line of them does not recurse.
   std::vector<uint64_t> arrived_keys_;
   Timer arrival_timer_;
-  /// The names of the uploads under way, submitted or not.
-  std::unordered_multiset<std::string> arriving_;
-  std::unordered_map<const Incoming*, std::unique_ptr<Upload>> submitted_;
+  /// How many uploads of each name are under way, submitted or not.
+  boost::unordered_flat_map<std::string, size_t, std::hash<std::string>> arriving_;
+  boost::unordered_flat_map<const Incoming*, std::unique_ptr<Upload>> submitted_;
   Sender sender_;
 };
 
