@@ -160,7 +160,15 @@ bool Group::has_cut_off_peer(group::ShardId shard) const {
   });
 }
 
-void Group::verify(group::ShardId shard, store::DiskPtr disk, std::function<void(Status)> done) {
+void Group::verify(group::ShardId shard, store::DiskPtr disk, store::SegmentLengths unread,
+                   std::function<void(Status)> done) {
+  // Then the store is closed, and little is to be read.
+  if (!unread.empty()) {
+    const auto verified = std::make_shared<Status>();
+    return loop_.offload(
+        Work::kDisk, [verified, disk, unread = std::move(unread)] { *verified = custody::verify_store(*disk, unread); },
+        [verified, done = std::move(done)] { done(*verified); });
+  }
   ++shards_[shard].verifications;
   if (shards_[shard].custody) shards_[shard].custody->hold_space([] {});
   verifications_.push_back({shard, std::move(disk), std::move(done)});

@@ -92,7 +92,8 @@ class Group final : private group::Host {
   [[nodiscard]] store::RoomUse room_use() const override { return custody::room_use(*options_.commons); }
   [[nodiscard]] store::Yield yield(group::ShardId shard) const override { return shards_[shard].custody->yield(); }
   void set_grant(group::ShardId shard, const store::Grant& grant) override { shards_[shard].custody->set_grant(grant); }
-  void verify(group::ShardId shard, store::DiskPtr disk, std::function<void(Status)> done) override;
+  void verify(group::ShardId shard, store::DiskPtr disk, store::SegmentLengths unread,
+              std::function<void(Status)> done) override;
   [[nodiscard]] Status condition(group::ShardId shard) const override;
   void close(group::ShardId shard) override;
   void on_caught_up() override;
@@ -113,7 +114,7 @@ class Group final : private group::Host {
   group::MemberId self_;
   custody::Options options_;
   std::array<Shard, group::kShards> shards_;
-  /// One at a time, so that they leave the disk and its threads to the stores.
+  /// Those of whole stores go one at a time, so that they leave the disk and its threads to the stores.
   std::deque<Verification> verifications_;
   bool draining_ = false;
   std::map<group::MemberId, Instant> next_map_at_;

@@ -7,6 +7,7 @@
 #include "base/buffer.h"
 #include "base/extensions.h"
 #include "group/types.h"
+#include "store/segments.h"
 
 // A struct is its fields in the order of its description. A whole message or file ends in extensions, which is
 // the only way that one may grow.
@@ -47,6 +48,18 @@ class PieceWriter : public Writer {
  private:
   std::vector<Buffer> pieces_;
 };
+
+inline void put(PieceWriter& out, const store::SegmentLengths& lengths) {
+  out.varint(lengths.size());
+  for (const auto& [segment, bytes] : lengths) out.varint(segment).varint(bytes);
+}
+
+inline void get(Reader& in, const Buffer& whole, store::SegmentLengths& lengths) {
+  for (size_t left = in.count(whole.size()); left > 0 && in.ok(); --left) {
+    const uint64_t segment = in.varint();
+    lengths[segment] = in.varint();
+  }
+}
 
 template <typename T>
 void put(PieceWriter& out, const T& value) {

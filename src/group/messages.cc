@@ -78,17 +78,20 @@ struct Extensions<Shipment> {
   static constexpr uint64_t kBriefing = 1;
   static constexpr uint64_t kMayMend = 2;
   static constexpr uint64_t kComparison = 3;
+  static constexpr uint64_t kClosedSince = 4;
 
   static void write(Writer& out, const Shipment& shipment) {
     if (shipment.briefing) write_extension(out, kBriefing, [&](Writer& value) { value.raw(*shipment.briefing); });
     if (shipment.may_mend) put_extension(out, kMayMend, true);
     if (shipment.comparison) put_extension(out, kComparison, *shipment.comparison);
+    if (shipment.closed_since) put_extension(out, kClosedSince, *shipment.closed_since);
   }
   static void read(Reader& in, Shipment& shipment) {
     read_extensions(in, [&](uint64_t tag, Reader& value) {
       if (tag == kBriefing) shipment.briefing = to_bytes(value.raw(value.remaining()));
       if (tag == kMayMend) get_extension(value, shipment.may_mend);
       if (tag == kComparison) get_extension(value, shipment.comparison.emplace());
+      if (tag == kClosedSince) get_extension(value, shipment.closed_since.emplace());
     });
   }
 };
@@ -96,12 +99,15 @@ struct Extensions<Shipment> {
 template <>
 struct Extensions<Applied> {
   static constexpr uint64_t kDifferences = 1;
+  static constexpr uint64_t kSettled = 2;
 
   static void write(Writer& out, const Applied& applied) {
     if (applied.is_mending) put_extension(out, kDifferences, applied.differences);
+    if (!applied.settled.empty()) put_extension(out, kSettled, applied.settled);
   }
   static void read(Reader& in, Applied& applied) {
     read_extensions(in, [&](uint64_t tag, Reader& value) {
+      if (tag == kSettled) get_extension(value, applied.settled);
       if (tag != kDifferences) return;
       applied.is_mending = true;
       get_extension(value, applied.differences);

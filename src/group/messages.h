@@ -175,7 +175,8 @@ struct Shipment {
   Place from;
   uint64_t tenure = 0;
   std::vector<Operation> operations;
-  /// Applied after those, to give a new copy what the store held before the feed.
+  /// Applied after those, to give a new copy what the store held before the feed. The `offset` of a file's creation is
+  /// as in `Copy::written`.
   std::vector<Operation> filling;
   /// The copy is then whole, and takes the place of any other (rule 8).
   Adoption adoption = Adoption::kNone;
@@ -189,6 +190,8 @@ struct Shipment {
   std::optional<Bytes> briefing;  ///< When it has changed, from none at the feed's start.
   bool may_mend = false;          ///< In the first shipment of a new copy: the owner can make it from an old one.
   std::optional<Comparison> comparison;  ///< In place of filling, for a member that does.
+  /// With `may_mend`: no store has been open since this term, so what the member synced in it need not be compared.
+  std::optional<Term> closed_since;
 };
 
 /// Cumulative.
@@ -202,9 +205,10 @@ struct Applied {
   Term stamp;  ///< As it is on disk, if the copy is adopted.
   uint64_t free_bytes = 0;
   uint64_t size_bytes = UINT64_MAX;
-  /// These two are an extension, until the copy is adopted.
+  /// These are extensions, until the copy is adopted.
   bool is_mending = false;
   std::vector<Difference> differences;  ///< Of the last kMostComparisons.
+  store::SegmentLengths settled;        ///< For `Shipment::closed_since`, until the first comparison.
 };
 
 /// The member does not have this feed, or has missed a part of it.

@@ -5,6 +5,7 @@
 #include "base/runtime.h"
 #include "group/types.h"
 #include "store/disk.h"
+#include "store/segments.h"
 #include "store/shared_room.h"
 
 // All that a member knows of the world, beside its runtime and its disk. No call here calls back before it returns.
@@ -79,8 +80,10 @@ class Host {
   [[nodiscard]] virtual store::Yield yield(ShardId shard) const = 0;
   /// For an open store, with each heartbeat that is sent or heard.
   virtual void set_grant(ShardId shard, const store::Grant& grant) = 0;
-  /// Reads all of the store, which may be open or not, off the runtime's thread. `done` is told of any damage.
-  virtual void verify(ShardId shard, store::DiskPtr disk, std::function<void(Status)> done) = 0;
+  /// Reads the store, which may be open or not, but for the batches within `unread`. It does so off the runtime's
+  /// thread. `done` is told of any damage.
+  virtual void verify(ShardId shard, store::DiskPtr disk, store::SegmentLengths unread,
+                      std::function<void(Status)> done) = 0;
   /// What the open store has found wrong with its disk, if anything.
   [[nodiscard]] virtual Status condition(ShardId shard) const = 0;
   /// Destroys the store at once. Requests that wait on it are in doubt.

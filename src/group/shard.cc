@@ -102,6 +102,7 @@ void Shard::on_broken(MemberId from, const Broken& broken) {
 void Shard::tick() {
   if (claim_) claim_->tick();
   if (tenure_) tenure_->tick();
+  replica_.tick();
   // An owner that serves without this member stops feeding it, and knows of no copy to release until one is whole.
   const Stance* owners = stance_of(pledge().record.owner);
   const bool is_spared = owners != nullptr && owners->is_serving && !is_held() && context_.stands_aside(context_.self);

@@ -41,6 +41,9 @@ struct Place {
 /// one.
 uint64_t disk_bytes_of(std::span<const Extent> extents);
 
+/// So many bytes from the start of each segment, by its number.
+using SegmentLengths = std::map<uint64_t, uint64_t>;
+
 std::string segment_name(uint64_t number);
 std::optional<uint64_t> segment_number(std::string_view name);
 

@@ -124,6 +124,77 @@ TEST_F(LargeStore, NoCopyIsChangedUnderItsOldStamp) {
   }
 }
 
+/// Writes segments as a store does: each in order, now and then over an old one under a new name.
+struct Segmented : Mending {
+  using Mending::Mending;
+
+  void begin_segment() {
+    const std::string name = store::segment_name(++segment);
+    const std::string spare = store::segment_name(segment - 2);
+    EXPECT_TRUE(store()->open_to_read(spare) ? store()->rename(spare, name).has_value()
+                                             : store()->create(name).has_value());
+    EXPECT_TRUE(store()->sync_names());
+    end = 0;
+  }
+  void append(size_t bytes, bool syncs = true) {
+    const store::FilePtr file = store()->open(store::segment_name(segment)).value();
+    write(file, std::exchange(end, end + bytes), bytes);
+    EXPECT_TRUE(!syncs || file->sync());
+  }
+  void cut_all_power() {
+    for (const MemberId id : kAll) group.kill(id, true);
+    group.last_unread = {};
+  }
+
+  uint64_t segment = 1;
+  uint64_t end = 0;
+};
+
+TEST(SettledSegments, AreNotReadBeforeServiceReturnsButRotInThemIsMendedSoonAfter) {
+  Segmented store(1);
+  VirtualGroup& group = store.group;
+  store.begin_segment();
+  store.append(12 << 20);
+  group.run_traffic(3s);
+  store.cut_all_power();
+  for (const auto& [name, bytes] : group.disk(3).snapshot()) {
+    if (name.ends_with(store::segment_name(2))) group.disk(3).flip_a_bit(name, 1000);
+  }
+  for (const MemberId id : kAll) group.start(id);
+  ASSERT_TRUE(group.time.run_until([&] { return group.member(3)->owner(0).has_value(); }, 3s));
+  EXPECT_EQ(group.last_unread, (store::SegmentLengths{{2, 12 << 20}}));
+  const std::string name = ".store." + store::segment_name(2);
+  EXPECT_FALSE(store.copy_on(1).at(name) == store.copy_on(3).at(name));
+  group.run_traffic(12s);
+  EXPECT_TRUE(store.ends_with_three_equal_copies());
+}
+
+TEST(SettledSegments, EqualTheOwnersWheneverThePowerFails) {
+  size_t unread = 0;
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    Segmented store(seed);
+    VirtualGroup& group = store.group;
+    for (int round = 0; round < 3; ++round) {
+      store.begin_segment();
+      for (int step = 0; step < 12; ++step) {
+        if (store.random.below(4) == 0) store.begin_segment();
+        store.append(1 + store.random.below(6 << 20), store.random.below(3) != 0);
+        store.random.below(6) == 0 ? group.kill(3, true) : group.start(3);
+        group.run_traffic(Duration(store.random.below(700'000)));
+      }
+      store.cut_all_power();
+      for (const MemberId id : kAll) group.start(id);
+      ASSERT_TRUE(group.time.run_until([&] { return group.member(3)->owner(0).has_value(); }, 3s));
+      const group::Record record = group.member(3)->report().shards[0].record;
+      group.time.run_for(600ms);
+      ASSERT_TRUE(store.copy_on(record.owner) == store.copy_on(record.second)) << seed << " " << round;
+      unread += group.last_unread.size();
+      group.run_traffic(12s);
+    }
+  }
+  EXPECT_GT(unread, 8U);
+}
+
 TEST(MendedCopy, EqualsTheOwnersWhateverIsWrittenMeanwhileAndWheneverThePowerFails) {
   for (uint64_t seed = 1; seed <= 4; ++seed) {
     Mending mending(seed);

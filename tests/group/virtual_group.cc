@@ -137,7 +137,9 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
   [[nodiscard]] store::RoomUse room_use() const override { return group_.room_uses[id_]; }
   [[nodiscard]] store::Yield yield(ShardId shard) const override { return group_.yields[shard]; }
   void set_grant(ShardId shard, const store::Grant& grant) override { group_.grants[shard] = grant; }
-  void verify(ShardId shard, store::DiskPtr disk, std::function<void(Status)> done) override {
+  void verify(ShardId shard, store::DiskPtr disk, store::SegmentLengths unread,
+              std::function<void(Status)> done) override {
+    if (!unread.empty()) group_.last_unread = std::move(unread);
     if (!has_ledger(shard)) return post([done] { done({}); });
     const auto verified = std::make_shared<Status>();
     offload(

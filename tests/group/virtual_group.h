@@ -110,6 +110,8 @@ class VirtualGroup {
   std::function<void(group::MemberId, group::ShardId)> on_confirmed;
   /// Their heartbeats end as those of 0.3.3 do.
   group::Members outdated;
+  /// By the last verification that left anything out.
+  store::SegmentLengths last_unread;
   /// The first wrong answer.
   std::optional<std::string> violation;
   /// For each shard, the longest time between two confirmations.

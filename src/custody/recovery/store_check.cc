@@ -56,7 +56,15 @@ class BatchChecker {
   std::string fault_;
 };
 
-Read<void> check_book(store::Disk& disk, size_t readers, const Book& book, StoreReport& report) {
+bool lies_within(const store::Payload& payload, const store::SegmentLengths& lengths) {
+  return !lengths.empty() && std::ranges::all_of(payload.extents(), [&](const store::Extent& extent) {
+    const auto found = lengths.find(extent.segment);
+    return found != lengths.end() && extent.offset + extent.size <= found->second;
+  });
+}
+
+Read<void> check_book(store::Disk& disk, size_t readers, const Book& book, const store::SegmentLengths& unread,
+                      StoreReport& report) {
   const History& chain = book.chain();
   StoreReport::Session session{.side = book.side(),
                                .peer = book.peer(),
@@ -70,10 +78,11 @@ Read<void> check_book(store::Disk& disk, size_t readers, const Book& book, Store
     RM_ASSIGN(const EntryPtr entry, chain.at(seq));
     if (!entry->payload) continue;
     ++session.stored_batches;
-    checker.add(seq, *entry);
+    if (!lies_within(*entry->payload, unread)) checker.add(seq, *entry);
   }
   checker.catch_up(0);
   for (const Volume& volume : book.vault().volumes()) {
+    if (lies_within(*volume.payload, unread)) continue;
     for (const store::Extent& extent : volume.payload->extents()) {
       if (const auto chunk = store::read_chunk(disk, extent); !chunk) {
         report.damage.push_back({book.side(),
@@ -87,10 +96,11 @@ Read<void> check_book(store::Disk& disk, size_t readers, const Book& book, Store
   return {};
 }
 
-Result<StoreReport> check_books(store::Disk& disk, size_t readers, const Books& books) {
+Result<StoreReport> check_books(store::Disk& disk, size_t readers, const Books& books,
+                                const store::SegmentLengths& unread = {}) {
   StoreReport report{.owner = books.owner(), .torn = books.was_torn()};
   for (const Book& book : books.all()) {
-    if (const Read<void> read = check_book(disk, readers, book, report); !read)
+    if (const Read<void> read = check_book(disk, readers, book, unread, report); !read)
       return fail("{}. {}", read.error().message, store::kDamageAdvice);
   }
   return report;
@@ -98,9 +108,9 @@ Result<StoreReport> check_books(store::Disk& disk, size_t readers, const Books& 
 
 }  // namespace
 
-Status verify_store(store::Disk& disk) {
+Status verify_store(store::Disk& disk, const store::SegmentLengths& unread) {
   RM_ASSIGN(const std::unique_ptr<Books> books, Books::load(disk, std::make_shared<store::Segments>()));
-  RM_ASSIGN(const StoreReport report, check_books(disk, 1, *books));
+  RM_ASSIGN(const StoreReport report, check_books(disk, 1, *books, unread));
   if (report.damage.empty()) return {};
   return fail("{}", report.damage.front().cause);
 }

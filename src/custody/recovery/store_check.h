@@ -1,7 +1,7 @@
 #pragma once
 
 #include "custody/book.h"
-#include "store/disk.h"
+#include "store/segments.h"
 
 namespace relaymesh::custody {
 
@@ -38,7 +38,8 @@ struct StoreReport {
 /// With several `readers`, the disk is called from about so many threads.
 Result<StoreReport> check_store(store::Disk& disk, size_t readers = 1);
 
-/// Fails if any record or batch is damaged. The store may be new, or open with its space held.
-Status verify_store(store::Disk& disk);
+/// Fails if any record or batch is damaged, but for batches that lie within `unread`. The store may be new, or open
+/// with its space held.
+Status verify_store(store::Disk& disk, const store::SegmentLengths& unread = {});
 
 }  // namespace relaymesh::custody

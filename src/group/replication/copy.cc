@@ -17,6 +17,9 @@ constexpr size_t kMarkSpacing = 4096;
 constexpr size_t kMostOpenFiles = 8;
 /// A follower syncs its files once there are more than these, so that it can become a holder quickly.
 constexpr size_t kMostUnsyncedFiles = 6;
+/// Fewer take no time to compare.
+constexpr uint64_t kLeastSettledBytes = 8 << 20;
+constexpr Duration kSettleInterval = 1s;
 
 std::array<std::optional<Position>, 2> read_marks(store::Disk& disk, const std::string& prefix) {
   std::array<std::optional<Position>, 2> marks;
@@ -99,9 +102,18 @@ class Copy::Files {
     return mark(position);
   }
 
+  DiskStatus settle(const std::vector<std::string>& names, const Settled& settled) {
+    for (const std::string& name : names) RM_TRY(make({Operation::Kind::kSync, name}));
+    RM_TRY(all.sync_names());
+    // It only saves time, and the removals that wait behind it may be what makes room.
+    DiskStatus written = write_settled(all, settled);
+    return !written && written.error().is_shortage ? DiskStatus() : written;
+  }
+
   /// Leaves just those files, and a position that both sectors agree on, since the old one may be higher.
   DiskStatus start_again(std::set<std::string> names, Position position) {
     open_.clear();
+    RM_TRY(forget_settled(all));
     RM_ASSIGN(const std::vector<std::string> present, store->list());
     for (const std::string& name : present) {
       if (names.erase(name) == 0) RM_TRY(store->remove(name));
@@ -184,6 +196,7 @@ std::unique_ptr<Copy> Copy::find(Context& context, ShardId shard, uint64_t id) {
   std::unique_ptr<Copy> copy(new Copy(context, shard, id, *latest));
   copy->files_->next_mark = latest == marks[0] ? 1 : 0;
   copy->files_->has_mark = true;
+  copy->found_settled = read_settled(copy->files_->all, *copy->files_->store);
   copy->is_own_work_ = context.has_just_founded;
   copy->is_sealed_ = true;
   return copy;
@@ -212,7 +225,10 @@ void Copy::track(const Operation& operation) {
 
 void Copy::apply(std::vector<Operation> operations, std::vector<Operation> filling, Task done) {
   const bool marks = is_sealed_ && std::ranges::any_of(operations, &Operation::marks);
-  for (const Operation& operation : operations) log.append(operation);
+  for (const Operation& operation : operations) {
+    log.append(operation);
+    follow(written, operation);
+  }
   made_ = log.tip();
   std::ranges::move(filling, std::back_inserter(operations));
   if (!is_sealed_) std::erase_if(operations, [](const Operation& operation) { return operation.syncs(); });
@@ -226,6 +242,7 @@ void Copy::apply(std::vector<Operation> operations, std::vector<Operation> filli
 void Copy::note(std::vector<Operation> operations, Position made, Task done) {
   for (Operation& operation : operations) {
     track(operation);
+    follow(written, operation);
     if (operation.marks()) unmarked_.push_back(log.tip() + operation.length());
     log.append(std::move(operation));
   }
@@ -317,6 +334,18 @@ void Copy::finish(bool is_open, Task done) {
   add_job([files = files_, names = std::vector(names.begin(), names.end()),
            position = made_] { return files->seal(names, position); },
           std::move(done));
+}
+
+void Copy::settle_segments(const Term& term) {
+  if (is_sealed_ || context_.now() < noted_.at + kSettleInterval) return;
+  if (term == noted_.term && made_ < noted_.position + kLeastSettledBytes) return;
+  noted_ = {term, made_, context_.now()};
+  uint64_t bytes = 0;
+  for (const auto& [segment, length] : written) bytes += length;
+  if (bytes < kLeastSettledBytes) return;
+  std::vector<std::string> names(unsynced_.begin(), unsynced_.end());
+  unsynced_.clear();
+  add_job([files = files_, names, settled = Settled{term, written}] { return files->settle(names, settled); }, [] {});
 }
 
 void Copy::erase(std::unique_ptr<Copy> copy) {

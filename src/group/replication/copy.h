@@ -3,6 +3,7 @@
 #include <set>
 
 #include "group/context.h"
+#include "group/replication/settled.h"
 
 namespace relaymesh::group {
 
@@ -52,6 +53,8 @@ class Copy {
   void compare(Comparison comparison, std::function<void(Difference)> done);
   /// `done` comes once the copy is fit to be stamped. Unless a store has it open, all of it is synced by then.
   void finish(bool is_open, Task done);
+  /// For a follower in that term, several times a second. Now and then it syncs the segments, and notes how far.
+  void settle_segments(const Term& term);
   /// Only once it can no longer count (rule 7).
   void stop_syncing() { is_sealed_ = false; }
   /// Removes its files, after the job that is running. The others are dropped.
@@ -60,7 +63,10 @@ class Copy {
   Log log;
   bool is_live = false;
   bool is_damaged = false;
-  Bytes briefing;  ///< From the store's latest owner. It is never on disk (rule 12).
+  Bytes briefing;                 ///< From the store's latest owner. It is never on disk (rule 12).
+  store::SegmentLengths written;  ///< As far as it knows, what the store will not write again.
+  Settled found_settled;          ///< As an earlier process noted it, until the copy is changed.
+  bool is_partly_unread = false;  ///< Its last mending trusted that.
 
  private:
   class Files;
@@ -85,6 +91,12 @@ class Copy {
   std::shared_ptr<Step> waiting_;   ///< The last in the queue, if it may yet take more.
   uint64_t free_bytes_ = UINT64_MAX;
   uint64_t size_bytes_ = UINT64_MAX;
+  /// Of the last `Settled` that it wrote.
+  struct {
+    Term term;
+    Position position = 0;
+    Instant at;
+  } noted_;
   bool is_sealed_ = false;
   bool is_own_work_ = true;
 };

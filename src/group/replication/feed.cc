@@ -40,7 +40,7 @@ std::vector<Operation> without_holes(const Recorder::Part& part) {
 }  // namespace
 
 Feed::Feed(Context& context, const Topic& topic, Copy& source, std::shared_ptr<Recorder> recorder, MemberId to,
-           std::optional<Place> from, bool is_serving, Task on_part_read)
+           const Start& start, Task on_part_read)
     : context_(context),
       topic_(topic),
       source_(source),
@@ -49,18 +49,21 @@ Feed::Feed(Context& context, const Topic& topic, Copy& source, std::shared_ptr<R
       on_part_read_(std::move(on_part_read)),
       id_(context.runtime.random().next()),
       reads_(context.runtime, context.on_failure),
-      awaits_adoption_(!from) {
+      awaits_adoption_(!start.from),
+      awaits_settled_(start.closed_since) {
   Shipment first{.tenure = source.place().tenure};
-  if (from) {
-    first.from = *from;
+  if (start.from) {
+    first.from = *start.from;
   } else {
     ++context.fills;
     first.may_mend = true;
-    first.voids_old_copy = is_serving;
+    first.voids_old_copy = start.is_serving;
+    first.closed_since = start.closed_since;
     const Recorder::Contents contents = recorder_->contents();
     first.from.position = contents.position;
     for (const auto& [name, file] : contents.files) {
-      first.filling.push_back({Operation::Kind::kCreate, name});
+      first.filling.push_back(
+          {.kind = Operation::Kind::kCreate, .name = name, .offset = length_of(source.written, name)});
       fill_.add(file);
     }
   }
@@ -98,7 +101,7 @@ uint64_t Feed::unapplied_bytes() const { return std::accumulate(unapplied_.begin
 
 void Feed::pump(Position end, Position keep_from, Adoption wanted) {
   // A part that is being read will belong at the recorder's present position, or a later one.
-  if (!reads_.is_idle()) return;
+  if (!reads_.is_idle() || awaits_settled_) return;
   if (awaits_adoption_) end = reading_ ? reading_->part.position : source_.log.tip();
   while (shipped_ < std::min(end, source_.log.tip()) && unapplied_bytes() < kWindowBytes) {
     ship({.operations = source_.log.take(shipped_, std::min(end, shipped_ + kShipmentBytes)), .keep_from = keep_from});
@@ -162,6 +165,7 @@ void Feed::on_applied(const Applied& applied) {
   if (applied.shipments > applied_.shipments) progressed_ = context_.now();
   while (unapplied_.size() > serial_ - applied.shipments) unapplied_.pop_front();
   applied_ = applied;
+  if (std::exchange(awaits_settled_, false)) fill_.skip(recorder_->contents(), applied.settled);
   fill_.hear(applied.is_mending, applied.differences);
 }
 

@@ -10,9 +10,15 @@ namespace relaymesh::group {
 /// an old copy is first sent each part's digest in the same way, and then only the parts that it lacks.
 class Feed {
  public:
-  /// `from` is where that member's copy can go on from. Without it, the log must be level with the recorder.
+  struct Start {
+    /// Where that member's copy can go on from. Without it, the log must be level with the recorder.
+    std::optional<Place> from;
+    bool is_serving = false;
+    std::optional<Term> closed_since;  ///< As in `Shipment`.
+  };
+
   Feed(Context& context, const Topic& topic, Copy& source, std::shared_ptr<Recorder> recorder, MemberId to,
-       std::optional<Place> from, bool is_serving, Task on_part_read);
+       const Start& start, Task on_part_read);
   Feed(const Feed&) = delete;
   Feed& operator=(const Feed&) = delete;
   ~Feed() { end_fill(); }
@@ -31,6 +37,8 @@ class Feed {
   [[nodiscard]] Position shipped() const { return shipped_; }
   [[nodiscard]] const Applied& applied() const { return applied_; }
   [[nodiscard]] bool awaits_adoption() const { return awaits_adoption_; }
+  /// The member has yet to say what need not be compared.
+  [[nodiscard]] bool awaits_settled() const { return awaits_settled_; }
   /// The copy is whole, and no further behind than its window.
   [[nodiscard]] bool is_ready() const;
   /// The length of the operations that the member has yet to apply.
@@ -74,6 +82,7 @@ class Feed {
   std::shared_ptr<Reading> reading_;  ///< Until its place among the operations comes.
   DiskQueue reads_;
   bool awaits_adoption_;
+  bool awaits_settled_;
   /// The stamp that the copy was last told to take, which is none for a follower's.
   std::optional<Term> stamp_;
 };

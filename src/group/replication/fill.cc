@@ -2,6 +2,12 @@
 
 namespace relaymesh::group {
 
+void Fill::skip(const Recorder::Contents& contents, const store::SegmentLengths& settled) {
+  uncompared_.clear();
+  for (const auto& [name, file] : contents.files)
+    uncompared_.push_back({file, length_of(settled, name) / kPartBytes * kPartBytes});
+}
+
 void Fill::hear(bool is_mending, std::span<const Difference> differences) {
   if (!is_mending && !all_.empty()) {
     uncompared_.clear();

@@ -2,6 +2,7 @@
 
 #include "group/replication/comparison.h"
 #include "group/replication/recorder.h"
+#include "group/replication/settled.h"
 
 namespace relaymesh::group {
 
@@ -18,6 +19,8 @@ class Fill {
   };
 
   void add(const Recorder::IdentityPtr& file) { uncompared_.push_back(all_.emplace_back(Stretch{file})); }
+  /// Before the first read. Whole parts within these are not compared.
+  void skip(const Recorder::Contents& contents, const store::SegmentLengths& settled);
   /// From each of the member's answers. Until the first, it is taken to be mending.
   void hear(bool is_mending, std::span<const Difference> differences);
 

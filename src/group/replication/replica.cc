@@ -19,14 +19,25 @@ bool Replica::begin_feed(MemberId from, Shipment& first) {
   const bool is_void = is_afresh && (first.voids_old_copy || !holding().counts_for(pledge().record));
   const bool mends = is_void && copy_ && first.may_mend;
   is_void && !mends ? release() : end_feed();
-  inflow_.emplace(Inflow{.from = from, .applied = {.feed = first.feed, .is_adopted = !is_afresh, .is_mending = mends}});
+  inflow_ = std::make_unique<Inflow>();
+  inflow_->from = from;
+  inflow_->applied = {.feed = first.feed, .is_adopted = !is_afresh, .is_mending = mends};
+  store::SegmentLengths written;
+  for (const Operation& creation : first.filling) {
+    if (const auto segment = store::segment_number(creation.name)) written[*segment] = creation.offset;
+  }
   if (mends) begin_mending(first);
   if (is_afresh && !mends) inflow_->fresh = std::make_unique<Copy>(context_, shard_, first.from.position);
-  (inflow_->fresh ? inflow_->fresh : copy_)->begin_tenure(first.tenure);
+  Copy& target = inflow_->fresh ? *inflow_->fresh : *copy_;
+  target.begin_tenure(first.tenure);
+  if (is_afresh) target.written = std::move(written);
   return true;
 }
 
 void Replica::begin_mending(Shipment& first) {
+  Settled settled = std::exchange(copy_->found_settled, {});
+  if (settled.term == first.closed_since) inflow_->applied.settled = std::move(settled.segments);
+  copy_->is_partly_unread = !inflow_->applied.settled.empty();
   const Task go_on = copy_->begin_mending(first.from.position, std::exchange(first.filling, {}));
   if (is_half_mended()) return go_on();
   // It must never be found half mended under its old stamp.
@@ -35,6 +46,17 @@ void Replica::begin_mending(Shipment& first) {
     half_mended_ = id;
     go_on();
   });
+}
+
+void Replica::tick() {
+  if (!inflow_ || !inflow_->applied.is_adopted || inflow_->applied.stamp != Term{} ||
+      inflow_->adoptions_under_way > 0 || inflow_->term != pledge().record.term) {
+    return;
+  }
+  if (!copy_->is_partly_unread) return copy_->settle_segments(inflow_->term);
+  // Nothing waits for it any more, so it has itself mended in full, which also finds rot.
+  copy_->is_live = false;
+  end_feed();
 }
 
 void Replica::end_feed() {
@@ -62,6 +84,7 @@ void Replica::on_shipment(MemberId from, Shipment shipment) {
   });
   if (shipment.adoption != Adoption::kNone) return adopt(shipment.adoption, shipment.topic.term, applied);
   if (shipment.comparison && inflow_->applied.is_mending) {
+    inflow_->applied.settled.clear();
     const auto answer = [this, serial = shipment.serial](Difference found) {
       found.serial = serial;
       std::vector<Difference>& latest = inflow_->applied.differences;

@@ -17,6 +17,7 @@ class Replica {
 
   /// The caller has raised the promise to the shipment's term.
   void on_shipment(MemberId from, Shipment shipment);
+  void tick();
   /// Takes no more of the feed, and gives up a copy that is not yet whole.
   void end_feed();
   [[nodiscard]] bool is_being_filled() const { return inflow_ && inflow_->fresh; }
@@ -49,7 +50,7 @@ class Replica {
   ShardId shard_;
   std::unique_ptr<Copy> copy_;
   uint64_t half_mended_ = 0;
-  std::optional<Inflow> inflow_;
+  std::unique_ptr<Inflow> inflow_;
 };
 
 }  // namespace relaymesh::group

@@ -24,6 +24,9 @@ Result<std::unique_ptr<Tenure>> Tenure::begin(Context& context, ShardId shard, C
   // The copy is finished, for its stamp, before the store opens.
   RM_ASSIGN(tenure->recorder_, Recorder::create_on(copy.folder(), copy.log.tip(), copy.is_own_work(),
                                                    [&host = context.host, ship] { host.post(ship); }));
+  for (const auto& [name, file] : tenure->recorder_->contents().files) {
+    if (const auto segment = store::segment_number(name)) copy.written[*segment] = store::kMaxSegmentBytes;
+  }
   copy.begin_tenure(context.runtime.random().next() | 1);
   return tenure;
 }
@@ -131,7 +134,7 @@ void Tenure::advance() {
   for (auto& [member, feed] : feeds_) {
     const Position end = member == second_ ? copy_.log.tip() : followed;
     const Adoption as_follower = is_serving_ ? Adoption::kAsFollower : Adoption::kNone;
-    const bool is_in_doubt = feed.awaits_adoption() && (is_verifying_ || (copy_.is_damaged && !spreads_damage_));
+    const bool is_in_doubt = feed.awaits_adoption() && (verifications_ > 0 || (copy_.is_damaged && !spreads_damage_));
     const Adoption wanted = is_in_doubt ? Adoption::kNone : member == second_ ? Adoption::kAsHolder : as_follower;
     if (!is_serving_ || !is_open() || !feed.can_wait(end, wanted)) feed.pump(end, slowest, wanted);
   }
@@ -152,12 +155,16 @@ bool Tenure::can_continue(const Holding& holding) const {
   return holding.is_live && (!holding.is_damaged || copy_.is_damaged) && copy_.leads_on_from(holding.place);
 }
 
-void Tenure::verify() {
-  if (std::exchange(is_verifying_, true)) return;
-  context_.host.verify(topic_.shard, recorder_, lifetime_.guard([this](const Status& verified) {
+void Tenure::verify(const store::SegmentLengths& unread) {
+  const bool is_of_all = unread.empty();
+  if (is_of_all && std::exchange(is_verifying_all_, true)) return;
+  ++verifications_;
+  context_.host.verify(topic_.shard, recorder_, unread, lifetime_.guard([this, is_of_all](const Status& verified) {
     if (is_closed()) return;
-    is_verifying_ = false;
-    verified ? void(copy_.is_damaged = false) : note_damage(verified.error());
+    --verifications_;
+    if (is_of_all) is_verifying_all_ = false;
+    if (is_of_all && verified) copy_.is_damaged = false;
+    if (!verified) note_damage(verified.error());
     advance();
   }));
 }
@@ -173,12 +180,18 @@ void Tenure::feed(MemberId member, const Holding& holding) {
   gather();
   feeds_.erase(member);
   absences_.erase(member);
-  if (!can_continue(holding)) verify();
-  feeds_.try_emplace(member, context_, topic_, copy_, recorder_, member,
-                     can_continue(holding) ? std::optional(holding.place) : std::nullopt, is_serving_, [this] {
-                       gather();
-                       advance();
-                     });
+  Feed::Start start{.is_serving = is_serving_};
+  if (can_continue(holding)) {
+    start.from = holding.place;
+  } else if (!has_opened() && !copy_.is_damaged) {
+    start.closed_since = context_.book.pledges.shards[topic_.shard].record.term;
+  } else {
+    verify();
+  }
+  feeds_.try_emplace(member, context_, topic_, copy_, recorder_, member, start, [this] {
+    gather();
+    advance();
+  });
 }
 
 void Tenure::drop_feed(MemberId member) {
@@ -214,6 +227,7 @@ bool Tenure::second_is_level() const {
 void Tenure::on_applied(MemberId from, const Applied& applied) {
   const auto feed = feeds_.find(from);
   if (feed == feeds_.end() || feed->second.id() != applied.feed) return;
+  if (feed->second.awaits_settled()) verify(applied.settled);
   feed->second.on_applied(applied);
   if (applied.size_bytes != UINT64_MAX) context_.others.at(from).disk_bytes = applied.size_bytes;
   advance();

@@ -23,7 +23,8 @@ class Tenure final : public Runtime {
 
   /// Whether that copy can go on from the log.
   [[nodiscard]] bool can_continue(const Holding& holding) const;
-  /// Starts a feed, in place of any that the member has. A whole copy is adopted only once this one has been verified.
+  /// Starts a feed, in place of any that the member has. A whole copy is adopted only once all that it may be sent has
+  /// been verified.
   void feed(MemberId member, const Holding& holding);
   /// No sound copy is to be had, so a damaged one may be passed on.
   void spread_damage() { spreads_damage_ = true; }
@@ -69,7 +70,7 @@ class Tenure final : public Runtime {
   /// Keeps the other copies' briefings up with the store's.
   void brief();
   void advance();
-  void verify();
+  void verify(const store::SegmentLengths& unread = {});
   void note_damage(const Error& error);
   [[nodiscard]] Position confirmed() const;
   void send_check();
@@ -83,7 +84,8 @@ class Tenure final : public Runtime {
   MemberId second_ = 0;
   State state_ = State::kUnopened;
   bool is_serving_ = false;
-  bool is_verifying_ = false;
+  size_t verifications_ = 0;
+  bool is_verifying_all_ = false;
   bool spreads_damage_ = false;
   std::map<MemberId, Feed> feeds_;
   struct Absence {

@@ -1,0 +1,65 @@
+#include "group/replication/settled.h"
+
+#include "crypto/hash.h"
+#include "group/codec.h"
+
+namespace relaymesh::group {
+
+BOOST_DESCRIBE_STRUCT(Settled, (), (term, segments))
+
+namespace {
+
+const std::string kName = "settled";
+
+uint64_t size_of_file(store::Disk& disk, const std::string& name) {
+  return disk.open_to_read(name).and_then([](const store::FilePtr& file) { return file->size(); }).value_or(0);
+}
+
+}  // namespace
+
+void follow(store::SegmentLengths& written, const Operation& operation) {
+  using enum Operation::Kind;
+  if (const auto replaced = store::segment_number(operation.new_name)) written.erase(*replaced);
+  const std::optional<uint64_t> segment = store::segment_number(operation.name);
+  if (!segment) return;
+  if (operation.kind == kWrite) written[*segment] = operation.offset + operation.bytes.size();
+  if (operation.kind == kCreate || operation.kind == kRename || operation.kind == kRemove) written.erase(*segment);
+}
+
+uint64_t length_of(const store::SegmentLengths& lengths, const std::string& name) {
+  const std::optional<uint64_t> segment = store::segment_number(name);
+  return segment && lengths.contains(*segment) ? lengths.at(*segment) : 0;
+}
+
+Settled read_settled(store::Disk& copy, store::Disk& store) {
+  const Buffer bytes = copy.read_once(kName, 0, size_of_file(copy, kName)).value_or(Buffer());
+  Reader in(bytes.view());
+  const crypto::Digest digest = in.array<32>();
+  if (!in.ok()) return {};
+  const Buffer fields = bytes.slice(digest.size());
+  if (digest != crypto::sha256(fields.view())) return {};
+  Settled settled = decode_fields<Settled>(fields).value_or(Settled{});
+  for (auto& [segment, length] : settled.segments)
+    length = std::min(length, size_of_file(store, store::segment_name(segment)));
+  return settled;
+}
+
+store::DiskStatus write_settled(store::Disk& copy, const Settled& settled) {
+  const std::string draft = kName + ".new";
+  const Bytes fields = encode_fields(settled);
+  const crypto::Digest digest = crypto::sha256(fields);
+  RM_ASSIGN(const store::FilePtr file, copy.create(draft));
+  RM_TRY(file->write(0, std::array{ByteView(digest), ByteView(fields)}));
+  RM_TRY(file->sync());
+  RM_TRY(copy.rename(draft, kName));
+  return copy.sync_names();
+}
+
+store::DiskStatus forget_settled(store::Disk& copy) {
+  RM_ASSIGN(const std::vector<std::string> names, copy.list());
+  if (std::ranges::count(names, kName) == 0) return {};
+  RM_TRY(copy.remove(kName));
+  return copy.sync_names();
+}
+
+}  // namespace relaymesh::group
