@@ -142,7 +142,8 @@ int TlsStream::pull(BIO* bio, char* out, size_t size, size_t* given) {
 int TlsStream::push(BIO* bio, const char* bytes, size_t size, size_t* taken) {
   TlsStream& stream = *static_cast<TlsStream*>(BIO_get_data(bio));
   Buffer record = size <= stream.room_.size() ? stream.room_.slice(0, size) : Buffer::allocate(size);
-  std::ranges::copy(as_bytes({bytes, size}), record.writable().begin());
+  // GCC 12's ranges::copy goes byte by byte from a const range.
+  std::copy_n(as_bytes({bytes, size}).data(), size, record.writable().data());
   stream.room_ = stream.room_.slice(std::min(size, stream.room_.size()));
   stream.inner_->write(std::move(record));
   *taken = size;
