@@ -39,6 +39,10 @@ class File {
   virtual DiskStatus read(uint64_t offset, MutableBytes out) = 0;
   /// Fails too if the file is no longer where a restart would look for it. Its failure is never a shortage.
   virtual DiskStatus sync() = 0;
+  /// This and then another file of the same disk. A group ships the two as one.
+  virtual DiskStatus sync_with(File& other) {
+    return sync().and_then([&] { return other.sync(); });
+  }
   /// Sets space aside for later writes where the file system can. The size stays as it is.
   virtual void reserve(uint64_t offset, uint64_t size) = 0;
   /// Gives the range's space back where the file system can. What it held is gone.

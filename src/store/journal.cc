@@ -318,9 +318,6 @@ DiskStatus Journal::write(uint64_t offset, std::span<const ByteView> parts) {
   return {};
 }
 
-DiskStatus Journal::sync() {
-  for (const FilePtr& file : files_) RM_TRY(file->sync());
-  return {};
-}
+DiskStatus Journal::sync() { return has_twin() ? files_.front()->sync_with(*files_.back()) : files_.front()->sync(); }
 
 }  // namespace relaymesh::store

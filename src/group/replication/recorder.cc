@@ -56,7 +56,13 @@ class Recorder::RecordedFile final : public store::File {
   }
   DiskStatus read(uint64_t offset, MutableBytes out) override { return file_->read(offset, out); }
   DiskStatus sync() override {
-    return recorder_->sync(identity_.get(), is_uncached_, [this] { return file_->sync(); });
+    return recorder_->sync({identity_.get()}, is_uncached_, [this] { return file_->sync(); });
+  }
+  DiskStatus sync_with(File& other) override {
+    const auto* twin = dynamic_cast<RecordedFile*>(&other);
+    if (twin == nullptr || twin->is_uncached_ != is_uncached_) return File::sync_with(other);
+    return recorder_->sync({identity_.get(), twin->identity_.get()}, is_uncached_,
+                           [&] { return file_->sync_with(*twin->file_); });
   }
   void reserve(uint64_t offset, uint64_t size) override { file_->reserve(offset, size); }
   void discard(uint64_t offset, uint64_t size) override {
@@ -193,17 +199,17 @@ DiskStatus Recorder::remove(const std::string& name) {
 }
 
 DiskStatus Recorder::sync_names() {
-  return sync(nullptr, false, [this] { return disk_->sync_names(); });
+  return sync({}, false, [this] { return disk_->sync_names(); });
 }
 
-DiskStatus Recorder::sync(const Identity* file, bool is_uncached, const std::function<DiskStatus()>& call) {
+DiskStatus Recorder::sync(std::initializer_list<const Identity*> files, bool is_uncached,
+                          const std::function<DiskStatus()>& call) {
   RM_TRY(check_open());
   std::unique_lock lock(mutex_);
   const auto under_way = syncing_.insert(position_);
-  if (file == nullptr) {
-    record({Kind::kSyncNames});
-  } else if (!file->name.empty()) {
-    record({.kind = Kind::kSync, .name = file->name, .is_uncached = is_uncached});
+  if (files.size() == 0) record({Kind::kSyncNames});
+  for (const Identity* file : files) {
+    if (!file->name.empty()) record({.kind = Kind::kSync, .name = file->name, .is_uncached = is_uncached});
   }
   if (!is_closed_ && (!is_uncached || position_ - taken_ >= kLeastEarlyBytes)) on_sync_();
   lock.unlock();

@@ -95,8 +95,9 @@ class Recorder final : public store::Disk, public std::enable_shared_from_this<R
   store::DiskStatus heed(store::DiskStatus status);
   /// Records the operation under the file's present name, if it has one.
   void record_on(const Identity& file, Operation operation);
-  /// Of that file, or with none, of the names.
-  store::DiskStatus sync(const Identity* file, bool is_uncached, const std::function<store::DiskStatus()>& call);
+  /// Of those files, or with none, of the names.
+  store::DiskStatus sync(std::initializer_list<const Identity*> files, bool is_uncached,
+                         const std::function<store::DiskStatus()>& call);
   void record(Operation operation);
   void forget(const std::string& name);
 
