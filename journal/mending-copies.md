@@ -42,7 +42,31 @@ Three members 25 ms apart hold 1.5 GB of collected batches, and are all killed a
 | Mended, two runs | 4.8 and 6.2 s | 8.1 and 10.7 s | 1, 1, and 1 or 69 |
 | Mended, with nothing retained | 0.85 s | 1.1 s | 1, 1, 1 |
 
+## Serving without reading what is retained
+
+The wait still grew with what was retained: the owner read and hashed it twice, once for rule 11, and the follower once.
+
+| Option | Verdict |
+|---|---|
+| Read on more threads | 10 GB takes over 3 s from any one disk |
+| Skip the batches that are collected | The follower may never have synced them, so a power cut and one more kill could lose them |
+| Compare the two journals' checksums | The same: a follower's journal can reach its disk before the chunks do |
+| Mend the other holder in place, which has synced everything | Changes a copy that counts |
+| **The follower notes how much of each segment it has synced, and in which term** | Chosen |
+
+It is the design of the quiet files above, without its two costs. A store writes a segment once, in order, and uses no name twice while it is open, so a note never has to be withdrawn. And the term names the opening, so the owner keeps nothing and a downgrade cannot mislead it.
+Rule 11 shrinks to the batches that lie beyond the note, since only those can be sent. Rot in the rest is found later: the copy is mended again, in full, once it is a follower again.
+
+Three members held 10 GB of collected batches of one peer, on tmpfs, and were all killed and started. The mesh ran on four cores of a busy machine. `SettledSegments` has the same with torn writes, on simulated disks.
+
+| | First receipt | MB read by then, at the owner and the follower | Three copies |
+|---|---|---|---|
+| Before, one run | 14.0 s | 20,457 and 10,185 | 26 s |
+| With the note, two runs | 0.27 and 0.46 s | 120 and 1 | 19 and 33 s, and then two again for a second mending of about as long |
+
+That second mending is the price, with one sync a second at each busy follower. A member that was away for 10 s and missed 184 MB was sent 185.
+
 ## Left
 
-The wait still grows with what is retained: the owner reads and hashes it twice, once for rule 11, and the follower once. So 10 GB will not be served within 3 s, which needs one of the two designs that were not built.
+A member that returns to a shard that serves still reads all of its copy, and the owner all of its own, twice. That took 36 s for 10 GB above, with two copies meanwhile. It is also the only scrub that a group has.
 A disk cannot cut a file short, so one that is longer than the owner's is sent whole. That is the likely cause of the 69 MB.
