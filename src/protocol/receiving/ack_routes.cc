@@ -6,6 +6,7 @@ namespace relaymesh::protocol {
 namespace {
 
 constexpr Duration kCalmAfter = 1s;
+constexpr Duration kWaitForWhole = 10ms;
 /// A route may be this much longer for each wake-up that it saves.
 constexpr Duration kHopWorth = 3ms;
 
@@ -24,10 +25,15 @@ void AckRoutes::on_poll(const wire::Poll& poll) {
 
 void AckRoutes::on_trouble() { calm_from_ = context_.now() + kCalmAfter; }
 
-const wire::Route* AckRoutes::one() const {
-  const bool is_calm = context_.now() >= std::max(allowed_from_, calm_from_) && whole_ + wire::kWholeFor >= decodable_;
-  return is_calm && routes_.size() > 1 && context_.queues.connection(routes_.front()[1]) != 0 ? routes_.data()
-                                                                                              : nullptr;
+bool AckRoutes::is_calm() const {
+  return context_.now() >= std::max(allowed_from_, calm_from_) && routes_.size() > 1 &&
+         context_.queues.connection(routes_.front()[1]) != 0;
+}
+
+const wire::Route* AckRoutes::one() const { return is_calm() && is_whole() ? routes_.data() : nullptr; }
+
+Instant AckRoutes::hopes_until() const {
+  return is_calm() && !is_whole() ? decodable_ + kWaitForWhole : Instant::min();
 }
 
 }  // namespace relaymesh::protocol

@@ -22,8 +22,13 @@ class AckRoutes {
   [[nodiscard]] std::span<const wire::Route> all() const { return routes_; }
   /// For an acknowledgement that the sender awaits. Null if it must take all.
   [[nodiscard]] const wire::Route* one() const;
+  /// Until when it is worth waiting for the last stripe, which would allow that.
+  [[nodiscard]] Instant hopes_until() const;
 
  private:
+  [[nodiscard]] bool is_calm() const;
+  [[nodiscard]] bool is_whole() const { return whole_ + wire::kWholeFor >= decodable_; }
+
   const Context& context_;
   NodeId sender_;
   std::vector<wire::Route> routes_;  ///< The shortest first.

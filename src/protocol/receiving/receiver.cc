@@ -235,6 +235,7 @@ void Receiver::on_congestion(const PlanFacts& plan) {
 void Receiver::on_landed(const PlanFacts& plan, const wire::GenerationHeader& generation, bool is_whole) {
   if (!is_current(plan)) return;
   if (is_whole) stream_->ack_routes.on_whole();
+  if (is_whole && stream_->awaits_whole) acknowledge_within(0ms);
   stream_->landings.add({plan.id, generation.number}, weight_of(generation.geometry.source_bytes()));
   if (stream_->landings.are_awaited()) acknowledge_within(kAckDelay);
 }
@@ -291,6 +292,9 @@ wire::Ack Receiver::make_ack(bool with_status) {
 
 void Receiver::on_ack_timer() {
   const bool is_routine = stream_->ack_is_awaited && !stream_->aborted && !stream_->cut_off;
+  const Instant hopes_until = stream_->ack_routes.hopes_until();
+  stream_->awaits_whole = is_routine && hopes_until > context_.now() && !stream_->awaits_whole;
+  if (stream_->awaits_whole) return ack_timer_.set(hopes_until);
   const wire::Route* one = is_routine ? stream_->ack_routes.one() : nullptr;
   one != nullptr ? acknowledge({one, 1}, true) : acknowledge(stream_->ack_routes.all());
 }

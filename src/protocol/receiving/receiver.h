@@ -65,6 +65,7 @@ class Receiver final : public ReceiveChannel {
     std::optional<Bytes> status;
     bool status_is_news = false;
     bool ack_is_awaited = false;  ///< The next tells what the sender would poll for.
+    bool awaits_whole = false;    ///< One is due, and waits for a last stripe.
     AckRoutes ack_routes;
     uint64_t routes_nonce = 0;
     Lifetime lifetime;
