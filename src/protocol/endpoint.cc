@@ -4,6 +4,7 @@
 #include "protocol/blame/test_routes.h"
 #include "protocol/key_finder.h"
 #include "protocol/receiving/receiver.h"
+#include "protocol/sending/checks_ahead.h"
 #include "protocol/sending/refiner.h"
 #include "protocol/sending/reviewer.h"
 
@@ -50,6 +51,7 @@ class EndpointCore final : public Endpoint, private Site {
       services_.on_traffic = [this] { refiner_.wake(); };
       services_.mend = std::bind_front(&Refiner::mend, &refiner_);
     }
+    if (options.replanning) services_.on_sent = std::bind_front(&ChecksAhead::on_sent, &checks_ahead_);
     tester_.on_repair = [this] {
       for (const auto& [peer, sender] : senders_) {
         if (sender->caller().peer_is_down()) sender->caller().hurry();
@@ -442,6 +444,7 @@ class EndpointCore final : public Endpoint, private Site {
   Tester tester_;
   Services services_;
   Senders senders_;
+  ChecksAhead checks_ahead_{context_.runtime, senders_};
   /// Peers whose senders wait for their turn to plan.
   std::set<NodeId> unstarted_;
   /// Those of them whose plans a new map has broken.

@@ -29,7 +29,7 @@ struct Owner : protocol::Silence {
 /// Each peer has three relays of its own.
 class ManyPeers : public ::testing::Test {
  protected:
-  ManyPeers() {
+  explicit ManyPeers(std::optional<double> link_ms = {}) : mesh_(network(link_ms), 1, PacketFaults{}) {
     for (size_t place = 0; place < mesh_.network().nodes().size(); ++place) {
       VirtualNode& node = *nodes_.emplace_back(&mesh_.spawn(static_cast<NodeId>(place)));
       const network::Credentials& keys = mesh_.credentials(node.id());
@@ -55,7 +55,9 @@ class ManyPeers : public ::testing::Test {
   void write_to_each() {
     for (const char peer : kPeers) write_to(peer);
   }
-  void write_to(char peer) { owner_.sources[id_[{&peer, 1}]].channel->write(Buffer::copy_of(Bytes(3000)), 0); }
+  void write_to(char peer, size_t bytes = 3000) {
+    owner_.sources[id_[{&peer, 1}]].channel->write(Buffer::copy_of(Bytes(bytes)), 0);
+  }
   /// The last session is kept busy, while all that comes back to the sender is late.
   void run_congested_for(Duration time) {
     for (const char* relay : {"r1", "r2", "r3"}) mesh_.set_jitter(id_[relay], id_["a"], 600ms);
@@ -107,20 +109,48 @@ class ManyPeers : public ::testing::Test {
     for (const char peer : kPeers) links += fmt::format(" r1-{0}1 r2-{0}2 r3-{0}3 {0}1-{0} {0}2-{0} {0}3-{0}", peer);
     return links;
   }
-  [[nodiscard]] network::Network network() const {
+  [[nodiscard]] network::Network network(std::optional<double> link_ms) const {
     const network::Network drawn = id_.network();
     std::vector<network::Session> sessions;
     for (const char& peer : kPeers) sessions.push_back({id_["a"], id_[{&peer, 1}], 1, 1});
-    return {drawn.nodes(), drawn.links(), sessions};
+    std::vector<network::Link> links = drawn.links();
+    for (network::Link& link : links) link.latency_ms = link_ms.value_or(link.latency_ms);
+    return {drawn.nodes(), links, sessions};
   }
 
   DrawnNetwork id_{drawing()};
-  VirtualMesh mesh_{network(), 1, PacketFaults{}};
+  VirtualMesh mesh_;
   Owner owner_;
   std::vector<std::unique_ptr<protocol::Relay>> relays_;
   std::vector<std::unique_ptr<protocol::Endpoint>> banks_;
   std::vector<VirtualNode*> nodes_;
 };
+
+/// Round trips take 180 ms, and only the last session has traffic.
+class FarPeers : public ManyPeers {
+ protected:
+  FarPeers() : ManyPeers(30) {}
+
+  void run_busy_for(Duration time) {
+    for (Duration done{}; done < time; done += 100ms) {
+      write_to(kPeers.back(), 400'000);
+      run_for(100ms);
+    }
+  }
+};
+
+TEST_F(FarPeers, NoFirstBatchOfABusyGatewayWaitsForACheck) {
+  run_busy_for(6s);
+  EXPECT_EQ(batches_refused(0ms), 0U);
+}
+
+TEST_F(FarPeers, AndStillNoneIsAcceptedForACutThatBrokeThreeSecondsAgo) {
+  constexpr size_t kCutOff = 10;
+  run_busy_for(6s);
+  for (const int relay : {1, 2}) pause(relay, kCutOff);
+  run_busy_for(3s);
+  EXPECT_EQ(batches_refused(6s), kCutOff);
+}
 
 TEST_F(ManyPeers, NoFirstBatchCrossesACutThatBrokeThreeSecondsAgo) {
   constexpr size_t kCutOff = 10;

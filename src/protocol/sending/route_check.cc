@@ -50,6 +50,12 @@ void RouteCheck::before_sending(bool holds_backlog) {
   end_if_overdue();
 }
 
+bool RouteCheck::lapses_by(Instant when, Instant shown) const {
+  const Instant tried = newest_ ? newest_->began : passed_;
+  return !session_.check_due && tried + kTimeToNotice < session_.context.now() &&
+         std::max({passed_, tried, shown}) + kGoodFor < when;
+}
+
 void RouteCheck::on_heard(Instant by_enough_routes) {
   if (by_enough_routes <= doubted_ + kMoment) return;
   // A relay may have failed while they were on their way.

@@ -24,7 +24,9 @@ class RouteCheck {
   [[nodiscard]] bool is_awaited() const { return session_.check_due && session_.context.now() >= due_; }
   /// Something is to be sent. Unless a check has ended lately, one begins. New batches wait for it in any case.
   void before_sending(bool holds_backlog = true);
-  /// When that last happened.
+  /// Whether no check will be good then, if traffic last showed the routes at `shown`.
+  [[nodiscard]] bool lapses_by(Instant when, Instant shown) const;
+  /// When a check last began for something to be sent.
   [[nodiscard]] Instant began() const { return began_; }
   /// Called when that hold ends.
   Task on_ended = [] {};

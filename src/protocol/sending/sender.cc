@@ -20,6 +20,8 @@ constexpr Duration kLookEvery = 500ms;
 constexpr Duration kLongPause = 2s;
 /// Batches wait this long for another thread to find their plan. The loop then searches itself.
 constexpr Duration kLongestSearch = 20ms;
+/// A round trip that is too long to spend twice on one batch.
+constexpr Duration kFar = 160ms;
 
 }  // namespace
 
@@ -284,6 +286,17 @@ bool Sender::check_while_idle() {
   if (!transmitter_ || is_busy() || caller_.peer_is_down() || awaits_its_turn()) return false;
   checked_ = context_.now();
   review_for_check();
+  route_check_.trace();
+  return true;
+}
+
+bool Sender::check_ahead(Duration soon) {
+  const Duration round_trip = session_.routes.round_trip();
+  if (round_trip < kFar || !transmitter_ || state() != SessionState::kProtected || awaits_its_turn()) return false;
+  const Instant heard = session_.routes.heard_by(book().session().z + 1);
+  const Instant shown = heard > resumed_ + kLookEvery ? heard - round_trip : Instant::min();
+  if (!route_check_.lapses_by(context_.now() + round_trip + soon, shown)) return false;
+  checked_ = context_.now();
   route_check_.trace();
   return true;
 }

@@ -35,6 +35,8 @@ class Sender final : private Caller::Listener {
   bool check_while_idle();
   /// The last such check, or batch.
   [[nodiscard]] Instant idle_since() const { return std::max(checked_, session_.written); }
+  /// The same for a far session, if a batch that came within `soon` would have to wait for it.
+  bool check_ahead(Duration soon);
   /// Tests the routes that a busy session could turn to. Relays often go out together, and its traffic would find them
   /// only one at a time.
   void survey();

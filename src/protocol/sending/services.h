@@ -49,6 +49,8 @@ struct Services {
   /// Called whenever a session is given bytes to send.
   Task on_traffic = [] {};
   std::function<void(NodeId peer)> on_checked = [](NodeId) {};
+  /// Called with the bytes of each new generation.
+  std::function<void(size_t)> on_sent = [](size_t) {};
   /// As `Refiner::mend`.
   std::function<bool(NodeId peer, double stake)> mend = [](NodeId, double) { return false; };
 };

@@ -231,6 +231,7 @@ std::optional<Hold> Transmitter::send_on(Candidate* spill) {
   spillway_.on_sent(candidate, usual, bytes);
   book.note_sent(usual, bytes);
   if (lost == 0) session_.services.hedging.earn(bytes);
+  if (lost == 0) session_.services.on_sent(bytes);
   return std::nullopt;
 }
 
