@@ -10,8 +10,6 @@ constexpr double kRelayBytesPerSecond = 64e3;
 constexpr double kRelayBurstBytes = 512e3;
 /// What a message is charged beyond its size, for the work that it takes.
 constexpr double kMessageCostBytes = 400;
-/// On a busy link, a message waits this long for another frame to share its packet.
-constexpr Duration kRideWithin = 10ms;
 
 bool relay_may_send(const Keyring& keyring, const wire::Envelope& envelope) {
   return envelope.cargo >= wire::Cargo::kNews && keyring.is_site(envelope.route.back()) &&
@@ -83,7 +81,6 @@ void Courier::forward(wire::Envelope envelope) {
 void Courier::pass_on(const wire::Envelope& envelope) {
   wire::Frame frame = wire::encode(envelope);
   if (envelope.cargo == wire::Cargo::kNews && envelope.macs.size() == 1) frame.member = wire::member_of(envelope);
-  if (envelope.cargo == wire::Cargo::kMessage || envelope.cargo == wire::Cargo::kWatch) frame.may_wait = kRideWithin;
   context_.queues.send_control(envelope.route[place_of(envelope)], std::move(frame), owner_of(envelope));
 }
 

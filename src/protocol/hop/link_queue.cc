@@ -20,8 +20,6 @@ constexpr size_t kLeastFootprintBytes = 256;
 constexpr Duration kCongestedAfter = 40ms;
 /// How many flows with nothing queued a busy link remembers.
 constexpr size_t kMostIdleFlows = 1024;
-constexpr Duration kTogether = 200us;
-constexpr Duration kLongGap = 100ms;
 
 size_t footprint(const wire::Frame& frame) { return std::max(frame.size(), kLeastFootprintBytes); }
 
@@ -56,11 +54,6 @@ bool LinkQueue::writable() {
 }
 
 void LinkQueue::write(wire::Frame frame) {
-  const Instant now = runtime_.now();
-  if (const Duration gap = now - std::exchange(written_, now); gap > kTogether)
-    gap_ += (std::min(gap, kLongGap) - gap_) / 8;
-  // A wait that nothing joins costs one more wake-up.
-  if (gap_ > frame.may_wait) frame.may_wait = {};
   counters_.sent_bytes += frame.size();
   frame.member = connection_.member;
   links_.send(connection_.neighbour, std::move(frame));

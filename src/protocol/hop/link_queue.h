@@ -92,8 +92,6 @@ class LinkQueue {
   Room room_;
   double virtual_time_ = 0;
   Instant served_;
-  Instant written_;
-  Duration gap_ = 1s;  ///< Between writes that are not together, smoothed.
 };
 
 }  // namespace relaymesh::protocol
