@@ -302,6 +302,21 @@ TEST_F(ReportTest, SymbolsThatWereDroppedForWantOfADeadRelayHaveMetItsFault) {
   expect_only({.thin_surplus = 1});
 }
 
+TEST_F(ReportTest, SymbolsThatWaitedThroughAnAttackHaveMetItOnlyIfTheyLeftJustAfter) {
+  record.seen.crossings.pop_back();
+  for (const Whereabouts where : {Whereabouts::kPassed, Whereabouts::kDropped}) {
+    record.seen.sightings = {{15'200, 7, 5, where}};
+    record.spells = {{false, static_cast<uint32_t>(relay_id(1)), "forge", false, 14'000, 15'000}};
+    expect_only({.thin_surplus = 1});
+    record.spells[0].place = static_cast<uint32_t>(relay_id(3));
+    expect_only({});
+    for (const double at_ms : {13'900, 17'100}) {
+      record.seen.sightings[0].at_ms = at_ms;
+      expect_only({.thin_surplus = 1});
+    }
+  }
+}
+
 TEST_F(ReportTest, ARouteThatASessionWritesOffIsExcusedOnlyByAFaultOnIt) {
   record.seen.views[0].state = protocol::SessionState::kDegraded;
   std::erase_if(record.seen.crossings, [](const Crossing& crossing) { return crossing.edge % 3 == 2; });

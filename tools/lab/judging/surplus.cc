@@ -68,7 +68,9 @@ class Sample {
     if (const std::optional<double> seen_ms = journey_.last_seen_ms(edge)) {
       const bool were_gone = leg.last_sighting && leg.last_sighting->where == Whereabouts::kDropped;
       truth_.spells().any_during(*seen_ms - kGraceMs, *seen_ms + (were_gone ? 0 : kUnseenMs), [&](const Spell& spell) {
-        if (spell.is_death() && is_at_edge(spell)) met.add(network_, spell);
+        // An attack that has just ended may have left the link closed, or its far end deaf.
+        const bool was_attacked = !spell.total && spell.from_ms <= *seen_ms && !leg.was_left_waiting();
+        if ((spell.is_death() || was_attacked) && is_at_edge(spell)) met.add(network_, spell);
         return false;
       });
     }
