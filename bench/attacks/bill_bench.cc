@@ -161,6 +161,7 @@ int run(int argc, char** argv) {
   const lab::Timings timings = lab::measure_timings(*workload, lab.run());
   causes.print();
   fmt::print("p99 {:.0f} ms, and {:.0f} within z\n", timings.waits.all.p99, timings.waits_within_z.all.p99);
+  for (const lab::Episode& stall : timings.worst_stalls) fmt::print("Stall: {}\n", lab::describe(stall));
   return 0;
 }
 

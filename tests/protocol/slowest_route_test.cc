@@ -73,6 +73,21 @@ TEST(SlowestRoute, ThatIsOnlyLongHoldsNoSessionToItsReserve) {
   EXPECT_GT(8e-6 * static_cast<double>(mesh.delivered_bytes) / 5, 80);
 }
 
+/// Each repair holds the long route's stripes for most of a second, on each of its links.
+TEST(SlowestRoute, NorIfItLosesPackets) {
+  const network::Session session{kSender, kReceiver, 100, 1};
+  const network::Network even = network_of(session, {kRentedMbps, kRentedMbps, kRentedMbps});
+  std::vector<network::Link> links = even.links();
+  links[0].latency_ms = links[1].latency_ms = 400;
+  StreamMesh mesh({even.nodes(), links, {}}, session, {}, 1, PacketFaults{.loss = 0.001});
+  for (int batch = 0; batch < 100; ++batch) {
+    mesh.offer(2'000'000);
+    mesh.mesh.time.run_for(100ms);
+    ASSERT_LE(mesh.offered_bytes - mesh.delivered_bytes, 2'000'000U) << batch;
+  }
+  EXPECT_TRUE(mesh.plan_uses(kRelays[0]));
+}
+
 /// The session keeps its reserve on a route that it cannot avoid, and then needs what has queued there.
 TEST(SlowestRoute, HoldsUpNoStreamOnceAnotherRouteFails) {
   const network::Session session{kSender, kReceiver, 16, 1};

@@ -5,11 +5,8 @@
 namespace relaymesh::protocol {
 namespace {
 
-/// A link may carry a generation's worth once, and once more in top-ups.
-constexpr uint64_t kCopies = 2;
-
 size_t room_of(double declared_mbps) {
-  return kCopies *
+  return kRoomCopies *
          std::min(allowance_bytes(declared_mbps) + bytes_in(kOverdraftTime, declared_mbps), wire::kMaxWindowBytes);
 }
 
@@ -40,7 +37,7 @@ void Room::remove(Ends session, size_t bytes) {
 
 bool Room::is_exceeded_by(NodeId bank) const {
   const auto found = excess_bytes_.find(bank);
-  return found != excess_bytes_.end() && found->second > kCopies * kBurstBytes;
+  return found != excess_bytes_.end() && found->second > kRoomCopies * kBurstBytes;
 }
 
 size_t Room::excess_bytes(Ends session) const {

@@ -19,6 +19,8 @@ inline constexpr uint64_t kMostUntoldBytes = kLeastAllowanceBytes / 8;
 inline constexpr uint64_t kBurstBytes = 32 << 20;
 /// A session whose window a few relays keep shut goes on at its reserved rate. It leaves them once it is this far over.
 inline constexpr Duration kOverdraftTime = 1s;
+/// A link may carry a generation's worth once, and once more in top-ups.
+inline constexpr uint64_t kRoomCopies = 2;
 
 inline uint64_t bytes_in(Duration time, double mbps) {
   return static_cast<uint64_t>(mbps * 1e6 / 8 * to_seconds(time));

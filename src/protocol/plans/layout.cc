@@ -118,6 +118,7 @@ class Stagger {
   }
 
   [[nodiscard]] Duration delay() const { return from_ms(sends_.front().back()); }
+  [[nodiscard]] Duration repaired_delay() const { return from_ms(repaired_.back()); }
   [[nodiscard]] Duration worst_delay() const { return from_ms(deadline_); }
 
  private:
@@ -214,7 +215,7 @@ Layout lay_out(const network::Network& network, const network::Session& session,
     lay_out_stripes(plan, laid);
   }
   const Stagger stagger(network, laid, generation_bytes, latency, failure_sets(network, session, laid));
-  return {laid, stagger.delay(), stagger.worst_delay()};
+  return {laid, stagger.delay(), stagger.repaired_delay(), stagger.worst_delay()};
 }
 
 }  // namespace relaymesh::protocol

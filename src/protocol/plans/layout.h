@@ -14,6 +14,8 @@ struct Layout {
   wire::Plan plan;
   /// Until the last input reaches the receiver, with no failure and no queue.
   Duration delay{};
+  /// The same if lost packets are repaired on any one link.
+  Duration repaired_delay{};
   /// The same when z relays make every mixer that they can wait out its deadline.
   Duration worst_delay{};
 };

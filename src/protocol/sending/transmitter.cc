@@ -40,6 +40,13 @@ size_t even_part(uint64_t total, size_t most) {
   return (total + parts - 1) / parts;
 }
 
+/// A node has room for whole generations and as much in top-ups. Stripes take only a part of that on any link.
+double most_stretch(const planner::Plan& plan) {
+  if (plan.kind != planner::PlanKind::kStripes) return 1;
+  const uint32_t widest = std::ranges::max(plan.links, {}, &planner::PlanLink::symbols).symbols;
+  return std::max(1.0, static_cast<double>(kRoomCopies * plan.source_symbols) / widest);
+}
+
 /// Each resend lengthens the waits on its way, or routes that differ by seconds would never deliver.
 uint8_t patience_of(const Flight& flight) {
   return std::min<uint32_t>(2 * (std::max(flight.sendings, 2U) - 2), kMostPatience);
@@ -268,11 +275,14 @@ Instant Transmitter::ripe_at(size_t generation_bytes, size_t most_bytes) const {
 Window::Opening Transmitter::opening_on(const Candidate& candidate, bool spills) {
   window_.set_declared_mbps(session_.book->session().mbps);
   // A plan's slowest route may be far longer than those that acknowledgements take.
-  const Duration round_trip =
+  const Duration time =
+      kWindowSlack +
       std::max(session_.routes.round_trip(),
-               candidate.live ? candidate.live->layout.delay + session_.routes.least_latency() : 0s);
-  return window_.opening({candidate.live ? std::optional(candidate.live->id()) : std::nullopt, rate_.least_mbps(),
-                          bytes_in(round_trip + kWindowSlack, candidate.bottleneck_mbps), spills});
+               candidate.live ? candidate.live->layout.repaired_delay + session_.routes.least_latency() : 0s);
+  return window_.opening(
+      {candidate.live ? std::optional(candidate.live->id()) : std::nullopt, rate_.least_mbps(),
+       bytes_in(time, candidate.bottleneck_mbps), spills,
+       std::clamp(to_seconds(time) / to_seconds(kAllowanceTime), 1.0, most_stretch(candidate.plan))});
 }
 
 bool Transmitter::is_throttled() const {
@@ -320,7 +330,7 @@ size_t Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t stream_
   flight.generation = draft->header.number;
   if (!partial) flight.draft = draft;
 
-  window_.on_sent(plan->id(), draft->header, now, plan->layout.delay);
+  window_.on_sent(plan->id(), draft->header, now, plan->layout.repaired_delay);
   caller_.on_generation();
   session_.services.frame_price.on_generation(bytes);
   fruitless_polls_ = 0;

@@ -47,7 +47,8 @@ uint64_t Window::bytes() const {
 }
 
 void Window::settle_loan() {
-  const uint64_t borrowing = std::min(bytes(), shut_at_bytes_.value_or(UINT64_MAX));
+  const auto borrowing = static_cast<uint64_t>(
+      static_cast<double>(std::min(bytes(), shut_at_bytes_.value_or(UINT64_MAX))) / terms_.stretch);
   loan_.hold(borrowing - std::min(borrowing, allowance_bytes_));
 }
 
@@ -58,7 +59,8 @@ void Window::set_undecoded(uint64_t bytes) {
 
 Window::Opening Window::opening(const Terms& terms) {
   terms_ = terms;
-  const uint64_t size = std::clamp(terms.useful_bytes, kLeastAllowanceBytes, allowance_bytes_ + loan_.most_bytes());
+  const auto most = static_cast<uint64_t>(terms.stretch * static_cast<double>(allowance_bytes_ + loan_.most_bytes()));
+  const uint64_t size = std::clamp(terms.useful_bytes, kLeastAllowanceBytes, most);
   const uint64_t used = bytes();
   if (used < size && !is_overdue()) {
     shut_at_bytes_.reset();

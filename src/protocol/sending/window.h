@@ -28,6 +28,7 @@ class Window {
     double floor_mbps = 0;
     uint64_t useful_bytes = 0;  ///< What keeps its bottleneck busy. More would only queue.
     bool is_apart = false;      ///< It runs beside the other plans, so it need not wait for what is overdue on them.
+    double stretch = 1;         ///< Of the allowance, where routes are long and the nodes' room covers that.
   };
   /// The next generation may have this size, and leave from then on.
   struct Opening {
