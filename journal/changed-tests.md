@@ -157,3 +157,14 @@ The members' guesses [became grants](room-grants.md), and their tests went with 
 | Test | Change |
 |---|---|
 | `Sockets.DatagramsDoNotWaitForALinkThreadThatHasNoProcessor` | Its `Outlet` is gone. `Loans.KeepNoFrameWaitingForAThreadThatHasNoProcessor` blocks the thread in the same way, and demands every frame, in order and both ways |
+
+## One rule for losses
+
+| Went or changed | In its place |
+|---|---|
+| `HedgePolicy.*`, with the budget | `Resend.IsNotSetOffByZRelays` and `HardTimes.AGatewayThatStallsForFifteenSecondsLosesNoSymbols` still bound needless resends, unchanged. No share of the traffic does |
+| `Recovery.*` | The same three, for the new interface. A congested mesh now waits twice its lateness, and not 2 s more |
+| `Evidence.OfSpoiltSymbolsOutlastsTheForger`, with `may_have_lost` | Nothing. The second's wait that it cut short is gone |
+
+The lab has one more excuse for a thin generation: an attack at the link on which its symbols waited, in the 2 s before they left it.
+`ReportTest.SymbolsThatWaitedThroughAnAttackHaveMetItOnlyIfTheyLeftJustAfter` has its bounds.

@@ -43,6 +43,14 @@ TEST_F(Lag, ThatHasLastedIsKeptForAboutAsLongAgain) {
   EXPECT_EQ(congestion.lag(now + 5s), 0s);
 }
 
+TEST_F(Lag, FadesAsGenerationsComeInTime) {
+  answer_late_for(5s, {1s, 1s});
+  congestion.on_prompt_generation();
+  EXPECT_TRUE(congestion.is_swamped(now));
+  for (int generation = 0; generation < 30; ++generation) congestion.on_prompt_generation();
+  EXPECT_FALSE(congestion.is_on(now));
+}
+
 TEST_F(Lag, IsNotKeptForEverByGenerationsThatABrokenCutHoldsUp) {
   answer_late_for(1min, {2s, 2s});
   for (const Instant end = now + 40s; now < end;) congestion.on_overdue_generation(10s, now += 100ms);

@@ -61,8 +61,12 @@ TEST(RepairTime, AllowsNoSlackOnceTheLossIsExplained) {
   EXPECT_LT(mesh.longest_stall, 490ms + 2 * repairs);
 }
 
-Duration wait_for_loss(const protocol::Recovery& recovery, bool is_overtaken = false) {
-  return recovery.due({.sendings = 1}, is_overtaken) - Instant();
+using Sign = protocol::Recovery::Sign;
+constexpr Instant kStart{1h};
+
+Duration wait_for_loss(const protocol::Recovery& recovery, Sign sign = Sign::kNone, Duration lag = {},
+                       Instant sent = kStart) {
+  return recovery.due({.sendings = 1, .sent = sent, .expected = sent}, sign, lag) - sent;
 }
 
 TEST(Recovery, WaitsLongerAfterEachTimeoutUntilAGenerationArrivesAtOnce) {
@@ -70,27 +74,28 @@ TEST(Recovery, WaitsLongerAfterEachTimeoutUntilAGenerationArrivesAtOnce) {
   const Duration first = wait_for_loss(recovery);
   for (int timeout = 0; timeout < 5; ++timeout) recovery.on_timeout();
   EXPECT_GT(wait_for_loss(recovery), 3s);
-  EXPECT_LT(wait_for_loss(recovery, true), first) << "what is overtaken was lost, and not slow";
-  recovery.on_arrival(100ms, -100ms);
+  EXPECT_LT(wait_for_loss(recovery, Sign::kOvertaken), first) << "what is overtaken was lost, and not slow";
+  recovery.on_arrival(100ms, -100ms, kStart);
   EXPECT_EQ(wait_for_loss(recovery), first);
 }
 
-TEST(Recovery, AllowsForAQueueThatDoublesInACongestedMesh) {
+TEST(Recovery, AllowsForAQueueThatDoubles) {
   protocol::Recovery recovery;
-  for (int arrival = 0; arrival < 50; ++arrival) recovery.on_arrival(1100ms, 1s);
-  protocol::Flight flight;
-  flight.sendings = 1;
-  EXPECT_LT(recovery.due(flight, true, false) - flight.expected, 1500ms);
-  EXPECT_GT(recovery.due(flight, true, true) - flight.expected, 4s);
+  EXPECT_GT(wait_for_loss(recovery, Sign::kExplained, 1s), 2s) << "of the mesh, which it has yet to meet";
+  for (int arrival = 0; arrival < 50; ++arrival) recovery.on_arrival(1100ms, 1s, kStart);
+  EXPECT_GT(wait_for_loss(recovery, Sign::kOvertaken), 2s);
+  EXPECT_LT(wait_for_loss(recovery, Sign::kOvertaken, 1s), 2200ms);
 }
 
 TEST(Recovery, FollowsASlowMeshAtOnceAndFades) {
   protocol::Recovery recovery;
   const Duration first = wait_for_loss(recovery);
-  recovery.on_arrival(1s, 800ms);
-  EXPECT_GT(wait_for_loss(recovery, true), 1s);
-  for (int arrival = 0; arrival < 30; ++arrival) recovery.on_arrival(100ms, -100ms);
-  EXPECT_LT(wait_for_loss(recovery), first + 50ms);
+  recovery.on_arrival(1s, 800ms, kStart);
+  recovery.on_arrival(100ms, -100ms, kStart);
+  EXPECT_GT(wait_for_loss(recovery, Sign::kOvertaken), 1s);
+  Instant now = kStart;
+  for (int arrival = 0; arrival < 30; ++arrival) recovery.on_arrival(100ms, -100ms, now += 200ms);
+  EXPECT_LT(wait_for_loss(recovery, Sign::kNone, {}, now), first + 50ms);
 }
 
 }  // namespace

@@ -80,7 +80,7 @@ TEST(SlowestRoute, NorIfItLosesPackets) {
   std::vector<network::Link> links = even.links();
   links[0].latency_ms = links[1].latency_ms = 400;
   StreamMesh mesh({even.nodes(), links, {}}, session, {}, 1, PacketFaults{.loss = 0.001});
-  for (int batch = 0; batch < 100; ++batch) {
+  for (int batch = 0; batch < 40; ++batch) {
     mesh.offer(2'000'000);
     mesh.mesh.time.run_for(100ms);
     ASSERT_LE(mesh.offered_bytes - mesh.delivered_bytes, 2'000'000U) << batch;

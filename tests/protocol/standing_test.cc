@@ -239,15 +239,6 @@ TEST_F(Evidence, ALaterSilenceDoesNotHideAForgery) {
   for (const protocol::LinkEvidence& seen : report.suspects[0].evidence) EXPECT_EQ(seen.fault, LinkFault::kCorrupt);
 }
 
-TEST_F(Evidence, OfSpoiltSymbolsOutlastsTheForger) {
-  const Instant sent = later();
-  health.fail(link, protocol::LinkFault::kCorrupt, sent);
-  health.pass(link, later());
-  EXPECT_TRUE(health.find(link)->may_have_lost(sent));
-  health.fail(link, protocol::LinkFault::kSilent, later());
-  EXPECT_FALSE(health.find(link)->may_have_lost(node.now()));
-}
-
 TEST_F(Evidence, AnEndTakesBackOnlyItsOwnReport) {
   health.on_report(link.from, link.to, true);
   health.on_report(link.to, link.from, true);

@@ -14,6 +14,8 @@ constexpr Duration kMostPatience = 300ms;
 constexpr Duration kCongestedPatience = 3s;
 constexpr size_t kMostOutstanding = 64;
 constexpr size_t kMostForEachSession = 2;
+/// A silent relay holds every trace that meets it until its timeout, and must not keep losses from being audited.
+constexpr size_t kMostIfUrgent = 4 * kMostOutstanding;
 
 wire::Route route_of(const wire::Plan& plan, std::span<const uint16_t> path) {
   wire::Route route{plan.vertices.front()};
@@ -87,10 +89,10 @@ Auditor::Listener Auditor::counted(Listener listener) {
   };
 }
 
-bool Auditor::audit(NodeId peer, const LivePlan& plan, uint64_t generation, const Listener& listener,
+bool Auditor::audit(NodeId peer, const LivePlan& plan, uint64_t generation, bool is_urgent, const Listener& listener,
                     uint64_t sound_inputs) {
   const auto sent = plan.sent_at(generation, exchange_.context.now());
-  if (!sent || outstanding_ >= (health_.is_swamped() ? 1 : kMostOutstanding)) return false;
+  if (!sent || outstanding_ >= (health_.is_swamped() ? 1 : is_urgent ? kMostIfUrgent : kMostOutstanding)) return false;
   for (std::vector<uint16_t>& path : covering_paths(plan.layout.plan, sound_inputs))
     trace_path({.peer = peer, .listener = counted(listener), .sent = *sent}, plan, generation, std::move(path));
   return true;
@@ -130,7 +132,7 @@ void Auditor::launch(Inquiry inquiry, wire::TraceQuery query) {
   // A busy relay may borrow the slack of the hops after it, and keeps that when the trace stops there.
   if (exchange_.context.network().is_relay(inquiry.route.back())) inquiry.timeout = 3 * kHopSlack;
   // The lags of a congested mesh have a long tail, and each false silence costs a round of new plans.
-  inquiry.timeout += std::min((health_.is_congested() ? 5 : 2) * health_.lag(), kCongestedPatience);
+  inquiry.timeout += std::min((health_.is_congested() ? 5 : 2) * health_.heard_lag(), kCongestedPatience);
   for (size_t hop = inquiry.links.size(); hop-- > 0;) {
     const LinkEnds link{inquiry.route[hop], inquiry.route[hop + 1]};
     inquiry.links[hop].allowed = time_across(exchange_, link);
@@ -147,7 +149,7 @@ void Auditor::launch(Inquiry inquiry, wire::TraceQuery query) {
 void Auditor::weigh(const Inquiry& inquiry, const TraceResult& result) {
   meter_.count_trace_reply(inquiry.peer, inquiry.route, result);
   if (result.hops.size() == inquiry.route.size() && exchange_.context.keyring.is_site(inquiry.route.back()))
-    health_.heard_from(inquiry.route.back());
+    health_.heard_from(inquiry.route.back(), inquiry.traced);
   std::vector<Verdict> verdicts = judge(inquiry.links, result.hops);
   if (result.is_spoilt) verdicts.back() = {LinkFault::kCorrupt};
   // A hop that held the trace long enough can make a later one refuse it as stale. And if this gateway's own timer ran

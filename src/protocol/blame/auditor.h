@@ -22,7 +22,7 @@ class Auditor {
   /// the plan what became of one generation. The second asks only how far routes answer, and in a congested mesh only
   /// if that is urgent. Each returns whether it did.
   /// It leaves out what leads to `sound_inputs`, which are as in `wire::Trouble`.
-  bool audit(NodeId peer, const LivePlan& plan, uint64_t generation, const Listener& listener,
+  bool audit(NodeId peer, const LivePlan& plan, uint64_t generation, bool is_urgent, const Listener& listener,
              uint64_t sound_inputs = 0);
   bool trace_routes(NodeId peer, std::span<const wire::Route> routes, bool is_urgent = false,
                     const Listener& listener = {});

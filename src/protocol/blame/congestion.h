@@ -36,7 +36,13 @@ class Congestion {
     if (is_on(now) && now < answered_ + kMostMemory) note(std::min(late_by, lag_), now);
   }
 
+  /// A few relays that have stalled together make answers late too, but then most generations still come in time.
+  void on_prompt_generation() { lag_ -= lag_ / kPromptToFade; }
+
   [[nodiscard]] Duration lag(Instant now) const { return now < until_ ? lag_ : Duration{}; }
+  /// The same, but only while late answers keep coming. Traces go by this, or a cut that breaks just as a lag
+  /// ends would pass for more of it.
+  [[nodiscard]] Duration heard_lag(Instant now) const { return now < answered_ + kHeardFor ? lag(now) : Duration{}; }
   [[nodiscard]] bool is_on(Instant now) const { return lag(now) > kCongestedLag; }
   [[nodiscard]] bool is_swamped(Instant now) const { return lag(now) > kSwampedLag; }
 
@@ -46,6 +52,8 @@ class Congestion {
   static constexpr Duration kLeastMemory = 500ms;
   static constexpr Duration kMostMemory = 20s;
   static constexpr int kMemoryPerLag = 16;
+  static constexpr int kPromptToFade = 16;
+  static constexpr Duration kHeardFor = 3s;
 
   /// One pause makes many answers late at once, so a lag is kept for only about as long again as it has lasted.
   bool note(Duration seen, Instant now) {

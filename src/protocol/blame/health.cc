@@ -113,6 +113,11 @@ bool Health::fail(LinkEnds link, LinkFault fault, Instant sent, wire::NextLink s
   if (record == nullptr) return false;
   const bool repeats = record->fails_tests() && record->fault() == fault && sent >= record->failing_since();
   if (!record->on_failure(fault, seen, sent, runtime_.now())) return false;
+  // A bank that acknowledges on this link, and has answered the same question by another, is not the one at fault.
+  const auto bank = banks_.find(link.to);
+  if (fault == LinkFault::kSilent && seen == wire::NextLink::kUp && bank != banks_.end() &&
+      bank->second.asked >= sent - 1ms && !is_congested())
+    record->close(runtime_.now());
   pulse_.set_running(true);
   suspects_.on_failure(*keyring_.map(), records_, most_bad_, runtime_.now());
   repeats ? on_evidence() : on_change();
@@ -204,9 +209,10 @@ bool Health::has_been_absent(NodeId bank, Instant since) const {
          runtime_.now() - found->second.heard >= kLastingSilence;
 }
 
-void Health::heard_from(NodeId bank) {
+void Health::heard_from(NodeId bank, Instant asked) {
   if (has_been_absent(bank, runtime_.now())) banks_[bank].returned = runtime_.now();
   banks_[bank].heard = runtime_.now();
+  banks_[bank].asked = std::max(banks_[bank].asked, asked);
   bool has_closed = false;
   for (auto& [link, record] : links_into(records_, bank))
     has_closed = record.on_bank_heard(runtime_.now()) || has_closed;

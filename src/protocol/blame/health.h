@@ -27,6 +27,7 @@ class Health {
   void slow(LinkEnds link, bool overflows = false);
   /// An answer took this much longer across the link than it was allowed.
   void answered_late(LinkEnds link, Duration lag);
+  void decoded_in_time() { congestion_.on_prompt_generation(); }
   /// A generation was decoded this much later than z relays could have made it.
   void decoded_late(Duration late_by) { congestion_.on_late_generation(late_by, runtime_.now()); }
   /// The same of one that has not been so far.
@@ -37,7 +38,8 @@ class Health {
   void on_draining(NodeId relay, bool is_draining);
 
   /// An outage of the last link to a bank is held against that link only once the bank is heard by another way.
-  void heard_from(NodeId bank);
+  /// `asked` is when the trace left that it has answered, if any.
+  void heard_from(NodeId bank, Instant asked = {});
   /// Whether it has gone unheard in every way for a while, up to some moment since then. Bad relays may spoil every
   /// answer to a poll, and still let traces through.
   [[nodiscard]] bool has_been_absent(NodeId bank, Instant since) const;
@@ -82,6 +84,8 @@ class Health {
   [[nodiscard]] bool is_swamped() const { return congestion_.is_swamped(runtime_.now()); }
   /// At a lesser lag. The gateway then tests little, and neither names nor avoids a relay for being slow.
   [[nodiscard]] bool is_congested() const { return congestion_.is_on(runtime_.now()); }
+  /// For traces: see `Congestion::heard_lag`.
+  [[nodiscard]] Duration heard_lag() const { return congestion_.heard_lag(runtime_.now()); }
   /// What this gateway found before then may be from before a pause of its own.
   [[nodiscard]] Instant awake_since() const { return pulse_.awake_since(); }
   /// The most bad relays that any of the gateway's sessions allows for, and at least one.
@@ -99,6 +103,7 @@ class Health {
   struct Presence {
     Instant heard;
     Instant returned;
+    Instant asked;
   };
 
   /// Null if it is not in service.

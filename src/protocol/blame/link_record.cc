@@ -56,7 +56,6 @@ void LinkRecord::put_on_probation(Duration first_time, Instant now) {
 }
 
 bool LinkRecord::on_failure(LinkFault fault, wire::NextLink seen, Instant sent, Instant now) {
-  if (fault != LinkFault::kSilent) lost_ = std::max(lost_, sent);
   if (sent <= tested_) return false;
   begin_failing(sent, now);
   since_ = std::min(since_, sent);
@@ -133,10 +132,14 @@ void LinkRecord::on_report(bool by_sending_end, bool is_down, Instant now) {
 
 bool LinkRecord::on_bank_heard(Instant now) {
   if (!is_failing() || !awaits_bank_since_ || now < *awaits_bank_since_ + kProofOfLife) return false;
-  awaits_bank_since_.reset();
+  close(now);
+  return true;
+}
+
+void LinkRecord::close(Instant now) {
+  if (!std::exchange(awaits_bank_since_, std::nullopt)) return;
   unanswered_since_.reset();
   excused_until_ = now + kReturnTime;
-  return true;
 }
 
 void LinkRecord::excuse(Instant now) {

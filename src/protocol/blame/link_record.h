@@ -42,6 +42,8 @@ class LinkRecord {
   void on_report(bool by_sending_end, bool is_down, Instant now);
   /// Returns whether the link is now closed.
   bool on_bank_heard(Instant now);
+  /// If it is suspect.
+  void close(Instant now);
   /// The bank was down, which explains what tests have found.
   void excuse(Instant now);
 
@@ -57,10 +59,6 @@ class LinkRecord {
   [[nodiscard]] bool is_proved_wrong() const { return fails_tests_ && wrong_; }
   /// Its last test found it down while its bank's links may have been coming back one by one.
   [[nodiscard]] bool is_excused() const { return !wrong_ && fault_ == LinkFault::kDown && failed_ < excused_until_; }
-  /// Whether tests show that symbols which left then may be gone, and not just late. It may have passed one since.
-  [[nodiscard]] bool may_have_lost(Instant sent) const {
-    return lost_ >= sent || is_proved_wrong() || (fails_tests_ && fault_ == LinkFault::kDown);
-  }
   /// The worst since it began to fail. A forger spoils traces too, so its latest fault is most often a silence.
   [[nodiscard]] LinkFault gravest_fault() const { return is_proved_wrong() ? *wrong_ : fault(); }
   [[nodiscard]] Instant failing_since() const { return since_; }
@@ -109,7 +107,6 @@ class LinkRecord {
   Instant reported_;
   Instant tested_;  ///< The newest evidence, either way.
   Instant failed_;
-  Instant lost_;
   Instant probation_until_;
   Instant slowed_;
   Instant overflowed_;

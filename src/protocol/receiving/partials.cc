@@ -5,9 +5,6 @@
 namespace relaymesh::protocol {
 namespace {
 
-/// By then it has been sent again.
-constexpr Duration kKeptFor = 3s;
-
 uint64_t bytes_of(std::span<const coding::Symbols> all) {
   uint64_t bytes = 0;
   for (const coding::Symbols& symbols : all)

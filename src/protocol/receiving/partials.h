@@ -10,6 +10,9 @@ namespace relaymesh::protocol {
 /// each is usually here, so its sender need only fill in the rest. Losing one costs a whole resend, and no more.
 class Partials {
  public:
+  /// By then it has been sent again.
+  static constexpr Duration kKeptFor = 3s;
+
   struct Generation {
     wire::Partial name;
     crypto::Digest plan_hash{};

@@ -40,9 +40,12 @@ RouteCheck::RouteCheck(Outbound& session, Task review_routes)
 void RouteCheck::before_sending(bool holds_backlog) {
   const Instant now = session_.context.now();
   const Instant good_until = std::max(passed_, ended_) + kGoodFor;
+  // The check that follows a doubt may have begun with nothing to hold.
+  if (session_.check_due && holds_backlog) session_.check_due = std::max(due_, connected_ + kGoodFor);
   if (now < good_until - kTimeToNotice || session_.check_due || !session_.services.options.replanning) return;
   began_ = now;
-  failed_attempts_ = 0;
+  lag_ = {};
+  has_answer_ = false;
   due_ = std::max(now, good_until);
   limit_ = due_ + kTwoAttempts;
   session_.check_due = holds_backlog ? std::max(due_, connected_ + kGoodFor) : Instant::max();
@@ -83,9 +86,10 @@ void RouteCheck::end_if_overdue() {
   if (!session_.check_due) return;
   const Instant now = session_.context.now();
   // Traces take longer in a mesh that lags, which z relays cannot bring about.
-  const Duration slower = std::min(2 * session_.routes.round_trip(), kTwoAttempts) + 8 * session_.services.health.lag();
+  lag_ = std::max(lag_, session_.services.health.lag());
+  const Duration slower = std::min(2 * session_.routes.round_trip(), kTwoAttempts) + 8 * lag_;
   const bool is_undecided =
-      !has_left_ || awaits_tests() || (failed_attempts_ < 2 && limit_ + kGap < due_ + kTwoAttempts + slower);
+      !has_left_ || !has_answer_ || awaits_tests() || limit_ + kGap < due_ + kTwoAttempts + slower;
   // In steps, so that a pause of the gateway adds only one.
   if (is_undecided && now + kGap >= limit_) limit_ = std::min(limit_ + kGap, due_ + kLongestWait);
   now < limit_ ? limit_timer_.set(std::min(limit_, now + kGap)) : end();
@@ -150,6 +154,7 @@ void RouteCheck::on_result(Attempt& attempt, const wire::Route& route, std::span
     attempt.explained += link && attempt.closed.contains(*link) ? 1 : 0;
   }
   if (!has_fault && verdicts.size() + 1 == route.size()) {
+    has_answer_ = true;
     attempt.answered.push_back(route);
     attempt.unanswered.erase(std::ranges::find(attempt.unanswered, route));
   } else {
@@ -160,7 +165,8 @@ void RouteCheck::on_result(Attempt& attempt, const wire::Route& route, std::span
   const bool is_degraded = !attempt.answered.empty() && attempt.explained == attempt.failed &&
                            session_.book->falls_short() && !awaits_tests();
   if (is_protected || is_degraded) passed_ = std::max(passed_, attempt.began);
-  if (!session_.check_due) return;
+  // Answers may have waited out a pause of the gateway in its sockets.
+  if (!session_.check_due || attempt.began < began_ - kTimeToNotice) return;
   if (is_protected || is_degraded) {
     end();
     // Answers that were slow to come say little of the present.
@@ -168,7 +174,6 @@ void RouteCheck::on_result(Attempt& attempt, const wire::Route& route, std::span
     return;
   }
   if (&attempt != newest_.get()) return;
-  ++failed_attempts_;
   timer_.set_within(kGap);
 }
 

@@ -60,10 +60,11 @@ class RouteCheck {
   Instant began_;
   Instant ended_;
   Instant connected_;
-  Instant doubted_;        ///< When the last doubt ended.
-  Instant due_;            ///< From when new batches wait for the check, while it lasts.
-  bool has_left_ = false;  ///< Its newest attempt.
-  int failed_attempts_ = 0;
+  Instant doubted_;          ///< When the last doubt ended.
+  Instant due_;              ///< From when new batches wait for the check, while it lasts.
+  bool has_left_ = false;    ///< Its newest attempt.
+  bool has_answer_ = false;  ///< By any route, which z relays cannot prevent.
+  Duration lag_{};           ///< The mesh's greatest during the check, for which its traces may still be waiting.
   bool is_repeated_ = false;
   Instant limit_;
   std::shared_ptr<Attempt> newest_;

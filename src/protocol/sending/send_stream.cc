@@ -73,6 +73,11 @@ std::optional<Arrival> SendStream::acknowledge(const wire::Ack& ack, Instant now
   return newest;
 }
 
+void SendStream::on_undecodable(wire::PlanId plan, uint64_t generation) {
+  for (auto& [offset, flight] : flights_)
+    flight.is_undecodable |= flight.plan == plan && flight.generation == generation;
+}
+
 void SendStream::lose_if(const std::function<bool(Flight&)>& is_lost) {
   for (auto flight = flights_.begin(); flight != flights_.end();) {
     const auto current = flight++;

@@ -9,7 +9,6 @@
 namespace relaymesh::protocol {
 
 struct Draft;
-struct LivePlan;
 
 /// A run of a stream's bytes, held as the buffers that they came in.
 class Rope {
@@ -44,10 +43,9 @@ struct Flight {
   /// The latest that z bad relays can make its acknowledgement come.
   Instant expected;
   wire::PlanId plan{};
-  std::weak_ptr<const LivePlan> live;
   uint64_t generation = 0;
   Load load;
-  bool wants_copies = false;  ///< See `Hedge`.
+  bool is_undecodable = false;  ///< The receiver says so.
 };
 
 /// The times of the flights that one acknowledgement covers, of those that were sent only once.
@@ -98,6 +96,7 @@ class SendStream {
   /// Puts this many bytes in flight, from the first lost part if there is one. The caller fills in the rest.
   std::pair<const uint64_t, Flight>& launch(size_t bytes);
   std::optional<Arrival> acknowledge(const wire::Ack& ack, Instant now, Duration least_round_trip);
+  void on_undecodable(wire::PlanId plan, uint64_t generation);
   /// Marks the flights for which the test holds as lost.
   void lose_if(const std::function<bool(Flight&)>& is_lost);
 

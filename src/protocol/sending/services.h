@@ -8,7 +8,6 @@
 #include "protocol/sending/concerns.h"
 #include "protocol/sending/duty_limit.h"
 #include "protocol/sending/frame_price.h"
-#include "protocol/sending/hedge_policy.h"
 #include "protocol/sending/spill_allowance.h"
 #include "protocol/shared_budget.h"
 #include "protocol/uplinks.h"
@@ -40,7 +39,6 @@ struct Services {
   Admission admission{exchange.context.runtime};
   Concerns concerns;
   FramePrice frame_price;
-  HedgePolicy hedging;
   SpillAllowance spill{options.spill_share};
   /// The members of a bank share its room at each node.
   SharedBudget bursts{options.member == 0 ? kBurstBytes : kBurstBytes / 2, 0};

@@ -39,23 +39,25 @@ bool SignedPlans::has_failed(wire::PlanId id) const {
   });
 }
 
-void SignedPlans::audit(wire::PlanId id, uint64_t generation, Queue queue, uint64_t sound_inputs) {
+void SignedPlans::audit(wire::PlanId id, uint64_t generation, Cause cause, uint64_t sound_inputs) {
   const Instant now = session_.context.now();
   const auto plan = plans_.find(id);
-  BackOff& gap = queue == Queue::kNarrow ? narrow_gap_ : audit_gap_;
+  const bool is_urgent = cause == Cause::kLoss && !session_.services.health.is_congested();
+  BackOff& gap = cause == Cause::kNarrow ? narrow_gap_ : is_urgent ? loss_gap_ : audit_gap_;
   if (gap.is_on(now) || plan == plans_.end() || (!session_.book->uses(*plan->second) && has_failed(id))) return;
-  const auto listener = lifetime_.guard([this, id, queue](const wire::Route& route, std::span<const Verdict> verdicts) {
+  const auto listener = lifetime_.guard([this, id, cause](const wire::Route& route, std::span<const Verdict> verdicts) {
     for (size_t hop = 0; hop < verdicts.size(); ++hop) {
       if (verdicts[hop].fault) wants_full_audit_ = false;
       // A forger that has passed one check can pass it again, until the keys change.
       if (verdicts[hop].fault == LinkFault::kCorrupt) renew(id, 0s);
       // Any burst queues for a while, so a queue raises a link's price only if it has held the session down.
-      if (verdicts[hop].congested && queue != Queue::kPassing)
-        session_.services.health.slow({route[hop], route[hop + 1]}, queue == Queue::kNarrow);
+      if (verdicts[hop].congested && cause >= Cause::kStanding)
+        session_.services.health.slow({route[hop], route[hop + 1]}, cause == Cause::kNarrow);
     }
   });
   if (wants_full_audit_) sound_inputs = 0;
-  if (!session_.services.auditor.audit(session_.peer, *plan->second, generation, listener, sound_inputs)) return;
+  if (!session_.services.auditor.audit(session_.peer, *plan->second, generation, is_urgent, listener, sound_inputs))
+    return;
   gap.start(now);
   wants_full_audit_ = sound_inputs != 0;
 }

@@ -24,20 +24,21 @@ class SignedPlans {
   /// Whether it crosses a link that is known to fail.
   [[nodiscard]] bool has_failed(wire::PlanId id) const;
 
-  /// What a queue that an audit finds has done to the session.
-  enum class Queue : uint8_t {
-    kPassing,
-    kStanding,  ///< It has held the pace well down for a while.
-    kNarrow,    ///< It grows at the reserved rate, so only another plan can keep it from overflowing.
+  enum class Cause : uint8_t {
+    kLateness,  ///< Any one relay can cause it.
+    kLoss,      ///< That takes more than z.
+    kStanding,  ///< A queue has held the pace well down for a while.
+    kNarrow,    ///< One grows at the reserved rate, so only another plan can keep it from overflowing.
   };
   /// Does nothing if the last audit was too recent, or a known failure explains the trouble.
-  void audit(wire::PlanId id, uint64_t generation, Queue queue = Queue::kPassing, uint64_t sound_inputs = 0);
+  void audit(wire::PlanId id, uint64_t generation, Cause cause = Cause::kLateness, uint64_t sound_inputs = 0);
 
  private:
   Outbound& session_;
   const Epoch& epoch_;
   std::map<wire::PlanId, std::shared_ptr<LivePlan>> plans_;
   BackOff audit_gap_{150ms, 800ms};
+  BackOff loss_gap_{150ms, 150ms};
   /// A narrow link must be found while its queue has room, whatever else is being audited.
   BackOff narrow_gap_{300ms, 300ms};
   /// The last left links out and has found nothing. One bad relay can wipe the mark that shows another.

@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "protocol/receiving/credit.h"
+#include "protocol/receiving/partials.h"
 
 namespace relaymesh::protocol {
 namespace {
@@ -26,8 +26,8 @@ constexpr Duration kRenewAfterLoss = 1s;
 constexpr Duration kRenewAfterTrouble = 30s;
 /// What has failed this often waits for its timer, so a mesh that decodes nothing is not flooded.
 constexpr uint32_t kMostHurriedSendings = 2;
-/// Links lose nothing while they last, so if some symbols arrive and none is found lost, the rest are only slow.
-constexpr Duration kUnexplainedWait = 1s;
+/// Beyond a generation's expected time.
+constexpr Duration kProbeAfter = 100ms;
 /// Nothing follows a generation until its time at the session's pace is over, so a slow session sends small ones.
 constexpr Duration kLongestSlot = 500ms;
 constexpr uint8_t kMostPatience = 32;
@@ -45,6 +45,11 @@ double most_stretch(const planner::Plan& plan) {
   if (plan.kind != planner::PlanKind::kStripes) return 1;
   const uint32_t widest = std::ranges::max(plan.links, {}, &planner::PlanLink::symbols).symbols;
   return std::max(1.0, static_cast<double>(kRoomCopies * plan.source_symbols) / widest);
+}
+
+/// A fill-in cannot be split, and the whole of its generation would cost several times as much.
+size_t most_fill_in_bytes(const Candidate& candidate) {
+  return std::min(4 * candidate.most_bytes, candidate.plan.source_symbols * (coding::kMaxSymbolBytes - 128));
 }
 
 /// Each resend lengthens the waits on its way, or routes that differ by seconds would never deliver.
@@ -65,7 +70,7 @@ Transmitter::Transmitter(Outbound& session, Caller& caller, PlanningTurns& turns
       window_(session.services.bursts),
       seat_(session.services.admission, [this] { wake(); }),
       launcher_(session),
-      hedge_(session),
+      wide_stripes_(session),
       unsent_(session.services.unsent),
       unconsumed_(session.services.unconsumed),
       credit_bytes_(CreditPool::kAssumedBytes),
@@ -121,7 +126,6 @@ void Transmitter::await_status(bool waiting) {
 }
 
 void Transmitter::start_afresh() {
-  started_afresh_ = context_.now();
   // A change of state alone leaves it on the same full links.
   if (!rate_.is_queueing(context_.now())) rate_.start_afresh(context_.now());
   recovery_.start_afresh();
@@ -134,13 +138,10 @@ void Transmitter::on_plan_lost() {
   start_afresh();
   // Marks still hold for a repair that has no room.
   if (session_.book->floor_mbps(session_.book->choose(kMaxGenerationBytes)) > 0) rate_.start_afresh(context_.now());
-  hedge();
+  plan_lost_ = context_.now();
+  find_losses();
   if (const Flight* first = stream_.first_flight(); first != nullptr && probe_at(*first) <= context_.now())
     caller_.poll();
-  const Flight* first = stream_.oldest_unanswered();
-  if (first == nullptr || stream_.lost_bytes() > 0 || session_.services.health.is_congested()) return;
-  if (first->sendings > 1 && first->sendings <= kMostHurriedSendings + 1)
-    stream_.lose_if([&](const Flight& flight) { return &flight == first; });
 }
 
 void Transmitter::pump() {
@@ -204,8 +205,8 @@ std::optional<Hold> Transmitter::send_on(Candidate* spill) {
                         1 + static_cast<double>(session_.totals.generations) / kGenerationsPerUse, may_recode(),
                         session_.services.frame_price.worth_bytes()};
   Candidate& usual = single_route ? book.standby() : lost > 0 ? book.plainest(total) : book.pick(backlog);
-  Candidate* copies = lost > 0 && stream_.first_lost()->wants_copies ? hedge_.copies() : nullptr;
-  Candidate& candidate = spill != nullptr ? *spill : copies != nullptr ? *copies : usual;
+  Candidate* wide = lost > 0 && wants_wide_stripes(*stream_.first_lost()) ? wide_stripes_.find() : nullptr;
+  Candidate& candidate = spill != nullptr ? *spill : wide != nullptr ? *wide : usual;
   const size_t most = std::min(candidate.most_bytes, backlog.most_generation_bytes);
   size_t bytes = even_part(total, most);
   rate_.set_rates({book.least_mbps(usual), usual.bottleneck_mbps});
@@ -231,15 +232,25 @@ std::optional<Hold> Transmitter::send_on(Candidate* spill) {
   const std::shared_ptr<LivePlan> plan = plans_.signed_form(candidate);
   // The full plan waits at every relay for when it is needed.
   if (single_route) plans_.signed_form(book.plainest(total));
-  const uint32_t fill_in = lost > 0 ? symbols_to_fill_in(*stream_.first_lost(), partials_, candidate.most_bytes) : 0;
+  const uint32_t fill_in = lost > 0 ? lacking(*stream_.first_lost(), most_fill_in_bytes(candidate)) : 0;
   if (lost == 0) linger_.on_generation(stream_.unsent_since(), longest_linger(even_part(total, most), most));
   bytes = launch(plan, fill_in > 0 ? lost : bytes, fill_in);
   if (spill == nullptr) rate_.on_sent(bytes, recovery_.round_trip(), now);
   spillway_.on_sent(candidate, usual, bytes);
   book.note_sent(usual, bytes);
-  if (lost == 0) session_.services.hedging.earn(bytes);
   if (lost == 0) session_.services.on_sent(bytes);
   return std::nullopt;
+}
+
+uint32_t Transmitter::lacking(const Flight& lost, size_t most_bytes) const {
+  return context_.now() < lost.first_sent + Partials::kKeptFor ? symbols_to_fill_in(lost, partials_, most_bytes) : 0;
+}
+
+bool Transmitter::wants_wide_stripes(const Flight& lost) const {
+  const bool is_small = lost.bytes.size() <= kGenerationLoadBytes || lacking(lost, SIZE_MAX) > 0;
+  // In a congested mesh a first resend is often needless.
+  return session_.services.options.replanning &&
+         ((is_small && !session_.services.health.is_congested()) || lost.sendings > 1);
 }
 
 size_t Transmitter::most_generation_bytes() const {
@@ -308,7 +319,6 @@ size_t Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t stream_
   const bool resent = flight.sendings > 1;
   const bool recoded = plan->layout.plan.recoded;
   flight.plan = plan->id();
-  flight.live = plan;
   flight.sent = now;
   seat_.set_load(load_bytes());
   flight.load = {load_bytes(), session_.services.admission.load_bytes()};
@@ -324,7 +334,7 @@ size_t Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t stream_
   const Health& health = session_.services.health;
   // One silent relay can use up all that patience, so it is only for sessions that cannot afford stripes.
   if (health.lag() > 0s && session_.book->has_dear_stripes())
-    session_.topped_up.on_lag(recovery_.usual_lateness(), health.is_congested(), now);
+    session_.topped_up.on_lag(recovery_.lateness(now), health.is_congested(), now);
   const uint8_t patience = std::max(patience_of(flight), session_.topped_up.patience(plan->layout, now));
   const auto draft = launcher_.launch(plan, {std::move(prefix), flight.bytes, patience, resent, partial, fill_in});
   flight.generation = draft->header.number;
@@ -387,18 +397,16 @@ void Transmitter::on_ack(const wire::Ack& ack) {
     allow_for_one_route(ack, *arrival);
     const bool is_late = now > arrival->expected + kLateAfter;
     arrived_ = now;
-    hedge_.on_arrival(now - arrival->expected);
-    recovery_.on_arrival(now - arrival->sent, now - arrival->first_expected);
+    recovery_.on_arrival(now - arrival->sent, now - arrival->first_expected, now);
     note_transit(arrival->sent, arrival->expected, arrival->load);
     if (is_late) window_.on_late(now - arrival->expected - kLateAfter, now);
     if (is_late) session_.services.health.decoded_late(now - arrival->expected);
+    if (now <= arrival->expected) session_.services.health.decoded_in_time();
   }
   on_landings(ack);
   if (std::exchange(needless_resends_, ack.needless_resends) < ack.needless_resends) {
-    hedge_.on_needless_resend();
     // So that was a sample after all. A session that resends everything too soon would otherwise never get one.
-    hedge_.on_arrival(stream_.resent_late_by());
-    recovery_.on_arrival(recovery_.round_trip(), stream_.resent_late_by());
+    recovery_.on_arrival(recovery_.round_trip(), stream_.resent_late_by(), now);
   }
   session_.totals.delivered_bytes += unconsumed - stream_.window_bytes();
   if (stream_.window_bytes() < unconsumed) fruitless_polls_ = 0;
@@ -409,7 +417,7 @@ void Transmitter::on_ack(const wire::Ack& ack) {
                             rate_.on_marks(recovery_.round_trip(), now);
   // What has been decoded has been sent long enough ago for every hop to speak of it.
   if (const auto& arrived = stream_.newest_arrived(); arrived && (queue_stands || window_.is_overdrawn())) {
-    using enum SignedPlans::Queue;
+    using enum SignedPlans::Cause;
     plans_.audit(arrived->first, arrived->second, window_.is_overdrawn() ? kNarrow : kStanding);
   }
   if (const uint64_t known = std::exchange(top_ups_, ack.top_ups); known < ack.top_ups) {
@@ -418,45 +426,42 @@ void Transmitter::on_ack(const wire::Ack& ack) {
   }
   for (const wire::Trouble& trouble : ack.troubles) on_trouble(trouble);
 
-  // If all is overdue the mesh may only be slow, so the first part alone goes again, to find out. Not while the parts
-  // before it are arriving, as they do when a receiver works through a backlog.
-  const Flight* probe = stream_.lost_bytes() > 0 || now < arrived_ + kLateAfter ? nullptr : stream_.first_flight();
-  lose_if([&](const Flight& flight) {
-    // In a swamped mesh one plan's queues may be seconds longer than another's, so only hedges act on overtaking.
-    const bool is_passed = stream_.is_overtaken(flight) && !session_.services.health.is_swamped();
-    if (!is_given_up(flight) || (&flight != probe && !is_passed)) return false;
-    if (!stream_.is_overtaken(flight)) recovery_.on_timeout();
-    return true;
-  });
   acknowledged_ = now;
-  hedge();
+  find_losses();
   probe_timer_.cancel();
   pump();
 }
 
-void Transmitter::hedge() {
-  // Stripes leave full queues far apart, and copies would only fill them more.
-  const bool may_guess = !rate_.is_queueing(context_.now());
-  lose_if([&](Flight& flight) {
-    if (context_.now() < flight.expected) return false;
-    const Hedge::Signs signs{acknowledged_, flight.sendings == 1 ? symbols_to_fill_in(flight, partials_, SIZE_MAX) : 0,
-                             stream_.is_overtaken(flight), is_explained(flight)};
-    return hedge_.is_lost(flight, signs) || (may_guess && hedge_.gives_up(flight, signs));
+void Transmitter::find_losses() {
+  const Instant now = context_.now();
+  // If all is overdue the mesh may only be slow, so the first part alone goes again, to find out. Not while the parts
+  // before it are arriving, as they do when a receiver works through a backlog.
+  const Flight* probe = stream_.lost_bytes() > 0 || now < arrived_ + kLateAfter ? nullptr : stream_.first_flight();
+  // In a congested mesh most failures are only lateness.
+  const auto enough = session_.services.health.is_congested() ? Recovery::Sign::kOvertaken : Recovery::Sign::kExplained;
+  lose_if([&](const Flight& flight) {
+    // A receiver that holds a part says at once if the rest comes. Otherwise only its word shows that nothing has.
+    if ((now < flight.expected && !flight.is_undecodable) || (is_partial(flight) ? now : acknowledged_) < due(flight))
+      return false;
+    if (flight.is_undecodable || sign_of(flight) >= enough) return true;
+    if (&flight == probe) recovery_.on_timeout();
+    return &flight == probe;
   });
 }
 
 void Transmitter::on_trouble(const wire::Trouble& trouble) {
+  const auto is_it = [&](const auto& each) {
+    return each.plan == trouble.plan && each.generation == trouble.generation;
+  };
+  using enum SignedPlans::Cause;
+  const bool is_loss = trouble.undecodable || std::ranges::any_of(partials_, is_it);
   // While the mesh queues, most generations are late on some route, and tracing them would add to the queues.
   if (trouble.undecodable || !session_.services.health.is_swamped())
-    plans_.audit(trouble.plan, trouble.generation, SignedPlans::Queue::kPassing, trouble.sound_inputs);
+    plans_.audit(trouble.plan, trouble.generation, is_loss ? kLoss : kLateness, trouble.sound_inputs);
   session_.full_surplus.renew(context_.now());
   // A new nonce outlives a sealing that failed, and sets the mixers' clocks afresh.
   plans_.renew(trouble.plan, trouble.undecodable ? kRenewAfterLoss : kRenewAfterTrouble);
-  if (!trouble.undecodable) return void(troubled_ = context_.now());
-  lose_if([&](const Flight& flight) {
-    return flight.plan == trouble.plan && flight.generation == trouble.generation &&
-           flight.sendings <= kMostHurriedSendings;
-  });
+  if (trouble.undecodable) stream_.on_undecodable(trouble.plan, trouble.generation);
 }
 
 void Transmitter::lose_if(const std::function<bool(Flight&)>& is_lost) {
@@ -466,31 +471,33 @@ void Transmitter::lose_if(const std::function<bool(Flight&)>& is_lost) {
     // The plan may be spoilt, with the one report of it lost and the generation too old to trace.
     plans_.renew(flight.plan, kRenewAfterLoss);
     spillway_.renew(flight.plan);
+    wide_stripes_.renew(flight.plan);
     session_.full_surplus.renew(context_.now());
     return true;
   });
 }
 
-Instant Transmitter::due(const Flight& flight) const {
-  const Health& health = session_.services.health;
-  // A lesser lag adds up along a route of many hops.
-  const bool is_slow = health.is_swamped() || (health.is_congested() && recovery_.is_always_late());
-  return recovery_.due(flight, stream_.is_overtaken(flight), is_slow);
+bool Transmitter::is_partial(const Flight& flight) const {
+  return flight.is_undecodable || std::ranges::any_of(partials_, [&](const wire::Partial& held) {
+           return held.plan == flight.plan && held.generation == flight.generation;
+         });
 }
 
-bool Transmitter::is_given_up(const Flight& flight) const {
-  const Duration overdue = context_.now() - due(flight);
-  if (overdue < 0s) return false;
-  const auto plan = flight.live.lock();
-  const bool is_awaited = flight.sendings == 1 && started_afresh_ < flight.sent && flight.sent < troubled_;
-  // A session that falls short has no other plan to start afresh on.
-  if (session_.book->falls_short()) return true;
-  if (!plan || !is_awaited || wire::is_single_route(plan->layout.plan) || overdue >= kUnexplainedWait) return true;
-  const wire::Plan& laid = plan->layout.plan;
-  return std::ranges::any_of(laid.edges, [&](const wire::Edge& edge) {
-    const LinkRecord* record = session_.services.health.find({laid.vertices[edge.from], laid.vertices[edge.to]});
-    return record != nullptr && record->may_have_lost(flight.sent);
-  });
+Recovery::Sign Transmitter::sign_of(const Flight& flight) const {
+  using enum Recovery::Sign;
+  if (stream_.is_overtaken(flight)) return kOvertaken;
+  if (flight.sent < plan_lost_ && plans_.has_failed(flight.plan)) return kExplained;
+  return is_partial(flight) ? kPartial : kNone;
+}
+
+Instant Transmitter::due(const Flight& flight) const {
+  // Even a sure loss waits a moment for its audit, or the resend would meet the same relays.
+  if (flight.is_undecodable && flight.sendings <= kMostHurriedSendings)
+    return flight.sent < plan_lost_ ? flight.sent : flight.expected;
+  // On slow links that others share, its own bytes are a queue that no trace sees.
+  const Duration queue =
+      std::min<Duration>(4 * rate_.time_for(std::min(stream_.flight_bytes(), kLeastAllowanceBytes)), 1s);
+  return recovery_.due(flight, sign_of(flight), std::max(session_.services.health.lag(), queue));
 }
 
 uint64_t Transmitter::load_bytes() const {
@@ -516,23 +523,21 @@ void Transmitter::update() {
     probe_timer_.set(probe_at(*first));
   } else if (stream_.window_bytes() > 0 || (awaits_status_ && held_by_ != Hold::kGateway && !lingers)) {
     probe_timer_.set_within(doubled(std::min<Duration>(gap, 1s), first != nullptr ? 0 : fruitless_polls_, 2s));
+    if (is_overdue && due(*first) > now) probe_timer_.set_by(due(*first));
   } else {
     probe_timer_.cancel();
   }
 }
 
 Instant Transmitter::probe_at(const Flight& flight) const {
-  const Instant patient = session_.services.health.is_congested() ? std::min(due(flight), hedge_.lost_from(flight))
-                                                                  : Recovery::first_due(flight);
-  if (!hedge_.is_on()) return patient;
-  return std::min(patient, hedge_.suspect_from(flight) + (partials_.empty() ? kLateAfter / 2 : Duration{}));
+  return std::min(due(flight), flight.expected + kProbeAfter + 2 * session_.services.health.lag());
 }
 
 void Transmitter::on_probe_timeout() {
   const Flight* first = stream_.first_flight();
   // Round trips of small messages say little of how long a generation takes to cross.
-  if (session_.stands_by() && first != nullptr && Recovery::first_due(*first) > context_.now())
-    return probe_timer_.set(Recovery::first_due(*first));
+  if (session_.stands_by() && first != nullptr && first->expected + kProbeAfter > context_.now())
+    return probe_timer_.set(first->expected + kProbeAfter);
   ++fruitless_polls_;
   session_.routes.distrust_one();
   if (session_.stands_by()) {
@@ -540,15 +545,13 @@ void Transmitter::on_probe_timeout() {
     lose_if([](const Flight&) { return true; });
     wake();
   } else if (first != nullptr) {
-    plans_.audit(first->plan, first->generation);
-    hedge();
+    plans_.audit(first->plan, first->generation, SignedPlans::Cause::kLoss);
+    find_losses();
     wake();
     if (stream_.lost_bytes() > 0) return;
   }
   // Whatever holds up a generation may hold up all z+1 acknowledgements too.
-  const bool by_every_way = first != nullptr && hedge_.is_on();
-  if (by_every_way) session_.services.hedging.spend(0);
-  caller_.poll(by_every_way);
+  caller_.poll(first != nullptr && session_.services.options.replanning && !session_.services.health.is_congested());
 }
 
 }  // namespace relaymesh::protocol

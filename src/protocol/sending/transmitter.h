@@ -1,7 +1,6 @@
 #pragma once
 
 #include "protocol/sending/caller.h"
-#include "protocol/sending/hedge.h"
 #include "protocol/sending/launcher.h"
 #include "protocol/sending/linger.h"
 #include "protocol/sending/rate_controller.h"
@@ -9,6 +8,7 @@
 #include "protocol/sending/signed_plans.h"
 #include "protocol/sending/spillway.h"
 #include "protocol/sending/throttle.h"
+#include "protocol/sending/wide_stripes.h"
 #include "protocol/sending/window.h"
 
 namespace relaymesh::protocol {
@@ -25,7 +25,7 @@ class Transmitter final : public SendChannel {
   void wake() { pump_timer_.set_within(0ms); }
   /// A failure has taken the session off a plan, or has ended. What it suffered says nothing of what it will.
   void start_afresh();
-  /// The same, and a resend that has just left on that plan goes again on the next.
+  /// The same, and what is missing on that plan goes again.
   void on_plan_lost();
   SignedPlans& plans() { return plans_; }
 
@@ -51,6 +51,9 @@ class Transmitter final : public SendChannel {
   /// The same once its slot has come: on the spillway, or if that is null on the session's own plans.
   std::optional<Hold> send_on(Candidate* spill);
   Hold wait_until(Instant when, Hold hold);
+  /// The symbols of a fill-in, or none if the receiver will not have the rest when that comes.
+  [[nodiscard]] uint32_t lacking(const Flight& lost, size_t most_bytes) const;
+  [[nodiscard]] bool wants_wide_stripes(const Flight& lost) const;
   [[nodiscard]] size_t most_generation_bytes() const;
   [[nodiscard]] bool may_recode() const;
   [[nodiscard]] Duration longest_linger(size_t generation_bytes, size_t most_bytes) const;
@@ -71,13 +74,10 @@ class Transmitter final : public SendChannel {
   void write_off_failures();
   void on_trouble(const wire::Trouble& trouble);
   void lose_if(const std::function<bool(Flight&)>& is_lost);
-  void hedge();
+  void find_losses();
+  [[nodiscard]] bool is_partial(const Flight& flight) const;
+  [[nodiscard]] Recovery::Sign sign_of(const Flight& flight) const;
   [[nodiscard]] Instant due(const Flight& flight) const;
-  /// Whether a failure has since taken the session off its plan.
-  [[nodiscard]] bool is_explained(const Flight& flight) const {
-    return flight.sent < started_afresh_ && plans_.has_failed(flight.plan);
-  }
-  [[nodiscard]] bool is_given_up(const Flight& flight) const;
   /// What is undecoded, with each generation's frames counted as the bytes that cost the mesh as much.
   [[nodiscard]] uint64_t load_bytes() const;
   /// Called whenever the stream has changed.
@@ -100,7 +100,7 @@ class Transmitter final : public SendChannel {
   Throttle throttle_;
   Admission::Seat seat_;
   Launcher launcher_;
-  Hedge hedge_;
+  WideStripes wide_stripes_;
   SharedBudget::Share unsent_;
   SharedBudget::Share unconsumed_;
   Hold held_by_ = Hold::kNone;
@@ -113,10 +113,9 @@ class Transmitter final : public SendChannel {
   std::vector<wire::Partial> partials_;
   bool hears_of_landings_ = false;  ///< Not from a receiver of 0.3.3, so there decoding stands for landing.
 
-  Instant started_afresh_;
+  Instant plan_lost_;
   Instant acknowledged_;
   Instant arrived_;
-  Instant troubled_;  ///< When the receiver last said that it had only part of a generation.
 
   Linger linger_{context_.self()};
   Task before_leaving_;
