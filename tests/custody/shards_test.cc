@@ -1,6 +1,7 @@
 // What a process with several stores needs.
 
 #include "custody/exporting.h"
+#include "custody/recovery/store_check.h"
 #include "custody/two_banks.h"
 
 namespace relaymesh::testing {
@@ -93,6 +94,17 @@ TEST(Export, LeavesOutOtherPeersAndOverwritesNothing) {
   banks.kill(banks.alpha);
   EXPECT_THAT(exported(banks.alpha.disk, "gamma"), IsEmpty());
   EXPECT_THAT(custody::Export::begin({banks.alpha.disk.mount()}, {}).error().message, HasSubstr("in the way"));
+}
+
+TEST(Verification, LeavesOutOnlyBatchesThatLieWhollyInTheUnreadParts) {
+  TwoBanks banks;
+  ASSERT_THAT(banks.put_sized("a", 700'000), HasReceipt(1));
+  banks.kill(banks.beta);
+  banks.beta.disk.flip_a_bit(store::segment_name(1), 1000);
+  const store::DiskPtr disk = banks.beta.disk.mount();
+  EXPECT_FALSE(custody::verify_store(*disk));
+  EXPECT_FALSE(custody::verify_store(*disk, {{1, 600'000}, {2, 800'000}}));
+  EXPECT_TRUE(custody::verify_store(*disk, {{1, 800'000}}));
 }
 
 TEST(Commons, StoresShareOneLimitAndEachOthersRetainedCopies) {

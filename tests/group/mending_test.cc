@@ -169,6 +169,32 @@ TEST(SettledSegments, AreNotReadBeforeServiceReturnsButRotInThemIsMendedSoonAfte
   EXPECT_TRUE(store.ends_with_three_equal_copies());
 }
 
+TEST(SettledSegments, OfAnEarlierTermAreComparedSinceTheirNamesMayHaveComeBack) {
+  Segmented store(1);
+  VirtualGroup& group = store.group;
+  store.begin_segment();
+  store.append(12 << 20);
+  group.run_traffic(3s);
+  group.kill(3, true);
+  const group::Term noted = group.member(1)->report().shards[0].record.term;
+  // A shipment that is lost ends the term.
+  group.cut(1, 2, true);
+  store.append(kPartBytes);
+  group.run_traffic(150ms);
+  group.cut(1, 2, false);
+  group.run_traffic(4s);
+  ASSERT_EQ(group.member(1)->owner(0), 1);
+  ASSERT_GT(group.member(1)->report().shards[0].record.term, noted);
+  --store.segment;
+  store.begin_segment();
+  store.append(12 << 20);
+  group.run_traffic(1s);
+  store.cut_all_power();
+  for (const MemberId id : kAll) group.start(id);
+  EXPECT_TRUE(store.ends_with_three_equal_copies());
+  EXPECT_TRUE(group.last_unread.empty());
+}
+
 TEST(SettledSegments, EqualTheOwnersWheneverThePowerFails) {
   size_t unread = 0;
   for (uint64_t seed = 1; seed <= 4; ++seed) {
