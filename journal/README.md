@@ -375,6 +375,8 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A larger field, and no spare symbol](spare-symbol.md)
 - [A ledger that needs no relay's word](ledger.md)
 - [A price for each frame](frames-in-plans.md)
+- [Company for small batches](company.md)
+- [Fewer frames](fewer-frames.md)
 - [A relay's CPU and memory](relay-cpu.md)
 - [A true lower bound](lower-bound.md)
 - [Both banks sign the chain](signed-chain.md)

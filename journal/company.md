@@ -1,0 +1,58 @@
+# Company for small batches
+
+## The problem
+
+`hub` at 2,500 batches a second billed 1.30 of its optimum, and took 16 cores. It sent 0.83 generations for each batch, and each cost 17 frames of symbols, 9 of
+acknowledgements and two signatures. Most of its sessions get between 0.4 and 30 batches a second, so the wait of 50 ms seldom found company.
+
+With batches at random, a session that gets r a second and waits T sends r / (1 + rT) generations. For that map:
+
+| T | Generations a second |
+|---|---|
+| 50 ms | 1,900 |
+| 400 ms | 1,100 |
+| 600 ms | 930 |
+
+The p99 may be 1 s, and faults take up to 0.4 s of that. So the wait and the round trip together get 600 ms.
+
+## Each step
+
+These are `bill_bench` on virtual time, one run each. It has no batch records, sender's signatures or keepalives, so the lab bills more.
+
+| In order | `hub`, hostile, all 30 s | With no faults, the last 15 s | `storm`, 10 s |
+|---|---|---|---|
+| Before | 1.333, 3.01 million frames, p99 308 ms | | 1.129, 1.17 million, 268 ms |
+| The long wait, and [one route](fewer-frames.md) | 1.286, 2.42 million, 606 ms | 1.198, 0.85 million | 1.106, 0.87 million, 602 ms |
+| No poll for a batch that waits, ticks, and 10 ms for the last stripe | | 1.158, 0.70 million, 595 ms | |
+
+The middle column also pays for batches that were waiting when its count began, about 0.009.
+
+**My mistake.** After the first step, acknowledgements had hardly fallen: 12 frames for each generation, where I expected 4. Custody awaits a receipt from the moment that it
+writes a batch, so the sender polled while the batch was still waiting, and each poll also brought all routes back. Ending that took acknowledgements from 0.049 of the optimum to 0.018.
+
+What is left in the middle column, over the optimum:
+
+| Cause | |
+|---|---|
+| Packets' headers. Full packets alone would take 0.028 | 0.058 |
+| Stripes and short plans, where the optimum recodes on 40 links | 0.039 |
+| Heads, tags, coefficients and sealing | 0.018 |
+| Acknowledgements, half of them signatures | 0.018 |
+| Checks of routes, plans and watches | 0.016 |
+
+## What it costs
+
+`storm` kept its promise before, and its p99 has doubled for 2% of its bill and a quarter of its frames. A gateway sees only its own sessions, and a small bank's look the same in both
+workloads, so no local rule tells them apart. `planning.linger_ms` is there for a bank that would rather pay.
+
+A client that awaits receipts must not wait half a second for company that cannot come. The old rule waited 20 ms for such a client, and tried the long wait every 16th time, which at this length would halve its rate.
+Now a session waits only after one batch has come while another had no receipt, and stops once six batches that were due late in its waits have failed to come.
+
+## Smaller steps, not measured alone
+
+- The sender signed a head after each write, 70 bytes. It now signs just before the generation leaves.
+- Waits end on ticks that all of a gateway's sessions share, so that small frames share packets on its first links.
+
+## Not built
+
+A shorter head, with a link's own short name for each plan, would save about 0.003, and a shorter envelope 0.002. Both need a new version of the wire.
