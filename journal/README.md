@@ -426,6 +426,8 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [The recoding LP: cuts, not flows, on a subgraph that the duals grow](recoding-lp.md)
 - [The simulator, and what it found](simulator.md)
 - [The soak](soak.md)
+- [Many batches in one request](many-batches.md)
+- [One sync for each commit, and no wait for a lone client](one-sync.md)
 - [The store: its layout, and how it writes and syncs](store-layout.md)
 - [The wait under attack](waits-under-attack.md)
 - [Three causes of a thin generation](thin-generations.md)

@@ -1,0 +1,37 @@
+# Many batches in one request
+
+## The problem
+
+A client that needs order could send one batch for each sync. One that waited for receipts held a connection for each pending batch, and the lab's clearing house ran out of 20,000 descriptors.
+
+## The form
+
+| Choice | Why |
+|---|---|
+| Multipart, not tar or JSON lines | `curl -F` makes it, bytes need no encoding, and a part takes the headers of a single `PUT` |
+| The whole body first, up to 4 MiB | A group's router repeats a request, and calls it refused, on the rule that nothing has an effect before its body has ended. Accepting part by part would break that |
+| `207` for a refusal after the first part | An error promises that nothing changed. The price is that `curl --fail` passes it |
+| Receipts by a request of their own | An answer for many waits for the last receipt, so the lab could not time each |
+
+A tester found that Beast's parser of parameters stops silently, so that `filename=pay 1.xml` gave the id `pay`. What it has read must now add up to the whole header.
+
+## The loop's time for each batch
+
+`bench/gateway/small_batches.py many`, with 3 kB batches in memory and one client, on four cores of a busy machine. Single runs, whose rates swung twofold with the other load.
+
+| After | Sender's loop, µs | Receiver's loop, µs |
+|---|---|---|
+| The first version | 40.6, 42.7 | 19.0, 19.4 |
+| Neighbours' proofs share steps, flat indexes, short pieces joined for the transport | 33.6, 29.2 | 18.6, 16.0 |
+| No hasher for a short batch, and two more flat indexes | 19.7 | 12.3 |
+
+The last row had a quieter moment too, so it flatters its change.
+With the second row's code and the whole machine, one client on disk submitted 33,200 a second in order, and another read and collected 32,900. The first row's had 16,900.
+With the last, three clients submitted 53,800, while one read 42,900 and one fetched 28,600 receipts.
+
+Of the sender's loop, receipts and their JSON are then 41%, `malloc` and `free` 26%, and SHA-256 14%. These overlap. Parsing and JSON leave the loop once it is overworked.
+
+## Signatures
+
+Checking heads took 12% of a clearing house's loop, and signing 3.5%. `Notary::prepare` does both banks' checks and the receiver's signature as a compute job, and leaves the answers where the old calls find them.
+So no rule of custody changed, and a job that a new map has overtaken is only wasted. The sender's signature and that of a collection stay on the loop. This change's gain was not measured by itself.
