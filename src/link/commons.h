@@ -28,6 +28,7 @@ struct LinkCommons {
   /// For busy links, which take them in turn. Each starts when it is first needed.
   std::vector<std::unique_ptr<LoopThread>> threads;
   size_t next_thread = 0;
+  Duration work{};  ///< The core's, on all links' frames.
 
   [[nodiscard]] const network::Map& map() const { return *keyring.map(); }
   [[nodiscard]] NodeId self() const { return keyring.self(); }

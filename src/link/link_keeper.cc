@@ -17,6 +17,9 @@ constexpr double kHellosPerSecond = 10;
 /// Of the core's time, for one link's frames. Their size says little: a small forged one can cost a signature's check,
 /// and every other link waits for the turn to end.
 constexpr Duration kMostWorkInATurn = 500us;
+/// A link that falls behind also gets as long as the rest of the turn took, or a busy gateway would hear its answers
+/// only after their timeouts.
+constexpr Duration kMostExtraWork = 20ms;
 
 }  // namespace
 
@@ -31,7 +34,7 @@ LinkKeeper::LinkKeeper(LinkCommons& commons, NodeId id, wire::Member member, Lin
       hellos_(kHellosPerSecond, 2 * kHellosPerSecond),
       renewal_(commons.loop, [this] { ask_for_renewal(); }),
       down_since_(commons.loop.now()),
-      wake_(commons.loop, [this] { deliver(kMostWorkInATurn); }) {}
+      wake_(commons.loop, [this] { deliver(kMostWorkInATurn + extra_work_); }) {}
 
 LinkKeeper::~LinkKeeper() {
   if (link_) link_->path().send(link_->connection().close(commons_.loop.now()));
@@ -76,7 +79,7 @@ void LinkKeeper::take(const Arrival& arrival, const Flow& flow) {
     }
   }
   if (has_newest) link_->follow(flow);
-  deliver(kMostWorkInATurn);
+  deliver(kMostWorkInATurn + extra_work_);
 }
 
 void LinkKeeper::deliver(Duration most_work) {
@@ -85,7 +88,9 @@ void LinkKeeper::deliver(Duration most_work) {
     if (frame.empty()) break;
     const Instant began = commons_.loop.now();
     commons_.listener->on_frame(id_, std::move(frame));
-    work_in_turn_ += commons_.loop.now() - began;
+    const Duration took = commons_.loop.now() - began;
+    work_in_turn_ += took;
+    commons_.work += took;
   }
   flush_soon();
 }
@@ -109,10 +114,18 @@ void LinkKeeper::flush_soon() {
   if (!std::exchange(flush_due_, true)) commons_.loop.at_end_of_turn(lifetime_.guard([this] { flush(); }));
 }
 
+void LinkKeeper::end_turn() {
+  const bool is_behind = std::exchange(work_in_turn_, {}) >= kMostWorkInATurn;
+  // A clock that stands still while any link's frames are worked on.
+  const Instant other_time = commons_.loop.now() - commons_.work;
+  const std::optional<Instant> before = std::exchange(behind_at_, is_behind ? std::optional(other_time) : std::nullopt);
+  extra_work_ = is_behind && before ? std::min(other_time - *before, kMostExtraWork) : Duration();
+}
+
 void LinkKeeper::flush() {
   if (link_ && !link_->is_lent() && link_->connection().is_about_to_ask(commons_.loop.now())) link_->path().catch_up();
   flush_due_ = false;
-  work_in_turn_ = {};
+  end_turn();
   dialler_.check_socket();
   if (link_) link_->tend_loan();
   if (link_ && !link_->is_lent()) transmit();
@@ -147,7 +160,7 @@ void LinkKeeper::watch_over_link() {
   follow_silence(connection.silent(now));
   // The links with a bank's members share an account, so they share a thread too.
   if (!link_ || member_ != 0 || !link_->wants_thread(now)) return;
-  link_->lend({lifetime_.guard([this] { deliver(kMostWorkInATurn); }),
+  link_->lend({lifetime_.guard([this] { deliver(kMostWorkInATurn + extra_work_); }),
                lifetime_.guard([this](const Arrival& arrival, const Flow& flow) { take(arrival, flow); })});
 }
 

@@ -91,6 +91,7 @@ class LinkKeeper final : private Dialler::Owner {
   void take(const Arrival& arrival, const Flow& flow);
   /// Gives the core frames, until it has spent so long on them in this turn.
   void deliver(Duration most_work);
+  void end_turn();
   void flush_soon();
   void flush();
   /// These two are the work of a link that no thread has.
@@ -153,6 +154,8 @@ class LinkKeeper final : private Dialler::Owner {
   std::string refusal_;
   uint64_t own_drops_ = 0;
   Duration work_in_turn_{};
+  Duration extra_work_{};
+  std::optional<Instant> behind_at_;
   bool flush_due_ = false;
   Instant wake_at_;
   Timer wake_;
