@@ -85,7 +85,9 @@ void Caller::poll(bool by_every_way) {
 }
 
 void Caller::skip_turn() {
-  if (last_try_ == Instant()) try_timer_.set_within(kLeastTryGap);
+  if (last_try_ != Instant() || has_skipped_turn_ || !services_.skipped_turns.take(context_.now())) return;
+  has_skipped_turn_ = true;
+  try_timer_.set_within(kLeastTryGap);
 }
 
 void Caller::hurry() {

@@ -106,6 +106,7 @@ class Caller {
   uint32_t tries_ = 0;         ///< Unanswered.
   Instant first_try_;
   Instant last_try_;
+  bool has_skipped_turn_ = false;
   bool peer_is_down_ = false;
   Timer try_timer_;
 
