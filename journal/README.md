@@ -369,6 +369,8 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Each disk's room has one owner](room-grants.md)
 - [A displaced gateway stays up](displaced-gateway.md)
 - [A gateway's planning, in turns](planning-in-turns.md)
+- [Repairs, off the gateway's loop](repairs-apart.md)
+- [What grew with a hub's peers](hubs.md)
 - [A lab whose verdict can be trusted](lab-verdict.md)
 - [Judging the bill under faults](bill-under-faults.md)
 - [A lab that explains itself](lab-explains.md)
