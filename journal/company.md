@@ -40,6 +40,20 @@ What is left in the middle column, over the optimum:
 | Acknowledgements, half of them signatures | 0.018 |
 | Checks of routes, plans and watches | 0.016 |
 
+## The bill against the wait
+
+The same 15 s with no faults, on the last build. The batches that were waiting at the start are taken off.
+
+| `planning.linger_ms` | Bill | Frames, thousands | p99, ms |
+|---|---|---|---|
+| 50 | 1.195 | 1,003 | 293 |
+| 300 | 1.170 | 821 | 307 |
+| **600** | 1.151 | 707 | 595 |
+| 600, with a fifth of the price for each frame | 1.147 | 743 | 595 |
+| 900 | 1.142 | 660 | 891 |
+
+300 ms has half of the gain and hardly moves the p99, but it is far from the promise of 1.15. 900 ms leaves no time for faults. A lower price buys its 0.004 with the processor time that a hub lacks.
+
 ## What it costs
 
 `storm` kept its promise before, and its p99 has doubled for 2% of its bill and a quarter of its frames. A gateway sees only its own sessions, and a small bank's look the same in both

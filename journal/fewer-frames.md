@@ -69,7 +69,7 @@ A mesh went from 0.3.3 one node at a time, with traffic both ways after each.
 ## Checks ahead
 
 With processors to spare, the quiet close still had a p99 of 0.53 s, and 0.49 s for batches under 64 kB. A batch that followed 3 s of idleness waited a round trip for its session's check.
-Keeping the checks of far sessions fresh took the p99 from 458 to 308 ms on virtual time at 3 Gbit/s, for 2.3% more frames and 0.0001 of the bill.
+Keeping the checks of far sessions fresh took the p99 from 458 to 308 ms on virtual time at 3 Gbit/s, for 2.3% more frames and 0.0001 of the bill. At 6 Gbit/s it fell from 395 to 297 ms.
 
 ## Two bugs that the new timing showed
 

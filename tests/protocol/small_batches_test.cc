@@ -69,6 +69,22 @@ TEST_F(SmallBatches, ThatEachWaitForTheLastOnesReceiptNeverLinger) {
   }
 }
 
+TEST_F(SmallBatches, TakeWithThemWhatTheSourceWritesAsTheyLeave) {
+  stream(200, 1'000, 30ms);
+  const uint64_t generations = mesh.report().generations;
+  int calls = 0;
+  ASSERT_TRUE(mesh.channel()->before_leaving([&] {
+    ++calls;
+    mesh.offer(70);
+  }));
+  mesh.offer(1'000);
+  mesh.mesh.time.run_for(30ms);
+  EXPECT_EQ(calls, 0);
+  stream(2, 1'000, 30ms);
+  EXPECT_EQ(calls, 1);
+  EXPECT_EQ(mesh.report().generations, generations + 1);
+}
+
 TEST(SmallBatchesWithNoLinger, LeaveOneByOne) {
   StreamMesh mesh(small_network(), small_session(1), {.linger = 0s});
   mesh.offer(3'000);
