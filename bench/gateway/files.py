@@ -8,6 +8,7 @@ import argparse
 import hashlib
 import json
 import os
+import re
 import shutil
 import ssl
 import subprocess
@@ -152,7 +153,7 @@ def main() -> None:
             network = shutil.copytree(NETWORK, work / "network")
             for table in network.glob("*.csv"):
                 zero = "" if table.stem == "sessions" else "0"
-                table.write_text(table.read_text().replace(f",100{zero},", f",{given.mbps}{zero},"))
+                table.write_text(re.sub(rf",100{zero}\b", f",{given.mbps}{zero}", table.read_text()))
             subprocess.run([given.program, "lab", "up", network, *lab], check=True, capture_output=True)
             stack.callback(lambda: subprocess.run([given.program, "lab", "down", *lab], capture_output=True))
             nodes = json.loads((work / "lab" / "lab.json").read_text())["nodes"]
