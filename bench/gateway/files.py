@@ -85,23 +85,25 @@ def time_folders(given: argparse.Namespace, work: Path, banks: Environments, sta
 
 
 def time_http(given: argparse.Namespace, work: Path, banks: Environments, _: ExitStack) -> None:
-    """One curl after another, with as many batches as fit. What is read is saved, but not checked or synced."""
-    def curl(bank: str, target: str, *words: object) -> None:
-        subprocess.run(["curl", "-fsS", "--noproxy", "*", "--oauth2-bearer", banks[bank]["RELAYMESH_TOKEN"],
-                        "-o", work / "answer", banks[bank]["RELAYMESH_GATEWAY"] + target, *map(str, words)], check=True)
+    """One request after another, with as many batches as fit. What is read is saved, but not checked or synced."""
+    def curl(title: str, bank: str, requests: list[str]) -> None:
+        start = "fail\nnoproxy *\noauth2-bearer {RELAYMESH_TOKEN}\nurl {RELAYMESH_GATEWAY}".format(**banks[bank])
+        config = "next\n".join(f"{start}{rest}\noutput {bank}-{place}\n" for place, rest in enumerate(requests))
+        with timed(title, given.files, given.bytes):
+            subprocess.run(["curl", "-sS", "--fail-early", "-K", "-"], input=config.encode(), cwd=work, check=True)
 
     files = list(make_files(given, work / "files"))
-    step = max(1, min(1000, 4_000_000 // (given.bytes + 300)))
-    with timed("http submit", given.files, given.bytes):
-        for first in range(0, given.files, step):
-            wait = f"?wait={0 if first + step < given.files else 600}"
-            if step == 1:
-                curl("bank-a", f"/v1/outbox/bank-b/{first}{wait}", "-T", files[first])
-            else:
-                curl("bank-a", f"/v1/outbox/bank-b{wait}", *(f"-Fbatch=@{file}" for file in files[first:first + step]))
-    with timed("http read", given.files, given.bytes):
-        for first in range(0, given.files, step):
-            curl("bank-b", f"/v1/inbox/bank-a/{first + 1}/onward?limit={step}")
+    step = max(1, min(1000, 4_100_000 // (given.bytes + 300)))
+
+    def submission(first: int) -> str:
+        wait = f"?wait={0 if first + step < given.files else 600}"
+        if step == 1:
+            return f"/v1/outbox/bank-b/{first}{wait}\nupload-file {files[first]}"
+        return f"/v1/outbox/bank-b{wait}" + "".join(f"\nform batch=@{file}" for file in files[first:first + step])
+
+    firsts = range(0, given.files, step)
+    curl("http submit", "bank-a", [submission(first) for first in firsts])
+    curl("http read", "bank-b", [f"/v1/inbox/bank-a/{first + 1}/onward?limit={step}" for first in firsts])
 
 
 def time_floors(given: argparse.Namespace, work: Path, *_: object) -> None:

@@ -1,5 +1,6 @@
 #include "bank/client/fields.h"
 
+#include <boost/json/monotonic_resource.hpp>
 #include <boost/json/parse.hpp>
 
 namespace relaymesh::bank {
@@ -25,7 +26,7 @@ Number number_or_zero(const json::value& value) {
 
 json::value parse_json(std::string_view text) {
   json::error_code not_json;
-  return json::parse(text, not_json);
+  return json::parse(text, not_json, json::make_shared_resource<json::monotonic_resource>());
 }
 
 bool has(const json::value& object, std::string_view pointer) { return !member(object, pointer).is_null(); }

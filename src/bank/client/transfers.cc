@@ -124,21 +124,28 @@ Status Arrival::begin_batch(const io::HttpHeaders& headers) {
   // Each try would otherwise fill the disk that the bank's other programs use. A later batch leaves them some room.
   if (lacks_room(file_, saved.empty() ? bytes : 2 * bytes + saved_bytes_))
     return fail("No space left in {} for the {} bytes of batch {}", batch_.file.parent_path().string(), bytes, seq);
-  sha256_ = std::make_unique<crypto::Sha256>();
+  sha256_ = crypto::Sha256();
   written_bytes_ = 0;
   return {};
 }
 
 Status Arrival::write(ByteView piece) {
-  if (!write_all(file_, piece)) return cannot("write", batch_.file);
-  sha256_->update(piece);
+  block_.insert(block_.end(), piece.begin(), piece.end());
   written_bytes_ += piece.size();
   if (download_.progress) download_.progress(written_bytes_, batch_.bytes);
+  if (block_.size() < kPieceBytes) return {};
+  if (!write_all(file_, block_)) return cannot("write", batch_.file);
+  if (hashing_.valid()) hashing_.get();
+  hashing_ = std::async([this, block = std::exchange(block_, {})] { sha256_.update(block); });
+  block_.reserve(2 * kPieceBytes);
   return {};
 }
 
 Status Arrival::end_batch() {
-  if (to_hex(sha256_->finish()) != batch_.sha256) return not_the_batch(batch_.seq, download_.peer);
+  if (!write_all(file_, block_)) return cannot("write", batch_.file);
+  if (hashing_.valid()) hashing_.get();
+  sha256_.update(std::exchange(block_, {}));
+  if (to_hex(sha256_.finish()) != batch_.sha256) return not_the_batch(batch_.seq, download_.peer);
   file_ = Descriptor();
   saved_bytes_ += written_bytes_;
   saved.push_back(batch_);

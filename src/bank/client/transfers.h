@@ -1,5 +1,7 @@
 #pragma once
 
+#include <future>
+
 #include "bank/client/batch.h"
 #include "bank/client/local_files.h"
 #include "http/http_client.h"
@@ -90,9 +92,12 @@ class Arrival {
   std::optional<io::MultipartReader> parts_;
   SavedBatch batch_;
   Descriptor file_;
-  std::unique_ptr<crypto::Sha256> sha256_;
+  crypto::Sha256 sha256_;
   uint64_t written_bytes_ = 0;
   uint64_t saved_bytes_ = 0;
+  Bytes block_;
+  /// Of the block before, which takes as long as receiving and writing it.
+  std::future<void> hashing_;
 };
 
 }  // namespace relaymesh::bank

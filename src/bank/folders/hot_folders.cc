@@ -1,7 +1,6 @@
 #include "bank/folders/hot_folders.h"
 
 #include <fmt/format.h>
-#include <sys/resource.h>
 
 #include <set>
 
@@ -10,6 +9,7 @@
 #include "bank/folders/dispatcher.h"
 #include "bank/folders/peer_keys.h"
 #include "base/threads.h"
+#include "io/acceptor.h"
 #include "io/log.h"
 
 namespace relaymesh::bank {
@@ -254,11 +254,7 @@ class HotFolders {
 }  // namespace
 
 Status serve_hot_folders(const io::HttpClientOptions& gateway, const fs::path& root, FolderRules rules) {
-  // Each peer has a dozen descriptors.
-  if (rlimit limit{}; ::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
-    limit.rlim_cur = limit.rlim_max;
-    ::setrlimit(RLIMIT_NOFILE, &limit);
-  }
+  io::raise_descriptor_limit();
   RM_ASSIGN(Client client, Client::create(gateway));
   RM_ASSIGN(FolderLock lock, FolderLock::take(root / kPrivateFolder));
   rules.keep_root();

@@ -105,12 +105,9 @@ Status Staging::show(std::vector<fs::path>& shown, SeqSet& unshown) const {
 bool Staging::is_shared() const {
   const std::string own = inbox_.own.filename();
   if (!own.starts_with(kCollectorPrefix)) return false;
-  return list_names(inbox_.view)
-      .map([&](const std::vector<std::string>& names) {
-        return std::ranges::any_of(names,
-                                   [&](const auto& name) { return name.starts_with(kCollectorPrefix) && name != own; });
-      })
-      .value_or(true);
+  const auto is_another = [&](const std::string& name) { return name.starts_with(kCollectorPrefix) && name != own; };
+  const auto names = list_names(inbox_.view);
+  return !names || std::ranges::any_of(*names, is_another);
 }
 
 Result<NumberedFile> Staging::move_into_view(const NumberedFile& file, bool shared) const {
