@@ -110,6 +110,8 @@ class ErrorsTest(TwoBanks):
 
     def test_requests_for_many_batches_check_their_parameters(self) -> None:
         self.assertEqual(self.a.post(multipart([("Batch-Id: one", b"1")])).status, 200)
+        for body, outcome in (('{"ids": ["none"]}', "200"), ('{"ids": "none"}', "400 bad_request")):
+            self.assertEqual(self.a.curl("POST", "/v1/lookups/bank-b", "--data", body).outcome, outcome)
         for bank, target in ((self.a, "/v1/receipts/bank-b?after="), (self.b, "/v1/inbox/bank-a/1/onward?limit=")):
             self.assertEqual([bank.curl("GET", target + value).outcome for value in ("1", str(2**64 - 1), "-1")],
                              ["200", "200", "400 bad_request"])

@@ -13,7 +13,6 @@ namespace relaymesh::bank {
 /// the queue: each step starts from its listing, and memory only saves reading and asking again.
 class Dispatcher {
  public:
-  /// `private_folder` is on the same file system as the others.
   Dispatcher(Client& client, SendingFolder& folder, const std::filesystem::path& private_folder)
       : client_(client), folder_(folder), position_file_(private_folder / "position.json") {}
 

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <set>
-
 #include "bank/client/fields.h"
 #include "bank/client/file_names.h"
 #include "bank/folders/dispatcher.h"
@@ -67,7 +65,7 @@ class HotFolders {
     for (const json::value& peer : list_at(peers, "/peers")) {
       const std::string name = text_at(peer, "/name");
       if (name.empty() || name.starts_with('.') || name.find('/') != std::string::npos) {
-        if (refused_.insert(name).second) io::log_error("peer_name_is_no_folder_name", {{"peer", name}});
+        note("serving " + name, fail("its name cannot be a folder's"));
         continue;
       }
       if (flag_at(peer, "/outbound")) {
@@ -241,7 +239,6 @@ class HotFolders {
   std::map<std::string, std::string> peer_keys_;
   std::map<std::string, std::unique_ptr<SendingFolder>> senders_;
   std::map<std::string, std::jthread> jobs_;
-  std::set<std::string> refused_;
 
   std::mutex lock_mutex_;
   FolderLock lock_;
