@@ -54,6 +54,12 @@ The same 15 s with no faults, on the last build. The batches that were waiting a
 
 300 ms has half of the gain and hardly moves the p99, but it is far from the promise of 1.15. 900 ms leaves no time for faults. A lower price buys its 0.004 with the processor time that a hub lacks.
 
+## In the lab
+
+**The promise is still broken there.** 22 s with no faults billed 1.199, with a p99 of 613 ms, on 11 cores. A hostile run of 10 s before these changes billed 1.373 on 17.
+The lab counts the first seconds too, in which each gateway sends its plans and watches. It also has each batch's record, and 22,000 of the links' own acknowledgements a second.
+The next things to try are watching a plan's relays only once it has carried enough to pay for that, and letting a whole generation end a check of routes before it leaves.
+
 ## What it costs
 
 `storm` kept its promise before, and its p99 has doubled for 2% of its bill and a quarter of its frames. A gateway sees only its own sessions, and a small bank's look the same in both

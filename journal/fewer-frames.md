@@ -71,6 +71,8 @@ A mesh went from 0.3.3 one node at a time, with traffic both ways after each.
 With processors to spare, the quiet close still had a p99 of 0.53 s, and 0.49 s for batches under 64 kB. A batch that followed 3 s of idleness waited a round trip for its session's check.
 Keeping the checks of far sessions fresh took the p99 from 458 to 308 ms on virtual time at 3 Gbit/s, for 2.3% more frames and 0.0001 of the bill. At 6 Gbit/s it fell from 395 to 297 ms.
 
+The lab showed less: 568 to 502 ms in one pair of 14 s runs at 3 Gbit/s, on a shared machine. Its links lose packets, which those of virtual time do not, and a repair takes a round trip. That is my guess for the rest, and it is untested.
+
 ## Two bugs that the new timing showed
 
 - A test that left 2 ms after a returning bank's first word found its other link down, and put the session in doubt for 10 ms. The time that such links get had held only for refusals.
