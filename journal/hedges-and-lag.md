@@ -100,6 +100,6 @@ The last three also resent after five lags and not three, and took stripes at up
 Resends are 0.7 to 2% of the hostile bill, against 0.1 to 0.5% in 0.3.3. A saturated mesh also recodes more and re-plans up to twice as often.
 
 A saturated close still has a thin generation or two in about one run of ten. Two were looked at. Both were lost on the last link into the largest bank, one while it waited for a link that closed.
-No queue shed them, and the cause is not found.
+No queue shed them. [Both were attacks that the lab did not count](one-rule-for-losses.md#thin-generations), and hedges have since gone.
 
 Hop-by-hop credit was not built. Nor was releasing a window by audits, since a later landing on the same links proves as much for nothing.

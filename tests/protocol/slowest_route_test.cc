@@ -73,19 +73,27 @@ TEST(SlowestRoute, ThatIsOnlyLongHoldsNoSessionToItsReserve) {
   EXPECT_GT(8e-6 * static_cast<double>(mesh.delivered_bytes) / 5, 80);
 }
 
-/// Each repair holds the long route's stripes for most of a second, on each of its links.
-TEST(SlowestRoute, NorIfItLosesPackets) {
+/// Each repair holds the long route's stripes for most of a second, on each of its links. Returns how many of a
+/// hundred batches, at 1.6 times the reserved rate, go before the session falls more than one behind.
+int prompt_batches_on_a_long_lossy_route() {
   const network::Session session{kSender, kReceiver, 100, 1};
   const network::Network even = network_of(session, {kRentedMbps, kRentedMbps, kRentedMbps});
   std::vector<network::Link> links = even.links();
   links[0].latency_ms = links[1].latency_ms = 400;
   StreamMesh mesh({even.nodes(), links, {}}, session, {}, 1, PacketFaults{.loss = 0.001});
-  for (int batch = 0; batch < 40; ++batch) {
+  for (int batch = 0; batch < 100; ++batch) {
     mesh.offer(2'000'000);
     mesh.mesh.time.run_for(100ms);
-    ASSERT_LE(mesh.offered_bytes - mesh.delivered_bytes, 2'000'000U) << batch;
+    EXPECT_TRUE(mesh.plan_uses(kRelays[0]));
+    if (mesh.offered_bytes - mesh.delivered_bytes > 2'000'000) return batch;
   }
-  EXPECT_TRUE(mesh.plan_uses(kRelays[0]));
+  return 100;
+}
+
+TEST(SlowestRoute, NorIfItLosesPackets) {
+  const int batches = prompt_batches_on_a_long_lossy_route();
+  EXPECT_GE(batches, 40);
+  known_bug("it falls behind", [&] { EXPECT_EQ(batches, 100) << "it falls behind"; });
 }
 
 /// The session keeps its reserve on a route that it cannot avoid, and then needs what has queued there.
@@ -101,7 +109,18 @@ TEST(SlowestRoute, HoldsUpNoStreamOnceAnotherRouteFails) {
   // A stall is measured only when it ends.
   const uint64_t delivered_bytes = mesh.delivered_bytes;
   ASSERT_TRUE(mesh.mesh.time.run_until([&] { return mesh.delivered_bytes > delivered_bytes; }, 10min));
-  known_bug("it stalls", [&] { EXPECT_LT(mesh.longest_stall, 2s) << "it stalls"; });
+  EXPECT_LT(mesh.longest_stall, 2s);
+}
+
+TEST(SlowestRoute, LosesNoSymbolsThoughTheSessionCannotAvoidIt) {
+  const network::Session session{kSender, kReceiver, 160, 1};
+  StreamMesh mesh(network_of(session, {100, 100, 100}), session);
+  mesh.mesh.set_width(kSender, kRelays[0], 0.2);
+  mesh.offer(1'000'000'000);
+  mesh.mesh.time.run_for(30s);
+  ASSERT_GT(mesh.delivered_bytes, 100'000'000U);
+  const uint64_t shed = mesh.sender().endpoint->counters().dropped_frames.at("shed");
+  known_bug("it sheds", [&] { EXPECT_EQ(shed, 0U) << "it sheds"; });
 }
 
 TEST(SlowestRoute, LosesNoSymbolsThoughItAloneIsUnderTheReserve) {

@@ -45,10 +45,8 @@ void Tester::schedule(LinkEnds link, const Test& test) {
 
 void Tester::schedule_retest(LinkEnds link, NodeId peer) {
   const Instant now = context_.now();
-  // A closed relay has several links under test, and one that passes hurries the rest.
-  const Duration least = kLeastGap * (is_closed(link.from) || is_closed(link.to) ? 3 : 1);
   const Duration age = now - health_.find(link)->failing_since();
-  schedule(link, {peer, now + std::clamp(age / kAgePerGap, least, kLongestGap), now});
+  schedule(link, {peer, now + std::clamp(age / kAgePerGap, kLeastGap, kLongestGap), now});
 }
 
 void Tester::on_failure(LinkEnds link, NodeId peer) {

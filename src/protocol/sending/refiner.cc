@@ -17,6 +17,8 @@ constexpr uint64_t kLeastStreamBytes = 2 << 20;
 constexpr double kHighStake = 4;
 constexpr Duration kKeptForHighStakes = 400ms;
 constexpr Duration kMendedFor = 10s;
+/// One failed uplink breaks the plans of all a gateway's sessions at once.
+constexpr size_t kMostMends = 4;
 
 }  // namespace
 
@@ -50,7 +52,7 @@ void Refiner::on_timer() {
     dearest =
         std::max(dearest, std::optional(std::pair(static_cast<double>(bytes) * sender->book().usual_cost(), peer)));
   }
-  if (dearest && !solving_ && now >= duty_.free_at()) refine(dearest->second);
+  if (dearest && solving_.empty() && now >= duty_.free_at()) refine(dearest->second);
 }
 
 void Refiner::refine(NodeId peer) {
@@ -71,10 +73,10 @@ void Refiner::refine(NodeId peer) {
 }
 
 bool Refiner::mend(NodeId peer, double stake) {
-  if (solving_) return mending_ == peer;
+  if (const auto own = solving_.find(peer); own != solving_.end()) return own->second;
   const Instant now = runtime_.now();
   const Instant free_at = duty_.free_at() + (stake < kHighStake ? kKeptForHighStakes : 0ms);
-  if (stake < 1 || now < free_at) return false;
+  if (stake < 1 || now < free_at || solving_.size() >= kMostMends) return false;
   const PlanBook& book = senders_.at(peer)->book();
   if (!may_recode(book)) return false;
   std::vector<planner::Place> damage = book.damage();
@@ -85,7 +87,7 @@ bool Refiner::mend(NodeId peer, double stake) {
   });
   if (std::ranges::count(mended, damage, &Mended::damage) > 0) return false;
   mended.push_back({std::move(damage), book.choose(kMaxGenerationBytes).plan, outlook_.map(), now});
-  mending_ = peer;
+  solving_[peer] = true;
   solve(peer, [map = outlook_.map(), session = book.as_reserved(), broken = book.advised_plan(),
                conditions = book.conditions(),
                room = book.fair_room()] { return planner::mend(map->network, session, broken, conditions, room); });
@@ -93,13 +95,12 @@ bool Refiner::mend(NodeId peer, double stake) {
 }
 
 void Refiner::solve(NodeId peer, std::function<std::vector<planner::Plan>()> lp) {
-  solving_ = true;
+  solving_.try_emplace(peer, false);
   auto refined = std::make_shared<planner::Advice>();
   runtime_.offload(
       Work::kBackground, [refined, lp = std::move(lp)] { refined->plans = lp(); },
       lifetime_.guard([this, peer, refined, began = runtime_.now()] {
-        solving_ = false;
-        if (std::exchange(mending_, std::nullopt) && !refined->plans.empty())
+        if (solving_.extract(peer).mapped() && !refined->plans.empty())
           records_[peer].mended.back().outcome = refined->plans.front();
         duty_.spend(began, runtime_.now());
         const auto sender = senders_.find(peer);

@@ -5,8 +5,7 @@
 namespace relaymesh::protocol {
 
 /// Runs the recoding LP in the background for busy sessions that have no advice, or that a lasting failure keeps
-/// off their recoded plans. A plan that a failure has broken is mended as soon as that is worth its time. One LP
-/// runs at a time.
+/// off their recoded plans. A plan that a failure has broken is mended as soon as that is worth its time.
 class Refiner {
  public:
   Refiner(Runtime& runtime, const Outlook& outlook, const Senders& senders);
@@ -45,8 +44,7 @@ class Refiner {
   const Senders& senders_;
   std::map<NodeId, Record> records_;
   DutyLimit duty_{8, 100ms};
-  bool solving_ = false;
-  std::optional<NodeId> mending_;
+  std::map<NodeId, bool> solving_;  ///< For each peer whose LP runs, whether that is a mend.
   Timer timer_;
   Lifetime lifetime_;
 };

@@ -31,6 +31,7 @@ Candidate* WideStripes::find() {
   // The search for carriers is long wherever it fails.
   auto found = planner::plan_stripes(graph, session.unit == network::FailureUnit::kRelay ? wider : session);
   if (!found) found = planner::plan_stripes(graph, session);
+  if (!found) found = planner::plan_stripes(graph, at_rate(session, 0));
   const planner::Plan plan = found ? with_room_for_fill_ins(*found) : planner::Plan{};
   if (!found || !planner::certify(outlook.network(), session, plan)) {
     stripes_.reset();
