@@ -390,6 +390,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Fitting every check into 90 minutes on two cores](checks.md)
 - [Goals against results](targets.md)
 - [Hot folders that are told, and do not guess](explicit-hot-folders.md)
+- [Many files in a request](many-files-in-a-request.md)
 - [Who vouches for a file that the gateway has lost](who-vouches-for-a-lost-file.md)
 - [Hot folders: where they run, and when a file is complete](hot-folders.md)
 - [Keeping overload out of the mesh](admission.md)

@@ -170,3 +170,10 @@ The members' guesses [became grants](room-grants.md), and their tests went with 
 
 The lab has one more excuse for a thin generation: an attack at the link on which its symbols waited, in the 2 s before they left it.
 `ReportTest.SymbolsThatWaitedThroughAnAttackHaveMetItOnlyIfTheyLeftJustAfter` has its bounds.
+
+## [Many files in a request](many-files-in-a-request.md)
+
+| Test | Change |
+|---|---|
+| `FilesThatOftenComeTooSoonAreNotUploadedOverAndOver` | No upload can overtake another now. `ManyFilesTakeFewRequests...` bounds the requests instead |
+| `TakesNothingButTheBatchThatItAskedFor` | It tests the single read. `TakesNoPartBut...` does the same for the parts of an answer |

@@ -25,3 +25,4 @@ The check of the chain went, with three of the position's fields. Another progra
 
 A file is now held, where it used to go again, if the gateway lacks it and both gateways have restarted since its try, or the peer runs 0.3.3. The likeliest case is a disk lost while the peer is down.
 That history leaves exactly the disks of the one that doubles a payment.
+An independent tester (a model) met the other case: with a peer of 0.3.3, a kill of the folders and then a shard's move held 56 unsent files. It found no loss or double in 60,000.
