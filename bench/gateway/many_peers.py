@@ -29,6 +29,7 @@ WARM_MS, KILL_MS, START_MS, END_MS = 3000, 11_000, 11_500, 17_000
 BUSY_BATCHES_PER_SECOND = 10
 # Places in the lab's record.
 SUBMISSIONS, BATCH, RECEIPT_MS = 4, 0, 3
+NEVER_MS = 1e18
 
 Rates = dict[tuple[str, str], float]
 Trace = list[tuple[int, str, str, int]]
@@ -89,10 +90,11 @@ def print_receipts(rates: Rates, trace: Trace, submissions: list[Any]) -> None:
     waits = []
     for submission in submissions:
         due_ms, sender, receiver, _ = trace[submission[BATCH]]
+        receipt_ms = submission[RECEIPT_MS] if submission[RECEIPT_MS] < NEVER_MS else float("inf")
         if due_ms > KILL_MS:
-            resumed[sender, receiver] = min(resumed[sender, receiver], submission[RECEIPT_MS] - START_MS)
+            resumed[sender, receiver] = min(resumed[sender, receiver], receipt_ms - START_MS)
         elif due_ms < KILL_MS - WARM_MS:
-            waits.append(submission[RECEIPT_MS] - due_ms)
+            waits.append(receipt_ms - due_ms)
     busy = [ms for session, ms in resumed.items() if rates[session] >= BUSY_BATCHES_PER_SECOND]
     print(f"Before the kill: p99 {sorted(waits)[len(waits) * 99 // 100]:.0f} ms")
     print(f"After the start: receipts for its {len(busy)} busy sessions in {max(busy, default=0):.0f} ms,"
