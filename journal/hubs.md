@@ -17,6 +17,9 @@ That kept the relays starved, and left a hub no more than a tenth of a core, lik
 
 With these, [company](../docs/protocol.md#company) and acknowledgements by one route, the same 15 s had a p50 of 1.2 s and a p99 of 4.9 s, at 1.204 of the optimum, on 28 cores. It failed, since 89 batches had no receipt 6 s after the trace, when that run gave up.
 
+**It still does not pass.** The whole 30 s, with the growing slice below, had all 454,325 receipts and no thin generation, but 766 wrong `503`s, a p99 of 13.8 s and 1.197 of the optimum. The machine was full, and the loops of banks of middle size stood still for seconds.
+The profile is flat: 10.5 cores for relays, 12.5 for gateways and 3.5 for the lab's banks. Its largest item is `malloc` and `free`, at an eighth.
+
 ## A saturated hub accepted what it could not send
 
 `bench/gateway/many_peers.py` at 1,000 peers and 20,000 batches a second accepted 310,000 batches and delivered 73,000. Each link had 0.5 ms of a turn, however long the turn was.
