@@ -91,6 +91,23 @@ members at 2 to 3 ms each, two more syncs, and three more transfers of the batch
 
 Not taken: syncing the position beside the journal. It would save one sync of three, but an old disk that was copied between the two could then pass for the longer one.
 
+### In the close
+
+`close` with three members, 40 banks on one machine of 32 cores that had other work, stores in memory, 12 s, one run each. At 3 Gbit/s the machine is overloaded within 2 s, members take each other for dead, and the profile shows only planning: 0.5 Gbit/s, with a p99 of 21 s.
+So it was profiled at 1 Gbit/s, where both pass with a p99 of 0.5 s. Gateways took 9.8 cores, and lone ones 2.3. The sampled difference has no one cause:
+
+| | Cores more |
+|---|---|
+| The kernel's switches and wake-ups | 1.1 |
+| The rest of the kernel, of which fresh pages are 0.4 | 1.7 |
+| TLS between members | 0.9 |
+| Allocating and copying | 0.65 |
+| `src/group` itself | 0.35 |
+| One `std::ranges::copy` of TLS records, which GCC 12 does not turn into `memmove` | 0.33 |
+
+That copy was mended, and the journal's two syncs are now shipped as one. Together they gave 11.1 cores before and 10.5 after, in turn, with lone gateways at 2.8. They were not measured apart.
+That is 3.8 times a lone gateway, and the aim of 2.5 is missed. Not tried: clients that go to the owner, which would save a third of the TLS, and a lone store's one sync for each commit, which a member of 0.3.3 could not read.
+
 ## Why a failover took over 2 s
 
 Under the hostile close the longest waits were 0.9 s after a kill, 1.8 after a cut, 3.7 after a pause and 10.3 after a wipe. Logs and reading gave these causes. Their shares were not measured apart.

@@ -21,6 +21,12 @@ A batch is granted whole or not at all, and all disks prefer the same one. `Allo
 For collected copies, a disk first said how many bytes it lacked. On paper that sheds again with each heartbeat until the space shows. It now names a cap for every shard, which can be obeyed any number of times.
 So the shard that retains most gives way first, and not the oldest copy in the bank.
 
+## On real members
+
+Two peers each sent 250 MB and 150 batches of 2 MB to three disks of 600 MiB, and the bank collected once they were full. Sampled every 5 ms, no disk went into its reserve in five runs.
+Three earlier runs at once, on cores that another load had starved for a minute, did worse by the members' own measure: two were 25 and 39 MiB into it, and the third lost its owner.
+Reading then found that an owner dropped a disk's limit once that member had stopped hearing it. It now keeps the last one. Whether that was the cause was not shown: a disk also forgets a member that it takes for dead.
+
 ## What it costs
 
 - A batch that needs another member's copies to go waits about 2 s. An eighth of the room, up to 4 GiB, is kept ready so that most do not.

@@ -36,6 +36,17 @@ The same bound settled the trade-off in [briefings.md](briefings.md). With a pee
 `takeover.cc` has the rules for a minority that takes over. A first guess, to fence with a higher term, fails in 6 steps: the site that was only cut off has the witness, and goes on taking terms. It needs an era above the term, which each *peer* must keep on disk (`no-fence_on_disk`).
 No peer does that today, so the command needs a change between banks, and is not built.
 
+## Figures
+
+Two sites of two members and a witness, 10 ms apart, with 0.1% loss on the links. One bank loses a site in each way in turn. The times are the longest wait for a receipt in any of its sessions.
+
+| | Kill | Pause | Cut |
+|---|---|---|---|
+| `small` at 150 Mbit/s, on four cores | 0.36 s | 0.93 s | 0.65 s |
+| The same, starved of processors by another load from its 16th second on. Sessions with no fault stalled for 39 s too, and it failed | 0.35 s | 41 s | Never |
+
+In the history checker, with the limit of 2 s on, the longest of all was 1.55 s.
+
 ## What went wrong
 
 - Replacing a lost site was refused if the new members were added first. They cannot catch up until both old ones are removed, and each removal counted them as unable to vote. Removing an absent member now counts those that answer.

@@ -135,6 +135,13 @@ TEST_F(TightDisk, WhatAMemberOfAnEarlierReleaseHasPromisedIsNotGranted) {
   EXPECT_GE(credit(1), 200 * kMiB);
 }
 
+TEST_F(TightDisk, StillLimitsAnOwnerThatItNoLongerHears) {
+  group.cut(1, 3, true);
+  group.time.run_for(2s);
+  EXPECT_GT(credit(1), 50 * kMiB);
+  EXPECT_LT(credit(1), 100 * kMiB);
+}
+
 TEST_F(TightDisk, SpaceThatHasYetToComeBackIsNotGranted) {
   group.yields[1].returning = 300 * kMiB;
   ask(1, 500 * kMiB);

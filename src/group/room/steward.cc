@@ -67,7 +67,12 @@ void Steward::limit_retention(const Stakes& stakes) {
   news_.most_retained = level_within(std::move(retained), most - needed - ready);
 }
 
-void Steward::tell_stores(const Stakes& stakes) const {
+void Steward::tell_stores(const Stakes& stakes) {
+  limits_[context_.self] = allowance_from(context_.self).limit;
+  for (const auto& [member, other] : context_.others) {
+    if (news_of(member) != nullptr) limits_[member] = allowance_from(member).limit;
+    if (!other.said.room) limits_[member] = UINT64_MAX;
+  }
   uint64_t own_yield = 0;
   for (const store::Yield& yield : news_.yields) own_yield += yield.retained + yield.returning;
   for (ShardId shard = 0; shard < kShards; ++shard) {
@@ -76,10 +81,11 @@ void Steward::tell_stores(const Stakes& stakes) const {
     uint64_t least_free = UINT64_MAX;
     uint64_t least_once_yielded = UINT64_MAX;
     for (const MemberId member : stakes[shard].disks) {
-      const RoomNews* disk = news_of(member);
       // Its copies are about to go, and the others' should not go for its sake.
-      if (disk == nullptr || context_.stands_aside(member)) continue;
-      grant.limit = std::min(grant.limit, allowance_from(member).limit);
+      if (context_.stands_aside(member)) continue;
+      grant.limit = std::min(grant.limit, limits_[member]);
+      const RoomNews* disk = news_of(member);
+      if (disk == nullptr) continue;
       grant.most_retained = std::min(grant.most_retained, disk->most_retained);
       const uint64_t free_bytes = member == context_.self ? free_bytes_ : context_.heard(member)->free_bytes;
       least_free = std::min(least_free, free_bytes);

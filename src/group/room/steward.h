@@ -24,14 +24,14 @@ class Steward {
   /// Before each heartbeat. `free_bytes` is as of the disk's last write.
   void allot(uint64_t free_bytes, const Stakes& stakes);
   /// After that, and after each heartbeat that comes.
-  void tell_stores(const Stakes& stakes) const;
+  void tell_stores(const Stakes& stakes);
 
   [[nodiscard]] const RoomNews& news() const { return news_; }
   /// A batch waits that two other members have room for, and a disk of this size never will.
   [[nodiscard]] bool is_too_small(uint64_t size_bytes) const;
 
  private:
-  /// Null for a member that is absent, or runs 0.3.3. It limits nothing.
+  /// Null for a member that is absent, or runs 0.3.3.
   [[nodiscard]] const RoomNews* news_of(MemberId member) const;
   /// What that member's news say to this process.
   [[nodiscard]] Allowance allowance_from(MemberId member) const;
@@ -44,6 +44,8 @@ class Steward {
   RecentPeak returning_{1500ms};
   uint64_t free_bytes_ = 0;
   RoomNews news_;
+  /// The last from each disk. It still holds while that member does not hear this one.
+  std::map<MemberId, uint64_t> limits_;
 };
 
 }  // namespace relaymesh::group
