@@ -177,3 +177,8 @@ The lab has one more excuse for a thin generation: an attack at the link on whic
 |---|---|
 | `FilesThatOftenComeTooSoonAreNotUploadedOverAndOver` | No upload can overtake another now. `ManyFilesTakeFewRequests...` bounds the requests instead |
 | `TakesNothingButTheBatchThatItAskedFor` | It tests the single read. `TakesNoPartBut...` does the same for the parts of an answer |
+
+## The lab's requests for many batches
+
+`Submitter.ABacklogIsSubmittedWholeAndHoldsOnlyAFewConnections` expected 100 requests, of which three waited. It now expects one at a time, that each batch is acknowledged only by its own receipt, and that those with none are sent again.
+One test of the collector has the new path.

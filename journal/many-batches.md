@@ -35,3 +35,8 @@ Of the sender's loop, receipts and their JSON are then 41%, `malloc` and `free` 
 
 Checking heads took 12% of a clearing house's loop, and signing 3.5%. `Notary::prepare` does both banks' checks and the receiver's signature as a compute job, and leaves the answers where the old calls find them.
 So no rule of custody changed, and a job that a new map has overtaken is only wasted. The sender's signature and that of a collection stay on the loop. This change's gain was not measured by itself.
+
+## glibc's heap
+
+Two runs each, in turn, in µs of the sender's loop: 28.4 and 29.3 as it is, 27.8 and 28.8 with no fast bins, 26.8 and 26.6 with a thread cache of 2,000. That can be set only in the environment, so it was left.
+Those runs had the last row's code, on starved cores, and two clients submitted only 8,100 to 25,100 a second.

@@ -42,7 +42,7 @@ TEST_F(CollectorTest, NeitherSilenceNorAnErrorNorAnAnswerToAnEarlierQuestionDeni
 
 TEST_F(CollectorTest, AsksAgainWithNoWaitSoThatAMissingBatchIsDeniedAtOnce) {
   ASSERT_EQ(gateway.calls.size(), 2U);
-  EXPECT_TRUE(gateway.calls[1].first.ends_with("/1?wait=0"));
+  EXPECT_TRUE(gateway.calls[1].first.ends_with("/1/onward?wait=0"));
   gateway.answer(1, 204);
   EXPECT_FALSE(is_unread());
 }

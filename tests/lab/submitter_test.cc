@@ -1,5 +1,6 @@
 #include "lab/banks/submitter.h"
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "lab/hand_gateway.h"
@@ -21,15 +22,24 @@ TEST(Submitter, ABacklogIsSubmittedWholeAndHoldsOnlyAFewConnections) {
   const Submitter submitter({{workload, *board, PayloadKind::kRandom, 100'000}, time, gateway, progress}, 0, 8, room,
                             {{"a"}, {"b"}});
 
-  for (size_t call = 0; call < gateway.calls.size(); ++call) {
-    if (gateway.calls[call].first.ends_with("wait=0.0")) gateway.answer(call, 202);
-  }
-  EXPECT_EQ(gateway.calls.size(), kBatches);
-  EXPECT_EQ(std::ranges::count_if(gateway.calls, [](const auto& call) { return call.second != nullptr; }), 3);
+  const auto answer = [&](std::string_view target, int status, std::string_view list, size_t after, size_t through) {
+    ASSERT_EQ(gateway.calls.back().first, target);
+    EXPECT_EQ(std::ranges::count_if(gateway.calls, [](const auto& call) { return call.second != nullptr; }), 1);
+    std::vector<std::string> items;
+    for (size_t i = after; i < through; ++i)
+      items.push_back(fmt::format(R"({{"id":"{}","seq":{},"status":202}})", batch_id(i), i + 1));
+    const std::string body = fmt::format(R"({{"{}":[{}]}})", list, fmt::join(items, ","));
+    std::exchange(gateway.calls.back().second, nullptr)(io::HttpResponse::json(status, body));
+  };
+  answer("/v1/outbox/b?wait=0.0", 202, "batches", 0, kBatches);
+  EXPECT_EQ(progress.acknowledged, 0);
+  answer("/v1/receipts/b?after=0&wait=60", 200, "receipts", 0, 40);
+  EXPECT_EQ(progress.acknowledged, 40);
 
-  for (size_t call = 0; call < gateway.calls.size(); ++call) {
-    if (gateway.calls[call].second) gateway.answer(call, 200);
-  }
+  // With no receipt in all that time, the rest are submitted again.
+  answer("/v1/receipts/b?after=40&wait=60", 200, "receipts", 0, 0);
+  answer("/v1/outbox/b?wait=0.0", 202, "batches", 40, kBatches);
+  answer("/v1/receipts/b?after=40&wait=60", 200, "receipts", 40, kBatches);
   EXPECT_EQ(progress.acknowledged, kBatches);
   EXPECT_EQ(room.taken, 0);
 }
