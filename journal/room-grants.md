@@ -23,9 +23,10 @@ So the shard that retains most gives way first, and not the oldest copy in the b
 
 ## On real members
 
-Two peers each sent 250 MB and 150 batches of 2 MB to three disks of 600 MiB, and the bank collected once they were full. Sampled every 5 ms, no disk went into its reserve in five runs.
+Two peers each sent 250 MB and 150 batches of 2 MB to three disks of 600 MiB, and the bank collected once they were full. Sampled every 5 ms, no disk went into its reserve in 20 runs of 21, most of them three at a time on four busy cores. In the other, one went 37 MiB into it.
 Three earlier runs at once, on cores that another load had starved for a minute, did worse by the members' own measure: two were 25 and 39 MiB into it, and the third lost its owner.
-Reading then found that an owner dropped a disk's limit once that member had stopped hearing it. It now keeps the last one. Whether that was the cause was not shown: a disk also forgets a member that it takes for dead.
+Reading then found that an owner dropped a disk's limit once that member had stopped hearing it. It now keeps the last one. The run of 37 MiB came after that, and was not traced.
+One cause that remains is that a member which was taken for dead is sent what it missed with no grant (`TightDisk.KeepsItsReserveWhenItsMemberReturns`).
 
 ## What it costs
 

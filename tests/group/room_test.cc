@@ -3,6 +3,7 @@
 
 #include "group/room/allotment.h"
 #include "group/virtual_group.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -140,6 +141,20 @@ TEST_F(TightDisk, StillLimitsAnOwnerThatItNoLongerHears) {
   group.time.run_for(2s);
   EXPECT_GT(credit(1), 50 * kMiB);
   EXPECT_LT(credit(1), 100 * kMiB);
+}
+
+TEST_F(TightDisk, KeepsItsReserveWhenItsMemberReturns) {
+  set_room(kMiB);
+  group.set_paused(3, true);
+  group.time.run_for(2s);
+  const Bytes bytes(8 * kMiB);
+  ASSERT_GT(credit(1), bytes.size());
+  ASSERT_TRUE(group.disk_of_store(1, 0)->create("bulk").value()->write(0, std::array{ByteView(bytes)}));
+  const uint64_t before = group.disk(3).used_bytes();
+  group.set_paused(3, false);
+  group.time.run_for(3s);
+  known_bug("into the reserve",
+            [&] { EXPECT_LT(group.disk(3).used_bytes(), before + 2 * kMiB) << "into the reserve"; });
 }
 
 TEST_F(TightDisk, SpaceThatHasYetToComeBackIsNotGranted) {
