@@ -76,7 +76,7 @@ Buffer all_rows(const Buffer& first_rows, size_t count, Geometry geometry) {
   Buffer rows = Buffer::allocate(2 * first_rows.size());
   for (size_t r = 0; r < count; ++r) {
     const ByteView first = first_rows.view().subspan(r * row_bytes, row_bytes);
-    field::times_w(first, std::ranges::copy(first, rows.writable().data() + 2 * r * row_bytes).out);
+    field::times_w(first, std::copy_n(first.data(), row_bytes, rows.writable().data() + 2 * r * row_bytes));
   }
   return rows;
 }

@@ -41,14 +41,12 @@ void Path::read() {
   const std::shared_ptr<UdpSocket> socket = socket_;
   const std::weak_ptr<char> alive = alive_;
   Instant last_arrival;
-  const bool emptied = socket->read([&] { return host.loop.now(); },
-                                    [&](const Arrival& arrival, const Flow& flow) {
-                                      last_arrival = arrival.time;
-                                      // Between its bind and its connect, a socket on the listening port takes anyone's
-                                      // datagrams.
-                                      flow.peer == socket->flow().peer ? listener.on_arrival(arrival, flow)
-                                                                       : host.on_stranger(arrival, flow);
-                                    });
+  const auto take = [&](const Arrival& arrival, const Flow& flow) {
+    last_arrival = arrival.time;
+    // Between its bind and its connect, a socket on the listening port takes anyone's datagrams.
+    flow.peer == socket->flow().peer ? listener.on_arrival(arrival, flow) : host.on_stranger(arrival, flow);
+  };
+  const bool emptied = socket->read([&] { return host.loop.now(); }, std::cref(take));
   if (!alive.expired()) {
     if (emptied) emptied_ = host.loop.now();
     if (!emptied && reading_ == Reading::kWhenCalled) rest_timer_.set_after(0s);
