@@ -256,7 +256,9 @@ bool UdpSocket::read(const std::function<Instant()>& now, const Taker& take) {
         if (age > step && age < kOldestArrival) arrival.time -= age - step;
       }
       if (const auto drops = ancillary<uint32_t>(message, SOL_SOCKET, SO_RXQ_OVFL)) {
-        drops_ += *drops - std::exchange(kernel_drops_, *drops);
+        const uint32_t more = *drops - std::exchange(kernel_drops_, *drops);
+        drops_ += more;
+        overflow_bytes_ += more * size;
       }
       flow.peer = slots.peers[i];
       flow.peer.size = message.msg_namelen;
