@@ -163,7 +163,6 @@ void Link::try_path(Result<std::shared_ptr<UdpSocket>> socket) {
 void Link::transmit() {
   Instant now = commons_.loop.now();
   heed_socket(now);
-  connection_->on_overflow(path_->socket().take_overflow_bytes());
   connection_->set_read_until(path_->read_until());
   for (size_t bytes = 0; bytes < kMostBytesInATurn; now = commons_.loop.now()) {
     const std::optional<Datagrams> datagrams = connection_->poll(now);

@@ -113,7 +113,6 @@ class Loan::Borrower final : public std::enable_shared_from_this<Borrower>, priv
     const std::lock_guard lock(connection_mutex);
     if (connection == nullptr) return false;
     const size_t taken_bytes = take_outgoing();
-    connection->on_overflow(path_->socket().take_overflow_bytes());
     connection->set_read_until(path_->read_until());
     for (size_t bytes = 0; bytes < kMostBytesInATurn;) {
       const std::optional<Datagrams> datagrams = connection->poll(loop_.now());

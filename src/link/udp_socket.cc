@@ -256,9 +256,7 @@ bool UdpSocket::read(const std::function<Instant()>& now, const Taker& take) {
         if (age > step && age < kOldestArrival) arrival.time -= age - step;
       }
       if (const auto drops = ancillary<uint32_t>(message, SOL_SOCKET, SO_RXQ_OVFL)) {
-        const uint32_t more = *drops - std::exchange(kernel_drops_, *drops);
-        drops_ += more;
-        overflow_bytes_ += more * size;
+        drops_ += *drops - std::exchange(kernel_drops_, *drops);
       }
       flow.peer = slots.peers[i];
       flow.peer.size = message.msg_namelen;

@@ -62,8 +62,6 @@ class UdpSocket {
   Trouble take_trouble();
   /// Datagrams that found either buffer full since the last call.
   uint64_t take_drops() { return drops_.exchange(0); }
-  /// About how much found the receiving one full since the last call.
-  size_t take_overflow_bytes() { return overflow_bytes_ == 0 ? 0 : overflow_bytes_.exchange(0); }
 
  private:
   static Result<std::shared_ptr<UdpSocket>> open(int family, bool offload);
@@ -89,7 +87,6 @@ class UdpSocket {
   std::atomic<bool> has_refused_train_ = false;
   mutable std::atomic<int> mtu_ = 0;
   std::atomic<uint64_t> drops_ = 0;
-  std::atomic<size_t> overflow_bytes_ = 0;
 };
 
 }  // namespace relaymesh::io

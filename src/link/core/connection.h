@@ -101,8 +101,6 @@ class Connection {
   void set_read_until(Instant time) { liveness_.set_read_until(time); }
   /// Whether `poll` would ask for a repair. That may have come already, so the socket is best read first.
   [[nodiscard]] bool is_about_to_ask(Instant now) const { return ask_at() <= now; }
-  /// This end's own socket has dropped so much.
-  void on_overflow(size_t bytes);
   void set_mtu(size_t mtu) { mtu_.set_interface_mtu(mtu); }
   /// What it has learnt of the rate no longer holds.
   void forget_path();
@@ -220,8 +218,6 @@ class Connection {
   std::optional<Ping> owed_answer_;
   Instant ack_at_ = Instant::max();
   Instant acks_brisk_until_;
-  /// How much overflow may yet be reported as received.
-  Allowance excuses_{0, static_cast<double>(terms_.own_window_bytes) / 8};
   /// Twice the age of what waits in the socket. Each needless repair would make that wait longer.
   Duration ask_grace_{};
 };

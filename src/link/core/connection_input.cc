@@ -8,9 +8,6 @@ namespace {
 
 /// Each byte that is delivered earns this much acknowledgement.
 constexpr double kControlShare = 0.02;
-/// A process that waits for a processor now and then overflows its socket at almost any rate, and is no narrow path.
-/// Past this share of what is delivered, repairs cost too much, so the sender is left to slow down.
-constexpr double kExcusedShare = 0.07;
 /// A ping is kept this long, to time its answer.
 constexpr Duration kPingMemory = 2s;
 
@@ -28,12 +25,6 @@ Buffer Connection::take_frame() {
   // The sender may be waiting for this room.
   if (in_.backlog_bytes() + terms_.buffer_bytes / 8 < reported_backlog_bytes_) ack_at_ = {};
   return frame;
-}
-
-void Connection::on_overflow(size_t bytes) {
-  const double excused = std::min(static_cast<double>(bytes), excuses_.level({}));
-  excuses_.spend({}, excused);
-  received_bytes_ += static_cast<uint32_t>(excused);
 }
 
 bool Connection::recognises(ByteView datagram) {
@@ -65,7 +56,6 @@ bool Connection::receive_data(PacketHead head, ByteView datagram, Instant arrive
   const uint64_t whole_before = in_.whole();
   in_.add(range, bytes, is_repair, arrived);
   account_.controls.earn(kControlShare * static_cast<double>(in_.whole() - whole_before));
-  excuses_.earn(kExcusedShare * ip_bytes);
   if (in_.malformed()) end("a frame is empty or too long", true);
 
   const Duration tick = arrived < acks_brisk_until_ ? kBriskTick : kLazyTick;
