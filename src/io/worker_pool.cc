@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "io/log.h"
+#include "io/time_slice.h"
 
 namespace relaymesh::io {
 
@@ -60,6 +61,7 @@ void WorkerPool::drain() {
 }
 
 void WorkerPool::work(Worker& worker) {
+  ask_for(TimeSlice::kUsual);
   if (niceness_ != 0) setpriority(PRIO_PROCESS, gettid(), niceness_);
   std::unique_lock lock(mutex_);
   while (true) {

@@ -6,6 +6,7 @@
 #include "base/node_table.h"
 #include "io/acceptor.h"
 #include "io/log.h"
+#include "io/time_slice.h"
 #include "link/neighbour.h"
 #include "wire/messages.h"
 
@@ -60,6 +61,7 @@ class NodeLinks final : public UdpLinks {
     if (commons_.options.shaper) commons_.shaper = commons_.options.shaper();
     commons_.heard = commons_.loop.now();
     check_buffers();
+    ask_for(TimeSlice::kShort);
     watch_listening();
     follow_map();
     check_.set_after(kBlockedAfter);
