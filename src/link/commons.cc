@@ -29,7 +29,7 @@ LinkTerms LinkCommons::terms(NodeId neighbour) const {
           .own_window_bytes = LinkTerms::window_for(in.capacity_mbps, round_trip),
           .peer_window_bytes = LinkTerms::window_for(out.capacity_mbps, round_trip),
           .leads = self() < neighbour,
-          .phase = phase(),
+          .phase = Duration(incarnation % 10'000'000),
           // Members compare how many relays each reaches, so an idle one must not notice a loss long after a busy one.
           .is_watchful = options.member != 0};
 }

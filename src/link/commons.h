@@ -33,7 +33,6 @@ struct LinkCommons {
   [[nodiscard]] const network::Map& map() const { return *keyring.map(); }
   [[nodiscard]] NodeId self() const { return keyring.self(); }
   [[nodiscard]] Process process() const { return {incarnation, options.member}; }
-  [[nodiscard]] Duration phase() const { return Duration(incarnation % 10'000'000); }
   /// As far as the map gives them.
   [[nodiscard]] LinkTerms terms(NodeId neighbour) const;
   /// The pair's secret under which the datagram is authentic, or null.

@@ -35,9 +35,7 @@ Link::Link(LinkCommons& commons, NodeId neighbour, Path::Listener& listener, std
       moves_(kMovesPerSecond, kMovesPerSecond),
       logged_size_(connection_->mtu().datagram_bytes()) {}
 
-void Link::send(wire::Frame frame, Instant due) {
-  loan_ ? loan_->send(std::move(frame), due) : connection_->send(std::move(frame), due);
-}
+void Link::send(wire::Frame frame) { loan_ ? loan_->send(std::move(frame)) : connection_->send(std::move(frame)); }
 
 Buffer Link::take_frame() {
   if (collected_.empty() && !loan_) return connection_->take_frame();

@@ -16,7 +16,7 @@ class Link {
 
   // As the connection's, wherever that is.
   [[nodiscard]] bool writable() const { return loan_ ? loan_->writable() : connection_->writable(); }
-  void send(wire::Frame frame, Instant due);
+  void send(wire::Frame frame);
   Buffer take_frame();
   [[nodiscard]] wire::LinkMeasures measures() const;
   [[nodiscard]] uint64_t false_datagrams() const {

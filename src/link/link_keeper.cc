@@ -1,7 +1,6 @@
 #include "link/link_keeper.h"
 
 #include "io/log.h"
-#include "link/core/timing.h"
 
 namespace relaymesh::io {
 namespace {
@@ -104,9 +103,7 @@ bool LinkKeeper::writable() {
 void LinkKeeper::send(wire::Frame frame) {
   RM_CHECK(frame.size() <= wire::kMaxFrameBytes);
   if (!link_ || frame.size() == 0) return;
-  const Instant due =
-      frame.may_wait > 0s ? last_tick_within(commons_.loop.now(), frame.may_wait, commons_.phase()) : Instant();
-  link_->send(std::move(frame), due);
+  link_->send(std::move(frame));
   flush_soon();
 }
 

@@ -32,7 +32,7 @@ struct KeptArrival {
 class Loan::Borrower final : public std::enable_shared_from_this<Borrower>, private Path::Listener {
  public:
   struct Mail {
-    std::vector<Outgoing> outgoing;
+    std::vector<wire::Frame> outgoing;
     size_t unsent_bytes = 0;
     Instant outgoing_since;
     std::deque<Buffer> incoming;
@@ -132,7 +132,7 @@ class Loan::Borrower final : public std::enable_shared_from_this<Borrower>, priv
     taken_.swap(mail.outgoing);
     const size_t bytes = mail.unsent_bytes;
     lock.unlock();
-    for (Outgoing& next : taken_) connection->send(std::move(next.frame), next.due);
+    for (wire::Frame& next : taken_) connection->send(std::move(next));
     taken_.clear();
     return bytes;
   }
@@ -169,7 +169,7 @@ class Loan::Borrower final : public std::enable_shared_from_this<Borrower>, priv
   std::unique_ptr<DatagramShaper> shaper_;
   std::unique_ptr<Path> path_;  ///< Null once it has stopped.
   Flow flow_;
-  std::vector<Outgoing> taken_;
+  std::vector<wire::Frame> taken_;
   bool flush_due_ = false;
   bool must_stop_ = false;
   Timer wake_{loop_, [this] { flush_soon(); }};
@@ -196,9 +196,9 @@ Loan::~Loan() {
   });
 }
 
-void Loan::send(wire::Frame frame, Instant due) {
+void Loan::send(wire::Frame frame) {
   unsent_bytes_ += frame.size();
-  outgoing_.push_back({std::move(frame), due});
+  outgoing_.push_back(std::move(frame));
 }
 
 void Loan::pass_on(const Arrival& arrival) {
@@ -217,7 +217,7 @@ void Loan::exchange(std::deque<Buffer>& frames) {
   mail.exchanged = loop_.now();
   bool has_work = mail.outgoing.empty() && !outgoing_.empty();
   if (has_work) mail.outgoing_since = mail.exchanged;
-  for (Outgoing& next : outgoing_) mail.unsent_bytes += mail.outgoing.emplace_back(std::move(next)).frame.size();
+  for (wire::Frame& next : outgoing_) mail.unsent_bytes += mail.outgoing.emplace_back(std::move(next)).size();
   outgoing_.clear();
   if (frames.empty()) {
     frames.swap(mail.incoming);
@@ -243,7 +243,7 @@ void Loan::end(std::deque<Buffer>& frames) {
   Borrower::Mail mail = std::exchange(borrower_->mail, {});
   std::ranges::move(mail.incoming, std::back_inserter(frames));
   for (auto* waiting : {&mail.outgoing, &outgoing_}) {
-    for (Outgoing& next : *waiting) connection->send(std::move(next.frame), next.due);
+    for (wire::Frame& next : *waiting) connection->send(std::move(next));
   }
 }
 

@@ -25,7 +25,7 @@ class Loan {
   ~Loan();
 
   [[nodiscard]] bool writable() const { return unsent_bytes_ < news_.room_bytes; }
-  void send(wire::Frame frame, Instant due);
+  void send(wire::Frame frame);
   /// For what the loop had read, and its shaper held, when the loan began.
   void pass_on(const Arrival& arrival);
   [[nodiscard]] wire::LinkMeasures measures() const;
@@ -43,10 +43,6 @@ class Loan {
 
  private:
   class Borrower;
-  struct Outgoing {
-    wire::Frame frame;
-    Instant due;
-  };
   struct News {
     wire::LinkMeasures measures;
     uint64_t false_datagrams = 0;
@@ -57,7 +53,7 @@ class Loan {
   EventLoop& loop_;
   EventLoop& thread_;
   std::shared_ptr<Borrower> borrower_;
-  std::vector<Outgoing> outgoing_;
+  std::vector<wire::Frame> outgoing_;
   /// What was sent and is not yet in `news_`, and since when the thread has left some of it waiting.
   size_t unsent_bytes_ = 0;
   std::optional<Instant> unsent_since_;

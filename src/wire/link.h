@@ -19,8 +19,6 @@ struct Frame {
   Bytes head;
   Buffer body;
   Member member = 0;  ///< The connection that takes it. It is dropped if that is not up.
-  /// For how long the link may keep it, so that it shares a packet and a wake-up with later ones. None overtakes it.
-  Duration may_wait{};
 
   [[nodiscard]] size_t size() const { return head.size() + body.size(); }
 };

@@ -75,28 +75,6 @@ TEST(Connection, SendsALazyAcknowledgementWithDataThatGoesTheSameWay) {
   EXPECT_GT(link.end(1).wake_at(), link.now + 250ms);
 }
 
-TEST(Connection, KeepsFramesThatMayWaitUntilTheFirstIsDueOrOneMayNot) {
-  TwoEnds link(1000, 1ms);
-  link.run(1s);
-  link.send(100, 50ms);
-  link.send(100, 20ms);
-  link.send(100, 80ms);
-  link.run(20ms);
-  EXPECT_EQ(link.arrived_frames, 0);
-  link.run(2ms);
-  EXPECT_EQ(link.arrived_frames, 3);
-
-  link.send(100, 50ms);
-  link.run(5ms);
-  EXPECT_EQ(link.arrived_frames, 3);
-  link.send(100);
-  link.run(2ms);
-  EXPECT_EQ(link.arrived_frames, 5);
-  link.send(20'000, 50ms);
-  link.run(2ms);
-  EXPECT_EQ(link.arrived_frames, 6) << "whole packets gain nothing by waiting";
-}
-
 TEST(Connection, CostsWhatPlansArePricedFor) {
   for (const size_t frame_bytes : {3000, 20'000, 300'000}) {
     TwoEnds link;

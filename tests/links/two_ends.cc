@@ -25,10 +25,10 @@ TwoEnds::TwoEnds(double rented_mbps, Duration latency)
   }
 }
 
-void TwoEnds::send(size_t frame_bytes, Duration may_wait) {
+void TwoEnds::send(size_t frame_bytes) {
   const Buffer bytes = expected_.emplace_back(pool_.slice(sent_frames++ % 1000, frame_bytes));
   const size_t head = random.below(std::min<size_t>(frame_bytes, 200) + 1);
-  end(0).send({to_bytes(bytes.view().first(head)), bytes.slice(head)}, now + may_wait);
+  end(0).send({to_bytes(bytes.view().first(head)), bytes.slice(head)});
   sent_bytes += frame_bytes;
   modelled_bytes += wire::ip_bytes(frame_bytes);
 }

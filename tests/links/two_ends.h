@@ -45,7 +45,7 @@ class TwoEnds {
   double carried_mbps(Duration time, double mbps = 1e5, size_t frame_bytes = 50'000);
   /// Runs until all that was sent has arrived.
   [[nodiscard]] bool drain(Duration limit = 20s);
-  void send(size_t frame_bytes, Duration may_wait = {});
+  void send(size_t frame_bytes);
   /// A datagram from outside.
   void inject(size_t to, ByteView datagram);
 

@@ -23,8 +23,6 @@ constexpr double kLeastUnsentBytes = 128 * 1024;
 /// On a slow link that many would hide a queue from the core, and keep its control frames waiting for seconds.
 constexpr Duration kLongestUnsentTime = 500ms;
 constexpr size_t kMostBytesPastRoom = 2 * wire::kMaxFrameBytes;
-/// Frames that may wait do so only while there is less than this of them.
-constexpr size_t kMostGatheredBytes = 8 * 1024;
 /// About what a queued piece of a frame costs in memory.
 constexpr size_t kPieceBytes = 128;
 
@@ -135,16 +133,14 @@ bool Connection::is_sound(Instant now) const {
   return !ending_ && !asked_to_move_ && !silent(now) && !mtu_.in_doubt() && mtu_.segments();
 }
 
-void Connection::send(wire::Frame frame, Instant due) {
+void Connection::send(wire::Frame frame) {
   if (ending_) return;
   const double most_unsent = kMostBytesPastRoom + bytes_per_second(terms_.mbps) * to_seconds(kUnsentTime);
   if (static_cast<double>(out_.unsent_bytes()) > most_unsent ||
       out_.pieces() > (terms_.peer_window_bytes + kMostBytesPastRoom) / kPieceBytes) {
     return end("it stopped reading");
   }
-  unsent_due_ = out_.unsent_bytes() == 0 ? due : std::min(unsent_due_, due);
   out_.push(std::move(frame));
-  if (out_.unsent_bytes() >= std::min<double>(kMostGatheredBytes, burst_bytes() / 2)) unsent_due_ = {};
 }
 
 uint64_t Connection::flight_bytes() const {
@@ -201,8 +197,7 @@ Instant Connection::wake_at() const {
   const std::optional<SendWindow::Repair> repair = out_.next_repair();
   const uint64_t repair_bytes = repair ? repair->range.size() : 0;
   if (repair) when = std::min(when, std::max(paced(repair_bytes), account_.repairs.holds_at(0)));
-  if (const uint64_t bytes = sendable_bytes(); bytes > 0)
-    when = std::min(when, std::max(unsent_due_, paced(std::max(bytes, repair_bytes))));
+  if (const uint64_t bytes = sendable_bytes(); bytes > 0) when = std::min(when, paced(std::max(bytes, repair_bytes)));
   return std::max(when, path_clears_at());
 }
 
@@ -236,7 +231,7 @@ std::optional<Datagrams> Connection::poll(Instant now) {
   const bool may_repair = account_.repairs.level(now) > 0;
   if (!repair) starved_since_.reset();
   if (repair && !may_repair && !starved_since_) starved_since_ = now;
-  const bool has_data = (repair && may_repair) || (sendable_bytes() > 0 && now >= unsent_due_);
+  const bool has_data = (repair && may_repair) || sendable_bytes() > 0;
   if (const auto probe = may_repair ? mtu_.take_probe(has_data, now) : std::nullopt) return make_probe(*probe, now);
   if (!has_data) return std::nullopt;
   // One send takes long enough to earn a datagram or two, so a link that spent all it had would spin on tiny trains.
@@ -287,8 +282,6 @@ Datagrams Connection::make_control(Instant now, Control control) {
   acknowledged_bytes_ = received_bytes_;
   ack_at_ = Instant::max();
   control_sent_ = now;
-  // This wakes the other end anyway.
-  unsent_due_ = {};
   if (control.ping) {
     if (pings_.size() == kMostPings) pings_.pop_front();
     pings_.push_back({controls_sent_, now, sent_bytes_});

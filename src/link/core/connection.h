@@ -66,8 +66,8 @@ class Connection {
   [[nodiscard]] bool writable() const { return room_bytes() > 0; }
   /// How much can be sent before it no longer would.
   [[nodiscard]] size_t room_bytes() const;
-  /// The frame is not empty. Sending far past `writable()` ends the connection. It may wait for others until `due`.
-  void send(wire::Frame frame, Instant due = {});
+  /// The frame is not empty. Sending far past `writable()` ends the connection.
+  void send(wire::Frame frame);
   /// Takes one datagram of any bytes. Returns whether it was authentic and
   /// newer than all before it, which no replay is.
   bool receive(ByteView datagram, Instant arrived);
@@ -182,7 +182,6 @@ class Connection {
   uint64_t controls_sent_ = 0;
   uint64_t sent_bytes_ = 0;
   Instant control_sent_;
-  Instant unsent_due_;
   struct Ping {
     uint64_t number;
     Instant time;

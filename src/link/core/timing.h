@@ -1,8 +1,5 @@
 #pragma once
 
-#include <algorithm>
-#include <bit>
-
 #include "base/time.h"
 
 // When acknowledgements leave, which both ends of a link rely on.
@@ -25,12 +22,6 @@ inline constexpr double kMostControlsPerSecond = 1200;
 /// The first of a node's ticks after `time`.
 inline Instant next_tick(Instant time, Duration tick, Duration phase) {
   return time + tick - (time.time_since_epoch() + phase) % tick;
-}
-
-/// When a frame that may wait so long must leave. The ticks nest, so frames with unlike patience share wake-ups too.
-inline Instant last_tick_within(Instant now, Duration wait, Duration phase) {
-  const Duration tick(std::bit_floor<uint64_t>(std::max(wait / 2, 1us).count()));
-  return next_tick(now + wait, tick, phase) - tick;
 }
 
 }  // namespace relaymesh::io
