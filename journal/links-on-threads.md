@@ -24,6 +24,7 @@ All figures are single runs on 32 Zen 5 threads, with a load of 80 to 230 from o
 | **Loans, with no naps** | **9.4** | 7.9 |
 
 The last run went thin, since the sender's queue for its slowest link shed frames. Two at 12 Gbit/s did not. They carried 8.5 and 6.0, as the machine grew busier.
+One with [short time slices](packet-path.md#small-sockets-on-a-busy-host), which a node with large sockets does not ask for, carried 10.7 of 13 at 8.9 CPU-s/GB. Slices for the link threads alone are untried.
 
 | Hostile `close`, 5 Gbit/s for 15 s | Gbit/s | p99, s | CPU-s/GB | Switches for each MB |
 |---|---|---|---|---|

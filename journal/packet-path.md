@@ -54,6 +54,13 @@ With Debian's stock buffers, a fast link's socket fills while its reader waits f
 | Overflow of up to 7% is reported as received, so the rate holds (EXCUSE) | 1,428 | 1,413 | 124,895 | 0.94, so surplus went missing |
 | **Readers ask for time slices of 0.3 ms** | 1,462 | 700 | 29,224 | 1.031 |
 
+On hostile `close`, whose sockets are large, short slices did harm in one pair of runs: a p99 of 4.7 s against 2.3, 41.0 CPU-s/GB against 39.6, and 12% more switches. So only a node with small sockets asks for them.
+
+| With everything, side by side with the build before | p99, ms | Bill / optimum |
+|---|---|---|
+| `wan` | 371, against 382 | 1.057, against 1.067 |
+| `uneven` | 143, against 1,173 | 1.082, against 1.064 |
+
 ## Thin generations on the last link
 
 Saturated runs had lost symbols on the link into the largest bank. One at 9 Gbit/s showed two causes, and both were the lab's attackers. Symbols waited 4.6 s in a relay that meanwhile forged for a second, and left

@@ -61,7 +61,8 @@ class NodeLinks final : public UdpLinks {
     if (commons_.options.shaper) commons_.shaper = commons_.options.shaper();
     commons_.heard = commons_.loop.now();
     check_buffers();
-    ask_for(TimeSlice::kShort);
+    // With room in the sockets it only adds switches: see journal/packet-path.md.
+    if (commons_.statistics.small_buffers) ask_for(TimeSlice::kShort);
     watch_listening();
     follow_map();
     check_.set_after(kBlockedAfter);
