@@ -51,7 +51,7 @@ With Debian's stock buffers, a fast link's socket fills while its reader waits f
 |---|---|---|---|---|
 | Before all this | 1,429 | 1,393 | 94,580 | 1.035 |
 | After | 1,415 | 1,347 | 91,984 | 1.027, with 471 frames shed |
-| Overflow of up to 7% is reported as received, so the rate holds (EXCUSE) | 1,428 | 1,413 | 124,895 | 0.94, so surplus went missing |
+| Overflow of up to 7% is reported as received, so the rate holds (9b3df06) | 1,428 | 1,413 | 124,895 | 0.94, so surplus went missing |
 | **Readers ask for time slices of 0.3 ms** | 1,462 | 700 | 29,224 | 1.031 |
 
 On hostile `close`, whose sockets are large, short slices did harm in one pair of runs: a p99 of 4.7 s against 2.3, 41.0 CPU-s/GB against 39.6, and 12% more switches. So only a node with small sockets asks for them.
