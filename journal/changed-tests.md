@@ -106,6 +106,11 @@ The judge now gives 13 s unless a relay was starved before, and `--unstarved` le
 | 011caf6, a member's lost run | Stricter, by reading |
 | db972b7, a restored receiver's remnants | As strict, by reading. The old assertion demanded the loss |
 | 77e1752, who vouches for a lost file | As strict for the new contract, with one more case. Six of seven faults were caught. The seventh forgot a doubt at a restart, and `RareInSending` now catches it |
+| 4c1fd24, one sync for each commit | `Sharing.SmallBatchesThatComeOneByOne...` had become weaker: its old form failed, and showed a real regression. It is restored. The rest caught six of seven faults. The seventh removed a segment whose trailers were needed, and its author has added a test for that |
+| 34da1b0, grants of room | As strict. Six of seven faults were caught. No test counts what a member of 0.3.3 has promised |
+| `Metering`, links on threads, 14eb709 and 7c01ca4 | As strict, by reading |
+| c02c34c, one rule for losses | `SlowestRoute.NorIfItLosesPackets` had been cut short of its failure, and is whole again as a known issue. The rest caught four of four faults. The bound of 3% on resends is given up |
+| 706b793, the lab's new excuse | The check holds. On `small-hostile` at 100 Mbit/s, nodes that skip 1 frame in 200 gave 20 thin generations. With 1 in 3,000, four runs gave 0, 2, 3 and 3 |
 
 ## A member's lost run
 

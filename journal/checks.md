@@ -77,3 +77,45 @@ The load average was 250 to 850 on 32 cores, so the upgrades' longest waits for 
 
 The judge was wrong once, and was corrected. It expected collected batches to be readable after the receiver had lost its disk. They come back as names alone,
 as `docs/storage.md` says, though the `410` then blames their retention.
+
+## Again, with power cuts, sites, many batches in a request, and hot folders through an upgrade
+
+A model that wrote none of the product wrote new throwaway clients and a judge from the user docs, and ran them on nine commits from 3cb14b2 to 7c01ca4.
+The mesh was `examples/ocean` with up to five banks, on loopback with 1,500-byte packets, 0.1% loss and no added delay. Banks used HTTP, `send` and `receive`, and hot folders, and the folders and `receive` were killed every few seconds.
+Nodes were killed, stopped, paused and cut off. Gateways and members were also wiped and rolled back.
+**No batch or file was lost, doubled or reordered, and no node crashed.** The judge caught all of seven false answers that were put into a record.
+
+| Mesh | Runs | Requests | Batches by HTTP | Files | Faults and restarts |
+|---|---|---|---|---|---|
+| Lone gateways | 9 | 221,747 | 70,946 | 69,796 | 311 |
+| Groups of three | 6 | 243,107 | 115,385 | 30,861 | 216 |
+| From 0.3.3 one node at a time in a random order, with lone gateways | 7 | 319,991 | 135,682 | 80,632 | 304 |
+| The same with groups | 4 | 112,436 | 42,979 | 33,999 | 197 |
+| Power cuts at lone gateways and their folders, often at both banks at once | 4 | 122,558 | 59,251 | 7,749 | 127 |
+| Power cuts at whole groups | 2 | 64,727 | 30,207 | 0 | 189 |
+| Two sites and a witness. One site or the line fails, and a site loses its disks as soon as status says that it may | 2 | 51,168 | 12,949 | 0 | 198 |
+| Members on disks of 600 MB, with batches of up to 50 MB | 2 | 20,939 | 5,494 | 0 | 23 |
+
+For a power cut, each disk was an ext4 image, which was copied before it was unmounted. That drops what is unsynced, but tears no write. A build that ignores the journal's trail lost `202`s in a run of 20 s.
+
+| Promise | Result |
+|---|---|
+| Exact bytes, one history, order, `After`, no gaps or duplicates, and nothing saved or pending is lost | Held, for single requests and for many batches in one |
+| A refusal changes nothing, an old disk catches up first, and a collection stands | Held |
+| Both releases verify the receipts | Held, for 40 of each run that used HTTP |
+| No cut copy is sent, and each file comes once and in order, or is in `failed` | Held. Checksums were read in all nine saved variants that hold a hash, and as `certutil`, `Get-FileHash` and `openssl` write them. `sha256:HASH`, CSV, `sha256sum -z` and spaced digits wait, and say why |
+| A broken cut is told, at 3cb14b2 | Silent relays: `503` within 1.4 s, and `422` after 11 s. Dead ones: `422` within 1.1 s. Accepts within 0.5 s of the repair |
+| A group spools for a peer that is down while its members restart in turn | Held |
+| Small batches wait at most 0.6 s for company | The slowest receipt took 0.69 s, at 150 a second. A client that awaits each had a median of 15 ms |
+| Link threads keep the promises | One `lab run` at 1.3 Gbit/s passed, with six faults of relays and the receiver |
+
+| What the runs turned up | Outcome |
+|---|---|
+| A part's unquoted `filename=pay 1.xml` got the id `pay`, and the audit log named only a request's first and last batch | Reported, and its author fixed both |
+| 56 unsent files went to `failed` when a member stopped for its upgrade, just after a kill of the folders, while the peer ran 0.3.3. So did 3 in a run of power cuts | The price of [who vouches for a lost file](who-vouches-for-a-lost-file.md). The page on upgrading now says that groups pay it too |
+| `422` within seconds of a cut, during an upgrade | The shard's owner still ran 0.3.3 |
+| Three `503`s up to 3.2 s after a cut had healed, with a load average of 500 | Not explained. The relay's link to the receiver kept falling silent. Eight repeats had none |
+| A disk of 600 MB fell to 19 MB free under faults, against 68 MB with none | Not explained. Nothing stopped |
+
+Not judged from outside: relays that rewrite, clones, forks, changes of the map or of members, hubs, NATs, the dashboard and the bill. The load average was 50 to 500, so the 2 s for receipts to resume was not judged either.
+With no other fault, an upgrade's longest wait for a receipt was 3.2 s with lone gateways and 2.8 s with groups, while the clients themselves stood still for up to 3.3 s and 0.7 s.
