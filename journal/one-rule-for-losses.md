@@ -39,6 +39,15 @@ In the lab, at 3 Gbit/s on one trace, with 20 of 32 shared cores in use:
 | About as kept | 0.501 | 0.75 | 1.4 |
 | The same, with no limit on time for mending. The attacker then kept to the largest bank's uplinks | 0.511 | 0.94 | 2.5 |
 
+Other workloads, with b97a280 and one run each:
+
+| | Result |
+|---|---|
+| `rush`, on virtual time | p99 1.7 s, from 2.5 |
+| `tight`, in the lab | p99 6.9 s, longest stall 1.2 s, nothing thin or resent. It failed with half the usual patience: a session of 6 Mbit/s still had a batch of 64 MB, and 15 behind it |
+| Quiet `close` at 7.8 Gbit/s for 12 s, in the lab | It carried 7.4 at 1.081 of the optimum. Resends, all needless, were 1.5% of that. Nothing now caps their share |
+| 1,000 new seeds of the overload series | 42 failed, 11 of them `blame`. With hedges, 40 and 8 |
+
 ### Slow links
 
 The first timer failed 14 of 100 seeds of the simulator's overload series, against 4 with hedges. On a full link a generation is always partly there.
