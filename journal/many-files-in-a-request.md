@@ -19,8 +19,14 @@ The same step varied up to fivefold between runs, so only runs in turn say anyth
 | 66c85c6: an arriving batch is hashed on a second thread | 3,762 | `receive` of 2 GB: 3.7 and 3.3 s | 2.6 and 2.7 s |
 | 66c85c6: an answer's JSON is in one arena | | `send` of 3 kB: 10,971 and 10,108 a second | 13,487 and 10,898, which is within the noise |
 
-The gateway changed too between the first two comparisons' builds. **The hot folders' 2,000 is not shown.** The only pair at a steady load, near 50, was 1,025 against 1,792.
-There the driver alone took 6 of the 11 s to rename the files in.
+The gateway changed too between the first two comparisons' builds. Later, at a steadier load, the hot folders were timed again on disk, in turn with the build before all of this:
+
+| With 8,000 files | Before | After |
+|---|---|---|
+| Files a second, each way | 849, 1,491, 1,687, 795 | 1,857, 2,185, 2,300, 1,875 |
+| CPU-s of the whole run, with its set-up | 39, 23, 22, 32 | 20, 17, 17, 19 |
+
+With the default of 20,000 files they then moved 2,486, 2,363, 1,750. The driver's own renames take over half of the time. No quiet machine was tried.
 
 We expected the new requests to shorten the client. They did not, since multipart bodies and the single form for 0.3.3 cost what the window had.
 The lines came from the dispatcher, which kept five states for each file and had to know when its queue might differ from the folder.
