@@ -46,6 +46,7 @@ Other workloads, with b97a280 and one run each:
 | `rush`, on virtual time | p99 1.7 s, from 2.5 |
 | `tight`, in the lab | p99 6.9 s, longest stall 1.2 s, nothing thin or resent. It failed with half the usual patience: a session of 6 Mbit/s still had a batch of 64 MB, and 15 behind it |
 | Quiet `close` at 7.8 Gbit/s for 12 s, in the lab | It carried 7.4 at 1.081 of the optimum. Resends, all needless, were 1.5% of that. Nothing now caps their share |
+| `small` at 1.5 Gbit/s on one core, alone and beside eight busy loops | 1.173 and 1.166 of the optimum, so promise 5 still breaks. 6c16a28, which also takes more processor time, had 1.37 and 1.92 |
 | 1,000 new seeds of the overload series | 42 failed, 11 of them `blame`. With hedges, 40 and 8 |
 
 ### Slow links
