@@ -42,6 +42,7 @@ Two sites of two members and a witness, 10 ms apart, with 0.1% loss on the links
 
 | | Kill | Pause | Cut |
 |---|---|---|---|
+| `close` at 600 Mbit/s, its busiest bank, on 32 cores. Its 200 gateways took 9.7 of them, so the full rate was not tried | 0.76 s | 1.36 s | 1.03 s |
 | `small` at 150 Mbit/s, on four cores | 0.36 s | 0.93 s | 0.65 s |
 | The same, starved of processors by another load from its 16th second on. Sessions with no fault stalled for 39 s too, and it failed | 0.35 s | 41 s | Never |
 
