@@ -177,7 +177,9 @@ class HotFoldersOrdeal(Ordeal):
         """Waits until every file is accounted for and collected, and judges the records."""
         def is_done() -> bool:
             self.failed |= set(contents_of(self.at("failed")).values())
-            self.assertEqual(self.numbers(list(self.failed - may_fail)), [], contents_of(self.at("reasons")))
+            # The reasons are read only for a failure, since those of waiting files come and go.
+            if wrongly_failed := self.numbers(list(self.failed - may_fail)):
+                self.fail(f"{wrongly_failed} failed: {contents_of(self.at('reasons'))}")
             self.assertEqual(contents_of(self.private / "held"), {})
             if (self.private / "cursor.json").exists():
                 self.rescue(may_vanish)
