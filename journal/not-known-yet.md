@@ -67,3 +67,19 @@ A relay whose backlog grows by over 10 s at once still answers nothing for that 
 
 I had expected busy loops to show this. They did not: seven runs of `small` and `small-hostile` at 1.5 Gbit/s on one core, beside 8 to 500 loops, refused nothing and named no honest relay.
 They starve the gateways too, whose pauses void the rounds. It takes a gateway that is awake, beside relays that are not.
+
+### Slow links in the simulator
+
+Thirteen seeds of the overload series that failed `blame` were read with a log of each verdict.
+
+| Wrong answer | Seeds | Cause | Outcome |
+|---|---|---|---|
+| An honest relay is named | 2 | No answer crossed its narrow links, not even a late one. It told audits that the symbols were queued, but a verdict of silence dropped that word | Fixed: that word gives it the 20 s of any backlog. A liar gains 17.5 s of not being named, and its links are still closed |
+| `peer_down` | 3 | The gaps between tries allowed for the lag, but the 1.2 s did not, and the lag was learned after the tries were timed | Fixed: the 1.2 s grow by twice the lag |
+| `peer_down` | 2 | The mesh's lag still read zero, though routes were seconds behind | Open |
+| `503` | 6 | Honest links were silent for a second or more, and with any true fault that made more than z | Open. For that long they look like dead ones, and a doubt must begin within 3 s |
+
+My first fix gave the 20 s to any relay whose onward links acknowledge and answer nothing. A dropper looks just so, and was no longer named within 10 s.
+
+With both fixes, and `--only blame` so that no stall ends a run early, 1,000 seeds from 100050000 and 1,000 from 100060000 gave 14 needless `503`s, one `peer_down` and no name.
+Twelve of the thirteen came from the second range, so only the first is new data. It had four of the `503`s.

@@ -1,4 +1,5 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc load/*.cc)
+list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
 add_library(simulator_objects OBJECT ${sources})
 target_link_libraries(simulator_objects PUBLIC test_support)
 
@@ -22,6 +23,10 @@ add_test(NAME simulator_full COMMAND simulator 100000000 100 --scenario full --t
 add_test(NAME simulator_liars COMMAND simulator 100000000 150 --scenario liars)
 add_test(NAME simulator_overload COMMAND simulator 100001000 100 --only ${overload_checkers})
 add_test(NAME simulator_repeats COMMAND simulator 301 16 --twice)
+
+add_executable(seeds_test seeds_test.cc "$<FILTER:$<TARGET_OBJECTS:simulator_objects>,EXCLUDE,/main[.]cc>")
+target_link_libraries(seeds_test PRIVATE test_support GTest::gtest_main)
+add_test(NAME simulator_seeds COMMAND seeds_test)
 
 include(../planted_bugs.cmake)
 file(GLOB bugs CONFIGURE_DEPENDS bugs/*.cmake)

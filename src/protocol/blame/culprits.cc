@@ -120,8 +120,9 @@ void Suspects::on_failure(const network::Map& map, const LinkRecords& records, u
 std::set<NodeId> Suspects::named(const network::Map& map, const LinkRecords& records, uint32_t z, Instant awake_since,
                                  bool is_congested, Instant now) const {
   const auto is_closed = [&](LinkEnds, const LinkRecord& record) { return record.state(now) == LinkState::kClosed; };
-  Neighbours behind =
-      troubled_neighbours(map, records, [&](LinkEnds, const LinkRecord& record) { return record.has_been_late(now); });
+  Neighbours behind = troubled_neighbours(map, records, [&](LinkEnds, const LinkRecord& record) {
+    return record.has_been_late(now) || record.is_backed_up(now);
+  });
   // One that acknowledges datagrams and answers no one is running, and may be too far behind to have answered late.
   const auto is_ignored = [](LinkEnds, const LinkRecord& record) {
     return record.gravest_fault() == LinkFault::kSilent && record.unacknowledged_tests() == 0;

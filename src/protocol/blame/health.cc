@@ -186,6 +186,10 @@ void Health::answered_late(LinkEnds link, Duration lag) {
   congestion_.on_late_answer(unexplained_lags(), runtime_.now());
 }
 
+void Health::backed_up(LinkEnds link) {
+  if (LinkRecord* record = record_of(link)) record->on_backlog(runtime_.now());
+}
+
 void Health::on_report(NodeId reporter, NodeId neighbour, bool is_down) {
   for (const LinkEnds link : {LinkEnds{reporter, neighbour}, LinkEnds{neighbour, reporter}}) {
     // Its plans start here, and end at a peer.

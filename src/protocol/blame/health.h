@@ -27,6 +27,8 @@ class Health {
   void slow(LinkEnds link, bool overflows = false);
   /// An answer took this much longer across the link than it was allowed.
   void answered_late(LinkEnds link, Duration lag);
+  /// No answer has crossed it, and its sending end says that symbols queue for it. That only puts off a name.
+  void backed_up(LinkEnds link);
   void decoded_in_time() { congestion_.on_prompt_generation(); }
   /// A generation was decoded this much later than z relays could have made it.
   void decoded_late(Duration late_by) { congestion_.on_late_generation(late_by, runtime_.now()); }

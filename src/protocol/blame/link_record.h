@@ -37,6 +37,7 @@ class LinkRecord {
   bool on_pass(Instant sent, Instant now);
   /// It withdraws a silence. Returns whether there was one.
   bool on_late_answer(Duration lag, Instant now);
+  void on_backlog(Instant now) { backed_up_until_ = now + kLongestBacklog; }
   /// Slowness counts once it is seen twice. Returns whether it did.
   bool on_slowness(bool overflows, Instant now);
   void on_report(bool by_sending_end, bool is_down, Instant now);
@@ -78,6 +79,8 @@ class LinkRecord {
   [[nodiscard]] Duration lag(Instant now) const;
   /// It has answered late, so its far end may be further behind still.
   [[nodiscard]] bool has_been_late(Instant now) const { return now < answered_late_ + kLongestBacklog; }
+  /// Symbols have queued for it, so it may be too far behind for even a late answer to have come.
+  [[nodiscard]] bool is_backed_up(Instant now) const { return now < backed_up_until_; }
   /// It has been silent only for as long as a backlog may take, and neither end has reported it.
   [[nodiscard]] bool is_newly_silent(Instant now) const;
   /// When its state next changes by itself, or it may be forgotten.
@@ -111,6 +114,7 @@ class LinkRecord {
   Instant slowed_;
   Instant overflowed_;
   Instant answered_late_;
+  Instant backed_up_until_;
   Duration lag_{};
 };
 

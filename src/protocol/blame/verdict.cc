@@ -13,6 +13,10 @@ constexpr Duration kSlowAnswer = 60ms;
 
 bool arrived(const HopReport& hop) { return hop.input == Input::kArrived || hop.input == Input::kLate; }
 
+bool has_queued(const HopReport& hop) {
+  return hop.output_waited || hop.output == Output::kQueued || hop.output == Output::kShed;
+}
+
 std::optional<LinkFault> fault_in_symbols(const TracedLink& link, const HopReport& from, const HopReport& to) {
   if (to.input == Input::kCorrupt) return LinkFault::kCorrupt;
   // What the sending end owes, by its own account of what it got in time.
@@ -40,7 +44,7 @@ Verdict judge_link(const TracedLink& link, const HopReport& from, const HopRepor
   if (link.symbols > 0) {
     verdict.fault = fault_in_symbols(link, from, to);
     verdict.carried = arrived(to) && verdict.fault != LinkFault::kLost;
-    verdict.congested = from.output_waited || from.output == Output::kQueued || from.output == Output::kShed;
+    verdict.congested = has_queued(from);
   }
   if (!verdict.fault && verdict.lag > kSlowAnswer) verdict.fault = LinkFault::kSlow;
   return verdict;
@@ -52,7 +56,9 @@ std::vector<Verdict> judge(std::span<const TracedLink> links, std::span<const wi
   std::vector<Verdict> verdicts;
   for (size_t i = 0; i < links.size(); ++i) {
     if (i + 1 == hops.size()) {
-      verdicts.push_back({hops[i].next == NextLink::kDown ? LinkFault::kDown : LinkFault::kSilent, hops[i].next});
+      verdicts.push_back({.fault = hops[i].next == NextLink::kDown ? LinkFault::kDown : LinkFault::kSilent,
+                          .seen = hops[i].next,
+                          .congested = has_queued(hops[i])});
       break;
     }
     verdicts.push_back(judge_link(links[i], hops[i], hops[i + 1]));

@@ -128,7 +128,9 @@ void Caller::try_again() {
     ++abandoned_handshakes_;
     restart();
   }
-  const bool down = tries_ >= kPeerDownTries && context_.now() - first_try_ >= kPeerDownAfter;
+  // The lag may have come to light since the tries were timed.
+  const bool down =
+      tries_ >= kPeerDownTries && context_.now() - first_try_ >= kPeerDownAfter + 2 * services_.health.lag();
   send_try();
   if (down && !std::exchange(peer_is_down_, true)) listener_.on_presence();
 }

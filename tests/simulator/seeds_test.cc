@@ -1,0 +1,68 @@
+// Seeds of the overload series that fail, or once did.
+
+#include <gtest/gtest.h>
+
+#include "simulator/simulation.h"
+#include "support/known_bug.h"
+
+namespace relaymesh::simulator {
+namespace {
+
+/// Any change to the protocol reshuffles the runs, so a rare bug may leave its few seeds without being fixed.
+constexpr KnownBug kRare = KnownBug::kByChance;
+
+void expect_to_pass(const std::string& checker, std::initializer_list<uint64_t> seeds) {
+  for (const uint64_t seed : seeds) {
+    const Outcome outcome = simulate(seed, false, {.only = {checker}});
+    if (outcome.violation) ADD_FAILURE() << seed << ": " << outcome.violation->message;
+  }
+}
+
+TEST(Overload, NamesNoRelayWhoseSymbolsQueueForNarrowLinks) { expect_to_pass("blame", {100060556, 100060751}); }
+
+TEST(Overload, CallsNoPeerDownForALagThatItHasJustLearnedOf) {
+  expect_to_pass("blame", {100060292, 100060502, 100060657});
+}
+
+TEST(Overload, NorForOneThatItHasYetToLearnOf) {
+  known_bug(
+      "in state 3",
+      [] {
+        expect_to_pass("blame", {100006099, 100060444});
+      },
+      kRare);
+}
+
+TEST(Overload, RefusesNoBatchWithinZ) {
+  known_bug("while it checks its routes", [] {
+    expect_to_pass("blame", {100050122, 100050944, 100060379, 100060639, 100060954});
+  });
+}
+
+TEST(Overload, StallsNoSessionWithinZ) {
+  known_bug("has delivered nothing", [] {
+    expect_to_pass("stall", {100050004, 100050131, 100050207, 100060439, 100060484});
+  });
+}
+
+TEST(Overload, LeavesEachSessionItsReservedRate) {
+  known_bug(
+      "behind its reserved", [] { expect_to_pass("reserve", {100050284}); }, kRare);
+}
+
+TEST(Overload, CarriesMostOfWhatTheMeshCould) {
+  known_bug(
+      "the mesh carried", [] { expect_to_pass("throughput", {100050574}); }, kRare);
+}
+
+TEST(Overload, EndsNoConnection) {
+  known_bug(
+      "through load alone",
+      [] {
+        expect_to_pass("carriage", {100050201, 100050526});
+      },
+      kRare);
+}
+
+}  // namespace
+}  // namespace relaymesh::simulator
