@@ -66,7 +66,17 @@ Three members held 10 GB of collected batches of one peer, on tmpfs, and were al
 
 That second mending is the price, with one sync a second at each busy follower. A member that was away for 10 s and missed 184 MB was sent 185.
 
+### The note at first claimed too much
+
+It named all that the follower had synced, with writes that the store had not yet synced. A power cut tore those at the holders, and nothing compared them, so the new holders differed.
+`EqualTheOwnersWheneverThePowerFails` passed by luck with GCC. Clang evaluates two of its draws in the other order, and so 21 of 40 seeds failed.
+By the order of a commit no record names such bytes, since a member syncs chunks before their frame. But copies are meant to be equal whatever the store does.
+
+The note now has only what the store had synced at its last mark, and that mark's position. It is used only if the new owner's copy has reached that position: a sync is shipped as it begins, and a disk may be old.
+All 40 seeds then pass in both orders. The figures above were not measured again.
+
 ## Left
 
 A member that returns to a shard that serves still reads all of its copy, and the owner all of its own, twice. That took 36 s for 10 GB above, with two copies meanwhile. It is also the only scrub that a group has.
 A disk cannot cut a file short, so one that is longer than the owner's is sent whole. That is the likely cause of the 69 MB.
+Within a note, bytes that no record names may still differ until the second mending: a hole that was not synced, or the unsynced tail that a killed process left in an earlier opening. That is from reading the code, and has no test.

@@ -79,12 +79,14 @@ struct Extensions<Shipment> {
   static constexpr uint64_t kMayMend = 2;
   static constexpr uint64_t kComparison = 3;
   static constexpr uint64_t kClosedSince = 4;
+  static constexpr uint64_t kSyncedAt = 5;
 
   static void write(Writer& out, const Shipment& shipment) {
     if (shipment.briefing) write_extension(out, kBriefing, [&](Writer& value) { value.raw(*shipment.briefing); });
     if (shipment.may_mend) put_extension(out, kMayMend, true);
     if (shipment.comparison) put_extension(out, kComparison, *shipment.comparison);
     if (shipment.closed_since) put_extension(out, kClosedSince, *shipment.closed_since);
+    if (shipment.synced_at != 0) put_extension(out, kSyncedAt, shipment.synced_at);
   }
   static void read(Reader& in, Shipment& shipment) {
     read_extensions(in, [&](uint64_t tag, Reader& value) {
@@ -92,6 +94,7 @@ struct Extensions<Shipment> {
       if (tag == kMayMend) get_extension(value, shipment.may_mend);
       if (tag == kComparison) get_extension(value, shipment.comparison.emplace());
       if (tag == kClosedSince) get_extension(value, shipment.closed_since.emplace());
+      if (tag == kSyncedAt) get_extension(value, shipment.synced_at);
     });
   }
 };

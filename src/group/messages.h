@@ -176,7 +176,7 @@ struct Shipment {
   uint64_t tenure = 0;
   std::vector<Operation> operations;
   /// Applied after those, to give a new copy what the store held before the feed. The `offset` of a file's creation is
-  /// as in `Copy::written`.
+  /// as in `Copy::synced`.
   std::vector<Operation> filling;
   /// The copy is then whole, and takes the place of any other (rule 8).
   Adoption adoption = Adoption::kNone;
@@ -192,6 +192,7 @@ struct Shipment {
   std::optional<Comparison> comparison;  ///< In place of filling, for a member that does.
   /// With `may_mend`: no store has been open since this term, so what the member synced in it need not be compared.
   std::optional<Term> closed_since;
+  Position synced_at = 0;  ///< With `may_mend`: the position of `Copy::synced`.
 };
 
 /// Cumulative.

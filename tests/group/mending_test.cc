@@ -195,6 +195,37 @@ TEST(SettledSegments, OfAnEarlierTermAreComparedSinceTheirNamesMayHaveComeBack) 
   EXPECT_TRUE(group.last_unread.empty());
 }
 
+TEST(SettledSegments, LeaveOutWhatOnlyTheFollowerHasSynced) {
+  Segmented store(1);
+  VirtualGroup& group = store.group;
+  store.begin_segment();
+  store.append(12 << 20);
+  store.append(12 << 20, false);
+  group.run_traffic(3s);
+  store.cut_all_power();
+  for (const MemberId id : kAll) group.start(id);
+  ASSERT_TRUE(group.time.run_until([&] { return group.member(3)->owner(0).has_value(); }, 3s));
+  EXPECT_EQ(group.last_unread, (store::SegmentLengths{{2, 12 << 20}}));
+  const group::Record record = group.member(3)->report().shards[0].record;
+  EXPECT_TRUE(store.copy_on(record.owner) == store.copy_on(record.second));
+}
+
+TEST(SettledSegments, AreComparedIfTheOwnersCopyIsOlderThanTheNote) {
+  Segmented store(1);
+  VirtualGroup& group = store.group;
+  store.begin_segment();
+  group.run_traffic(1s);
+  group.time.run_for(1s);
+  const std::array old_disks{group.disk(1).snapshot(), group.disk(2).snapshot()};
+  store.append(12 << 20);
+  group.time.run_for(3s);
+  store.cut_all_power();
+  for (const MemberId id : {1, 2}) group.disk(id).restore(old_disks.at(id - 1));
+  for (const MemberId id : kAll) group.start(id);
+  EXPECT_TRUE(store.ends_with_three_equal_copies());
+  EXPECT_TRUE(group.last_unread.empty());
+}
+
 TEST(SettledSegments, EqualTheOwnersWheneverThePowerFails) {
   size_t unread = 0;
   for (uint64_t seed = 1; seed <= 4; ++seed) {

@@ -227,7 +227,7 @@ void Copy::apply(std::vector<Operation> operations, std::vector<Operation> filli
   const bool marks = is_sealed_ && std::ranges::any_of(operations, &Operation::marks);
   for (const Operation& operation : operations) {
     log.append(operation);
-    follow(written, operation);
+    synced.follow(operation, log.tip());
   }
   made_ = log.tip();
   std::ranges::move(filling, std::back_inserter(operations));
@@ -242,7 +242,7 @@ void Copy::apply(std::vector<Operation> operations, std::vector<Operation> filli
 void Copy::note(std::vector<Operation> operations, Position made, Task done) {
   for (Operation& operation : operations) {
     track(operation);
-    follow(written, operation);
+    synced.follow(operation, log.tip() + operation.length());
     if (operation.marks()) unmarked_.push_back(log.tip() + operation.length());
     log.append(std::move(operation));
   }
@@ -338,14 +338,15 @@ void Copy::finish(bool is_open, Task done) {
 
 void Copy::settle_segments(const Term& term) {
   if (is_sealed_ || context_.now() < noted_.at + kSettleInterval) return;
-  if (term == noted_.term && made_ < noted_.position + kLeastSettledBytes) return;
-  noted_ = {term, made_, context_.now()};
+  if (term == noted_.term && synced.position() < noted_.position + kLeastSettledBytes) return;
+  noted_ = {term, synced.position(), context_.now()};
   uint64_t bytes = 0;
-  for (const auto& [segment, length] : written) bytes += length;
+  for (const auto& [segment, length] : synced.lengths()) bytes += length;
   if (bytes < kLeastSettledBytes) return;
   std::vector<std::string> names(unsynced_.begin(), unsynced_.end());
   unsynced_.clear();
-  add_job([files = files_, names, settled = Settled{term, written}] { return files->settle(names, settled); }, [] {});
+  const Settled settled{term, synced.lengths(), synced.position()};
+  add_job([files = files_, names, settled] { return files->settle(names, settled); }, [] {});
 }
 
 void Copy::erase(std::unique_ptr<Copy> copy) {

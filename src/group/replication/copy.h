@@ -64,7 +64,7 @@ class Copy {
   bool is_live = false;
   bool is_damaged = false;
   Bytes briefing;                 ///< From the store's latest owner. It is never on disk (rule 12).
-  store::SegmentLengths written;  ///< As far as it knows, what the store will not write again.
+  SyncedSegments synced;          ///< As far as it knows.
   Settled found_settled;          ///< As an earlier process noted it, until the copy is changed.
   bool is_partly_unread = false;  ///< Its last mending trusted that.
 

@@ -59,11 +59,12 @@ Feed::Feed(Context& context, const Topic& topic, Copy& source, std::shared_ptr<R
     first.may_mend = true;
     first.voids_old_copy = start.is_serving;
     first.closed_since = start.closed_since;
+    first.synced_at = source.synced.position();
     const Recorder::Contents contents = recorder_->contents();
     first.from.position = contents.position;
     for (const auto& [name, file] : contents.files) {
       first.filling.push_back(
-          {.kind = Operation::Kind::kCreate, .name = name, .offset = length_of(source.written, name)});
+          {.kind = Operation::Kind::kCreate, .name = name, .offset = length_of(source.synced.lengths(), name)});
       fill_.add(file);
     }
   }

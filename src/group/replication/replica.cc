@@ -22,21 +22,22 @@ bool Replica::begin_feed(MemberId from, Shipment& first) {
   inflow_ = std::make_unique<Inflow>();
   inflow_->from = from;
   inflow_->applied = {.feed = first.feed, .is_adopted = !is_afresh, .is_mending = mends};
-  store::SegmentLengths written;
+  store::SegmentLengths synced;
   for (const Operation& creation : first.filling) {
-    if (const auto segment = store::segment_number(creation.name)) written[*segment] = creation.offset;
+    if (const auto segment = store::segment_number(creation.name)) synced[*segment] = creation.offset;
   }
   if (mends) begin_mending(first);
   if (is_afresh && !mends) inflow_->fresh = std::make_unique<Copy>(context_, shard_, first.from.position);
   Copy& target = inflow_->fresh ? *inflow_->fresh : *copy_;
   target.begin_tenure(first.tenure);
-  if (is_afresh) target.written = std::move(written);
+  if (is_afresh) target.synced = {std::move(synced), first.synced_at};
   return true;
 }
 
 void Replica::begin_mending(Shipment& first) {
   Settled settled = std::exchange(copy_->found_settled, {});
-  if (settled.term == first.closed_since) inflow_->applied.settled = std::move(settled.segments);
+  if (settled.term == first.closed_since && settled.position <= first.from.position)
+    inflow_->applied.settled = std::move(settled.segments);
   copy_->is_partly_unread = !inflow_->applied.settled.empty();
   const Task go_on = copy_->begin_mending(first.from.position, std::exchange(first.filling, {}));
   if (is_half_mended()) return go_on();

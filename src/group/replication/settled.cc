@@ -5,7 +5,7 @@
 
 namespace relaymesh::group {
 
-BOOST_DESCRIBE_STRUCT(Settled, (), (term, segments))
+BOOST_DESCRIBE_STRUCT(Settled, (), (term, segments, position))
 
 namespace {
 
@@ -17,13 +17,26 @@ uint64_t size_of_file(store::Disk& disk, const std::string& name) {
 
 }  // namespace
 
-void follow(store::SegmentLengths& written, const Operation& operation) {
+void SyncedSegments::follow(const Operation& operation, Position after) {
   using enum Operation::Kind;
-  if (const auto replaced = store::segment_number(operation.new_name)) written.erase(*replaced);
-  const std::optional<uint64_t> segment = store::segment_number(operation.name);
+  if (operation.kind == kCreate || operation.kind == kRename || operation.kind == kRemove) {
+    forget(operation.name);
+    forget(operation.new_name);
+  } else if (const auto segment = store::segment_number(operation.name)) {
+    if (operation.kind == kWrite) unsynced_[*segment] = operation.offset + operation.bytes.size();
+    if (operation.kind == kSync && unsynced_.contains(*segment))
+      unmarked_[*segment] = unsynced_.extract(*segment).mapped();
+  }
+  if (!operation.marks()) return;
+  for (const auto& [segment, length] : unmarked_) lengths_[segment] = length;
+  unmarked_.clear();
+  position_ = after;
+}
+
+void SyncedSegments::forget(const std::string& name) {
+  const std::optional<uint64_t> segment = store::segment_number(name);
   if (!segment) return;
-  if (operation.kind == kWrite) written[*segment] = operation.offset + operation.bytes.size();
-  if (operation.kind == kCreate || operation.kind == kRename || operation.kind == kRemove) written.erase(*segment);
+  for (store::SegmentLengths* each : {&unsynced_, &unmarked_, &lengths_}) each->erase(*segment);
 }
 
 uint64_t length_of(const store::SegmentLengths& lengths, const std::string& name) {

@@ -9,14 +9,34 @@
 
 namespace relaymesh::group {
 
-/// What a follower has synced in a term.
+/// What a follower has synced in a term, and so has any holder whose copy has reached `position`.
 struct Settled {
   Term term;
   store::SegmentLengths segments;
+  Position position = 0;
 };
 
-/// Keeps the lengths up with an operation. They tell how much of each segment its store will not write again.
-void follow(store::SegmentLengths& written, const Operation& operation);
+/// How much of each segment the store itself had synced at its last mark. A holder may lose the rest in a power cut.
+class SyncedSegments {
+ public:
+  SyncedSegments() = default;
+  SyncedSegments(store::SegmentLengths lengths, Position position)
+      : lengths_(std::move(lengths)), position_(position) {}
+
+  /// `after` is the position after the operation.
+  void follow(const Operation& operation, Position after);
+  [[nodiscard]] const store::SegmentLengths& lengths() const { return lengths_; }
+  [[nodiscard]] Position position() const { return position_; }
+
+ private:
+  void forget(const std::string& name);
+
+  store::SegmentLengths unsynced_;
+  store::SegmentLengths unmarked_;
+  store::SegmentLengths lengths_;
+  Position position_ = 0;
+};
+
 /// Zero unless it is a segment that they have.
 uint64_t length_of(const store::SegmentLengths& lengths, const std::string& name);
 

@@ -24,9 +24,11 @@ Result<std::unique_ptr<Tenure>> Tenure::begin(Context& context, ShardId shard, C
   // The copy is finished, for its stamp, before the store opens.
   RM_ASSIGN(tenure->recorder_, Recorder::create_on(copy.folder(), copy.log.tip(), copy.is_own_work(),
                                                    [&host = context.host, ship] { host.post(ship); }));
+  store::SegmentLengths closed;
   for (const auto& [name, file] : tenure->recorder_->contents().files) {
-    if (const auto segment = store::segment_number(name)) copy.written[*segment] = store::kMaxSegmentBytes;
+    if (const auto segment = store::segment_number(name)) closed[*segment] = store::kMaxSegmentBytes;
   }
+  copy.synced = {std::move(closed), copy.log.tip()};
   copy.begin_tenure(context.runtime.random().next() | 1);
   return tenure;
 }
