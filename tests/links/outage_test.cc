@@ -1,0 +1,37 @@
+// A path that drops all data, and passes acknowledgements, for a while.
+
+#include <gtest/gtest.h>
+
+#include "links/two_ends.h"
+#include "support/known_bug.h"
+
+namespace relaymesh::io {
+namespace {
+
+/// For two seconds, with short breaks.
+void drop_data_in_spells(TwoEnds& link) {
+  for (const Instant end = link.now + 2s; link.now < end;) {
+    link.ways[0].tamper = [](const Bytes& datagram) { return datagram.size() <= 200; };
+    link.run(from_seconds(0.1 + link.random.fraction()), 1500);
+    link.ways[0].tamper = nullptr;
+    link.run(from_seconds(0.02 * link.random.fraction()), 1500);
+  }
+}
+
+TEST(Outage, ABusyLinkThatLastsThroughOneDoesNotCloseAfterIt) {
+  known_bug("more repairs", [] {
+    for (uint64_t seed = 1; seed <= 10; ++seed) {
+      TwoEnds link(2000, 1ms);
+      link.random = Random::from_seed(seed);
+      link.waits_for_processor = 10ms;
+      link.run(50ms, 1500);
+      drop_data_in_spells(link);
+      if (link.end(0).ending()) continue;
+      link.run(4s, 10);
+      EXPECT_EQ(link.end(0).ending().value_or(Connection::Ending{}).reason, "") << seed;
+    }
+  });
+}
+
+}  // namespace
+}  // namespace relaymesh::io
