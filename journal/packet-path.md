@@ -66,3 +66,11 @@ On hostile `close`, whose sockets are large, short slices did harm in one pair o
 Saturated runs had lost symbols on the link into the largest bank. One at 9 Gbit/s showed two causes, and both were the lab's attackers. Symbols waited 4.6 s in a relay that meanwhile forged for a second, and left
 while the bank was still deaf to it. And a relay that stopped delaying gave its link all that it had held at once, which closed it. No link closed there for want of a processor,
 though [one could](links-on-threads.md#a-link-that-closed-for-want-of-a-processor).
+
+## Links that close after a `stall`
+
+On a machine that had other work, two of three hostile closes had thin generations. Those that the report explained were waiting for a link that closed. A third run's logs showed five links
+closing 1.5 to 3.6 s after the attack `stall` had ended, each for want of repairs. On virtual time, a full link holds up to 9 MB and may repair 15. Whenever its rate returns to the rented one in the outage,
+it spends up to 6 MB before any answer can slow it.
+
+A limit on repairs with no word of an arrival, at a sixteenth of a window and 400 kB a second, failed: all ten seeds still closed, and two tests of narrow lines broke. It is a known issue.
