@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/drawn_network.h"
+#include "protocol/sending/stragglers.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -32,6 +33,45 @@ TEST(Resend, IsNotSetOffByZRelays) {
     EXPECT_TRUE(mesh.drain(1s));
     EXPECT_EQ(mesh.report().resent_generations, 0U) << static_cast<int>(lie);
   }
+}
+
+/// Every link is late, and relays stop in turn for much longer, as when they share one processor.
+TEST(Resend, IsRareInAStarvedMeshThatLosesNothing) {
+  const DrawnNetwork id(kFiveRoutes, 1000, 10);
+  uint64_t generations = 0;
+  uint64_t resent = 0;
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    StreamMesh mesh(id.network(), id.session(), {}, seed);
+    mesh.run_traffic(1s, 5);
+    for (const network::Link& link : mesh.mesh.network().links()) mesh.mesh.set_jitter(link.from, link.to, 200ms);
+    Random random = Random::from_seed(seed);
+    VirtualTime& time = mesh.mesh.time;
+    for (const char* name : {"r1", "r2", "r3", "r4", "r5"}) {
+      const NodeId relay = id[name];
+      for (Instant at = time.now(); at < time.now() + 60s; at += from_seconds(2 * random.fraction())) {
+        time.schedule(at, [&mesh, relay] { mesh.process(relay).pause(); });
+        at += from_seconds(1.5 * random.fraction());
+        time.schedule(at, [&mesh, relay] { mesh.process(relay).resume(); });
+      }
+    }
+    mesh.run_traffic(60s, 2);
+    ASSERT_TRUE(mesh.drain(1min));
+    generations += mesh.report().generations;
+    resent += mesh.report().resent_generations;
+  }
+  EXPECT_LE(resent, generations / 25);
+}
+
+TEST(Stragglers, DelayResendsOnlyAsFarAsTheMeshLagsAndAreForgotten) {
+  protocol::Stragglers stragglers;
+  const Instant now = Instant{} + 1h;
+  stragglers.on_arrival(1s, 0s, now);
+  EXPECT_EQ(stragglers.grace(now), 0s);
+  stragglers.on_arrival(1s, 300ms, now);
+  EXPECT_GT(stragglers.grace(now + 2s), 3s);
+  EXPECT_LT(stragglers.grace(now + 1min), 50ms);
+  for (int prompt = 0; prompt < 150; ++prompt) stragglers.on_arrival(-10ms, 300ms, now);
+  EXPECT_LT(stragglers.grace(now), 50ms);
 }
 
 }  // namespace

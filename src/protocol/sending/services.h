@@ -9,6 +9,7 @@
 #include "protocol/sending/duty_limit.h"
 #include "protocol/sending/frame_price.h"
 #include "protocol/sending/spill_allowance.h"
+#include "protocol/sending/stragglers.h"
 #include "protocol/shared_budget.h"
 #include "protocol/uplinks.h"
 
@@ -41,6 +42,7 @@ struct Services {
   Admission admission{exchange.context.runtime};
   Concerns concerns;
   FramePrice frame_price;
+  Stragglers stragglers;
   SpillAllowance spill{options.spill_share};
   /// The members of a bank share its room at each node.
   SharedBudget bursts{options.member == 0 ? kBurstBytes : kBurstBytes / 2, 0};

@@ -332,8 +332,8 @@ size_t Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t stream_
                          : wire::encode_segment_header({offset, offset + bytes},
                                                        stream_.unsent_bytes() + stream_.following_bytes());
   const Health& health = session_.services.health;
-  // One silent relay can use up all that patience, so it is only for sessions that cannot afford stripes.
-  if (health.lag() > 0s && session_.book->has_dear_stripes())
+  // One silent relay can use up all that patience, so a slight lag earns it only where stripes are dear.
+  if (health.is_congested() || (health.lag() > 0s && session_.book->has_dear_stripes()))
     session_.topped_up.on_lag(recovery_.lateness(now), health.is_congested(), now);
   const uint8_t patience = std::max(patience_of(flight), session_.topped_up.patience(plan->layout, now));
   const auto draft = launcher_.launch(plan, {std::move(prefix), flight.bytes, patience, resent, partial, fill_in});
@@ -398,6 +398,7 @@ void Transmitter::on_ack(const wire::Ack& ack) {
     const bool is_late = now > arrival->expected + kLateAfter;
     arrived_ = now;
     recovery_.on_arrival(now - arrival->sent, now - arrival->first_expected, now);
+    session_.services.stragglers.on_arrival(now - arrival->first_expected, session_.services.health.lag(), now);
     note_transit(arrival->sent, arrival->expected, arrival->load);
     if (is_late) window_.on_late(now - arrival->expected - kLateAfter, now);
     if (is_late) session_.services.health.decoded_late(now - arrival->expected);
@@ -407,6 +408,7 @@ void Transmitter::on_ack(const wire::Ack& ack) {
   if (std::exchange(needless_resends_, ack.needless_resends) < ack.needless_resends) {
     // So that was a sample after all. A session that resends everything too soon would otherwise never get one.
     recovery_.on_arrival(recovery_.round_trip(), stream_.resent_late_by(), now);
+    session_.services.stragglers.on_arrival(stream_.resent_late_by(), session_.services.health.lag(), now);
   }
   session_.totals.delivered_bytes += unconsumed - stream_.window_bytes();
   if (stream_.window_bytes() < unconsumed) fruitless_polls_ = 0;
@@ -497,7 +499,8 @@ Instant Transmitter::due(const Flight& flight) const {
   // On slow links that others share, its own bytes are a queue that no trace sees.
   const Duration queue =
       std::min<Duration>(4 * rate_.time_for(std::min(stream_.flight_bytes(), kLeastAllowanceBytes)), 1s);
-  return recovery_.due(flight, sign_of(flight), std::max(session_.services.health.lag(), queue));
+  return std::max(recovery_.due(flight, sign_of(flight), std::max(session_.services.health.lag(), queue)),
+                  flight.expected + session_.services.stragglers.grace(flight.sent));
 }
 
 uint64_t Transmitter::load_bytes() const {
