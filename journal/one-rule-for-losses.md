@@ -116,3 +116,32 @@ Those of saturated runs were lost on a link that an attacker had just left deaf 
 ## A marginal test
 
 `HardTimes.ACongestedGatewayStaysNearTheOptimum` bills about twenty generations, so one needless resend of a large one adds over a tenth. That is why small changes flip it.
+
+## Stragglers
+
+With the one timer, `mesh_overload` broke promise 5 under sanitizers, at 1.202 of the optimum. A log of each resend showed a lag of 0.15 to 0.6 s, while a few generations came 1 to 4 s late.
+A session had forgotten one such straggler before it met the next. Resends added about 0.05 to the bill, advised stripes in place of recoding 0.05, and re-plans, which I had suspected, 0.01 to 0.02.
+
+Each figure is one run of that test under sanitizers, on one core of a machine whose load was 60 to 370. A star marks a busy loop on the same core, and a dagger the rows run at the highest load.
+
+| | Of the optimum | Resent |
+|---|---|---|
+| Before | 1.175, 1.178, 1.191, 1.194, 1.150, 1.177, 1.155\*, 1.155\* | 28 to 69 |
+| Wait three times the lateness of needless resends, and in the second run eight lags | 1.156, 1.162 | 33, 23 |
+| Wait twice the greatest lateness of any of the gateway's sessions | 1.136, 1.135 | 9, 3 |
+| Four times, and at least eight lags | 1.130, 1.133 | 1, 1 |
+| Four times, and at most sixteen of the present lag † | 1.196, 1.174 | 63, 60 |
+| That, and late advised stripes are kept, or any † | 1.142, 1.161 | 33, 36 |
+| That cap, and stripes only if within 5% † | 1.151 | 24 |
+| That cap, patient mixers, and stripes only within 2 to 5% † | 1.098, 1.092, 1.117 | 30 to 36 |
+| Four times, with each sample capped by the lag of its time | 1.133 | 5 |
+| And patient mixers in every congested session | 1.094, 1.122, 1.116\* | 5, 33, 23 |
+| **The same, as kept (9dda1a9)** | 1.072, 1.073, 1.079, 1.080, 1.080, 1.082, 1.089, 1.064\*, 1.084\*, 1.084\* | 0 to 7 |
+| And stripes only within 5%. Not kept, since its processor time at saturation is unmeasured | 1.064, 1.070\* | 0, 1 |
+
+Without a cap, one outage or bad receiver would delay every session's resends. A cap by the present lag makes everything due whenever that lapses. Resends still have no budget.
+
+`waits_bench` under attack gives the same figures with and without the wait: longest stalls of 2.4 and 1.2 s on two traces. As kept, the second has 1.2 s, and a recorded attack 1.3 s.
+The new test on virtual time resends 3 of 178 generations, and 18 of 200 without the wait.
+
+**Not fixed:** the test also meets the known needless `503`, in its first ten seconds. That broke promise 4 in 5 of the 8 runs before, and in 3 of the 13 with the kept rules.
