@@ -145,3 +145,6 @@ Without a cap, one outage or bad receiver would delay every session's resends. A
 The new test on virtual time resends 3 of 178 generations, and 18 of 200 without the wait.
 
 **Not fixed:** the test also meets the known needless `503`, in its first ten seconds. That broke promise 4 in 5 of the 8 runs before, and in 3 of the 13 with the kept rules.
+
+A log of those doubts showed that each ended within 2 s, and that the lag was known by the time of the refusal. Of 13 runs side by side, 2 had a needless `503`. Counting a doubt as passing for eight lags gave none in 13,
+but broke three tests of how soon a real one is reported. So status reports a doubt as before, and only the upload waits for eight lags, or 5 s at most.
