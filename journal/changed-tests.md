@@ -187,3 +187,8 @@ The lab has one more excuse for a thin generation: an attack at the link on whic
 
 `Submitter.ABacklogIsSubmittedWholeAndHoldsOnlyAFewConnections` expected 100 requests, of which three waited. It now expects one at a time, that each batch is acknowledged only by its own receipt, and that those with none are sent again.
 One test of the collector has the new path.
+
+## Planted bugs of the history checker
+
+Their stores are now in memory. `history_member_confirms_alone` once missed its bug: the cut owner stepped down before it had confirmed anything, while the disk was busy.
+The episodes, limits and expected verdicts are the same, and the tests of the unplanted program still run on disk.

@@ -30,4 +30,6 @@ foreach(bug ${bugs})
   add_custom_target(${name} ALL ${CMAKE_COMMAND} -E copy_if_different $<TARGET_FILE:relaymesh> ${folder}
                     DEPENDS relaymesh planted_${name})
   add_history_test(history_${name} ${folder}/relaymesh ${group} --only ${episode} --expect ${checker})
+  # A bug shows only between a cut and its owner's stepping down. One sync of a busy disk can take all of that time.
+  set_property(TEST history_${name} APPEND PROPERTY ENVIRONMENT TMPDIR=/dev/shm)
 endforeach()
