@@ -41,8 +41,9 @@ std::optional<NodeId> find_peer(const Call& call, std::string_view name, Directi
 
 void get_sessions(const Call& call) {
   const std::optional<std::string_view> name = call.request().parameter("peer");
-  if (!name) return call.answer(200, sessions_view(call.api(), std::nullopt));
-  if (const auto peer = find_peer(call, *name, Direction::kEither)) call.answer(200, sessions_view(call.api(), peer));
+  if (!name) return call.answer(200, sessions_report(call.api(), std::nullopt).view());
+  if (const auto peer = find_peer(call, *name, Direction::kEither))
+    call.answer(200, sessions_report(call.api(), peer).view());
 }
 
 void take_folder_report(const Call& request) {
@@ -54,7 +55,9 @@ void take_folder_report(const Call& request) {
   });
 }
 
-void get_peers(const Call& call) { call.answer_for(call.gateway().stores().served(), peers_view(call.gateway())); }
+void get_peers(const Call& call) {
+  call.answer_for(call.gateway().stores().served(), peers_report(call.gateway()).view());
+}
 
 /// A guess will do, since the handler checks the request and reads whatever this leaves out.
 custody::Lookup lookup_of(const io::HttpRequest& request, Direction direction) {

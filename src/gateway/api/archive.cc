@@ -1,6 +1,7 @@
 #include "base/base64.h"
 #include "custody/receipts/bundle.h"
 #include "gateway/api/handlers.h"
+#include "gateway/api/reports.h"
 #include "ledger/days.h"
 
 namespace relaymesh::gateway {
@@ -49,7 +50,7 @@ void get_archive(const Call& call) {
     return call.refuse_as_invalid("this map cannot be shown without its prices: ask the operator for the next version");
   }
   call.answer(
-      200, {{"bank", gateway.name_of(gateway.self())}, {"map", to_base64(gateway.membership().signed_keys().view())}});
+      200, ArchiveReport{gateway.name_of(gateway.self()), to_base64(gateway.membership().signed_keys().view())}.view());
 }
 
 void get_archive_page(const Call& call, NodeId peer, const std::string& direction) {

@@ -26,8 +26,8 @@ custody::Outcome<Positions> parse_positions(const Call& call) {
 }
 
 /// It is refused if there are none, and an inbox cannot be sure of that.
-custody::Outcome<json::array> new_batches(const Gateway& gateway, const Positions& positions) {
-  json::array batches;
+custody::Outcome<std::vector<InboxReport::Batch>> new_batches(const Gateway& gateway, const Positions& positions) {
+  std::vector<InboxReport::Batch> batches;
   std::optional<custody::Refusal> doubt;
   // A group's answer is gathered from its members, and judged there.
   if (gateway.group() == nullptr && !gateway.knows_all_sessions()) doubt = old_map_refusal();
@@ -50,9 +50,7 @@ custody::Outcome<json::array> new_batches(const Gateway& gateway, const Position
     // Each peer has its share of the page, so that a busy one hides no other.
     std::vector<custody::BatchInfo>& page = *listed;
     page.resize(std::min(page.size(), 1 + (custody::kMaxPageBatches - 1) / peers.size()));
-    for (const custody::BatchInfo& batch : page) {
-      batches.emplace_back(batch_view(batch)).get_object()["from"] = gateway.name_of(from);
-    }
+    for (custody::BatchInfo& batch : page) batches.push_back({gateway.name_of(from), std::move(batch)});
   }
   if (batches.empty() && doubt) return tl::unexpected(*doubt);
   return batches;
@@ -60,29 +58,27 @@ custody::Outcome<json::array> new_batches(const Gateway& gateway, const Position
 
 void poll_all(const Call& call, const Positions& positions, const custody::Deadline& deadline) {
   if (call.gateway().transport() == nullptr) return call.refuse_as_displaced();
-  custody::Outcome<json::array> batches = new_batches(call.gateway(), positions);
+  auto batches = new_batches(call.gateway(), positions);
   custody::Waiters& waiters = call.api().inbox_polls;
   if ((!batches || batches->empty()) && waiters.may_wait(deadline)) {
     return waiters.add(0, deadline, [=] { poll_all(call, positions, deadline); });
   }
   if (!batches) return call.refuse(batches.error());
-  json::array peers;
-  json::array unconfirmed;
+  InboxReport report{std::move(*batches)};
   std::vector<Session> denied;
   for (const NodeId from : call.gateway().stores().inbox_peers()) {
     // Its disk may be an old one, and there is nobody left to ask.
     if (!call.gateway().receives_from(from) && call.gateway().custody(from).inbox_stats(from).catching_up) {
-      unconfirmed.emplace_back(call.gateway().name_of(from));
+      report.unconfirmed.push_back(call.gateway().name_of(from));
       continue;
     }
-    peers.emplace_back(call.gateway().name_of(from));
+    report.peers.push_back(call.gateway().name_of(from));
     const bool is_left_out = positions.contains(from) && positions.at(from) >= custody::kMaxSeq;
-    if (batches->empty() && !is_left_out) denied.push_back(session_from(from));
+    if (report.batches.empty() && !is_left_out) denied.push_back(session_from(from));
   }
-  json::object answer{{"batches", std::move(*batches)}, {"peers", std::move(peers)}};
-  if (!unconfirmed.empty()) answer["unconfirmed"] = std::move(unconfirmed);
-  call.once_confirmed(denied,
-                      [call, answer, shards = call.gateway().stores().served()] { call.answer_for(shards, answer); });
+  call.once_confirmed(denied, [call, answer = report.view(), shards = call.gateway().stores().served()] {
+    call.answer_for(shards, answer);
+  });
 }
 
 struct Collection {

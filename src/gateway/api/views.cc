@@ -107,63 +107,53 @@ json::array evidence_view(const Gateway& gateway, std::span<const protocol::Link
 }
 
 /// The current ones and then the latest former ones, few enough for a header.
-json::array keys_view(const network::Enrolment& enrolment) {
+std::vector<std::string> keys_of(const network::Enrolment& enrolment) {
   constexpr size_t kMostKeys = 16;
   std::vector<crypto::PublicKey> keys = enrolment.keys;
   keys.insert(keys.end(), enrolment.former_keys.rbegin(), enrolment.former_keys.rend());
-  json::array view;
-  for (size_t i = 0; i < std::min(keys.size(), kMostKeys); ++i) view.emplace_back(to_hex(keys[i]));
-  return view;
+  std::vector<std::string> texts;
+  for (size_t i = 0; i < std::min(keys.size(), kMostKeys); ++i) texts.push_back(to_hex(keys[i]));
+  return texts;
 }
 
 }  // namespace
 
-json::value sessions_view(const ApiState& api, std::optional<NodeId> peer) {
+SessionsReport sessions_report(const ApiState& api, std::optional<NodeId> peer) {
   const Gateway& gateway = api.gateway;
-  json::array sessions;
+  const custody::DiskStats disk = gateway.stores().disk_stats();
+  SessionsReport all{gateway.name_of(gateway.self()), gateway.map().version, disk.failure, disk.durable,
+                     gateway_problems(gateway)};
+  if (api.folders) all.hot_folders = api.folders->view(gateway.runtime().now());
   for (const NodeId to : peer ? gateway.stores().outbox_peers() : gateway.outbound_peers()) {
-    if (!peer || to == peer) sessions.push_back(outbound_view(api, gateway.session(to)));
+    if (!peer || to == peer) all.sessions.push_back(SessionsReport::session(outbound_view(api, gateway.session(to))));
   }
-  json::array inbound;
   for (const protocol::InboundReport& report : gateway.inbound()) {
-    if (!peer || report.from == peer) inbound.push_back(inbound_view(gateway, report));
+    if (!peer || report.from == peer)
+      all.inbound.push_back(SessionsReport::inbound_session(inbound_view(gateway, report)));
   }
   const protocol::HealthReport health = gateway.transport()->endpoint->health();
-  json::array suspects;
+  for (json::value& link : evidence_view(gateway, health.failing_links))
+    all.failing_links.push_back(SessionsReport::failing_link(std::move(link)));
   for (const protocol::Suspect& suspect : health.suspects) {
-    suspects.push_back(
-        {{"relay", gateway.name_of(suspect.relay)}, {"evidence", evidence_view(gateway, suspect.evidence)}});
+    all.suspects.push_back(SessionsReport::suspect(
+        {{"relay", gateway.name_of(suspect.relay)}, {"evidence", evidence_view(gateway, suspect.evidence)}}));
   }
-  const custody::DiskStats disk = gateway.stores().disk_stats();
-  const std::vector<std::string> problems = gateway_problems(gateway);
-  return {{"gateway", gateway.name_of(gateway.self())},
-          {"map_version", gateway.map().version},
-          {"disk_failure", disk.failure ? json::value(*disk.failure) : json::value()},
-          {"durable", disk.durable},
-          {"problems", json::array(problems.begin(), problems.end())},
-          {"hot_folders", api.folders ? json::value(api.folders->view(gateway.runtime().now())) : json::value()},
-          {"sessions", std::move(sessions)},
-          {"inbound", std::move(inbound)},
-          {"failing_links", evidence_view(gateway, health.failing_links)},
-          {"suspects", std::move(suspects)}};
+  return all;
 }
 
-json::value peers_view(const Gateway& gateway) {
-  json::array peers;
+PeersReport peers_report(const Gateway& gateway) {
+  PeersReport report{gateway.name_of(gateway.self())};
   const std::vector<NodeId> uncollected = gateway.inbound_peers();
   for (size_t i = 0; i < gateway.map().network.nodes().size(); ++i) {
     const auto peer = static_cast<NodeId>(i);
     const bool outbound = gateway.sends_to(peer);
     const bool inbound = gateway.receives_from(peer) || std::ranges::count(uncollected, peer) > 0;
     if (!outbound && !inbound) continue;
-    peers.push_back({{"name", gateway.name_of(peer)},
-                     {"outbound", outbound},
-                     {"inbound", inbound},
-                     {"keys", keys_view(gateway.map().enrolment(peer))}});
-    if (gateway.stores().serves(peer) && gateway.custody(peer).outbox_stats(peer).peer_is_stranger)
-      peers.back().as_object()["another_firm"] = true;
+    report.peers.push_back(
+        {gateway.name_of(peer), outbound, inbound, keys_of(gateway.map().enrolment(peer)),
+         gateway.stores().serves(peer) && gateway.custody(peer).outbox_stats(peer).peer_is_stranger});
   }
-  return {{"gateway", gateway.name_of(gateway.self())}, {"peers", std::move(peers)}};
+  return report;
 }
 
 json::value fork_view(std::string_view to, const std::optional<custody::Fork>& fork) {

@@ -3,14 +3,15 @@
 #include <boost/json/value.hpp>
 
 #include "gateway/api/call.h"
+#include "gateway/api/reports.h"
 
 // The JSON that the API serves. docs/openapi.json gives its schemas.
 
 namespace relaymesh::gateway {
 
 /// About one peer, or all. The gateway has a transport.
-boost::json::value sessions_view(const ApiState& api, std::optional<NodeId> peer);
-boost::json::value peers_view(const Gateway& gateway);
+SessionsReport sessions_report(const ApiState& api, std::optional<NodeId> peer);
+PeersReport peers_report(const Gateway& gateway);
 boost::json::value fork_view(std::string_view to, const std::optional<custody::Fork>& fork);
 boost::json::object batch_view(const custody::BatchInfo& batch);
 boost::json::object sent_view(const custody::SentBatch& sent);

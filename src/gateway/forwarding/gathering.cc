@@ -1,14 +1,12 @@
 #include "gateway/forwarding/gathering.h"
 
-#include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 
 #include "gateway/api/call.h"
+#include "gateway/api/reports.h"
 
 namespace relaymesh::gateway {
 namespace {
-
-namespace json = boost::json;
 
 constexpr size_t kMostBodyBytes = 4 * 1024 * 1024;
 constexpr Duration kRetryInterval = 100ms;
@@ -18,38 +16,6 @@ constexpr Duration kFirstRound = 300ms;
 constexpr Duration kPollGrace = 5ms;
 /// A long poll asks the members afresh this often, since a peer may have moved to one that was away.
 constexpr Duration kPollRound = 1s;
-
-/// What makes two items of a list the same, since a peer that is moving may be reported by two members.
-std::string identity_of(std::string_view list, const json::value& item) {
-  const json::object* object = item.if_object();
-  if (object == nullptr) return json::serialize(item);
-  std::string identity;
-  for (const char* key : {"name", "relay", "from", "to", "seq"}) {
-    const bool counts = list != "batches" || std::string_view(key) != "name";
-    if (const json::value* part = object->if_contains(key); part != nullptr && counts)
-      identity += json::serialize(*part);
-  }
-  return identity;
-}
-
-void merge(json::object& into, const json::object& other) {
-  for (const auto& [name, value] : other) {
-    json::value& own = into[name];
-    if (own.is_null() || (name == "durable" && value == false)) own = value;
-    if (!own.is_array() || !value.is_array()) continue;
-    std::map<std::string, size_t> places;
-    for (const json::value& item : own.get_array()) places.emplace(identity_of(name, item), places.size());
-    for (const json::value& item : value.get_array()) {
-      const auto found = places.find(identity_of(name, item));
-      if (found == places.end()) {
-        own.get_array().push_back(item);
-      } else if (name == "peers" && item.is_object() && item.at("inbound") == true) {
-        // Only its owner knows that a peer whose session has left the map still has batches here.
-        own.get_array().at(found->second).at("inbound") = true;
-      }
-    }
-  }
-}
 
 class Gathering : public std::enable_shared_from_this<Gathering> {
  public:
@@ -89,7 +55,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     ++round_;
     leave_members();
     if (gateway_.transport() == nullptr) return finish(no_owner());
-    merged_ = {};
+    sum_.reset();
     covered_.reset();
     refusal_.reset();
     was_lone_ = gateway_.is_lone();
@@ -136,10 +102,9 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     // A fork is one member's, and the others may still have news.
     if (answer.status / 100 == 4 && answer.status != 409) return finish(answer);
     if (answer.status != 200 && !is_no_owner(answer)) refusal_ = answer;
-    json::error_code not_json;
-    const json::value body = json::parse(answer.body_text(), not_json);
-    if (answer.status == 200 && body.is_object()) {
-      merge(merged_, body.get_object());
+    const std::string& collection = request_.exchange->request().path.at(1);
+    if (auto report = answer.status == 200 ? read_report(collection, answer.body_text()) : std::nullopt) {
+      add(std::move(*report));
       // An answer that names no shards is about none in particular.
       covered_ |= parse_seq(answer.headers.find(kShardsHeader).value_or(""), "").value_or(UINT64_MAX);
     }
@@ -147,10 +112,18 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     if (has_news() && !(is_first_round() && is_patient_)) after(kPollGrace, &Gathering::conclude);
   }
 
-  [[nodiscard]] bool has_news() const {
-    const json::value* news = merged_.if_contains("batches");
-    return news != nullptr && !news->as_array().empty();
+  void add(Report report) {
+    if (!sum_) return void(sum_ = std::move(report));
+    std::visit([&]<typename Kind>(Kind& sum) { sum.add(std::get<Kind>(std::move(report))); }, *sum_);
   }
+
+  /// Null unless reports of that kind have come.
+  template <typename Kind>
+  [[nodiscard]] const Kind* sum() const {
+    return sum_ ? std::get_if<Kind>(&*sum_) : nullptr;
+  }
+
+  [[nodiscard]] bool has_news() const { return sum<InboxReport>() != nullptr && !sum<InboxReport>()->batches.empty(); }
 
   /// A bank may have batches here whether or not the map still has its session.
   [[nodiscard]] bool covers_every_bank() const {
@@ -162,17 +135,21 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     return true;
   }
 
+  [[nodiscard]] bool has_every_sender() const {
+    const auto* report = sum<InboxReport>();
+    return report != nullptr &&
+           std::ranges::all_of(gateway_.map().network.sessions(), [&](const network::Session& session) {
+             return session.to != gateway_.self() ||
+                    std::ranges::count(report->peers, gateway_.name_of(session.from)) > 0;
+           });
+  }
+
   /// Only the owners of all the peers together can say that there is nothing new.
   void conclude_empty_poll(Instant poll_ends) {
     const Instant now = gateway_.runtime().now();
-    const json::array& heard = merged_.contains("peers") ? merged_.at("peers").as_array() : json::array();
-    const bool has_all = std::ranges::all_of(gateway_.map().network.sessions(), [&](const network::Session& session) {
-      return session.to != gateway_.self() ||
-             std::ranges::count(heard, json::value(gateway_.name_of(session.from))) > 0;
-    });
-    const bool is_sure = has_all && !merged_.empty() && covers_every_bank() && gateway_.knows_all_sessions();
+    const bool is_sure = has_every_sender() && covers_every_bank() && gateway_.knows_all_sessions();
     if (now < poll_ends) return after(is_sure || is_first_round() ? kPollGrace : kRetryInterval, &Gathering::ask_all);
-    if (is_sure) return finish(io::HttpResponse::json(200, json::serialize(merged_) + "\n"));
+    if (is_sure) return finish_with_sum();
     if (refusal_) return finish(*refusal_);
     now < deadline_ ? after(kRetryInterval, &Gathering::ask_all) : finish(no_owner());
   }
@@ -181,32 +158,26 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     if (finished_) return;
     if (request_.exchange->request().method == "POST") return finish({.status = 204});
     if (poll_ends_ && !has_news()) return conclude_empty_poll(*poll_ends_);
+    const auto* sessions = sum<SessionsReport>();
     const bool is_whole =
-        merged_.contains("sessions") ? has_every_session() : poll_ends_ || merged_.empty() || covers_every_bank();
+        sessions != nullptr ? has_every_session(*sessions) : poll_ends_ || !sum_ || covers_every_bank();
     if (!is_whole && gateway_.runtime().now() < deadline_) return after(kRetryInterval, &Gathering::ask_all);
-    if (merged_.contains("sessions")) {
-      sort_by("sessions", "to");
-      sort_by("inbound", "from");
-    }
-    finish(merged_.empty() ? no_owner() : io::HttpResponse::json(200, json::serialize(merged_) + "\n"));
+    finish_with_sum();
   }
 
-  [[nodiscard]] bool has_every_session() const {
-    const auto has = [this](const char* list, const char* end, NodeId peer) {
-      return std::ranges::any_of(merged_.at(list).as_array(), [&](const json::value& item) {
-        return item.at(end).as_string() == gateway_.name_of(peer);
-      });
+  void finish_with_sum() {
+    if (!sum_) return finish(no_owner());
+    const boost::json::object view = std::visit([](const auto& sum) { return sum.view(); }, *sum_);
+    finish(io::HttpResponse::json(200, boost::json::serialize(view) + "\n"));
+  }
+
+  [[nodiscard]] bool has_every_session(const SessionsReport& report) const {
+    const auto has = [this](const std::vector<SessionsReport::Row>& rows, NodeId peer) {
+      return std::ranges::any_of(rows, [&](const auto& row) { return row.names.front() == gateway_.name_of(peer); });
     };
     return std::ranges::all_of(gateway_.map().network.sessions(), [&](const network::Session& session) {
-      return (session.from != gateway_.self() || has("sessions", "to", session.to)) &&
-             (session.to != gateway_.self() || has("inbound", "from", session.from));
-    });
-  }
-
-  void sort_by(const char* list, const char* key) {
-    json::array& items = merged_.at(list).as_array();
-    std::sort(items.begin(), items.end(), [key](const json::value& a, const json::value& b) {
-      return a.at(key).as_string() < b.at(key).as_string();
+      return (session.from != gateway_.self() || has(report.sessions, session.to)) &&
+             (session.to != gateway_.self() || has(report.inbound, session.from));
     });
   }
 
@@ -242,7 +213,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   uint64_t round_ = 0;
   bool is_patient_ = true;
   size_t unanswered_ = 0;
-  json::object merged_;
+  std::optional<Report> sum_;
   Shards covered_;
   std::optional<io::HttpResponse> refusal_;
   bool was_lone_ = false;
