@@ -22,7 +22,7 @@ Status write_store(store::Disk& disk, Side side, uint64_t names, const Bank& fro
   Packer packer(disk, [](uint64_t) { return Status(); });
   RM_ASSIGN(const std::unique_ptr<Books> books, Books::load(disk, packer.segments()));
   books->set_owner((side == Side::kOutbox ? from : to).name);
-  Book& book = books->book(side, (side == Side::kOutbox ? to : from).name);
+  Book& book = books->book({side, (side == Side::kOutbox ? to : from).name});
   const auto sign = [&](Claim claim) {
     return Statement{claim, from.name, to.name, book.chain().end().head()}.sign((claim == Claim::kSent ? from : to).key,
                                                                                 {}, WallTime());
@@ -37,7 +37,7 @@ Status write_store(store::Disk& disk, Side side, uint64_t names, const Bank& fro
     if (seq - book.chain().archived() > 2 * kMostSlicePages * kMostPageEntries) RM_TRY(packer.archive(book, seq - 1));
     books->take_changes();
   }
-  if (side == Side::kOutbox) book.set_mark({names, sign(Claim::kCollected)});
+  if (side == Side::kOutbox) books->outbox(to.name).set_mark({names, sign(Claim::kCollected)});
   RM_TRY(packer.sync());
   RM_TRY(store::Journal::create(disk, books->snapshot()));
   return {};

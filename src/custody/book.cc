@@ -58,13 +58,7 @@ void Book::copy_marks(const Book& other) {
   if (const SignedHead* head = other.newest_head()) add_head(*head);
   for (const Collection& collection : other.collections_) collect(collection.seq, collection.at);
   expire(other.expired());
-  if (other.mark_.seq > 0) set_mark(other.mark_);
-  if (other.epoch_) set_epoch(*other.epoch_, other.tally_);
-  for (const auto& [id, sha256] : other.dropped_) note_dropped(id, sha256, other.dropped_until_);
   set_forked(other.forked_, other.forks_);
-  keep_names_longer(other.names_longer_);
-  set_senders_dates(other.senders_dates_);
-  set_collected_ahead(other.collected_ahead_, other.ahead_chain_);
 }
 
 void Book::set_firm(Firm firm) {
@@ -88,7 +82,6 @@ void Book::recount() {
   retained_disk_bytes_ = retained.disk_bytes;
   count_padding();
   listed_.set(history_.size());
-  pending_bytes_ = side() == Side::kOutbox ? history_.sums(receipted(), last()).bytes : 0;
 }
 
 void Book::count_held(const Entry& entry) {
@@ -112,24 +105,20 @@ void Book::replace(History history) {
   const uint64_t seq = receipted();
   const bool continues = on_dropping_ && history.has(seq) && agree_at(seq, history, history_).value_or(false);
   announce_dropping(history_.base().seq, continues ? history.base().seq : seq);
-  drop_part();
   history_.expire(last());
   history_ = std::move(history);
   history_.drop_drafts();
   unreadable_.clear();
   collections_.clear();
-  mark_ = {};
   write_history(changes_);
   recount();
 }
 
 void Book::append(Label label, store::PayloadPtr payload) {
-  drop_part();
   const Entry& entry = history_.append(std::move(label), std::move(payload));
   write_append(changes_, entry);
   count_held(entry);
   listed_.set(history_.size());
-  if (side() == Side::kOutbox) pending_bytes_ += entry.label.bytes;
 }
 
 void Book::attach(uint64_t seq, store::PayloadPtr payload) {
@@ -153,7 +142,6 @@ bool Book::note_losses(const store::Segments& segments) {
     has_losses = has_losses || lost;
     return lost;
   };
-  if (part_ && is_lost(part_->payload)) drop_part();
   for (uint64_t seq = expired() + 1; seq <= last(); ++seq) {
     const Read<EntryPtr> entry = history_.at(seq);
     has_losses = has_losses || !entry;
@@ -195,19 +183,12 @@ void Book::truncate(const Checkpoint& last) {
     beyond->seq = last.seq;
     collections_.erase(history_.size() == 0 ? beyond : beyond + 1, collections_.end());
   }
-  if (mark_.seq > last.seq) mark_ = {};
   recount();
 }
 
 void Book::add_head(const SignedHead& head) {
   write_head(changes_, head);
-  if (side() == Side::kOutbox) pending_bytes_ -= history_.sums(receipted(), head.seq).bytes;
   history_.add_head(head);
-}
-
-void Book::restore_head(const SignedHead& head) {
-  if (const size_t count = history_.heads_since(head.stored.time); count > 0) drop_heads(count);
-  add_head(head);
 }
 
 void Book::drop_heads(size_t count) {
@@ -243,66 +224,11 @@ void Book::thin_collections(Duration now) {
   collections_ = std::move(kept);
 }
 
-void Book::set_epoch(const Epoch& epoch, uint64_t tally) {
-  if (epoch_ == epoch && tally_ == tally) return;
-  epoch_ = epoch;
-  tally_ = tally;
-  write_epoch(changes_);
-}
-
-void Book::set_mark(const Mark& mark) {
-  mark_ = mark;
-  write_mark(changes_);
-}
-
-std::vector<crypto::Digest> Book::dropped(std::string_view id) const {
-  std::vector<crypto::Digest> hashes;
-  for (auto [next, end] = dropped_.equal_range(id); next != end; ++next) hashes.push_back(next->second);
-  return hashes;
-}
-
-void Book::note_dropped(std::string id, const crypto::Digest& sha256, uint64_t until) {
-  dropped_until_ = std::max(dropped_until_, until);
-  write_dropped(changes_, id, sha256);
-  if (std::ranges::count(dropped(id), sha256) == 0) dropped_.emplace(std::move(id), sha256);
-}
-
 void Book::set_forked(bool forked, uint64_t forks) {
   if (forked_ == forked && forks_ >= forks) return;
   forked_ = forked;
   forks_ = std::clamp(forks, forks_, kMaxSeq);
   write_forked(changes_);
-}
-
-void Book::keep_names_longer(Duration by) {
-  if (std::exchange(names_longer_, by) != by) write_seq(changes_, RecordKind::kNamesLonger, by.count());
-}
-
-void Book::set_collected_ahead(uint64_t through, const Cursor& chain) {
-  if (through == collected_ahead_ && (through == 0 || chain == ahead_chain_)) return;
-  collected_ahead_ = through;
-  ahead_chain_ = chain;
-  write_ahead(changes_);
-}
-
-void Book::set_senders_dates(std::vector<Collection> dates) {
-  if (dates == senders_dates_) return;
-  senders_dates_ = std::move(dates);
-  write_senders_dates(changes_);
-}
-
-void Book::save_part(Part part) {
-  const size_t saved_chunks = part_ ? part_->chunks : 0;
-  part_room_.set(part.chunks * store::kChunkBytes);
-  part_ = std::move(part);
-  write_part(changes_, saved_chunks);
-}
-
-void Book::drop_part() {
-  if (!part_) return;
-  part_.reset();
-  part_room_.set(0);
-  write_part(changes_, 0);
 }
 
 uint64_t Book::collected_by(Duration time) const {
@@ -320,7 +246,7 @@ uint64_t Book::last_forgettable() const {
 }
 
 uint64_t Book::last_name_due(Duration time) const {
-  return std::min(is_remnant() ? expired() : collected_by(time - names_longer_), last_forgettable());
+  return std::min(is_remnant() ? expired() : collected_by(time - names_longer()), last_forgettable());
 }
 
 bool Book::age(Duration bytes_collected_by, Duration names_collected_by) {
@@ -388,7 +314,6 @@ void Book::forget(const Checkpoint& through) {
   announce_dropping(history_.base().seq, through.seq);
   write_cut(changes_, RecordKind::kForget, through);
   history_.forget_through(through);
-  if (through.seq > dropped_until_) dropped_.clear();
   listed_.set(history_.size());
   while (!collections_.empty() && collections_.front().seq <= through.seq) collections_.pop_front();
 }

@@ -33,20 +33,12 @@ struct BookKey {
   auto operator<=>(const BookKey&) const = default;
 };
 
-/// All that one side of one session keeps across restarts. Every change also writes its record to `changes`.
+/// What either side of a session keeps across restarts. `OutboxBook` and `InboxBook` add the rest. Every change also
+/// writes its record to `changes`.
 class Book {
  public:
-  /// The start of the batch that will be an inbox's next.
-  struct Part {
-    uint64_t bytes = 0;  ///< Of the whole batch.
-    LinkCheck check{};
-    size_t chunks = 0;
-    crypto::Sha256::Midstate midstate{};  ///< After those chunks.
-    /// Has at least those chunks.
-    std::shared_ptr<store::Payload> payload;
-  };
-
   Book(uint64_t number, BookKey key, History history, Writer& changes, Totals& totals);
+  virtual ~Book() = default;
 
   [[nodiscard]] const BookKey& key() const { return key_; }
   [[nodiscard]] Side side() const { return key_.side; }
@@ -90,41 +82,23 @@ class Book {
   /// Rises with each fork. Both banks keep it, so that it outlives the disk that knows what was dropped.
   [[nodiscard]] uint64_t forks() const { return forks_; }
 
-  // For an outbox only.
-  [[nodiscard]] const Mark& mark() const { return mark_; }
-  /// Of the last stream that was written from this disk.
-  [[nodiscard]] const std::optional<Epoch>& epoch() const { return epoch_; }
-  /// The bytes of the batches that got their receipts for what was streamed under it.
-  [[nodiscard]] uint64_t tally() const { return tally_; }
-  [[nodiscard]] uint64_t pending_bytes() const { return pending_bytes_; }
   /// Whether the batch is not collected, and its bytes are not here or cannot be read. It is not archived from then on.
   [[nodiscard]] bool lacks_bytes(uint64_t seq) const;
   /// The first such batch after `seq`.
   [[nodiscard]] std::optional<uint64_t> next_without_bytes(uint64_t seq, uint64_t through = kMaxSeq) const;
   [[nodiscard]] uint64_t last_archivable(uint64_t most) const;
 
-  /// The hashes of the batches of this id that the operator dropped after a fork.
-  [[nodiscard]] std::vector<crypto::Digest> dropped(std::string_view id) const;
+  /// Than the retention that `age` is given.
+  [[nodiscard]] virtual Duration names_longer() const { return {}; }
 
-  // For an inbox only.
-  [[nodiscard]] const std::optional<Part>& part() const { return part_; }
-  [[nodiscard]] uint64_t part_bytes() const { return part_room_.amount(); }
-  /// How far the bank has collected batches that this disk lost, and that are still to come again.
-  [[nodiscard]] uint64_t collected_ahead() const { return collected_ahead_; }
-  /// A place at or after those, in the chain that they belong to.
-  [[nodiscard]] const Cursor& ahead_chain() const { return ahead_chain_; }
-  [[nodiscard]] Duration names_longer() const { return names_longer_; }
-  /// When the sender says that it heard of collections. They are only told back to it, and age nothing here.
-  [[nodiscard]] const std::vector<Collection>& senders_dates() const { return senders_dates_; }
-
-  /// Takes all but the entries, their first heads and the part from a book with the same chain.
-  void copy_marks(const Book& other);
+  /// Takes all but the entries, their first heads and the part from a book with the same side and chain.
+  virtual void copy_marks(const Book& other);
   void set_firm(Firm firm);
   /// Drops every entry.
   void rebase(const Checkpoint& base) { replace(History(history_.shelf(), base)); }
   /// The same, for a history whose slices are synced.
-  void replace(History history);
-  void append(Label label, store::PayloadPtr payload);
+  virtual void replace(History history);
+  virtual void append(Label label, store::PayloadPtr payload);
   /// For an entry that lacks its bytes.
   void attach(uint64_t seq, store::PayloadPtr payload);
   /// Its bytes stay, and are tried again after a restart: this is not stored.
@@ -132,28 +106,14 @@ class Book {
   /// The first such batch that is not collected.
   [[nodiscard]] std::optional<uint64_t> first_unreadable() const;
   /// Follows a survey that found segments missing or short. Returns whether they may have held anything of this book's.
-  bool note_losses(const store::Segments& segments);
-  void truncate(const Checkpoint& last);
-  void add_head(const SignedHead& head);
-  /// For an inbox. It takes the place of those that a refill had to sign before it came.
-  void restore_head(const SignedHead& head);
+  virtual bool note_losses(const store::Segments& segments);
+  virtual void truncate(const Checkpoint& last);
+  virtual void add_head(const SignedHead& head);
   void archive(Draft draft);
   /// Earlier batches count as collected by then too.
   void collect(uint64_t through, Duration at);
-  void set_epoch(const Epoch& epoch, uint64_t tally);
-  void set_mark(const Mark& mark);
-  /// It is remembered until a name after `until` is forgotten. A client that comes later than that cannot tell what
-  /// became of any batch of that time.
-  void note_dropped(std::string id, const crypto::Digest& sha256, uint64_t until);
   /// The count never falls.
   void set_forked(bool forked, uint64_t forks);
-  /// Than the retention that `age` is given.
-  void keep_names_longer(Duration by);
-  void set_collected_ahead(uint64_t through, const Cursor& chain = {});
-  void set_senders_dates(std::vector<Collection> dates);
-  /// If there is a part already, this is a longer one of the same batch.
-  void save_part(Part part);
-  void drop_part();
 
   /// Lets go of the bytes, and then the names, of what was collected by these times. Returns whether more is due.
   bool age(Duration bytes_collected_by, Duration names_collected_by);
@@ -172,10 +132,25 @@ class Book {
   void hold_names(bool hold) { names_held_ = hold; }
 
   /// Applies the fields of one stored record. One that makes no sense leaves the reader at fault.
-  void replay(RecordKind kind, RecordReader& record);
+  virtual void replay(RecordKind kind, RecordReader& record);
   /// Blocks. Follows the last record, and only then are the counts right.
   Status load_slices(store::Disk& disk);
   void write_snapshot(Writer& writer) const;
+
+ protected:
+  [[nodiscard]] Writer& changes() const { return changes_; }
+  [[nodiscard]] const std::shared_ptr<store::Segments>& segments() const { return history_.shelf().segments(); }
+  template <typename WriteFields>
+  void write_own(Writer& writer, RecordKind kind, WriteFields write_fields) const {
+    write_record(writer, kind, [&](Writer& fields) { write_fields(fields.varint(number_)); });
+  }
+  void write_seq(Writer& writer, RecordKind kind, uint64_t seq) const;
+  void drop_heads(size_t count);
+
+  /// What a snapshot has for this side alone.
+  virtual void write_side(Writer& writer) const = 0;
+  virtual void recount();
+  virtual void forget(const Checkpoint& through);
 
  private:
   void write_history(Writer& writer) const;
@@ -186,31 +161,18 @@ class Book {
   void write_attach(Writer& writer, uint64_t seq) const;
   void write_head(Writer& writer, const SignedHead& head) const;
   void write_collection(Writer& writer, const Collection& collection) const;
-  void write_mark(Writer& writer) const;
-  void write_epoch(Writer& writer) const;
   void write_forked(Writer& writer) const;
-  void write_ahead(Writer& writer) const;
-  void write_senders_dates(Writer& writer) const;
-  void write_part(Writer& writer, size_t first_chunk) const;
   void write_firm(Writer& writer) const;
-  void write_dropped(Writer& writer, const std::string& id, const crypto::Digest& sha256) const;
-  void write_seq(Writer& writer, RecordKind kind, uint64_t seq) const;
-  template <typename WriteFields>
-  void write_own(Writer& writer, RecordKind kind, WriteFields write_fields) const;
   void replay_at(uint64_t seq, RecordKind kind, RecordReader& record);
   /// The checkpoint of a record that cuts the history at `seq`.
   std::optional<Checkpoint> read_cut(uint64_t seq, RecordReader& record) const;
   void replay_slice(RecordReader& record);
-  void replay_part(Reader& reader);
 
-  void recount();
   void count_padding();
   /// Brings the entries from this one on, which are not collected, back into memory.
   Read<void> unarchive(uint64_t first);
-  void drop_heads(size_t count);
   void count_held(const Entry& entry);
   void announce_dropping(uint64_t after, uint64_t through) const;
-  void forget(const Checkpoint& through);
   Read<void> forget_through(uint64_t seq);
   void thin_collections(Duration now);
   [[nodiscard]] uint64_t last_forgettable() const;
@@ -236,26 +198,12 @@ class Book {
   // expired <= collected <= last
   History history_;
   std::deque<Collection> collections_;
+  std::set<uint64_t> unreadable_;
   bool names_held_ = false;
   bool forked_ = false;
   uint64_t forks_ = 0;
   Vault vault_{number_, changes_};
   std::function<void(uint64_t, uint64_t)> on_dropping_;
-
-  Mark mark_;
-  std::optional<Epoch> epoch_;
-  uint64_t tally_ = 0;
-  uint64_t pending_bytes_ = 0;
-  std::set<uint64_t> unreadable_;
-  std::multimap<std::string, crypto::Digest, std::less<>> dropped_;
-  uint64_t dropped_until_ = 0;
-
-  std::optional<Part> part_;
-  Reservation part_room_{bytes_};
-  uint64_t collected_ahead_ = 0;
-  Cursor ahead_chain_;
-  Duration names_longer_{};
-  std::vector<Collection> senders_dates_;
 };
 
 }  // namespace relaymesh::custody

@@ -97,7 +97,7 @@ void Books::replay(RecordKind kind, RecordReader record) {
     clock_ = Duration(reader.varint(kMaxSeq));
   } else if (kind == RecordKind::kOpen) {
     const auto side = static_cast<Side>(reader.varint(1));
-    book(side, std::string(reader.text(kMaxBankNameBytes)));
+    book({side, std::string(reader.text(kMaxBankNameBytes))});
   } else if (kind == RecordKind::kOpenRemnant) {
     book({Side::kInbox, std::string(reader.text(kMaxBankNameBytes)), reader.varint()});
   } else if (const uint64_t number = reader.varint(); reader.require(number < books_.size())) {
@@ -110,12 +110,20 @@ const Book* Books::find(const BookKey& key) const {
   return found != by_key_.end() ? found->second : nullptr;
 }
 
+Checkpoint Books::start_of(const BookKey& key) const {
+  return key.side == Side::kOutbox ? Checkpoint::first(owner_, key.peer) : Checkpoint::first(key.peer, owner_);
+}
+
 Book& Books::book(const BookKey& key) {
   if (const auto found = by_key_.find(key); found != by_key_.end()) return *found->second;
-  const Checkpoint first =
-      key.side == Side::kOutbox ? Checkpoint::first(owner_, key.peer) : Checkpoint::first(key.peer, owner_);
-  Book& book = books_.emplace_back(books_.size(), key, History(shelf_, first), changes_,
-                                   totals_->at(static_cast<size_t>(key.side)));
+  const Checkpoint first = start_of(key);
+  Totals& totals = totals_->at(static_cast<size_t>(key.side));
+  if (key.side == Side::kOutbox) {
+    books_.push_back(std::make_unique<OutboxBook>(books_.size(), key, History(shelf_, first), changes_, totals));
+  } else {
+    books_.push_back(std::make_unique<InboxBook>(books_.size(), key, History(shelf_, first), changes_, totals));
+  }
+  Book& book = books_.back();
   by_key_.emplace(key, &book);
   write_open(changes_, book);
   return book;

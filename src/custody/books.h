@@ -1,6 +1,9 @@
 #pragma once
 
-#include "custody/book.h"
+#include <boost/ptr_container/ptr_deque.hpp>
+
+#include "custody/inbox/inbox_book.h"
+#include "custody/outbox/outbox_book.h"
 #include "store/store.h"
 
 namespace relaymesh::custody {
@@ -37,11 +40,14 @@ class Books : public store::Journaled {
 
   /// Opens it if it is new. The reference lasts.
   Book& book(const BookKey& key);
-  Book& book(Side side, const std::string& peer) { return book({side, peer}); }
+  OutboxBook& outbox(const std::string& peer) { return static_cast<OutboxBook&>(book({Side::kOutbox, peer})); }
+  InboxBook& inbox(const std::string& peer) { return static_cast<InboxBook&>(book({Side::kInbox, peer})); }
+  /// Where that book's chain begins.
+  [[nodiscard]] Checkpoint start_of(const BookKey& key) const;
   /// Null if it was never opened.
   [[nodiscard]] const Book* find(const BookKey& key) const;
-  [[nodiscard]] const std::deque<Book>& all() const { return books_; }
-  std::deque<Book>& all() { return books_; }
+  [[nodiscard]] const boost::ptr_deque<Book>& all() const { return books_; }
+  boost::ptr_deque<Book>& all() { return books_; }
   [[nodiscard]] const Totals& totals(Side side) const { return totals_->at(static_cast<size_t>(side)); }
 
   /// How long gateways have run on this store, as far as it has been noted. Retention counts in this time, so
@@ -69,7 +75,7 @@ class Books : public store::Journaled {
   Duration clock_at_start_{};
   Writer changes_;
   std::shared_ptr<BothTotals> totals_;
-  std::deque<Book> books_;
+  boost::ptr_deque<Book> books_;
   std::map<BookKey, Book*> by_key_;
 };
 

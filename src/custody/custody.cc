@@ -258,16 +258,18 @@ class GatewayCustody : public Custody {
   }
 
   [[nodiscard]] NodeId self() const { return context_.credentials.self; }
-  Book& book(Side side, NodeId peer) { return context_.books->book(side, context_.map->network.node(peer).name); }
+  [[nodiscard]] const std::string& name_of(NodeId peer) const { return context_.map->network.node(peer).name; }
+  Book& book(Side side, NodeId peer) { return context_.books->book({side, name_of(peer)}); }
 
   Outbox& outbox(NodeId to) {
     if (const auto found = outboxes_.find(to); found != outboxes_.end()) return found->second;
-    return outboxes_.try_emplace(to, context_, book(Side::kOutbox, to)).first->second;
+    return outboxes_.try_emplace(to, context_, context_.books->outbox(name_of(to))).first->second;
   }
 
   Inbox& inbox(NodeId from) {
     if (const auto found = inboxes_.find(from); found != inboxes_.end()) return found->second;
-    return inboxes_.try_emplace(from, context_, book(Side::kInbox, from), [this, from] { on_stored_(from); })
+    return inboxes_
+        .try_emplace(from, context_, context_.books->inbox(name_of(from)), [this, from] { on_stored_(from); })
         .first->second;
   }
 
@@ -307,7 +309,7 @@ class GatewayCustody : public Custody {
     if (session != nullptr || own.last() > 0) (sends ? outbox_peers_ : inbox_peers_).push_back(peer);
     // An empty book has nothing to keep from a newcomer, but files may wait for a peer that an outbox has reached. One
     // that never has may have its keys from a stale map.
-    const Firm known = own.last() > 0 || (sends && own.epoch()) ? own.firm() : Firm{};
+    const Firm known = own.last() > 0 || (sends && outbox(peer).book().epoch()) ? own.firm() : Firm{};
     const std::optional<Firm> firm = known.follow(context_.map->enrolment(peer));
     if (!firm) {
       context_.on_event({Event::Level::kError, "peer_is_another_firm", own.peer(), stranger_cause(own.peer())});

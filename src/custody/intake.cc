@@ -34,7 +34,7 @@ Intake::Intake(Context& context, bool keep, Task on_progress)
 
 Intake::~Intake() { context_.commons->unhashed_bytes -= unhashed_bytes_; }
 
-void Intake::resume(const Book::Part& part) {
+void Intake::resume(const InboxBook::Part& part) {
   for (const store::Extent& extent : std::span(part.payload->extents()).first(part.chunks)) payload_->add(extent);
   whole_chunks_ = part.chunks;
   midstate_ = part.midstate;

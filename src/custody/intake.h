@@ -19,7 +19,7 @@ class Intake {
   ~Intake();
 
   /// Starts from these chunks. Comes before any bytes.
-  void resume(const Book::Part& part);
+  void resume(const InboxBook::Part& part);
   /// The batch was given room for so many bytes in all, so nothing else may count on that space.
   void expect(uint64_t bytes);
 
@@ -36,7 +36,7 @@ class Intake {
   [[nodiscard]] bool done() const { return ended_ && unhashed_bytes_ == 0; }
 
   /// The whole chunks that are hashed and in the store.
-  [[nodiscard]] Book::Part part() const {
+  [[nodiscard]] InboxBook::Part part() const {
     return {.chunks = whole_chunks_, .midstate = midstate_, .payload = payload_};
   }
 

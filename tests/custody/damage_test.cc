@@ -233,9 +233,9 @@ TEST_F(Damage, AJournalOpensThoughItLacksTheDropOfAPart) {
     const store::DiskPtr disk = beta.disk.mount();
     const auto books = custody::Books::load(*disk, std::make_shared<store::Segments>()).value();
     store::Journal journal = store::Journal::reuse(*disk).value();
-    custody::Book& book = books->all().front();
-    const custody::Book::Part part = book.part().value_or(custody::Book::Part{});
-    custody::Book::Part earlier = part;
+    custody::InboxBook& book = books->inbox("alpha");
+    const custody::InboxBook::Part part = book.part().value_or(custody::InboxBook::Part{});
+    custody::InboxBook::Part earlier = part;
     if (was_shorter) earlier.chunks = 2;
     book.drop_part();
     book.save_part(earlier);
@@ -356,7 +356,7 @@ TEST_F(Damage, BatchesAreSalvagedWhateverThePeersAreCalled) {
   const auto books = custody::Books::load(*disk.mount(), segments).value();
   books->set_owner("alpha");
   for (const char* peer : {"Nord A/S", "Nord A%2FS"}) {
-    books->book(custody::Side::kOutbox, peer).append({.id = "empty"}, std::make_shared<store::Payload>(segments));
+    books->outbox(peer).append({.id = "empty"}, std::make_shared<store::Payload>(segments));
   }
   SimulatedDisk folder;
   ASSERT_TRUE(store::Journal::create(*disk.mount(), books->snapshot()));

@@ -55,6 +55,14 @@ struct RecordReader {
   void read_extensions(ReadValue read_value) {
     if (has_extensions) relaymesh::read_extensions(fields, read_value);
   }
+  /// For a record whose one extension is a number. Zero if it is absent.
+  uint64_t read_count(uint64_t wanted_tag) {
+    uint64_t count = 0;
+    read_extensions([&](uint64_t tag, Reader& value) {
+      if (tag == wanted_tag) count = value.varint();
+    });
+    return count;
+  }
 };
 
 using Extents = std::vector<store::Extent>;

@@ -31,7 +31,7 @@ Read<void> fill_page(const Book& book, uint64_t after, uint64_t through, Inbox::
 
 }  // namespace
 
-Inbox::Inbox(Context& context, Book& book, Task on_stored)
+Inbox::Inbox(Context& context, InboxBook& book, Task on_stored)
     : context_(context),
       book_(book),
       readers_(context.runtime),

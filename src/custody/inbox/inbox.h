@@ -9,7 +9,7 @@ namespace relaymesh::custody {
 /// The receiving side of one session, towards the bank. It releases only what is synced.
 class Inbox {
  public:
-  Inbox(Context& context, Book& book, Task on_stored);
+  Inbox(Context& context, InboxBook& book, Task on_stored);
 
   Receiver& receiver() { return receiver_; }
   [[nodiscard]] const Receiver& receiver() const { return receiver_; }
@@ -29,7 +29,7 @@ class Inbox {
   void tick();
 
   [[nodiscard]] InboxStats stats() const;
-  [[nodiscard]] const Book& book() const { return book_; }
+  [[nodiscard]] const InboxBook& book() const { return book_; }
 
  private:
   void on_change();
@@ -41,7 +41,7 @@ class Inbox {
   [[nodiscard]] Read<EntryPtr> from_remnant(uint64_t seq, const std::optional<crypto::Digest>& previous_chain) const;
 
   Context& context_;
-  Book& book_;
+  InboxBook& book_;
   Waiters readers_;
   Receiver receiver_;
   Instant collected_at_;

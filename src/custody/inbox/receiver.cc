@@ -29,7 +29,7 @@ Receiver::Link::Link(Receiver& receiver, protocol::ReceiveChannel& channel)
       reader(receiver.context_, receiver.book_, tail, channel,
              [&receiver](const Status& taken) { receiver.on_taken(taken); }) {}
 
-Receiver::Receiver(Context& context, Book& book, Task on_change)
+Receiver::Receiver(Context& context, InboxBook& book, Task on_change)
     : context_(context),
       book_(book),
       on_change_(std::move(on_change)),
@@ -361,7 +361,7 @@ Read<HeadAnswer> Receiver::head_answer() {
   if (const SignedHead* head = book_.newest_head(durable_); head != nullptr && head->seq == durable_) {
     answer.sent = head->sent;
   }
-  if (const std::optional<Book::Part>& part = book_.part()) answer.part = {part->check, part->chunks};
+  if (const std::optional<InboxBook::Part>& part = book_.part()) answer.part = {part->check, part->chunks};
   answer.ahead = book_.collected_ahead() > 0 ? book_.ahead_chain() : once_released();
   answer.forks = book_.forks();
   return answer;

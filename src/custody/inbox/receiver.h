@@ -11,7 +11,7 @@ namespace relaymesh::custody {
 class Receiver : public protocol::StreamSink {
  public:
   /// `on_change` follows every change that a reader may be waiting for.
-  Receiver(Context& context, Book& book, Task on_change);
+  Receiver(Context& context, InboxBook& book, Task on_change);
 
   void on_open(protocol::ReceiveChannel& channel) override;
   void on_close() override;
@@ -84,7 +84,7 @@ class Receiver : public protocol::StreamSink {
   void notice_change();
 
   Context& context_;
-  Book& book_;
+  InboxBook& book_;
   Task on_change_;
   Notary notary_;
   InboxStats stats_;

@@ -15,7 +15,7 @@ constexpr uint64_t kRunsInInbox = 16;
 
 }  // namespace
 
-StreamReader::StreamReader(Context& context, Book& book, Tail& tail, protocol::ReceiveChannel& channel,
+StreamReader::StreamReader(Context& context, InboxBook& book, Tail& tail, protocol::ReceiveChannel& channel,
                            std::function<void(const Status&)> on_taken)
     : context_(context), book_(book), tail_(tail), channel_(channel), on_taken_(std::move(on_taken)) {}
 
@@ -86,7 +86,7 @@ bool StreamReader::read_record() {
 }
 
 bool StreamReader::begin_batch(const BatchRecord& batch, Pending& pending) {
-  const std::optional<Book::Part>& part = book_.part();
+  const std::optional<InboxBook::Part>& part = book_.part();
   const bool resumes = batch.first_chunk > 0;
   if (resumes && (has_read_a_batch_ || !part || part->bytes != batch.bytes || part->check != batch.check ||
                   part->chunks != batch.first_chunk)) {
@@ -217,7 +217,7 @@ void StreamReader::save_part(size_t least_new_chunks) {
     return;
   Pending& next = pending_.front();
   const auto& batch = std::get<BatchRecord>(next.arrival.record);
-  Book::Part part = next.intake->part();
+  InboxBook::Part part = next.intake->part();
   const uint64_t bytes = part.chunks * store::kChunkBytes;
   if (bytes < book_.part_bytes() + least_new_chunks * store::kChunkBytes || bytes >= batch.bytes) return;
   part.bytes = batch.bytes;

@@ -11,7 +11,7 @@ namespace relaymesh::custody {
 class StreamReader {
  public:
   /// `on_taken` follows each record that the tail took, or tells the fault after which nothing more is read.
-  StreamReader(Context& context, Book& book, Tail& tail, protocol::ReceiveChannel& channel,
+  StreamReader(Context& context, InboxBook& book, Tail& tail, protocol::ReceiveChannel& channel,
                std::function<void(const Status&)> on_taken);
 
   static uint64_t most_run_weight(const Options& options);
@@ -53,7 +53,7 @@ class StreamReader {
   bool refuse_stream(const Status& fault);
 
   Context& context_;
-  Book& book_;
+  InboxBook& book_;
   Tail& tail_;
   protocol::ReceiveChannel& channel_;
   std::function<void(const Status&)> on_taken_;

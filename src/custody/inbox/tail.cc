@@ -6,7 +6,7 @@
 
 namespace relaymesh::custody {
 
-Tail::Tail(Context& context, Book& book, Notary& notary, Task on_uncrowded)
+Tail::Tail(Context& context, InboxBook& book, Notary& notary, Task on_uncrowded)
     : context_(context),
       book_(book),
       notary_(notary),

@@ -20,7 +20,7 @@ struct Arrival {
 class Tail {
  public:
   /// `on_uncrowded` follows the end of `crowded`.
-  Tail(Context& context, Book& book, Notary& notary, Task on_uncrowded);
+  Tail(Context& context, InboxBook& book, Notary& notary, Task on_uncrowded);
 
   /// After a failure, only `settle` may be called.
   Status take(Arrival arrival);
@@ -70,7 +70,7 @@ class Tail {
   void shed_history();
 
   Context& context_;
-  Book& book_;
+  InboxBook& book_;
   Notary& notary_;
 
   /// Starts at the book's last.

@@ -122,7 +122,7 @@ class Outbox::Incoming : public Upload {
   Lifetime lifetime_;
 };
 
-Outbox::Outbox(Context& context, Book& book)
+Outbox::Outbox(Context& context, OutboxBook& book)
     : context_(context),
       book_(book),
       awaiting_receipt_(context.runtime),

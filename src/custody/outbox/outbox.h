@@ -11,7 +11,7 @@ namespace relaymesh::custody {
 /// The sending side of one session, towards the bank: names, order, limits and receipts.
 class Outbox {
  public:
-  Outbox(Context& context, Book& book);
+  Outbox(Context& context, OutboxBook& book);
 
   Sender& sender() { return sender_; }
   [[nodiscard]] const Sender& sender() const { return sender_; }
@@ -37,7 +37,7 @@ class Outbox {
 
   /// Makes every waiting request look again.
   void wake() { awaiting_receipt_.wake(); }
-  [[nodiscard]] const Book& book() const { return book_; }
+  [[nodiscard]] const OutboxBook& book() const { return book_; }
 
  private:
   class Incoming;
@@ -72,7 +72,7 @@ class Outbox {
   [[nodiscard]] Read<SentBatch> describe(uint64_t seq) const;
 
   Context& context_;
-  Book& book_;
+  OutboxBook& book_;
   /// By sequence number.
   Waiters awaiting_receipt_;
   /// By the hash of the predecessor's name.

@@ -12,7 +12,8 @@ constexpr Duration kReceiptPatience = 15ms;
 
 }  // namespace
 
-Sender::Sender(Context& context, Book& book, std::function<void(uint64_t)> on_news, std::function<bool()> is_awaited)
+Sender::Sender(Context& context, OutboxBook& book, std::function<void(uint64_t)> on_news,
+               std::function<bool()> is_awaited)
     : context_(context),
       book_(book),
       on_news_(std::move(on_news)),
@@ -30,11 +31,11 @@ void Sender::on_open(protocol::SendChannel& channel) {
   if (standing_ == Standing::kStranger) return abort(stranger_cause(book_.peer()));
   ask_head([this](const HeadAnswer& head) {
     link_->head = head;
-    link_->has_head = true;
+    enter(Phase::kComparing);
     note_heard_forks(head.forks.value_or(0));
     offer(head.progress);
     if (!link_->early_status.empty()) on_status(std::exchange(link_->early_status, {}));
-    if (!link_->aborted) compare();
+    if (!is_in(Phase::kAborted)) compare();
   });
 }
 
@@ -45,7 +46,7 @@ void Sender::on_close() {
 }
 
 void Sender::abort(const std::string& cause) {
-  if (!link_ || std::exchange(link_->aborted, true)) return;
+  if (!link_ || std::exchange(link_->phase, Phase::kAborted) == Phase::kAborted) return;
   stats_.problem = cause;
   context_.on_event({Event::Level::kError, "stream_aborted", book_.peer(), cause});
   link_->channel.abort(cause);
@@ -59,8 +60,8 @@ void Sender::on_room() {
 }
 
 void Sender::on_status(ByteView status) {
-  if (!link_ || link_->aborted) return;
-  if (!link_->has_head) {
+  if (!link_ || is_in(Phase::kAborted)) return;
+  if (is_in(Phase::kAskingHead)) {
     link_->early_status = to_bytes(status);
     return;
   }
@@ -72,7 +73,7 @@ void Sender::on_status(ByteView status) {
 }
 
 void Sender::check_next_status() {
-  if (link_->is_checking_status || link_->aborted) return;
+  if (link_->is_checking_status || is_in(Phase::kAborted)) return;
   const std::optional<Progress> status = std::exchange(link_->next_status, std::nullopt);
   if (!status) return;
   std::vector<Notary::Claimed> claims;
@@ -87,7 +88,7 @@ void Sender::check_next_status() {
   link_->is_checking_status = true;
   notary_.prepare(std::move(claims), std::nullopt, link_->lifetime.guard([this, status = *status] {
     link_->is_checking_status = false;
-    if (!link_->aborted) offer(status);
+    if (!is_in(Phase::kAborted)) offer(status);
     check_next_status();
   }));
 }
@@ -119,7 +120,7 @@ void Sender::take_as_settled(const LargestBatch& largest) {
 void Sender::ask_head(std::function<void(const HeadAnswer&)> answered) {
   link_->channel.ask(encode(HeadQuestion{context_.options.names_kept_for()}), kMostHeadAnswerBytes,
                      [this, answered = std::move(answered)](ByteView answer) {
-                       if (link_->aborted) return;
+                       if (is_in(Phase::kAborted)) return;
                        const std::optional<HeadAnswer> head = decode_head_answer(answer);
                        head ? answered(*head) : abort("the receiver gave a head that this release cannot read");
                      });
@@ -179,7 +180,7 @@ void Sender::offer(const Progress& progress) {
     largest_batch_ = progress.largest_batch;
     context_.commons->peers_disks.note(book_.peer(), largest_batch_);
   }
-  if (fork_ && link_->round > 0 && !link_->survey && can_stream()) return start_stream();
+  if (fork_ && link_->round > 0 && is_in(Phase::kDeciding) && can_stream(comparison())) return start_stream();
   take_progress();
 }
 
@@ -277,6 +278,7 @@ void Sender::start_stream() {
   StreamWriter& writer =
       link_->writer.emplace(context_, book_, link_->channel, start, stats_, std::bind_front(&Sender::sign, this),
                             [this](const std::string& cause) { abort(cause); });
+  enter(Phase::kStreaming);
   if (head.head.seq > 0 && !(head.sent && notary_.is_current(Claim::kSent, head.head, *head.sent))) writer.sign_again();
   writer.allow(durable_);
   // No echo may go before the position.
@@ -326,7 +328,7 @@ void Sender::tell(const Question& news, uint64_t forks) {
 void Sender::note_heard_forks(uint64_t forks) {
   link_->heard_forks = forks;
   stats_.peer_epoch = link_->head.forks ? fmt::format("{}-{}", to_hex(link_->head.epoch), forks) : "";
-  if (link_->survey) return;
+  if (is_in(Phase::kSurveying)) return;
   if (auto waiting = std::exchange(link_->resolution, std::nullopt))
     resolve(std::move(waiting->resend), std::move(waiting->reply));
 }
@@ -353,7 +355,7 @@ void Sender::supply(uint64_t seq, store::PayloadPtr payload, std::shared_ptr<Res
     book_.attach(seq, payload);
     fork_is_stale_ = true;
     cross_off(seq, seq);
-    if (link_ && !link_->aborted && link_->theirs && can_stream()) start_stream();
+    if (is_in(Phase::kDeciding) && link_->theirs && can_stream(comparison())) start_stream();
   }));
 }
 
@@ -406,7 +408,7 @@ void Sender::send() {
 void Sender::await_status() { link_->channel.await_status(link_->progress.seq < durable_); }
 
 void Sender::tick() {
-  if (!link_ || link_->aborted || !link_->has_head) return;
+  if (!link_ || is_in(Phase::kAborted) || is_in(Phase::kAskingHead)) return;
   survey_again_if_due();
   if (link_->fetcher) {
     link_->fetcher->advance();

@@ -14,7 +14,8 @@ class Sender : public protocol::StreamSource {
  public:
   /// `on_news(seq)` follows a change for the batches through `seq`: a receipt, a new number, or a fork.
   /// `is_awaited` tells whether any request waits for that.
-  Sender(Context& context, Book& book, std::function<void(uint64_t seq)> on_news, std::function<bool()> is_awaited);
+  Sender(Context& context, OutboxBook& book, std::function<void(uint64_t seq)> on_news,
+         std::function<bool()> is_awaited);
 
   void on_open(protocol::SendChannel& channel) override;
   void on_close() override;
@@ -71,7 +72,23 @@ class Sender : public protocol::StreamSource {
     Reply<void> reply;
   };
 
-  [[nodiscard]] bool is_streaming() const { return link_ && link_->writer && !link_->aborted; }
+  enum class Phase : uint8_t {
+    kAskingHead,
+    /// It learns the kinship of the two chains.
+    kComparing,
+    kSurveying,
+    /// It stays here while it waits for room, or for a fork to end.
+    kDeciding,
+    kStreaming,
+    /// No other follows.
+    kAborted,
+  };
+
+  [[nodiscard]] bool is_in(Phase phase) const { return link_ && link_->phase == phase; }
+  void enter(Phase phase) {
+    if (!is_in(Phase::kAborted)) link_->phase = phase;
+  }
+  [[nodiscard]] bool is_streaming() const { return is_in(Phase::kStreaming); }
   void abort(const std::string& cause);
   void ask_head(std::function<void(const HeadAnswer&)> answered);
   void poll();
@@ -112,19 +129,13 @@ class Sender : public protocol::StreamSource {
   [[nodiscard]] bool has_mark() const;
   [[nodiscard]] bool is_on_our_chain(const Head& head) const;
   [[nodiscard]] bool is_on_our_chain(const Cursor& cursor) const;
-  /// Whether a refill would skip batches that the receiver holds uncollected, and no name here can vouch for.
-  [[nodiscard]] bool awaits_old_batches() const;
-  /// Why the receiver cannot be given the batches that it has lost and were collected, if it cannot.
-  [[nodiscard]] std::optional<std::string> obstacle_to_refill() const;
-  /// Whether the receiver's head is on this chain, and all that it lacks can be sent.
-  [[nodiscard]] bool can_stream() const;
+  [[nodiscard]] Comparison comparison() const;
+  [[nodiscard]] bool awaits_old_batches() const { return refill_obstacle(comparison()) == RefillObstacle::kOldBatches; }
   void compare();
   /// Each learns the kinship, and then calls `follow_comparison`.
   void look_in_own_vault();
   void ask_for_link(uint64_t seq);
   void follow_comparison();
-  /// Whether an earlier run may have given receipts for batches that are pending here, which must keep their times.
-  [[nodiscard]] bool lacks_old_heads() const;
   void ask_for_old_heads();
   void note_old_heads(const History& theirs);
   void survey(uint64_t after);
@@ -136,13 +147,15 @@ class Sender : public protocol::StreamSource {
   [[nodiscard]] tl::unexpected<Refusal> refuse_hidden() const;
   void survey_again_if_due();
   void shed_and_reconcile(bool is_whole);
+  void adopt_once_there_is_room(const Reconciliation& reconciliation, bool is_whole);
+  void stop_after_survey(Fork fork, bool hides_names);
   void stop_at(Fork fork);
   [[nodiscard]] Read<Fork> fork_of_unsigned_head() const;
   void finish_resolution(Reconciliation& reconciliation);
   void adopt(const Reconciliation& reconciliation, const std::set<std::string>& resend);
 
   Context& context_;
-  Book& book_;
+  OutboxBook& book_;
   std::function<void(uint64_t)> on_news_;
   std::function<bool()> is_awaited_;
   Notary notary_;
@@ -181,8 +194,7 @@ class Sender : public protocol::StreamSource {
   /// All that lasts only as long as one channel.
   struct Link {
     protocol::SendChannel& channel;
-    bool aborted = false;
-    bool has_head = false;
+    Phase phase = Phase::kAskingHead;
     /// Where the stream begins.
     HeadAnswer head;
     /// The newest, until the head has come and it can be read.

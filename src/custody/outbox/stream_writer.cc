@@ -64,7 +64,7 @@ void StreamWriter::Load::encode(bool compress) {
   end_joined();
 }
 
-StreamWriter::StreamWriter(Context& context, Book& book, protocol::SendChannel& channel, const Start& start,
+StreamWriter::StreamWriter(Context& context, OutboxBook& book, protocol::SendChannel& channel, const Start& start,
                            OutboxStats& stats, std::function<Signed(const Head&)> sign,
                            std::function<void(const std::string&)> abort)
     : context_(context),

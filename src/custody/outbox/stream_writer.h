@@ -18,8 +18,9 @@ class StreamWriter {
   };
 
   /// Carries on from where the receiver is. `sign` gives the signature of the batches through a head.
-  StreamWriter(Context& context, Book& book, protocol::SendChannel& channel, const Start& start, OutboxStats& stats,
-               std::function<Signed(const Head&)> sign, std::function<void(const std::string&)> abort);
+  StreamWriter(Context& context, OutboxBook& book, protocol::SendChannel& channel, const Start& start,
+               OutboxStats& stats, std::function<Signed(const Head&)> sign,
+               std::function<void(const std::string&)> abort);
   StreamWriter(const StreamWriter&) = delete;
   StreamWriter& operator=(const StreamWriter&) = delete;
   ~StreamWriter();
@@ -84,7 +85,7 @@ class StreamWriter {
   [[nodiscard]] uint64_t bytes_to_come() const;
 
   Context& context_;
-  Book& book_;
+  OutboxBook& book_;
   protocol::SendChannel& channel_;
   OutboxStats& stats_;
   std::function<Signed(const Head&)> sign_;

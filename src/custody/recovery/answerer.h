@@ -13,7 +13,7 @@ class Answerer {
   using Wanted = std::variant<NamesQuestion, BytesQuestion, SmallBatchesQuestion>;
 
   /// Batches through `durable` are synced.
-  Answerer(Context& context, const Book& book, const uint64_t& durable);
+  Answerer(Context& context, const InboxBook& book, const uint64_t& durable);
 
   /// A question that finds too many waiting is dropped. Its asker repeats it.
   void ask(const Wanted& wanted, std::function<void(Bytes)> answer);
@@ -52,7 +52,7 @@ class Answerer {
   void charge(uint64_t bytes);
 
   Context& context_;
-  const Book& book_;
+  const InboxBook& book_;
   const uint64_t& durable_;
   ForgottenNames forgotten_;
 

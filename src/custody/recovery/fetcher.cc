@@ -16,7 +16,7 @@ constexpr uint64_t kMostRecallBatches = 100'000;
 
 }  // namespace
 
-Fetcher::Fetcher(Context& context, Book& book, protocol::SendChannel& channel, Supply supply)
+Fetcher::Fetcher(Context& context, OutboxBook& book, protocol::SendChannel& channel, Supply supply)
     : context_(context),
       book_(book),
       channel_(channel),

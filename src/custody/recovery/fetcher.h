@@ -13,7 +13,7 @@ class Fetcher {
  public:
   using Supply = std::function<void(uint64_t seq, store::PayloadPtr payload, std::shared_ptr<Reservation> room)>;
 
-  Fetcher(Context& context, Book& book, protocol::SendChannel& channel, Supply supply);
+  Fetcher(Context& context, OutboxBook& book, protocol::SendChannel& channel, Supply supply);
   Fetcher(const Fetcher&) = delete;
   Fetcher& operator=(const Fetcher&) = delete;
   ~Fetcher() { way_back_.fetcher = nullptr; }
@@ -51,7 +51,7 @@ class Fetcher {
   void finish_batch();
 
   Context& context_;
-  Book& book_;
+  OutboxBook& book_;
   protocol::SendChannel& channel_;
   Supply supply_;
 

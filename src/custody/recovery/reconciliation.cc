@@ -117,7 +117,7 @@ void NameSurvey::finish(std::optional<History> theirs) {
   done(std::move(theirs));
 }
 
-Read<Reconciliation> Reconciliation::of(const Book& ours, History& theirs, uint64_t their_mark,
+Read<Reconciliation> Reconciliation::of(const OutboxBook& ours, History& theirs, uint64_t their_mark,
                                         const Kinship& kinship) {
   Reconciliation reconciliation(ours, theirs);
   RM_TRY(reconciliation.sort(their_mark, kinship));
@@ -189,7 +189,8 @@ std::optional<Fork> Reconciliation::fork() const {
   return fork;
 }
 
-Read<uint64_t> Reconciliation::adopt(Book& ours, const store::Store& store, const std::set<std::string>& resend) const {
+Read<uint64_t> Reconciliation::adopt(OutboxBook& ours, const store::Store& store,
+                                     const std::set<std::string>& resend) const {
   const uint64_t agreed = agreed_.value_or(0);
   const uint64_t last = theirs_.last();
   // All is read before anything changes.

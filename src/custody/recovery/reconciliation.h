@@ -5,14 +5,12 @@
 #include "custody/history/archiver.h"
 #include "custody/messages.h"
 #include "custody/receipts/notary.h"
+#include "custody/recovery/decision.h"
 #include "protocol/channel.h"
 
 // What a sender does when the receiver's head is not on its own chain, or it cannot refill the receiver.
 
 namespace relaymesh::custody {
-
-/// An outbox that is further behind than this takes the receiver's history in place of its own, and does not copy it.
-inline constexpr uint64_t kMostNamesToCopy = 65'536;
 
 /// Asks the receiver for its names in (after, through], many pages at a time. It archives those that are collected.
 class NameSurvey {
@@ -59,18 +57,10 @@ class NameSurvey {
   Lifetime lifetime_;
 };
 
-/// What the vaults have shown of two chains that may no longer overlap.
-struct Kinship {
-  uint64_t same_through = 0;
-  bool differs = false;
-  /// As `NameSurvey::hidden_through`.
-  uint64_t hidden_through = 0;
-};
-
 /// Sorts the outbox's batches by what the receiver's chain says of them. Neither may change while this lives.
 class Reconciliation {
  public:
-  static Read<Reconciliation> of(const Book& ours, History& theirs, uint64_t their_mark, const Kinship& kinship);
+  static Read<Reconciliation> of(const OutboxBook& ours, History& theirs, uint64_t their_mark, const Kinship& kinship);
 
   /// Whether the receiver's chain leaves out or contradicts a batch that has a receipt, or may leave out an uncollected
   /// one.
@@ -89,7 +79,7 @@ class Reconciliation {
   }
   /// Rewrites the outbox as the receiver's chain, followed by the batches that are not in doubt and those that
   /// `resend` names. It may use up the receiver's history. Returns the last number that kept its meaning.
-  Read<uint64_t> adopt(Book& ours, const store::Store& store, const std::set<std::string>& resend) const;
+  Read<uint64_t> adopt(OutboxBook& ours, const store::Store& store, const std::set<std::string>& resend) const;
 
  private:
   /// One of our batches that the receiver's chain does not show.
@@ -100,10 +90,10 @@ class Reconciliation {
     bool can_resend = false;
   };
 
-  Reconciliation(const Book& ours, History& theirs) : ours_(ours), theirs_(theirs) {}
+  Reconciliation(const OutboxBook& ours, History& theirs) : ours_(ours), theirs_(theirs) {}
   Read<void> sort(uint64_t their_mark, const Kinship& kinship);
 
-  const Book& ours_;
+  const OutboxBook& ours_;
   History& theirs_;
   /// The last number at which the chains are the same, if they overlap at one.
   std::optional<uint64_t> agreed_;

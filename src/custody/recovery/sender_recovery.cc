@@ -23,6 +23,20 @@ Outcome<void> check_resend(const Fork& fork, std::set<std::string> resend) {
   return refuse(Code::kInvalid, "{:?} is not a batch in doubt that can be sent again", *resend.begin());
 }
 
+void explain(RefillObstacle obstacle, uint64_t their_last, Fork& fork) {
+  if (obstacle == RefillObstacle::kNoMark) {
+    fork.reason =
+        "the receiver has lost batches that were collected, and its signature of that is missing or under a "
+        "revoked key";
+  } else if (obstacle == RefillObstacle::kOldBatches) {
+    fork.ends_by_itself = true;
+    fork.reason = fmt::format(
+        "the receiver's disk is older than the names kept here, and holds uncollected batches. The session goes on by "
+        "itself once the receiving bank has collected through {}",
+        their_last);
+  }
+}
+
 }  // namespace
 
 Read<void> Sender::pin_landmarks() {
@@ -51,33 +65,24 @@ bool Sender::is_on_our_chain(const Cursor& cursor) const {
   return book_.chain().has(cursor.seq) && book_.chain().link(cursor.seq) == cursor.link;
 }
 
-bool Sender::awaits_old_batches() const {
-  const uint64_t seq = link_->head.head.seq;
-  return seq < book_.chain().base().seq && !link_->kinship.value_or(Kinship{}).differs &&
-         link_->progress.mark.seq < seq && has_mark();
-}
-
-std::optional<std::string> Sender::obstacle_to_refill() const {
+Comparison Sender::comparison() const {
   const Head& head = link_->head.head;
-  const bool skips = head.seq < book_.chain().base().seq && !link_->kinship.value_or(Kinship{}).differs;
-  if (head.seq >= book_.collected() || (!skips && !is_on_our_chain(head))) return std::nullopt;
-  if (!has_mark()) {
-    return "the receiver has lost batches that were collected, and its signature of that is missing or under a "
-           "revoked key";
-  }
-  if (awaits_old_batches()) {
-    return fmt::format(
-        "the receiver's disk is older than the names kept here, and holds uncollected batches. The session goes on by "
-        "itself once the receiving bank has collected through {}",
-        head.seq);
-  }
-  return std::nullopt;
-}
-
-bool Sender::can_stream() const {
-  const Head& head = link_->head.head;
-  return link_->kinship && !link_->kinship->differs && (head.seq < book_.chain().base().seq || is_on_our_chain(head)) &&
-         !obstacle_to_refill() && !book_.next_without_bytes(head.seq);
+  const std::optional<Signed>& sent = link_->head.sent;
+  return {.ours = {.base = book_.chain().base().seq,
+                   .collected = book_.collected(),
+                   .receipted = book_.receipted(),
+                   .last = book_.last(),
+                   .can_restore_mark = head.seq < book_.collected() && has_mark(),
+                   .lacks_bytes = book_.next_without_bytes(head.seq).has_value()},
+          .theirs = {.last = head.seq,
+                     .collected = link_->progress.mark.seq,
+                     .is_empty = head == context_.books->start_of(book_.key()).head(),
+                     .is_on_our_chain = is_on_our_chain(head),
+                     .is_signed = sent.has_value(),
+                     .is_of_disks_epoch = sent && sent->epoch == book_.epoch(),
+                     .is_of_this_epoch = sent && sent->epoch == notary_.epoch()},
+          .kinship = link_->kinship,
+          .has_asked_for_old_heads = link_->asked_for_old_heads};
 }
 
 void Sender::compare() {
@@ -85,15 +90,7 @@ void Sender::compare() {
   const Head& head = link_->head.head;
   std::optional<Signed>& sent = link_->head.sent;
   if (sent && !notary_.is_genuine(Claim::kSent, head, *sent)) sent.reset();
-  if (head.seq > 0 && head.seq < book_.chain().base().seq) return look_in_own_vault();
-  if (sent && head.seq > book_.receipted() && book_.last() > 0 && !is_on_our_chain(head)) {
-    caught_up_ = false;
-    // An epoch has one chain, so the run that wrote this disk went on to that head.
-    if (sent->epoch != book_.epoch() || head.seq < book_.last()) return ask_for_link(book_.last());
-    link_->kinship = {.same_through = book_.last()};
-    return follow_comparison();
-  }
-  link_->kinship.emplace();
+  link_->kinship = evident_kinship(comparison());
   follow_comparison();
 }
 
@@ -121,31 +118,37 @@ void Sender::ask_for_link(uint64_t seq) {
 }
 
 void Sender::follow_comparison() {
-  if (link_->aborted) return;
-  if (can_stream()) return lacks_old_heads() ? ask_for_old_heads() : start_stream();
-  caught_up_ = false;
-  const Head& head = link_->head.head;
-  const bool is_empty = head == Checkpoint::first(context_.books->owner(), book_.peer()).head();
-  if (!link_->head.sent && !is_empty && !is_on_our_chain(head)) {
-    if (const Read<Fork> fork = fork_of_unsigned_head()) stop_at(*fork);
-    return;
+  if (is_in(Phase::kAborted)) return;
+  if (link_->kinship) enter(Phase::kDeciding);
+  switch (step_from_head(comparison())) {
+    case StepFromHead::kLookInVault:
+      return look_in_own_vault();
+    case StepFromHead::kAskForOldHeads:
+      return ask_for_old_heads();
+    case StepFromHead::kStream:
+      return start_stream();
+    case StepFromHead::kAskForLink:
+      caught_up_ = false;
+      return ask_for_link(book_.last());
+    case StepFromHead::kSurveyPending:
+      return survey(book_.receipted());
+    case StepFromHead::kSurveyAll:
+      return survey(0);
+    case StepFromHead::kForkAsUnsigned:
+      caught_up_ = false;
+      if (const Read<Fork> fork = fork_of_unsigned_head()) stop_at(*fork);
   }
-  survey(head.seq > book_.receipted() && head.seq - book_.receipted() <= kMostNamesToCopy ? book_.receipted() : 0);
-}
-
-bool Sender::lacks_old_heads() const {
-  const HeadAnswer& head = link_->head;
-  return !link_->asked_for_old_heads && head.head.seq > book_.receipted() && head.sent &&
-         head.sent->epoch != notary_.epoch();
 }
 
 void Sender::ask_for_old_heads() {
   link_->asked_for_old_heads = true;
   const Head& head = link_->head.head;
+  enter(Phase::kSurveying);
   link_->survey.emplace(context_, notary_, link_->channel,
                         NameSurvey::Range{book_.receipted(), head.seq, head.seq, kWithinAnyTime},
                         [this](const std::optional<History>& theirs) {
                           link_->survey.reset();
+                          enter(Phase::kDeciding);
                           if (theirs) note_old_heads(*theirs);
                           follow_comparison();
                         });
@@ -170,6 +173,7 @@ Read<Fork> Sender::fork_of_unsigned_head() const {
 }
 
 void Sender::survey(uint64_t after) {
+  caught_up_ = false;
   const uint64_t through = link_->head.head.seq;
   const uint64_t earliest = through - std::min(through, most_names(context_, book_));
   const uint64_t collected = std::min(through, link_->progress.mark.seq);
@@ -180,6 +184,7 @@ void Sender::survey(uint64_t after) {
   }
   link_->survey_again_at = Duration::max();
   link_->surveyed_at = context_.clock();
+  enter(Phase::kSurveying);
   link_->survey.emplace(
       context_, notary_, link_->channel,
       NameSurvey::Range{std::max(after, earliest), collected, through, context_.options.names_kept_for()},
@@ -187,6 +192,7 @@ void Sender::survey(uint64_t after) {
         link_->their_collections = link_->survey->collections();
         if (link_->kinship) link_->kinship->hidden_through = link_->survey->hidden_through();
         link_->survey.reset();
+        enter(Phase::kDeciding);
         if (!theirs || theirs->end().head() != link_->head.head) {
           return abort("the receiver's names do not lead to its head");
         }
@@ -202,25 +208,42 @@ void Sender::reconcile(History theirs, bool is_whole) {
   Read<Reconciliation> compared = compare_with(link_->theirs.emplace(std::move(theirs)));
   if (!compared) return;
   Reconciliation& reconciliation = *compared;
-  if (link_->resolution && link_->heard_forks >= book_.forks()) return finish_resolution(reconciliation);
-  if (can_stream()) return start_stream();
-  if (reconciliation.doubts_receipts() && !is_whole) {
-    link_->theirs.reset();
-    return survey(0);
+  std::optional<Fork> fork = reconciliation.fork();
+  const Findings findings{.is_whole = is_whole,
+                          .doubts_receipts = reconciliation.doubts_receipts(),
+                          .is_fork = fork.has_value(),
+                          .is_resolved = link_->resolution && link_->heard_forks >= book_.forks()};
+  switch (step_from_survey(comparison(), findings)) {
+    case StepFromSurvey::kResolve:
+      return finish_resolution(reconciliation);
+    case StepFromSurvey::kStream:
+      return start_stream();
+    case StepFromSurvey::kSurveyAll:
+      link_->theirs.reset();
+      return survey(0);
+    case StepFromSurvey::kFork:
+      return stop_after_survey(std::move(fork).value_or(Fork{}), reconciliation.hides_names());
+    case StepFromSurvey::kAdopt:
+      return adopt_once_there_is_room(reconciliation, is_whole);
   }
-  if (std::optional<Fork> fork = reconciliation.fork()) {
-    if (!reconciliation.hides_names()) return stop_at(*fork);
+}
+
+void Sender::stop_after_survey(Fork fork, bool hides_names) {
+  if (hides_names) {
     const Duration due = hidden_collected_by() + context_.options.names_kept_for();
     link_->survey_again_at = std::max(due, context_.clock() + kLeastSurveyInterval);
-    fork->reason += (fork->reason.empty() ? "" : ". Also, ") + hidden_cause();
-    return stop_at(*fork);
+    fork.reason += (fork.reason.empty() ? "" : ". Also, ") + hidden_cause();
   }
+  stop_at(std::move(fork));
+}
+
+void Sender::adopt_once_there_is_room(const Reconciliation& reconciliation, bool is_whole) {
   if (reconciliation.replaces() && book_.shed(link_->theirs->base().seq)) return shed_and_reconcile(is_whole);
   if (!make_room_for_learned_names(context_, link_->theirs->size())) {
     stats_.problem =
         fmt::format("the disk is too full for the names that this gateway must learn from {}", book_.peer());
     context_.runtime.schedule(context_.runtime.now() + kRoomRetryInterval, link_->lifetime.guard([this, is_whole] {
-      if (!link_->aborted && link_->theirs) reconcile(std::move(*link_->theirs), is_whole);
+      if (!is_in(Phase::kAborted) && link_->theirs) reconcile(std::move(*link_->theirs), is_whole);
     }));
     return;
   }
@@ -249,22 +272,21 @@ tl::unexpected<Refusal> Sender::refuse_hidden() const {
 }
 
 void Sender::survey_again_if_due() {
-  if (context_.clock() < link_->survey_again_at || link_->survey || link_->writer) return;
+  if (context_.clock() < link_->survey_again_at || !is_in(Phase::kDeciding)) return;
   link_->theirs.reset();
   survey(0);
 }
 
 void Sender::shed_and_reconcile(bool is_whole) {
   context_.runtime.schedule(context_.runtime.now() + 1ms, link_->lifetime.guard([this, is_whole] {
-    if (link_->aborted || !link_->theirs) return;
+    if (is_in(Phase::kAborted) || !link_->theirs) return;
     if (book_.shed(link_->theirs->base().seq)) return shed_and_reconcile(is_whole);
     reconcile(std::move(*link_->theirs), is_whole);
   }));
 }
 
 void Sender::stop_at(Fork fork) {
-  fork.reason = obstacle_to_refill().value_or(fork.reason);
-  fork.ends_by_itself |= awaits_old_batches();
+  explain(refill_obstacle(comparison()), link_->head.head.seq, fork);
   if (!fork_ || fork_->reason != fork.reason) {
     context_.on_event({Event::Level::kError, "session_forked", book_.peer(), fork.reason});
   }
@@ -299,7 +321,7 @@ void Sender::resolve(std::set<std::string> resend, Reply<void> reply) {
   const std::optional<Fork> listed = fork();
   if (!listed && !caught_up()) return reply(context_.refuse_catching_up(book_.peer()));
   if (!listed) return reply(refuse(Code::kInvalid, "the session to {} has no fork to resolve", book_.peer()));
-  if (!link_ || link_->aborted || !link_->kinship || link_->survey || link_->resolution || context_.displaced) {
+  if (!is_in(Phase::kDeciding) || link_->resolution || context_.displaced) {
     return reply(context_.refuse_catching_up(book_.peer()));
   }
   // The receiver's own signature shows that its chain went further than it now says.

@@ -1,0 +1,112 @@
+#include "custody/outbox/outbox_book.h"
+
+namespace relaymesh::custody {
+namespace {
+
+constexpr uint64_t kTallyTag = 1;
+
+}  // namespace
+
+void OutboxBook::set_epoch(const Epoch& epoch, uint64_t tally) {
+  if (epoch_ == epoch && tally_ == tally) return;
+  epoch_ = epoch;
+  tally_ = tally;
+  write_epoch(changes());
+}
+
+void OutboxBook::set_mark(const Mark& mark) {
+  mark_ = mark;
+  write_mark(changes());
+}
+
+std::vector<crypto::Digest> OutboxBook::dropped(std::string_view id) const {
+  std::vector<crypto::Digest> hashes;
+  for (auto [next, end] = dropped_.equal_range(id); next != end; ++next) hashes.push_back(next->second);
+  return hashes;
+}
+
+void OutboxBook::note_dropped(std::string id, const crypto::Digest& sha256, uint64_t until) {
+  dropped_until_ = std::max(dropped_until_, until);
+  write_dropped(changes(), id, sha256);
+  if (std::ranges::count(dropped(id), sha256) == 0) dropped_.emplace(std::move(id), sha256);
+}
+
+void OutboxBook::copy_marks(const Book& from) {
+  Book::copy_marks(from);
+  const auto& other = dynamic_cast<const OutboxBook&>(from);
+  if (other.mark_.seq > 0) set_mark(other.mark_);
+  if (other.epoch_) set_epoch(*other.epoch_, other.tally_);
+  for (const auto& [id, sha256] : other.dropped_) note_dropped(id, sha256, other.dropped_until_);
+}
+
+void OutboxBook::replace(History history) {
+  Book::replace(std::move(history));
+  mark_ = {};
+}
+
+void OutboxBook::append(Label label, store::PayloadPtr payload) {
+  pending_bytes_ += label.bytes;
+  Book::append(std::move(label), std::move(payload));
+}
+
+void OutboxBook::truncate(const Checkpoint& last) {
+  Book::truncate(last);
+  if (mark_.seq > last.seq) mark_ = {};
+}
+
+void OutboxBook::add_head(const SignedHead& head) {
+  pending_bytes_ -= chain().sums(receipted(), head.seq).bytes;
+  Book::add_head(head);
+}
+
+void OutboxBook::recount() {
+  Book::recount();
+  pending_bytes_ = chain().sums(receipted(), last()).bytes;
+}
+
+void OutboxBook::forget(const Checkpoint& through) {
+  Book::forget(through);
+  if (through.seq > dropped_until_) dropped_.clear();
+}
+
+void OutboxBook::write_side(Writer& writer) const {
+  if (mark_.seq > 0) write_mark(writer);
+  write_epoch(writer);
+  for (const auto& [id, sha256] : dropped_) write_dropped(writer, id, sha256);
+}
+
+void OutboxBook::write_mark(Writer& writer) const {
+  write_own(writer, RecordKind::kMark, [&](Writer& fields) { write(fields.varint(mark_.seq), mark_.collected); });
+}
+
+void OutboxBook::write_epoch(Writer& writer) const {
+  if (!epoch_) return;
+  write_own(writer, RecordKind::kEpoch, [&](Writer& fields) {
+    write_extension(fields.raw(epoch_.value_or(Epoch{})), kTallyTag, [&](Writer& value) { value.varint(tally_); });
+  });
+}
+
+void OutboxBook::write_dropped(Writer& writer, const std::string& id, const crypto::Digest& sha256) const {
+  write_own(writer, RecordKind::kDropped, [&](Writer& fields) { fields.text(id).raw(sha256).varint(dropped_until_); });
+}
+
+void OutboxBook::replay(RecordKind kind, RecordReader& record) {
+  Reader& reader = record.fields;
+  switch (kind) {
+    case RecordKind::kMark:
+      return set_mark({reader.varint(last()), read_signed(reader)});
+    case RecordKind::kDropped: {
+      std::string id(reader.text(kMaxIdBytes));
+      const crypto::Digest sha256 = reader.array<sizeof(crypto::Digest)>();
+      return note_dropped(std::move(id), sha256, reader.varint(kMaxSeq));
+    }
+    case RecordKind::kEpoch: {
+      const Epoch epoch = reader.array<sizeof(Epoch)>();
+      return set_epoch(epoch, record.read_count(kTallyTag));
+    }
+    default:
+      return Book::replay(kind, record);
+  }
+}
+
+}  // namespace relaymesh::custody

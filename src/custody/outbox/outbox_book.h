@@ -1,0 +1,50 @@
+#pragma once
+
+#include "custody/book.h"
+
+namespace relaymesh::custody {
+
+/// The sending side's book.
+class OutboxBook final : public Book {
+ public:
+  using Book::Book;
+
+  [[nodiscard]] const Mark& mark() const { return mark_; }
+  /// Of the last stream that was written from this disk.
+  [[nodiscard]] const std::optional<Epoch>& epoch() const { return epoch_; }
+  /// The bytes of the batches that got their receipts for what was streamed under it.
+  [[nodiscard]] uint64_t tally() const { return tally_; }
+  [[nodiscard]] uint64_t pending_bytes() const { return pending_bytes_; }
+  /// The hashes of the batches of this id that the operator dropped after a fork.
+  [[nodiscard]] std::vector<crypto::Digest> dropped(std::string_view id) const;
+
+  void set_epoch(const Epoch& epoch, uint64_t tally);
+  void set_mark(const Mark& mark);
+  /// It is remembered until a name after `until` is forgotten. A client that comes later than that cannot tell what
+  /// became of any batch of that time.
+  void note_dropped(std::string id, const crypto::Digest& sha256, uint64_t until);
+
+  void copy_marks(const Book& from) override;
+  void replace(History history) override;
+  void append(Label label, store::PayloadPtr payload) override;
+  void truncate(const Checkpoint& last) override;
+  void add_head(const SignedHead& head) override;
+  void replay(RecordKind kind, RecordReader& record) override;
+
+ private:
+  void recount() override;
+  void forget(const Checkpoint& through) override;
+  void write_side(Writer& writer) const override;
+  void write_mark(Writer& writer) const;
+  void write_epoch(Writer& writer) const;
+  void write_dropped(Writer& writer, const std::string& id, const crypto::Digest& sha256) const;
+
+  Mark mark_;
+  std::optional<Epoch> epoch_;
+  uint64_t tally_ = 0;
+  uint64_t pending_bytes_ = 0;
+  std::multimap<std::string, crypto::Digest, std::less<>> dropped_;
+  uint64_t dropped_until_ = 0;
+};
+
+}  // namespace relaymesh::custody
