@@ -192,3 +192,8 @@ One test of the collector has the new path.
 
 Their stores are now in memory. `history_member_confirms_alone` once missed its bug: the cut owner stepped down before it had confirmed anything, while the disk was busy.
 The episodes, limits and expected verdicts are the same, and the tests of the unplanted program still run on disk.
+
+## A link after an outage
+
+`Outage.ABusyLinkThatLastsThroughOneDoesNotCloseAfterIt` is no longer expected to fail. It keeps its ten seeds and its timing, no longer excuses a link that closes during the outage,
+checks that every frame arrives, and also runs at 10 and 40 ms.

@@ -73,4 +73,16 @@ On a machine that had other work, two of three hostile closes had thin generatio
 closing 1.5 to 3.6 s after the attack `stall` had ended, each for want of repairs. On virtual time, a full link holds up to 9 MB and may repair 15. Whenever its rate returns to the rented one in the outage,
 it spends up to 6 MB before any answer can slow it.
 
-A limit on repairs with no word of an arrival, at a sixteenth of a window and 400 kB a second, failed: all ten seeds still closed, and two tests of narrow lines broke. It is a known issue.
+A limit on repairs with no word of an arrival, at a sixteenth of a window and 400 kB a second, failed: all ten seeds still closed, and two tests of narrow lines broke.
+
+Closing was the right end for a link with 9 MB of holes and 8 kB a second to fill them. The fault was in getting there: neither new bytes nor repairs counted what the holes would still cost.
+Now savings are reserved for each hole, new bytes in flight follow what is left, and repairs go earliest first, so that each one that arrives frees its reserve. The allowance is as it was, and so is what a bad neighbour can take.
+
+| Twelve seeds at each of 1, 10 and 40 ms | Closed | Seconds to deliver all, once the spells end |
+|---|---|---|
+| 2,000 Mbit/s, before | 35 of 36 | |
+| After | 0 | 0.6 to 3.7 |
+| 200 Mbit/s, before | 0 | 0.3 to 1.6 |
+| After | 0 | 0.3 to 2.7 |
+
+Outages that follow each other before the link has earned its savings back can still close it. It has then lost over a sixth of what it sent.

@@ -1,9 +1,9 @@
 // A path that drops all data, and passes acknowledgements, for a while.
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "links/two_ends.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::io {
 namespace {
@@ -19,18 +19,26 @@ void drop_data_in_spells(TwoEnds& link) {
 }
 
 TEST(Outage, ABusyLinkThatLastsThroughOneDoesNotCloseAfterIt) {
-  known_bug("more repairs", [] {
-    for (uint64_t seed = 1; seed <= 10; ++seed) {
-      TwoEnds link(2000, 1ms);
+  for (const Duration latency : {1ms, 10ms, 40ms}) {
+    for (uint64_t seed = 1; seed <= (latency == 1ms ? 10 : 3); ++seed) {
+      SCOPED_TRACE(fmt::format("{} ms, seed {}", to_ms(latency), seed));
+      TwoEnds link(2000, latency);
       link.random = Random::from_seed(seed);
       link.waits_for_processor = 10ms;
       link.run(50ms, 1500);
       drop_data_in_spells(link);
-      if (link.end(0).ending()) continue;
       link.run(4s, 10);
-      EXPECT_EQ(link.end(0).ending().value_or(Connection::Ending{}).reason, "") << seed;
+      EXPECT_EQ(link.end(0).ending().value_or(Connection::Ending{}).reason, "");
+      EXPECT_TRUE(link.drain(1s));
     }
-  });
+  }
+}
+
+TEST(Outage, ThatNeverEndsClosesTheLink) {
+  TwoEnds link(2000, 1ms);
+  link.ways[0].tamper = [](const Bytes& datagram) { return datagram.size() <= 200; };
+  link.run(20s, 1500);
+  EXPECT_TRUE(link.end(0).ending());
 }
 
 }  // namespace

@@ -16,6 +16,7 @@ class Allowance {
     return std::min(most_, level_ + to_seconds(std::max(now - since_, Duration::zero())) * per_second_);
   }
   [[nodiscard]] double share_left(Instant now) const { return level(now) / most_; }
+  [[nodiscard]] double most() const { return most_; }
   /// When it will hold more than this, if nothing is spent or earned. That may be in the past.
   [[nodiscard]] Instant holds_at(double bytes) const {
     return level_ > bytes ? since_ : since_ + from_seconds((bytes - level_) / per_second_) + 2us;

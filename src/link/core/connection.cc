@@ -149,9 +149,9 @@ uint64_t Connection::flight_bytes() const {
   const uint64_t usual = static_cast<uint64_t>(path) + terms_.buffer_bytes / 2;
   // No more than it could repair several times over. Short bursts into a shared queue give no rate, but this finds
   // their size.
-  const double left = account_.repairs.share_left({});
+  const double left = spare_repair_bytes({}) / account_.repairs.most();
   if (left >= kShortOfRepairs) return usual;
-  const double repairable = std::max(account_.repairs.level({}) * std::max(left, 0.0), kLeastFlightBytes);
+  const double repairable = std::max(spare_repair_bytes({}) * std::max(left, 0.0), kLeastFlightBytes);
   // Savings that an earlier spell used up say nothing of the path now. This grows by half in each round trip, and so
   // overshoots by less than it has earned.
   const uint64_t proven = (out_.whole() - std::min(out_.whole(), clean_from_)) / 2;
@@ -196,7 +196,7 @@ Instant Connection::wake_at() const {
   const auto paced = [&](uint64_t bytes) { return pacer_.holds_at(burst_for(bytes)); };
   const std::optional<SendWindow::Repair> repair = out_.next_repair();
   const uint64_t repair_bytes = repair ? repair->range.size() : 0;
-  if (repair) when = std::min(when, std::max(paced(repair_bytes), account_.repairs.holds_at(0)));
+  if (repair) when = std::min(when, std::max(paced(repair_bytes), account_.repairs.holds_at(reserved_bytes_)));
   if (const uint64_t bytes = sendable_bytes(); bytes > 0) when = std::min(when, paced(std::max(bytes, repair_bytes)));
   return std::max(when, path_clears_at());
 }
@@ -228,9 +228,9 @@ std::optional<Datagrams> Connection::poll(Instant now) {
     const bool measures = !round_trip_.measured() || now - round_trip_.measured_at() > kMeasureEvery;
     return liveness_.ping_at() <= now || (measures && pings_.empty()) ? ping(now) : make_control(now, {});
   }
-  const bool may_repair = account_.repairs.level(now) > 0;
-  if (!repair) starved_since_.reset();
+  const bool may_repair = spare_repair_bytes(now) > 0;
   if (repair && !may_repair && !starved_since_) starved_since_ = now;
+  if (!repair || account_.repairs.level(now) > static_cast<double>(out_.asked_bytes())) starved_since_.reset();
   const bool has_data = (repair && may_repair) || sendable_bytes() > 0;
   if (const auto probe = may_repair ? mtu_.take_probe(has_data, now) : std::nullopt) return make_probe(*probe, now);
   if (!has_data) return std::nullopt;

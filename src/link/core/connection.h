@@ -128,6 +128,8 @@ class Connection {
   bool receive_data(PacketHead head, ByteView datagram, Instant arrived);
   bool receive_control(PacketHead head, ByteView datagram, Instant arrived);
   void on_acknowledgement(const Control& control, Instant arrived);
+  /// Follows a change in what the other end lacks.
+  void reserve_repairs(uint64_t asked_before, Instant now);
   void on_answer(const Control::Answer& answer, Instant arrived);
   void on_sample(const PathMeter::Sample& sample, Instant arrived);
   void on_timing(const Control& control, const SendWindow::Train& train, Instant arrived);
@@ -156,6 +158,8 @@ class Connection {
   [[nodiscard]] Duration longest_ack_delay(Instant now) const;
   /// How far the other node has worked through the stream.
   [[nodiscard]] uint64_t taken() const { return out_.whole() - peer_backlog_bytes_; }
+  /// Of the allowance of repairs, what is not reserved.
+  [[nodiscard]] double spare_repair_bytes(Instant now) const { return account_.repairs.level(now) - reserved_bytes_; }
   [[nodiscard]] uint64_t flight_bytes() const;
   [[nodiscard]] uint64_t sendable_bytes() const;
   [[nodiscard]] double burst_bytes() const;
@@ -191,6 +195,8 @@ class Connection {
   size_t repair_bytes_since_ping_ = 0;
   Instant progressed_;
   Instant checked_;
+  /// Repairs that are kept for the holes until those have closed, so that an outage cannot swallow them.
+  double reserved_bytes_ = 0;
   std::optional<Instant> starved_since_;
   double recent_fresh_bytes_ = 0;
   double recent_repair_bytes_ = 0;

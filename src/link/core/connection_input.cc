@@ -8,6 +8,10 @@ namespace {
 
 /// Each byte that is delivered earns this much acknowledgement.
 constexpr double kControlShare = 0.02;
+/// For each byte of a hole. So a link with nothing else left sends half as many repairs again in each round trip.
+constexpr double kReserveForAByte = 1.5;
+/// The rest is for the first try.
+constexpr double kMostReservedShare = 0.75;
 /// A ping is kept this long, to time its answer.
 constexpr Duration kPingMemory = 2s;
 
@@ -99,10 +103,13 @@ void Connection::on_acknowledgement(const Control& control, Instant arrived) {
   const uint32_t news = control.received_bytes - static_cast<uint32_t>(peer_received_bytes_);
   peer_received_bytes_ += news;
   const uint64_t taken_before = taken();
+  uint64_t asked_before = out_.asked_bytes();
   const std::optional<SendWindow::Train> train = out_.acknowledge(control.whole, control.newest);
+  reserve_repairs(std::exchange(asked_before, out_.asked_bytes()), arrived);
   peer_backlog_bytes_ = std::min(control.backlog_bytes, out_.whole());
   if (taken() > taken_before) progressed_ = std::max(progressed_, arrived);
   const bool has_new_hole = out_.request(control.holes, arrived - round_trip_.timeout());
+  reserve_repairs(asked_before, arrived);
   meter_.on_holes(out_.asked_bytes(), has_new_hole);
   if (control.answer) on_answer(*control.answer, arrived);
   if (train && control.timing) on_timing(control, *train, arrived);
@@ -120,6 +127,14 @@ void Connection::on_acknowledgement(const Control& control, Instant arrived) {
     pings_.pop_front();
   }
   liveness_.on_answer(answer_overdue_at(arrived), arrived);
+}
+
+void Connection::reserve_repairs(uint64_t asked_before, Instant now) {
+  const auto before = static_cast<double>(asked_before);
+  const auto asked = static_cast<double>(out_.asked_bytes());
+  if (asked < before) reserved_bytes_ *= asked / before;
+  if (asked <= before) return;
+  reserved_bytes_ += std::clamp(kMostReservedShare * spare_repair_bytes(now), 0.0, kReserveForAByte * (asked - before));
 }
 
 std::optional<Instant> Connection::answer_overdue_at(Instant now) const {

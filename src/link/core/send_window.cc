@@ -84,7 +84,7 @@ bool SendWindow::request(std::span<const Range> holes, Instant overdue) {
         if (loss->first < at) loss = split(loss, at);
         if (loss->second.end > hole.end) split(loss, hole.end);
         loss->second.queued = true;
-        queue_.push_back(loss->second.end);
+        queue_.push(loss->second.end);
       }
       at = loss->second.end;
     }
@@ -94,16 +94,16 @@ bool SendWindow::request(std::span<const Range> holes, Instant overdue) {
 
 std::optional<SendWindow::Repair> SendWindow::next_repair() const {
   if (queue_.empty()) return std::nullopt;
-  const auto& [begin, loss] = *std::prev(losses_.lower_bound(queue_.front()));
+  const auto& [begin, loss] = *std::prev(losses_.lower_bound(queue_.top()));
   return Repair{{std::max(begin, whole_), loss.end}, loss.repaired.has_value()};
 }
 
 void SendWindow::note_repaired(uint64_t end, Instant now) {
-  const auto loss = std::prev(losses_.lower_bound(queue_.front()));
+  const auto loss = std::prev(losses_.lower_bound(queue_.top()));
   if (end < loss->second.end) {
     split(loss, end);
   } else {
-    queue_.pop_front();
+    queue_.pop();
     drop_stale_repairs();
   }
   loss->second.queued = false;
@@ -111,7 +111,7 @@ void SendWindow::note_repaired(uint64_t end, Instant now) {
 }
 
 void SendWindow::drop_stale_repairs() {
-  while (!queue_.empty() && queue_.front() <= whole_) queue_.pop_front();
+  while (!queue_.empty() && queue_.top() <= whole_) queue_.pop();
 }
 
 }  // namespace relaymesh::io

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <queue>
 
 #include "link/core/packet.h"
 #include "wire/link.h"
@@ -47,7 +48,7 @@ class SendWindow {
   /// Queues what the holes cover, but for what is queued already or was sent again after `overdue`. Its work is
   /// bounded. Returns whether any had not been asked for before.
   bool request(std::span<const Range> holes, Instant overdue);
-  /// The next bytes to send again.
+  /// The earliest bytes to send again.
   [[nodiscard]] std::optional<Repair> next_repair() const;
   /// They have left, up to `end`.
   void note_repaired(uint64_t end, Instant now);
@@ -72,8 +73,9 @@ class SendWindow {
 
   std::deque<Piece> pieces_;
   std::deque<Train> unseen_;
-  Losses losses_;               ///< Disjoint, by where they begin.
-  std::deque<uint64_t> queue_;  ///< The ends of the queued losses. The first is never stale.
+  Losses losses_;  ///< Disjoint, by where they begin.
+  /// The ends of the queued losses. The lowest is never stale.
+  std::priority_queue<uint64_t, std::vector<uint64_t>, std::greater<>> queue_;
   uint64_t asked_bytes_ = 0;
   uint64_t whole_ = 0;
   uint64_t seen_ = 0;
