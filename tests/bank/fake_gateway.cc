@@ -163,6 +163,7 @@ io::HttpResponse FakeGateway::submit(const std::string& id, const io::HttpHeader
   const auto header = [&](std::string_view name) {
     return io::percent_decode(headers.find(name).value_or("")).value_or("");
   };
+  if (header("Batch-Sha256").empty()) return refuse(400, "bad_request");  // Our own clients must always state it.
   if (!in_doubt.empty()) return refuse(409, "forked");
   if (!header("Peer-Keys").empty() && header("Peer-Keys").find(peer_key) == std::string::npos)
     return refuse(409, "session_closing");
