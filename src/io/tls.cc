@@ -11,6 +11,9 @@ constexpr size_t kReadAheadBytes = 64 * 1024;
 constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr size_t kRecordOverheadBytes = 32;
 constexpr long kMaxNodeCertificateBytes = 1024;
+/// A list of one name, for ALPN.
+constexpr std::string_view kHandOver = "\x0brelaymesh/2";
+constexpr std::string_view kHandOverLabel = "EXPERIMENTAL relaymesh hand-over";
 
 std::string openssl_error() {
   const unsigned long code = ERR_get_error();
@@ -23,6 +26,14 @@ std::string openssl_error() {
 void read_ahead(SSL_CTX* context) {
   SSL_CTX_set_read_ahead(context, 1);
   SSL_CTX_set_default_read_buffer_len(context, kReadAheadBytes);
+}
+
+int agree_to_hand_over(SSL*, const uint8_t** chosen, uint8_t* chosen_size, const uint8_t* offered, unsigned size,
+                       void*) {
+  if (as_text(ByteView(offered, size)) != kHandOver) return SSL_TLSEXT_ERR_NOACK;
+  *chosen = offered + 1;
+  *chosen_size = offered[0];
+  return SSL_TLSEXT_ERR_OK;
 }
 
 }  // namespace
@@ -39,8 +50,9 @@ TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
 TlsContext TlsContext::for_node(const crypto::Identity& identity) {
   TlsContext made;
   SSL_CTX* context = made.context_.get();
-  read_ahead(context);
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
+  RM_CHECK(SSL_CTX_set_alpn_protos(context, as_bytes(kHandOver).data(), kHandOver.size()) == 0);
+  SSL_CTX_set_alpn_select_cb(context, agree_to_hand_over, nullptr);
   SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256");
   SSL_CTX_set1_groups_list(context, "X25519");
   SSL_CTX_set1_sigalgs_list(context, "ed25519");
@@ -229,6 +241,17 @@ bool TlsStream::writable() { return early_writes_.empty() && inner_->writable();
 
 void TlsStream::say_goodbye() {
   if (established_ && !error_) SSL_shutdown(ssl_);
+}
+
+std::optional<TlsStream::HandOver> TlsStream::hand_over() const {
+  const uint8_t* agreed = nullptr;
+  unsigned size = 0;
+  SSL_get0_alpn_selected(ssl_, &agreed, &size);
+  if (as_text(ByteView(agreed, size)) != kHandOver.substr(1)) return std::nullopt;
+  HandOver made{.inner = inner_.get()};
+  RM_CHECK(SSL_export_keying_material(ssl_, made.secret.data(), made.secret.size(), kHandOverLabel.data(),
+                                      kHandOverLabel.size(), nullptr, 0, 0) == 1);
+  return made;
 }
 
 std::optional<crypto::PublicKey> TlsStream::peer_key() const {

@@ -18,6 +18,7 @@ namespace relaymesh::io {
 class TlsContext {
  public:
   /// TLS 1.3 in which each side proves that it holds a key. Whether that is the right key is for the caller to say.
+  /// It offers to end with the handshake, as in `TlsStream::hand_over`.
   static TlsContext for_node(const crypto::Identity& identity);
   static Result<TlsContext> for_server(const std::string& certificate_file, const std::string& key_file);
   /// With no file, it trusts what the system does.
@@ -58,6 +59,12 @@ class TlsStream final : public Stream, private StreamListener {
 
   // After the handshake:
   [[nodiscard]] std::optional<crypto::PublicKey> peer_key() const;
+  struct HandOver {
+    crypto::Key secret;       ///< Only this connection's two ends have it.
+    Stream* inner = nullptr;  ///< Nothing past the handshake has been read from it. Its events come as before.
+  };
+  /// Between nodes that both offered it, the caller goes on with records of its own.
+  [[nodiscard]] std::optional<HandOver> hand_over() const;
 
  private:
   static int pull(bio_st* bio, char* out, size_t size, size_t* given);

@@ -68,7 +68,6 @@ TEST_F(MemberNetworkTest, CarriesMessagesOfEverySizeInOrder) {
   EXPECT_TRUE(two->heard == sent);
 }
 
-/// The far end is read on this thread, so that the bulk is still queued when the short message comes.
 TEST_F(MemberNetworkTest, AShortMessageOvertakesAnotherChannelsBulk) {
   const BankKeys bank{io::TlsContext::for_node(key(kEast)), {key(kEast).public_key()}};
   std::vector<size_t> sizes;
@@ -88,13 +87,8 @@ TEST_F(MemberNetworkTest, AShortMessageOvertakesAnotherChannelsBulk) {
   const group::Parcel bulk = parcel_of(Bytes(256 * 1024), group::channel_of(0));
   for (size_t sent = 0; sent < kBulkMessages; ++sent) one->network->send(2, bulk);
   one->network->send(2, parcel_of({9}, group::channel_of(1)));
-  // The sending thread does its tasks in order, so it has queued them all once it dials a further member.
   io::EventLoop aside;
-  bool dialled = false;
-  const auto further = io::Acceptor::listen(aside, "127.0.0.1:0").value();
-  further->start([&](Descriptor) { dialled = true; });
-  one->network->set_members({{2, acceptor->address()}, {3, further->address()}});
-  ASSERT_TRUE(io::run_until(aside, [&] { return dialled && one->network->wait_to_send(2) > 0s; }));
+  ASSERT_TRUE(io::run_until(aside, [&] { return one->network->wait_to_send(2) > 0s; }));
   ASSERT_TRUE(io::run_until(loop, [&] { return sizes.size() == kBulkMessages + 1; }));
   EXPECT_LT(std::ranges::find(sizes, 1U) - sizes.begin(), kBulkMessages / 2);
   EXPECT_TRUE(io::run_until(loop, [&] { return one->network->wait_to_send(2) == 0s; }));
@@ -148,10 +142,45 @@ TEST_F(MemberNetworkTest, ARotationKeepsAConnectionAndARevocationEndsIt) {
   EXPECT_TRUE(io::run_until(loop, [&] { return !two->hung_up.empty(); }));
 }
 
-TEST_F(MemberNetworkTest, SaysSoWhenItCanHaveNoThreads) {
+TEST_F(MemberNetworkTest, NeedsNoThread) {
   const testing::ThreadShortage shortage;
-  EXPECT_THAT(testing::fault_of(MemberNetwork::listen(loop, {3, "127.0.0.1:0"}, *one->membership)),
-              ::testing::HasSubstr("threads"));
+  const Machine three(loop, east, 3);
+  three.network->set_members({{2, two->network->address()}});
+  EXPECT_TRUE(connects(three, 2, *two));
+}
+
+std::vector<Buffer> sealed_by(MessageCipher cipher, size_t count) {
+  std::vector<Buffer> sealed(count);
+  for (Buffer& one : sealed) one = cipher.seal(parcel_of(Bytes(100, 7)).pieces).slice(MessageCipher::kLengthBytes);
+  return sealed;
+}
+
+TEST(MessageCipherTest, OpensOnlyTheNextMessageAsItWasSent) {
+  const std::vector<Buffer> sealed = sealed_by(MessageCipher({1}), 3);
+  MessageCipher hearer({1});
+  const auto opens = [&](ByteView bytes) { return MessageCipher(hearer).open(Buffer::copy_of(bytes)).has_value(); };
+  EXPECT_EQ(to_bytes(hearer.open(Buffer::copy_of(sealed[0].view())).value_or(Buffer()).view()), Bytes(100, 7));
+  EXPECT_TRUE(opens(sealed[1].view()));
+  EXPECT_FALSE(opens(sealed[0].view()));
+  EXPECT_FALSE(opens(sealed[2].view()));
+  EXPECT_FALSE(opens(sealed_by(MessageCipher({2}), 2)[1].view()));
+  for (size_t at = 0; at < sealed[1].size(); ++at) {
+    Bytes changed = to_bytes(sealed[1].view());
+    changed[at] ^= 1;
+    EXPECT_FALSE(opens(changed));
+    EXPECT_FALSE(opens(sealed[1].view().first(at)));
+  }
+}
+
+TEST(MessageCipherTest, BothEndsChangeTheirKeyAtTheSameMessage) {
+  MessageCipher hearer({1}, 300);
+  MessageCipher unchanging({1});
+  size_t under_first_key = 0;
+  for (const Buffer& sealed : sealed_by(hearer, 10)) {
+    under_first_key += unchanging.open(Buffer::copy_of(sealed.view())) ? 1 : 0;
+    EXPECT_TRUE(hearer.open(sealed));
+  }
+  EXPECT_EQ(under_first_key, 3U);
 }
 
 }  // namespace

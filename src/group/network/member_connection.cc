@@ -9,7 +9,16 @@ namespace {
 
 constexpr Duration kHandshakeWithin = 2s;
 /// Then the other connections have a turn.
-constexpr int kMostReadsInTurn = 64;
+constexpr int kMostReadsInTurn = 32;
+/// So that one read takes many short messages, or the length after a long one.
+constexpr size_t kReadAheadBytes = 8 * 1024;
+
+Buffer with_length(std::span<const Buffer> pieces) {
+  Writer out;
+  out.fixed(static_cast<uint32_t>(size_of(pieces)));
+  for (const Buffer& piece : pieces) out.raw(piece.view());
+  return Buffer::copy_of(out.view());
+}
 
 }  // namespace
 
@@ -18,9 +27,10 @@ MemberConnection::MemberConnection(io::EventLoop& loop, const BankKeys& keys, io
     : loop_(loop),
       keys_(keys),
       events_(std::move(events)),
-      stream_(loop, keys.own, side, std::move(socket)),
+      tls_(loop, keys.own, side, std::move(socket)),
+      side_(side),
       handshake_timer_(loop, [closed = events_.closed] { closed("it did not answer in time"); }) {
-  stream_.set_listener(*this);
+  tls_.set_listener(*this);
   handshake_timer_.set_after(kHandshakeWithin);
 }
 
@@ -37,16 +47,11 @@ std::optional<Instant> MemberConnection::waiting_since() const {
 }
 
 void MemberConnection::on_writable() {
-  while (!unsent_.empty() && stream_.writable()) {
+  while (!unsent_.empty() && stream_->writable()) {
     const auto next = unsent_.extract(unsent_.begin());
     last_end_ = next.key();
     const std::vector<Buffer>& pieces = next.mapped().pieces;
-    Writer head;
-    head.fixed(static_cast<uint32_t>(size_of(pieces)));
-    // Each write is a record of TLS, and most messages are one short piece.
-    if (!pieces.empty()) head.raw(pieces.front().view());
-    stream_.write(Buffer::copy_of(head.view()));
-    for (size_t piece = 1; piece < pieces.size(); ++piece) stream_.write(pieces[piece]);
+    stream_->write(cipher_ ? cipher_->seal(pieces) : with_length(pieces));
   }
 }
 
@@ -62,13 +67,17 @@ void MemberConnection::on_readable() {
 }
 
 Result<bool> MemberConnection::secure() {
-  RM_ASSIGN(const bool complete, stream_.handshake());
+  RM_ASSIGN(const bool complete, tls_.handshake());
   if (!complete) return false;
-  const std::optional<crypto::PublicKey> key = stream_.peer_key();
+  const std::optional<crypto::PublicKey> key = tls_.peer_key();
   if (!key || std::ranges::count(keys_.accepted, *key) == 0) {
     return fail("it does not hold a key that the map gives this bank; every member needs the bank's key file");
   }
   peer_key_ = key;
+  if (const auto handed = tls_.hand_over()) {
+    cipher_.emplace(handed->secret);
+    stream_ = handed->inner;
+  }
   handshake_timer_.cancel();
   const auto secured = events_.secured;
   secured();
@@ -76,23 +85,37 @@ Result<bool> MemberConnection::secure() {
 }
 
 Result<bool> MemberConnection::read_some() {
-  if (filled_ < room_.size()) {
-    RM_ASSIGN(const size_t bytes, stream_.read_into(room_.writable().subspan(filled_)));
-    filled_ += bytes;
-    if (filled_ < room_.size()) return false;
+  const std::weak_ptr alive = alive_;
+  std::array<uint8_t, kReadAheadBytes> beyond;
+  const MutableBytes rest = room_.writable().subspan(filled_);
+  RM_ASSIGN(const size_t bytes, stream_->read(std::array{rest, MutableBytes(beyond)}));
+  if (bytes > 0 && side_ == io::TlsSide::kClient) return fail("it answered, which no member does");
+  const size_t in_room = std::min(bytes, rest.size());
+  filled_ += in_room;
+  for (ByteView ahead = ByteView(beyond).first(bytes - in_room); filled_ == room_.size();) {
+    RM_TRY(take_room());
+    if (alive.expired()) return false;
+    filled_ = std::min(ahead.size(), room_.size());
+    std::copy_n(ahead.data(), filled_, room_.writable().data());
+    ahead = ahead.subspan(filled_);
   }
-  filled_ = 0;
-  reads_length_ = !reads_length_;
-  if (!reads_length_) {
+  return bytes == rest.size() + beyond.size();
+}
+
+Status MemberConnection::take_room() {
+  if (std::exchange(reads_length_, !reads_length_)) {
     const size_t length = Reader(room_.view()).fixed<uint32_t>();
-    if (length > group::kMaxMessageBytes) return fail("it sent a message of {} bytes", length);
+    if (length > group::kMaxMessageBytes + crypto::Aead::kOverheadBytes)
+      return fail("it sent a message of {} bytes", length);
     room_ = Buffer::allocate(length);
-    if (length > 0) return true;
-    reads_length_ = true;
+    return {};
   }
+  Buffer read = std::exchange(room_, Buffer::allocate(kLengthBytes));
+  std::optional<Buffer> message = cipher_ ? cipher_->open(std::move(read)) : std::move(read);
+  if (!message) return fail("one of its messages was changed on the way");
   const auto deliver = events_.message;
-  deliver(std::exchange(room_, Buffer::allocate(kLengthBytes)));
-  return true;
+  deliver(std::move(*message));
+  return {};
 }
 
 }  // namespace relaymesh::node

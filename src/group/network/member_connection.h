@@ -2,11 +2,13 @@
 
 #include <map>
 
+#include "group/network/message_cipher.h"
 #include "group/ports.h"
 #include "io/tls.h"
 
-// One connection from one member of a bank to another. It is TLS 1.3 in which both ends prove a key of the bank.
-// The caller then sends a greeting and its messages, each after a length of four bytes. Nothing comes back.
+// One connection from one member of a bank to another. In a handshake of TLS 1.3, both ends prove a key of the bank.
+// The caller then sends a greeting and its messages, sealed under a secret of that handshake. Nothing comes back.
+// With a member on 0.3.3, they go in TLS's own records instead, each after its length.
 
 namespace relaymesh::node {
 
@@ -33,13 +35,13 @@ class MemberConnection final : private io::StreamListener {
 
   [[nodiscard]] bool is_secure() const { return peer_key_.has_value(); }
   [[nodiscard]] bool is_revoked() const { return peer_key_ && std::ranges::count(keys_.revoked, *peer_key_) > 0; }
-  /// Only once it is secure.
+  /// Only at the caller, once it is secure.
   void send(group::Parcel message);
   /// When the oldest message that has yet to go was handed over.
   [[nodiscard]] std::optional<Instant> waiting_since() const;
 
  private:
-  static constexpr size_t kLengthBytes = 4;
+  static constexpr size_t kLengthBytes = MessageCipher::kLengthBytes;
   struct Unsent {
     std::vector<Buffer> pieces;
     Instant since;
@@ -50,11 +52,16 @@ class MemberConnection final : private io::StreamListener {
   /// Each returns whether there may be more to read.
   Result<bool> secure();
   Result<bool> read_some();
+  /// Of a room that is full.
+  Status take_room();
 
   io::EventLoop& loop_;
   const BankKeys& keys_;
   Events events_;
-  io::TlsStream stream_;
+  io::TlsStream tls_;
+  io::TlsSide side_;
+  io::Stream* stream_ = &tls_;
+  std::optional<MessageCipher> cipher_;
   std::optional<crypto::PublicKey> peer_key_;
   /// Messages wait here and not in the socket, by where each would end if the channels were sent side by side.
   std::multimap<uint64_t, Unsent> unsent_;

@@ -1,7 +1,5 @@
 #include "group/network/member_network.h"
 
-#include <atomic>
-
 #include "base/codec.h"
 #include "base/extensions.h"
 #include "group/network/member_connection.h"
@@ -87,24 +85,18 @@ class Dialler {
   Timer timer_;
 };
 
-struct Sending {
-  BankKeys keys;
-  std::map<MemberId, Dialler> diallers;
-};
-
 /// Takes the other members' calls. Only a member's latest connection is heard, so its messages stay in order.
 class Hearing {
  public:
-  Hearing(io::EventLoop& loop, BankKeys keys, MemberId self, std::unique_ptr<io::Acceptor> acceptor)
-      : loop_(loop), keys_(std::move(keys)), self_(self), acceptor_(std::move(acceptor)) {}
+  Hearing(io::EventLoop& loop, const BankKeys& keys, MemberId self, std::unique_ptr<io::Acceptor> acceptor)
+      : loop_(loop), keys_(keys), self_(self), acceptor_(std::move(acceptor)) {}
 
   void start(MemberNetwork::Listener listener) {
     listener_ = std::move(listener);
     acceptor_->start([this](Descriptor socket) { answer(std::move(socket)); });
   }
 
-  void set_keys(BankKeys keys) {
-    keys_ = std::move(keys);
+  void on_keys_changed() {
     for (auto next = calls_.begin(); next != calls_.end();) {
       if (const auto call = next++; call->second.connection->is_revoked()) close(call->first);
     }
@@ -156,7 +148,7 @@ class Hearing {
   }
 
   io::EventLoop& loop_;
-  BankKeys keys_;
+  const BankKeys& keys_;
   MemberId self_;
   MemberNetwork::Listener listener_;
   uint64_t last_id_ = 0;
@@ -165,97 +157,50 @@ class Hearing {
   std::unique_ptr<io::Acceptor> acceptor_;
 };
 
-class ThreadedNetwork final : public MemberNetwork {
+class Connections final : public MemberNetwork {
  public:
-  ThreadedNetwork(io::EventLoop& loop, MemberId self, std::unique_ptr<io::LoopThread> sending_thread,
-                  std::unique_ptr<io::LoopThread> hearing_thread)
+  Connections(io::EventLoop& loop, MemberId self, std::unique_ptr<io::Acceptor> acceptor, Membership& membership)
       : loop_(loop),
         self_(self),
-        sending_thread_(std::move(sending_thread)),
-        hearing_thread_(std::move(hearing_thread)) {}
-  ThreadedNetwork(const ThreadedNetwork&) = delete;
-  ThreadedNetwork& operator=(const ThreadedNetwork&) = delete;
-  ~ThreadedNetwork() override {
-    sending_thread_->call([this] { sending_.reset(); });
-    hearing_thread_->call([this] { hearing_.reset(); });
+        address_(acceptor->address()),
+        keys_(keys_of(membership)),
+        hearing_(loop, keys_, self, std::move(acceptor)) {
+    membership.on_change(lifetime_.guard([this, &membership] {
+      keys_ = keys_of(membership);
+      for (auto& [member, dialler] : diallers_) dialler.on_keys_changed();
+      hearing_.on_keys_changed();
+    }));
   }
 
-  Status open(const std::string& listen, Membership& membership) {
-    const BankKeys keys = keys_of(membership);
-    sending_ = std::make_unique<Sending>(Sending{keys});
-    Status opened;
-    hearing_thread_->call([&] {
-      opened = io::Acceptor::listen(hearing_thread_->loop(), listen).map([&](std::unique_ptr<io::Acceptor> acceptor) {
-        address_ = acceptor->address();
-        hearing_ = std::make_unique<Hearing>(hearing_thread_->loop(), keys, self_, std::move(acceptor));
-      });
-    });
-    RM_TRY(opened);
-    membership.on_change(lifetime_.guard([this, &membership] { set_keys(keys_of(membership)); }));
-    return {};
-  }
-
-  void start(Listener listener) override {
-    listener_ = std::move(listener);
-    const auto message =
-        lifetime_.guard([this](MemberId from, const Buffer& bytes) { listener_.on_message(from, bytes); });
-    const auto hung_up = lifetime_.guard([this](MemberId from) { listener_.on_hung_up(from); });
-    hearing_thread_->call([&] {
-      hearing_->start(
-          {[this, message](MemberId from, const Buffer& bytes) { loop_.post(std::bind_front(message, from, bytes)); },
-           [this, hung_up](MemberId from) { loop_.post(std::bind_front(hung_up, from)); }});
-    });
-  }
+  void start(Listener listener) override { hearing_.start(std::move(listener)); }
 
   [[nodiscard]] std::string address() const override { return address_; }
 
   void set_members(const std::vector<group::Listing>& others) override {
-    sending_thread_->loop().post([this, others] {
-      std::erase_if(sending_->diallers,
-                    [&](const auto& entry) { return std::ranges::count(others, entry.second.listing()) == 0; });
-      for (const group::Listing& other : others) {
-        if (other.member != self_)
-          sending_->diallers.try_emplace(other.member, sending_thread_->loop(), sending_->keys, self_, other);
-      }
-    });
+    std::erase_if(diallers_,
+                  [&](const auto& entry) { return std::ranges::count(others, entry.second.listing()) == 0; });
+    for (const group::Listing& other : others) {
+      if (other.member != self_) diallers_.try_emplace(other.member, loop_, keys_, self_, other);
+    }
   }
 
   void send(MemberId to, group::Parcel message) override {
     RM_CHECK(size_of(message.pieces) <= group::kMaxMessageBytes);
-    sending_thread_->loop().post([this, to, message = std::move(message)]() mutable {
-      if (const auto found = sending_->diallers.find(to); found != sending_->diallers.end())
-        found->second.send(std::move(message));
-    });
+    if (const auto found = diallers_.find(to); found != diallers_.end()) found->second.send(std::move(message));
   }
 
-  /// It gives the last call's reading, so that the loop never waits for the sending thread.
   [[nodiscard]] Duration wait_to_send(MemberId to) const override {
-    sending_thread_->loop().post([this, to] {
-      const auto found = sending_->diallers.find(to);
-      waits_to_send_.at(to) = found != sending_->diallers.end() ? found->second.wait_to_send() : Duration();
-    });
-    return waits_to_send_.at(to);
+    const auto found = diallers_.find(to);
+    return found != diallers_.end() ? found->second.wait_to_send() : Duration();
   }
 
  private:
-  void set_keys(const BankKeys& keys) {
-    sending_thread_->loop().post([this, keys] {
-      sending_->keys = keys;
-      for (auto& [member, dialler] : sending_->diallers) dialler.on_keys_changed();
-    });
-    hearing_thread_->loop().post([this, keys] { hearing_->set_keys(keys); });
-  }
-
   io::EventLoop& loop_;
   MemberId self_;
   std::string address_;
-  Listener listener_;
-  mutable std::array<std::atomic<Duration>, group::kMaxMembers + 1> waits_to_send_{};
-  std::unique_ptr<io::LoopThread> sending_thread_;
-  std::unique_ptr<io::LoopThread> hearing_thread_;
-  /// Each is used only on its thread.
-  std::unique_ptr<Sending> sending_;
-  std::unique_ptr<Hearing> hearing_;
+  BankKeys keys_;
+  std::map<MemberId, Dialler> diallers_;
+  Hearing hearing_;
   Lifetime lifetime_;
 };
 
@@ -263,13 +208,8 @@ class ThreadedNetwork final : public MemberNetwork {
 
 Result<std::unique_ptr<MemberNetwork>> MemberNetwork::listen(io::EventLoop& loop, const GroupSettings& settings,
                                                              Membership& membership) {
-  auto sending = io::LoopThread::try_start();
-  auto hearing = io::LoopThread::try_start();
-  if (!sending || !hearing)
-    return fail("cannot start the threads that talk to other members: raise the limit on tasks");
-  auto network = std::make_unique<ThreadedNetwork>(loop, settings.member, std::move(sending), std::move(hearing));
-  RM_TRY(network->open(settings.listen, membership));
-  return network;
+  RM_ASSIGN(std::unique_ptr<io::Acceptor> acceptor, io::Acceptor::listen(loop, settings.listen));
+  return std::make_unique<Connections>(loop, settings.member, std::move(acceptor), membership);
 }
 
 }  // namespace relaymesh::node

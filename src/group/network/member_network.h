@@ -7,7 +7,7 @@
 namespace relaymesh::node {
 
 /// A member's connections to the others of its bank. It calls each for what it sends, and is called for what it hears.
-/// Each direction has a thread for its sockets and ciphers, so that copying batches does not hold up the loop.
+/// All of it is on the loop, since waking another thread costs more than most messages do (journal/group-cpu.md).
 class MemberNetwork : public group::Network {
  public:
   /// These run on the loop, and never after the network is destroyed.
