@@ -197,3 +197,7 @@ The episodes, limits and expected verdicts are the same, and the tests of the un
 
 `Outage.ABusyLinkThatLastsThroughOneDoesNotCloseAfterIt` is no longer expected to fail. It keeps its ten seeds and its timing, no longer excuses a link that closes during the outage,
 checks that every frame arrives, and also runs at 10 and 40 ms.
+
+## [A group's processor time](group-cpu.md)
+
+Members' connections have no threads now. So `SaysSoWhenItCanHaveNoThreads` became `NeedsNoThread`, and `AShortMessageOvertakesAnotherChannelsBulk` no longer waits for one.
