@@ -41,6 +41,12 @@ TEST_F(SharedDisk, AnInboxWritesNothingOfABatchUntilAllOfItIsGranted) {
   EXPECT_EQ(std::tuple(use().taken, use().unwritten, use().asked), std::tuple(3'000'000U, 0U, 0U));
 }
 
+TEST_F(SharedDisk, ABatchThatWasLetInAndGetsNoGrantIsReportedSoThatASmallNewcomerStandsAside) {
+  share(banks.beta);
+  EXPECT_THAT(banks.put_sized("large", 3'000'000, 7s), IsNotYet());
+  EXPECT_EQ(use().oversized, 3'000'000);
+}
+
 TEST_F(SharedDisk, AnUploadWaitsForItsGrantAndIsThenRefused) {
   share(banks.alpha);
   EXPECT_THAT(banks.put_sized("large", 3'000'000), IsRefused(Code::kSpoolFull));

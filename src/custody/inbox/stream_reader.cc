@@ -62,11 +62,17 @@ bool StreamReader::may_read() {
   if (batch_bytes_left_ == 0) return true;
   if (Promise& promise = pending_.back().intake->promise(); !promise.obtain()) {
     if (!std::exchange(awaits_store_, true)) context_.awaiting_grant.emplace_back(lifetime_.guard(go_on));
-    full_ = promise.is_denied();
+    set_full(promise.is_denied());
     return false;
   }
-  full_ = !make_headroom(context_);
+  set_full(!make_headroom(context_));
   return !full_;
+}
+
+void StreamReader::set_full(bool is_full) {
+  full_ = is_full;
+  if (is_full && book_.collected() == book_.last())
+    context_.oversized_bytes = std::max(context_.oversized_bytes, batch_bytes_);
 }
 
 bool StreamReader::read_record() {
@@ -94,9 +100,11 @@ bool StreamReader::begin_batch(const BatchRecord& batch, Pending& pending) {
   }
   if (!resumes && !has_read_a_batch_) book_.drop_part();
   const uint64_t kept_bytes = batch.first_chunk * store::kChunkBytes;
+  batch_bytes_ = batch.bytes;
   if (run_weight_ == 0) {
     lacks_names_ = !make_room_for_inbox_names(context_, book_, pending_.size() + 1);
-    full_ = lacks_names_ || make_room(context_, book_, batch.bytes, kept_bytes) != Lack::kNothing;
+    full_ = lacks_names_;
+    if (!full_) set_full(make_room(context_, book_, batch.bytes, kept_bytes) != Lack::kNothing);
     if (full_) return false;
   } else if (run_weight_ + run_weight(batch.bytes) > most_run_weight(context_.options)) {
     return refuse_stream(fail("too many batches came without the sender's signature"));
@@ -117,7 +125,7 @@ bool StreamReader::begin_batch(const BatchRecord& batch, Pending& pending) {
 
 void StreamReader::begin_returned(const ReturnedRecord& returned, Pending& pending) {
   if (Fetcher* fetcher = context_.ways_back[book_.peer()].fetcher) pending.spool_room = fetcher->admit(returned);
-  batch_bytes_left_ = returned.bytes;
+  batch_bytes_left_ = batch_bytes_ = returned.bytes;
   pending.intake = std::make_unique<Intake>(context_, pending.spool_room != nullptr, [this] { advance(); });
   if (pending.spool_room) pending.intake->expect(returned.bytes);
   if (returned.bytes == 0) pending.intake->end();

@@ -34,6 +34,8 @@ class StreamReader {
   };
 
   [[nodiscard]] bool may_read();
+  /// For want of bytes. A group hears how large a batch has to wait with nothing to collect.
+  void set_full(bool is_full);
   /// Each returns whether it got anywhere.
   bool read_record();
   bool begin_batch(const BatchRecord& batch, Pending& pending);
@@ -67,6 +69,7 @@ class StreamReader {
   uint64_t run_weight_ = 0;
 
   // Of the last pending batch.
+  uint64_t batch_bytes_ = 0;
   uint64_t batch_bytes_left_ = 0;
   size_t chunk_bytes_ = 0;
   /// As it is on the stream.

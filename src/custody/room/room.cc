@@ -142,11 +142,7 @@ bool expire_own_copies_until(Context& context, Condition is_enough) {
 }  // namespace
 
 Lack make_room(Context& context, Book& book, uint64_t bytes, uint64_t counted) {
-  if (const Lack lack = find_lack(context, book, bytes, counted, true); lack != Lack::kNothing) {
-    if (book.side() == Side::kInbox && book.collected() == book.last())
-      context.oversized_bytes = std::max(context.oversized_bytes, bytes);
-    return lack;
-  }
+  if (const Lack lack = find_lack(context, book, bytes, counted, true); lack != Lack::kNothing) return lack;
   for (;;) {
     const Lack lack = find_lack(context, book, bytes, counted, false);
     if (lack == Lack::kNothing) return lack;
