@@ -363,6 +363,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A bank of several machines](groups.md)
 - [A group's processor time](group-cpu.md)
 - [A new owner goes on for a peer that is down](briefings.md)
+- [A quorum of operator keys](quorum.md)
 - [A slow member](slow-members.md)
 - [A third answer for a broken cut: not known yet](not-known-yet.md)
 - [Mending an old copy](mending-copies.md)

@@ -188,6 +188,11 @@ The lab has one more excuse for a thin generation: an attack at the link on whic
 `Submitter.ABacklogIsSubmittedWholeAndHoldsOnlyAFewConnections` expected 100 requests, of which three waited. It now expects one at a time, that each batch is acknowledged only by its own receipt, and that those with none are sent again.
 One test of the collector has the new path.
 
+## A quorum of operator keys
+
+`SignedMapTest.RefusesAnotherSignerAndAnotherFormat` takes 4 as its unknown format, since 3 now exists. The later release of the upgrade tests speaks version 6 of the wire, since this one speaks 5.
+`KeyFileTest.IsReadAsAnyEditorSavesIt` listed one key twice and counted two. It lists two keys now, since a key counts once.
+
 ## Planted bugs of the history checker
 
 Their stores are now in memory. `history_member_confirms_alone` once missed its bug: the cut owner stepped down before it had confirmed anything, while the disk was busy.

@@ -237,6 +237,7 @@ Result<Map> build_map(const std::filesystem::path& folder, const Map& previous, 
     session.closing = session.closing || map.enrolment(session.from).closing || map.enrolment(session.to).closing;
   }
   map.network = Network(std::move(nodes), renumbered(network.links(), ids), std::move(sessions), network.contracts());
+  map.lineage = previous.lineage;
   map.entries = network::inherit_entries(previous, map.network);
   return map;
 }

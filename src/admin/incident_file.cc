@@ -35,7 +35,7 @@ void add_rows(network::TableWriter& table, const network::Network& network, cons
 
 }  // namespace
 
-Result<IncidentExport> IncidentExport::start(const Buffer& signed_map, std::span<const crypto::PublicKey> operator_keys,
+Result<IncidentExport> IncidentExport::start(const Buffer& signed_map, const network::OperatorKeys& operator_keys,
                                              std::optional<std::string> carrier, GetMap get_map) {
   RM_ASSIGN(network::Map map, network::verify_map(signed_map.view(), operator_keys));
   if (!map.salted_planning_digest || map.view_of) {
@@ -45,7 +45,7 @@ Result<IncidentExport> IncidentExport::start(const Buffer& signed_map, std::span
   made.map_ = std::make_shared<const network::Map>(std::move(map));
   made.view_ = network::MapViews(made.map_, signed_map).joined(network::kOutsider);
   made.carrier_ = std::move(carrier);
-  made.operator_keys_.assign(operator_keys.begin(), operator_keys.end());
+  made.earlier_keys_ = network::keys_for_earlier_maps(*made.map_);
   made.get_map_ = std::move(get_map);
   return made;
 }
@@ -55,7 +55,7 @@ Result<IncidentExport::Earlier*> IncidentExport::earlier(uint64_t version) {
   RM_ASSIGN(const std::optional<Buffer> signed_map, get_map_(version));
   Earlier& found = earlier_[version];
   if (!signed_map) return &found;
-  Result<network::Map> old = network::verify_map(signed_map->view(), operator_keys_);
+  Result<network::Map> old = network::verify_map(signed_map->view(), earlier_keys_);
   if (!old || old->version != version || old->view_of || !is_forerunner(*old, *map_)) return &found;
   found.map = std::make_shared<const network::Map>(std::move(*old));
   if (found.map->salted_planning_digest)
@@ -104,7 +104,7 @@ Bytes IncidentExport::file() const {
   return out.take();
 }
 
-Result<std::string> verify_incident_file(ByteView file, std::span<const crypto::PublicKey> operator_keys) {
+Result<std::string> verify_incident_file(ByteView file, const network::OperatorKeys& operator_keys) {
   Reader in(file);
   const std::string_view magic = as_text(in.raw(kMagic.size()));
   if (magic != kMagic && magic != kMagicOfFormat1) return fail("this is not a file of `relaymesh incidents export`");
@@ -115,7 +115,7 @@ Result<std::string> verify_incident_file(ByteView file, std::span<const crypto::
     RM_ASSIGN(network::Map old, network::inspect_map(view));
     if (!is_forerunner(old, map)) return fail("the file is cut short or altered");
     // The reader may have only the operator's present key.
-    if (network::verify_map(view, operator_keys)) maps[old.version] = std::move(old);
+    if (network::verify_map(view, network::keys_for_earlier_maps(map))) maps[old.version] = std::move(old);
   }
   network::TableWriter table({"time", "relay", "carrier", "bank", "from", "to", "fault", "seen", "key"});
   for (size_t left = in.count(in.remaining()); left > 0; --left) {

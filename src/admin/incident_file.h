@@ -20,7 +20,7 @@ class IncidentExport {
 
   /// With a `carrier`, only the incidents of relays that were its own at the time are taken. Where the map of that time
   /// is not known, the newest decides.
-  static Result<IncidentExport> start(const Buffer& signed_map, std::span<const crypto::PublicKey> operator_keys,
+  static Result<IncidentExport> start(const Buffer& signed_map, const network::OperatorKeys& operator_keys,
                                       std::optional<std::string> carrier, GetMap get_map);
 
   /// As the coordinator serves a day's.
@@ -49,7 +49,7 @@ class IncidentExport {
   network::MapPtr map_;
   Buffer view_;
   std::optional<std::string> carrier_;
-  std::vector<crypto::PublicKey> operator_keys_;
+  network::OperatorKeys earlier_keys_;
   GetMap get_map_;
   std::map<uint64_t, Earlier> earlier_;
   std::vector<Bytes> accusations_;
@@ -57,6 +57,6 @@ class IncidentExport {
 };
 
 /// Checks every signature, and gives a CSV row for each link in each accusation.
-Result<std::string> verify_incident_file(ByteView file, std::span<const crypto::PublicKey> operator_keys);
+Result<std::string> verify_incident_file(ByteView file, const network::OperatorKeys& operator_keys);
 
 }  // namespace relaymesh::admin

@@ -64,19 +64,19 @@ struct Ledger::Reading {
   Findings findings;
 };
 
-Ledger::Ledger(Get get, std::vector<crypto::PublicKey> operator_keys, network::Map newest)
-    : get_(std::move(get)), operator_keys_(std::move(operator_keys)) {
+Ledger::Ledger(Get get, network::Map newest)
+    : get_(std::move(get)), earlier_keys_(network::keys_for_earlier_maps(newest)) {
   const uint64_t version = newest.version;
   maps_[version] = std::make_shared<network::Map>(std::move(newest));
 }
 
-Result<Ledger> Ledger::open(Get get, std::vector<crypto::PublicKey> operator_keys) {
+Result<Ledger> Ledger::open(Get get, const network::OperatorKeys& operator_keys) {
   RM_ASSIGN(Result<Buffer> answer, get("/v1/map"));
   RM_ASSIGN(const Buffer signed_map, std::move(answer));
   Result<network::Map> map = network::verify_map(signed_map.view(), operator_keys);
   if (!map) return fail("the coordinator's map cannot be trusted: {}", map.error().message);
   if (map->view_of) return fail("the coordinator gave only one node's view of the map");
-  return Ledger(std::move(get), std::move(operator_keys), std::move(*map));
+  return Ledger(std::move(get), std::move(*map));
 }
 
 Result<const network::Map*> Ledger::map_of(uint64_t version) {
@@ -84,7 +84,7 @@ Result<const network::Map*> Ledger::map_of(uint64_t version) {
   if (const auto known = maps_.find(version); known != maps_.end()) return known->second.get();
   RM_ASSIGN(const Result<Buffer> answer, get_(fmt::format("/v1/maps/{}", version)));
   Result<network::Map> old =
-      answer.and_then([&](const Buffer& bytes) { return network::verify_map(bytes.view(), operator_keys_); });
+      answer.and_then([&](const Buffer& bytes) { return network::verify_map(bytes.view(), earlier_keys_); });
   const bool is_it = old && old->version == version && !old->view_of && network::check_succession(*old, map());
   return (maps_[version] = is_it ? std::make_shared<network::Map>(std::move(*old)) : nullptr).get();
 }

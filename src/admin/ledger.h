@@ -27,7 +27,7 @@ class Ledger {
   using Get = std::function<Result<Result<Buffer>>(const std::string& target)>;
   using Take = std::function<void(const CheckedPage&)>;
 
-  static Result<Ledger> open(Get get, std::vector<crypto::PublicKey> operator_keys);
+  static Result<Ledger> open(Get get, const network::OperatorKeys& operator_keys);
 
   /// The newest.
   [[nodiscard]] const network::Map& map() const { return *maps_.rbegin()->second; }
@@ -39,7 +39,7 @@ class Ledger {
  private:
   struct Reading;
 
-  Ledger(Get get, std::vector<crypto::PublicKey> operator_keys, network::Map newest);
+  Ledger(Get get, network::Map newest);
 
   Result<const network::Map*> map_of(uint64_t version);
   Result<std::vector<std::optional<Period>>> days_in_session(Period period);
@@ -48,7 +48,7 @@ class Ledger {
   Status read_bank(NodeId bank, Reading& reading, const Take& take);
 
   Get get_;
-  std::vector<crypto::PublicKey> operator_keys_;
+  network::OperatorKeys earlier_keys_;
   std::map<uint64_t, network::MapPtr> maps_;  ///< Null for a version that was not kept.
 };
 

@@ -19,7 +19,10 @@ class ChangeList {
  public:
   template <typename... Args>
   void add(fmt::format_string<Args...> format, Args&&... args) {
-    lines_.push_back(fmt::format(format, std::forward<Args>(args)...));
+    std::string& line = lines_.emplace_back(fmt::format(format, std::forward<Args>(args)...));
+    // A name could otherwise move a terminal's cursor, and hide other lines from a signer.
+    std::ranges::replace_if(
+        line, [](unsigned char c) { return c < ' ' || c == 0x7f; }, '?');
   }
   template <typename T>
   void compare(std::string_view subject, std::string_view field, const T& before, const T& after) {
@@ -53,11 +56,46 @@ void compare_keys(ChangeList& changes, const std::string& subject, const Enrolme
   }
   for (const crypto::PublicKey& key : after.former_keys) {
     const bool revoked = after.revocation(key) != nullptr;
+    if (!revoked && before.standing(key) == network::KeyStanding::kUnknown)
+      changes.add("{}: key {} is said to be a former one, so WHAT IT SIGNED COUNTS", subject, to_hex(key));
     if (revoked == (before.revocation(key) != nullptr)) continue;
     changes.add("{}: key {} is {}", subject, to_hex(key), revoked ? "withdrawn and REVOKED" : "no longer revoked");
   }
+  for (const auto* keys : {&before.keys, &before.former_keys}) {
+    for (const crypto::PublicKey& key : *keys) {
+      if (after.standing(key) == network::KeyStanding::kUnknown)
+        changes.add("{}: key {} is FORGOTTEN", subject, to_hex(key));
+    }
+  }
+  for (const crypto::PublicKey& key : after.parting_keys) {
+    if (!has(before.parting_keys, key) && !has(before.keys, key))
+      changes.add("{}: may return with key {}", subject, to_hex(key));
+  }
   if (!before.keys.empty() && !after.keys.empty() && before.keys.front() != after.keys.front()) {
     changes.add("{}: now signs with {}", subject, to_hex(after.keys.front()));
+  }
+}
+
+std::string whereabouts(const network::Node& node) {
+  return (node.carrier.empty() ? "" : ", carrier " + node.carrier) +
+         (node.region.empty() ? "" : ", region " + node.region) +
+         (node.tags.empty() ? "" : ", tags " + listed(node.tags));
+}
+
+void compare_quorums(ChangeList& changes, const network::Lineage& before, const Map& after) {
+  const std::vector<network::Handover>& handovers = after.lineage.handovers;
+  const bool hands_over = !handovers.empty() && handovers.back().version == after.version;
+  if (handovers.size() - (hands_over ? 1 : 0) < before.handovers.size())
+    changes.add("the operator: STARTS OVER, so only nodes whose operator_key_file has changed will take this map");
+  if (!hands_over && handovers.size() <= before.handovers.size()) return;
+  const network::Quorum& old = after.lineage.quorum(handovers.size() - 1);
+  const network::Quorum& next = handovers.back().quorum;
+  changes.add("the operator: {} of {} keys must sign -> {} of {}", old.threshold, old.keys.size(), next.threshold,
+              next.keys.size());
+  for (const crypto::PublicKey& key : next.keys)
+    changes.add("the operator: key {} {}", to_hex(key), old.has(key) ? "stays" : "is ADDED");
+  for (const crypto::PublicKey& key : old.keys) {
+    if (!next.has(key)) changes.add("the operator: key {} is retired", to_hex(key));
   }
 }
 
@@ -66,10 +104,16 @@ void compare_node(ChangeList& changes, NodeId id, const Map& before, const Map& 
   const Enrolment& enrolment = after.enrolment(id);
   const std::string subject = (after.network.is_relay(id) ? "relay " : "bank ") + node.name;
   if (!before.network.has(id) || before.enrolment(id).address.empty()) {
-    if (!enrolment.address.empty()) changes.add("{} joins at {}", subject, enrolment.address);
+    if (!enrolment.address.empty()) changes.add("{} joins at {}{}", subject, enrolment.address, whereabouts(node));
     return compare_keys(changes, subject, before.network.has(id) ? before.enrolment(id) : Enrolment(), enrolment);
   }
-  if (enrolment.address.empty()) return changes.add("{} leaves", subject);
+  if (enrolment.address.empty()) {
+    changes.add("{} leaves", subject);
+    Enrolment in_good_order = before.enrolment(id);
+    in_good_order.parting_keys = std::exchange(in_good_order.keys, {});
+    std::ranges::copy(in_good_order.parting_keys, std::back_inserter(in_good_order.former_keys));
+    return compare_keys(changes, subject, in_good_order, enrolment);
+  }
 
   const network::Node& old = before.network.node(id);
   changes.compare(subject, "carrier", old.carrier, node.carrier);
@@ -90,9 +134,10 @@ void compare_sessions(ChangeList& changes, const Network& before, const Network&
   for (const network::Session& session : after.sessions()) {
     const std::string subject = "session " + pair_name(after, session);
     const network::Session* old = before.find_session(session.from, session.to);
+    const network::Session plain{.mbps = session.mbps, .z = session.z};
     if (old == nullptr) {
       changes.add("{} is added: {} Mbit/s, z={}", subject, session.mbps, session.z);
-      continue;
+      old = &plain;
     }
     changes.compare(subject, "mbps", old->mbps, session.mbps);
     changes.compare(subject, "z", old->z, session.z);
@@ -168,6 +213,7 @@ std::string explain(const Network& network, const network::Session& session, con
 
 std::vector<std::string> list_changes(const Map& before, const Map& after) {
   ChangeList changes;
+  compare_quorums(changes, before.lineage, after);
   for (size_t place = 0; place < after.enrolments.size(); ++place) {
     compare_node(changes, static_cast<NodeId>(place), before, after);
   }

@@ -6,7 +6,7 @@
 
 namespace relaymesh::admin {
 
-/// One sentence for each change: nodes and keys, then sessions, then links.
+/// One sentence for each change: the operator's keys, nodes and keys, then sessions, then links.
 std::vector<std::string> list_changes(const network::Map& before, const network::Map& after);
 
 /// One for each change that can be signed, but may strand batches or give them away.

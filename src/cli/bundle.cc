@@ -11,7 +11,7 @@
 #include "cli/gateway_access.h"
 #include "ledger/days.h"
 #include "network/signed_map.h"
-#include "node/key_file.h"
+#include "node/operator_keys_file.h"
 
 namespace relaymesh::cli {
 namespace {
@@ -96,7 +96,7 @@ std::string describe_time(const custody::Receipt& receipt) {
 }
 
 Status verify(const Options& options) {
-  RM_ASSIGN(const auto operator_keys, node::read_public_keys(options.operator_key_file));
+  RM_ASSIGN(const auto operator_keys, node::read_operator_keys(options.operator_key_file));
   std::optional<network::Map> later_map;
   if (!options.map_file.empty()) {
     RM_ASSIGN(const Bytes bytes, read_file(options.map_file, network::kMaxSignedMapBytes));

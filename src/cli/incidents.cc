@@ -3,7 +3,7 @@
 #include "cli/coordinator_access.h"
 #include "cli/period_options.h"
 #include "node/coordinator_client.h"
-#include "node/key_file.h"
+#include "node/operator_keys_file.h"
 
 namespace relaymesh::cli {
 namespace {
@@ -18,7 +18,7 @@ struct Options {
 
 Status export_incidents(Options& options) {
   RM_ASSIGN(const admin::Period period, options.period.resolve());
-  RM_ASSIGN(const auto operator_keys, node::read_public_keys(options.operator_key_file));
+  RM_ASSIGN(const auto operator_keys, node::read_operator_keys(options.operator_key_file));
   RM_ASSIGN(const Buffer map, options.coordinator.call({.target = "/v1/map"}));
   const auto get_map = [&](uint64_t version) -> Result<std::optional<Buffer>> {
     auto answer = options.coordinator.ask(
@@ -43,7 +43,7 @@ Status export_incidents(Options& options) {
 }
 
 Status verify(const Options& options) {
-  RM_ASSIGN(const auto operator_keys, node::read_public_keys(options.operator_key_file));
+  RM_ASSIGN(const auto operator_keys, node::read_operator_keys(options.operator_key_file));
   RM_ASSIGN(const Bytes file, read_file(options.file, admin::kMaxIncidentFileBytes));
   const Result<std::string> csv = admin::verify_incident_file(file, operator_keys);
   if (!csv) return fail("{}: {}", options.file, csv.error().message);

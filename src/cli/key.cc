@@ -6,7 +6,7 @@ namespace {
 
 Status add_new_key(const std::filesystem::path& path) {
   RM_TRY(make_folder(("." / path).parent_path()));
-  RM_ASSIGN(const Descriptor turn, node::lock_private_keys(path));
+  RM_ASSIGN(const Descriptor turn, node::lock_folder_of(path));
   std::vector<crypto::Identity> keys;
   if (std::error_code error; std::filesystem::exists(path, error)) {
     RM_ASSIGN(keys, node::read_private_keys(path));
@@ -25,7 +25,7 @@ Status show_keys(const std::filesystem::path& path) {
 }
 
 Status forget_key(const std::filesystem::path& path, const std::string& public_key) {
-  RM_ASSIGN(const Descriptor turn, node::lock_private_keys(path));
+  RM_ASSIGN(const Descriptor turn, node::lock_folder_of(path));
   RM_ASSIGN(auto keys, node::read_private_keys(path));
   const auto unwanted = node::parse_public_key(public_key);
   if (std::erase_if(keys, [&](const crypto::Identity& key) { return key.public_key() == unwanted; }) == 0) {

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "node/coordinator_client.h"
-#include "node/key_file.h"
+#include "node/operator_keys_file.h"
 
 namespace relaymesh::cli {
 namespace {
@@ -21,14 +21,14 @@ CLI::Option* LedgerAccess::add_options(CLI::App& command) {
 
 Result<admin::Ledger> LedgerAccess::open() {
   if (operator_key_file_.empty()) return fail("the ledger is checked against the operator's keys: give --operator-key");
-  RM_ASSIGN(auto operator_keys, node::read_public_keys(operator_key_file_));
+  RM_ASSIGN(const auto operator_keys, node::read_operator_keys(operator_key_file_));
   const auto get = [this](const std::string& target) -> Result<Result<Buffer>> {
     auto answer = coordinator_.ask({.target = target, .max_gathered_bytes = kMaxAnswerBytes});
     // An answer that is too large, or cut short, says nothing of the next one, so long as the coordinator is there.
     if (!answer && !coordinator_.ask({.target = "/healthz"})) return tl::unexpected(answer.error());
     return Result<Result<Buffer>>(tl::in_place, node::successful_body(std::move(answer)));
   };
-  return admin::Ledger::open(get, std::move(operator_keys));
+  return admin::Ledger::open(get, operator_keys);
 }
 
 void print_findings(const admin::Findings& findings) {

@@ -6,7 +6,7 @@
 #include "base/files.h"
 #include "cli/commands.h"
 #include "network/signed_map.h"
-#include "node/key_file.h"
+#include "node/operator_keys_file.h"
 
 namespace relaymesh::cli {
 namespace {
@@ -36,7 +36,7 @@ Status verify_receipt(const Options& options) {
   const auto about = [](const std::string& path) {
     return [&path](const Error& error) { return Error{path + ": " + error.message}; };
   };
-  RM_ASSIGN(const auto operator_keys, node::read_public_keys(options.operator_key_file));
+  RM_ASSIGN(const auto operator_keys, node::read_operator_keys(options.operator_key_file));
   RM_ASSIGN(const Bytes signed_map, read_file(options.map_file, network::kMaxSignedMapBytes));
   RM_ASSIGN(const network::Map map, network::verify_map(signed_map, operator_keys).map_error(about(options.map_file)));
   RM_ASSIGN(const Bytes text, read_file(options.receipt_file, kMaxReceiptBytes));

@@ -59,9 +59,10 @@ void Backfill::run_next() {
 
 void Backfill::keep_map(uint64_t version, const Buffer& bytes) {
   const auto keep = [settings = settings_, newest = shelf_.map(), version, bytes]() -> Status {
-    RM_ASSIGN(const node::SignedMap earlier, node::accept_map(settings, nullptr, bytes));
-    if (earlier.map->version != version) return fail("it is version {}", earlier.map->version);
-    RM_TRY(network::check_succession(*earlier.map, *newest));
+    RM_ASSIGN(const network::Map earlier, network::verify_map(bytes.view(), network::keys_for_earlier_maps(*newest)));
+    if (earlier.version != version) return fail("it is version {}", earlier.version);
+    if (earlier.view_of) return fail("it is only a node's view");
+    RM_TRY(network::check_succession(earlier, *newest));
     return replace_file(node::archived_map_path(settings, version), bytes.view());
   };
   runtime_.offload(

@@ -175,22 +175,24 @@ void Service::put_map(const Call& call) {
 }
 
 Status Service::check_wire_version(const network::Map& next) const {
-  if (next.wire_version <= map().wire_version) return {};
+  const uint32_t needed = network::wire_version_needed(next);
+  if (needed <= network::wire_version_needed(map())) return {};
   std::vector<std::string> behind;
   for (size_t place = 0; place < std::min(map().enrolments.size(), next.enrolments.size()); ++place) {
     const WatchedNode* node = board_.last_heard(static_cast<NodeId>(place));
-    if (node != nullptr && node->status.newest_wire_version < next.wire_version &&
-        !next.enrolments[place].keys.empty()) {
+    if (node != nullptr && node->status.newest_wire_version < needed && !next.enrolments[place].keys.empty()) {
       behind.push_back(next.network.nodes()[place].name);
     }
   }
   if (behind.empty()) return {};
   return fail(
-      "the map turns on version {} of the wire, which {} nodes do not speak; upgrade or remove them first: {:.500}",
-      next.wire_version, behind.size(), fmt::format("{}", fmt::join(behind, ", ")));
+      "the map needs version {} of the wire, which {} nodes do not speak; upgrade or remove them first: {:.500}",
+      needed, behind.size(), fmt::format("{}", fmt::join(behind, ", ")));
 }
 
 Status Service::keep(const node::SignedMap& map) const {
+  if (const auto seen = node::more_keys_seen(settings_, *map.map))
+    RM_TRY(replace_file(node::seen_keys_path(settings_), seen->view()));
   RM_TRY(replace_file(node::archived_map_path(settings_, map.map->version), map.bytes.view()));
   return replace_file(node::kept_map_path(settings_), map.bytes.view());
 }

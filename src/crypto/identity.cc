@@ -29,7 +29,10 @@ Identity::Identity(const Key& seed) : seed_(seed) {
 }
 
 Signature Identity::sign(std::string_view purpose, ByteView message) const {
-  const Bytes bytes = signed_bytes(purpose, message);
+  return sign_bytes(signed_bytes(purpose, message));
+}
+
+Signature Identity::sign_bytes(ByteView bytes) const {
   Signature signature;
   crypto_sign_detached(signature.data(), nullptr, bytes.data(), bytes.size(), signing_key_.data());
   return signature;
@@ -41,6 +44,13 @@ std::optional<Key> Identity::shared_secret(const PublicKey& other) const {
   Key secret;
   crypto_sign_ed25519_sk_to_curve25519(secret.data(), signing_key_.data());
   return exchange("long-term secret", secret, other_share, public_key_, other);
+}
+
+Signer::Signer(const Identity& key)
+    : Signer(key.public_key(), [key](ByteView bytes) { return key.sign_bytes(bytes); }) {}
+
+Result<Signature> Signer::sign(std::string_view purpose, ByteView message) const {
+  return primitive_(signed_bytes(purpose, message));
 }
 
 bool verify(const PublicKey& signer, std::string_view purpose, ByteView message, const Signature& signature) {

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "base/random.h"
+#include "base/result.h"
 #include "crypto/hash.h"
 
 namespace relaymesh::crypto {
@@ -28,9 +30,30 @@ class Identity {
   [[nodiscard]] std::optional<Key> shared_secret(const PublicKey& other) const;
 
  private:
+  friend class Signer;
+  [[nodiscard]] Signature sign_bytes(ByteView bytes) const;
+
   Key seed_;
   PublicKey public_key_{};
   std::array<uint8_t, 64> signing_key_{};
+};
+
+/// Signs as an `Identity` does, with a key that may be out of this process's reach.
+class Signer {
+ public:
+  /// Plain Ed25519 over the bytes.
+  using Primitive = std::function<Result<Signature>(ByteView)>;
+
+  explicit Signer(const Identity& key);
+  Signer(const PublicKey& public_key, Primitive primitive)
+      : public_key_(public_key), primitive_(std::move(primitive)) {}
+
+  [[nodiscard]] const PublicKey& public_key() const { return public_key_; }
+  [[nodiscard]] Result<Signature> sign(std::string_view purpose, ByteView message) const;
+
+ private:
+  PublicKey public_key_;
+  Primitive primitive_;
 };
 
 bool verify(const PublicKey& signer, std::string_view purpose, ByteView message, const Signature& signature);

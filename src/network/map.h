@@ -7,6 +7,7 @@
 #include "base/time.h"
 #include "crypto/identity.h"
 #include "network/network.h"
+#include "network/quorum.h"
 
 namespace relaymesh::network {
 
@@ -78,6 +79,7 @@ struct Map {
   /// The version of the wire that nodes speak. Zero means the oldest that the program knows.
   uint32_t wire_version = 0;
   SessionEntries entries;
+  Lineage lineage;
 
   // The rest is set when a signed map is read.
 
@@ -87,9 +89,12 @@ struct Map {
   crypto::Digest root{};
   /// Stands for all that plans depend on, seen or not. Nothing in format 1.
   std::optional<crypto::Digest> salted_planning_digest;
-  crypto::PublicKey signer{};
-  /// Those that the reader trusts. A later map may be signed by any of them.
-  std::vector<crypto::PublicKey> operator_keys;
+  std::vector<Approval> approvals;
+  bool is_format_3 = false;
+  /// Those that the reader trusted. None if it only inspected the map.
+  OperatorKeys operator_keys;
+  /// That of a later map whose keys a node uses with this one.
+  std::optional<Quorum> later_quorum;
 
   [[nodiscard]] const Enrolment& enrolment(NodeId id) const { return enrolments[index(id)]; }
 };

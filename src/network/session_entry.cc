@@ -1,5 +1,8 @@
 #include "network/session_entry.h"
 
+#include <set>
+
+#include "network/authority.h"
 #include "network/records.h"
 
 namespace relaymesh::network {
@@ -30,15 +33,22 @@ Writer start_entry(const Session& session) {
   return out;
 }
 
+bool is_signed_entry_of(const Session& session, ByteView entry) {
+  const Writer terms = start_entry(session);
+  return entry.size() > terms.view().size() && as_text(entry).starts_with(as_text(terms.view()));
+}
+
 /// `rest` follows the terms: the first version that gave them, the mesh, and the signature of all before it.
 bool is_signed_for_later_map(const Map& map, ByteView entry, Reader& rest) {
   const uint64_t since = rest.varint();
   const MeshTag mesh = rest.array<sizeof(MeshTag)>();
   const crypto::Signature signature = rest.array<sizeof(crypto::Signature)>();
   if (!rest.finished() || since <= map.version || (!map.mesh.empty() && mesh != tag_of(map.mesh))) return false;
-  return std::ranges::any_of(map.operator_keys, [&](const crypto::PublicKey& key) {
-    return crypto::verify(key, kPurpose, entry.first(entry.size() - signature.size()), signature);
-  });
+  // An entry has one signature, and that is not the word of a quorum.
+  const Quorum& quorum = quorum_in_force(map);
+  return quorum.threshold == 1 && std::ranges::any_of(quorum.keys, [&](const crypto::PublicKey& key) {
+           return crypto::verify(key, kPurpose, entry.first(entry.size() - signature.size()), signature);
+         });
 }
 
 }  // namespace
@@ -76,14 +86,29 @@ SessionEntries inherit_entries(const Map& previous, const Network& next) {
   return entries;
 }
 
-SessionEntries sign_entries(const Map& map, const crypto::Identity& operator_key) {
+bool entries_match_sessions(const Map& map) {
+  return std::ranges::all_of(map.network.sessions(), [&](const Session& session) {
+    const Bytes entry = session_entry(map, session);
+    return is_signed_entry_of(session, entry) && std::ranges::binary_search(map.entries.accepted, digest_of(entry));
+  });
+}
+
+size_t count_unexplained_entries(const Map& previous, const Map& map) {
+  std::set<SessionEntries::Digest> unexplained(map.entries.accepted.begin(), map.entries.accepted.end());
+  for (const auto& [pair, entry] : map.entries.by_session) unexplained.erase(digest_of(entry));
+  for (const auto& replaced : inherit_entries(previous, map.network).accepted) unexplained.erase(replaced);
+  return unexplained.size();
+}
+
+Result<SessionEntries> sign_entries(const Map& map, const crypto::Signer& signer) {
   SessionEntries entries{.accepted = map.entries.accepted};
   for (const Session& session : map.network.sessions()) {
-    Writer fresh = start_entry(session);
     Bytes entry = session_entry(map, session);
-    if (entry.size() <= fresh.view().size() || !std::equal(fresh.view().begin(), fresh.view().end(), entry.begin())) {
+    if (!is_signed_entry_of(session, entry)) {
+      Writer fresh = start_entry(session);
       fresh.varint(map.version).raw(tag_of(map.mesh));
-      entry = fresh.raw(operator_key.sign(kPurpose, fresh.view())).take();
+      RM_ASSIGN(const crypto::Signature signature, signer.sign(kPurpose, fresh.view()));
+      entry = fresh.raw(signature).take();
     }
     entries.accepted.push_back(digest_of(entry));
     entries.by_session[{session.from, session.to}] = std::move(entry);

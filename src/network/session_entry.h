@@ -13,13 +13,19 @@ inline constexpr size_t kMaxSessionEntryBytes = 8 * 1024;
 Bytes session_entry(const Map& map, const Session& session);
 
 /// The terms of an untrusted entry, if this map or a later one gives them, or this version has just replaced them.
-/// Both ends are sites in the map. It costs a hash, and a signature check only for a later map's entry.
+/// Both ends are sites in the map. It costs a hash, and a signature check only for a later map's entry,
+/// which counts only where one key may sign a map.
 std::optional<Session> check_session_entry(const Map& map, ByteView entry);
 
 /// What `next` inherits: the entries whose terms are unchanged, and for one more version those that it replaces.
 SessionEntries inherit_entries(const Map& previous, const Network& next);
 
 /// The map's entries, with a new one for each session that has none.
-SessionEntries sign_entries(const Map& map, const crypto::Identity& operator_key);
+Result<SessionEntries> sign_entries(const Map& map, const crypto::Signer& signer);
+
+/// Whether each session of a whole map has an accepted entry with its own terms.
+bool entries_match_sessions(const Map& map);
+/// The entries that a whole map accepts, and that are neither its own nor those that it replaces in `previous`.
+size_t count_unexplained_entries(const Map& previous, const Map& map);
 
 }  // namespace relaymesh::network

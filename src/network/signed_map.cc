@@ -12,10 +12,11 @@ namespace relaymesh::network {
 namespace {
 
 constexpr std::string_view kMagic = "RMMAP";
-constexpr uint8_t kFormat = 2;
+/// For a map with one signature and no handover, which 0.3.3 reads too.
+constexpr uint8_t kLoneFormat = 2;
+constexpr uint8_t kQuorumFormat = 3;
+constexpr uint32_t kWireVersionOfQuorums = 5;
 constexpr std::string_view kPurposeOfFormat1 = "relaymesh map";
-constexpr std::string_view kPurpose = "relaymesh map root";
-constexpr size_t kEnvelopeBytes = kMagic.size() + 1 + sizeof(crypto::PublicKey) + sizeof(crypto::Signature);
 constexpr size_t kSaltBytes = 16;
 
 /// The root lists a hash of each part. After these two comes one for each node.
@@ -51,9 +52,9 @@ std::vector<Rows> split_into_parts(const Network& network) {
 }
 
 /// The salt keeps a node from testing guesses at a part that it lacks against the hash in the root.
-Bytes write_part(const Rows& rows, const SessionEntries& entries, const crypto::Key& salt) {
+Bytes write_part(const Rows& rows, const SessionEntries& entries, ByteView salt) {
   Writer out;
-  write_list(out.raw(ByteView(salt).first(kSaltBytes)), rows.links, write_record<Link>);
+  write_list(out.raw(salt.first(kSaltBytes)), rows.links, write_record<Link>);
   write_list(out, rows.sessions, [&](Writer& to, const Session& session) {
     write_record(to, session);
     to.blob(entries.by_session.at({session.from, session.to}));
@@ -134,7 +135,7 @@ Result<Map> read_format_1(ByteView body) {
 }
 
 /// `rest` follows the root: whose view this is, and its parts.
-Result<Map> read_format_2(ByteView root, Reader& rest) {
+Result<Map> read_root_and_parts(ByteView root, Reader& rest) {
   Reader in(root);
   Map map{.version = in.varint(),
           .mesh = std::string(in.text(kMaxNameBytes)),
@@ -165,79 +166,201 @@ Result<Map> read_format_2(ByteView root, Reader& rest) {
     // In a whole map, the nodes' parts only repeat the first two.
     if ((map.view_of || place < kFirstNode) && !read_part(part, rows, map.entries)) return malformed();
   }
-  if (!rest.finished()) return altered();
   return with_network(std::move(map), std::move(nodes), std::move(rows));
 }
 
-/// With no `operator_keys`, any signer will do.
-Result<Map> read_map(ByteView signed_map, std::optional<std::span<const crypto::PublicKey>> operator_keys) {
-  Reader in(signed_map);
+/// All that comes before the holder and the parts.
+struct Envelope {
+  uint8_t format = 0;
+  std::vector<Approval> approvals;
+  ByteView lineage;
+  ByteView root;
+};
+
+Result<Envelope> read_envelope(Reader& in) {
   if (as_text(in.raw(kMagic.size())) != kMagic) return fail("this is not a signed relaymesh map");
-  const auto format = in.fixed<uint8_t>();
-  if (format != 1 && format != kFormat) {
-    return fail("the map is in format {}, and this program reads only formats 1 and {}", format, kFormat);
+  Envelope envelope{in.fixed<uint8_t>()};
+  if (envelope.format < 1 || envelope.format > kQuorumFormat) {
+    return fail("the map is in format {}, and this program reads only formats 1 to {}", envelope.format, kQuorumFormat);
   }
-  const auto signer = in.array<32>();
-  const auto signature = in.array<64>();
-  const ByteView root = format == 1 ? in.rest() : in.blob(in.remaining());
-  const crypto::Digest digest = crypto::sha256(root);
-  if (!in.ok() || !crypto::verify(signer, format == 1 ? kPurposeOfFormat1 : kPurpose, digest, signature)) {
-    return altered();
+  if (envelope.format == kQuorumFormat) {
+    envelope.approvals = read_approvals(in);
+    envelope.lineage = in.blob(in.remaining());
+  } else {
+    envelope.approvals = {{in.array<32>(), in.array<64>()}};
   }
-  if (operator_keys && std::ranges::count(*operator_keys, signer) == 0) {
-    return fail("the map is signed by {}, which is not the operator's key", to_hex(signer));
+  envelope.root = envelope.format == 1 ? in.rest() : in.blob(in.remaining());
+  if (!in.ok()) return altered();
+  return envelope;
+}
+
+Status read_lineage_into(Map& map, ByteView bytes) {
+  Reader in(bytes);
+  map.lineage = read_lineage(in, map.version);
+  if (!in.finished()) return altered();
+  if (!map.lineage.empty() && map.lineage.handovers.back().version == map.version) {
+    map.lineage.handovers.back().root = map.root;
+    map.lineage.handovers.back().approvals = map.approvals;
   }
-  RM_ASSIGN(Map map, format == 1 ? read_format_1(root) : read_format_2(root, in));
-  map.root = digest;
-  map.signer = signer;
-  if (operator_keys) map.operator_keys.assign(operator_keys->begin(), operator_keys->end());
+  return {};
+}
+
+/// With no `trusted`, any signers will do.
+Result<Map> read_map(ByteView signed_map, const OperatorKeys* trusted) {
+  Reader in(signed_map);
+  RM_ASSIGN(Envelope envelope, read_envelope(in));
+  // The signatures cover the version and the mesh, which begin the root. The rest is read once they hold.
+  Reader start(envelope.root);
+  Map signed_for{.version = start.varint(),
+                 .mesh = std::string(start.text(kMaxNameBytes)),
+                 .root = crypto::sha256(envelope.root),
+                 .approvals = std::move(envelope.approvals)};
+  if (envelope.format == kQuorumFormat) RM_TRY(read_lineage_into(signed_for, envelope.lineage));
+  Ballot ballot = Ballot::of(signed_for.mesh, signed_for.version, signed_for.root, signed_for.lineage);
+  if (envelope.format == 1) ballot.purpose = kPurposeOfFormat1;
+  if (!ballot.is_signed_by_all(signed_for.approvals)) return altered();
+  if (trusted != nullptr) RM_TRY(check_authority(signed_for, *trusted));
+
+  RM_ASSIGN(Map map, envelope.format == 1 ? read_format_1(envelope.root) : read_root_and_parts(envelope.root, in));
+  map.is_format_3 = envelope.format == kQuorumFormat;
+  if (map.is_format_3 && !map.view_of && !in.finished()) in.require(!in.blob(in.remaining()).empty());
+  if (!in.finished()) return altered();
+  map.root = signed_for.root;
+  map.approvals = std::move(signed_for.approvals);
+  map.lineage = std::move(signed_for.lineage);
+  if (trusted != nullptr) map.operator_keys = *trusted;
+  return map;
+}
+
+/// A sound whole map that is not in format 1, in pieces that view its bytes.
+struct Layout {
+  ByteView root;
+  std::vector<ByteView> parts;
+  ByteView enclosure;
+
+  Layout(ByteView signed_map, const Map& map) {
+    Reader in(signed_map);
+    root = read_envelope(in).value().root;
+    for (in.varint(); parts.size() < kFirstNode + map.enrolments.size();) parts.push_back(in.blob(in.remaining()));
+    if (!in.finished()) enclosure = in.blob(in.remaining());
+  }
+};
+
+/// What the signatures cover.
+struct Contents {
+  Bytes root;
+  std::vector<Bytes> parts;
+};
+
+template <typename SaltOf>
+Contents write_contents(const Map& map, const SessionEntries& entries, const crypto::Digest& planning, SaltOf salt_of) {
+  Contents contents;
+  for (const Rows& rows : split_into_parts(map.network)) {
+    contents.parts.push_back(write_part(rows, entries, salt_of(contents.parts.size())));
+  }
+  Writer root;
+  write_seconds(root.varint(map.version).text(map.mesh), map.signed_at);
+  write_list(root.varint(map.wire_version).raw(planning), map.network.nodes(), write_record<Node>);
+  write_list(root, map.enrolments, write_record<Enrolment>);
+  write_list(root, entries.accepted, [](Writer& to, const SessionEntries::Digest& digest) { to.raw(digest); });
+  write_list(root, contents.parts, [](Writer& to, const Bytes& part) { to.raw(crypto::sha256(part)); });
+  contents.root = root.take();
+  return contents;
+}
+
+Bytes write_whole(const Map& map, std::span<const Approval> approvals, ByteView root, const auto& parts,
+                  ByteView enclosure) {
+  Writer out;
+  out.raw(as_bytes(kMagic));
+  if (approvals.size() == 1 && map.lineage.empty() && enclosure.empty()) {
+    out.fixed(kLoneFormat).raw(approvals[0].key).raw(approvals[0].signature);
+  } else {
+    Writer lineage;
+    write_lineage(lineage, map.lineage, map.version);
+    write_approvals(out.fixed(kQuorumFormat), approvals);
+    out.blob(lineage.view());
+  }
+  out.blob(root).varint(0);
+  for (const auto& part : parts) out.blob(part);
+  if (!enclosure.empty()) out.blob(enclosure);
+  return out.take();
+}
+
+Result<Approval> approve(const Map& map, const crypto::Digest& root, const crypto::Signer& signer) {
+  const Ballot ballot = Ballot::of(map.mesh, map.version, root, map.lineage);
+  RM_ASSIGN(const crypto::Signature signature, signer.sign(ballot.purpose, ballot.digest));
+  return Approval{signer.public_key(), signature};
+}
+
+Result<Map> inspect_whole_map(ByteView signed_map) {
+  RM_ASSIGN(Map map, inspect_map(signed_map));
+  if (map.view_of) return fail("this is only a node's view of the map; give the whole one");
+  if (!map.salted_planning_digest)
+    return fail("the map is in format 1, which has one signature; sign the next version");
   return map;
 }
 
 }  // namespace
 
-Bytes sign_map(const Map& map, const crypto::Identity& operator_key) {
-  const SessionEntries entries = sign_entries(map, operator_key);
+Result<Bytes> sign_map(const Map& map, const crypto::Signer& signer, const crypto::Key& secret) {
+  RM_ASSIGN(const SessionEntries entries, sign_entries(map, signer));
   const crypto::Digest planning = planning_digest(map);
-  const auto salt = [&](ByteView context) {
-    return crypto::derive_key(operator_key.seed(), "relaymesh map salt", context);
-  };
-  Writer parts;
-  std::vector<crypto::Digest> hashes;
-  for (const Rows& rows : split_into_parts(map.network)) {
-    const Bytes part =
-        write_part(rows, entries, salt(Writer().raw(planning).varint(map.version).varint(hashes.size()).view()));
-    hashes.push_back(crypto::sha256(part));
-    parts.blob(part);
-  }
-
-  const auto write_raw = [](Writer& to, const auto& bytes) { to.raw(bytes); };
-  Writer root;
-  write_seconds(root.varint(map.version).text(map.mesh), map.signed_at);
-  write_list(root.varint(map.wire_version).raw(salt(planning)), map.network.nodes(), write_record<Node>);
-  write_list(root, map.enrolments, write_record<Enrolment>);
-  write_list(root, entries.accepted, write_raw);
-  write_list(root, hashes, write_raw);
-
-  Writer out;
-  out.raw(as_bytes(kMagic)).fixed(kFormat).raw(operator_key.public_key());
-  out.raw(operator_key.sign(kPurpose, crypto::sha256(root.view())));
-  return out.blob(root.view()).varint(0).raw(parts.view()).take();
+  const auto salt = [&](ByteView context) { return crypto::derive_key(secret, "relaymesh map salt", context); };
+  const Contents contents = write_contents(map, entries, salt(planning), [&](size_t place) {
+    return salt(Writer().raw(planning).varint(map.version).varint(place).view());
+  });
+  RM_ASSIGN(const Approval approval, approve(map, crypto::sha256(contents.root), signer));
+  return write_whole(map, {&approval, 1}, contents.root, contents.parts, {});
 }
 
-Result<Map> verify_map(ByteView signed_map, std::span<const crypto::PublicKey> operator_keys) {
-  return read_map(signed_map, operator_keys);
+Bytes sign_map(const Map& map, const crypto::Identity& operator_key) {
+  return sign_map(map, crypto::Signer(operator_key), operator_key.seed()).value();
 }
 
-Result<Map> inspect_map(ByteView signed_map) { return read_map(signed_map, std::nullopt); }
+Result<Bytes> countersign_map(ByteView signed_map, const crypto::Signer& signer) {
+  RM_ASSIGN(Map map, inspect_whole_map(signed_map));
+  RM_TRY(check_has_not_signed(map, signer.public_key()));
+  if (map.approvals.size() == kMaxApprovals) return fail("a map holds {} signatures at most", kMaxApprovals);
+  RM_ASSIGN(map.approvals.emplace_back(), approve(map, map.root, signer));
+  const Layout layout(signed_map, map);
+  return write_whole(map, map.approvals, layout.root, layout.parts, layout.enclosure);
+}
+
+Result<Bytes> with_enclosure(ByteView signed_map, ByteView enclosure) {
+  RM_ASSIGN(const Map map, inspect_whole_map(signed_map));
+  const Layout layout(signed_map, map);
+  return write_whole(map, map.approvals, layout.root, layout.parts, enclosure);
+}
+
+Bytes without_enclosure(ByteView signed_map) { return with_enclosure(signed_map, {}).value_or(to_bytes(signed_map)); }
+
+ByteView enclosure_of(ByteView signed_map) {
+  const Result<Map> map = inspect_whole_map(signed_map);
+  return map ? Layout(signed_map, *map).enclosure : ByteView();
+}
+
+Status check_nothing_is_hidden(ByteView signed_map) {
+  RM_ASSIGN(const Map map, inspect_whole_map(signed_map));
+  const Layout layout(signed_map, map);
+  if (std::ranges::any_of(layout.parts, [](ByteView part) { return part.size() < kSaltBytes; })) return malformed();
+  const Contents shown =
+      write_contents(map, map.entries, advice_digest(map), [&](size_t place) { return layout.parts[place]; });
+  if (std::ranges::equal(shown.root, layout.root) && entries_match_sessions(map)) return {};
+  return fail("the map tells some node more than can be shown here. Either a newer relaymesh made it, or it is forged");
+}
+
+Result<Map> verify_map(ByteView signed_map, const OperatorKeys& operator_keys) {
+  return read_map(signed_map, &operator_keys);
+}
+
+Result<Map> inspect_map(ByteView signed_map) { return read_map(signed_map, nullptr); }
 
 MapViews::MapViews(MapPtr map, Buffer signed_map) : map_(std::move(map)), whole_(std::move(signed_map)) {
   if (!map_->salted_planning_digest) return;
   const Buffer& whole = whole_;
   Reader in(whole.view());
   const auto offset = [&] { return whole.size() - in.remaining(); };
-  in.raw(kEnvelopeBytes);
-  in.blob(in.remaining());
+  std::ignore = read_envelope(in);
   head_ = whole.slice(0, offset());
   for (in.varint(); in.remaining() > 0;) {
     const size_t start = offset();
@@ -253,28 +376,8 @@ std::vector<Buffer> MapViews::pieces(NodeId node) const {
   return pieces;
 }
 
-Status check_succession(const Map& current, const Map& next) {
-  if (!current.mesh.empty() && next.mesh != current.mesh && !next.mesh.empty()) {
-    return fail("the map is of the mesh '{}', and this is '{}'", next.mesh, current.mesh);
-  }
-  const bool binds = next.operator_keys.empty() || std::ranges::count(next.operator_keys, current.signer) > 0;
-  if (binds && next.version == current.version && next.root != current.root) {
-    return fail(
-        "the map is stale: another map of version {} is in use. Sign version {} with --previous set to that one",
-        next.version, next.version + 1);
-  }
-  if (binds && next.version <= current.version) {
-    return fail("the map is stale: its version is {}, and version {} is in use", next.version, current.version);
-  }
-  const std::vector<Node>& before = current.network.nodes();
-  const std::vector<Node>& after = next.network.nodes();
-  for (size_t id = 0; id < (binds ? before.size() : std::min(before.size(), after.size())); ++id) {
-    if (id >= after.size() || after[id].name != before[id].name || after[id].kind != before[id].kind) {
-      return fail("map version {} does not keep {} in its place; sign it with --previous set to version {}",
-                  next.version, before[id].name, current.version);
-    }
-  }
-  return {};
+uint32_t wire_version_needed(const Map& map) {
+  return std::max(map.wire_version, map.is_format_3 ? kWireVersionOfQuorums : 0);
 }
 
 std::set<NodeId> closed_relays(const Map& map) {

@@ -4,7 +4,7 @@
 
 #include "base/buffer.h"
 #include "base/result.h"
-#include "network/map.h"
+#include "network/authority.h"
 #include "network/records.h"
 
 // The map as the operator signs it. docs/map.md gives the formats.
@@ -15,11 +15,25 @@ inline constexpr size_t kMaxSignedMapBytes = 64 * 1024 * 1024;
 /// The `view_of` a map that has only the nodes and their keys. It tells a node that its key is withdrawn.
 inline constexpr NodeId kOutsider{UINT16_MAX};
 
-/// The whole map, in format 2. The same map and key give the same bytes.
+/// The whole map, with its first signature. The salts of its parts come from `secret`.
+Result<Bytes> sign_map(const Map& map, const crypto::Signer& signer, const crypto::Key& secret);
+/// The same map and key give the same bytes.
 Bytes sign_map(const Map& map, const crypto::Identity& operator_key);
+/// A whole map with one more signature. Its root stays the same.
+Result<Bytes> countersign_map(ByteView signed_map, const crypto::Signer& signer);
 
-/// Takes a whole map or a view. Refuses one that none of these keys signed.
-Result<Map> verify_map(ByteView signed_map, std::span<const crypto::PublicKey> operator_keys);
+/// While a whole map waits for signatures, its file encloses the map before it, to be compared with. No signature
+/// covers the enclosure, and no view has it.
+Result<Bytes> with_enclosure(ByteView signed_map, ByteView enclosure);
+Bytes without_enclosure(ByteView signed_map);
+ByteView enclosure_of(ByteView signed_map);
+
+/// Refuses a whole map unless each byte that is signed follows from what `inspect_map` gives, and from the salts. Its
+/// first signer could otherwise put in one node's part what no other signer sees.
+Status check_nothing_is_hidden(ByteView signed_map);
+
+/// Takes a whole map or a view. Refuses one that fails `check_authority`.
+Result<Map> verify_map(ByteView signed_map, const OperatorKeys& operator_keys);
 
 /// Checks that the map is sound, but not who signed it. For tools that only look at a map.
 Result<Map> inspect_map(ByteView signed_map);
@@ -43,10 +57,8 @@ class MapViews {
   std::vector<Buffer> parts_;
 };
 
-/// Refuses a map that is no newer than the current one, is another mesh's, or gives an id to another node.
-/// If the signer of `current` is no longer among the `operator_keys` of `next`, it may have been stolen, so
-/// neither the version of `current` nor the nodes that it added bind its successor.
-Status check_succession(const Map& current, const Map& next);
+/// What every node must speak before it is given this signed map.
+uint32_t wire_version_needed(const Map& map);
 
 /// The relays that no new plan may use: those that are draining or have no key.
 std::set<NodeId> closed_relays(const Map& map);

@@ -5,6 +5,7 @@
 #include "node/access.h"
 #include "node/key_file.h"
 #include "node/map_files.h"
+#include "node/operator_keys_file.h"
 
 namespace relaymesh::node {
 
@@ -19,7 +20,7 @@ Status check_api(const ApiSettings& api, std::vector<std::string_view> scopes) {
 
 Result<std::string> check_node(const NodeSettings& settings, network::NodeKind kind) {
   RM_ASSIGN(const auto keys, read_private_keys(settings.key_file));
-  RM_TRY(read_public_keys(settings.operator_key_file));
+  RM_TRY(read_operator_keys(settings.operator_key_file));
   if (!settings.coordinator.ca_file.empty()) RM_TRY(io::TlsContext::for_client(settings.coordinator.ca_file));
   std::error_code error;
   if (settings.map_file.empty() && !settings.coordinator.urls.empty() &&

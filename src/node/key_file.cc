@@ -15,28 +15,9 @@
 namespace relaymesh::node {
 namespace {
 
-constexpr size_t kMaxKeyFileBytes = 64 * 1024;
+constexpr size_t kMaxKeyFileBytes = 256 * 1024;
 /// Marks a secret, so that it is never taken for a public key and sent away. The digit is the format's version.
 constexpr std::string_view kPrivatePrefix = "relaymesh-private-key-1:";
-
-/// Both halves of a key are 32 bytes. An error never quotes the line, which may be a secret.
-Result<std::vector<crypto::Key>> read_keys(const std::filesystem::path& path, std::string_view prefix,
-                                           std::string_view half) {
-  RM_ASSIGN(const std::vector<std::string> lines, read_lines(path, kMaxKeyFileBytes));
-  std::vector<crypto::Key> keys;
-  for (size_t number = 1; number <= lines.size(); ++number) {
-    const std::string line = boost::algorithm::trim_copy(lines[number - 1]);
-    if (line.empty() || line.starts_with('#')) continue;
-    const auto key = line.starts_with(prefix) ? parse_public_key(line.substr(prefix.size())) : std::nullopt;
-    if (!key) {
-      return fail("{}:{}: this is not a {} key, which is {}64 hexadecimal digits", path.string(), number, half,
-                  prefix.empty() ? "" : fmt::format("`{}` and ", prefix));
-    }
-    keys.push_back(*key);
-  }
-  if (keys.empty()) return fail("{} holds no {} key; `relaymesh key new` makes one", path.string(), half);
-  return keys;
-}
 
 /// Kubernetes, Docker and systemd hand a service its secrets on a read-only mount in memory that only it can see.
 /// Their default modes let anyone read, and the service cannot change them.
@@ -61,6 +42,16 @@ bool is_private(const std::filesystem::path& path) {
 
 }  // namespace
 
+Status for_each_key_line(const std::filesystem::path& path, const std::function<Status(const std::string&)>& take) {
+  RM_ASSIGN(const std::vector<std::string> lines, read_lines(path, kMaxKeyFileBytes));
+  for (size_t number = 1; number <= lines.size(); ++number) {
+    const std::string line = boost::algorithm::trim_copy(lines[number - 1].substr(0, lines[number - 1].find('#')));
+    if (line.empty()) continue;
+    if (const Status taken = take(line); !taken) return fail("{}:{}: {}", path.string(), number, taken.error().message);
+  }
+  return {};
+}
+
 std::optional<crypto::PublicKey> parse_public_key(std::string_view text) {
   const std::optional<Bytes> bytes = from_hex(text);
   crypto::PublicKey key{};
@@ -70,15 +61,28 @@ std::optional<crypto::PublicKey> parse_public_key(std::string_view text) {
 }
 
 Result<std::vector<crypto::Identity>> read_private_keys(const std::filesystem::path& path) {
-  RM_ASSIGN(const auto seeds, read_keys(path, kPrivatePrefix, "private"));
+  std::vector<crypto::Identity> keys;
+  RM_TRY(for_each_key_line(path, [&](const std::string& line) -> Status {
+    const auto seed =
+        line.starts_with(kPrivatePrefix) ? parse_public_key(line.substr(kPrivatePrefix.size())) : std::nullopt;
+    if (!seed) return fail("this is not a private key, which is `{}` and 64 hexadecimal digits", kPrivatePrefix);
+    keys.emplace_back(*seed);
+    return {};
+  }));
+  if (keys.empty()) return fail("{} holds no private key; `relaymesh key new` makes one", path.string());
   if (!is_private(path)) {
     return fail("{0} holds a private key, and is open to other users; run `chmod 600 {0}`", path.string());
   }
-  return std::vector<crypto::Identity>(seeds.begin(), seeds.end());
+  return keys;
+}
+
+Result<std::vector<crypto::Signer>> open_signers(const std::string& path) {
+  RM_ASSIGN(const auto keys, read_private_keys(path));
+  return std::vector<crypto::Signer>(keys.begin(), keys.end());
 }
 
 // The lock is on the folder, since the file may not exist yet, and each change replaces it.
-Result<Descriptor> lock_private_keys(const std::filesystem::path& path) {
+Result<Descriptor> lock_folder_of(const std::filesystem::path& path) {
   std::error_code error;
   const std::filesystem::path folder = std::filesystem::weakly_canonical("." / path, error).parent_path();
   if (error) return fail("cannot read {}: {}", path.string(), error.message());
@@ -91,10 +95,6 @@ Status write_private_keys(const std::filesystem::path& path, std::span<const cry
   std::string text = "# Private keys. Never copy this file: `relaymesh key show` prints the public halves.\n";
   for (const crypto::Identity& key : keys) text += fmt::format("{}{}\n", kPrivatePrefix, to_hex(key.seed()));
   return replace_file(path, as_bytes(text), Readers::kOwnerOnly);
-}
-
-Result<std::vector<crypto::PublicKey>> read_public_keys(const std::filesystem::path& path) {
-  return read_keys(path, "", "public");
 }
 
 Status write_public_keys(const std::filesystem::path& path, std::span<const crypto::PublicKey> keys) {

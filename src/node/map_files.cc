@@ -3,7 +3,7 @@
 #include "base/files.h"
 #include "io/log.h"
 #include "network/signed_map.h"
-#include "node/key_file.h"
+#include "node/operator_keys_file.h"
 #include "wire/limits.h"
 
 namespace relaymesh::node {
@@ -18,9 +18,24 @@ Status check_holder(const network::Map& map, std::string_view holder) {
   return {};
 }
 
-Status check_follows(const network::Map& current, const network::Map& next) {
+network::Quorum keys_seen(const MapSettings& settings) {
+  return read_operator_keys(seen_keys_path(settings)).value_or(network::OperatorKeys()).present;
+}
+
+/// Only a key that is new here may undo a thief's map. With any other, an old map could be played again.
+bool takes_over(const MapSettings& settings, const network::Map& current, const network::Map& next) {
+  if (!network::is_disowned(current, next.operator_keys)) return false;
+  const network::Quorum seen = keys_seen(settings);
+  return seen.threshold == 1 && seen.count(next.approvals) == 0 &&
+         current.operator_keys.present.count(next.approvals) == 0;
+}
+
+Status check_follows(const MapSettings& settings, const network::Map& current, const network::Map& next) {
   const bool widens = current.view_of == network::kOutsider && next.view_of != network::kOutsider;
-  return widens && next.root == current.root ? Status() : network::check_succession(current, next);
+  const bool has_gained_signatures = !network::check_authority(current, next.operator_keys);
+  if (next.root == current.root && (widens || has_gained_signatures)) return {};
+  return takes_over(settings, current, next) ? network::check_takeover(current, next)
+                                             : network::check_succession(current, next);
 }
 
 auto in_file(const std::filesystem::path& path) {
@@ -32,16 +47,17 @@ Result<SignedMap> read_map(const MapSettings& settings, const std::filesystem::p
   return accept_map(settings, nullptr, Buffer::copy_of(bytes), holder).map_error(in_file(path));
 }
 
-/// The kept map, even if its signer is no longer trusted: the store's ids are still its ids.
-network::MapPtr inspect_kept_map(const MapSettings& settings) {
-  auto map = read_file(kept_map_path(settings), network::kMaxSignedMapBytes).and_then(network::inspect_map);
-  return map ? std::make_shared<const network::Map>(std::move(*map)) : nullptr;
+/// Whether `file` is simply behind, as it is once a later map has come from the coordinator.
+bool is_superseded(const MapSettings& settings, const network::Map& file, const network::Map& current) {
+  return file.version < current.version && (file.mesh.empty() || file.mesh == current.mesh) &&
+         !takes_over(settings, current, file);
 }
 
-/// Whether `file` is simply behind, as it is once a later map has come from the coordinator.
-bool is_superseded(const network::Map& file, const network::Map& current) {
-  return file.version < current.version && (file.mesh.empty() || file.mesh == current.mesh) &&
-         std::ranges::count(file.operator_keys, current.signer) > 0;
+/// A role takes no map on the word of a former quorum.
+Result<network::OperatorKeys> present_keys(const MapSettings& settings) {
+  RM_ASSIGN(network::OperatorKeys keys, read_operator_keys(settings.operator_key_file));
+  keys.former.clear();
+  return keys;
 }
 
 }  // namespace
@@ -52,9 +68,25 @@ std::filesystem::path archived_map_path(const MapSettings& settings, uint64_t ve
   return settings.data_dir / "maps" / fmt::format("{}.map", version);
 }
 
+std::filesystem::path seen_keys_path(const MapSettings& settings) { return settings.data_dir / "operator.seen"; }
+
+std::optional<Buffer> more_keys_seen(const MapSettings& settings, const network::Map& taken) {
+  const network::Quorum before = keys_seen(settings);
+  const network::Quorum& trusted = taken.operator_keys.present;
+  network::Quorum seen{before.keys, std::max(before.threshold, trusted.threshold)};
+  std::ranges::copy_if(trusted.keys, std::back_inserter(seen.keys), [&](const auto& key) { return !before.has(key); });
+  if (seen == before) return std::nullopt;
+  return Buffer::copy_of(as_bytes(to_text(network::OperatorKeys{seen})));
+}
+
+network::MapPtr inspect_kept_map(const MapSettings& settings) {
+  auto map = read_file(kept_map_path(settings), network::kMaxSignedMapBytes).and_then(network::inspect_map);
+  return map ? std::make_shared<const network::Map>(std::move(*map)) : nullptr;
+}
+
 Result<SignedMap> accept_map(const MapSettings& settings, const network::MapPtr& current, Buffer bytes,
                              std::string_view holder) {
-  RM_ASSIGN(const auto operator_keys, read_public_keys(settings.operator_key_file));
+  RM_ASSIGN(const auto operator_keys, present_keys(settings));
   RM_ASSIGN(network::Map map, network::verify_map(bytes.view(), operator_keys));
   RM_TRY(check_holder(map, holder));
   if (!holder.empty() && map.wire_version != 0 &&
@@ -62,16 +94,16 @@ Result<SignedMap> accept_map(const MapSettings& settings, const network::MapPtr&
     return fail("map version {} turns on version {} of the wire, and this program speaks {} to {}; upgrade it",
                 map.version, map.wire_version, wire::kOldestVersion, wire::kVersion);
   }
-  if (current) RM_TRY(check_follows(*current, map));
+  if (current) RM_TRY(check_follows(settings, *current, map));
   return SignedMap{std::make_shared<const network::Map>(std::move(map)), std::move(bytes)};
 }
 
 Result<SignedMap> newer_map_file(const MapSettings& settings, const network::MapPtr& current, std::string_view holder) {
   if (settings.map_file.empty()) return SignedMap();
   RM_ASSIGN(SignedMap file, read_map(settings, settings.map_file, holder));
-  const Status follows = check_follows(*current, *file.map);
+  const Status follows = check_follows(settings, *current, *file.map);
   if (follows) return file;
-  if (file.map->root == current->root || is_superseded(*file.map, *current)) return SignedMap();
+  if (file.map->root == current->root || is_superseded(settings, *file.map, *current)) return SignedMap();
   return tl::unexpected(in_file(settings.map_file)(follows.error()));
 }
 
@@ -88,8 +120,8 @@ Result<SignedMap> load_map(const MapSettings& settings, std::string_view holder)
   Result<SignedMap> kept = read_map(settings, kept_map_path(settings), holder);
   const network::MapPtr last = kept ? kept->map : inspect_kept_map(settings);
   if (file && last && file->map->root != last->root) {
-    if (kept && is_superseded(*file->map, *last)) return kept;
-    const Status follows = check_follows(*last, *file->map).map_error(in_file(settings.map_file));
+    if (kept && is_superseded(settings, *file->map, *last)) return kept;
+    const Status follows = check_follows(settings, *last, *file->map).map_error(in_file(settings.map_file));
     if (!follows) file = tl::unexpected(follows.error());
   }
   if (!kept && !file) return fail("{}; {}", kept.error().message, file.error().message);
@@ -113,8 +145,8 @@ Result<NodeId> find_self(const network::Map& map, std::string_view name, network
 
 std::string map_question(const MapSettings& settings, const network::MapPtr& held) {
   // A stolen key may have signed a version that the operator's will never pass.
-  const auto keys = read_public_keys(settings.operator_key_file);
-  if (!held || (keys && std::ranges::count(*keys, held->signer) == 0)) return "/v1/map?after=0";
+  const auto keys = present_keys(settings);
+  if (!held || (keys && !network::check_authority(*held, *keys))) return "/v1/map?after=0";
   return fmt::format("/v1/map?after={}&root={}{}", held->version, to_hex(held->root),
                      held->view_of == network::kOutsider ? "&outsider=1" : "");
 }

@@ -19,6 +19,14 @@ std::filesystem::path kept_map_path(const MapSettings& settings);
 /// Where gateways and coordinators keep every version, for old bills and receipts.
 std::filesystem::path archived_map_path(const MapSettings& settings, uint64_t version);
 
+/// Every operator's key that the role has trusted, and the highest threshold.
+std::filesystem::path seen_keys_path(const MapSettings& settings);
+/// What that file is to hold once this map is taken, if that differs.
+std::optional<Buffer> more_keys_seen(const MapSettings& settings, const network::Map& taken);
+
+/// The kept map, even if its signers are no longer trusted: the store's ids are still its ids. It may be null.
+network::MapPtr inspect_kept_map(const MapSettings& settings);
+
 /// Takes a map that the operator signed and that may follow `current`, which may be null. It reads the operator's
 /// keys each time, so that they can change with no restart.
 Result<SignedMap> accept_map(const MapSettings& settings, const network::MapPtr& current, Buffer bytes,

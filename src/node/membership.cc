@@ -45,7 +45,9 @@ std::string fetch_map(const NodeSettings& settings, const Keys& keys, SignedMap&
     client->call({.target = map_question(settings, held.map), .patience = 15s}, [&](Result<io::HttpResponse> response) {
       loop.stop();
       const Result<SignedMap> next = successful_body(std::move(response)).and_then([&](Buffer bytes) {
-        return bytes.empty() ? held : accept_from_coordinator(settings, keys, held.map, std::move(bytes));
+        return bytes.empty() ? held
+                             : accept_from_coordinator(settings, keys, held.map ? held.map : inspect_kept_map(settings),
+                                                       std::move(bytes));
       });
       if (next) held = *next;
       if (!next) faults += fmt::format("; and from {}: {}", client->url(), next.error().message);
@@ -137,7 +139,8 @@ class Member final : public Membership {
   }
 
   void reload() override {
-    const Result<SignedMap> file = newer_map_file(settings_, map_, settings_.name);
+    const Result<SignedMap> file =
+        newer_map_file(settings_, map_, settings_.name).and_then(std::bind_front(&Member::with_known_handovers, this));
     if (!file) {
       ++refusals_;
       io::log_warning("map_file_unusable", {{"reason", file.error().message}});
@@ -159,7 +162,8 @@ class Member final : public Membership {
     // A coordinator may have brought the same map meanwhile.
     const Result<network::Map> claim = network::inspect_map(signed_keys.view());
     if (claim && claim->version <= keys_version_) return;
-    const Result<SignedMap> later = accept_keys(settings_, view_, std::move(signed_keys));
+    const Result<SignedMap> later = accept_keys(settings_, view_, std::move(signed_keys))
+                                        .and_then(std::bind_front(&Member::with_known_handovers, this));
     const std::string name = map_->network.node(neighbour).name;
     if (!later) {
       ++refusals_;
@@ -191,6 +195,12 @@ class Member final : public Membership {
     return map_question(settings_, map_) + "&held=" + network::view_name(signed_view_.view());
   }
 
+  /// A handover binds as soon as a neighbour has shown it.
+  [[nodiscard]] Result<SignedMap> with_known_handovers(SignedMap next) const {
+    if (later_map_ && next.map) RM_TRY(network::check_keeps_handovers(*later_map_, *next.map));
+    return next;
+  }
+
   Status offer(Buffer bytes) {
     // The answer was for the keys that were proved, and the file may since have gained the one that the map lists.
     if (read_keys()) {
@@ -201,7 +211,8 @@ class Member final : public Membership {
     if (network::is_view_delta(bytes.view())) {
       RM_ASSIGN(bytes, network::apply_view_delta(signed_view_.view(), bytes.view()));
     }
-    RM_ASSIGN(const SignedMap next, accept_from_coordinator(settings_, keys_, map_, std::move(bytes)));
+    RM_ASSIGN(const SignedMap next, accept_from_coordinator(settings_, keys_, map_, std::move(bytes))
+                                        .and_then(std::bind_front(&Member::with_known_handovers, this)));
     take(next);
     return {};
   }
@@ -219,6 +230,7 @@ class Member final : public Membership {
     view_ = map.map;
     const network::MapViews views(map.map, map.bytes);
     const Buffer view = views.joined(credentials_.self);
+    if (const auto seen = more_keys_seen(settings_, *view_)) writer_.write(seen_keys_path(settings_), *seen);
     writer_.write(kept_map_path(settings_), view);
     if (!view_->network.is_relay(credentials_.self)) {
       writer_.write(archived_map_path(settings_, view_->version), view);
@@ -246,12 +258,18 @@ class Member final : public Membership {
   void compose_map() {
     map_ = view_;
     keys_version_ = view_->version;
+    later_map_ = nullptr;
     if (later_keys_.empty()) return;
     const Result<SignedMap> later = accept_keys(settings_, view_, std::exchange(later_keys_, {}));
     if (!later) return;
     auto composed = std::make_shared<network::Map>(*view_);
     std::copy_n(later->map->enrolments.begin(), composed->enrolments.size(), composed->enrolments.begin());
+    composed->entries.accepted.clear();
+    std::ranges::set_union(view_->entries.accepted, later->map->entries.accepted,
+                           std::back_inserter(composed->entries.accepted));
+    composed->later_quorum = network::quorum_in_force(*later->map);
     map_ = std::move(composed);
+    later_map_ = later->map;
     keys_version_ = later->map->version;
     later_keys_ = later->bytes;
   }
@@ -285,6 +303,7 @@ class Member final : public Membership {
   Buffer signed_view_;
   Buffer own_keys_;
   Buffer later_keys_;  ///< Empty unless they are in use.
+  network::MapPtr later_map_;
   uint64_t keys_version_ = 0;
   Keys keys_;  ///< All that the key file has.
   network::Credentials credentials_;

@@ -388,7 +388,8 @@ TEST_F(BillTest, AndThoseOfASenderThatHasLeftThoughItsMapsAreLost) {
 
 TEST_F(BillTest, AnotherMapOfThePagesVersionDoesNotPriceIt) {
   node::LedgerPage counted = page();
-  counted.map_root = network::verify_map(answers["/v1/map"], std::vector{operator_key.public_key()}).value().root;
+  counted.map_root =
+      network::verify_map(answers["/v1/map"], network::OperatorKeys::only(operator_key.public_key())).value().root;
   post(kEast, counted);
   EXPECT_EQ(east().unverified.bytes, 0);
   publish(1, 0.5);

@@ -32,7 +32,7 @@ Result<Bill> ServedLedger::bill(Grouping grouping, std::optional<std::string> ca
     return Result<Result<Buffer>>(tl::in_place,
                                   is_served ? Result<Buffer>(Buffer::copy_of(answers[target])) : fail("no"));
   };
-  RM_ASSIGN(ledger, Ledger::open(get, {operator_key.public_key()}));
+  RM_ASSIGN(ledger, Ledger::open(get, network::OperatorKeys::only(operator_key.public_key())));
   Bill sum(ledger->map(), grouping, std::move(carrier));
   const auto take = [&](const CheckedPage& checked) {
     sum.add(checked);

@@ -43,7 +43,7 @@ struct IncidentsTest : CoordinatorTest {
     while (status.wait_for(0s) != std::future_status::ready) io::run_for(loop, 10ms);
     if (status.get() != 0) return "refused";
     return admin::verify_incident_file(read_file(file, 1 << 20).value(),
-                                       std::vector<crypto::PublicKey>{operator_key.public_key()})
+                                       network::OperatorKeys::only(operator_key.public_key()))
         .value();
   }
 

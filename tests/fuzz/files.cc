@@ -9,6 +9,7 @@
 #include "gateway/settings.h"
 #include "network/network_files.h"
 #include "node/key_file.h"
+#include "node/operator_keys_file.h"
 #include "planner/certifier.h"
 #include "planner/refine.h"
 #include "support/scratch_folder.h"
@@ -117,7 +118,7 @@ recoding = false
 void run_keys(ByteView input) {
   const std::filesystem::path path = save("node.key", as_text(input));
   (void)node::read_private_keys(path);
-  (void)node::read_public_keys(path);
+  (void)node::read_operator_keys(path);
 }
 
 std::vector<Bytes> keys_seeds() {

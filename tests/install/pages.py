@@ -133,7 +133,7 @@ class PageTest(unittest.TestCase):
         return output
 
     def hand_over_a_later_release(self) -> None:
-        """Its program speaks version 5 of the wire too."""
+        """Its program speaks version 6 of the wire too."""
         tree = Path(self.enterContext(tempfile.TemporaryDirectory())) / "package"
         subprocess.run(["dpkg-deb", "--raw-extract", self.package, tree], check=True)
         subprocess.run(["strip", "-o", tree / "usr/bin/relaymesh", NEXT_PROGRAM], check=True)

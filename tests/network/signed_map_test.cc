@@ -27,7 +27,7 @@ bool holds(const Buffer& bytes, double number) { return holds(bytes.view(), Writ
 
 struct SignedMapTest : ::testing::Test, testing::EnrolledNetwork {
   [[nodiscard]] Result<Map> verify(ByteView bytes) const {
-    return verify_map(bytes, std::span(&operator_key.public_key(), 1));
+    return verify_map(bytes, OperatorKeys::only(operator_key.public_key()));
   }
 
   [[nodiscard]] Buffer view(const Map& whole, NodeId node) const {
@@ -170,8 +170,8 @@ TEST_F(SignedMapTest, RefusesEveryChangedByteAndEveryCut) {
 TEST_F(SignedMapTest, RefusesAnotherSignerAndAnotherFormat) {
   EXPECT_THAT(fault_of(verify(sign_map(map(1), stranger))), HasSubstr("not the operator's key"));
   Bytes later = sign_map(map(1), operator_key);
-  later[5] = 3;
-  EXPECT_THAT(fault_of(verify(later)), HasSubstr("format 3"));
+  later[5] = 4;
+  EXPECT_THAT(fault_of(verify(later)), HasSubstr("format 4"));
 }
 
 TEST_F(SignedMapTest, RefusesNonsenseEvenFromTheOperator) {

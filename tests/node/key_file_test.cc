@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/files.h"
+#include "node/operator_keys_file.h"
 #include "support/scratch_folder.h"
 
 namespace relaymesh::node {
@@ -19,17 +20,18 @@ TEST(KeyFileTest, OpensFormat1) {
   ASSERT_TRUE(replace_file(folder.path() / "key", as_bytes(kPrivateFile), Readers::kOwnerOnly));
   ASSERT_TRUE(replace_file(folder.path() / "pub", as_bytes(kPublicFile)));
   EXPECT_EQ(read_private_keys(folder.path() / "key").value().at(0).public_key(),
-            read_public_keys(folder.path() / "pub").value().at(0));
+            read_operator_keys(folder.path() / "pub").value().present.keys.at(0));
 }
 
 TEST(KeyFileTest, IsReadAsAnyEditorSavesIt) {
   const ScratchFolder folder;
   for (const std::string_view end : {"\n", "\r\n", "\r"}) {
-    const std::string text = fmt::format("\xef\xbb\xbf# Ours{0}{1}{0}{0}{1}{0}", end, kPublicFile.substr(0, 64));
+    const std::string text =
+        fmt::format("\xef\xbb\xbf# Ours{0}{1}{0}{0}{2}{0}", end, kPublicFile.substr(0, 64), std::string(64, 'a'));
     ASSERT_TRUE(replace_file(folder.path() / "pub", as_bytes(text)));
-    EXPECT_EQ(read_public_keys(folder.path() / "pub").value().size(), 2);
+    EXPECT_EQ(read_operator_keys(folder.path() / "pub").value().present.keys.size(), 2);
     ASSERT_TRUE(replace_file(folder.path() / "pub", as_bytes(text + "wrong")));
-    EXPECT_NE(read_public_keys(folder.path() / "pub").error().message.find("pub:5: "), std::string::npos);
+    EXPECT_NE(read_operator_keys(folder.path() / "pub").error().message.find("pub:5: "), std::string::npos);
   }
 }
 

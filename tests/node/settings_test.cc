@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "node/key_file.h"
+#include "node/operator_keys_file.h"
 #include "support/enrolled_network.h"
 
 namespace relaymesh::node {
@@ -80,7 +81,7 @@ TEST_F(SettingsTest, PrivateKeysStayPrivate) {
   ASSERT_TRUE(write_private_keys(path, keys));
   EXPECT_EQ(std::filesystem::status(path).permissions(), perms::owner_read | perms::owner_write);
   EXPECT_EQ(read_private_keys(path)->back().public_key(), keys.back().public_key());
-  EXPECT_THAT(fault_of(read_public_keys(path)),
+  EXPECT_THAT(fault_of(read_operator_keys(path)),
               AllOf(HasSubstr("not a public key"), Not(HasSubstr(to_hex(keys[0].seed())))));
   std::filesystem::permissions(path, perms::group_read, std::filesystem::perm_options::add);
   EXPECT_THAT(fault_of(read_private_keys(path)), HasSubstr("chmod 600"));

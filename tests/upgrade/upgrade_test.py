@@ -81,11 +81,11 @@ class UpgradeTest(MeshTest):
         self.restart("b", NEXT)
         self.restart("coordinator", NEXT)
         self.assertEqual(self.dropped("a", "muted"), 0)
-        subprocess.run([NEXT, "map", "sign", operator.folder, "--previous", operator.map, "--wire-version", "5",
+        subprocess.run([NEXT, "map", "sign", operator.folder, "--previous", operator.map, "--wire-version", "6",
                         "--key", self.lab.dir / "operator.key", "--operator-key", self.lab.dir / "operator.pub",
                         "-o", operator.map], check=True, stdout=subprocess.DEVNULL)
         publish = partial(relaymesh, "map", "publish", operator.map, "--coordinator", operator.url, check=False)
-        eventually(lambda: publish().returncode == 0, "the coordinator heard that every node speaks version 5")
+        eventually(lambda: publish().returncode == 0, "the coordinator heard that every node speaks version 6")
         with Traffic(self.lab, "a", "b") as there:
             eventually(lambda: self.dropped("a", "muted") > 0, "the new version was in force")
             there.await_more()

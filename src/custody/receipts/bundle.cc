@@ -46,7 +46,7 @@ class Verifier {
   Verifier(std::istream& lines, const std::function<void(const Receipt&)>& on_receipt)
       : lines_(lines), on_receipt_(on_receipt) {}
 
-  Result<BundleReport> run(std::span<const crypto::PublicKey> operator_keys, const network::Map* later_map) {
+  Result<BundleReport> run(const network::OperatorKeys& operator_keys, const network::Map* later_map) {
     RM_TRY(read_header());
     RM_ASSIGN(const std::vector<std::string> peers, report_.header.peers());
     RM_TRY(choose_map(operator_keys, later_map));
@@ -85,16 +85,15 @@ class Verifier {
     return {};
   }
 
-  Status choose_map(std::span<const crypto::PublicKey> operator_keys, const network::Map* later_map) {
+  Status choose_map(const network::OperatorKeys& operator_keys, const network::Map* later_map) {
     RM_ASSIGN(map_, network::inspect_map(report_.header.signed_map));
     if (later_map == nullptr) {
-      if (std::ranges::count(operator_keys, map_.signer) == 0) {
+      if (const Status trusted = network::check_authority(map_, operator_keys); !trusted) {
         return fail(
-            "its map was signed by {}, which is not among the operator's keys that you gave. If that key was only "
-            "retired, add it. If it was revoked, the map proves nothing: give the operator's newest with --map",
-            to_hex(map_.signer));
+            "{}. So its signers are not among the operator's keys that you gave, or are too few. If they were only "
+            "retired, add them. If they were revoked, the map proves nothing: give the operator's newest with --map",
+            trusted.error().message);
       }
-      RM_TRY(network::verify_map(report_.header.signed_map, operator_keys));
     } else if (!map_.mesh.empty() && later_map->mesh != map_.mesh) {
       return fail("it is from the mesh {:?}, and --map is of {:?}", map_.mesh, later_map->mesh);
     } else if (later_map->version < map_.version && network::verify_map(report_.header.signed_map, operator_keys)) {
@@ -218,7 +217,7 @@ std::string bundle_page(std::span<const Receipt> receipts, const Seal& seal, con
   return lines + seal_line(seal, key.sign(kSealPurpose, sealed_bytes(seal, crypto::sha256(as_bytes(lines)))));
 }
 
-Result<BundleReport> verify_bundle(std::istream& lines, std::span<const crypto::PublicKey> operator_keys,
+Result<BundleReport> verify_bundle(std::istream& lines, const network::OperatorKeys& operator_keys,
                                    const network::Map* later_map,
                                    const std::function<void(const Receipt&)>& on_receipt) {
   return Verifier(lines, on_receipt).run(operator_keys, later_map);

@@ -72,7 +72,7 @@ struct BundleReport {
 
 /// Checks every line. `later_map` may be null. Otherwise the keys are judged by it, and not by the bundle's own map,
 /// whose signer then need not be among `operator_keys`. `on_receipt` may be called for a bundle that then fails.
-Result<BundleReport> verify_bundle(std::istream& lines, std::span<const crypto::PublicKey> operator_keys,
+Result<BundleReport> verify_bundle(std::istream& lines, const network::OperatorKeys& operator_keys,
                                    const network::Map* later_map,
                                    const std::function<void(const Receipt&)>& on_receipt);
 

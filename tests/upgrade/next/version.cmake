@@ -1,4 +1,4 @@
 # It speaks one version more.
 set(source src/wire/limits.cc)
-set(right [[kVersion = 4]])
-set(wrong [[kVersion = 5]])
+set(right [[kVersion = 5]])
+set(wrong [[kVersion = 6]])

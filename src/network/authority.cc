@@ -1,0 +1,144 @@
+#include "network/authority.h"
+
+#include <fmt/format.h>
+
+namespace relaymesh::network {
+namespace {
+
+/// Why this signer does not count.
+std::string describe_outsider(const crypto::PublicKey& key, const Map& map, const OperatorKeys& trusted) {
+  for (const OperatorKeys& keys : {trusted, map.lineage.as_keys()}) {
+    for (const OperatorKeys::Former& former : keys.former) {
+      if (former.quorum.has(key) && !keys.present.has(key))
+        return fmt::format("{}, which was replaced after version {}", to_hex(key), former.last_version);
+    }
+  }
+  return to_hex(key) + ", which is not the operator's key";
+}
+
+Status check_met(const Quorum& quorum, std::string_view whose, const Map& map, const OperatorKeys& trusted = {}) {
+  const size_t count = quorum.count(map.approvals);
+  if (count >= quorum.threshold) return {};
+  std::vector<std::string> others;
+  for (const Approval& approval : map.approvals) {
+    if (!quorum.has(approval.key)) others.push_back(describe_outsider(approval.key, map, trusted));
+  }
+  if (count == 0) return fail("the map is signed by {}", fmt::join(others, ", and by "));
+  return fail("the map has too few signatures: {} of the {} that {} needs{}. `relaymesh map countersign` adds one",
+              count, quorum.threshold, whose,
+              others.empty() ? "" : fmt::format(". It is also signed by {}", fmt::join(others, ", and by ")));
+}
+
+bool is_handed_down_from(const Quorum& trusted, const Map& map) {
+  const Lineage& lineage = map.lineage;
+  for (size_t made = lineage.handovers.size(); made > 0; --made) {
+    const Handover& handover = lineage.handovers[made - 1];
+    const Quorum& giver = lineage.quorum(made - 1);
+    if (!giver.is_met_by(handover.approvals) || !handover.quorum.is_met_by(handover.approvals)) return false;
+    if (!trusted.covers(giver)) continue;
+    // From the trusted end, so that a stranger's long lineage costs one check.
+    return std::ranges::all_of(std::span(lineage.handovers).subspan(made - 1), [&](const Handover& one) {
+      return Ballot::of(map.mesh, one.version, one.root, lineage).is_signed_by_all(one.approvals);
+    });
+  }
+  return false;
+}
+
+Status check_same_mesh(const Map& current, const Map& next) {
+  if (current.mesh.empty() || next.mesh == current.mesh || next.mesh.empty()) return {};
+  return fail("the map is of the mesh '{}', and this is '{}'", next.mesh, current.mesh);
+}
+
+Status check_keeps_places(const Map& current, const Map& next, size_t places) {
+  const std::vector<Node>& before = current.network.nodes();
+  const std::vector<Node>& after = next.network.nodes();
+  for (size_t id = 0; id < places; ++id) {
+    if (id >= after.size() || after[id].name != before[id].name || after[id].kind != before[id].kind) {
+      return fail("map version {} does not keep {} in its place; sign it with --previous set to version {}",
+                  next.version, before[id].name, current.version);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+const Quorum& quorum_in_force(const Map& map) {
+  if (map.later_quorum) return *map.later_quorum;
+  return map.lineage.empty() ? map.operator_keys.present : map.lineage.handovers.back().quorum;
+}
+
+Status check_has_not_signed(const Map& map, const crypto::PublicKey& key) {
+  if (std::ranges::count(map.approvals, key, &Approval::key) == 0) return {};
+  return fail("{} has already signed this map, and a key counts once", to_hex(key));
+}
+
+Status check_own_quorums(const Map& map) {
+  if (map.lineage.empty()) return {};
+  const std::vector<Handover>& handovers = map.lineage.handovers;
+  if (handovers.back().version < map.version) return check_met(handovers.back().quorum, "the operator's quorum", map);
+  RM_TRY(check_met(map.lineage.quorum(handovers.size() - 1), "the old quorum", map));
+  if (handovers.back().quorum.count(map.approvals) == 0) {
+    return fail(
+        "the map has too few signatures: none by the keys that it hands over to. `relaymesh map countersign` adds one");
+  }
+  return check_met(handovers.back().quorum, "the new quorum", map);
+}
+
+Status check_authority(const Map& map, const OperatorKeys& trusted) {
+  RM_TRY(check_own_quorums(map));
+  const bool is_of_its_time = std::ranges::any_of(trusted.former, [&](const OperatorKeys::Former& former) {
+    return map.version <= former.last_version && former.quorum.is_met_by(map.approvals);
+  });
+  const Status met = check_met(trusted.present, "the operator's quorum", map, trusted);
+  return met || is_of_its_time || is_handed_down_from(trusted.present, map) ? Status() : met;
+}
+
+OperatorKeys keys_for_earlier_maps(const Map& newest) {
+  if (newest.lineage.empty()) return newest.operator_keys;
+  OperatorKeys keys = newest.lineage.as_keys();
+  // The reader's file may be from before the handovers, so it does not speak for the time after the first.
+  keys.former.push_back({newest.lineage.handovers.front().version - 1, newest.operator_keys.present});
+  std::ranges::copy(newest.operator_keys.former, std::back_inserter(keys.former));
+  return keys;
+}
+
+bool is_disowned(const Map& current, const OperatorKeys& trusted) {
+  return !trusted.present.keys.empty() && trusted.present.threshold == 1 &&
+         current.operator_keys.present.threshold == 1 && !check_authority(current, trusted);
+}
+
+Status check_keeps_handovers(const Map& current, const Map& next) {
+  for (const Handover& known : current.lineage.handovers) {
+    const auto kept = std::ranges::find(next.lineage.handovers, known.version, &Handover::version);
+    const bool is_kept =
+        kept != next.lineage.handovers.end() && kept->root == known.root && kept->quorum == known.quorum;
+    if (is_kept || known.version > next.version) continue;
+    if (!next.operator_keys.present.keys.empty() && !check_authority(current, {next.operator_keys.present})) return {};
+    return fail(
+        "the map is signed by an older quorum: version {} handed the map to other keys, and version {} ignores that",
+        known.version, next.version);
+  }
+  return {};
+}
+
+Status check_succession(const Map& current, const Map& next) {
+  RM_TRY(check_same_mesh(current, next));
+  if (next.version == current.version && next.root != current.root) {
+    return fail(
+        "the map is stale: another map of version {} is in use. Sign version {} with --previous set to that one",
+        next.version, next.version + 1);
+  }
+  if (next.version <= current.version) {
+    return fail("the map is stale: its version is {}, and version {} is in use", next.version, current.version);
+  }
+  RM_TRY(check_keeps_handovers(current, next));
+  return check_keeps_places(current, next, current.network.nodes().size());
+}
+
+Status check_takeover(const Map& disowned, const Map& next) {
+  RM_TRY(check_same_mesh(disowned, next));
+  return check_keeps_places(disowned, next, std::min(disowned.network.nodes().size(), next.network.nodes().size()));
+}
+
+}  // namespace relaymesh::network
