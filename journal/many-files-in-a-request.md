@@ -59,8 +59,3 @@ Small files are furthest from their floors, but their profiles are flat. A bank'
 `send` took a paused writer's half file. It now honours `NAME.sha256`. Refusing a file that is open for writing would need no checksum, but breaks programs that flush, send and then close.
 
 `receive` may print a path twice, and no contract can mend that: a line in a pipe and a record on a disk cannot be made together. Recording first would lose a path instead.
-
-## A case that no client passes
-
-`http_dead_first_address` drops all that goes to 192.0.2.1, and expects 192.0.2.2 to work. Both are on one interface, so the kernel's source for the second is the first, and the replies are dropped too.
-A plain `connect` to the good address times out. It works if the socket is first bound to that same address, which no real client has a reason to do, so the product was left as it is.

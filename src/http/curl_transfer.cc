@@ -1,9 +1,12 @@
 #include "http/curl_transfer.h"
 
+#include <netinet/in.h>
 #include <openssl/x509.h>
 
 #include <boost/algorithm/string/trim.hpp>
 #include <system_error>
+
+#include "io/address.h"
 
 namespace relaymesh::io {
 namespace {
@@ -21,6 +24,19 @@ constexpr uint64_t kMostUploadBufferBytes = 256 * 1024;
 constexpr long kDownloadBufferBytes = 48 * 1024;
 
 CurlTransfer& transfer_at(void* pointer) { return *static_cast<CurlTransfer*>(pointer); }
+
+/// A call to one of this machine's own addresses comes from that address, as RFC 6724 has it for IPv6. For IPv4 Linux
+/// would take the interface's first, and the call would fail whenever that one is filtered.
+curl_socket_t open_socket(void* /*unused*/, curlsocktype /*purpose*/, curl_sockaddr* to) {
+  const int opened = socket(to->family, to->socktype | SOCK_CLOEXEC, to->protocol);
+  if (opened < 0 || to->family != AF_INET) return opened;
+  const SocketAddress source = SocketAddress::of(to->addr).with_port(0);
+  const int on = 1;
+  // If either fails, the kernel chooses.
+  if (source.is_own() && setsockopt(opened, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &on, sizeof(on)) == 0)
+    std::ignore = bind(opened, source.get(), source.size);
+  return opened;
+}
 
 }  // namespace
 
@@ -74,6 +90,7 @@ void CurlTransfer::set_connection(const HttpClientOptions& server) {
   // Or giving up a call would wait, on the loop, for its name lookup to end.
   set(CURLOPT_QUICK_EXIT, 1L);
   set(CURLOPT_CONNECTTIMEOUT_MS, long{std::min(call_.patience, kLongestConnect) / 1ms});
+  set(CURLOPT_OPENSOCKETFUNCTION, &open_socket);
   set(CURLOPT_MAXAGE_CONN, kIdleSeconds);
   set(CURLOPT_EXPECT_100_TIMEOUT_MS, kContinueWaitMs);
   if (!server.url.starts_with("https:")) return;

@@ -1,5 +1,6 @@
 #include "io/address.h"
 
+#include <ifaddrs.h>
 #include <netdb.h>
 
 #include <algorithm>
@@ -32,6 +33,13 @@ bool is_loopback(std::string_view address) {
   return text.starts_with("127.") || text.starts_with("[::1]:");
 }
 
+SocketAddress SocketAddress::of(const sockaddr& address) {
+  SocketAddress copy;
+  copy.size = address.sa_family == AF_INET6 ? sizeof(sockaddr_in6) : sizeof(sockaddr_in);
+  std::memcpy(&copy.storage, &address, copy.size);
+  return copy;
+}
+
 std::string SocketAddress::text() const {
   std::array<char, NI_MAXHOST> host{};
   std::array<char, NI_MAXSERV> port{};
@@ -60,6 +68,16 @@ bool SocketAddress::is_wildcard() const {
   return std::ranges::all_of(host(), [](uint8_t byte) { return byte == 0; });
 }
 
+bool SocketAddress::is_own() const {
+  ifaddrs* interfaces = nullptr;
+  if (getifaddrs(&interfaces) != 0) return false;
+  bool found = false;
+  for (const ifaddrs* each = interfaces; each != nullptr && !found; each = each->ifa_next)
+    found = each->ifa_addr != nullptr && each->ifa_addr->sa_family == family() && same_host(of(*each->ifa_addr));
+  freeifaddrs(interfaces);
+  return found;
+}
+
 bool SocketAddress::same_host(const SocketAddress& other) const { return std::ranges::equal(host(), other.host()); }
 
 Result<std::vector<SocketAddress>> resolve(std::string_view address, Lookup lookup) {
@@ -71,11 +89,8 @@ Result<std::vector<SocketAddress>> resolve(std::string_view address, Lookup look
     return fail("cannot find the host {}: {}", parts.host, gai_strerror(error));
   }
   std::vector<SocketAddress> addresses;
-  for (const addrinfo* entry = found; entry != nullptr; entry = entry->ai_next) {
-    SocketAddress& next = addresses.emplace_back();
-    next.size = entry->ai_addrlen;
-    std::memcpy(&next.storage, entry->ai_addr, next.size);
-  }
+  for (const addrinfo* entry = found; entry != nullptr; entry = entry->ai_next)
+    addresses.push_back(SocketAddress::of(*entry->ai_addr));
   freeaddrinfo(found);
   return addresses;
 }

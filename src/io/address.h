@@ -25,6 +25,9 @@ struct SocketAddress {
   sockaddr_storage storage{};
   socklen_t size = sizeof(storage);
 
+  /// Of IPv4 or IPv6.
+  static SocketAddress of(const sockaddr& address);
+
   [[nodiscard]] const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
   [[nodiscard]] sockaddr* get() { return reinterpret_cast<sockaddr*>(&storage); }
   /// `host:port`.
@@ -34,6 +37,8 @@ struct SocketAddress {
   [[nodiscard]] ByteView host() const;
   [[nodiscard]] uint16_t port() const;
   [[nodiscard]] bool is_wildcard() const;
+  /// Whether an interface of this machine has its host.
+  [[nodiscard]] bool is_own() const;
   [[nodiscard]] SocketAddress with_port(uint16_t port) const;
 
   bool operator==(const SocketAddress& other) const { return port() == other.port() && same_host(other); }
