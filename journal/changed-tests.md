@@ -206,3 +206,10 @@ checks that every frame arrives, and also runs at 10 and 40 ms.
 ## [A group's processor time](group-cpu.md)
 
 Members' connections have no threads now. So `SaysSoWhenItCanHaveNoThreads` became `NeedsNoThread`, and `AShortMessageOvertakesAnotherChannelsBulk` no longer waits for one.
+## [A queue is no failure, and silence no absence](not-known-yet.md#queues-and-silent-peers)
+
+| Test | Change |
+|---|---|
+| The overload series' `blame` | It called every `503` wrong while at most z relays were bad or stopped, however far behind the others were. It now times each frame, and a relay on a link that has taken 1.5 s there and back in the last 2 s counts among the z. Five of the known issues' seven seeds pass the old rule too |
+| The ideal link of every test on virtual time | A ping was answered only if the neighbour ran at that instant, so one that ran in gaps of 20 ms could seem silent for a second. It is answered if the neighbour has run since the last, as on a real link |
+| `planning_turns_test` | A session that waits for its first plan is `degraded`, not `peer_down` |

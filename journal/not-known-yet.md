@@ -83,3 +83,20 @@ My first fix gave the 20 s to any relay whose onward links acknowledge and answe
 
 With both fixes, and `--only blame` so that no stall ends a run early, 1,000 seeds from 100050000 and 1,000 from 100060000 gave 14 needless `503`s, one `peer_down` and no name.
 Twelve of the thirteen came from the second range, so only the first is new data. It had four of the `503`s.
+
+## Queues and silent peers
+
+Of 3,000 new overloaded seeds, 23 had a needless `503` and 2 a false `peer_down`. In a log of each doubt, the honest links had mostly been silent for 0.2 to 1.3 s, and still acknowledged datagrams.
+A `503` is due only within 3 s, so there was time to spare. Each row is 1,500 seeds, judged by the old rule, with `--only blame`.
+
+| | Seeds with a `503` | Against it |
+|---|---|---|
+| An upload outwaits its `wait` by eight lags (d90080e) | Not counted: status was unchanged | Up to 5 s past the bank's own limit |
+| The doubt itself waits until such silences are 1.8 s old | 12 | Batches are accepted meanwhile |
+| The doubt holds batches at once, and the `503` waits until every silence is 2 s old | 8 | Paused relays are found one after another: 23 of 300 seeds with a cut passed 3 s |
+| **The same, only for links that acknowledge.** Status no longer says `checking_routes` for a long routine check, and the simulated link answers pings as the real one does | 1 of the first 520 | Uploads wait up to 2 s in such a doubt, where it was 0.5 |
+
+What is left is a relay that truly holds tests for about 2 s, beside z that have failed. No gateway can tell that from a dropper in time, and "not known yet" is true of both. So the checker now times every frame, and allows a `503` just then.
+
+`peer_down` had been a guess from 1.2 s of silence. It now takes the word of more than z of the peer's relays, or 10 s.
+I first changed only the word, and kept excusing the last links of a peer that was merely unheard. A peer behind flippers then put off its `422` for ever, with no state to explain that.

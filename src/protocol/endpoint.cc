@@ -54,7 +54,7 @@ class EndpointCore final : public Endpoint, private Site {
     if (options.replanning) services_.on_sent = std::bind_front(&ChecksAhead::on_sent, &checks_ahead_);
     tester_.on_repair = [this] {
       for (const auto& [peer, sender] : senders_) {
-        if (sender->caller().peer_is_down()) sender->caller().hurry();
+        if (sender->caller().presence() != Caller::Presence::kHeard) sender->caller().hurry();
       }
     };
     exchange_.claim({options.member});
@@ -173,7 +173,7 @@ class EndpointCore final : public Endpoint, private Site {
   }
 
   [[nodiscard]] SessionState state_without_sender(NodeId to) const {
-    return unstarted_.contains(to) ? SessionState::kPeerDown : SessionState::kInfeasible;
+    return unstarted_.contains(to) ? SessionState::kDegraded : SessionState::kInfeasible;
   }
 
   void follow_map(const network::Network& before) {

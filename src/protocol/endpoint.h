@@ -53,7 +53,7 @@ class Endpoint : public wire::LinkListener {
   /// why and changes nothing. A member keeps advice for a peer that it may serve later.
   virtual Status advise(const planner::Advice& advice) = 0;
 
-  /// Sessions call their peers in turn. On a large map they are planned in turn too, and are `kPeerDown` until then.
+  /// Sessions call their peers in turn. On a large map they are planned in turn too, and are `kDegraded` until then.
   /// This one is wanted now.
   virtual void start_now(NodeId /*to*/) {}
   /// When it first had both a link and a plan for every session, from when all peers are soon called.

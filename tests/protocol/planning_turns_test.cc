@@ -108,7 +108,7 @@ struct LargeMap : Turns, ::testing::WithParamInterface<FailureUnit> {
 TEST_F(CutOffOnALargeMap, AGatewayWithNoUplinkPlansInTurnsAndStillRefusesEverySessionInTime) {
   Endpoint& hub = start(kHub);
   EXPECT_EQ(hub.sessions().size(), kPeers);
-  EXPECT_EQ(hub.state(kInfeasiblePeer), SessionState::kPeerDown);
+  EXPECT_EQ(hub.state(kInfeasiblePeer), SessionState::kDegraded);
   hub.start_now(kInfeasiblePeer);
   EXPECT_EQ(hub.state(kInfeasiblePeer), SessionState::kInfeasible);
   EXPECT_TRUE(run_until([&] { return count(hub, SessionState::kInfeasible) == kPeers; }, 3s));

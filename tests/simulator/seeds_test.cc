@@ -24,19 +24,10 @@ TEST(Overload, CallsNoPeerDownForALagThatItHasJustLearnedOf) {
   expect_to_pass("blame", {100060292, 100060502, 100060657});
 }
 
-TEST(Overload, NorForOneThatItHasYetToLearnOf) {
-  known_bug(
-      "in state 3",
-      [] {
-        expect_to_pass("blame", {100006099, 100060444});
-      },
-      kRare);
-}
+TEST(Overload, NorForOneThatItHasYetToLearnOf) { expect_to_pass("blame", {100006099, 100060444}); }
 
 TEST(Overload, RefusesNoBatchWithinZ) {
-  known_bug("while it checks its routes", [] {
-    expect_to_pass("blame", {100050122, 100050944, 100060379, 100060639, 100060954});
-  });
+  expect_to_pass("blame", {100050122, 100050944, 100060379, 100060639, 100060954});
 }
 
 TEST(Overload, StallsNoSessionWithinZ) {

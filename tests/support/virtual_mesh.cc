@@ -75,12 +75,13 @@ class VirtualNode::StreamSocket final : public Socket, public std::enable_shared
     mesh_.time.schedule(mesh_.time.now() + after, [self = shared_from_this()] { self->follow_liveness(); });
   }
 
-  /// A neighbour that runs and can be reached both ways acknowledges, whatever it does with the frames.
+  /// A neighbour that has run since the last ping and can be reached both ways acknowledges, whatever it does with the
+  /// frames.
   void follow_liveness() {
     if (!is_open()) return;
     if (!owner_.running()) return look_for_ack(kPingGap);
-    const bool answers =
-        peer.running() && !mesh_.is_cut(owner_.id(), peer.id()) && !mesh_.is_cut(peer.id(), owner_.id());
+    const bool answers = peer.has_run_since(mesh_.time.now() - kPingGap) && !mesh_.is_cut(owner_.id(), peer.id()) &&
+                         !mesh_.is_cut(peer.id(), owner_.id());
     const bool was_silent = unanswered_pings_ > kPingsToSilence;
     if (unanswered_pings_ == 0) overdue_since_ = mesh_.time.now();
     unanswered_pings_ = answers ? 0 : unanswered_pings_ + 1;

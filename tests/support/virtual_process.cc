@@ -92,6 +92,7 @@ void VirtualProcess::run(TimerId id) {
 
 void VirtualProcess::resume() {
   paused_ = false;
+  resumed_ = time_.now();
   for (const TimerId id : std::exchange(overdue_, {})) run(id);
 }
 

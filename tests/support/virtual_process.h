@@ -34,6 +34,8 @@ class VirtualProcess : public Runtime {
 
   [[nodiscard]] bool alive() const { return alive_; }
   [[nodiscard]] bool running() const { return alive_ && !paused_; }
+  /// By true time.
+  [[nodiscard]] bool has_run_since(Instant when) const { return running() || (alive_ && resumed_ >= when); }
   void pause() { paused_ = true; }
   void resume();
   /// While it hangs, no disk job starts.
@@ -73,6 +75,7 @@ class VirtualProcess : public Runtime {
   Instant busy_until_;
   bool alive_ = true;
   bool paused_ = false;
+  Instant resumed_ = Instant::min();
   bool disk_hangs_ = false;
   std::vector<std::pair<Task, Task>> hung_jobs_;
   TimerId last_id_ = 0;

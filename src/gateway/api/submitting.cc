@@ -82,16 +82,12 @@ void explain_refusal(const Call& call, NodeId to, std::string_view id, const cus
 }
 
 void once_sure_of_session(const Call& call, NodeId to, Duration wait, std::function<void(Intake, Duration)> go_on) {
-  Gateway& gateway = call.gateway();
-  const auto patience = std::make_shared<Patience>(gateway.runtime().now() + wait);
-  call.exchange().on_gone([patience] { patience->on_gone(); });
-  const auto gives_up = [patience, &gateway, to] {
-    const Instant now = gateway.runtime().now();
-    // A session's report is too dear to make for every upload that waits.
-    return patience->has_run_out(patience->wait_left(now) > 0s ? 0s : gateway.session(to).lag, now);
-  };
-  call.api().lobby.enter(to, {gives_up, [patience, &gateway, go_on = std::move(go_on)](Intake intake) {
-                                go_on(intake, patience->wait_left(gateway.runtime().now()));
+  Runtime& runtime = call.gateway().runtime();
+  const auto until = std::make_shared<Instant>(runtime.now() + wait);
+  call.exchange().on_gone([until] { *until = {}; });
+  call.api().lobby.enter(to, {[until, &runtime] { return runtime.now() >= *until; },
+                              [until, &runtime, go_on = std::move(go_on)](Intake intake) {
+                                go_on(intake, std::max<Duration>(*until - runtime.now(), 0s));
                               }});
 }
 

@@ -229,6 +229,11 @@ void Health::excuse_links_to(NodeId bank) {
   if (!links.empty()) on_change();
 }
 
+size_t Health::witnesses_of_absence(NodeId bank) const {
+  return std::ranges::count_if(links_into(records_, bank),
+                               [](const auto& entry) { return entry.second.is_seen_out(); });
+}
+
 bool Health::wants_word_from(NodeId bank) const {
   return std::ranges::any_of(links_into(records_, bank), [&](const auto& entry) {
     return entry.second.state(runtime_.now()) == LinkState::kSuspect;

@@ -47,6 +47,8 @@ class Health {
   [[nodiscard]] bool has_been_absent(NodeId bank, Instant since) const;
   /// The bank itself was down.
   void excuse_links_to(NodeId bank);
+  /// How many of its relays say that it has gone.
+  [[nodiscard]] size_t witnesses_of_absence(NodeId bank) const;
   [[nodiscard]] bool wants_word_from(NodeId bank) const;
   [[nodiscard]] std::vector<NodeId> banks_to_hear_from() const;
 

@@ -15,8 +15,6 @@ constexpr Duration kLongestProbation = 60s;
 constexpr Duration kProofOfLife = 300ms;
 /// Once a bank is back, its links that were down may each wait out a dial's back-off.
 constexpr Duration kReturnTime = 900ms;
-/// A process may get no processor for this long, so a shorter silence proves nothing.
-constexpr Duration kLongestStall = 10s;
 /// Between tests that are further apart it may have worked unseen.
 constexpr Duration kMostTestGap = 4s;
 /// How long a link may go on failing after the cause has gone: one that is down must dial, and one that still

@@ -14,6 +14,8 @@ enum class LinkState : uint8_t {
   kProbation,  ///< It failed or was slow lately, and costs more.
 };
 
+/// A process may get no processor for this long, so a shorter silence proves nothing.
+inline constexpr Duration kLongestStall = 10s;
 /// A machine that is short of processors may fall this far behind.
 inline constexpr Duration kLongestBacklog = 20s;
 
@@ -58,6 +60,8 @@ class LinkRecord {
   [[nodiscard]] LinkFault fault() const { return fails_tests_ ? fault_ : LinkFault::kDown; }
   /// Symbols were lost or corrupt since it began to fail, which no slowness explains.
   [[nodiscard]] bool is_proved_wrong() const { return fails_tests_ && wrong_; }
+  /// Its sending end says that it has no connection, or that the far end has long acknowledged nothing.
+  [[nodiscard]] bool is_seen_out() const { return reported_by_from_ || (fails_tests_ && seen_out_); }
   /// Its last test found it down while its bank's links may have been coming back one by one.
   [[nodiscard]] bool is_excused() const { return !wrong_ && fault_ == LinkFault::kDown && failed_ < excused_until_; }
   /// The worst since it began to fail. A forger spoils traces too, so its latest fault is most often a silence.

@@ -271,6 +271,12 @@ Standing assess(const planner::PricedGraph& whole, const Situation& situation, c
   if (!before.in_doubt_since) std::erase_if(doubted, [&](LinkEnds link) { return health.find(link)->is_excused(); });
   if (!breaks_cut(doubted)) return standing;
   standing.in_doubt_since = before.in_doubt_since.value_or(now);
+  std::erase_if(doubted, [&](LinkEnds link) {
+    const LinkRecord& record = *health.find(link);
+    return record.gravest_fault() == LinkFault::kSilent && !record.is_seen_out() &&
+           now < record.failing_since() + kLongestQueue;
+  });
+  standing.outlasts_queues = before.outlasts_queues || breaks_cut(doubted);
   const Findings proved = health.proved();
   standing.rounds = before.rounds;
   standing.rounds.advance(proved, breaks_cut, health.awake_since(), now);

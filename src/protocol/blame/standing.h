@@ -5,6 +5,9 @@
 
 namespace relaymesh::protocol {
 
+/// A burst can hold up an honest link's answers for this long. A `503` is due within 3 s, so it waits no longer.
+inline constexpr Duration kLongestQueue = 2s;
+
 /// How failures break a session's cut condition.
 struct Shortfall {
   /// Those that the break needs, and no others.
@@ -28,6 +31,8 @@ struct Standing {
   std::optional<Instant> exceeded_since;
   /// Since when the gateway's own tests have agreed, without the links into a peer that is down.
   std::optional<Instant> in_doubt_since;
+  /// The doubt has not rested on silences alone that a passing queue would explain.
+  bool outlasts_queues = false;
   /// Of the links that are proved not to be merely slow. The session is infeasible once one has failed.
   Rounds rounds;
 };

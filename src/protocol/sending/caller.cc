@@ -9,8 +9,10 @@ constexpr Duration kAnswerSlack = 120ms;
 constexpr Duration kLongestBusyInterval = 800ms;
 constexpr Duration kLongestIdleInterval = 30s;
 constexpr Duration kLeastTryGap = 50ms;
-constexpr Duration kPeerDownAfter = 1200ms;
-constexpr uint32_t kPeerDownTries = 3;
+/// A shorter silence shows nothing. With no witness, it takes nearly all of the 3 s in which a doubt must begin.
+constexpr Duration kLeastSilence = 1200ms;
+constexpr Duration kUnheardAfter = 2500ms;
+constexpr uint32_t kLeastUnansweredTries = 3;
 constexpr uint32_t kConfirmTries = 6;
 /// How long a receiver may go on using routes that were replaced.
 constexpr Duration kStaleRoutesFor = 500ms;
@@ -116,7 +118,7 @@ void Caller::send_try(bool by_every_way) {
     send(routes, offer_->hello());
   }
   // A first handshake often meets links that are still coming up, which is no evidence against them.
-  if (tries_ > 0 && (confirmed_ || context_.now() - first_try_ >= kPeerDownAfter))
+  if (tries_ > 0 && (confirmed_ || context_.now() - first_try_ >= kLeastSilence))
     services_.auditor.trace_routes(peer_, routes);
   try_timer_.set_after(interval(tries_++));
 }
@@ -128,11 +130,19 @@ void Caller::try_again() {
     ++abandoned_handshakes_;
     restart();
   }
-  // The lag may have come to light since the tries were timed.
-  const bool down =
-      tries_ >= kPeerDownTries && context_.now() - first_try_ >= kPeerDownAfter + 2 * services_.health.lag();
+  const Presence before = std::exchange(presence_, std::max(presence_, judge_silence()));
   send_try();
-  if (down && !std::exchange(peer_is_down_, true)) listener_.on_presence();
+  if (presence_ != before) listener_.on_presence();
+}
+
+Caller::Presence Caller::judge_silence() const {
+  // The lag may have come to light since the tries were timed.
+  const Duration silence = context_.now() - first_try_ - 2 * services_.health.lag();
+  if (tries_ < kLeastUnansweredTries || silence < kLeastSilence) return Presence::kHeard;
+  const size_t witnesses = services_.health.witnesses_of_absence(peer_);
+  if (silence >= kLongestStall || witnesses > context_.network().find_session(context_.self(), peer_)->z)
+    return Presence::kDown;
+  return witnesses > 0 ? Presence::kMissed : silence >= kUnheardAfter ? Presence::kUnheard : Presence::kHeard;
 }
 
 void Caller::heard() {
@@ -140,10 +150,10 @@ void Caller::heard() {
   tries_ = 0;
   try_timer_.cancel();
   // If the bank was only cut off from some links, the next audit finds them again.
-  const bool was_away = peer_is_down_ && services_.health.has_been_absent(peer_, first_try_);
+  const bool was_away = misses_peer() && services_.health.has_been_absent(peer_, first_try_);
   if (was_away || (was_silent && !confirmed_)) services_.health.excuse_links_to(peer_);
   services_.health.heard_from(peer_);
-  if (std::exchange(peer_is_down_, false)) listener_.on_presence();
+  if (std::exchange(presence_, Presence::kHeard) != Presence::kHeard) listener_.on_presence();
 }
 
 void Caller::restart() {

@@ -10,6 +10,14 @@ namespace relaymesh::protocol {
 /// receiver answers.
 class Caller {
  public:
+  /// What its silence shows of the peer. It only rises, until the peer answers.
+  enum class Presence : uint8_t {
+    kHeard,
+    kUnheard,  ///< It may be down, out of reach or only behind.
+    kMissed,   ///< One of its relays says that it has gone.
+    kDown,     ///< More than z say so, or the silence is longer than any stall.
+  };
+
   class Listener {
    public:
     virtual ~Listener() = default;
@@ -18,7 +26,7 @@ class Caller {
     /// Once for each acknowledgement, unless a newer one came first. Its status, if any, is the newest.
     virtual void on_ack(const wire::Ack& ack) = 0;
     virtual void on_status(ByteView status) = 0;
-    /// `peer_is_down` may have changed.
+    /// `presence` may have changed.
     virtual void on_presence() = 0;
     /// Whether batches wait on an answer, so that tries stay frequent.
     [[nodiscard]] virtual bool has_work() const = 0;
@@ -28,7 +36,8 @@ class Caller {
 
   /// Null until a handshake is confirmed.
   [[nodiscard]] const Epoch* epoch() const { return confirmed_ ? &*epoch_ : nullptr; }
-  [[nodiscard]] bool peer_is_down() const { return peer_is_down_; }
+  [[nodiscard]] Presence presence() const { return presence_; }
+  [[nodiscard]] bool misses_peer() const { return presence_ >= Presence::kMissed; }
 
   /// It waits to try again, after an abort.
   [[nodiscard]] bool is_aborted() const { return aborted_.is_on(context_.now()); }
@@ -83,6 +92,7 @@ class Caller {
   void on_answer(const wire::Answer& answer);
   void send_questions();
   void send(std::span<const wire::Route> routes, const wire::Message& message);
+  [[nodiscard]] Presence judge_silence() const;
   [[nodiscard]] Duration interval(uint32_t tries) const;
 
   Services& services_;
@@ -107,7 +117,7 @@ class Caller {
   Instant first_try_;
   Instant last_try_;
   bool has_skipped_turn_ = false;
-  bool peer_is_down_ = false;
+  Presence presence_ = Presence::kHeard;
   Timer try_timer_;
 
   // What the peer can make this gateway send, at this bank's cost, is rationed.

@@ -72,10 +72,6 @@ void RouteCheck::on_doubt_ended() {
   before_sending(held_backlog);
 }
 
-bool RouteCheck::is_failing() const {
-  return session_.check_due && session_.context.now() > due_ + kGoodFor && awaits_tests();
-}
-
 bool RouteCheck::awaits_tests() const {
   const std::optional<Instant>& since = session_.standing.exceeded_since;
   return since &&

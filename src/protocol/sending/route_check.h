@@ -18,8 +18,6 @@ class RouteCheck {
   void on_heard(Instant by_enough_routes);
   /// The failures that have ended may have hidden others, so nothing that was known before counts.
   void on_doubt_ended();
-  /// It has found more than z failures, and has kept batches waiting for too long to be routine.
-  [[nodiscard]] bool is_failing() const;
   /// Whether a new batch must wait for its answer.
   [[nodiscard]] bool is_awaited() const { return session_.check_due && session_.context.now() >= due_; }
   /// Something is to be sent. Unless a check has ended lately, one begins. New batches wait for it in any case.

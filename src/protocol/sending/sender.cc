@@ -8,6 +8,7 @@ namespace relaymesh::protocol {
 namespace {
 
 using Haste = PlanningTurns::Haste;
+using Presence = Caller::Presence;
 
 constexpr Duration kBusyFor = 3s;
 /// For this long after an idle check, the session follows up on what it finds.
@@ -42,8 +43,7 @@ Sender::Sender(Services& services, PlanningTurns& turns, const network::Session&
   session_.written = checked_ = context_.now() - kBusyFor;
   session_.on_write = [this] { check_if_stale(); };
   session_.holds_batches = [this] {
-    return session_.standing.holds_batches || session_.awaits_check() || route_check_.is_failing() ||
-           warning_.holds(session_);
+    return session_.standing.holds_batches || session_.awaits_check() || warning_.holds(session_);
   };
   route_check_.on_ended = [this] {
     session_.services.on_checked(session_.peer);
@@ -224,7 +224,7 @@ void Sender::review_standing() {
     assessed_version_ = 0;
   } else if (std::exchange(assessed_version_, outlook.evidence_version()) != outlook.evidence_version()) {
     const bool was_broken = !session_.standing.to_restore.closed_links.empty();
-    const Situation situation{book().session(), book().plainest(kMaxGenerationBytes).plan, caller_.peer_is_down()};
+    const Situation situation{book().session(), book().plainest(kMaxGenerationBytes).plan, caller_.misses_peer()};
     set_standing(assess(outlook.whole(), situation, outlook.health(), session_.standing, context_.now()));
     find_lost_relays();
     if (!was_broken || !session_.standing.to_restore.closed_links.empty()) return;
@@ -283,7 +283,7 @@ void Sender::note_concerns() {
 }
 
 bool Sender::check_while_idle() {
-  if (!transmitter_ || is_busy() || caller_.peer_is_down() || awaits_its_turn()) return false;
+  if (!transmitter_ || is_busy() || caller_.misses_peer() || awaits_its_turn()) return false;
   checked_ = context_.now();
   review_for_check();
   route_check_.trace();
@@ -328,14 +328,15 @@ bool Sender::refuses() const {
 
 bool Sender::is_checking_routes() const {
   const std::optional<Instant>& since = session_.standing.in_doubt_since;
-  return !refuses() &&
-         (since ? context_.now() >= *since + kPassingDoubt : route_check_.is_failing() && !caller_.peer_is_down());
+  const Duration passing = session_.standing.outlasts_queues ? kPassingDoubt : kLongestQueue;
+  return !refuses() && (caller_.presence() == Presence::kUnheard || (since && context_.now() >= *since + passing));
 }
 
 Intake Sender::intake() {
   if (refuses()) return Intake::kRefusing;
-  if (session_.standing.in_doubt_since) return is_checking_routes() ? Intake::kChecking : Intake::kWaiting;
-  if (!transmitter_ || caller_.peer_is_down()) return Intake::kOpen;
+  if (session_.standing.in_doubt_since || caller_.presence() == Presence::kUnheard)
+    return is_checking_routes() ? Intake::kChecking : Intake::kWaiting;
+  if (!transmitter_ || caller_.misses_peer()) return Intake::kOpen;
   check_if_stale();
   return route_check_.is_awaited() ? Intake::kWaiting : Intake::kOpen;
 }
@@ -354,7 +355,7 @@ void Sender::seek_word() {
   review(context_.now());
   // Whether the peer answers decides between blaming links and calling it down.
   const bool unsure = book().falls_short() || session_.services.health.wants_word_from(session_.peer);
-  if (!unsure || caller_.peer_is_down()) return;
+  if (!unsure || caller_.misses_peer()) return;
   caller_.poll();
   word_timer_.set_after(kWordInterval);
 }
@@ -372,13 +373,13 @@ SessionState Sender::state() const {
   const bool is_protected = session_.standing.state == SessionState::kProtected;
   // A cut that is in doubt explains why the peer does not answer.
   if (session_.standing.in_doubt_since || (is_protected && caller_.is_aborted())) return SessionState::kDegraded;
-  if (caller_.peer_is_down()) return SessionState::kPeerDown;
-  return is_protected ? SessionState::kProtected : SessionState::kDegraded;
+  if (caller_.presence() == Presence::kDown) return SessionState::kPeerDown;
+  return is_protected && caller_.presence() == Presence::kHeard ? SessionState::kProtected : SessionState::kDegraded;
 }
 
 Hold Sender::held_by() const {
   if (refuses() || session_.standing.in_doubt_since) return Hold::kCut;
-  return transmitter_ && !caller_.peer_is_down() ? transmitter_->held_by() : Hold::kPeer;
+  return transmitter_ && caller_.presence() == Presence::kHeard ? transmitter_->held_by() : Hold::kPeer;
 }
 
 bool Sender::is_busy() const {
@@ -442,7 +443,6 @@ SessionReport Sender::report() const {
   report.connected = transmitter_.has_value();
   report.standing_by = session_.stands_by();
   report.checking_routes = is_checking_routes();
-  report.lag = session_.services.health.lag();
   if (const auto& since = session_.standing.in_doubt_since) report.time_in_doubt += context_.now() - *since;
   report.aborts = caller_.aborts();
   report.peer_clock_ahead = caller_.peer_clock_ahead();

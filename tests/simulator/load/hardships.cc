@@ -142,6 +142,7 @@ void Hardships::churn(const std::vector<NodeId>& relays) {
   if (is_calm_) return;
   const NodeId relay = any_of(random_, relays);
   stopped_.insert(relay);
+  stopped_lately_ = relay;
   const uint64_t way = random_.below(3);
   log_.note("{} {}", index(relay), std::array{"is paused", "is killed", "loses power"}[way]);
   way == 0 ? nodes_.process(relay).pause() : nodes_.kill(relay, way == 2);
@@ -149,6 +150,7 @@ void Hardships::churn(const std::vector<NodeId>& relays) {
     log_.note("{} is back", index(relay));
     way == 0 ? nodes_.process(relay).resume() : nodes_.start(relay);
     if (way != 0 && machines_.contains(relay)) nodes_.process(relay).move_to(machines_[relay]);
+    mesh_.time.schedule(mesh_.time.now() + 2s, [this] { stopped_lately_.reset(); });
     after(2, 4, [=, this] { churn(relays); });
   });
 }

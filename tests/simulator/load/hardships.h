@@ -27,6 +27,8 @@ class Hardships {
   /// Whether the link may carry less than was reserved on it.
   [[nodiscard]] bool may_fall_short(LinkId link) const { return others_are_slow_ || throttled_.contains(link); }
   [[nodiscard]] bool has_stopped(NodeId relay) const { return stopped_.contains(relay); }
+  /// The one that is stopped now, or was in the time that a session has to accept again.
+  [[nodiscard]] std::optional<NodeId> stopped_lately() const { return stopped_lately_; }
 
  private:
   void narrow(LinkId link, double share);
@@ -46,6 +48,7 @@ class Hardships {
   planner::Load capacities_;
   std::map<NodeId, testing::VirtualMachine> machines_;
   std::set<NodeId> stopped_;
+  std::optional<NodeId> stopped_lately_;
   std::set<LinkId> throttled_;
   bool within_z_ = true;
   bool others_are_slow_ = false;

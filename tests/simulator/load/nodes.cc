@@ -39,10 +39,12 @@ class Nodes::Node final : public wire::LinkListener, public protocol::EndpointOw
   }
   void on_link_down(NodeId neighbour, wire::LinkLoss loss) override {
     all_.log_.note("{} loses its link to {}", index(id_), index(neighbour));
+    all_.delays.on_link_down(id_, neighbour);
     all_.carriage_.on_link(id_, neighbour, false);
     core().on_link_down(neighbour, loss);
   }
   void on_frame(NodeId neighbour, Buffer frame) override {
+    all_.delays.on_arrival(neighbour, id_);
     all_.carriage_.on_arrival(id_, neighbour, frame);
     core().on_frame(neighbour, std::move(frame));
   }
@@ -71,13 +73,15 @@ class Nodes::Node final : public wire::LinkListener, public protocol::EndpointOw
 
 Nodes::Nodes(testing::VirtualMesh& mesh, const Crowd& crowd, Carriage& carriage, Log& log)
     : streams(crowd.advice.size(), Stream(log)),
+      delays(crowd.network, log),
       mesh_(mesh),
       crowd_(crowd),
       carriage_(carriage),
       log_(log),
       nodes_(crowd.network.nodes().size()) {
-  mesh.on_send = [this](const testing::VirtualNode& from, NodeId, const wire::Frame& frame) {
+  mesh.on_send = [this](const testing::VirtualNode& from, NodeId to, const wire::Frame& frame) {
     traffic_.update(Writer().varint(log_.now().time_since_epoch().count()).raw(frame.head).view());
+    delays.on_send(from.id(), to);
     carriage_.on_send(from.id(), frame);
   };
 }

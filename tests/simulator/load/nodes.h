@@ -3,6 +3,7 @@
 #include "protocol/endpoint.h"
 #include "simulator/load/carriage.h"
 #include "simulator/load/crowd.h"
+#include "simulator/load/delays.h"
 #include "simulator/load/stream.h"
 #include "support/virtual_mesh.h"
 
@@ -26,6 +27,7 @@ class Nodes {
   crypto::Digest fingerprint() { return traffic_.finish(); }
 
   std::deque<Stream> streams;  ///< For each session.
+  Delays delays;
 
  private:
   class Node;

@@ -32,8 +32,8 @@ void Service::check(Duration tick, const std::set<NodeId>& bad) {
                 Property::kBlame, "{} refuses batches in state {}, though the cut condition holds", name(session),
                 static_cast<int>(report.state));
     if (hardships_.are_within_z()) {
-      log_.demand(!report.checking_routes, Property::kBlame, "{} refuses batches while it checks its routes",
-                  name(session));
+      log_.demand(!report.checking_routes || !is_within_z(bad), Property::kBlame,
+                  "{} refuses batches while it checks its routes", name(session));
       check_stall(session, bytes, tick);
     }
     // With less, it may all be on its way.
@@ -56,6 +56,11 @@ void Service::check(Duration tick, const std::set<NodeId>& bad) {
   overloaded_ += tick;
   possible_bytes_ += bytes_per_second(mbps) * to_seconds(tick);
   carried_bytes_ += static_cast<double>(carried);
+}
+
+bool Service::is_within_z(std::set<NodeId> faulty) const {
+  if (const auto stopped = hardships_.stopped_lately()) faulty.insert(*stopped);
+  return nodes_.delays.are_explained_by(faulty, crowd_.z - faulty.size());
 }
 
 void Service::check_stall(size_t session, uint64_t bytes, Duration tick) {

@@ -27,6 +27,8 @@ class Service {
     Duration behind{};
   };
 
+  /// Even if relays that are far behind count as faulty too.
+  [[nodiscard]] bool is_within_z(std::set<NodeId> faulty) const;
   void check_stall(size_t session, uint64_t bytes, Duration tick);
   void check_reserve(size_t session, uint64_t bytes, Duration tick);
   [[nodiscard]] std::string name(size_t session) const;
