@@ -24,7 +24,6 @@ class Folder : public store::Disk {
   [[nodiscard]] uint64_t aside_bytes() const override { return disk_->aside_bytes(); }
   [[nodiscard]] uint64_t size_bytes() const override { return disk_->size_bytes(); }
   [[nodiscard]] bool is_durable() const override { return disk_->is_durable(); }
-  [[nodiscard]] bool takes_trail() const override { return disk_->takes_trail(); }
   store::DiskResult<store::FilePtr> create(const std::string& name) override { return disk_->create(prefix_ + name); }
   store::DiskStatus rename(const std::string& from, const std::string& to) override {
     return disk_->rename(prefix_ + from, prefix_ + to);

@@ -69,7 +69,6 @@ class Recorder final : public store::Disk, public std::enable_shared_from_this<R
   [[nodiscard]] uint64_t aside_bytes() const override { return disk_->aside_bytes(); }
   [[nodiscard]] uint64_t size_bytes() const override;
   [[nodiscard]] bool is_durable() const override { return disk_->is_durable(); }
-  [[nodiscard]] bool takes_trail() const override { return disk_->takes_trail(); }
   [[nodiscard]] bool is_settled() const override { return is_settled_; }
   store::DiskResult<store::FilePtr> create(const std::string& name) override;
   store::DiskStatus rename(const std::string& from, const std::string& to) override;
