@@ -26,3 +26,19 @@ The four ran side by side on `small` at 300 Mbit/s, once. The relays took 0.53 t
 | TLS makes only the handshake. Each message is sealed from its pieces, and opened where it was read | 1.27 | 2.6 | 73, 255 |
 
 Not built: TLS in the kernel, which this one lacks, and our own records in TLS's format. Those would have needed no second form for 0.3.3, but one more copy, since a record's end is not a message's.
+
+**One sync for each commit**, as [a lone gateway has](one-sync.md), was built and removed. I expected it to matter most on a disk. But a receipt's commit has no chunks, so it syncs the journal anyway,
+and every commit still waits for the sync of its position. Side by side on `wan` at 300 Mbit/s, once:
+
+| Gateways' cores, and p50 in ms | In memory | On disk |
+|---|---|---|
+| Lone | 0.73, 32 | 0.81, 42 |
+| Three members | 2.33, 37 | 2.93, 67 |
+| With trailers | 2.40, 38 | 2.81, 60 |
+
+That is not worth the loss of a way back to 0.3.3.
+
+## What is left
+
+Quiet `close` at 2.5 Gbit/s, before clients went straight to the owner, took 142 CPU-s in its 120 members. Writes to tmpfs were 18, the members' sockets and cipher about 28, forwarded requests about 12,
+heartbeats about 10, and first touches of memory 8. An idle member takes 1.25% of a core, half of it in wake-ups. Skipping the review after a heartbeat with no news would save under 1% of the whole, so it was not built.
