@@ -25,6 +25,8 @@ void add_folders(CLI::App& app);
 void add_files(CLI::App& app);
 void add_fork(CLI::App& app);
 void add_group(CLI::App& app);
+void add_take_over(CLI::App& group);
+void add_leftovers(CLI::App& app);
 void add_roles(CLI::App& app);
 void add_key(CLI::App& app);
 void add_map(CLI::App& app);

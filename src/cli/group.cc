@@ -179,6 +179,7 @@ void add_group(CLI::App& app) {
       .add_option("NUMBER", options->member, "The member")
       ->required()
       ->check(CLI::Range(1U, unsigned{group::kMaxMembers}));
+  add_take_over(group);
 }
 
 }  // namespace relaymesh::cli

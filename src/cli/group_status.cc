@@ -5,6 +5,7 @@
 #include <boost/json.hpp>
 #include <map>
 
+#include "bank/client/fields.h"
 #include "cli/text_table.h"
 
 namespace relaymesh::cli {
@@ -60,11 +61,22 @@ void print_troubles(const json::value& group) {
     fmt::print("Member {} takes no part yet: {}\n", number(group, "member"), waits);
   }
   if (const std::string problem = text(group, "register_problem"); !problem.empty()) {
-    fmt::print("No shard can change its owner: {}\n", problem);
+    fmt::print("{}: {}\n",
+               bank::list_at(group, "/left_behind").empty()
+                   ? "No shard can change its owner"
+                   : "Until the members that were left behind are back or removed, the group does without etcd",
+               problem);
+  }
+  for (const json::value& member : bank::list_at(group, "/left_behind")) {
+    fmt::print("Member {} at {} was left behind by a takeover. It rejoins when it starts, unless it is removed.\n",
+               number(member, "member"), text(member, "address"));
   }
   for (const json::value& member : group.at("members").as_array()) {
     if (member.as_object().contains("problem") && !text(member, "problem").empty())
       fmt::print("Member {} is impaired: {}\n", number(member, "member"), text(member, "problem"));
+    if (bank::flag_at(member, "/has_leftovers"))
+      fmt::print("Member {} has batches from before a takeover. Run `relaymesh leftovers list` there.\n",
+                 number(member, "member"));
   }
   for (const auto& [trouble, where] : troubles) {
     fmt::print("{} shards, {}. Their peers: {}\n", where.first, trouble,

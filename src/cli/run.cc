@@ -165,6 +165,7 @@ int run(int argc, char** argv) {
   add_files(app);
   add_fork(app);
   add_group(app);
+  add_leftovers(app);
   add_lab(app);
   return run(app, argc, argv);
 }

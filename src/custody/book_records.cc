@@ -9,6 +9,7 @@ namespace {
 constexpr uint64_t kAppendNameTag = 1;
 constexpr uint64_t kCheckpointTag = 1;
 constexpr uint64_t kForksTag = 1;
+constexpr uint64_t kEraTag = 1;
 
 void write_checkpoint_extension(Writer& fields, const Checkpoint& checkpoint) {
   write_extension(fields, kCheckpointTag, [&](Writer& value) { write(value, checkpoint); });
@@ -77,6 +78,7 @@ void Book::write_forked(Writer& writer) const {
 void Book::write_firm(Writer& writer) const {
   write_own(writer, RecordKind::kFirm, [&](Writer& fields) {
     write_list(fields.varint(firm_.has_left ? 1 : 0), firm_.keys, [](Writer& out, const auto& key) { out.raw(key); });
+    if (firm_.era > 0) write_extension(fields, kEraTag, [&](Writer& value) { value.varint(firm_.era); });
   });
 }
 
@@ -127,7 +129,8 @@ void Book::replay(RecordKind kind, RecordReader& record) {
       return vault_.replay(kind, record, segments());
     case RecordKind::kFirm: {
       const bool has_left = reader.varint(1) == 1;
-      return set_firm({read_list(reader, Firm::kMaxKeys, [](Reader& in) { return in.array<32>(); }), has_left});
+      return set_firm({read_list(reader, Firm::kMaxKeys, [](Reader& in) { return in.array<32>(); }), has_left,
+                       record.read_count(kEraTag)});
     }
     default:
       const uint64_t seq = reader.varint(last());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "custody/types.h"
 #include "network/map.h"
 
 namespace relaymesh::custody {
@@ -11,9 +12,13 @@ struct Firm {
   /// All that a map has accepted from it, since the operator may undo the maps that a thief signed.
   std::vector<crypto::PublicKey> keys;
   bool has_left = false;
+  /// Of its last takeover.
+  uint64_t era = 0;
 
   /// The same firm as the map now shows it. Nothing if the map shows another.
   [[nodiscard]] std::optional<Firm> follow(const network::Enrolment& enrolment) const;
+  /// The same firm, now that one of its processes has shown that era. Nothing if a takeover has replaced that process.
+  [[nodiscard]] std::optional<Firm> follow(const std::optional<Era>& shown) const;
   bool operator==(const Firm&) const = default;
 };
 

@@ -13,7 +13,8 @@ namespace {
 constexpr uint8_t kVersion = 2;
 
 enum ProgressTag : uint8_t { kMarkTag = 1, kLargestBatchTag = 2, kFullTag = 3, kCursorTag = 4, kChallengeTag = 5 };
-enum HeadAnswerTag : uint8_t { kSentTag = 1, kPartTag = 2, kAheadTag = 3, kHeardForksTag = 4 };
+enum HeadAnswerTag : uint8_t { kSentTag = 1, kPartTag = 2, kAheadTag = 3, kHeardForksTag = 4, kReceiversEraTag = 5 };
+enum HeadQuestionTag : uint8_t { kSendersEraTag = 1 };
 enum PositionTag : uint8_t { kForksTag = 1 };
 enum NamesQuestionTag : uint8_t { kWantsHeadsTag = 1 };
 enum NamesAnswerTag : uint8_t { kCollectionsTag = 1, kFollowsDamageTag = 2, kHeadsTag = 3 };
@@ -27,6 +28,14 @@ std::optional<T> if_finished(const Reader& reader, T value) {
   if (!reader.finished()) return std::nullopt;
   return value;
 }
+
+void write_era(Writer& writer, uint8_t tag, const std::optional<Era>& era) {
+  if (era)
+    write_extension(writer, tag,
+                    [shown = *era](Writer& value) { value.varint(shown.number).varint(shown.fences ? 1 : 0); });
+}
+
+Era read_era(Reader& reader) { return {reader.varint(), reader.varint(1) == 1}; }
 
 void write_dates(Writer& writer, const Dates& dates) {
   uint64_t seq = 0;
@@ -192,7 +201,10 @@ std::optional<Progress> decode_progress(ByteView bytes, const Epoch& usual) {
 Bytes encode(const Question& question) {
   Writer writer;
   writer.fixed(kVersion).varint(question.index());
-  std::visit(Overloaded{[&](const HeadQuestion& head) { writer.varint(head.names_kept_for.count()); },
+  std::visit(Overloaded{[&](const HeadQuestion& head) {
+                          writer.varint(head.names_kept_for.count());
+                          write_era(writer, kSendersEraTag, head.era);
+                        },
                         [&](const Position& position) {
                           writer.varint(position.round).varint(position.last).varint(position.receipted);
                           writer.varint(position.offered).raw(position.link).varint(position.has_ahead ? 1 : 0);
@@ -219,6 +231,8 @@ std::optional<Question> decode_question(ByteView bytes) {
   reader.require(reader.fixed<uint8_t>() == kVersion);
   Question question = read_question(reader);
   read_extensions(reader, [&](uint64_t tag, Reader& value) {
+    auto* head = std::get_if<HeadQuestion>(&question);
+    if (head != nullptr && tag == kSendersEraTag) head->era = read_era(value);
     auto* position = std::get_if<Position>(&question);
     if (position != nullptr && tag == kForksTag) position->forks = value.varint(kMaxSeq);
     auto* names = std::get_if<NamesQuestion>(&question);
@@ -239,6 +253,7 @@ Bytes encode(const HeadAnswer& answer) {
     write_extension(writer, kAheadTag, [&](Writer& value) { value.varint(answer.ahead.seq).raw(answer.ahead.link); });
   }
   if (answer.forks) write_extension(writer, kHeardForksTag, [&](Writer& value) { value.varint(*answer.forks); });
+  write_era(writer, kReceiversEraTag, answer.era);
   return writer.take();
 }
 
@@ -255,6 +270,7 @@ std::optional<HeadAnswer> decode_head_answer(ByteView bytes) {
     if (tag == kSentTag) answer.sent = read_signed(value);
     if (tag == kPartTag) answer.part = {value.array<sizeof(LinkCheck)>(), value.varint(kMaxChunks)};
     if (tag == kHeardForksTag) answer.forks = value.varint(kMaxSeq);
+    if (tag == kReceiversEraTag) answer.era = read_era(value);
     if (tag == kAheadTag) answer.ahead = {value.varint(kMaxSeq), value.array<32>()};
   });
   return if_finished(reader, answer);

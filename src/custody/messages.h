@@ -34,6 +34,7 @@ constexpr uint64_t run_weight(uint64_t batch_bytes) { return batch_bytes + 2048;
 struct HeadQuestion {
   /// By the sender, which will need them from here if it loses its disk.
   Duration names_kept_for{};
+  std::optional<Era> era;
 };
 struct HeadAnswer {
   /// What the receiver holds of the batch after its head.
@@ -54,6 +55,7 @@ struct HeadAnswer {
   Cursor ahead;
   /// The most that any position has stated. Up to 0.3.3, a receiver keeps no count.
   std::optional<uint64_t> forks;
+  std::optional<Era> era;
 };
 
 inline constexpr size_t kMostHeadAnswerBytes = 1024;

@@ -21,6 +21,13 @@ struct Commons;
 /// `ask_for_room`, which follows when a batch begins to wait for a grant.
 std::shared_ptr<Commons> make_commons(std::function<void()> ask_for_room = {});
 
+/// Ranks the processes that speak for one bank. A group begins an era when it is founded, and with each takeover.
+struct Era {
+  uint64_t number = 0;
+  /// It began with a takeover, so each peer keeps it, and then refuses all earlier ones.
+  bool fences = false;
+};
+
 struct Options {
   /// How long bytes are kept after they are collected. Only time while the gateway runs counts.
   Duration retention = 24h;
@@ -43,6 +50,8 @@ struct Options {
   bool compression = false;
   /// Null for a store that is alone. All that share one are on one thread, and have the same options.
   std::shared_ptr<Commons> commons;
+  /// A lone gateway has none, and relays keep it from running beside a group.
+  std::optional<Era> era;
 
   [[nodiscard]] Duration names_kept_for() const { return std::max(retention, name_retention); }
 };

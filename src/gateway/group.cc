@@ -1,6 +1,8 @@
 #include "gateway/group.h"
 
 #include "custody/recovery/store_check.h"
+#include "gateway/leftovers.h"
+#include "group/election/takeover.h"
 #include "io/log.h"
 
 namespace relaymesh::gateway {
@@ -8,6 +10,7 @@ namespace {
 
 constexpr Duration kMapLookInterval = 200ms;
 constexpr Duration kMapResendInterval = 5s;
+constexpr Duration kLeftoversLookInterval = 1s;
 
 }  // namespace
 
@@ -38,6 +41,7 @@ Result<std::unique_ptr<Group>> Group::start(io::EventLoop& loop, const Settings&
   connections.start({on_message, on_hung_up});
   group.apply_map();
   group.map_timer_.set_after(kMapLookInterval);
+  group.look_for_leftovers();
   return made;
 }
 
@@ -47,7 +51,8 @@ Group::Group(io::EventLoop& loop, const Settings& settings, node::Membership& me
       stores_(stores),
       owner_(std::move(owner)),
       self_(settings.group.member),
-      options_(settings.batches) {
+      options_(settings.batches),
+      data_dir_(settings.node.data_dir) {
   // Stores open and close while there is no member: as it starts, and as it ends.
   options_.commons = custody::make_commons([this] { member_ ? member_->ask_for_room() : void(); });
 }
@@ -144,6 +149,7 @@ Status Group::check_ready() const {
 }
 
 Status Group::open(group::ShardId shard, Runtime& runtime, store::DiskPtr disk, ByteView briefing) {
+  options_.era = {group::era_at_peers(member_->directory()), member_->directory().era > 0};
   RM_ASSIGN(shards_[shard].custody,
             custody::Custody::open(runtime, std::move(disk), map_for(shard), membership_.credentials(), options_));
   shards_[shard].custody->take_briefing(custody::decode_briefing(briefing));
@@ -171,25 +177,49 @@ void Group::verify(group::ShardId shard, store::DiskPtr disk, store::SegmentLeng
   }
   ++shards_[shard].verifications;
   if (shards_[shard].custody) shards_[shard].custody->hold_space([] {});
-  verifications_.push_back({shard, std::move(disk), std::move(done)});
-  if (verifications_.size() == 1) verify_next();
+  // Space that was already on its way out may go during the first reading. That cannot be waited for, since the
+  // store's commits may be waiting for this.
+  read_in_turn({[disk] { return custody::verify_store(*disk) ? Status() : custody::verify_store(*disk); },
+                [&shard = shards_[shard], done = std::move(done)](const Status& verified) {
+                  if (--shard.verifications == 0 && shard.custody) shard.custody->release_space();
+                  done(verified);
+                }});
 }
 
-void Group::verify_next() {
-  const auto verified = std::make_shared<Status>();
-  const auto job = [verified, disk = verifications_.front().disk] {
-    // Space that was already on its way out may go during the first reading. That cannot be waited for, since the
-    // store's commits may be waiting for this.
-    if (!custody::verify_store(*disk)) *verified = custody::verify_store(*disk);
+void Group::keep_leftovers(store::DiskPtr disk, bool is_whole, std::function<void(Status)> done) {
+  const auto has_any = std::make_shared<bool>();
+  const auto keep = [=, data_dir = data_dir_] {
+    return gateway::keep_leftovers(data_dir, *disk, is_whole).map([&] { *has_any = gateway::has_leftovers(data_dir); });
   };
-  loop_.offload(Work::kDisk, job, lifetime_.guard([this, verified] {
-    const Verification ended = std::move(verifications_.front());
-    verifications_.pop_front();
-    Shard& shard = shards_[ended.shard];
-    if (--shard.verifications == 0 && shard.custody) shard.custody->release_space();
-    if (!verifications_.empty()) verify_next();
-    ended.done(*verified);
-  }));
+  read_in_turn({keep, [this, has_any, done = std::move(done)](const Status& kept) {
+                  has_leftovers_ |= *has_any;
+                  leftovers_timer_.set_within(kLeftoversLookInterval);
+                  done(kept);
+                }});
+}
+
+void Group::look_for_leftovers() {
+  read_in_turn({[data_dir = data_dir_] { return gateway::has_leftovers(data_dir) ? fail("there are some") : Status(); },
+                [this](const Status& none) {
+                  has_leftovers_ = !none;
+                  if (has_leftovers_) leftovers_timer_.set_within(kLeftoversLookInterval);
+                }});
+}
+
+void Group::read_in_turn(Reading reading) {
+  readings_.push_back(std::move(reading));
+  if (readings_.size() == 1) read_next();
+}
+
+void Group::read_next() {
+  const auto outcome = std::make_shared<Status>();
+  loop_.offload(
+      Work::kDisk, [outcome, read = readings_.front().read] { *outcome = read(); }, lifetime_.guard([this, outcome] {
+        const Reading ended = std::move(readings_.front());
+        readings_.pop_front();
+        if (!readings_.empty()) read_next();
+        ended.done(*outcome);
+      }));
 }
 
 Status Group::condition(group::ShardId shard) const {
@@ -234,12 +264,16 @@ std::vector<std::string> group_problems(const group::GroupReport& report) {
   std::vector<std::string> problems;
   if (!report.waits_for.empty())
     problems.push_back(fmt::format("member {} waits: {}", int{report.self}, report.waits_for));
-  if (!report.register_problem.empty()) problems.push_back("no shard can change its owner: " + report.register_problem);
+  if (!report.register_problem.empty())
+    problems.push_back((report.left_behind.empty() ? "no shard can change its owner: " : "") + report.register_problem);
   const auto* unserved = std::ranges::find(report.shards, false, &group::ShardReport::is_served);
   if (unserved != report.shards.end()) problems.push_back("some peers are not served: " + unserved->problem);
   for (const group::MemberReport& member : report.members) {
     if (!member.problem.empty())
       problems.push_back(fmt::format("member {} is impaired: {}", member.member, member.problem));
+    if (member.has_leftovers)
+      problems.push_back(fmt::format(
+          "member {} has batches from before a takeover: run `relaymesh leftovers list` there", member.member));
   }
   if (!report.site_problem.empty()) problems.push_back("it may not survive the loss of a site: " + report.site_problem);
   return problems;

@@ -71,9 +71,8 @@ class Group final : private group::Host {
     Instant served_since;
     size_t verifications = 0;
   };
-  struct Verification {
-    group::ShardId shard = 0;
-    store::DiskPtr disk;
+  struct Reading {
+    std::function<Status()> read;
     std::function<void(Status)> done;
   };
 
@@ -94,6 +93,8 @@ class Group final : private group::Host {
   void set_grant(group::ShardId shard, const store::Grant& grant) override { shards_[shard].custody->set_grant(grant); }
   void verify(group::ShardId shard, store::DiskPtr disk, store::SegmentLengths unread,
               std::function<void(Status)> done) override;
+  void keep_leftovers(store::DiskPtr disk, bool is_whole, std::function<void(Status)> done) override;
+  [[nodiscard]] bool has_leftovers() const override { return has_leftovers_; }
   [[nodiscard]] Status condition(group::ShardId shard) const override;
   void close(group::ShardId shard) override;
   void on_caught_up() override;
@@ -101,7 +102,10 @@ class Group final : private group::Host {
   void on_owners_changed() override;
   void on_event(std::string_view name, std::optional<group::ShardId> shard, const std::string& detail) override;
 
-  void verify_next();
+  void read_in_turn(Reading reading);
+  void read_next();
+  /// Again and again while there are any, since the staff's command removes them behind its back.
+  void look_for_leftovers();
   void pass_map_on();
   /// Nothing for a session of two other banks.
   [[nodiscard]] std::optional<NodeId> peer_of(const network::Session& session) const;
@@ -115,7 +119,10 @@ class Group final : private group::Host {
   custody::Options options_;
   std::array<Shard, group::kShards> shards_;
   /// Those of whole stores go one at a time, so that they leave the disk and its threads to the stores.
-  std::deque<Verification> verifications_;
+  std::deque<Reading> readings_;
+  std::filesystem::path data_dir_;
+  bool has_leftovers_ = false;
+  Timer leftovers_timer_{loop_, [this] { look_for_leftovers(); }};
   bool draining_ = false;
   std::map<group::MemberId, Instant> next_map_at_;
   Timer map_timer_{loop_, [this] { pass_map_on(); }};

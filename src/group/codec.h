@@ -16,6 +16,7 @@ namespace relaymesh::group {
 
 BOOST_DESCRIBE_STRUCT(Term, (), (number, salt))
 BOOST_DESCRIBE_STRUCT(Record, (), (term, owner, second, roster, former))
+BOOST_DESCRIBE_STRUCT(Life, (), (member, boot))
 BOOST_DESCRIBE_STRUCT(Listing, (), (member, address, is_removed, version))
 BOOST_DESCRIBE_STRUCT(Directory, (), (listings))
 
@@ -143,15 +144,42 @@ inline void get_sites(Reader& in, Directory& directory) {
   }
 }
 
+/// What takeovers have added to a directory, in another extension.
+struct EraFields {
+  uint64_t era = 0;
+  std::vector<Life> survivors;
+  Members left_behind;
+};
+BOOST_DESCRIBE_STRUCT(EraFields, (), (era, survivors, left_behind))
+
+inline void put_era(Writer& out, uint64_t tag, const Directory& directory) {
+  if (directory.era > 0)
+    put_extension(out, tag, EraFields{directory.era, directory.survivors, directory.left_behind()});
+}
+
+inline void get_era(Reader& in, Directory& directory) {
+  EraFields fields;
+  get_extension(in, fields);
+  directory.era = fields.era;
+  directory.survivors = std::move(fields.survivors);
+  for (Listing& listing : directory.listings) listing.is_left_behind = fields.left_behind.contains(listing.member);
+}
+
 template <>
 struct Extensions<Directory> {
   static constexpr uint64_t kSites = 1;
+  static constexpr uint64_t kEra = 2;
 
-  static void write(Writer& out, const Directory& directory) { put_sites(out, kSites, directory); }
+  static void write(Writer& out, const Directory& directory) {
+    put_sites(out, kSites, directory);
+    put_era(out, kEra, directory);
+  }
+  static void read_one(Directory& directory, uint64_t tag, Reader& value) {
+    if (tag == kSites) get_sites(value, directory);
+    if (tag == kEra) get_era(value, directory);
+  }
   static void read(Reader& in, Directory& directory) {
-    read_extensions(in, [&](uint64_t tag, Reader& value) {
-      if (tag == kSites) get_sites(value, directory);
-    });
+    read_extensions(in, std::bind_front(read_one, std::ref(directory)));
   }
 };
 

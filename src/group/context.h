@@ -99,6 +99,9 @@ class Context {
   /// The operator has removed it, and it does not answer, so it is like a member whose disk is lost.
   [[nodiscard]] bool is_gone(MemberId member) const { return !listed.contains(member) && heard(member) == nullptr; }
 
+  /// Not while the machines that a takeover left behind are away, since most of the register's went with them.
+  [[nodiscard]] bool needs_register() const { return book.pledges.directory.left_behind().empty(); }
+
   /// Of the others that hold copies, or will when they are back.
   [[nodiscard]] uint64_t smallest_disk_bytes() const {
     uint64_t least = UINT64_MAX;

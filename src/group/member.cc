@@ -8,9 +8,11 @@
 #include "group/election/health.h"
 #include "group/election/placement.h"
 #include "group/election/slowness.h"
+#include "group/election/takeover.h"
 #include "group/room/gauge.h"
 #include "group/shard.h"
 #include "group/site_report.h"
+#include "group/succession.h"
 
 namespace relaymesh::group {
 namespace {
@@ -75,6 +77,8 @@ class MemberCore final : public Member {
     if (heartbeat != nullptr) note_release_of(from, *heartbeat);
     if (strangers_.contains(from) || (outdated_.contains(from) && directory().has_sites())) return;
     if (heartbeat != nullptr) return on_heartbeat(from, std::move(*heartbeat));
+    // A refusal would tell it of terms that it must not follow.
+    if ((context_.others.contains(from) ? context_.others.at(from).said.directory.era : 0) != directory().era) return;
     // One that was taken for dead is back only with a heartbeat, since what is known of its copies is out of date.
     if (context_.heard(from) != nullptr) hear(context_.others.at(from));
     if (state_ != State::kTakingPart) return;
@@ -125,6 +129,18 @@ class MemberCore final : public Member {
                     Change::Hooks{[this] { return census(); }, std::bind_front(&MemberCore::adopt, this), end});
   }
 
+  void take_over(const Members& stopped, std::function<void(Status)> done) override {
+    const Result<Directory> next =
+        knows_its_group() && state_ != State::kFailed
+            ? taken_over(directory(), census(), context_.self, stopped, context_.runtime.wall_time())
+            : fail("this member has no sound disk of the group's. Ask another");
+    if (!next) return context_.post([done, refusal = next.error()] { done(tl::unexpected(refusal)); });
+    adopt(*next);
+    context_.book.save([done] { done({}); });
+  }
+
+  [[nodiscard]] const Directory& directory() const override { return context_.book.pledges.directory; }
+
   [[nodiscard]] std::optional<MemberId> owner(ShardId shard) const override {
     const std::optional<MemberId> owner = state_ == State::kTakingPart ? shards_[shard]->owner() : heard_owner(shard);
     // No request would reach one that is heard, but does not hear this member.
@@ -159,14 +175,16 @@ class MemberCore final : public Member {
   [[nodiscard]] GroupReport report() const override {
     GroupReport report{context_.self, waits_for_, context_.register_problem};
     for (const Listing& listing : directory().listings) {
-      if (listing.is_removed && !has_a_vote(listing.member)) continue;
+      if (listing.is_removed && !listing.is_left_behind && !has_a_vote(listing.member)) continue;
       const bool is_self = listing.member == context_.self;
       const Heartbeat* said = context_.heard(listing.member);
       const uint64_t heard_boot = said != nullptr ? said->boot : 0;
-      report.members.push_back({listing.member, listing.is_removed ? "" : listing.address, is_self || said != nullptr,
-                                is_self ? state_ == State::kTakingPart : context_.takes_part(listing.member),
-                                said != nullptr && said->map_version < map_version_, is_self ? boot_ : heard_boot,
-                                describe(context_.health_of(listing.member)), listing.site, listing.is_witness});
+      (listing.is_left_behind ? report.left_behind : report.members)
+          .push_back({listing.member, listing.is_removed ? "" : listing.address, is_self || said != nullptr,
+                      is_self ? state_ == State::kTakingPart : context_.takes_part(listing.member),
+                      said != nullptr && said->map_version < map_version_, is_self ? boot_ : heard_boot,
+                      describe(context_.health_of(listing.member)), listing.site, listing.is_witness,
+                      is_self ? context_.host.has_leftovers() : said != nullptr && said->has_leftovers});
     }
     for (ShardId shard = 0; shard < kShards; ++shard) {
       report.shards[shard] = shards_[shard]->report();
@@ -181,9 +199,7 @@ class MemberCore final : public Member {
   }
 
  private:
-  enum class State : uint8_t { kCatchingUp, kSavingWhatItHeard, kTakingPart, kFailed };
-
-  [[nodiscard]] const Directory& directory() const { return context_.book.pledges.directory; }
+  enum class State : uint8_t { kCatchingUp, kEnteringEra, kSavingWhatItHeard, kTakingPart, kFailed };
 
   /// One that takes no part can still pass requests on.
   [[nodiscard]] std::optional<MemberId> heard_owner(ShardId shard) const {
@@ -206,9 +222,29 @@ class MemberCore final : public Member {
     if (directory().is_of_another_group(heard)) return;
     Directory both = merged(directory(), heard);
     if (both == directory()) return;
+    const bool is_new_era = both.era > directory().era;
     context_.book.pledges.directory = std::move(both);
+    if (is_new_era) leave_old_era();
     context_.book.save();
     follow_directory();
+  }
+
+  void leave_old_era() {
+    for (auto& [member, other] : context_.others) other.has_hung_up = true;
+    if (state_ == State::kFailed) return;
+    for (Pledge& pledge : context_.book.pledges.shards) pledge.promise = std::max(pledge.promise, {directory().era});
+    for (const auto& shard : shards_) shard->stop();
+    succession_.reset();
+    saving_.renew();
+    state_ = State::kCatchingUp;
+    const bool has_survived = std::ranges::count(directory().survivors, Life{context_.self, boot_}) > 0;
+    context_.host.on_event("taken_over", std::nullopt, has_survived ? "with this member" : "without this member");
+    if (has_survived) enter_era(Succession::Part::kSurvivor);
+  }
+
+  void enter_era(Succession::Part part) {
+    state_ = State::kEnteringEra;
+    succession_ = std::make_unique<Succession>(context_, shards_, part, [this] { save_and_take_part(); });
   }
 
   void follow_directory() {
@@ -228,7 +264,8 @@ class MemberCore final : public Member {
   void keep_connections() {
     std::vector<Listing> reachable = directory().listings;
     std::erase_if(reachable, [&](const Listing& listing) {
-      return listing.is_removed && context_.heard(listing.member) == nullptr && !has_a_vote(listing.member);
+      return listing.is_removed && !listing.is_left_behind && context_.heard(listing.member) == nullptr &&
+             !has_a_vote(listing.member);
     });
     for (const std::optional<Change>& change : changes_) {
       const std::optional<Listing> newcomer = change ? change->newcomer() : std::nullopt;
@@ -273,6 +310,7 @@ class MemberCore final : public Member {
   }
 
   void on_heartbeat(MemberId from, Heartbeat heartbeat) {
+    if (heartbeat.directory.era < directory().era) return;
     adopt(heartbeat.directory);
     const bool is_new = context_.heard(from) == nullptr || context_.heard(from)->boot != heartbeat.boot;
     Acquaintance& other = context_.others.try_emplace(from, Acquaintance{.heard = context_.now()}).first->second;
@@ -343,6 +381,8 @@ class MemberCore final : public Member {
     heartbeat.map_version = map_version_;
     heartbeat.promised_bytes = steward_.news().use.unwritten;
     heartbeat.room = steward_.news();
+    if (succession_) heartbeat.inventory = succession_->inventory();
+    heartbeat.has_leftovers = context_.host.has_leftovers();
     for (const auto& [member, other] : context_.others) {
       if (context_.heard(member) != nullptr) heartbeat.heard.push_back({member, other.said.boot});
     }
@@ -368,6 +408,7 @@ class MemberCore final : public Member {
     }
     keep_connections();
     if (state_ == State::kCatchingUp) try_to_catch_up();
+    if (state_ == State::kEnteringEra) waits_for_ = succession_->advance();
     if (!is_in_full_touch()) unsettled_ = context_.now();
     if (state_ == State::kTakingPart) arrange_shards();
     std::array<std::optional<MemberId>, kShards> owners;
@@ -408,13 +449,17 @@ class MemberCore final : public Member {
       if (!strangers_.empty()) waits_for_ += ", but " + stranger_problem(*strangers_.begin());
       return;
     }
+    context_.book.pledges.copies_era < directory().era ? enter_era(Succession::Part::kLatecomer) : save_and_take_part();
+  }
+
+  void save_and_take_part() {
     state_ = State::kSavingWhatItHeard;
-    context_.book.save([this] {
-      if (state_ == State::kFailed) return;
+    context_.book.save(saving_.guard([this] {
       take_part();
+      adopt(rejoined(directory(), context_.self));
       context_.host.on_caught_up();
       context_.on_news();
-    });
+    }));
   }
 
   void take_part() {
@@ -425,6 +470,8 @@ class MemberCore final : public Member {
   /// The others take its shards, as after a crash.
   void fail_for_good(const Error& error) {
     if (std::exchange(state_, State::kFailed) == State::kFailed) return;
+    succession_.reset();
+    saving_.renew();
     waits_for_ = "a restart, since its disk has failed: " + error.message;
     context_.host.on_event("member_failed", std::nullopt, error.message);
     for (const auto& shard : shards_) shard->stop();
@@ -455,6 +502,8 @@ class MemberCore final : public Member {
   Timer news_timer_;
   std::vector<std::unique_ptr<Shard>> shards_;
   std::list<std::optional<Change>> changes_;
+  std::unique_ptr<Succession> succession_;
+  Lifetime saving_;
 };
 
 /// Removes the files of copies that were not yet whole, or no longer wanted, when an earlier process ended.

@@ -24,6 +24,7 @@ struct MemberReport {
   std::string problem;     ///< Why it leaves its shards to the others, if it does.
   std::string site;
   bool is_witness = false;
+  bool has_leftovers = false;  ///< It answers, and keeps batches from before a takeover for the staff.
 };
 
 /// One that is catching up still counts as lost (rule 13).
@@ -46,6 +47,8 @@ struct GroupReport {
   std::vector<SiteReport> sites;  ///< Empty unless a member names one.
   /// Why a group with sites might not survive the loss of one now. Otherwise empty.
   std::string site_problem;
+  /// While there are any, the group does without the register.
+  std::vector<MemberReport> left_behind;
 };
 
 /// One machine's part in its bank's group. Everything runs on the runtime's thread, and a `done` is called once,
@@ -89,6 +92,10 @@ class Member {
   /// named, and a witness stays one. One that is removed while it cannot be reached must never start again on its old
   /// disk.
   virtual void change_member(Listing wanted, std::function<void(Status)> done) = 0;
+  /// Has the members that answer go on without the others, which the staff say are `stopped`. `done` comes once that is
+  /// on this member's disk. The shards are served soon after.
+  virtual void take_over(const Members& stopped, std::function<void(Status)> done) = 0;
+  [[nodiscard]] virtual const Directory& directory() const = 0;
 
   /// Where a request for the shard should go now. Nothing while no member serves it.
   [[nodiscard]] virtual std::optional<MemberId> owner(ShardId shard) const = 0;

@@ -15,7 +15,7 @@ BOOST_DESCRIBE_STRUCT(Holding, (), (exists, is_live, stamp, place, is_damaged))
 BOOST_DESCRIBE_STRUCT(Stance, (),
                       (promise, record, holding, is_open, is_serving, is_copying, has_yielded, copies, is_claiming,
                        batch_bytes))
-BOOST_DESCRIBE_STRUCT(Life, (), (member, boot))
+BOOST_DESCRIBE_STRUCT(Inventory, (), (copies_era, records, holdings))
 BOOST_DESCRIBE_STRUCT(Allowance, (), (to, limit, heard_round))
 BOOST_DESCRIBE_STRUCT(RoomNews, (), (use, yields, round, allowances, yield, most_retained))
 BOOST_DESCRIBE_STRUCT(Health, (), (is_full, is_stalled, goes_last))
@@ -45,6 +45,9 @@ struct Extensions<Heartbeat> {
   static constexpr uint64_t kPace = 3;
   static constexpr uint64_t kSites = 4;
   static constexpr uint64_t kRoom = 5;
+  static constexpr uint64_t kEra = 6;
+  static constexpr uint64_t kInventory = 7;
+  static constexpr uint64_t kLeftovers = 8;
 
   static void write(Writer& out, const Heartbeat& heartbeat) {
     write_extension(out, kPromised, [&](Writer& value) { value.varint(heartbeat.promised_bytes); });
@@ -56,6 +59,9 @@ struct Extensions<Heartbeat> {
     });
     put_sites(out, kSites, heartbeat.directory);
     if (heartbeat.room) put_extension(out, kRoom, *heartbeat.room);
+    put_era(out, kEra, heartbeat.directory);
+    if (heartbeat.inventory) put_extension(out, kInventory, *heartbeat.inventory);
+    if (heartbeat.has_leftovers) put_extension(out, kLeftovers, true);
   }
   static void read(Reader& in, Heartbeat& heartbeat) {
     read_extensions(in, [&](uint64_t tag, Reader& value) {
@@ -64,6 +70,9 @@ struct Extensions<Heartbeat> {
       if (tag == kSites) get_sites(value, heartbeat.directory);
       heartbeat.knows_sites |= tag == kSites;
       if (tag == kRoom) get_extension(value, heartbeat.room.emplace());
+      if (tag == kEra) get_era(value, heartbeat.directory);
+      if (tag == kInventory) get_extension(value, heartbeat.inventory.emplace());
+      if (tag == kLeftovers) get_extension(value, heartbeat.has_leftovers);
       if (tag != kPace) return;
       heartbeat.health.slowness = static_cast<Slowness>(value.varint());
       heartbeat.save_time = static_cast<int64_t>(value.varint()) * 1ms;

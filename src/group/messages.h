@@ -32,6 +32,8 @@ struct Holding {
   [[nodiscard]] bool gives_way_to(const Holding& other, const Record& record) const {
     return is_damaged && !other.is_damaged && other.counts_for(record);
   }
+  /// A follower's that an earlier process left was never synced, and may be half mended.
+  [[nodiscard]] bool is_whole() const { return is_live || stamp != Term{}; }
   /// Rule 7.
   [[nodiscard]] bool counts_for(const Record& record) const { return exists && stamp >= record.term; }
 };
@@ -50,12 +52,11 @@ struct Stance {
   uint64_t batch_bytes = 0;  ///< While it is open.
 };
 
-/// One start of one member.
-struct Life {
-  MemberId member = 0;
-  uint64_t boot = 0;
-
-  bool operator==(const Life&) const = default;
+/// What one survivor of a takeover held once it had stopped every shard. It never changes.
+struct Inventory {
+  uint64_t copies_era = 0;  ///< As in `Pledges`.
+  std::array<Record, kShards> records;
+  std::array<Holding, kShards> holdings;
 };
 
 enum class Slowness : uint8_t { kNone = 0, kDisk = 1, kNetwork = 2 };
@@ -110,6 +111,8 @@ struct Heartbeat {
   Members clogged;           ///< As `SlownessWatch::clogged`.
   bool knows_sites = false;  ///< True of any that this release has sent.
   std::optional<RoomNews> room;
+  std::optional<Inventory> inventory;  ///< While another survivor may need it.
+  bool has_leftovers = false;
 };
 
 /// Every other message is about one term of one shard.

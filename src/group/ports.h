@@ -84,6 +84,10 @@ class Host {
   /// thread. `done` is told of any damage.
   virtual void verify(ShardId shard, store::DiskPtr disk, store::SegmentLengths unread,
                       std::function<void(Status)> done) = 0;
+  /// Keeps the uncollected batches of a closed store for the bank's staff, off the runtime's thread. The store is
+  /// removed if `done` is told of no failure. One that is not `whole` may be unreadable, and then has nothing to keep.
+  virtual void keep_leftovers(store::DiskPtr disk, bool is_whole, std::function<void(Status)> done) = 0;
+  [[nodiscard]] virtual bool has_leftovers() const = 0;
   /// What the open store has found wrong with its disk, if anything.
   [[nodiscard]] virtual Status condition(ShardId shard) const = 0;
   /// Destroys the store at once. Requests that wait on it are in doubt.

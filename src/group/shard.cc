@@ -111,7 +111,9 @@ void Shard::tick() {
 
 void Shard::stop() {
   claim_.reset();
+  yielded_.reset();
   resign();
+  on_tenure_changed();
   replica_.end_feed();
 }
 

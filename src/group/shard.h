@@ -23,8 +23,14 @@ class Shard final : private Claim::Claimant {
   void arrange(const std::vector<MemberId>& order);
   /// Only in a calm is a shard moved to even the load.
   void review(bool is_calm);
-  /// For good, as the disk has failed.
+  /// Until the next `review` or message.
   void stop();
+  /// After that: nothing more is being written to its copy.
+  [[nodiscard]] bool is_at_rest() const {
+    return !tenure_ && (replica_.copy() == nullptr || replica_.copy()->is_idle());
+  }
+  /// Only while it is at rest.
+  Replica& replica() { return replica_; }
 
   void confirm_owner(std::function<void(bool)> done);
   [[nodiscard]] Stance stance() const;

@@ -63,6 +63,14 @@ struct Record {
   bool operator==(const Record&) const = default;
 };
 
+/// One start of one member.
+struct Life {
+  MemberId member = 0;
+  uint64_t boot = 0;
+
+  auto operator<=>(const Life&) const = default;
+};
+
 struct Listing {
   MemberId member = 0;
   std::string address;  ///< `host:port`, for the other members.
@@ -72,6 +80,8 @@ struct Listing {
   uint64_t version = 0;
   std::string site;         ///< Empty if it names none.
   bool is_witness = false;  ///< It votes, and holds no copy.
+  /// It was removed by a takeover, and lists itself again once it has heard of that.
+  bool is_left_behind = false;
 
   auto operator<=>(const Listing&) const = default;
 };
@@ -79,6 +89,9 @@ struct Listing {
 /// The members that the operator wants. Each shard's roster follows it, one member at a time.
 struct Directory {
   std::vector<Listing> listings;  ///< By member.
+  /// The number of the last takeover's term, or zero. A directory of a later era replaces this one whole.
+  uint64_t era = 0;
+  std::vector<Life> survivors;  ///< The processes that made that takeover.
 
   [[nodiscard]] Members members() const {
     Members all;
@@ -92,6 +105,13 @@ struct Directory {
     Members all;
     for (const Listing& listing : listings) {
       if (!listing.is_removed && !listing.is_witness) all.insert(listing.member);
+    }
+    return all;
+  }
+  [[nodiscard]] Members left_behind() const {
+    Members all;
+    for (const Listing& listing : listings) {
+      if (listing.is_left_behind) all.insert(listing.member);
     }
     return all;
   }

@@ -128,7 +128,7 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
   }
   void on_serving(ShardId shard, const group::Term& /*term*/) override {
     // The transport would now send what the store holds.
-    if (has_ledger(shard)) group_.on_shown(shard, ledgers_.at(shard)->entries(), 0);
+    if (has_ledger(shard)) group_.on_shown(id_, shard, ledgers_.at(shard)->entries(), 0);
   }
   [[nodiscard]] bool is_busy(ShardId /*shard*/) const override { return group_.hosts_are_busy; }
   [[nodiscard]] Bytes briefing(ShardId shard) const override { return briefings.at(shard); }
@@ -146,6 +146,17 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
         Work::kDisk, [=] { *verified = Ledger::read(*disk).map([](const auto&) {}); },
         [=, this] { done(group_.no_copy_verifies ? fail("it is damaged") : *verified); });
   }
+  void keep_leftovers(store::DiskPtr disk, bool is_whole, std::function<void(Status)> done) override {
+    const auto entries = std::make_shared<Result<std::vector<uint64_t>>>();
+    offload(
+        Work::kDisk, [=] { *entries = Ledger::read(*disk); },
+        [=, this] {
+          if (!group_.leftovers_have_room) return done(fail("no room"));
+          if (*entries) group_.leftovers.insert((*entries)->begin(), (*entries)->end());
+          done(is_whole ? entries->map([](const auto&) {}) : Status());
+        });
+  }
+  [[nodiscard]] bool has_leftovers() const override { return false; }
   [[nodiscard]] Status condition(ShardId shard) const override {
     if (group_.failed_stores.contains({id_, shard})) return fail("a batch fails its checksum");
     return {};
@@ -296,19 +307,25 @@ void VirtualGroup::append(MemberId id, ShardId shard) {
     ledger.append(entry, [this, id, shard, &ledger](size_t /*place*/) {
       if (on_confirmed) on_confirmed(id, shard);
       longest_gap[shard] = std::max(longest_gap[shard], time.now() - std::exchange(last_confirmed_[shard], time.now()));
-      on_shown(shard, ledger.entries(), 0);
+      on_shown(id, shard, ledger.entries(), 0);
     });
   });
 }
 
 void VirtualGroup::read(MemberId id, ShardId shard) {
   if (!running_.contains(id)) return;
-  running_.at(id)->with_ledger(
-      shard, [this, shard, least = confirmed(shard)](Ledger& ledger) { on_shown(shard, ledger.entries(), least); });
+  running_.at(id)->with_ledger(shard, [this, id, shard, least = confirmed(shard)](Ledger& ledger) {
+    on_shown(id, shard, ledger.entries(), least);
+  });
 }
 
-void VirtualGroup::on_shown(ShardId shard, const std::vector<uint64_t>& entries, size_t least) {
+void VirtualGroup::on_shown(MemberId id, ShardId shard, const std::vector<uint64_t>& entries, size_t least) {
   std::vector<uint64_t>& known = confirmed_[shard];
+  if (era_ > 0 && member(id)->directory().era < era_) return of_earlier_eras_.insert(entries.begin(), entries.end());
+  if (std::exchange(may_go_back_[shard], false)) {
+    of_earlier_eras_.insert(known.begin(), known.end());
+    known.clear();
+  }
   const auto [shown, was] = std::ranges::mismatch(entries, known);
   if (shown != entries.end() && was != known.end()) {
     violate(
@@ -347,9 +364,31 @@ bool VirtualGroup::is_whole(const group::Members& members) const {
 }
 
 std::string VirtualGroup::refusal_of_change(MemberId asked, group::Listing wanted) {
+  return refusal_of([&](auto done) { member(asked)->change_member(std::move(wanted), std::move(done)); });
+}
+
+std::string VirtualGroup::refusal_of_takeover(MemberId asked, const group::Members& stopped, bool loses_nothing) {
+  return refusal_of([&](auto done) {
+    member(asked)->take_over(stopped, std::move(done));
+    if (member(asked)->directory().era <= era_) return;
+    note("FAULT {} takes over", asked);
+    era_ = member(asked)->directory().era;
+    if (!loses_nothing) may_go_back_.fill(true);
+  });
+}
+
+std::set<uint64_t> VirtualGroup::dropped() const {
+  std::set<uint64_t> entries = of_earlier_eras_;
+  for (const uint64_t entry : leftovers) entries.erase(entry);
+  for (const std::vector<uint64_t>& shard : confirmed_) {
+    for (const uint64_t entry : shard) entries.erase(entry);
+  }
+  return entries;
+}
+
+std::string VirtualGroup::refusal_of(const std::function<void(std::function<void(Status)>)>& call) {
   const auto refusal = std::make_shared<std::optional<std::string>>();
-  member(asked)->change_member(std::move(wanted),
-                               [refusal](const Status& outcome) { *refusal = outcome ? "" : outcome.error().message; });
+  call([refusal](const Status& outcome) { *refusal = outcome ? "" : outcome.error().message; });
   for (const Instant end = time.now() + 10s; !*refusal && time.now() < end && !violation;) run_traffic(20ms);
   return refusal->value_or("no answer");
 }

@@ -59,6 +59,11 @@ class VirtualGroup {
     return refusal_of_change(asked, listing(id, address));
   }
   std::string refusal_of_change(group::MemberId asked, group::Listing wanted);
+  /// The same for a takeover. From then on only the members of its era are judged. Unless it `loses_nothing`, each
+  /// shard may go back once, to what it is next shown to hold.
+  std::string refusal_of_takeover(group::MemberId asked, const group::Members& stopped, bool loses_nothing = true);
+  /// Entries that were confirmed in an earlier era, and are neither in their shard nor among any member's leftovers.
+  [[nodiscard]] std::set<uint64_t> dropped() const;
 
   /// Null unless it is alive.
   [[nodiscard]] group::Member* member(group::MemberId id) const;
@@ -112,6 +117,8 @@ class VirtualGroup {
   group::Members outdated;
   /// By the last verification that left anything out.
   store::SegmentLengths last_unread;
+  std::set<uint64_t> leftovers;
+  bool leftovers_have_room = true;
   /// The first wrong answer.
   std::optional<std::string> violation;
   /// For each shard, the longest time between two confirmations.
@@ -133,7 +140,8 @@ class VirtualGroup {
   void carry(group::MemberId from, group::MemberId to, group::Channel channel, size_t bytes,
              std::function<void(group::Member&)> deliver);
   /// The entries may be shown, so they must agree with all that ever was, and hold at least `least` of them.
-  void on_shown(group::ShardId shard, const std::vector<uint64_t>& entries, size_t least);
+  void on_shown(group::MemberId id, group::ShardId shard, const std::vector<uint64_t>& entries, size_t least);
+  std::string refusal_of(const std::function<void(std::function<void(Status)>)>& call);
   void violate(std::string what);
 
   bool verbose_;
@@ -147,6 +155,9 @@ class VirtualGroup {
   std::array<std::vector<uint64_t>, group::kShards> confirmed_;
   std::array<Instant, group::kShards> last_confirmed_;
   uint64_t entries_ = 0;
+  uint64_t era_ = 0;
+  std::array<bool, group::kShards> may_go_back_{};
+  std::set<uint64_t> of_earlier_eras_;
 };
 
 }  // namespace relaymesh::testing

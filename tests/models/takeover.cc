@@ -1,4 +1,4 @@
-// A takeover with no majority, for the sending side of one session. The product has no such command yet.
+// A takeover with no majority, for the sending side of one session.
 //
 // group.cc shows that the members of one era act as one store, so here each site is one store, and the site that does
 // not serve has two copies of it that may be any way behind. The staff's word that the other site is stopped may be

@@ -297,6 +297,10 @@ void Receiver::on_question(ByteView bytes, std::function<void(Bytes)> answer) {
   const std::optional<Question> question = decode_question(bytes);
   if (!question) return abort("a question came that this release cannot read");
   std::visit(Overloaded{[&](const HeadQuestion& head) {
+                          const std::optional<Firm> firm = book_.firm().follow(head.era);
+                          if (!firm) return abort(fenced_cause(book_.peer()));
+                          // The answer waits until this is synced.
+                          book_.set_firm(*firm);
                           keep_names_for_sender(head.names_kept_for);
                           if (link_->head_questions.size() >= kMostHeadQuestions) return;
                           link_->head_questions.push_back(std::move(answer));
@@ -364,6 +368,7 @@ Read<HeadAnswer> Receiver::head_answer() {
   if (const std::optional<InboxBook::Part>& part = book_.part()) answer.part = {part->check, part->chunks};
   answer.ahead = book_.collected_ahead() > 0 ? book_.ahead_chain() : once_released();
   answer.forks = book_.forks();
+  answer.era = context_.options.era;
   return answer;
 }
 

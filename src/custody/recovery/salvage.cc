@@ -64,7 +64,7 @@ class Salvager {
   Status take_next(const Entry& entry) {
     const uint64_t seq = ++done_;
     const auto end = [&](Result<std::string> file) {
-      report_({book_.side(), book_.peer(), seq, seq, entry.label, std::move(file)});
+      report_({book_.side(), book_.peer(), seq, seq, entry.label, std::move(file), seq <= book_.receipted()});
       return Status();
     };
     if (!entry.payload) return end(fail("only the receiver had its bytes"));

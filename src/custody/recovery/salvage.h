@@ -14,6 +14,7 @@ struct Salvaged {
   Label label;
   /// Its name in the folder, or why it has none.
   Result<std::string> file;
+  bool has_receipt = false;
 };
 
 /// Copies every sound, uncollected batch of a store to a synced file of its own in an empty folder, and reports each

@@ -150,6 +150,7 @@ const std::vector<Route>& routes() {
       {"GET", {"v1", "sessions"}, get_sessions, {{kStatus}}, {{"peer"}}},
       {"GET", {"v1", "group"}, get_group, {{kStatus, kGroup}}},
       {"PUT", {"v1", "group"}, put_group, {{kGroup}, "create_group"}, {{"wait"}}},
+      {"POST", {"v1", "group", "takeover"}, post_takeover, {{kGroup}, "take_over"}},
       {"PUT", {"v1", "group", "members", "*"}, put_member, {{kGroup}, "add_member"}},
       {"DELETE", {"v1", "group", "members", "*"}, delete_member, {{kGroup}, "remove_member"}},
       {"GET", {"v1", "peers"}, get_peers, {{kSend, kRead, kStatus}}},

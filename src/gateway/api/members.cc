@@ -20,6 +20,10 @@ bool is_address(const json::value* given) {
   return given != nullptr && given->is_string() && io::parse_host_port(given->get_string());
 }
 
+bool is_member_number(const json::value& given) {
+  return given.is_int64() && given.get_int64() >= 1 && given.get_int64() <= group::kMaxMembers;
+}
+
 /// All but its number. `other_keys` is how many the caller reads.
 std::optional<group::Listing> parse_listing(const json::object& given, size_t other_keys) {
   const json::value* address = given.if_contains("address");
@@ -50,6 +54,21 @@ void change_member(const Call& call, group::Listing wanted) {
   });
 }
 
+json::array members_view(const std::vector<group::MemberReport>& reports) {
+  json::array members;
+  for (const group::MemberReport& member : reports) {
+    members.push_back({{"member", member.member},
+                       {"address", member.address},
+                       {"site", member.site},
+                       {"witness", member.is_witness},
+                       {"answers", member.answers},
+                       {"has_caught_up", member.has_caught_up},
+                       {"problem", member.problem},
+                       {"has_leftovers", member.has_leftovers}});
+  }
+  return members;
+}
+
 json::value shard_view(const Gateway& gateway, group::ShardId shard, const group::ShardReport& report) {
   json::array peers;
   for (const NodeId peer : gateway.group()->peers_in(shard)) peers.emplace_back(gateway.name_of(peer));
@@ -73,10 +92,7 @@ std::optional<std::vector<group::Listing>> parse_listings(const json::object& bo
   for (const json::value& item : members->get_array()) {
     json::error_code missing;
     const json::value* member = item.find_pointer("/member", missing);
-    if (member == nullptr || !member->is_int64() || member->get_int64() < 1 ||
-        member->get_int64() > group::kMaxMembers) {
-      return std::nullopt;
-    }
+    if (member == nullptr || !is_member_number(*member)) return std::nullopt;
     std::optional<group::Listing> listing = parse_listing(item.get_object(), 1);
     if (!listing) return std::nullopt;
     listing->member = static_cast<group::MemberId>(member->get_int64());
@@ -108,16 +124,6 @@ void get_group(const Call& call) {
   const Group* group = find_group(call);
   if (group == nullptr) return;
   const group::GroupReport report = group->report();
-  json::array members;
-  for (const group::MemberReport& member : report.members) {
-    members.push_back({{"member", member.member},
-                       {"address", member.address},
-                       {"site", member.site},
-                       {"witness", member.is_witness},
-                       {"answers", member.answers},
-                       {"has_caught_up", member.has_caught_up},
-                       {"problem", member.problem}});
-  }
   json::array sites;
   for (const group::SiteReport& site : report.sites)
     sites.push_back({{"site", site.name}, {"state", kSiteStates.at(static_cast<size_t>(site.state))}});
@@ -129,10 +135,29 @@ void get_group(const Call& call) {
                     {"waits_for", report.waits_for},
                     {"register_problem", report.register_problem},
                     {"terms_begun", report.terms_begun},
-                    {"members", std::move(members)},
+                    {"members", members_view(report.members)},
+                    {"left_behind", members_view(report.left_behind)},
                     {"sites", std::move(sites)},
                     {"site_problem", report.site_problem},
                     {"shards", std::move(shards)}});
+}
+
+void post_takeover(const Call& request) {
+  request.read_object([](const Call& call, const json::object& body) {
+    Group* group = find_group(call);
+    if (group == nullptr) return;
+    const json::value* named = body.if_contains("stopped");
+    if (named == nullptr || body.size() != 1 || !named->is_array() ||
+        !std::ranges::all_of(named->get_array(), is_member_number))
+      return call.refuse_as_invalid(R"(the body must be {"stopped": [MEMBER, ...]}, with the members' numbers)");
+    group::Members stopped;
+    for (const json::value& member : named->get_array())
+      stopped.insert(static_cast<group::MemberId>(member.get_int64()));
+    call.note(fmt::format("stopped: {}", fmt::join(stopped, " ")));
+    group->member().take_over(stopped, [call](const Status& done) {
+      done ? call.answer_no_content() : call.refuse(409, "group_unchanged", done.error().message);
+    });
+  });
 }
 
 void put_member(const Call& request) {

@@ -11,6 +11,7 @@ Status catch_up(Context& context, uint64_t boot) {
   if (merged.is_empty()) empty.insert(context.self);
   for (const auto& [member, other] : context.others) {
     if (std::ranges::count(other.said.heard, Life{context.self, boot}) == 0) continue;
+    if (other.said.directory.era != merged.directory.era) continue;
     told.insert(member);
     if (other.said.shards.front().record.term == Term{}) empty.insert(member);
     for (ShardId shard = 0; shard < kShards; ++shard) {
@@ -20,6 +21,8 @@ Status catch_up(Context& context, uint64_t boot) {
       if (theirs.record.term > own.record.term) own.record = theirs.record;
     }
   }
+  if (merged.shards.front().record.term.number < merged.directory.era)
+    return fail("the end of a takeover. If a survivor restarted during it, run `relaymesh group take-over` again");
   if (merged.is_empty())
     return fail("a member that has the group's records. `relaymesh group create` makes a new group");
 

@@ -33,7 +33,9 @@ std::optional<Listing> Change::newcomer() const {
 void Change::await_newcomer() {
   if (newcomer() && context_.heard(wanted_.member) == nullptr && context_.now() < began_ + kNewcomerAnswersWithin)
     return timer_.set_after(kLookInterval);
-  read([this](const Result<Register::Value>& found) { found ? write(*found) : end(tl::unexpected(found.error())); });
+  read([this](const Result<Register::Value>& found) {
+    found || !context_.needs_register() ? write(found.value_or(std::nullopt)) : end(tl::unexpected(found.error()));
+  });
 }
 
 void Change::read(std::function<void(const Result<Register::Value>&)> then) {

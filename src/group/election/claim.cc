@@ -26,6 +26,11 @@ constexpr Duration kLongestPhase = 1500ms;
 constexpr Duration kWaitForLastVotes = 150ms;
 constexpr Duration kWaitForAnotherSite = 1s;
 
+/// A member that has yet to hear of a takeover must not number its terms on from that one's.
+std::string identity_in_register(const Directory& directory) {
+  return std::string(directory.identity()) + (directory.era > 0 ? fmt::format("/{}", directory.era) : "");
+}
+
 }  // namespace
 
 Claim::Claim(Context& context, ShardId shard, Claimant& claimant, uint64_t least, bool is_planned)
@@ -50,7 +55,7 @@ bool Claim::heed(const Status& from_register) {
   skips_register_ = !from_register;
   awaits_register_ = false;
   enter(phase_);
-  if (from_register || is_planned_) return true;
+  if (from_register || is_planned_ || !context_.needs_register()) return true;
   claimant_.on_lost(from_register.error().message);
   return false;
 }
@@ -59,7 +64,7 @@ void Claim::take_number(Register::Value found, uint64_t least) {
   Entry entry = (found ? decode_fields<Entry>(Buffer::copy_of(*found)) : std::nullopt).value_or(Entry{});
   in_register_ = std::move(found);
   // Another group's record names copies that no member here has. An emptied register is safe.
-  if (entry.identity != context_.book.pledges.directory.identity()) entry = {};
+  if (entry.identity != identity_in_register(context_.book.pledges.directory)) entry = {};
   if (entry.record.term > claimant_.pledge().record.term) return claimant_.learn(entry.record);
   entry.latest = {std::max({entry.latest.number, claimant_.pledge().promise.number, least, kLeastTermNumber}) + 1,
                   context_.runtime.random().array<16>()};
@@ -78,7 +83,7 @@ void Claim::take_number(Register::Value found, uint64_t least) {
 
 void Claim::swap_entry(Entry entry, Task done) {
   if (skips_register_) return context_.post(lifetime_.guard(std::move(done)));
-  entry.identity = context_.book.pledges.directory.identity();
+  entry.identity = identity_in_register(context_.book.pledges.directory);
   Bytes value = encode_fields(entry);
   awaits_register_ = true;
   context_.shared.swap(key_, in_register_, value,

@@ -9,14 +9,6 @@
 namespace relaymesh::group {
 namespace {
 
-Record latest_record(const Census& census, ShardId shard) {
-  Record latest;
-  for (const auto& [member, said] : census.present) {
-    if (said.shards[shard].record.term > latest.term) latest = said.shards[shard].record;
-  }
-  return latest;
-}
-
 uint64_t batch_bytes(const Census& census, ShardId shard) {
   uint64_t bytes = census.batch_bytes[shard];
   for (const auto& [member, said] : census.present) bytes = std::max(bytes, said.shards[shard].batch_bytes);
@@ -131,6 +123,14 @@ bool is_site_name(std::string_view name) {
 
 }  // namespace
 
+Record latest_record(const Census& census, ShardId shard) {
+  Record latest;
+  for (const auto& [member, said] : census.present) {
+    if (said.shards[shard].record.term > latest.term) latest = said.shards[shard].record;
+  }
+  return latest;
+}
+
 Listing& listing_of(Directory& directory, MemberId member) {
   const auto found = std::ranges::lower_bound(directory.listings, member, {}, &Listing::member);
   return found != directory.listings.end() && found->member == member ? *found
@@ -138,6 +138,7 @@ Listing& listing_of(Directory& directory, MemberId member) {
 }
 
 Directory merged(Directory directory, const Directory& other) {
+  if (directory.era != other.era) return directory.era < other.era ? other : directory;
   for (const Listing& theirs : other.listings) {
     Listing& own = listing_of(directory, theirs.member);
     if (std::tie(own.version, own) < std::tie(theirs.version, theirs)) own = theirs;
@@ -155,7 +156,7 @@ Result<Directory> changed(Directory directory, const Listing& wanted) {
   const bool is_listed = listing.version != 0 && !listing.is_removed;
   ++listing.version;
   if (wanted.is_removed) {
-    if (!is_listed) return fail("the group has no member {}", member);
+    if (!is_listed && !std::exchange(listing.is_left_behind, false)) return fail("the group has no member {}", member);
     listing.is_removed = true;
   } else {
     if (!is_listed) listing = {.member = member, .version = listing.version};

@@ -27,6 +27,8 @@ struct Census {
   Members outdated;  ///< They run a release that knows no sites.
 };
 
+Record latest_record(const Census& census, ShardId shard);
+
 /// Refuses a change of one member that would stop a shard, keep one stopped, or overfill a disk, and sites that a
 /// member would ignore.
 Status check_change(const Census& census, const Directory& before, const Directory& after);

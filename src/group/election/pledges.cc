@@ -12,14 +12,24 @@ BOOST_DESCRIBE_STRUCT(Pledges, (), (self, directory, shards))
 
 template <>
 struct Extensions<Pledges> {
-  static void write(Writer& out, const Pledges& pledges) { Extensions<Directory>::write(out, pledges.directory); }
-  static void read(Reader& in, Pledges& pledges) { Extensions<Directory>::read(in, pledges.directory); }
+  static constexpr uint64_t kCopiesEra = 3;
+
+  static void write(Writer& out, const Pledges& pledges) {
+    Extensions<Directory>::write(out, pledges.directory);
+    if (pledges.copies_era > 0) put_extension(out, kCopiesEra, pledges.copies_era);
+  }
+  static void read(Reader& in, Pledges& pledges) {
+    read_extensions(in, [&](uint64_t tag, Reader& value) {
+      Extensions<Directory>::read_one(pledges.directory, tag, value);
+      if (tag == kCopiesEra) get_extension(value, pledges.copies_era);
+    });
+  }
 };
 
 namespace {
 
 constexpr std::string_view kMagic = "relaymesh group 1\n";
-/// So that a release which would ignore the sites does not start.
+/// So that a release which would ignore the sites, or a takeover, does not start.
 constexpr std::string_view kMagicWithSites = "relaymesh group 2\n";
 
 }  // namespace
@@ -44,7 +54,7 @@ store::DiskStatus write_pledges(store::Disk& disk, const Pledges& pledges) {
   const Bytes fields = encode_fields(pledges);
   const crypto::Digest digest = crypto::sha256(fields);
   RM_ASSIGN(const store::FilePtr file, disk.create(draft));
-  const std::string_view magic = pledges.directory.has_sites() ? kMagicWithSites : kMagic;
+  const std::string_view magic = pledges.directory.has_sites() || pledges.directory.era > 0 ? kMagicWithSites : kMagic;
   RM_TRY(file->write(0, std::array{as_bytes(magic), ByteView(digest), ByteView(fields)}));
   RM_TRY(file->sync());
   RM_TRY(disk.rename(draft, kPledgesName));

@@ -17,6 +17,8 @@ struct Pledges {
   MemberId self = 0;
   Directory directory;
   std::array<Pledge, kShards> shards;
+  /// Behind the directory's era until it has sorted its copies for that (rule 16).
+  uint64_t copies_era = 0;
 
   /// It has never caught up, or has lost its disk since.
   [[nodiscard]] bool is_empty() const { return shards.front().record.term == Term{}; }

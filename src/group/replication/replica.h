@@ -26,6 +26,8 @@ class Replica {
   /// Stamps the copy as it is, if the term is still the promise by then. `done` comes once that is on disk.
   void stamp(const Term& term, bool is_open, Task done);
   void release();
+  /// For one that has no copy. It is on disk once it is stamped.
+  void start_empty() { copy_ = std::make_unique<Copy>(context_, shard_, 0); }
 
  private:
   struct Inflow {

@@ -1,0 +1,181 @@
+#include "gateway/leftovers.h"
+
+#include <boost/json/serialize.hpp>
+
+#include "bank/client/fields.h"
+#include "cli/gateway_access.h"
+#include "cli/progress.h"
+#include "cli/text_table.h"
+#include "group/founding/founding.h"
+
+namespace relaymesh::cli {
+namespace {
+
+namespace json = boost::json;
+using gateway::Leftover;
+
+struct Options {
+  GatewayAccess gateway;
+  std::string data_dir = "/var/lib/relaymesh/gateway";
+  bool json = false;
+  std::string peer;
+  std::vector<std::string> ids;
+  bool all = false;
+};
+
+/// A leftover that the group is not known to have.
+struct Doubt : Leftover {
+  std::string obstacle;  ///< To sending it.
+};
+
+bool is_outbound(const Leftover& one) { return one.side == custody::Side::kOutbox; }
+std::string session_of(const Leftover& one) { return (is_outbound(one) ? "to " : "from ") + one.peer; }
+
+/// The SHA-256 of the group's batch of that id. Empty if it has none.
+Result<std::string> groups_hash(bank::Client& client, const Leftover& one) {
+  if (one.id.empty()) return "";
+  const std::string target = fmt::format("{}?id={}", bank::peer_path(is_outbound(one) ? "outbox" : "inbox", one.peer),
+                                         io::percent_encode(one.id));
+  RM_ASSIGN(const json::value page, client.get(target, "/batches"));
+  return bank::text_at(page, "/batches/0/sha256");
+}
+
+/// Removes the leftovers that the group has, and returns the rest.
+Result<std::vector<Doubt>> sift(const Options& options, bank::Client& client) {
+  if (std::error_code error; !is_directory(std::filesystem::path(options.data_dir) / node::kGroupFolder, error))
+    return fail("{} is no member's data_dir that you may read. Run this on the member, as root, or give --data-dir",
+                options.data_dir);
+  RM_ASSIGN(const std::vector<Leftover> all, gateway::list_leftovers(options.data_dir));
+  RM_TRY(client.get("/v1/group", "/shards"));
+  client.accept_stale_answers();
+  std::vector<Doubt> doubts;
+  std::map<std::string, Status> sessions;
+  for (const Leftover& one : all) {
+    // A session that cannot be asked takes seconds to say so.
+    Status& answers = sessions[session_of(one)];
+    const Result<std::string> hash = answers.and_then([&] { return groups_hash(client, one); });
+    if (!hash) {
+      answers = tl::unexpected(hash.error());
+      doubts.push_back({one, "the group may have it: " + hash.error().message});
+    } else if (*hash == one.sha256) {
+      RM_TRY(gateway::remove_leftover(one));
+    } else if (!one.problem.empty() || !hash->empty()) {
+      doubts.push_back({one, hash->empty() ? one.problem : "the group has other bytes under its id"});
+    } else {
+      doubts.push_back({one, is_outbound(one) ? "" : "only its sender can"});
+    }
+  }
+  return doubts;
+}
+
+json::value view_of(const Doubt& doubt) {
+  return {{is_outbound(doubt) ? "to" : "from", doubt.peer},
+          {"id", doubt.id},
+          {"bytes", doubt.bytes},
+          {"sha256", doubt.sha256},
+          {"had_receipt", doubt.had_receipt},
+          {"can_send", doubt.obstacle.empty()},
+          {"obstacle", doubt.obstacle},
+          {"file", doubt.file.string()}};
+}
+
+Status list(const Options& options) {
+  RM_ASSIGN(bank::Client client, options.gateway.client());
+  RM_ASSIGN(const std::vector<Doubt> doubts, sift(options, client));
+  json::array views;
+  std::vector<TextRow> rows{{"SESSION", "SIZE", "HAD RECEIPT", "SHA-256", "ID", "CAN SEND"}};
+  for (const Doubt& doubt : doubts) {
+    views.push_back(view_of(doubt));
+    rows.push_back({session_of(doubt), format_bytes(static_cast<double>(doubt.bytes)), doubt.had_receipt ? "yes" : "no",
+                    doubt.sha256.substr(0, 16), doubt.id, doubt.obstacle.empty() ? "yes" : "no: " + doubt.obstacle});
+  }
+  if (options.json) {
+    fmt::print("{}\n", json::serialize(json::object{{"in_doubt", std::move(views)}}));
+  } else if (doubts.empty()) {
+    fmt::print("No batch on this member is in doubt.\n");
+  } else {
+    print_table(rows);
+    fmt::print(
+        "\nThe group does not know these. One that is older than its name retention may have been delivered.\n"
+        "Check each against your records, then:\n"
+        "  relaymesh leftovers send PEER ID...\n"
+        "  relaymesh leftovers drop PEER ID...\n");
+  }
+  return {};
+}
+
+Result<std::vector<Doubt>> chosen(const Options& options, bank::Client& client) {
+  if (options.all == !options.ids.empty()) return fail("give a PEER and the ids, or --all");
+  RM_ASSIGN(std::vector<Doubt> doubts, sift(options, client));
+  std::erase_if(doubts, [&](const Doubt& doubt) {
+    return (!options.peer.empty() && doubt.peer != options.peer) ||
+           (!options.all && std::ranges::count(options.ids, doubt.id) == 0);
+  });
+  for (const std::string& id : options.ids) {
+    if (std::ranges::count(doubts, id, &Doubt::id) == 0)
+      return fail("{:?} is no batch of {} that is in doubt here", id, options.peer);
+  }
+  return doubts;
+}
+
+Status send_one(bank::Client& client, const Doubt& doubt) {
+  if (!doubt.obstacle.empty()) return fail("{}", doubt.obstacle);
+  RM_ASSIGN(const bank::Content content, bank::hash_file(doubt.file));
+  if (to_hex(content.sha256) != doubt.sha256) return fail("{} has changed", doubt.file.string());
+  RM_TRY(client.submit(doubt.peer, std::array{bank::Submission{doubt.id, doubt.file, content, doubt.name}}).stop);
+  return gateway::remove_leftover(doubt);
+}
+
+Status send(const Options& options) {
+  RM_ASSIGN(bank::Client client, options.gateway.client());
+  RM_ASSIGN(const std::vector<Doubt> doubts, chosen(options, client));
+  // A batch may have named the one before it in `After`.
+  std::set<std::string> stopped;
+  for (const Doubt& doubt : doubts) {
+    const Status sent =
+        stopped.contains(session_of(doubt)) ? fail("it follows one that was not") : send_one(client, doubt);
+    if (!sent) stopped.insert(session_of(doubt));
+    fmt::print("{} {}: {}\n", doubt.id, session_of(doubt), sent ? "accepted" : "not sent: " + sent.error().message);
+  }
+  return stopped.empty() ? Status() : fail("some batches are still in doubt");
+}
+
+Status drop(const Options& options) {
+  RM_ASSIGN(bank::Client client, options.gateway.client());
+  RM_ASSIGN(const std::vector<Doubt> doubts, chosen(options, client));
+  for (const Doubt& doubt : doubts) {
+    RM_TRY(gateway::remove_leftover(doubt));
+    fmt::print("{} {}: dropped\n", doubt.id, session_of(doubt));
+  }
+  return {};
+}
+
+}  // namespace
+
+void add_leftovers(CLI::App& app) {
+  CLI::App& leftovers = *app.add_subcommand("leftovers", "Send or drop the batches that a takeover left in doubt");
+  leftovers.require_subcommand(1);
+  leftovers.footer(
+      "Run it on each member that `group status` names. Each action first deletes the leftovers that the group has.\n\n"
+      "Examples:\n"
+      "  relaymesh leftovers list\n"
+      "  relaymesh leftovers send bank-02 close-0105-7.xml\n"
+      "  relaymesh leftovers drop --all");
+  const auto options = std::make_shared<Options>();
+  const auto add = [&](const char* name, const char* description, Status (*action)(const Options&)) -> CLI::App& {
+    CLI::App& command = *leftovers.add_subcommand(name, description);
+    command.add_option("--data-dir", options->data_dir, "This member's")->type_name("FOLDER")->capture_default_str();
+    options->gateway.add_options(command);
+    on_run(command, [options, action] { return action(*options); });
+    return command;
+  };
+  add("list", "Show the batches in doubt", list).add_flag("--json", options->json, "Print JSON, with each one's file");
+  for (CLI::App* command :
+       {&add("send", "Give them to the group, in their old order", send), &add("drop", "Delete them", drop)}) {
+    command->add_option("PEER", options->peer, "The other bank");
+    command->add_option("ID", options->ids, "The batches");
+    command->add_flag("--all", options->all, "All of that bank's, or with no PEER, all");
+  }
+}
+
+}  // namespace relaymesh::cli

@@ -1,0 +1,113 @@
+#include "gateway/leftovers.h"
+
+#include <boost/json.hpp>
+
+#include "base/descriptor.h"
+#include "base/files.h"
+#include "custody/books.h"
+
+namespace relaymesh::gateway {
+namespace {
+
+namespace fs = std::filesystem;
+namespace json = boost::json;
+
+constexpr std::string_view kFolder = "leftovers";
+constexpr std::string_view kDraft = "draft";
+constexpr std::string_view kExtension = ".kept";
+constexpr std::string_view kIndex = "index.json";
+constexpr size_t kMostIndexBytes = size_t{16} << 30;
+
+/// A batch that could not be read gets an empty file, so that it is listed until the staff drop it.
+Status note(const fs::path& folder, const custody::Salvaged& one, json::array& index) {
+  const std::string file = one.file.value_or(fmt::format("unreadable-{}", index.size()));
+  const std::string more = one.last_seq > one.first_seq ? fmt::format(", through batch {}", one.last_seq) : "";
+  index.push_back({{"sent", one.side == custody::Side::kOutbox},
+                   {"peer", one.peer},
+                   {"seq", one.first_seq},
+                   {"id", one.label.id},
+                   {"name", one.label.name},
+                   {"bytes", one.label.bytes},
+                   {"sha256", to_hex(one.label.sha256)},
+                   {"had_receipt", one.has_receipt},
+                   {"file", file},
+                   {"problem", one.file ? "" : one.file.error().message + more}});
+  return one.file ? Status() : replace_file(folder / file, {});
+}
+
+Status read_index(const fs::path& folder, std::vector<Leftover>& all) try {
+  RM_ASSIGN(const Bytes bytes, read_file(folder / kIndex, kMostIndexBytes));
+  const json::value index = json::parse(as_text(bytes));
+  for (const json::value& entry : index.as_array()) {
+    const auto text = [&](std::string_view key) { return json::value_to<std::string>(entry.at(key)); };
+    if (!fs::exists(folder / text("file"))) continue;
+    all.push_back({entry.at("sent").as_bool() ? custody::Side::kOutbox : custody::Side::kInbox, text("peer"),
+                   entry.at("seq").to_number<uint64_t>(), text("id"), text("name"),
+                   entry.at("bytes").to_number<uint64_t>(), text("sha256"), entry.at("had_receipt").as_bool(),
+                   folder / fs::path(text("file")).filename(), text("problem")});
+  }
+  return {};
+} catch (const std::exception& error) {
+  return fail("cannot read {}: {}", (folder / kIndex).string(), error.what());
+}
+
+Status fill_and_rename(const fs::path& draft, store::Disk& store) {
+  json::array index;
+  Status noted;
+  RM_ASSIGN(const store::DiskPtr to, store::open_directory(draft));
+  RM_TRY(custody::salvage(store, *to, [&](const custody::Salvaged& one) {
+    if (noted) noted = note(draft, one, index);
+  }));
+  if (!noted || index.empty()) return noted;
+  const std::string text = json::serialize(index);
+  RM_TRY(replace_file(draft / kIndex, as_bytes(text)));
+  // Named for what it holds, so that a repeat after a crash adds nothing.
+  const std::string name = to_hex(crypto::sha256(as_bytes(text))).substr(0, 32).append(kExtension);
+  if (::rename(draft.c_str(), (draft.parent_path() / name).c_str()) != 0 && errno != ENOTEMPTY && errno != EEXIST)
+    return cannot("rename", draft);
+  return sync_folder(draft.parent_path());
+}
+
+}  // namespace
+
+Status keep_leftovers(const fs::path& data_dir, store::Disk& store, bool is_whole) {
+  const auto books = custody::Books::load_journal(store, std::make_shared<store::Segments>());
+  if (!books && is_whole) return tl::unexpected(books.error());
+  if (!books || (*books)->owner().empty()) return {};
+  const fs::path draft = data_dir / kFolder / kDraft;
+  std::error_code ignored;
+  fs::remove_all(draft, ignored);
+  const Status kept = fill_and_rename(draft, store);
+  fs::remove_all(draft, ignored);
+  RM_TRY(kept);
+  return sync_folder(data_dir);
+}
+
+bool has_leftovers(const fs::path& data_dir) {
+  const auto folders = list_files(data_dir / kFolder, kExtension);
+  return !folders || !folders->empty();
+}
+
+Result<std::vector<Leftover>> list_leftovers(const fs::path& data_dir) {
+  std::vector<Leftover> all;
+  RM_ASSIGN(const std::vector<fs::path> folders, list_files(data_dir / kFolder, kExtension));
+  for (const fs::path& folder : folders) RM_TRY(read_index(folder, all));
+  std::ranges::stable_sort(all, {}, [](const Leftover& one) { return std::tie(one.side, one.peer, one.seq); });
+  return all;
+}
+
+Status remove_leftover(const Leftover& leftover) try {
+  const fs::path folder = leftover.file.parent_path();
+  fs::remove(leftover.file);
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
+    if (entry.path().filename() != kIndex) return {};
+  }
+  const fs::path spent = fs::path(folder).replace_extension();
+  fs::rename(folder, spent);
+  fs::remove_all(spent);
+  return {};
+} catch (const fs::filesystem_error& error) {
+  return fail("cannot remove {}: {}", error.path1().string(), error.code().message());
+}
+
+}  // namespace relaymesh::gateway

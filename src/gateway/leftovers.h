@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+
+#include "custody/recovery/salvage.h"
+
+// The uncollected batches of the copies that a takeover passed over. Each copy's are plain files in a folder of their
+// own under `data_dir/leftovers`, with an index. Only the bank's staff remove one. These calls block.
+
+namespace relaymesh::gateway {
+
+struct Leftover {
+  custody::Side side = custody::Side::kOutbox;
+  std::string peer;
+  uint64_t seq = 0;
+  std::string id;  ///< Empty if it could not be read.
+  std::string name;
+  uint64_t bytes = 0;
+  std::string sha256;
+  bool had_receipt = false;
+  std::filesystem::path file;
+  std::string problem;  ///< Why the file is empty, if its bytes could not be read.
+};
+
+/// As `group::Host::keep_leftovers`. A crash leaves all of a store's or none.
+Status keep_leftovers(const std::filesystem::path& data_dir, store::Disk& store, bool is_whole);
+bool has_leftovers(const std::filesystem::path& data_dir);
+/// By direction, peer and number.
+Result<std::vector<Leftover>> list_leftovers(const std::filesystem::path& data_dir);
+Status remove_leftover(const Leftover& leftover);
+
+}  // namespace relaymesh::gateway

@@ -1,0 +1,138 @@
+#include "group/election/takeover.h"
+
+#include <fmt/ranges.h>
+
+namespace relaymesh::group {
+namespace {
+
+// An era is a second, then the member that began it, then room for its terms. So no two takeovers have the same, and
+// of two that know nothing of each other the later one wins, if the clocks are right.
+constexpr int kTermBits = 26;
+constexpr int kMemberBits = 5;
+constexpr int64_t kLastSecond = int64_t{1} << 32;
+static_assert(kMaxMembers <= 1 << kMemberBits);
+
+uint64_t era_of(uint64_t second, MemberId member) { return (second << kMemberBits | (member - 1U)) << kTermBits; }
+
+uint64_t next_era(const Directory& directory, const Census& census, MemberId self, WallTime now) {
+  uint64_t highest = era_at_peers(directory);
+  for (const auto& [member, said] : census.present) {
+    for (const Stance& stance : said.shards) highest = std::max(highest, stance.promise.number);
+  }
+  const uint64_t second = std::clamp<int64_t>(now.time_since_epoch() / 1s, 0, kLastSecond);
+  return era_of(std::max(second, (highest >> (kTermBits + kMemberBits)) + 1), self);
+}
+
+/// By rules 6 and 7.
+bool can_change_owner(const Directory& directory, const Census& census, ShardId shard) {
+  const Record record = latest_record(census, shard);
+  const auto takes_part = [&](MemberId member) {
+    return census.present.contains(member) && census.present.at(member).has_caught_up;
+  };
+  const auto may_claim = [&](MemberId holder) {
+    if (!takes_part(holder)) return false;
+    const Holding& holding = census.present.at(holder).shards[shard].holding;
+    const MemberId other = record.other_holder(holder);
+    return holding.counts_for(record) && (holding.is_live || takes_part(other) || !directory.members().contains(other));
+  };
+  return is_majority(record.roster, takes_part) && is_majority(record.former, takes_part) &&
+         (may_claim(record.owner) || may_claim(record.second));
+}
+
+Status check_statement(const Directory& directory, const Census& census, const Members& stopped) {
+  for (const MemberId member : stopped) {
+    if (!directory.members().contains(member) && !directory.left_behind().contains(member))
+      return fail("the group has no member {}", member);
+    if (census.present.contains(member)) return fail("member {} answers, so it is not stopped", member);
+  }
+  for (const auto& [member, said] : census.present) {
+    if (census.outdated.contains(member))
+      return fail("member {} runs a release that knows no takeovers. Upgrade it first", member);
+    for (const Life& heard : said.heard) {
+      if (!census.present.contains(heard.member))
+        return fail("member {} hears member {}, so that one is not stopped", member, heard.member);
+    }
+  }
+  Members unnamed;
+  for (const MemberId member : directory.members()) {
+    if (!census.present.contains(member) && !stopped.contains(member)) unnamed.insert(member);
+  }
+  if (unnamed.empty()) return {};
+  return fail("no answer from member {}. Start it, or make sure that it is stopped and say so",
+              fmt::join(unnamed, " or "));
+}
+
+}  // namespace
+
+Result<Directory> taken_over(Directory directory, const Census& census, MemberId self, const Members& stopped,
+                             WallTime now) {
+  RM_TRY(check_statement(directory, census, stopped));
+  bool is_needed = false;
+  for (ShardId shard = 0; shard < kShards; ++shard) is_needed |= !can_change_owner(directory, census, shard);
+  if (!is_needed) return fail("the members that answer can go on by themselves, so no takeover is needed");
+
+  directory.era = next_era(directory, census, self, now);
+  directory.survivors.clear();
+  for (Listing& listing : directory.listings) {
+    if (listing.is_removed && !listing.is_left_behind) continue;
+    listing.is_removed = listing.is_left_behind = !census.present.contains(listing.member);
+    if (!listing.is_removed) directory.survivors.push_back({listing.member, census.present.at(listing.member).boot});
+  }
+  if (!directory.members().contains(self)) return fail("this member has been removed. Ask another");
+  if (directory.keepers().empty())
+    return fail("no member that holds batches answers. Start one, on an empty disk if need be");
+  return directory;
+}
+
+Directory rejoined(Directory directory, MemberId member) {
+  if (!directory.left_behind().contains(member)) return directory;
+  Listing& listing = listing_of(directory, member);
+  listing.is_removed = listing.is_left_behind = false;
+  ++listing.version;
+  return directory;
+}
+
+uint64_t era_at_peers(const Directory& directory) {
+  const uint64_t founded_ms = directory.first_term() - std::min(directory.first_term(), kLeastTermNumber);
+  return directory.era > 0 ? directory.era : era_of(std::min<uint64_t>(founded_ms / 1000, kLastSecond), 1);
+}
+
+Inheritance inheritance_of(ShardId shard, const Directory& directory,
+                           const std::map<MemberId, Inventory>& inventories) {
+  Record latest;
+  uint64_t copies_era = 0;
+  Members all;
+  Members keepers;
+  for (const auto& [member, inventory] : inventories) {
+    if (inventory.records[shard].term > latest.term) latest = inventory.records[shard];
+    all.insert(member);
+    if (std::ranges::find(directory.listings, member, &Listing::member)->is_witness) continue;
+    keepers.insert(member);
+    copies_era = std::max(copies_era, inventory.copies_era);
+  }
+  // A copy that an earlier takeover passed over has batches that must not be sent unasked.
+  const auto usable = [&](MemberId member) {
+    const Inventory& inventory = inventories.at(member);
+    return inventory.copies_era == copies_era ? inventory.holdings[shard] : Holding{};
+  };
+  const MemberId heir = *std::ranges::max_element(keepers, {}, [&](MemberId member) {
+    const Holding copy = usable(member);
+    return std::tuple(copy.counts_for(latest), copy.is_whole(), copy.exists, !copy.is_damaged,
+                      copy.counts_for(latest) && copy.is_live, copy.place.position);
+  });
+
+  // A roster of more than one needs a second holder.
+  const Members& roster = keepers.size() > 1 ? all : keepers;
+  const Holding best = usable(heir);
+  Inheritance inheritance{{{directory.era}, heir, 0, roster, roster}, !best.is_whole()};
+  for (const auto& [member, inventory] : inventories) {
+    const Holding copy = usable(member);
+    const bool is_within = best.counts_for(latest) && !best.is_damaged &&
+                           (copy.counts_for(latest) || copy.place.position <= best.place.position);
+    if (inventory.holdings[shard].exists && !(copy.exists && (member == heir || is_within)))
+      inheritance.have_leftovers.insert(member);
+  }
+  return inheritance;
+}
+
+}  // namespace relaymesh::group

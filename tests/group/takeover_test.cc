@@ -1,0 +1,189 @@
+// A minority goes on alone, on the staff's word. All times are virtual.
+#include <gmock/gmock.h>
+
+#include "group/virtual_group.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using group::MemberId;
+using group::Members;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+using ::testing::Not;
+
+const Members kAll{1, 2, 3, 4, 5};
+const Members kSurvivors{1, 3};
+const Members kLost{2, 4, 5};
+
+/// Members 1 and 3 are in site a, 2 and 4 in site b, and 5 is the witness.
+class Takeover : public ::testing::TestWithParam<uint64_t> {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(group.run_until_whole(kAll));
+    group.run_traffic(3s);
+  }
+  void TearDown() override { EXPECT_EQ(group.violation, std::nullopt); }
+
+  void lose(const Members& members) {
+    for (const MemberId id : members) group.kill(id, true);
+    group.register_is_down = true;
+    group.run_traffic(1s);
+  }
+  void restart(const Members& members) {
+    for (const MemberId id : members) group.kill(id, true);
+    for (const MemberId id : members) group.start(id);
+    group.run_traffic(1s);
+  }
+  void set_cut(bool is_cut) {
+    for (const MemberId here : kSurvivors) {
+      for (const MemberId there : kLost) {
+        group.cut(here, there, is_cut);
+        group.cut(there, here, is_cut);
+      }
+    }
+  }
+  /// Whether every busy shard does so within 3 s.
+  bool confirms_at(const Members& members) {
+    group.run_traffic(2500ms);
+    std::set<group::ShardId> shards;
+    group.on_confirmed = [&](MemberId owner, group::ShardId shard) {
+      if (members.contains(owner)) shards.insert(shard);
+    };
+    group.run_traffic(500ms);
+    group.on_confirmed = nullptr;
+    return shards.size() == VirtualGroup::kBusyShards;
+  }
+  void expect_all_to_return() {
+    group.register_is_down = false;
+    for (const MemberId id : kAll) group.start(id);
+    EXPECT_TRUE(group.run_until_whole(kAll));
+    group.run_traffic(1s);
+    EXPECT_THAT(group.dropped(), IsEmpty());
+  }
+
+  VirtualGroup group{layout("ababw"), GetParam()};
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, Takeover, ::testing::Range<uint64_t>(1, 3));
+
+TEST_P(Takeover, OneSiteGoesOnWithNoRegisterAndLosesNothing) {
+  for (const MemberId id : kAll) {
+    if (group.member(id)->owner(0) == id) group.briefing(id, 0) = {7};
+  }
+  group.run_traffic(1s);
+  lose(kLost);
+  EXPECT_FALSE(confirms_at(kSurvivors));
+  ASSERT_EQ(group.refusal_of_takeover(3, kLost), "");
+  ASSERT_TRUE(confirms_at(kSurvivors));
+  EXPECT_THAT(group.briefing(group.member(1)->owner(0).value_or(0), 0), IsEmpty());
+  EXPECT_THAT(group.leftovers, IsEmpty());
+  EXPECT_EQ(group.member(1)->report().left_behind.size(), kLost.size());
+  restart(kSurvivors);
+  EXPECT_TRUE(confirms_at(kSurvivors));
+  expect_all_to_return();
+}
+
+TEST_P(Takeover, SoDoesOneThatHasLostPowerToo) {
+  lose(kAll);
+  restart(kSurvivors);
+  ASSERT_EQ(group.refusal_of_takeover(1, kLost), "");
+  EXPECT_TRUE(confirms_at(kSurvivors));
+  expect_all_to_return();
+}
+
+TEST_P(Takeover, ItFreesAMemberThatRestartedWhileASiteWasLost) {
+  for (const MemberId id : {2, 4}) group.kill(id, true);
+  ASSERT_TRUE(confirms_at(kSurvivors));
+  restart({1});
+  ASSERT_EQ(group.refusal_of_takeover(5, {2, 4}), "");
+  EXPECT_TRUE(confirms_at(kSurvivors));
+  expect_all_to_return();
+}
+
+TEST_P(Takeover, IsRefusedUnlessItIsNeededAndTheStatementFits) {
+  EXPECT_THAT(group.refusal_of_takeover(1, {}), HasSubstr("no takeover is needed"));
+  EXPECT_THAT(group.refusal_of_takeover(1, kLost), HasSubstr("member 2 answers"));
+  for (const MemberId id : {2, 4}) group.kill(id);
+  group.run_traffic(1s);
+  EXPECT_THAT(group.refusal_of_takeover(1, {2, 4}), HasSubstr("no takeover is needed"));
+  group.cut(5, 1, true);
+  group.run_traffic(1s);
+  EXPECT_THAT(group.refusal_of_takeover(1, kLost), HasSubstr("member 3 hears member 5"));
+  lose({5});
+  EXPECT_THAT(group.refusal_of_takeover(1, {2, 4}), HasSubstr("no answer from member 5"));
+  EXPECT_THAT(group.refusal_of_takeover(1, {2, 4, 5, 6}), HasSubstr("no member 6"));
+  EXPECT_EQ(group.member(1)->directory().era, 0U);
+}
+
+TEST_P(Takeover, ASiteThatWasOnlyCutOffGivesWayAndKeepsWhatItConfirmed) {
+  set_cut(true);
+  ASSERT_TRUE(confirms_at(kLost));
+  ASSERT_EQ(group.refusal_of_takeover(1, kLost, false), "");
+  EXPECT_TRUE(confirms_at(kSurvivors));
+  // It shares the register with the survivors, and takes more terms.
+  group.reset(2, 4);
+  group.set_paused(2, true);
+  group.run_traffic(3s);
+  group.set_paused(2, false);
+  EXPECT_TRUE(confirms_at(kLost));
+  EXPECT_THAT(group.dropped(), Not(IsEmpty()));
+
+  group.leftovers_have_room = false;
+  set_cut(false);
+  EXPECT_TRUE(confirms_at(kSurvivors));
+  EXPECT_THAT(group.member(2)->report().waits_for, HasSubstr("no room"));
+  restart({2});
+  group.leftovers_have_room = true;
+  expect_all_to_return();
+}
+
+TEST_P(Takeover, OfTwoThatKnewNothingOfEachOtherTheLaterStands) {
+  lose({5});
+  set_cut(true);
+  group.run_traffic(1s);
+  ASSERT_EQ(group.refusal_of_takeover(4, {1, 3, 5}), "");
+  ASSERT_TRUE(confirms_at(kLost));
+  ASSERT_EQ(group.refusal_of_takeover(1, kLost, false), "");
+  ASSERT_TRUE(confirms_at(kSurvivors));
+  const uint64_t era = group.member(1)->directory().era;
+  set_cut(false);
+  expect_all_to_return();
+  EXPECT_EQ(group.member(4)->directory().era, era);
+}
+
+TEST_P(Takeover, OneMemberGoesOnWithWhateverItsDiskHas) {
+  lose(kAll);
+  restart({3});
+  ASSERT_EQ(group.refusal_of_takeover(3, {1, 2, 4, 5}, false), "");
+  EXPECT_TRUE(confirms_at({3}));
+  expect_all_to_return();
+}
+
+TEST_P(Takeover, ASiteThatWillNotReturnIsReplaced) {
+  lose(kLost);
+  ASSERT_EQ(group.refusal_of_takeover(1, kLost), "");
+  ASSERT_TRUE(confirms_at(kSurvivors));
+  group.start(6);
+  EXPECT_EQ(group.refusal_of_change(1, {.member = 6, .address = "anywhere", .site = "c"}), "");
+  group.register_is_down = false;
+  for (const MemberId id : kLost) EXPECT_EQ(group.refusal_of_change(1, id, std::nullopt), "");
+  EXPECT_TRUE(group.run_until_whole({1, 3, 6}));
+  EXPECT_THAT(group.member(6)->report().left_behind, IsEmpty());
+}
+
+TEST_P(Takeover, OneThatAPowerCutInterruptsIsRunAgain) {
+  for (Duration into = 0ms; into < 24ms && !HasFailure(); into += 4ms) {
+    lose(kLost);
+    group.time.schedule(group.time.now() + into, [&] { group.kill(group.time.random().below(2) == 0 ? 1 : 3, true); });
+    group.refusal_of_takeover(1, kLost, false);
+    for (const MemberId id : kSurvivors) group.start(id);
+    group.run_traffic(3s);
+    EXPECT_THAT(group.refusal_of_takeover(1, kLost, false), ::testing::AnyOf("", HasSubstr("no takeover is needed")));
+    EXPECT_TRUE(confirms_at(kSurvivors));
+    expect_all_to_return();
+  }
+}
+
+}  // namespace
+}  // namespace relaymesh::testing
