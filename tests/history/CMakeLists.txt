@@ -11,6 +11,11 @@ set(group --members 3 --seconds 0 --resume-seconds 60)
 add_history_test(history_lab $<TARGET_FILE:relaymesh> --resume-seconds 60)
 add_history_test(history_group $<TARGET_FILE:relaymesh> ${group})
 add_history_test(history_sites $<TARGET_FILE:relaymesh> --members 4 --sites 2 --witness --seconds 0 --resume-seconds 60)
+add_library(slow_disk MODULE slow_disk.cc)
+# It is loaded into etcd and the system's tools too.
+set_target_properties(slow_disk PROPERTIES COMPILE_OPTIONS "" LINK_OPTIONS "" LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+add_history_test(history_takeovers $<TARGET_FILE:relaymesh>
+                 --members 4 --sites 2 --witness --takeovers --seconds 0 --resume-seconds 60)
 add_history_test(history_refill $<TARGET_FILE:relaymesh> ${group} --bystanders --only wipe --spared-seconds 60)
 add_history_test(history_founding $<TARGET_FILE:relaymesh> --founding --seconds 0 --resume-seconds 60)
 add_test(NAME history_crash COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/crash_test.py)

@@ -4,6 +4,7 @@
 import argparse
 import csv
 import json
+import os
 import re
 import shutil
 import sys
@@ -21,13 +22,14 @@ from changing_group import ChangingGroupFaults  # noqa: E402
 from clients import Clients, Phases  # noqa: E402
 from driver import drive  # noqa: E402
 from faults import Faults  # noqa: E402
-from fixture import OCEAN, Lab, Workload, relaymesh  # noqa: E402
+from fixture import OCEAN, PROGRAM, Lab, Workload, relaymesh  # noqa: E402
 from founding import FoundingFaults  # noqa: E402
 from gateway_faults import GatewayFaults  # noqa: E402
 from gateways import Gateways, Process  # noqa: E402
 from judge import histories_in, judge  # noqa: E402
 from record import Bank, Record, Recorder, Routes, Session  # noqa: E402
 from site_faults import SiteFaults  # noqa: E402
+from takeover_faults import TakeoverFaults  # noqa: E402
 from timing import Progress, calm_waits, p99, pauses, resumptions, spared_waits  # noqa: E402
 
 EXAMPLES_OF_EACH = 3
@@ -133,7 +135,7 @@ def faults_for(options: argparse.Namespace) -> type[Faults]:
     if options.founding:
         return FoundingFaults
     if options.sites:
-        return SiteFaults
+        return TakeoverFaults if options.takeovers else SiteFaults
     return ChangingGroupFaults if options.members else GatewayFaults
 
 
@@ -147,6 +149,9 @@ def in_lab(options: argparse.Namespace) -> bool:
                 *(("--members", options.members) if options.members else ()),
                 *(("--sites", options.sites, "--site-latency-ms", options.site_latency_ms) if options.sites else ()),
                 *(("--witness",) if options.witness else ()))
+    if options.takeovers:
+        os.environ |= {"LD_PRELOAD": str(Path(PROGRAM).resolve().parent / "libslow_disk.so"),
+                       "SLOW_DISKS": str(folder), "ASAN_OPTIONS": "verify_asan_link_order=0"}
     relaymesh("lab", "up", network, "--dir", lab.dir, *settings)
     try:
         record_in_lab(lab, network, path, options)
@@ -186,6 +191,8 @@ def main() -> int:
     lab.add_argument("--members", type=int, default=0, help="make each bank a group of this many")
     lab.add_argument("--sites", type=int, default=0, help="deal them to this many sites, which can lose any one")
     lab.add_argument("--witness", action="store_true", help="add a witness, in a site of its own")
+    lab.add_argument("--takeovers", action="store_true",
+                     help="with two sites and a witness: lose two of the three, and slow disks down")
     lab.add_argument("--site-latency-ms", type=float, default=10, help="one way between sites (default: 10)")
     lab.add_argument("--resume-seconds", type=float, default=2, help="the limit for a failover (default: 2)")
     lab.add_argument("--spared-seconds", type=float, default=0.5,
@@ -216,6 +223,8 @@ def main() -> int:
             parser.error("--only and --bystanders need --members")
         if options.founding and options.members:
             parser.error("--founding starts from lone gateways, so it takes no --members")
+        if options.takeovers and (options.sites != 2 or not options.witness):
+            parser.error("--takeovers needs --sites 2 and --witness")
         if not set(options.only or ()) <= set(faults_for(options).KINDS):
             parser.error(f"--only takes {', '.join(faults_for(options).KINDS)}")
     return 0 if options.run(options) else 1

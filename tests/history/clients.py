@@ -13,7 +13,7 @@ from typing import Literal
 
 from fixture import PATIENCE_S, eventually
 from gateways import Batch, Gateways, Process
-from record import Flaw, Session
+from record import Flaw, Label, Session
 
 WRITERS = 3
 UNATTENDED_BATCHES = 3
@@ -157,13 +157,13 @@ class Clients:
         self._see_through([submission])
 
     @contextmanager
-    def unattended(self, member: Process | None = None) -> Iterator[None]:
+    def unattended(self, member: Process | None = None) -> Iterator[list[Label]]:
         """Submits a chain of batches, and leaves them to the gateways until the block ends."""
         chain = self._chain(UNATTENDED_BATCHES)
         for submission in chain:
             submission.process = member
             self._advance(submission, wait=0)
-        yield
+        yield [submission.batch.label for submission in chain if submission.accepted]
         self._see_through(chain)
 
     def _chain(self, length: int) -> list[Submission]:

@@ -49,6 +49,8 @@ class Layout:
 
     def write(self) -> None:
         options, folder = self._options, self._folder
+        if (options.sites or options.witness) and len(options.gateway_hosts) != options.members + options.witness:
+            sys.exit("with sites, give one gateway host for each member, and one for the witness")
         folder.mkdir(parents=True)
         network = Workload.network_in(options.network)
         network.write(folder / "network")
@@ -63,7 +65,7 @@ class Layout:
                 places = [self._place(next(relay_hosts))]
                 self._add_node("relay", name, name, places[0], f"listen = '{places[0].address('api', '127.0.0.1')}'\n")
             else:
-                places = [self._place(next(gateway_hosts)) for _ in range(options.members or 1)]
+                places = [self._place(next(gateway_hosts)) for _ in range((options.members or 1) + options.witness)]
                 self._add_bank(name, places)
             key = relaymesh("key", "new", folder / f"{name}.key").stdout.strip()
             enrolments.append((name, places[0].address("links"), key))
@@ -94,7 +96,9 @@ class Layout:
                         "-keyout", CERTIFICATE_KEY], cwd=self._folder, check=True, capture_output=True)
 
     def _add_etcd(self) -> None:
-        places = {f"etcd{number}": self._place(host) for number, host in enumerate(self._options.gateway_hosts[:3])}
+        hosts = self._options.gateway_hosts
+        hosts = [*hosts[:2], hosts[self._options.members]] if self._options.witness else hosts[:3]
+        places = {f"etcd{number}": self._place(host) for number, host in enumerate(hosts)}
         cluster = ",".join(f"{name}=http://{place.address('peers')}" for name, place in places.items())
         for name, place in places.items():
             self._etcd.append(f"http://{place.address('api')}")
@@ -123,7 +127,13 @@ class Layout:
             file = self._add_node("gateway", bank, name, place, text)
             self._apis[name] = {"api": f"https://{place.address('api')}", "token": token}
             if self._etcd and number == 1:
-                self._founders[file] = [f"--member={n}={each.address('peers')}" for n, each in enumerate(places, 1)]
+                self._founders[file] = [self._listing(*each) for each in enumerate(places, 1)]
+
+    def _listing(self, number: int, place: Place) -> str:
+        sites, listing = self._options.sites, f"{number}={place.address('peers')}"
+        if number > self._options.members:
+            return f"--witness={listing}@{sites + 1}"
+        return f"--member={listing}" + (f"@{(number - 1) % sites + 1}" if sites else "")
 
 
 def start(options: argparse.Namespace) -> None:
@@ -156,6 +166,8 @@ def main() -> None:
     write.add_argument("--relay-hosts", nargs="+", required=True)
     write.add_argument("--data-dir", type=Path, required=True, help="an absolute path, the same on each machine")
     write.add_argument("--members", type=int, default=0, help="make each bank a group, with etcd on three of the hosts")
+    write.add_argument("--sites", type=int, default=0, help="deal them in turn to sites 1 to N, with a host for each")
+    write.add_argument("--witness", action="store_true", help="add one, on the next host and in a site of its own")
     write.add_argument("--network", type=Path, default=OCEAN, help="its folder (default: examples/ocean)")
     write.add_argument("--first-port", type=int, default=7400, help="each process takes three (default: 7400)")
     begin = commands.add_parser("start", help="start this machine's processes, as after each loss of power")

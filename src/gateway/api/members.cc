@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include "gateway/api/handlers.h"
 #include "gateway/founding.h"
 #include "io/address.h"
