@@ -79,6 +79,7 @@ class ErrorsTest(TwoBanks):
             ("GET", "/v1/outbox/bank-b/x", "404 unknown_batch"),
             ("PUT", "/v1/outbox/bank-b/a/b", "404 not_found"),
             ("GET", "/v1/group", "404 no_group"),
+            ("GET", "/v1/group/self", "404 no_group"),
             ("DELETE", "/v1/outbox/bank-b/x", "405 method_not_allowed"),
             *(("PUT", f"/v1/outbox/bank-b/{bad}", "400 bad_request")
               for bad in ("", "a%0d%0aX:%20y", "%00", "%ff", "%zz", "x" * 256, "x?wait=-1", "x?wait=nan", "x?wait=y")),
@@ -89,6 +90,7 @@ class ErrorsTest(TwoBanks):
         for members, outcome in [("1", "400 bad_request"), ('[{"member": 0, "address": "h:1"}]', "400 bad_request"),
                                  ('[{"member": 1, "address": "h:1"}]', "409 group_unchanged")]:
             self.assertEqual(self.a.curl("PUT", "/v1/group", "-d", f'{{"members": {members}}}').outcome, outcome)
+        self.assertEqual(self.a.curl("POST", "/v1/group/takeover", "-d", '{"stopped": []}').outcome, "404 no_group")
         for through in (-1, 1.5, "1", None):
             self.assertEqual(self.b.post_collection(through=through, chain="0" * 64).outcome, "400 bad_request")
         self.assertEqual(self.b.post_collection(through=1).outcome, "400 bad_request")

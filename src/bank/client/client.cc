@@ -1,7 +1,6 @@
 #include "bank/client/client.h"
 
 #include <boost/json/serialize.hpp>
-#include <sstream>
 
 #include "bank/client/fields.h"
 #include "custody/receipts/receipt.h"
@@ -12,8 +11,6 @@ namespace {
 namespace json = boost::json;
 
 constexpr size_t kMostLookups = 2000;
-/// Where there is another member to ask. It outlasts a change of owner.
-constexpr Duration kMemberPatience = 8s;
 
 /// The gateway then answers without asking the peer, and so even while that is down.
 io::HttpCall perhaps_stale(io::HttpCall call, bool accepts_stale = true) {
@@ -77,32 +74,12 @@ std::string peer_path(std::string_view collection, std::string_view peer) {
 }
 
 Result<Client> Client::create(io::HttpClientOptions options) {
-  std::vector<io::BlockingHttpClient> members;
-  std::istringstream urls(options.url + ",");
-  while (std::getline(urls >> std::ws, options.url, ',')) {
-    RM_ASSIGN(auto member, io::BlockingHttpClient::create(options));
-    members.push_back(std::move(member));
-  }
+  RM_ASSIGN(Members members, Members::create(std::move(options)));
   return Client(std::move(members));
 }
 
-Result<io::HttpResponse> Client::call(Duration wait, const std::function<io::HttpCall()>& make,
-                                      const std::function<void(const Result<io::HttpResponse>&)>& see_try) {
-  Result<io::HttpResponse> response;
-  for (size_t tried = 0; tried < members_.size(); ++tried, current_ = (current_ + 1) % members_.size()) {
-    io::HttpCall call = make();
-    call.patience = wait + (members_.size() > 1 ? kMemberPatience : call.patience);
-    Result<io::HttpResponse> answer = members_[current_].call(std::move(call));
-    if (see_try) see_try(answer);
-    // A dead member must not hide that another has said to wait.
-    if (tried == 0 || answer || !response) response = std::move(answer);
-    if (response && response->status != 503 && response->status != 504) break;
-  }
-  return response;
-}
-
 Result<io::HttpResponse> Client::call(const io::HttpCall& same, Duration wait) {
-  return call(wait, [&] { return same; });
+  return members_.call({[&](Duration /*wait*/) { return same; }, wait});
 }
 
 Submitted Client::submit(std::string_view peer, std::span<const Submission> files, const std::string& after,
@@ -110,7 +87,7 @@ Submitted Client::submit(std::string_view peer, std::span<const Submission> file
   files = files.first(Upload::most_together(files));
   Submitted done;
   Upload upload(files, progress);
-  const auto make = [&] {
+  const auto make = [&](Duration /*wait*/) {
     upload = Upload(files, progress);
     io::HttpCall call = upload.call(peer_path("outbox", peer));
     if (!after.empty()) call.headers.add("After", io::percent_encode(after));
@@ -122,10 +99,13 @@ Submitted Client::submit(std::string_view peer, std::span<const Submission> file
   const auto see_try = [&](const Result<io::HttpResponse>& tried) {
     if (upload.gave_all() && may_hide_effect(tried) && !is_turned_down(tried)) unsure = std::max(unsure, files.size());
   };
-  Result<io::HttpResponse> response = call(0s, make, see_try);
+  uint64_t bytes = 0;
+  for (const Submission& file : files) bytes += file.content.stamp.bytes;
+  const Members::Request request{make, 0s, std::string(peer), bytes, see_try};
+  Result<io::HttpResponse> response = members_.call(request);
   while (files.size() > 1 && (!upload.fault() || is_turned_down(response))) {
     files = files.first(std::max<size_t>(1, upload.fault() ? files.size() / 16 : upload.files_read()));
-    response = call(0s, make, see_try);
+    response = members_.call(request);
   }
 
   const Result<Answer> whole = answer_from(response);
@@ -166,21 +146,22 @@ Result<std::vector<Answer>> Client::receipts(std::string_view peer, std::span<co
 Result<Downloaded> Client::download(Download download) {
   std::unique_ptr<Arrival> arrival;
   Status written;
-  const auto make = [&] {
+  const auto make = [&](Duration wait) {
     arrival = std::make_unique<Arrival>(download);
     const std::string onward =
         download.most_batches > 1 ? fmt::format("/onward?limit={}&", download.most_batches) : "?";
     io::HttpCall get{.target = fmt::format("{}/{}{}wait={}", peer_path("inbox", download.peer), download.seq, onward,
-                                           to_seconds(download.wait))};
+                                           to_seconds(wait))};
     if (!download.previous_chain.empty()) get.headers.add("Previous-Chain", download.previous_chain);
     get.on_body = [&](const io::HttpResponse& head, ByteView piece) { return written = arrival->add(head, piece); };
     return perhaps_stale(std::move(get), accepts_stale_);
   };
-  Result<io::HttpResponse> response = call(download.wait, make);
+  const Members::Request request{make, download.wait, download.peer};
+  Result<io::HttpResponse> response = members_.call(request);
   // A later batch's fault must not hold back the first.
   const bool may_come_alone =
       response ? is_turned_down(response) || response->status == 507 : written && arrival->saved.empty();
-  if (may_come_alone && std::exchange(download.most_batches, 1) > 1) response = call(download.wait, make);
+  if (may_come_alone && std::exchange(download.most_batches, 1) > 1) response = members_.call(request);
   if (written && response && response->status / 100 == 2 && response->status != 204)
     written = arrival->finish(*response);
   gateway_is_away_ = false;

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "bank/client/members.h"
 #include "bank/client/transfers.h"
 
 namespace relaymesh::bank {
@@ -78,16 +79,12 @@ class Client {
   [[nodiscard]] bool gateway_catches_up() const { return gateway_is_away_ && gateway_catches_up_; }
 
  private:
-  explicit Client(std::vector<io::BlockingHttpClient> members) : members_(std::move(members)) {}
-  /// The call is made afresh for each member that is tried. The gateway may take `wait` to answer it.
-  Result<io::HttpResponse> call(Duration wait, const std::function<io::HttpCall()>& make,
-                                const std::function<void(const Result<io::HttpResponse>&)>& see_try = nullptr);
+  explicit Client(Members members) : members_(std::move(members)) {}
   Result<io::HttpResponse> call(const io::HttpCall& same, Duration wait = {});
   Result<Answer> answer_from(const Result<io::HttpResponse>& response);
   Result<boost::json::value> success_from(const Result<io::HttpResponse>& response);
 
-  std::vector<io::BlockingHttpClient> members_;
-  size_t current_ = 0;
+  Members members_;
   bool gateway_is_away_ = false;
   bool gateway_catches_up_ = false;
   bool accepts_stale_ = false;

@@ -149,6 +149,7 @@ const std::vector<Route>& routes() {
       {"POST", {"v1", "forks", "*", "resolve"}, with_peer<kOutbound, resolve_fork>, {{kResolve}, "resolve"}},
       {"GET", {"v1", "sessions"}, get_sessions, {{kStatus}}, {{"peer"}}},
       {"GET", {"v1", "group"}, get_group, {{kStatus, kGroup}}},
+      {"GET", {"v1", "group", "self"}, get_self, {{kSend, kRead, kStatus}}},
       {"PUT", {"v1", "group"}, put_group, {{kGroup}, "create_group"}, {{"wait"}}},
       {"POST", {"v1", "group", "takeover"}, post_takeover, {{kGroup}, "take_over"}},
       {"PUT", {"v1", "group", "members", "*"}, put_member, {{kGroup}, "add_member"}},

@@ -33,6 +33,7 @@ void get_archive_page(const Call& call, NodeId peer, const std::string& directio
 
 // members.cc
 void get_group(const Call& call);
+void get_self(const Call& call);
 void put_group(const Call& call);
 void post_takeover(const Call& request);
 void put_member(const Call& call);

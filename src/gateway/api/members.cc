@@ -144,6 +144,10 @@ void get_group(const Call& call) {
                     {"shards", std::move(shards)}});
 }
 
+void get_self(const Call& call) {
+  if (const Group* group = find_group(call)) call.answer(200, {{"member", group->self()}});
+}
+
 void post_takeover(const Call& request) {
   request.read_object([](const Call& call, const json::object& body) {
     Group* group = find_group(call);

@@ -175,6 +175,8 @@ void Router::finish(const TripPtr& trip, io::HttpResponse head, std::optional<io
                                    "repeat it until it gets another answer");
     head.headers.add("Retry-After", "1");
   }
+  // A client that has the members' addresses can spare the next request this hop.
+  if (trip->target != 0 && head.status < 500) head.headers.add("Relaymesh-Owner", std::to_string(trip->target));
   trips_.erase(trip->place);
   io::pass_on(*trip->request.exchange, std::move(head), std::move(body));
 }

@@ -98,14 +98,16 @@ Result<std::unique_ptr<Banks>> Banks::start(const Script& script, const Layout& 
 Status Banks::open(Desk& desk, const Layout& layout, size_t connections, const Script& script) {
   const Berth& gateway = layout.berth(desk.bank);
   io::EventLoop& loop = desk.thread->loop();
-  std::vector<io::HttpClientOptions> members;
+  std::map<std::string, io::HttpClientOptions> members;
+  size_t number = 0;
   for (const NodeId slot : slots_of(script.workload.network, desk.bank, gateway.members.size())) {
-    if (layout.berth(slot).local) members.push_back({layout.berth(slot).api_url(), gateway.token, "", connections});
+    ++number;
+    if (layout.berth(slot).local)
+      members[std::to_string(number)] = {layout.berth(slot).api_url(), gateway.token, "", connections};
   }
   RM_ASSIGN(desk.gateway, Switchboard::create(loop, std::move(members)));
   for (const SessionIndex session : desk.sessions) {
-    const BankContext context{script, loop, desk.gateway->line(desk.submitters.size() + desk.collectors.size()),
-                              progress_};
+    const BankContext context{script, loop, desk.gateway->new_line(), progress_};
     if (desk.sending) {
       const Berth& peer = layout.berth(script.workload.network.sessions()[session].to);
       ReceiptChecker checker({gateway.name, gateway.public_key}, {peer.name, peer.public_key});

@@ -11,21 +11,29 @@ constexpr Duration kProbePatience = 500ms;
 }  // namespace
 
 Result<std::unique_ptr<Switchboard>> Switchboard::create(io::EventLoop& loop,
-                                                         std::vector<io::HttpClientOptions> members) {
+                                                         std::map<std::string, io::HttpClientOptions> members) {
   std::unique_ptr<Switchboard> board(new Switchboard(loop));
-  for (io::HttpClientOptions& options : members) {
-    Member& member = board->members_.emplace_back(Member{std::move(options)});
+  for (auto& [number, options] : members) {
+    Member& member = board->members_.emplace_back(Member{number, std::move(options)});
     RM_ASSIGN(member.client, io::HttpClient::create(loop, member.options));
     RM_ASSIGN(member.prober, io::HttpClient::create(loop, member.options));
-    board->lines_.emplace_back(*board, board->lines_.size());
   }
   if (members.size() > 1) board->probe();
   return board;
 }
 
-io::HttpClient& Switchboard::line(size_t caller) {
+io::HttpClient& Switchboard::new_line() {
   if (members_.size() == 1) return *members_.front().client;
-  return lines_[caller % lines_.size()];
+  return lines_.emplace_back(*this, lines_.size());
+}
+
+void Switchboard::Line::call(io::HttpCall call, Callback done) {
+  board_.call(first_, std::move(call), [this, done = std::move(done)](Result<io::HttpResponse> answer) {
+    const std::string_view number = answer ? answer->headers.find("Relaymesh-Owner").value_or("") : "";
+    const auto owner = std::ranges::find(board_.members_, number, &Member::number);
+    if (owner != board_.members_.end()) first_ = owner - board_.members_.begin();
+    done(std::move(answer));
+  });
 }
 
 void Switchboard::call(size_t first, io::HttpCall call, io::HttpClient::Callback done) {

@@ -11,13 +11,16 @@ namespace relaymesh::lab {
 /// the calls off one that fails or falls silent. Those calls fail, and their callers repeat them.
 class Switchboard {
  public:
-  static Result<std::unique_ptr<Switchboard>> create(io::EventLoop& loop, std::vector<io::HttpClientOptions> members);
+  /// The members are by their numbers.
+  static Result<std::unique_ptr<Switchboard>> create(io::EventLoop& loop,
+                                                     std::map<std::string, io::HttpClientOptions> members);
 
-  /// Its calls go to one member for as long as that is ready. Callers are spread by their numbers.
-  io::HttpClient& line(size_t caller);
+  /// For calls about one peer. They go to the member that last said it was the owner, for as long as that is ready.
+  io::HttpClient& new_line();
 
  private:
   struct Member {
+    std::string number;
     io::HttpClientOptions options;
     std::unique_ptr<io::HttpClient> client;
     std::unique_ptr<io::HttpClient> prober;
@@ -29,7 +32,7 @@ class Switchboard {
   class Line final : public io::HttpClient {
    public:
     Line(Switchboard& board, size_t first) : board_(board), first_(first) {}
-    void call(io::HttpCall call, Callback done) override { board_.call(first_, std::move(call), std::move(done)); }
+    void call(io::HttpCall call, Callback done) override;
 
    private:
     Switchboard& board_;

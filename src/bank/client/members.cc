@@ -1,0 +1,95 @@
+#include "bank/client/members.h"
+
+#include <sstream>
+
+#include "bank/client/fields.h"
+
+namespace relaymesh::bank {
+namespace {
+
+/// Where there is another member to ask. It outlasts a change of owner.
+constexpr Duration kMemberPatience = 8s;
+/// An owner that is silent for this long has been replaced, unless it is syncing a large upload.
+constexpr Duration kOwnerPatience = 1500ms;
+constexpr uint64_t kUploadBytesPerMs = 4096;
+constexpr Duration kNumberPatience = 300ms;
+constexpr Duration kShunnedFor = 1min;
+/// A smaller upload is not worth a round trip to learn the owner first.
+constexpr uint64_t kLeastBytesToAskFirst = 4 << 20;
+
+bool is_answered(const Result<io::HttpResponse>& response) {
+  return response && response->status != 503 && response->status != 504;
+}
+
+}  // namespace
+
+Result<Members> Members::create(io::HttpClientOptions options) {
+  Members members;
+  std::istringstream urls(options.url + ",");
+  while (std::getline(urls >> std::ws, options.url, ',')) {
+    RM_ASSIGN(auto client, io::BlockingHttpClient::create(options));
+    members.members_.push_back({std::move(client)});
+  }
+  return members;
+}
+
+Result<io::HttpResponse> Members::call(const Request& request) {
+  Member* owner = owner_of(request);
+  if (owner == nullptr || owner == &members_[current_]) return call_in_turn(request);
+  const Duration patience = kOwnerPatience + static_cast<int64_t>(request.upload_bytes / kUploadBytesPerMs) * 1ms;
+  Result<io::HttpResponse> response = call_one(*owner, request, 0s, std::min(patience, kMemberPatience));
+  // A proxy in front of that one member may have answered in its place.
+  const bool is_owners = is_answered(response) && response->headers.find("Relaymesh-Owner");
+  if (is_owners && (response->status != 204 || request.wait == 0s)) return response;
+  if (!is_owners) {
+    owner->number.clear();
+    owner->shunned_until = Clock::now() + kShunnedFor;
+  }
+  return call_in_turn(request);
+}
+
+Result<io::HttpResponse> Members::call_in_turn(const Request& request) {
+  Result<io::HttpResponse> response;
+  for (size_t tried = 0; tried < members_.size(); ++tried, current_ = (current_ + 1) % members_.size()) {
+    Result<io::HttpResponse> answer = call_one(members_[current_], request, request.wait,
+                                               members_.size() > 1 ? std::optional(kMemberPatience) : std::nullopt);
+    // A dead member must not hide that another has said to wait.
+    if (tried == 0 || answer || !response) response = std::move(answer);
+    if (is_answered(response)) break;
+  }
+  return response;
+}
+
+Result<io::HttpResponse> Members::call_one(Member& member, const Request& request, Duration wait,
+                                           std::optional<Duration> patience) {
+  io::HttpCall call = request.make(wait);
+  call.patience = wait + patience.value_or(call.patience);
+  Result<io::HttpResponse> answer = member.client.call(std::move(call));
+  request.see_try(answer);
+  if (!answer) member.shunned_until = Clock::now() + kShunnedFor;
+  if (answer && !request.peer.empty()) owners_[request.peer] = answer->headers.find("Relaymesh-Owner").value_or("");
+  return answer;
+}
+
+Members::Member* Members::owner_of(const Request& request) {
+  if (request.peer.empty() || members_.size() == 1) return nullptr;
+  if (request.upload_bytes >= kLeastBytesToAskFirst && !owners_.contains(request.peer)) {
+    const auto look_up = [&](Duration /*wait*/) {
+      return io::HttpCall{.target = fmt::format("/v1/outbox/{}?id=-", io::percent_encode(request.peer))};
+    };
+    if (!call_in_turn({.make = look_up, .peer = request.peer})) return nullptr;
+  }
+  const std::string& number = owners_[request.peer];
+  for (Member& member : members_) {
+    if (number.empty() || Clock::now() < member.shunned_until) continue;
+    if (member.number.empty()) {
+      const auto told = member.client.call({.target = "/v1/group/self", .patience = kNumberPatience});
+      const uint64_t own = told && told->status == 200 ? count_at(parse_json(told->body_text()), "/member") : 0;
+      own > 0 ? void(member.number = std::to_string(own)) : void(member.shunned_until = Clock::now() + kShunnedFor);
+    }
+    if (member.number == number) return &member;
+  }
+  return nullptr;
+}
+
+}  // namespace relaymesh::bank
