@@ -18,6 +18,7 @@ struct Acquaintance {
   Heartbeat said;
   Instant heard;
   bool has_hung_up = false;
+  bool is_given_up = false;  ///< Until its next heartbeat.
   /// The longest recent time between two of its messages. It fades.
   Duration longest_gap{};
   /// The size of its disk, when it last took a shipment from here.
@@ -52,8 +53,8 @@ class Context {
   /// Its last heartbeat, unless it was taken for dead at `as_of`.
   [[nodiscard]] const Heartbeat* heard(MemberId member) const {
     const auto other = others.find(member);
-    if (other == others.end() || other->second.has_hung_up) return nullptr;
-    return as_of - other->second.heard <= other->second.patience() ? &other->second.said : nullptr;
+    if (other == others.end() || other->second.has_hung_up || other->second.is_given_up) return nullptr;
+    return as_of - other->second.heard <= other->second.patience() + slack ? &other->second.said : nullptr;
   }
   /// Each hears the other.
   [[nodiscard]] bool is_in_touch(MemberId member) const {
@@ -62,7 +63,7 @@ class Context {
   /// It has been silent for under half of that time, and hears this one. A second holder that is not prompt is replaced
   /// by a follower.
   [[nodiscard]] bool is_prompt(MemberId member) const {
-    return is_in_touch(member) && as_of - others.at(member).heard <= others.at(member).patience() / 2;
+    return is_in_touch(member) && as_of - others.at(member).heard <= others.at(member).patience() / 2 + slack;
   }
   /// It is alive, and has caught up.
   [[nodiscard]] bool takes_part(MemberId member) const {
@@ -127,6 +128,7 @@ class Context {
   std::map<MemberId, Acquaintance> others;
   /// When the last review began. Silence is judged by this, so that no member dies between two looks at it.
   Instant as_of;
+  Duration slack{};  ///< As `Lag` gave it then. Every wait for another member is that much longer.
   std::vector<std::shared_ptr<void>> doomed;  ///< Copies whose files are being removed.
   size_t fills = 0;                           ///< Feeds that are making a whole copy.
   Members listed;

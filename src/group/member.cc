@@ -3,9 +3,11 @@
 #include <list>
 #include <utility>
 
+#include "group/election/balance.h"
 #include "group/election/catch_up.h"
 #include "group/election/change.h"
 #include "group/election/health.h"
+#include "group/election/lag.h"
 #include "group/election/placement.h"
 #include "group/election/slowness.h"
 #include "group/election/takeover.h"
@@ -317,8 +319,9 @@ class MemberCore final : public Member {
     hear(other);
     if (other.said.health != heartbeat.health) unsettled_ = context_.now();
     const bool is_asking = asks_anew(other.said, heartbeat);
+    if (heartbeat.balance) balancer_.hear(*heartbeat.balance);
     other.said = std::move(heartbeat);
-    other.has_hung_up = false;
+    other.has_hung_up = other.is_given_up = false;
     if (state_ == State::kTakingPart) {
       for (ShardId shard = 0; shard < kShards; ++shard) shards_[shard]->learn(other.said.shards[shard].record);
     }
@@ -336,6 +339,7 @@ class MemberCore final : public Member {
     if (state_ == State::kTakingPart) {
       for (const auto& shard : shards_) shard->tick();
       if (directory().has_sites()) log_sites();
+      balancer_.tick(context_, stances(), placement_, is_calm());
     }
     review_and_tell();
   }
@@ -362,6 +366,12 @@ class MemberCore final : public Member {
     return stakes;
   }
 
+  [[nodiscard]] std::array<Stance, kShards> stances() const {
+    std::array<Stance, kShards> stances;
+    std::ranges::transform(shards_, stances.begin(), &Shard::stance);
+    return stances;
+  }
+
   void note_health(const Health& health) {
     const Health before = std::exchange(context_.health, health);
     if (before == health) return;
@@ -386,7 +396,8 @@ class MemberCore final : public Member {
     for (const auto& [member, other] : context_.others) {
       if (context_.heard(member) != nullptr) heartbeat.heard.push_back({member, other.said.boot});
     }
-    for (ShardId shard = 0; shard < kShards; ++shard) heartbeat.shards[shard] = shards_[shard]->stance();
+    heartbeat.shards = stances();
+    heartbeat.balance = balancer_.balance();
     return heartbeat;
   }
 
@@ -402,18 +413,22 @@ class MemberCore final : public Member {
 
   void review() {
     const Instant now = context_.now();
+    // More slack must not bring back one that was taken for dead.
+    for (auto& [member, other] : context_.others) other.is_given_up = context_.heard(member) == nullptr;
     // What this process did not hear while it was paused is nobody's silence.
     if (const Duration paused = now - std::exchange(context_.as_of, now) - kHeartbeatInterval; paused > 0s) {
       for (auto& [member, other] : context_.others) other.heard = std::min(now, other.heard + paused);
+      lag_.note(paused, now);
     }
+    context_.slack = lag_.slack(now);
     keep_connections();
     if (state_ == State::kCatchingUp) try_to_catch_up();
     if (state_ == State::kEnteringEra) waits_for_ = succession_->advance();
-    if (!is_in_full_touch()) unsettled_ = context_.now();
+    if (!is_in_full_touch() || context_.slack > 0s) unsettled_ = context_.now();
     if (state_ == State::kTakingPart) arrange_shards();
     std::array<std::optional<MemberId>, kShards> owners;
     for (ShardId shard = 0; shard < kShards; ++shard) {
-      if (state_ == State::kTakingPart) shards_[shard]->review(context_.now() - unsettled_ > kCalmAfter);
+      if (state_ == State::kTakingPart) shards_[shard]->review(is_calm());
       owners[shard] = owner(shard);
     }
     steward_.tell_stores(stakes());
@@ -425,13 +440,16 @@ class MemberCore final : public Member {
 
   /// Every owner counts the others' shards too, since all would begin their copies at once.
   void arrange_shards() {
-    for (ShardId shard = 0; shard < kShards; ++shard) shards_[shard]->arrange(placement_[shard]);
+    for (ShardId shard = 0; shard < kShards; ++shard)
+      shards_[shard]->arrange(balancer_.order_of(shard, placement_, context_));
     for (auto& [member, other] : context_.others) {
       uint64_t lacked = 0;
       for (const auto& shard : shards_) lacked += shard->bytes_lacked_by(member);
       other.has_room = has_room_for_copies(other.said.free_bytes, lacked);
     }
   }
+
+  [[nodiscard]] bool is_calm() const { return context_.now() - unsettled_ > kCalmAfter; }
 
   [[nodiscard]] bool is_in_full_touch() const {
     return state_ == State::kTakingPart && std::ranges::all_of(context_.listed, [&](MemberId member) {
@@ -492,6 +510,8 @@ class MemberCore final : public Member {
   uint64_t map_version_ = 0;
   std::array<double, kShards> weights_{};
   Placement placement_;
+  Balancer balancer_;
+  Lag lag_;
   std::vector<Listing> reachable_;
   Members strangers_;
   Members outdated_;  ///< As in `Census`.

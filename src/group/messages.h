@@ -91,6 +91,17 @@ struct RoomNews {
   uint64_t most_retained = UINT64_MAX;  ///< By each of those.
 };
 
+/// Who should own each shard, by the measured load. Every member repeats the latest that it has heard.
+struct Balance {
+  uint64_t version = 0;
+  Members members;  ///< It holds only while just these are listed.
+  std::array<MemberId, kShards> owners{};
+
+  bool operator<(const Balance& other) const {
+    return std::tie(version, owners) < std::tie(other.version, other.owners);
+  }
+};
+
 struct Heartbeat {
   static constexpr uint8_t kKind = 1;
   uint64_t boot = 0;
@@ -113,6 +124,7 @@ struct Heartbeat {
   std::optional<RoomNews> room;
   std::optional<Inventory> inventory;  ///< While another survivor may need it.
   bool has_leftovers = false;
+  std::optional<Balance> balance;
 };
 
 /// Every other message is about one term of one shard.

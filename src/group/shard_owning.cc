@@ -49,7 +49,8 @@ void Shard::review(bool is_calm) {
   const Instant now = context_.now();
   const Stance* owners = stance_of(pledge().record.owner);
   if ((tenure_ && tenure_->is_serving()) || (owners != nullptr && owners->is_serving)) last_served_ = now;
-  if (yielded_ && (now - *yielded_ > kPrecedence || pledge().record.owner != context_.self)) yielded_.reset();
+  if (yielded_ && (now - *yielded_ > kPrecedence + context_.slack || pledge().record.owner != context_.self))
+    yielded_.reset();
 
   if (tenure_ && tenure_->is_closed()) return on_tenure_changed();
   if (gives_way()) {
@@ -63,7 +64,8 @@ void Shard::review(bool is_calm) {
   const bool has_quorum = is_majority(pledge().record.roster, takes_part);
   // An owner ends no term that none could follow. No calm comes while a member is absent.
   if (tenure_ && tenure_->is_serving() && has_quorum) review_term(is_calm || context_.health.goes_last);
-  if (tenure_ && !tenure_->is_serving() && !claim_ && now - last_served_ > kLongestSuspension) resign();
+  if (tenure_ && !tenure_->is_serving() && !claim_ && now - last_served_ > kLongestSuspension + context_.slack)
+    resign();
 
   if (tenure_ ? tenure_->is_open() && !tenure_->is_serving() : owners != nullptr && owners->has_yielded)
     ended_by_owner_ = pledge().record.term;
@@ -108,7 +110,8 @@ bool Shard::should_take_over() const {
     return !theirs->holding.is_live && std::pair(own.place.position, context_.self == record.owner) >
                                            std::pair(theirs->holding.place.position, other == record.owner);
   }
-  return !theirs->holding.is_live || theirs->has_yielded || context_.now() - last_served_ > kPrecedence ||
+  return !theirs->holding.is_live || theirs->has_yielded ||
+         context_.now() - last_served_ > kPrecedence + context_.slack ||
          (record.owner == context_.self && context_.is_staying(context_.self));
 }
 
@@ -116,7 +119,8 @@ void Shard::review_feeds() {
   for (const MemberId member : tenure_->fed()) {
     // Nothing waits for a follower, so a slow disk is given the time that it needs to adopt its copy.
     const Duration grace = member == tenure_->second() ? Duration() : kSavesPerAdoption * context_.save_time_of(member);
-    if (context_.takes_part(member) && tenure_->feed_of(member)->stalled_for() < kLongestStall + grace) continue;
+    if (context_.takes_part(member) && tenure_->feed_of(member)->stalled_for() < kLongestStall + context_.slack + grace)
+      continue;
     // While it is the only one to be had, a slow second holder is better than none.
     if (member == tenure_->second() && context_.takes_part(member) && best_ready(pledge().record.roster) == member &&
         (tenure_->is_serving() || !context_.stands_aside(member)))
@@ -155,7 +159,7 @@ bool Shard::has_wanted_copies() const {
 
 bool Shard::is_fed_in_another_site(MemberId member) const {
   const Feed* feed = context_.works_in_another_site(member) ? tenure_->feed_of(member) : nullptr;
-  if (feed == nullptr || feed->awaits_adoption() || feed->stalled_for() >= kLongestStall) return false;
+  if (feed == nullptr || feed->awaits_adoption() || feed->stalled_for() >= kLongestStall + context_.slack) return false;
   // One that lags is waited for, unless its site has yet to catch up.
   return feed->is_ready() || context_.sites.spans(pledge().record);
 }
@@ -165,8 +169,9 @@ MemberId Shard::best_ready(const Members& roster) const {
   const auto across = std::ranges::find_if(order_, is_across);
   const auto best = std::ranges::find_if(order_, [&](MemberId member) {
     const Feed* feed = tenure_->feed_of(member);
-    return roster.contains(member) && feed != nullptr && feed->is_ready() && feed->stalled_for() < kLongestStall &&
-           context_.is_prompt(member) && (across == order_.end() || is_across(member));
+    return roster.contains(member) && feed != nullptr && feed->is_ready() &&
+           feed->stalled_for() < kLongestStall + context_.slack && context_.is_prompt(member) &&
+           (across == order_.end() || is_across(member));
   });
   if (best != order_.end()) return *best;
   return across == order_.end() || is_across(tenure_->second()) ? tenure_->second() : *across;
@@ -208,7 +213,7 @@ void Shard::review_term(bool is_calm) {
   const MemberId second = tenure_->second();
   const MemberId best = best_ready(pledge().record.roster);
   const bool second_will_do = context_.is_staying(second) && context_.is_prompt(second) &&
-                              tenure_->feed_of(second)->stalled_for() < kLongestStall;
+                              tenure_->feed_of(second)->stalled_for() < kLongestStall + context_.slack;
   const bool regains_site = !context_.sites.spans(pledge().record) && is_fed_in_another_site(best);
   // The term after a change of roster ends the wait for the former one.
   if (next_roster() != pledge().record.roster || pledge().record.former != pledge().record.roster ||
@@ -252,7 +257,7 @@ Result<Record> Shard::propose(const Term& term, const std::map<MemberId, Holding
   // copy is best made for one that is no holder, which can first give up its old one, and so needs no room for two.
   const auto merit = [&](MemberId member) {
     const Feed* feed = tenure_->feed_of(member);
-    const bool is_quick = feed != nullptr ? feed->is_ready() && feed->stalled_for() < kLongestStall
+    const bool is_quick = feed != nullptr ? feed->is_ready() && feed->stalled_for() < kLongestStall + context_.slack
                                           : tenure_->can_continue(holding_of(member));
     const bool has_room = is_quick || (context_.is_staying(member) && !holding_of(member).counts_for(pledge().record));
     const bool is_across = context_.works_in_another_site(member);
@@ -294,7 +299,8 @@ void Shard::on_tenure_changed() {
   if (!tenure_->is_over()) return;
   if (yielded_) {
     yielded_ = context_.now();
-    if (!tenure_->second_is_level() && tenure_->feed_of(tenure_->second())->stalled_for() < kLongestLevellingStall)
+    if (!tenure_->second_is_level() &&
+        tenure_->feed_of(tenure_->second())->stalled_for() < kLongestLevellingStall + context_.slack)
       return;
   }
   // The tenure may be the caller.

@@ -55,7 +55,8 @@ bool Claim::heed(const Status& from_register) {
   skips_register_ = !from_register;
   awaits_register_ = false;
   enter(phase_);
-  if (from_register || is_planned_ || !context_.needs_register()) return true;
+  // The register's own patience has no slack.
+  if (from_register || is_planned_ || !context_.needs_register() || context_.slack > 0s) return true;
   claimant_.on_lost(from_register.error().message);
   return false;
 }
@@ -176,7 +177,7 @@ Duration Claim::patience() const {
   for (const MemberId member : claimant_.pledge().record.roster)
     longest_save = std::max(longest_save, context_.save_time_of(member));
   // A promise may wait for the write before its own.
-  return kLongestPhase + 2 * longest_save;
+  return kLongestPhase + 2 * longest_save + context_.slack;
 }
 
 void Claim::tick() {

@@ -1,0 +1,80 @@
+// Groups whose load is not what the map says, or is too much for their processors. All times are virtual.
+#include <gmock/gmock.h>
+
+#include "group/election/balance.h"
+#include "group/virtual_group.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using group::MemberId;
+using group::ShardId;
+
+TEST(Balance, MovesNothingForLittleRelief) {
+  const group::Placement placement = group::place_shards({1, 2, 3}, {});
+  group::Owners owners{};
+  std::ranges::transform(placement, owners.begin(), [](const auto& order) { return order.front(); });
+  group::Loads nearly_even{};
+  nearly_even.fill(1 << 30);
+  nearly_even[0] *= 3;
+  // Then an idle group, and one whose load is all in one shard.
+  for (const group::Loads& loads : {nearly_even, {1 << 20, 0, 0, 1 << 20}, {1 << 30, 0, 0, 1 << 26}})
+    EXPECT_EQ(group::evened(owners, loads, placement, {}), owners);
+}
+
+TEST(Balance, TwoBusyShardsThatTheMapTookForIdleGetAnOwnerEachAndKeepIt) {
+  VirtualGroup group(3, 1);
+  ASSERT_TRUE(group.run_until_whole({1, 2, 3}));
+  group.time.run_for(10s);
+  const auto owner_of = [&](ShardId shard) { return group.member(2)->owner(shard).value_or(0); };
+  const ShardId one = VirtualGroup::kBusyShards;
+  ShardId other = one + 1;
+  while (owner_of(other) != owner_of(one)) ++other;
+  for (const Instant end = group.time.now() + 3min; owner_of(one) == owner_of(other); group.time.run_for(20ms)) {
+    ASSERT_LT(group.time.now(), end);
+    for (const ShardId shard : {one, other}) group.append(owner_of(shard), shard);
+  }
+  group.kill(1);
+  group.start(1);
+  ASSERT_TRUE(group.run_until_whole({1, 2, 3}));
+  group.time.run_for(10s);
+  EXPECT_NE(owner_of(one), owner_of(other));
+  EXPECT_EQ(group.violation, std::nullopt);
+}
+
+TEST(Starved, MembersThatAllRunSecondsLateDoNotDeposeEachOther) {
+  const group::Members all{1, 2, 3, 4, 5};
+  VirtualGroup group(layout("ababw"), 1);
+  ASSERT_TRUE(group.run_until_whole(all));
+  group.run_traffic(5s);
+  // Each runs for a moment, about every two seconds.
+  const auto starve = [&](int rounds) {
+    for (int round = 0; round < rounds; ++round) {
+      for (const MemberId id : all) {
+        group.set_paused(id, false);
+        group.run_traffic(20ms);
+        group.set_paused(id, true);
+        group.added_delays[id] = static_cast<int64_t>(group.time.random().below(1500)) * 1ms;
+        group.time.run_for(400ms);
+      }
+    }
+  };
+  starve(10);
+  const VirtualGroup::RegisterValues terms = group.register_values;
+  const size_t confirmed = group.confirmed(0);
+  starve(20);
+  EXPECT_GT(group.confirmed(0), confirmed);
+  EXPECT_TRUE(group.register_values == terms);
+
+  group.added_delays.clear();
+  for (const MemberId id : all) group.set_paused(id, false);
+  group.run_traffic(15s);
+  group.longest_gap = {};
+  for (const MemberId id : {1, 3}) group.kill(id, true);
+  group.run_traffic(3s);
+  EXPECT_THAT(std::ranges::max(group.longest_gap), ::testing::AllOf(::testing::Gt(400ms), ::testing::Lt(1s)));
+  EXPECT_EQ(group.violation, std::nullopt);
+}
+
+}  // namespace
+}  // namespace relaymesh::testing
