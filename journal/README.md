@@ -368,6 +368,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A third answer for a broken cut: not known yet](not-known-yet.md)
 - [Mending an old copy](mending-copies.md)
 - [Sites and a witness](sites.md)
+- [Taking over with no majority](takeovers.md)
 - [Each disk's room has one owner](room-grants.md)
 - [A displaced gateway stays up](displaced-gateway.md)
 - [A gateway's planning, in turns](planning-in-turns.md)

@@ -34,7 +34,7 @@ So the bound `moved` starts after a second term. With it, `no-across` loses a `2
 The same bound settled the trade-off in [briefings.md](briefings.md). With a peer that puts any stale owner right, two lost disks of three fork the session in 22 steps, and do not without briefings (3.6 million states). Within the budget there is no fork, in a group of three or with sites.
 
 `takeover.cc` has the rules for a minority that takes over. A first guess, to fence with a higher term, fails in 6 steps: the site that was only cut off has the witness, and goes on taking terms. It needs an era above the term, which each *peer* must keep on disk (`no-fence_on_disk`).
-No peer does that today, so the command needs a change between banks, and is not built.
+[takeovers.md](takeovers.md) has how it was built.
 
 ## Figures
 

@@ -33,7 +33,7 @@ foreach(library ${libraries})
   file(REAL_PATH /usr/share/doc/${library}/copyright licence)
   install(FILES ${licence} DESTINATION ${CMAKE_INSTALL_DOCDIR}/licences RENAME ${library} OPTIONAL)
 endforeach()
-install(PROGRAMS create-accounts DESTINATION ${CMAKE_INSTALL_DATADIR}/relaymesh)
+install(PROGRAMS create-accounts set-up-group DESTINATION ${CMAKE_INSTALL_DATADIR}/relaymesh)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The relaymesh project <maintainers@relaymesh.example>")

@@ -44,6 +44,35 @@ class MembersTest(MeshTest):
         self.assertEqual(asked.curl("POST", "/v1/folders", "-d", json.dumps(report)).status, 204)
         self.assertIn("EOD.csv waits", asked.command("trace", "b", "EOD.csv"))
 
+    def test_the_commands_go_straight_to_the_owner_until_it_falls_silent(self) -> None:
+        owner, (first, third) = self.owner_and_others(self.a)
+        first.environment["RELAYMESH_GATEWAY"] = ",".join(member.api for member in (first, third, owner))
+        file = self.lab.dir / "large"
+        file.write_bytes(bytes(5_000_000))
+        first.command("send", "b", file, "--id", "straight")
+        eventually(lambda: "straight" in (owner.data_dir / "audit.log").read_text(), "the owner had the client")
+        self.lab.fault("pause", owner.name)
+        first.command("send", "b", file, "--id", "round")
+        self.assertEqual(self.b[0].read(2).body, file.read_bytes())
+
+    def test_a_takeover_needs_the_staffs_word_and_tells_them_what_may_be_lost(self) -> None:
+        owner, others = self.owner_and_others(self.a)
+        self.assertEqual(owner.put("before", b"1").status, 200)
+        follower = next(each for each in others if each is not self.a[self.shard(owner)["second"] - 1])
+        lost = [each.name[-1] for each in self.a if each is not follower]
+        self.assertIn("answers", follower.command("group", "take-over", "--stopped-member", *lost, status=1))
+        for body in ("{}", '{"stopped": [0]}', '{"stopped": ["1"]}', '{"stopped": [], "force": true}'):
+            self.assertEqual(follower.curl("POST", "/v1/group/takeover", "-d", body).outcome, "400 bad_request")
+        for member in self.a:
+            member.kill()
+        self.lab.fault("kill", "etcd")
+        follower.start()
+        self.assertIn(f"--stopped-member {lost[1]}",
+                      follower.command("group", "take-over", "--stopped-member", lost[0], status=1))
+        self.assertIn("no receipt", follower.command("group", "take-over", "--stopped-member", *lost))
+        eventually(lambda: follower.put("before", b"1").status == 200, "it had compared chains")
+        self.assertEqual(follower.put("after", b"2").json["seq"], 2)
+
     def test_any_member_answers_any_request(self) -> None:
         bodies = [random.Random(size).randbytes(size) for size in (0, 900, 20_000_000)]
         for sender in self.a:

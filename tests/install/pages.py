@@ -117,7 +117,7 @@ class PageTest(unittest.TestCase):
         """Gives the last step's output. A step on a new machine first destroys the old one."""
         for place, script in steps:
             print(time.strftime("%T"), place, script.splitlines()[-1], flush=True)
-            names = re.findall(r"`(.+)`", place) or PLACES[place.removesuffix(IN_TURN)]
+            names = re.findall(r"`(.+?)`", place) or PLACES[place.removesuffix(IN_TURN)]
             if place.startswith("On the new"):
                 self.site.replace(*names)
             scripts = [DESK_VARIABLES + script if name == "desk" else script for name in names]
