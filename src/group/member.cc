@@ -64,6 +64,7 @@ class MemberCore final : public Member {
         boot_(runtime.random().next()),
         tick_timer_(runtime, [this] { tick(); }),
         news_timer_(runtime, [this] { review_and_tell(); }) {
+    context_.as_of = runtime.now();
     context_.has_just_founded = origin == Origin::kJustFounded;
     if (context_.has_just_founded) take_part();
     for (ShardId shard = 0; shard < kShards; ++shard) shards_.push_back(std::make_unique<Shard>(context_, shard));

@@ -30,9 +30,12 @@ TEST(Balance, TwoBusyShardsThatTheMapTookForIdleGetAnOwnerEachAndKeepIt) {
   const ShardId one = VirtualGroup::kBusyShards;
   ShardId other = one + 1;
   while (owner_of(other) != owner_of(one)) ++other;
-  for (const Instant end = group.time.now() + 3min; owner_of(one) == owner_of(other); group.time.run_for(20ms)) {
-    ASSERT_LT(group.time.now(), end);
-    for (const ShardId shard : {one, other}) group.append(owner_of(shard), shard);
+  const Bytes bulk(2 << 20);
+  for (int second = 0; owner_of(one) == owner_of(other); ++second, group.time.run_for(1s)) {
+    ASSERT_LT(second, 180);
+    for (const ShardId shard : {one, other})
+      ASSERT_TRUE(
+          group.disk_of_store(owner_of(shard), shard)->create("bulk").value()->write(0, std::array{ByteView(bulk)}));
   }
   group.kill(1);
   group.start(1);
