@@ -18,7 +18,8 @@ from operator_tools import Operator
 
 LARGE = bytes(3_000_000)
 # The tests of groups draw these.
-GROUPS_ONLY = {"getGroup", "createGroup", "putMember", "deleteMember", "group_unchanged", "no_owner", "in_doubt"}
+GROUPS_ONLY = {"getGroup", "createGroup", "putMember", "deleteMember", "getMemberNumber", "takeOver",
+               "group_unchanged", "no_owner", "in_doubt"}
 
 
 class ErrorsTest(TwoBanks):

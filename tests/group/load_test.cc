@@ -62,7 +62,8 @@ TEST(Starved, MembersThatAllRunSecondsLateDoNotDeposeEachOther) {
       }
     }
   };
-  starve(10);
+  // The first pauses look like outages, and the claims that follow take many rounds.
+  starve(60);
   const VirtualGroup::RegisterValues terms = group.register_values;
   const size_t confirmed = group.confirmed(0);
   starve(20);
@@ -71,7 +72,7 @@ TEST(Starved, MembersThatAllRunSecondsLateDoNotDeposeEachOther) {
 
   group.added_delays.clear();
   for (const MemberId id : all) group.set_paused(id, false);
-  group.run_traffic(15s);
+  group.run_traffic(35s);
   group.longest_gap = {};
   for (const MemberId id : {1, 3}) group.kill(id, true);
   group.run_traffic(3s);

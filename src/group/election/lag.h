@@ -26,7 +26,8 @@ class Lag {
 
   /// It fades once the loop is punctual.
   [[nodiscard]] Duration slack(Instant now) const {
-    return peak_ * std::max<int64_t>((peak_at_ + kMemory - now) / 1ms, 0) / (kMemory / 1ms);
+    const Duration life = kMemory + 2 * peak_;
+    return peak_ * std::max<int64_t>((peak_at_ + life - now) / 1ms, 0) / (life / 1ms);
   }
 
  private:
