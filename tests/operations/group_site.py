@@ -8,7 +8,7 @@ from pathlib import Path
 from fixture import ROOT, Api, MeshTest, eventually, parallel_paths, relaymesh
 from operator_tools import free_port
 
-PAGE = (ROOT / "docs" / "groups.md").read_text()
+SET_UP = (ROOT / "packaging" / "set-up-group").read_text()
 
 
 class GroupSite(MeshTest):
@@ -18,13 +18,13 @@ class GroupSite(MeshTest):
         return process
 
     def start_etcd(self) -> list[str]:
-        """With the page's settings, but on loopback. One certificate serves as the authority and for every side."""
+        """With the package's settings, but on loopback. One certificate serves as the authority and for every side."""
         names = ("-subj", "/CN=etcd", "-addext", "subjectAltName=IP:127.0.0.1")
         files = ("-keyout", self.home / "etcd.key", "-out", self.home / "etcd.crt")
         key = ("-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-noenc")
         subprocess.run(["openssl", "req", "-x509", *key, *names, *map(str, files)], check=True, capture_output=True)
         shutil.copy(self.home / "etcd.crt", self.home / "ca.crt")
-        script = re.findall(r"(?s)cat > /etc/default/etcd.*?done >> \S+", PAGE)[0]
+        script = "each_host() { :; }\n" + re.findall(r"(?s)cat > /etc/default/etcd.*?done >> \S+", SET_UP)[0]
         subprocess.run(["sh", "-ec", re.sub("/etc/(default/)?etcd", self.local_path, script)], check=True)
         common = dict(line.split("=", 1) for line in (self.home / "defaults").read_text().splitlines())
         clients, peers = ([f"https://127.0.0.1:{free_port()}" for _ in range(3)] for _ in range(2))
