@@ -15,7 +15,7 @@ OF_SITES = ("site-kill", "site-pause", "site-cut", "site-wipe", "site-rollback",
 
 
 class SiteFaults(GroupFaults):
-    KINDS = (*OF_SITES, *SINGLE, "mid-upload", "blackout", "storm", "etcd-wipe")
+    KINDS: tuple[str, ...] = (*OF_SITES, *SINGLE, "mid-upload", "blackout", "storm", "etcd-wipe")
 
     def _episode(self, kind: str, holders: Holders, pool: ThreadPoolExecutor) -> None:
         match kind.split("-"):
