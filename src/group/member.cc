@@ -183,7 +183,8 @@ class MemberCore final : public Member {
       const Heartbeat* said = context_.heard(listing.member);
       const uint64_t heard_boot = said != nullptr ? said->boot : 0;
       (listing.is_left_behind ? report.left_behind : report.members)
-          .push_back({listing.member, listing.is_removed ? "" : listing.address, is_self || said != nullptr,
+          .push_back({listing.member, listing.is_removed && !listing.is_left_behind ? "" : listing.address,
+                      is_self || said != nullptr,
                       is_self ? state_ == State::kTakingPart : context_.takes_part(listing.member),
                       said != nullptr && said->map_version < map_version_, is_self ? boot_ : heard_boot,
                       describe(context_.health_of(listing.member)), listing.site, listing.is_witness,

@@ -69,7 +69,8 @@ class MembersTest(MeshTest):
         follower.start()
         self.assertIn(f"--stopped-member {lost[1]}",
                       follower.command("group", "take-over", "--stopped-member", lost[0], status=1))
-        self.assertIn("no receipt", follower.command("group", "take-over", "--stopped-member", *lost))
+        self.assertRegex(follower.command("group", "take-over", "--stopped-member", *lost),
+                         rf"(?s)no receipt.*Member {lost[0]} at \S+ was left behind")
         eventually(lambda: follower.put("before", b"1").status == 200, "it had compared chains")
         self.assertEqual(follower.put("after", b"2").json["seq"], 2)
 
