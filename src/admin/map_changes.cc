@@ -145,6 +145,7 @@ void compare_sessions(ChangeList& changes, const Network& before, const Network&
     changes.compare(subject, "surplus", name_of(old->surplus), name_of(session.surplus));
     changes.compare(subject, "only", listed(old->policy.only), listed(session.policy.only));
     changes.compare(subject, "avoid", listed(old->policy.avoid), listed(session.policy.avoid));
+    changes.compare(subject, "channels", listed(old->channels), listed(session.channels));
     if (old->closing != session.closing) changes.add("{} {} closing", subject, session.closing ? "starts" : "stops");
   }
   for (const network::Session& session : before.sessions()) {
@@ -227,7 +228,13 @@ std::vector<std::string> list_changes(const Map& before, const Map& after) {
 std::vector<std::string> list_warnings(const Map& before, const Map& after) {
   ChangeList warnings;
   for (const network::Session& session : before.network.sessions()) {
-    if (session.closing || after.network.find_session(session.from, session.to) != nullptr) continue;
+    const network::Session* kept = after.network.find_session(session.from, session.to);
+    for (const std::string& channel : session.channels) {
+      if (kept == nullptr || kept->has_channel(channel)) continue;
+      warnings.add("session {} loses its channel {}, so any batches that are pending in it wait until it returns",
+                   pair_name(before.network, session), channel);
+    }
+    if (session.closing || kept != nullptr) continue;
     warnings.add(
         "session {} is removed without closing first, so its pending batches wait until it returns. To deliver them, "
         "set its state to closing, and remove it once it is empty",

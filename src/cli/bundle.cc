@@ -40,8 +40,9 @@ Result<uint64_t> write_bundle(bank::Client& client, const custody::BundleHeader&
     for (const char* direction : {"sent", "received"}) {
       std::string after;
       do {
-        const std::string target = fmt::format("{}/{}?{}&after={}", bank::peer_path("archive", peer), direction, query,
-                                               io::percent_encode(after));
+        const std::string target =
+            bank::peer_path("archive", {peer, header.scope.channel},
+                            fmt::format("/{}?{}&after={}", direction, query, io::percent_encode(after)));
         RM_ASSIGN(const boost::json::value page, client.get(target, "/lines"));
         if (!write_all(file, as_bytes(bank::text_at(page, "/lines")))) return cannot("write", path);
         receipts += bank::count_at(page, "/receipts");
@@ -74,11 +75,12 @@ void print_report(const custody::BundleReport& report) {
   const auto part = [](std::string_view words, const std::string& value) {
     return value.empty() ? "" : fmt::format(", {} {:?}", words, value);
   };
-  fmt::print("The receipts that {} held{}{}{}{}:\n", report.header.bank, part("with", report.header.peer),
-             part("named", scope.id), part("from", scope.first_day), part("through", scope.last_day));
+  fmt::print("The receipts that {} held{}{}{}{}{}:\n", report.header.bank, part("with", report.header.peer),
+             part("in channel", scope.channel), part("named", scope.id), part("from", scope.first_day),
+             part("through", scope.last_day));
   if (report.sessions.empty()) fmt::print("  None.\n");
   for (const custody::BundleReport::Session& session : report.sessions) {
-    fmt::print("  {} to {}: {}", session.from, session.to, session.receipts);
+    fmt::print("  {} to {}{}: {}", session.from, session.to, part("in channel", session.channel), session.receipts);
     if (session.receipts > 0) fmt::print(", from batch {} to {}", session.first_seq, session.last_seq);
     if (session.breaks > 0 && scope.id.empty()) fmt::print(". Breaks in their numbers: {}", session.breaks);
     fmt::print("{}\n", session.catching_up ? ". The gateway had not heard from this peer since it started" : "");
@@ -115,8 +117,9 @@ Status verify(const Options& options) {
   const auto report =
       custody::verify_bundle(lines, operator_keys, later_map ? &*later_map : nullptr, [&](const auto& receipt) {
         if (receipt.sha256 != batch) return;
-        matches += fmt::format("{} is batch {} from {} to {}, named {:?}{}.\n", options.batch_file, receipt.seq,
-                               receipt.from, receipt.to, receipt.id, describe_time(receipt));
+        matches +=
+            fmt::format("{} is batch {} from {} to {}, named {:?}{}.\n", options.batch_file, receipt.seq, receipt.from,
+                        PeerChannel(receipt.to, receipt.channel).label(), receipt.id, describe_time(receipt));
       });
   if (!report) return fail("{}: {}", options.file, report.error().message);
   print_report(*report);
@@ -144,6 +147,7 @@ void add_bundle(CLI::App& app) {
   CLI::App& exporting = *bundle.add_subcommand("export", "Save receipts, with the keys that prove them and no price");
   exporting.add_option("-o,--output", options->file, "Where to write them")->required();
   exporting.add_option("--peer", options->header.peer, "Only those with this bank, in either direction");
+  add_channel_option(exporting, options->header.scope.channel, "Only those of this channel");
   exporting.add_option("--id", options->header.scope.id, "Only those of batches with this id");
   exporting.add_option("--from", options->header.scope.first_day, "The first day, as YYYY-MM-DD in UTC");
   exporting.add_option("--to", options->header.scope.last_day, "The last day");

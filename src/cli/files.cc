@@ -19,7 +19,7 @@ namespace icl = boost::icl;
 struct FilesOptions {
   GatewayAccess gateway;
   std::string root;
-  std::string peer;
+  PeerChannel peer;
   std::vector<std::string> files;
   bool all = false;
 
@@ -32,7 +32,7 @@ Result<bank::SeqSet> find_vanished(const FilesOptions& options) {
   // A request goes only after the cursor has it.
   const auto own_files = bank::list_numbered(inbox.own).value_or(std::vector<bank::NumberedFile>());
   RM_ASSIGN(const auto cursor, bank::load_cursor(inbox.cursor()));
-  if (!cursor) return fail("{} has no hot folders that receive from {}", options.root, options.peer);
+  if (!cursor) return fail("{} has no hot folders that receive from {}", options.root, options.peer.label());
   RM_ASSIGN(bank::Inbox::Survey survey, inbox.survey(cursor->unread));
   for (const bank::NumberedFile& file : own_files) {
     if (file.separator == bank::kRequest) survey.absent -= file.number;
@@ -45,12 +45,12 @@ Status list_vanished(const FilesOptions& options) {
   RM_ASSIGN(bank::Client client, options.gateway.client());
   for (const std::string& name : bank::name_files(client, options.peer, vanished, SIZE_MAX)) fmt::print("{}\n", name);
   if (vanished.empty()) {
-    fmt::print(stderr, "no file from {} has vanished\n", options.peer);
+    fmt::print(stderr, "no file from {} has vanished\n", options.peer.label());
   } else {
     fmt::print(stderr,
                "If the bank lacks one:         relaymesh files fetch {0} {1} FILE...\n"
                "If the bank has imported one:  relaymesh files done {0} {1} FILE...\n",
-               options.root, options.peer);
+               options.root, options.peer.arguments());
   }
   return {};
 }
@@ -66,7 +66,7 @@ Status settle_vanished(const FilesOptions& options, std::string_view request) {
     // A file's own name may start with a number too.
     if ((*rest != '\0' && !bank::parse_numbered(name)) || !icl::contains(vanished, seq)) {
       return fail("{} is no vanished file, so nothing was done: see `relaymesh files vanished {} {}`", name,
-                  options.root, options.peer);
+                  options.root, options.peer.arguments());
     }
     chosen += seq;
   }
@@ -81,22 +81,23 @@ Status settle_vanished(const FilesOptions& options, std::string_view request) {
 
 Status release(const FilesOptions& options) {
   // If this user made that folder, the hot folders might not be able to write there.
-  if (bank::is_absent(fs::path(options.root) / bank::kPrivateFolder / "to" / options.peer))
-    return fail("{} has no hot folders that send to {}: start them first", options.root, options.peer);
+  if (bank::is_absent(fs::path(options.root) / bank::kPrivateFolder / "to" / options.peer.label()))
+    return fail("{} has no hot folders that send to {}: start them first", options.root, options.peer.label());
   RM_ASSIGN(bank::Client client, options.gateway.client());
   RM_ASSIGN(const boost::json::value peers, client.get("/v1/peers", "/peers"));
   for (const boost::json::value& peer : bank::list_at(peers, "/peers")) {
-    if (bank::text_at(peer, "/name") != options.peer) continue;
+    if (bank::text_at(peer, "/name") != options.peer.peer) continue;
     if (bank::flag_at(peer, "/another_firm"))
-      return fail("the gateway knew another firm as {}, and sends nothing to this one: ask the operator", options.peer);
+      return fail("the gateway knew another firm as {}, and sends nothing to this one: ask the operator",
+                  options.peer.peer);
     std::vector<std::string> keys;
     for (const boost::json::value& key : bank::list_at(peer, "/keys")) keys.push_back(bank::text_at(key, ""));
     const std::string joined = fmt::format("{}", fmt::join(keys, ","));
-    RM_TRY(bank::save_peer_keys(options.root, options.peer, joined));
-    fmt::print("the files for {} will go to the firm with the key {}\n", options.peer, joined);
+    RM_TRY(bank::save_peer_keys(options.root, options.peer.label(), joined));
+    fmt::print("the files for {} will go to the firm with the key {}\n", options.peer.label(), joined);
     return {};
   }
-  return fail("the gateway has no peer named {}", options.peer);
+  return fail("the gateway has no peer named {}", options.peer.peer);
 }
 
 }  // namespace
@@ -108,7 +109,8 @@ void add_files(CLI::App& app) {
   const auto add = [&](std::string_view name, const std::string& description, std::string_view more) -> CLI::App& {
     CLI::App& command = *files.add_subcommand(std::string(name), description);
     command.add_option("ROOT", options->root, "The folder that holds the hot folders")->required();
-    command.add_option("PEER", options->peer, "The other bank")->required();
+    command.add_option("PEER", options->peer.peer, "The other bank")->required();
+    add_channel_option(command, options->peer.channel);
     command.footer(fmt::format("Example:\n  relaymesh files {} /srv/relaymesh bank-02{}", name, more));
     return command;
   };

@@ -71,7 +71,8 @@ void FolderChoices::add_sending(const std::string& scope, bank::SendRule rule) {
     sending_.push_back({scope.substr(0, slash), scope.substr(slash + 1), rule});
   }
   std::ranges::sort(sending_, {}, [](const Sending& one) {
-    return std::tuple(one.peer.empty(), one.pattern.empty(), one.rule.kind, -one.rule.settle);
+    return std::tuple(one.peer.empty(), PeerChannel::from_label(one.peer).channel.empty(), one.pattern.empty(),
+                      one.rule.kind, -one.rule.settle);
   });
 }
 
@@ -91,16 +92,18 @@ void FolderChoices::add_collecting(const std::string& value) {
   if (collecting_.emplace(peer, when).first->second != when) throw CLI::ValidationError(value, "choose only one");
 }
 
-bank::SendRule FolderChoices::send_rule(const std::string& peer, const std::string& name) const {
+bank::SendRule FolderChoices::send_rule(const PeerChannel& peer, const std::string& name) const {
   const auto found = std::ranges::find_if(sending_, [&](const Sending& one) {
-    return (one.peer.empty() || one.peer == peer) &&
+    return (one.peer.empty() || one.peer == peer.label() || one.peer == peer.peer) &&
            (one.pattern.empty() || ::fnmatch(one.pattern.c_str(), name.c_str(), 0) == 0);
   });
   return found != sending_.end() ? found->rule : bank::SendRule();
 }
 
-bank::Collected FolderChoices::collect_rule(const std::string& peer) const {
-  const auto found = collecting_.find(collecting_.contains(peer) ? peer : "");
+bank::Collected FolderChoices::collect_rule(const PeerChannel& peer) const {
+  const auto found = collecting_.find(collecting_.contains(peer.label()) ? peer.label()
+                                      : collecting_.contains(peer.peer)  ? peer.peer
+                                                                         : "");
   return found != collecting_.end() ? found->second : kOnceDone;
 }
 
@@ -129,10 +132,10 @@ Result<bank::FolderRules> FolderChoices::rules_for(const fs::path& root) const {
   const auto keep_layout = [path, text = boost::json::serialize(layout), is_saved = false]() mutable {
     if (!is_saved || bank::is_absent(path)) is_saved = replace_file(path, as_bytes(text)).has_value();
   };
-  const auto sending = [this, upgraded_ns](const std::string& peer) {
+  const auto sending = [this, upgraded_ns](const PeerChannel& peer) {
     return bank::DropRules{[this, peer](const std::string& name) { return send_rule(peer, name); }, upgraded_ns};
   };
-  return bank::FolderRules{sending, [this](const std::string& peer) { return collect_rule(peer); }, keep_layout};
+  return bank::FolderRules{sending, [this](const PeerChannel& peer) { return collect_rule(peer); }, keep_layout};
 }
 
 }  // namespace relaymesh::cli

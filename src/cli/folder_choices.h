@@ -25,8 +25,8 @@ class FolderChoices {
   void add_sending(const std::string& scope, bank::SendRule rule);
   void add_settling(const std::string& value);
   void add_collecting(const std::string& value);
-  [[nodiscard]] bank::SendRule send_rule(const std::string& peer, const std::string& name) const;
-  [[nodiscard]] bank::Collected collect_rule(const std::string& peer) const;
+  [[nodiscard]] bank::SendRule send_rule(const PeerChannel& peer, const std::string& name) const;
+  [[nodiscard]] bank::Collected collect_rule(const PeerChannel& peer) const;
 
   /// The narrowest first, and of equals the safest.
   std::vector<Sending> sending_;

@@ -16,16 +16,17 @@ using bank::text_at;
 
 struct ForkOptions {
   GatewayAccess gateway;
-  std::string peer;
+  PeerChannel peer;
   bool json = false;
   std::vector<std::string> resend;
   bool resend_all = false;
   bool drop_all = false;
 };
 
-void print_fork(const std::string& peer, const json::value& fork) {
-  fmt::print("The session to {} is stopped: {}\nThe chains agree through batch {}, and {} has {}.\n\n", peer,
-             text_at(fork, "/reason"), count_at(fork, "/agreed_through"), peer, count_at(fork, "/receiver_through"));
+void print_fork(const PeerChannel& peer, const json::value& fork) {
+  fmt::print("The session to {} is stopped: {}\nThe chains agree through batch {}, and {} has {}.\n\n", peer.label(),
+             text_at(fork, "/reason"), count_at(fork, "/agreed_through"), peer.peer,
+             count_at(fork, "/receiver_through"));
   if (list_at(fork, "/in_doubt").empty()) return fmt::print("No batch is in doubt.\n");
   std::vector<TextRow> rows{{"SEQ", "SIZE", "HAD RECEIPT", "CAN RESEND", "SHA-256", "ID"}};
   for (const json::value& batch : list_at(fork, "/in_doubt")) {
@@ -36,8 +37,8 @@ void print_fork(const std::string& peer, const json::value& fork) {
   print_table(rows);
   fmt::print(
       "\nAsk {0} which of these it has processed, then resend the others:\n"
-      "  relaymesh fork resolve {0} --resend ID...\n",
-      peer);
+      "  relaymesh fork resolve {1} --resend ID...\n",
+      peer.peer, peer.arguments());
 }
 
 Status list(const ForkOptions& options) {
@@ -46,11 +47,11 @@ Status list(const ForkOptions& options) {
   if (options.json) {
     fmt::print("{}\n", json::serialize(fork));
   } else if (flag_at(fork, "/ends_by_itself")) {
-    fmt::print("The session to {} waits: {}.\n", options.peer, text_at(fork, "/reason"));
+    fmt::print("The session to {} waits: {}.\n", options.peer.label(), text_at(fork, "/reason"));
   } else if (flag_at(fork, "/forked")) {
     print_fork(options.peer, fork);
   } else {
-    fmt::print("The session to {} is not forked.\n", options.peer);
+    fmt::print("The session to {} is not forked.\n", options.peer.label());
   }
   return {};
 }
@@ -63,7 +64,7 @@ struct Decision {
 };
 
 /// Whether the outbox has the batches that were to be resent, and none of the others.
-Result<bool> is_carried_out(bank::Client& client, const std::string& peer, const std::vector<Decision>& decisions) {
+Result<bool> is_carried_out(bank::Client& client, const PeerChannel& peer, const std::vector<Decision>& decisions) {
   std::vector<std::string> ids;
   ids.reserve(decisions.size());
   for (const Decision& decision : decisions) ids.push_back(decision.id);
@@ -75,9 +76,9 @@ Result<bool> is_carried_out(bank::Client& client, const std::string& peer, const
 }
 
 /// The client repeats a request whose answer is lost, so a refusal may be of the repeat. The gateway's state tells.
-Status carry_out(bank::Client& client, const std::string& peer, const json::value& resend,
+Status carry_out(bank::Client& client, const PeerChannel& peer, const json::value& resend,
                  const std::vector<Decision>& decisions) {
-  const Result<bank::Answer> answer = client.offer(bank::peer_path("forks", peer) + "/resolve", {{"resend", resend}});
+  const Result<bank::Answer> answer = client.offer(bank::peer_path("forks", peer, "/resolve"), {{"resend", resend}});
   if (answer && answer->succeeded()) return {};
   if (answer && answer->status / 100 == 4 && !answer->code().empty()) {
     const Result<json::value> fork = client.fork(peer);
@@ -88,7 +89,7 @@ Status carry_out(bank::Client& client, const std::string& peer, const json::valu
   return fail(
       "{0}. The fork may have been resolved all the same. If `relaymesh fork list {1}` no longer shows it, "
       "`relaymesh trace {1} ID` tells which of these batches are sent",
-      answer ? answer->refusal().value().message : answer.error().message, peer);
+      answer ? answer->refusal().value().message : answer.error().message, peer.arguments());
 }
 
 Status resolve(const ForkOptions& options) {
@@ -97,7 +98,7 @@ Status resolve(const ForkOptions& options) {
     return fail("give one of --resend, --resend-all and --drop-all");
   RM_ASSIGN(bank::Client client, options.gateway.client());
   RM_ASSIGN(const json::value fork, client.fork(options.peer));
-  if (!flag_at(fork, "/forked")) return fail("the session to {} is not forked", options.peer);
+  if (!flag_at(fork, "/forked")) return fail("the session to {} is not forked", options.peer.label());
 
   const std::set<std::string> named(options.resend.begin(), options.resend.end());
   std::vector<Decision> decisions;
@@ -110,13 +111,14 @@ Status resolve(const ForkOptions& options) {
   RM_TRY(carry_out(client, options.peer, resend, decisions));
   for (const Decision& decision : decisions)
     fmt::print("{}  {}\n", decision.is_resent ? "resending" : "dropped  ", decision.id);
-  fmt::print("The session goes on from the chain of {}.\n", options.peer);
+  fmt::print("The session goes on from the chain of {}.\n", options.peer.peer);
   return {};
 }
 
 CLI::App& add_action(CLI::App& parent, const std::string& name, const std::string& description, ForkOptions& options) {
   CLI::App& command = *parent.add_subcommand(name, description);
-  command.add_option("PEER", options.peer, "The receiving bank")->required();
+  command.add_option("PEER", options.peer.peer, "The receiving bank")->required();
+  add_channel_option(command, options.peer.channel);
   options.gateway.add_options(command);
   return command;
 }

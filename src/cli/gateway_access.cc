@@ -10,6 +10,13 @@ constexpr std::string_view kInstalledTokenFile = "/etc/relaymesh/gateway.token";
 
 }  // namespace
 
+CLI::Option* add_channel_option(CLI::App& command, std::string& name, const std::string& description) {
+  const auto check = [](const std::string& given) {
+    return given.empty() || is_channel_name(given) ? "" : fmt::format("a channel's name is {}", kChannelNameRule);
+  };
+  return command.add_option("--channel", name, description)->check(check)->type_name("NAME");
+}
+
 void GatewayAccess::add_options(CLI::App& command) {
   const std::string group = "Finding the gateway";
   url_ = fmt::format("http://{}", gateway::kDefaultApiAddress);

@@ -5,6 +5,10 @@
 
 namespace relaymesh::cli {
 
+/// `--channel`. The name outlives the command.
+CLI::Option* add_channel_option(CLI::App& command, std::string& name,
+                                const std::string& description = "The session's channel, instead of the unnamed one");
+
 /// The options with which a bank's commands find their gateway.
 class GatewayAccess {
  public:

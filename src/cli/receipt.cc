@@ -46,6 +46,7 @@ Status verify_receipt(const Options& options) {
   if (!options.batch_file.empty()) RM_TRY(check_batch(options.batch_file, receipt));
   fmt::print("Valid: {} has stored batch {} from {}, named {:?}: {} bytes with SHA-256 {}.\n", receipt.to, receipt.seq,
              receipt.from, receipt.id, receipt.bytes, to_hex(receipt.sha256));
+  if (!receipt.channel.empty()) fmt::print("It is in the channel {}.\n", receipt.channel);
   if (!receipt.name.empty()) fmt::print("Its file is named {:?}.\n", receipt.name);
   if (receipt.sent) {
     fmt::print("{} signed that it sent it at {}, and {} that it stored it at {}, each by its own clock.\n",

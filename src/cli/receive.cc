@@ -23,6 +23,8 @@ constexpr Duration kRetryInterval = 1s;
 struct ReceiveOptions {
   GatewayAccess gateway;
   std::string peer;
+  /// With `all`, nothing means every channel.
+  std::optional<std::string> channel;
   std::string folder;
   double wait_seconds = 0;
   bool follow = false;
@@ -53,25 +55,27 @@ class Receiver {
   /// Saves and prints some of what is new, and says how many.
   Result<size_t> receive(Duration wait) {
     if (options_.all) return receive_from_all(wait);
+    const PeerChannel peer(options_.peer, options_.channel.value_or(""));
     // A mistyped peer leaves no folder behind.
     if (collectors_.empty()) {
-      const Result<bank::Page> listed = client_.list_received(options_.peer, 0);
+      const Result<bank::Page> listed = client_.list_received(peer, 0);
       if (!listed && !client_.gateway_is_away()) return tl::unexpected(listed.error());
     }
-    return receive_from(options_.peer, options_.folder, wait);
+    return receive_from(peer, options_.folder, wait);
   }
 
   /// The faults that hold up single peers.
-  std::map<std::string, std::string> faults;
+  std::map<PeerChannel, std::string> faults;
 
  private:
-  Result<size_t> receive_from(const std::string& peer, const fs::path& folder, Duration wait) {
+  Result<size_t> receive_from(const PeerChannel& peer, const fs::path& folder, Duration wait) {
     if (!collectors_.contains(peer)) {
       const auto print = [this](const fs::path& file, const std::function<Status()>& record) {
         progress_.clear();
         return print_once(file, record);
       };
-      const fs::path own = folder / fmt::format("{}{}", bank::kCollectorPrefix, io::percent_encode(peer));
+      const fs::path own = folder / fmt::format("{}{}", bank::kCollectorPrefix,
+                                                PeerChannel(io::percent_encode(peer.peer), peer.channel).label());
       RM_ASSIGN(auto opened, bank::Collector::open(client_, peer, {folder, own}, bank::Collected::kOnceSaved, print));
       collectors_.emplace(peer, std::move(opened));
     }
@@ -82,24 +86,31 @@ class Receiver {
   }
 
   /// The peers with batches past their collectors. It leaves out those with faults.
-  Result<std::set<std::string>> await_news(Duration wait) {
-    std::map<std::string, uint64_t> positions;
+  Result<std::set<PeerChannel>> await_news(Duration wait) {
+    std::map<PeerChannel, uint64_t> positions;
     for (const auto& [peer, collector] : collectors_) positions[peer] = collector.seq();
     for (const auto& [peer, fault] : faults) positions[peer] = std::numeric_limits<int64_t>::max();
     std::string after;
-    for (const auto& [peer, seq] : positions) after += fmt::format("{}:{},", io::percent_encode(peer), seq);
-    const std::string target = fmt::format("/v1/inbox?after={}&wait={}", io::percent_encode(after), to_seconds(wait));
+    for (const auto& [peer, seq] : positions) after += fmt::format("{}:{},", io::percent_encode(peer.label()), seq);
+    std::string target = fmt::format("/v1/inbox?after={}&wait={}", io::percent_encode(after), to_seconds(wait));
+    // A gateway of 0.3.3 refuses the parameter.
+    if (const std::string channel = options_.channel.value_or(has_named_channels_ ? "*" : ""); !channel.empty())
+      target += "&channel=" + channel;
     RM_ASSIGN(const boost::json::value news, client_.get(target, "/batches", wait));
-    std::set<std::string> peers;
-    for (const boost::json::value& batch : bank::list_at(news, "/batches")) peers.insert(bank::text_at(batch, "/from"));
+    std::set<PeerChannel> peers;
+    for (const boost::json::value& batch : bank::list_at(news, "/batches"))
+      peers.emplace(bank::text_at(batch, "/from"), bank::text_at(batch, "/channel"));
     return peers;
   }
 
-  Result<std::set<std::string>> inbound_peers() {
+  Result<std::set<PeerChannel>> inbound_peers() {
     RM_ASSIGN(const boost::json::value listed, client_.get("/v1/peers", "/peers"));
-    std::set<std::string> peers;
+    std::set<PeerChannel> peers;
     for (const boost::json::value& peer : bank::list_at(listed, "/peers")) {
-      if (bank::flag_at(peer, "/inbound")) peers.insert(bank::text_at(peer, "/name"));
+      for (const PeerChannel& from : bank::channels_of(peer, "inbound")) {
+        has_named_channels_ |= !from.channel.empty();
+        if (from.channel == options_.channel.value_or(from.channel)) peers.insert(from);
+      }
     }
     // To ask about a session that has left the map would be refused for ever.
     std::erase_if(collectors_, [&](const auto& known) { return !peers.contains(known.first); });
@@ -110,12 +121,12 @@ class Receiver {
   /// done, and since only a read compares chains.
   Result<size_t> receive_from_all(Duration wait) {
     if (Clock::now() >= next_round_) {
-      RM_ASSIGN(std::set<std::string> peers, inbound_peers());
+      RM_ASSIGN(std::set<PeerChannel> peers, inbound_peers());
       busy_.merge(peers);
       next_round_ = Clock::now() + kLongestPoll;
     }
     wait = !busy_.empty() ? 0s : faults.empty() ? wait : std::min(wait, kRetryInterval);
-    Result<std::set<std::string>> news = await_news(wait);
+    Result<std::set<PeerChannel>> news = await_news(wait);
     const bool was_refused = !news;
     if (was_refused) {
       // One peer's fault must not hold up the others, so each is asked in turn.
@@ -123,9 +134,9 @@ class Receiver {
       next_round_ = {};
       news = inbound_peers();
     }
-    RM_ASSIGN(std::set<std::string> due, std::move(news));
+    RM_ASSIGN(std::set<PeerChannel> due, std::move(news));
     due.merge(std::exchange(busy_, {}));
-    std::set<std::string> faulty;
+    std::set<PeerChannel> faulty;
     for (const auto& [peer, fault] : faults) {
       due.erase(peer);
       faulty.insert(peer);
@@ -142,10 +153,11 @@ class Receiver {
     return received;
   }
 
-  Result<size_t> visit(const std::set<std::string>& peers) {
+  Result<size_t> visit(const std::set<PeerChannel>& peers) {
     size_t received = 0;
-    for (const std::string& peer : peers) {
-      const Result<size_t> count = receive_from(peer, fs::path(options_.folder) / bank::file_name_for(peer), 0s);
+    for (const PeerChannel& peer : peers) {
+      const Result<size_t> count =
+          receive_from(peer, fs::path(options_.folder) / bank::file_name_for(peer.label()), 0s);
       RM_TRY(flush_output());
       received += count.value_or(0);
       if (count.value_or(0) > 0) busy_.insert(peer);
@@ -155,7 +167,7 @@ class Receiver {
       }
       next_retry_ = Clock::now() + kLongestPoll;
       if (std::exchange(faults[peer], count.error().message) != count.error().message) {
-        fmt::print(stderr, "relaymesh: {}: {}\n", peer, count.error().message);
+        fmt::print(stderr, "relaymesh: {}: {}\n", peer.label(), count.error().message);
       }
     }
     return received;
@@ -163,8 +175,9 @@ class Receiver {
 
   bank::Client& client_;
   const ReceiveOptions& options_;
-  std::map<std::string, bank::Collector> collectors_;
-  std::set<std::string> busy_;
+  std::map<PeerChannel, bank::Collector> collectors_;
+  std::set<PeerChannel> busy_;
+  bool has_named_channels_ = false;
   Clock::time_point next_round_;
   /// Of the peers with faults, while others have batches.
   Clock::time_point next_retry_;
@@ -200,7 +213,7 @@ Status receive(ReceiveOptions options) {
     received += count;
     if (count == 0 && (received > 0 || Clock::now() >= deadline)) break;
   }
-  if (!receiver.faults.empty()) return fail("there may be more from {}", receiver.faults.begin()->first);
+  if (!receiver.faults.empty()) return fail("there may be more from {}", receiver.faults.begin()->first.label());
   if (received == 0) fmt::print(stderr, "nothing new from {}\n", options.all ? "any peer" : options.peer);
   return {};
 }
@@ -213,7 +226,10 @@ void add_receive(CLI::App& app) {
   const auto options = std::make_shared<ReceiveOptions>();
   command.add_option("PEER", options->peer, "The sending bank, unless --all is given");
   command.add_option("FOLDER", options->folder, "Where the files go, instead of here");
-  command.add_flag("--all", options->all, "Receive from every peer, into FOLDER/PEER");
+  command.add_flag("--all", options->all, "Receive from every peer, into FOLDER/PEER and FOLDER/PEER@CHANNEL");
+  const auto channel = std::make_shared<std::string>();
+  const CLI::Option* named =
+      add_channel_option(command, *channel, "Only this channel. Otherwise the unnamed one, or with --all every one");
   CLI::Option* wait =
       command.add_option("--wait", options->wait_seconds, "If nothing is new, wait this long for a batch")
           ->check(CLI::Range(0.0, 1e6).description(""))
@@ -227,7 +243,10 @@ void add_receive(CLI::App& app) {
       "  relaymesh receive bank-01 incoming\n"
       "  relaymesh receive --all incoming\n"
       "  relaymesh receive bank-01 incoming --follow | while IFS= read -r file; do import \"$file\"; done");
-  on_run(command, [options] { return receive(*options); });
+  on_run(command, [=] {
+    if (named->count() > 0) options->channel = *channel;
+    return receive(*options);
+  });
 }
 
 }  // namespace relaymesh::cli

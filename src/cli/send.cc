@@ -21,7 +21,7 @@ constexpr Duration kMendingPatience = 10s;
 
 struct SendOptions {
   GatewayAccess gateway;
-  std::string peer;
+  PeerChannel peer;
   std::vector<std::string> files;
   std::string id;
   std::string name;
@@ -65,7 +65,7 @@ bool will_pass(std::string_view code) {
 }
 
 /// Gives the gateway the bytes of a batch that it already has under that id, and says whether it took them.
-bool supply(bank::Client& client, const std::string& peer, bank::Submission submission) {
+bool supply(bank::Client& client, const PeerChannel& peer, bank::Submission submission) {
   const Result<bank::Content> content = bank::hash_file(submission.file);
   if (!content) return false;
   submission.content = *content;
@@ -73,7 +73,7 @@ bool supply(bank::Client& client, const std::string& peer, bank::Submission subm
 }
 
 /// A batch in doubt still has its old receipt, though the peer may have lost it. But the fork may only lack its bytes.
-Status check_none_in_doubt(bank::Client& client, const std::string& peer, std::span<const bank::Submission> submissions,
+Status check_none_in_doubt(bank::Client& client, const PeerChannel& peer, std::span<const bank::Submission> submissions,
                            std::optional<std::map<std::string, bool>> in_doubt) {
   const auto is_in_doubt = [&](const bank::Submission& one) { return in_doubt && in_doubt->contains(one.id); };
   bool has_supplied = false;
@@ -87,7 +87,8 @@ Status check_none_in_doubt(bank::Client& client, const std::string& peer, std::s
   }
   const auto doubted = std::ranges::find_if(submissions, is_in_doubt);
   if (doubted == submissions.end()) return {};
-  return fail("{} is in doubt, since the session is forked: see `relaymesh fork list {}`", doubted->id, peer);
+  return fail("{} is in doubt, since the session is forked: see `relaymesh fork list {}`", doubted->id,
+              peer.arguments());
 }
 
 class Sender {
@@ -207,9 +208,9 @@ class Sender {
     if (options_.json) {
       fmt::print("{}\n", boost::json::serialize(answer.body));
     } else if (answer.status == 202) {
-      fmt::print("{}: spooled for {}, with no receipt yet\n", id, options_.peer);
+      fmt::print("{}: spooled for {}, with no receipt yet\n", id, options_.peer.label());
     } else {
-      fmt::print("{}: stored by {} as batch {} ({})\n", id, options_.peer, bank::count_at(answer.body, "/seq"),
+      fmt::print("{}: stored by {} as batch {} ({})\n", id, options_.peer.label(), bank::count_at(answer.body, "/seq"),
                  format_bytes(bank::number_at(answer.body, "/bytes")));
     }
   }
@@ -226,7 +227,7 @@ class Sender {
 };
 
 /// The bytes that a fork lacks count only under the batch's own file name, as the hot folders give a daily file.
-void take_name_from_fork(bank::Client& client, const std::string& peer, bank::Submission& submission) {
+void take_name_from_fork(bank::Client& client, const PeerChannel& peer, bank::Submission& submission) {
   const boost::json::value fork = client.fork(peer).value_or(nullptr);
   for (const boost::json::value& batch : bank::list_at(fork, "/in_doubt")) {
     if (bank::text_at(batch, "/id") == submission.id) submission.name = bank::text_at(batch, "/name");
@@ -265,7 +266,8 @@ Status send(const SendOptions& options) {
 void add_send(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("send", "Send files to another bank, and wait for their receipts");
   const auto options = std::make_shared<SendOptions>();
-  command.add_option("PEER", options->peer, "The receiving bank")->required();
+  command.add_option("PEER", options->peer.peer, "The receiving bank")->required();
+  add_channel_option(command, options->peer.channel);
   command.add_option("FILE", options->files, "Each is one batch, and they arrive in this order")->required();
   command.add_option("--id", options->id, "The batch's id, instead of the file's name");
   command.add_option("--name", options->name, "What the peer calls the file, instead of the id");

@@ -26,6 +26,7 @@ constexpr size_t kBriefEvidence = 2;
 struct StatusOptions {
   GatewayAccess gateway;
   std::string peer;
+  std::string channel;
   bool json = false;
   bool all = false;
 };
@@ -162,7 +163,7 @@ void print_outbound(const json::array& sessions, size_t most) {
                   describe_plan(session),
                   std::to_string(count_at(session, "/receipted_through")),
                   pending == 0 ? "0" : fmt::format("{} ({})", pending, format_bytes(bytes)),
-                  fmt::format("${:.4f}", dollars),
+                  bank::has(session, "/channel") ? "" : fmt::format("${:.4f}", dollars),
                   explain(session)};
     rows.push_back({std::move(cells), outbound_trouble(session), bytes, dollars});
   }
@@ -223,9 +224,27 @@ void print_faults(const json::value& view, size_t most, size_t most_evidence) {
   for (const json::value& problem : list_at(view, "/problems")) fmt::print("\nWarning: {}\n", text_at(problem, ""));
 }
 
+/// Each named channel follows its session, with that one's members where it has none of its own.
+json::array with_channels(const json::array& sessions, const std::string& peer_key, const std::string& only) {
+  json::array rows;
+  for (const json::value& session : sessions) {
+    if (only.empty()) rows.push_back(session);
+    for (const json::value& channel : list_at(session, "/channels")) {
+      const std::string name = text_at(channel, "/channel");
+      if (!channel.is_object() || (!only.empty() && name != only)) continue;
+      json::object row = channel.get_object();
+      row[peer_key] = PeerChannel(text_at(session, "/" + peer_key), name).label();
+      row.insert(session.get_object().begin(), session.get_object().end());
+      rows.emplace_back(std::move(row));
+    }
+  }
+  return rows;
+}
+
 Status show_status(const StatusOptions& options) {
   RM_ASSIGN(bank::Client client, options.gateway.client());
-  const std::string query = options.peer.empty() ? "" : "?peer=" + io::percent_encode(options.peer);
+  std::string query = options.peer.empty() ? "" : "?peer=" + io::percent_encode(options.peer);
+  if (!options.channel.empty()) query += "&channel=" + options.channel;
   RM_ASSIGN(const json::value view, client.get("/v1/sessions" + query, "/sessions"));
   if (options.json) {
     fmt::print("{}\n", json::serialize(view));
@@ -237,11 +256,11 @@ Status show_status(const StatusOptions& options) {
   const bool is_brief = !options.all && std::max(sessions.size(), inbound.size()) > kMostPeersInFull;
   const size_t most = is_brief ? kBriefLines : SIZE_MAX;
   print_faults(view, most, is_brief ? kBriefEvidence : SIZE_MAX);
-  if (!sessions.empty()) print_outbound(sessions, most);
-  if (!inbound.empty()) print_inbound(inbound, most);
+  if (!sessions.empty()) print_outbound(with_channels(sessions, "to", options.channel), most);
+  if (!inbound.empty()) print_inbound(with_channels(inbound, "from", options.channel), most);
   if (!options.peer.empty() && !sessions.empty()) print_plan(sessions.front());
   print_folders(view, most);
-  print_compression(sessions);
+  print_compression(with_channels(sessions, "to", options.channel));
   return {};
 }
 
@@ -250,7 +269,8 @@ Status show_status(const StatusOptions& options) {
 void add_status(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("status", "Show a gateway's sessions, backlogs, bill and suspects");
   const auto options = std::make_shared<StatusOptions>();
-  command.add_option("PEER", options->peer, "Only this bank, with the plan's links");
+  CLI::Option* peer = command.add_option("PEER", options->peer, "Only this bank, with the plan's links");
+  add_channel_option(command, options->channel, "Only this channel of that bank")->needs(peer);
   command.add_flag("--all", options->all, "List every peer, even if there are over 20");
   command.add_flag("--json", options->json, "Print the answer of GET /v1/sessions");
   options->gateway.add_options(command);

@@ -12,15 +12,15 @@ using bank::text_at;
 
 struct TraceOptions {
   GatewayAccess gateway;
-  std::string peer;
+  PeerChannel peer;
   std::string id;
   bool json = false;
 };
 
-void print_batch(const std::string& peer, const json::value& batch) {
+void print_batch(const PeerChannel& peer, const json::value& batch) {
   const std::string state = text_at(batch, "/state");
   fmt::print("Batch {} {} {}, {:?}, {}: {}\n", bank::count_at(batch, "/seq"),
-             text_at(batch, "/direction") == "sent" ? "to" : "from", peer, text_at(batch, "/id"),
+             text_at(batch, "/direction") == "sent" ? "to" : "from", peer.label(), text_at(batch, "/id"),
              format_bytes(bank::number_at(batch, "/bytes")), state);
   fmt::print("  SHA-256:   {}\n", text_at(batch, "/sha256"));
   if (state == "pending") fmt::print("  Sent:      {}\n", format_bytes(bank::number_at(batch, "/sent_bytes")));
@@ -31,7 +31,7 @@ void print_batch(const std::string& peer, const json::value& batch) {
 Status trace(const TraceOptions& options) {
   RM_ASSIGN(bank::Client client, options.gateway.client());
   RM_ASSIGN(const json::value found,
-            client.get(bank::peer_path("trace", options.peer) + "/" + io::percent_encode(options.id), "/batches"));
+            client.get(bank::peer_path("trace", options.peer, "/" + io::percent_encode(options.id)), "/batches"));
   if (options.json) {
     fmt::print("{}\n", json::serialize(found));
     return {};
@@ -47,7 +47,8 @@ Status trace(const TraceOptions& options) {
 void add_trace(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("trace", "Say where a batch is, what it waits for, and what to do");
   const auto options = std::make_shared<TraceOptions>();
-  command.add_option("PEER", options->peer, "The other bank, in either direction")->required();
+  command.add_option("PEER", options->peer.peer, "The other bank, in either direction")->required();
+  add_channel_option(command, options->peer.channel);
   command.add_option("ID", options->id, "The batch's id, or its file's name")->required();
   command.add_flag("--json", options->json, "Print the answer of GET /v1/trace/PEER/ID");
   options->gateway.add_options(command);

@@ -26,14 +26,14 @@ using BothTotals = std::array<Totals, 2>;
 /// Tells one store's books apart.
 struct BookKey {
   Side side = Side::kOutbox;
-  std::string peer;
+  PeerChannel with;
   /// From 1 for an inbox's *remnants*: collected batches that its chain has skipped past, kept for their retention.
   uint64_t remnant = 0;
 
   auto operator<=>(const BookKey&) const = default;
 };
 
-/// What either side of a session keeps across restarts. `OutboxBook` and `InboxBook` add the rest. Every change also
+/// What either side of a channel keeps across restarts. `OutboxBook` and `InboxBook` add the rest. Every change also
 /// writes its record to `changes`.
 class Book {
  public:
@@ -42,7 +42,9 @@ class Book {
 
   [[nodiscard]] const BookKey& key() const { return key_; }
   [[nodiscard]] Side side() const { return key_.side; }
-  [[nodiscard]] const std::string& peer() const { return key_.peer; }
+  [[nodiscard]] const std::string& peer() const { return key_.with.peer; }
+  [[nodiscard]] const std::string& channel() const { return key_.with.channel; }
+  [[nodiscard]] std::string label() const { return key_.with.label(); }
   [[nodiscard]] bool is_remnant() const { return key_.remnant > 0; }
   [[nodiscard]] const Firm& firm() const { return firm_; }
   [[nodiscard]] const History& chain() const { return history_; }

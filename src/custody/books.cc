@@ -11,6 +11,14 @@ constexpr int kPartOfRunAtRisk = 4;
 constexpr uint64_t kRoughEntryBytes = 192;
 
 void write_open(Writer& writer, const Book& book) {
+  if (!book.channel().empty()) {
+    return write_record(writer, RecordKind::kOpenChannel, [&](Writer& fields) {
+      fields.varint(static_cast<uint8_t>(book.side()))
+          .text(book.peer())
+          .text(book.channel())
+          .varint(book.key().remnant);
+    });
+  }
   if (book.is_remnant()) {
     return write_record(writer, RecordKind::kOpenRemnant,
                         [&](Writer& fields) { fields.text(book.peer()).varint(book.key().remnant); });
@@ -98,6 +106,11 @@ void Books::replay(RecordKind kind, RecordReader record) {
   } else if (kind == RecordKind::kOpen) {
     const auto side = static_cast<Side>(reader.varint(1));
     book({side, std::string(reader.text(kMaxBankNameBytes))});
+  } else if (kind == RecordKind::kOpenChannel) {
+    BookKey key{static_cast<Side>(reader.varint(1)), std::string(reader.text(kMaxBankNameBytes))};
+    key.with.channel = reader.text(kMaxChannelNameBytes);
+    key.remnant = reader.varint();
+    if (reader.require(is_channel_name(key.with.channel))) book(key);
   } else if (kind == RecordKind::kOpenRemnant) {
     book({Side::kInbox, std::string(reader.text(kMaxBankNameBytes)), reader.varint()});
   } else if (const uint64_t number = reader.varint(); reader.require(number < books_.size())) {
@@ -111,7 +124,9 @@ const Book* Books::find(const BookKey& key) const {
 }
 
 Checkpoint Books::start_of(const BookKey& key) const {
-  return key.side == Side::kOutbox ? Checkpoint::first(owner_, key.peer) : Checkpoint::first(key.peer, owner_);
+  const auto& [peer, channel] = key.with;
+  return key.side == Side::kOutbox ? Checkpoint::first(owner_, peer, channel)
+                                   : Checkpoint::first(peer, owner_, channel);
 }
 
 Book& Books::book(const BookKey& key) {

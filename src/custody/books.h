@@ -40,8 +40,8 @@ class Books : public store::Journaled {
 
   /// Opens it if it is new. The reference lasts.
   Book& book(const BookKey& key);
-  OutboxBook& outbox(const std::string& peer) { return static_cast<OutboxBook&>(book({Side::kOutbox, peer})); }
-  InboxBook& inbox(const std::string& peer) { return static_cast<InboxBook&>(book({Side::kInbox, peer})); }
+  OutboxBook& outbox(const PeerChannel& to) { return static_cast<OutboxBook&>(book({Side::kOutbox, to})); }
+  InboxBook& inbox(const PeerChannel& from) { return static_cast<InboxBook&>(book({Side::kInbox, from})); }
   /// Where that book's chain begins.
   [[nodiscard]] Checkpoint start_of(const BookKey& key) const;
   /// Null if it was never opened.

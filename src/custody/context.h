@@ -5,6 +5,7 @@
 #include "custody/room/peers_disks.h"
 #include "custody/types.h"
 #include "network/map.h"
+#include "protocol/shared_budget.h"
 
 namespace relaymesh::custody {
 
@@ -33,6 +34,8 @@ struct Commons {
   uint64_t unhashed_bytes = 0;
   /// In every download together.
   uint64_t chunks_ahead = 0;
+  /// As in `protocol::Demultiplexer`.
+  protocol::SharedBudget parking{256 << 20, 0};
   PeersDisks peers_disks;
   OldestCopies oldest_in_spool{Side::kOutbox};
   OldestCopies oldest_in_inbox{Side::kInbox};
@@ -44,7 +47,7 @@ class Answerer;
 class Fetcher;
 class StreamWriter;
 
-/// Joins the two sessions with one peer, so that the batches which a sender has lost can go back to it on the stream
+/// Joins a channel's two directions, so that the batches which a sender has lost can go back to it on the stream
 /// of the other. Each is null while there is none.
 struct WayBack {
   /// Has the batches that the peer recalls, and `writer` sends them.
@@ -67,8 +70,7 @@ struct Context {
   /// When the books' clock would have read zero.
   Instant epoch;
   std::function<void(const Event&)> on_event = [](const Event&) {};
-  /// By peer.
-  std::map<std::string, WayBack> ways_back;
+  std::map<PeerChannel, WayBack> ways_back;
   bool displaced = false;
   std::function<bool()> is_isolated = [] { return false; };
   /// Whether the map has a session to this bank, or other stores may have.

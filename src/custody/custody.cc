@@ -5,6 +5,8 @@
 #include "custody/inbox/inbox.h"
 #include "custody/outbox/outbox.h"
 #include "custody/room/room.h"
+#include "protocol/lanes/demultiplexer.h"
+#include "protocol/lanes/multiplexer.h"
 
 namespace relaymesh::custody {
 namespace {
@@ -63,8 +65,8 @@ class GatewayCustody : public Custody {
 
   void set_isolation_test(std::function<bool()> is_isolated) override { context_.is_isolated = std::move(is_isolated); }
 
-  protocol::StreamSource& source_for(NodeId to) override { return outbox(to).sender(); }
-  protocol::StreamSink& sink_for(NodeId from) override { return inbox(from).receiver(); }
+  protocol::StreamSource& source_for(NodeId to) override { return multiplexer(to); }
+  protocol::StreamSink& sink_for(NodeId from) override { return demultiplexer(from); }
 
   void displace() override {
     context_.displaced = true;
@@ -92,8 +94,12 @@ class GatewayCustody : public Custody {
 
   [[nodiscard]] std::vector<NodeId> outbox_peers() const override { return outbox_peers_; }
   [[nodiscard]] std::vector<NodeId> inbox_peers() const override { return inbox_peers_; }
+  [[nodiscard]] std::vector<std::string> named_channels(NodeId peer, Side side) const override {
+    const auto found = named_channels_.find({peer, side});
+    return found != named_channels_.end() ? found->second : std::vector<std::string>();
+  }
 
-  void prefetch(NodeId peer, const Lookup& lookup, Task then) override {
+  void prefetch(const ChannelId& peer, const Lookup& lookup, Task then) override {
     std::vector<Stretch> stretches;
     const auto locate = [&](const History& history) {
       for (const std::string& id : lookup.ids) history.locate(id, stretches);
@@ -105,7 +111,7 @@ class GatewayCustody : public Custody {
     read_ahead(std::move(stretches), then);
   }
 
-  void confirm(NodeId peer, Side side, Reply<void> reply) override {
+  void confirm(const ChannelId& peer, Side side, Reply<void> reply) override {
     // A group's members fence each other.
     if (context_.options.commons) return reply({});
     if (const Outcome<void> linked = context_.check_in_touch(); !linked) return reply(linked);
@@ -134,12 +140,12 @@ class GatewayCustody : public Custody {
     }
   }
 
-  [[nodiscard]] bool knows(NodeId to, std::string_view id) const override {
+  [[nodiscard]] bool knows(const ChannelId& to, std::string_view id) const override {
     const auto found = outboxes_.find(to);
     return found != outboxes_.end() && found->second.knows(id);
   }
 
-  Outcome<std::unique_ptr<Upload>> begin_upload(NodeId to, Submission submission) override {
+  Outcome<std::unique_ptr<Upload>> begin_upload(const ChannelId& to, Submission submission) override {
     if (!outboxes_.contains(to)) return refuse_unknown_peer();
     return outbox(to).begin_upload(std::move(submission));
   }
@@ -152,65 +158,65 @@ class GatewayCustody : public Custody {
     Outbox::submit_all(std::move(uploads), wait.from(context_.runtime.now()), std::move(reply));
   }
 
-  void receipts(NodeId to, uint64_t after, const Wait& wait, Reply<std::vector<Receipt>> reply) override {
+  void receipts(const ChannelId& to, uint64_t after, const Wait& wait, Reply<std::vector<Receipt>> reply) override {
     if (!outboxes_.contains(to)) return reply(refuse_unknown_peer());
     outbox(to).receipts(after, wait.from(context_.runtime.now()), std::move(reply));
   }
 
-  void receipt(NodeId to, std::string id, const Wait& wait, ReceiptReply reply) override {
+  void receipt(const ChannelId& to, std::string id, const Wait& wait, ReceiptReply reply) override {
     if (!outboxes_.contains(to)) return reply(refuse_unknown_peer());
     outbox(to).receipt(id, wait.from(context_.runtime.now()), std::move(reply));
   }
 
-  [[nodiscard]] Outcome<std::vector<SentBatch>> list_sent(NodeId to, uint64_t after) const override {
+  [[nodiscard]] Outcome<std::vector<SentBatch>> list_sent(const ChannelId& to, uint64_t after) const override {
     return outboxes_.contains(to) ? outboxes_.at(to).list(after) : refuse_unknown_peer();
   }
 
-  [[nodiscard]] std::vector<crypto::Digest> dropped(NodeId to, std::string_view id) const override {
+  [[nodiscard]] std::vector<crypto::Digest> dropped(const ChannelId& to, std::string_view id) const override {
     return outboxes_.contains(to) ? outboxes_.at(to).dropped(id) : std::vector<crypto::Digest>();
   }
 
-  [[nodiscard]] Outcome<SentBatch> find_sent(NodeId to, std::string_view id) const override {
+  [[nodiscard]] Outcome<SentBatch> find_sent(const ChannelId& to, std::string_view id) const override {
     return outboxes_.contains(to) ? outboxes_.at(to).find(id) : refuse_unknown_peer();
   }
 
-  void read(NodeId from, uint64_t seq, std::optional<crypto::Digest> previous_chain, const Wait& wait,
+  void read(const ChannelId& from, uint64_t seq, std::optional<crypto::Digest> previous_chain, const Wait& wait,
             Reply<std::unique_ptr<Download>> reply) override {
     if (!inboxes_.contains(from)) return reply(refuse_unknown_peer());
     inbox(from).read(seq, previous_chain, wait.from(context_.runtime.now()), std::move(reply));
   }
 
-  Outcome<std::vector<BatchInfo>> list(NodeId from, uint64_t after) override {
+  Outcome<std::vector<BatchInfo>> list(const ChannelId& from, uint64_t after) override {
     if (!inboxes_.contains(from)) return refuse_unknown_peer();
     return inbox(from).list(after);
   }
 
-  [[nodiscard]] Outcome<std::vector<BatchInfo>> list_received(NodeId from, uint64_t after) const override {
+  [[nodiscard]] Outcome<std::vector<BatchInfo>> list_received(const ChannelId& from, uint64_t after) const override {
     return inboxes_.contains(from) ? inboxes_.at(from).list(after, Inbox::Kept::kNames) : refuse_unknown_peer();
   }
 
-  [[nodiscard]] Outcome<BatchInfo> find_received(NodeId from, std::string_view id) const override {
+  [[nodiscard]] Outcome<BatchInfo> find_received(const ChannelId& from, std::string_view id) const override {
     return inboxes_.contains(from) ? inboxes_.at(from).find(id) : refuse_unknown_peer();
   }
 
-  [[nodiscard]] Outcome<Receipt> proof(NodeId from, uint64_t seq) const override {
+  [[nodiscard]] Outcome<Receipt> proof(const ChannelId& from, uint64_t seq) const override {
     return inboxes_.contains(from) ? inboxes_.at(from).proof(seq) : refuse_unknown_peer();
   }
 
-  [[nodiscard]] Outcome<Cursor> collection(NodeId from) override {
+  [[nodiscard]] Outcome<Cursor> collection(const ChannelId& from) override {
     return inboxes_.contains(from) ? inbox(from).collection() : refuse_unknown_peer();
   }
 
-  Outcome<void> check_read(NodeId from, const Cursor& read) override {
+  Outcome<void> check_read(const ChannelId& from, const Cursor& read) override {
     return inboxes_.contains(from) ? inbox(from).check_read(read) : refuse_unknown_peer();
   }
 
-  void collect(NodeId from, uint64_t through, Reply<void> reply) override {
+  void collect(const ChannelId& from, uint64_t through, Reply<void> reply) override {
     if (!inboxes_.contains(from)) return reply(refuse_unknown_peer());
     inbox(from).collect(through, std::move(reply));
   }
 
-  void all_receipts(NodeId peer, bool sent, ReceiptCursor after, const ReceiptFilter& filter,
+  void all_receipts(const ChannelId& peer, bool sent, ReceiptCursor after, const ReceiptFilter& filter,
                     Reply<ReceiptPage> reply) override {
     if (!(sent ? outboxes_.contains(peer) : inboxes_.contains(peer))) return reply(ReceiptPage{});
     vault_keeper(sent ? Side::kOutbox : Side::kInbox, peer)
@@ -218,20 +224,20 @@ class GatewayCustody : public Custody {
               std::move(reply));
   }
 
-  [[nodiscard]] std::optional<Fork> fork_page(NodeId to, uint64_t after, size_t most) const override {
+  [[nodiscard]] std::optional<Fork> fork_page(const ChannelId& to, uint64_t after, size_t most) const override {
     return outboxes_.contains(to) ? outboxes_.at(to).sender().fork(after, most) : std::nullopt;
   }
 
-  void resolve(NodeId to, std::vector<std::string> resend, Reply<void> reply) override {
+  void resolve(const ChannelId& to, std::vector<std::string> resend, Reply<void> reply) override {
     if (!outboxes_.contains(to)) return reply(refuse_unknown_peer());
     outbox(to).sender().resolve({resend.begin(), resend.end()}, std::move(reply));
   }
 
-  [[nodiscard]] OutboxStats outbox_stats(NodeId to) const override {
+  [[nodiscard]] OutboxStats outbox_stats(const ChannelId& to) const override {
     return outboxes_.contains(to) ? outboxes_.at(to).sender().stats() : OutboxStats{};
   }
 
-  [[nodiscard]] InboxStats inbox_stats(NodeId from) const override {
+  [[nodiscard]] InboxStats inbox_stats(const ChannelId& from) const override {
     return inboxes_.contains(from) ? inboxes_.at(from).stats() : InboxStats{};
   }
 
@@ -258,61 +264,118 @@ class GatewayCustody : public Custody {
   }
 
   [[nodiscard]] NodeId self() const { return context_.credentials.self; }
-  [[nodiscard]] const std::string& name_of(NodeId peer) const { return context_.map->network.node(peer).name; }
-  Book& book(Side side, NodeId peer) { return context_.books->book({side, name_of(peer)}); }
+  [[nodiscard]] PeerChannel name_of(const ChannelId& id) const {
+    return {context_.map->network.node(id.peer).name, id.name};
+  }
+  Book& book(Side side, const ChannelId& peer) { return context_.books->book({side, name_of(peer)}); }
 
-  Outbox& outbox(NodeId to) {
+  Outbox& outbox(const ChannelId& to) {
     if (const auto found = outboxes_.find(to); found != outboxes_.end()) return found->second;
     return outboxes_.try_emplace(to, context_, context_.books->outbox(name_of(to))).first->second;
   }
 
-  Inbox& inbox(NodeId from) {
+  Inbox& inbox(const ChannelId& from) {
     if (const auto found = inboxes_.find(from); found != inboxes_.end()) return found->second;
     return inboxes_
-        .try_emplace(from, context_, context_.books->inbox(name_of(from)), [this, from] { on_stored_(from); })
+        .try_emplace(from, context_, context_.books->inbox(name_of(from)),
+                     [this, peer = from.peer] { on_stored_(peer); })
         .first->second;
   }
 
-  VaultKeeper vault_keeper(Side side, NodeId peer) {
+  VaultKeeper vault_keeper(Side side, const ChannelId& peer) {
     return {context_, book(side, peer),
             side == Side::kOutbox ? outbox(peer).sender().notary() : inbox(peer).receiver().notary()};
   }
 
-  /// Every session in the map has its side here, and so has one that has left the map but not the books.
+  protocol::Multiplexer& multiplexer(NodeId to) {
+    const auto [found, is_new] = multiplexers_.try_emplace(to, context_.runtime);
+    if (is_new) found->second.set_source("", &outbox(to).sender());
+    return found->second;
+  }
+
+  protocol::Demultiplexer& demultiplexer(NodeId from) {
+    const auto [found, is_new] = demultiplexers_.try_emplace(from, context_.runtime, context_.commons->parking);
+    if (is_new) found->second.set_sink("", &inbox(from).receiver());
+    return found->second;
+  }
+
+  void open_channel(Side side, const ChannelId& id) { side == Side::kOutbox ? void(outbox(id)) : void(inbox(id)); }
+
+  /// Every channel in the map has its side here, and so has one that has left the map but not the books.
   void open_sessions() {
     const network::Network& network = context_.map->network;
     for (const network::Session& session : network.sessions()) {
-      if (session.from == self()) outbox(session.to);
-      if (session.to == self()) inbox(session.from);
+      if (session.from != self() && session.to != self()) continue;
+      const Side side = session.from == self() ? Side::kOutbox : Side::kInbox;
+      const NodeId peer = session.from == self() ? session.to : session.from;
+      open_channel(side, peer);
+      for (const std::string& name : session.channels) open_channel(side, {peer, name});
     }
     for (const Book& book : context_.books->all()) {
-      const std::optional<NodeId> peer = network.find_node(book.peer());
-      if (peer && book.side() == Side::kOutbox) outbox(*peer);
-      if (peer && book.side() == Side::kInbox) inbox(*peer);
+      if (const auto peer = network.find_node(book.peer())) open_channel(book.side(), {*peer, book.channel()});
     }
     context_.receives =
         context_.options.commons || std::ranges::count(network.sessions(), self(), &network::Session::to) > 0;
     outbox_peers_.clear();
     inbox_peers_.clear();
-    for (auto& [to, outbox] : outboxes_) outbox.sender().set_standing(follow_map(Side::kOutbox, to));
-    for (auto& [from, inbox] : inboxes_) inbox.receiver().set_standing(follow_map(Side::kInbox, from));
+    named_channels_.clear();
+    const std::set<std::pair<NodeId, Side>> strangers = find_strangers();
+    for (auto& [to, outbox] : outboxes_) {
+      outbox.sender().set_standing(follow_map(Side::kOutbox, to, strangers.contains({to.peer, Side::kOutbox})));
+      if (to.name.empty()) continue;
+      multiplexer(to.peer).set_source(to.name, session_of(Side::kOutbox, to) != nullptr ? &outbox.sender() : nullptr);
+    }
+    for (auto& [from, inbox] : inboxes_) {
+      inbox.receiver().set_standing(follow_map(Side::kInbox, from, strangers.contains({from.peer, Side::kInbox})));
+      if (from.name.empty()) continue;
+      demultiplexer(from.peer).set_sink(from.name,
+                                        session_of(Side::kInbox, from) != nullptr ? &inbox.receiver() : nullptr);
+    }
     // Who a peer is, and that it has left, must be known after a crash.
     context_.store->when_durable([] {});
   }
 
-  Standing follow_map(Side side, NodeId peer) {
+  /// Null unless the map has that channel.
+  [[nodiscard]] const network::Session* session_of(Side side, const ChannelId& id) const {
     const network::Network& network = context_.map->network;
-    const bool sends = side == Side::kOutbox;
-    const network::Session* session = sends ? network.find_session(self(), peer) : network.find_session(peer, self());
-    Book& own = book(side, peer);
-    own.on_dropping(std::bind_front(&VaultKeeper::keep, vault_keeper(side, peer)));
-    if (session != nullptr || own.last() > 0) (sends ? outbox_peers_ : inbox_peers_).push_back(peer);
+    const network::Session* session =
+        side == Side::kOutbox ? network.find_session(self(), id.peer) : network.find_session(id.peer, self());
+    return session != nullptr && session->has_channel(id.name) ? session : nullptr;
+  }
+
+  /// As `Firm::follow`.
+  std::optional<Firm> firm_of(Side side, const ChannelId& id) {
+    const Book& own = book(side, id);
     // An empty book has nothing to keep from a newcomer, but files may wait for a peer that an outbox has reached. One
     // that never has may have its keys from a stale map.
-    const Firm known = own.last() > 0 || (sends && outbox(peer).book().epoch()) ? own.firm() : Firm{};
-    const std::optional<Firm> firm = known.follow(context_.map->enrolment(peer));
+    const bool knows_it = own.last() > 0 || (side == Side::kOutbox && outbox(id).book().epoch());
+    return (knows_it ? own.firm() : Firm{}).follow(context_.map->enrolment(id.peer));
+  }
+
+  /// A new channel must not open the way to a firm that another channel knows to be the wrong one.
+  std::set<std::pair<NodeId, Side>> find_strangers() {
+    std::set<std::pair<NodeId, Side>> strangers;
+    for (const auto& [to, outbox] : outboxes_) {
+      if (!firm_of(Side::kOutbox, to)) strangers.emplace(to.peer, Side::kOutbox);
+    }
+    for (const auto& [from, inbox] : inboxes_) {
+      if (!firm_of(Side::kInbox, from)) strangers.emplace(from.peer, Side::kInbox);
+    }
+    return strangers;
+  }
+
+  Standing follow_map(Side side, const ChannelId& id, bool is_stranger) {
+    const network::Session* session = session_of(side, id);
+    Book& own = book(side, id);
+    own.on_dropping(std::bind_front(&VaultKeeper::keep, vault_keeper(side, id)));
+    if (session != nullptr || own.last() > 0) {
+      std::vector<NodeId>& peers = side == Side::kOutbox ? outbox_peers_ : inbox_peers_;
+      if (peers.empty() || peers.back() != id.peer) peers.push_back(id.peer);
+      if (!id.name.empty()) named_channels_[{id.peer, side}].push_back(id.name);
+    }
+    const std::optional<Firm> firm = is_stranger ? std::nullopt : firm_of(side, id);
     if (!firm) {
-      context_.on_event({Event::Level::kError, "peer_is_another_firm", own.peer(), stranger_cause(own.peer())});
+      context_.on_event({Event::Level::kError, "peer_is_another_firm", own.label(), stranger_cause(own.peer())});
       return Standing::kStranger;
     }
     own.set_firm(*firm);
@@ -397,8 +460,11 @@ class GatewayCustody : public Custody {
   }
 
   Context context_;
-  std::map<NodeId, Outbox> outboxes_;
-  std::map<NodeId, Inbox> inboxes_;
+  std::map<NodeId, protocol::Multiplexer> multiplexers_;
+  std::map<NodeId, protocol::Demultiplexer> demultiplexers_;
+  std::map<ChannelId, Outbox> outboxes_;
+  std::map<ChannelId, Inbox> inboxes_;
+  std::map<std::pair<NodeId, Side>, std::vector<std::string>> named_channels_;
   std::vector<NodeId> outbox_peers_;
   std::vector<NodeId> inbox_peers_;
   std::function<void(NodeId)> on_stored_ = [](NodeId) {};

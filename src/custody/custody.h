@@ -57,9 +57,9 @@ using Verdict = Outcome<std::optional<Receipt>>;
 using ReceiptReply = std::function<void(Verdict)>;
 using VerdictsReply = std::function<void(std::vector<Verdict>)>;
 
-/// All the batches of one gateway, in both directions. Everything runs on the runtime's thread. A reply comes
-/// once, perhaps before the call returns, and never after the custody is destroyed. Uploads, downloads and the
-/// transport must be destroyed first.
+/// All the batches of one gateway, in both directions. Each channel has its own outbox or inbox. Everything runs on the
+/// runtime's thread. A reply comes once, perhaps before the call returns, and never after the custody is destroyed.
+/// Uploads, downloads and the transport must be destroyed first.
 class Custody {
  public:
   /// Reads the store, blocking. Refuses one that is damaged, incomplete, of another version or another bank's.
@@ -93,72 +93,74 @@ class Custody {
   /// The peers of the sessions in the map, and of those that have left it and once carried a batch. Ascending.
   [[nodiscard]] virtual std::vector<NodeId> outbox_peers() const = 0;
   [[nodiscard]] virtual std::vector<NodeId> inbox_peers() const = 0;
+  /// Likewise the named channels of one session.
+  [[nodiscard]] virtual std::vector<std::string> named_channels(NodeId peer, Side side) const = 0;
 
   /// The calls below wait for the disk if they need an archived name. This reads those off the loop first, and runs
   /// `then`: at once if there are none.
-  virtual void prefetch(NodeId peer, const Lookup& lookup, Task then) = 0;
+  virtual void prefetch(const ChannelId& peer, const Lookup& lookup, Task then) = 0;
 
   /// A gateway cannot tell by itself that a clone has taken its place. So whoever has just been told that there is no
   /// such batch, or nothing newer, calls this in the same turn. It asks the peer, and is refused unless that was true.
-  virtual void confirm(NodeId peer, Side side, Reply<void> reply) = 0;
+  virtual void confirm(const ChannelId& peer, Side side, Reply<void> reply) = 0;
   /// For the member of a group that takes this store over.
   [[nodiscard]] virtual Briefing briefing() const = 0;
   /// Those sessions count as caught up. Only as the store opens, and if it lacks nothing that its forerunner showed.
   virtual void take_briefing(const Briefing& briefing) = 0;
 
   /// Whether the name is taken, so that submitting it again would add nothing to the spool.
-  [[nodiscard]] virtual bool knows(NodeId to, std::string_view id) const = 0;
+  [[nodiscard]] virtual bool knows(const ChannelId& to, std::string_view id) const = 0;
   /// A session that is closing, or has left the map, takes only names that it knows.
-  virtual Outcome<std::unique_ptr<Upload>> begin_upload(NodeId to, Submission submission) = 0;
+  virtual Outcome<std::unique_ptr<Upload>> begin_upload(const ChannelId& to, Submission submission) = 0;
   /// Numbers and syncs the batch, then waits up to `wait` for its receipt. It waits a second for the batch
   /// named by `after`, and up to `wait` while that one is being uploaded.
   virtual void submit(std::unique_ptr<Upload> upload, const Wait& wait, ReceiptReply reply) = 0;
   /// The same for one peer's uploads, in order. The first that is refused a number has the last verdict, and ends the
   /// wait. The rest leave no trace.
   virtual void submit_all(std::vector<std::unique_ptr<Upload>> uploads, const Wait& wait, VerdictsReply reply) = 0;
-  virtual void receipt(NodeId to, std::string id, const Wait& wait, ReceiptReply reply) = 0;
+  virtual void receipt(const ChannelId& to, std::string id, const Wait& wait, ReceiptReply reply) = 0;
   /// Up to kMaxPageBatches of those whose names are kept. It waits for the first, and none means not yet.
-  virtual void receipts(NodeId to, uint64_t after, const Wait& wait, Reply<std::vector<Receipt>> reply) = 0;
+  virtual void receipts(const ChannelId& to, uint64_t after, const Wait& wait, Reply<std::vector<Receipt>> reply) = 0;
   /// Up to kMaxPageBatches of the synced batches whose names are kept. Both are refused until the gateway has caught
   /// up, unless the session has left the map.
-  [[nodiscard]] virtual Outcome<std::vector<SentBatch>> list_sent(NodeId to, uint64_t after) const = 0;
-  [[nodiscard]] virtual Outcome<SentBatch> find_sent(NodeId to, std::string_view id) const = 0;
+  [[nodiscard]] virtual Outcome<std::vector<SentBatch>> list_sent(const ChannelId& to, uint64_t after) const = 0;
+  [[nodiscard]] virtual Outcome<SentBatch> find_sent(const ChannelId& to, std::string_view id) const = 0;
   /// The hashes of the batches of this id that `resolve` dropped, until later names have been forgotten.
-  [[nodiscard]] virtual std::vector<crypto::Digest> dropped(NodeId to, std::string_view id) const = 0;
+  [[nodiscard]] virtual std::vector<crypto::Digest> dropped(const ChannelId& to, std::string_view id) const = 0;
 
   /// A null download means that there is no such batch yet. `previous_chain` is the chain of `seq - 1`.
-  virtual void read(NodeId from, uint64_t seq, std::optional<crypto::Digest> previous_chain, const Wait& wait,
+  virtual void read(const ChannelId& from, uint64_t seq, std::optional<crypto::Digest> previous_chain, const Wait& wait,
                     Reply<std::unique_ptr<Download>> reply) = 0;
   /// Up to kMaxPageBatches of the batches that can still be read.
-  virtual Outcome<std::vector<BatchInfo>> list(NodeId from, uint64_t after) = 0;
+  virtual Outcome<std::vector<BatchInfo>> list(const ChannelId& from, uint64_t after) = 0;
   /// Up to kMaxPageBatches of the batches whose names are kept, whether or not their bytes are.
-  [[nodiscard]] virtual Outcome<std::vector<BatchInfo>> list_received(NodeId from, uint64_t after) const = 0;
+  [[nodiscard]] virtual Outcome<std::vector<BatchInfo>> list_received(const ChannelId& from, uint64_t after) const = 0;
   /// The newest batch with this id, for as long as its name is kept.
-  [[nodiscard]] virtual Outcome<BatchInfo> find_received(NodeId from, std::string_view id) const = 0;
+  [[nodiscard]] virtual Outcome<BatchInfo> find_received(const ChannelId& from, std::string_view id) const = 0;
   /// The receiver's copy of a batch's receipt, for as long as its name is kept.
-  [[nodiscard]] virtual Outcome<Receipt> proof(NodeId from, uint64_t seq) const = 0;
+  [[nodiscard]] virtual Outcome<Receipt> proof(const ChannelId& from, uint64_t seq) const = 0;
   /// The last batch that is collected. It is refused until a disk that went back would have been set right, and while
   /// the gateway is isolated.
-  [[nodiscard]] virtual Outcome<Cursor> collection(NodeId from) = 0;
+  [[nodiscard]] virtual Outcome<Cursor> collection(const ChannelId& from) = 0;
   /// Refuses unless the batches that the bank has read are this inbox's. It holds for a `collect` in the same turn.
-  virtual Outcome<void> check_read(NodeId from, const Cursor& read) = 0;
+  virtual Outcome<void> check_read(const ChannelId& from, const Cursor& read) = 0;
   /// A refusal changes nothing, unless it is for a failed disk.
-  virtual void collect(NodeId from, uint64_t through, Reply<void> reply) = 0;
+  virtual void collect(const ChannelId& from, uint64_t through, Reply<void> reply) = 0;
 
   /// A page of the receipts for what was sent to the peer, or received from it, whether or not their names are kept.
-  virtual void all_receipts(NodeId peer, bool sent, ReceiptCursor after, const ReceiptFilter& filter,
+  virtual void all_receipts(const ChannelId& peer, bool sent, ReceiptCursor after, const ReceiptFilter& filter,
                             Reply<ReceiptPage> reply) = 0;
 
   /// Nothing unless the session is known to be stopped. It has up to `most` of the batches in doubt that follow
   /// `after`.
-  [[nodiscard]] virtual std::optional<Fork> fork_page(NodeId to, uint64_t after, size_t most) const = 0;
-  [[nodiscard]] std::optional<Fork> fork(NodeId to) const { return fork_page(to, 0, SIZE_MAX); }
+  [[nodiscard]] virtual std::optional<Fork> fork_page(const ChannelId& to, uint64_t after, size_t most) const = 0;
+  [[nodiscard]] std::optional<Fork> fork(const ChannelId& to) const { return fork_page(to, 0, SIZE_MAX); }
   /// Takes the receiver's chain as the truth. The batches in doubt that `resend` names follow it in their old
   /// order, and the others are dropped.
-  virtual void resolve(NodeId to, std::vector<std::string> resend, Reply<void> reply) = 0;
+  virtual void resolve(const ChannelId& to, std::vector<std::string> resend, Reply<void> reply) = 0;
 
-  [[nodiscard]] virtual OutboxStats outbox_stats(NodeId to) const = 0;
-  [[nodiscard]] virtual InboxStats inbox_stats(NodeId from) const = 0;
+  [[nodiscard]] virtual OutboxStats outbox_stats(const ChannelId& to) const = 0;
+  [[nodiscard]] virtual InboxStats inbox_stats(const ChannelId& from) const = 0;
   [[nodiscard]] virtual DiskStats disk_stats() const = 0;
 };
 

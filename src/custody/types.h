@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "base/channel_id.h"
 #include "base/result.h"
 #include "base/time.h"
 #include "crypto/hash.h"
@@ -71,6 +72,7 @@ struct Refusal {
   enum class Code {
     kInvalid,             ///< 400: a bad name, size or sequence number.
     kUnknownPeer,         ///< 404
+    kUnknownChannel,      ///< 404
     kUnknownBatch,        ///< 404
     kIdConflict,          ///< 409
     kForked,              ///< 409
@@ -283,7 +285,7 @@ struct Event {
 
   Level level = Level::kInfo;
   std::string_view name;
-  /// Empty if it concerns the whole gateway.
+  /// With its channel, as a label. Empty if it concerns the whole gateway.
   std::string peer;
   std::string reason;
 };

@@ -74,17 +74,20 @@ Cause cut_cause(const Gateway& gateway, const protocol::SessionReport& report) {
       std::move(step)};
 }
 
-std::optional<Cause> outbound_cause(const Gateway& gateway, const protocol::SessionReport& report) {
+std::optional<Cause> outbound_cause(const Gateway& gateway, const protocol::SessionReport& report,
+                                    const std::string& channel) {
+  const ChannelId to(report.to, channel);
   const std::string& peer = gateway.name_of(report.to);
-  const custody::Custody& custody = gateway.custody(report.to);
-  const custody::OutboxStats outbox = custody.outbox_stats(report.to);
+  const custody::Custody& custody = gateway.custody(to);
+  const custody::OutboxStats outbox = custody.outbox_stats(to);
   if (auto cause = disk_cause(custody.disk_stats())) return cause;
   if (outbox.forked) {
-    return Cause{"forked", "the two banks' chains disagree", fmt::format("run `relaymesh fork list {}`", peer)};
+    return Cause{"forked", "the two banks' chains disagree",
+                 fmt::format("run `relaymesh fork list {}`", gateway.names_of(to).arguments())};
   }
-  if (!gateway.sends_to(report.to)) {
+  if (!gateway.sends_to(to)) {
     if (outbox.receipted_seq >= outbox.last_seq) return std::nullopt;
-    return Cause{"removed", "the session has left the map",
+    return Cause{"removed", channel.empty() ? "the session has left the map" : "the channel has left the map",
                  "ask the operator to restore it, and its batches are then delivered"};
   }
   if (report.state == SessionState::kInfeasible || report.checking_routes) return cut_cause(gateway, report);
@@ -103,10 +106,12 @@ std::optional<Cause> outbound_cause(const Gateway& gateway, const protocol::Sess
   return std::nullopt;
 }
 
-std::optional<Cause> inbound_cause(const Gateway& gateway, const protocol::InboundReport& report) {
+std::optional<Cause> inbound_cause(const Gateway& gateway, const protocol::InboundReport& report,
+                                   const std::string& channel) {
+  const ChannelId from(report.from, channel);
   const std::string& peer = gateway.name_of(report.from);
-  const custody::Custody& custody = gateway.custody(report.from);
-  const custody::InboxStats inbox = custody.inbox_stats(report.from);
+  const custody::Custody& custody = gateway.custody(from);
+  const custody::InboxStats inbox = custody.inbox_stats(from);
   if (auto cause = disk_cause(custody.disk_stats())) return cause;
   if (inbox.awaited_seq > 0) {
     return Cause{"forked", fmt::format("this disk is from a backup too old for {} to compare", peer),
@@ -114,13 +119,14 @@ std::optional<Cause> inbound_cause(const Gateway& gateway, const protocol::Inbou
   }
   if (inbox.forked) {
     return Cause{"forked", "the two banks' chains disagree",
-                 fmt::format("ask {} to run `relaymesh fork list {}`", peer, gateway.name_of(gateway.self()))};
+                 fmt::format("ask {} to run `relaymesh fork list {}`", peer,
+                             gateway.names_of({gateway.self(), channel}).arguments())};
   }
   if (inbox.reader_forked) {
     return Cause{"forked", "this bank's collector has read batches that the chain no longer has",
                  "compare its files with the inbox, and then remove its cursor.json"};
   }
-  if (!gateway.receives_from(report.from)) return std::nullopt;
+  if (!gateway.receives_from(from)) return std::nullopt;
   if (inbox.full_of_kept_names) {
     return Cause{"inbox_full", "the inbox is full of names",
                  "raise batches.max_names, or set batches.receipt_retention_seconds above 0"};
@@ -130,11 +136,13 @@ std::optional<Cause> inbound_cause(const Gateway& gateway, const protocol::Inbou
   return std::nullopt;
 }
 
-std::string_view standing_refusal(const Gateway& gateway, const protocol::SessionReport& report) {
-  const custody::Custody& custody = gateway.custody(report.to);
-  const custody::OutboxStats outbox = custody.outbox_stats(report.to);
+std::string_view standing_refusal(const Gateway& gateway, const protocol::SessionReport& report,
+                                  const std::string& channel) {
+  const ChannelId to(report.to, channel);
+  const custody::Custody& custody = gateway.custody(to);
+  const custody::OutboxStats outbox = custody.outbox_stats(to);
   if (custody.disk_stats().failure) return "disk_failed";
-  if (!gateway.sends_to(report.to)) return "unknown_peer";
+  if (!gateway.sends_to(to)) return channel.empty() ? "unknown_peer" : "unknown_channel";
   if (outbox.forked) return "forked";
   if (gateway.is_closing(report.to) && !outbox.catching_up) return "session_closing";
   if (report.state == SessionState::kInfeasible) return "infeasible";
@@ -142,8 +150,8 @@ std::string_view standing_refusal(const Gateway& gateway, const protocol::Sessio
   return outbox.catching_up ? "catching_up" : "";
 }
 
-Cause sent_batch_cause(const Gateway& gateway, NodeId to, const custody::SentBatch& sent) {
-  const std::string& peer = gateway.name_of(to);
+Cause sent_batch_cause(const Gateway& gateway, const ChannelId& to, const custody::SentBatch& sent) {
+  const std::string& peer = gateway.name_of(to.peer);
   if (sent.state == custody::SentBatch::State::kCollected) {
     return {"collected", fmt::format("{} has stored and collected it", peer), "ask that bank what it did with it"};
   }
@@ -151,8 +159,8 @@ Cause sent_batch_cause(const Gateway& gateway, NodeId to, const custody::SentBat
     return {"not_collected", fmt::format("{} has stored it, and has not collected it", peer),
             "ask that bank to collect it from its gateway"};
   }
-  const protocol::SessionReport report = gateway.session(to);
-  if (auto cause = outbound_cause(gateway, report)) return *cause;
+  const protocol::SessionReport report = gateway.session(to.peer);
+  if (auto cause = outbound_cause(gateway, report, to.name)) return *cause;
   const custody::Custody& custody = gateway.custody(to);
   const custody::OutboxStats outbox = custody.outbox_stats(to);
   if (outbox.catching_up) return {"catching_up", fmt::format("the gateway is comparing chains with {}", peer), "wait"};
@@ -171,16 +179,16 @@ Cause sent_batch_cause(const Gateway& gateway, NodeId to, const custody::SentBat
       "behind",
       fmt::format("it is behind {} earlier batches, of which the largest is {:?}, with {} bytes. They are being sent{}",
                   sent.batch.seq - outbox.receipted_seq - 1, largest.id, largest.bytes, describe(report.held_by)),
-      "wait, since order is kept"};
+      "wait, since order is kept within a channel"};
 }
 
-Cause received_batch_cause(const Gateway& gateway, NodeId from, const custody::BatchInfo& batch) {
+Cause received_batch_cause(const Gateway& gateway, const ChannelId& from, const custody::BatchInfo& batch) {
   const uint64_t collected = gateway.custody(from).inbox_stats(from).collected_seq;
   if (batch.seq <= collected) return {"collected", "this bank has collected it", "the audit log says who did"};
   return {"not_collected",
           fmt::format("it is stored here, and this bank has collected only through batch {}", collected),
           fmt::format("run `relaymesh receive {}`, or with hot folders, move its files to done/{}",
-                      gateway.name_of(from), gateway.name_of(from))};
+                      gateway.names_of(from).arguments(), gateway.names_of(from).label())};
 }
 
 std::optional<Cause> peer_clock_warning(const Gateway& gateway, NodeId peer) {

@@ -16,15 +16,18 @@ struct Cause {
 };
 
 /// Nothing if the session only needs time. The texts stay the same for as long as the cause does.
-std::optional<Cause> outbound_cause(const Gateway& gateway, const protocol::SessionReport& report);
-std::optional<Cause> inbound_cause(const Gateway& gateway, const protocol::InboundReport& report);
+std::optional<Cause> outbound_cause(const Gateway& gateway, const protocol::SessionReport& report,
+                                    const std::string& channel);
+std::optional<Cause> inbound_cause(const Gateway& gateway, const protocol::InboundReport& report,
+                                   const std::string& channel);
 Cause cut_cause(const Gateway& gateway, const protocol::SessionReport& report);
 
 /// The error code that a new batch would get, whatever its size. Empty if it would be taken.
-std::string_view standing_refusal(const Gateway& gateway, const protocol::SessionReport& report);
+std::string_view standing_refusal(const Gateway& gateway, const protocol::SessionReport& report,
+                                  const std::string& channel);
 
-Cause sent_batch_cause(const Gateway& gateway, NodeId to, const custody::SentBatch& sent);
-Cause received_batch_cause(const Gateway& gateway, NodeId from, const custody::BatchInfo& batch);
+Cause sent_batch_cause(const Gateway& gateway, const ChannelId& to, const custody::SentBatch& sent);
+Cause received_batch_cause(const Gateway& gateway, const ChannelId& from, const custody::BatchInfo& batch);
 
 std::optional<Cause> peer_clock_warning(const Gateway& gateway, NodeId peer);
 /// What is wrong with the gateway as a whole.

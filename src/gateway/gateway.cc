@@ -210,10 +210,14 @@ Status Gateway::check_ready() const {
     catching_up += is_behind ? 1 : 0;
   };
   for (const NodeId to : stores_.outbox_peers()) {
-    if (sends_to(to)) count(custody(to).outbox_stats(to).catching_up);
+    for (const ChannelId& channel : channels(to, custody::Side::kOutbox)) {
+      if (sends_to(channel)) count(custody(to).outbox_stats(channel).catching_up);
+    }
   }
   for (const NodeId from : stores_.inbox_peers()) {
-    if (receives_from(from)) count(custody(from).inbox_stats(from).catching_up);
+    for (const ChannelId& channel : channels(from, custody::Side::kInbox)) {
+      if (receives_from(channel)) count(custody(from).inbox_stats(channel).catching_up);
+    }
   }
   const Instant called = std::max(started_, transport_->endpoint->calling_since().value_or(loop_.now()));
   if (catching_up > 0 && (catching_up == sessions || loop_.now() < called + kStartUpTime)) {
@@ -227,8 +231,8 @@ bool Gateway::knows_all_sessions() const {
   return membership_->keys_version() <= map().version && (!group_ || group_->member().has_newest_map());
 }
 
-bool Gateway::may_have_returned(NodeId peer, custody::Side side) const {
-  if (side == custody::Side::kOutbox ? sends_to(peer) : receives_from(peer)) return false;
+bool Gateway::may_have_returned(const ChannelId& channel, custody::Side side) const {
+  if (side == custody::Side::kOutbox ? sends_to(channel) : receives_from(channel)) return false;
   // A bank that has left has no relay to ask, and must still be able to empty its inboxes.
   return !map().enrolment(self()).has_left() && !knows_all_sessions();
 }
@@ -249,7 +253,7 @@ std::vector<NodeId> Gateway::outbound_peers() const {
   std::vector<NodeId> peers = stores_.outbox_peers();
   std::erase_if(peers, [this](NodeId to) {
     const custody::OutboxStats outbox = custody(to).outbox_stats(to);
-    return !sends_to(to) && outbox.collected_seq >= outbox.last_seq;
+    return !sends_to(to) && outbox.collected_seq >= outbox.last_seq && channels(to, custody::Side::kOutbox).size() == 1;
   });
   return peers;
 }
@@ -258,9 +262,22 @@ std::vector<NodeId> Gateway::inbound_peers() const {
   std::vector<NodeId> peers = stores_.inbox_peers();
   std::erase_if(peers, [this](NodeId from) {
     const custody::InboxStats inbox = custody(from).inbox_stats(from);
-    return !receives_from(from) && inbox.collected_seq >= inbox.last_seq;
+    return !receives_from(from) && inbox.collected_seq >= inbox.last_seq &&
+           channels(from, custody::Side::kInbox).size() == 1;
   });
   return peers;
+}
+
+std::vector<ChannelId> Gateway::channels(NodeId peer, custody::Side side) const {
+  const auto is_uncollected = [](const auto& stats) { return stats.collected_seq < stats.last_seq; };
+  std::vector<ChannelId> all{peer};
+  for (std::string& name : custody(peer).named_channels(peer, side)) {
+    ChannelId channel(peer, std::move(name));
+    if (side == custody::Side::kOutbox ? sends_to(channel) || is_uncollected(custody(peer).outbox_stats(channel))
+                                       : receives_from(channel) || is_uncollected(custody(peer).inbox_stats(channel)))
+      all.push_back(std::move(channel));
+  }
+  return all;
 }
 
 protocol::Intake Gateway::intake(NodeId to) {
@@ -287,20 +304,20 @@ std::vector<protocol::InboundReport> Gateway::inbound() const {
 
 protocol::InboundReport Gateway::inbound(NodeId from) const { return report_of(from, transport_->endpoint->inbound()); }
 
-std::string_view Gateway::state_name(NodeId to) const {
+std::string_view Gateway::state_name(const ChannelId& to) const {
   if (custody(to).outbox_stats(to).forked) return node::kForkedName;
-  return sends_to(to) ? node::name_of(transport_->endpoint->state(to)) : kRemovedName;
+  return sends_to(to) ? node::name_of(transport_->endpoint->state(to.peer)) : kRemovedName;
 }
 
-void Gateway::note_spool(NodeId to, bool is_full) {
+void Gateway::note_spool(const ChannelId& to, bool is_full) {
   is_full ? void(spool_full_at_[to] = loop_.now()) : void(spool_full_at_.erase(to));
 }
 
-bool Gateway::spool_is_full(NodeId to) const {
+bool Gateway::spool_is_full(const ChannelId& to) const {
   return spool_full_at_.contains(to) && loop_.now() < spool_full_at_.at(to) + kSpoolFullMemory;
 }
 
-node::Backlog Gateway::backlog(NodeId to) const { return node::backlog_of(custody(to), to); }
+node::Backlog Gateway::backlog(const ChannelId& to) const { return node::backlog_of(custody(to), to); }
 
 std::vector<node::Backlog> Gateway::backlogs() const {
   std::vector<node::Backlog> all;
@@ -311,7 +328,11 @@ std::vector<node::Backlog> Gateway::backlogs() const {
 
 void Gateway::describe(node::NodeStatus& status) const {
   status.links = node::link_statuses(transport_->links->statistics());
-  for (node::SessionStatus& session : status.sessions) session.spool_is_full = spool_is_full(session.backlog.to);
+  for (node::SessionStatus& session : status.sessions) {
+    const auto is_full = [this](const ChannelId& to) { return spool_is_full(to); };
+    const NodeId to = session.backlog.to;
+    session.spool_is_full = stores_.serves(to) && std::ranges::any_of(channels(to, custody::Side::kOutbox), is_full);
+  }
   for (const custody::Custody* custody : stores_.all()) node::describe_store(status, *custody);
   if (!group_) return;
   const group::GroupReport report = group_->report();
@@ -323,11 +344,11 @@ void Gateway::describe(node::NodeStatus& status) const {
 void Gateway::log_causes() {
   if (transport() == nullptr) return;
   cause_timer_.set_after(kCauseInterval);
-  const auto note = [this](std::string_view direction, NodeId peer, const std::optional<Cause>& cause) {
+  const auto note = [this](std::string_view direction, const ChannelId& channel, const std::optional<Cause>& cause) {
     const std::string text = cause ? cause->text() : "";
-    if (std::exchange(logged_causes_[{direction, peer}], text) == text) return;
-    if (!cause) return io::log_info("session_goes_on", {{direction, name_of(peer)}});
-    io::log_warning("session_held", {{direction, name_of(peer)}, {"cause", cause->code}, {"reason", text}});
+    if (std::exchange(logged_causes_[{direction, channel}], text) == text) return;
+    if (!cause) return io::log_info("session_goes_on", {{direction, names_of(channel).label()}});
+    io::log_warning("session_held", {{direction, names_of(channel).label()}, {"cause", cause->code}, {"reason", text}});
   };
   const auto note_clock = [this](NodeId peer, std::chrono::seconds ahead) {
     if (ahead == 0s && !logged_causes_.contains({"clock", peer})) return;
@@ -338,11 +359,13 @@ void Gateway::log_causes() {
   };
   for (const NodeId to : outbound_peers()) {
     const protocol::SessionReport report = session(to);
-    note("to", to, outbound_cause(*this, report));
+    for (const ChannelId& channel : channels(to, custody::Side::kOutbox))
+      note("to", channel, outbound_cause(*this, report, channel.name));
     note_clock(to, report.peer_clock_ahead);
   }
   for (const protocol::InboundReport& report : inbound()) {
-    note("from", report.from, inbound_cause(*this, report));
+    for (const ChannelId& channel : channels(report.from, custody::Side::kInbox))
+      note("from", channel, inbound_cause(*this, report, channel.name));
     note_clock(report.from, report.peer_clock_ahead);
   }
 }

@@ -44,9 +44,10 @@ class Gateway final : private protocol::EndpointOwner {
   [[nodiscard]] NodeId self() const { return membership_->credentials().self; }
   [[nodiscard]] const network::Map& map() const { return *membership_->map(); }
   [[nodiscard]] const std::string& name_of(NodeId node) const { return map().network.node(node).name; }
+  [[nodiscard]] PeerChannel names_of(const ChannelId& channel) const { return {name_of(channel.peer), channel.name}; }
   [[nodiscard]] node::Membership& membership() const { return *membership_; }
   [[nodiscard]] const Stores& stores() const { return stores_; }
-  [[nodiscard]] custody::Custody& custody(NodeId peer) const { return stores_.of(peer); }
+  [[nodiscard]] custody::Custody& custody(const ChannelId& channel) const { return stores_.of(channel.peer); }
   /// Null for a bank of one gateway.
   [[nodiscard]] Group* group() const { return group_.get(); }
   /// Those that it runs by, which have no group until it is a member.
@@ -68,17 +69,21 @@ class Gateway final : private protocol::EndpointOwner {
   [[nodiscard]] Status check_ready() const;
   /// False if the bank may have sessions that this map lacks, as when it came back with an old disk.
   [[nodiscard]] bool knows_all_sessions() const;
-  /// This map lacks the session, and a later one may have brought it back.
-  [[nodiscard]] bool may_have_returned(NodeId peer, custody::Side side) const;
+  /// This map lacks the channel, and a later one may have brought it back.
+  [[nodiscard]] bool may_have_returned(const ChannelId& channel, custody::Side side) const;
   /// Zero unless a coordinator has told the time.
   [[nodiscard]] std::chrono::seconds coordinator_clock_ahead() const;
 
-  [[nodiscard]] bool sends_to(NodeId peer) const { return map().network.find_session(self(), peer) != nullptr; }
-  [[nodiscard]] bool receives_from(NodeId peer) const { return map().network.find_session(peer, self()) != nullptr; }
+  [[nodiscard]] bool sends_to(const ChannelId& to) const { return map().network.has_channel(self(), to.peer, to.name); }
+  [[nodiscard]] bool receives_from(const ChannelId& from) const {
+    return map().network.has_channel(from.peer, self(), from.name);
+  }
   [[nodiscard]] bool is_closing(NodeId to) const;
   /// The sessions in the map, and those that have left it with batches that are not yet collected.
   [[nodiscard]] std::vector<NodeId> outbound_peers() const;
   [[nodiscard]] std::vector<NodeId> inbound_peers() const;
+  /// Likewise one session's channels. The unnamed one is always there, and first.
+  [[nodiscard]] std::vector<ChannelId> channels(NodeId peer, custody::Side side) const;
 
   // These need a transport. A session that has left the map has a blank report.
   /// As `Endpoint::intake`, for any peer.
@@ -86,13 +91,13 @@ class Gateway final : private protocol::EndpointOwner {
   [[nodiscard]] protocol::SessionReport session(NodeId to) const;
   [[nodiscard]] protocol::InboundReport inbound(NodeId from) const;
   [[nodiscard]] std::vector<protocol::InboundReport> inbound() const;
-  [[nodiscard]] std::string_view state_name(NodeId to) const;
+  [[nodiscard]] std::string_view state_name(const ChannelId& to) const;
 
   /// A full spool is known only by its refusals, since room depends on a batch's size.
-  void note_spool(NodeId to, bool is_full);
-  [[nodiscard]] bool spool_is_full(NodeId to) const;
+  void note_spool(const ChannelId& to, bool is_full);
+  [[nodiscard]] bool spool_is_full(const ChannelId& to) const;
 
-  [[nodiscard]] node::Backlog backlog(NodeId to) const;
+  [[nodiscard]] node::Backlog backlog(const ChannelId& to) const;
   [[nodiscard]] const Replans& replans(NodeId to) const;
 
   /// Runs when an inbox has new batches, or comes to this member.
@@ -135,10 +140,10 @@ class Gateway final : private protocol::EndpointOwner {
   Status failure_;
   Instant started_ = loop_.now();
   std::map<NodeId, Replans> replans_;
-  /// When each peer's spool last had no room for a batch, unless one has been taken since.
-  std::map<NodeId, Instant> spool_full_at_;
-  /// What was last logged, for each direction and peer.
-  std::map<std::pair<std::string_view, NodeId>, std::string> logged_causes_;
+  /// When each channel's spool last had no room for a batch, unless one has been taken since.
+  std::map<ChannelId, Instant> spool_full_at_;
+  /// What was last logged, for each direction and channel.
+  std::map<std::pair<std::string_view, ChannelId>, std::string> logged_causes_;
   Timer cause_timer_;
   Timer link_timer_;
   Timer file_timer_;

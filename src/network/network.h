@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 #include <string>
@@ -59,7 +60,12 @@ struct Session {
   /// It takes no new batch, and delivers those that it has. Set on every session of a closing bank.
   bool closing = false;
   Policy policy;
+  /// The named ones, sorted.
+  std::vector<std::string> channels;
 
+  [[nodiscard]] bool has_channel(std::string_view name) const {
+    return name.empty() || std::ranges::find(channels, name) != channels.end();
+  }
   bool operator==(const Session&) const = default;
 };
 
@@ -101,6 +107,13 @@ class Network {
   /// The link that bills what `from` sends to `to`: that one, or else the one in the other direction.
   [[nodiscard]] std::optional<LinkId> link_between(NodeId from, NodeId to) const;
   [[nodiscard]] const Session* find_session(NodeId from, NodeId to) const;
+  [[nodiscard]] bool has_channel(NodeId from, NodeId to, std::string_view name) const {
+    const Session* session = find_session(from, to);
+    return session != nullptr && session->has_channel(name);
+  }
+  [[nodiscard]] bool has_named_channels() const {
+    return std::ranges::any_of(sessions(), [](const Session& session) { return !session.channels.empty(); });
+  }
   /// The nodes with a link to or from this one, in ascending order.
   [[nodiscard]] std::vector<NodeId> neighbours(NodeId id) const;
 

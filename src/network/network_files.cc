@@ -6,6 +6,7 @@
 #include <set>
 #include <sstream>
 
+#include "base/channel_id.h"
 #include "network/letter_case.h"
 #include "network/price_sheet.h"
 #include "network/records.h"
@@ -36,10 +37,10 @@ Result<std::string> name_in(const Row& row, std::string_view column) {
 }
 
 /// The items of a cell, which has spaces between them.
-Result<std::vector<std::string>> list_in(const Row& row, std::string_view column) {
+Result<std::vector<std::string>> list_in(const Row& row, std::string_view column, size_t most = kMaxListItems) {
   std::istringstream words{std::string(row.text(column))};
   std::vector<std::string> items{std::istream_iterator<std::string>(words), {}};
-  if (items.size() > kMaxListItems) return row.fault("{} has over {} items", column, kMaxListItems);
+  if (items.size() > most) return row.fault("{} has over {} items", column, most);
   for (const std::string& item : items) {
     const auto is_barred = [](unsigned char c) { return std::iscntrl(c) != 0 || c == ',' || c == ';'; };
     if (item.size() > kMaxListItemBytes || std::ranges::any_of(item, is_barred)) {
@@ -162,11 +163,27 @@ Result<std::vector<Contract>> read_contracts(const std::filesystem::path& path, 
   return contracts;
 }
 
+Result<std::vector<std::string>> channels_in(const Row& row, const Session& session, const Network& nodes) {
+  RM_ASSIGN(std::vector<std::string> names, list_in(row, "channels", kMaxChannels));
+  std::ranges::sort(names);
+  if (const auto twice = std::ranges::adjacent_find(names); twice != names.end())
+    return row.fault("channels has '{}' twice; keep one", *twice);
+  for (const std::string& name : names) {
+    if (!is_channel_name(name)) return row.fault("channels has '{}'; a name is {}", name, kChannelNameRule);
+    for (const NodeId end : {session.from, session.to}) {
+      const std::string label = PeerChannel(nodes.node(end).name, name).label();
+      if (nodes.find_node(label))
+        return row.fault("channel '{}' would share its hot folders with the node '{}'; rename it", name, label);
+    }
+  }
+  return names;
+}
+
 Result<std::vector<Session>> read_sessions(const std::filesystem::path& path, const Network& nodes) {
   std::map<Ends, size_t> lines;
   std::set<std::string> known_items;
   const Columns columns{.required = {"from", "to", "mbps", "z"},
-                        .optional = {"unit", "surplus", "state", "only", "avoid"},
+                        .optional = {"unit", "surplus", "state", "only", "avoid", "channels"},
                         .most_rows = kMaxSessions,
                         .telltales = {"carrier", "standby", "closing", "revoked"}};
   return read_items<Session>(path, columns, [&](const Row& row) -> Result<Session> {
@@ -185,6 +202,7 @@ Result<std::vector<Session>> read_sessions(const std::filesystem::path& path, co
     session.closing = state == 1;
     RM_ASSIGN(session.policy.only, policy_items_in(row, "only", nodes, known_items));
     RM_ASSIGN(session.policy.avoid, policy_items_in(row, "avoid", nodes, known_items));
+    RM_ASSIGN(session.channels, channels_in(row, session, nodes));
     return session;
   });
 }

@@ -1,5 +1,6 @@
 #include "network/records.h"
 
+#include "base/channel_id.h"
 #include "base/codec_parts.h"
 #include "base/extensions.h"
 #include "network/network_files.h"
@@ -8,7 +9,7 @@ namespace relaymesh::network {
 namespace {
 
 enum NodeTag : uint8_t { kTags = 1 };
-enum SessionTag : uint8_t { kSessionClosing = 1, kPolicy = 2 };
+enum SessionTag : uint8_t { kSessionClosing = 1, kPolicy = 2, kChannels = 3 };
 enum EnrolmentTag : uint8_t { kBankClosing = 1, kRevocations = 2, kPartingKeys = 3 };
 
 void write_keys(Writer& out, const std::vector<crypto::PublicKey>& keys) {
@@ -84,16 +85,23 @@ void read_fields(Reader& in, Session& session) {
 
 void write_more(Writer& out, const Session& session) {
   if (session.closing) write_extension(out, kSessionClosing, [](Writer&) {});
-  if (session.policy.empty()) return;
-  write_extension(out, kPolicy, [&](Writer& to) {
-    write_items(to, session.policy.only);
-    write_items(to, session.policy.avoid);
-  });
+  if (!session.policy.empty()) {
+    write_extension(out, kPolicy, [&](Writer& to) {
+      write_items(to, session.policy.only);
+      write_items(to, session.policy.avoid);
+    });
+  }
+  if (!session.channels.empty())
+    write_extension(out, kChannels, [&](Writer& to) { write_items(to, session.channels); });
 }
 
 void read_more(uint64_t tag, Reader& in, Session& session) {
   if (tag == kSessionClosing) session.closing = true;
   if (tag == kPolicy) session.policy = {read_items(in), read_items(in)};
+  if (tag != kChannels) return;
+  const std::vector<std::string>& names = session.channels = read_items(in);
+  in.require(names.size() <= kMaxChannels && std::ranges::all_of(names, is_channel_name) &&
+             std::ranges::adjacent_find(names, std::greater_equal()) == names.end());
 }
 
 void write_fields(Writer& out, const Contract& contract) {

@@ -21,9 +21,10 @@ Short short_hash(ByteView bytes) {
 SessionEntries::Digest digest_of(ByteView entry) { return short_hash<SessionEntries::Digest>(entry); }
 MeshTag tag_of(const std::string& mesh) { return short_hash<MeshTag>(as_bytes(mesh)); }
 
-/// Closing is between the banks, so it calls for no new plan.
+/// Closing and channels are between the banks, so they call for no new plan, and no relay learns of them.
 Session terms_of(Session session) {
   session.closing = false;
+  session.channels.clear();
   return session;
 }
 

@@ -26,6 +26,8 @@ struct Backlog {
   WallTime lost_disk_ran_at;
   custody::Tally inherited;
   custody::Tally tally;
+  /// A report has the sum of a session's channels.
+  std::string channel;
 };
 
 /// The same for an incoming one.

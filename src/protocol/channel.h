@@ -17,6 +17,12 @@ inline constexpr size_t kMaxAnswerBytes = 32 * 1024;
 /// What a sink may leave unconsumed until more of the stream comes, such as the start of a record.
 inline constexpr size_t kMaxKeptBytes = 512;
 
+/// What a question or an answer may grow by, when it is put in a lane.
+inline constexpr size_t kMaxLaneOverheadBytes = 64;
+
+/// One of the streams that share a transport. See protocol/lanes/lane_messages.h.
+using Lane = uint32_t;
+
 class SendChannel {
  public:
   virtual ~SendChannel() = default;
@@ -26,6 +32,13 @@ class SendChannel {
   /// Appends to the ordered, reliable stream. `following` is how many more bytes are on their way from the
   /// disk, so that generations are cut evenly. Nothing is sent while the session is infeasible.
   virtual void write(Buffer bytes, uint64_t following) = 0;
+  /// In place of those two, for a stream that lanes share evenly. A frame stays whole, and may pass the unsent frames
+  /// of other lanes. No `write` follows the first.
+  [[nodiscard]] virtual size_t room_in(Lane /*lane*/) const { return room(); }
+  virtual void write_frame(Lane /*lane*/, Buffer header, Buffer bytes, uint64_t following) {
+    write(std::move(header), bytes.size() + following);
+    write(std::move(bytes), following);
+  }
   /// Calls `task` once, just before the next new bytes leave, so that what it writes goes with them. It replaces any
   /// earlier task. False if this channel cannot.
   virtual bool before_leaving(const Task& /*task*/) { return false; }
@@ -53,6 +66,8 @@ class StreamSource {
   virtual void on_open(SendChannel& channel) = 0;
   /// What was written may or may not have arrived, and open questions are dropped.
   virtual void on_close() = 0;
+  /// May come before `on_close`, with the receiver's reason, if the session will not report that itself.
+  virtual void on_refused(std::string_view /*cause*/) {}
   virtual void on_room() = 0;
   /// The receiver's newest status on this channel. Some may be skipped, but none goes back.
   virtual void on_status(ByteView status) = 0;
@@ -64,6 +79,8 @@ class ReceiveChannel {
 
   /// This many more bytes of the stream have left memory. The sender's window waits on it.
   virtual void consumed(size_t bytes) = 0;
+  /// The rest will not be consumed until something outside has changed, such as a bank's collecting.
+  virtual void stall() {}
   /// Replaces the status that acknowledgements carry, and sends one. If not `urgent`, it may wait some seconds.
   virtual void set_status(Bytes status, bool urgent) = 0;
   /// No more data or questions come. The sender is told the cause, and aborts too. `on_close` follows once it has.

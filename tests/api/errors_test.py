@@ -76,6 +76,7 @@ class ErrorsTest(TwoBanks):
             ("PUT", "/v1/outbox/relay-1/x", "404 unknown_peer"),
             ("PUT", "/v1/outbox/bank-a/x", "404 unknown_peer"),
             ("GET", "/v1/inbox/%ff%0a/1", "404 unknown_peer"),
+            ("PUT", "/v1/outbox/bank-b/x?channel=cards", "404 unknown_channel"),
             ("GET", "/v1/sessions?peer=nobody", "404 unknown_peer"),
             ("GET", "/v1/outbox/bank-b/x", "404 unknown_batch"),
             ("PUT", "/v1/outbox/bank-b/a/b", "404 not_found"),

@@ -2,6 +2,9 @@
 
 #include <utility>
 
+#include "base/channel_id.h"
+#include "protocol/lanes/lane_messages.h"
+
 namespace relaymesh::testing {
 
 FakeChannel::FakeChannel(Runtime& runtime, protocol::StreamSource& source, protocol::StreamSink& sink)
@@ -34,10 +37,12 @@ void FakeChannel::write(Buffer bytes, uint64_t following) {
 }
 
 void FakeChannel::ask(Bytes question, size_t most_bytes, std::function<void(ByteView)> answered) {
-  RM_CHECK(++open_questions_ <= 16 && question.size() <= protocol::kMaxQuestionBytes);
-  const auto answer =
-      lifetime_.guard([this, most_bytes, answered, open = std::make_shared<bool>(true)](const Bytes& bytes) {
-        RM_CHECK(bytes.size() <= most_bytes && most_bytes <= protocol::kMaxAnswerBytes);
+  const bool is_in_lane = protocol::is_about_lanes(question);
+  RM_CHECK(++open_questions_ <= 16 * (is_in_lane ? kMaxChannels + 1 : 1) &&
+           question.size() <= protocol::kMaxQuestionBytes);
+  const auto answer = lifetime_.guard(
+      [this, most_bytes, is_in_lane, answered, open = std::make_shared<bool>(true)](const Bytes& bytes) {
+        RM_CHECK(bytes.size() <= most_bytes && most_bytes <= protocol::kMaxAnswerBytes + (is_in_lane ? 1 : 0));
         if (!std::exchange(*open, false)) return;
         answer_bytes += bytes.size();
         later(some_delay(), [this, answered, bytes] {

@@ -88,7 +88,7 @@ void TwoBanks::revoke_former_keys(Bank& bank) {
 }
 
 void TwoBanks::start_put(custody::Submission submission, ByteView bytes, Duration wait, custody::ReceiptReply reply) {
-  auto upload = alpha->begin_upload(kBeta, std::move(submission));
+  auto upload = alpha->begin_upload({kBeta, in_channel}, std::move(submission));
   if (!upload) return reply(tl::unexpected(upload.error()));
   while (!bytes.empty()) {
     const ByteView piece = bytes.first(std::min<size_t>(bytes.size(), 1 + time.random().below(300'000)));
@@ -112,13 +112,16 @@ void TwoBanks::put_all(const std::vector<std::string>& ids) {
 }
 
 TwoBanks::Answer TwoBanks::receipt(const std::string& id, Duration wait) {
-  return await<std::optional<custody::Receipt>>([&](auto reply) { alpha->receipt(kBeta, id, wait, reply); });
+  return await<std::optional<custody::Receipt>>([&](auto reply) {
+    alpha->receipt({kBeta, in_channel}, id, wait, reply);
+  });
 }
 
 Outcome<std::optional<TwoBanks::Batch>> TwoBanks::get(uint64_t seq, Duration wait,
                                                       std::optional<crypto::Digest> previous_chain) {
-  RM_ASSIGN(const auto download, await<std::unique_ptr<custody::Download>>(
-                                     [&](auto reply) { beta->read(kAlpha, seq, previous_chain, wait, reply); }));
+  RM_ASSIGN(const auto download, await<std::unique_ptr<custody::Download>>([&](auto reply) {
+              beta->read({kAlpha, in_channel}, seq, previous_chain, wait, reply);
+            }));
   if (!download) return std::nullopt;
   RM_ASSIGN(Bytes bytes, read_rest(*download));
   return Batch{download->info(), std::move(bytes)};
@@ -133,17 +136,17 @@ Outcome<Bytes> TwoBanks::read_rest(custody::Download& download) {
 }
 
 Outcome<void> TwoBanks::collect(uint64_t through) {
-  return await<void>([&](auto reply) { beta->collect(kAlpha, through, reply); });
+  return await<void>([&](auto reply) { beta->collect({kAlpha, in_channel}, through, reply); });
 }
 
 Outcome<void> TwoBanks::resolve(const std::vector<std::string>& resend) {
-  return await<void>([&](auto reply) { alpha->resolve(kBeta, resend, reply); });
+  return await<void>([&](auto reply) { alpha->resolve({kBeta, in_channel}, resend, reply); });
 }
 
 std::vector<std::string> TwoBanks::inbox() {
   std::vector<std::string> ids;
   for (uint64_t after = 0;;) {
-    const auto page = beta->list(kAlpha, after).value_or(std::vector<custody::BatchInfo>{});
+    const auto page = beta->list({kAlpha, in_channel}, after).value_or(std::vector<custody::BatchInfo>{});
     if (page.empty()) return ids;
     for (const custody::BatchInfo& info : page) {
       EXPECT_TRUE(value_of(get(info.seq)).bytes == content(info.id, info.bytes)) << info.id;

@@ -88,6 +88,8 @@ class TwoBanks {
   Bank alpha;
   Bank beta;
   std::unique_ptr<FakeChannel> channel;
+  /// The channel of the session that the calls above are about.
+  std::string in_channel;
 };
 
 MATCHER_P(IsRefused, code, "") {

@@ -12,8 +12,8 @@ constexpr Duration kPatience = 700ms;
 
 }  // namespace
 
-Banks::Banks(testing::VirtualTime& time, Fleet& fleet, NodeId from, Log& log)
-    : time_(time), fleet_(fleet), history_(fleet.history(from)), log_(log) {
+Banks::Banks(testing::VirtualTime& time, Fleet& fleet, History& history, Log& log)
+    : time_(time), fleet_(fleet), history_(history), log_(log) {
   next_get_.set_after(0s);
   if (fleet.settings().careless_banks) next_slip_.set_after(pause(1s));
 }
@@ -34,6 +34,7 @@ void Banks::submit(size_t size, bool follows) {
   random.fill(bytes.writable());
   if (random.below(4) == 0) std::ranges::fill(bytes.writable().first(bytes.size() * 3 / 4), ' ');
 
+  // Every channel uses the same ids, for other bytes.
   custody::Submission submission{fmt::format("{}-{}", index(history_.from), history_.batches.size() + 1)};
   const auto last = std::find_if(history_.batches.rbegin(), history_.batches.rend(), std::not_fn(&Batch::is_optional));
   if (last != history_.batches.rend() && follows) submission.after = last->id();
@@ -52,25 +53,26 @@ void Banks::put(Batch& batch) {
   Gateway* gateway = fleet_.gateway(history_.from);
   if (gateway == nullptr) return;
   ++batch.submissions;
-  gateway->put(batch.submission, batch.bytes, wait, [this, &batch, &retry, sent = time_.now()](const auto& answer) {
-    if (!answer) {
-      log_.note("{} is refused: {}", batch.id(), answer.error().message);
-      const Code code = answer.error().code;
-      log_.demand(!fleet_.world().rogue || code == Code::kCatchingUp || code == Code::kPredecessorMissing,
-                  Property::kBystander, "{} is refused: {}", batch.id(), answer.error().message);
-      history_.on_put_refused(batch, answer.error(), sent);
-    } else if (!*answer) {
-      log_.note("{} is pending", batch.id());
-      history_.on_pending(batch, sent);
-    } else {
-      log_.note("{} has a receipt as number {}, {} bytes", batch.id(), (*answer)->seq, batch.bytes.size());
-      history_.on_receipt(batch, **answer);
-    }
-    // Now and then a receipt is lost on its way, and the bank asks again.
-    batch.is_withdrawn || (batch.has_receipt() && time_.random().below(10) != 0)
-        ? retry.cancel()
-        : retry.set_after(pause(answer ? fleet_.settings().repeat_gap : 1500ms));
-  });
+  gateway->put(history_.channel, batch.submission, batch.bytes, wait,
+               [this, &batch, &retry, sent = time_.now()](const auto& answer) {
+                 if (!answer) {
+                   log_.note("{} is refused: {}", batch.id(), answer.error().message);
+                   const Code code = answer.error().code;
+                   log_.demand(!fleet_.world().rogue || code == Code::kCatchingUp || code == Code::kPredecessorMissing,
+                               Property::kBystander, "{} is refused: {}", batch.id(), answer.error().message);
+                   history_.on_put_refused(batch, answer.error(), sent);
+                 } else if (!*answer) {
+                   log_.note("{} is pending", batch.id());
+                   history_.on_pending(batch, sent);
+                 } else {
+                   log_.note("{} has a receipt as number {}, {} bytes", batch.id(), (*answer)->seq, batch.bytes.size());
+                   history_.on_receipt(batch, **answer);
+                 }
+                 // Now and then a receipt is lost on its way, and the bank asks again.
+                 batch.is_withdrawn || (batch.has_receipt() && time_.random().below(10) != 0)
+                     ? retry.cancel()
+                     : retry.set_after(pause(answer ? fleet_.settings().repeat_gap : 1500ms));
+               });
 }
 
 void Banks::get() {
@@ -79,7 +81,7 @@ void Banks::get() {
   if (Gateway* gateway = fleet_.gateway(other_bank(history_.from))) {
     const uint64_t seq = read_.seq + 1;
     const bool confirms = wait > 0ms;
-    gateway->get(seq, read_.chain, wait, confirms,
+    gateway->get(history_.channel, seq, read_.chain, wait, confirms,
                  [this, gateway, seq, confirms, asked = time_.now()](const auto& answer) {
                    if (seq != read_.seq + 1) return;
                    on_got(*gateway, seq, asked, confirms, answer);
@@ -94,7 +96,7 @@ void Banks::get() {
 void Banks::collect(Gateway& gateway) {
   collected_ = read_;
   history_.on_collecting(read_.seq);
-  gateway.collect(read_.seq, [](const custody::Outcome<void>&) {});
+  gateway.collect(history_.channel, read_.seq, [](const custody::Outcome<void>&) {});
 }
 
 void Banks::be_careless() {
@@ -107,7 +109,7 @@ void Banks::be_careless() {
     next_slip_.set_after(3s + pause(6s));
   } else if (gateway != nullptr) {
     constexpr uint64_t kNeverReached = 1'000'000;
-    gateway->collect(kNeverReached, [this](const custody::Outcome<void>& answer) {
+    gateway->collect(history_.channel, kNeverReached, [this](const custody::Outcome<void>& answer) {
       log_.demand(!answer, Property::kRefusal, "a collection of batches that never came was confirmed");
     });
   }
@@ -119,7 +121,7 @@ void Banks::on_got(const Gateway& gateway, uint64_t seq, Instant asked, bool con
   if (!answer) {
     log_.note("number {} from {} is refused: {}", seq, index(history_.from), answer.error().message);
     history_.on_get_refused(seq, answer.error(), asked, confirmed,
-                            gateway.custody->inbox_stats(history_.from).last_seq);
+                            gateway.custody->inbox_stats({history_.from, history_.channel}).last_seq);
     if (answer.error().code == Code::kForked || answer.error().code == Code::kExpired) start_over();
   } else if (const std::optional<Released>& released = *answer) {
     log_.note("{} is released as number {}", released->info.id, seq);
@@ -138,7 +140,7 @@ void Banks::start_over() {
   if (gateway == nullptr || !history_.may_fork()) return;
   // A gateway that is catching up may have a mark past its last batch, and takes it back if the sender has lost those
   // too.
-  const custody::InboxStats inbox = gateway->custody->inbox_stats(history_.from);
+  const custody::InboxStats inbox = gateway->custody->inbox_stats({history_.from, history_.channel});
   read_.seq = std::min(inbox.collected_seq, inbox.last_seq);
   read_.chain.reset();
 }

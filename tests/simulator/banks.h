@@ -4,11 +4,11 @@
 
 namespace relaymesh::simulator {
 
-/// The two banks of one session, as careful callers. The sender repeats each batch until it has a receipt. The
+/// The two banks of one channel, as careful callers. The sender repeats each batch until it has a receipt. The
 /// receiver reads in order, passes the chain that it last saw, and reports what it has collected.
 class Banks {
  public:
-  Banks(testing::VirtualTime& time, Fleet& fleet, NodeId from, Log& log);
+  Banks(testing::VirtualTime& time, Fleet& fleet, History& history, Log& log);
 
   /// Submits a new batch now, of a random size. If it `follows`, it is to be accepted only behind the last one.
   void submit(bool follows) { submit(draw_size(), follows); }
@@ -17,6 +17,7 @@ class Banks {
   [[nodiscard]] bool settled() const;
   /// Where there may have been a fork, the reader takes up the chain that its gateway now holds.
   void start_over();
+  [[nodiscard]] const History& history() const { return history_; }
   /// From then on the reader never lags, and collects after each read.
   void hurry_from(Instant time) { hurries_from_ = time; }
 

@@ -191,12 +191,24 @@ void Faults::drain() {
 
 void Faults::remove_session() {
   const size_t chosen = random_.below(2);
+  if (mesh_.network().has_named_channels() && random_.below(3) != 0) return remove_channels(chosen);
   const bool closes = random_.below(3) == 0;
   log_.note("FAULT the session from {} {}", chosen, closes ? "is closing" : "leaves the map");
   publish_map([&](network::Map& map) {
     std::vector<network::Session> sessions = map.network.sessions();
     sessions[chosen].closing = true;
     if (!closes) sessions.erase(sessions.begin() + static_cast<ptrdiff_t>(chosen));
+    map.network = {map.network.nodes(), map.network.links(), sessions};
+  });
+  undo_later([this] { publish_map(); });
+}
+
+void Faults::remove_channels(size_t session) {
+  const size_t kept = random_.below(2);
+  log_.note("FAULT the session from {} keeps only {} named channels", session, kept);
+  publish_map([&](network::Map& map) {
+    std::vector<network::Session> sessions = map.network.sessions();
+    sessions[session].channels.resize(kept);
     map.network = {map.network.nodes(), map.network.links(), sessions};
   });
   undo_later([this] { publish_map(); });

@@ -53,6 +53,7 @@ class Faults {
   void misbehave();
   void drain();
   void remove_session();
+  void remove_channels(size_t session);
   void back_up();
   void lose_disk();
   void clone();

@@ -6,7 +6,10 @@ Fleet::Fleet(testing::VirtualMesh& mesh, const World& world, Settings settings, 
     : mesh_(mesh), world_(world), settings_(settings), log_(log), maps_(mesh.network().nodes().size(), mesh.map()) {
   for (const NodeId bank : kBanks) {
     site(bank).machines.push_back({testing::SimulatedDisk(mesh.time.random().next())});
-    histories_.emplace_back(bank, *mesh.map(), site(bank).loss, site(other_bank(bank)).loss, log);
+  }
+  for (const std::string& channel : world.channels) {
+    for (const NodeId bank : kBanks)
+      histories_.emplace_back(bank, channel, *mesh.map(), site(bank).loss, site(other_bank(bank)).loss, log);
   }
   for (size_t node = 0; node < mesh.network().nodes().size(); ++node) start(static_cast<NodeId>(node));
 }
@@ -49,8 +52,8 @@ void Fleet::boot(NodeId bank, Machine& machine) {
   }
   if (!custody)
     return log_.demand(false, Property::kDurability, "{} cannot start: {}", index(bank), custody.error().message);
-  history(bank).on_sender_start(**custody);
-  history(other_bank(bank)).on_receiver_start(**custody);
+  for (History& history : histories_)
+    history.from == bank ? history.on_sender_start(**custody) : history.on_receiver_start(**custody);
   machine.gateway = std::make_unique<Gateway>(maps_[index(bank)], mesh_.credentials(bank), process, std::move(*custody),
                                               settings_.endpoint, log_);
   advise(*machine.gateway, *maps_[index(bank)]);

@@ -60,7 +60,8 @@ class Fleet {
   [[nodiscard]] const Settings& settings() const { return settings_; }
   [[nodiscard]] const World& world() const { return world_; }
   Site& site(NodeId bank) { return sites_[index(bank)]; }
-  History& history(NodeId from) { return histories_[index(from)]; }
+  /// For each channel, the unnamed one first, from each bank.
+  std::deque<History>& histories() { return histories_; }
   [[nodiscard]] bool was_ever_bad(NodeId node) const { return ever_bad_.contains(node) || node == world_.rogue; }
 
  private:

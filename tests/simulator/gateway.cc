@@ -20,9 +20,10 @@ void Gateway::set_map(const network::MapPtr& map, const network::Credentials& cr
   in_doubt_.reset();
 }
 
-void Gateway::put(custody::Submission submission, Buffer bytes, Duration wait, custody::ReceiptReply reply) {
+void Gateway::put(const std::string& channel, custody::Submission submission, Buffer bytes, Duration wait,
+                  custody::ReceiptReply reply) {
   process.post([=, this] {
-    auto begun = custody->begin_upload(peer, submission);
+    auto begun = custody->begin_upload({peer, channel}, submission);
     if (!begun) return reply(tl::unexpected(begun.error()));
     upload(puts_.insert(puts_.end(), {std::move(*begun), bytes, wait, reply}));
   });
@@ -45,17 +46,18 @@ void Gateway::upload(std::list<Put>::iterator put) {
   });
 }
 
-void Gateway::get(uint64_t seq, std::optional<crypto::Digest> previous_chain, Duration wait, bool confirms,
-                  custody::Reply<std::optional<Released>> reply) {
+void Gateway::get(const std::string& channel, uint64_t seq, std::optional<crypto::Digest> previous_chain, Duration wait,
+                  bool confirms, custody::Reply<std::optional<Released>> reply) {
   process.post([=, this] {
-    custody->read(peer, seq, previous_chain, wait,
-                  [this, confirms, reply](custody::Outcome<std::unique_ptr<custody::Download>> found) {
+    custody->read({peer, channel}, seq, previous_chain, wait,
+                  [this, channel, confirms, reply](custody::Outcome<std::unique_ptr<custody::Download>> found) {
                     if (confirms && (found ? !*found : found.error().denies)) {
-                      return custody->confirm(peer, custody::Side::kInbox, [reply, denial = found.map([](auto&) {
+                      return custody->confirm({peer, channel}, custody::Side::kInbox,
+                                              [reply, denial = found.map([](auto&) {
                                                 return std::optional<Released>();
                                               })](const custody::Outcome<void>& confirmed) {
-                        reply(confirmed ? denial : tl::unexpected(confirmed.error()));
-                      });
+                                                reply(confirmed ? denial : tl::unexpected(confirmed.error()));
+                                              });
                     }
                     if (!found) return reply(tl::unexpected(found.error()));
                     if (!*found) return reply(std::nullopt);
@@ -80,8 +82,10 @@ void Gateway::download(std::list<Get>::iterator get) {
   });
 }
 
-void Gateway::collect(uint64_t through, custody::Reply<void> reply) {
-  process.post([this, through, reply = std::move(reply)] { custody->collect(peer, through, reply); });
+void Gateway::collect(const std::string& channel, uint64_t through, custody::Reply<void> reply) {
+  process.post([this, channel, through, reply = std::move(reply)] {
+    custody->collect({peer, channel}, through, reply);
+  });
 }
 
 void Gateway::check_restraint() {

@@ -23,11 +23,12 @@ class Gateway : private protocol::EndpointOwner {
   ~Gateway() override { process.kill(); }
 
   void set_map(const network::MapPtr& map, const network::Credentials& credentials);
-  void put(custody::Submission submission, Buffer bytes, Duration wait, custody::ReceiptReply reply);
+  void put(const std::string& channel, custody::Submission submission, Buffer bytes, Duration wait,
+           custody::ReceiptReply reply);
   /// Nothing stands for "nothing newer".
-  void get(uint64_t seq, std::optional<crypto::Digest> previous_chain, Duration wait, bool confirms,
-           custody::Reply<std::optional<Released>> reply);
-  void collect(uint64_t through, custody::Reply<void> reply);
+  void get(const std::string& channel, uint64_t seq, std::optional<crypto::Digest> previous_chain, Duration wait,
+           bool confirms, custody::Reply<std::optional<Released>> reply);
+  void collect(const std::string& channel, uint64_t through, custody::Reply<void> reply);
   /// No data may have left since the last call, if one and the same doubt has lasted.
   void check_restraint();
 

@@ -6,8 +6,9 @@ namespace relaymesh::simulator {
 
 using Code = custody::Refusal::Code;
 
-History::History(NodeId from, const network::Map& map, const DiskLoss& sender, const DiskLoss& receiver, Log& log)
-    : from(from), map_(map), sender_(sender), receiver_(receiver), log_(log) {}
+History::History(NodeId from, std::string channel, const network::Map& map, const DiskLoss& sender,
+                 const DiskLoss& receiver, Log& log)
+    : from(from), channel(std::move(channel)), map_(map), sender_(sender), receiver_(receiver), log_(log) {}
 
 void History::on_pending(Batch& batch, Instant sent) {
   if (sender_.none_since(batch.pending_sent) && batch.pending_answered != Instant::max()) return;
@@ -16,8 +17,8 @@ void History::on_pending(Batch& batch, Instant sent) {
 }
 
 void History::on_receipt(Batch& batch, const custody::Receipt& receipt) {
-  log_.demand(receipt.id == batch.id() && custody::verify(receipt, map_).has_value(), Property::kExactness,
-              "the receipt for {} does not verify", batch.id());
+  log_.demand(receipt.id == batch.id() && receipt.channel == channel && custody::verify(receipt, map_).has_value(),
+              Property::kExactness, "the receipt for {} does not verify", batch.id());
   check_exactness(batch, receipt.bytes, receipt.sha256);
   check_place(batch, receipt.seq, receipt.chain);
   if (!batch.has_receipt()) batch.receipted = last_news_ = log_.now();
@@ -25,7 +26,8 @@ void History::on_receipt(Batch& batch, const custody::Receipt& receipt) {
 }
 
 void History::on_put_refused(Batch& batch, const custody::Refusal& refusal, Instant sent) {
-  const bool is_unwanted = refusal.code == Code::kUnknownPeer || refusal.code == Code::kClosing;
+  const bool is_unwanted =
+      refusal.code == (channel.empty() ? Code::kUnknownPeer : Code::kUnknownChannel) || refusal.code == Code::kClosing;
   const bool passing = refusal.code == Code::kCatchingUp || refusal.code == Code::kSpoolFull ||
                        refusal.code == Code::kDiskFailed || refusal.code == Code::kPredecessorMissing ||
                        (is_unwanted && may_be_removed_);
@@ -79,13 +81,13 @@ void History::on_get_refused(uint64_t seq, const custody::Refusal& refusal, Inst
 }
 
 void History::check_sender(const custody::Custody& custody) {
-  const uint64_t collected = custody.outbox_stats(other_bank(from)).collected_seq;
+  const uint64_t collected = custody.outbox_stats({other_bank(from), channel}).collected_seq;
   log_.demand(collected <= collected_ || may_fork_, Property::kRefusal,
               "the sender takes number {} for collected, and the bank has said only {}", collected, collected_);
 }
 
 void History::check_receiver(const custody::Custody& custody) {
-  const uint64_t collected = custody.inbox_stats(from).collected_seq;
+  const uint64_t collected = custody.inbox_stats({from, channel}).collected_seq;
   log_.demand(collected <= collected_ || may_fork_, Property::kRefusal,
               "the receiver takes number {} for collected, and its bank has said only {}", collected, collected_);
 }
@@ -93,13 +95,13 @@ void History::check_receiver(const custody::Custody& custody) {
 void History::on_sender_start(const custody::Custody& custody) {
   for (const Batch& batch : batches) {
     if (may_fork_ || batch.pending_answered == Instant::max() || !sender_.none_since(batch.pending_sent)) continue;
-    log_.demand(custody.knows(other_bank(from), batch.id()), Property::kDurability,
+    log_.demand(custody.knows({other_bank(from), channel}, batch.id()), Property::kDurability,
                 "the sender answered that {} was pending, and lost it", batch.id());
   }
 }
 
 void History::on_receiver_start(const custody::Custody& custody) {
-  const uint64_t stored = custody.inbox_stats(from).last_seq;
+  const uint64_t stored = custody.inbox_stats({from, channel}).last_seq;
   for (const auto& [seq, since] : stored_since_) {
     log_.demand(seq <= stored || may_fork_ || !receiver_.none_since(since), Property::kDurability,
                 "the receiver acknowledged or released number {} from {}, and restarted with {}", seq, index(from),

@@ -33,10 +33,11 @@ struct DiskLoss {
   [[nodiscard]] bool none_since(Instant since) const { return until < since; }
 };
 
-/// What the two banks of one session have seen, judged against promises 1 to 3 as it happens.
+/// What the two banks of one channel have seen, judged against promises 1 to 3 as it happens.
 class History {
  public:
-  History(NodeId from, const network::Map& map, const DiskLoss& sender, const DiskLoss& receiver, Log& log);
+  History(NodeId from, std::string channel, const network::Map& map, const DiskLoss& sender, const DiskLoss& receiver,
+          Log& log);
 
   void on_pending(Batch& batch, Instant sent);
   void on_receipt(Batch& batch, const custody::Receipt& receipt);
@@ -64,6 +65,7 @@ class History {
   [[nodiscard]] Instant last_news() const { return last_news_; }
 
   const NodeId from;
+  const std::string channel;
   std::deque<Batch> batches;
 
  private:

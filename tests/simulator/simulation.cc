@@ -22,6 +22,8 @@ constexpr uint64_t kSmallDiskBytes = (128 << 20) + 1'500'000;
 /// Later seeds draw from the scenarios of the second and third series, so that earlier ones keep their runs.
 constexpr uint64_t kSeriesSeeds = 1'000'000;
 constexpr uint64_t kSeries = 4;
+/// From here on their sessions have three channels.
+constexpr uint64_t kFirstSeedWithChannels = 80'000'000;
 /// Those four take turns up to here.
 constexpr uint64_t kFirstOverloadSeed = 100'000'000;
 
@@ -73,7 +75,8 @@ Settings draw_settings(Scenario scenario, const World& world, Random& random) {
 
 World world_of(uint64_t seed) {
   const World& world = worlds()[seed % worlds().size()];
-  return scenario_of(seed) == Scenario::kBadBank ? with_rogue(world) : world;
+  const World peopled = scenario_of(seed) == Scenario::kBadBank ? with_rogue(world) : world;
+  return seed >= kFirstSeedWithChannels ? with_channels(peopled) : peopled;
 }
 
 /// The fourth series plays every scenario over the real link and lossy packets.
@@ -109,10 +112,10 @@ class Simulation {
         wiretap_(mesh_, fleet_, log_),
         faults_(mesh_, fleet_, scenario_, log_) {
     if (world_.rogue) rogue_.emplace(mesh_, fleet_, *world_.rogue, log_);
-    for (const NodeId bank : kBanks) {
-      banks_.emplace_back(mesh_.time, fleet_, bank, log_);
-      if (scenario_ == Scenario::kLostDisks) fleet_.history(bank).allow_forks();
-      if (scenario_ == Scenario::kTight) fleet_.history(bank).allow_removals();
+    for (History& history : fleet_.histories()) {
+      banks_.emplace_back(mesh_.time, fleet_, history, log_);
+      if (scenario_ == Scenario::kLostDisks) history.allow_forks();
+      if (scenario_ == Scenario::kTight) history.allow_removals();
     }
   }
 
@@ -124,17 +127,19 @@ class Simulation {
     while (log_.now() < end && !log_.violation()) {
       for (size_t bank = 0; bank < banks_.size(); ++bank) {
         const uint64_t burst = random.below(10) == 0 ? 1 + random.below(8) : 1;
-        if (random.fraction() >= batches_per_tick[bank]) continue;
+        if (random.fraction() >= batches_per_tick[bank % kBanks.size()] / static_cast<double>(world_.channels.size()))
+          continue;
         for (uint64_t batch = 0; batch < burst; ++batch) banks_[bank].submit(random.fraction() < share_following);
       }
       tick();
     }
     if (!log_.violation()) demand_progress();
     const Duration time_to_refuse = !log_.violation() && with_cut ? try_a_cut(mesh_, world_, fleet_, banks_, log_) : 0s;
+    size_t batches = 0;
+    for (const History& history : fleet_.histories()) batches += history.batches.size();
     return {log_.violation(),
             wiretap_.fingerprint(),
-            {fleet_.history(kBanks[0]).batches.size() + fleet_.history(kBanks[1]).batches.size(), wiretap_.generations,
-             wiretap_.recoded_generations, wiretap_.resent_generations},
+            {batches, wiretap_.generations, wiretap_.recoded_generations, wiretap_.resent_generations},
             longest_stall_,
             time_to_refuse,
             was_unlucky_,
@@ -148,15 +153,16 @@ class Simulation {
       for (const Fleet::Machine& machine : fleet_.site(bank).machines) {
         if (!machine.gateway) continue;
         machine.gateway->check_restraint();
-        fleet_.history(bank).check_sender(*machine.gateway->custody);
-        fleet_.history(other_bank(bank)).check_receiver(*machine.gateway->custody);
+        const custody::Custody& custody = *machine.gateway->custody;
+        for (History& history : fleet_.histories())
+          history.from == bank ? history.check_sender(custody) : history.check_receiver(custody);
       }
     }
     if (rogue_) rogue_->check();
     if (!is_within_z(scenario_)) return;
     for (const NodeId bank : kBanks) {
       check_blame(*fleet_.gateway(bank));
-      check_stall(*fleet_.gateway(bank));
+      for (const std::string& channel : world_.channels) check_stall(*fleet_.gateway(bank), channel);
       check_surplus(*fleet_.gateway(bank));
     }
   }
@@ -176,11 +182,12 @@ class Simulation {
     }
   }
 
-  /// A session that has something to do must get receipts.
-  void check_stall(const Gateway& gateway) {
-    const custody::OutboxStats outbox = gateway.custody->outbox_stats(gateway.peer);
+  /// A channel that has something to do must get receipts.
+  void check_stall(const Gateway& gateway, const std::string& channel) {
+    const ChannelId to(gateway.peer, channel);
+    const custody::OutboxStats outbox = gateway.custody->outbox_stats(to);
     const bool idle = !outbox.catching_up && outbox.receipted_seq == outbox.last_seq;
-    const Duration stall = receipts_[gateway.peer].still_for(outbox.receipted_seq, idle, log_.now());
+    const Duration stall = receipts_[to].still_for(outbox.receipted_seq, idle, log_.now());
     longest_stall_ = std::max(longest_stall_, stall);
     log_.demand(stall <= kLongestStall, Property::kStall, "the session to {} has had no receipt for {} s",
                 index(gateway.peer), kLongestStall / 1s);
@@ -206,45 +213,48 @@ class Simulation {
       banks.submit(false);
     }
     const Instant calm = log_.now();
-    while (!log_.violation() && !(recovered(kBanks[0]) && recovered(kBanks[1]))) {
-      for (const NodeId bank : kBanks) {
-        const bool overdue = log_.now() > std::max(calm, fleet_.history(bank).last_news()) + kLongestWait ||
-                             log_.now() > calm + kLongestRecovery;
-        if (overdue && !recovered(bank)) log_.demand(false, Property::kProgress, "{}", describe(bank));
-        if (scenario_ == Scenario::kLostDisks) resolve_fork(*fleet_.gateway(bank));
+    while (!log_.violation() && !std::ranges::all_of(banks_, std::bind_front(&Simulation::recovered, this))) {
+      for (const Banks& banks : banks_) {
+        const History& history = banks.history();
+        const bool overdue =
+            log_.now() > std::max(calm, history.last_news()) + kLongestWait || log_.now() > calm + kLongestRecovery;
+        if (overdue && !recovered(banks)) log_.demand(false, Property::kProgress, "{}", describe(history));
+        if (scenario_ == Scenario::kLostDisks) resolve_fork(*fleet_.gateway(history.from), history.channel);
       }
       tick();
     }
   }
 
-  bool recovered(NodeId bank) {
-    const Gateway& gateway = *fleet_.gateway(bank);
-    return banks_[index(bank)].settled() && gateway.custody->outbox_stats(gateway.peer).batches_to_fetch == 0 &&
+  bool recovered(const Banks& banks) {
+    const Gateway& gateway = *fleet_.gateway(banks.history().from);
+    return banks.settled() &&
+           gateway.custody->outbox_stats({gateway.peer, banks.history().channel}).batches_to_fetch == 0 &&
            (scenario_ == Scenario::kAttack || scenario_ == Scenario::kBadBank ||
             gateway.endpoint->state(gateway.peer) == protocol::SessionState::kProtected);
   }
 
-  void resolve_fork(Gateway& gateway) {
-    const std::optional<custody::Fork> fork = gateway.custody->fork(gateway.peer);
+  void resolve_fork(Gateway& gateway, const std::string& channel) {
+    const std::optional<custody::Fork> fork = gateway.custody->fork({gateway.peer, channel});
     if (!fork) return;
     log_.note("the operator resolves a fork towards {}: {}", index(gateway.peer), fork->reason);
     std::vector<std::string> resend;
     for (const custody::Doubt& doubt : fork->in_doubt) {
       if (doubt.can_resend) resend.push_back(doubt.batch.id);
     }
-    gateway.custody->resolve(gateway.peer, resend, [](const custody::Outcome<void>&) {});
+    gateway.custody->resolve({gateway.peer, channel}, resend, [](const custody::Outcome<void>&) {});
   }
 
-  std::string describe(NodeId bank) {
+  std::string describe(const History& history) {
+    const NodeId bank = history.from;
     const Gateway& gateway = *fleet_.gateway(bank);
     const protocol::SessionReport session = gateway.endpoint->session(gateway.peer);
-    const custody::OutboxStats outbox = gateway.custody->outbox_stats(gateway.peer);
-    const custody::InboxStats inbox = fleet_.gateway(gateway.peer)->custody->inbox_stats(bank);
+    const custody::OutboxStats outbox = gateway.custody->outbox_stats({gateway.peer, history.channel});
+    const custody::InboxStats inbox = fleet_.gateway(gateway.peer)->custody->inbox_stats({bank, history.channel});
     return fmt::format(
-        "the session from {} has stopped with {} batches: state {}, connected {}, displaced {}, {} bytes in flight. "
+        "channel {:?} from {} has stopped with {} batches: state {}, connected {}, displaced {}, {} bytes in flight. "
         "Sender: {} numbered, {} receipted, {} collected, {} to fetch, {} bytes, catching up {}. "
         "Receiver: {} stored, {} collected, full {}, catching up {}",
-        index(bank), fleet_.history(bank).batches.size(), static_cast<int>(session.state), session.connected,
+        history.channel, index(bank), history.batches.size(), static_cast<int>(session.state), session.connected,
         gateway.displaced, session.in_flight_bytes, outbox.last_seq, outbox.receipted_seq, outbox.collected_seq,
         outbox.batches_to_fetch, outbox.stored_bytes, outbox.catching_up, inbox.last_seq, inbox.collected_seq,
         inbox.full, inbox.catching_up);
@@ -259,7 +269,7 @@ class Simulation {
   Faults faults_;
   std::optional<Rogue> rogue_;
   std::deque<Banks> banks_;
-  std::map<NodeId, Movement> receipts_;
+  std::map<ChannelId, Movement> receipts_;
   Duration longest_stall_{};
   bool was_unlucky_ = false;
 };

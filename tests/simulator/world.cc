@@ -93,6 +93,14 @@ World with_rogue(World world) {
   return world;
 }
 
+World with_channels(World world) {
+  std::vector<network::Session> sessions = world.network.sessions();
+  for (network::Session& session : sessions) session.channels = {"bulk", "cards"};
+  world.channels = {"", "bulk", "cards"};
+  world.network = {world.network.nodes(), world.network.links(), std::move(sessions)};
+  return world;
+}
+
 const std::vector<World>& worlds() {
   static const std::vector<World> all = make_worlds();
   return all;

@@ -13,6 +13,8 @@ struct World {
   std::vector<std::vector<NodeId>> tiers;
   /// A third bank, which is the last node.
   std::optional<NodeId> rogue;
+  /// Of both sessions.
+  std::vector<std::string> channels{""};
 
   [[nodiscard]] uint32_t z() const { return network.sessions().front().z; }
 };
@@ -26,5 +28,7 @@ const std::vector<World>& worlds();
 
 /// Adds a bank that has a session each way with both, and shares all their first relays over wider links.
 World with_rogue(World world);
+/// Gives every session two named channels.
+World with_channels(World world);
 
 }  // namespace relaymesh::simulator

@@ -1,11 +1,29 @@
 #include "bank/client/batch.h"
 
 #include "bank/client/fields.h"
+#include "http/http.h"
 
 namespace relaymesh::bank {
 
 tl::unexpected<Error> not_a_gateway(std::string_view expected) {
   return fail("the answer is not {}, so it is ignored: check the URL, and any proxy before the gateway", expected);
+}
+
+std::string peer_path(std::string_view collection, const PeerChannel& peer, std::string_view rest) {
+  std::string path = fmt::format("/v1/{}/{}{}", collection, io::percent_encode(peer.peer), rest);
+  if (!peer.channel.empty())
+    path.append(rest.find('?') == std::string_view::npos ? "?channel=" : "&channel=")
+        .append(io::percent_encode(peer.channel));
+  return path;
+}
+
+std::vector<PeerChannel> channels_of(const boost::json::value& peer, std::string_view direction) {
+  std::vector<PeerChannel> channels;
+  if (flag_at(peer, fmt::format("/{}", direction))) channels.emplace_back(text_at(peer, "/name"));
+  for (const boost::json::value& name : list_at(peer, fmt::format("/{}_channels", direction))) {
+    if (is_channel_name(text_at(name, ""))) channels.emplace_back(text_at(peer, "/name"), text_at(name, ""));
+  }
+  return channels;
 }
 
 Result<Batch> parse_batch(const boost::json::value& batch) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 
+#include "base/channel_id.h"
 #include "base/result.h"
 #include "crypto/hash.h"
 
@@ -37,6 +38,11 @@ struct Page {
 
 /// The failure for an answer that is not what its request calls for, such as a proxy's own page.
 tl::unexpected<Error> not_a_gateway(std::string_view expected);
+
+/// `/v1/COLLECTION/PEER`, then `rest`, which may end in a query, and then the channel.
+std::string peer_path(std::string_view collection, const PeerChannel& peer, std::string_view rest = {});
+/// From the answer of `GET /v1/peers`. `direction` is `outbound` or `inbound`.
+std::vector<PeerChannel> channels_of(const boost::json::value& peer, std::string_view direction);
 
 Result<Batch> parse_batch(const boost::json::value& batch);
 Result<Page> parse_page(const boost::json::value& page);

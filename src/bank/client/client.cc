@@ -36,12 +36,16 @@ bool may_hide_effect(const Result<io::HttpResponse>& response) {
   return text_at(parse_json(response->body_text()), "/error").empty();
 }
 
+bool is_to(const PeerChannel& peer, const json::value& body) {
+  return text_at(body, "/to") == peer.peer && text_at(body, "/channel") == peer.channel;
+}
+
 /// Whether it is a whole receipt, or word of a pending batch, for exactly this file.
-bool is_about(std::string_view peer, const Submission& file, const Answer& answer) {
+bool is_about(const PeerChannel& peer, const Submission& file, const Answer& answer) {
   const json::value& body = answer.body;
   const bool is_whole = answer.status == 200 ? custody::parse_receipt(json::serialize(body)).has_value()
                                              : answer.status == 202 && has(body, "/state");
-  return is_whole && text_at(body, "/to") == peer && text_at(body, "/id") == file.id &&
+  return is_whole && is_to(peer, body) && text_at(body, "/id") == file.id &&
          count_at(body, "/bytes") == file.content.stamp.bytes &&
          text_at(body, "/sha256") == to_hex(file.content.sha256);
 }
@@ -57,6 +61,7 @@ Answer answer_to_part(const Answer& whole, size_t place) {
   if (has(parts[place], "/receipt")) return {200, parts[place].at("receipt")};
   json::object body = parts[place].get_object();
   body.insert({{"to", text_at(whole.body, "/to")}, {"state", text_at(whole.body, "/state")}});
+  if (has(whole.body, "/channel")) body["channel"] = text_at(whole.body, "/channel");
   return {static_cast<int>(count_at(parts[place], "/status")), std::move(body)};
 }
 
@@ -69,10 +74,6 @@ tl::unexpected<Error> Answer::refusal() const {
   return fail("{} ({} {})", text_at(body, "/message"), status, code());
 }
 
-std::string peer_path(std::string_view collection, std::string_view peer) {
-  return fmt::format("/v1/{}/{}", collection, io::percent_encode(peer));
-}
-
 Result<Client> Client::create(io::HttpClientOptions options) {
   RM_ASSIGN(Members members, Members::create(std::move(options)));
   return Client(std::move(members));
@@ -82,14 +83,14 @@ Result<io::HttpResponse> Client::call(const io::HttpCall& same, Duration wait) {
   return members_.call({[&](Duration /*wait*/) { return same; }, wait});
 }
 
-Submitted Client::submit(std::string_view peer, std::span<const Submission> files, const std::string& after,
+Submitted Client::submit(const PeerChannel& peer, std::span<const Submission> files, const std::string& after,
                          const std::string& peer_keys, const Progress& progress) {
   files = files.first(Upload::most_together(files));
   Submitted done;
   Upload upload(files, progress);
   const auto make = [&](Duration /*wait*/) {
     upload = Upload(files, progress);
-    io::HttpCall call = upload.call(peer_path("outbox", peer));
+    io::HttpCall call = upload.call(peer);
     if (!after.empty()) call.headers.add("After", io::percent_encode(after));
     if (!peer_keys.empty()) call.headers.add("Peer-Keys", peer_keys);
     return perhaps_stale(std::move(call), accepts_stale_);
@@ -101,7 +102,7 @@ Submitted Client::submit(std::string_view peer, std::span<const Submission> file
   };
   uint64_t bytes = 0;
   for (const Submission& file : files) bytes += file.content.stamp.bytes;
-  const Members::Request request{make, 0s, std::string(peer), bytes, see_try};
+  const Members::Request request{make, 0s, peer.peer, bytes, see_try};
   Result<io::HttpResponse> response = members_.call(request);
   while (files.size() > 1 && (!upload.fault() || is_turned_down(response))) {
     files = files.first(std::max<size_t>(1, upload.fault() ? files.size() / 16 : upload.files_read()));
@@ -125,15 +126,16 @@ Submitted Client::submit(std::string_view peer, std::span<const Submission> file
   return done;
 }
 
-Result<std::vector<Answer>> Client::receipts(std::string_view peer, std::span<const Submission> files, Duration wait) {
+Result<std::vector<Answer>> Client::receipts(const PeerChannel& peer, std::span<const Submission> files,
+                                             Duration wait) {
   std::vector<Answer> answers;
   const std::string first =
-      fmt::format("{}/{}?wait={}", peer_path("outbox", peer), io::percent_encode(files[0].id), to_seconds(wait));
+      peer_path("outbox", peer, fmt::format("/{}?wait={}", io::percent_encode(files[0].id), to_seconds(wait)));
   RM_ASSIGN(answers.emplace_back(), answer_from(call({.target = first}, wait)));
   if (answers[0].succeeded() && !is_about(peer, files[0], answers[0])) return not_a_receipt(files[0]);
   if (answers[0].status != 200 || files.size() == 1) return answers;
 
-  const std::string next = fmt::format("{}?after={}", peer_path("receipts", peer), count_at(answers[0].body, "/seq"));
+  const std::string next = peer_path("receipts", peer, fmt::format("?after={}", count_at(answers[0].body, "/seq")));
   const json::value page = parse_json(call(perhaps_stale({.target = next})).value_or(io::HttpResponse()).body_text());
   for (const json::value& receipt : list_at(page, "/receipts")) {
     if (answers.size() == files.size() || text_at(receipt, "/id") != files[answers.size()].id) continue;
@@ -150,13 +152,13 @@ Result<Downloaded> Client::download(Download download) {
     arrival = std::make_unique<Arrival>(download);
     const std::string onward =
         download.most_batches > 1 ? fmt::format("/onward?limit={}&", download.most_batches) : "?";
-    io::HttpCall get{.target = fmt::format("{}/{}{}wait={}", peer_path("inbox", download.peer), download.seq, onward,
-                                           to_seconds(wait))};
+    io::HttpCall get{.target = peer_path("inbox", download.peer,
+                                         fmt::format("/{}{}wait={}", download.seq, onward, to_seconds(wait)))};
     if (!download.previous_chain.empty()) get.headers.add("Previous-Chain", download.previous_chain);
     get.on_body = [&](const io::HttpResponse& head, ByteView piece) { return written = arrival->add(head, piece); };
     return perhaps_stale(std::move(get), accepts_stale_);
   };
-  const Members::Request request{make, download.wait, download.peer};
+  const Members::Request request{make, download.wait, download.peer.peer};
   Result<io::HttpResponse> response = members_.call(request);
   // A later batch's fault must not hold back the first.
   const bool may_come_alone =
@@ -170,17 +172,17 @@ Result<Downloaded> Client::download(Download download) {
   return answer_from(response).map([](Answer answer) { return Downloaded{std::move(answer)}; });
 }
 
-Result<Page> Client::find_sent(std::string_view peer, std::span<const std::string> ids) {
+Result<Page> Client::find_sent(const PeerChannel& peer, std::span<const std::string> ids) {
   Page all;
   for (size_t most = kMostLookups; !ids.empty();) {
     const auto asked = ids.first(std::min(most, ids.size()));
-    io::HttpCall lookup{.target = fmt::format("{}?id={}", peer_path("outbox", peer), io::percent_encode(ids[0]))};
+    io::HttpCall lookup{.target = peer_path("outbox", peer, "?id=" + io::percent_encode(ids[0]))};
     if (most > 1)
       lookup = with_body("POST", peer_path("lookups", peer), {{"ids", json::array(asked.begin(), asked.end())}});
     const Result<io::HttpResponse> response = call(perhaps_stale(std::move(lookup)));
     if (is_turned_down(response) && std::exchange(most, 1) > 1) continue;
     RM_ASSIGN(const json::value body, success_from(response));
-    if (text_at(body, "/to") != peer) return not_a_gateway("about the batches that were asked for");
+    if (!is_to(peer, body)) return not_a_gateway("about the batches that were asked for");
     RM_ASSIGN(Page page, parse_page(body));
     // The last page has the latest word on the rest.
     std::ranges::move(all.batches, std::back_inserter(page.batches));
@@ -191,10 +193,10 @@ Result<Page> Client::find_sent(std::string_view peer, std::span<const std::strin
   return all;
 }
 
-Result<json::value> Client::fork(std::string_view peer) {
+Result<json::value> Client::fork(const PeerChannel& peer) {
   json::array in_doubt;
   for (uint64_t after = 0;;) {
-    RM_ASSIGN(json::value page, get(fmt::format("{}?after={}", peer_path("forks", peer), after), "/forked"));
+    RM_ASSIGN(json::value page, get(peer_path("forks", peer, fmt::format("?after={}", after)), "/forked"));
     if (!flag_at(page, "/forked")) return page;
     const uint64_t before = after;
     for (const json::value& batch : list_at(page, "/in_doubt")) {
@@ -208,7 +210,7 @@ Result<json::value> Client::fork(std::string_view peer) {
   }
 }
 
-Result<std::optional<std::map<std::string, bool>>> Client::in_doubt(std::string_view peer) {
+Result<std::optional<std::map<std::string, bool>>> Client::in_doubt(const PeerChannel& peer) {
   RM_ASSIGN(const json::value fork, this->fork(peer));
   if (!flag_at(fork, "/forked") || flag_at(fork, "/ends_by_itself") || flag_at(fork, "/ends_if_sent_again"))
     return std::nullopt;
@@ -218,8 +220,8 @@ Result<std::optional<std::map<std::string, bool>>> Client::in_doubt(std::string_
   return ids;
 }
 
-Result<Page> Client::list_received(std::string_view peer, uint64_t after) {
-  const std::string target = fmt::format("{}?after={}", peer_path("inbox", peer), after);
+Result<Page> Client::list_received(const PeerChannel& peer, uint64_t after) {
+  const std::string target = peer_path("inbox", peer, fmt::format("?after={}", after));
   return success_from(call(perhaps_stale({.target = target}))).and_then(parse_page);
 }
 

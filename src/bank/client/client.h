@@ -46,10 +46,10 @@ class Client {
 
   /// As many from the front as fit in a request, in order. A file that changes meanwhile is never delivered. If they
   /// are not empty, `after` and `peer_keys` are the headers of those names.
-  Submitted submit(std::string_view peer, std::span<const Submission> files, const std::string& after = "",
+  Submitted submit(const PeerChannel& peer, std::span<const Submission> files, const std::string& after = "",
                    const std::string& peer_keys = "", const Progress& progress = {});
   /// The answer about the first. If that is its receipt, those of some of the next follow.
-  Result<std::vector<Answer>> receipts(std::string_view peer, std::span<const Submission> files, Duration wait);
+  Result<std::vector<Answer>> receipts(const PeerChannel& peer, std::span<const Submission> files, Duration wait);
   Result<Downloaded> download(Download download);
   /// A success must be 204.
   Result<Answer> offer(const std::string& target, const boost::json::value& body, const std::string& method = "POST");
@@ -57,14 +57,14 @@ class Client {
   // For the rest, a refusal is an error too.
 
   /// A page with the outbox's batches of these ids. It may be stale: only a receipt is final.
-  Result<Page> find_sent(std::string_view peer, std::span<const std::string> ids);
+  Result<Page> find_sent(const PeerChannel& peer, std::span<const std::string> ids);
   /// The answer of `GET /v1/forks/PEER`, with every page of its batches.
-  Result<boost::json::value> fork(std::string_view peer);
+  Result<boost::json::value> fork(const PeerChannel& peer);
   /// The ids that a fork of the outbox puts in doubt, and whether the gateway can resend each. Nothing if it is not
   /// forked, or will go on by itself.
-  Result<std::optional<std::map<std::string, bool>>> in_doubt(std::string_view peer);
+  Result<std::optional<std::map<std::string, bool>>> in_doubt(const PeerChannel& peer);
   /// It may end early, if the gateway has been replaced.
-  Result<Page> list_received(std::string_view peer, uint64_t after);
+  Result<Page> list_received(const PeerChannel& peer, uint64_t after);
   /// The answer must have `member`, a JSON pointer.
   Result<boost::json::value> get(const std::string& target, std::string_view member, Duration wait = {});
   /// The answer must be 204.
@@ -89,8 +89,5 @@ class Client {
   bool gateway_catches_up_ = false;
   bool accepts_stale_ = false;
 };
-
-/// `/v1/COLLECTION/PEER`.
-std::string peer_path(std::string_view collection, std::string_view peer);
 
 }  // namespace relaymesh::bank

@@ -12,8 +12,8 @@ constexpr uint64_t kMostBodyBytes = 4 * 1024 * 1024;
 /// Apart from its id and name.
 constexpr uint64_t kMostPartHeadBytes = 256;
 
-tl::unexpected<Error> not_the_batch(uint64_t seq, std::string_view peer) {
-  return not_a_gateway(fmt::format("batch {} from {}, with the bytes that it should have", seq, peer));
+tl::unexpected<Error> not_the_batch(uint64_t seq, const PeerChannel& peer) {
+  return not_a_gateway(fmt::format("batch {} from {}, with the bytes that it should have", seq, peer.label()));
 }
 
 }  // namespace
@@ -28,8 +28,8 @@ size_t Upload::most_together(std::span<const Submission> files) {
   return std::max<size_t>(count, 1);
 }
 
-io::HttpCall Upload::call(const std::string& outbox_path) {
-  io::HttpCall call{.method = "POST", .target = outbox_path + "?wait=0"};
+io::HttpCall Upload::call(const PeerChannel& to) {
+  io::HttpCall call{.method = "POST", .target = peer_path("outbox", to, "?wait=0")};
   Random random = Random::from_system();
   const io::MultipartWriter parts(random);
   for (size_t i = 0; i < files_.size(); ++i) {
@@ -38,7 +38,8 @@ io::HttpCall Upload::call(const std::string& outbox_path) {
     headers.add("Batch-Sha256", to_hex(one.content.sha256));
     if (!one.name.empty()) headers.add("Batch-Name", io::percent_encode(one.name));
     if (files_.size() == 1) {
-      call = {"PUT", fmt::format("{}/{}?wait=0", outbox_path, io::percent_encode(one.id)), std::move(headers)};
+      call = {"PUT", peer_path("outbox", to, fmt::format("/{}?wait=0", io::percent_encode(one.id))),
+              std::move(headers)};
     } else {
       texts_[i] = parts.head(headers.add("Batch-Id", io::percent_encode(one.id)), one.content.stamp.bytes);
     }
@@ -89,7 +90,8 @@ Arrival::~Arrival() {
 
 Status Arrival::add(const io::HttpResponse& head, ByteView piece) {
   if (!std::exchange(has_begun_, true)) {
-    if (io::percent_decode(head.headers.find("Batch-From").value_or("")) != download_.peer)
+    if (io::percent_decode(head.headers.find("Batch-From").value_or("")) != download_.peer.peer ||
+        head.headers.find("Batch-Channel").value_or("") != download_.peer.channel)
       return not_the_batch(download_.seq, download_.peer);
     auto parts = io::MultipartReader::create(
         head.headers.find("Content-Type").value_or(""),

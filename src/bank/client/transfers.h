@@ -31,7 +31,7 @@ class Upload {
   Upload(std::span<const Submission> files, Progress progress) : files_(files), progress_(std::move(progress)) {}
 
   /// This object outlives the call.
-  io::HttpCall call(const std::string& outbox_path);
+  io::HttpCall call(const PeerChannel& to);
   /// No gateway accepts any of them before that.
   [[nodiscard]] bool gave_all() const { return bytes_left_ == 0; }
   /// Why the file after those that were read could not be.
@@ -53,7 +53,7 @@ class Upload {
 };
 
 struct Download {
-  std::string peer;
+  PeerChannel peer;
   uint64_t seq = 0;
   /// The `Chain` of the batch before, if it is known.
   std::string previous_chain;

@@ -39,12 +39,12 @@ Status set_aside(uint64_t seq, const std::vector<NumberedFile>& files) {
 
 }  // namespace
 
-Result<Collector> Collector::open(Client& client, std::string peer, Inbox inbox, Collected when, Announce announce) {
+Result<Collector> Collector::open(Client& client, PeerChannel peer, Inbox inbox, Collected when, Announce announce) {
   RM_ASSIGN(FolderLock lock, FolderLock::take(inbox.own));
   return Collector(client, std::move(peer), std::move(inbox), when, std::move(announce), std::move(lock));
 }
 
-Collector::Collector(Client& client, std::string peer, Inbox inbox, Collected when, Announce announce, FolderLock lock)
+Collector::Collector(Client& client, PeerChannel peer, Inbox inbox, Collected when, Announce announce, FolderLock lock)
     : client_(client),
       peer_(std::move(peer)),
       inbox_(std::move(inbox)),
@@ -153,7 +153,7 @@ Result<Cursor> Collector::starting_cursor() {
 
 Result<Cursor> Collector::gateways_mark() {
   while (true) {
-    RM_ASSIGN(const boost::json::value answer, client_.get(peer_path("inbox", peer_) + "/collected", "/chain"));
+    RM_ASSIGN(const boost::json::value answer, client_.get(peer_path("inbox", peer_, "/collected"), "/chain"));
     Cursor mark{.seq = count_at(answer, "/through"), .chain = text_at(answer, "/chain")};
     const uint64_t awaited = count_at(answer, "/awaited_through");
     if (awaited <= mark.seq) heard_mark_ = mark.seq;
@@ -177,7 +177,7 @@ Status Collector::hold(Cursor from, uint64_t through) {
   RM_TRY(sync_folder(folder));
   RM_TRY(sync_folder(inbox_.own));
   io::log_error("batches_held",
-                {{"peer", peer_},
+                {{"peer", peer_.label()},
                  {"first", first},
                  {"last", from.seq},
                  {"folder", folder.string()},
@@ -230,7 +230,7 @@ Status Collector::pass_collected(uint64_t first, const Page& kept, Cursor& next)
     mark = {.seq = kept.batches.front().seq - 1};
   if (mark.seq < first) return {};
   io::log_warning("collected_batches_passed",
-                  {{"peer", peer_},
+                  {{"peer", peer_.label()},
                    {"first", first},
                    {"last", mark.seq},
                    {"reason", "they were collected by another collector, or after this folder's backup was made"}});
@@ -314,7 +314,7 @@ Result<Inbox::Survey> Collector::look(std::time_t now) {
   next.unread -= survey.absent & SeqSet::interval_type::closed(0, heard_mark_.value_or(0));
   for (const NumberedFile& request : requests) {
     if (!icl::contains(survey.absent, request.number) || !icl::contains(next.unread, request.number)) continue;
-    io::log_info("vanished_file_settled", {{"peer", peer_}, {"seq", request.number}, {"asked", request.name}});
+    io::log_info("vanished_file_settled", {{"peer", peer_.label()}, {"seq", request.number}, {"asked", request.name}});
     next.unread -= request.number;
     if (request.name != kMarkDone) next.missing += request.number;
   }
@@ -367,7 +367,7 @@ Status Collector::report_collected() {
 Status Collector::post_collection(const Cursor& cursor) {
   const boost::json::value body{
       {"through", cursor.done_through()}, {"chain", cursor.chain}, {"read_through", cursor.seq}};
-  RM_ASSIGN(const Answer answer, client_.offer(peer_path("inbox", peer_) + "/collected", body));
+  RM_ASSIGN(const Answer answer, client_.offer(peer_path("inbox", peer_, "/collected"), body));
   // The way out of a fork is to remove the cursor.
   if (answer.code() == "forked") knows_cursor_ = false;
   return answer.succeeded() ? Status() : answer.refusal();

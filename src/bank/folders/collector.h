@@ -9,7 +9,7 @@ namespace relaymesh::bank {
 /// off by default, since a mistaken `rm` then collects unread files. See journal/explicit-hot-folders.md.
 enum class Collected { kOnceSaved, kOnceDone, kOnceRemoved };
 
-/// Turns one peer's batches into files named `SEQ-NAME`. Each appears whole, in order and exactly once, whatever
+/// Turns one channel's batches into files named `SEQ-NAME`. Each appears whole, in order and exactly once, whatever
 /// crashes and whenever its reader removes it. It is announced before it is collected.
 ///
 /// Batches are synced in a private folder, then the cursor moves past them, and only then are they renamed into
@@ -19,7 +19,7 @@ enum class Collected { kOnceSaved, kOnceDone, kOnceRemoved };
 /// A file that is gone without being collected has vanished. The bank may have had it, so it comes again only if asked.
 class Collector {
  public:
-  static Result<Collector> open(Client& client, std::string peer, Inbox inbox, Collected when = Collected::kOnceSaved,
+  static Result<Collector> open(Client& client, PeerChannel peer, Inbox inbox, Collected when = Collected::kOnceSaved,
                                 Announce announce = {});
 
   /// Fetches some of what has arrived, or waits for one batch, and tells the gateway what is collected. Gives the new
@@ -40,7 +40,7 @@ class Collector {
     SeqSet batches;
   };
 
-  Collector(Client& client, std::string peer, Inbox inbox, Collected when, Announce announce, FolderLock lock);
+  Collector(Client& client, PeerChannel peer, Inbox inbox, Collected when, Announce announce, FolderLock lock);
 
   /// Restores whatever has been tidied away, and shows what a crash left staged.
   Status prepare(std::vector<std::filesystem::path>& shown);
@@ -70,7 +70,7 @@ class Collector {
   Status post_collection(const Cursor& cursor);
 
   Client& client_;
-  std::string peer_;
+  PeerChannel peer_;
   Inbox inbox_;
   Collected when_;
   Staging staging_;

@@ -100,7 +100,7 @@ Status Dispatcher::send_group(size_t first) {
   std::vector<std::string> ids;
   for (const Parcel* parcel : group)
     ids.insert(ids.end(), {parcel->name, id_for_reused_name(parcel->name, parcel->content.sha256)});
-  RM_ASSIGN(const Page page, client_.find_sent(folder_.peer(), ids));
+  RM_ASSIGN(const Page page, client_.find_sent(to_, ids));
   std::map<std::string, const Batch*> known;
   for (const Batch& batch : page.batches) known[batch.id] = &batch;
   // Ids are given in order, so if the first file has none, no file has.
@@ -163,7 +163,7 @@ std::string Dispatcher::why_it_is_held(const Parcel& parcel, const Page& page) c
 std::string Dispatcher::given_up(const Parcel& parcel, std::string_view why) const {
   if (parcel.separator == kNoIdYet) return fmt::format("not sent, since {}", why);
   return fmt::format("held, since {}. It may have been sent before that: `relaymesh trace {} {}` tells", why,
-                     folder_.peer(), parcel.name);
+                     to_.arguments(), parcel.name);
 }
 
 Status Dispatcher::submit(const Group& group, std::string after) {
@@ -171,8 +171,8 @@ Status Dispatcher::submit(const Group& group, std::string after) {
   if (peer_keys.empty()) {
     return fail(
         "nothing records which firm had the id {0} when these files came. If they are for the one that has it now, run "
-        "`relaymesh files release {1} {0}`",
-        folder_.peer(), folder_.root().string());
+        "`relaymesh files release {1} {2}`",
+        to_.peer, folder_.root().string(), to_.arguments());
   }
   Position position = position_;
   position.tried = std::max(position.tried, group.back()->number);
@@ -184,7 +184,7 @@ Status Dispatcher::submit(const Group& group, std::string after) {
   size_t count = 0;
   while (done.stop && count < group.size()) {
     if (count > 0) after = submissions[count - 1].id;
-    done = client_.submit(folder_.peer(), std::span(submissions).subspan(count), after, peer_keys);
+    done = client_.submit(to_, std::span(submissions).subspan(count), after, peer_keys);
     for (size_t i = 0; i < done.accepted.size(); ++i) group[count++]->is_accepted = true;
   }
   if (done.stop) return {};
@@ -208,7 +208,7 @@ Result<std::vector<Answer>> Dispatcher::fetch_receipts(std::span<const Parcel> a
   std::vector<Submission> submissions;
   for (const Parcel& parcel : accepted.first(std::min(accepted.size(), kFilesInGroup)))
     submissions.push_back(submission_of(parcel));
-  Result<std::vector<Answer>> answers = client_.receipts(folder_.peer(), submissions, wait);
+  Result<std::vector<Answer>> answers = client_.receipts(to_, submissions, wait);
   if (answers && answers->front().status == 200) return answers;
   if (answers && answers->front().succeeded() && text_at(answers->front().body, "/state") != "forked") {
     problem = text_at(answers->front().body, "/problem");
@@ -224,13 +224,13 @@ void Dispatcher::doubt_accepted() {
 }
 
 Status Dispatcher::set_aside_doubts() {
-  RM_ASSIGN(const auto in_doubt, client_.in_doubt(folder_.peer()));
+  RM_ASSIGN(const auto in_doubt, client_.in_doubt(to_));
   if (!in_doubt) return {};
   doubt_accepted();
   const std::string why = fmt::format(
       "in doubt after a fork: `relaymesh fork list {}` shows it, and `relaymesh fork resolve` decides whether it is "
       "sent. It stays here even if it is, or if the fork is mended: `relaymesh trace` then tells",
-      folder_.peer());
+      to_.arguments());
   for (Parcel& parcel : queue_) {
     if (parcel.separator == kNameIsReused && parcel.content.stamp == FileStamp())
       std::ignore = folder_.read_again(parcel);

@@ -13,8 +13,13 @@ namespace relaymesh::bank {
 /// the queue: each step starts from its listing, and memory only saves reading and asking again.
 class Dispatcher {
  public:
-  Dispatcher(Client& client, SendingFolder& folder, const std::filesystem::path& private_folder)
-      : client_(client), folder_(folder), position_file_(private_folder / "position.json") {}
+  /// Without `to`, the folder has a bank's name, and is for its unnamed channel.
+  Dispatcher(Client& client, SendingFolder& folder, const std::filesystem::path& private_folder,
+             std::optional<PeerChannel> to = {})
+      : client_(client),
+        folder_(folder),
+        to_(std::move(to).value_or(folder.peer())),
+        position_file_(private_folder / "position.json") {}
 
   /// Sends a group of files and files a group of receipts, or waits for either. After an error, every file is still in
   /// its place in the order: try again later.
@@ -43,6 +48,7 @@ class Dispatcher {
 
   Client& client_;
   SendingFolder& folder_;
+  PeerChannel to_;
   std::filesystem::path position_file_;
   std::vector<Parcel> queue_;
   Position position_;

@@ -30,7 +30,7 @@ constexpr std::string_view kHeldBatches =
     "{} has batches that the bank may have had, as from the gateway's old backup: import any that it has not, and move "
     "them all to {}";
 
-/// Threads for each peer and direction, so that a large file or a stalled session delays no other.
+/// Threads for each channel and direction, so that a large file or a stalled session delays no other.
 class HotFolders {
  public:
   HotFolders(io::HttpClientOptions gateway, fs::path root, FolderRules rules, FolderLock lock)
@@ -56,7 +56,10 @@ class HotFolders {
   /// Files that are dropped for the peers of an earlier run are taken even while the gateway is away.
   void resume() {
     for (const std::string& name : names_in(root_ / "sending")) {
-      if (std::error_code error; fs::is_directory(root_ / "sending" / name, error)) try_sending(name);
+      if (std::error_code error; !fs::is_directory(root_ / "sending" / name, error)) continue;
+      // A bank's own name may look like a channel's label. If nothing says which it is, the gateway's list will.
+      const PeerChannel to = PeerChannel::from_label(name);
+      if (std::error_code error; to.channel.empty() || fs::exists(mark_of_channel(to), error)) try_sending(to);
     }
   }
 
@@ -68,18 +71,19 @@ class HotFolders {
         note("serving " + name, fail("its name cannot be a folder's"));
         continue;
       }
-      if (flag_at(peer, "/outbound")) {
-        std::vector<std::string> keys;
-        for (const json::value& key : list_at(peer, "/keys")) keys.push_back(text_at(key, ""));
-        // The gateway will send nothing to that firm, and the operator may undo the map that named it.
-        if (flag_at(peer, "/another_firm")) keys.clear();
-        const auto follow = [&] { return follow_peer_keys(root_, name, keys, peer_keys_[name]); };
-        note("keeping the keys of " + name, keep_lock().and_then(follow));
-        try_sending(name);
+      std::vector<std::string> keys;
+      for (const json::value& key : list_at(peer, "/keys")) keys.push_back(text_at(key, ""));
+      // The gateway will send nothing to that firm, and the operator may undo the map that named it.
+      if (flag_at(peer, "/another_firm")) keys.clear();
+      for (const PeerChannel& to : channels_of(peer, "outbound")) {
+        const auto follow = [&] { return follow_peer_keys(root_, to.label(), keys, peer_keys_[to.label()]); };
+        note("keeping the keys of " + to.label(), keep_lock().and_then(follow));
+        try_sending(to);
       }
-      if (!flag_at(peer, "/inbound")) continue;
-      note("starting to receive from " + name,
-           start("receiving from " + name, [this, name] { return receiving(name); }));
+      for (const PeerChannel& from : channels_of(peer, "inbound")) {
+        note("starting to receive from " + from.label(),
+             start("receiving from " + from.label(), [&] { return receiving(from); }));
+      }
     }
     RM_TRY(point_out_strays());
     return client.post("/v1/folders", report());
@@ -102,7 +106,11 @@ class HotFolders {
            : io::log_warning("folders_waiting", {{"job", job}, {"reason", fault}});
   }
 
-  void try_sending(const std::string& peer) { note("starting to send to " + peer, start_sending(peer)); }
+  [[nodiscard]] fs::path mark_of_channel(const PeerChannel& to) const {
+    return root_ / kPrivateFolder / "channels" / to.label();
+  }
+
+  void try_sending(const PeerChannel& to) { note("starting to send to " + to.label(), start_sending(to)); }
 
   /// Does nothing if the job runs already.
   Status start(const std::string& job, const std::function<Result<Step>()>& prepare) {
@@ -112,9 +120,11 @@ class HotFolders {
     return {};
   }
 
-  Status start_sending(const std::string& peer) {
+  Status start_sending(const PeerChannel& to) {
+    const std::string peer = to.label();
     if (!senders_.contains(peer)) {
-      RM_ASSIGN(auto opened, SendingFolder::open(root_, peer, rules_.sending(peer)));
+      if (!to.channel.empty()) RM_TRY(make_folder(mark_of_channel(to)));
+      RM_ASSIGN(auto opened, SendingFolder::open(root_, peer, rules_.sending(to)));
       senders_[peer] = std::move(opened);
     }
     SendingFolder& folder = *senders_[peer];
@@ -125,7 +135,7 @@ class HotFolders {
         return {};
       };
     }));
-    return start("sending to " + peer, [&] { return sending(folder); });
+    return start("sending to " + peer, [&] { return sending(folder, to); });
   }
 
   [[nodiscard]] Result<std::shared_ptr<Client>> new_client() const {
@@ -134,10 +144,10 @@ class HotFolders {
     return std::make_shared<Client>(std::move(client));
   }
 
-  Result<Step> sending(SendingFolder& folder) {
+  Result<Step> sending(SendingFolder& folder, const PeerChannel& to) {
     RM_ASSIGN(const auto client, new_client());
     const auto dispatcher =
-        std::make_shared<Dispatcher>(*client, folder, root_ / kPrivateFolder / "to" / folder.peer());
+        std::make_shared<Dispatcher>(*client, folder, root_ / kPrivateFolder / "to" / folder.peer(), to);
     return [this, client, dispatcher, &folder] {
       folder.check_sent(std::chrono::time_point_cast<Duration>(Clock::now()));
       Status stepped = dispatcher->step(kScanInterval);
@@ -147,7 +157,7 @@ class HotFolders {
     };
   }
 
-  Result<Step> receiving(const std::string& peer) {
+  Result<Step> receiving(const PeerChannel& peer) {
     RM_ASSIGN(const auto client, new_client());
     RM_ASSIGN(Collector opened,
               Collector::open(*client, peer, Inbox::of_hot_folders(root_, peer), rules_.collecting(peer)));
@@ -160,18 +170,20 @@ class HotFolders {
         tally_inbox(peer, survey, name_files(*client, peer, survey.absent, kMostNamedFiles));
       }
       RM_ASSIGN(const auto files, collector->collect(kLookInterval));
-      for (const fs::path& file : files) io::log_info("file_received", {{"peer", peer}, {"file", file.string()}});
+      for (const fs::path& file : files)
+        io::log_info("file_received", {{"peer", peer.label()}, {"file", file.string()}});
       return {};
     };
   }
 
-  void tally_inbox(const std::string& peer, const Inbox::Survey& survey, const std::vector<std::string>& vanished) {
-    const Inbox inbox = Inbox::of_hot_folders(root_, peer);
+  void tally_inbox(const PeerChannel& from, const Inbox::Survey& survey, const std::vector<std::string>& vanished) {
+    const std::string peer = from.label();
+    const Inbox inbox = Inbox::of_hot_folders(root_, from);
     const bool has_held = !names_in(inbox.held()).empty();
     note("held from " + peer, has_held ? fail(kHeldBatches, inbox.held().string(), inbox.done.string()) : Status());
     const char* more = boost::icl::length(survey.absent) > vanished.size() ? " and more" : "";
-    const Status named =
-        fail("{}{}: see `relaymesh files vanished {} {}`", fmt::join(vanished, ", "), more, root_.string(), peer);
+    const Status named = fail("{}{}: see `relaymesh files vanished {} {}`", fmt::join(vanished, ", "), more,
+                              root_.string(), from.arguments());
     note("vanished from inbox/" + peer, vanished.empty() ? Status() : named);
     const SeqSet present = survey.in_view + survey.held;
     const std::lock_guard lock(mutex_);
@@ -188,7 +200,9 @@ class HotFolders {
     Notices::Reasons reasons;
     for (const std::string& name : names) {
       if (name.starts_with('.') || senders_.contains(name)) continue;
-      reasons[name] = "files go in outbox/PEER, and no peer has this name";
+      reasons[name] = PeerChannel::from_label(name).channel.empty()
+                          ? "files go in outbox/PEER, and no peer has this name"
+                          : "the map has no such peer and channel";
     }
     strays_.post(Notices::Stage::kOutbox, std::move(reasons));
     return {};

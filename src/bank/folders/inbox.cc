@@ -17,8 +17,9 @@ bool has_name(std::string_view file, const std::string& name) {
 
 }  // namespace
 
-Inbox Inbox::of_hot_folders(const fs::path& root, const std::string& peer) {
-  return {root / "inbox" / peer, root / kPrivateFolder / "from" / peer, root / "done" / peer};
+Inbox Inbox::of_hot_folders(const fs::path& root, const PeerChannel& peer) {
+  const std::string name = peer.label();
+  return {root / "inbox" / name, root / kPrivateFolder / "from" / name, root / "done" / name};
 }
 
 Result<Inbox::Survey> Inbox::survey(const SeqSet& unread) const {
@@ -63,7 +64,7 @@ bool is_file_of(const Batch& batch, const NumberedFile& file) {
          has_bytes_of(batch, file.path);
 }
 
-std::vector<std::string> name_files(Client& client, const std::string& peer, const SeqSet& batches, size_t most) {
+std::vector<std::string> name_files(Client& client, const PeerChannel& peer, const SeqSet& batches, size_t most) {
   std::vector<std::string> names;
   std::vector<Batch> page;
   for (auto seq = icl::elements_begin(batches); seq != icl::elements_end(batches) && names.size() < most; ++seq) {

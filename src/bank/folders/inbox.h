@@ -24,7 +24,7 @@ struct Inbox {
     std::string oldest;
   };
 
-  static Inbox of_hot_folders(const std::filesystem::path& root, const std::string& peer);
+  static Inbox of_hot_folders(const std::filesystem::path& root, const PeerChannel& peer);
 
   [[nodiscard]] std::filesystem::path cursor() const { return own / "cursor.json"; }
   /// For batches that the bank may have had, which are neither shown nor dropped.
@@ -46,6 +46,6 @@ bool has_bytes_of(const Batch& batch, const std::filesystem::path& file);
 bool is_file_of(const Batch& batch, const NumberedFile& file);
 
 /// The names of the first of these batches' files. One that the gateway does not list has only its number.
-std::vector<std::string> name_files(Client& client, const std::string& peer, const SeqSet& batches, size_t most);
+std::vector<std::string> name_files(Client& client, const PeerChannel& peer, const SeqSet& batches, size_t most);
 
 }  // namespace relaymesh::bank

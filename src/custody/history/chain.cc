@@ -17,9 +17,10 @@ size_t levels_at(uint64_t seq) {
 
 }  // namespace
 
-Checkpoint Checkpoint::first(std::string_view from, std::string_view to) {
+Checkpoint Checkpoint::first(std::string_view from, std::string_view to, std::string_view channel) {
   Writer input;
   input.fixed(static_cast<uint8_t>(Hashed::kSession)).text(from).text(to);
+  if (!channel.empty()) input.text(channel);
   Checkpoint checkpoint;
   checkpoint.links.fill(crypto::sha256(input.view()));
   return checkpoint;

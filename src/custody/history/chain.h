@@ -47,7 +47,7 @@ struct Checkpoint {
   /// For each level, the link at the last multiple of 8^level.
   std::array<crypto::Digest, kChainLevels> links{};
 
-  static Checkpoint first(std::string_view from, std::string_view to);
+  static Checkpoint first(std::string_view from, std::string_view to, std::string_view channel = {});
   [[nodiscard]] Head head() const;
 };
 

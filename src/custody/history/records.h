@@ -37,8 +37,9 @@ enum class RecordKind : uint8_t {
   kEpoch = 26,
   kSendersDates = 27,
   kDropped = 30,
-  /// Like kOpen, it has no number of a book.
+  // Like kOpen, these two have no number of a book.
   kOpenRemnant = 31,
+  kOpenChannel = 32,
 };
 
 template <typename WriteFields>

@@ -115,6 +115,7 @@ Outcome<ReceiptPage> VaultKeeper::page_of(ByteView runs, ReceiptCursor after, Re
   for (Receipt& receipt : *receipts) {
     receipt.from = context_->books->owner();
     receipt.to = book_->peer();
+    receipt.channel = book_->channel();
     if (book_->side() == Side::kInbox) std::swap(receipt.from, receipt.to);
   }
   if (receipts->size() == kMaxPageBatches) end.seq = receipts->back().seq;

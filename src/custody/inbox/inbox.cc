@@ -63,19 +63,19 @@ Outcome<void> Inbox::check_current() const {
       return refuse(Code::kForked,
                     "this disk is from a backup too old for {} to compare. The session goes on by itself once the "
                     "batches through {} are collected, as they probably were after that backup",
-                    book_.peer(), awaited);
+                    book_.label(), awaited);
     }
     return refuse(Code::kForked,
                   "{} has stopped this session, because the two chains disagree. Its operator must "
                   "resolve the fork",
-                  book_.peer());
+                  book_.label());
   }
   if (!receiver_.caught_up()) {
-    if (!receiver_.has_left_the_map() || context_.displaced) return context_.refuse_catching_up(book_.peer());
+    if (!receiver_.has_left_the_map() || context_.displaced) return context_.refuse_catching_up(book_.label());
     return refuse(Code::kCatchingUp,
                   "the session from {} has left the map, so this gateway cannot learn whether its disk has all that "
                   "was sent. Compare receipts with that bank, or ask the operator to bring the session back",
-                  book_.peer());
+                  book_.label());
   }
   return context_.check_in_touch();
 }
@@ -91,7 +91,7 @@ Outcome<void> Inbox::check_previous(uint64_t seq, const crypto::Digest& chain) c
   auto refusal = refuse(Code::kForked,
                         "the chain from {} {} batch {}. Either the given chain is wrong, or both gateways have "
                         "lost batches that were read before: compare receipts with the sending bank",
-                        book_.peer(), is_here ? "differs from the given one at" : "ends before", seq);
+                        book_.label(), is_here ? "differs from the given one at" : "ends before", seq);
   refusal.value().denies = !is_here;
   return refusal;
 }
@@ -123,7 +123,7 @@ void Inbox::read(uint64_t seq, std::optional<crypto::Digest> previous_chain, con
       return reply(refuse(Code::kExpired,
                           "batch {} from {} was collected, and this gateway no longer has its bytes. They go at the "
                           "end of their retention, to make room, or with a lost disk",
-                          seq, book_.peer()));
+                          seq, book_.label()));
     }
     return reply(std::make_unique<StoredDownload>(context_, book_, *entry, seq,
                                                   seq > book_.expired() ? receiver_.durable() : seq));
@@ -160,21 +160,21 @@ Outcome<BatchInfo> Inbox::find(std::string_view id) const {
   const bool is_newest = receiver_.caught_up() || (receiver_.is_stopped() && !receiver_.lacks_receipted());
   if (seq && *seq <= receiver_.durable() && is_newest) return book_.chain().info(*seq);
   RM_TRY(check_current());
-  return deny(Code::kUnknownBatch, "no batch from {} that is still remembered has this name", book_.peer());
+  return deny(Code::kUnknownBatch, "no batch from {} that is still remembered has this name", book_.label());
 }
 
 Outcome<Receipt> Inbox::proof(uint64_t seq) const {
   if (seq == 0) return refuse(Code::kInvalid, "sequence numbers start at 1");
   if (seq > receiver_.durable()) {
     RM_TRY(check_current());
-    return deny(Code::kUnknownBatch, "the last batch from {} is {}", book_.peer(), receiver_.durable());
+    return deny(Code::kUnknownBatch, "the last batch from {} is {}", book_.label(), receiver_.durable());
   }
   if (!book_.chain().has(seq)) {
-    return refuse(Code::kExpired, "batch {} from {} was collected, and its name is forgotten", seq, book_.peer());
+    return refuse(Code::kExpired, "batch {} from {} was collected, and its name is forgotten", seq, book_.label());
   }
   RM_ASSIGN(std::optional<Receipt> receipt, receiver_.notary().receipt(seq, receiver_.durable()));
   // A batch from before the upgrade has no proof until its sender has been heard.
-  if (!receipt) return context_.refuse_catching_up(book_.peer());
+  if (!receipt) return context_.refuse_catching_up(book_.label());
   return std::move(*receipt);
 }
 
@@ -186,7 +186,7 @@ Outcome<Cursor> Inbox::collection() const {
     return Cursor{*seq, link};
   }
   if (context_.failed()) return context_.refuse_failed();
-  return context_.refuse_catching_up(book_.peer());
+  return context_.refuse_catching_up(book_.label());
 }
 
 Outcome<void> Inbox::check_read(const Cursor& read) {
@@ -200,15 +200,15 @@ Outcome<void> Inbox::check_read(const Cursor& read) {
       Code::kCatchingUp,
       "the inbox is full before batch {} from {}, so only the sender can check that chain. If this lasts, both "
       "gateways have lost batches that were read before: compare receipts with the sending bank",
-      read.seq, book_.peer());
+      read.seq, book_.label());
 }
 
 void Inbox::collect(uint64_t through, Reply<void> reply) {
-  if (context_.displaced) return reply(context_.refuse_catching_up(book_.peer()));
+  if (context_.displaced) return reply(context_.refuse_catching_up(book_.label()));
   if (const Outcome<void> writable = context_.check_disk(); !writable) return reply(writable);
   if (through > std::max(receiver_.durable(), receiver_.once_released().seq)) {
     if (const Outcome<void> current = check_current(); !current) return reply(current);
-    return reply(refuse(Code::kInvalid, "the last batch from {} is {}, so {} cannot have been collected", book_.peer(),
+    return reply(refuse(Code::kInvalid, "the last batch from {} is {}, so {} cannot have been collected", book_.label(),
                         receiver_.durable(), through));
   }
   // The bank may have read further before this disk went back, and the refill may need the room of what is here.

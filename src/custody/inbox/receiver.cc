@@ -91,10 +91,10 @@ void Receiver::confirm(Reply<void> reply) {
   if (is_stopped()) return reply({});
   awaiting_echo_.add(challenges_ + 1, context_.runtime.now() + kConfirmationPatience,
                      [this, challenge = challenges_ + 1, held = durable_, reply = std::move(reply)] {
-                       if (echoed_ < challenge || !position_) return reply(context_.refuse_unconfirmed(book_.peer()));
+                       if (echoed_ < challenge || !position_) return reply(context_.refuse_unconfirmed(book_.label()));
                        // Another process can have only what the sender signed on an earlier channel.
                        const bool stands = held >= (full() ? position_->receipted : position_->furthest().seq);
-                       reply(stands && caught_up() ? Outcome<void>() : context_.refuse_catching_up(book_.peer()));
+                       reply(stands && caught_up() ? Outcome<void>() : context_.refuse_catching_up(book_.label()));
                      });
   challenge();
 }
@@ -129,7 +129,7 @@ void Receiver::tick() {
   if (was_full_ != full()) {
     was_full_ = full();
     using enum Event::Level;
-    context_.on_event({was_full_ ? kWarning : kInfo, was_full_ ? "inbox_full" : "inbox_has_room", book_.peer(),
+    context_.on_event({was_full_ ? kWarning : kInfo, was_full_ ? "inbox_full" : "inbox_has_room", book_.label(),
                        was_full_ ? stats().problem : ""});
     status_timer_.set_within(0us);
     on_change_();
@@ -184,7 +184,7 @@ void Receiver::abort(const std::string& cause) {
   if (!link_ || std::exchange(link_->aborted, true)) return;
   ++stats_.refused_streams;
   stats_.problem = cause;
-  context_.on_event({Event::Level::kError, "stream_refused", book_.peer(), cause});
+  context_.on_event({Event::Level::kError, "stream_refused", book_.label(), cause});
   link_->reader.stop();
   link_->head_questions.clear();
   answerer_.clear();

@@ -10,14 +10,15 @@ constexpr uint64_t kMostMovedAtOnce = 1024;
 
 std::vector<const Book*> Remnants::all() const {
   std::vector<const Book*> remnants;
-  while (const Book* next = books_->find({Side::kInbox, inbox_->peer(), remnants.size() + 1})) remnants.push_back(next);
+  while (const Book* next = books_->find({Side::kInbox, inbox_->key().with, remnants.size() + 1}))
+    remnants.push_back(next);
   return remnants;
 }
 
 Book& Remnants::continuing(const Checkpoint& start) const {
   const std::vector<const Book*> earlier = all();
   const bool goes_on = !earlier.empty() && earlier.back()->chain().end().head() == start.head();
-  Book& remnant = books_->book({Side::kInbox, inbox_->peer(), earlier.size() + (goes_on ? 0 : 1)});
+  Book& remnant = books_->book({Side::kInbox, inbox_->key().with, earlier.size() + (goes_on ? 0 : 1)});
   if (!goes_on) remnant.rebase(start);
   return remnant;
 }

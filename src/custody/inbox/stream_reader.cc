@@ -38,6 +38,7 @@ void StreamReader::advance() {
                                                   : read_record()));
   save_part(kChunksBetweenSaves);
   if (consumed_bytes_ > 0) channel_.consumed(std::exchange(consumed_bytes_, 0));
+  if (full_ || tail_.lacks_room()) channel_.stall();
 }
 
 void StreamReader::stop() {
@@ -124,7 +125,7 @@ bool StreamReader::begin_batch(const BatchRecord& batch, Pending& pending) {
 }
 
 void StreamReader::begin_returned(const ReturnedRecord& returned, Pending& pending) {
-  if (Fetcher* fetcher = context_.ways_back[book_.peer()].fetcher) pending.spool_room = fetcher->admit(returned);
+  if (Fetcher* fetcher = context_.ways_back[book_.key().with].fetcher) pending.spool_room = fetcher->admit(returned);
   batch_bytes_left_ = batch_bytes_ = returned.bytes;
   pending.intake = std::make_unique<Intake>(context_, pending.spool_room != nullptr, [this] { advance(); });
   if (pending.spool_room) pending.intake->expect(returned.bytes);
@@ -210,7 +211,7 @@ void StreamReader::deliver_whole() {
       whole.arrival.payload = whole.intake->payload();
     }
     if (const auto* returned = std::get_if<ReturnedRecord>(&whole.arrival.record)) {
-      Fetcher* fetcher = whole.spool_room ? context_.ways_back[book_.peer()].fetcher : nullptr;
+      Fetcher* fetcher = whole.spool_room ? context_.ways_back[book_.key().with].fetcher : nullptr;
       if (fetcher != nullptr)
         fetcher->take(returned->seq, whole.arrival.sha256, whole.arrival.payload, whole.spool_room);
       continue;

@@ -147,9 +147,9 @@ Outcome<void> Outbox::check_current(uint64_t seq) const {
   if (sender_.forked()) {
     return refuse(Code::kForked,
                   "the session to {} is stopped, with batches in doubt. An operator must run `relaymesh fork`",
-                  book_.peer());
+                  book_.label());
   }
-  if (!sender_.caught_up() || sender_.may_have_had_receipt(seq)) return context_.refuse_catching_up(book_.peer());
+  if (!sender_.caught_up() || sender_.may_have_had_receipt(seq)) return context_.refuse_catching_up(book_.label());
   return {};
 }
 
@@ -160,12 +160,17 @@ Outcome<void> Outbox::check_open() const {
       // The peer may have a batch that this disk does not know.
       RM_TRY(check_current());
       RM_TRY(context_.check_in_touch());
-      return custody::deny(Code::kClosing, "the session to {} is closing, and takes no new batch", book_.peer());
+      return custody::deny(Code::kClosing, "the session to {} is closing, and takes no new batch", book_.label());
     case Standing::kRemoved:
+      if (!book_.channel().empty()) {
+        return custody::deny(Code::kUnknownChannel,
+                             "the map no longer has the channel {} to {}: ask the operator for it", book_.channel(),
+                             book_.peer());
+      }
       return custody::deny(Code::kUnknownPeer, "the map no longer has a session to {}: ask the operator for one",
-                           book_.peer());
+                           book_.label());
     case Standing::kStranger:
-      return refuse(Code::kClosing, "{}", stranger_cause(book_.peer()));
+      return refuse(Code::kClosing, "{}", stranger_cause(book_.label()));
     case Standing::kOpen:
       break;
   }
@@ -174,7 +179,7 @@ Outcome<void> Outbox::check_open() const {
 
 Outcome<void> Outbox::check_disks(uint64_t bytes, bool is_new) const {
   RM_TRY(check_fits_disk(bytes, largest_batch(context_, Side::kOutbox), "this gateway"));
-  return is_new ? check_fits_disk(bytes, sender_.largest_batch(), book_.peer()) : Outcome<void>();
+  return is_new ? check_fits_disk(bytes, sender_.largest_batch(), book_.label()) : Outcome<void>();
 }
 
 Outcome<void> Outbox::check_size(std::string_view id, uint64_t bytes) const {
@@ -212,7 +217,7 @@ Outcome<void> Outbox::reserve(Incoming& incoming, uint64_t bytes) {
     turning_away_ = false;
     lack = make_room(context_, book_, bytes, incoming.room.amount());
   }
-  if (lack != Lack::kNothing) return lack == Lack::kDisk ? refuse_disk_full() : refuse_spool_full(book_.peer());
+  if (lack != Lack::kNothing) return lack == Lack::kDisk ? refuse_disk_full() : refuse_spool_full(book_.label());
   incoming.room.set(bytes);
   incoming.intake.expect(bytes);
   return {};
@@ -230,7 +235,7 @@ Outcome<std::unique_ptr<Upload>> Outbox::begin_upload(Submission submission) {
   if (!known) RM_TRY(check_open());
   if (!known && !names_fit(context_, book_, arriving_.size() + 1)) {
     return refuse(Code::kSpoolFull, "the spool has no room for more batches to {} until older names are forgotten",
-                  book_.peer());
+                  book_.label());
   }
   const bool keep = !known || book_.lacks_bytes(*known);
   auto incoming = std::make_unique<Incoming>(*this, std::move(submission), keep);
@@ -304,7 +309,7 @@ void Outbox::place(Incoming& incoming) {
   }
   const std::unique_ptr<Upload> owned = std::move(submitted_.at(&incoming));
   submitted_.erase(&incoming);
-  if (waits && turning_away_) return incoming.reply(refuse_spool_full(book_.peer()));
+  if (waits && turning_away_) return incoming.reply(refuse_spool_full(book_.label()));
   const bool is_new = !knows(id);
   Outcome<Label> label = number(incoming);
   if (!label) return incoming.reply(tl::unexpected(label.error()));
@@ -326,13 +331,13 @@ Outcome<void> Outbox::check_same(uint64_t seq, const Label& label) const {
   if (!is_cut_off()) RM_TRY(check_current());
   if (known.sha256 != label.sha256) {
     return custody::deny(Code::kIdConflict, "batch {} to {} has this name and other bytes. Give this one a new name",
-                         seq, book_.peer());
+                         seq, book_.label());
   }
   return custody::deny(
       Code::kIdConflict,
       "batch {} to {} has this name, these bytes and another file name. If this is that batch, repeat it with {}. "
       "A new name would deliver the bytes again",
-      seq, book_.peer(), known.name.empty() ? "no file name" : fmt::format("the file name {:?}", known.name));
+      seq, book_.label(), known.name.empty() ? "no file name" : fmt::format("the file name {:?}", known.name));
 }
 
 Outcome<Label> Outbox::number(Incoming& incoming) {
@@ -359,7 +364,7 @@ Outcome<Label> Outbox::number(Incoming& incoming) {
   if (!intake.payload()) return refuse(Code::kCatchingUp, "the name was forgotten during the upload. Send it again");
   if (after && !knows(*after)) {
     RM_TRY(context_.check_disk());
-    return custody::deny(Code::kPredecessorMissing, "no batch to {} is named {:?}. Send that one first", book_.peer(),
+    return custody::deny(Code::kPredecessorMissing, "no batch to {} is named {:?}. Send that one first", book_.label(),
                          *after);
   }
   sender_.append(label, intake.payload());
@@ -461,7 +466,7 @@ Outcome<SentBatch> Outbox::find(std::string_view id) const {
 
 tl::unexpected<Refusal> Outbox::deny() const {
   RM_TRY(context_.check_in_touch());
-  return custody::deny(Code::kUnknownBatch, "no batch to {} has this name", book_.peer());
+  return custody::deny(Code::kUnknownBatch, "no batch to {} has this name", book_.label());
 }
 
 }  // namespace relaymesh::custody

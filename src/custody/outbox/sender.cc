@@ -45,13 +45,13 @@ void Sender::on_open(protocol::SendChannel& channel) {
 void Sender::on_close() {
   const std::optional<Resolution> unfinished = link_ ? std::move(link_->resolution) : std::nullopt;
   link_.reset();
-  if (unfinished) unfinished->reply(context_.refuse_catching_up(book_.peer()));
+  if (unfinished) unfinished->reply(context_.refuse_catching_up(book_.label()));
 }
 
 void Sender::abort(const std::string& cause) {
   if (!link_ || std::exchange(link_->phase, Phase::kAborted) == Phase::kAborted) return;
   stats_.problem = cause;
-  context_.on_event({Event::Level::kError, "stream_aborted", book_.peer(), cause});
+  context_.on_event({Event::Level::kError, "stream_aborted", book_.label(), cause});
   link_->channel.abort(cause);
   if (const std::optional<Resolution> unfinished = std::exchange(link_->resolution, std::nullopt)) {
     unfinished->reply(refuse(Refusal::Code::kCatchingUp, "the fork cannot be resolved: {}", cause));
@@ -144,9 +144,9 @@ void Sender::confirm(Reply<void> reply) {
   if (forked() || standing_ == Standing::kRemoved || standing_ == Standing::kStranger) return reply({});
   awaiting_poll_.add(polls_ + 1, context_.runtime.now() + kConfirmationPatience,
                      [this, poll = polls_ + 1, adoptions = adoptions_, reply = std::move(reply)] {
-                       if (answered_poll_ < poll) return reply(context_.refuse_unconfirmed(book_.peer()));
+                       if (answered_poll_ < poll) return reply(context_.refuse_unconfirmed(book_.label()));
                        const bool stands = is_streaming() && caught_up() && adoptions_ == adoptions;
-                       reply(stands ? Outcome<void>() : context_.refuse_catching_up(book_.peer()));
+                       reply(stands ? Outcome<void>() : context_.refuse_catching_up(book_.label()));
                      });
   poll_if_awaited();
 }

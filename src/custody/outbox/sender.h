@@ -19,6 +19,7 @@ class Sender : public protocol::StreamSource {
 
   void on_open(protocol::SendChannel& channel) override;
   void on_close() override;
+  void on_refused(std::string_view cause) override { stats_.problem = fmt::format("the receiver says: {}", cause); }
   void on_room() override;
   void on_status(ByteView status) override;
 

@@ -78,7 +78,7 @@ StreamWriter::StreamWriter(Context& context, OutboxBook& book, protocol::SendCha
       old_heads_through_(book.receipted()),
       part_(start.receiver.part),
       most_run_weight_(start.receiver.most_run_weight),
-      way_back_(context.ways_back[book.peer()]) {
+      way_back_(context.ways_back[book.key().with]) {
   way_back_.writer = this;
   if (!start.restores_mark) return;
   const Mark& mark = book.mark();

@@ -19,7 +19,9 @@ Bytes sealed_bytes(const Seal& seal, const crypto::Digest& receipts) {
   Writer out;
   out.raw(seal.bundle).text(seal.scope.id).text(seal.scope.first_day).text(seal.scope.last_day).text(seal.peer);
   out.varint(seal.sent ? 1 : 0).text(seal.after).text(seal.next).varint(seal.catching_up ? 1 : 0);
-  return out.raw(receipts).take();
+  out.raw(receipts);
+  if (!seal.scope.channel.empty()) out.text(seal.scope.channel);
+  return out.take();
 }
 
 std::string seal_line(const Seal& seal, ByteView signature) {
@@ -77,10 +79,11 @@ class Verifier {
     json::object fields = next_line() ? object_in(line_) : json::object();
     if (!fields.contains("relaymesh_bundle")) return fail("this is not a file of `relaymesh bundle export`");
     if (fields["relaymesh_bundle"] != kVersion) return fail("the bundle is of a later version: use a newer relaymesh");
-    report_.header = {text_in(fields, "bank"),
-                      text_in(fields, "peer"),
-                      {text_in(fields, "id"), text_in(fields, "first_day"), text_in(fields, "last_day")},
-                      from_base64(text_in(fields, "map")).value_or(Bytes())};
+    report_.header = {
+        text_in(fields, "bank"),
+        text_in(fields, "peer"),
+        {text_in(fields, "id"), text_in(fields, "first_day"), text_in(fields, "last_day"), text_in(fields, "channel")},
+        from_base64(text_in(fields, "map")).value_or(Bytes())};
     header_digest_ = crypto::sha256(as_bytes(line_));
     return {};
   }
@@ -137,6 +140,10 @@ class Verifier {
       RM_TRY(verify(receipt, forgiving_map_));
       note_revoked(sound.error().message);
     }
+    if (receipt.channel != session.channel) {
+      if (session.receipts > 0 || session.catching_up) report_.sessions.push_back(session);
+      session = {.from = receipt.from, .to = receipt.to, .channel = receipt.channel};
+    }
     if (session.receipts++ == 0) {
       session.first_seq = receipt.seq;
     } else if (receipt.seq != session.last_seq + 1) {
@@ -190,14 +197,15 @@ class Verifier {
 }  // namespace
 
 std::string BundleHeader::line() const {
-  return json::serialize(json::object{{"relaymesh_bundle", kVersion},
-                                      {"bank", bank},
-                                      {"peer", peer},
-                                      {"id", scope.id},
-                                      {"first_day", scope.first_day},
-                                      {"last_day", scope.last_day},
-                                      {"map", to_base64(signed_map)}}) +
-         "\n";
+  json::object fields{{"relaymesh_bundle", kVersion},
+                      {"bank", bank},
+                      {"peer", peer},
+                      {"id", scope.id},
+                      {"first_day", scope.first_day},
+                      {"last_day", scope.last_day},
+                      {"map", to_base64(signed_map)}};
+  if (!scope.channel.empty()) fields["channel"] = scope.channel;
+  return json::serialize(fields) + "\n";
 }
 
 Result<std::vector<std::string>> BundleHeader::peers() const {

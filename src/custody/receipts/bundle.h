@@ -15,6 +15,7 @@ struct BundleScope {
   std::string id;
   std::string first_day;
   std::string last_day;
+  std::string channel;
 };
 
 struct BundleHeader {
@@ -57,13 +58,14 @@ struct BundleReport {
     /// How often a receipt's number does not follow the one before.
     uint64_t breaks = 0;
     bool catching_up = false;
+    std::string channel;
   };
 
   BundleHeader header;
   /// Of the map that the keys were judged by.
   uint64_t map_version = 0;
   WallTime map_signed_at;
-  /// Those with a receipt or a doubt.
+  /// Those with a receipt or a doubt, once for each channel.
   std::vector<Session> sessions;
   /// Receipts and seals that are genuine, but under a revoked key. The first few, in words.
   uint64_t revoked = 0;

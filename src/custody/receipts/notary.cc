@@ -13,8 +13,8 @@ bool counts_in(const network::Map& map, const Statement& said, const Signed& sig
 
 Statement Notary::statement(Claim claim, const Head& head) const {
   const std::string& self = context_.books->owner();
-  return book_.side() == Side::kOutbox ? Statement{claim, self, book_.peer(), head}
-                                       : Statement{claim, book_.peer(), self, head};
+  return book_.side() == Side::kOutbox ? Statement{claim, self, book_.peer(), head, book_.channel()}
+                                       : Statement{claim, book_.peer(), self, head, book_.channel()};
 }
 
 const network::Enrolment& Notary::enrolment(std::string_view bank) const {
@@ -40,13 +40,13 @@ void Notary::prepare(std::vector<Claimed> to_check, std::optional<Head> to_store
   const auto work = std::make_shared<Prepared>(Prepared{std::move(to_check)});
   if (to_store) work->stored = {Claim::kStored, *to_store, {.epoch = epoch()}};
   const Statement banks = statement({}, {});
-  Task job = [work, from = std::string(banks.from), to = std::string(banks.to), map = context_.map, key = key(),
-              now = context_.runtime.wall_time()] {
+  Task job = [work, from = std::string(banks.from), to = std::string(banks.to), channel = book_.channel(),
+              map = context_.map, key = key(), now = context_.runtime.wall_time()] {
     std::erase_if(work->genuine, [&](const Claimed& one) {
-      return !counts_in(*map, {one.claim, from, to, one.head}, one.signed_by);
+      return !counts_in(*map, {one.claim, from, to, one.head, channel}, one.signed_by);
     });
     if (std::optional<Claimed>& own = work->stored)
-      own->signed_by = Statement{own->claim, from, to, own->head}.sign(key, own->signed_by.epoch, now);
+      own->signed_by = Statement{own->claim, from, to, own->head, channel}.sign(key, own->signed_by.epoch, now);
   };
   context_.runtime.offload(
       Work::kCompute, std::move(job),
@@ -105,7 +105,8 @@ Read<std::optional<Receipt>> Notary::receipt(uint64_t seq, uint64_t through) con
                  .other_links = said.head.other_links,
                  .stored = head->stored,
                  .sent = head->sent,
-                 .first_stored_at = first_stored_at};
+                 .first_stored_at = first_stored_at,
+                 .channel = book_.channel()};
 }
 
 }  // namespace relaymesh::custody

@@ -14,6 +14,8 @@ namespace json = boost::json;
 
 constexpr uint64_t kOldVersion = 1;
 constexpr uint64_t kVersion = 2;
+/// The same, in a named channel.
+constexpr uint64_t kChannelVersion = 3;
 
 Result<std::string> text_in(const json::object& object, std::string_view key) {
   const json::value* value = object.if_contains(key);
@@ -70,6 +72,10 @@ Result<Signed> signed_in(const json::object& object, const std::string& claim, s
   return signed_by;
 }
 
+uint64_t version_of(const Receipt& receipt) {
+  return !receipt.sent ? kOldVersion : receipt.channel.empty() ? kVersion : kChannelVersion;
+}
+
 Status check_signer(const network::Map& map, std::string_view bank, const std::optional<crypto::PublicKey>& key) {
   const std::optional<NodeId> node = map.network.find_node(bank);
   if (!node) return fail("the map does not list the bank {:?}", bank);
@@ -102,7 +108,8 @@ std::string to_json(const Receipt& receipt) {
                  R"("signature":"{}","version":{},)",
                  quoted(receipt.from), quoted(receipt.to), quoted(receipt.id), receipt.seq, receipt.bytes,
                  to_hex(receipt.sha256), to_hex(receipt.chain), receipt.head_seq, to_hex(receipt.stored.signature),
-                 receipt.sent ? kVersion : kOldVersion);
+                 version_of(receipt));
+  if (!receipt.channel.empty()) fmt::format_to(fmt::appender(text), R"("channel":{},)", quoted(receipt.channel));
   if (!receipt.name.empty()) fmt::format_to(fmt::appender(text), R"("name":{},)", quoted(receipt.name));
   if (receipt.sent) {
     fmt::format_to(fmt::appender(text),
@@ -132,10 +139,15 @@ Result<Receipt> parse_receipt(std::string_view text) {
   Receipt receipt;
   RM_ASSIGN(receipt.stored.signature, hex_in<64>(object, "signature"));
   RM_ASSIGN(const uint64_t version, number_in(object, "version"));
-  if (version != kOldVersion && version != kVersion) {
-    return fail("the receipt has version {}, and this program reads {} and {}", version, kOldVersion, kVersion);
+  if (version < kOldVersion || version > kChannelVersion) {
+    return fail("the receipt has version {}, and this program reads {} to {}", version, kOldVersion, kChannelVersion);
   }
-  if (version == kVersion) {
+  if (version == kChannelVersion || object.contains("channel")) {
+    RM_ASSIGN(receipt.channel, text_in(object, "channel"));
+    if (version != kChannelVersion || !is_channel_name(receipt.channel))
+      return fail("a receipt of version {} cannot have the channel {:?}", version, receipt.channel);
+  }
+  if (version != kOldVersion) {
     RM_ASSIGN(receipt.other_links, hex_in<32>(object, "other_links"));
     RM_ASSIGN(receipt.stored, signed_in(object, "stored", "signature"));
     RM_ASSIGN(receipt.sent, signed_in(object, "sent", "sent_signature"));
@@ -166,10 +178,10 @@ Status verify(const Receipt& receipt, const network::Map& map) {
   if (hash != receipt.chain) return fail("the batch's name, number, size or SHA-256 does not match its chain");
   for (; step != receipt.proof.end(); ++step) hash = step->on_left ? join(step->hash, hash) : join(hash, step->hash);
   const Head head{.seq = receipt.head_seq, .link = hash, .other_links = receipt.other_links};
-  const Statement stored{Claim::kStored, receipt.from, receipt.to, head};
+  const Statement stored{Claim::kStored, receipt.from, receipt.to, head, receipt.channel};
   if (!receipt.sent) return check_signer(map, receipt.to, stored.old_signer(map, receipt.stored.signature));
   const std::optional<crypto::PublicKey> sender =
-      Statement{Claim::kSent, receipt.from, receipt.to, head}.signer(map, *receipt.sent);
+      Statement{Claim::kSent, receipt.from, receipt.to, head, receipt.channel}.signer(map, *receipt.sent);
   // A signature that nobody made is the graver fault, so it is named before a revoked key.
   if (sender) RM_TRY(check_signer(map, receipt.to, stored.signer(map, receipt.stored)));
   return check_signer(map, receipt.from, sender);

@@ -31,6 +31,8 @@ struct Receipt {
   std::optional<Signed> sent;
   /// If it was signed again after a revocation, the time in the first one. No signature covers that.
   std::optional<SigningTime> first_stored_at;
+  /// Both signatures cover it.
+  std::string channel;
 
   /// Which period it belongs to.
   [[nodiscard]] SigningTime filed_at() const { return first_stored_at.value_or(stored.time); }

@@ -15,11 +15,10 @@ Writer old_message(const Statement& statement) {
 }
 
 Bytes message(const Statement& statement, const Epoch& epoch, SigningTime time) {
-  return old_message(statement)
-      .raw(statement.head.other_links)
-      .raw(epoch)
-      .varint(time.time_since_epoch().count())
-      .take();
+  Writer writer = old_message(statement);
+  writer.raw(statement.head.other_links).raw(epoch).varint(time.time_since_epoch().count());
+  if (!statement.channel.empty()) writer.text(statement.channel);
+  return writer.take();
 }
 
 template <typename Made>
@@ -73,6 +72,7 @@ std::optional<crypto::PublicKey> Statement::signer(const network::Map& map, cons
 
 std::optional<crypto::PublicKey> Statement::old_signer(const network::Map& map,
                                                        const crypto::Signature& signature) const {
+  if (!channel.empty()) return std::nullopt;
   const Writer signed_bytes = old_message(*this);
   return find_key(map, to, [&](const crypto::PublicKey& key) {
     return crypto::verify(key, kOldPurpose, signed_bytes.view(), signature);

@@ -62,6 +62,7 @@ struct Statement {
   std::string_view from;
   std::string_view to;
   Head head;
+  std::string_view channel;
 
   [[nodiscard]] std::string_view bank() const { return claim == Claim::kSent ? from : to; }
   [[nodiscard]] Signed sign(const crypto::Identity& key, const Epoch& epoch, WallTime now) const;

@@ -86,7 +86,7 @@ Answerer::Answerer(Context& context, const InboxBook& book, const uint64_t& dura
         queue_.pop_front();
         start_next();
       }) {
-  context.ways_back[book.peer()].answerer = this;
+  context.ways_back[book.key().with].answerer = this;
 }
 
 void Answerer::ask(const Wanted& wanted, std::function<void(Bytes)> answer) {
@@ -101,7 +101,7 @@ void Answerer::ask(const Wanted& wanted, std::function<void(Bytes)> answer) {
 
 void Answerer::take_recall(const Recall& recall) {
   recall_ = recall;
-  if (StreamWriter* writer = context_.ways_back[book_.peer()].writer) writer->pump();
+  if (StreamWriter* writer = context_.ways_back[book_.key().with].writer) writer->pump();
 }
 
 std::optional<Answerer::Returned> Answerer::take_recalled(uint64_t seq) {

@@ -5,25 +5,51 @@
 
 namespace relaymesh::custody {
 
+namespace {
+
+constexpr uint64_t kNamedChannelsTag = 1;
+
+void write_channels(Writer& out, Briefing briefing, bool named) {
+  std::erase_if(briefing.outboxes, [&](const auto& entry) { return entry.first.name.empty() == named; });
+  std::erase_if(briefing.inboxes, [&](const ChannelId& from) { return from.name.empty() == named; });
+  const auto write = [&](const ChannelId& id) -> Writer& {
+    out.varint(index(id.peer));
+    return named ? out.text(id.name) : out;
+  };
+  out.varint(briefing.outboxes.size());
+  for (const auto& [to, largest] : briefing.outboxes) write(to).varint(largest.now).varint(largest.ever);
+  out.varint(briefing.inboxes.size());
+  for (const ChannelId& from : briefing.inboxes) write(from);
+}
+
+void read_channels(Reader& in, Briefing& briefing, bool named) {
+  const auto read = [&] {
+    const auto peer = static_cast<NodeId>(in.varint());
+    return ChannelId(peer, std::string(named ? in.text(kMaxChannelNameBytes) : ""));
+  };
+  for (size_t left = in.count(in.remaining()); left > 0; --left) {
+    LargestBatch& largest = briefing.outboxes[read()];
+    largest = {in.varint(), in.varint()};
+  }
+  for (size_t left = in.count(in.remaining()); left > 0; --left) briefing.inboxes.insert(read());
+}
+
+}  // namespace
+
 Bytes encode(const Briefing& briefing) {
   Writer out;
-  out.varint(briefing.outboxes.size());
-  for (const auto& [to, largest] : briefing.outboxes) out.varint(index(to)).varint(largest.now).varint(largest.ever);
-  out.varint(briefing.inboxes.size());
-  for (const NodeId from : briefing.inboxes) out.varint(index(from));
+  write_channels(out, briefing, false);
+  write_extension(out, kNamedChannelsTag, [&](Writer& value) { write_channels(value, briefing, true); });
   return out.take();
 }
 
 Briefing decode_briefing(ByteView bytes) {
   Reader in(bytes);
   Briefing briefing;
-  for (size_t left = in.count(bytes.size()); left > 0; --left) {
-    const auto to = static_cast<NodeId>(in.varint());
-    briefing.outboxes[to] = {in.varint(), in.varint()};
-  }
-  for (size_t left = in.count(bytes.size()); left > 0; --left)
-    briefing.inboxes.insert(static_cast<NodeId>(in.varint()));
-  skip_extensions(in);
+  read_channels(in, briefing, false);
+  read_extensions(in, [&](uint64_t tag, Reader& value) {
+    if (tag == kNamedChannelsTag) read_channels(value, briefing, true);
+  });
   return in.ok() ? briefing : Briefing{};
 }
 

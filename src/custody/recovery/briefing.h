@@ -10,9 +10,9 @@ namespace relaymesh::custody {
 
 /// What an open store has learned from its peers, and no disk may keep, since a disk can go back in time.
 struct Briefing {
-  /// The sessions that have caught up.
-  std::map<NodeId, LargestBatch> outboxes;
-  std::set<NodeId> inboxes;
+  /// The channels that have caught up.
+  std::map<ChannelId, LargestBatch> outboxes;
+  std::set<ChannelId> inboxes;
 };
 
 Bytes encode(const Briefing& briefing);

@@ -21,7 +21,7 @@ Fetcher::Fetcher(Context& context, OutboxBook& book, protocol::SendChannel& chan
       book_(book),
       channel_(channel),
       supply_(std::move(supply)),
-      way_back_(context.ways_back[book.peer()]),
+      way_back_(context.ways_back[book.key().with]),
       latest_(book.last()) {
   way_back_.fetcher = this;
   advance();

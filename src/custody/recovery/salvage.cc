@@ -56,7 +56,7 @@ class Salvager {
   }
 
   Status skip_through(uint64_t seq, const Error& cause) {
-    if (seq > done_) report_({book_.side(), book_.peer(), done_ + 1, seq, {}, tl::unexpected(cause)});
+    if (seq > done_) report_({book_.side(), book_.label(), done_ + 1, seq, {}, tl::unexpected(cause)});
     done_ = std::max(done_, seq);
     return {};
   }
@@ -64,7 +64,7 @@ class Salvager {
   Status take_next(const Entry& entry) {
     const uint64_t seq = ++done_;
     const auto end = [&](Result<std::string> file) {
-      report_({book_.side(), book_.peer(), seq, seq, entry.label, std::move(file), seq <= book_.receipted()});
+      report_({book_.side(), book_.label(), seq, seq, entry.label, std::move(file), seq <= book_.receipted()});
       return Status();
     };
     if (!entry.payload) return end(fail("only the receiver had its bytes"));
@@ -81,7 +81,7 @@ class Salvager {
     }
     RM_TRY(draft->sync());
     const std::string name =
-        fmt::format("{}-{}-{:012}", book_.side() == Side::kOutbox ? "to" : "from", for_file_name(book_.peer()), seq);
+        fmt::format("{}-{}-{:012}", book_.side() == Side::kOutbox ? "to" : "from", for_file_name(book_.label()), seq);
     RM_TRY(folder_.rename(kDraftName, name));
     return end(name);
   }

@@ -288,7 +288,7 @@ void Sender::shed_and_reconcile(bool is_whole) {
 void Sender::stop_at(Fork fork) {
   explain(refill_obstacle(comparison()), link_->head.head.seq, fork);
   if (!fork_ || fork_->reason != fork.reason) {
-    context_.on_event({Event::Level::kError, "session_forked", book_.peer(), fork.reason});
+    context_.on_event({Event::Level::kError, "session_forked", book_.label(), fork.reason});
   }
   book_.set_forked(true, std::max(book_.forks(), link_->heard_forks) + (fork_ ? 0 : 1));
   fork_ = std::move(fork);
@@ -319,10 +319,10 @@ std::optional<Fork> Sender::fork(uint64_t after, size_t most) const {
 
 void Sender::resolve(std::set<std::string> resend, Reply<void> reply) {
   const std::optional<Fork> listed = fork();
-  if (!listed && !caught_up()) return reply(context_.refuse_catching_up(book_.peer()));
-  if (!listed) return reply(refuse(Code::kInvalid, "the session to {} has no fork to resolve", book_.peer()));
+  if (!listed && !caught_up()) return reply(context_.refuse_catching_up(book_.label()));
+  if (!listed) return reply(refuse(Code::kInvalid, "the session to {} has no fork to resolve", book_.label()));
   if (!is_in(Phase::kDeciding) || link_->resolution || context_.displaced) {
-    return reply(context_.refuse_catching_up(book_.peer()));
+    return reply(context_.refuse_catching_up(book_.label()));
   }
   // The receiver's own signature shows that its chain went further than it now says.
   if (awaits_old_batches()) return reply(refuse(Code::kForked, "there is nothing to resolve: {}", listed->reason));

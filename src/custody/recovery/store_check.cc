@@ -43,7 +43,7 @@ class BatchChecker {
   void take(const BatchInfo& whole) {
     if (std::exchange(sha256_, {}).finish() != whole.sha256 && fault_.empty())
       fault_ = "its bytes do not have its SHA-256";
-    if (!fault_.empty()) report_.damage.push_back({book_.side(), book_.peer(), whole, std::exchange(fault_, {})});
+    if (!fault_.empty()) report_.damage.push_back({book_.side(), book_.label(), whole, std::exchange(fault_, {})});
   }
 
   store::Disk& disk_;
@@ -67,7 +67,7 @@ Read<void> check_book(store::Disk& disk, size_t readers, const Book& book, const
                       StoreReport& report) {
   const History& chain = book.chain();
   StoreReport::Session session{.side = book.side(),
-                               .peer = book.peer(),
+                               .peer = book.label(),
                                .last_seq = book.last(),
                                .receipted_seq = book.receipted(),
                                .collected_seq = book.collected(),
@@ -86,7 +86,7 @@ Read<void> check_book(store::Disk& disk, size_t readers, const Book& book, const
     for (const store::Extent& extent : volume.payload->extents()) {
       if (const auto chunk = store::read_chunk(disk, extent); !chunk) {
         report.damage.push_back({book.side(),
-                                 book.peer(),
+                                 book.label(),
                                  {.seq = volume.last},
                                  "the old receipts that end with it: " + chunk.error().message});
       }

@@ -1,5 +1,7 @@
 #include "gateway/api/api.h"
 
+#include <fmt/format.h>
+
 #include "gateway/api/handlers.h"
 #include "gateway/api/meaning.h"
 #include "gateway/api/views.h"
@@ -10,8 +12,8 @@ namespace {
 
 enum class Direction { kOutbound, kInbound, kEither, kEitherOrNone };
 
-void deny_peer(const Call& call, std::string_view message) {
-  if (call.gateway().knows_all_sessions()) return call.refuse(404, "unknown_peer", message);
+void deny_peer(const Call& call, std::string_view message, std::string_view code = "unknown_peer") {
+  if (call.gateway().knows_all_sessions()) return call.refuse(404, code, message);
   call.gateway().group() != nullptr ? call.exchange().respond(no_owner()) : call.refuse(old_map_refusal());
 }
 
@@ -39,11 +41,34 @@ std::optional<NodeId> find_peer(const Call& call, std::string_view name, Directi
   return std::nullopt;
 }
 
+/// The same for the channel that the request names.
+std::optional<ChannelId> find_channel(const Call& call, std::string_view name, Direction direction) {
+  const std::optional<NodeId> peer = find_peer(call, name, direction);
+  if (!peer) return std::nullopt;
+  ChannelId channel(*peer, channel_of(call.request()));
+  if (channel.name.empty()) return channel;
+  if (!is_channel_name(channel.name)) {
+    call.refuse(404, "unknown_channel", fmt::format("a channel's name is {}", kChannelNameRule));
+    return std::nullopt;
+  }
+  std::set<std::string> known;
+  for (const custody::Side side : {custody::Side::kOutbox, custody::Side::kInbox}) {
+    if (direction == (side == custody::Side::kOutbox ? Direction::kInbound : Direction::kOutbound)) continue;
+    for (std::string& other : call.gateway().custody(*peer).named_channels(*peer, side)) known.insert(std::move(other));
+  }
+  if (direction == Direction::kEitherOrNone || known.contains(channel.name)) return channel;
+  deny_peer(call,
+            fmt::format("the map gives this session with {} no channel {}{}{}: ask the operator for it", name,
+                        channel.name, known.empty() ? "" : ", only ", fmt::join(known, ", ")),
+            "unknown_channel");
+  return std::nullopt;
+}
+
 void get_sessions(const Call& call) {
   const std::optional<std::string_view> name = call.request().parameter("peer");
   if (!name) return call.answer(200, sessions_report(call.api(), std::nullopt).view());
-  if (const auto peer = find_peer(call, *name, Direction::kEither))
-    call.answer(200, sessions_report(call.api(), peer).view());
+  if (const auto channel = find_channel(call, *name, Direction::kEither))
+    call.answer(200, sessions_report(call.api(), channel->peer).view());
 }
 
 void take_folder_report(const Call& request) {
@@ -82,14 +107,14 @@ custody::Lookup lookup_of(const io::HttpRequest& request, Direction direction) {
 /// Adapts a handler of `/v1/COLLECTION/PEER`, or of `/v1/COLLECTION/PEER/ITEM`.
 template <Direction direction, auto handler>
 void with_peer(const Call& call) {
-  const std::optional<NodeId> peer = find_peer(call, call.request().path[2], direction);
-  if (!peer) return;
-  call.gateway().custody(*peer).prefetch(*peer, lookup_of(call.request(), direction), [call, peer = *peer] {
+  const std::optional<ChannelId> found = find_channel(call, call.request().path[2], direction);
+  if (!found) return;
+  call.gateway().custody(*found).prefetch(*found, lookup_of(call.request(), direction), [call, channel = *found] {
     if (call.gateway().transport() == nullptr) return call.refuse_as_displaced();
-    if constexpr (std::is_invocable_v<decltype(handler), const Call&, NodeId>) {
-      handler(call, peer);
+    if constexpr (std::is_invocable_v<decltype(handler), const Call&, ChannelId>) {
+      handler(call, channel);
     } else {
-      handler(call, peer, call.request().path[3]);
+      handler(call, channel, call.request().path[3]);
     }
   });
 }
@@ -136,7 +161,7 @@ const std::vector<Route>& routes() {
        {{"wait"}, {"Previous-Chain", "Range", "If-Range", "If-Match", "If-None-Match"}}},
       {"GET", {"v1", "inbox", "*"}, with_peer<kInbound, list_batches>, {{kRead}}, {{"after", "id"}}},
       {"GET", {"v1", "inbox", "*", "*", "receipt"}, with_peer<kInbound, get_proof>, {{kRead}}},
-      {"GET", {"v1", "inbox"}, list_all_batches, {{kRead}}, {{"after", "wait"}}},
+      {"GET", {"v1", "inbox"}, list_all_batches, {{kRead}}, {{"after", "wait", "channel"}}},
       {"GET", {"v1", "outbox", "*"}, with_peer<kOutbound, list_sent>, {{kSend}}, {{"after", "id"}}},
       {"POST", {"v1", "lookups", "*"}, with_peer<kOutbound, look_up_sent>, {{kSend}}},
       {"GET", {"v1", "archive"}, get_archive, {{kSend, kRead}}},
@@ -234,7 +259,7 @@ void Api::handle(io::HttpExchangePtr exchange) {
   const Call call(state_, exchange, admission);
   if (state_.gateway.transport() == nullptr) return call.refuse_as_displaced();
   if (route == nullptr) return refuse_unrouted(call);
-  if (const Status meant = check_meaning(request, route->honoured); !meant) {
+  if (const Status meant = check_meaning(request, route->honoured, peer_named(request).has_value()); !meant) {
     return call.refuse_as_invalid(meant.error().message);
   }
   if (request.path[1] == "group") return route->handler(call);

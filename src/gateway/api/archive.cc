@@ -36,10 +36,10 @@ custody::Outcome<custody::ReceiptFilter> filter_of(const custody::BundleScope& s
   return filter;
 }
 
-bool is_catching_up(const Gateway& gateway, NodeId peer, bool sent) {
-  const custody::Custody& custody = gateway.custody(peer);
-  return sent ? gateway.sends_to(peer) && custody.outbox_stats(peer).catching_up
-              : gateway.receives_from(peer) && custody.inbox_stats(peer).catching_up;
+bool is_catching_up(const Gateway& gateway, const ChannelId& channel, bool sent) {
+  const custody::Custody& custody = gateway.custody(channel);
+  return sent ? gateway.sends_to(channel) && custody.outbox_stats(channel).catching_up
+              : gateway.receives_from(channel) && custody.inbox_stats(channel).catching_up;
 }
 
 }  // namespace
@@ -53,29 +53,38 @@ void get_archive(const Call& call) {
       200, ArchiveReport{gateway.name_of(gateway.self()), to_base64(gateway.membership().signed_keys().view())}.view());
 }
 
-void get_archive_page(const Call& call, NodeId peer, const std::string& direction) {
-  custody::Seal seal{.scope = {parameter(call, "id"), parameter(call, "first_day"), parameter(call, "last_day")},
-                     .peer = call.gateway().name_of(peer),
-                     .sent = direction == "sent",
-                     .after = parameter(call, "after")};
+void get_archive_page(const Call& call, const ChannelId& channel, const std::string& direction) {
+  custody::Seal seal{
+      .scope = {parameter(call, "id"), parameter(call, "first_day"), parameter(call, "last_day"), channel.name},
+      .peer = call.gateway().name_of(channel.peer),
+      .sent = direction == "sent",
+      .after = parameter(call, "after")};
   const Bytes bundle = from_hex(parameter(call, "bundle")).value_or(Bytes());
   if (bundle.size() != seal.bundle.size()) return call.refuse_as_invalid("bundle must be the SHA-256 of its header");
   std::ranges::copy(bundle, seal.bundle.begin());
-  const auto after = parse_cursor(seal.after);
+  // With no channel named, the pages go through them all, and a cursor in a named one starts with `CHANNEL:`.
+  const size_t colon = channel.name.empty() ? seal.after.find(':') : std::string::npos;
+  const ChannelId current(channel.peer, colon == std::string::npos ? channel.name : seal.after.substr(0, colon));
+  const auto after = parse_cursor(std::string_view(seal.after).substr(colon + 1));
   if (!after) return call.refuse(after.error());
   const auto filter = filter_of(seal.scope);
   if (!filter) return call.refuse(filter.error());
-  seal.catching_up = is_catching_up(call.gateway(), peer, seal.sent);
+  seal.catching_up = is_catching_up(call.gateway(), current, seal.sent);
+  custody::Custody& custody = call.gateway().custody(channel);
+  const auto names = custody.named_channels(channel.peer, seal.sent ? custody::Side::kOutbox : custody::Side::kInbox);
+  if (const auto later = std::ranges::upper_bound(names, current.name); channel.name.empty() && later != names.end())
+    seal.next = *later + ":";
 
-  const auto answer = [call, seal](const custody::Outcome<custody::ReceiptPage>& page) mutable {
+  const auto answer = [call, seal, prefix = seal.after.substr(0, colon + 1)](
+                          const custody::Outcome<custody::ReceiptPage>& page) mutable {
     if (!page) return call.refuse(page.error());
-    if (page->next) seal.next = fmt::format("{}.{}", page->next->era, page->next->seq);
+    if (page->next) seal.next = fmt::format("{}{}.{}", prefix, page->next->era, page->next->seq);
     const crypto::Identity& key = call.gateway().membership().credentials().current(call.gateway().map());
     call.answer(200, {{"lines", custody::bundle_page(page->receipts, seal, key)},
                       {"receipts", page->receipts.size()},
                       {"next", seal.next}});
   };
-  call.gateway().custody(peer).all_receipts(peer, seal.sent, *after, *filter, answer);
+  custody.all_receipts(current, seal.sent, *after, *filter, answer);
 }
 
 }  // namespace relaymesh::gateway

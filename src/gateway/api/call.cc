@@ -31,6 +31,8 @@ std::pair<int, std::string_view> status_and_name(Code code) {
       return {400, "bad_request"};
     case Code::kUnknownPeer:
       return {404, "unknown_peer"};
+    case Code::kUnknownChannel:
+      return {404, "unknown_channel"};
     case Code::kUnknownBatch:
       return {404, "unknown_batch"};
     case Code::kIdConflict:
@@ -155,12 +157,12 @@ void Call::refuse(const Session& session, const custody::Refusal& refusal) const
 
 void Call::confirm(const std::vector<Session>& sessions, custody::Reply<void> reply) const {
   if (sessions.empty() || request().headers.find("Cache-Control") == "max-stale") return reply({});
-  for (const auto& [peer, side] : sessions) {
-    if (gateway().may_have_returned(peer, side)) return reply(tl::unexpected(old_map_refusal()));
+  for (const auto& [channel, side] : sessions) {
+    if (gateway().may_have_returned(channel, side)) return reply(tl::unexpected(old_map_refusal()));
   }
   const auto open = std::make_shared<size_t>(sessions.size());
-  for (const auto& [peer, side] : sessions) {
-    gateway().custody(peer).confirm(peer, side, [open, reply](const custody::Outcome<void>& confirmed) {
+  for (const auto& [channel, side] : sessions) {
+    gateway().custody(channel).confirm(channel, side, [open, reply](const custody::Outcome<void>& confirmed) {
       if (*open == 0) return;
       *open = confirmed ? *open - 1 : 0;
       if (*open == 0) reply(confirmed);

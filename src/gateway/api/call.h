@@ -30,7 +30,7 @@ struct ApiState {
   /// Between the pages that they search.
   custody::Waiters traces{gateway.runtime()};
   /// What stood in each session's way a moment ago. Finding out costs more than a small batch does.
-  std::map<NodeId, std::pair<Instant, std::string>> recent_problems;
+  std::map<ChannelId, std::pair<Instant, std::string>> recent_problems;
   std::optional<FolderReport> folders;
 };
 
@@ -40,6 +40,13 @@ custody::Refusal old_map_refusal();
 custody::Outcome<uint64_t> parse_seq(std::string_view text, std::string_view what);
 /// The same for the value of a `Chain` header.
 custody::Outcome<crypto::Digest> parse_chain(std::string_view text, std::string_view what);
+/// For a request about all peers.
+inline constexpr std::string_view kEveryChannel = "*";
+/// Empty for the unnamed one.
+inline std::string channel_of(const io::HttpRequest& request) {
+  return std::string(request.parameter("channel").value_or(""));
+}
+
 inline constexpr Duration kDefaultPutWait = 60s;
 /// The `wait` parameter. A longer one than the limit is shortened.
 custody::Outcome<Duration> parse_wait(const io::HttpRequest& request, Duration fallback);
@@ -58,11 +65,11 @@ struct Rejection {
 };
 
 struct Session {
-  NodeId peer;
+  ChannelId channel;
   custody::Side side;
 };
-inline Session session_to(NodeId peer) { return {peer, custody::Side::kOutbox}; }
-inline Session session_from(NodeId peer) { return {peer, custody::Side::kInbox}; }
+inline Session session_to(const ChannelId& channel) { return {channel, custody::Side::kOutbox}; }
+inline Session session_from(const ChannelId& channel) { return {channel, custody::Side::kInbox}; }
 
 /// An admitted request. Copies are cheap.
 class Call {

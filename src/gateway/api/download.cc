@@ -65,10 +65,11 @@ struct Reading : Transfer {
 };
 
 /// Reads the first piece before it answers, so that damage there is still an error and not a broken connection.
-void stream(const Call& call, NodeId from, io::HttpResponse head, const std::shared_ptr<Reading>& reading,
+void stream(const Call& call, const ChannelId& from, io::HttpResponse head, const std::shared_ptr<Reading>& reading,
             uint64_t bytes) {
   reading->unread_bytes = bytes;
-  call.api().transfers.add(from, reading);
+  if (!from.name.empty()) head.headers.add("Batch-Channel", from.name);
+  call.api().transfers.add(from.peer, reading);
   reading->read([=, weak = std::weak_ptr(reading)](const custody::Outcome<Buffer>& piece) mutable {
     const std::shared_ptr<Reading> self = weak.lock();
     const std::shared_ptr<void> lease = call.api().transfers.lease(*self);
@@ -84,7 +85,7 @@ void stream(const Call& call, NodeId from, io::HttpResponse head, const std::sha
   });
 }
 
-void send_batch(const Call& call, NodeId from, std::unique_ptr<custody::Download> download) {
+void send_batch(const Call& call, const ChannelId& from, std::unique_ptr<custody::Download> download) {
   const custody::BatchInfo& batch = download->info();
   const io::HttpHeaders& asked = call.request().headers;
   const std::string tag = fmt::format("\"{}\"", to_hex(batch.chain));
@@ -97,7 +98,7 @@ void send_batch(const Call& call, NodeId from, std::unique_ptr<custody::Download
       .add("X-Content-Type-Options", "nosniff")
       .add("Accept-Ranges", "bytes")
       .add("ETag", tag);
-  add_batch_headers(call.gateway().name_of(from), batch, head.headers);
+  add_batch_headers(call.gateway().name_of(from.peer), batch, head.headers);
   if (matches(asked.find("If-None-Match").value_or(""))) {
     head.status = 304;
     return call.exchange().respond(std::move(head));
@@ -123,7 +124,7 @@ void send_batch(const Call& call, NodeId from, std::unique_ptr<custody::Download
   stream(call, from, std::move(head), reading, span.bytes);
 }
 
-void send_batches(size_t most, const Call& call, NodeId from, std::unique_ptr<custody::Download> download) {
+void send_batches(size_t most, const Call& call, const ChannelId& from, std::unique_ptr<custody::Download> download) {
   const auto reading = std::make_shared<Reading>();
   reading->download = std::move(download);
   reading->download->extend(most, kMaxManyBytes);
@@ -131,14 +132,14 @@ void send_batches(size_t most, const Call& call, NodeId from, std::unique_ptr<cu
   const uint64_t bytes = reading->multipart.emplace(*reading->download, writer).bytes();
   io::HttpResponse head;
   head.headers.add("Content-Type", writer.content_type()).add("X-Content-Type-Options", "nosniff");
-  head.headers.add("Batch-From", io::percent_encode(call.gateway().name_of(from)));
+  head.headers.add("Batch-From", io::percent_encode(call.gateway().name_of(from.peer)));
   call.note(fmt::format("through {}", reading->download->batches().back().seq));
   stream(call, from, std::move(head), reading, bytes);
 }
 
 /// Answers the request itself, unless the batch is there to `send`.
 template <typename Send>
-void find_batch(const Call& call, NodeId from, const std::string& seq_text, Send send) {
+void find_batch(const Call& call, const ChannelId& from, const std::string& seq_text, Send send) {
   const auto seq = parse_seq(seq_text, "the sequence number in the path");
   if (!seq) return call.refuse(seq.error());
   const auto wait = call.wait(0s);
@@ -155,9 +156,11 @@ void find_batch(const Call& call, NodeId from, const std::string& seq_text, Send
 
 }  // namespace
 
-void get_batch(const Call& call, NodeId from, const std::string& seq) { find_batch(call, from, seq, send_batch); }
+void get_batch(const Call& call, const ChannelId& from, const std::string& seq) {
+  find_batch(call, from, seq, send_batch);
+}
 
-void get_batches(const Call& call, NodeId from, const std::string& seq) {
+void get_batches(const Call& call, const ChannelId& from, const std::string& seq) {
   const uint64_t limit = parse_seq(call.request().parameter("limit").value_or("1000"), "limit").value_or(0);
   if (limit == 0) return call.refuse_as_invalid("limit must be a whole number, 1 or more");
   find_batch(call, from, seq, std::bind_front(send_batches, std::min(limit, custody::kMaxPageBatches)));

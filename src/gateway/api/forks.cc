@@ -23,20 +23,23 @@ std::vector<std::string> resendable(const std::optional<custody::Fork>& fork) {
 
 }  // namespace
 
-void get_fork(const Call& call, NodeId to) {
+void get_fork(const Call& call, const ChannelId& to) {
   const std::optional<std::string_view> page = call.request().parameter("after");
   const custody::Outcome<uint64_t> after = parse_seq(page.value_or("0"), "after");
   if (!after) return call.refuse(after.error());
   const custody::Custody& custody = call.gateway().custody(to);
-  const std::string peer(call.gateway().name_of(to));
+  const std::string peer(call.gateway().name_of(to.peer));
   if (custody.outbox_stats(to).catching_up) {
     return call.refuse({custody::Refusal::Code::kCatchingUp,
                         fmt::format("this gateway has not yet compared its chain with {}. Try again shortly", peer)});
   }
-  call.answer(200, fork_view(peer, custody.fork_page(to, *after, page ? custody::kMaxPageBatches : SIZE_MAX)));
+  call.answer(
+      200, in_channel(
+               to.name,
+               fork_view(peer, custody.fork_page(to, *after, page ? custody::kMaxPageBatches : SIZE_MAX)).as_object()));
 }
 
-void resolve_fork(const Call& request, NodeId to) {
+void resolve_fork(const Call& request, const ChannelId& to) {
   request.read_object([to](const Call& call, const json::object& body) {
     const json::value* given = body.size() == 1 ? body.if_contains("resend") : nullptr;
     const json::array* ids = given != nullptr ? given->if_array() : nullptr;
@@ -52,7 +55,7 @@ void resolve_fork(const Call& request, NodeId to) {
     call.note(is_all ? fmt::format("resend all {}", resent) : fmt::format("resend {}", fmt::join(resend, ", ")));
     custody.resolve(to, std::move(resend), [call, to, resent](const auto& done) {
       if (!done) return call.refuse(done.error());
-      io::log_warning("fork_resolved", {{"to", call.gateway().name_of(to)}, {"resent", resent}});
+      io::log_warning("fork_resolved", {{"to", call.gateway().names_of(to).label()}, {"resent", resent}});
       call.answer_no_content();
     });
   });

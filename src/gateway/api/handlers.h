@@ -7,29 +7,29 @@
 namespace relaymesh::gateway {
 
 // outbox.cc
-void put_batch(const Call& call, NodeId to, const std::string& id);
-void get_receipt(const Call& call, NodeId to, const std::string& id);
-void get_receipts(const Call& call, NodeId to);
-void list_sent(const Call& call, NodeId to);
-void look_up_sent(const Call& request, NodeId to);
+void put_batch(const Call& call, const ChannelId& to, const std::string& id);
+void get_receipt(const Call& call, const ChannelId& to, const std::string& id);
+void get_receipts(const Call& call, const ChannelId& to);
+void list_sent(const Call& call, const ChannelId& to);
+void look_up_sent(const Call& request, const ChannelId& to);
 
 // submit_many.cc
-void post_batches(const Call& call, NodeId to);
+void post_batches(const Call& call, const ChannelId& to);
 
 // download.cc
-void get_batch(const Call& call, NodeId from, const std::string& seq);
-void get_batches(const Call& call, NodeId from, const std::string& seq);
+void get_batch(const Call& call, const ChannelId& from, const std::string& seq);
+void get_batches(const Call& call, const ChannelId& from, const std::string& seq);
 
 // inbox.cc
-void list_batches(const Call& call, NodeId from);
+void list_batches(const Call& call, const ChannelId& from);
 void list_all_batches(const Call& call);
-void get_proof(const Call& call, NodeId from, const std::string& seq);
-void get_collected(const Call& call, NodeId from);
-void mark_collected(const Call& call, NodeId from);
+void get_proof(const Call& call, const ChannelId& from, const std::string& seq);
+void get_collected(const Call& call, const ChannelId& from);
+void mark_collected(const Call& call, const ChannelId& from);
 
 // archive.cc
 void get_archive(const Call& call);
-void get_archive_page(const Call& call, NodeId peer, const std::string& direction);
+void get_archive_page(const Call& call, const ChannelId& channel, const std::string& direction);
 
 // members.cc
 void get_group(const Call& call);
@@ -40,10 +40,10 @@ void put_member(const Call& call);
 void delete_member(const Call& call);
 
 // trace.cc
-void trace_batch(const Call& call, NodeId peer, const std::string& id);
+void trace_batch(const Call& call, const ChannelId& channel, const std::string& id);
 
 // forks.cc
-void get_fork(const Call& call, NodeId to);
-void resolve_fork(const Call& call, NodeId to);
+void get_fork(const Call& call, const ChannelId& to);
+void resolve_fork(const Call& call, const ChannelId& to);
 
 }  // namespace relaymesh::gateway

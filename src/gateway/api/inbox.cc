@@ -8,31 +8,50 @@ namespace {
 
 namespace json = boost::json;
 using Code = custody::Refusal::Code;
-using Positions = std::map<NodeId, uint64_t>;
+using Positions = std::map<ChannelId, uint64_t>;
 
-/// From `PEER:SEQ,PEER:SEQ`.
+/// Those that a request about all peers asks for.
+std::vector<ChannelId> inboxes_of(const Call& call) {
+  const std::string wanted = channel_of(call.request());
+  std::vector<ChannelId> inboxes;
+  for (const NodeId from : call.gateway().stores().inbox_peers()) {
+    if (wanted.empty() || wanted == kEveryChannel) inboxes.emplace_back(from);
+    for (const std::string& name : call.gateway().custody(from).named_channels(from, custody::Side::kInbox)) {
+      if (wanted == name || wanted == kEveryChannel) inboxes.emplace_back(from, name);
+    }
+  }
+  return inboxes;
+}
+
+/// From `PEER:SEQ,PEER@CHANNEL:SEQ`. A peer alone means the request's channel, or with every channel the unnamed one.
 custody::Outcome<Positions> parse_positions(const Call& call) {
+  const network::Network& network = call.gateway().map().network;
+  const std::string wanted = channel_of(call.request());
   Positions positions;
   std::istringstream items{std::string(call.request().parameter("after").value_or(""))};
   for (std::string item; std::getline(items, item, ',');) {
     const size_t colon = item.rfind(':');
-    const auto peer = call.gateway().map().network.find_node(io::percent_decode(item.substr(0, colon)).value_or(""));
+    const std::string label = io::percent_decode(item.substr(0, colon)).value_or("");
+    const PeerChannel named = network.find_node(label) ? PeerChannel(label, wanted == kEveryChannel ? "" : wanted)
+                                                       : PeerChannel::from_label(label);
+    const auto peer = network.find_node(named.peer);
     if (colon == std::string::npos || !peer) {
       return custody::refuse(Code::kInvalid, "after must be PEER:SEQ,PEER:SEQ and so on, with banks that the map has");
     }
-    RM_ASSIGN(positions[*peer], parse_seq(item.substr(colon + 1), "each SEQ in after"));
+    RM_ASSIGN(positions[ChannelId(*peer, named.channel)], parse_seq(item.substr(colon + 1), "each SEQ in after"));
   }
   return positions;
 }
 
 /// It is refused if there are none, and an inbox cannot be sure of that.
-custody::Outcome<std::vector<InboxReport::Batch>> new_batches(const Gateway& gateway, const Positions& positions) {
+custody::Outcome<std::vector<InboxReport::Batch>> new_batches(const Gateway& gateway,
+                                                              const std::vector<ChannelId>& inboxes,
+                                                              const Positions& positions) {
   std::vector<InboxReport::Batch> batches;
   std::optional<custody::Refusal> doubt;
   // A group's answer is gathered from its members, and judged there.
   if (gateway.group() == nullptr && !gateway.knows_all_sessions()) doubt = old_map_refusal();
-  const std::vector<NodeId> peers = gateway.stores().inbox_peers();
-  for (const NodeId from : peers) {
+  for (const ChannelId& from : inboxes) {
     custody::Custody& custody = gateway.custody(from);
     const custody::InboxStats inbox = custody.inbox_stats(from);
     const uint64_t after = positions.contains(from) ? positions.at(from) : inbox.collected_seq;
@@ -47,10 +66,10 @@ custody::Outcome<std::vector<InboxReport::Batch>> new_batches(const Gateway& gat
       doubt = listed.error();
       continue;
     }
-    // Each peer has its share of the page, so that a busy one hides no other.
+    // Each inbox has its share of the page, so that a busy one hides no other.
     std::vector<custody::BatchInfo>& page = *listed;
-    page.resize(std::min(page.size(), 1 + (custody::kMaxPageBatches - 1) / peers.size()));
-    for (custody::BatchInfo& batch : page) batches.push_back({gateway.name_of(from), std::move(batch)});
+    page.resize(std::min(page.size(), 1 + (custody::kMaxPageBatches - 1) / inboxes.size()));
+    for (custody::BatchInfo& batch : page) batches.push_back({gateway.name_of(from.peer), std::move(batch), from.name});
   }
   if (batches.empty() && doubt) return tl::unexpected(*doubt);
   return batches;
@@ -58,7 +77,8 @@ custody::Outcome<std::vector<InboxReport::Batch>> new_batches(const Gateway& gat
 
 void poll_all(const Call& call, const Positions& positions, const custody::Deadline& deadline) {
   if (call.gateway().transport() == nullptr) return call.refuse_as_displaced();
-  auto batches = new_batches(call.gateway(), positions);
+  const std::vector<ChannelId> inboxes = inboxes_of(call);
+  auto batches = new_batches(call.gateway(), inboxes, positions);
   custody::Waiters& waiters = call.api().inbox_polls;
   if ((!batches || batches->empty()) && waiters.may_wait(deadline)) {
     return waiters.add(0, deadline, [=] { poll_all(call, positions, deadline); });
@@ -66,19 +86,29 @@ void poll_all(const Call& call, const Positions& positions, const custody::Deadl
   if (!batches) return call.refuse(batches.error());
   InboxReport report{std::move(*batches)};
   std::vector<Session> denied;
-  for (const NodeId from : call.gateway().stores().inbox_peers()) {
+  for (const ChannelId& from : inboxes) {
     // Its disk may be an old one, and there is nobody left to ask.
     if (!call.gateway().receives_from(from) && call.gateway().custody(from).inbox_stats(from).catching_up) {
-      report.unconfirmed.push_back(call.gateway().name_of(from));
+      report.unconfirmed.push_back(call.gateway().names_of(from).label());
       continue;
     }
-    report.peers.push_back(call.gateway().name_of(from));
+    report.peers.push_back(call.gateway().names_of(from).label());
     const bool is_left_out = positions.contains(from) && positions.at(from) >= custody::kMaxSeq;
     if (report.batches.empty() && !is_left_out) denied.push_back(session_from(from));
   }
   call.once_confirmed(denied, [call, answer = report.view(), shards = call.gateway().stores().served()] {
     call.answer_for(shards, answer);
   });
+}
+
+/// A misspelt channel must not pass for an empty one.
+bool may_have_channel(const Call& call) {
+  const std::string wanted = channel_of(call.request());
+  const auto has_it = [&](const network::Session& session) {
+    return session.to == call.gateway().self() && session.has_channel(wanted);
+  };
+  return wanted.empty() || wanted == kEveryChannel ||
+         std::ranges::any_of(call.gateway().map().network.sessions(), has_it);
 }
 
 struct Collection {
@@ -111,10 +141,15 @@ void list_all_batches(const Call& call) {
   if (!wait) return call.refuse(wait.error());
   const auto positions = parse_positions(call);
   if (!positions) return call.refuse(positions.error());
+  if (!may_have_channel(call)) {
+    return call.refuse(call.gateway().knows_all_sessions()
+                           ? custody::Refusal{Code::kUnknownChannel, "no session to this bank has that channel"}
+                           : old_map_refusal());
+  }
   poll_all(call, *positions, call.while_here(*wait).from(call.gateway().runtime().now()));
 }
 
-void list_batches(const Call& call, NodeId from) {
+void list_batches(const Call& call, const ChannelId& from) {
   custody::Custody& custody = call.gateway().custody(from);
   const auto page = call.page<custody::BatchInfo>([&](uint64_t after) { return custody.list(from, after); },
                                                   [&](std::string_view id) { return custody.find_received(from, id); });
@@ -130,14 +165,14 @@ void list_batches(const Call& call, NodeId from) {
   call.answer_with_page(session_from(from), std::move(answer), "stored_through");
 }
 
-void get_proof(const Call& call, NodeId from, const std::string& seq_text) {
+void get_proof(const Call& call, const ChannelId& from, const std::string& seq_text) {
   const auto receipt = parse_seq(seq_text, "the sequence number in the path").and_then([&](uint64_t seq) {
     return call.gateway().custody(from).proof(from, seq);
   });
   receipt ? call.answer_with(*receipt) : call.refuse(session_from(from), receipt.error());
 }
 
-void get_collected(const Call& call, NodeId from) {
+void get_collected(const Call& call, const ChannelId& from) {
   if (call.gateway().may_have_returned(from, custody::Side::kInbox)) return call.refuse(old_map_refusal());
   custody::Custody& custody = call.gateway().custody(from);
   const custody::Outcome<custody::Cursor> last = custody.collection(from);
@@ -148,7 +183,7 @@ void get_collected(const Call& call, NodeId from) {
   call.answer(200, std::move(answer));
 }
 
-void mark_collected(const Call& request, NodeId from) {
+void mark_collected(const Call& request, const ChannelId& from) {
   request.read_object([from](const Call& call, const json::object& body) {
     const custody::Outcome<Collection> asked = parse_collection(body);
     if (!asked) return call.refuse(asked.error());

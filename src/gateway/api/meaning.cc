@@ -73,9 +73,9 @@ Status check_header(const io::HttpRequest& request, const Honoured& honoured, st
 
 }  // namespace
 
-Status check_meaning(const io::HttpRequest& request, const Honoured& honoured) {
+Status check_meaning(const io::HttpRequest& request, const Honoured& honoured, bool names_a_peer) {
   for (const auto& [name, value] : request.query) {
-    if (std::ranges::count(honoured.parameters, name) > 0) continue;
+    if (std::ranges::count(honoured.parameters, name) > 0 || (names_a_peer && name == "channel")) continue;
     return fail("there is no parameter {} here. This operation takes {}", io::percent_encode(name),
                 honoured.parameters.empty() ? "none" : fmt::to_string(fmt::join(honoured.parameters, " and ")));
   }

@@ -13,6 +13,6 @@ struct Honoured {
 };
 
 /// Names the first parameter or header that changes the request's meaning, and that the operation would ignore.
-Status check_meaning(const io::HttpRequest& request, const Honoured& honoured);
+Status check_meaning(const io::HttpRequest& request, const Honoured& honoured, bool names_a_peer = false);
 
 }  // namespace relaymesh::gateway

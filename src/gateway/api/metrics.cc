@@ -35,9 +35,10 @@ class ByPeer {
     more.first.empty() ? (metrics_.*write)(name, help, value, {peer})
                        : (metrics_.*write)(name, help, value, {peer, more});
   }
-  /// The texts outlive this.
+  /// The texts outlive this, but for the labels' values.
   void add(std::string_view name, std::string_view help, double value, Label peer, Label more = {}) {
-    has_its_own(peer) ? write(name, help, value, peer, more) : void(sums_[{name, help, peer.first, more}] += value);
+    has_its_own(peer) ? write(name, help, value, peer, more)
+                      : void(sums_[{name, help, peer.first, {more.first, std::string(more.second)}}] += value);
   }
   void write_sums() const {
     for (const auto& [key, sum] : sums_) {
@@ -49,20 +50,23 @@ class ByPeer {
  private:
   io::Metrics& metrics_;
   std::set<std::string_view> others_;
-  std::map<std::tuple<std::string_view, std::string_view, std::string_view, Label>, double> sums_;
+  std::map<std::tuple<std::string_view, std::string_view, std::string_view, std::pair<std::string_view, std::string>>,
+           double>
+      sums_;
 };
 
-/// Writes the samples of one peer.
+/// Writes the samples of one peer, or of one of its named channels. Those have no further label.
 class PeerMetrics {
  public:
-  PeerMetrics(ByPeer& all, std::string_view label, std::string_view peer) : all_(all), peer_(label, peer) {}
+  PeerMetrics(ByPeer& all, std::string_view label, std::string_view peer, std::string_view channel = {})
+      : all_(all), peer_(label, peer), channel_(channel.empty() ? "" : "channel", channel) {}
 
   void sum(std::string_view name, std::string_view help, double value, ByPeer::Label more = {}) const {
-    all_.add(name, help, value, peer_, more);
+    all_.add(name, help, value, peer_, more.first.empty() ? channel_ : more);
   }
   /// Never summed. A lesser peer has it only if it `matters`.
   void own(std::string_view name, std::string_view help, double value, bool matters, ByPeer::Label more = {}) const {
-    if (matters || all_.has_its_own(peer_)) all_.write(name, help, value, peer_, more);
+    if (matters || all_.has_its_own(peer_)) all_.write(name, help, value, peer_, more.first.empty() ? channel_ : more);
   }
   /// The same, for one that matters unless it is zero.
   void sign(std::string_view name, std::string_view help, double value, ByPeer::Label more = {}) const {
@@ -72,20 +76,30 @@ class PeerMetrics {
  private:
   ByPeer& all_;
   ByPeer::Label peer_;
+  ByPeer::Label channel_;
 };
 
 void write_session(ByPeer& metrics, const ApiState& api, const protocol::SessionReport& report) {
   const Gateway& gateway = api.gateway;
   const PeerMetrics session(metrics, "to", gateway.name_of(report.to));
-  const std::string_view current = gateway.state_name(report.to);
+  // A session is in trouble if any of its channels is.
+  bool is_forked = false;
+  bool refuses = false;
+  std::set<std::string_view> causes;
+  for (const ChannelId& to : gateway.channels(report.to, custody::Side::kOutbox)) {
+    is_forked |= gateway.state_name(to) == node::kForkedName;
+    refuses |= !refusal_of_new(api, report, to.name).empty();
+    if (const std::optional<Cause> cause = outbound_cause(gateway, report, to.name)) causes.insert(cause->code);
+  }
+  const std::string_view current = is_forked ? node::kForkedName : gateway.state_name(report.to);
   std::vector<std::string_view> states(node::kStateNames.begin(), node::kStateNames.end());
   if (current == kRemovedName) states.push_back(current);
   for (std::string_view state : states) {
     session.own("session_state", "1 for the state that the session is in.", state == current,
                 state == current && state != node::name_of(protocol::SessionState::kProtected), {"state", state});
   }
-  if (const std::optional<Cause> cause = outbound_cause(gateway, report)) {
-    session.sign("session_problem", "1 for what stands in the session's way.", 1, {"cause", cause->code});
+  for (const std::string_view cause : causes) {
+    session.sign("session_problem", "1 for what stands in the session's way.", 1, {"cause", cause});
   }
   if (report.held_by != protocol::Hold::kNone) {
     session.sum("session_held", "1 for what limits the session's pace.", 1, {"by", protocol::name(report.held_by)});
@@ -95,7 +109,7 @@ void write_session(ByPeer& metrics, const ApiState& api, const protocol::Session
                 {"part", name});
   }
   const Replans& replans = gateway.replans(report.to);
-  session.sign("session_refusing", "1 while new batches are refused.", !refusal_of_new(api, report).empty());
+  session.sign("session_refusing", "1 while new batches are refused.", refuses);
   session.sign("session_peer_clock_ahead_seconds", "How far the peer's clock is out, if by a minute or more.",
                to_seconds(report.peer_clock_ahead));
   session.sum("session_aborted_streams_total", "Streams that one end could not go on with.", report.aborts.count);
@@ -112,9 +126,9 @@ void write_session(ByPeer& metrics, const ApiState& api, const protocol::Session
               to_seconds(replans.total));
 }
 
-void write_outbox(ByPeer& metrics, const Gateway& gateway, NodeId to) {
+void write_outbox(ByPeer& metrics, const Gateway& gateway, const ChannelId& to) {
   const custody::OutboxStats stats = gateway.custody(to).outbox_stats(to);
-  const PeerMetrics outbox(metrics, "to", gateway.name_of(to));
+  const PeerMetrics outbox(metrics, "to", gateway.name_of(to.peer), to.name);
   outbox.sign("outbox_pending_batches", "Accepted batches with no receipt.", gateway.backlog(to).pending_batches);
   outbox.sum("outbox_pending_bytes", "Bytes of accepted batches with no receipt.", stats.pending_bytes);
   outbox.sum("outbox_stored_bytes", "Bytes in the spool.", stats.stored_bytes);
@@ -132,9 +146,10 @@ void write_outbox(ByPeer& metrics, const Gateway& gateway, NodeId to) {
               stats.batches_to_fetch);
 }
 
-void write_inbox(ByPeer& metrics, const Gateway& gateway, const protocol::InboundReport& report) {
-  const custody::InboxStats stats = gateway.custody(report.from).inbox_stats(report.from);
-  const PeerMetrics inbox(metrics, "from", gateway.name_of(report.from));
+void write_inbox(ByPeer& metrics, const Gateway& gateway, const protocol::InboundReport& report,
+                 const ChannelId& from) {
+  const custody::InboxStats stats = gateway.custody(from).inbox_stats(from);
+  const PeerMetrics inbox(metrics, "from", gateway.name_of(from.peer), from.name);
   inbox.sign("inbox_uncollected_batches", "Stored batches that the bank has not collected.",
              stats.last_seq - std::min(stats.last_seq, stats.collected_seq));
   inbox.own("inbox_collected_through", "The last batch that the bank has collected.", stats.collected_seq,
@@ -144,7 +159,8 @@ void write_inbox(ByPeer& metrics, const Gateway& gateway, const protocol::Inboun
   inbox.sign("inbox_forked", "1 while the chains disagree.", stats.forked || stats.reader_forked);
   inbox.sum("inbox_received_batches_total", "Batches stored.", stats.received_batches);
   inbox.sum("inbox_received_bytes_total", "Bytes of the batches stored.", stats.received_bytes);
-  inbox.sum("inbox_undecodable_generations_total", "Generations refused and reported.", report.undecodable);
+  if (from.name.empty())
+    inbox.sum("inbox_undecodable_generations_total", "Generations refused and reported.", report.undecodable);
 }
 
 void write_folders(io::Metrics& metrics, ByPeer& by_peer, const FolderReport& report, const std::string& bank,
@@ -202,9 +218,13 @@ void write_transport(io::Metrics& metrics, ByPeer& by_peer, const ApiState& api,
   const protocol::Endpoint& endpoint = *transport.endpoint;
   for (const NodeId to : gateway.outbound_peers()) {
     write_session(by_peer, api, gateway.session(to));
-    write_outbox(by_peer, gateway, to);
+    for (const ChannelId& channel : gateway.channels(to, custody::Side::kOutbox))
+      write_outbox(by_peer, gateway, channel);
   }
-  for (const protocol::InboundReport& report : gateway.inbound()) write_inbox(by_peer, gateway, report);
+  for (const protocol::InboundReport& report : gateway.inbound()) {
+    for (const ChannelId& channel : gateway.channels(report.from, custody::Side::kInbox))
+      write_inbox(by_peer, gateway, report, channel);
+  }
   const protocol::HealthReport health = endpoint.health();
   metrics.gauge("failing_links", "Links that this gateway has evidence against.", health.failing_links.size());
   for (const protocol::Suspect& suspect : health.suspects) {

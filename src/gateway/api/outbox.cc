@@ -11,17 +11,17 @@ namespace json = boost::json;
 constexpr size_t kMaxLookups = 2000;
 using protocol::Intake;
 
-bool refuse_if_unsendable(const Call& call, NodeId to, std::string_view id, Intake intake) {
+bool refuse_if_unsendable(const Call& call, const ChannelId& to, std::string_view id, Intake intake) {
   const std::optional<Rejection> obstacle = find_obstacle(call, to, id, intake);
   if (obstacle) call.refuse(*obstacle);
   return obstacle.has_value();
 }
 
-void refuse_batch(const Call& call, NodeId to, std::string_view id, const custody::Refusal& refusal) {
+void refuse_batch(const Call& call, const ChannelId& to, std::string_view id, const custody::Refusal& refusal) {
   explain_refusal(call, to, id, refusal, [call](const Rejection& rejection) { call.refuse(rejection); });
 }
 
-void answer_with_receipt(const Call& call, NodeId to, const std::string& id,
+void answer_with_receipt(const Call& call, const ChannelId& to, const std::string& id,
                          const std::optional<custody::Receipt>& receipt) {
   if (receipt) return call.answer_with(*receipt);
   const Gateway& gateway = call.gateway();
@@ -47,8 +47,8 @@ struct Arrival : Transfer {
   std::optional<BodyReader> reader;
 };
 
-void submit(const Call& call, NodeId to, const std::string& id, std::unique_ptr<custody::Upload> upload, Intake intake,
-            Duration wait) {
+void submit(const Call& call, const ChannelId& to, const std::string& id, std::unique_ptr<custody::Upload> upload,
+            Intake intake, Duration wait) {
   if (refuse_if_unsendable(call, to, id, intake)) return;
   if (!call.gateway().custody(to).knows(to, id)) call.gateway().note_spool(to, false);
   call.gateway().custody(to).submit(std::move(upload), call.while_here(wait), [call, to, id](const auto& receipt) {
@@ -56,8 +56,8 @@ void submit(const Call& call, NodeId to, const std::string& id, std::unique_ptr<
   });
 }
 
-void submit_once_sure(const Call& call, NodeId to, const std::string& id, const std::weak_ptr<Arrival>& arrival,
-                      Duration wait) {
+void submit_once_sure(const Call& call, const ChannelId& to, const std::string& id,
+                      const std::weak_ptr<Arrival>& arrival, Duration wait) {
   const auto go_on = [=](Intake intake, Duration wait_left) {
     const std::shared_ptr<Arrival> whole = arrival.lock();
     if (whole == nullptr) return;
@@ -67,7 +67,7 @@ void submit_once_sure(const Call& call, NodeId to, const std::string& id, const 
   call.gateway().custody(to).knows(to, id) ? go_on(Intake::kOpen, wait) : once_sure_of_session(call, to, wait, go_on);
 }
 
-json::object page_view(const Call& call, NodeId to, const std::vector<custody::SentBatch>& page,
+json::object page_view(const Call& call, const ChannelId& to, const std::vector<custody::SentBatch>& page,
                        std::span<const std::string> ids) {
   const custody::Custody& custody = call.gateway().custody(to);
   json::array batches;
@@ -77,18 +77,18 @@ json::object page_view(const Call& call, NodeId to, const std::vector<custody::S
     for (const crypto::Digest& sha256 : custody.dropped(to, id)) dropped.emplace_back(to_hex(sha256));
   }
   const custody::OutboxStats outbox = custody.outbox_stats(to);
-  return {{"to", call.gateway().name_of(to)},
-          {"batches", std::move(batches)},
-          {"epoch", outbox.epoch},
-          {"previous_epoch", outbox.previous_epoch},
-          {"peer_epoch", outbox.peer_epoch},
-          {"dropped", std::move(dropped)},
-          {"accepted_through", outbox.last_seq},
-          {"collected_through", outbox.collected_seq},
-          {"forgotten_through", outbox.forgotten_seq}};
+  return in_channel(to.name, {{"to", call.gateway().name_of(to.peer)},
+                              {"batches", std::move(batches)},
+                              {"epoch", outbox.epoch},
+                              {"previous_epoch", outbox.previous_epoch},
+                              {"peer_epoch", outbox.peer_epoch},
+                              {"dropped", std::move(dropped)},
+                              {"accepted_through", outbox.last_seq},
+                              {"collected_through", outbox.collected_seq},
+                              {"forgotten_through", outbox.forgotten_seq}});
 }
 
-void answer_lookup(const Call& call, NodeId to, const std::vector<std::string>& ids) {
+void answer_lookup(const Call& call, const ChannelId& to, const std::vector<std::string>& ids) {
   if (call.gateway().transport() == nullptr) return call.refuse_as_displaced();
   std::vector<custody::SentBatch> page;
   for (const std::string& id : ids) {
@@ -102,7 +102,7 @@ void answer_lookup(const Call& call, NodeId to, const std::vector<std::string>& 
 
 }  // namespace
 
-void put_batch(const Call& call, NodeId to, const std::string& id) {
+void put_batch(const Call& call, const ChannelId& to, const std::string& id) {
   const custody::Outcome<Duration> wait = call.wait(kDefaultPutWait);
   if (!wait) return call.refuse(wait.error());
   auto digests = StatedDigests::parse(call.request().headers);
@@ -114,14 +114,14 @@ void put_batch(const Call& call, NodeId to, const std::string& id) {
 
   auto upload = call.gateway().custody(to).begin_upload(to, std::move(*submission));
   if (!upload) return refuse_batch(call, to, id, upload.error());
-  const Intake intake = call.gateway().intake(to);
+  const Intake intake = call.gateway().intake(to.peer);
   if (refuse_if_unsendable(call, to, id, intake == Intake::kChecking && *wait > 0s ? Intake::kWaiting : intake)) return;
   if (call.request().content_length && !call.request().headers.find("Content-Length")) {
     return call.refuse_as_invalid("no batch came with this request: give a Content-Length, even of 0, or send chunks");
   }
   const auto arrival = std::make_shared<Arrival>();
   arrival->upload = std::move(*upload);
-  call.api().transfers.add(to, arrival);
+  call.api().transfers.add(to.peer, arrival);
   const auto on_end = [=, wait = *wait, weak = std::weak_ptr(arrival)](const custody::Outcome<void>& read) {
     if (read) return submit_once_sure(call, to, id, weak, wait);
     const std::shared_ptr<Arrival> ended = weak.lock();
@@ -132,11 +132,11 @@ void put_batch(const Call& call, NodeId to, const std::string& id) {
   arrival->upload->write({}, [=, &begun = *arrival, stated = std::make_shared<StatedDigests>(std::move(*digests))](
                                  const custody::Outcome<void>& has_room) {
     if (!has_room) return on_end(has_room);
-    begun.reader.emplace(call, to, *begun.upload, std::move(*stated), on_end);
+    begun.reader.emplace(call, to.peer, *begun.upload, std::move(*stated), on_end);
   });
 }
 
-void get_receipt(const Call& call, NodeId to, const std::string& id) {
+void get_receipt(const Call& call, const ChannelId& to, const std::string& id) {
   const custody::Outcome<Duration> wait = call.wait(0s);
   if (!wait) return call.refuse(wait.error());
   call.gateway().custody(to).receipt(to, id, call.while_here(*wait), [call, to, id](const auto& receipt) {
@@ -144,7 +144,7 @@ void get_receipt(const Call& call, NodeId to, const std::string& id) {
   });
 }
 
-void get_receipts(const Call& call, NodeId to) {
+void get_receipts(const Call& call, const ChannelId& to) {
   const custody::Outcome<Duration> wait = call.wait(0s);
   if (!wait) return call.refuse(wait.error());
   const custody::Outcome<uint64_t> after = parse_seq(call.request().parameter("after").value_or("0"), "after");
@@ -161,7 +161,7 @@ void get_receipts(const Call& call, NodeId to) {
   });
 }
 
-void list_sent(const Call& call, NodeId to) {
+void list_sent(const Call& call, const ChannelId& to) {
   const custody::Custody& custody = call.gateway().custody(to);
   const auto page = call.page<custody::SentBatch>([&](uint64_t after) { return custody.list_sent(to, after); },
                                                   [&](std::string_view id) { return custody.find_sent(to, id); });
@@ -171,7 +171,7 @@ void list_sent(const Call& call, NodeId to) {
   call.answer_with_page(session_to(to), page_view(call, to, *page, ids), "accepted_through");
 }
 
-void look_up_sent(const Call& request, NodeId to) {
+void look_up_sent(const Call& request, const ChannelId& to) {
   request.read_object([to](const Call& call, const json::object& body) {
     const json::array* given = body.size() == 1 && body.contains("ids") ? body.at("ids").if_array() : nullptr;
     if (given == nullptr || given->size() > kMaxLookups || !std::ranges::all_of(*given, &json::value::is_string))

@@ -58,14 +58,15 @@ InboxReport InboxReport::read(const json::value& view) {
     const auto digest = [&](std::string_view name) { return parse_chain(item.at(name).as_string(), name).value(); };
     return Batch{field<std::string>(item, "from"),
                  {field<uint64_t>(item, "seq"), field<std::string>(item, "id"), field<uint64_t>(item, "bytes"),
-                  digest("sha256"), digest("chain"), field_if_any<std::string>(item, "name")}};
+                  digest("sha256"), digest("chain"), field_if_any<std::string>(item, "name")},
+                 field_if_any<std::string>(item, "channel")};
   };
   return {read_list(view, "batches", batch), field<Names>(view, "peers"), field_if_any<Names>(view, "unconfirmed")};
 }
 
 json::object InboxReport::view() const {
   const auto batch = [](const Batch& item) {
-    json::object view = batch_view(item.info);
+    json::object view = in_channel(item.channel, batch_view(item.info));
     view["from"] = item.from;
     return view;
   };
@@ -82,8 +83,13 @@ void InboxReport::add(InboxReport other) {
 
 PeersReport PeersReport::read(const json::value& view) {
   const auto peer = [](const json::value& item) {
-    return Peer{field<std::string>(item, "name"), field<bool>(item, "outbound"), field<bool>(item, "inbound"),
-                field_if_any<Names>(item, "keys"), field_if_any<bool>(item, "another_firm")};
+    return Peer{field<std::string>(item, "name"),
+                field<bool>(item, "outbound"),
+                field<bool>(item, "inbound"),
+                field_if_any<Names>(item, "keys"),
+                field_if_any<bool>(item, "another_firm"),
+                field_if_any<Names>(item, "outbound_channels"),
+                field_if_any<Names>(item, "inbound_channels")};
   };
   return {field<std::string>(view, "gateway"), read_list(view, "peers", peer)};
 }
@@ -93,6 +99,8 @@ json::object PeersReport::view() const {
     json::object view{
         {"name", item.name}, {"outbound", item.outbound}, {"inbound", item.inbound}, {"keys", list_view(item.keys)}};
     if (item.another_firm) view["another_firm"] = true;
+    if (!item.outbound_channels.empty()) view["outbound_channels"] = list_view(item.outbound_channels);
+    if (!item.inbound_channels.empty()) view["inbound_channels"] = list_view(item.inbound_channels);
     return view;
   };
   return {{"gateway", gateway}, {"peers", list_view(peers, peer)}};
@@ -107,6 +115,8 @@ void PeersReport::add(PeersReport other) {
     // Every member lists the map's peers, but only the owner's store knows these.
     peer.inbound |= same->second->inbound;
     peer.another_firm |= same->second->another_firm;
+    add_missing(peer.outbound_channels, same->second->outbound_channels);
+    add_missing(peer.inbound_channels, same->second->inbound_channels);
   }
   add_missing(peers, std::move(other.peers), &Peer::key);
 }

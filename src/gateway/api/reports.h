@@ -16,12 +16,13 @@ struct InboxReport {
   struct Batch {
     std::string from;
     custody::BatchInfo info;
+    std::string channel;
 
-    [[nodiscard]] auto key() const { return std::tuple(from, info.seq); }
+    [[nodiscard]] auto key() const { return std::tuple(from, channel, info.seq); }
   };
 
   std::vector<Batch> batches;
-  /// The senders that it is sure about.
+  /// The senders that it is sure about, each with its channel as a label.
   std::vector<std::string> peers;
   std::vector<std::string> unconfirmed;
 
@@ -38,6 +39,8 @@ struct PeersReport {
     bool inbound = false;
     std::vector<std::string> keys;
     bool another_firm = false;
+    std::vector<std::string> outbound_channels;
+    std::vector<std::string> inbound_channels;
 
     [[nodiscard]] std::string key() const { return name; }
   };

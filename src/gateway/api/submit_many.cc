@@ -61,7 +61,7 @@ struct Report {
   }
 };
 
-void answer(const Call& call, NodeId to, const std::shared_ptr<Report>& report) {
+void answer(const Call& call, const ChannelId& to, const std::shared_ptr<Report>& report) {
   if (report->verdicts.empty() && report->rejected) return call.refuse(*report->rejected);
   if (report->rejected) ++call.api().refusals[report->rejected->code];
   describe_session(call, to, report->session);
@@ -78,7 +78,7 @@ custody::Refusal chain_was_taken() {
 }
 
 /// `refusal` is of the batch after the verdicts. `epoch` is the outbox's from before it was refused.
-void explain_and_answer(const Call& call, NodeId to, const std::shared_ptr<Report>& report,
+void explain_and_answer(const Call& call, const ChannelId& to, const std::shared_ptr<Report>& report,
                         std::optional<custody::Refusal> refusal, const std::string& epoch) {
   const custody::Custody& custody = call.gateway().custody(to);
   for (size_t place = 0; place < report->verdicts.size(); ++place) {
@@ -98,12 +98,12 @@ void explain_and_answer(const Call& call, NodeId to, const std::shared_ptr<Repor
 /// A request that is being read, or waits in the lobby. The API owns it until it is submitted.
 class Arrivals : public Transfer, public std::enable_shared_from_this<Arrivals> {
  public:
-  Arrivals(const Call& call, NodeId to, Duration wait, std::optional<std::string> after)
+  Arrivals(const Call& call, const ChannelId& to, Duration wait, std::optional<std::string> after)
       : call_(call),
         to_(to),
         wait_(wait),
         after_(std::move(after)),
-        reader_(call, to, kMaxManyBytes, std::bind_front(&Arrivals::parse, this),
+        reader_(call, to.peer, kMaxManyBytes, std::bind_front(&Arrivals::parse, this),
                 std::bind_front(&Arrivals::on_read, this)) {}
 
  private:
@@ -187,7 +187,7 @@ class Arrivals : public Transfer, public std::enable_shared_from_this<Arrivals> 
   }
 
   Call call_;
-  NodeId to_;
+  ChannelId to_;
   Duration wait_;
   std::optional<std::string> after_;
   std::shared_ptr<Report> report_ = std::make_shared<Report>();
@@ -203,7 +203,7 @@ class Arrivals : public Transfer, public std::enable_shared_from_this<Arrivals> 
 
 }  // namespace
 
-void post_batches(const Call& call, NodeId to) {
+void post_batches(const Call& call, const ChannelId& to) {
   const io::HttpRequest& request = call.request();
   const custody::Outcome<Duration> wait = call.wait(kDefaultPutWait);
   if (!wait) return call.refuse(wait.error());
@@ -217,7 +217,7 @@ void post_batches(const Call& call, NodeId to) {
                                    "alone with PUT",
                                    kMaxManyBytes));
   }
-  call.api().transfers.add(to, std::make_shared<Arrivals>(call, to, *wait, first->after));
+  call.api().transfers.add(to.peer, std::make_shared<Arrivals>(call, to, *wait, first->after));
 }
 
 }  // namespace relaymesh::gateway

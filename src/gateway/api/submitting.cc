@@ -12,21 +12,21 @@ using protocol::Intake;
 constexpr Duration kProblemLife = 100ms;
 
 /// By the header `Peer-Keys`.
-bool is_for_another_firm(const Call& call, NodeId to) {
+bool is_for_another_firm(const Call& call, const ChannelId& to) {
   const std::optional<std::string_view> stated = call.request().headers.find("Peer-Keys");
   if (!stated) return false;
-  const network::Enrolment& peer = call.gateway().map().enrolment(to);
+  const network::Enrolment& peer = call.gateway().map().enrolment(to.peer);
   const auto is_stated = [&](const crypto::PublicKey& key) { return stated->find(to_hex(key)) != std::string::npos; };
   return std::ranges::none_of(peer.keys, is_stated) && std::ranges::none_of(peer.former_keys, is_stated) &&
          std::ranges::none_of(peer.revocations, is_stated, &network::Revocation::key);
 }
 
-const std::string& recent_problem(const Call& call, NodeId to) {
+const std::string& recent_problem(const Call& call, const ChannelId& to) {
   const Gateway& gateway = call.gateway();
   auto& [found_at, problem] = call.api().recent_problems[to];
   if (gateway.runtime().now() >= found_at + kProblemLife) {
     found_at = gateway.runtime().now();
-    const std::optional<Cause> cause = outbound_cause(gateway, gateway.session(to));
+    const std::optional<Cause> cause = outbound_cause(gateway, gateway.session(to.peer), to.name);
     problem = cause ? cause->text() : "";
   }
   return problem;
@@ -49,7 +49,7 @@ custody::Outcome<custody::Submission> parse_submission(const io::HttpHeaders& he
   return submission;
 }
 
-std::optional<Rejection> find_obstacle(const Call& call, NodeId to, std::string_view id, Intake intake) {
+std::optional<Rejection> find_obstacle(const Call& call, const ChannelId& to, std::string_view id, Intake intake) {
   const Gateway& gateway = call.gateway();
   if (gateway.transport() == nullptr) return Rejection::displaced();
   if (is_for_another_firm(call, to)) {
@@ -58,22 +58,22 @@ std::optional<Rejection> find_obstacle(const Call& call, NodeId to, std::string_
         fmt::format("the map knows none of the keys that {} had when this batch was made, so another firm may "
                     "have that id now: ask the operator. `relaymesh files release` sends the "
                     "hot folders' files to that firm",
-                    gateway.name_of(to))};
+                    gateway.name_of(to.peer))};
   }
   const bool is_infeasible = intake == Intake::kRefusing;
   if ((!is_infeasible && intake != Intake::kChecking) || gateway.custody(to).knows(to, id)) return std::nullopt;
-  const protocol::SessionReport report = gateway.session(to);
-  const Cause cause = outbound_cause(gateway, report).value_or(cut_cause(gateway, report));
+  const protocol::SessionReport report = gateway.session(to.peer);
+  const Cause cause = outbound_cause(gateway, report, to.name).value_or(cut_cause(gateway, report));
   return Rejection{is_infeasible ? 422 : 503, is_infeasible ? "infeasible" : "checking_routes",
                    fmt::format("{}. Nothing was sent: try again later, or {}", cause.what, cause.next_step),
                    cut_view(gateway, report)};
 }
 
-void explain_refusal(const Call& call, NodeId to, std::string_view id, const custody::Refusal& refusal,
+void explain_refusal(const Call& call, const ChannelId& to, std::string_view id, const custody::Refusal& refusal,
                      const std::function<void(const Rejection&)>& tell) {
   if (refusal.code == Code::kSpoolFull) call.gateway().note_spool(to, true);
   if (refusal.code == Code::kSpoolFull || refusal.code == Code::kCatchingUp) {
-    if (const auto obstacle = find_obstacle(call, to, id, call.gateway().intake(to))) return tell(*obstacle);
+    if (const auto obstacle = find_obstacle(call, to, id, call.gateway().intake(to.peer))) return tell(*obstacle);
   }
   if (!refusal.denies) return tell(Rejection::of(refusal));
   call.confirm({session_to(to)}, [refusal, tell](const custody::Outcome<void>& confirmed) {
@@ -81,19 +81,21 @@ void explain_refusal(const Call& call, NodeId to, std::string_view id, const cus
   });
 }
 
-void once_sure_of_session(const Call& call, NodeId to, Duration wait, std::function<void(Intake, Duration)> go_on) {
+void once_sure_of_session(const Call& call, const ChannelId& to, Duration wait,
+                          std::function<void(Intake, Duration)> go_on) {
   Runtime& runtime = call.gateway().runtime();
   const auto until = std::make_shared<Instant>(runtime.now() + wait);
   call.exchange().on_gone([until] { *until = {}; });
-  call.api().lobby.enter(to, {[until, &runtime] { return runtime.now() >= *until; },
-                              [until, &runtime, go_on = std::move(go_on)](Intake intake) {
-                                go_on(intake, std::max<Duration>(*until - runtime.now(), 0s));
-                              }});
+  call.api().lobby.enter(to.peer, {[until, &runtime] { return runtime.now() >= *until; },
+                                   [until, &runtime, go_on = std::move(go_on)](Intake intake) {
+                                     go_on(intake, std::max<Duration>(*until - runtime.now(), 0s));
+                                   }});
 }
 
-void describe_session(const Call& call, NodeId to, boost::json::object& body) {
+void describe_session(const Call& call, const ChannelId& to, boost::json::object& body) {
   const Gateway& gateway = call.gateway();
-  body["to"] = gateway.name_of(to);
+  body["to"] = gateway.name_of(to.peer);
+  if (!to.name.empty()) body["channel"] = to.name;
   body["state"] = "displaced";
   if (gateway.transport() != nullptr) {
     // A session that has left the map holds its batches as an infeasible one does.

@@ -12,18 +12,19 @@ custody::Outcome<custody::Submission> parse_submission(const io::HttpHeaders& he
 
 /// For any batch once the gateway is displaced or if it is for another firm, and for a new one while its session is
 /// infeasible or in doubt. One that was accepted before is then held, and may be repeated.
-std::optional<Rejection> find_obstacle(const Call& call, NodeId to, std::string_view id, protocol::Intake intake);
+std::optional<Rejection> find_obstacle(const Call& call, const ChannelId& to, std::string_view id,
+                                       protocol::Intake intake);
 
 /// Gives what the client is told of a batch that the custody has refused in this turn.
-void explain_refusal(const Call& call, NodeId to, std::string_view id, const custody::Refusal& refusal,
+void explain_refusal(const Call& call, const ChannelId& to, std::string_view id, const custody::Refusal& refusal,
                      const std::function<void(const Rejection&)>& tell);
 
 /// A new batch is neither accepted nor refused on a state that tests may be about to change. The time that this takes
 /// comes out of its `wait`.
-void once_sure_of_session(const Call& call, NodeId to, Duration wait,
+void once_sure_of_session(const Call& call, const ChannelId& to, Duration wait,
                           std::function<void(protocol::Intake, Duration wait_left)> go_on);
 
 /// Adds `to`, `state` and any `problem`, for batches that have no receipt yet.
-void describe_session(const Call& call, NodeId to, boost::json::object& body);
+void describe_session(const Call& call, const ChannelId& to, boost::json::object& body);
 
 }  // namespace relaymesh::gateway

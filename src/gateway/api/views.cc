@@ -27,24 +27,62 @@ json::array replan_times_view(const Replans& replans) {
   return times;
 }
 
+/// The unnamed channel's members are the session's own.
+void add_channels(json::object& session, const std::vector<ChannelId>& channels,
+                  const std::function<json::object(const ChannelId&)>& describe) {
+  const json::object unnamed = describe(channels.front());
+  session.insert(unnamed.begin(), unnamed.end());
+  json::array named;
+  for (const ChannelId& channel : std::span(channels).subspan(1))
+    named.push_back(in_channel(channel.name, describe(channel)));
+  if (!named.empty()) session["channels"] = std::move(named);
+}
+
+json::object outbox_view(const ApiState& api, const protocol::SessionReport& report, const ChannelId& to) {
+  const Gateway& gateway = api.gateway;
+  const custody::OutboxStats outbox = gateway.custody(to).outbox_stats(to);
+  const node::Backlog backlog = gateway.backlog(to);
+  const std::string_view refusal = refusal_of_new(api, report, to.name);
+  return {{"state", gateway.state_name(to)},
+          {"catching_up", outbox.catching_up},
+          {"refusing", refusal.empty() ? json::value() : json::value(refusal)},
+          {"problem", cause_view(outbound_cause(gateway, report, to.name))},
+          {"accepted_through", outbox.last_seq},
+          {"receipted_through", outbox.receipted_seq},
+          {"collected_through", outbox.collected_seq},
+          {"backlog", {{"batches", backlog.pending_batches}, {"bytes", backlog.pending_bytes}}},
+          {"batches_to_fetch", outbox.batches_to_fetch},
+          {"spool_bytes", outbox.stored_bytes},
+          {"receipted_bytes", outbox.receipted_bytes},
+          {"compression_saved_bytes", outbox.compression_saved_bytes},
+          {"compression_would_save_bytes", outbox.compression_would_save_bytes},
+          {"streamed_batch_bytes", outbox.streamed_bytes}};
+}
+
+json::object inbox_view(const Gateway& gateway, const protocol::InboundReport& report, const ChannelId& from) {
+  const custody::InboxStats inbox = gateway.custody(from).inbox_stats(from);
+  return {{"catching_up", inbox.catching_up},
+          {"removed", !gateway.receives_from(from)},
+          {"problem", cause_view(inbound_cause(gateway, report, from.name))},
+          {"forked", inbox.forked || inbox.reader_forked},
+          {"full", inbox.full},
+          {"stored_through", inbox.last_seq},
+          {"collected_through", inbox.collected_seq},
+          {"inbox_bytes", inbox.stored_bytes},
+          {"refused_streams", inbox.refused_streams}};
+}
+
 json::value outbound_view(const ApiState& api, const protocol::SessionReport& report) {
   const Gateway& gateway = api.gateway;
   const network::Network& network = gateway.map().network;
-  const custody::OutboxStats outbox = gateway.custody(report.to).outbox_stats(report.to);
-  const node::Backlog backlog = gateway.backlog(report.to);
   const network::Session* session = network.find_session(gateway.self(), report.to);
-  const std::string_view refusal = refusal_of_new(api, report);
   json::object view{{"from", gateway.name_of(gateway.self())},
                     {"to", gateway.name_of(report.to)},
                     {"z", session != nullptr ? session->z : 0},
-                    {"state", gateway.state_name(report.to)},
                     {"connected", report.connected},
-                    {"catching_up", outbox.catching_up},
                     {"advised", report.advised},
                     {"standing_by", report.standing_by},
                     {"closing", gateway.is_closing(report.to)},
-                    {"refusing", refusal.empty() ? json::value() : json::value(refusal)},
-                    {"problem", cause_view(outbound_cause(gateway, report))},
                     {"held_by", protocol::name(report.held_by)},
                     {"peer_clock_ahead_seconds", report.peer_clock_ahead.count()},
                     {"aborted_streams", report.aborts.count},
@@ -55,16 +93,6 @@ json::value outbound_view(const ApiState& api, const protocol::SessionReport& re
                     {"mbps", report.reserved_mbps},
                     {"optimum_per_gb", report.optimum_per_gb},
                     {"round_trip_ms", to_ms(report.round_trip)},
-                    {"accepted_through", outbox.last_seq},
-                    {"receipted_through", outbox.receipted_seq},
-                    {"collected_through", outbox.collected_seq},
-                    {"backlog", {{"batches", backlog.pending_batches}, {"bytes", backlog.pending_bytes}}},
-                    {"batches_to_fetch", outbox.batches_to_fetch},
-                    {"spool_bytes", outbox.stored_bytes},
-                    {"receipted_bytes", outbox.receipted_bytes},
-                    {"compression_saved_bytes", outbox.compression_saved_bytes},
-                    {"compression_would_save_bytes", outbox.compression_would_save_bytes},
-                    {"streamed_batch_bytes", outbox.streamed_bytes},
                     {"stream_bytes", report.stream_bytes},
                     {"in_flight_bytes", report.in_flight_bytes},
                     {"generations", report.generations},
@@ -74,25 +102,20 @@ json::value outbound_view(const ApiState& api, const protocol::SessionReport& re
                     {"dollars", bill_view(report.dollars)}};
   const json::object cut = cut_view(gateway, report);
   view.insert(cut.begin(), cut.end());
+  add_channels(view, gateway.channels(report.to, custody::Side::kOutbox),
+               [&](const ChannelId& to) { return outbox_view(api, report, to); });
   return view;
 }
 
 json::value inbound_view(const Gateway& gateway, const protocol::InboundReport& report) {
-  const custody::InboxStats inbox = gateway.custody(report.from).inbox_stats(report.from);
-  return {{"from", gateway.name_of(report.from)},
-          {"connected", report.connected},
-          {"catching_up", inbox.catching_up},
-          {"removed", !gateway.receives_from(report.from)},
-          {"problem", cause_view(inbound_cause(gateway, report))},
-          {"peer_clock_ahead_seconds", report.peer_clock_ahead.count()},
-          {"forked", inbox.forked || inbox.reader_forked},
-          {"full", inbox.full},
-          {"stored_through", inbox.last_seq},
-          {"collected_through", inbox.collected_seq},
-          {"inbox_bytes", inbox.stored_bytes},
-          {"generations", report.generations},
-          {"undecodable", report.undecodable},
-          {"refused_streams", inbox.refused_streams}};
+  json::object view{{"from", gateway.name_of(report.from)},
+                    {"connected", report.connected},
+                    {"peer_clock_ahead_seconds", report.peer_clock_ahead.count()},
+                    {"generations", report.generations},
+                    {"undecodable", report.undecodable}};
+  add_channels(view, gateway.channels(report.from, custody::Side::kInbox),
+               [&](const ChannelId& from) { return inbox_view(gateway, report, from); });
+  return view;
 }
 
 json::array evidence_view(const Gateway& gateway, std::span<const protocol::LinkEvidence> links) {
@@ -152,6 +175,16 @@ PeersReport peers_report(const Gateway& gateway) {
     report.peers.push_back(
         {gateway.name_of(peer), outbound, inbound, keys_of(gateway.map().enrolment(peer)),
          gateway.stores().serves(peer) && gateway.custody(peer).outbox_stats(peer).peer_is_stranger});
+    PeersReport::Peer& listed = report.peers.back();
+    const network::Network& network = gateway.map().network;
+    if (const auto* session = network.find_session(gateway.self(), peer)) listed.outbound_channels = session->channels;
+    if (gateway.stores().serves(peer)) {
+      for (const ChannelId& from : gateway.channels(peer, custody::Side::kInbox)) {
+        if (!from.name.empty()) listed.inbound_channels.push_back(from.name);
+      }
+    } else if (const auto* session = network.find_session(peer, gateway.self())) {
+      listed.inbound_channels = session->channels;
+    }
   }
   return report;
 }
@@ -173,6 +206,11 @@ json::value fork_view(std::string_view to, const std::optional<custody::Fork>& f
           {"agreed_through", fork->agreed_seq},
           {"receiver_through", fork->receiver_seq},
           {"in_doubt", std::move(in_doubt)}};
+}
+
+json::object in_channel(const std::string& channel, json::object view) {
+  if (!channel.empty()) view["channel"] = channel;
+  return view;
 }
 
 json::object batch_view(const custody::BatchInfo& batch) {
@@ -207,9 +245,10 @@ json::object cut_view(const Gateway& gateway, const protocol::SessionReport& rep
   return {{"cut", std::move(relays)}, {"cut_links", std::move(links)}, {"cut_has_failed", report.cut_has_failed}};
 }
 
-std::string_view refusal_of_new(const ApiState& api, const protocol::SessionReport& report) {
-  if (const std::string_view code = standing_refusal(api.gateway, report); !code.empty()) return code;
-  return api.gateway.spool_is_full(report.to) ? "spool_full" : "";
+std::string_view refusal_of_new(const ApiState& api, const protocol::SessionReport& report,
+                                const std::string& channel) {
+  if (const std::string_view code = standing_refusal(api.gateway, report, channel); !code.empty()) return code;
+  return api.gateway.spool_is_full({report.to, channel}) ? "spool_full" : "";
 }
 
 }  // namespace relaymesh::gateway

@@ -137,11 +137,15 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
 
   [[nodiscard]] bool has_every_sender() const {
     const auto* report = sum<InboxReport>();
-    return report != nullptr &&
-           std::ranges::all_of(gateway_.map().network.sessions(), [&](const network::Session& session) {
-             return session.to != gateway_.self() ||
-                    std::ranges::count(report->peers, gateway_.name_of(session.from)) > 0;
-           });
+    if (report == nullptr) return false;
+    const std::string wanted = channel_of(request_.exchange->request());
+    return std::ranges::all_of(gateway_.map().network.sessions(), [&](const network::Session& session) {
+      const auto is_known = [&](const std::string& channel) {
+        return (wanted != channel && wanted != kEveryChannel) ||
+               std::ranges::count(report->peers, gateway_.names_of({session.from, channel}).label()) > 0;
+      };
+      return session.to != gateway_.self() || (is_known("") && std::ranges::all_of(session.channels, is_known));
+    });
   }
 
   /// Only the owners of all the peers together can say that there is nothing new.

@@ -6,11 +6,11 @@
 
 namespace relaymesh::node {
 
-/// For how long each session's oldest pending batch has waited, from looks at its backlog.
+/// For how long each channel's oldest pending batch has waited, from looks at its backlog.
 class BacklogAges {
  public:
   void look(const Backlog& backlog, Instant now) {
-    std::deque<Mark>& marks = marks_[backlog.to];
+    std::deque<Mark>& marks = marks_[{backlog.to, backlog.channel}];
     const uint64_t last_seq = backlog.receipted_seq + backlog.pending_batches;
     while (!marks.empty() && (marks.front().last_seq <= backlog.receipted_seq || backlog.pending_batches == 0)) {
       marks.pop_front();
@@ -23,7 +23,7 @@ class BacklogAges {
     }
   }
 
-  [[nodiscard]] Duration oldest(NodeId to, Instant now) const {
+  [[nodiscard]] Duration oldest(const ChannelId& to, Instant now) const {
     const auto found = marks_.find(to);
     return found == marks_.end() || found->second.empty() ? Duration{} : now - found->second.front().seen;
   }
@@ -37,7 +37,7 @@ class BacklogAges {
     Instant seen;
     uint64_t last_seq = 0;
   };
-  std::map<NodeId, std::deque<Mark>> marks_;
+  std::map<ChannelId, std::deque<Mark>> marks_;
 };
 
 }  // namespace relaymesh::node

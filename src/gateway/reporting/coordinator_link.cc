@@ -2,6 +2,7 @@
 
 #include "gateway/reporting/advice_keeper.h"
 #include "gateway/reporting/backlog_ages.h"
+#include "gateway/reporting/holdings.h"
 #include "ledger/keeping/gateway_ledger.h"
 #include "node/long_poll.h"
 #include "node/reporter.h"
@@ -85,17 +86,18 @@ class Link final : public CoordinatorLink {
     for (const protocol::LinkUsage& used : endpoint_.take_usage()) {
       (billing_map_->network.link_between(used.from, used.to) ? usage : on_new_links).push_back(used);
     }
-    std::map<NodeId, GatewayLedger::Payload> payload;
-    std::map<NodeId, uint64_t> acknowledged;
+    std::map<ChannelId, GatewayLedger::Payload> payload;
+    std::map<ChannelId, uint64_t> acknowledged;
     for (const Backlog& backlog : facts_.backlogs()) {
       ages_.look(backlog, runtime_.now());
       ledger_.note_lost_disk(backlog.lost_disk_ran_at);
-      const uint64_t before = acknowledged_[backlog.to];
-      acknowledged[backlog.to] = backlog.acknowledged_bytes;
+      const ChannelId to(backlog.to, backlog.channel);
+      const uint64_t before = acknowledged_[to];
+      acknowledged[to] = backlog.acknowledged_bytes;
       // A store that is opened again counts from zero.
       const uint64_t added = backlog.acknowledged_bytes - (backlog.acknowledged_bytes >= before ? before : 0);
       const bool is_first = added == backlog.acknowledged_bytes;
-      if (added > 0) payload[backlog.to] = {added, is_first ? backlog.inherited : custody::Tally(), backlog.tally};
+      if (added > 0) payload[to] = {added, is_first ? backlog.inherited : custody::Tally(), backlog.tally};
     }
     acknowledged_ = std::move(acknowledged);
     ledger_.record(*billing_map_, usage, payload, peers_at_work(), facts_.members());
@@ -162,10 +164,12 @@ class Link final : public CoordinatorLink {
 
   void describe(NodeStatus& status) {
     std::map<NodeId, SessionStatus> sessions;
-    for (Backlog& backlog : facts_.backlogs()) {
+    for (const Backlog& backlog : facts_.backlogs()) {
       ages_.look(backlog, runtime_.now());
-      const NodeId to = backlog.to;
-      sessions[to] = {std::move(backlog), ages_.oldest(to, runtime_.now())};
+      SessionStatus& session = sessions.try_emplace(backlog.to, SessionStatus{{backlog.to}}).first->second;
+      add(session.backlog, backlog);
+      session.oldest_pending =
+          std::max(session.oldest_pending, ages_.oldest({backlog.to, backlog.channel}, runtime_.now()));
     }
     for (protocol::SessionReport& session : endpoint_.sessions()) {
       SessionStatus& entry = sessions.try_emplace(session.to, SessionStatus{{session.to}}).first->second;
@@ -186,7 +190,7 @@ class Link final : public CoordinatorLink {
   /// The map that the uncounted bytes were sent under.
   network::MapPtr billing_map_;
   /// These two are by peer, at the last count.
-  std::map<NodeId, uint64_t> acknowledged_;
+  std::map<ChannelId, uint64_t> acknowledged_;
   std::map<NodeId, uint64_t> progress_;
   BacklogAges ages_;
   std::multimap<NodeId, SignedAccusation> accusations_;

@@ -7,8 +7,11 @@
 
 namespace relaymesh::node {
 
-Backlog backlog_of(const custody::Custody& custody, NodeId to);
+Backlog backlog_of(const custody::Custody& custody, const ChannelId& to);
+/// One for each channel.
 std::vector<Backlog> backlogs_of(const custody::Custody& custody);
+/// Adds a channel's to its session's.
+void add(Backlog& session, const Backlog& channel);
 /// Adds the inboxes and any trouble with the disk. Call it for each of a gateway's stores.
 void describe_store(NodeStatus& status, const custody::Custody& custody);
 

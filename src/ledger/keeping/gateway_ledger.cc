@@ -67,7 +67,7 @@ void GatewayLedger::continue_series() {
 }
 
 void GatewayLedger::record(const network::Map& map, const std::vector<protocol::LinkUsage>& usage,
-                           const std::map<NodeId, Payload>& payload, const std::map<NodeId, WallTime>& peers,
+                           const std::map<ChannelId, Payload>& payload, const std::map<NodeId, WallTime>& peers,
                            const Boots& members) {
   std::optional<WallTime> witness;
   for (const auto& coordinator : membership_.coordinators()) witness = witness ? witness : coordinator->time();
@@ -100,10 +100,10 @@ void GatewayLedger::record(const network::Map& map, const std::vector<protocol::
     unsaved_bytes_ += used.bytes;
   }
   page.lines.insert(boost::container::ordered_unique_range, new_lines.begin(), new_lines.end());
-  for (const auto& [peer, added] : payload) {
-    page.payload_bytes[peer] += added.bytes;
+  for (const auto& [to, added] : payload) {
+    page.payload_bytes[to.peer] += added.bytes;
     unsaved_bytes_ += added.bytes;
-    if (added.inherited.to > 0) page.inherited.emplace_back(peer, added.inherited);
+    if (added.inherited.to > 0) page.inherited.emplace_back(to.peer, added.inherited);
     if (added.own.to > 0) page.tallies[added.own.epoch] = added.own.to;
   }
   const bool is_overdue = last_day_ != page.day || now - kRunNeedsAPageAfter > last_place_.counted_until;

@@ -25,11 +25,12 @@ class GatewayLedger {
   GatewayLedger(Runtime& runtime, const Membership& membership, uint32_t member, WallTime started = {});
   ~GatewayLedger();
 
-  /// Adds to the page of today and of `map`, which the bytes were sent under. `payload` is by peer. `peers` are
+  /// Adds to the page of today and of `map`, which the bytes were sent under. `peers` are
   /// those that were at work since the last call, with their starts, and `members` those of the group that answer.
   /// Call it every second or so, also with nothing to add.
   void record(const network::Map& map, const std::vector<protocol::LinkUsage>& usage,
-              const std::map<NodeId, Payload>& payload, const std::map<NodeId, WallTime>& peers, const Boots& members);
+              const std::map<ChannelId, Payload>& payload, const std::map<NodeId, WallTime>& peers,
+              const Boots& members);
 
   /// The bank sent batches at that time from another disk, whose pages only a coordinator may have.
   void note_lost_disk(WallTime ran_at);

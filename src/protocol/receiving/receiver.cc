@@ -133,7 +133,7 @@ void Receiver::on_sealed(const wire::Sealed& sealed, const wire::Route& back) {
   if (const auto* poll = std::get_if<wire::Poll>(&*note)) return on_poll(*poll, sealed.nonce, back);
   if (const auto* question = std::get_if<wire::Question>(&*note); question != nullptr && !stream_->aborted) {
     sink_.on_question(question->bytes, stream_->lifetime.guard([this, back, id = question->id](Bytes answer) {
-      RM_CHECK(answer.size() <= kMaxAnswerBytes);
+      RM_CHECK(answer.size() <= kMaxAnswerBytes + kMaxLaneOverheadBytes);
       send(back, seal(wire::Answer{id, std::move(answer)}));
     }));
   }

@@ -21,6 +21,38 @@ Rope Rope::take(size_t bytes) {
   return taken;
 }
 
+void Unsent::append_frame(Lane lane, Rope frame) {
+  Queue& queue = queues_.try_emplace(lane, Queue{.last_turn = turn_}).first->second;
+  queue.bytes += frame.size();
+  queue.last_turn += frame.size();
+  frame_bytes_ += frame.size();
+  frames_.emplace(queue.last_turn, std::pair(lane, std::move(frame)));
+}
+
+Rope Unsent::take(size_t bytes) {
+  while (placed_.size() < bytes && !frames_.empty()) {
+    const auto next = frames_.extract(frames_.begin());
+    const auto& [lane, frame] = next.mapped();
+    turn_ = next.key();
+    frame_bytes_ -= frame.size();
+    if ((queues_.at(lane).bytes -= frame.size()) == 0) queues_.erase(lane);
+    for (const Buffer& piece : frame.pieces()) placed_.append(piece);
+  }
+  return placed_.take(bytes);
+}
+
+size_t Unsent::room_in(Lane lane, size_t most_bytes) const {
+  const auto queue = queues_.find(lane);
+  if (queue == queues_.end()) return std::max<size_t>(1, most_bytes / (queues_.size() + 1));
+  const size_t share = most_bytes / queues_.size();
+  return share - std::min(share, queue->second.bytes);
+}
+
+void SendStream::write_frame(Lane lane, Rope frame, uint64_t following, Instant now) {
+  write({}, following, now);
+  unsent_.append_frame(lane, std::move(frame));
+}
+
 void SendStream::write(Buffer bytes, uint64_t following, Instant now) {
   if (unsent_.size() == 0) unsent_since_ = now;
   unsent_.append(std::move(bytes));

@@ -4,6 +4,7 @@
 #include <functional>
 #include <map>
 
+#include "protocol/channel.h"
 #include "wire/messages.h"
 
 namespace relaymesh::protocol {
@@ -23,6 +24,34 @@ class Rope {
  private:
   std::deque<Buffer> pieces_;
   size_t size_ = 0;
+};
+
+/// The bytes that have yet to be sent. Frames get their places in the stream only as they are taken, by fair queueing:
+/// each lane that has some gets as many bytes as any other.
+class Unsent {
+ public:
+  /// Comes before any frame.
+  void append(Buffer bytes) { placed_.append(std::move(bytes)); }
+  void append_frame(Lane lane, Rope frame);
+  Rope take(size_t bytes);
+
+  [[nodiscard]] size_t size() const { return placed_.size() + frame_bytes_; }
+  /// What the lane lacks of an even share of `most_bytes`.
+  [[nodiscard]] size_t room_in(Lane lane, size_t most_bytes) const;
+
+ private:
+  struct Queue {
+    size_t bytes = 0;
+    uint64_t last_turn = 0;
+  };
+
+  Rope placed_;
+  /// By their turns: how many bytes a lane that was always busy will have been given, when each is through.
+  std::multimap<uint64_t, std::pair<Lane, Rope>> frames_;
+  size_t frame_bytes_ = 0;
+  uint64_t turn_ = 0;
+  /// Only the lanes that have frames.
+  std::map<Lane, Queue> queues_;
 };
 
 /// What was undecoded when a generation left, with itself.
@@ -60,7 +89,9 @@ struct Arrival {
 class SendStream {
  public:
   void write(Buffer bytes, uint64_t following, Instant now);
+  void write_frame(Lane lane, Rope frame, uint64_t following, Instant now);
 
+  [[nodiscard]] size_t room_in(Lane lane, size_t most_bytes) const { return unsent_.room_in(lane, most_bytes); }
   [[nodiscard]] size_t unsent_bytes() const { return unsent_.size(); }
   [[nodiscard]] uint64_t following_bytes() const { return following_; }
   [[nodiscard]] Instant unsent_since() const { return unsent_since_; }
@@ -101,7 +132,7 @@ class SendStream {
   void lose_if(const std::function<bool(Flight&)>& is_lost);
 
  private:
-  Rope unsent_;
+  Unsent unsent_;
   uint64_t following_ = 0;
   Instant unsent_since_;
   uint64_t sent_ = 0;

@@ -30,6 +30,8 @@ constexpr uint32_t kMostHurriedSendings = 2;
 constexpr Duration kProbeAfter = 100ms;
 /// Nothing follows a generation until its time at the session's pace is over, so a slow session sends small ones.
 constexpr Duration kLongestSlot = 500ms;
+/// A batch of another channel waits for one slot to end, and then for its own generation to cross each slow link.
+constexpr Duration kLongestSharedSlot = 20ms;
 constexpr uint8_t kMostPatience = 32;
 /// What a congested gateway pays to spare its mixers. With headers, that is still within 15% of the optimum.
 constexpr double kMostForStripes = 1.1;
@@ -87,18 +89,37 @@ size_t Transmitter::room() const {
   return source_waits_ ? 0 : std::max<uint64_t>(1, most - std::min<uint64_t>(most, stream_.unsent_bytes()));
 }
 
-void Transmitter::write(Buffer bytes, uint64_t following) {
+void Transmitter::note_write(size_t bytes) {
   const Instant now = context_.now();
   session_.on_write();
   if (!is_leaving_) {
     const Duration gap = now - std::exchange(session_.written, now);
     if (stream_.following_bytes() == 0) linger_.on_batch(now, gap, has_traffic());
   }
-  session_.totals.stream_bytes += bytes.size();
+  session_.totals.stream_bytes += bytes;
   session_.services.on_traffic();
   session_.services.uplinks.on_traffic();
+}
+
+void Transmitter::write(Buffer bytes, uint64_t following) {
+  note_write(bytes.size());
   source_waits_ = bytes.size() >= room();
-  stream_.write(std::move(bytes), following, now);
+  stream_.write(std::move(bytes), following, context_.now());
+  unsent_.hold(stream_.unsent_bytes());
+  wake();
+}
+
+size_t Transmitter::room_in(Lane lane) const {
+  return stream_.room_in(lane, std::min<uint64_t>(kMostAheadBytes, unsent_.most_bytes()));
+}
+
+void Transmitter::write_frame(Lane lane, Buffer header, Buffer bytes, uint64_t following) {
+  Rope frame;
+  frame.append(std::move(header));
+  frame.append(std::move(bytes));
+  note_write(frame.size());
+  has_lanes_ = true;
+  stream_.write_frame(lane, std::move(frame), following, context_.now());
   unsent_.hold(stream_.unsent_bytes());
   wake();
 }
@@ -109,12 +130,12 @@ bool Transmitter::before_leaving(const Task& task) {
 }
 
 void Transmitter::ask(Bytes question, size_t answer_bytes, std::function<void(ByteView)> answered) {
-  RM_CHECK(question.size() <= kMaxQuestionBytes);
+  RM_CHECK(question.size() <= kMaxQuestionBytes + kMaxLaneOverheadBytes);
   caller_.ask(std::move(question), answer_bytes, std::move(answered));
 }
 
 void Transmitter::fetch(Bytes question, size_t answer_bytes, std::function<void(ByteView)> answered) {
-  RM_CHECK(question.size() <= kMaxQuestionBytes);
+  RM_CHECK(question.size() <= kMaxQuestionBytes + kMaxLaneOverheadBytes);
   // The caller drops its questions before this goes.
   caller_.ask(std::move(question), answer_bytes, std::move(answered), [this] { return session_.holds_batches(); });
 }
@@ -161,6 +182,7 @@ void Transmitter::pump() {
   held_by_ = *hold;
   if (held_by_ != Hold::kGateway) seat_.leave_queue();
   update();
+  if (has_lanes_) return source_.on_room();
   if (!source_waits_ || stream_.unsent_bytes() >= std::min<uint64_t>(kMostAheadBytes, unsent_.most_bytes())) return;
   source_waits_ = false;
   source_.on_room();
@@ -256,7 +278,8 @@ bool Transmitter::wants_wide_stripes(const Flight& lost) const {
 size_t Transmitter::most_generation_bytes() const {
   const double throttled =
       std::clamp<double>(throttle_.bytes(context_.now()), 4 * kGenerationLoadBytes, kMaxGenerationBytes);
-  const double paced = std::max<double>(rate_.bytes_in(kLongestSlot), kGenerationLoadBytes);
+  const double paced =
+      std::max<double>(rate_.bytes_in(has_lanes_ ? kLongestSharedSlot : kLongestSlot), kGenerationLoadBytes);
   // A hub gives little credit until it has seen a backlog.
   return std::min<size_t>(static_cast<size_t>(std::min(throttled, paced)),
                           std::max(credit_bytes_ / 2, 2 * kMaxKeptBytes));

@@ -38,6 +38,8 @@ class Transmitter final : public SendChannel {
 
   [[nodiscard]] size_t room() const override;
   void write(Buffer bytes, uint64_t following) override;
+  [[nodiscard]] size_t room_in(Lane lane) const override;
+  void write_frame(Lane lane, Buffer header, Buffer bytes, uint64_t following) override;
   bool before_leaving(const Task& task) override;
   void ask(Bytes question, size_t answer_bytes, std::function<void(ByteView answer)> answered) override;
   void fetch(Bytes question, size_t answer_bytes, std::function<void(ByteView answer)> answered) override;
@@ -45,6 +47,7 @@ class Transmitter final : public SendChannel {
   void abort(std::string_view cause) override { caller_.abort(cause); }
 
  private:
+  void note_write(size_t bytes);
   void pump();
   /// Sends one generation and returns nothing, or says why it must wait.
   std::optional<Hold> send_next();
@@ -122,6 +125,7 @@ class Transmitter final : public SendChannel {
   bool is_leaving_ = false;  ///< That task is running, so what is written is no new batch.
   uint32_t fruitless_polls_ = 0;
   bool awaits_status_ = false;
+  bool has_lanes_ = false;
   bool source_waits_ = false;  ///< It has been left with no room.
   Timer pump_timer_;
   Timer probe_timer_;
