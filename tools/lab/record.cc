@@ -43,7 +43,7 @@ BOOST_DESCRIBE_STRUCT(Observations, (),
 BOOST_DESCRIBE_STRUCT(Submission, (), (batch, attempts, accepted, receipt_ms, receipt_seq, receipt_exact, soundness))
 BOOST_DESCRIBE_STRUCT(Refusal, (), (session, asked_ms, answered_ms, in_doubt))
 BOOST_DESCRIBE_STRUCT(Reading, (), (session, seq, batch, exact))
-BOOST_DESCRIBE_STRUCT(Unread, (), (session, from_seq))
+BOOST_DESCRIBE_STRUCT(Unread, (), (session, from_seq, channel))
 BOOST_DESCRIBE_STRUCT(LinkTotals, (),
                       (bytes, rejected_bytes, recoded_bytes, repair_bytes, control_bytes, dollars, wire_bytes,
                        wire_dollars, junk_wire_bytes, junk_wire_dollars))

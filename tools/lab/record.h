@@ -209,6 +209,7 @@ struct Reading {
 struct Unread {
   SessionIndex session = 0;
   uint64_t from_seq = 0;
+  std::string channel;
 };
 
 struct LinkTotals {

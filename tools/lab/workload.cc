@@ -13,7 +13,7 @@ constexpr double kLatestMs = 7 * 24 * 3600e3;
 constexpr uint64_t kLargestBatchBytes = uint64_t{1} << 40;
 
 Result<std::vector<Batch>> load_trace(const std::filesystem::path& path, const network::Network& network) {
-  RM_ASSIGN(const auto table, network::Table::read(path, {{"at_ms", "from", "to", "bytes"}, {}}));
+  RM_ASSIGN(const auto table, network::Table::read(path, {{"at_ms", "from", "to", "bytes"}, {"channel"}}));
   std::vector<Batch> batches;
   for (const network::Row& row : table.rows()) {
     RM_ASSIGN(const double due_ms, row.number("at_ms", 0, kLatestMs));
@@ -22,7 +22,10 @@ Result<std::vector<Batch>> load_trace(const std::filesystem::path& path, const n
     RM_ASSIGN(const uint64_t bytes, row.whole_number("bytes", kLargestBatchBytes));
     const auto session = find_session(network, from, to);
     if (!session) return row.fault("sessions.csv has no session from {:?} to {:?}", row.text("from"), row.text("to"));
-    batches.push_back({due_ms, *session, bytes});
+    const std::string_view channel = row.text("channel");
+    if (!network.has_channel(from, to, channel))
+      return row.fault("sessions.csv gives that session no channel {:?}", channel);
+    batches.push_back({due_ms, *session, bytes, std::string(channel)});
   }
   return batches;
 }
@@ -49,7 +52,10 @@ Workload::Workload(network::Network network_, std::vector<Batch> batches_, Sched
       by_session(network.sessions().size()),
       faults(std::move(faults_)) {
   std::ranges::stable_sort(batches, {}, &Batch::due_ms);
-  for (BatchIndex i = 0; i < batches.size(); ++i) by_session[batches[i].session].push_back(i);
+  for (BatchIndex i = 0; i < batches.size(); ++i) {
+    by_session[batches[i].session].push_back(i);
+    by_channel[{batches[i].session, batches[i].channel}].push_back(i);
+  }
 }
 
 std::string Workload::digest() const {
@@ -61,7 +67,8 @@ std::string Workload::digest() const {
   for (const network::Session& session : network.sessions()) {
     writer.varint(index(session.from)).varint(index(session.to)).varint(session.z);
   }
-  for (const Batch& batch : batches) writer.real(batch.due_ms).varint(batch.session).varint(batch.bytes);
+  for (const Batch& batch : batches)
+    writer.real(batch.due_ms).varint(batch.session).varint(batch.bytes).raw(as_bytes(batch.channel));
   for (const auto& [at_ms, fault] : faults) writer.real(at_ms).text(fault.name());
   return to_hex(crypto::sha256(writer.view()));
 }

@@ -14,6 +14,21 @@ struct Batch {
   double due_ms = 0;
   SessionIndex session = 0;
   uint64_t bytes = 0;
+  std::string channel;
+};
+
+/// A session alone stands for its unnamed channel.
+struct Channel {
+  Channel(SessionIndex session, std::string name = {}) : session(session), name(std::move(name)) {}
+
+  SessionIndex session;
+  std::string name;
+
+  /// To end a query with.
+  [[nodiscard]] std::string parameter(char separator = '&') const {
+    return name.empty() ? "" : separator + ("channel=" + name);
+  }
+  auto operator<=>(const Channel&) const = default;
 };
 
 /// By time in milliseconds, then as the file has them.
@@ -24,6 +39,7 @@ struct Workload {
   std::vector<Batch> batches;                       ///< By time, then as the file has them.
   std::vector<std::vector<BatchIndex>> by_session;  ///< Each in the order of submission.
   Schedule faults;
+  std::map<Channel, std::vector<BatchIndex>> by_channel;  ///< Only those with batches.
 
   Workload(network::Network network, std::vector<Batch> batches, Schedule faults);
 

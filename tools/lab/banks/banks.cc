@@ -17,7 +17,7 @@ constexpr double kRequestBytes = 80e3;
 /// What one thread is given in a second. On a busy machine it waits for a core as long as it runs, and once it is full
 /// a large upload hardly moves, which stalls its whole session.
 constexpr double kThreadBytes = 150e6;
-/// Beside one for each session.
+/// Beside one for each channel.
 constexpr size_t kLeastConnections = 4;
 constexpr size_t kMostSharedConnections = 12'000;
 /// What an HTTP client holds beside its connections, and what the supervisor does beside a timer for each node.
@@ -38,7 +38,7 @@ size_t connections_to_share(size_t set_aside) {
 struct Banks::Desk {
   NodeId bank{};
   bool sending = false;
-  std::vector<SessionIndex> sessions;
+  std::vector<Channel> channels;
   uint64_t batches = 0;
   double work_bytes = 0;
 
@@ -62,8 +62,8 @@ Result<std::unique_ptr<Banks>> Banks::start(const Script& script, const Layout& 
     for (const auto& [bank, sending] : {std::pair{session.from, true}, std::pair{session.to, false}}) {
       if (!layout.has_clients(bank, sending ? session.to : session.from)) continue;
       Desk& desk = desks.try_emplace({bank, sending}, Desk{bank, sending}).first->second;
-      if (&batch == &workload.batches[workload.by_session[batch.session].front()])
-        desk.sessions.push_back(batch.session);
+      if (&batch == &workload.batches[workload.by_channel.at({batch.session, batch.channel}).front()])
+        desk.channels.emplace_back(batch.session, batch.channel);
       ++desk.batches;
       ++(sending ? banks->to_submit_ : to_read);
       desk.work_bytes += static_cast<double>(batch.bytes) + kRequestBytes;
@@ -77,7 +77,7 @@ Result<std::unique_ptr<Banks>> Banks::start(const Script& script, const Layout& 
   std::vector<double> loads(std::min<size_t>(wanted, std::max(2U, std::thread::hardware_concurrency() / 2)));
   while (banks->threads_.size() < loads.size()) banks->threads_.push_back(std::make_unique<io::LoopThread>());
   size_t set_aside = kSupervisorDescriptors + layout.berths.size();
-  for (const Desk& desk : banks->desks_) set_aside += kClientDescriptors + kLeastConnections + desk.sessions.size();
+  for (const Desk& desk : banks->desks_) set_aside += kClientDescriptors + kLeastConnections + desk.channels.size();
   const size_t shared = connections_to_share(set_aside);
   for (Desk& desk : banks->desks_) {
     const auto lightest = std::ranges::min_element(loads);
@@ -87,7 +87,7 @@ Result<std::unique_ptr<Banks>> Banks::start(const Script& script, const Layout& 
     const size_t share =
         shared * (desk.sending ? 7 : 1) / 8 * desk.batches / (desk.sending ? banks->to_submit_ : to_read);
     desk.room.places = share * 3 / 4;
-    const size_t connections = kLeastConnections + desk.sessions.size() + share;
+    const size_t connections = kLeastConnections + desk.channels.size() + share;
     Status opened;
     desk.thread->call([&] { opened = banks->open(desk, layout, connections, script); });
     RM_TRY(opened);
@@ -106,16 +106,16 @@ Status Banks::open(Desk& desk, const Layout& layout, size_t connections, const S
       members[std::to_string(number)] = {layout.berth(slot).api_url(), gateway.token, "", connections};
   }
   RM_ASSIGN(desk.gateway, Switchboard::create(loop, std::move(members)));
-  for (const SessionIndex session : desk.sessions) {
+  for (const Channel& channel : desk.channels) {
     const BankContext context{script, loop, desk.gateway->new_line(), progress_};
     if (desk.sending) {
-      const Berth& peer = layout.berth(script.workload.network.sessions()[session].to);
+      const Berth& peer = layout.berth(script.workload.network.sessions()[channel.session].to);
       ReceiptChecker checker({gateway.name, gateway.public_key}, {peer.name, peer.public_key});
       // One stalled session must leave connections for the bank's others.
       desk.submitters.push_back(
-          std::make_unique<Submitter>(context, session, connections / 2, desk.room, std::move(checker)));
+          std::make_unique<Submitter>(context, channel, connections / 2, desk.room, std::move(checker)));
     } else {
-      desk.collectors.push_back(std::make_unique<Collector>(context, session));
+      desk.collectors.push_back(std::make_unique<Collector>(context, channel));
     }
   }
   return {};
@@ -144,16 +144,17 @@ void Banks::close(bool sending, Record& record) {
 }
 
 void Banks::finish_reading(const Workload& workload, const Record& record) {
-  std::map<SessionIndex, uint64_t> acknowledged_seq;
+  std::map<Channel, uint64_t> acknowledged_seq;
   for (const Submission& submission : record.submissions) {
-    uint64_t& seq = acknowledged_seq[workload.batches[submission.batch].session];
+    const Batch& batch = workload.batches[submission.batch];
+    uint64_t& seq = acknowledged_seq[{batch.session, batch.channel}];
     seq = std::max(seq, submission.receipt_seq);
   }
   for (Desk& desk : desks_) {
     unfinished_inboxes_ += desk.collectors.size();
     desk.thread->call([&] {
       for (size_t i = 0; i < desk.collectors.size(); ++i) {
-        const uint64_t seq = acknowledged_seq.try_emplace(desk.sessions[i], UINT64_MAX).first->second;
+        const uint64_t seq = acknowledged_seq.try_emplace(desk.channels[i], UINT64_MAX).first->second;
         desk.collectors[i]->finish(seq, [this] { --unfinished_inboxes_; });
       }
     });

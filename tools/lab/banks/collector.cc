@@ -12,13 +12,13 @@ constexpr Duration kCollectWithin = 2s;
 
 }  // namespace
 
-Collector::Collector(const BankContext& context, SessionIndex session)
+Collector::Collector(const BankContext& context, const Channel& channel)
     : context_(context),
-      session_(session),
+      channel_(channel),
       read_timer_(context.runtime, [this] { read_next(); }),
       collect_timer_(context.runtime, [this] { collect(); }) {
   const network::Network& network = context.workload.network;
-  inbox_ = "/v1/inbox/" + io::percent_encode(network.node(network.sessions()[session].from).name);
+  inbox_ = "/v1/inbox/" + io::percent_encode(network.node(network.sessions()[channel.session].from).name);
   read_next();
 }
 
@@ -31,7 +31,7 @@ void Collector::finish(uint64_t through_seq, Task done) {
 
 void Collector::write_to(Record& record) const {
   append(record.readings, readings_);
-  if (!denied_ && !at_end_of_trace()) record.unread.push_back({session_, next_seq_});
+  if (!denied_ && !at_end_of_trace()) record.unread.push_back({channel_.session, next_seq_, channel_.name});
 }
 
 void Collector::read_next() {
@@ -39,7 +39,7 @@ void Collector::read_next() {
   read_timer_.cancel();
   if (!at_end_of_trace()) {
     if (on_finished_ && next_seq_ > through_seq_) return std::exchange(on_finished_, {})();
-    const BatchIndex batch = context_.workload.by_session[session_][next_seq_ - 1];
+    const BatchIndex batch = batches_[next_seq_ - 1];
     const Instant due = context_.board.instant(context_.workload.batches[batch].due_ms);
     if (due > context_.runtime.now() + kAskAhead) return read_timer_.set(due);
   } else if (!on_finished_) {
@@ -47,7 +47,8 @@ void Collector::read_next() {
   }
   const bool is_finishing = static_cast<bool>(on_finished_);
   io::HttpCall request{.target =
-                           fmt::format("{}/{}/onward?wait={}", inbox_, next_seq_, is_finishing ? 0 : kWaitSeconds)};
+                           fmt::format("{}/{}/onward?wait={}", inbox_, next_seq_, is_finishing ? 0 : kWaitSeconds) +
+                           channel_.parameter()};
   if (!chain_.empty()) request.headers.add("Previous-Chain", chain_);
   request.on_body = [this, question](const io::HttpResponse& head, ByteView piece) {
     return question == questions_ ? take_piece(head, piece) : Status();
@@ -70,13 +71,14 @@ Status Collector::take_piece(const io::HttpResponse& head, ByteView piece) {
 }
 
 Status Collector::begin_batch(const io::HttpHeaders& headers) {
-  reading_ = {session_, next_seq_};
+  reading_ = {channel_.session, next_seq_};
   read_bytes_ = 0;
   expected_.reset();
   batch_chain_ = headers.find("Chain").value_or("");
   const std::vector<Batch>& batches = context_.workload.batches;
   const auto batch = parse_batch_id(headers.find("Batch-Id").value_or(""));
-  if (!batch || *batch >= batches.size() || batches[*batch].session != session_) return {};
+  if (!batch || *batch >= batches.size() || Channel(batches[*batch].session, batches[*batch].channel) != channel_)
+    return {};
   expected_.emplace(context_.payload, *batch, batches[*batch].bytes);
   reading_.batch = *batch;
   reading_.exact = headers.find("Batch-Seq") == std::to_string(next_seq_);
@@ -116,7 +118,7 @@ void Collector::on_answer(const Result<io::HttpResponse>& answer) {
 }
 
 void Collector::collect() {
-  io::HttpCall request{.method = "POST", .target = inbox_ + "/collected"};
+  io::HttpCall request{.method = "POST", .target = inbox_ + "/collected" + channel_.parameter('?')};
   request.headers.add("Content-Type", "application/json");
   request.body = Buffer::copy_of(as_bytes(fmt::format(R"({{"through":{},"chain":"{}"}})", read_.first, read_.second)));
   context_.gateway.call(std::move(request), [this](const Result<io::HttpResponse>& answer) {

@@ -5,10 +5,10 @@
 
 namespace relaymesh::lab {
 
-/// Plays the receiving bank for one session: reads the inbox in order, compares every byte, and collects.
+/// Plays the receiving bank for one channel: reads the inbox in order, compares every byte, and collects.
 class Collector {
  public:
-  Collector(const BankContext& context, SessionIndex session);
+  Collector(const BankContext& context, const Channel& channel);
 
   /// Calls back once it has read this far. At the end of the trace it first looks for more, which would be duplicates.
   void finish(uint64_t through_seq, Task done);
@@ -16,7 +16,7 @@ class Collector {
   void write_to(Record& record) const;
 
  private:
-  [[nodiscard]] bool at_end_of_trace() const { return next_seq_ > context_.workload.by_session[session_].size(); }
+  [[nodiscard]] bool at_end_of_trace() const { return next_seq_ > batches_.size(); }
   void read_next();
   Status take_piece(const io::HttpResponse& head, ByteView piece);
   Status begin_batch(const io::HttpHeaders& headers);
@@ -26,7 +26,8 @@ class Collector {
   void collect();
 
   BankContext context_;
-  SessionIndex session_;
+  Channel channel_;
+  const std::vector<BatchIndex>& batches_ = context_.workload.by_channel.at(channel_);
   std::string inbox_;
   std::vector<Reading> readings_;
   uint64_t next_seq_ = 1;

@@ -56,17 +56,17 @@ json::value json_of(const Result<io::HttpResponse>& answer) {
 
 }  // namespace
 
-Submitter::Submitter(const BankContext& context, SessionIndex session, size_t most_calls, WaitingRoom& room,
+Submitter::Submitter(const BankContext& context, const Channel& channel, size_t most_calls, WaitingRoom& room,
                      ReceiptChecker checker)
     : context_(context),
-      session_(session),
+      channel_(channel),
       most_calls_(most_calls),
       room_(room),
       checker_(std::move(checker)),
       timer_(context.runtime, [this] { pump(); }) {
   const network::Network& network = context.workload.network;
-  peer_ = io::percent_encode(network.node(network.sessions()[session].to).name);
-  for (const BatchIndex batch : context.workload.by_session[session]) submissions_.push_back({batch});
+  peer_ = io::percent_encode(network.node(network.sessions()[channel.session].to).name);
+  for (const BatchIndex batch : context.workload.by_channel.at(channel)) submissions_.push_back({batch});
   pump();
 }
 
@@ -151,7 +151,7 @@ void Submitter::put(const Places& places, Duration wait) {
   io::HttpCall request = places.size() == 1 ? request_for(first) : request_for(places);
   if (first > 0 && submissions_[first - 1].receipt_ms == kNever)
     request.headers.add("After", batch_id(submissions_[first - 1].batch));
-  request.target += fmt::format("?wait={:.1f}", to_seconds(wait));
+  request.target += fmt::format("?wait={:.1f}", to_seconds(wait)) + channel_.parameter();
   ++calls_;
   if (wait > 0s && waiting_calls_++ > 0) ++room_.taken;
   const double asked_ms = context_.board.now_ms();
@@ -186,7 +186,7 @@ void Submitter::on_verdict(size_t place, int status, double asked_ms, const json
   if (const uint64_t seq = number_in(verdict, "seq"); status == 202 && seq > 0)
     return void(to_await_.emplace(seq, place));
   const bool in_doubt = member(verdict, "error") == "checking_routes";
-  if (status == 422 || in_doubt) refusals_.push_back({session_, asked_ms, context_.board.now_ms(), in_doubt});
+  if (status == 422 || in_doubt) refusals_.push_back({channel_.session, asked_ms, context_.board.now_ms(), in_doubt});
   to_put_.insert(place);
   if (std::exchange(failing_, true)) return;
   retry_at_ = context_.runtime.now() + kRetryAfter;
@@ -200,7 +200,8 @@ void Submitter::on_verdict(size_t place, int status, double asked_ms, const json
 void Submitter::await_receipts() {
   awaits_receipts_ = true;
   const uint64_t after = to_await_.begin()->first - 1;
-  const std::string target = fmt::format("/v1/receipts/{}?after={}&wait={}", peer_, after, kReceiptWait / 1s);
+  const std::string target =
+      fmt::format("/v1/receipts/{}?after={}&wait={}", peer_, after, kReceiptWait / 1s) + channel_.parameter();
   context_.gateway.call({.target = target}, [this](const Result<io::HttpResponse>& answer) {
     awaits_receipts_ = false;
     on_receipts(answer);
@@ -232,7 +233,7 @@ void Submitter::on_receipt(size_t place, std::string_view body) {
   if (submission.receipt_seq != 0 && (context_.progress.receipt_bytes += body.size()) <= kMostUncheckedBytes) {
     submission.unchecked_receipt = body;
   } else {
-    checker_.check(body, context_.workload.batches[submission.batch].bytes, submission);
+    checker_.check(body, context_.workload.batches[submission.batch].bytes, submission, channel_.name);
   }
   ++context_.progress.acknowledged;
 }

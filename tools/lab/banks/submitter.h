@@ -15,7 +15,7 @@ struct WaitingRoom {
   size_t taken = 0;
 };
 
-/// Plays the sending bank for one session. Each batch goes out when it is due, whatever is pending, and names its
+/// Plays the sending bank for one channel. Each batch goes out when it is due, whatever is pending, and names its
 /// predecessor in `After`, so the order of submission is the trace's. After a failure it retries the oldest
 /// batch alone, and sends the rest once that is accepted.
 ///
@@ -23,7 +23,7 @@ struct WaitingRoom {
 /// go in one request, which returns once they are accepted, and one more request waits for the session's receipts.
 class Submitter {
  public:
-  Submitter(const BankContext& context, SessionIndex session, size_t most_calls, WaitingRoom& room,
+  Submitter(const BankContext& context, const Channel& channel, size_t most_calls, WaitingRoom& room,
             ReceiptChecker checker);
 
   /// Adds what it has seen so far.
@@ -49,7 +49,7 @@ class Submitter {
   void on_receipts(const Result<io::HttpResponse>& answer);
 
   BankContext context_;
-  SessionIndex session_;
+  Channel channel_;
   std::string peer_;
   size_t most_calls_;
   WaitingRoom& room_;

@@ -71,8 +71,12 @@ class Judge {
     if (count > 0) verdict_.skipped.push_back(fmt::format("{} {}", count, what));
   }
 
+  [[nodiscard]] Channel channel_of(BatchIndex batch) const {
+    return {workload_.batches[batch].session, workload_.batches[batch].channel};
+  }
+
   [[nodiscard]] uint64_t seq_of(BatchIndex batch) const {
-    const std::vector<BatchIndex>& batches = workload_.by_session[workload_.batches[batch].session];
+    const std::vector<BatchIndex>& batches = workload_.by_channel.at(channel_of(batch));
     return std::ranges::lower_bound(batches, batch) - batches.begin() + 1;
   }
 
@@ -99,8 +103,9 @@ class Judge {
     }
   }
 
-  [[nodiscard]] bool is_unread(SessionIndex session, uint64_t seq) const {
-    const auto unread = std::ranges::find(record_.unread, session, &Unread::session);
+  [[nodiscard]] bool is_unread(const Channel& channel, uint64_t seq) const {
+    const auto unread =
+        std::ranges::find(record_.unread, channel, [](const Unread& one) { return Channel(one.session, one.channel); });
     return unread != record_.unread.end() && seq >= unread->from_seq;
   }
 
@@ -108,7 +113,7 @@ class Judge {
   void check_inboxes() {
     Violations& found = verdict_.violations;
     std::vector<uint64_t> read_at(workload_.batches.size());
-    std::map<SessionIndex, uint64_t> last_read;
+    std::map<Channel, uint64_t> last_read;
     for (const auto& [session, seq, batch, exact] : record_.readings) {
       if (!exact) note(found.wrong_bytes, session, fmt::format("inbox entry {} is not what was submitted", seq));
       if (batch == Reading::kUnknown) continue;
@@ -117,7 +122,7 @@ class Judge {
         continue;
       }
       read_at[batch] = seq;
-      if (seq_of(batch) != std::exchange(last_read[session], seq_of(batch)) + 1) {
+      if (seq_of(batch) != std::exchange(last_read[channel_of(batch)], seq_of(batch)) + 1) {
         note(found.out_of_order, session, fmt::format("batch {} is at {}, not {}", batch, seq, seq_of(batch)));
       }
     }
@@ -126,7 +131,7 @@ class Judge {
       const SessionIndex session = workload_.batches[sent.batch].session;
       if (!sent.receipt_exact) {
         note(found.wrong_bytes, session, fmt::format("the receipt for batch {} is of another", sent.batch));
-      } else if (read_at[sent.batch] == 0 && is_unread(session, sent.receipt_seq)) {
+      } else if (read_at[sent.batch] == 0 && is_unread(channel_of(sent.batch), sent.receipt_seq)) {
         note(verdict_.batches.unread, session,
              fmt::format("batch {} has a receipt, and its receiver neither served nor denied it", sent.batch));
       } else if (read_at[sent.batch] == 0) {

@@ -84,7 +84,8 @@ bool ReceiptChecker::is_signed(const BankKey& key, std::string_view purpose, con
   return true;
 }
 
-void ReceiptChecker::check(std::string_view body, uint64_t batch_bytes, Submission& submission) {
+void ReceiptChecker::check(std::string_view body, uint64_t batch_bytes, Submission& submission,
+                           std::string_view channel) {
   submission.soundness = Soundness::kMalformed;
   try {
     const json::value receipt = json::parse(body);
@@ -92,11 +93,12 @@ void ReceiptChecker::check(std::string_view body, uint64_t batch_bytes, Submissi
     const auto seq = receipt.at("seq").to_number<uint64_t>();
     const std::string sha256 = bytes_in(receipt.at("sha256"), 32);
     submission.receipt_seq = seq;
-    submission.receipt_exact = receipt.at("from").as_string() == from_.name &&
-                               receipt.at("to").as_string() == to_.name && receipt.at("id").as_string() == id &&
-                               receipt.at("bytes").to_number<uint64_t>() == batch_bytes;
+    submission.receipt_exact =
+        receipt.at("from").as_string() == from_.name && receipt.at("to").as_string() == to_.name &&
+        receipt.at("id").as_string() == id && receipt.at("bytes").to_number<uint64_t>() == batch_bytes &&
+        (receipt.as_object().contains("channel") ? receipt.at("channel").as_string() == channel : channel.empty());
     std::ranges::copy(sha256, submission.receipt_sha256.begin());
-    if (receipt.at("version") != 2) {
+    if (receipt.at("version") != (channel.empty() ? 2 : 3)) {
       // Version 1 lacks the sender's signature, and is only for batches from before an upgrade.
       submission.soundness = receipt.at("version") == 1 ? Soundness::kBadSignature : Soundness::kUnchecked;
       return;
@@ -106,7 +108,8 @@ void ReceiptChecker::check(std::string_view body, uint64_t batch_bytes, Submissi
     const std::string head = text(from_.name) + text(to_.name) + varint(head_seq) + link;
     const auto states = [&](const Bank& bank, std::string_view purpose, const std::string& claim, const char* field) {
       const std::string rest = bytes_in(receipt.at("other_links"), 32) + bytes_in(receipt.at(claim + "_epoch"), 24) +
-                               varint(milliseconds_in(receipt.at(claim + "_at")));
+                               varint(milliseconds_in(receipt.at(claim + "_at"))) +
+                               (channel.empty() ? "" : text(channel));
       return is_signed(bank.key, purpose, head + rest, bytes_in(receipt.at(field), 64));
     };
     if (link.empty() || head_seq < seq) {
@@ -140,8 +143,10 @@ void check_receipts(const Workload& workload, std::span<const ReceiptChecker::Ba
   planner::parallel_for(by_session.size(), 0, [&](size_t at) {
     const network::Session& session = workload.network.sessions()[at];
     ReceiptChecker checker(banks[index(session.from)], banks[index(session.to)]);
-    for (Submission* sent : by_session[at])
-      checker.check(std::exchange(sent->unchecked_receipt, {}), workload.batches[sent->batch].bytes, *sent);
+    for (Submission* sent : by_session[at]) {
+      const Batch& batch = workload.batches[sent->batch];
+      checker.check(std::exchange(sent->unchecked_receipt, {}), batch.bytes, *sent, batch.channel);
+    }
   });
 }
 

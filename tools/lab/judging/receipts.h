@@ -20,7 +20,7 @@ class ReceiptChecker {
   ReceiptChecker(Bank from, Bank to) : from_(std::move(from)), to_(std::move(to)) {}
 
   /// Fills in what the receipt says and whether it is sound, but leaves its SHA-256 to `check_hashes`.
-  void check(std::string_view receipt, uint64_t batch_bytes, Submission& submission);
+  void check(std::string_view receipt, uint64_t batch_bytes, Submission& submission, std::string_view channel = {});
 
  private:
   bool is_signed(const BankKey& key, std::string_view purpose, const std::string& message,

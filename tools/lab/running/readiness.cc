@@ -77,6 +77,10 @@ Obstacle unready_session(const json::value& status) {
     };
     if (session.at("state") == "infeasible" && session.at("advised") == false) continue;
     if (session.at("connected") == false || session.at("catching_up") == true) return name() + " has not shaken hands";
+    const auto catches_up = [](const json::value& channel) { return channel.at("catching_up") == true; };
+    if (const json::value* channels = session.as_object().if_contains("channels");
+        channels != nullptr && std::ranges::any_of(channels->as_array(), catches_up))
+      return name() + " has a channel that is not open";
     if (session.at("advised") == false) return name() + " has no advice";
     if (session.at("state") != "protected") return name() + " is " + serialize(session.at("state"));
   }
