@@ -6,6 +6,7 @@
 #include "cli/gateway_access.h"
 #include "cli/progress.h"
 #include "cli/run.h"
+#include "cli/send_to_many.h"
 
 namespace relaymesh::cli {
 namespace {
@@ -27,6 +28,8 @@ struct SendOptions {
   std::string name;
   std::string after;
   double wait_seconds = 600;
+  bool all = false;
+  std::vector<std::string> many_peers;
   bool no_wait = false;
   bool json = false;
 };
@@ -57,11 +60,6 @@ Result<bank::Content> read_whole(const fs::path& file) {
       !fs::is_regular_file(checksum, absent) || !bank::contradicts(checksum, file.filename().string(), content.sha256))
     return content;
   return fail("{} does not match {}, so it may be half written, and is not sent", file.string(), checksum);
-}
-
-bool will_pass(std::string_view code) {
-  return code == "catching_up" || code == "checking_routes" || code == "spool_full" || code == "no_owner" ||
-         code == "in_doubt";
 }
 
 /// Gives the gateway the bytes of a batch that it already has under that id, and says whether it took them.
@@ -112,7 +110,7 @@ class Sender {
       if (accepted > 0) return accepted;
       const std::string why = done.stop.error().message;
       if (done.status == 0 && unsure_ == 0) return tl::unexpected(done.stop.error());
-      if (!will_pass(done.code) || Clock::now() >= deadline) {
+      if (!bank::will_pass(done.code) || Clock::now() >= deadline) {
         return fail("{} {}: {}", id, unsure_ > 0 ? "may have been accepted, so run this again" : "was refused", why);
       }
       progress_.show(fmt::format("{}: trying again: {}", id, why));
@@ -146,7 +144,7 @@ class Sender {
       if (printed > 0) return printed;
       if (!answer.succeeded()) {
         const std::string why = answer.refusal().value().message;
-        if (!will_pass(answer.code())) return fail("{}: {}", id, why);
+        if (!bank::will_pass(answer.code())) return fail("{}: {}", id, why);
         RM_TRY(pause_to_ask_again(id, why, deadline));
         continue;
       }
@@ -234,7 +232,20 @@ void take_name_from_fork(bank::Client& client, const PeerChannel& peer, bank::Su
   }
 }
 
+Status send_to_many(SendOptions options) {
+  if (!options.peer.peer.empty()) options.files.insert(options.files.begin(), options.peer.peer);
+  if (options.files.empty()) return fail("name the files to send");
+  RM_ASSIGN(auto submissions, plan_submissions(options));
+  for (bank::Submission& submission : submissions) {
+    RM_ASSIGN(submission.content, read_whole(submission.file));
+  }
+  return cli::send_to_many(
+      options.gateway, submissions,
+      {options.many_peers, options.peer.channel, from_seconds(options.wait_seconds), options.no_wait, options.json});
+}
+
 Status send(const SendOptions& options) {
+  if (options.all || !options.many_peers.empty()) return send_to_many(options);
   RM_ASSIGN(auto submissions, plan_submissions(options));
   RM_ASSIGN(bank::Client client, options.gateway.client());
   if (options.no_wait) client.accept_stale_answers();
@@ -266,12 +277,20 @@ Status send(const SendOptions& options) {
 void add_send(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("send", "Send files to another bank, and wait for their receipts");
   const auto options = std::make_shared<SendOptions>();
-  command.add_option("PEER", options->peer.peer, "The receiving bank")->required();
+  CLI::Option* peer =
+      command.add_option("PEER", options->peer.peer, "The receiving bank, unless --all or --to is given");
   add_channel_option(command, options->peer.channel);
-  command.add_option("FILE", options->files, "Each is one batch, and they arrive in this order")->required();
+  CLI::Option* files = command.add_option("FILE", options->files, "Each is one batch, and they arrive in this order");
+  CLI::Option* all = command.add_flag("--all", options->all, "Send to every peer, and upload each file once");
+  CLI::Option* to = command.add_option("--to", options->many_peers, "The same for some: give it once for each")
+                        ->allow_extra_args(false)
+                        ->type_name("PEER")
+                        ->excludes(all);
   command.add_option("--id", options->id, "The batch's id, instead of the file's name");
   command.add_option("--name", options->name, "What the peer calls the file, instead of the id");
-  command.add_option("--after", options->after, "Send only behind the batch with this id")->type_name("ID");
+  command.add_option("--after", options->after, "Send only behind the batch with this id")
+      ->type_name("ID")
+      ->excludes(all, to);
   CLI::Option* wait = command.add_option("--wait", options->wait_seconds, "How long to wait for each receipt")
                           ->check(CLI::Range(0.0, 1e6).description(""))
                           ->type_name("SECONDS")
@@ -283,8 +302,12 @@ void add_send(CLI::App& app) {
       "The same id with the same bytes is the same batch, so it is safe to run a command again.\n\n"
       "Examples:\n"
       "  relaymesh send bank-02 close-0105-*.xml\n"
+      "  relaymesh send --all report-0105.xml\n"
       "  relaymesh send bank-02 payments.xml --id payments-0105 --json > receipt.json");
-  on_run(command, [options] { return send(*options); });
+  on_run(command, [=] {
+    if (all->empty() && to->empty() && files->empty()) throw CLI::RequiredError(peer->empty() ? "PEER" : "FILE");
+    return send(*options);
+  });
 }
 
 }  // namespace relaymesh::cli

@@ -11,15 +11,6 @@
 
 namespace relaymesh::custody {
 
-/// What all the books of one side hold.
-struct Totals {
-  uint64_t bytes = 0;
-  uint64_t retained_bytes = 0;
-  uint64_t names = 0;
-  uint64_t padding = 0;
-  uint64_t retained_padding = 0;
-  uint64_t sessions = 0;
-};
 /// By side.
 using BothTotals = std::array<Totals, 2>;
 
@@ -102,7 +93,7 @@ class Book {
   virtual void replace(History history);
   virtual void append(Label label, store::PayloadPtr payload);
   /// For an entry that lacks its bytes.
-  void attach(uint64_t seq, store::PayloadPtr payload);
+  virtual void attach(uint64_t seq, store::PayloadPtr payload);
   /// Its bytes stay, and are tried again after a restart: this is not stored.
   void note_unreadable(uint64_t seq) { unreadable_.insert(seq); }
   /// The first such batch that is not collected.
@@ -113,7 +104,7 @@ class Book {
   virtual void add_head(const SignedHead& head);
   void archive(Draft draft);
   /// Earlier batches count as collected by then too.
-  void collect(uint64_t through, Duration at);
+  virtual void collect(uint64_t through, Duration at);
   /// The count never falls.
   void set_forked(bool forked, uint64_t forks);
 
@@ -125,7 +116,7 @@ class Book {
   /// collected names up to this one. Returns false once little is left.
   bool shed(uint64_t names_through);
   /// Lets go of collected bytes.
-  void expire(uint64_t through);
+  virtual void expire(uint64_t through);
   /// Lets go of the oldest retained bytes before their time. There are some.
   void expire_oldest();
   /// Lets go of up to so many of the oldest collected names before their time. Returns whether any went.

@@ -36,8 +36,7 @@ void write_clock(Writer& writer, Duration clock) {
 Result<std::unique_ptr<Books>> Books::load_journal(store::Disk& disk, const std::shared_ptr<store::Segments>& segments,
                                                    std::shared_ptr<BothTotals> totals) {
   RM_ASSIGN(const store::JournalContents journal, store::read_journal(disk));
-  auto books = std::make_unique<Books>(segments);
-  books->totals_ = std::move(totals);
+  auto books = std::make_unique<Books>(segments, std::move(totals));
   books->was_torn_ = journal.torn;
   books->unproven_chunks_ = journal.unproven_chunks;
   books->journal_damage_ = journal.damage;
@@ -134,7 +133,8 @@ Book& Books::book(const BookKey& key) {
   const Checkpoint first = start_of(key);
   Totals& totals = totals_->at(static_cast<size_t>(key.side));
   if (key.side == Side::kOutbox) {
-    books_.push_back(std::make_unique<OutboxBook>(books_.size(), key, History(shelf_, first), changes_, totals));
+    books_.push_back(
+        std::make_unique<OutboxBook>(books_.size(), key, History(shelf_, first), changes_, totals, shared_bytes_));
   } else {
     books_.push_back(std::make_unique<InboxBook>(books_.size(), key, History(shelf_, first), changes_, totals));
   }

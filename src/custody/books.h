@@ -20,7 +20,8 @@ class Books : public store::Journaled {
       store::Disk& disk, const std::shared_ptr<store::Segments>& segments,
       std::shared_ptr<BothTotals> totals = std::make_shared<BothTotals>());
 
-  explicit Books(std::shared_ptr<store::Segments> segments) : shelf_(std::move(segments)) {}
+  Books(std::shared_ptr<store::Segments> segments, std::shared_ptr<BothTotals> totals)
+      : shelf_(std::move(segments)), totals_(std::move(totals)) {}
 
   Shelf& shelf() { return shelf_; }
   [[nodiscard]] const Shelf& shelf() const { return shelf_; }
@@ -48,6 +49,7 @@ class Books : public store::Journaled {
   [[nodiscard]] const Book* find(const BookKey& key) const;
   [[nodiscard]] const boost::ptr_deque<Book>& all() const { return books_; }
   boost::ptr_deque<Book>& all() { return books_; }
+  [[nodiscard]] const SharedBytes& shared_bytes() const { return shared_bytes_; }
   [[nodiscard]] const Totals& totals(Side side) const { return totals_->at(static_cast<size_t>(side)); }
 
   /// How long gateways have run on this store, as far as it has been noted. Retention counts in this time, so
@@ -75,6 +77,7 @@ class Books : public store::Journaled {
   Duration clock_at_start_{};
   Writer changes_;
   std::shared_ptr<BothTotals> totals_;
+  SharedBytes shared_bytes_{totals_->at(static_cast<size_t>(Side::kOutbox))};
   boost::ptr_deque<Book> books_;
   std::map<BookKey, Book*> by_key_;
 };

@@ -89,7 +89,7 @@ class GatewayCustody : public Custody {
   [[nodiscard]] uint64_t batch_bytes() const override {
     uint64_t bytes = 0;
     for (const Book& book : context_.books->all()) bytes += book.bytes().used();
-    return bytes;
+    return bytes - context_.books->shared_bytes().excess().bytes;
   }
 
   [[nodiscard]] std::vector<NodeId> outbox_peers() const override { return outbox_peers_; }
@@ -148,6 +148,14 @@ class GatewayCustody : public Custody {
   Outcome<std::unique_ptr<Upload>> begin_upload(const ChannelId& to, Submission submission) override {
     if (!outboxes_.contains(to)) return refuse_unknown_peer();
     return outbox(to).begin_upload(std::move(submission));
+  }
+
+  Outcome<std::unique_ptr<Upload>> begin_shared(const ChannelId& to, Submission submission) override {
+    if (!outboxes_.contains(to)) return refuse_unknown_peer();
+    const auto other = std::ranges::find_if(outboxes_, [&](const auto& entry) {
+      return entry.first.name == to.name && entry.second.find_to_share(submission);
+    });
+    return outbox(to).begin_shared(std::move(submission), other != outboxes_.end() ? &other->second : nullptr);
   }
 
   void submit(std::unique_ptr<Upload> upload, const Wait& wait, ReceiptReply reply) override {

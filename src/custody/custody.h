@@ -112,6 +112,9 @@ class Custody {
   [[nodiscard]] virtual bool knows(const ChannelId& to, std::string_view id) const = 0;
   /// A session that is closing, or has left the map, takes only names that it knows.
   virtual Outcome<std::unique_ptr<Upload>> begin_upload(const ChannelId& to, Submission submission) = 0;
+  /// The same with no bytes to write. It shares those of a batch to another peer that has its id, SHA-256 and channel,
+  /// and is refused as expired if this store has none.
+  virtual Outcome<std::unique_ptr<Upload>> begin_shared(const ChannelId& to, Submission submission) = 0;
   /// Numbers and syncs the batch, then waits up to `wait` for its receipt. It waits a second for the batch
   /// named by `after`, and up to `wait` while that one is being uploaded.
   virtual void submit(std::unique_ptr<Upload> upload, const Wait& wait, ReceiptReply reply) = 0;

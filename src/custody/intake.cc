@@ -42,6 +42,15 @@ void Intake::resume(const InboxBook::Part& part) {
   hasher_ = std::make_shared<Hasher>(Hasher{crypto::Sha256(midstate_, bytes_)});
 }
 
+void Intake::share(const Entry& entry) {
+  if (payload_) {
+    for (const store::Extent& extent : entry.payload->extents()) payload_->add(extent);
+  }
+  bytes_ = stored_bytes_ = entry.label.bytes;
+  short_sha256_ = entry.label.sha256;
+  ended_ = true;
+}
+
 void Intake::expect(uint64_t bytes) {
   expected_bytes_ = bytes;
   promise_.set(bytes - std::min(bytes, stored_bytes_));

@@ -20,6 +20,8 @@ class Intake {
 
   /// Starts from these chunks. Comes before any bytes.
   void resume(const InboxBook::Part& part);
+  /// Takes the whole of a batch that is in the store, in place of any bytes.
+  void share(const Entry& entry);
   /// The batch was given room for so many bytes in all, so nothing else may count on that space.
   void expect(uint64_t bytes);
 

@@ -14,6 +14,8 @@ namespace relaymesh::custody {
 /// A batch's name is 1 to this many bytes of UTF-8, with no control characters.
 inline constexpr size_t kMaxIdBytes = 255;
 inline constexpr uint64_t kMaxBatchBytes = uint64_t{64} << 30;
+/// A smaller batch is stored once for each peer, so that no block of the disk has more holders than can be counted.
+inline constexpr uint64_t kLeastSharedBytes = 16 * 1024;
 inline constexpr uint64_t kMaxSeq = uint64_t{1} << 62;
 inline constexpr size_t kMaxPageBatches = 1000;
 

@@ -67,6 +67,11 @@ Answer answer_to_part(const Answer& whole, size_t place) {
 
 }  // namespace
 
+bool will_pass(std::string_view code) {
+  return code == "catching_up" || code == "checking_routes" || code == "spool_full" || code == "no_owner" ||
+         code == "in_doubt";
+}
+
 std::string Answer::code() const { return text_at(body, "/error"); }
 
 tl::unexpected<Error> Answer::refusal() const {

@@ -19,6 +19,9 @@ struct Answer {
   [[nodiscard]] tl::unexpected<Error> refusal() const;
 };
 
+/// Whether a refusal with this code ends by itself, so that the request is worth repeating.
+bool will_pass(std::string_view code);
+
 /// What became of the files of one request.
 struct Submitted {
   /// The numbers of those that were accepted, from the front. Zero for one that the gateway did not tell.

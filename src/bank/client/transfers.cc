@@ -37,6 +37,10 @@ io::HttpCall Upload::call(const PeerChannel& to) {
     io::HttpHeaders headers;
     headers.add("Batch-Sha256", to_hex(one.content.sha256));
     if (!one.name.empty()) headers.add("Batch-Name", io::percent_encode(one.name));
+    if (one.is_spooled) {
+      return {"PUT", peer_path("outbox", to, fmt::format("/{}?wait=0&body=spooled", io::percent_encode(one.id))),
+              std::move(headers)};
+    }
     if (files_.size() == 1) {
       call = {"PUT", peer_path("outbox", to, fmt::format("/{}?wait=0", io::percent_encode(one.id))),
               std::move(headers)};

@@ -20,6 +20,8 @@ struct Submission {
   Content content;
   /// If not empty, what the peer should call the file instead of the id.
   std::string name;
+  /// The gateway is to take the bytes that it has for another peer. Such a file goes alone.
+  bool is_spooled = false;
 };
 
 /// Files on their way up. Each is open only while it is read.

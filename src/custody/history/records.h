@@ -37,6 +37,7 @@ enum class RecordKind : uint8_t {
   kEpoch = 26,
   kSendersDates = 27,
   kDropped = 30,
+  kShared = 33,
   // Like kOpen, these two have no number of a book.
   kOpenRemnant = 31,
   kOpenChannel = 32,

@@ -101,6 +101,8 @@ class Outbox::Incoming : public Upload {
   Submission submission;
   Reservation room;
   Intake intake;
+  /// Set if its bytes are another outbox's.
+  std::optional<uint64_t> sharing_key;
   // Once it is submitted.
   Instant submitted_at;
   Instant deadline;
@@ -111,6 +113,7 @@ class Outbox::Incoming : public Upload {
     if (outbox.context_.failed()) return outbox.context_.refuse_failed();
     RM_TRY(outbox.check_size(submission.id, bytes));
     if (!intake.payload()) return {};
+    if (sharing_key) return check_fits_disk(bytes, outbox.sender_.largest_batch(), outbox.book_.peer());
     if (bytes > room.amount()) return outbox.reserve(*this, bytes);
     if (!make_headroom(outbox.context_)) return refuse_disk_full();
     return {};
@@ -170,7 +173,7 @@ Outcome<void> Outbox::check_open() const {
       return custody::deny(Code::kUnknownPeer, "the map no longer has a session to {}: ask the operator for one",
                            book_.label());
     case Standing::kStranger:
-      return refuse(Code::kClosing, "{}", stranger_cause(book_.label()));
+      return refuse(Code::kClosing, "{}", stranger_cause(book_.peer()));
     case Standing::kOpen:
       break;
   }
@@ -179,7 +182,7 @@ Outcome<void> Outbox::check_open() const {
 
 Outcome<void> Outbox::check_disks(uint64_t bytes, bool is_new) const {
   RM_TRY(check_fits_disk(bytes, largest_batch(context_, Side::kOutbox), "this gateway"));
-  return is_new ? check_fits_disk(bytes, sender_.largest_batch(), book_.label()) : Outcome<void>();
+  return is_new ? check_fits_disk(bytes, sender_.largest_batch(), book_.peer()) : Outcome<void>();
 }
 
 Outcome<void> Outbox::check_size(std::string_view id, uint64_t bytes) const {
@@ -243,6 +246,37 @@ Outcome<std::unique_ptr<Upload>> Outbox::begin_upload(Submission submission) {
   // Otherwise the first write tries again.
   if (bytes == 0 || !incoming->may_ask_peer()) RM_TRY(reserved);
   return incoming;
+}
+
+std::optional<uint64_t> Outbox::find_to_share(const Submission& submission) const {
+  const std::optional<uint64_t> seq = seq_of(submission.id).value_or(std::nullopt);
+  if (!seq || *seq <= book_.expired() || *seq > sender_.durable() || book_.lacks_bytes(*seq)) return std::nullopt;
+  const EntryPtr entry = book_.chain().at(*seq).value_or(nullptr);
+  const bool serves = entry && entry->label.sha256 == submission.sha256 && entry->label.bytes >= kLeastSharedBytes &&
+                      entry->payload && !context_.books->shelf().segments()->has_lost(entry->payload->extents());
+  return serves ? seq : std::nullopt;
+}
+
+Outcome<std::unique_ptr<Upload>> Outbox::begin_shared(Submission submission, Outbox* other) {
+  RM_ASSIGN(const std::optional<uint64_t> known, seq_of(submission.id));
+  RM_ASSIGN(std::unique_ptr<Upload> upload, begin_upload(std::move(submission)));
+  auto& incoming = static_cast<Incoming&>(*upload);
+  if (known && !book_.lacks_bytes(*known)) {
+    RM_ASSIGN(const EntryPtr own, book_.chain().at(*known));
+    incoming.intake.share(
+        {.label = {.bytes = own->label.bytes, .sha256 = incoming.submission.sha256.value_or(crypto::Digest{})}});
+    return upload;
+  }
+  // Bytes that this outbox cannot read may be the very ones that the other has.
+  const std::optional<uint64_t> seq =
+      !known && other != nullptr ? other->find_to_share(incoming.submission) : std::nullopt;
+  if (!seq) return refuse(Code::kExpired, "this peer's store has no such bytes to share. Upload them");
+  RM_ASSIGN(const EntryPtr entry, other->book_.chain().at(*seq));
+  const uint64_t key = other->book_.sharing_key(*seq).value_or(context_.runtime.random().next());
+  other->book_.share(*seq, key, entry->label.bytes);
+  incoming.intake.share(*entry);
+  incoming.sharing_key = key;
+  return upload;
 }
 
 Outbox::Incoming& Outbox::take_over(std::unique_ptr<Upload> upload) {
@@ -367,7 +401,7 @@ Outcome<Label> Outbox::number(Incoming& incoming) {
     return custody::deny(Code::kPredecessorMissing, "no batch to {} is named {:?}. Send that one first", book_.label(),
                          *after);
   }
-  sender_.append(label, intake.payload());
+  sender_.append(label, intake.payload(), incoming.sharing_key);
   return label;
 }
 

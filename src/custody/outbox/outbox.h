@@ -20,6 +20,10 @@ class Outbox {
   [[nodiscard]] std::vector<crypto::Digest> dropped(std::string_view id) const { return book_.dropped(id); }
 
   Outcome<std::unique_ptr<Upload>> begin_upload(Submission submission);
+  /// The number of the batch whose bytes another outbox could take for this submission.
+  [[nodiscard]] std::optional<uint64_t> find_to_share(const Submission& submission) const;
+  /// `other` is null, or has such a batch.
+  Outcome<std::unique_ptr<Upload>> begin_shared(Submission submission, Outbox* other);
   /// The upload is one that some outbox began.
   static void submit(std::unique_ptr<Upload> upload, const Deadline& deadline, ReceiptReply reply);
   static void submit_all(std::vector<std::unique_ptr<Upload>> uploads, const Deadline& deadline, VerdictsReply reply);

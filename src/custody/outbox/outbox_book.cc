@@ -31,15 +31,44 @@ void OutboxBook::note_dropped(std::string id, const crypto::Digest& sha256, uint
   if (std::ranges::count(dropped(id), sha256) == 0) dropped_.emplace(std::move(id), sha256);
 }
 
+std::optional<uint64_t> OutboxBook::sharing_key(uint64_t seq) const {
+  const auto found = shared_.find(seq);
+  return found != shared_.end() ? std::optional(found->second.key()) : std::nullopt;
+}
+
+void OutboxBook::share(uint64_t seq, uint64_t key, uint64_t bytes) {
+  const auto [place, is_new] = shared_.try_emplace(seq, shared_bytes_, key, bytes);
+  if (seq <= collected()) place->second.collect();
+  if (is_new) write_shared(changes(), seq);
+}
+
+void OutboxBook::attach(uint64_t seq, store::PayloadPtr payload) {
+  shared_.erase(seq);
+  Book::attach(seq, std::move(payload));
+}
+
+void OutboxBook::collect(uint64_t through, Duration at) {
+  for (auto next = shared_.upper_bound(collected()); next != shared_.end() && next->first <= through; ++next)
+    next->second.collect();
+  Book::collect(through, at);
+}
+
+void OutboxBook::expire(uint64_t through) {
+  shared_.erase(shared_.begin(), shared_.upper_bound(through));
+  Book::expire(through);
+}
+
 void OutboxBook::copy_marks(const Book& from) {
   Book::copy_marks(from);
   const auto& other = dynamic_cast<const OutboxBook&>(from);
   if (other.mark_.seq > 0) set_mark(other.mark_);
   if (other.epoch_) set_epoch(*other.epoch_, other.tally_);
   for (const auto& [id, sha256] : other.dropped_) note_dropped(id, sha256, other.dropped_until_);
+  for (const auto& [seq, hold] : other.shared_) share(seq, hold.key(), hold.bytes());
 }
 
 void OutboxBook::replace(History history) {
+  shared_.clear();
   Book::replace(std::move(history));
   mark_ = {};
 }
@@ -50,6 +79,7 @@ void OutboxBook::append(Label label, store::PayloadPtr payload) {
 }
 
 void OutboxBook::truncate(const Checkpoint& last) {
+  shared_.erase(shared_.upper_bound(last.seq), shared_.end());
   Book::truncate(last);
   if (mark_.seq > last.seq) mark_ = {};
 }
@@ -73,6 +103,13 @@ void OutboxBook::write_side(Writer& writer) const {
   if (mark_.seq > 0) write_mark(writer);
   write_epoch(writer);
   for (const auto& [id, sha256] : dropped_) write_dropped(writer, id, sha256);
+  for (const auto& [seq, hold] : shared_) write_shared(writer, seq);
+}
+
+void OutboxBook::write_shared(Writer& writer, uint64_t seq) const {
+  const SharedBytes::Hold& hold = shared_.at(seq);
+  write_own(writer, RecordKind::kShared,
+            [&](Writer& fields) { fields.varint(seq).fixed(hold.key()).varint(hold.bytes()); });
 }
 
 void OutboxBook::write_mark(Writer& writer) const {
@@ -103,6 +140,12 @@ void OutboxBook::replay(RecordKind kind, RecordReader& record) {
     case RecordKind::kEpoch: {
       const Epoch epoch = reader.array<sizeof(Epoch)>();
       return set_epoch(epoch, record.read_count(kTallyTag));
+    }
+    case RecordKind::kShared: {
+      const uint64_t seq = reader.varint(last());
+      const auto key = reader.fixed<uint64_t>();
+      if (reader.require(seq > expired())) share(seq, key, reader.varint(kMaxBatchBytes));
+      return;
     }
     default:
       return Book::replay(kind, record);

@@ -1,13 +1,15 @@
 #pragma once
 
 #include "custody/book.h"
+#include "custody/room/shared_bytes.h"
 
 namespace relaymesh::custody {
 
 /// The sending side's book.
 class OutboxBook final : public Book {
  public:
-  using Book::Book;
+  OutboxBook(uint64_t number, BookKey key, History history, Writer& changes, Totals& totals, SharedBytes& shared)
+      : Book(number, std::move(key), std::move(history), changes, totals), shared_bytes_(shared) {}
 
   [[nodiscard]] const Mark& mark() const { return mark_; }
   /// Of the last stream that was written from this disk.
@@ -18,6 +20,11 @@ class OutboxBook final : public Book {
   /// The hashes of the batches of this id that the operator dropped after a fork.
   [[nodiscard]] std::vector<crypto::Digest> dropped(std::string_view id) const;
 
+  /// As in `SharedBytes`, if the batch's bytes may be another outbox's too.
+  [[nodiscard]] std::optional<uint64_t> sharing_key(uint64_t seq) const;
+
+  /// For a batch that has its bytes.
+  void share(uint64_t seq, uint64_t key, uint64_t bytes);
   void set_epoch(const Epoch& epoch, uint64_t tally);
   void set_mark(const Mark& mark);
   /// It is remembered until a name after `until` is forgotten. A client that comes later than that cannot tell what
@@ -28,6 +35,9 @@ class OutboxBook final : public Book {
   void replace(History history) override;
   void append(Label label, store::PayloadPtr payload) override;
   void truncate(const Checkpoint& last) override;
+  void attach(uint64_t seq, store::PayloadPtr payload) override;
+  void collect(uint64_t through, Duration at) override;
+  void expire(uint64_t through) override;
   void add_head(const SignedHead& head) override;
   void replay(RecordKind kind, RecordReader& record) override;
 
@@ -35,6 +45,7 @@ class OutboxBook final : public Book {
   void recount() override;
   void forget(const Checkpoint& through) override;
   void write_side(Writer& writer) const override;
+  void write_shared(Writer& writer, uint64_t seq) const;
   void write_mark(Writer& writer) const;
   void write_epoch(Writer& writer) const;
   void write_dropped(Writer& writer, const std::string& id, const crypto::Digest& sha256) const;
@@ -45,6 +56,8 @@ class OutboxBook final : public Book {
   uint64_t pending_bytes_ = 0;
   std::multimap<std::string, crypto::Digest, std::less<>> dropped_;
   uint64_t dropped_until_ = 0;
+  SharedBytes& shared_bytes_;
+  std::map<uint64_t, SharedBytes::Hold> shared_;
 };
 
 }  // namespace relaymesh::custody

@@ -345,10 +345,12 @@ void Sender::tell_dates() {
   tell(dates);
 }
 
-void Sender::append(Label label, store::PayloadPtr payload) {
+void Sender::append(Label label, store::PayloadPtr payload, std::optional<uint64_t> sharing_key) {
+  const uint64_t bytes = label.bytes;
   ++stats_.accepted_batches;
-  stats_.accepted_bytes += label.bytes;
+  stats_.accepted_bytes += bytes;
   book_.append(std::move(label), std::move(payload));
+  if (sharing_key) book_.share(book_.last(), *sharing_key, bytes);
   commit();
 }
 

@@ -54,7 +54,7 @@ class Sender : public protocol::StreamSource {
   [[nodiscard]] OutboxStats stats() const;
 
   /// Numbers the batch, and sends it once it is synced.
-  void append(Label label, store::PayloadPtr payload);
+  void append(Label label, store::PayloadPtr payload, std::optional<uint64_t> sharing_key);
   /// Gives back the bytes of an entry that lacks them, which may end a fork. `room` is kept until they count.
   void supply(uint64_t seq, store::PayloadPtr payload, std::shared_ptr<Reservation> room = nullptr);
   void resolve(std::set<std::string> resend, Reply<void> reply);

@@ -64,10 +64,20 @@ Status revisit_entries(store::Disk& from, const Book& book, Book& copy, Packer& 
   return {};
 }
 
-Status extend_book(store::Disk& from, const Book& book, Book& copy, Books& books, Packer& packer) {
+/// By their keys, the copies of bytes that several outboxes have.
+using SharedCopies = std::map<uint64_t, store::PayloadPtr>;
+
+Status extend_book(store::Disk& from, const Book& book, Book& copy, Books& books, Packer& packer,
+                   SharedCopies& shared) {
+  const auto* outbox = dynamic_cast<const OutboxBook*>(&book);
   while (copy.last() < book.last()) {
     RM_ASSIGN(const EntryPtr entry, book.chain().at(copy.last() + 1));
-    RM_ASSIGN(store::PayloadPtr payload, copy_payload(from, entry->payload, packer));
+    const std::optional<uint64_t> key = outbox != nullptr ? outbox->sharing_key(copy.last() + 1) : std::nullopt;
+    store::PayloadPtr payload = key ? shared[*key] : nullptr;
+    if (!payload) {
+      RM_ASSIGN(payload, copy_payload(from, entry->payload, packer));
+    }
+    if (key) shared[*key] = payload;
     copy.append(entry->label, std::move(payload));
     RM_ASSIGN(const std::optional<SignedHead> head, book.head_over(copy.last()));
     if (head && head->seq == copy.last()) copy.add_head(*head);
@@ -101,7 +111,7 @@ class Export::Target {
       const auto prepare = books_->find(book->key()) == nullptr ? begin_book : revisit_entries;
       Book& copy = books_->book(book->key());
       RM_TRY(prepare(from, *book, copy, *packer_));
-      RM_TRY(extend_book(from, *book, copy, *books_, *packer_));
+      RM_TRY(extend_book(from, *book, copy, *books_, *packer_, shared_));
     }
     RM_TRY(packer_->sync());
     is_sound_ = true;
@@ -117,6 +127,7 @@ class Export::Target {
 
  private:
   Status start_afresh() {
+    shared_.clear();
     books_.reset();
     RM_ASSIGN(const std::vector<std::string> names, disk_->list());
     for (const std::string& name : names) RM_TRY(disk_->remove(name));
@@ -129,6 +140,7 @@ class Export::Target {
   Watcher watcher_;
   std::optional<Packer> packer_;
   std::unique_ptr<Books> books_;
+  SharedCopies shared_;
   bool is_sound_ = false;  ///< The last pass ended well.
 };
 

@@ -5,6 +5,16 @@
 
 namespace relaymesh::custody {
 
+/// What all the books of one side hold.
+struct Totals {
+  uint64_t bytes = 0;
+  uint64_t retained_bytes = 0;
+  uint64_t names = 0;
+  uint64_t padding = 0;
+  uint64_t retained_padding = 0;
+  uint64_t sessions = 0;
+};
+
 /// One session's use of something that all sessions in one direction share.
 class Share {
  public:

@@ -170,6 +170,7 @@ uint64_t limit_retention(Context& context) {
   // A forked session's copies may be the only ones.
   for (const Book& book : context.books->all())
     own += book.forked() ? 0 : book.retained_bytes().used() + book.retained_padding().used();
+  own = less(own, context.books->shared_bytes().excess().retained_bytes);
   const auto all = [&] {
     return on_both_sides(context, &Totals::retained_bytes) + on_both_sides(context, &Totals::retained_padding);
   };

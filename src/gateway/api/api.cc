@@ -140,7 +140,7 @@ const std::vector<Route>& routes() {
        {"v1", "outbox", "*", "*"},
        with_peer<kOutbound, put_batch>,
        {{kSend}, "submit"},
-       {{"wait"}, {"After", "Batch-Name", "Peer-Keys"}, true}},
+       {{"wait", "body"}, {"After", "Batch-Name", "Peer-Keys"}, true}},
       {"POST",
        {"v1", "outbox", "*"},
        with_peer<kOutbound, post_batches>,

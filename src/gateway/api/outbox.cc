@@ -67,6 +67,18 @@ void submit_once_sure(const Call& call, const ChannelId& to, const std::string& 
   call.gateway().custody(to).knows(to, id) ? go_on(Intake::kOpen, wait) : once_sure_of_session(call, to, wait, go_on);
 }
 
+custody::Outcome<std::unique_ptr<custody::Upload>> begin_upload(const Call& call, const ChannelId& to,
+                                                                custody::Submission submission) {
+  const std::optional<std::string_view> body = call.request().parameter("body");
+  if (!body) {
+    submission.bytes = call.request().content_length;
+    return call.gateway().custody(to).begin_upload(to, std::move(submission));
+  }
+  if (body != "spooled" || !submission.sha256 || call.request().content_length != 0)
+    return custody::refuse(custody::Refusal::Code::kInvalid, "body=spooled goes with Batch-Sha256 and an empty body");
+  return call.gateway().custody(to).begin_shared(to, std::move(submission));
+}
+
 json::object page_view(const Call& call, const ChannelId& to, const std::vector<custody::SentBatch>& page,
                        std::span<const std::string> ids) {
   const custody::Custody& custody = call.gateway().custody(to);
@@ -110,9 +122,8 @@ void put_batch(const Call& call, const ChannelId& to, const std::string& id) {
   auto submission = parse_submission(call.request().headers, *digests);
   if (!submission) return call.refuse(submission.error());
   submission->id = id;
-  submission->bytes = call.request().content_length;
 
-  auto upload = call.gateway().custody(to).begin_upload(to, std::move(*submission));
+  auto upload = begin_upload(call, to, std::move(*submission));
   if (!upload) return refuse_batch(call, to, id, upload.error());
   const Intake intake = call.gateway().intake(to.peer);
   if (refuse_if_unsendable(call, to, id, intake == Intake::kChecking && *wait > 0s ? Intake::kWaiting : intake)) return;

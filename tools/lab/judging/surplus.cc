@@ -146,7 +146,7 @@ void check_small_batches(const Workload& workload, const Record& record, const T
     for (const SessionIndex session : activity.sending) sendings_by_end[session][activity.until_ms] = activity.from_ms;
   }
   for (const Submission& sent : record.submissions) {
-    const auto& [due_ms, session, bytes] = workload.batches[sent.batch];
+    const auto& [due_ms, session, bytes, channel] = workload.batches[sent.batch];
     if (sent.receipt_ms == kNever || record.setup.surplus[session] != network::Surplus::kFull ||
         workload.network.sessions()[session].z == 0)
       continue;

@@ -1,0 +1,246 @@
+#include "cli/send_to_many.h"
+
+#include <atomic>
+#include <boost/json/serialize.hpp>
+#include <thread>
+
+#include "bank/client/fields.h"
+#include "cli/progress.h"
+#include "cli/run.h"
+#include "cli/text_table.h"
+#include "custody/types.h"
+
+namespace relaymesh::cli {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+/// A request may wait for a session's routes to be checked, and one sync serves all that are under way.
+constexpr size_t kMostRequests = 16;
+constexpr Duration kRoundInterval = 500ms;
+
+/// How far one peer has come.
+struct Recipient {
+  PeerChannel to;
+  /// So many of the files, from the front.
+  size_t accepted = 0;
+  std::vector<bank::Answer> receipts;
+  /// Of the first file with no receipt.
+  uint64_t sent_bytes = 0;
+  /// The number and id of the batch that the next must follow.
+  std::pair<uint64_t, std::string> latest;
+  std::string problem;
+  bool is_refused = false;
+};
+
+Result<std::vector<Recipient>> find_recipients(bank::Client& client, const ManyOptions& options) {
+  RM_ASSIGN(const boost::json::value listed, client.get("/v1/peers", "/peers"));
+  std::set<std::string> unknown(options.peers.begin(), options.peers.end());
+  std::vector<Recipient> recipients;
+  for (const boost::json::value& peer : bank::list_at(listed, "/peers")) {
+    for (const PeerChannel& to : bank::channels_of(peer, "outbound")) {
+      if (to.channel == options.channel && (options.peers.empty() || unknown.erase(to.peer) > 0))
+        recipients.push_back({to});
+    }
+  }
+  if (unknown.empty() && !recipients.empty()) return recipients;
+  return fail("this gateway has no session to {}{}, so nothing was sent",
+              unknown.empty() ? "any bank" : *unknown.begin(),
+              options.channel.empty() ? "" : " with the channel " + options.channel);
+}
+
+class Circular {
+ public:
+  Circular(std::vector<bank::Client> clients, std::vector<Recipient> recipients,
+           const std::vector<bank::Submission>& files, const ManyOptions& options)
+      : clients_(std::move(clients)), recipients_(std::move(recipients)), files_(files), options_(options) {}
+
+  void run() {
+    uint64_t progress = 0;
+    for (Clock::time_point moved = Clock::now();; std::this_thread::sleep_for(kRoundInterval)) {
+      visit_all();
+      if (std::ranges::none_of(recipients_, std::bind_front(&Circular::is_waiting, this))) return;
+      if (const uint64_t now = show_progress(); now > progress)
+        std::tie(progress, moved) = std::pair(now, Clock::now());
+      if (Clock::now() >= moved + options_.patience) return;
+    }
+  }
+
+  Status report() {
+    progress_.clear();
+    std::vector<TextRow> rows{{"PEER", "RECEIPTS", "LAST BATCH", ""}};
+    size_t unfinished = 0;
+    for (const Recipient& one : recipients_) {
+      unfinished += is_done(one) ? 0 : 1;
+      const std::string last =
+          one.receipts.empty() ? "" : std::to_string(bank::count_at(one.receipts.back().body, "/seq"));
+      rows.push_back({one.to.label(), fmt::format("{} of {}", one.receipts.size(), files_.size()), last, explain(one)});
+      if (!options_.json) continue;
+      for (const bank::Answer& receipt : one.receipts) fmt::print("{}\n", boost::json::serialize(receipt.body));
+      if (!is_done(one)) fmt::print(stderr, "relaymesh: {}: {}\n", one.to.label(), explain(one));
+    }
+    if (!options_.json) print_table(rows);
+    RM_TRY(flush_output());
+    if (unfinished == 0) return {};
+    return fail(
+        "{} of {} peers lack some file. The gateway keeps trying those that are spooled: keep your copy, and run the "
+        "same command again, which sends only what is missing",
+        unfinished, recipients_.size());
+  }
+
+ private:
+  [[nodiscard]] bool is_done(const Recipient& one) const {
+    return !one.is_refused && (options_.no_wait ? one.accepted : one.receipts.size()) == files_.size();
+  }
+  [[nodiscard]] bool is_waiting(const Recipient& one) const { return !one.is_refused && !is_done(one); }
+
+  [[nodiscard]] std::string explain(const Recipient& one) const {
+    if (one.receipts.size() == files_.size()) return "stored";
+    const std::string state =
+        one.accepted == files_.size() ? "spooled" : files_[one.accepted].id + " is not known to be spooled";
+    return one.problem.empty() ? state : state + ": " + one.problem;
+  }
+
+  void visit_all() {
+    std::atomic<size_t> next = 0;
+    const auto work = [&](bank::Client* client) {
+      for (size_t place = next++; place < recipients_.size(); place = next++) {
+        if (is_waiting(recipients_[place])) visit(*client, recipients_[place]);
+      }
+    };
+    std::vector<std::future<void>> workers;
+    workers.reserve(clients_.size());
+    for (bank::Client& client : clients_)
+      workers.push_back(std::async(std::launch::async | std::launch::deferred, work, &client));
+    for (std::future<void>& worker : workers) worker.get();
+  }
+
+  void visit(bank::Client& client, Recipient& one) {
+    one.problem.clear();
+    while (one.accepted < files_.size() && one.problem.empty()) submit(client, one);
+    while (one.receipts.size() < one.accepted && take_receipts(client, one)) {
+    }
+  }
+
+  void submit(bank::Client& client, Recipient& one) {
+    const std::span rest = std::span(files_).subspan(one.accepted);
+    const auto large = std::ranges::find_if(
+        rest, [](const bank::Submission& file) { return file.content.stamp.bytes >= custody::kLeastSharedBytes; });
+    const bank::Submitted done = large == rest.begin()
+                                     ? share_or_upload(client, one, *large)
+                                     : client.submit(one.to, {rest.begin(), large}, one.latest.second);
+    for (const uint64_t seq : done.accepted) {
+      // A repeated file keeps its old number, so it would not hold the next one behind those before it.
+      if (seq == 0 || seq > one.latest.first) one.latest = {std::max(seq, one.latest.first), files_[one.accepted].id};
+      ++one.accepted;
+    }
+    if (done.stop) return;
+    one.problem = done.stop.error().message;
+    const bank::Submission& file = files_[one.accepted];
+    std::error_code gone;
+    const bool is_unchanged = bank::stamp_of(std::filesystem::canonical(file.file, gone))
+                                  .value_or(bank::FileStamp())
+                                  .has_same_writes(file.content.stamp);
+    one.is_refused = !bank::will_pass(done.code) && !(done.code.empty() && client.gateway_is_away() && is_unchanged);
+  }
+
+  bank::Submitted share_or_upload(bank::Client& client, const Recipient& one, bank::Submission file) {
+    const auto show = [&](uint64_t done, uint64_t total) { progress_.show_transfer(file.id, done, total); };
+    const auto attempt = [&](bool is_spooled) {
+      file.is_spooled = is_spooled;
+      return client.submit(one.to, {&file, 1}, one.latest.second, "", show);
+    };
+    // The other two are from a gateway of 0.3.3, and for a token that may not use other peers' bytes.
+    const auto needs_upload = [](const bank::Submitted& done) {
+      return done.status == 410 || done.status == 400 || done.status == 403;
+    };
+    if (bank::Submitted done = attempt(true); !needs_upload(done)) return done;
+    const std::lock_guard turn(upload_mutex_);
+    // The upload that this waited for may have brought the bytes.
+    if (bank::Submitted done = attempt(true); !needs_upload(done)) return done;
+    return attempt(false);
+  }
+
+  /// Returns whether there were any.
+  bool take_receipts(bank::Client& client, Recipient& one) const {
+    const std::span pending = std::span(files_).first(one.accepted).subspan(one.receipts.size());
+    const auto note = [&](const std::string& problem) {
+      if (one.problem.empty()) one.problem = problem;
+      return false;
+    };
+    const auto answers = client.receipts(one.to, pending, 0s);
+    if (!answers) return note(answers.error().message);
+    const bank::Answer& first = answers->front();
+    one.sent_bytes = bank::count_at(first.body, "/sent_bytes");
+    if (first.status == 202) return note(bank::text_at(first.body, "/problem"));
+    if (first.code() == "unknown_batch") {
+      // The gateway has lost its disk.
+      one = {one.to};
+    } else if (!first.succeeded()) {
+      one.is_refused |= !bank::will_pass(first.code()) && !client.gateway_is_away();
+    }
+    if (!first.succeeded()) return note(first.refusal().value().message);
+    // A batch in doubt still has its old receipt, though the peer may have lost it.
+    const auto in_doubt = client.in_doubt(one.to);
+    if (!in_doubt) return note(in_doubt.error().message);
+    const auto doubted = in_doubt->value_or(std::map<std::string, bool>());
+    for (const bank::Answer& receipt : *answers) {
+      const std::string& id = files_[one.receipts.size()].id;
+      one.is_refused |= doubted.contains(id);
+      if (doubted.contains(id))
+        return note(fmt::format("{} is in doubt after a fork: see `relaymesh fork list {}`", id, one.to.arguments()));
+      one.receipts.push_back(receipt);
+    }
+    return true;
+  }
+
+  /// Returns a number that grows as anything moves.
+  uint64_t show_progress() {
+    uint64_t steps = 0;
+    uint64_t sent_bytes = 0;
+    uint64_t all_bytes = 0;
+    std::string problem;
+    for (const Recipient& one : recipients_) {
+      steps += one.accepted + one.receipts.size();
+      sent_bytes += one.sent_bytes;
+      for (size_t place = 0; place < files_.size(); ++place) {
+        all_bytes += files_[place].content.stamp.bytes;
+        if (place < one.receipts.size()) sent_bytes += files_[place].content.stamp.bytes;
+      }
+      if (problem.empty() && !one.problem.empty()) problem = fmt::format(". {}: {}", one.to.label(), one.problem);
+    }
+    progress_.show(fmt::format("{} of {} peers are done, and {} of {} sent on{}",
+                               std::ranges::count_if(recipients_, std::bind_front(&Circular::is_done, this)),
+                               recipients_.size(), format_bytes(static_cast<double>(sent_bytes)),
+                               format_bytes(static_cast<double>(all_bytes)), problem));
+    return steps + sent_bytes;
+  }
+
+  std::vector<bank::Client> clients_;
+  std::vector<Recipient> recipients_;
+  const std::vector<bank::Submission>& files_;
+  const ManyOptions& options_;
+  /// During a round it guards `progress_` too.
+  std::mutex upload_mutex_;
+  ProgressLine progress_;
+};
+
+}  // namespace
+
+Status send_to_many(const GatewayAccess& gateway, const std::vector<bank::Submission>& files,
+                    const ManyOptions& options) {
+  std::vector<bank::Client> clients;
+  RM_ASSIGN(bank::Client lister, gateway.client());
+  RM_ASSIGN(std::vector<Recipient> recipients, find_recipients(lister, options));
+  while (clients.size() < std::min(kMostRequests, recipients.size())) {
+    RM_ASSIGN(bank::Client client, gateway.client());
+    // No request may wait for a peer that is down.
+    client.accept_stale_answers();
+    clients.push_back(std::move(client));
+  }
+  Circular circular(std::move(clients), std::move(recipients), files, options);
+  circular.run();
+  return circular.report();
+}
+
+}  // namespace relaymesh::cli

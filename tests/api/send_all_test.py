@@ -1,0 +1,72 @@
+"""A clearing house sends one report to every member."""
+
+import json
+import os
+import unittest
+
+from banks import Bank, TwoBanks
+from fixture import eventually, parallel_paths
+
+MEMBERS = ["b", "c", "d", "e"]
+REPORT = os.urandom(20_000_000)
+
+
+class SendAllTest(TwoBanks):
+    def setUp(self) -> None:
+        self.files = self.folder()
+        self.paths = [self.files / name for name in ("cover", "report", "annex")]
+        for path, body in zip(self.paths, (b"first", REPORT, b"last")):
+            path.write_bytes(body)
+
+    def start_banks(self, *options: object, house: str = "a", z_to_e: int = 1) -> None:
+        network = parallel_paths(3)
+        for member in MEMBERS[1:]:
+            network.nodes.append((member, "site", "", member, 100_000))
+            network.sessions.append(("a", member, 1, z_to_e if member == "e" else 1))
+            for relay in ("r1", "r2", "r3"):
+                network.connect(member, relay)
+        self.lab = self.start(network, *options)
+        self.a = Bank(self.lab, house, "b")
+
+    def test_it_is_stored_once_and_a_peer_that_is_down_or_infeasible_holds_up_no_other(self) -> None:
+        self.start_banks(z_to_e=3)
+        down = Bank(self.lab, "b", "a")
+        down.kill()
+        self.assertIn("of 4 peers lack", self.a.command("send", "--all", *self.paths, "--wait", "0", status=1))
+        table = self.a.command("send", "--to", "c", "--to", "d", *self.paths)
+        self.assertRegex(table, r"c +3 of 3 +3 +stored\nd +3 of 3 +3 +stored")
+        down.start()
+        self.assertRegex(self.a.command("send", "--to", "b", *self.paths), r"b +3 of 3 +3 +stored")
+        for member in MEMBERS[:3]:
+            self.assertTrue(Bank(self.lab, member, "a").read(2).body == REPORT)
+        copies = sum(path.read_bytes().count(REPORT[:64]) for path in self.a.data_dir.rglob("*") if path.is_file())
+        self.assertEqual(copies, 1)
+        self.assertIn("no session to x", self.a.command("send", "--to", "b", "--to", "x", __file__, status=1))
+        self.assertEqual(self.a.session()["accepted_through"], 3)
+
+    def test_it_survives_a_kill_of_the_command_and_of_the_gateway(self) -> None:
+        self.start_banks()
+        late = Bank(self.lab, "e", "a")
+        late.kill()
+        first = self.spawn(self.a, "send", "--all", *self.paths[:2])
+        eventually(lambda: self.a.session()["accepted_through"], "it had begun")
+        first.kill()
+        second = self.spawn(self.a, "send", "--all", *self.paths)
+        eventually(lambda: self.a.session()["accepted_through"] == 3, "the repeat had begun")
+        self.a.kill()
+        self.a.start()
+        late.start()
+        self.assertEqual(second.wait(), 0)
+        for member in MEMBERS:
+            batches = Bank(self.lab, member, "a").curl("GET", "/v1/inbox/a").json["batches"]
+            self.assertEqual([batch["id"] for batch in batches], ["cover", "report", "annex"])
+
+    def test_a_group_sends_to_the_peers_of_every_shard(self) -> None:
+        self.start_banks("--members", 3, house="a.1")
+        self.paths[1].write_bytes(REPORT[:100_000])
+        receipts = self.a.command("send", "--all", self.paths[1], "--json").splitlines()
+        self.assertEqual(sorted(json.loads(line)["to"] for line in receipts), MEMBERS)
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,114 @@
+#include "custody/recovery/export.h"
+#include "custody/two_banks.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using ::testing::ElementsAre;
+using enum custody::Refusal::Code;
+
+constexpr size_t kBytes = 700'000;
+
+/// Alpha sends to a third bank too, and has no room for a second copy of the report.
+class SharedBytes : public ::testing::Test, public TwoBanks {
+ public:
+  static constexpr NodeId kGamma{2};
+
+  SharedBytes() {
+    change_map([](network::Map& next) {
+      std::vector<network::Node> nodes = next.network.nodes();
+      nodes.push_back({"gamma", network::NodeKind::kSite});
+      next.network = network::Network(nodes, {}, {{.from = kAlpha, .to = kBeta}, {.from = kAlpha, .to = kGamma}});
+      next.enrolments.push_back({.address = "gamma:1", .keys = {key_of(kGamma).public_key()}});
+    });
+    alpha.options.spool_bytes = 1'000'000;
+    restart(gamma);
+    restart(alpha);
+    meet_gamma();
+    connect();
+  }
+
+  void meet_gamma() {
+    const FakeChannel to_gamma(time, alpha->source_for(kGamma), gamma->sink_for(kAlpha));
+    time.run_for(5s);
+  }
+
+  Answer share(const std::string& id, size_t bytes = kBytes) {
+    RM_ASSIGN(auto upload, alpha->begin_shared(kGamma, {.id = id, .sha256 = crypto::sha256(content(id, bytes))}));
+    RM_TRY(await<void>([&](auto ready) { upload->write({}, ready); }));
+    return await<std::optional<custody::Receipt>>([&](auto reply) { alpha->submit(std::move(upload), 0s, reply); });
+  }
+
+  Bytes read_at_gamma() {
+    const auto found =
+        await<std::unique_ptr<custody::Download>>([&](auto reply) { gamma->read(kAlpha, 1, {}, 0s, reply); });
+    return found && *found ? read_rest(**found).value() : Bytes();
+  }
+
+  [[nodiscard]] uint64_t spooled_bytes() const { return alpha->disk_stats().spool_bytes.used; }
+
+  Bank gamma{.id = kGamma, .disk = SimulatedDisk(3)};
+};
+
+TEST_F(SharedBytes, TheyCountOnceAndStayUntilTheLastPeerHasCollected) {
+  ASSERT_THAT(put_sized("report", kBytes), HasReceipt(1));
+  ASSERT_THAT(share("report"), IsNotYet());
+  EXPECT_EQ(spooled_bytes(), kBytes);
+  ASSERT_TRUE(collect(1));
+  for (const Duration retention : {1h, 1h, 0h, 0h}) {
+    alpha.options.retention = retention;
+    restart(alpha);
+    connect(1min);
+    EXPECT_EQ(spooled_bytes(), kBytes);
+    EXPECT_EQ(alpha->batch_bytes(), kBytes);
+    EXPECT_THAT(put_sized("next", kBytes), IsRefused(kSpoolFull));
+  }
+  meet_gamma();
+  EXPECT_TRUE(read_at_gamma() == content("report", kBytes));
+  EXPECT_THAT(share("report"), HasReceipt(1));
+}
+
+TEST_F(SharedBytes, TheyGiveWayOnceAllHaveCollected) {
+  ASSERT_THAT(put_sized("report", kBytes), HasReceipt(1));
+  ASSERT_TRUE(collect(1));
+  connect();
+  ASSERT_THAT(share("report"), IsNotYet());
+  meet_gamma();
+  ASSERT_TRUE(await<void>([&](auto reply) { gamma->collect(kAlpha, 1, reply); }));
+  meet_gamma();
+  EXPECT_EQ(spooled_bytes(), 0);
+  EXPECT_THAT(put_sized("next", kBytes), HasReceipt(2));
+  EXPECT_EQ(alpha->batch_bytes(), kBytes);
+}
+
+TEST_F(SharedBytes, OnlyTheVeryBytesAreShared) {
+  EXPECT_THAT(share("report"), IsRefused(kExpired));
+  ASSERT_THAT(put_sized("report", kBytes), HasReceipt(1));
+  EXPECT_THAT(share("report", kBytes - 1), IsRefused(kExpired));
+  ASSERT_THAT(share("report"), IsNotYet());
+  EXPECT_THAT(share("report", kBytes - 1), IsRefused(kIdConflict));
+  EXPECT_EQ(alpha->outbox_stats(kGamma).last_seq, 1);
+}
+
+TEST_F(SharedBytes, AnExportedStoreStillHasThemOnce) {
+  channel.reset();
+  ASSERT_THAT(put_sized("report", kBytes, 0s), IsNotYet());
+  ASSERT_THAT(share("report"), IsNotYet());
+  kill(alpha);
+  SimulatedDisk copy(4);
+  custody::Export exporting = custody::Export::begin({copy.mount()}, {}).value();
+  ASSERT_TRUE(exporting.pass(*alpha.disk.mount(), [](const auto&) -> Result<std::optional<size_t>> { return 0; }));
+  ASSERT_TRUE(exporting.finish());
+  size_t bytes = 0;
+  for (const auto& [name, file] : copy.snapshot()) bytes += file.size();
+  EXPECT_LT(bytes, 2 * kBytes);
+  restart(alpha, copy.snapshot());
+  EXPECT_EQ(spooled_bytes(), kBytes);
+  meet_gamma();
+  connect();
+  EXPECT_TRUE(read_at_gamma() == content("report", kBytes));
+  EXPECT_THAT(inbox(), ElementsAre("report"));
+}
+
+}  // namespace
+}  // namespace relaymesh::testing
