@@ -96,7 +96,7 @@ TEST_F(SharedBytes, AnExportedStoreStillHasThemOnce) {
   ASSERT_THAT(share("report"), IsNotYet());
   kill(alpha);
   SimulatedDisk copy(4);
-  custody::Export exporting = custody::Export::begin({copy.mount()}, {}).value();
+  custody::Export exporting = custody::Export::begin({copy.mount()}, [](uint64_t) { return Status(); }).value();
   ASSERT_TRUE(exporting.pass(*alpha.disk.mount(), [](const auto&) -> Result<std::optional<size_t>> { return 0; }));
   ASSERT_TRUE(exporting.finish());
   size_t bytes = 0;
