@@ -24,6 +24,10 @@ def _text(text: str) -> bytes:
     return _varint(len(text.encode())) + text.encode()
 
 
+def _channel(name: str) -> bytes:
+    return _text(name) if name else b""
+
+
 def _hash(kind: int, *parts: bytes) -> bytes:
     return hashlib.sha256(bytes([kind]) + b"".join(parts)).digest()
 
@@ -35,7 +39,7 @@ def _digest(seq: int, label: Label) -> bytes:
 
 def links(session: Session, labels: Iterable[Label]) -> list[str]:
     """Indexed by sequence number."""
-    chain = [_hash(0, _text(session.sender), _text(session.receiver))]
+    chain = [_hash(0, _text(session.sender), _text(session.receiver), _channel(session.channel))]
     for seq, label in enumerate(labels, 1):
         link = _hash(2, chain[-1], _digest(seq, label))
         for skip in SKIPS:
@@ -62,7 +66,7 @@ def statement(receipt: Mapping[str, Any], verb: str, head: str) -> bytes:
     return b"".join([
         *map(_text, ("relaymesh 1", f"relaymesh {verb} 2", receipt["from"], receipt["to"])),
         _varint(receipt["head_seq"]), bytes.fromhex(head + receipt["other_links"] + receipt[f"{verb}_epoch"]),
-        _varint(since_1970 // timedelta(milliseconds=1))])
+        _varint(since_1970 // timedelta(milliseconds=1)), _channel(receipt.get("channel", ""))])
 
 
 @cache

@@ -39,7 +39,9 @@ LONGEST_SHOWN = 12
 
 
 def sessions_in(network: Path) -> list[Session]:
-    return [Session(str(row[0]), str(row[1])) for row in Workload.network_in(network).sessions]
+    """One for each channel."""
+    return [Session(str(row[0]), str(row[1]), channel) for row in Workload.network_in(network).sessions
+            for channel in ["", *"".join(map(str, row[6:])).split()]]
 
 
 def routes_in(network: Path) -> Iterator[Routes]:
@@ -74,8 +76,9 @@ def timings_of(record: Record) -> dict[str, Any]:
     """A record with no faults in it was made on other machines, and gets the times of its outages instead."""
     histories = histories_in(record)
     if not record.faults:
-        return {"outages_s": {history.session.name: [(round(start, 1), round(length, 2)) for start, length
-                                                     in Progress(history).outages(LEAST_OUTAGE_S)]
+        return {"outages_s": {f"{history.session.name} {history.session.channel}".strip():
+                              [(round(start, 1), round(length, 2))
+                               for start, length in Progress(history).outages(LEAST_OUTAGE_S)]
                               for history in histories}}
     timings: dict[str, Any] = {
         name: sorted(round(wait, 2) for history in histories for _, wait, _ in find(history))[-LONGEST_SHOWN:]
@@ -125,7 +128,8 @@ def record_in_lab(lab: Lab, network: Path, path: Path, options: argparse.Namespa
                              options.spared_seconds):
             recorder.add(bank)
         clients = {each: Clients(gateways, each, options.seed, phases, options.load) for each in sessions}
-        faults = faults_for(options)(lab, clients, gateways, recorder, options.seed, phases, options.only)
+        unnamed = {each: banks for each, banks in clients.items() if not each.channel}
+        faults = faults_for(options)(lab, unnamed, gateways, recorder, options.seed, phases, options.only)
         drive(clients.values(), phases, options.seconds, faults)
 
 
@@ -144,6 +148,8 @@ def in_lab(options: argparse.Namespace) -> bool:
     print(f"The record and the nodes' logs are in {folder}, which stays unless the run passes.", flush=True)
     lab, path = Lab(folder / "run"), folder / "record.jsonl"
     network = options.network or (hub_network().write(folder / "network") if options.load == "light" else OCEAN)
+    if options.channels:
+        network = Workload.network_in(network).set_channels(" ".join(options.channels)).write(folder / "network")
     retention_s = 1 if options.seed % 2 else LOADED_RETENTION_S if options.load == "heavy" else 3600
     settings = ("--retention", retention_s, "--compression", "--loss-percent", options.loss_percent,
                 *(("--members", options.members) if options.members else ()),
@@ -199,6 +205,7 @@ def main() -> int:
                      help="what a member's failure may add to the p99 of other members' sessions (default: 0.5)")
     lab.add_argument("--bystanders", dest="load", action="store_const", const="light", default="mixed",
                      help="under a light load, measure what a member's failure costs other sessions and the links")
+    lab.add_argument("--channels", nargs="+", metavar="NAME", help="give every session these too, each with clients")
     lab.add_argument("--founding", action="store_true", help="turn each lone gateway into a group, under load")
     lab.add_argument("--only", nargs="+", metavar="KIND", help="deal only these faults to the members")
     lab.add_argument("--expect", metavar="CHECK", help="pass only if this check fails, as it must for a planted bug")

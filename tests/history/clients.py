@@ -1,4 +1,4 @@
-"""The two banks of one session, as concurrent clients. They judge nothing."""
+"""The two banks of one channel, as concurrent clients. They judge nothing."""
 
 import random
 import threading
@@ -77,7 +77,7 @@ def make_batch(batch_id: str, after: str | None = None) -> Batch:
 class Clients:
     def __init__(self, gateways: Gateways, session: Session, seed: int, phases: Phases, load: Load) -> None:
         self._gateways, self._session, self._phases, self._load = gateways, session, phases, load
-        self._prefix = f"{seed}/{session.sender}>{session.receiver} é%"
+        self._prefix = f"{seed}/{session.sender}>{session.receiver}{session.channel} é%"
         self._receipted: list[tuple[int, str, str | None]] = []
         self._writers = [] if load == "light" else [*map(str, range(WRITERS))]
         self._writers += BULK_WRITERS if load == "heavy" else ()

@@ -108,6 +108,8 @@ class Gateways:
 
     def _make(self, exchange: Exchange, method: str, target: str, body: bytes | Iterable[bytes] | None = None,
               headers: dict[str, str] | None = None, process: Process | None = None) -> Exchange:
+        if exchange.session.channel:
+            target += f"{'&' if '?' in target else '?'}channel={exchange.session.channel}"
         clone = self.clones.get(exchange.bank)
         process = process or random.choice(self.originals[exchange.bank] + ([clone] if clone else []))
         token = process.token[::-1] if exchange.flaw == "wrong_token" else process.token

@@ -1,4 +1,4 @@
-"""One session's part of a record, indexed for the judge."""
+"""One channel's part of a record, indexed for the judge."""
 
 import bisect
 import math
@@ -46,7 +46,7 @@ class History:
     def __init__(self, record: Record, session: Session) -> None:
         self.session = session
         self.exchanges = sorted((e for e in record.exchanges if e.session == session), key=lambda e: e.end)
-        self.routes = next((routes for routes in record.routes if routes.session == session), None)
+        self.routes = next((routes for routes in record.routes if routes.session.name == session.name), None)
         self.refills = record.refills
         self.changes = [fault for fault in record.faults if fault.planned]
         self._banks: dict[str, Bank] = {}
@@ -111,9 +111,12 @@ class History:
         return any((fault.action, fault.target) == ("remove", self.session.name)
                    for fault in self.faults(exchange.start, exchange.end))
 
+    def words_for_removed(self) -> list[str]:
+        return ["unknown_peer", "unknown_channel"] if self.session.channel else ["unknown_peer"]
+
     def may_not_know_peer(self, exchange: Exchange) -> bool:
         """Whether the answer is `unknown_peer`, out of the map, from a lost disk that may have no batch."""
-        return (exchange.error == "unknown_peer" and self.is_out_of_map(exchange)
+        return (exchange.error in self.words_for_removed() and self.is_out_of_map(exchange)
                 and bool(self.losses(exchange.bank, -math.inf, exchange.end))
                 and self._may_be_empty(exchange.bank, exchange.start))
 

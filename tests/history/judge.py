@@ -8,7 +8,7 @@ from itertools import count, pairwise, takewhile
 import chain
 from cuts import LONGEST_STALL_S, explains_refusal, only_stalled
 from history import History, Watermark
-from record import NO_ANSWER, Exchange, Label, Record
+from record import NO_ANSWER, Exchange, Label, Record, Session
 from timing import GRACE_S, calm_waits, p99, pauses, resumptions, spared_waits
 
 Findings = Iterator[tuple[str, Exchange]]
@@ -83,11 +83,12 @@ def sound_receipts(history: History) -> Findings:
         if source.kind not in ("put", "ask", "proof"):
             continue
         is_the_one = sighting.label == source.label if source.label else seq == source.seq
-        if (answer["from"], answer["to"]) != (history.session.sender, history.session.receiver) or not is_the_one:
+        if Session(answer["from"], answer["to"], answer.get("channel", "")) != history.session or not is_the_one:
             yield "the receipt is for another batch", source
         if chain.proven_head(seq, sighting.label, answer["proof"]) != links.get(answer["head_seq"]):
             yield "the receipt's proof does not lead to the chain's head", source
-        elif answer["version"] != 2 or answer["other_links"] != chain.other_links(links, answer["head_seq"]):
+        elif (answer["version"] != (3 if history.session.channel else 2)
+              or answer["other_links"] != chain.other_links(links, answer["head_seq"])):
             yield "the receipt does not hold the chain's checkpoint", source
         else:
             for verb, bank in (("sent", answer["from"]), ("stored", answer["to"])):
@@ -204,6 +205,8 @@ def lawful_answers(history: History) -> Findings:
                        if fault.action in MAP_ERRORS and fault.target in ends}
         if history.may_not_know_peer(exchange):
             lawful.add(MAP_ERRORS["remove"])
+        if MAP_ERRORS["remove"] in lawful:
+            lawful |= {(404, word) for word in history.words_for_removed()}
         if exchange.status not in (NO_ANSWER, *(() if exchange.flaw else SUCCESSES[exchange.kind])):
             if (exchange.status, exchange.error) not in lawful:
                 yield f"the answer was {exchange.status} {exchange.error}", exchange

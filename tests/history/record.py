@@ -19,9 +19,11 @@ ETCD = "etcd"
 class Session:
     sender: str
     receiver: str
+    channel: str = ""
 
     @property
     def name(self) -> str:
+        """The same for all its channels."""
         return f"{self.sender}>{self.receiver}"
 
 
