@@ -65,6 +65,8 @@ void print_effect(const admin::Effect& effect, const Options& options) {
 Result<network::Map> draft_map(const Options& options, const network::Map& previous) {
   RM_ASSIGN(network::Map map, admin::build_map(options.folder, previous, wall_time()));
   if (options.wire_version != 0) map.wire_version = options.wire_version;
+  // An older node would otherwise take the map, and ignore its channels.
+  map.wire_version = network::wire_version_needed(map);
   return map;
 }
 

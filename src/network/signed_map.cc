@@ -377,7 +377,9 @@ std::vector<Buffer> MapViews::pieces(NodeId node) const {
 }
 
 uint32_t wire_version_needed(const Map& map) {
-  return std::max(map.wire_version, map.is_format_3 ? kWireVersionOfQuorums : 0);
+  constexpr uint32_t kWireVersionOfChannels = 5;
+  return std::max({map.wire_version, map.is_format_3 ? kWireVersionOfQuorums : 0,
+                   map.network.has_named_channels() ? kWireVersionOfChannels : 0});
 }
 
 std::set<NodeId> closed_relays(const Map& map) {

@@ -7,7 +7,7 @@
 
 // What a session's transport offers to the custody of batches. A channel lasts from one confirmed handshake to
 // the next, between one incarnation of each gateway. All that crosses it is sealed, and is delivered exactly.
-// No call on a channel calls back before it returns.
+// No call on a channel calls back before it returns. Each of the map's channels gets one of these, by way of lanes/.
 
 namespace relaymesh::protocol {
 

@@ -70,7 +70,7 @@ class ChannelsTest(TwoBanks):
         self.send_in("", "old")
         operator = Operator(self.lab, self.folder())
         operator.network.set_channels("cards pay")
-        operator.publish()
+        self.assertIn("wire version", operator.publish())
         self.send_in("cards", "one", "two")
         receipt = self.files / "receipt.json"
         receipt.write_text(self.send_in("pay", "one"))

@@ -24,6 +24,9 @@ if(RELAYMESH_SANITIZE)
   return()
 endif()
 
+add_history_test(history_channels $<TARGET_FILE:relaymesh> --channels pay --seconds 0 --resume-seconds 60)
+add_history_test(history_group_channels $<TARGET_FILE:relaymesh> ${group} --channels pay --only kill wipe rollback)
+
 # The lab's program runs the nodes, and `relaymesh` takes it from its own folder.
 include(../planted_bugs.cmake)
 file(GLOB bugs CONFIGURE_DEPENDS bugs/*.cmake)
