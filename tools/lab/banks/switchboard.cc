@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "lab/banks/lean_client.h"
+
 namespace relaymesh::lab {
 namespace {
 
@@ -15,7 +17,7 @@ Result<std::unique_ptr<Switchboard>> Switchboard::create(io::EventLoop& loop,
   std::unique_ptr<Switchboard> board(new Switchboard(loop));
   for (auto& [number, options] : members) {
     Member& member = board->members_.emplace_back(Member{number, std::move(options)});
-    RM_ASSIGN(member.client, io::HttpClient::create(loop, member.options));
+    member.client = make_lean_client(loop, member.options);
     RM_ASSIGN(member.prober, io::HttpClient::create(loop, member.options));
   }
   if (members.size() > 1) board->probe();
@@ -61,8 +63,7 @@ void Switchboard::probe() {
 
 void Switchboard::leave(Member& member) {
   if (member.calls.empty()) return;
-  // The same options made the last one.
-  member.client = io::HttpClient::create(loop_, member.options).value();
+  member.client = make_lean_client(loop_, member.options);
   for (const auto& [number, done] : std::exchange(member.calls, {})) done(fail("the member is not ready"));
 }
 
