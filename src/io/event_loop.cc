@@ -45,6 +45,30 @@ struct Load {
   [[nodiscard]] bool is_high(Duration awake_since) const { return level + awake_since > threshold; }
 };
 
+Duration cpu_time_of_thread() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1s + time.tv_nsec / 1000 * 1us;
+}
+
+/// Tells a loop with much to do from one that only waits for a processor, which more threads would only add to.
+class Toil {
+ public:
+  /// Counts from the first call.
+  bool is_proved() {
+    if (is_proved_) return true;
+    const Duration now = cpu_time_of_thread();
+    began_ = std::min(began_, now);
+    return is_proved_ = now - began_ >= kEnough;
+  }
+
+ private:
+  static constexpr Duration kEnough = 5ms;
+
+  Duration began_ = Duration::max();
+  bool is_proved_ = false;
+};
+
 std::atomic<int> signal_pipe_input{-1};
 
 void forward_signal(int number) {
@@ -135,6 +159,7 @@ struct EventLoop::State {
     const Duration awake = slept_at - std::exchange(woke_at, loop.now());
     brief_load.add(awake, woke_at - slept_at);
     lasting_load.add(awake, woke_at - slept_at);
+    if (lasting_load.level == Duration::zero()) toil = {};
 
     ready = std::span(events).first(std::max(count, 0));
   }
@@ -221,6 +246,7 @@ struct EventLoop::State {
   Load brief_load{.threshold = 2ms, .sleep_divisor = 2};
   /// One large batch is a few milliseconds of work, and is through sooner on the loop than by way of other threads.
   Load lasting_load{.threshold = 30ms, .sleep_divisor = 1};
+  Toil toil;
   bool gathers_input = false;
   int waiting_writers = 0;
 
@@ -306,7 +332,9 @@ void EventLoop::gather_input_when_busy() { state_->gathers_input = true; }
 
 bool EventLoop::busy() const { return state_->brief_load.is_high(now() - state_->woke_at); }
 
-bool EventLoop::overworked() const { return state_->lasting_load.is_high(now() - state_->woke_at); }
+bool EventLoop::overworked() const {
+  return state_->lasting_load.is_high(now() - state_->woke_at) && state_->toil.is_proved();
+}
 
 Instant EventLoop::now() const { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }
 

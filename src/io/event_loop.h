@@ -35,7 +35,7 @@ class EventLoop final : public Runtime {
 
   /// Whether the loop has lately had little time to sleep.
   [[nodiscard]] bool busy() const;
-  /// Whether that has lasted for longer than a burst, so that handing work to a thread pays.
+  /// Whether that has lasted for longer than a burst, and not for want of a processor, so that more threads pay.
   [[nodiscard]] bool overworked() const;
 
   [[nodiscard]] Instant now() const override;
