@@ -6,7 +6,7 @@
 #include "lab/judging/timings.h"
 #include "planner/baselines.h"
 #include "support/virtual_lab.h"
-#include "wire/frames.h"
+#include "wire/trace.h"
 
 namespace relaymesh {
 namespace {
@@ -19,6 +19,15 @@ bool is_laid_out_as(const planner::Plan& plan, const wire::Plan& laid) {
   for (const planner::PlanLink& link : plan.links) planned[{link.from, link.to}] += link.symbols;
   for (const wire::Edge& edge : laid.edges) sent[{laid.vertices[edge.from], laid.vertices[edge.to]}] += edge.symbols;
   return planned == sent;
+}
+
+const char* cause_of(const wire::Envelope& envelope) {
+  if (envelope.cargo == wire::Cargo::kMessage) return "Acknowledgements, receipts and polls";
+  if (envelope.cargo == wire::Cargo::kWatch) return "Watches";
+  if (envelope.cargo != wire::Cargo::kTrace) return "Link state";
+  if (envelope.route.size() == 2) return "Traces: uplinks";
+  const auto query = wire::parse_trace_query(envelope.body, envelope.route.size() - 1);
+  return query && query->edges.empty() ? "Traces: checks and knocks" : "Traces: audits";
 }
 
 /// Puts each frame's dollars down to their causes. They add up to the bill.
@@ -52,11 +61,7 @@ class Causes {
       return add(plan->plan.lifetime == wire::kProbeLifetime ? "Probes" : "Plans", dollars, 1);
     }
     const auto* envelope = std::get_if<wire::Envelope>(&parsed);
-    const wire::Cargo cargo = envelope != nullptr ? envelope->cargo : wire::Cargo::kTrace;
-    add(cargo == wire::Cargo::kMessage ? "Acknowledgements, receipts and polls"
-        : cargo == wire::Cargo::kTrace ? "Traces"
-                                       : "Watches and link state",
-        dollars, 1);
+    add(envelope != nullptr ? cause_of(*envelope) : "Traces: replies", dollars, 1);
   }
 
   void print() const {
