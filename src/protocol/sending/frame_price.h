@@ -11,16 +11,15 @@ namespace relaymesh::protocol {
 /// never be recoded.
 class FramePrice {
  public:
-  void on_generation(size_t bytes) {
-    generations_ = std::min(generations_ + 1, kMemory);
-    mean_bytes_ += (static_cast<double>(bytes) - mean_bytes_) / generations_;
-  }
+  /// Batches that come together count as one.
+  void on_batch(uint64_t bytes) { batches_.add(bytes); }
+  void on_generation(size_t bytes) { generations_.add(bytes); }
 
   [[nodiscard]] double worth_bytes() const {
-    return std::clamp(kShare * mean_bytes_, planner::kLeastFrameWorthBytes, planner::kFrameWorthBytes);
+    return std::clamp(kShare * generations_.bytes, planner::kLeastFrameWorthBytes, planner::kFrameWorthBytes);
   }
-  /// Whether there are no large generations, beside which the fixed costs of the small ones would not show.
-  [[nodiscard]] bool is_all_small() const { return generations_ >= kFewestToJudge && mean_bytes_ < kSmallBytes; }
+  /// Whether there are no large batches, beside which the fixed costs of the small ones would not show.
+  [[nodiscard]] bool is_all_small() const { return batches_.count >= kFewestToJudge && batches_.bytes < kSmallBytes; }
 
  private:
   static constexpr double kSmallBytes = 48'000;
@@ -28,8 +27,18 @@ class FramePrice {
   static constexpr double kShare = 0.01;
   static constexpr double kMemory = 256;
 
-  double generations_ = 0;
-  double mean_bytes_ = planner::kFrameWorthBytes / kShare;
+  struct Mean {
+    double bytes = 0;
+    double count = 0;
+
+    void add(uint64_t sample) {
+      count = std::min(count + 1, kMemory);
+      bytes += (static_cast<double>(sample) - bytes) / count;
+    }
+  };
+
+  Mean batches_;
+  Mean generations_{planner::kFrameWorthBytes / kShare};
 };
 
 }  // namespace relaymesh::protocol

@@ -10,10 +10,10 @@ namespace relaymesh::protocol {
 /// once the last has a receipt would only be slowed.
 class Linger {
  public:
-  /// The longest wait, unless the gateway sends nothing but small generations.
+  /// The longest wait, unless the gateway sends nothing but small batches.
   static constexpr Duration kUsual = 50ms;
-  /// Or once it has this much, of which its fixed costs are 4%.
-  static constexpr size_t kEnoughBytes = 24'000;
+  /// Or once it has this much, of which its fixed costs are 1%.
+  static constexpr size_t kEnoughBytes = 100'000;
 
   /// Waits end on ticks that a gateway's sessions share, so that their frames share packets and wake-ups.
   explicit Linger(NodeId gateway);

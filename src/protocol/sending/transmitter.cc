@@ -94,7 +94,10 @@ void Transmitter::note_write(size_t bytes) {
   session_.on_write();
   if (!is_leaving_) {
     const Duration gap = now - std::exchange(session_.written, now);
-    if (stream_.following_bytes() == 0) linger_.on_batch(now, gap, has_traffic());
+    if (stream_.following_bytes() == 0) {
+      linger_.on_batch(now, gap, has_traffic());
+      session_.services.frame_price.on_batch(bytes.size() + following);
+    }
   }
   session_.totals.stream_bytes += bytes;
   session_.services.on_traffic();
