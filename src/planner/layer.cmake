@@ -8,3 +8,6 @@ foreach(library ${solver_libraries})
   target_link_libraries(relaymesh_planner PRIVATE ${SOLVER_${library}})
 endforeach()
 target_link_libraries(relaymesh_planner PRIVATE gfortran z bz2)
+
+# Every machine must round alike, or coordinators would give different advice.
+target_compile_options(relaymesh_planner PRIVATE -ffp-contract=off)

@@ -20,6 +20,12 @@ void put(uint64_t* set, uint32_t vertex, bool member) {
   word = (word & ~(uint64_t{1} << vertex % kWordBits)) | uint64_t{member} << vertex % kWordBits;
 }
 
+/// Nearly all subgraphs fit one word, and loops that know so are far shorter.
+template <typename Loops>
+auto with_words(size_t words, Loops loops) {
+  return words == 1 ? loops(std::integral_constant<size_t, 1>()) : loops(words);
+}
+
 /// The sum of the `count` largest.
 double heaviest(std::span<const double> loads, size_t count) {
   if (count == 0 || loads.empty()) return 0;
@@ -47,6 +53,7 @@ CutFinder::CutFinder(const Subgraph& graph, uint32_t z)
       z_(z),
       words_((graph.nodes().size() + kWordBits - 1) / kWordBits),
       failed_vertices_(words_),
+      seen_(words_),
       rings_((graph.nodes().size() + 1) * words_),
       levels_(z) {
   const std::vector<Subgraph::Arc>& arcs = graph.arcs();
@@ -139,28 +146,32 @@ double CutFinder::augment(double value, double enough) {
 
 /// Breadth first in the residual graph, a ring at a time.
 bool CutFinder::reach_sink() {
-  seen_ = failed_vertices_;
-  std::fill_n(rings_.begin(), words_, 0);
-  put(rings_.data(), Subgraph::kSource, true);
-  put(seen_.data(), Subgraph::kSource, true);
-  const size_t words = words_;
-  const Word* ways_out = residual_.ways_out.data();
-  work_ += graph_.nodes().size() * words;
-  for (depth_ = 1;; ++depth_) {
-    const Word* ring = &rings_[(depth_ - 1) * words];
-    Word any = 0;
-    for (size_t to = 0; to < words; ++to) {
-      Word next = 0;
-      for (size_t from = 0; from < words; ++from) {
-        for (Word left = ring[from]; left != 0; left &= left - 1)
-          next |= ways_out[(from * kWordBits + std::countr_zero(left)) * words + to];
-      }
-      any |= rings_[depth_ * words + to] = next & ~seen_[to];
-      seen_[to] |= next;
+  work_ += graph_.nodes().size() * words_;
+  return with_words(words_, [this](auto words) {
+    Word* __restrict seen = seen_.data();
+    Word* __restrict ring = rings_.data();
+    const Word* __restrict ways_out = residual_.ways_out.data();
+    for (size_t word = 0; word < words; ++word) {
+      seen[word] = failed_vertices_[word];
+      ring[word] = 0;
     }
-    if (has(seen_.data(), Subgraph::kSink)) return true;
-    if (any == 0) return false;
-  }
+    put(ring, Subgraph::kSource, true);
+    put(seen, Subgraph::kSource, true);
+    for (size_t depth = 1;; ++depth, ring += words) {
+      Word any = 0;
+      for (size_t to = 0; to < words; ++to) {
+        Word next = 0;
+        for (size_t from = 0; from < words; ++from) {
+          for (Word left = ring[from]; left != 0; left &= left - 1)
+            next |= ways_out[(from * kWordBits + std::countr_zero(left)) * words + to];
+        }
+        any |= ring[words + to] = next & ~seen[to];
+        seen[to] |= next;
+      }
+      depth_ = depth;
+      if (any == 0 || has(seen, Subgraph::kSink)) return any != 0;
+    }
+  });
 }
 
 /// After the sink was reached: sets `path_`, from its end, and gives what it can take.
@@ -179,19 +190,28 @@ double CutFinder::find_path() {
   return amount;
 }
 
+/// By sweeps over every vertex, which have no branch to mispredict.
 void CutFinder::reach_from_sink() {
-  seen_ = failed_vertices_;
-  put(seen_.data(), Subgraph::kSink, true);
-  path_.assign(1, Subgraph::kSink);
   work_ += edges_.size();
-  for (size_t next = 0; next < path_.size(); ++next) {
-    for (uint32_t at = first_edge_in_[path_[next]]; at < first_edge_in_[path_[next] + 1]; ++at) {
-      const uint32_t from = edges_[edges_in_[at]].from;
-      if (has(seen_.data(), from) || residual_.room[edges_in_[at]] <= kSaturated) continue;
-      put(seen_.data(), from, true);
-      path_.push_back(from);
+  std::ranges::fill(seen_, 0);
+  put(seen_.data(), Subgraph::kSink, true);
+  with_words(words_, [this, vertices = graph_.nodes().size()](auto words) {
+    const Word* ways_out = residual_.ways_out.data();
+    for (Word any = 1; std::exchange(any, 0) != 0;) {
+      for (size_t from = 0; from < words; ++from) {
+        Word next = 0;
+        for (size_t vertex = std::min(vertices, (from + 1) * kWordBits); vertex-- > from * kWordBits;) {
+          Word onward = 0;
+          for (size_t to = 0; to < words; ++to) onward |= ways_out[vertex * words + to] & seen_[to];
+          next = 2 * next + static_cast<Word>(onward != 0);
+        }
+        next &= ~failed_vertices_[from] & ~seen_[from];
+        seen_[from] |= next;
+        any |= next;
+      }
     }
-  }
+  });
+  for (size_t word = 0; word < words_; ++word) seen_[word] |= failed_vertices_[word];
 }
 
 /// Whatever of the flow only goes round in circles is left out.
@@ -226,7 +246,7 @@ void CutFinder::record_cuts() {
   const auto record = [&](Side reached, Side unreached) {
     Cut& cut = cuts_.emplace_back();
     for (uint32_t unit : failed_) cut.failed.push_back(graph_.units()[unit]);
-    cut.sides.resize(graph_.nodes().size());
+    cut.sides = std::vector(graph_.nodes().size(), Side::kSource);
     const std::array sides{unreached, reached, Side::kFailed};
     for (uint32_t vertex = 0; vertex < cut.sides.size(); ++vertex)
       cut.sides[vertex] = sides[size_t{has(seen_.data(), vertex)} + size_t{has(failed_vertices_.data(), vertex)}];

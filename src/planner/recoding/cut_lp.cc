@@ -135,7 +135,7 @@ std::vector<CutLp::Row> CutLp::rows_violated(std::vector<Cut> cuts, double thinn
     std::vector<uint32_t> crossing = crossing_arcs(graph_, cut);
     if (total(shares(), crossing) > 1 - thinness / 2 || std::ranges::count(rows, crossing, &Row::arcs) > 0) continue;
     Row& row = rows.emplace_back(
-        Row{{std::move(cut.failed), std::vector<Side>(terrain_.node_count())}, {}, std::move(crossing)});
+        Row{{std::move(cut.failed), std::vector(terrain_.node_count(), Side::kSource)}, {}, std::move(crossing)});
     for (size_t vertex = 0; vertex < cut.sides.size(); ++vertex) {
       row.cut.sides[index(graph_.nodes()[vertex])] = cut.sides[vertex];
     }

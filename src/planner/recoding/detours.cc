@@ -7,6 +7,8 @@
 #include <set>
 #include <utility>
 
+#include "planner/recoding/full_width.h"
+
 namespace relaymesh::planner::recoding {
 namespace {
 
@@ -17,27 +19,22 @@ constexpr float kBenefitOfDoubt = 1.5F;
 constexpr float kFar = std::numeric_limits<float>::infinity();
 
 /// One price for each of several starts, so that a link is tried for all of them by a few vector instructions.
-struct Prices {
+struct alignas(64) Prices {
   static constexpr size_t kStarts = 16;
-  using Four = float __attribute__((vector_size(16)));
 
-  explicit Prices(float all) { fours.fill(Four{} + all); }
-  [[nodiscard]] float operator[](size_t start) const { return fours[start / 4][start % 4]; }
-  void set(size_t start, float price) { fours[start / 4][start % 4] = price; }
-  void lower_to(const Prices& from, float step) {
-#pragma GCC unroll 4
-    for (size_t at = 0; at < fours.size(); ++at) {
-      const Four price = from.fours[at] + step;
-      fours[at] = price < fours[at] ? price : fours[at];
-    }
+  explicit Prices(float all) { each.fill(all); }
+  [[nodiscard]] float operator[](size_t start) const { return each[start]; }
+  void set(size_t start, float price) { each[start] = price; }
+  void lower_to(Prices from, float step) {
+    for (size_t at = 0; at < kStarts; ++at) each[at] = from[at] + step < each[at] ? from[at] + step : each[at];
   }
   [[nodiscard]] bool any_under(const Prices& other) const {
-    const auto under = (fours[0] < other.fours[0]) | (fours[1] < other.fours[1]) | (fours[2] < other.fours[2]) |
-                       (fours[3] < other.fours[3]);
-    return (under[0] | under[1] | under[2] | under[3]) != 0;
+    int under = 0;
+    for (size_t at = 0; at < kStarts; ++at) under |= each[at] < other[at] ? -1 : 0;
+    return under != 0;
   }
 
-  std::array<Four, kStarts / 4> fours{};
+  std::array<float, kStarts> each{};
 };
 
 /// Cheapest paths between the subgraph's vertices through nodes outside it, by sweeps of Bellman and Ford.
@@ -93,7 +90,7 @@ class DetourSearch {
         earned.set(lane, cut->sides[index(starts[lane])] == Side::kSource ? static_cast<float>(value) : 0);
       for (size_t end = 0; end < worth.size(); ++end) {
         if (cut->sides[index(graph_.nodes()[end])] != Side::kSink) continue;
-        for (size_t at = 0; at < earned.fours.size(); ++at) worth[end].fours[at] += earned.fours[at];
+        for (size_t at = 0; at < Prices::kStarts; ++at) worth[end].each[at] += earned[at];
       }
     }
     return worth;
@@ -113,7 +110,7 @@ class DetourSearch {
     }
     std::vector<Prices> direct;
     for (const NodeId end : graph_.nodes()) direct.push_back(reached[index(end)]);
-    sweep(reached, limits);
+    at_full_width([&] { sweep(reached, limits); });
     for (uint32_t lane = 0; lane < starts.size(); ++lane) {
       for (uint32_t end = 0; end < worth.size(); ++end) {
         const float price = reached[index(graph_.nodes()[end])][lane];

@@ -2,35 +2,18 @@
 
 #include <cmath>
 
+#include "planner/recoding/full_width.h"
+
 namespace relaymesh::planner::recoding {
 namespace {
 
-using Lanes = double __attribute__((vector_size(32), aligned(8), may_alias));
+using Lanes = double __attribute__((vector_size(kLineStep * sizeof(double)), aligned(8), may_alias));
 
 Lanes* lanes(double* at) { return reinterpret_cast<Lanes*>(at); }
 const Lanes* lanes(const double* at) { return reinterpret_cast<const Lanes*>(at); }
 
-#ifdef __x86_64__
-/// Without FMA, which would round differently.
-template <typename Loop>
-__attribute__((target("avx2"), flatten)) auto with_avx2(Loop loop) {
-  return loop();
-}
-#endif
-
-template <typename Loop>
-auto at_full_width(Loop loop) {
-#ifdef __x86_64__
-  if (__builtin_cpu_supports("avx2")) return with_avx2(loop);
-#endif
-  return loop();
-}
-
 void add(double* to, const double* from, size_t count, double factor) {
-  for (size_t at = 0; at < count; at += kLineStep) {
-    lanes(to + at)[0] += lanes(from + at)[0] * factor;
-    lanes(to + at)[1] += lanes(from + at)[1] * factor;
-  }
+  for (size_t at = 0; at < count; at += kLineStep) *lanes(to + at) += *lanes(from + at) * factor;
 }
 
 }  // namespace
@@ -55,20 +38,15 @@ size_t substitute(std::span<double> lines, size_t stride, std::span<const double
 
 void add_squares(std::span<double> to, const double* from) {
   at_full_width([=] {
-    for (size_t at = 0; at < to.size(); at += kLineStep / 2) *lanes(&to[at]) += *lanes(from + at) * *lanes(from + at);
+    for (size_t at = 0; at < to.size(); at += kLineStep) *lanes(&to[at]) += *lanes(from + at) * *lanes(from + at);
   });
 }
 
 double sum_of_squares(std::span<const double> line) {
   return at_full_width([=] {
-    Lanes even{};
-    Lanes odd{};
-    for (size_t at = 0; at < line.size(); at += kLineStep) {
-      even += lanes(&line[at])[0] * lanes(&line[at])[0];
-      odd += lanes(&line[at])[1] * lanes(&line[at])[1];
-    }
-    even += odd;
-    return even[0] + even[1] + even[2] + even[3];
+    Lanes sums{};
+    for (size_t at = 0; at < line.size(); at += kLineStep) sums += *lanes(&line[at]) * *lanes(&line[at]);
+    return (sums[0] + sums[4]) + (sums[1] + sums[5]) + (sums[2] + sums[6]) + (sums[3] + sums[7]);
   });
 }
 
