@@ -7,6 +7,7 @@ namespace relaymesh::protocol {
 Keyring::Keyring(network::MapPtr map, network::Credentials credentials)
     : map_(std::move(map)), credentials_(std::move(credentials)) {
   for (const network::Node& node : network().nodes()) sites_.push_back(node.kind != network::NodeKind::kRelay);
+  site_count_ = std::count(sites_.begin(), sites_.end(), true);
 }
 
 const std::vector<crypto::Key>& Keyring::secrets(NodeId other) {

@@ -1,5 +1,7 @@
 #include "protocol/plans/live_plan.h"
 
+#include <utility>
+
 #include "coding/encoder.h"
 #include "network/session_entry.h"
 
@@ -16,6 +18,9 @@ constexpr double kSmallGenerationBytes = 64 << 10;
 constexpr Duration kLongestSmallGeneration = 200ms;
 constexpr double kLeastGenerationBytes = 4 << 10;
 constexpr size_t kSealingBytes = 64;
+/// Generations that a plan carries before its nodes are watched. Among many banks, most plans carry only a few.
+constexpr size_t kMostUnwatched = 4;
+constexpr size_t kBanksForEachUnwatched = 64;
 
 }  // namespace
 
@@ -93,13 +98,18 @@ LivePlan::LivePlan(Exchange& exchange, const network::Session& session, const pl
   const auto reach = wire::reachable_vertices(laid);
   for (const wire::Edge& edge : laid.edges) tags.push_back(reach[edge.to].size() + 1);
   if (epoch == nullptr) return;
-  for (const NodeId node : std::span(laid.vertices).subspan(1))
-    watches_.push_back(exchange.news.watch(node, session.z, session.unit, session.policy));
+  watch_ = [this, &news = exchange.news, session] {
+    for (const NodeId node : std::span(layout.plan.vertices).subspan(1))
+      watches_.push_back(news.watch(node, session.z, session.unit, session.policy));
+  };
+  watched_from_ = std::min(context.keyring.site_count() / kBanksForEachUnwatched, kMostUnwatched);
+  if (watched_from_ == 0) std::exchange(watch_, {})();
 }
 
 uint64_t LivePlan::take_number(Instant now) {
   while (!recent_.empty() && now - recent_.front() > kTraceableFor) recent_.pop_front();
   recent_.push_back(now);
+  if (watch_ && numbered_ >= watched_from_) std::exchange(watch_, {})();
   return numbered_++;
 }
 

@@ -37,7 +37,8 @@ class GenerationCoder {
 /// A plan that is signed and installed at its sender. Its nonce is its own, so each generation number names one
 /// byte string for ever.
 struct LivePlan {
-  /// Without an epoch it is a probe, which the receiver counts and discards. Any other has its nodes watched.
+  /// Without an epoch it is a probe, which the receiver counts and discards. Any other has its nodes watched: at
+  /// once, or on a map of many banks when it has been used enough to pay for that.
   LivePlan(Exchange& exchange, const network::Session& session, const planner::Plan& plan, const Epoch* epoch);
 
   [[nodiscard]] wire::PlanId id() const { return installed->facts.id; }
@@ -61,6 +62,8 @@ struct LivePlan {
   std::shared_ptr<const GenerationCoder> coder;
 
  private:
+  Task watch_;
+  uint64_t watched_from_ = 0;  ///< A generation's number.
   std::vector<std::shared_ptr<void>> watches_;
   uint64_t numbered_ = 0;
   std::deque<Instant> recent_;
