@@ -14,8 +14,8 @@ constexpr Duration kTogether = 700ms;
 
 /// What the links that count say against one relay.
 struct Charge {
-  std::set<NodeId> accusers;
-  std::set<NodeId> unanswered;  ///< The accusers that did answer, and say that it did not.
+  FewNodes accusers;
+  FewNodes unanswered;  ///< The accusers that did answer, and say that it did not.
   size_t outputs = 0;
   Instant newest;
 
@@ -25,17 +25,17 @@ struct Charge {
 
 std::map<NodeId, Charge> charges(const network::Map& map, const LinkRecords& records, const LinkFilter& counts) {
   // A relay that reports is not down, whatever is reported of it.
-  std::set<NodeId> reporters;
+  std::vector<bool> reporters(map.network.nodes().size());
   for (const auto& [link, record] : records) {
-    if (record.is_reported_by(true)) reporters.insert(link.from);
-    if (record.is_reported_by(false)) reporters.insert(link.to);
+    if (record.is_reported_by(true)) reporters[index(link.from)] = true;
+    if (record.is_reported_by(false)) reporters[index(link.to)] = true;
   }
   std::map<NodeId, Charge> found;
   for (const auto& [link, record] : records) {
     if (!counts(link, record)) continue;
     for (const bool sends : {true, false}) {
       const auto [end, other] = sends ? std::pair(link.from, link.to) : std::pair(link.to, link.from);
-      if (!map.network.is_relay(end) || (!record.fails_tests() && reporters.contains(end))) continue;
+      if (!map.network.is_relay(end) || (!record.fails_tests() && reporters[index(end)])) continue;
       // A relay that drains may have stopped, which says nothing of its neighbours.
       if (map.enrolment(other).draining && !record.is_proved_wrong()) continue;
       Charge& charge = found[end];
@@ -57,7 +57,7 @@ std::set<NodeId> credibly_accused(const std::map<NodeId, Charge>& charges, const
       const auto own = troubles.find(accuser);
       return own == troubles.end() || own->second.size() <= many;
     };
-    std::set<NodeId> units;
+    FewNodes units;
     for (const NodeId accuser : charge.accusers) {
       if (is_credible(accuser)) units.insert(unit_of[index(accuser)]);
     }

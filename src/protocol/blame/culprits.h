@@ -1,5 +1,7 @@
 #pragma once
 
+#include <boost/container/flat_set.hpp>
+#include <boost/container/small_vector.hpp>
 #include <functional>
 #include <set>
 
@@ -12,7 +14,8 @@
 namespace relaymesh::protocol {
 
 using LinkFilter = std::function<bool(LinkEnds, const LinkRecord&)>;
-using Neighbours = std::map<NodeId, std::set<NodeId>>;
+using FewNodes = boost::container::small_flat_set<NodeId, 16>;
+using Neighbours = std::map<NodeId, FewNodes>;
 
 /// For each relay, the neighbours with which it has a link that counts.
 Neighbours troubled_neighbours(const network::Map& map, const LinkRecords& records, const LinkFilter& counts);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <map>
 
 #include "protocol/reports.h"
@@ -122,6 +123,7 @@ class LinkRecord {
   Duration lag_{};
 };
 
-using LinkRecords = std::map<LinkEnds, LinkRecord>;
+/// They are walked far more often than one is added or removed, which moves the others.
+using LinkRecords = boost::container::flat_map<LinkEnds, LinkRecord>;
 
 }  // namespace relaymesh::protocol
