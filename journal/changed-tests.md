@@ -213,3 +213,12 @@ Members' connections have no threads now. So `SaysSoWhenItCanHaveNoThreads` beca
 | The overload series' `blame` | It called every `503` wrong while at most z relays were bad or stopped, however far behind the others were. It now times each frame, and a relay on a link that has taken 1.5 s there and back in the last 2 s counts among the z. Five of the known issues' seven seeds pass the old rule too |
 | The ideal link of every test on virtual time | A ping was answered only if the neighbour ran at that instant, so one that ran in gaps of 20 ms could seem silent for a second. It is answered if the neighbour has run since the last, as on a real link |
 | `planning_turns_test` | A session that waits for its first plan is `degraded`, not `peer_down` |
+
+## Company up to 100 kB
+
+Neither is a fault test. Both stated the old limit of 24 kB, which [was raised](company.md#busy-sessions).
+
+| Test | Change |
+|---|---|
+| `SmallBatches.ThatComeOftenShareAGenerationEvery50Milliseconds` | Now `...ShareGenerationsOfUpTo100Kilobytes`. The same batches must take 30 to 50 generations, where they took 65 to 89 |
+| `SmallBatches.AreRecodedWhereThereAreNoLargeOnesToPayForSavingFrames` | Its first batches come 1.3 s apart, not 0.1, so that each is still a generation of 30 kB |

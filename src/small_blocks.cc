@@ -1,5 +1,6 @@
 // The programs' `operator new`. Each thread keeps the small blocks that it frees, and uses the newest first. glibc does
-// the same, but for only seven of each size, and a turn of the loop frees hundreds at once. See journal/small-blocks.md.
+// the same, but for only seven of each size, and a turn of the loop frees hundreds at once. See
+// journal/small-blocks.md.
 
 #include <array>
 #include <cstdint>

@@ -20,13 +20,13 @@ class SmallBatches : public ::testing::Test {
   StreamMesh mesh{small_network(), small_session(1)};
 };
 
-TEST_F(SmallBatches, ThatComeOftenShareAGenerationEvery50Milliseconds) {
+TEST_F(SmallBatches, ThatComeOftenShareGenerationsOfUpTo100Kilobytes) {
   stream(1000, 3'000, 4ms);
-  EXPECT_NEAR(static_cast<double>(mesh.report().generations), 4000.0 / 52, 12);
+  EXPECT_NEAR(static_cast<double>(mesh.report().generations), 40, 10);
 }
 
 TEST_F(SmallBatches, AreRecodedWhereThereAreNoLargeOnesToPayForSavingFrames) {
-  stream(300, 30'000, 100ms);
+  stream(300, 30'000, 1300ms);
   EXPECT_GT(mesh.report().recoded_generations, 250U);
 
   stream(150, 1'500'000, 100ms);

@@ -7,7 +7,10 @@ namespace relaymesh::protocol {
 Keyring::Keyring(network::MapPtr map, network::Credentials credentials)
     : map_(std::move(map)), credentials_(std::move(credentials)) {
   for (const network::Node& node : network().nodes()) sites_.push_back(node.kind != network::NodeKind::kRelay);
-  site_count_ = std::count(sites_.begin(), sites_.end(), true);
+  for (size_t place = 0; place < sites_.size(); ++place) {
+    const auto other = static_cast<NodeId>(place);
+    if (is_site(other) && other != self() && network().find_session(self(), other) == nullptr) ++strangers_;
+  }
 }
 
 const std::vector<crypto::Key>& Keyring::secrets(NodeId other) {

@@ -18,7 +18,8 @@ class Keyring {
   [[nodiscard]] const network::Network& network() const { return map_->network; }
   [[nodiscard]] const crypto::Identity& identity() const { return credentials_.current(*map_); }
   [[nodiscard]] bool is_site(NodeId node) const { return index(node) < sites_.size() && sites_[index(node)]; }
-  [[nodiscard]] size_t site_count() const { return site_count_; }
+  /// Other banks, to which this node has no session.
+  [[nodiscard]] size_t strangers() const { return strangers_; }
 
   /// The secret of the two current keys, then any others that a rotation leaves in use. None for a node that
   /// is unknown or revoked.
@@ -58,7 +59,7 @@ class Keyring {
   std::unordered_map<NodeId, Shared> shared_;
   /// These two repeat what is above in fewer lines of cache, since a relay that wakes for one envelope has none.
   std::vector<bool> sites_;
-  size_t site_count_ = 0;
+  size_t strangers_ = 0;
   boost::unordered_flat_map<NodeId, Current> current_;
 };
 

@@ -18,9 +18,10 @@ constexpr double kSmallGenerationBytes = 64 << 10;
 constexpr Duration kLongestSmallGeneration = 200ms;
 constexpr double kLeastGenerationBytes = 4 << 10;
 constexpr size_t kSealingBytes = 64;
-/// Generations that a plan carries before its nodes are watched. Among many banks, most plans carry only a few.
+/// Generations that a plan carries before its nodes are watched. Most of those of a hub's many small peers carry
+/// only a few.
 constexpr size_t kMostUnwatched = 4;
-constexpr size_t kBanksForEachUnwatched = 64;
+constexpr size_t kStrangersForEachUnwatched = 64;
 
 }  // namespace
 
@@ -102,7 +103,7 @@ LivePlan::LivePlan(Exchange& exchange, const network::Session& session, const pl
     for (const NodeId node : std::span(layout.plan.vertices).subspan(1))
       watches_.push_back(news.watch(node, session.z, session.unit, session.policy));
   };
-  watched_from_ = std::min(context.keyring.site_count() / kBanksForEachUnwatched, kMostUnwatched);
+  watched_from_ = std::min(context.keyring.strangers() / kStrangersForEachUnwatched, kMostUnwatched);
   if (watched_from_ == 0) std::exchange(watch_, {})();
 }
 

@@ -38,7 +38,7 @@ class GenerationCoder {
 /// byte string for ever.
 struct LivePlan {
   /// Without an epoch it is a probe, which the receiver counts and discards. Any other has its nodes watched: at
-  /// once, or on a map of many banks when it has been used enough to pay for that.
+  /// once, or at one of many small banks when it has been used enough to pay for that.
   LivePlan(Exchange& exchange, const network::Session& session, const planner::Plan& plan, const Epoch* epoch);
 
   [[nodiscard]] wire::PlanId id() const { return installed->facts.id; }
