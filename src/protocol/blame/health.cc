@@ -1,5 +1,6 @@
 #include "protocol/blame/health.h"
 
+#include <boost/range/algorithm_ext/erase.hpp>
 #include <boost/range/iterator_range_core.hpp>
 #include <utility>
 
@@ -43,7 +44,7 @@ void Health::on_new_map() {
   most_bad_ = 1;
   for (const network::Session& session : keyring_.network().sessions()) most_bad_ = std::max(most_bad_, session.z);
   suspects_.on_new_map(keyring_.network(), keyring_.self());
-  std::erase_if(records_, [&](auto& entry) {
+  boost::remove_erase_if(records_, [&](auto& entry) {
     return !is_in_service(entry.first) ||
            (entry.second.fails_tests() && !peer_that_may_test(keyring_.network(), keyring_.self(), entry.first));
   });
@@ -301,7 +302,7 @@ void Health::on_evidence() {
 
 void Health::expire() {
   const Instant now = runtime_.now();
-  std::erase_if(records_, [&](const auto& entry) { return entry.second.is_forgotten(now); });
+  boost::remove_erase_if(records_, [&](const auto& entry) { return entry.second.is_forgotten(now); });
   size_t in_doubt = 0;
   bool any_fails = false;
   for (const auto& [link, record] : records_) {
