@@ -27,6 +27,9 @@ constexpr int kMostStrain = 8;
 /// New requests get this much of each turn of the loop. With thousands waiting, they would otherwise keep it from
 /// its other work for so long that the requests already taken could not be finished.
 constexpr Duration kRequestTimeInTurn = 1ms;
+/// While they queue, they get a part of what that other work took, or a hub would receive and never send.
+constexpr int kOtherWorkForEachRequest = 5;
+constexpr Duration kMostRequestTimeInTurn = 20ms;
 
 size_t descriptor_limit() {
   rlimit limit{};
@@ -163,6 +166,8 @@ class Server final : public HttpServer {
   std::deque<Arrival> arrivals_;
   /// When this turn's time for requests is over. Nothing before its first request.
   std::optional<Instant> turn_ends_;
+  /// When the last turn's was, if that left some waiting.
+  std::optional<Instant> queueing_since_;
   ConnectionId next_id_ = 0;
   Lifetime lifetime_;
 };
@@ -425,10 +430,14 @@ void Server::queue_request(Arrival arrival) {
 
 void Server::begin_exchanges() {
   if (!turn_ends_) {
-    turn_ends_ = loop_.now() + kRequestTimeInTurn;
+    const Instant now = loop_.now();
+    const Duration other_work = now - std::exchange(queueing_since_, std::nullopt).value_or(now);
+    turn_ends_ = now + std::clamp(other_work / kOtherWorkForEachRequest, kRequestTimeInTurn, kMostRequestTimeInTurn);
     loop_.at_end_of_turn(lifetime_.guard([this] {
-      turn_ends_.reset();
-      if (!arrivals_.empty()) post([this] { begin_exchanges(); });
+      const std::optional<Instant> ended = std::exchange(turn_ends_, std::nullopt);
+      if (arrivals_.empty()) return;
+      queueing_since_ = ended;
+      post([this] { begin_exchanges(); });
     }));
   }
   while (!arrivals_.empty() && loop_.now() < *turn_ends_) {
