@@ -129,6 +129,8 @@ void RouteFlow::expand(Vertex vertex, CostHeap& frontier) {
   }
   if (in_use) reach(exit_of(node), so_far, kAcrossNode, frontier);
   for (const Arc& arc : graph_.arcs_into(node)) {
+    // A relay may serve hundreds of other banks.
+    if (labels_[exit_of(arc.from)].from_sender == kUnreachable) continue;
     const auto place = static_cast<uint32_t>(&arc - graph_.arcs().data());
     const Cost cost = so_far + limits_.hop_cost + arc.cost;
     if (cost < labels_[exit_of(arc.from)].to_receiver && spare_on_arc(place) > 0) {
