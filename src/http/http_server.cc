@@ -23,6 +23,8 @@ namespace {
 constexpr size_t kGatheredBytes = 1024 * 1024;
 /// A connection leaves the server's loop once it has found it overworked this many times more often than not.
 constexpr int kMostStrain = 8;
+/// A crowd can connect before the loop has felt its load, and would then take many turns to be served once.
+constexpr size_t kMostOnServersLoop = 512;
 
 /// New requests get this much of each turn of the loop. With thousands waiting, they would otherwise keep it from
 /// its other work for so long that the requests already taken could not be finished.
@@ -369,7 +371,7 @@ void Server::admit(Descriptor socket) {
     end_idleness(clients_.at(idle_.front()));
   }
   // The number says which loop has the connection.
-  const bool here = options.threads == 0 || !loop_.overworked();
+  const bool here = options.threads == 0 || (clients_.size() < kMostOnServersLoop && !loop_.overworked());
   const size_t place = here ? 0 : 1 + next_id_ % options.threads;
   std::unique_ptr<LoopThread>& thread = shards_[place].thread;
   if (!here && !thread) thread = LoopThread::try_start();

@@ -10,7 +10,8 @@
 namespace relaymesh::io {
 namespace {
 
-constexpr int kMostAcceptsInATurn = 32;
+/// A request that waits here for a second is overtaken by its successor, which is then refused.
+constexpr int kMostAcceptsInATurn = 512;
 
 /// If it is not valid, `errno` says why.
 Descriptor open_listening(const SocketAddress& local, bool ipv6_only = false) {
