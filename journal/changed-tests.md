@@ -222,3 +222,5 @@ Neither is a fault test. Both stated the old limit of 24 kB, which [was raised](
 |---|---|
 | `SmallBatches.ThatComeOftenShareAGenerationEvery50Milliseconds` | Now `...ShareGenerationsOfUpTo100Kilobytes`. The same batches must take 30 to 50 generations, where they took 65 to 89 |
 | `SmallBatches.AreRecodedWhereThereAreNoLargeOnesToPayForSavingFrames` | Its first batches come 1.3 s apart, not 0.1, so that each is still a generation of 30 kB |
+
+`Http.AConnectionThatKeepsTheLoopBusyIsClosedOnlyIfThereAreThreads` slept 5 ms in place of work. It now computes for as long, since a loop that only waits [no longer counts as overworked](hubs.md#threads-that-only-added-to-a-shortage).

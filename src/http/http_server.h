@@ -84,7 +84,8 @@ struct HttpServerOptions {
   std::string certificate_file;
   std::string key_file;
   /// Threads for sockets and parsing. They start when needed, and take the connections that arrive while the loop
-  /// is overworked. A connection that keeps finding it so is closed after an answer, so that its successor gets one.
+  /// is overworked or has hundreds. A connection that keeps finding it overworked is closed after an answer, so that
+  /// its successor gets one.
   size_t threads = 0;
   /// Or a third of the process's descriptors, if that is fewer. One more closes the one that has been idle longest.
   size_t max_connections = 16384;

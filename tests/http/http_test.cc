@@ -165,7 +165,7 @@ TEST_P(Http, SlowHandlersLeaveTheLoopToOthersBetweenRequests) {
 
 TEST_P(Http, AConnectionThatKeepsTheLoopBusyIsClosedOnlyIfThereAreThreads) {
   serve([](HttpExchangePtr exchange) {
-    std::this_thread::sleep_for(5ms);
+    for (const std::clock_t until = std::clock() + CLOCKS_PER_SEC / 200; std::clock() < until;) continue;
     exchange->respond({});
   });
   const auto is_closed_in_time = [&] {
