@@ -29,12 +29,6 @@ add_executable(relaymesh-lab tools/lab_main.cc)
 target_link_libraries(relaymesh-lab PRIVATE relaymesh_lab)
 add_dependencies(relaymesh relaymesh-lab)
 
-# The sanitizers have an allocator of their own.
-if(NOT RELAYMESH_SANITIZE)
-  target_sources(relaymesh PRIVATE src/small_blocks.cc)
-  target_sources(relaymesh-lab PRIVATE src/small_blocks.cc)
-endif()
-
 add_subdirectory(packaging)
 
 if(RELAYMESH_TESTS)
