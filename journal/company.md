@@ -58,7 +58,6 @@ The same 15 s with no faults, on the last build. The batches that were waiting a
 
 **The promise is still broken there.** 22 s with no faults billed 1.199, with a p99 of 613 ms, on 11 cores. A hostile run of 10 s before these changes billed 1.373 on 17.
 The lab counts the first seconds too, in which each gateway sends its plans and watches. It also has each batch's record, and 22,000 of the links' own acknowledgements a second.
-The next things to try are watching a plan's relays only once it has carried enough to pay for that, and letting a whole generation end a check of routes before it leaves.
 
 ## What it costs
 
@@ -67,6 +66,38 @@ workloads, so no local rule tells them apart. `planning.linger_ms` is there for 
 
 A client that awaits receipts must not wait half a second for company that cannot come. The old rule waited 20 ms for such a client, and tried the long wait every 16th time, which at this length would halve its rate.
 Now a session waits only after one batch has come while another had no receipt, and stops once six batches that were due late in its waits have failed to come.
+
+## Busy sessions
+
+At its full rate `hub` sent 180,000 frames a second, 112,000 of them symbols. A session left with 24 kB, so the busiest sent up to twenty generations a second each.
+These are seconds 3 to 10 of the hostile run on virtual time, one run each. The batches that were waiting at the start are taken off.
+
+| A generation waits until it has | Bill | Frames, thousands | p99, ms |
+|---|---|---|---|
+| 24 kB | 1.138 | 1,262 | 589 |
+| **100 kB** | 1.122 | 1,047 | 595 |
+| 400 kB | 1.123 | 1,046 | 595 |
+| 400 kB, and a frame has three times the price | 1.130 | 990 | 594 |
+
+Larger generations would have made the gateway seem no longer "all small", so that is now judged by its batches.
+The price is the median wait of sessions between 50 kB and 2 MB a second, which rises to that of the sparse ones.
+
+I took the row "own copies" for short copies, and turned those off. Nothing changed. They are the plans of banks with three uplinks, of which one has failed.
+
+## Watching later
+
+At 2,500 batches a second, watches and link state were a sixth of all frames. Most were for the 3,800 sessions between small banks, which send a few generations a minute.
+All 30 s of the hostile run, on virtual time. The first row has the limit of 24 kB, which few sessions reach at this rate.
+
+| A plan's nodes are watched after | Bill | Watches and link state, thousands of frames | Traces | All |
+|---|---|---|---|---|
+| No generation | 1.238 | 341 | 487 | 2,001 |
+| **4** | 1.219 | 170 | 520 | 1,778 |
+| 16 | 1.220 | 73 | 585 | 1,758 |
+| Never | 1.219 | 0 | 657 | 1,753 |
+
+What is not watched must be tested, so the gain ends at 4. The p99 was 597 to 600 ms in all. A hub's plans share their relays, so it went back to watching at once.
+The price is that a small bank may meet a relay that has drained, as one failure within z, on a plan that it has hardly used.
 
 ## Smaller steps, not measured alone
 

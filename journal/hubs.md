@@ -62,3 +62,8 @@ If over eight such senders overdraw while all loans are out, a generation is dro
 ## Metrics
 
 Summing all lesser peers would hide a stuck one from `BatchesStuck`. So the series that alerts join stay under a peer's name while they matter. They are bounded for an idle hub, but a busy one still has up to four for each peer with batches.
+
+## Threads that only added to a shortage
+
+A loop counted as overworked after 30 ms awake. On a full machine a small bank's loop is "awake" for that long while it waits for a processor. It then started threads for HTTP and for signatures,
+and closed its connections so that they would move there, which all costs more wake-ups. Now it must also have used 5 ms of processor time since. This was not measured alone.
