@@ -89,14 +89,14 @@ size_t Transmitter::room() const {
   return source_waits_ ? 0 : std::max<uint64_t>(1, most - std::min<uint64_t>(most, stream_.unsent_bytes()));
 }
 
-void Transmitter::note_write(size_t bytes) {
+void Transmitter::note_write(size_t bytes, uint64_t following) {
   const Instant now = context_.now();
   session_.on_write();
   if (!is_leaving_) {
     const Duration gap = now - std::exchange(session_.written, now);
     if (stream_.following_bytes() == 0) {
       linger_.on_batch(now, gap, has_traffic());
-      session_.services.frame_price.on_batch(bytes.size() + following);
+      session_.services.frame_price.on_batch(bytes + following);
     }
   }
   session_.totals.stream_bytes += bytes;
@@ -105,7 +105,7 @@ void Transmitter::note_write(size_t bytes) {
 }
 
 void Transmitter::write(Buffer bytes, uint64_t following) {
-  note_write(bytes.size());
+  note_write(bytes.size(), following);
   source_waits_ = bytes.size() >= room();
   stream_.write(std::move(bytes), following, context_.now());
   unsent_.hold(stream_.unsent_bytes());
@@ -120,7 +120,7 @@ void Transmitter::write_frame(Lane lane, Buffer header, Buffer bytes, uint64_t f
   Rope frame;
   frame.append(std::move(header));
   frame.append(std::move(bytes));
-  note_write(frame.size());
+  note_write(frame.size(), following);
   has_lanes_ = true;
   stream_.write_frame(lane, std::move(frame), following, context_.now());
   unsent_.hold(stream_.unsent_bytes());

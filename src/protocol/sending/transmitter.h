@@ -47,7 +47,7 @@ class Transmitter final : public SendChannel {
   void abort(std::string_view cause) override { caller_.abort(cause); }
 
  private:
-  void note_write(size_t bytes);
+  void note_write(size_t bytes, uint64_t following);
   void pump();
   /// Sends one generation and returns nothing, or says why it must wait.
   std::optional<Hold> send_next();
