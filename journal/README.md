@@ -362,6 +362,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 
 - [A bank of several machines](groups.md)
 - [A group's processor time](group-cpu.md)
+- [Sites under real power cuts](sites-and-power-cuts.md)
 - [A new owner goes on for a peer that is down](briefings.md)
 - [A quorum of operator keys](quorum.md)
 - [A slow member](slow-members.md)
