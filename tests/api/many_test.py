@@ -92,6 +92,17 @@ class ManyTest(TwoBanks):
         self.assertEqual(statuses(self.a.post(body, "-H", "After: taken")), [200, 200, 200])
         self.assertEqual(self.sent_ids(), ["taken", "before-0", "before-1", "before-2", "twice"])
 
+    def test_an_id_that_is_not_text_leaves_the_answer_readable(self) -> None:
+        answer = self.a.post(multipart([("Batch-Id: good", b"1"), ("Batch-Id: %ff", b"2"), ("Batch-Id: %fe", b"3")]))
+        self.assertEqual([verdict["id"] for verdict in answer.json["batches"]], ["good", "%FF", "%FE"])
+        self.assertEqual(statuses(answer)[2:], [400, 424])
+
+    def test_after_holds_a_new_batch_behind_a_repeat(self) -> None:
+        self.send("taken", b"first")
+        body = multipart([("Batch-Id: taken", b"first"), ("Batch-Id: new", b"2")])
+        self.assertEqual(statuses(self.a.post(body, "-H", "After: missing")), [207, 200, 412])
+        self.assertEqual(self.sent_ids(), ["taken"])
+
     def test_a_full_spool_takes_a_prefix_and_a_repeat_takes_the_rest(self) -> None:
         self.a.restart_with(max_spool_bytes=2 * MIB, max_batch_bytes=MIB)
         self.await_session()

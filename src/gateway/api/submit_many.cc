@@ -4,6 +4,7 @@
 #include <boost/json/serialize.hpp>
 
 #include "custody/in_turn.h"
+#include "custody/messages.h"
 #include "gateway/api/batch_parts.h"
 #include "gateway/api/body_reader.h"
 #include "gateway/api/handlers.h"
@@ -35,7 +36,9 @@ struct Report {
 
   [[nodiscard]] std::string text_of(size_t place) const {
     const auto refusal = [&](const Rejection& why) {
-      json::object view{{"id", ids[place]}, {"status", why.status}, {"error", why.code}, {"message", why.message}};
+      // JSON cannot hold an id that is not text.
+      const std::string id = custody::is_valid_id(ids[place]) ? ids[place] : io::percent_encode(ids[place]);
+      json::object view{{"id", id}, {"status", why.status}, {"error", why.code}, {"message", why.message}};
       view.insert(why.details.begin(), why.details.end());
       return json::serialize(view);
     };
@@ -119,7 +122,8 @@ class Arrivals : public Transfer, public std::enable_shared_from_this<Arrivals> 
     const Task go_on = lifetime_.guard([this, parsed, taken] {
       if (!*parsed) return taken(tl::unexpected(parsed->error()));
       parts_ = std::move(**parsed);
-      parts_.front().submission.after = after_;
+      // The first may be a repeat, which passes without its predecessor.
+      for (BatchPart& part : parts_) part.submission.after = after_;
       for (const BatchPart& part : parts_) report_->ids.push_back(part.submission.id);
       custody().prefetch(to_, {.sent = true, .ids = report_->ids}, lifetime_.guard([this, taken] { store(taken); }));
     });
