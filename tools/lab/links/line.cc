@@ -1,6 +1,7 @@
 #include "lab/links/line.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace relaymesh::lab {
 namespace {
@@ -27,7 +28,12 @@ std::optional<Instant> Line::carry(Instant entered, size_t ip_bytes, Random& ran
 /// Gilbert's model, with bursts that begin just often enough to lose that share.
 bool Line::loses(Random& random) {
   const double loss = link_.loss_percent / 100;
-  if (link_.loss_burst <= 1 || loss >= 1) return random.fraction() < loss;
+  if (loss >= 1) return true;
+  if (link_.loss_burst <= 1) {
+    // The gaps between independent losses are geometric, so one draw serves a whole gap.
+    if (until_loss_ == 0) until_loss_ = 1 + std::floor(std::log1p(-random.fraction()) / std::log1p(-loss));
+    return --until_loss_ == 0;
+  }
   const double ending = 1 / link_.loss_burst;
   in_burst_ = random.fraction() < (in_burst_ ? 1 - ending : ending * loss / (1 - loss));
   return in_burst_;

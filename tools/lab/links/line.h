@@ -22,6 +22,7 @@ class Line {
   RealLink link_;
   double free_at_us_ = 0;
   Instant last_arrival_;
+  double until_loss_ = 0;  ///< Packets, with the lost one. Zero if it is yet to be drawn.
   bool in_burst_ = false;
 };
 
