@@ -35,6 +35,11 @@ struct Arrival {
   Instant time;  ///< When they reached this machine. A shaper may hand them over ahead of that.
 
   [[nodiscard]] ByteView first() const { return bytes.first(std::min(each, bytes.size())); }
+  ByteView take_first() {
+    const ByteView taken = first();
+    bytes = bytes.subspan(taken.size());
+    return taken;
+  }
 };
 
 /// Stands between a node's links and their sockets, to play a network at either end. It outlives the links, and may
@@ -51,6 +56,7 @@ class DatagramShaper {
   virtual ~DatagramShaper() = default;
 
   /// Takes all that the node sends to the neighbour, handshakes included. It is already paced at the map's rate.
+  /// The bytes may be overwritten after the call.
   virtual void send(NodeId /*neighbour*/, const Datagrams& datagrams, const Deliver& deliver) { deliver(datagrams); }
   /// Takes all that the node reads from the neighbour.
   virtual void receive(NodeId /*neighbour*/, const Arrival& arrival, const Accept& accept) { accept(arrival); }

@@ -163,7 +163,7 @@ void Link::transmit() {
   heed_socket(now);
   connection_->set_read_until(path_->read_until());
   for (size_t bytes = 0; bytes < kMostBytesInATurn; now = commons_.loop.now()) {
-    const std::optional<Datagrams> datagrams = connection_->poll(now);
+    const std::optional<Datagrams> datagrams = connection_->poll(now, UdpSocket::warm_room());
     if (!datagrams) break;
     bytes += datagrams->bytes.size();
     path_->send(*datagrams);

@@ -68,13 +68,14 @@ void LinkKeeper::on_arrival(const Arrival& arrival, const Flow& flow) {
 
 void LinkKeeper::take(const Arrival& arrival, const Flow& flow) {
   bool has_newest = false;
-  for (size_t at = 0; at < arrival.bytes.size(); at += arrival.each) {
-    const ByteView datagram = arrival.bytes.subspan(at, std::min(arrival.each, arrival.bytes.size() - at));
-    if (datagram.front() == kHandshakePacket) {
-      on_handshake(datagram, flow);
+  for (Arrival rest = arrival; !rest.bytes.empty();) {
+    if (rest.bytes.front() == kHandshakePacket) {
+      on_handshake(rest.take_first(), flow);
       has_newest = false;
     } else if (link_) {
-      has_newest = link_->connection().receive(datagram, arrival.time) || has_newest;
+      has_newest = link_->connection().receive_from(rest) || has_newest;
+    } else {
+      rest.take_first();
     }
   }
   if (has_newest) link_->follow(flow);

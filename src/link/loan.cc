@@ -70,10 +70,9 @@ class Loan::Borrower final : public std::enable_shared_from_this<Borrower>, priv
 
   void take(const Arrival& arrival) {
     const std::lock_guard lock(connection_mutex);
-    for (size_t at = 0; at < arrival.bytes.size(); at += arrival.each) {
-      const Arrival rest{arrival.bytes.subspan(at), arrival.each, arrival.time};
+    for (Arrival rest = arrival; !rest.bytes.empty();) {
       if (connection == nullptr || rest.bytes.front() == kHandshakePacket) return send_home(rest);
-      connection->receive(rest.first(), arrival.time);
+      connection->receive_from(rest);
     }
     flush_soon();
   }
@@ -115,7 +114,7 @@ class Loan::Borrower final : public std::enable_shared_from_this<Borrower>, priv
     const size_t taken_bytes = take_outgoing();
     connection->set_read_until(path_->read_until());
     for (size_t bytes = 0; bytes < kMostBytesInATurn;) {
-      const std::optional<Datagrams> datagrams = connection->poll(loop_.now());
+      const std::optional<Datagrams> datagrams = connection->poll(loop_.now(), UdpSocket::warm_room());
       if (!datagrams) break;
       bytes += datagrams->bytes.size();
       path_->send(*datagrams);

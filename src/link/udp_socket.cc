@@ -61,7 +61,7 @@ in6_addr& host_v6(SocketAddress& address) { return reinterpret_cast<sockaddr_in6
 /// One thread's room for a read. Only the pages that datagrams reach take memory.
 struct Slots {
   Slots() {
-    for (size_t i = 0; i < kBatch; ++i) vectors[i] = {&bytes[i * kSlotBytes], kSlotBytes};
+    for (size_t i = 0; i < kBatch; ++i) vectors[i] = {&bytes.writable()[i * kSlotBytes], kSlotBytes};
     reset(kBatch);
   }
   void reset(size_t count) {
@@ -75,12 +75,17 @@ struct Slots {
     }
   }
 
-  std::unique_ptr<uint8_t[]> bytes = std::make_unique_for_overwrite<uint8_t[]>(kBatch * kSlotBytes);
+  Buffer bytes = Buffer::allocate(kBatch * kSlotBytes);
   std::array<mmsghdr, kBatch> messages{};
   std::array<iovec, kBatch> vectors{};
   std::array<SocketAddress, kBatch> peers;
   std::array<Ancillary, kBatch> notes{};
 };
+
+Slots& own_slots() {
+  thread_local Slots slots;
+  return slots;
+}
 
 }  // namespace
 
@@ -224,8 +229,10 @@ void UdpSocket::reply(const Flow& flow, ByteView datagram) const {
   sendmsg(socket_.get(), &message, 0);
 }
 
+const Buffer& UdpSocket::warm_room() { return own_slots().bytes; }
+
 bool UdpSocket::read(const std::function<Instant()>& now, const Taker& take) {
-  thread_local Slots slots;
+  Slots& slots = own_slots();
   const std::unique_lock lock(reading_, std::try_to_lock);
   if (!lock) return false;
   Flow flow = flow_;

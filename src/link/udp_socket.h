@@ -48,6 +48,8 @@ class UdpSocket {
   /// Reads a fair share of what waits. `now` is on the clock that arrivals are to be timed by.
   /// Returns whether that left the socket empty.
   bool read(const std::function<Instant()>& now, const Taker& take);
+  /// Where this thread's reads land, and so in the cache. It is free for other use between reads.
+  static const Buffer& warm_room();
 
   [[nodiscard]] const Descriptor& descriptor() const { return socket_; }
   /// The peer of a listening socket is empty.

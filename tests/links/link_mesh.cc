@@ -22,7 +22,9 @@ network::Network complete_network(size_t nodes, double mbps) {
 
 void Underlay::send(NodeId neighbour, const Datagrams& datagrams, const Deliver& deliver) {
   sent_bytes += datagrams.bytes.size();
-  if (!dark) intercept ? intercept(neighbour, datagrams, deliver) : deliver(datagrams);
+  if (dark) return;
+  intercept ? intercept(neighbour, {Buffer::copy_of(datagrams.bytes.view()), datagrams.each}, deliver)
+            : deliver(datagrams);
 }
 
 void Underlay::receive(NodeId /*neighbour*/, const Arrival& arrival, const Accept& accept) {

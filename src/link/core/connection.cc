@@ -23,8 +23,8 @@ constexpr double kLeastUnsentBytes = 128 * 1024;
 /// On a slow link that many would hide a queue from the core, and keep its control frames waiting for seconds.
 constexpr Duration kLongestUnsentTime = 500ms;
 constexpr size_t kMostBytesPastRoom = 2 * wire::kMaxFrameBytes;
-/// About what a queued piece of a frame costs in memory.
-constexpr size_t kPieceBytes = 128;
+/// About what a queued frame costs in memory.
+constexpr size_t kFrameRecordBytes = 128;
 
 /// Each new byte earns this much repair, which is enough for 15% loss.
 constexpr double kRepairShare = 0.2;
@@ -123,7 +123,7 @@ size_t Connection::datagram_bytes() const {
 }
 
 size_t Connection::room_bytes() const {
-  if (ending_ || out_.pieces() >= terms_.peer_window_bytes / kPieceBytes) return 0;
+  if (ending_ || out_.frames() >= terms_.peer_window_bytes / kFrameRecordBytes) return 0;
   const double least = std::min(kLeastUnsentBytes, bytes_per_second(terms_.mbps) * to_seconds(kLongestUnsentTime));
   const auto most = static_cast<uint64_t>(std::ceil(std::max(least, rate_.rate() * to_seconds(kUnsentTime))));
   return most - std::min(most, out_.unsent_bytes());
@@ -137,7 +137,7 @@ void Connection::send(wire::Frame frame) {
   if (ending_) return;
   const double most_unsent = kMostBytesPastRoom + bytes_per_second(terms_.mbps) * to_seconds(kUnsentTime);
   if (static_cast<double>(out_.unsent_bytes()) > most_unsent ||
-      out_.pieces() > (terms_.peer_window_bytes + kMostBytesPastRoom) / kPieceBytes) {
+      out_.frames() > (terms_.peer_window_bytes + kMostBytesPastRoom) / kFrameRecordBytes) {
     return end("it stopped reading");
   }
   out_.push(std::move(frame));
@@ -212,7 +212,7 @@ Duration Connection::longest_unread() const {
   return from_seconds(static_cast<double>(terms_.buffer_bytes) / 8 / bytes_per_second(terms_.incoming_mbps));
 }
 
-std::optional<Datagrams> Connection::poll(Instant now) {
+std::optional<Datagrams> Connection::poll(Instant now, const Buffer& room) {
   check_progress(now);
   if (ending_) return std::nullopt;
   ask_grace_ = 2 * liveness_.unread_for(now);
@@ -237,7 +237,7 @@ std::optional<Datagrams> Connection::poll(Instant now) {
   // One send takes long enough to earn a datagram or two, so a link that spent all it had would spin on tiny trains.
   const uint64_t wanted = repair && may_repair ? repair->range.size() : sendable_bytes();
   if (pacer_.level(now) < burst_for(std::min<uint64_t>(wanted, kMaxDatagramBytes))) return std::nullopt;
-  return repair && may_repair ? make_repair(*repair, now) : make_fresh(now);
+  return repair && may_repair ? make_repair(*repair, room, now) : make_fresh(room, now);
 }
 
 void Connection::check_progress(Instant now) {
@@ -306,14 +306,14 @@ Datagrams Connection::make_probe(PathMtu::Probe probe, Instant now) {
   return made;
 }
 
-Datagrams Connection::make_repair(const SendWindow::Repair& repair, Instant now) {
+Datagrams Connection::make_repair(const SendWindow::Repair& repair, const Buffer& room, Instant now) {
   Range range = repair.range;
   // After a deep cut, it would be long before any repair had its second turn.
   if (repair.lost_before || policed())
     mtu_.on_lost_twice(std::min(datagram_bytes(), range.size() + kPacketOverheadBytes), now);
   // New bytes may be waiting for the window to pass the hole.
   const uint8_t prompt = out_.unsent_bytes() > 0 ? kPromptFlag : prompt_flag(now);
-  Datagrams made = make_train(range, kRepairFlag | prompt, repair.lost_before || mtu_.in_doubt(), now);
+  Datagrams made = make_train(range, kRepairFlag | prompt, repair.lost_before || mtu_.in_doubt(), room, now);
   out_.note_repaired(range.end, now);
   repair_bytes_since_ping_ += made.bytes.size();
   const size_t ip_bytes = count_sent(made, now);
@@ -323,10 +323,10 @@ Datagrams Connection::make_repair(const SendWindow::Repair& repair, Instant now)
   return made;
 }
 
-Datagrams Connection::make_fresh(Instant now) {
+Datagrams Connection::make_fresh(const Buffer& room, Instant now) {
   Range range{out_.next(), out_.next() + sendable_bytes()};
   const uint8_t prompt = prompt_flag(now);
-  Datagrams made = make_train(range, prompt, mtu_.in_doubt(), now);
+  Datagrams made = make_train(range, prompt, mtu_.in_doubt(), room, now);
   count_sent(made, now);
   out_.note_sent({range, now, sent_bytes_});
   liveness_.expect(now + patience() + (prompt != 0 ? kPromptTick : longest_ack_delay(now)));
@@ -342,7 +342,7 @@ Datagrams Connection::make_fresh(Instant now) {
   return made;
 }
 
-Datagrams Connection::make_train(Range& range, uint8_t kind, bool cautious, Instant now) {
+Datagrams Connection::make_train(Range& range, uint8_t kind, bool cautious, const Buffer& room, Instant now) {
   const size_t each = cautious ? mtu_.safe_bytes() : datagram_bytes();
   const size_t payload = each - kPacketOverheadBytes;
   const auto affordable =
@@ -351,7 +351,8 @@ Datagrams Connection::make_train(Range& range, uint8_t kind, bool cautious, Inst
   const size_t count = std::min({(range.size() + payload - 1) / payload, affordable, most});
   range.end = std::min(range.end, range.begin + count * payload);
 
-  Buffer bytes = Buffer::allocate(range.size() + count * kPacketOverheadBytes);
+  const size_t size = range.size() + count * kPacketOverheadBytes;
+  Buffer bytes = size <= room.size() ? room.slice(0, size) : Buffer::allocate(size);
   views_.clear();
   out_.gather(range, views_);
   sealer_.seal_train({kind, range.begin}, views_, each, bytes.writable());

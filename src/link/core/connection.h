@@ -71,14 +71,16 @@ class Connection {
   /// Takes one datagram of any bytes. Returns whether it was authentic and
   /// newer than all before it, which no replay is.
   bool receive(ByteView datagram, Instant arrived);
+  /// The same for the first datagram of a train and, as one, any that simply follow it. It takes them off the train.
+  bool receive_from(Arrival& train);
   /// The next frame, or empty. Those that are left waiting hold the sender back, so a busy node can go on reading.
   Buffer take_frame();
   [[nodiscard]] bool has_frames() const { return in_.backlog_bytes() > 0 && !in_.malformed(); }
   /// Whether the datagram is sealed for this connection. It is not taken.
   [[nodiscard]] bool recognises(ByteView datagram);
 
-  /// The next datagrams to send, if it is time for any.
-  std::optional<Datagrams> poll(Instant now);
+  /// The next datagrams to send, if it is time for any. Data is sealed into `room`, if it fits.
+  std::optional<Datagrams> poll(Instant now, const Buffer& room = {});
   [[nodiscard]] Instant wake_at() const;
   /// Datagrams that come before this may be left unread until then. Part of a frame is of no use, and at the rented
   /// rate the rest comes no sooner. It may be in the past.
@@ -125,7 +127,7 @@ class Connection {
   static constexpr double kShortOfRepairs = 0.5;
 
   bool open(PacketHead head, ByteView datagram, MutableBytes out);
-  bool receive_data(PacketHead head, ByteView datagram, Instant arrived);
+  bool receive_data(PacketHead head, ByteView datagram, Arrival& followers);
   bool receive_control(PacketHead head, ByteView datagram, Instant arrived);
   void on_acknowledgement(const Control& control, Instant arrived);
   /// Follows a change in what the other end lacks.
@@ -139,11 +141,11 @@ class Connection {
   void seal_control(ByteView text, MutableBytes datagram);
   Datagrams make_control(Instant now, Control control);
   Datagrams make_probe(PathMtu::Probe probe, Instant now);
-  Datagrams make_repair(const SendWindow::Repair& repair, Instant now);
-  Datagrams make_fresh(Instant now);
+  Datagrams make_repair(const SendWindow::Repair& repair, const Buffer& room, Instant now);
+  Datagrams make_fresh(const Buffer& room, Instant now);
   /// Seals as much of the range as may leave together, and shortens it to that. A cautious train is one small
   /// datagram, in case it was their size that lost others, or their leaving together.
-  Datagrams make_train(Range& range, uint8_t kind, bool cautious, Instant now);
+  Datagrams make_train(Range& range, uint8_t kind, bool cautious, const Buffer& room, Instant now);
   size_t count_sent(const Datagrams& datagrams, Instant now);
   void end(std::string reason, bool malformed = false);
 

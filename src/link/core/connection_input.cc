@@ -18,9 +18,15 @@ constexpr Duration kPingMemory = 2s;
 }  // namespace
 
 bool Connection::receive(ByteView datagram, Instant arrived) {
+  Arrival alone{datagram, datagram.size(), arrived};
+  return receive_from(alone);
+}
+
+bool Connection::receive_from(Arrival& train) {
+  const ByteView datagram = train.take_first();
   const std::optional<PacketHead> head = read_packet_head(datagram, in_.whole(), next_control_);
   if (!head || ending_) return false;
-  return head->is_data() ? receive_data(*head, datagram, arrived) : receive_control(*head, datagram, arrived);
+  return head->is_data() ? receive_data(*head, datagram, train) : receive_control(*head, datagram, train.time);
 }
 
 Buffer Connection::take_frame() {
@@ -42,16 +48,21 @@ bool Connection::open(PacketHead head, ByteView datagram, MutableBytes out) {
   return is_true;
 }
 
-bool Connection::receive_data(PacketHead head, ByteView datagram, Instant arrived) {
-  const Range range{head.number, head.number + datagram.size() - kPacketOverheadBytes};
-  const auto ip_bytes = static_cast<uint32_t>(datagram.size() + terms_.ip_udp_bytes);
+bool Connection::receive_data(PacketHead head, ByteView datagram, Arrival& followers) {
+  const Instant arrived = followers.time;
+  const size_t payload = datagram.size() - kPacketOverheadBytes;
+  Range range{head.number, head.number + payload};
   // A replay is not worth opening, and gets no answer.
   if (!in_.wants(range)) return false;
   const MutableBytes room = in_.room_for(range);
   Buffer bytes = room.empty() ? Buffer::allocate(range.size()) : Buffer();
-  if (!open(head, datagram, room.empty() ? bytes.writable() : room)) return false;
+  if (!open(head, datagram, room.empty() ? bytes.writable() : room.first(payload))) return false;
+  const size_t more =
+      room.empty() ? 0 : opener_.open_followers(head, followers.bytes, datagram.size(), room.subspan(payload));
+  followers.bytes = followers.bytes.subspan(more * datagram.size());
+  range.end += more * payload;
 
-  received_bytes_ += ip_bytes;
+  received_bytes_ += (1 + more) * (datagram.size() + terms_.ip_udp_bytes);
   data_arrived_ = arrived;
   liveness_.on_heard(arrived);
   const bool is_repair = (head.kind & kRepairFlag) != 0;

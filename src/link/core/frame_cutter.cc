@@ -12,10 +12,6 @@ constexpr size_t kLeastFrameBytes = 128;
 
 }  // namespace
 
-MutableBytes FrameCutter::room_for(size_t size) {
-  return size <= frame_.size() - filled_ ? frame_.writable().subspan(filled_, size) : MutableBytes();
-}
-
 void FrameCutter::add_in_place(size_t size) {
   filled_ += size;
   if (filled_ < frame_.size()) return;

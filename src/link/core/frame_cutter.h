@@ -13,9 +13,9 @@ class FrameCutter {
   /// Whether a frame may keep the bytes that it came in alive. If so, they are most of their allocation.
   enum class Sharing : uint8_t { kAllowed, kNever };
 
-  /// Where the stream's next `size` bytes belong, if they all lie within the frame that has begun. Else empty.
-  [[nodiscard]] MutableBytes room_for(size_t size);
-  /// That room has been filled.
+  /// Where the rest of the frame that has begun belongs.
+  [[nodiscard]] MutableBytes room() { return frame_.writable().subspan(filled_); }
+  /// So much of that room has been filled.
   void add_in_place(size_t size);
   void add(const Buffer& bytes, Sharing sharing);
   /// The oldest whole frame. Empty if there is none.

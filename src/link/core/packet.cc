@@ -30,8 +30,10 @@ uint64_t nonce_of(PacketHead head, size_t datagram_bytes) {
   return (head.number & kNumberMask) | uint64_t{datagram_bytes} << 40 | uint64_t{head.kind} << 56;
 }
 
+uint32_t word_of(PacketHead head) { return static_cast<uint32_t>(head.number << 3 | head.kind); }
+
 void write_head(PacketHead head, MutableBytes datagram) {
-  const auto word = static_cast<uint32_t>(head.number << 3 | head.kind);
+  const uint32_t word = word_of(head);
   std::memcpy(datagram.data(), &word, kHeadBytes);
 }
 
@@ -108,6 +110,19 @@ void PacketCipher::seal_train(PacketHead first, std::span<const ByteView> pieces
 
 bool PacketCipher::open(PacketHead head, ByteView datagram, MutableBytes out) {
   return cipher_for(head).open(nonce_of(head, datagram.size()), datagram.subspan(kHeadBytes), out);
+}
+
+size_t PacketCipher::open_followers(PacketHead first, ByteView train, size_t each, MutableBytes out) {
+  const size_t payload = each - kPacketOverheadBytes;
+  const size_t most = std::min(train.size() / each, out.size() / payload);
+  for (size_t i = 0; i < most; ++i) {
+    const PacketHead head{first.kind, first.number + (i + 1) * payload};
+    const ByteView datagram = train.subspan(i * each, each);
+    const uint32_t word = word_of(head);
+    if (std::memcmp(datagram.data(), &word, kHeadBytes) != 0) return i;
+    if (!open(head, datagram, out.subspan(i * payload, payload))) return i;
+  }
+  return most;
 }
 
 Bytes Control::encode(size_t least_bytes) const {

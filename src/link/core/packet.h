@@ -56,6 +56,9 @@ class PacketCipher {
   void seal_train(PacketHead first, std::span<const ByteView> pieces, size_t each, MutableBytes train);
   /// `out` is `kPacketOverheadBytes` shorter than the datagram. On failure it is junk.
   [[nodiscard]] bool open(PacketHead head, ByteView datagram, MutableBytes out);
+  /// Opens datagrams of `each` bytes into `out`, for as long as they are true, fit, and follow `first` in the stream
+  /// with its kind. `train` begins with the one after `first`. Returns how many.
+  size_t open_followers(PacketHead first, ByteView train, size_t each, MutableBytes out);
 
  private:
   struct Era {

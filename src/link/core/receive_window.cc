@@ -36,13 +36,14 @@ bool ReceiveWindow::wants(Range range) const {
 
 MutableBytes ReceiveWindow::room_for(Range range) {
   if (range.begin != newest_) return {};
-  if (may_cut(newest_)) return cutter_.room_for(range.size());
+  const auto wanted = [&](MutableBytes room) { return room.first(std::min<uint64_t>(room.size(), limit() - newest_)); };
+  if (may_cut(newest_)) return range.size() <= cutter_.missing_bytes() ? wanted(cutter_.room()) : MutableBytes();
   if (range.size() > kSlabBytes / 4) return {};
   if (slab_.size() - slab_used_ < range.size()) {
     slab_ = Buffer::allocate(kSlabBytes);
     slab_used_ = 0;
   }
-  return slab_.writable().subspan(slab_used_, range.size());
+  return wanted(slab_.writable().subspan(slab_used_));
 }
 
 void ReceiveWindow::add_in_place(Range range) {

@@ -24,7 +24,8 @@ class ReceiveWindow {
 
   /// Whether any of these bytes are missing, and there is room for them.
   [[nodiscard]] bool wants(Range range) const;
-  /// Where wanted bytes can be written with no later copy, or empty. Junk there does no harm.
+  /// Where wanted bytes can be written with no later copy, or empty. It goes on for as many of the stream's next bytes
+  /// as are wanted and can join them. Junk there does no harm.
   [[nodiscard]] MutableBytes room_for(Range range);
   /// Takes wanted bytes, from `bytes` or, if that is empty, from that room.
   void add(Range range, const Buffer& bytes, bool is_repair, Instant now);

@@ -1,7 +1,5 @@
 #include "link/core/send_window.h"
 
-#include "base/codec.h"
-
 namespace relaymesh::io {
 namespace {
 
@@ -12,22 +10,27 @@ constexpr Duration kLongestBackOff = 200ms;
 
 }  // namespace
 
-void SendWindow::append(Buffer bytes) {
-  if (bytes.empty()) return;
-  const uint64_t begin = std::exchange(end_, end_ + bytes.size());
-  pieces_.push_back({begin, std::move(bytes)});
-}
-
 void SendWindow::push(wire::Frame frame) {
-  append(Buffer::copy_of(Writer().varint(frame.size()).raw(frame.head).view()));
-  append(std::move(frame.body));
+  Piece& piece = pieces_.emplace_back();
+  for (size_t left = frame.size(); left > 0; left >>= 7)
+    piece.length.at(piece.length_bytes++) = static_cast<uint8_t>(left < 0x80 ? left : left | 0x80);
+  piece.end = end_ += piece.length_bytes + frame.size();
+  piece.head = std::move(frame.head);
+  piece.body = std::move(frame.body);
 }
 
 void SendWindow::gather(Range range, std::vector<ByteView>& views) const {
-  auto piece = std::prev(std::ranges::upper_bound(pieces_, range.begin, {}, &Piece::begin));
+  // Most frames leave as they come, and a search would wait for memory at each step.
+  const bool is_in_last = pieces_.size() == 1 || pieces_.end()[-2].end <= range.begin;
+  auto piece = is_in_last ? pieces_.end() - 1 : std::ranges::upper_bound(pieces_, range.begin, {}, &Piece::end);
   for (; range.size() > 0; ++piece) {
-    const ByteView rest = piece->bytes.view().subspan(range.begin - piece->begin);
-    range.begin += views.emplace_back(rest.first(std::min(rest.size(), range.size()))).size();
+    uint64_t end = piece->end - piece->length_bytes - piece->head.size() - piece->body.size();
+    for (const ByteView part : piece->parts()) {
+      end += part.size();
+      if (end <= range.begin || range.size() == 0) continue;
+      const ByteView rest = part.last(end - range.begin);
+      range.begin += views.emplace_back(rest.first(std::min(rest.size(), range.size()))).size();
+    }
   }
 }
 
@@ -42,7 +45,7 @@ void SendWindow::note_sent(const Train& train) {
 
 std::optional<SendWindow::Train> SendWindow::acknowledge(uint64_t whole, uint64_t newest) {
   whole_ = std::max(whole_, whole);
-  while (!pieces_.empty() && pieces_.front().begin + pieces_.front().bytes.size() <= whole_) pieces_.pop_front();
+  while (!pieces_.empty() && pieces_.front().end <= whole_) pieces_.pop_front();
   for (; !losses_.empty() && losses_.begin()->second.end <= whole_; losses_.erase(losses_.begin())) {
     asked_bytes_ -= losses_.begin()->second.end - losses_.begin()->first;
   }

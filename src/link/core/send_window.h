@@ -36,7 +36,7 @@ class SendWindow {
   /// Of what is not yet whole, how much the receiver has asked for.
   [[nodiscard]] uint64_t asked_bytes() const { return asked_bytes_; }
   /// Each costs memory, however short it is.
-  [[nodiscard]] size_t pieces() const { return pieces_.size(); }
+  [[nodiscard]] size_t frames() const { return pieces_.size(); }
   /// When the first byte that is not yet `seen()` left.
   [[nodiscard]] std::optional<Instant> unseen_since() const;
 
@@ -54,9 +54,17 @@ class SendWindow {
   void note_repaired(uint64_t end, Instant now);
 
  private:
+  /// A frame, after its length.
   struct Piece {
-    uint64_t begin;
-    Buffer bytes;
+    [[nodiscard]] std::array<ByteView, 3> parts() const {
+      return {ByteView(length).first(length_bytes), head, body.view()};
+    }
+
+    uint64_t end = 0;
+    std::array<uint8_t, 4> length{};
+    uint8_t length_bytes = 0;
+    Bytes head;
+    Buffer body;
   };
   struct Loss {
     uint64_t end = 0;
@@ -66,7 +74,6 @@ class SendWindow {
   };
   using Losses = std::map<uint64_t, Loss>;
 
-  void append(Buffer bytes);
   /// Returns the second part.
   Losses::iterator split(Losses::iterator loss, uint64_t at);
   void drop_stale_repairs();

@@ -52,7 +52,8 @@ BadLink::Outcome BadLink::tamper(Misbehaviour misbehaviour, Buffer datagram, Ran
       return {datagram.size() > kLargestChatterBytes ? Buffer() : datagram};
     default:
       // With no keys, all that is left of any other tactic is to say again what was said.
-      return {datagram, io::Datagrams::one(strike ? std::exchange(recorded_, datagram) : Buffer())};
+      return {datagram,
+              io::Datagrams::one(strike ? std::exchange(recorded_, Buffer::copy_of(datagram.view())) : Buffer())};
   }
 }
 

@@ -104,7 +104,9 @@ void Shaper::tamper(Path& path, adversary::Misbehaviour misbehaviour, Buffer dat
   const BadLink::Outcome outcome = path.bad_link.tamper(misbehaviour, std::move(datagram), runtime_.random());
   if (outcome.delay > 0s) {
     hold(runtime_.now() + outcome.delay,
-         [this, &path, deliver, late = io::Datagrams::one(outcome.passed)] { emit(path, late, deliver); });
+         [this, &path, deliver, late = io::Datagrams::one(Buffer::copy_of(outcome.passed.view()))] {
+           emit(path, late, deliver);
+         });
   } else if (!outcome.passed.empty()) {
     leave(path, io::Datagrams::one(outcome.passed), deliver);
   }
@@ -124,7 +126,8 @@ void Shaper::leave(const Path& path, const io::Datagrams& datagrams, const Deliv
   const std::optional<Instant> gone = uplink_->carry(now, ip_bytes, runtime_.random());
   if (!gone) return;
   if (const Instant due = *gone - kNodeBurst; due > now || (!held_.empty() && held_.begin()->first <= due)) {
-    return hold(due, [this, &path, deliver, datagrams] { emit(path, datagrams, deliver); });
+    const io::Datagrams copy{Buffer::copy_of(datagrams.bytes.view()), datagrams.each};
+    return hold(due, [this, &path, deliver, copy] { emit(path, copy, deliver); });
   }
   emit(path, datagrams, deliver);
 }
