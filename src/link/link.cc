@@ -12,8 +12,9 @@ constexpr double kMovesPerSecond = 10;
 /// The kernel forgets what ICMP said of the path, and routes change.
 constexpr Duration kReadMtuEvery = 10s;
 constexpr int kPingsOnTrial = 3;
-/// So that a fast link cannot keep the loop from the others.
-constexpr size_t kMostBytesInATurn = 1 << 20;
+/// So that a fast link cannot keep the loop from the others. It is more than a link reads in a turn, or a busy relay
+/// would take in more than it passed on.
+constexpr size_t kMostBytesInATurn = 4 << 20;
 /// On a slower link the wake-ups of another thread cost more than they save the loop.
 constexpr double kBusyBytesPerSecond = 60e6;
 constexpr Duration kWeighEvery = 100ms;

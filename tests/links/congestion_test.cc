@@ -85,6 +85,27 @@ TEST(Congestion, EndsThatWaitForAProcessorNeitherSlowTheLinkNorRepairAnything) {
   }
 }
 
+TEST(Congestion, ASenderThatRunsEveryFewMillisecondsStillFillsItsLink) {
+  for (const double mbps : {200, 1000}) {
+    TwoEnds link(mbps, 1ms);
+    link.ways[0].queue = 25ms;
+    link.waits_for_processor = 15ms;
+    EXPECT_GT(link.carried_mbps(3s), 0.85 * mbps);
+    EXPECT_LT(link.ways[0].ip_bytes, 3 * mbps * 1e6 / 8);
+    EXPECT_EQ(link.measures().repair_ip_bytes, 0);
+  }
+}
+
+TEST(Congestion, AndPaysLittleIfThePathCannotHoldItsBursts) {
+  TwoEnds link(500, 5ms);
+  link.ways[0].queue = 5ms;
+  link.ways[0].polices = true;
+  link.waits_for_processor = 15ms;
+  EXPECT_GT(link.carried_mbps(10s), 180);
+  ASSERT_TRUE(link.drain());
+  EXPECT_LT(link.bill(), 1.06);
+}
+
 TEST(Congestion, ALinkThatAnOutageSlowedIsAtItsRateWhenItIsNextNeeded) {
   TwoEnds link(200, 50ms);
   link.ways[0].tamper = [&](const Bytes& datagram) { return datagram.size() < 200 || link.random.fraction() < 0.5; };

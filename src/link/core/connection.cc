@@ -13,6 +13,11 @@ namespace {
 constexpr double kPaceShare = 0.98;
 /// The most that leaves at once after a pause. A busy link is woken for two thirds of it.
 constexpr Duration kBurstTime = 3ms;
+/// A link that had bytes waiting makes up for so much time without a processor. Or a node that runs every 10 ms would
+/// get a third of its links' rates, and queue the rest.
+constexpr Duration kLongestCatchUp = 16ms;
+/// It then keeps enough at hand to do that again, until it has sent this many times as much on time.
+constexpr double kCatchUpMemory = 16;
 /// On a slow link one datagram is a long burst. What follows it waits here, since a queue on the path may not hold it.
 constexpr Duration kLongestBurst = 50ms;
 constexpr size_t kEthernetBytes = 1500;
@@ -108,8 +113,10 @@ Duration Connection::patience() const {
   return round_trip_.patience() + from_seconds(seconds);
 }
 
-double Connection::burst_bytes() const {
-  const double bytes = std::min(rate_.rate() * to_seconds(kBurstTime), static_cast<double>(terms_.buffer_bytes) / 3);
+double Connection::burst_bytes() const { return burst_of(kBurstTime); }
+
+double Connection::burst_of(Duration time) const {
+  const double bytes = std::min(rate_.rate() * to_seconds(time), static_cast<double>(terms_.buffer_bytes) / 3);
   return std::max<double>(bytes, kEthernetBytes);
 }
 
@@ -125,7 +132,8 @@ size_t Connection::datagram_bytes() const {
 size_t Connection::room_bytes() const {
   if (ending_ || out_.frames() >= terms_.peer_window_bytes / kFrameRecordBytes) return 0;
   const double least = std::min(kLeastUnsentBytes, bytes_per_second(terms_.mbps) * to_seconds(kLongestUnsentTime));
-  const auto most = static_cast<uint64_t>(std::ceil(std::max(least, rate_.rate() * to_seconds(kUnsentTime))));
+  const auto most =
+      static_cast<uint64_t>(std::ceil(std::max(least, rate_.rate() * to_seconds(kUnsentTime) + late_bytes_)));
   return most - std::min(most, out_.unsent_bytes());
 }
 
@@ -135,7 +143,8 @@ bool Connection::is_sound(Instant now) const {
 
 void Connection::send(wire::Frame frame) {
   if (ending_) return;
-  const double most_unsent = kMostBytesPastRoom + bytes_per_second(terms_.mbps) * to_seconds(kUnsentTime);
+  const double most_unsent =
+      kMostBytesPastRoom + bytes_per_second(terms_.mbps) * to_seconds(kUnsentTime + kLongestCatchUp);
   if (static_cast<double>(out_.unsent_bytes()) > most_unsent ||
       out_.frames() > (terms_.peer_window_bytes + kMostBytesPastRoom) / kFrameRecordBytes) {
     return end("it stopped reading");
@@ -216,7 +225,7 @@ std::optional<Datagrams> Connection::poll(Instant now, const Buffer& room) {
   check_progress(now);
   if (ending_) return std::nullopt;
   ask_grace_ = 2 * liveness_.unread_for(now);
-  pacer_.reset(now, rate_.rate(), burst_bytes());
+  fill_pacer(now);
   if (now < path_clears_at()) return std::nullopt;
   const std::optional<SendWindow::Repair> repair = out_.next_repair();
   // An acknowledgement cannot say which sending of a repair came, so it takes pings to count their loss.
@@ -238,6 +247,12 @@ std::optional<Datagrams> Connection::poll(Instant now, const Buffer& room) {
   const uint64_t wanted = repair && may_repair ? repair->range.size() : sendable_bytes();
   if (pacer_.level(now) < burst_for(std::min<uint64_t>(wanted, kMaxDatagramBytes))) return std::nullopt;
   return repair && may_repair ? make_repair(*repair, room, now) : make_fresh(room, now);
+}
+
+void Connection::fill_pacer(Instant now) {
+  const bool may_catch_up = sendable_bytes() > 0 && !is_troubled(now);
+  pacer_.reset(now, rate_.rate(), burst_of(may_catch_up ? kLongestCatchUp : kBurstTime));
+  late_bytes_ = std::max(late_bytes_, pacer_.level(now) - burst_bytes());
 }
 
 void Connection::check_progress(Instant now) {
@@ -335,6 +350,7 @@ Datagrams Connection::make_fresh(const Buffer& room, Instant now) {
   if (ack_at_ != Instant::max() && now - control_sent_ >= kBriskTick) ack_at_ = std::min(ack_at_, now);
 
   const auto bytes = static_cast<double>(range.size());
+  late_bytes_ = std::max(late_bytes_ - bytes / kCatchUpMemory, 0.0);
   account_.repairs.earn(kRepairShare * bytes);
   const double kept = 1 - bytes / kLossMemoryBytes;
   recent_fresh_bytes_ = recent_fresh_bytes_ * kept + bytes;

@@ -136,6 +136,7 @@ class Connection {
   void on_sample(const PathMeter::Sample& sample, Instant arrived);
   void on_timing(const Control& control, const SendWindow::Train& train, Instant arrived);
 
+  void fill_pacer(Instant now);
   void check_progress(Instant now);
   [[nodiscard]] Control with_acknowledgement(Control control) const;
   void seal_control(ByteView text, MutableBytes datagram);
@@ -165,6 +166,7 @@ class Connection {
   [[nodiscard]] uint64_t flight_bytes() const;
   [[nodiscard]] uint64_t sendable_bytes() const;
   [[nodiscard]] double burst_bytes() const;
+  [[nodiscard]] double burst_of(Duration time) const;
   /// What the pacer must hold before any of so much leaves.
   [[nodiscard]] double burst_for(uint64_t waiting_bytes) const;
   [[nodiscard]] size_t datagram_bytes() const;
@@ -200,6 +202,7 @@ class Connection {
   /// Repairs that are kept for the holes until those have closed, so that an outage cannot swallow them.
   double reserved_bytes_ = 0;
   std::optional<Instant> starved_since_;
+  double late_bytes_ = 0;  ///< The most that it has lately had to make up for.
   double recent_fresh_bytes_ = 0;
   double recent_repair_bytes_ = 0;
   std::vector<ByteView> views_;
