@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spawn.h>
+#include <sys/personality.h>
 #include <sys/resource.h>
 #include <sys/timerfd.h>
 #include <sys/wait.h>
@@ -14,6 +15,8 @@
 
 namespace relaymesh::lab {
 namespace {
+
+constexpr unsigned kAskPersonality = 0xffffffff;
 
 /// The process finds `inherited` from `Board::kInheritedMemory` on.
 Result<pid_t> spawn(std::vector<std::string> words, const std::filesystem::path& log,
@@ -96,7 +99,12 @@ Status Processes::start(NodeId slot) {
                 fmt::format("--copies={}", options_.copies), fmt::format("--sites={}", options_.sites.count),
                 fmt::format("--witness={}", options_.sites.witness),
                 fmt::format("--site-latency-ms={}", options_.sites.latency_ms)});
-  RM_ASSIGN(entry.pid, spawn(std::move(words), berth.log_file(), inherited_));
+  // Nodes that take turns on a core then share what its branch predictor has learnt.
+  const int own_personality = personality(kAskPersonality);
+  if (berth.host.starts_with("127.")) personality(own_personality | ADDR_NO_RANDOMIZE);
+  const Result<pid_t> pid = spawn(std::move(words), berth.log_file(), inherited_);
+  personality(own_personality);
+  RM_ASSIGN(entry.pid, pid);
   entry.running = true;
   return {};
 }
