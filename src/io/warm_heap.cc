@@ -6,12 +6,11 @@
 #include <utility>
 
 #include "base/block_heap.h"
+#include "io/new_and_delete.h"
 
 namespace relaymesh::io {
 namespace {
 
-constexpr int kLargestHeapBlockBytes = 8 << 20;
-constexpr int kMostKeptBytes = 64 << 20;
 constexpr Duration kCheckInterval = 5s;
 /// Or a process that is never idle would keep the memory of its worst moment for ever.
 constexpr int kChecksBetweenTrims = 12;
@@ -19,13 +18,9 @@ constexpr Duration kIdleCpuTime = kCheckInterval / 1000;
 
 }  // namespace
 
-WarmHeap::WarmHeap(Runtime& runtime, Threads threads) : timer_(runtime, [this] { trim_if_due(); }) {
-  if (threads == Threads::kMany) {
-    BlockHeap::use_for_buffers();
-  } else {
-    mallopt(M_MMAP_THRESHOLD, kLargestHeapBlockBytes);
-    mallopt(M_TRIM_THRESHOLD, kMostKeptBytes);
-  }
+WarmHeap::WarmHeap(Runtime& runtime) : timer_(runtime, [this] { trim_if_due(); }) {
+  BlockHeap::use_for_buffers();
+  give_this_thread_a_small_heap();
   timer_.set_after(kCheckInterval);
 }
 
@@ -35,6 +30,7 @@ void WarmHeap::trim_if_due() {
     checks_since_trim_ = 0;
     malloc_trim(0);
     if (BlockHeap* blocks = BlockHeap::for_buffers()) blocks->trim();
+    if (SmallHeap* small = own_small_heap()) small->trim();
   }
   timer_.set_after(kCheckInterval);
 }
@@ -42,7 +38,9 @@ void WarmHeap::trim_if_due() {
 size_t heap_bytes_in_use() {
   const struct mallinfo2 heap = mallinfo2();
   const BlockHeap* blocks = BlockHeap::for_buffers();
-  return heap.uordblks + heap.hblkhd + (blocks != nullptr ? blocks->taken_bytes() : 0);
+  SmallHeap* small = own_small_heap();
+  return heap.uordblks + heap.hblkhd + (small != nullptr ? small->taken_bytes() : 0) +
+         (blocks != nullptr ? blocks->taken_bytes() : 0);
 }
 
 }  // namespace relaymesh::io

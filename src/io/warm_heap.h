@@ -5,13 +5,11 @@
 namespace relaymesh::io {
 
 /// Makes the process keep the memory that it frees, and give it back when it is idle or else once a minute. Left
-/// alone, glibc returns each large buffer to the kernel, and the next one faults in page by page.
+/// alone, glibc returns each large buffer to the kernel, and the next one faults in page by page. The thread that
+/// makes the first of these also gets a `SmallHeap`, for as long as the process lasts.
 class WarmHeap {
  public:
-  /// Where many threads take large buffers, they share a BlockHeap, or each would keep its own peak.
-  enum class Threads : uint8_t { kFew, kMany };
-
-  explicit WarmHeap(Runtime& runtime, Threads threads = Threads::kFew);
+  explicit WarmHeap(Runtime& runtime);
 
  private:
   void trim_if_due();
