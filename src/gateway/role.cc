@@ -49,7 +49,7 @@ Status serve(io::EventLoop& loop, const Settings& settings, Gateway& gateway) {
 
 Status run(io::EventLoop& loop, const std::filesystem::path& settings_file, const Parts& parts) {
   RM_ASSIGN(const Settings settings, load_settings(settings_file));
-  const io::WarmHeap heap(loop);
+  const io::WarmHeap heap(loop, io::WarmHeap::Threads::kMany);
   RM_ASSIGN(const auto gateway, Gateway::start(loop, settings, parts));
   Status served = serve(loop, settings, *gateway);
   gateway->stop();

@@ -11,6 +11,8 @@
 namespace relaymesh::io {
 namespace {
 
+constexpr int kLargestHeapBlockBytes = 8 << 20;
+constexpr int kMostKeptBytes = 64 << 20;
 constexpr Duration kCheckInterval = 5s;
 /// Or a process that is never idle would keep the memory of its worst moment for ever.
 constexpr int kChecksBetweenTrims = 12;
@@ -18,9 +20,14 @@ constexpr Duration kIdleCpuTime = kCheckInterval / 1000;
 
 }  // namespace
 
-WarmHeap::WarmHeap(Runtime& runtime) : timer_(runtime, [this] { trim_if_due(); }) {
-  BlockHeap::use_for_buffers();
+WarmHeap::WarmHeap(Runtime& runtime, Threads threads) : timer_(runtime, [this] { trim_if_due(); }) {
   give_this_thread_a_small_heap();
+  if (threads == Threads::kMany) {
+    BlockHeap::use_for_buffers();
+  } else {
+    mallopt(M_MMAP_THRESHOLD, kLargestHeapBlockBytes);
+    mallopt(M_TRIM_THRESHOLD, kMostKeptBytes);
+  }
   timer_.set_after(kCheckInterval);
 }
 

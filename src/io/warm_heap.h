@@ -9,7 +9,10 @@ namespace relaymesh::io {
 /// makes the first of these also gets a `SmallHeap`, for as long as the process lasts.
 class WarmHeap {
  public:
-  explicit WarmHeap(Runtime& runtime);
+  /// Where many threads take large buffers, they share a BlockHeap, or each would keep its own peak.
+  enum class Threads : uint8_t { kFew, kMany };
+
+  explicit WarmHeap(Runtime& runtime, Threads threads = Threads::kFew);
 
  private:
   void trim_if_due();

@@ -159,7 +159,7 @@ class Replay {
   const RunOptions& options_;
   Record& record_;
   double deadline_ms_ = workload_.trace_ms() + options_.patience_seconds * 1e3;
-  io::WarmHeap heap_{mesh_.loop()};
+  io::WarmHeap heap_{mesh_.loop(), io::WarmHeap::Threads::kMany};
   std::unique_ptr<Banks> banks_;
   std::unique_ptr<Gauge> gauge_;
   Schedule::const_iterator next_fault_ = workload_.faults.begin();
