@@ -101,9 +101,9 @@ TEST(Congestion, AndPaysLittleIfThePathCannotHoldItsBursts) {
   link.ways[0].queue = 5ms;
   link.ways[0].polices = true;
   link.waits_for_processor = 15ms;
-  EXPECT_GT(link.carried_mbps(10s), 180);
+  EXPECT_GT(link.carried_mbps(10s), 150) << "bursts of 3 ms carry 160";
   ASSERT_TRUE(link.drain());
-  EXPECT_LT(link.bill(), 1.06);
+  EXPECT_LT(link.bill(), 1.04);
 }
 
 TEST(Congestion, ALinkThatAnOutageSlowedIsAtItsRateWhenItIsNextNeeded) {

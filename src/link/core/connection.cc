@@ -18,6 +18,8 @@ constexpr Duration kBurstTime = 3ms;
 constexpr Duration kLongestCatchUp = 16ms;
 /// It then keeps enough at hand to do that again, until it has sent this many times as much on time.
 constexpr double kCatchUpMemory = 16;
+/// After trouble that such bursts may have caused.
+constexpr Duration kNoCatchUpFor = 5s;
 /// On a slow link one datagram is a long burst. What follows it waits here, since a queue on the path may not hold it.
 constexpr Duration kLongestBurst = 50ms;
 constexpr size_t kEthernetBytes = 1500;
@@ -250,7 +252,8 @@ std::optional<Datagrams> Connection::poll(Instant now, const Buffer& room) {
 }
 
 void Connection::fill_pacer(Instant now) {
-  const bool may_catch_up = sendable_bytes() > 0 && !is_troubled(now);
+  if (late_bytes_ > burst_bytes() && is_troubled(now)) catches_up_from_ = now + kNoCatchUpFor;
+  const bool may_catch_up = sendable_bytes() > 0 && now >= catches_up_from_ && !is_troubled(now);
   pacer_.reset(now, rate_.rate(), burst_of(may_catch_up ? kLongestCatchUp : kBurstTime));
   late_bytes_ = std::max(late_bytes_, pacer_.level(now) - burst_bytes());
 }

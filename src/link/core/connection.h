@@ -203,6 +203,7 @@ class Connection {
   double reserved_bytes_ = 0;
   std::optional<Instant> starved_since_;
   double late_bytes_ = 0;  ///< The most that it has lately had to make up for.
+  Instant catches_up_from_;
   double recent_fresh_bytes_ = 0;
   double recent_repair_bytes_ = 0;
   std::vector<ByteView> views_;
