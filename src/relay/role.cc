@@ -45,7 +45,7 @@ Status run(io::EventLoop& loop, const std::filesystem::path& settings_file, cons
     membership->reload();
     api->reload();
   });
-  if (settings.link_threads == 0) loop.gather_input_when_busy();
+  if (settings.link_threads == 0 && !links->statistics().small_buffers) loop.gather_input_when_busy();
   bool draining = false;
   loop.on_signals({SIGINT, SIGTERM}, [&] {
     if (std::exchange(draining, true)) return loop.stop();

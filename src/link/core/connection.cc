@@ -11,15 +11,6 @@ namespace {
 
 /// Of the rented rate, which leaves room for clocks that differ.
 constexpr double kPaceShare = 0.98;
-/// The most that leaves at once after a pause. A busy link is woken for two thirds of it.
-constexpr Duration kBurstTime = 3ms;
-/// A link that had bytes waiting makes up for so much time without a processor. Or a node that runs every 10 ms would
-/// get a third of its links' rates, and queue the rest.
-constexpr Duration kLongestCatchUp = 16ms;
-/// It then keeps enough at hand to do that again, until it has sent this many times as much on time.
-constexpr double kCatchUpMemory = 16;
-/// After trouble that such bursts may have caused.
-constexpr Duration kNoCatchUpFor = 5s;
 /// On a slow link one datagram is a long burst. What follows it waits here, since a queue on the path may not hold it.
 constexpr Duration kLongestBurst = 50ms;
 constexpr size_t kEthernetBytes = 1500;
@@ -79,7 +70,7 @@ Connection::Connection(const LinkTerms& terms, const crypto::Key& sending, const
       in_(terms.own_window_bytes),
       round_trip_(terms.round_trip),
       rate_(kPaceShare * bytes_per_second(terms.mbps)),
-      pacer_(rate_.rate(), burst_bytes()),
+      pacer_(rate_.rate(), terms.buffer_bytes),
       mtu_(terms.mtu, terms.ip_udp_bytes),
       liveness_(terms.is_watchful ? kWatchfulKeepalive
                 : terms.leads     ? kKeepalive
@@ -115,13 +106,6 @@ Duration Connection::patience() const {
   return round_trip_.patience() + from_seconds(seconds);
 }
 
-double Connection::burst_bytes() const { return burst_of(kBurstTime); }
-
-double Connection::burst_of(Duration time) const {
-  const double bytes = std::min(rate_.rate() * to_seconds(time), static_cast<double>(terms_.buffer_bytes) / 3);
-  return std::max<double>(bytes, kEthernetBytes);
-}
-
 double Connection::burst_for(uint64_t waiting_bytes) const {
   return std::min(static_cast<double>(waiting_bytes), 2 * burst_bytes() / 3);
 }
@@ -135,7 +119,7 @@ size_t Connection::room_bytes() const {
   if (ending_ || out_.frames() >= terms_.peer_window_bytes / kFrameRecordBytes) return 0;
   const double least = std::min(kLeastUnsentBytes, bytes_per_second(terms_.mbps) * to_seconds(kLongestUnsentTime));
   const auto most =
-      static_cast<uint64_t>(std::ceil(std::max(least, rate_.rate() * to_seconds(kUnsentTime) + late_bytes_)));
+      static_cast<uint64_t>(std::ceil(std::max(least, rate_.rate() * to_seconds(kUnsentTime) + pacer_.late_bytes())));
   return most - std::min(most, out_.unsent_bytes());
 }
 
@@ -145,8 +129,8 @@ bool Connection::is_sound(Instant now) const {
 
 void Connection::send(wire::Frame frame) {
   if (ending_) return;
-  const double most_unsent =
-      kMostBytesPastRoom + bytes_per_second(terms_.mbps) * to_seconds(kUnsentTime + kLongestCatchUp);
+  const double rented = bytes_per_second(terms_.mbps);
+  const double most_unsent = kMostBytesPastRoom + rented * to_seconds(kUnsentTime) + pacer_.most_late_bytes(rented);
   if (static_cast<double>(out_.unsent_bytes()) > most_unsent ||
       out_.frames() > (terms_.peer_window_bytes + kMostBytesPastRoom) / kFrameRecordBytes) {
     return end("it stopped reading");
@@ -227,7 +211,7 @@ std::optional<Datagrams> Connection::poll(Instant now, const Buffer& room) {
   check_progress(now);
   if (ending_) return std::nullopt;
   ask_grace_ = 2 * liveness_.unread_for(now);
-  fill_pacer(now);
+  pacer_.update(now, {.rate = rate_.rate(), .has_backlog = sendable_bytes() > 0, .is_troubled = is_troubled(now)});
   if (now < path_clears_at()) return std::nullopt;
   const std::optional<SendWindow::Repair> repair = out_.next_repair();
   // An acknowledgement cannot say which sending of a repair came, so it takes pings to count their loss.
@@ -249,13 +233,6 @@ std::optional<Datagrams> Connection::poll(Instant now, const Buffer& room) {
   const uint64_t wanted = repair && may_repair ? repair->range.size() : sendable_bytes();
   if (pacer_.level(now) < burst_for(std::min<uint64_t>(wanted, kMaxDatagramBytes))) return std::nullopt;
   return repair && may_repair ? make_repair(*repair, room, now) : make_fresh(room, now);
-}
-
-void Connection::fill_pacer(Instant now) {
-  if (late_bytes_ > burst_bytes() && is_troubled(now)) catches_up_from_ = now + kNoCatchUpFor;
-  const bool may_catch_up = sendable_bytes() > 0 && now >= catches_up_from_ && !is_troubled(now);
-  pacer_.reset(now, rate_.rate(), burst_of(may_catch_up ? kLongestCatchUp : kBurstTime));
-  late_bytes_ = std::max(late_bytes_, pacer_.level(now) - burst_bytes());
 }
 
 void Connection::check_progress(Instant now) {
@@ -353,7 +330,6 @@ Datagrams Connection::make_fresh(const Buffer& room, Instant now) {
   if (ack_at_ != Instant::max() && now - control_sent_ >= kBriskTick) ack_at_ = std::min(ack_at_, now);
 
   const auto bytes = static_cast<double>(range.size());
-  late_bytes_ = std::max(late_bytes_ - bytes / kCatchUpMemory, 0.0);
   account_.repairs.earn(kRepairShare * bytes);
   const double kept = 1 - bytes / kLossMemoryBytes;
   recent_fresh_bytes_ = recent_fresh_bytes_ * kept + bytes;

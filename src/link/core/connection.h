@@ -4,6 +4,7 @@
 
 #include "link/core/allowance.h"
 #include "link/core/liveness.h"
+#include "link/core/pacer.h"
 #include "link/core/path_mtu.h"
 #include "link/core/rate_control.h"
 #include "link/core/receive_window.h"
@@ -136,7 +137,6 @@ class Connection {
   void on_sample(const PathMeter::Sample& sample, Instant arrived);
   void on_timing(const Control& control, const SendWindow::Train& train, Instant arrived);
 
-  void fill_pacer(Instant now);
   void check_progress(Instant now);
   [[nodiscard]] Control with_acknowledgement(Control control) const;
   void seal_control(ByteView text, MutableBytes datagram);
@@ -165,9 +165,8 @@ class Connection {
   [[nodiscard]] double spare_repair_bytes(Instant now) const { return account_.repairs.level(now) - reserved_bytes_; }
   [[nodiscard]] uint64_t flight_bytes() const;
   [[nodiscard]] uint64_t sendable_bytes() const;
-  [[nodiscard]] double burst_bytes() const;
-  [[nodiscard]] double burst_of(Duration time) const;
-  /// What the pacer must hold before any of so much leaves.
+  [[nodiscard]] double burst_bytes() const { return pacer_.burst_bytes(rate_.rate()); }
+  /// What the pacer must hold before any of so much leaves. A busy link is woken for two thirds of a burst.
   [[nodiscard]] double burst_for(uint64_t waiting_bytes) const;
   [[nodiscard]] size_t datagram_bytes() const;
   [[nodiscard]] std::optional<Instant> answer_overdue_at(Instant now) const;
@@ -181,7 +180,7 @@ class Connection {
   RoundTrip round_trip_;
   PathMeter meter_;
   RateControl rate_;
-  Allowance pacer_;
+  Pacer pacer_;
   PathMtu mtu_;
   Liveness liveness_;
   std::optional<Ending> ending_;
@@ -202,8 +201,6 @@ class Connection {
   /// Repairs that are kept for the holes until those have closed, so that an outage cannot swallow them.
   double reserved_bytes_ = 0;
   std::optional<Instant> starved_since_;
-  double late_bytes_ = 0;  ///< The most that it has lately had to make up for.
-  Instant catches_up_from_;
   double recent_fresh_bytes_ = 0;
   double recent_repair_bytes_ = 0;
   std::vector<ByteView> views_;
