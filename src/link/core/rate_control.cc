@@ -81,7 +81,9 @@ void RateControl::on_count(const Count& count, bool can_repair, Instant now) {
 }
 
 bool RateControl::queue_swells(const Count& count) {
-  if (!count.is_full() || to_seconds(count.sent_over) > (1 - kSwelling) * to_seconds(count.arrived_over)) {
+  // A burst leaves faster than the rate, and the path need not keep up with that.
+  const double paced_seconds = std::max(to_seconds(count.sent_over), count.sent_bytes / most_);
+  if (!count.is_full() || paced_seconds > (1 - kSwelling) * to_seconds(count.arrived_over)) {
     swelling_ = {};
     return false;
   }
