@@ -34,6 +34,19 @@ TEST(Outage, ABusyLinkThatLastsThroughOneDoesNotCloseAfterIt) {
   }
 }
 
+TEST(Outage, NorDoesOneThatStaysFullAndLostMoreThanItHadSaved) {
+  for (uint64_t seed = 1; seed <= 5; ++seed) {
+    TwoEnds link(200, 40ms);
+    link.random = Random::from_seed(seed);
+    link.waits_for_processor = 10ms;
+    link.run(50ms, 1500);
+    drop_data_in_spells(link);
+    link.run(6s, 1500);
+    EXPECT_GT(link.carried_mbps(1s), 40) << seed;
+    EXPECT_TRUE(link.drain(2s)) << seed;
+  }
+}
+
 TEST(Outage, ThatNeverEndsClosesTheLink) {
   TwoEnds link(2000, 1ms);
   link.ways[0].tamper = [](const Bytes& datagram) { return datagram.size() <= 200; };

@@ -13,7 +13,8 @@ class Allowance {
   Allowance(double per_second, double most) : per_second_(per_second), most_(most), level_(most) {}
 
   [[nodiscard]] double level(Instant now) const {
-    return std::min(most_, level_ + to_seconds(std::max(now - since_, Duration::zero())) * per_second_);
+    return std::min(std::max(most_, level_),
+                    level_ + to_seconds(std::max(now - since_, Duration::zero())) * per_second_);
   }
   [[nodiscard]] double share_left(Instant now) const { return level(now) / most_; }
   [[nodiscard]] double most() const { return most_; }
@@ -26,11 +27,13 @@ class Allowance {
     level_ = level(now) - bytes;
     since_ = std::max(since_, now);
   }
-  void earn(double bytes) { level_ = std::min(most_, level_ + bytes); }
+  /// Time only fills it, but earnings may take it to so many times full.
+  void earn(double bytes, double times_full = 1) { level_ = std::min(times_full * most_, level_ + bytes); }
   void reset(Instant now, double per_second, double most) {
     spend(now, 0);
     per_second_ = per_second;
     most_ = most;
+    level_ = std::min(level_, most);
   }
 
  private:

@@ -138,6 +138,13 @@ void Connection::send(wire::Frame frame) {
   out_.push(std::move(frame));
 }
 
+double Connection::kept_from(const std::optional<SendWindow::Repair>& repair) const {
+  // The earliest bytes find out when an outage has ended.
+  if (repair && static_cast<double>(repair->range.begin - out_.whole()) < kLeastFlightBytes) return 0;
+  // Time alone must be able to bring more than this.
+  return std::min(reserved_bytes_, account_.repairs.most() - kLeastFlightBytes);
+}
+
 uint64_t Connection::flight_bytes() const {
   // What the path holds, and half of the socket's buffer. So a receiver that is paused loses little.
   const double path = 1.25 * rate_.rate() * to_seconds(round_trip_.without_queues());
@@ -191,7 +198,7 @@ Instant Connection::wake_at() const {
   const auto paced = [&](uint64_t bytes) { return pacer_.holds_at(burst_for(bytes)); };
   const std::optional<SendWindow::Repair> repair = out_.next_repair();
   const uint64_t repair_bytes = repair ? repair->range.size() : 0;
-  if (repair) when = std::min(when, std::max(paced(repair_bytes), account_.repairs.holds_at(reserved_bytes_)));
+  if (repair) when = std::min(when, std::max(paced(repair_bytes), account_.repairs.holds_at(kept_from(repair))));
   if (const uint64_t bytes = sendable_bytes(); bytes > 0) when = std::min(when, paced(std::max(bytes, repair_bytes)));
   return std::max(when, path_clears_at());
 }
@@ -223,8 +230,8 @@ std::optional<Datagrams> Connection::poll(Instant now, const Buffer& room) {
     const bool measures = !round_trip_.measured() || now - round_trip_.measured_at() > kMeasureEvery;
     return liveness_.ping_at() <= now || (measures && pings_.empty()) ? ping(now) : make_control(now, {});
   }
-  const bool may_repair = spare_repair_bytes(now) > 0;
-  if (repair && !may_repair && !starved_since_) starved_since_ = now;
+  const bool may_repair = account_.repairs.level(now) > kept_from(repair);
+  if (repair && account_.repairs.level(now) <= 0 && !starved_since_) starved_since_ = now;
   if (!repair || account_.repairs.level(now) > static_cast<double>(out_.asked_bytes())) starved_since_.reset();
   const bool has_data = (repair && may_repair) || sendable_bytes() > 0;
   if (const auto probe = may_repair ? mtu_.take_probe(has_data, now) : std::nullopt) return make_probe(*probe, now);
@@ -330,7 +337,8 @@ Datagrams Connection::make_fresh(const Buffer& room, Instant now) {
   if (ack_at_ != Instant::max() && now - control_sent_ >= kBriskTick) ack_at_ = std::min(ack_at_, now);
 
   const auto bytes = static_cast<double>(range.size());
-  account_.repairs.earn(kRepairShare * bytes);
+  // Even if its savings are full, a flight that is lost whole needs what it has earned.
+  account_.repairs.earn(kRepairShare * bytes, 1 + kRepairShare);
   const double kept = 1 - bytes / kLossMemoryBytes;
   recent_fresh_bytes_ = recent_fresh_bytes_ * kept + bytes;
   recent_repair_bytes_ *= kept;

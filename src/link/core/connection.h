@@ -163,6 +163,8 @@ class Connection {
   [[nodiscard]] uint64_t taken() const { return out_.whole() - peer_backlog_bytes_; }
   /// Of the allowance of repairs, what is not reserved.
   [[nodiscard]] double spare_repair_bytes(Instant now) const { return account_.repairs.level(now) - reserved_bytes_; }
+  /// What the next repair must leave of the allowance.
+  [[nodiscard]] double kept_from(const std::optional<SendWindow::Repair>& repair) const;
   [[nodiscard]] uint64_t flight_bytes() const;
   [[nodiscard]] uint64_t sendable_bytes() const;
   [[nodiscard]] double burst_bytes() const { return pacer_.burst_bytes(rate_.rate()); }

@@ -141,11 +141,9 @@ void Connection::on_acknowledgement(const Control& control, Instant arrived) {
 }
 
 void Connection::reserve_repairs(uint64_t asked_before, Instant now) {
-  const auto before = static_cast<double>(asked_before);
-  const auto asked = static_cast<double>(out_.asked_bytes());
-  if (asked < before) reserved_bytes_ *= asked / before;
-  if (asked <= before) return;
-  reserved_bytes_ += std::clamp(kMostReservedShare * spare_repair_bytes(now), 0.0, kReserveForAByte * (asked - before));
+  const double change =
+      kReserveForAByte * (static_cast<double>(out_.asked_bytes()) - static_cast<double>(asked_before));
+  reserved_bytes_ += std::clamp(change, -reserved_bytes_, std::max(kMostReservedShare * spare_repair_bytes(now), 0.0));
 }
 
 std::optional<Instant> Connection::answer_overdue_at(Instant now) const {

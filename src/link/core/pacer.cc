@@ -19,8 +19,8 @@ constexpr Duration kNoCatchUpFor = 5s;
 /// A reader is often away for milliseconds, so a link takes this long to fill its socket.
 constexpr Duration kSocketTime = 8ms;
 /// But it may always go this many times as fast as its mean rate, over about so long.
-constexpr double kPaceOverLoad = 2;
-constexpr Duration kLoadMemory = 100ms;
+constexpr double kPaceOverLoad = 4;
+constexpr Duration kLoadMemory = 300ms;
 
 }  // namespace
 
