@@ -431,6 +431,8 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [The links' cipher](link-cipher.md)
 - [Links on threads](links-on-threads.md)
 - [The packet path](packet-path.md)
+- [Cold relays](cold-relays.md)
+- [Pacing between busy processors](pacing.md)
 - [The package, and testing the deployment page](packaging.md)
 - [The recoding LP: cuts, not flows, on a subgraph that the duals grow](recoding-lp.md)
 - [The simulator, and what it found](simulator.md)

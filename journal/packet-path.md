@@ -85,4 +85,7 @@ Now savings are reserved for each hole, new bytes in flight follow what is left,
 | 200 Mbit/s, before | 0 | 0.3 to 1.6 |
 | After | 0 | 0.3 to 2.7 |
 
+That version still closed at 200 Mbit/s and 40 ms if the load went on, in 17 of 20 runs: the lost flight was larger than the savings. Three changes brought that to none of 120 over all six links.
+The first 16 KiB may spend the reserve, a closed hole frees 1.5 times its size, and a link with full savings keeps what its flight earns. In all, a neighbour still gets no more than a fifth of the new bytes, the first savings and the trickle.
+
 Outages that follow each other before the link has earned its savings back can still close it. It has then lost over a sixth of what it sent.
