@@ -20,7 +20,7 @@ def describe(waits: list[float]) -> str:
 
 def measure(mesh: MeshTest, options: argparse.Namespace) -> None:
     network = parallel_paths(options.uplinks, mbps=options.mbps, latency_ms=options.latency_ms)
-    lab = mesh.start(network.set_channels("pay"), "--mtu", 1500, "--loss-percent", 0.1)
+    lab = mesh.start(network.set_channels("pay"), "--mtu", 1500, "--loss-percent", options.loss_percent)
     gateway, file = lab.gateway("a"), mesh.folder() / "bulk"
     with open(file, "wb") as out:
         out.truncate(options.mb * 10**6)
@@ -35,7 +35,7 @@ def measure(mesh: MeshTest, options: argparse.Namespace) -> None:
     print("idle:", describe([pay() for _ in range(max(10, int(3 / options.gap)))]), flush=True)
     for name in ("alone", "shared"):
         subprocess.run([PROGRAM, "send", "b", file, "--id", name, "--no-wait", "--gateway", gateway.url], check=True,
-                       env={"RELAYMESH_TOKEN": lab.nodes()["a"]["token"]}, stdout=subprocess.DEVNULL)
+                       env={"RELAYMESH_TOKEN": lab.nodes()["a"]["token"]}, capture_output=True)
         marks: list[tuple[float, int]] = []
         waits = []
         while (state := gateway.request("GET", f"/v1/outbox/b/{name}")).status == 202:
@@ -55,6 +55,7 @@ if __name__ == "__main__":
     parser.add_argument("--mbps", type=float, default=100, help="of each uplink")
     parser.add_argument("--uplinks", type=int, default=2)
     parser.add_argument("--latency-ms", type=float, default=10, help="of each link")
+    parser.add_argument("--loss-percent", type=float, default=0.1)
     parser.add_argument("--gap", type=float, default=0.1, help="mean seconds between payments")
     test = MeshTest()
     try:
