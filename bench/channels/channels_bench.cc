@@ -47,7 +47,10 @@ class Run {
   }
 
   void pay_while_idle() {
-    for (int count = 0; count < 300; ++count) pay();
+    while (payments_ < 300) {
+      pay();
+      mesh_.time.run_until([&] { return waits_ms_.size() == payments_; }, 1h);
+    }
     fmt::print("idle: {}\n", describe_waits());
   }
 

@@ -30,8 +30,6 @@ constexpr uint32_t kMostHurriedSendings = 2;
 constexpr Duration kProbeAfter = 100ms;
 /// Nothing follows a generation until its time at the session's pace is over, so a slow session sends small ones.
 constexpr Duration kLongestSlot = 500ms;
-/// A batch of another channel waits for one slot to end, and then for its own generation to cross each slow link.
-constexpr Duration kLongestSharedSlot = 20ms;
 constexpr uint8_t kMostPatience = 32;
 /// What a congested gateway pays to spare its mixers. With headers, that is still within 15% of the optimum.
 constexpr double kMostForStripes = 1.1;
@@ -281,8 +279,7 @@ bool Transmitter::wants_wide_stripes(const Flight& lost) const {
 size_t Transmitter::most_generation_bytes() const {
   const double throttled =
       std::clamp<double>(throttle_.bytes(context_.now()), 4 * kGenerationLoadBytes, kMaxGenerationBytes);
-  const double paced =
-      std::max<double>(rate_.bytes_in(has_lanes_ ? kLongestSharedSlot : kLongestSlot), kGenerationLoadBytes);
+  const double paced = std::max<double>(rate_.bytes_in(kLongestSlot), kGenerationLoadBytes);
   // A hub gives little credit until it has seen a backlog.
   return std::min<size_t>(static_cast<size_t>(std::min(throttled, paced)),
                           std::max(credit_bytes_ / 2, 2 * kMaxKeptBytes));
