@@ -7,7 +7,7 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr size_t kMostItems = 2000;
+constexpr size_t kMostItems = 20'000;
 constexpr size_t kMostTextBytes = 4096;
 
 /// It reaches a terminal, through `relaymesh status`.

@@ -9,6 +9,17 @@ namespace {
 /// A status may be skipped, so later ones repeat its news for this long. The sender asks for any that it still missed.
 constexpr Duration kRepeatFor = 200ms;
 constexpr std::string_view kNoSuchChannel = "its map does not list this channel";
+/// Each opening costs a sync. An honest sender rests for longer.
+constexpr Duration kLeastLaneLife = 100ms;
+constexpr size_t kLeastMeanPieceBytes = 4096;
+
+/// One lane's pieces of a buffer, or a copy of them. A lane may keep them for long, and credit counts only their bytes:
+/// not the rest of the buffer that they would keep in memory, nor what each piece costs.
+std::vector<Buffer> worth_keeping(std::vector<Buffer> pieces, size_t whole_bytes) {
+  const size_t bytes = size_of(pieces);
+  if (bytes >= whole_bytes / 2 && bytes / pieces.size() >= kLeastMeanPieceBytes) return pieces;
+  return {pieces.size() == 1 ? Buffer::copy_of(pieces.front().view()) : flatten(pieces)};
+}
 
 }  // namespace
 
@@ -47,6 +58,7 @@ class Demultiplexer::ReceiveLane final : public ReceiveChannel {
   }
 
   [[nodiscard]] const LaneNews& news() const { return news_; }
+  [[nodiscard]] Instant opened_at() const { return opened_at_; }
   [[nodiscard]] Instant changed_at() const { return changed_at_; }
   [[nodiscard]] bool has_ended() const { return news_.state == LaneNews::State::kAborted; }
 
@@ -85,6 +97,7 @@ class Demultiplexer::ReceiveLane final : public ReceiveChannel {
   /// Null once it is closed.
   StreamSink* sink_;
   LaneNews news_;
+  Instant opened_at_ = owner_.runtime_.now();
   Instant changed_at_;
   size_t unconsumed_bytes_ = 0;
   /// The first of those.
@@ -126,37 +139,56 @@ void Demultiplexer::close_aborted() {
 
 void Demultiplexer::on_data(Buffer bytes) {
   if (!stream_) return;
+  if (!stream_->is_shared) {
+    stream_->bare_bytes += bytes.size();
+    return channels_.begin()->second.lane->on_data(std::move(bytes));
+  }
   if (stream_->bare_bytes < stream_->framed_from) {
     stream_->frame = {0, std::min<uint64_t>(bytes.size(), stream_->framed_from - stream_->bare_bytes)};
     stream_->bare_bytes += stream_->frame.bytes;
   }
+  std::map<Lane, std::vector<Buffer>> pieces;
+  const size_t whole_bytes = bytes.size();
+  size_t dropped_bytes = whole_bytes;
   while (!bytes.empty()) {
-    if (stream_->header.size() == kMaxLaneHeaderBytes)
+    LaneHeader& frame = stream_->frame;
+    if (const size_t size = std::min(bytes.size(), frame.bytes); size > 0) {
+      if (find_open(frame.lane) != nullptr) pieces[frame.lane].push_back(bytes.slice(0, size));
+      frame.bytes -= size;
+      bytes = bytes.slice(size);
+    } else if (take_header_byte(bytes.view().front())) {
+      bytes = bytes.slice(1);
+    } else {
       return stream_->transport.abort("the stream holds a frame that this release cannot read");
-    bytes = bytes.slice(take_frame(bytes));
+    }
   }
+  for (auto& [number, own] : pieces) {
+    for (Buffer& piece : worth_keeping(std::move(own), whole_bytes)) {
+      ReceiveLane* lane = find_open(number);
+      if (lane == nullptr) break;
+      dropped_bytes -= piece.size();
+      lane->on_data(std::move(piece));
+    }
+  }
+  if (dropped_bytes > 0) stream_->transport.consumed(dropped_bytes);
 }
 
-size_t Demultiplexer::take_frame(const Buffer& bytes) {
-  LaneHeader& frame = stream_->frame;
-  if (frame.bytes == 0) {
-    stream_->header.push_back(bytes.view().front());
-    Reader reader(stream_->header);
-    if (const LaneHeader next = read_lane_header(reader); reader.ok()) {
-      frame = next;
-      stream_->header.clear();
-    }
-    stream_->transport.consumed(1);
-    return 1;
+bool Demultiplexer::take_header_byte(uint8_t byte) {
+  if (stream_->header.size() == kMaxLaneHeaderBytes) return false;
+  stream_->header.push_back(byte);
+  Reader reader(stream_->header);
+  if (const LaneHeader next = read_lane_header(reader); reader.ok()) {
+    stream_->frame = next;
+    stream_->header.clear();
   }
-  const size_t size = std::min(bytes.size(), frame.bytes);
-  frame.bytes -= size;
-  const auto owner = std::ranges::find_if(channels_, [&](const auto& entry) {
-    const std::unique_ptr<ReceiveLane>& lane = entry.second.lane;
-    return lane && lane->news().lane == frame.lane && !lane->has_ended();
-  });
-  owner != channels_.end() ? owner->second.lane->on_data(bytes.slice(0, size)) : stream_->transport.consumed(size);
-  return size;
+  return true;
+}
+
+Demultiplexer::ReceiveLane* Demultiplexer::find_open(Lane number) const {
+  for (const auto& [name, channel] : channels_) {
+    if (channel.lane && channel.lane->news().lane == number && !channel.lane->has_ended()) return channel.lane.get();
+  }
+  return nullptr;
 }
 
 void Demultiplexer::on_question(ByteView bytes, std::function<void(Bytes)> answer) {
@@ -191,6 +223,7 @@ void Demultiplexer::take_question(const LaneQuestion& question, const std::funct
   if (found == channels_.end() || found->second.sink == nullptr) return refuse(as_bytes(kNoSuchChannel));
   Channel& channel = found->second;
   if (!channel.lane || channel.lane->news().lane < question.lane) {
+    if (channel.lane && runtime_.now() < channel.lane->opened_at() + kLeastLaneLife) return;
     if (channel.lane) channel.lane->close_and_release();
     channel.lane = std::make_unique<ReceiveLane>(*this, question.lane, *channel.sink);
     channel.sink->on_open(*channel.lane);

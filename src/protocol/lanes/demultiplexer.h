@@ -44,8 +44,10 @@ class Demultiplexer final : public StreamSink {
     uint64_t stamp = 0;
   };
 
-  /// Takes some from the front, and says how many.
-  size_t take_frame(const Buffer& bytes);
+  /// False if no header is so long.
+  bool take_header_byte(uint8_t byte);
+  /// Null if it has ended, or never opened.
+  [[nodiscard]] ReceiveLane* find_open(Lane number) const;
   void take_question(const LaneQuestion& question, const std::function<void(Bytes)>& answer);
   void announce(bool urgent);
   /// The newest first.
