@@ -88,7 +88,10 @@ class Receiver {
   /// The peers with batches past their collectors. It leaves out those with faults.
   Result<std::set<PeerChannel>> await_news(Duration wait) {
     std::map<PeerChannel, uint64_t> positions;
-    for (const auto& [peer, collector] : collectors_) positions[peer] = collector.seq();
+    for (const auto& [peer, collector] : collectors_) {
+      // Those of every channel would not fit in a request. For one that is left out, the gateway takes its collection.
+      if (peer.channel.empty()) positions[peer] = collector.seq();
+    }
     for (const auto& [peer, fault] : faults) positions[peer] = std::numeric_limits<int64_t>::max();
     std::string after;
     for (const auto& [peer, seq] : positions) after += fmt::format("{}:{},", io::percent_encode(peer.label()), seq);
