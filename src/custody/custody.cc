@@ -146,12 +146,12 @@ class GatewayCustody : public Custody {
   }
 
   Outcome<std::unique_ptr<Upload>> begin_upload(const ChannelId& to, Submission submission) override {
-    if (!outboxes_.contains(to)) return refuse_unknown_peer();
+    if (!outboxes_.contains(to)) return refuse_unknown(to);
     return outbox(to).begin_upload(std::move(submission));
   }
 
   Outcome<std::unique_ptr<Upload>> begin_shared(const ChannelId& to, Submission submission) override {
-    if (!outboxes_.contains(to)) return refuse_unknown_peer();
+    if (!outboxes_.contains(to)) return refuse_unknown(to);
     const auto other = std::ranges::find_if(outboxes_, [&](const auto& entry) {
       return entry.first.name == to.name && entry.second.find_to_share(submission);
     });
@@ -167,17 +167,17 @@ class GatewayCustody : public Custody {
   }
 
   void receipts(const ChannelId& to, uint64_t after, const Wait& wait, Reply<std::vector<Receipt>> reply) override {
-    if (!outboxes_.contains(to)) return reply(refuse_unknown_peer());
+    if (!outboxes_.contains(to)) return reply(refuse_unknown(to));
     outbox(to).receipts(after, wait.from(context_.runtime.now()), std::move(reply));
   }
 
   void receipt(const ChannelId& to, std::string id, const Wait& wait, ReceiptReply reply) override {
-    if (!outboxes_.contains(to)) return reply(refuse_unknown_peer());
+    if (!outboxes_.contains(to)) return reply(refuse_unknown(to));
     outbox(to).receipt(id, wait.from(context_.runtime.now()), std::move(reply));
   }
 
   [[nodiscard]] Outcome<std::vector<SentBatch>> list_sent(const ChannelId& to, uint64_t after) const override {
-    return outboxes_.contains(to) ? outboxes_.at(to).list(after) : refuse_unknown_peer();
+    return outboxes_.contains(to) ? outboxes_.at(to).list(after) : refuse_unknown(to);
   }
 
   [[nodiscard]] std::vector<crypto::Digest> dropped(const ChannelId& to, std::string_view id) const override {
@@ -185,42 +185,42 @@ class GatewayCustody : public Custody {
   }
 
   [[nodiscard]] Outcome<SentBatch> find_sent(const ChannelId& to, std::string_view id) const override {
-    return outboxes_.contains(to) ? outboxes_.at(to).find(id) : refuse_unknown_peer();
+    return outboxes_.contains(to) ? outboxes_.at(to).find(id) : refuse_unknown(to);
   }
 
   void read(const ChannelId& from, uint64_t seq, std::optional<crypto::Digest> previous_chain, const Wait& wait,
             Reply<std::unique_ptr<Download>> reply) override {
-    if (!inboxes_.contains(from)) return reply(refuse_unknown_peer());
+    if (!inboxes_.contains(from)) return reply(refuse_unknown(from));
     inbox(from).read(seq, previous_chain, wait.from(context_.runtime.now()), std::move(reply));
   }
 
   Outcome<std::vector<BatchInfo>> list(const ChannelId& from, uint64_t after) override {
-    if (!inboxes_.contains(from)) return refuse_unknown_peer();
+    if (!inboxes_.contains(from)) return refuse_unknown(from);
     return inbox(from).list(after);
   }
 
   [[nodiscard]] Outcome<std::vector<BatchInfo>> list_received(const ChannelId& from, uint64_t after) const override {
-    return inboxes_.contains(from) ? inboxes_.at(from).list(after, Inbox::Kept::kNames) : refuse_unknown_peer();
+    return inboxes_.contains(from) ? inboxes_.at(from).list(after, Inbox::Kept::kNames) : refuse_unknown(from);
   }
 
   [[nodiscard]] Outcome<BatchInfo> find_received(const ChannelId& from, std::string_view id) const override {
-    return inboxes_.contains(from) ? inboxes_.at(from).find(id) : refuse_unknown_peer();
+    return inboxes_.contains(from) ? inboxes_.at(from).find(id) : refuse_unknown(from);
   }
 
   [[nodiscard]] Outcome<Receipt> proof(const ChannelId& from, uint64_t seq) const override {
-    return inboxes_.contains(from) ? inboxes_.at(from).proof(seq) : refuse_unknown_peer();
+    return inboxes_.contains(from) ? inboxes_.at(from).proof(seq) : refuse_unknown(from);
   }
 
   [[nodiscard]] Outcome<Cursor> collection(const ChannelId& from) override {
-    return inboxes_.contains(from) ? inbox(from).collection() : refuse_unknown_peer();
+    return inboxes_.contains(from) ? inbox(from).collection() : refuse_unknown(from);
   }
 
   Outcome<void> check_read(const ChannelId& from, const Cursor& read) override {
-    return inboxes_.contains(from) ? inbox(from).check_read(read) : refuse_unknown_peer();
+    return inboxes_.contains(from) ? inbox(from).check_read(read) : refuse_unknown(from);
   }
 
   void collect(const ChannelId& from, uint64_t through, Reply<void> reply) override {
-    if (!inboxes_.contains(from)) return reply(refuse_unknown_peer());
+    if (!inboxes_.contains(from)) return reply(refuse_unknown(from));
     inbox(from).collect(through, std::move(reply));
   }
 
@@ -237,7 +237,7 @@ class GatewayCustody : public Custody {
   }
 
   void resolve(const ChannelId& to, std::vector<std::string> resend, Reply<void> reply) override {
-    if (!outboxes_.contains(to)) return reply(refuse_unknown_peer());
+    if (!outboxes_.contains(to)) return reply(refuse_unknown(to));
     outbox(to).sender().resolve({resend.begin(), resend.end()}, std::move(reply));
   }
 
@@ -267,7 +267,8 @@ class GatewayCustody : public Custody {
   }
 
  private:
-  static tl::unexpected<Refusal> refuse_unknown_peer() {
+  static tl::unexpected<Refusal> refuse_unknown(const ChannelId& id) {
+    if (!id.name.empty()) return refuse(Refusal::Code::kUnknownChannel, "the map has no such channel with that bank");
     return refuse(Refusal::Code::kUnknownPeer, "the map has no such session with that bank");
   }
 

@@ -26,8 +26,7 @@ void History::on_receipt(Batch& batch, const custody::Receipt& receipt) {
 }
 
 void History::on_put_refused(Batch& batch, const custody::Refusal& refusal, Instant sent) {
-  const bool is_unwanted =
-      refusal.code == (channel.empty() ? Code::kUnknownPeer : Code::kUnknownChannel) || refusal.code == Code::kClosing;
+  const bool is_unwanted = refusal.code == unknown() || refusal.code == Code::kClosing;
   const bool passing = refusal.code == Code::kCatchingUp || refusal.code == Code::kSpoolFull ||
                        refusal.code == Code::kDiskFailed || refusal.code == Code::kPredecessorMissing ||
                        (is_unwanted && may_be_removed_);
@@ -74,7 +73,7 @@ void History::on_get_refused(uint64_t seq, const custody::Refusal& refusal, Inst
   // The same goes for a chain that was read from that clone.
   const bool passing =
       refusal.code == Code::kCatchingUp || refusal.code == Code::kDiskFailed ||
-      (refusal.code == Code::kUnknownPeer && may_be_removed_ && !must_hold(seq, asked)) ||
+      (refusal.code == unknown() && may_be_removed_ && !must_hold(seq, asked)) ||
       (refusal.code == Code::kForked && !confirmed && !receiver_.none_since(asked) && stored < seq - 1);
   log_.demand(passing || may_fork_, refusal.code == Code::kForked ? Property::kFence : Property::kDurability,
               "number {} from {} was refused: {}", seq, index(from), refusal.message);

@@ -69,6 +69,9 @@ class History {
   std::deque<Batch> batches;
 
  private:
+  [[nodiscard]] custody::Refusal::Code unknown() const {
+    return channel.empty() ? custody::Refusal::Code::kUnknownPeer : custody::Refusal::Code::kUnknownChannel;
+  }
   void check_exactness(const Batch& batch, uint64_t bytes, const crypto::Digest& sha256);
   void check_place(Batch& batch, uint64_t seq, const crypto::Digest& chain);
   void check_order(const Batch& batch);
