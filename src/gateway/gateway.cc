@@ -210,14 +210,10 @@ Status Gateway::check_ready() const {
     catching_up += is_behind ? 1 : 0;
   };
   for (const NodeId to : stores_.outbox_peers()) {
-    for (const ChannelId& channel : channels(to, custody::Side::kOutbox)) {
-      if (sends_to(channel)) count(custody(to).outbox_stats(channel).catching_up);
-    }
+    if (sends_to(to)) count(custody(to).outbox_stats(to).catching_up);
   }
   for (const NodeId from : stores_.inbox_peers()) {
-    for (const ChannelId& channel : channels(from, custody::Side::kInbox)) {
-      if (receives_from(channel)) count(custody(from).inbox_stats(channel).catching_up);
-    }
+    if (receives_from(from)) count(custody(from).inbox_stats(from).catching_up);
   }
   const Instant called = std::max(started_, transport_->endpoint->calling_since().value_or(loop_.now()));
   if (catching_up > 0 && (catching_up == sessions || loop_.now() < called + kStartUpTime)) {

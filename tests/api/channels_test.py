@@ -4,7 +4,7 @@ import json
 import unittest
 
 from banks import Bank, TwoBanks, contents_of, drop_file, mark_done
-from fixture import PATIENCE_S, eventually, parallel_paths
+from fixture import PATIENCE_S, eventually, parallel_paths, relaymesh
 from operator_tools import Operator
 
 
@@ -27,12 +27,13 @@ class ChannelsTest(TwoBanks):
         self.start_banks()
         for channel in ("", "cards", "pay"):
             receipt = json.loads(self.send_in(channel, "same"))
+            query = f"?channel={channel}" if channel else ""
             self.assertEqual((receipt["seq"], receipt.get("channel", "")), (1, channel))
-            self.assertEqual(self.a.curl("GET", f"/v1/outbox/b/same?channel={channel}").json, receipt)
-            self.assertEqual(self.b.curl("GET", f"/v1/inbox/a/1?channel={channel}").body.decode(), f"same in {channel}")
-            listed = self.b.curl("GET", f"/v1/inbox?channel={channel}").json["batches"]
+            self.assertEqual(self.a.curl("GET", f"/v1/outbox/b/same{query}").json, receipt)
+            self.assertEqual(self.b.curl("GET", f"/v1/inbox/a/1{query}").body.decode(), f"same in {channel}")
+            listed = self.b.curl("GET", f"/v1/inbox{query}").json["batches"]
             self.assertEqual([batch["sha256"] for batch in listed], [receipt["sha256"]])
-            self.assertFalse(self.a.curl("GET", f"/v1/forks/b?channel={channel}").json["forked"])
+            self.assertFalse(self.a.curl("GET", f"/v1/forks/b{query}").json["forked"])
         self.send_in("cards", "second", "third")
         self.b.command("receive", "a", self.files / "cards", "--channel", "cards")
         self.assertEqual(list(contents_of(self.files / "cards").values()),
@@ -55,6 +56,7 @@ class ChannelsTest(TwoBanks):
         self.start_banks()
         for target in ("/v1/inbox/a/1?", "/v1/inbox?", "/v1/outbox/b?", "/v1/trace/b/x?", "/v1/sessions?peer=b&"):
             bank = self.b if "inbox" in target else self.a
+            self.assertEqual(bank.curl("GET", f"{target}channel=").outcome, "400 bad_request")
             for name in ("card", "PAY", "%ff%0a", "x" * 300):
                 self.assertEqual(bank.curl("GET", f"{target}channel={name}").outcome, "404 unknown_channel")
         self.assertIn("only cards, pay", self.a.command("send", "b", __file__, "--channel", "card", status=1))
@@ -88,6 +90,17 @@ class ChannelsTest(TwoBanks):
         self.assertIn("channel pay", self.a.command("receipt", "verify", receipt, "--map", operator.map, *key))
         receipt.write_text(receipt.read_text().replace('"pay"', '"cards"'))
         self.a.command("receipt", "verify", receipt, "--map", operator.map, *key, status=1)
+
+    def test_one_that_a_peer_has_yet_to_open_leaves_the_gateway_ready(self) -> None:
+        self.start_banks("")
+        operator = Operator(self.lab, self.folder())
+        operator.network.set_channels("pay")
+        operator.sign()
+        eventually(lambda: not self.lab.gateway("a").inbound("b")["catching_up"], "it had caught up")
+        self.b.kill()
+        relaymesh("map", "publish", operator.map, "--coordinator", operator.url)
+        eventually(lambda: "channels" in self.a.session(), "it had the map")
+        self.assertEqual(self.a.curl("GET", "/readyz").status, 200)
 
     def test_hot_folders_serve_every_channel(self) -> None:
         self.start_banks()

@@ -75,6 +75,8 @@ Status check_header(const io::HttpRequest& request, const Honoured& honoured, st
 
 Status check_meaning(const io::HttpRequest& request, const Honoured& honoured, bool names_a_peer) {
   for (const auto& [name, value] : request.query) {
+    // A script's unset variable must not read and collect another application's batches.
+    if (name == "channel" && value.empty()) return fail("channel is empty. For the unnamed one, leave it out");
     if (std::ranges::count(honoured.parameters, name) > 0 || (names_a_peer && name == "channel")) continue;
     return fail("there is no parameter {} here. This operation takes {}", io::percent_encode(name),
                 honoured.parameters.empty() ? "none" : fmt::to_string(fmt::join(honoured.parameters, " and ")));
