@@ -367,7 +367,9 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A quorum of operator keys](quorum.md)
 - [A slow member](slow-members.md)
 - [A third answer for a broken cut: not known yet](not-known-yet.md)
+- [Channels](channels.md)
 - [Mending an old copy](mending-copies.md)
+- [One file to many banks](one-file-to-many.md)
 - [Sites and a witness](sites.md)
 - [Taking over with no majority](takeovers.md)
 - [Each disk's room has one owner](room-grants.md)
