@@ -427,6 +427,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [The bill under attack](bill-under-attack.md)
 - [The bill, by cause](bill-by-cause.md)
 - [Mending again](mending-again.md)
+- [Mending by stake](mending-by-stake.md)
 - [Dividing spare capacity](dividing-the-spare.md)
 - [The history checker](history-checker.md)
 - [The lab](lab.md)

@@ -224,3 +224,7 @@ Neither is a fault test. Both stated the old limit of 24 kB, which [was raised](
 | `SmallBatches.AreRecodedWhereThereAreNoLargeOnesToPayForSavingFrames` | Its first batches come 1.3 s apart, not 0.1, so that each is still a generation of 30 kB |
 
 `Http.AConnectionThatKeepsTheLoopBusyIsClosedOnlyIfThereAreThreads` slept 5 ms in place of work. It now computes for as long, since a loop that only waits [no longer counts as overworked](hubs.md#threads-that-only-added-to-a-shortage).
+## Mending, and short copies
+
+Short copies are gone, and with them `Book.SendsASmallGenerationAmongLargeOnesOnFewerLinks` and `Book.SpendsAtMostAHundredthOfItsBillOnSavingFrames`.
+`Book.AvoidsOneDoubtfulRelay...` compares the surcharges themselves, where it asked `heeds_every_doubt`.

@@ -47,10 +47,7 @@ class EndpointCore final : public Endpoint, private Site {
     on_health_changed_ = [this] { reviewer_.on_health_changed(); };
     turns_.congestion = [this] { return health_.lag(); };
     services_.on_checked = [this](NodeId peer) { on_checked(peer); };
-    if (options.refining && options.recoding) {
-      services_.on_traffic = [this] { refiner_.wake(); };
-      services_.mend = std::bind_front(&Refiner::mend, &refiner_);
-    }
+    if (options.refining && options.recoding) services_.mend = std::bind_front(&Refiner::mend, &refiner_);
     if (options.replanning) services_.on_sent = std::bind_front(&ChecksAhead::on_sent, &checks_ahead_);
     tester_.on_repair = [this] {
       for (const auto& [peer, sender] : senders_) {

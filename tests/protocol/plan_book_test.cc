@@ -49,19 +49,6 @@ class Book : public ::testing::Test {
   planner::Plan stripes = book.plainest(1).plan;
 };
 
-TEST_F(Book, SendsASmallGenerationAmongLargeOnesOnFewerLinks) {
-  EXPECT_EQ(send(1'000'000).plan, stripes);
-  const planner::Plan copies = send(5'000).plan;
-  EXPECT_EQ(copies.stripes.size(), session.z + 1);
-  EXPECT_LT(copies.links.size(), stripes.links.size());
-  EXPECT_EQ(send(100'000).plan, stripes);
-
-  fail(copies.links.front());
-  const planner::Plan repaired = send(5'000).plan;
-  EXPECT_EQ(repaired.stripes.size(), session.z + 1);
-  EXPECT_EQ(std::ranges::count(repaired.links, copies.links.front()), 0);
-}
-
 class DelegatingBook : public Book {
  protected:
   DelegatingBook() {
@@ -100,24 +87,6 @@ TEST_F(DelegatingBook, SearchesItselfIfThatHasFailedMeanwhile) {
   EXPECT_TRUE(review_apart());
   EXPECT_EQ(searches.size(), 1U);
   EXPECT_TRUE(outlook.exposure(book.plainest(1).plan));
-}
-
-TEST_F(Book, SpendsAtMostAHundredthOfItsBillOnSavingFrames) {
-  double dollars = 0;
-  double on_stripes = 0;
-  double all_bytes = 0;
-  double copied_bytes = 0;
-  for (int generation = 0; generation < 2'000; ++generation) {
-    const size_t bytes = generation % 20 == 0 ? 60'000 : 3'000;
-    const Candidate& used = send(bytes);
-    dollars += used.tariff.dollars(bytes);
-    on_stripes += book.plainest(bytes).tariff.dollars(bytes);
-    all_bytes += static_cast<double>(bytes);
-    copied_bytes += used.plan == stripes ? 0 : static_cast<double>(bytes);
-  }
-  EXPECT_LE(dollars, 1.01 * on_stripes);
-  EXPECT_GT(copied_bytes, 0);
-  EXPECT_LE(copied_bytes, planner::kHeadroom * all_bytes);
 }
 
 TEST_F(Book, KeepsItsOwnPlansOffLinksThatOthersHaveFilled) {
@@ -218,7 +187,7 @@ TEST_F(Book, AvoidsOneDoubtfulRelayButNotEveryRelayThatAnAttackerHasLeft) {
   fail(uplink(0));
   recover(uplink(0));
   EXPECT_NE(book.choose(protocol::kMaxGenerationBytes).plan, stripes);
-  EXPECT_TRUE(book.heeds_every_doubt());
+  EXPECT_TRUE(book.conditions() == outlook.conditions(book.usual_cost()));
 
   for (size_t stripe = 1; stripe < stripes.stripes.size(); ++stripe) {
     fail(uplink(stripe));
@@ -281,6 +250,18 @@ TEST(Mending, AlsoHelpsASessionThatIsUsuallyBestOnStripes) {
   mesh.kill(mesh.mesh.network().neighbours(mesh.session.to).front());
   mesh.run_traffic(2s, 60);
   EXPECT_EQ(mesh.report().plan.kind, planner::PlanKind::kRecoded);
+}
+
+TEST(Mending, KeepsUpWithAnAttackerWhoMovesEverySecond) {
+  StreamMesh mesh(small_network(), small_session(1));
+  const auto uplinks = mesh.mesh.network().neighbours(mesh.session.from);
+  for (size_t second = 0; second < 10; ++second) {
+    mesh.misbehave(uplinks[second % uplinks.size()], adversary::Misbehaviour::kDrop);
+    mesh.run_traffic(1s, 200);
+    mesh.misbehave(uplinks[second % uplinks.size()], std::nullopt);
+  }
+  EXPECT_TRUE(mesh.drain());
+  EXPECT_GT(mesh.report().recoded_generations, mesh.report().generations * 4 / 5);
 }
 
 TEST(Mending, NeverRecodesWhereTheOperatorAdvisesStripesAlone) {

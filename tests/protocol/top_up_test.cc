@@ -190,5 +190,18 @@ TEST(TopUpGuard, LetsBurstsMeetNowAndThenForEver) { EXPECT_EQ(share_on_stripes(5
 
 TEST(TopUpGuard, KeepsASessionFromARelayThatAlwaysPromises) { EXPECT_GT(share_on_stripes(1), 0.98); }
 
+TEST(TopUpGuard, OverlooksOnlyThePromisesThatAFailureExplains) {
+  protocol::TopUpGuard guard;
+  const Instant found(1h);
+  guard.excuse(found + 300ms, found);
+  guard.on_promises(100, found + 200ms);
+  EXPECT_FALSE(guard.is_on(found + 200ms));
+  guard.on_promises(20, found + 400ms);
+  // The same failure, reviewed again, earns nothing more.
+  guard.excuse(found + 300ms, found + 500ms);
+  guard.on_promises(20, found + 600ms);
+  EXPECT_TRUE(guard.is_on(found + 600ms));
+}
+
 }  // namespace
 }  // namespace relaymesh::testing

@@ -137,8 +137,11 @@ class VirtualLab::Bank : public protocol::EndpointOwner {
 };
 
 VirtualLab::VirtualLab(const lab::Workload& workload, const planner::Allocation& allocation, uint64_t seed,
-                       protocol::EndpointOptions options)
-    : workload_(workload), options_(options), mesh_(workload.network, seed), start_(mesh_.time.now() + 2 * kSettle) {
+                       protocol::EndpointOptions options, std::optional<PacketFaults> packets)
+    : workload_(workload),
+      options_(options),
+      mesh_(workload.network, seed, packets),
+      start_(mesh_.time.now() + 2 * kSettle) {
   for (const planner::Verdict& verdict : allocation.verdicts) {
     streams_.emplace_back(*this);
     record_.optima.push_back({.feasible = verdict.advice.has_value()});

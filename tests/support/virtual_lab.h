@@ -20,7 +20,7 @@ planner::Allocation allocation_for(const network::Network& network, const coordi
 class VirtualLab {
  public:
   VirtualLab(const lab::Workload& workload, const planner::Allocation& allocation, uint64_t seed,
-             protocol::EndpointOptions options = {});
+             protocol::EndpointOptions options = {}, std::optional<PacketFaults> packets = {});
   ~VirtualLab();
 
   /// Moves these regions or nodes onto one machine.

@@ -244,7 +244,7 @@ void Tester::on_result(LinkEnds link, const Test& test, const std::optional<Verd
     // A relay that is back on one link is likely back on all.
     for (auto& [other, sibling] : tests_) {
       if (other.to == link.to || other.from == link.from)
-        sibling.due = std::min(sibling.due, sibling.last_sent + kLeastGap);
+        sibling.due = std::min(sibling.due, sibling.last_sent + kRound / 2);
     }
   }
   fails_tests(link) ? void(answered_.insert(link)) : void(answered_.erase(link));

@@ -48,12 +48,14 @@ struct LivePlan {
   uint64_t take_number(Instant now);
   /// Nothing once it is too old to trace.
   [[nodiscard]] std::optional<Instant> sent_at(uint64_t generation, Instant now) const;
+  [[nodiscard]] Instant last_sent() const { return recent_.empty() ? Instant() : recent_.back(); }
   /// Whether relays may still know of its last generation.
   [[nodiscard]] bool is_remembered(Instant now) const {
     return !recent_.empty() && now - recent_.back() <= wire::kGenerationMemory;
   }
 
   Instant signed_at;
+  bool is_retired = false;  ///< It may be spoilt, so the next generation gets a new nonce.
   double bottleneck_mbps;
   Layout layout;
   /// For each edge, the tags that each of its symbols carries.

@@ -21,12 +21,18 @@ constexpr Duration kLeastShortfallGap = 100ms;
 /// At the declared rate.
 constexpr Duration kLongBacklog = 500ms;
 constexpr Duration kKeepsReserveFor = 10s;
-/// An attacker on the move comes back, so plans made for earlier failures are kept.
-constexpr size_t kMostRefinedPlans = 12;
+/// An attacker on the move comes back, so plans made for earlier failures are kept. Each generation weighs the best
+/// few.
+constexpr size_t kMostRefinedPlans = 32;
+constexpr size_t kMostRefinedInUse = 3;
 /// What checking a new plan costs a relay, in frames.
 constexpr double kInstallFrames = 0.5;
 /// Mending at z = 1 takes as long as relays take over forty frames, and wins back half of what stripes cost.
 constexpr double kMendingWorthBytes = 2 * 40 * 2000;
+/// As a share of that, where the stand-in is recoded already.
+constexpr double kLeftToWin = 0.25;
+/// Of the stripes' cost, by recoding, where no advice says.
+constexpr double kLikelySaving = 0.1;
 
 bool is_stripes(const std::shared_ptr<Candidate>& candidate) {
   return candidate->plan.kind == planner::PlanKind::kStripes;
@@ -46,7 +52,6 @@ PlanBook::PlanBook(Outlook& outlook, const network::Session& session, bool recod
   usual_cost_ = std::max(usual_cost_, planner::cost_per_gb(outlook.network(), *stripes));
   doubt_cost_ = usual_cost_;
   link_price_per_gb_ = usual_cost_ / planner::link_bytes(*stripes);
-  copies_.emplace(outlook, session, link_price_per_gb_, [this] { return room(); });
   claim_ = planner::Claim(outlook.network(), session, {&*stripes, 1}, nullptr);
   usable_ = preferred_ = {own_candidate(std::move(*stripes))};
 }
@@ -67,7 +72,6 @@ bool PlanBook::carry_over(const network::Network& before) {
   refined_.clear();
   repair_.reset();
   standby_.reset();
-  copies_.reset();
   return !usable_.empty();
 }
 
@@ -150,14 +154,6 @@ Status PlanBook::take_refined(const planner::Advice& refined) {
   return {};
 }
 
-const planner::Plan* PlanBook::stand_in() const {
-  if (!recoding_ || !map_is_feasible_ || falls_short_) return nullptr;
-  const Candidate& best = choose(kMaxGenerationBytes);
-  const bool stands_in = advice_ ? &best != preferred_.front().get() && outlook_.exposure(advised_plan()) != 0.0
-                                 : best.plan.kind == planner::PlanKind::kStripes;
-  return stands_in ? &best.plan : nullptr;
-}
-
 std::vector<planner::Place> PlanBook::damage() const {
   const planner::Conditions& doubts = outlook_.doubts();
   std::vector<planner::Place> places(doubts.closed_relays.begin(), doubts.closed_relays.end());
@@ -170,10 +166,14 @@ std::vector<planner::Place> PlanBook::damage() const {
 }
 
 double PlanBook::cost_of_standing_in(const Candidate& candidate, size_t bytes) const {
-  const planner::Plan* plan = advice_ ? stand_in() : nullptr;
+  const Candidate& best = choose(kMaxGenerationBytes);
   // A generation that is too small for one recoded plan would be for another.
-  if (plan == nullptr || plan->kind != candidate.plan.kind) return 0;
-  return std::max(0.0, candidate.tariff.dollars(bytes) - preferred_.front()->tariff.dollars(bytes));
+  if (!recoding_ || falls_short_ || best.plan.kind != candidate.plan.kind) return 0;
+  const bool is_recoded = best.plan.kind == planner::PlanKind::kRecoded;
+  if (!advice_) return is_recoded ? 0 : kLikelySaving * candidate.tariff.dollars(bytes);
+  if (&best == preferred_.front().get() || outlook_.exposure(advised_plan()) == 0.0) return 0;
+  return (is_recoded ? kLeftToWin : 1) *
+         std::max(0.0, candidate.tariff.dollars(bytes) - preferred_.front()->tariff.dollars(bytes));
 }
 
 double PlanBook::stake_in_mending(const Candidate& picked, const Backlog& backlog) const {
@@ -257,13 +257,18 @@ double PlanBook::credence() const {
   return std::pow(most_bad / std::max(culprits, most_bad), 3);
 }
 
-void PlanBook::add_open(const Candidates& candidates) {
+void PlanBook::add_open(const Candidates& candidates, size_t most) {
+  const size_t others = usable_.size();
   for (const auto& candidate : candidates) {
     const auto exposure = outlook_.exposure(candidate->plan);
     if (!exposure) continue;
     candidate->exposure = *exposure;
     usable_.push_back(candidate);
   }
+  if (usable_.size() - others <= most) return;
+  std::ranges::stable_sort(std::span(usable_).subspan(others), {},
+                           [&](const auto& candidate) { return price_of(*candidate, kMaxGenerationBytes); });
+  usable_.resize(others + most);
 }
 
 bool PlanBook::review(Instant now, const Delegate& delegate) {
@@ -276,7 +281,7 @@ bool PlanBook::review(Instant now, const Delegate& delegate) {
                           std::ranges::any_of(usable_, [](const auto& candidate) { return candidate->exposure > 0; });
   doubt_cost_ = is_touched ? usual_cost_ * credence() : usual_cost_;
   is_touched ? claim_.displace(outlook_.network(), outlook_.doubts()) : claim_.settle();
-  if (!advice_ || is_touched) add_open(refined_);
+  if (!advice_ || is_touched) add_open(refined_, kMostRefinedInUse);
   if (has_clean_stripes || (!is_touched && !usable_.empty())) {
     repair_.reset();
     shares_ = 1;
@@ -292,7 +297,6 @@ bool PlanBook::review(Instant now, const Delegate& delegate) {
   if (keeps_reserve_until_ && (now >= *keeps_reserve_until_ || !only_advice_has_room())) keeps_reserve_until_.reset();
   falls_short_ = usable_.empty() || keeps_reserve_until_;
   if (falls_short_) fall_short();
-  if (copies_) copies_->review(now);
   bool lost_a_plan = false;
   for (const auto& candidate : before) {
     if (std::ranges::count(usable_, candidate) > 0) continue;
@@ -391,11 +395,8 @@ Candidate& PlanBook::pick(const Backlog& backlog) {
   Candidate& best = **std::ranges::min_element(usable_, {}, [&](const auto& candidate) {
     return std::pair(!backlog.may_recode && !is_stripes(candidate), price_with_frames(*candidate, backlog));
   });
-  if (Candidate* late = late_stripes(best, backlog)) return *late;
-  const bool may_copy = copies_ && !falls_short_;
-  Candidate* copies = may_copy ? copies_->instead_of(best, backlog.bytes, doubt_cost_) : nullptr;
-  const bool pays = copies != nullptr && price_with_frames(*copies, backlog) < price_with_frames(best, backlog);
-  return pays ? *copies : best;
+  Candidate* late = late_stripes(best, backlog);
+  return late != nullptr ? *late : best;
 }
 
 void PlanBook::note_sent(const Candidate& candidate, size_t generation_bytes) {
@@ -403,7 +404,6 @@ void PlanBook::note_sent(const Candidate& candidate, size_t generation_bytes) {
   if (&candidate == preferred_.front().get()) stand_in_dollars_ = 0;
   if (&candidate == repair_.get())
     repair_dollars_ += candidate.tariff.dollars(generation_bytes) - preferred_.back()->tariff.dollars(generation_bytes);
-  if (copies_) copies_->note_sent(candidate, plainest(generation_bytes), generation_bytes);
 }
 
 Candidate& PlanBook::plainest(size_t generation_bytes) const {
@@ -420,30 +420,15 @@ Candidate& PlanBook::standby() {
   return *standby_;
 }
 
-PlanBook::Candidates PlanBook::all() const {
-  Candidates candidates = usable_;
-  if (copies_ && copies_->candidate()) candidates.push_back(copies_->candidate());
-  return candidates;
-}
-
 bool PlanBook::uses(const LivePlan& live) const {
   const auto has_it = [&](const auto& candidate) { return candidate && candidate->live.get() == &live; };
-  return has_it(standby_) || std::ranges::any_of(all(), has_it);
+  return has_it(standby_) || std::ranges::any_of(usable_, has_it);
 }
 
 void PlanBook::renew_all() {
-  for (const auto& candidate : all()) candidate->live.reset();
+  for (const auto& candidate : usable_) candidate->live.reset();
   for (const auto& candidate : preferred_) candidate->live.reset();
   standby_.reset();
-}
-
-void PlanBook::renew(const LivePlan& live) {
-  for (const Candidates& candidates : {all(), preferred_}) {
-    for (const auto& candidate : candidates) {
-      if (candidate->live.get() == &live) candidate->live.reset();
-    }
-  }
-  if (standby_ && standby_->live.get() == &live) standby_.reset();
 }
 
 }  // namespace relaymesh::protocol

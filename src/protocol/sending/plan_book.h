@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/result.h"
+#include "protocol/blame/outlook.h"
 #include "protocol/sending/repair_search.h"
-#include "protocol/sending/short_copies.h"
 
 namespace relaymesh::protocol {
 
@@ -49,15 +49,12 @@ class PlanBook {
   /// These certify what they take, and change nothing if that fails.
   Status advise(const planner::Advice& advice);
   Status take_refined(const planner::Advice& refined);
-  /// What carries full-size generations while a failure or a doubt keeps the session off its advice, or the
-  /// stripes that do for want of any advice. Null otherwise.
-  [[nodiscard]] const planner::Plan* stand_in() const;
   /// The places that the session holds, and that failures have closed.
   [[nodiscard]] std::vector<planner::Place> damage() const;
   /// What stand-ins have cost over the advice, and would for this backlog, as a multiple of what mending's processor
   /// time is worth. Zero if there is nothing to mend.
   [[nodiscard]] double stake_in_mending(const Candidate& picked, const Backlog& backlog) const;
-  /// For full-size generations. The session has advice.
+  /// For full-size generations. With no advice, stripes on the whole map.
   [[nodiscard]] const planner::Plan& advised_plan() const { return preferred_.front()->plan; }
   /// What to plan around, as far as this session heeds it.
   [[nodiscard]] planner::Conditions conditions() const { return outlook_.conditions(doubt_cost_); }
@@ -72,7 +69,6 @@ class PlanBook {
   [[nodiscard]] planner::Room room() const {
     return claim_.whole_room(outlook_.network(), outlook_.whole().capacity());
   }
-  [[nodiscard]] bool heeds_every_doubt() const { return doubt_cost_ == usual_cost_; }
 
   /// The rate that marks cannot take the session below on this plan: what is reserved for it, if the plan's links have
   /// room for that beside the other sessions, and otherwise none.
@@ -104,7 +100,7 @@ class PlanBook {
 
   /// The plan that bills least for a generation of this size. There is one unless `usable()` is empty.
   [[nodiscard]] Candidate& choose(size_t generation_bytes) const;
-  /// The same with its frames priced too, which may be short copies, or stripes that have a late route.
+  /// The same with its frames priced too, which may be stripes that have a late route.
   Candidate& pick(const Backlog& backlog);
   void note_sent(const Candidate& candidate, size_t generation_bytes);
   /// The best stripes, which have no deadlines to miss. A recoded plan only if there are none.
@@ -114,7 +110,6 @@ class PlanBook {
   [[nodiscard]] bool uses(const LivePlan& live) const;
   /// Forgets every signed form, so that the next generation gets a new nonce.
   void renew_all();
-  void renew(const LivePlan& live);
 
  private:
   using Candidates = std::vector<std::shared_ptr<Candidate>>;
@@ -130,12 +125,12 @@ class PlanBook {
   /// starved mesh is late in turn, and the surplus is there to cover one.
   Candidate* late_stripes(const Candidate& open, const Backlog& backlog);
   [[nodiscard]] double cost_of_standing_in(const Candidate& candidate, size_t bytes) const;
-  [[nodiscard]] Candidates all() const;
   [[nodiscard]] bool is_reserved(const Candidate& candidate) const;
   /// How much of the surcharges to heed, from 0 to 1. When more than z of the session's relays are in doubt, an
   /// attacker is on the move, and most of them are honest again.
   [[nodiscard]] double credence() const;
-  void add_open(const Candidates& candidates);
+  /// Makes usable the cheapest of those that no failure closes.
+  void add_open(const Candidates& candidates, size_t most = SIZE_MAX);
   std::optional<Repair> find_repair(const Delegate& delegate);
   [[nodiscard]] bool may_improve_repair(Instant now) const;
   /// False if that was delegated.
@@ -163,7 +158,6 @@ class PlanBook {
   std::shared_ptr<Candidate> repair_;
   std::optional<Repair> found_;
   std::shared_ptr<Candidate> standby_;
-  std::optional<ShortCopies> copies_;  ///< None if the map is infeasible.
   Candidates usable_;
 
   std::optional<uint64_t> reviewed_version_;

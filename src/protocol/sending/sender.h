@@ -46,7 +46,6 @@ class Sender final : private Caller::Listener {
 
   /// Whether it has sent lately or is about to, so that a failure is its concern at once.
   [[nodiscard]] bool is_busy() const;
-  [[nodiscard]] uint64_t stream_bytes() const { return session_.totals.stream_bytes; }
   [[nodiscard]] const Standing& standing() const { return session_.standing; }
   [[nodiscard]] SessionState state() const;
   [[nodiscard]] SessionReport report() const;

@@ -48,8 +48,6 @@ struct Services {
   SharedBudget bursts{options.member == 0 ? kBurstBytes : kBurstBytes / 2, 0};
   SharedBudget unsent{32 << 20, kMaxGenerationBytes};
   SharedBudget unconsumed{600 << 20, 2 * kMaxGenerationBytes};
-  /// Called whenever a session is given bytes to send.
-  Task on_traffic = [] {};
   std::function<void(NodeId peer)> on_checked = [](NodeId) {};
   /// Called with the bytes of each new generation.
   std::function<void(size_t)> on_sent = [](size_t) {};

@@ -10,7 +10,7 @@ constexpr Duration kPlanRenewal = 1h;
 
 std::shared_ptr<LivePlan> SignedPlans::signed_form(Candidate& candidate) {
   const Context& context = session_.context;
-  if (!candidate.live || context.now() - candidate.live->signed_at > kPlanRenewal) {
+  if (!candidate.live || candidate.live->is_retired || context.now() - candidate.live->signed_at > kPlanRenewal) {
     candidate.live =
         std::make_shared<LivePlan>(session_.services.exchange, session_.book->session(), candidate.plan, &epoch_);
     session_.services.meter.count_plan(session_.peer, *candidate.live);
@@ -27,7 +27,7 @@ std::shared_ptr<LivePlan> SignedPlans::signed_form(Candidate& candidate) {
 void SignedPlans::renew(wire::PlanId id, Duration least_age) {
   const auto plan = plans_.find(id);
   if (plan != plans_.end() && session_.context.now() - plan->second->signed_at >= least_age)
-    session_.book->renew(*plan->second);
+    plan->second->is_retired = true;
 }
 
 bool SignedPlans::has_failed(wire::PlanId id) const {
@@ -37,6 +37,15 @@ bool SignedPlans::has_failed(wire::PlanId id) const {
   return std::ranges::any_of(laid.edges, [&](const wire::Edge& edge) {
     return session_.services.health.is_failing({laid.vertices[edge.from], laid.vertices[edge.to]});
   });
+}
+
+Instant SignedPlans::failed_mixers_done() const {
+  Instant done;
+  for (const auto& [id, plan] : plans_) {
+    if (plan->layout.plan.recoded && has_failed(id))
+      done = std::max(done, plan->last_sent() + plan->layout.worst_delay);
+  }
+  return done;
 }
 
 void SignedPlans::audit(wire::PlanId id, uint64_t generation, Cause cause, uint64_t sound_inputs) {

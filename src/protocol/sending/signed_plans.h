@@ -23,6 +23,8 @@ class SignedPlans {
   [[nodiscard]] bool has(wire::PlanId id) const { return plans_.contains(id); }
   /// Whether it crosses a link that is known to fail.
   [[nodiscard]] bool has_failed(wire::PlanId id) const;
+  /// When the last recoded generation on any such plan is past its deadlines.
+  [[nodiscard]] Instant failed_mixers_done() const;
 
   enum class Cause : uint8_t {
     kLateness,  ///< Any one relay can cause it.

@@ -75,8 +75,4 @@ void Spillway::on_sent(const Candidate& used, const Candidate& usual, size_t byt
   next_sending_ = session_.context.now() + from_seconds(static_cast<double>(bytes) * 8 / (mbps_ * 1e6));
 }
 
-void Spillway::renew(wire::PlanId id) {
-  if (stripes_ && stripes_->live && stripes_->live->id() == id) stripes_->live.reset();
-}
-
 }  // namespace relaymesh::protocol

@@ -18,8 +18,6 @@ class Spillway {
   [[nodiscard]] Instant next_sending() const { return next_sending_; }
   /// Called for every new generation. `usual` is what would have carried it otherwise.
   void on_sent(const Candidate& used, const Candidate& usual, size_t bytes);
-  /// The plan may be spoilt, so its stripes are signed afresh.
-  void renew(wire::PlanId id);
 
  private:
   void make();

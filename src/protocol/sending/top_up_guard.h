@@ -28,8 +28,16 @@ class TopUpGuard {
   }
   void on_recoded_generation() { allowance_ = std::min(allowance_ + kPerGeneration, kMostSaved); }
   void on_promises(uint64_t count, Instant now) {
+    if (now < excused_until_) return;
     if (static_cast<double>(count) > allowance_) stripes_.renew(now);
     allowance_ = std::max(0.0, allowance_ - static_cast<double>(count));
+  }
+  /// A failure that has been found explains the promises so far, and those that come before `until`.
+  void excuse(Instant until, Instant now) {
+    if (until <= std::max(now, excused_until_)) return;
+    excused_until_ = until;
+    allowance_ = kMostSaved;
+    stripes_.reset();
   }
   void end(Instant now) { stripes_.end(now); }
 
@@ -47,6 +55,7 @@ class TopUpGuard {
   BackOff stripes_{500ms, 1min};
   Duration lateness_{};
   Instant patient_until_;
+  Instant excused_until_;
 };
 
 }  // namespace relaymesh::protocol

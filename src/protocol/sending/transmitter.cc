@@ -98,7 +98,6 @@ void Transmitter::note_write(size_t bytes, uint64_t following) {
     }
   }
   session_.totals.stream_bytes += bytes;
-  session_.services.on_traffic();
   session_.services.uplinks.on_traffic();
 }
 
@@ -161,6 +160,7 @@ void Transmitter::on_plan_lost() {
   // Marks still hold for a repair that has no room.
   if (session_.book->floor_mbps(session_.book->choose(kMaxGenerationBytes)) > 0) rate_.start_afresh(context_.now());
   plan_lost_ = context_.now();
+  session_.topped_up.excuse(plans_.failed_mixers_done() + session_.routes.round_trip() / 2 + kLateAfter, plan_lost_);
   find_losses();
   if (const Flight* first = stream_.first_flight(); first != nullptr && probe_at(*first) <= context_.now())
     caller_.poll();
@@ -495,8 +495,6 @@ void Transmitter::lose_if(const std::function<bool(Flight&)>& is_lost) {
     plans_.audit(flight.plan, flight.generation);
     // The plan may be spoilt, with the one report of it lost and the generation too old to trace.
     plans_.renew(flight.plan, kRenewAfterLoss);
-    spillway_.renew(flight.plan);
-    wide_stripes_.renew(flight.plan);
     session_.full_surplus.renew(context_.now());
     return true;
   });

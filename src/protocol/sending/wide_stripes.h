@@ -12,10 +12,6 @@ class WideStripes {
 
   /// Where too few routes work for that, they survive z. Null if there are none of those either.
   Candidate* find();
-  /// The plan may be spoilt, so its stripes are signed afresh.
-  void renew(wire::PlanId id) {
-    if (stripes_ && stripes_->live && stripes_->live->id() == id) stripes_->live.reset();
-  }
 
  private:
   Outbound& session_;
