@@ -228,3 +228,4 @@ Neither is a fault test. Both stated the old limit of 24 kB, which [was raised](
 
 Short copies are gone, and with them `Book.SendsASmallGenerationAmongLargeOnesOnFewerLinks` and `Book.SpendsAtMostAHundredthOfItsBillOnSavingFrames`.
 `Book.AvoidsOneDoubtfulRelay...` compares the surcharges themselves, where it asked `heeds_every_doubt`.
+A spill now weighs its price against the wait. So `Spilling.CostsNoMoreThanItsShare...` has bursts of 70 MB in place of 20, which use up the share as before, and `KeepsTheLastOfItsAllowance...` gives a premium. Their limits are the same.

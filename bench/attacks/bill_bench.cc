@@ -145,10 +145,14 @@ int run(int argc, char** argv) {
   coordinator::PlanningSettings settings;
   uint64_t seed = 1;
   int after_s = 0;
+  std::optional<testing::PacketFaults> packets;
   app.add_option("WORKLOAD", folder)->required();
   app.add_option("--allocation-cache", settings.cache_dir, "Shared with lab runs. Empty it when the planner changes");
   app.add_option("--seed", seed);
   app.add_option("--after", after_s, "Leave out this many seconds, in which plans and watches are first sent");
+  app.add_option_function<double>(
+      "--loss-percent", [&](double percent) { packets = testing::PacketFaults{.loss = percent / 100}; },
+      "Use real links, whose repairs then show in the waits. This takes many times as long");
   CLI11_PARSE(app, argc, argv);
 
   const auto workload = lab::load_workload(folder, std::nullopt);
@@ -158,7 +162,7 @@ int run(int argc, char** argv) {
   }
   const planner::Allocation allocation = testing::allocation_for(workload->network, settings);
   Causes causes(*workload, allocation, 1e3 * after_s);
-  testing::VirtualLab lab(*workload, allocation, seed);
+  testing::VirtualLab lab(*workload, allocation, seed, {}, packets);
   lab.on_billed = std::bind_front(&Causes::count, &causes);
   lab.on_second = [&] {
     if (--after_s == 0) causes.start_counting();

@@ -15,7 +15,7 @@ struct EndpointOptions {
   /// Whether to run the recoding LP here, for a busy session that has no usable advice.
   bool refining = true;
   /// The share of the bill that may go on dearer links, for bursts that would wait long for full ones.
-  double spill_share = 0.02;
+  double spill_share = 0.03;
   /// The longest that a small batch waits for company, with its session's round trip.
   Duration linger = 600ms;
   /// Not zero for one of a bank's several gateways, which serves no peer until `set_peers`.

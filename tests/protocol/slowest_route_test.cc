@@ -110,6 +110,7 @@ TEST(SlowestRoute, HoldsUpNoStreamOnceAnotherRouteFails) {
   const uint64_t delivered_bytes = mesh.delivered_bytes;
   ASSERT_TRUE(mesh.mesh.time.run_until([&] { return mesh.delivered_bytes > delivered_bytes; }, 10min));
   EXPECT_LT(mesh.longest_stall, 2s);
+  EXPECT_LT(mesh.report().resent_generations, 20U);
 }
 
 TEST(SlowestRoute, LosesNoSymbolsThoughTheSessionCannotAvoidIt) {

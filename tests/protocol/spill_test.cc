@@ -33,8 +33,13 @@ network::Network network_of(double premium) {
 /// The cheap routes are the session's own, and it has earned an allowance on them.
 class Bursting {
  public:
-  Bursting(double premium, double spill_share) : mesh(network_of(premium), kSession, {.spill_share = spill_share}) {
+  Bursting(double premium, double spill_share, bool are_full = true)
+      : mesh(network_of(premium), kSession, {.spill_share = spill_share}) {
     planner::Advice advice = planner::allocate(network_of(100), {.threads = 1}).verdicts.at(0).advice.value();
+    if (!are_full) {
+      advice.reserved_mbps /= 10;
+      advice.unreserved = std::make_shared<planner::Load>();
+    }
     EXPECT_TRUE(mesh.sender().endpoint->advise(advice));
     for (int batch = 0; batch < 100; ++batch) {
       mesh.offer(600'000);
@@ -42,9 +47,9 @@ class Bursting {
     }
   }
 
-  double seconds_for_a_burst() {
+  double seconds_for_a_burst(uint64_t bytes = 20'000'000) {
     const Instant began = mesh.mesh.time.now();
-    mesh.offer(20'000'000);
+    mesh.offer(bytes);
     EXPECT_TRUE(mesh.drain(10s));
     return to_seconds(mesh.mesh.time.now() - began);
   }
@@ -61,12 +66,16 @@ TEST(Spilling, ShortensABurstAndLeavesSteadyTrafficOnTheCheapLinks) {
   EXPECT_EQ(spilling.mesh.wrong_pieces, 0U);
 }
 
+TEST(Spilling, AlsoShortensABurstOnANarrowPlanThatIsMostlyUnreserved) {
+  EXPECT_LT(Bursting(0.1, 0.02, false).seconds_for_a_burst(), 0.7 * Bursting(0.1, 0, false).seconds_for_a_burst());
+}
+
 TEST(Spilling, CostsNoMoreThanItsShareHoweverDearTheLinks) {
   Bursting thrifty(2, 0);
   Bursting spilling(2, 0.02);
   for (int burst = 0; burst < 5; ++burst) {
-    thrifty.seconds_for_a_burst();
-    spilling.seconds_for_a_burst();
+    thrifty.seconds_for_a_burst(70'000'000);
+    spilling.seconds_for_a_burst(70'000'000);
   }
   EXPECT_GT(spilling.mesh.dollars, 1.01 * thrifty.mesh.dollars);
   EXPECT_LT(spilling.mesh.dollars, 1.025 * thrifty.mesh.dollars);
@@ -77,10 +86,11 @@ TEST(Spilling, KeepsTheLastOfItsAllowanceForTheLongestWaits) {
   EXPECT_FALSE(allowance.pays_for(1h));
   allowance.earn(50, 1);
   EXPECT_FALSE(allowance.pays_for(200ms));
-  EXPECT_TRUE(allowance.pays_for(300ms));
+  EXPECT_TRUE(allowance.pays_for(300ms, 0.5));
   allowance.spend(0.9);
-  EXPECT_FALSE(allowance.pays_for(2s));
-  EXPECT_TRUE(allowance.pays_for(3s));
+  EXPECT_FALSE(allowance.pays_for(2s, 0.5));
+  EXPECT_TRUE(allowance.pays_for(2s, 0.1));
+  EXPECT_TRUE(allowance.pays_for(3s, 0.5));
   allowance.spend(0.2);
   EXPECT_FALSE(allowance.pays_for(1h));
 }

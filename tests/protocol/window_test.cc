@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/sending/rate_controller.h"
+
 #include <list>
 
 namespace relaymesh::protocol {
@@ -74,6 +76,19 @@ TEST_F(WindowTest, TheReservedRateGoesOnWhileItIsShutUnlessDecodingIsLateToo) {
   EXPECT_LT(opening().from, now + 50ms);
   window.on_late(1s, now);
   EXPECT_GT(opening().from, now + 500ms);
+}
+
+TEST(Pace, IsBackWithinSevenRoundTripsOfTheLastMark) {
+  protocol::RateController rate;
+  rate.set_rates({.floor_mbps = 20, .bottleneck_mbps = 1000});
+  const double fastest = rate.bytes_in(1s);
+  Instant now(1h);
+  for (int trip = 0; trip < 50; ++trip) rate.on_marks(100ms, now += 100ms);
+  for (int trip = 1; trip <= 7; ++trip) {
+    EXPECT_EQ(rate.bytes_in(1s) < fastest / 30, trip <= 3) << trip;
+    rate.on_sent(1, 100ms, now += 100ms);
+  }
+  EXPECT_EQ(rate.bytes_in(1s), fastest);
 }
 
 TEST(SharedBudget, StaysBoundedAndLeavesEveryoneALittle) {

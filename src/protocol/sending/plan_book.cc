@@ -347,8 +347,15 @@ bool PlanBook::only_advice_has_room() const {
     return false;
   const planner::Plan& advised = preferred_.back()->plan;
   uint32_t open_symbols = 0;
-  for (const planner::Stripe& stripe : advised.stripes)
-    open_symbols += outlook_.exposure(planner::plan_of_stripes(1, {stripe})) ? stripe.symbols : 0;
+  const auto is_too_narrow = [&](NodeId from, NodeId to) {
+    const LinkRecord* record = outlook_.health().find({from, to});
+    return record != nullptr && record->is_too_narrow();
+  };
+  for (const planner::Stripe& stripe : advised.stripes) {
+    if (outlook_.exposure(planner::plan_of_stripes(1, {stripe})) &&
+        std::ranges::adjacent_find(stripe.route, is_too_narrow) == stripe.route.end())
+      open_symbols += stripe.symbols;
+  }
   return open_symbols >= advised.source_symbols && outlook_.map_allows(advised);
 }
 

@@ -135,7 +135,7 @@ class PlanBook {
   [[nodiscard]] bool may_improve_repair(Instant now) const;
   /// False if that was delegated.
   bool repair(Instant now, const Delegate& delegate);
-  /// Whether the repair has no room for the reserved rate, while the advised stripes that are open still decode.
+  /// Whether the repair has no room for the reserved rate, while the advised stripes that keep up still decode.
   [[nodiscard]] bool only_advice_has_room() const;
   void fall_short();
 

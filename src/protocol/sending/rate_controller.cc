@@ -10,7 +10,7 @@ constexpr double kFastestShare = 0.9;
 /// What a full link that loses nothing has left for payload. A higher floor would only fill its queue.
 constexpr double kPayloadShare = 0.945;
 constexpr double kSlowestShare = 1.0 / 256;
-/// For each round trip with marks, and without.
+/// For each round trip with marks, and for the first without. After n without, the pace has quickened n² times.
 constexpr double kSlowing = 0.65;
 constexpr double kQuickening = 1.12;
 /// Marks that come less than this apart are from one queue, which stands once they have come for as long.
@@ -54,8 +54,10 @@ double RateController::bytes_in(Duration time) const {
 
 void RateController::on_sent(size_t bytes, Duration round_trip, Instant now) {
   const Duration step = step_of(round_trip);
-  const Duration unmarked = std::max(now - std::max(adjusted_, slowed_ + step), Duration{});
-  share_ = std::min(1.0, share_ * std::pow(kQuickening, to_seconds(unmarked) / to_seconds(step)));
+  const auto quickenings = [&](Instant by) {
+    return std::pow(std::max(0.0, to_seconds(by - slowed_) / to_seconds(step) - 1), 2);
+  };
+  share_ = std::min(1.0, share_ * std::pow(kQuickening, quickenings(now) - quickenings(adjusted_)));
   adjusted_ = now;
   next_sending_ = std::max(next_sending_, now - kCatchUp) + time_for(bytes);
 }

@@ -12,9 +12,10 @@ class SpillAllowance {
  public:
   explicit SpillAllowance(double share) : share_(share) {}
 
-  /// The less of its savings is left, the longer a wait must be. So the last of them go to the longest waits.
-  [[nodiscard]] bool pays_for(Duration wait) const {
-    return dollars_ > 0 && wait * (dollars_ / earned_dollars_) >= kLongWait;
+  /// Whether links that are dearer by the share `premium` may shorten this wait. The dearer they are and the more is
+  /// spent, the longer it must be. So the last of the savings go to the longest waits.
+  [[nodiscard]] bool pays_for(Duration wait, double premium = 0) const {
+    return dollars_ > 0 && wait >= kLongWait && wait >= kWaitWorthDouble * premium * (1 - dollars_ / earned_dollars_);
   }
   /// A generation of this size would cost this much on its session's own plan.
   void earn(double dollars, size_t bytes) {
@@ -27,6 +28,7 @@ class SpillAllowance {
  private:
   static constexpr double kMemoryBytes = 2e9;
   static constexpr Duration kLongWait = 250ms;
+  static constexpr Duration kWaitWorthDouble = 6s;
 
   double share_;
   double dollars_ = 0;

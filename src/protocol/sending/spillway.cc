@@ -6,8 +6,7 @@
 namespace relaymesh::protocol {
 namespace {
 
-/// The stripes are planned for this share of the own plan's bottleneck. Any slower would hardly shorten the wait.
-constexpr double kShareOfBottleneck = 0.5;
+/// The stripes are planned for the own plan's bottleneck, or this. Any slower would hardly shorten the wait.
 constexpr double kLeastMbps = 120;
 /// The rest is for headers.
 constexpr double kPaceShare = 0.9;
@@ -17,7 +16,7 @@ constexpr Duration kLeastPlanningGap = 1s;
 
 }  // namespace
 
-Candidate* Spillway::beside(Duration wait) {
+Candidate* Spillway::beside(Duration wait, bool is_queueing) {
   const PlanBook& book = *session_.book;
   Services& services = session_.services;
   const bool knows_the_spare = book.advice() && book.advice()->unreserved;
@@ -30,7 +29,11 @@ Candidate* Spillway::beside(Duration wait) {
   if ((!exposure || *exposure > stripes_->exposure) && session_.context.now() - made_ >= kLeastPlanningGap &&
       turns_.is_free(PlanningTurns::Haste::kIdle))
     turns_.run([this] { make(); });
-  return stripes_ ? &*stripes_ : nullptr;
+  // Links that are mostly unreserved queue in a rush on one bank, whose own links every plan must cross.
+  if (!stripes_ || (is_queueing && !has_full_links_)) return nullptr;
+  const double premium =
+      stripes_->full_size_dollars / std::max(book.choose(kMaxGenerationBytes).full_size_dollars, 1e-12) - 1;
+  return services.spill.pays_for(wait, premium) ? &*stripes_ : nullptr;
 }
 
 void Spillway::make() {
@@ -43,13 +46,11 @@ void Spillway::make() {
   planner::Room room = book.room();
   planner::Load held = planner::load_of(outlook.network(), spilling, book.advised_plan());
   planner::cover(held, planner::load_of(outlook.network(), spilling, own.plan));
-  // A plan on links that have room is as fast as a dearer one.
-  const auto is_busy = [&](const auto& at) {
-    return room[at.first] - at.second < outlook.whole().capacity()[at.first] / 2;
-  };
-  if (std::ranges::none_of(held, is_busy)) return;
+  has_full_links_ = std::ranges::any_of(
+      held, [&](const auto& at) { return room[at.first] - at.second < outlook.whole().capacity()[at.first] / 2; });
+  planner::cover(held, planner::load_of(outlook.network(), at_rate(spilling, own.bottleneck_mbps), own.plan));
   for (const auto& [place, mbps] : held) room[place] = std::max(0.0, room[place] - mbps);
-  const double wanted_mbps = std::max(kLeastMbps, kShareOfBottleneck * own.bottleneck_mbps);
+  const double wanted_mbps = std::max(kLeastMbps, own.bottleneck_mbps);
   for (const double mbps : {wanted_mbps, wanted_mbps / 2, wanted_mbps / 4}) {
     spilling.mbps = mbps;
     planner::Room wide = room;

@@ -14,7 +14,7 @@ class Spillway {
 
   /// The stripes, if a backlog that the session's own plan takes this long to clear is worth them. They may not be
   /// ready yet.
-  Candidate* beside(Duration wait);
+  Candidate* beside(Duration wait, bool is_queueing);
   [[nodiscard]] Instant next_sending() const { return next_sending_; }
   /// Called for every new generation. `usual` is what would have carried it otherwise.
   void on_sent(const Candidate& used, const Candidate& usual, size_t bytes);
@@ -27,6 +27,7 @@ class Spillway {
   std::optional<Candidate> stripes_;
   network::MapPtr map_;  ///< That they were made for.
   double mbps_ = 0;
+  bool has_full_links_ = false;  ///< The session's own plan crosses one that is over half reserved.
   Instant made_;
   Instant next_sending_;
 };

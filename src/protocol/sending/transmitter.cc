@@ -31,8 +31,8 @@ constexpr Duration kProbeAfter = 100ms;
 /// Nothing follows a generation until its time at the session's pace is over, so a slow session sends small ones.
 constexpr Duration kLongestSlot = 500ms;
 constexpr uint8_t kMostPatience = 32;
-/// What a congested gateway pays to spare its mixers. With headers, that is still within 15% of the optimum.
-constexpr double kMostForStripes = 1.1;
+/// What a congested gateway pays to spare its mixers. Headers, spills and resends need the rest of the promised 15%.
+constexpr double kMostForStripes = 1.05;
 
 /// The size of each of the fewest equal parts that are no larger than `most`.
 size_t even_part(uint64_t total, size_t most) {
@@ -212,7 +212,8 @@ std::optional<Hold> Transmitter::send_next() {
   const bool is_early = rate_.next_sending() > now + (lost > 0 ? kLongestSlot : 0s);
   const std::optional<Hold> hold = is_early ? wait_until(rate_.next_sending(), Hold::kPace) : send_on(nullptr);
   if ((hold != Hold::kPace && hold != Hold::kWindow) || lost > 0 || session_.stands_by()) return hold;
-  Candidate* spill = spillway_.beside(rate_.time_for(stream_.unsent_bytes() + stream_.following_bytes()));
+  Candidate* spill =
+      spillway_.beside(rate_.time_for(stream_.unsent_bytes() + stream_.following_bytes()), rate_.is_queueing(now));
   if (spill == nullptr) return hold;
   if (spillway_.next_sending() > now) return wait_until(spillway_.next_sending(), *hold);
   return send_on(spill) ? hold : std::nullopt;
