@@ -1,4 +1,5 @@
 #include <boost/json/serialize.hpp>
+#include <future>
 #include <thread>
 
 #include "bank/client/fields.h"
@@ -18,6 +19,7 @@ using Clock = std::chrono::steady_clock;
 constexpr size_t kFilesReadAhead = 1000;
 constexpr uint64_t kBytesReadAhead = 4 * 1024 * 1024;
 /// For a fork to end once it has the bytes that it lacked. No answer says whether it will.
+constexpr uint64_t kBytesReadFurther = 3 * kBytesReadAhead;
 constexpr Duration kMendingPatience = 10s;
 
 struct SendOptions {
@@ -102,7 +104,9 @@ class Sender {
     if (!options_.after.empty() && predecessor_seq_ == 0) group = group.first(1);
     const auto show = [&](uint64_t done, uint64_t total) { progress_.show_transfer(id, done, total); };
     for (const auto deadline = next_deadline();; std::this_thread::sleep_for(500ms)) {
+      auto further = std::async([this, rest] { return read_further(rest); });
       const bank::Submitted done = client_.submit(options_.peer, group, predecessor_, "", show);
+      read_ = further.get();
       const size_t accepted = done.accepted.size();
       unsure_ = std::max(unsure_ - std::min(unsure_, accepted), done.unsure);
       read_ -= accepted;
@@ -190,8 +194,7 @@ class Sender {
   [[nodiscard]] Clock::time_point next_deadline() const { return Clock::now() + from_seconds(options_.wait_seconds); }
 
   Result<std::span<bank::Submission>> read_ahead(std::span<bank::Submission> rest) {
-    uint64_t bytes = 0;
-    for (const bank::Submission& one : rest.first(read_)) bytes += one.content.stamp.bytes;
+    uint64_t bytes = bytes_of(rest.first(read_));
     for (; read_ < std::min(rest.size(), kFilesReadAhead) && bytes < kBytesReadAhead; ++read_) {
       const Result<bank::Content> content = read_whole(rest[read_].file);
       if (!content && read_ > 0) break;
@@ -199,6 +202,28 @@ class Sender {
       bytes += content->stamp.bytes;
     }
     return rest.first(read_);
+  }
+
+  /// On another thread, while a request is out: hashes the files of the next, and gives the new count of those read.
+  /// A fault or a huge file is left for `read_ahead`, and so holds up no answer.
+  [[nodiscard]] size_t read_further(std::span<bank::Submission> rest) const {
+    size_t read = read_;
+    for (uint64_t bytes = bytes_of(rest.first(read));
+         read < std::min(rest.size(), 2 * kFilesReadAhead) && bytes < kBytesReadFurther; ++read) {
+      if (bank::stamp_of(rest[read].file).value_or(bank::FileStamp{.bytes = UINT64_MAX}).bytes > kBytesReadFurther)
+        break;
+      const Result<bank::Content> content = read_whole(rest[read].file);
+      if (!content) break;
+      rest[read].content = *content;
+      bytes += content->stamp.bytes;
+    }
+    return read;
+  }
+
+  static uint64_t bytes_of(std::span<const bank::Submission> files) {
+    uint64_t bytes = 0;
+    for (const bank::Submission& one : files) bytes += one.content.stamp.bytes;
+    return bytes;
   }
 
   void print(const std::string& id, const bank::Answer& answer) {
