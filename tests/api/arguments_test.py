@@ -18,7 +18,7 @@ def valued_options(*command: str) -> Iterator[tuple[tuple[str, ...], str]]:
     options, _, subcommands = relaymesh(*command, "--help").stdout.partition("\nSubcommands:\n")
     for name in re.findall(r"^  (?:-\w,)?(--[\w-]+) [A-Z]{2}", options, re.MULTILINE):
         yield command, name
-    for name in re.findall(r"^  (\w+)", subcommands.split("\n\n")[0], re.MULTILINE):
+    for name in re.findall(r"^  ([\w-]+)", subcommands.split("\n\n")[0], re.MULTILINE):
         if name != "lab":
             yield from valued_options(*command, name)
 
