@@ -421,6 +421,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Spilling a burst onto dearer links](spilling.md)
 - [Stalls when processors are short: hedges, a throttle and a measured lag](hedges-and-lag.md)
 - [One rule for losses, and a lag that ends](one-rule-for-losses.md)
+- [What stalls an overloaded mesh](overload-stalls.md)
 - [Stripes fast enough for failover](stripes.md)
 - [Tags: the hash, and four bytes in place of eight](tags.md)
 - [The baseline](baseline.md)

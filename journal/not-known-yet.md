@@ -100,3 +100,8 @@ What is left is a relay that truly holds tests for about 2 s, beside z that have
 
 `peer_down` had been a guess from 1.2 s of silence. It now takes the word of more than z of the peer's relays, or 10 s.
 I first changed only the word, and kept excusing the last links of a peer that was merely unheard. A peer behind flippers then put off its `422` for ever, with no state to explain that.
+
+### A late `422` on a loaded machine
+
+Random map 53038 once refused late, and its logs were not kept. On virtual time, `AfterStarvation` passes on that map for all 108 ways in which two or three relays can break its cut by dropping, pausing or dying, with 12 seeds each.
+The likely cause is a gateway that went 0.4 s without a processor, which voids its rounds. The judge cannot see that. This is an inference.

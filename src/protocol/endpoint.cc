@@ -218,7 +218,7 @@ class EndpointCore final : public Endpoint, private Site {
     services_.retries.raise_to(static_cast<double>(outbound) / to_seconds(kAllRetries));
     least_idle_time_ = kIdleCheckGapForEachBank *
                        std::ranges::count(context_.network().nodes(), network::NodeKind::kSite, &network::Node::kind);
-    services_.admission.set_declared_mbps(declared_mbps);
+    services_.admission.set_declared_mbps(declared_mbps, outbound);
     start_senders();
     attach_timer_.set_after(0ms);
     idle_check_timer_.set_within(kIdleCheckGap);

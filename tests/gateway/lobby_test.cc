@@ -107,7 +107,8 @@ class LobbyTest : public ::testing::Test {
     }));
   }
 
-  void put(const std::string& peer, const std::string& id, const Buffer& body, const std::string& wait = "0") {
+  std::weak_ptr<io::RelayedExchange> put(const std::string& peer, const std::string& id, const Buffer& body,
+                                         const std::string& wait = "0") {
     const auto read = [this, body, offset = std::make_shared<size_t>()](io::BodyWant want,
                                                                         const io::PartCallback& callback) {
       const Buffer part = body.slice(*offset, std::min(want.most_bytes, body.size() - *offset));
@@ -122,8 +123,10 @@ class LobbyTest : public ::testing::Test {
         .method = "PUT", .path = {"v1", "outbox", peer, id}, .query = {{"wait", wait}}, .content_length = body.size()};
     request.headers.add("Host", "127.0.0.1");
     request.headers.add("Content-Length", std::to_string(body.size()));
-    api_->handle(
-        std::make_shared<io::RelayedExchange>(loop_, std::move(request), io::RelayedExchange::Client{read, take}));
+    const auto exchange =
+        std::make_shared<io::RelayedExchange>(loop_, std::move(request), io::RelayedExchange::Client{read, take});
+    api_->handle(exchange);
+    return exchange;
   }
 
   std::map<NodeId, Intake> doubted_;
@@ -168,6 +171,22 @@ TEST_F(LobbyTest, ABatchInDoubtIsTurnedAwayWhenItsOwnWaitEnds) {
   doubted_.clear();
   ASSERT_TRUE(io::run_until(loop_, [&] { return statuses_["b"].size() == 3; }));
   EXPECT_THAT(statuses_["b"], ::testing::ElementsAre(503, 503, 200));
+  EXPECT_EQ(gateways_.front()->custody(kB).outbox_stats(kB).last_seq, 1U);
+}
+
+TEST_F(LobbyTest, OrWhenItsClientLeaves) {
+  const Buffer body = io::noise(1000, 1);
+  doubted_ = {{kB, Intake::kChecking}};
+  const auto leaving = put("b", "left", body, "600");
+  put("b", "before", body, "0.05");
+  ASSERT_TRUE(io::run_until(loop_, [&] { return statuses_["b"].size() == 1; }));
+  leaving.lock()->leave();
+  put("b", "after", body, "0.05");
+  ASSERT_TRUE(io::run_until(loop_, [&] { return statuses_["b"].size() >= 2; }));
+
+  doubted_.clear();
+  put("b", "accepted", body, "600");
+  ASSERT_TRUE(io::run_until(loop_, [&] { return statuses_["b"].back() == 200; }));
   EXPECT_EQ(gateways_.front()->custody(kB).outbox_stats(kB).last_seq, 1U);
 }
 

@@ -43,6 +43,8 @@ struct Reading {
   bool verbose = false;
   /// If not empty, the only checkers that count.
   std::vector<std::string> only;
+  /// Whether a relay that is far behind counts among the faults that allow a `503`.
+  bool counts_delays = true;
 };
 
 /// The story of one run, and the first thing that went wrong in it.
@@ -52,6 +54,7 @@ class Log {
 
   [[nodiscard]] Instant now() const { return time_.now(); }
   [[nodiscard]] bool is_verbose() const { return reading_.verbose; }
+  [[nodiscard]] bool counts_delays() const { return reading_.counts_delays; }
   [[nodiscard]] const std::optional<Violation>& violation() const { return violation_; }
 
   template <typename... Args>

@@ -53,12 +53,13 @@ void Tester::on_failure(LinkEnds link, NodeId peer) {
   schedule_retest(link, peer);
   const LinkRecord& record = *health_.find(link);
   const bool is_out = is_outage(record.fault());
-  const bool may_be_slow = is_out && !record.is_reported() && (health_.lag(link) > 0s || health_.is_congested());
+  // Most silences of a congested mesh are false, and each test that one drew would find another.
+  if (is_out && health_.is_congested()) return;
   // The neighbours of a silent relay find out only when they have something for it, and each takes a second to be sure.
   if (record.fault() == LinkFault::kSilent && record.unacknowledged_tests() > 0) try_other_links(link.to, link, peer);
   // Most attackers move on, so anything else waits until the link has failed again.
   if (record.fault() != LinkFault::kDown && !record.has_failed_twice() && (is_out || record.strikes() == 1)) return;
-  if (record.is_reported() || may_be_slow) return;
+  if (record.is_reported() || (is_out && health_.lag(link) > 0s)) return;
   for (const NodeId end : {link.to, link.from}) try_other_links(end, link, peer);
 }
 

@@ -14,6 +14,8 @@ constexpr Duration kMemory = 4s;
 /// It always admits what the declared rate sends in this time, and one generation.
 constexpr Duration kLeastWindow = 100ms;
 constexpr double kLeastWindowBytes = 512 << 10;
+/// And a small generation of every second session, or a hub's would wait seconds for their turns.
+constexpr double kLeastBytesOfASession = 64 << 10;
 
 }  // namespace
 
@@ -23,12 +25,14 @@ bool Admission::Seat::take_turn() {
     leave_queue();
     return true;
   }
-  if (std::ranges::count(queue, this) == 0) queue.push_back(this);
+  if (!place_) place_ = queue.insert(queue.end(), this);
   return false;
 }
 
 void Admission::Seat::leave_queue() {
-  if (admission_.queue_.remove(this) > 0) admission_.call_next();
+  if (!place_) return;
+  admission_.queue_.erase(*std::exchange(place_, std::nullopt));
+  admission_.call_next();
 }
 
 void Admission::Seat::set_load(uint64_t bytes) {
@@ -36,8 +40,9 @@ void Admission::Seat::set_load(uint64_t bytes) {
   admission_.call_next();
 }
 
-void Admission::set_declared_mbps(double mbps) {
-  least_bytes_ = std::max(kLeastWindowBytes, mbps * 1e6 / 8 * to_seconds(kLeastWindow));
+void Admission::set_declared_mbps(double mbps, size_t sessions) {
+  least_bytes_ = std::max({kLeastWindowBytes, mbps * 1e6 / 8 * to_seconds(kLeastWindow),
+                           kLeastBytesOfASession * static_cast<double>(sessions)});
 }
 
 void Admission::call_next() {

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <list>
+#include <optional>
 
 #include "base/ids.h"
 #include "base/runtime.h"
@@ -34,13 +35,14 @@ class Admission {
     friend class Admission;
     Admission& admission_;
     Task on_turn_;
+    std::optional<std::list<Seat*>::iterator> place_;  ///< In the queue.
     uint64_t load_bytes_ = 0;
   };
 
   explicit Admission(Runtime& runtime) : runtime_(runtime) {}
 
   /// Of all its sessions together. A gateway that declares more keeps more of an overloaded mesh.
-  void set_declared_mbps(double mbps);
+  void set_declared_mbps(double mbps, size_t sessions = 1);
   [[nodiscard]] uint64_t load_bytes() const { return load_bytes_; }
   /// Its load is the whole gateway's.
   void on_transit(NodeId peer, const Transit& transit);

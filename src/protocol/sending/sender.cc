@@ -326,15 +326,21 @@ bool Sender::refuses() const {
   return !book().map_is_feasible() || session_.standing.rounds.has_failed(session_.services.health.awake_since());
 }
 
+bool Sender::is_out_of_reach() const {
+  const Health& health = session_.services.health;
+  return caller_.presence() == Presence::kUnheard && health.has_been_absent(session_.peer, context_.now()) &&
+         (book().falls_short() || health.wants_word_from(session_.peer));
+}
+
 bool Sender::is_checking_routes() const {
   const std::optional<Instant>& since = session_.standing.in_doubt_since;
   const Duration passing = session_.standing.outlasts_queues ? kPassingDoubt : kLongestQueue;
-  return !refuses() && (caller_.presence() == Presence::kUnheard || (since && context_.now() >= *since + passing));
+  return !refuses() && (is_out_of_reach() || (since && context_.now() >= *since + passing));
 }
 
 Intake Sender::intake() {
   if (refuses()) return Intake::kRefusing;
-  if (session_.standing.in_doubt_since || caller_.presence() == Presence::kUnheard)
+  if (session_.standing.in_doubt_since || is_out_of_reach())
     return is_checking_routes() ? Intake::kChecking : Intake::kWaiting;
   if (!transmitter_ || caller_.misses_peer()) return Intake::kOpen;
   check_if_stale();
@@ -342,7 +348,8 @@ Intake Sender::intake() {
 }
 
 void Sender::survey() {
-  if (is_busy()) survey_timer_.set_by(std::max(context_.now(), surveyed_ + kWordInterval));
+  if (is_busy() && !session_.services.health.is_congested())
+    survey_timer_.set_by(std::max(context_.now(), surveyed_ + kWordInterval));
 }
 
 void Sender::on_survey_timer() {

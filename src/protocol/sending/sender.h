@@ -69,6 +69,8 @@ class Sender final : private Caller::Listener {
   [[nodiscard]] Hold held_by() const;
   /// A refusal does not outlast a pause of the gateway, in which the failures may have ended.
   [[nodiscard]] bool refuses() const;
+  /// The peer is unheard, tests on the way to it fail, and no relay says that it has gone.
+  [[nodiscard]] bool is_out_of_reach() const;
   [[nodiscard]] bool is_checking_routes() const;
   void set_standing(Standing standing);
   void describe_cut(SessionReport& report) const;

@@ -32,7 +32,7 @@ void Service::check(Duration tick, const std::set<NodeId>& bad) {
                 Property::kBlame, "{} refuses batches in state {}, though the cut condition holds", name(session),
                 static_cast<int>(report.state));
     if (hardships_.are_within_z()) {
-      log_.demand(!report.checking_routes || !is_within_z(bad), Property::kBlame,
+      log_.demand(!report.checking_routes || (log_.counts_delays() && !is_within_z(bad)), Property::kBlame,
                   "{} refuses batches while it checks its routes", name(session));
       check_stall(session, bytes, tick);
     }
@@ -60,7 +60,7 @@ void Service::check(Duration tick, const std::set<NodeId>& bad) {
 
 bool Service::is_within_z(std::set<NodeId> faulty) const {
   if (const auto stopped = hardships_.stopped_lately()) faulty.insert(*stopped);
-  return nodes_.delays.are_explained_by(faulty, crowd_.z - faulty.size());
+  return faulty.size() <= crowd_.z && nodes_.delays.are_explained_by(faulty, crowd_.z - faulty.size());
 }
 
 void Service::check_stall(size_t session, uint64_t bytes, Duration tick) {
