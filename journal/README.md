@@ -7,7 +7,6 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A batch that was accepted while the smallest member was away stopped the session](bugs/small-member-returns.md)
 - [A group whose disks all have 0 bytes left cannot collect to make room (open)](bugs/full-group-cannot-collect.md)
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
-- [A stop left a waiting submission out of the audit log (open for a crash)](bugs/stop-drops-audit-lines.md)
 - [`infeasible` came late, and batches crossed the broken cut](bugs/late-refusals.md)
 - [Open: a group lets go of collected batches though no batch needs the room](bugs/group-retention-ends-early.md)
 - [Open: a sender's old backup forks if its peer keeps no receipts](bugs/old-backup-forks-without-vault.md)
@@ -17,6 +16,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 
 ## Fixed bugs
 
+- [A stop left a waiting submission out of the audit log](bugs/stop-drops-audit-lines.md)
 - [A bad relay and late honest ones cost a resend within z](bugs/resend-within-z.md)
 - [`422` went on after the relays were mended, while the peer was down](bugs/peer-down-keeps-422.md)
 - [A backlog larger than the free disk delivered nothing](bugs/backlog-wedges-collector.md)

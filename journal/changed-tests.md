@@ -193,6 +193,14 @@ One test of the collector has the new path.
 `SignedMapTest.RefusesAnotherSignerAndAnotherFormat` takes 4 as its unknown format, since 3 now exists. The later release of the upgrade tests speaks version 6 of the wire, since this one speaks 5.
 `KeyFileTest.IsReadAsAnyEditorSavesIt` listed one key twice and counted two. It lists two keys now, since a key counts once.
 
+## The chained audit log
+
+| Test | Change |
+|---|---|
+| `test_nor_does_a_crash` | It wanted any line before the restart, which no unsynced log can promise. It wants the batch's id and hash after it, with the peer paused. A new test wants the token's line while the request waits |
+| `test_the_audit_log_names_who_did_what_and_no_secret` | It compares the same six lines, and leaves out those with the status 0, which are new |
+| `AuditLog.KeepsABoundedNumberOfFiles...` | It is now two tests of `AuditLogTest`, on rotation and on what cannot be written |
+
 ## Planted bugs of the history checker
 
 Their stores are now in memory. `history_member_confirms_alone` once missed its bug: the cut owner stepped down before it had confirmed anything, while the disk was busy.

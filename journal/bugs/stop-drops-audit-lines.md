@@ -1,4 +1,4 @@
-# A stop left a waiting submission out of the audit log (open for a crash)
+# A stop left a waiting submission out of the audit log
 
 - **Found by:** An independent tester (a model), on the operator's tools.
 - **How it showed:** A `PUT` waited for its receipt, and the gateway got SIGTERM. The batch was delivered, and no line said which token had sent it.
@@ -6,4 +6,4 @@
 - **Fix:** They are told that there was no answer, and the line says `in_doubt`.
 - **Test:** `test_a_stop_leaves_no_waiting_submission_out_of_the_audit_log`.
 - **Cost:** None.
-- **Still open:** A crash loses the lines of all waiting requests. A line at acceptance would give each submission two, and was not tried. `test_nor_does_a_crash` is expected to fail.
+- **For a crash:** The log now copies each accepted batch from the store, and a request that waits has a `begin` line. The test is `test_nor_does_a_crash`.

@@ -34,6 +34,7 @@ void add_bill(CLI::App& app);
 void add_incidents(CLI::App& app);
 void add_store(CLI::App& app);
 void add_receipt(CLI::App& app);
+void add_audit(CLI::App& app);
 void add_bundle(CLI::App& app);
 void add_lab(CLI::App& app);
 

@@ -157,6 +157,7 @@ int run(int argc, char** argv) {
   add_store(app);
   add_receipt(app);
   add_bundle(app);
+  add_audit(app);
   add_send(app);
   add_receive(app);
   add_status(app);

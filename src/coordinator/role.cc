@@ -7,6 +7,7 @@
 #include "coordinator/service.h"
 #include "io/log.h"
 #include "node/api.h"
+#include "node/key_file.h"
 
 namespace relaymesh::coordinator {
 namespace {
@@ -14,6 +15,22 @@ namespace {
 constexpr int kMostKeptBytes = 256 * 1024;
 constexpr int kLargestHeapBlockBytes = 8 * 1024 * 1024;
 constexpr Duration kTrimEvery = 1min;
+
+Result<node::AuditAuthor> audit_author(const Settings& settings) {
+  const std::filesystem::path file = settings.key_file.empty() ? settings.data_dir / "audit.key" : settings.key_file;
+  if (std::error_code error; settings.key_file.empty() && !std::filesystem::exists(file, error)) {
+    Random random = Random::from_system();
+    const crypto::Identity key = crypto::Identity::generate(random);
+    // A full disk must not keep the map from the nodes.
+    if (const Status kept = node::write_private_keys(file, {&key, 1}); !kept)
+      io::log_error("write_failed", {{"reason", kept.error().message}});
+    return node::AuditAuthor{.key = key};
+  }
+  RM_ASSIGN(const std::vector<crypto::Identity> keys, node::read_private_keys(file));
+  node::AuditAuthor author{.key = keys.back()};
+  for (const crypto::Identity& key : keys) author.other_keys.push_back(key.public_key());
+  return author;
+}
 
 }  // namespace
 
@@ -29,7 +46,8 @@ Status run(io::EventLoop& loop, const std::filesystem::path& settings_file) {
     trim.set_after(kTrimEvery);
   });
   trim.set_after(kTrimEvery);
-  Service service(loop, settings, std::move(map));
+  RM_ASSIGN(node::AuditAuthor author, audit_author(settings));
+  Service service(loop, settings, std::move(map), std::move(author));
   RM_TRY(service.follow_peers());
   RM_ASSIGN(const auto server,
             node::ApiServer::listen(loop, service.access(),

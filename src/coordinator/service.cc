@@ -8,6 +8,7 @@
 #include "coordinator/metrics.h"
 #include "coordinator/views.h"
 #include "io/log.h"
+#include "node/audit/map_lines.h"
 #include "node/key_proof.h"
 
 namespace relaymesh::coordinator {
@@ -21,10 +22,11 @@ enum class Caller : uint8_t { kNode, kOperator };
 
 }  // namespace
 
-Service::Service(io::EventLoop& loop, Settings settings, node::SignedMap map)
+Service::Service(io::EventLoop& loop, Settings settings, node::SignedMap map, node::AuditAuthor author)
     : loop_(loop),
       settings_(std::move(settings)),
-      access_(loop, settings_.api, {kScopes.begin(), kScopes.end()}),
+      author_(std::move(author)),
+      access_(loop, settings_.api, {kScopes.begin(), kScopes.end()}, author_, map.map->version),
       shelf_(map),
       run_name_(to_hex(loop.random().array<16>())),
       ledger_(std::make_shared<LedgerStore>(settings_.data_dir / node::kLedgerFolder)),
@@ -34,6 +36,8 @@ Service::Service(io::EventLoop& loop, Settings settings, node::SignedMap map)
       adviser_(loop, settings_.planning, [this] { waiters_.wake(); }),
       keep_timer_(loop, [this] { keep_current_map(); }) {
   keep_current_map();
+  access_.audit().add({.action = "start", .detail = RELAYMESH_VERSION});
+  node::audit_map(access_.audit(), settings_, *map.map);
   if (!map.map->salted_planning_digest) {
     io::log_warning("map_has_no_views", {{"advice", "every node gets the whole map until you sign the next version"}});
   }
@@ -167,10 +171,12 @@ void Service::get_map(const Call& call) {
 
 void Service::put_map(const Call& call) {
   call.exchange->read_whole_body(network::kMaxSignedMapBytes, [this, exchange = call.exchange](Buffer bytes) {
-    const auto published = publish(std::move(bytes));
-    if (published) return exchange->respond({.status = 204});
-    const auto& [status, error] = published.error();
-    exchange->respond(HttpResponse::error(status, status == 422 ? "map_refused" : "disk_failed", error.message));
+    access_.once_recorded([this, exchange, bytes = std::move(bytes)] {
+      const auto published = publish(bytes);
+      if (published) return exchange->respond({.status = 204});
+      const auto& [status, error] = published.error();
+      exchange->respond(HttpResponse::error(status, status == 422 ? "map_refused" : "disk_failed", error.message));
+    });
   });
 }
 
@@ -215,6 +221,8 @@ tl::expected<void, std::pair<int, Error>> Service::publish(Buffer signed_map) {
   }
   board_.on_map_changed(map(), *next->map);
   shelf_.replace(std::move(*next));
+  access_.audit().set_author(author_, map().version);
+  node::audit_map(access_.audit(), settings_, map());
   io::log_info("map_changed", {{"version", map().version}});
   adviser_.set_map(shelf_.map());
   waiters_.wake();

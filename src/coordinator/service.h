@@ -16,7 +16,7 @@ namespace relaymesh::coordinator {
 /// The coordinator's HTTP API, and the state behind it. It holds no private key.
 class Service {
  public:
-  Service(io::EventLoop& loop, Settings settings, node::SignedMap map);
+  Service(io::EventLoop& loop, Settings settings, node::SignedMap map, node::AuditAuthor author = {});
 
   /// Takes each new map from the other coordinators too, and what this one has missed.
   Status follow_peers();
@@ -73,6 +73,7 @@ class Service {
 
   io::EventLoop& loop_;
   Settings settings_;
+  node::AuditAuthor author_;
   node::Access access_;
   MapShelf shelf_;
   /// Tells gateways that this is a new run, to which they post every ledger page again.

@@ -30,6 +30,8 @@ struct Settings : node::MapSettings {
   /// The other coordinators, which share the operator's token.
   node::CoordinatorAddress peers;
   /// Where `node_token` came from, if from a file.
+  /// Signs the audit log. With none, the coordinator makes one in its `data_dir`.
+  std::filesystem::path key_file;
   std::filesystem::path node_token_file;
 };
 

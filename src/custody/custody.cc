@@ -241,6 +241,25 @@ class GatewayCustody : public Custody {
     outbox(to).sender().resolve({resend.begin(), resend.end()}, std::move(reply));
   }
 
+  std::vector<Extent> take_changed_extents() override {
+    std::vector<Extent> extents;
+    for (auto& [to, outbox] : outboxes_) {
+      Sender& sender = outbox.sender();
+      if (const auto lowest = sender.tide().take(sender.durable(), outbox.book().chain().base().seq))
+        extents.push_back({to, Side::kOutbox, sender.durable(), *lowest, outbox.book().chain().base().seq});
+    }
+    for (auto& [from, inbox] : inboxes_) {
+      const uint64_t collected = inbox.receiver().synced_collection();
+      if (const auto lowest = inbox.receiver().tide().take(collected))
+        extents.push_back({from, Side::kInbox, collected, *lowest});
+    }
+    return extents;
+  }
+
+  [[nodiscard]] std::vector<BatchInfo> list_synced(const ChannelId& to, uint64_t after) const override {
+    return outboxes_.contains(to) ? outboxes_.at(to).list_synced(after) : std::vector<BatchInfo>();
+  }
+
   [[nodiscard]] OutboxStats outbox_stats(const ChannelId& to) const override {
     return outboxes_.contains(to) ? outboxes_.at(to).sender().stats() : OutboxStats{};
   }

@@ -52,6 +52,17 @@ struct Lookup {
   uint64_t count = 0;
 };
 
+/// How far an outbox's batches, or an inbox's collections, are synced.
+struct Extent {
+  ChannelId channel;
+  Side side = Side::kOutbox;
+  uint64_t last = 0;
+  /// The lowest that `last` has been since it was told before, or since the store was opened.
+  uint64_t unchanged = 0;
+  /// An outbox has no names up to this one.
+  uint64_t forgotten = 0;
+};
+
 /// Nothing stands for a batch that is synced here and has no receipt yet.
 using Verdict = Outcome<std::optional<Receipt>>;
 using ReceiptReply = std::function<void(Verdict)>;
@@ -161,6 +172,11 @@ class Custody {
   /// Takes the receiver's chain as the truth. The batches in doubt that `resend` names follow it in their old
   /// order, and the others are dropped.
   virtual void resolve(const ChannelId& to, std::vector<std::string> resend, Reply<void> reply) = 0;
+
+  /// For one reader, which keeps a record of its own. The first call gives every channel's.
+  virtual std::vector<Extent> take_changed_extents() = 0;
+  /// As `list_sent`, but by this disk's word alone. None if the next has been forgotten, or cannot be read.
+  [[nodiscard]] virtual std::vector<BatchInfo> list_synced(const ChannelId& to, uint64_t after) const = 0;
 
   [[nodiscard]] virtual OutboxStats outbox_stats(const ChannelId& to) const = 0;
   [[nodiscard]] virtual InboxStats inbox_stats(const ChannelId& from) const = 0;

@@ -31,6 +31,7 @@ Result<std::unique_ptr<Group>> Group::start(io::EventLoop& loop, const Settings&
   const auto on_message = [&group](group::MemberId from, const Buffer& message) {
     if (!message.empty() && message.view().front() == kMapMessage)
       return group.membership_.take_view(Buffer::copy_of(message.view().subspan(1)));
+    if (!message.empty() && message.view().front() == kAuditMessage) return group.on_audit_marks(message.slice(1));
     if (message.empty() || message.view().front() != kApiMessage) return group.member_->on_message(from, message);
     if (group.listener.on_message) group.listener.on_message(from, message.slice(1));
   };

@@ -17,6 +17,8 @@ namespace relaymesh::gateway {
 inline constexpr uint8_t kApiMessage = 0x80;
 /// The same for the bank's view of the signed map, which goes to a member that has an earlier one.
 inline constexpr uint8_t kMapMessage = 0x81;
+/// And for how far an owner's audit log has its sessions.
+inline constexpr uint8_t kAuditMessage = 0x82;
 
 /// A gateway's part in its bank's group. It keeps a custody for each shard that this member owns, and puts those that
 /// are served in `stores`.
@@ -63,6 +65,7 @@ class Group final : private group::Host {
   [[nodiscard]] Status check_ready() const;
 
   Listener listener;
+  std::function<void(const Buffer&)> on_audit_marks = [](const Buffer&) {};
 
  private:
   struct Shard {

@@ -1,9 +1,6 @@
 #include "node/access.h"
 
-#include <fmt/chrono.h>
 #include <fmt/format.h>
-
-#include <boost/json/serialize.hpp>
 
 #include "io/address.h"
 
@@ -11,6 +8,8 @@ namespace relaymesh::node {
 namespace {
 
 constexpr size_t kMostRecordedPathBytes = 1000;
+/// A request that takes longer has a line before its answer, so that after a crash the log still says whose it was.
+constexpr Duration kSlowAnswer = 250ms;
 
 bool names_loopback(const io::HttpRequest& request) {
   const std::string host(request.headers.find("Host").value_or(""));
@@ -27,15 +26,15 @@ std::string_view outcome_of(int status) {
   return status < 400 ? "done" : "refused";
 }
 
-std::string as_json(std::string_view text) { return boost::json::serialize(boost::json::string_view(text)); }
-
 }  // namespace
 
-Access::Access(Runtime& runtime, ApiSettings settings, std::vector<std::string_view> scopes)
+Access::Access(Runtime& runtime, ApiSettings settings, std::vector<std::string_view> scopes, AuditAuthor author,
+               uint64_t map_version)
     : runtime_(runtime),
       settings_(std::move(settings)),
       scopes_(std::move(scopes)),
-      audit_(runtime, settings_.audit_file) {
+      audit_(runtime, {settings_.audit_file, settings_.old_audit_files}, std::move(author), map_version),
+      unanswered_timer_(runtime, [this] { record_unanswered(runtime_.now() - kSlowAnswer); }) {
   scopes_.push_back(kMetricsScope);
   std::ignore = reload();
 }
@@ -64,11 +63,8 @@ std::shared_ptr<Admission> Access::admit(io::HttpExchange& exchange, const Permi
   const Token* token = find_token(tokens_, request.bearer());
   auto admission = std::make_shared<Admission>(Admission{.caller = token != nullptr ? token->name : ""});
   if (token != nullptr ? opens(*token, permission) : allows(request, permission)) {
-    if (permission.action.empty()) return admission;
-    exchange.on_answer(lifetime_.guard([this, &request, admission, action = permission.action](int status) {
-      const bool found_nothing = (status == 204 || status == io::HttpExchange::kNoAnswer) && request.method == "GET";
-      if (!found_nothing) record(request, *admission, action, status);
-    }));
+    if (!permission.action.empty())
+      record_answer(exchange, std::make_shared<Errand>(Errand{request, admission, permission.action}));
     return admission;
   }
 
@@ -90,7 +86,7 @@ std::shared_ptr<Admission> Access::admit(io::HttpExchange& exchange, const Permi
     if (strangers_left_out_ > 0) {
       admission->detail = fmt::format("after {} more with no valid token", std::exchange(strangers_left_out_, 0));
     }
-    record(request, *admission, permission.action.empty() ? "ask" : permission.action, refusal.status);
+    record({request, admission, permission.action.empty() ? "ask" : permission.action}, refusal.status);
   } else {
     ++strangers_left_out_;
   }
@@ -98,19 +94,45 @@ std::shared_ptr<Admission> Access::admit(io::HttpExchange& exchange, const Permi
   return nullptr;
 }
 
-void Access::record(const io::HttpRequest& request, const Admission& admission, std::string_view action, int status) {
-  if (settings_.audit_file.empty()) return;
+void Access::once_recorded(Task change) {
+  record_unanswered(runtime_.now());
+  audit_.when_synced(std::move(change));
+}
+
+void Access::record_answer(io::HttpExchange& exchange, const std::shared_ptr<Errand>& errand) {
+  const bool only_reads = errand->request.method == "GET";
+  exchange.on_answer(lifetime_.guard([this, errand, only_reads](int status) {
+    errand->is_answered = true;
+    const bool found_nothing = only_reads && (status == 204 || status == io::HttpExchange::kNoAnswer);
+    if (!found_nothing) record(*errand, status);
+  }));
+  if (only_reads) return;
+  unrecorded_.emplace_back(runtime_.now(), errand);
+  unanswered_timer_.set_within(kSlowAnswer);
+}
+
+void Access::record_unanswered(Instant admitted_by) {
+  for (; !unrecorded_.empty() && unrecorded_.front().first <= admitted_by; unrecorded_.pop_front()) {
+    const std::shared_ptr<Errand> errand = unrecorded_.front().second.lock();
+    if (errand && !errand->is_answered) record(*errand, std::nullopt);
+  }
+  if (!unrecorded_.empty()) unanswered_timer_.set_within(AuditLog::kWriteDelay);
+}
+
+void Access::record(const Errand& errand, std::optional<int> status) {
+  const io::HttpRequest& request = errand.request;
   std::string path;
   for (const std::string& segment : request.path) path.append("/").append(io::percent_encode(segment));
-  const WallTime now = runtime_.wall_time();
-  const auto second = std::chrono::floor<std::chrono::seconds>(now);
-  const std::tm time = fmt::gmtime(static_cast<std::time_t>(second.time_since_epoch().count()));
-  audit_.add(fmt::format(
-      R"({{"time":"{:%FT%T}.{:03}Z","token":{},"client":"{}","action":"{}","outcome":"{}","status":{},"method":{},)"
-      R"("path":"{}","detail":{}}})"
-      "\n",
-      time, (now - second) / 1ms, as_json(admission.caller), request.client, action, outcome_of(status), status,
-      as_json(request.method.substr(0, 16)), path.substr(0, kMostRecordedPathBytes), as_json(admission.detail)));
+  if (const auto channel = request.parameter("channel"); channel && !channel->empty())
+    path.append("?channel=").append(io::percent_encode(*channel));
+  audit_.add({.token = errand.admission->caller,
+              .client = request.client,
+              .action = status ? errand.action : "begin",
+              .outcome = outcome_of(status.value_or(io::HttpExchange::kNoAnswer)),
+              .status = status.value_or(io::HttpExchange::kNoAnswer),
+              .method = std::string_view(request.method).substr(0, 16),
+              .path = std::string_view(path).substr(0, kMostRecordedPathBytes),
+              .detail = status ? errand.admission->detail : errand.action});
 }
 
 }  // namespace relaymesh::node

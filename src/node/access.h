@@ -1,8 +1,10 @@
 #pragma once
 
+#include <deque>
+
 #include "base/token_bucket.h"
 #include "http/http_server.h"
-#include "node/audit_log.h"
+#include "node/audit/audit_log.h"
 #include "node/tokens.h"
 
 namespace relaymesh::node {
@@ -31,10 +33,13 @@ struct Admission {
 class Access {
  public:
   /// If the tokens cannot be read it admits nobody, and `reload` says why.
-  Access(Runtime& runtime, ApiSettings settings, std::vector<std::string_view> scopes = {});
+  Access(Runtime& runtime, ApiSettings settings, std::vector<std::string_view> scopes = {}, AuditAuthor author = {},
+         uint64_t map_version = 0);
 
   /// Null if it has answered 401 or 403. With no scopes, any valid token will do.
   std::shared_ptr<Admission> admit(io::HttpExchange& exchange, const Permission& permission);
+  /// Comes between admitting a rare change and making it, so that no crash leaves the change without a line.
+  void once_recorded(Task change);
   /// Whether `admit` would, for a handler that has other ways in as well.
   [[nodiscard]] bool allows(const io::HttpRequest& request, const Permission& permission) const;
   /// Reads the tokens' files again. After an error the old tokens stay.
@@ -43,10 +48,20 @@ class Access {
   [[nodiscard]] bool was_withdrawn(const io::HttpRequest& request) const;
 
   [[nodiscard]] const ApiSettings& settings() const { return settings_; }
-  [[nodiscard]] uint64_t lost_audit_lines() const { return audit_.lost_lines(); }
+  [[nodiscard]] AuditLog& audit() { return audit_; }
 
  private:
-  void record(const io::HttpRequest& request, const Admission& admission, std::string_view action, int status);
+  struct Errand {
+    const io::HttpRequest& request;
+    std::shared_ptr<Admission> admission;
+    std::string_view action;
+    bool is_answered = false;
+  };
+
+  void record_answer(io::HttpExchange& exchange, const std::shared_ptr<Errand>& errand);
+  void record_unanswered(Instant admitted_by);
+  /// With no status, the line says that the request has begun.
+  void record(const Errand& errand, std::optional<int> status);
 
   Runtime& runtime_;
   ApiSettings settings_;
@@ -54,6 +69,9 @@ class Access {
   std::vector<Token> tokens_;
   std::vector<Token> former_tokens_;
   AuditLog audit_;
+  /// Those that may change something, with when each was admitted.
+  std::deque<std::pair<Instant, std::weak_ptr<Errand>>> unrecorded_;
+  Timer unanswered_timer_;
   /// So that callers with no token cannot push the record out of the files that are kept.
   TokenBucket strangers_lines_{1, 100};
   uint64_t strangers_left_out_ = 0;

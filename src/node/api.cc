@@ -60,7 +60,9 @@ std::string ApiServer::metrics() const {
   metrics.gauge("credentials_reload_failed", "1 if the last reload left old tokens or an old certificate in use.",
                 reload_failed_);
   metrics.counter("audit_lost_lines_total", "Lines that could not be written to the audit log.",
-                  access_.lost_audit_lines());
+                  access_.audit().lost_lines());
+  metrics.gauge("audit_last_line", "The number of the audit log's last line. It goes on through restarts.",
+                access_.audit().written_lines());
   routes_.write_metrics(metrics);
   return metrics.text();
 }

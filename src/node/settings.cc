@@ -4,6 +4,7 @@
 
 #include "base/files.h"
 #include "io/address.h"
+#include "node/audit/audit_chain.h"
 
 namespace relaymesh::node {
 namespace {
@@ -70,6 +71,10 @@ ApiSettings read_api_settings(SettingsFile& file, std::string_view default_liste
                   .token_file = file.path("api.token_file", ""),
                   .tokens_file = file.path("api.tokens_file", ""),
                   .audit_file = file.path("api.audit_file", "")};
+  api.old_audit_files =
+      file.integer("api.old_audit_files", static_cast<int64_t>(api.old_audit_files), 1, kMostOldAuditFiles);
+  if (api.audit_file.extension() == ".head" || api.audit_file.extension() == ".synced")
+    file.reject("api.audit_file", "needs another extension, since its heads have that one");
   if (api.audit_file.empty()) api.audit_file = file.path("data_dir", "") / "audit.log";
   if (api.tls_certificate_file.empty() != api.tls_key_file.empty()) {
     file.reject("api", "needs both `tls_certificate_file` and `tls_key_file`, or neither");

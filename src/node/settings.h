@@ -21,6 +21,7 @@ struct ApiSettings {
   std::filesystem::path token_file;
   std::filesystem::path tokens_file;  ///< Named tokens, each with its scopes.
   std::filesystem::path audit_file;
+  size_t old_audit_files = 9;
 
   [[nodiscard]] bool has_tokens() const { return !token.empty() || !tokens_file.empty(); }
 };

@@ -7,6 +7,7 @@
 #include "io/log.h"
 #include "io/warm_heap.h"
 #include "node/api.h"
+#include "node/audit/map_lines.h"
 #include "node/key_spreader.h"
 #include "node/reporter.h"
 #include "relay/settings.h"
@@ -35,7 +36,9 @@ Status run(io::EventLoop& loop, const std::filesystem::path& settings_file, cons
     membership->write_metrics(metrics);
     node::write_link_metrics(metrics, *membership->map(), core->counters(), links->statistics());
   };
-  node::Access access(loop, settings.api);
+  node::Access access(loop, settings.api, {}, node::audit_author(*membership), membership->map()->version);
+  membership->on_change(
+      [&] { access.audit().set_author(node::audit_author(*membership), membership->map()->version); });
   const auto check_ready = [&] { return node::check_linked(links->statistics()); };
   RM_ASSIGN(const auto api,
             node::ApiServer::listen(loop, access, {.write_metrics = write_metrics, .check_ready = check_ready}));

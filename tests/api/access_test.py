@@ -1,8 +1,10 @@
 """Tokens open only their scopes, credentials change with no restart, and the audit log says who did what."""
 
+import hashlib
 import http.client
 import json
 import os
+import re
 import signal
 import ssl
 import subprocess
@@ -15,7 +17,6 @@ from urllib.parse import urlsplit
 
 from banks import TwoBanks
 from fixture import PATIENCE_S, Api, eventually, is_running, relaymesh
-from known_bug import known_bug
 
 GATEWAY_ROUTES = {
     ("PUT", "/v1/outbox/bank-b/x?wait=0"): {"send"},
@@ -136,7 +137,8 @@ class AccessTest(TwoBanks):
         log = self.b.data_dir / "audit.log"
 
         def lines() -> list[Any]:
-            return [json.loads(line) for line in log.read_text().splitlines()] if log.exists() else []
+            written = map(json.loads, log.read_text().splitlines() if log.exists() else [])
+            return [line for line in written if line["status"] != 0]
 
         eventually(lambda: len(lines()) >= 6, "the lines were written")
         self.assertEqual([(line["token"], line["action"], line["status"], line["detail"]) for line in lines()], [
@@ -145,14 +147,17 @@ class AccessTest(TwoBanks):
         self.assertEqual(lines()[0]["path"], "/v1/outbox/bank-a/a%22%E2%80%A8b")
         self.assertNotIn("0123456789abcdef", log.read_text())
 
-    def audit_after_stopping_with(self, stop: signal.Signals) -> list[tuple[str, int]]:
-        """The lines of a submission that was waiting for its receipt."""
+    def leave_a_submission_waiting(self) -> None:
         self.send("first", b"1")
         self.lab.fault("pause", "bank-b")
         waiting = http.client.HTTPConnection(urlsplit(self.a.api).netloc, timeout=PATIENCE_S)
         self.addCleanup(waiting.close)
         waiting.request("PUT", "/v1/outbox/bank-b/waiting?wait=600", b"2", {"Authorization": f"Bearer {self.a.token}"})
         eventually(lambda: self.a.curl("GET", self.a.outbox("waiting")).status == 202, "it was accepted")
+
+    def audit_after_stopping_with(self, stop: signal.Signals) -> list[tuple[str, int]]:
+        """The lines of a submission that was waiting for its receipt."""
+        self.leave_a_submission_waiting()
         Api(self.a.api, secret("guess")).request("GET", "/v1/peers")
         log = self.a.data_dir / "audit.log"
         eventually(lambda: log.exists() and '"status":401' in log.read_text(), "a later line was written")
@@ -166,9 +171,18 @@ class AccessTest(TwoBanks):
     def test_a_stop_leaves_no_waiting_submission_out_of_the_audit_log(self) -> None:
         self.assertEqual(self.audit_after_stopping_with(signal.SIGTERM), [("in_doubt", 0)])
 
-    @known_bug("it has no line")
     def test_nor_does_a_crash(self) -> None:
-        self.assertTrue(self.audit_after_stopping_with(signal.SIGKILL), "it has no line")
+        self.audit_after_stopping_with(signal.SIGKILL)
+        self.a.kill()
+        self.a.start()
+        batch = f'"id":"waiting","bytes":1,"sha256":"{hashlib.sha256(b"2").hexdigest()}"'
+        eventually(lambda: batch in (self.a.data_dir / "audit.log").read_text(), "it had a line")
+
+    def test_a_submission_that_waits_has_a_line_with_its_token(self) -> None:
+        self.leave_a_submission_waiting()
+        line = r'"token":"default".*"action":"begin".*"path":"/v1/outbox/bank-b/waiting".*"detail":"submit"'
+        log = self.a.data_dir / "audit.log"
+        eventually(lambda: log.exists() and re.search(line, log.read_text()), "it had a line")
 
     def test_a_certificate_is_renewed_with_no_restart(self) -> None:
         certificate, key, authority = self.files / "api.crt", self.files / "api.key", self.files / "authority.crt"

@@ -1,10 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "base/files.h"
-#include "node/audit_log.h"
 #include "node/tokens.h"
 #include "support/scratch_folder.h"
-#include "support/virtual_time.h"
 
 namespace relaymesh::node {
 namespace {
@@ -36,23 +34,6 @@ TEST(Tokens, AFaultNamesItsLineAndNoSecret) {
     EXPECT_THAT(message, Not(HasSubstr("secret"))) << line;
   }
   EXPECT_THAT(load("# none\n").error().message, HasSubstr("holds no token"));
-}
-
-TEST(AuditLog, KeepsABoundedNumberOfFilesAndCountsWhatItCannotWrite) {
-  const ScratchFolder folder;
-  testing::VirtualTime time(1);
-  AuditLog log(time, folder.path() / "audit.log", 1);
-  for (int line = 0; line < 20; ++line) {
-    log.add(fmt::format("{}\n", line));
-    time.run_for(1s);
-  }
-  EXPECT_EQ(as_text(read_file(folder.path() / "audit.log.1", 9).value()), "19\n");
-  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(folder.path()), {}), AuditLog::kOldFiles);
-
-  AuditLog broken(time, folder.path() / "missing" / "audit.log");
-  broken.add("line\n");
-  time.run_for(1s);
-  EXPECT_EQ(broken.lost_lines(), 1);
 }
 
 }  // namespace

@@ -398,7 +398,7 @@ InboxStats Receiver::stats() const {
   stats.forked = forked();
   stats.full = full();
   stats.last_seq = durable_;
-  stats.collected_seq = std::max(durable_collected_, durable_collected_ahead_);
+  stats.collected_seq = synced_collection();
   stats.awaited_seq = awaited();
   stats.stored_bytes = book_.bytes().used();
   if (standing_ == Standing::kStranger) stats.problem = stranger_cause(book_.peer());

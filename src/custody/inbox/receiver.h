@@ -2,6 +2,7 @@
 
 #include "custody/inbox/stream_reader.h"
 #include "custody/recovery/answerer.h"
+#include "custody/tide.h"
 #include "custody/waiters.h"
 
 namespace relaymesh::custody {
@@ -23,6 +24,9 @@ class Receiver : public protocol::StreamSink {
 
   /// Batches through this one are synced, and may be released.
   [[nodiscard]] uint64_t durable() const { return durable_; }
+  [[nodiscard]] uint64_t synced_collection() const { return std::max(durable_collected_, durable_collected_ahead_); }
+  /// Of that.
+  Tide& tide() { return tide_; }
   /// Whether all that the sender had when this gateway first heard from it is here.
   [[nodiscard]] bool has_all() const { return has_all_ && !context_.displaced; }
   /// Whether it may say that there is nothing newer: it has all, or all with a receipt and can take no more.
@@ -91,6 +95,7 @@ class Receiver : public protocol::StreamSink {
   Standing standing_ = Standing::kOpen;
 
   uint64_t durable_;
+  Tide tide_;
   uint64_t durable_collected_;
   uint64_t durable_collected_ahead_;
   bool has_all_ = false;

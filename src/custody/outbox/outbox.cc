@@ -490,6 +490,17 @@ Outcome<std::vector<SentBatch>> Outbox::list(uint64_t after) const {
   return page;
 }
 
+std::vector<BatchInfo> Outbox::list_synced(uint64_t after) const {
+  std::vector<BatchInfo> page;
+  const uint64_t last = std::min(sender_.durable(), after + kMaxPageBatches);
+  for (uint64_t seq = after + 1; seq <= last && book_.chain().has(seq); ++seq) {
+    Read<BatchInfo> info = book_.chain().info(seq);
+    if (!info) break;
+    page.push_back(std::move(*info));
+  }
+  return page;
+}
+
 Outcome<SentBatch> Outbox::find(std::string_view id) const {
   if (!sender_.caught_up() && !is_cut_off()) RM_TRY(check_current());
   RM_ASSIGN(const std::optional<uint64_t> seq, seq_of(id));

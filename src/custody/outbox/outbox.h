@@ -37,6 +37,7 @@ class Outbox {
   void receipts(uint64_t after, const Deadline& deadline, Reply<std::vector<Receipt>> reply);
 
   [[nodiscard]] Outcome<std::vector<SentBatch>> list(uint64_t after) const;
+  [[nodiscard]] std::vector<BatchInfo> list_synced(uint64_t after) const;
   [[nodiscard]] Outcome<SentBatch> find(std::string_view id) const;
 
   /// Makes every waiting request look again.

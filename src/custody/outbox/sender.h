@@ -4,6 +4,7 @@
 #include "custody/outbox/stream_writer.h"
 #include "custody/recovery/fetcher.h"
 #include "custody/recovery/reconciliation.h"
+#include "custody/tide.h"
 #include "custody/waiters.h"
 
 namespace relaymesh::custody {
@@ -44,6 +45,8 @@ class Sender : public protocol::StreamSource {
   /// With up to `most` of the batches in doubt that follow `after`.
   [[nodiscard]] std::optional<Fork> fork(uint64_t after = 0, size_t most = SIZE_MAX) const;
   [[nodiscard]] uint64_t durable() const { return durable_; }
+  /// Of `durable`.
+  Tide& tide() { return tide_; }
   /// The signed heads through this batch are synced. No later receipt is shown, since a crash could take it back.
   [[nodiscard]] uint64_t receipted() const { return receipted_; }
   /// Names through this one mean nothing any more. Those that were learned too late may have yet to leave the book.
@@ -175,6 +178,7 @@ class Sender : public protocol::StreamSource {
   /// The book's `expired` as it was listed. Collected copies may give way to other sessions' batches.
   mutable uint64_t fork_expired_ = 0;
   uint64_t durable_;
+  Tide tide_{durable_};
   uint64_t receipted_;
   /// The last batch that may ever have been signed.
   uint64_t offered_;

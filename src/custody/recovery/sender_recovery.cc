@@ -364,6 +364,7 @@ void Sender::adopt(const Reconciliation& reconciliation, const std::set<std::str
   const Read<uint64_t> agreed = reconciliation.adopt(book_, *context_.store, resend);
   if (!agreed) return;
   durable_ = std::min(durable_, *agreed);
+  tide_.fall_to(durable_);
   if (uses_up_theirs) link_->theirs.reset();
   receipted_ = std::min({receipted_, durable_, book_.receipted()});
   offered_ = learned_through_ = link_->offered_before = link_->head.head.seq;

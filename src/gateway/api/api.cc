@@ -6,6 +6,7 @@
 #include "gateway/api/meaning.h"
 #include "gateway/api/views.h"
 #include "gateway/forwarding/gathering.h"
+#include "node/audit/map_lines.h"
 
 namespace relaymesh::gateway {
 namespace {
@@ -119,6 +120,8 @@ void with_peer(const Call& call) {
   });
 }
 
+}  // namespace
+
 struct Route {
   std::string_view method;
   /// `*` stands for any one segment.
@@ -127,10 +130,15 @@ struct Route {
   node::Permission permission;
   Honoured honoured;
 
+  [[nodiscard]] bool is_rare_change() const {
+    return permission.scopes.front() == kResolve || permission.scopes.front() == kGroup;
+  }
   [[nodiscard]] bool matches(const std::vector<std::string>& given) const {
     return std::ranges::equal(path, given, [](auto own, const auto& other) { return own == "*" || own == other; });
   }
 };
+
+namespace {
 
 const std::vector<Route>& routes() {
   using enum Direction;
@@ -220,14 +228,28 @@ void refuse_unrouted(const Call& call) {
 }  // namespace
 
 Api::Api(Gateway& gateway, const node::ApiSettings& settings)
-    : access_(gateway.runtime(), settings, {kScopes.begin(), kScopes.end()}),
+    : access_(gateway.runtime(), settings, {kScopes.begin(), kScopes.end()}, node::audit_author(gateway.membership()),
+              gateway.map().version),
+      batch_audit_(gateway, access_.audit()),
       founding_(gateway, requests()),
       state_{gateway, founding_} {
+  access_.audit().add({.action = "start", .detail = RELAYMESH_VERSION});
+  const auto audit_map = [&log = access_.audit(), &membership = gateway.membership()] {
+    log.set_author(node::audit_author(membership), membership.map()->version);
+    node::audit_map(log, membership.settings(), *membership.map());
+  };
+  audit_map();
+  gateway.membership().on_change(lifetime_.guard(audit_map));
   gateway.on_stored = lifetime_.guard([this] { state_.inbox_polls.wake(); });
   gateway.on_checked = lifetime_.guard([this](NodeId to) { state_.lobby.wake(to); });
   if (gateway.group() == nullptr) return;
   start_router();
-  router_->join(*gateway.group());
+  join_group();
+}
+
+void Api::join_group() {
+  router_->join(*state_.gateway.group());
+  batch_audit_.join(*state_.gateway.group());
 }
 
 void Api::start_router() {
@@ -244,7 +266,7 @@ Founding::Requests Api::requests() {
           .can_all_be_repeated = [this] { return unrouted_.use_count() == 1 && router_->can_repeat_all(); },
           .has_downloads = [this] { return state_.transfers.leases() > 0; },
           .withdraw = [this] { router_->withdraw(); },
-          .join = [this] { router_->join(*state_.gateway.group()); }};
+          .join = [this] { join_group(); }};
 }
 
 void Api::handle(io::HttpExchangePtr exchange) {
@@ -256,6 +278,15 @@ void Api::handle(io::HttpExchangePtr exchange) {
     ++state_.refusals[access_.allows(request, any_token) ? "forbidden" : "unauthorized"];
     return;
   }
+  if (route == nullptr || request.method == "GET") return dispatch(exchange, admission, route);
+  batch_audit_.look_soon();
+  if (!route->is_rare_change()) return dispatch(exchange, admission, route);
+  access_.once_recorded([=, this] { dispatch(exchange, admission, route); });
+}
+
+void Api::dispatch(const io::HttpExchangePtr& exchange, const std::shared_ptr<node::Admission>& admission,
+                   const Route* route) {
+  const io::HttpRequest& request = exchange->request();
   const Call call(state_, exchange, admission);
   if (state_.gateway.transport() == nullptr) return call.refuse_as_displaced();
   if (route == nullptr) return refuse_unrouted(call);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/api/call.h"
+#include "gateway/batch_audit.h"
 #include "gateway/forwarding/router.h"
 #include "gateway/founding.h"
 
@@ -15,6 +16,8 @@ inline constexpr std::string_view kGroup = "group";
 /// Those of its tokens, besides `metrics`.
 inline constexpr std::array kScopes{kSend, kRead, kCollect, kResolve, kStatus, kGroup};
 
+struct Route;
+
 /// Admits and routes the requests under `/v1`, as docs/openapi.json describes them. Destroy the server first.
 class Api {
  public:
@@ -28,11 +31,15 @@ class Api {
   void on_stopping() { founding_.abandon(); }
 
  private:
+  void dispatch(const io::HttpExchangePtr& exchange, const std::shared_ptr<node::Admission>& admission,
+                const Route* route);
+  void join_group();
   void serve(Admitted request);
   void start_router();
   Founding::Requests requests();
 
   node::Access access_;
+  BatchAudit batch_audit_;
   Founding founding_;
   ApiState state_;
   /// A lone gateway has none until it begins to found a group.

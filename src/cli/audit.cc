@@ -1,0 +1,159 @@
+#include <fmt/format.h>
+
+#include <fstream>
+#include <set>
+#include <thread>
+
+#include "base/files.h"
+#include "cli/commands.h"
+#include "network/signed_map.h"
+#include "node/audit/audit_check.h"
+#include "node/key_file.h"
+#include "node/operator_keys_file.h"
+
+namespace relaymesh::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using node::AuditHead;
+
+/// A role may be in the middle of a write or a rotation, which looks like a fault for a moment.
+constexpr int kLooks = 3;
+constexpr Duration kBetweenLooks = 200ms;
+
+struct Options {
+  std::vector<std::string> files;
+  std::vector<std::string> heads;
+  std::vector<std::string> keys;
+  std::string map_file;
+  std::string operator_key_file;
+};
+
+Result<std::vector<AuditHead>> read_heads(const Options& options) {
+  std::vector<AuditHead> heads;
+  for (const std::string& path : options.heads) {
+    RM_ASSIGN(heads.emplace_back(), AuditHead::read(path));
+  }
+  const fs::path latest = node::latest_head_path(options.files.front());
+  for (const fs::path& path : {latest, node::synced_head_path(options.files.front())}) {
+    std::error_code error;
+    if (!fs::exists(path, error) && !heads.empty()) continue;
+    const Result<AuditHead> head = AuditHead::read(path);
+    if (!head)
+      return fail("{}. Without a head nothing shows where the log ends: give a copy with --head", head.error().message);
+    heads.push_back(*head);
+  }
+  for (const AuditHead& head : heads) {
+    if (head.author != heads.front().author)
+      return fail("the heads are those of {:?} and of {:?}", heads.front().author, head.author);
+  }
+  return heads;
+}
+
+Result<std::vector<node::AuditCheck::File>> open_files(const Options& options) {
+  std::error_code error;
+  std::set<fs::path> paths;
+  for (size_t age = 0; age <= node::kMostOldAuditFiles; ++age) {
+    const fs::path path = node::rotated_path(options.files.front(), age);
+    if (fs::exists(path, error)) paths.insert(fs::weakly_canonical(path, error));
+  }
+  for (const std::string& name : std::span(options.files).subspan(1)) paths.insert(fs::weakly_canonical(name, error));
+  std::vector<node::AuditCheck::File> files;
+  for (const fs::path& path : paths) {
+    files.push_back({path.string(), std::make_unique<std::ifstream>(path, std::ios::binary)});
+    if (!*files.back().lines) return cannot("read", path);
+  }
+  return files;
+}
+
+Status check_against_map(const network::Map& map, const std::string& author, const crypto::PublicKey& key) {
+  const std::optional<NodeId> node = map.network.find_node(author);
+  const auto standing = node ? map.enrolment(*node).standing(key) : network::KeyStanding::kUnknown;
+  if (standing == network::KeyStanding::kAccepted || standing == network::KeyStanding::kRetired) return {};
+  return fail("it is signed by {}, which {}", to_hex(key),
+              standing == network::KeyStanding::kRevoked
+                  ? "is revoked"
+                  : "is not among the keys that were given or that the map has for this node");
+}
+
+Result<network::Map> read_map(const Options& options) {
+  if (options.operator_key_file.empty() || (!options.keys.empty() && options.map_file.empty())) {
+    if (!options.keys.empty()) return network::Map();
+    return fail("give --operator-key for a node's log, or --key for a coordinator's");
+  }
+  RM_ASSIGN(const auto operator_keys, node::read_operator_keys(options.operator_key_file));
+  const fs::path path =
+      options.map_file.empty() ? fs::path(options.files.front()).replace_filename("map") : fs::path(options.map_file);
+  RM_ASSIGN(const Bytes bytes, read_file(path, network::kMaxSignedMapBytes));
+  return network::verify_map(bytes, operator_keys);
+}
+
+Result<std::string> look(const Options& options, const network::Map& map) {
+  node::AuditCheck check;
+  RM_ASSIGN(check.heads, read_heads(options));
+  RM_ASSIGN(check.files, open_files(options));
+  const std::string author = check.heads.front().author;
+  check.check_key = [&](const crypto::PublicKey& key) {
+    return std::ranges::count(options.keys, key, node::parse_public_key) > 0 ? Status()
+                                                                             : check_against_map(map, author, key);
+  };
+  const node::AuditReport report = node::check_audit_log(std::move(check));
+  if (!report.faults.empty())
+    return fail("the audit log is not as it was written.\n{}", fmt::join(report.faults, "\n"));
+  if (report.unsigned_lines > 0) {
+    return fail(
+        "nothing signs the {} lines after line {}. They were added, or a crash cut them short: the next start removes "
+        "those",
+        report.unsigned_lines, report.last_signed_line);
+  }
+  std::string text = fmt::format("Valid: lines {} to {} of the audit log of {}.\n", report.first_line,
+                                 report.last_signed_line, author.empty() ? "a coordinator" : author);
+  if (report.first_line > 1) text += "The earlier lines were rotated away. To check those too, name their files.\n";
+  if (report.unchained_lines > 0)
+    text += fmt::format("Nothing signs the {} lines before them, which are in the form of 0.3.3.\n",
+                        report.unchained_lines);
+  if (report.lost_lines > 0)
+    text += fmt::format("It says that the lines of {} requests could not be written.\n", report.lost_lines);
+  return text;
+}
+
+Status verify(const Options& options) {
+  RM_ASSIGN(const network::Map map, read_map(options));
+  const auto head = [&] { return read_file(node::latest_head_path(options.files.front()), 1 << 20).value_or(Bytes()); };
+  for (int looks = 1;; ++looks) {
+    const Bytes before = head();
+    const Result<std::string> verdict = look(options, map);
+    if (!verdict) std::this_thread::sleep_for(kBetweenLooks);
+    if (verdict || looks == kLooks || head() == before)
+      return verdict.map([](const std::string& text) { fmt::print("{}", text); });
+  }
+}
+
+}  // namespace
+
+void add_audit(CLI::App& app) {
+  CLI::App& audit = *app.add_subcommand("audit", "Work with a role's audit log");
+  audit.require_subcommand(1);
+  CLI::App& command = *audit.add_subcommand("verify", "Find any line that was changed, added or removed");
+  command.footer(
+      "It exits with status 1 unless the log is as it was written.\n\n"
+      "Example:\n"
+      "  relaymesh audit verify /var/lib/relaymesh/gateway/audit.log --operator-key operator.pub");
+  const auto options = std::make_shared<Options>();
+  command
+      .add_option("LOG", options->files, "The log, whose rotated files are read too, and then any that were moved away")
+      ->required();
+  command.add_option("--operator-key", options->operator_key_file, "The file of the operator's public keys")
+      ->envname("RELAYMESH_OPERATOR_KEY_FILE");
+  command.add_option("--map", options->map_file,
+                     "A signed map with the node's keys, instead of the one beside the log");
+  command.add_option("--key", options->keys, "A public key that may sign it, such as a coordinator's")
+      ->allow_extra_args(false)
+      ->check(
+          [](const std::string& text) { return node::parse_public_key(text) ? "" : "must be 64 hexadecimal digits"; });
+  command.add_option("--head", options->heads, "A copy of a head that was kept elsewhere. The log must reach it")
+      ->allow_extra_args(false);
+  on_run(command, [options] { return verify(*options); });
+}
+
+}  // namespace relaymesh::cli

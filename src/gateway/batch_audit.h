@@ -1,0 +1,40 @@
+#pragma once
+
+#include "gateway/gateway.h"
+#include "node/audit/audit_log.h"
+
+namespace relaymesh::gateway {
+
+/// Copies every accepted batch and every collection from the stores to the audit log. The stores are synced and the log
+/// is not, so after a crash or a change of owner it goes on from the log's marks. A group's members share theirs.
+class BatchAudit {
+ public:
+  BatchAudit(Gateway& gateway, node::AuditLog& log);
+
+  void look_soon() { timer_.set_within(node::AuditLog::kWriteDelay); }
+  void join(Group& group);
+
+ private:
+  struct Followed {
+    custody::Extent extent;
+    /// Alive while a page is being read.
+    std::weak_ptr<char> reading;
+  };
+
+  void look();
+  void follow(const custody::Extent& extent);
+  void copy_page(const std::string& path, const ChannelId& channel);
+  void share_marks();
+  void take_marks(ByteView message);
+
+  Gateway& gateway_;
+  node::AuditLog& log_;
+  bool log_is_new_;
+  /// By the path that names the outbox or inbox.
+  std::map<std::string, Followed, std::less<>> followed_;
+  Timer timer_;
+  Timer share_timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace relaymesh::gateway

@@ -1,0 +1,150 @@
+#include "node/audit/audit_files.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <boost/json.hpp>
+#include <fstream>
+
+#include "base/descriptor.h"
+#include "base/files.h"
+#include "io/log.h"
+
+namespace relaymesh::node {
+namespace {
+
+void note_mark(std::string_view line, AuditMarks& marks) {
+  if (line.find(R"(,"through":)") == std::string_view::npos) return;
+  boost::json::error_code error;
+  const boost::json::value fields = boost::json::parse(line, error);
+  const boost::json::value* path = fields.find_pointer("/path", error);
+  const boost::json::value* through = fields.find_pointer("/through", error);
+  if (path != nullptr && through != nullptr && path->is_string())
+    marks[std::string(path->get_string())] = through->to_number<uint64_t>(error);
+}
+
+bool ends_in_mid_line(const Descriptor& file, off_t size) {
+  char last = '\n';
+  return size > 0 && ::pread(file.get(), &last, 1, size - 1) == 1 && last != '\n';
+}
+
+}  // namespace
+
+bool AuditAuthor::has_had(const crypto::PublicKey& signer) const {
+  return signer == key.public_key() || std::ranges::count(other_keys, signer) > 0;
+}
+
+AuditFiles::AuditFiles(AuditSettings settings, const AuditAuthor& author) : settings_(std::move(settings)) {
+  const auto own_head = [&](const std::filesystem::path& path) {
+    const Result<AuditHead> head = AuditHead::read(path);
+    return head && head->author == author.name && author.has_had(head->key) ? std::optional(*head) : std::nullopt;
+  };
+  const std::optional<AuditHead> synced = own_head(synced_head_path(settings_.file));
+  const std::optional<AuditHead> latest = own_head(latest_head_path(settings_.file));
+  has_synced_head_ = synced.has_value();
+  head_ = synced.value_or(AuditHead{author.name});
+  const std::optional<uint64_t> sound_bytes = read_on(author);
+  const bool latest_counts = latest && latest->boot == boot_;
+  lost_its_head_ = lost_its_head_ && !latest_counts;
+  if (latest_counts && latest->place.line >= head_.place.line) head_.starts = latest->starts;
+  if (latest_counts && latest->place.line > head_.place.line) {
+    head_.place = latest->place;
+  } else if (std::error_code error; sound_bytes && !lost_its_head_) {
+    std::filesystem::resize_file(settings_.file, *sound_bytes, error);
+  }
+}
+
+std::optional<uint64_t> AuditFiles::read_on(const AuditAuthor& author) {
+  if (std::error_code error; !std::filesystem::is_regular_file(settings_.file, error)) return std::nullopt;
+  std::ifstream lines(settings_.file, std::ios::binary);
+  const bool starts_here = head_.place.line > 0 && head_.starts.back() == head_.place.line + 1;
+  std::optional<uint64_t> sound_bytes = starts_here ? std::optional<uint64_t>(0) : std::nullopt;
+  AuditPlace place = head_.place;
+  AuditMarks marks;
+  uint64_t bytes = 0;
+  if (place.line == 0) sound_bytes = 0;
+  for (std::string text; std::getline(lines, text) && !lines.eof();) {
+    bytes += text.size() + 1;
+    const std::optional<ChainedLine> line = ChainedLine::parse(text);
+    lost_its_head_ = lost_its_head_ || (line && !has_synced_head_);
+    // Before the first line of the chain come those of 0.3.3.
+    if (line ? line->place == head_.place : place.line == 0) sound_bytes = bytes;
+    if (!line || !line->follows(place)) continue;
+    place = line->place;
+    note_mark(text, marks);
+    if (!line->key || !author.has_had(*line->key) || !line->is_signed_for(author.name)) continue;
+    head_.place = place;
+    for (auto& [subject, through] : std::exchange(marks, {})) head_.marks[subject] = through;
+    sound_bytes = bytes;
+  }
+  return sound_bytes;
+}
+
+Status AuditFiles::append(std::span<const AuditEntry> entries, const AuditAuthor& author) {
+  // So that signed lines with no head are never the work of a crash.
+  if (!has_synced_head_) RM_TRY(sync(author));
+  const Descriptor file(::open(settings_.file.c_str(), O_RDWR | O_APPEND | O_CREAT | O_NONBLOCK | O_CLOEXEC, 0640));
+  if (!file.valid()) return cannot("write", settings_.file);
+  const off_t size = std::max<off_t>(0, ::lseek(file.get(), 0, SEEK_END));
+  std::string lines = ends_in_mid_line(file, size) ? "\n" : "";
+  AuditPlace place = head_.place;
+  const auto last =
+      std::find_if(entries.rbegin(), entries.rend(), [](const auto& one) { return !one.opening.empty(); });
+  for (const AuditEntry& entry : entries) {
+    if (entry.opening.empty()) continue;
+    const crypto::Identity* key = &entry == &*last ? &author.key : nullptr;
+    if (size == 0 && lines.empty()) {
+      append_chained(lines, opening_of_file(entry.opening, place), place, author.name, key);
+    } else {
+      append_chained(lines, entry.opening, place, author.name, key);
+    }
+  }
+  if (!write_all(file, as_bytes(lines))) {
+    const auto failure = cannot("write", settings_.file);
+    std::ignore = ::ftruncate(file.get(), size);
+    return failure;
+  }
+  head_.place = place;
+  for (const AuditEntry& entry : entries) {
+    if (!entry.subject.empty()) head_.marks[entry.subject] = entry.through;
+  }
+  const Status rotated = size + lines.size() >= settings_.file_bytes ? rotate(author) : Status();
+  for (const Status& status : {rotated, write_latest_head(author)}) {
+    if (!status) io::log_error("audit_head_not_written", {{"reason", status.error().message}});
+  }
+  return {};
+}
+
+// In place, since some file systems write a file out at once if it is renamed over another.
+Status AuditFiles::write_latest_head(const AuditAuthor& author) const {
+  const std::filesystem::path path = latest_head_path(settings_.file);
+  const Descriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0640));
+  if (!file.valid()) return cannot("write", path);
+  std::string text = AuditHead{author.name, head_.place, head_.starts, boot_}.signed_by(author.key);
+  text.resize(std::max<off_t>(std::ssize(text), ::lseek(file.get(), 0, SEEK_END)), '\n');
+  if (::pwrite(file.get(), text.data(), text.size(), 0) != std::ssize(text)) return cannot("write", path);
+  return {};
+}
+
+Status AuditFiles::sync(const AuditAuthor& author) {
+  const Descriptor file(::open(settings_.file.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (file.valid() ? ::fdatasync(file.get()) != 0 && errno != EINVAL : errno != ENOENT)
+    return cannot("sync", settings_.file);
+  RM_TRY(replace_file(synced_head_path(settings_.file), as_bytes(head_.signed_by(author.key))));
+  has_synced_head_ = true;
+  return {};
+}
+
+Status AuditFiles::rotate(const AuditAuthor& author) {
+  RM_TRY(sync(author));
+  for (size_t age = settings_.old_files; age > 0; --age) {
+    const auto younger = rotated_path(settings_.file, age - 1);
+    if (::rename(younger.c_str(), rotated_path(settings_.file, age).c_str()) != 0 && errno != ENOENT)
+      return cannot("move", younger);
+  }
+  head_.starts.push_back(head_.place.line + 1);
+  while (head_.starts.size() > settings_.old_files + 1) head_.starts.erase(head_.starts.begin());
+  return sync(author);
+}
+
+}  // namespace relaymesh::node

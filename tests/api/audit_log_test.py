@@ -1,0 +1,115 @@
+"""docs/audit-log.md: every batch, collection and map is in a log that verifies, whatever crashes."""
+
+import hashlib
+import json
+import os
+import shutil
+import signal
+import unittest
+from typing import Any
+
+from banks import Bank, multipart
+from fixture import MeshTest, eventually, is_running, parallel_paths, relaymesh
+from operator_tools import Operator
+
+
+def lines_of(bank: Bank, action: str) -> list[Any]:
+    log = bank.data_dir / "audit.log"
+    lines = log.read_bytes().split(b"\n")[:-1] if log.is_file() else []
+    return [line for line in map(json.loads, lines) if line["action"] == action]
+
+
+def accepted(*banks: Bank) -> list[tuple[str, str]]:
+    return [(batch["id"], batch["sha256"])
+            for bank in banks for line in lines_of(bank, "accepted") for batch in line["batches"]]
+
+
+class AuditLogTest(MeshTest):
+    def post(self, bank: Bank, name: str, count: int) -> list[tuple[str, str]]:
+        ids = [f"{name}-{number}" for number in range(count)]
+        self.assertEqual(bank.post(multipart([(f"Batch-Id: {one}", one.encode()) for one in ids])).status, 200)
+        return [(one, hashlib.sha256(one.encode()).hexdigest()) for one in ids]
+
+    def stop(self, bank: Bank, how: signal.Signals = signal.SIGKILL) -> None:
+        pid = self.lab.nodes()[bank.name]["pid"]
+        bank.kill() if how == signal.SIGKILL else os.kill(pid, how)
+        eventually(lambda: not is_running(pid), "it ended")
+
+    def verdict(self, bank: Bank, *words: object) -> str:
+        trust = words or ("--operator-key", self.lab.dir / "operator.pub")
+        done = relaymesh("audit", "verify", bank.data_dir / "audit.log", *trust, check=False)
+        return f"{done.returncode} {done.stdout}{done.stderr}"
+
+    def test_what_a_power_loss_takes_from_the_log_comes_back_from_the_store(self) -> None:
+        self.lab, earlier = self.start(parallel_paths(3)), self.folder()
+        a, b = Bank(self.lab, "a", "b"), Bank(self.lab, "b", "a")
+        sent = self.post(a, "early", 3)
+        for bank in (a, b):
+            eventually(lambda: lines_of(bank, "start"), "the log began")
+            self.stop(bank)
+            shutil.copytree(bank.data_dir, earlier / bank.name, ignore=shutil.ignore_patterns("[!a]*", "a[!u]*"))
+            bank.start()
+        eventually(lambda: not a.session()["catching_up"], "it caught up")
+        sent += self.post(a, 'é"', 1000) + self.post(a, "late", 500)
+        self.assertEqual(b.collect(700).status, 204)
+        self.stop(b)
+        self.assertEqual(a.put("pending", b"", wait=0).status, 202)
+        sent.append(("pending", hashlib.sha256().hexdigest()))
+        self.stop(a)
+        for bank in (a, b):
+            shutil.copytree(earlier / bank.name, bank.data_dir, dirs_exist_ok=True)
+        a.start()
+        eventually(lambda: len(accepted(a)) >= len(sent), "the log caught up, with the peer down")
+        self.assertEqual(accepted(a), sent)
+        b.start()
+        eventually(lambda: [line["through"] for line in lines_of(b, "collected")] == [700], "it had the collection")
+        self.assertRegex(self.verdict(a), "^0 Valid: lines 1 to")
+        self.assertRegex(self.verdict(a, "--key", "ab" * 32), "(?s)^1 .*not among the keys")
+
+        self.stop(a, signal.SIGTERM)
+        head = shutil.copy(a.data_dir / "audit.head", earlier / "kept")
+        log = a.data_dir / "audit.log"
+        log.write_text(log.read_text().replace("late-7", "late-8", 1))
+        self.assertRegex(self.verdict(a), r"(?s)^1 .*audit.log:\d+: the line was changed")
+        shutil.copytree(earlier / "a", a.data_dir, dirs_exist_ok=True)
+        self.assertRegex(self.verdict(a, "--operator-key", self.lab.dir / "operator.pub", "--head", head),
+                         "(?s)^1 .*of the head cannot be found")
+
+    def test_each_map_is_logged_with_its_signers(self) -> None:
+        self.lab = self.start(parallel_paths(3))
+        Operator(self.lab, self.folder()).publish()
+        signers = (self.lab.dir / "operator.pub").read_text().split()
+        coordinator = Bank(self.lab, "coordinator", "")
+        for role in (Bank(self.lab, "a", "b"), coordinator):
+            eventually(lambda: len(lines_of(role, "take_map")) == 2, "both maps were logged")
+            self.assertEqual([(line["map_version"], line["signers"]) for line in lines_of(role, "take_map")],
+                             [(1, signers), (2, signers)])
+        self.assertEqual([line["detail"] for line in lines_of(coordinator, "begin")], ["publish"])
+        key = relaymesh("key", "show", coordinator.data_dir / "audit.key").stdout.strip()
+        self.assertRegex(self.verdict(coordinator, "--key", key), "^0 Valid")
+
+    def test_a_new_owner_logs_what_the_old_one_did_not(self) -> None:
+        self.lab = self.start(parallel_paths(3), "--members", 3)
+        members = [Bank(self.lab, f"a.{number}", "b") for number in (1, 2, 3)]
+        early = self.post(members[0], "early", 20)
+        for member in members:
+            head = member.data_dir / "audit.synced"
+            eventually(lambda: head.exists() and '"/v1/outbox/b":20' in head.read_text(), "each member had the mark")
+        logged = accepted(*members)
+        shards = members[0].curl("GET", "/v1/group").json["shards"]
+        owner = members[next(shard["owner"] for shard in shards if "b" in shard["peers"]) - 1]
+        log = owner.data_dir / "audit.log"
+        aside = log.rename(log.with_name("aside"))
+        log.mkdir()
+        late = self.post(owner, "late", 30)
+        self.stop(owner)
+        log.rmdir()
+        aside.rename(log)
+        eventually(lambda: set(accepted(*members)) == {*early, *late}, "the logs had every batch")
+        self.assertEqual([batch for batch in accepted(*members) if batch in early], logged)
+        for member in members:
+            self.assertRegex(self.verdict(member), "^0 Valid")
+
+
+if __name__ == "__main__":
+    unittest.main()
