@@ -1,5 +1,6 @@
 #include "cli/coordinator_access.h"
 
+#include "node/client_proof.h"
 #include "node/coordinator_client.h"
 
 namespace relaymesh::cli {
@@ -12,13 +13,14 @@ void CoordinatorAccess::add_options(CLI::App& command) {
       ->envname("RELAYMESH_COORDINATOR_TOKEN_FILE");
   command.add_option("--ca-file", ca_file_, "Certificates to trust, instead of the system's")
       ->envname("RELAYMESH_CA_FILE");
+  add_certificate_options(command, proof_);
 }
 
 Result<Buffer> CoordinatorAccess::call(io::HttpCall call) { return node::successful_body(ask(std::move(call))); }
 
 Result<io::HttpResponse> CoordinatorAccess::ask(io::HttpCall call) {
   if (!client_) {
-    io::HttpClientOptions options{.url = url_, .ca_file = ca_file_};
+    RM_ASSIGN(io::HttpClientOptions options, node::with_proof({.url = url_, .ca_file = ca_file_}, proof_));
     if (!token_file_.empty()) {
       RM_ASSIGN(options.token, node::read_token_file(token_file_));
     }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "cli/commands.h"
+#include "cli/certificate_options.h"
 #include "http/http_client.h"
 
 namespace relaymesh::cli {
@@ -18,6 +18,7 @@ class CoordinatorAccess {
   std::string url_ = "http://127.0.0.1:7700";
   std::string token_file_;
   std::string ca_file_;
+  node::ClientProof proof_;
   std::optional<io::BlockingHttpClient> client_;
 };
 

@@ -1,7 +1,7 @@
 #include "cli/gateway_access.h"
 
 #include "gateway/settings.h"
-#include "node/settings.h"
+#include "node/client_proof.h"
 
 namespace relaymesh::cli {
 namespace {
@@ -35,14 +35,16 @@ void GatewayAccess::add_options(CLI::App& command) {
       ->envname("RELAYMESH_CA_FILE")
       ->type_name("FILE")
       ->group(group);
+  add_certificate_options(command, proof_, group);
 }
 
 Result<io::HttpClientOptions> GatewayAccess::resolve() const {
-  io::HttpClientOptions options{.url = url_, .ca_file = ca_file_};
+  RM_ASSIGN(io::HttpClientOptions options, node::with_proof({.url = url_, .ca_file = ca_file_}, proof_));
   if (const char* token = std::getenv("RELAYMESH_TOKEN"); token != nullptr && token_file_.empty()) {
     options.token = token;
     return options;
   }
+  if (token_file_.empty() && !proof_.certificate_file.empty() && url_.starts_with("https:")) return options;
   options.token_file = token_file_.empty() ? kInstalledTokenFile : token_file_;
   const Result<std::string> token = node::read_token_file(options.token_file);
   if (!token) return fail("{}: give the gateway's token with --token-file or RELAYMESH_TOKEN", token.error().message);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "bank/client/client.h"
-#include "cli/commands.h"
+#include "cli/certificate_options.h"
 
 namespace relaymesh::cli {
 
@@ -22,6 +22,7 @@ class GatewayAccess {
   std::string url_;
   std::string token_file_;
   std::string ca_file_;
+  node::ClientProof proof_;
 };
 
 }  // namespace relaymesh::cli

@@ -104,6 +104,10 @@ void Service::handle(const io::HttpExchangePtr& exchange) {
 
 std::optional<Service::Call> Service::admit_node(const io::HttpExchangePtr& exchange) {
   const io::HttpRequest& request = exchange->request();
+  if (const Status valid = access_.check_certificate(request); !valid) {
+    exchange->respond(HttpResponse::error(401, "unauthorized", valid.error().message));
+    return std::nullopt;
+  }
   if (!settings_.node_token.empty() && !request.bears(settings_.node_token) &&
       (!settings_.api.has_tokens() || !access_.allows(request, {{kNode}}))) {
     exchange->respond(

@@ -30,8 +30,11 @@ Result<Settings> load_settings(const std::filesystem::path& path) {
                      .cache_dir = file.path("allocation_cache_dir", "")},
                     read_time_of_day(file, "close_deadline_utc")};
   if (settings.planning.cache_dir.empty()) settings.planning.cache_dir = settings.data_dir / "allocation";
-  settings.peers = {node::read_coordinator_urls(file, "peers"), settings.api.token, file.path("peers_ca_file", ""),
-                    settings.api.token_file};
+  settings.peers = {node::read_coordinator_urls(file, "peers"),
+                    settings.api.token,
+                    file.path("peers_ca_file", ""),
+                    settings.api.token_file,
+                    {file.path("peers_certificate_file", ""), file.path("peers_key_file", "")}};
   settings.key_file = file.path("key_file", "");
   settings.node_token_file = file.path("node_token_file", "");
   if (!settings.node_token.empty() && settings.node_token == settings.api.token) {

@@ -56,6 +56,7 @@ Result<Settings> load_settings(const std::filesystem::path& path) {
   if (!settings.node.api.has_tokens()) {
     file.reject("api.token_file", "is missing: a gateway's API needs a token, even on loopback");
   }
+  settings.node.api.has_peers = true;
   settings.file = path;
   settings.peers_in_metrics =
       file.integer("api.peers_in_metrics", static_cast<int64_t>(settings.peers_in_metrics), 0, network::kMaxNodes);

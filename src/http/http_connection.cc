@@ -116,6 +116,7 @@ void HttpConnection::read_head() {
   head_only_ = head->method == "HEAD";
   Result<HttpRequest> request = decode_request(std::move(*head));
   if (!request) return refuse(400, request.error());
+  if (tls_ != nullptr) request->certificate = tls_->client_certificate();
   // The handler may be on another thread, and asking for the body would take a trip there and back.
   Buffer body = owes_continue_ ? Buffer() : reader_.read_small_body(*stream_);
   phase_ = Phase::kHandling;

@@ -100,6 +100,7 @@ class Server final : public HttpServer {
     }
     if (options.key_file.empty()) return {};
     RM_ASSIGN(tls_, TlsContext::for_server(options.certificate_file, options.key_file));
+    if (options.asks_for_certificates) tls_->ask_for_certificates();
     return {};
   }
   void hang_up_on(const std::function<bool(const HttpRequest&)>& condition) override;

@@ -8,6 +8,8 @@
 
 namespace relaymesh::io {
 
+class ClientCertificate;
+
 struct HttpRequest {
   std::string method;
   /// Decoded: `/v1/a%2Fb` is `{"v1", "a/b"}`, and `/` has no segments.
@@ -18,6 +20,8 @@ struct HttpRequest {
   std::optional<uint64_t> content_length;
   /// `host:port` of the other end, which may be a proxy.
   std::string client;
+  /// Null unless the client showed one. Nobody has checked it yet.
+  std::shared_ptr<const ClientCertificate> certificate;
 
   [[nodiscard]] std::optional<std::string_view> parameter(std::string_view name) const;
   /// The token of `Authorization: Bearer`. Empty if there is none.
@@ -83,6 +87,7 @@ struct HttpServerOptions {
   /// PEM files. With both, the server speaks only TLS.
   std::string certificate_file;
   std::string key_file;
+  bool asks_for_certificates = false;
   /// Threads for sockets and parsing. They start when needed, and take the connections that arrive while the loop
   /// is overworked or has hundreds. A connection that keeps finding it overworked is closed after an answer, so that
   /// its successor gets one.

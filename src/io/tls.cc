@@ -11,6 +11,7 @@ constexpr size_t kReadAheadBytes = 64 * 1024;
 constexpr size_t kRecordBytes = SSL3_RT_MAX_PLAIN_LENGTH;
 constexpr size_t kRecordOverheadBytes = 32;
 constexpr long kMaxNodeCertificateBytes = 1024;
+constexpr long kMaxClientChainBytes = 16 * 1024;
 /// A list of one name, for ALPN.
 constexpr std::string_view kHandOver = "\x0brelaymesh/2";
 constexpr std::string_view kHandOverLabel = "EXPERIMENTAL relaymesh hand-over";
@@ -34,6 +35,11 @@ int agree_to_hand_over(SSL*, const uint8_t** chosen, uint8_t* chosen_size, const
   *chosen = offered + 1;
   *chosen_size = offered[0];
   return SSL_TLSEXT_ERR_OK;
+}
+
+void take_any_certificate(SSL_CTX* context) {
+  SSL_CTX_set_cert_verify_callback(
+      context, [](X509_STORE_CTX*, void*) { return 1; }, nullptr);
 }
 
 }  // namespace
@@ -61,8 +67,7 @@ TlsContext TlsContext::for_node(const crypto::Identity& identity) {
   SSL_CTX_set_max_cert_list(context, kMaxNodeCertificateBytes);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   // The certificate only carries the key, so it has no chain, name or dates to check.
-  SSL_CTX_set_cert_verify_callback(
-      context, [](X509_STORE_CTX*, void*) { return 1; }, nullptr);
+  take_any_certificate(context);
 
   const crypto::Key& seed = identity.seed();
   const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
@@ -87,6 +92,12 @@ Result<TlsContext> TlsContext::for_server(const std::string& certificate_file, c
     return fail("cannot use {} as the PEM key of {}: {}", key_file, certificate_file, openssl_error());
   }
   return made;
+}
+
+void TlsContext::ask_for_certificates() {
+  SSL_CTX_set_max_cert_list(context_.get(), kMaxClientChainBytes);
+  SSL_CTX_set_verify(context_.get(), SSL_VERIFY_PEER, nullptr);
+  take_any_certificate(context_.get());
 }
 
 WallTime TlsContext::expiry() const {
@@ -243,15 +254,9 @@ void TlsStream::say_goodbye() {
   if (established_ && !error_) SSL_shutdown(ssl_);
 }
 
-std::optional<TlsStream::HandOver> TlsStream::hand_over() const {
-  const uint8_t* agreed = nullptr;
-  unsigned size = 0;
-  SSL_get0_alpn_selected(ssl_, &agreed, &size);
-  if (as_text(ByteView(agreed, size)) != kHandOver.substr(1)) return std::nullopt;
-  HandOver made{.inner = inner_.get()};
-  RM_CHECK(SSL_export_keying_material(ssl_, made.secret.data(), made.secret.size(), kHandOverLabel.data(),
-                                      kHandOverLabel.size(), nullptr, 0, 0) == 1);
-  return made;
+std::shared_ptr<const ClientCertificate> TlsStream::client_certificate() {
+  if (!client_certificate_) client_certificate_ = ClientCertificate::of(ssl_);
+  return client_certificate_;
 }
 
 std::optional<crypto::PublicKey> TlsStream::peer_key() const {
@@ -262,6 +267,17 @@ std::optional<crypto::PublicKey> TlsStream::peer_key() const {
   if (key == nullptr || EVP_PKEY_get_id(key) != EVP_PKEY_ED25519) return std::nullopt;
   if (EVP_PKEY_get_raw_public_key(key, bytes.data(), &size) != 1) return std::nullopt;
   return bytes;
+}
+
+std::optional<TlsStream::HandOver> TlsStream::hand_over() const {
+  const uint8_t* agreed = nullptr;
+  unsigned size = 0;
+  SSL_get0_alpn_selected(ssl_, &agreed, &size);
+  if (as_text(ByteView(agreed, size)) != kHandOver.substr(1)) return std::nullopt;
+  HandOver made{.inner = inner_.get()};
+  RM_CHECK(SSL_export_keying_material(ssl_, made.secret.data(), made.secret.size(), kHandOverLabel.data(),
+                                      kHandOverLabel.size(), nullptr, 0, 0) == 1);
+  return made;
 }
 
 }  // namespace relaymesh::io

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "crypto/identity.h"
+#include "io/client_certificate.h"
 #include "io/event_loop.h"
 #include "io/stream.h"
 
@@ -24,6 +25,8 @@ class TlsContext {
   /// With no file, it trusts what the system does.
   static Result<TlsContext> for_client(const std::string& ca_file);
 
+  /// For a server that is not yet in use. It takes any certificate or none: see io/client_certificate.h.
+  void ask_for_certificates();
   /// Of a server: when the first certificate of its chain to expire does so.
   [[nodiscard]] WallTime expiry() const;
 
@@ -59,6 +62,7 @@ class TlsStream final : public Stream, private StreamListener {
 
   // After the handshake:
   [[nodiscard]] std::optional<crypto::PublicKey> peer_key() const;
+  [[nodiscard]] std::shared_ptr<const ClientCertificate> client_certificate();
   struct HandOver {
     crypto::Key secret;       ///< Only this connection's two ends have it.
     Stream* inner = nullptr;  ///< Nothing past the handshake has been read from it. Its events come as before.
@@ -88,6 +92,7 @@ class TlsStream final : public Stream, private StreamListener {
   /// again.
   Buffer room_;
   std::optional<Error> error_;
+  std::shared_ptr<const ClientCertificate> client_certificate_;
   Lifetime lifetime_;
 };
 

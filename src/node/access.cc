@@ -21,6 +21,12 @@ bool opens(const Token& token, const Permission& permission) {
          std::ranges::any_of(permission.scopes, [&](std::string_view scope) { return token.opens(scope); });
 }
 
+/// A secret comes first, since a proxy may show its own certificate for all its callers.
+const Token* claimed_token(std::span<const Token> tokens, const io::HttpRequest& request) {
+  return request.certificate && request.bearer().empty() ? find_token(tokens, *request.certificate)
+                                                         : find_token(tokens, request.bearer());
+}
+
 std::string_view outcome_of(int status) {
   if (status == io::HttpExchange::kNoAnswer || status == 504 || status == 507) return "in_doubt";
   return status < 400 ? "done" : "refused";
@@ -41,27 +47,53 @@ Access::Access(Runtime& runtime, ApiSettings settings, std::vector<std::string_v
 
 Status Access::reload() {
   former_tokens_ = tokens_;
-  RM_ASSIGN(tokens_, load_tokens(settings_, scopes_));
+  Status tokens = load_tokens(settings_, scopes_).map([this](std::vector<Token> read) { tokens_ = std::move(read); });
+  if (!settings_.client_ca_file.empty()) {
+    RM_ASSIGN(authorities_, io::ClientAuthorities::load(settings_.client_ca_file, settings_.client_crl_file));
+  }
+  return tokens;
+}
+
+Status Access::check_certificate(const io::HttpRequest& request) const {
+  if (request.certificate) {
+    if (!authorities_) return fail("this server cannot check certificates");
+    if (const Status valid = authorities_->check(*request.certificate, runtime_.wall_time()); !valid)
+      return fail("the client's certificate is refused: {}", valid.error().message);
+  } else if (settings_.require_client_certificate) {
+    return fail("this server needs a client's certificate");
+  }
   return {};
 }
 
+Result<const Token*> Access::identify(const io::HttpRequest& request) const {
+  if (!settings_.has_tokens()) return fail("this server has no token, so address it as localhost");
+  RM_TRY(check_certificate(request));
+  if (const Token* token = claimed_token(tokens_, request)) return token;
+  if (request.certificate && request.bearer().empty())
+    return fail("the client's certificate is valid, but this server gives no scope to {:?}", request.certificate->name);
+  return fail("the token is wrong or missing: send this server's own, as `Authorization: Bearer TOKEN`");
+}
+
 bool Access::was_withdrawn(const io::HttpRequest& request) const {
-  const Token* former = find_token(former_tokens_, request.bearer());
-  const Token* token = find_token(tokens_, request.bearer());
-  const auto is_lost = [&](std::string_view scope) { return token == nullptr || !token->opens(scope); };
-  return former != nullptr && std::ranges::any_of(former->scopes, is_lost);
+  const Token* former = claimed_token(former_tokens_, request);
+  if (former == nullptr) return false;
+  const Token* token = identify(request).value_or(nullptr);
+  if (token == nullptr || (token->reach && (!former->reach || *former->reach != *token->reach))) return true;
+  return std::ranges::any_of(former->scopes, [&](std::string_view scope) { return !token->opens(scope); });
 }
 
 bool Access::allows(const io::HttpRequest& request, const Permission& permission) const {
   if (!settings_.has_tokens()) return names_loopback(request);
-  const Token* token = find_token(tokens_, request.bearer());
-  return token != nullptr && opens(*token, permission);
+  const Result<const Token*> token = identify(request);
+  return token && opens(**token, permission);
 }
 
 std::shared_ptr<Admission> Access::admit(io::HttpExchange& exchange, const Permission& permission) {
   const io::HttpRequest& request = exchange.request();
-  const Token* token = find_token(tokens_, request.bearer());
-  auto admission = std::make_shared<Admission>(Admission{.caller = token != nullptr ? token->name : ""});
+  const Result<const Token*> caller = identify(request);
+  const Token* token = caller.value_or(nullptr);
+  auto admission = std::make_shared<Admission>(
+      token != nullptr ? Admission{.caller = token->name, .reach = token->reach} : Admission());
   if (token != nullptr ? opens(*token, permission) : allows(request, permission)) {
     if (!permission.action.empty())
       record_answer(exchange, std::make_shared<Errand>(Errand{request, admission, permission.action}));
@@ -75,11 +107,7 @@ std::shared_ptr<Admission> Access::admit(io::HttpExchange& exchange, const Permi
         fmt::format("this needs a token with the scope {}, and {} has {}", fmt::join(permission.scopes, " or "),
                     token->name, fmt::join(token->scopes, ", ")));
   } else {
-    refusal = io::HttpResponse::error(
-        401, "unauthorized",
-        !settings_.has_tokens()
-            ? "this server has no token, so address it as localhost"
-            : "the token is wrong or missing: send this server's own, as `Authorization: Bearer TOKEN`");
+    refusal = io::HttpResponse::error(401, "unauthorized", caller.error().message);
     refusal.headers.add("WWW-Authenticate", "Bearer");
   }
   if (token != nullptr || strangers_lines_.take(runtime_.now())) {
@@ -125,14 +153,16 @@ void Access::record(const Errand& errand, std::optional<int> status) {
   for (const std::string& segment : request.path) path.append("/").append(io::percent_encode(segment));
   if (const auto channel = request.parameter("channel"); channel && !channel->empty())
     path.append("?channel=").append(io::percent_encode(*channel));
-  audit_.add({.token = errand.admission->caller,
-              .client = request.client,
-              .action = status ? errand.action : "begin",
-              .outcome = outcome_of(status.value_or(io::HttpExchange::kNoAnswer)),
-              .status = status.value_or(io::HttpExchange::kNoAnswer),
-              .method = std::string_view(request.method).substr(0, 16),
-              .path = std::string_view(path).substr(0, kMostRecordedPathBytes),
-              .detail = status ? errand.admission->detail : errand.action});
+  audit_.add(
+      {.token = errand.admission->caller,
+       .client = request.client,
+       .action = status ? errand.action : "begin",
+       .outcome = outcome_of(status.value_or(io::HttpExchange::kNoAnswer)),
+       .status = status.value_or(io::HttpExchange::kNoAnswer),
+       .method = std::string_view(request.method).substr(0, 16),
+       .path = std::string_view(path).substr(0, kMostRecordedPathBytes),
+       .detail = status ? errand.admission->detail : errand.action,
+       .more = request.certificate ? fmt::format(R"(,"certificate":"{}")", to_hex(request.certificate->sha256)) : ""});
 }
 
 }  // namespace relaymesh::node

@@ -24,6 +24,8 @@ struct Permission {
 struct Admission {
   std::string caller;
   std::string detail;
+  /// Null if it has no limit. The handler enforces it.
+  std::shared_ptr<const Reach> reach;
 };
 
 /// Decides who may ask what of one server, and keeps the audit log.
@@ -42,9 +44,11 @@ class Access {
   void once_recorded(Task change);
   /// Whether `admit` would, for a handler that has other ways in as well.
   [[nodiscard]] bool allows(const io::HttpRequest& request, const Permission& permission) const;
-  /// Reads the tokens' files again. After an error the old tokens stay.
+  /// Those other ways need this too. It refuses a certificate that is not valid, or is required and missing.
+  [[nodiscard]] Status check_certificate(const io::HttpRequest& request) const;
+  /// Reads the tokens and the clients' authorities again. After an error in one, its predecessor stays.
   Status reload();
-  /// The last reload took its token away, or one of that token's scopes.
+  /// The last reload took its token or certificate away, or some of what that opened.
   [[nodiscard]] bool was_withdrawn(const io::HttpRequest& request) const;
 
   [[nodiscard]] const ApiSettings& settings() const { return settings_; }
@@ -58,6 +62,8 @@ class Access {
     bool is_answered = false;
   };
 
+  /// Never null.
+  [[nodiscard]] Result<const Token*> identify(const io::HttpRequest& request) const;
   void record_answer(io::HttpExchange& exchange, const std::shared_ptr<Errand>& errand);
   void record_unanswered(Instant admitted_by);
   /// With no status, the line says that the request has begun.
@@ -68,6 +74,7 @@ class Access {
   std::vector<std::string_view> scopes_;
   std::vector<Token> tokens_;
   std::vector<Token> former_tokens_;
+  std::optional<io::ClientAuthorities> authorities_;
   AuditLog audit_;
   /// Those that may change something, with when each was admitted.
   std::deque<std::pair<Instant, std::weak_ptr<Errand>>> unrecorded_;

@@ -11,6 +11,7 @@ Result<std::unique_ptr<ApiServer>> ApiServer::listen(io::EventLoop& loop, Access
   const io::HttpServerOptions options{.listen = settings.listen,
                                       .certificate_file = settings.tls_certificate_file,
                                       .key_file = settings.tls_key_file,
+                                      .asks_for_certificates = !settings.client_ca_file.empty(),
                                       .threads = routes.threads};
   std::unique_ptr<ApiServer> server(new ApiServer(access, std::move(routes)));
   RM_ASSIGN(server->http_, io::HttpServer::listen(loop, options, std::bind_front(&ApiServer::handle, server.get())));

@@ -3,6 +3,7 @@
 #include "io/tls.h"
 #include "ledger/days.h"
 #include "node/access.h"
+#include "node/client_proof.h"
 #include "node/key_file.h"
 #include "node/map_files.h"
 #include "node/operator_keys_file.h"
@@ -12,6 +13,7 @@ namespace relaymesh::node {
 Status check_api(const ApiSettings& api, std::vector<std::string_view> scopes) {
   scopes.push_back(kMetricsScope);
   RM_TRY(load_tokens(api, scopes));
+  if (!api.client_ca_file.empty()) RM_TRY(io::ClientAuthorities::load(api.client_ca_file, api.client_crl_file));
   if (api.tls_certificate_file.empty()) return {};
   RM_ASSIGN(const auto tls, io::TlsContext::for_server(api.tls_certificate_file, api.tls_key_file));
   if (tls.expiry() > std::chrono::system_clock::now()) return {};
@@ -22,6 +24,7 @@ Result<std::string> check_node(const NodeSettings& settings, network::NodeKind k
   RM_ASSIGN(const auto keys, read_private_keys(settings.key_file));
   RM_TRY(read_operator_keys(settings.operator_key_file));
   if (!settings.coordinator.ca_file.empty()) RM_TRY(io::TlsContext::for_client(settings.coordinator.ca_file));
+  RM_TRY(with_proof({}, settings.coordinator.proof));
   std::error_code error;
   if (settings.map_file.empty() && !settings.coordinator.urls.empty() &&
       !std::filesystem::exists(kept_map_path(settings), error)) {

@@ -2,6 +2,7 @@
 
 #include <boost/json.hpp>
 
+#include "node/client_proof.h"
 #include "node/key_proof.h"
 
 namespace relaymesh::node {
@@ -24,11 +25,12 @@ Result<Buffer> successful_body(Result<io::HttpResponse> response) {
 Result<CoordinatorClient::List> CoordinatorClient::create(io::EventLoop& loop, const CoordinatorAddress& address,
                                                           const std::vector<crypto::Identity>& keys) {
   List clients;
+  RM_ASSIGN(io::HttpClientOptions options,
+            with_proof({.token = address.token, .ca_file = address.ca_file, .token_file = address.token_file},
+                       address.proof));
   for (const std::string& url : address.urls) {
-    RM_ASSIGN(
-        auto http,
-        io::HttpClient::create(
-            loop, {.url = url, .token = address.token, .ca_file = address.ca_file, .token_file = address.token_file}));
+    options.url = url;
+    RM_ASSIGN(auto http, io::HttpClient::create(loop, options));
     clients.push_back(std::make_unique<CoordinatorClient>(loop, url, std::move(http), keys));
   }
   return clients;

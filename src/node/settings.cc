@@ -22,7 +22,8 @@ CoordinatorAddress read_coordinator_address(SettingsFile& file) {
   return {.urls = read_coordinator_urls(file, "coordinator.url"),
           .token = read_token(file, "coordinator.token"),
           .ca_file = file.path("coordinator.ca_file", ""),
-          .token_file = file.path("coordinator.token_file", "")};
+          .token_file = file.path("coordinator.token_file", ""),
+          .proof = {file.path("coordinator.certificate_file", ""), file.path("coordinator.key_file", "")}};
 }
 
 }  // namespace
@@ -70,7 +71,14 @@ ApiSettings read_api_settings(SettingsFile& file, std::string_view default_liste
                   .tls_key_file = file.path("api.tls_key_file", ""),
                   .token_file = file.path("api.token_file", ""),
                   .tokens_file = file.path("api.tokens_file", ""),
-                  .audit_file = file.path("api.audit_file", "")};
+                  .audit_file = file.path("api.audit_file", ""),
+                  .client_ca_file = file.path("api.client_ca_file", ""),
+                  .client_crl_file = file.path("api.client_crl_file", ""),
+                  .require_client_certificate = file.flag("api.require_client_certificate", false)};
+  if (api.client_ca_file.empty() && (api.require_client_certificate || !api.client_crl_file.empty()))
+    file.reject("api.client_ca_file", "is needed to check clients' certificates");
+  if (!api.client_ca_file.empty() && (api.tls_key_file.empty() || !api.has_tokens()))
+    file.reject("api.client_ca_file", "needs `api.tls_certificate_file`, `api.tls_key_file` and `api.tokens_file`");
   api.old_audit_files =
       file.integer("api.old_audit_files", static_cast<int64_t>(api.old_audit_files), 1, kMostOldAuditFiles);
   if (api.audit_file.extension() == ".head" || api.audit_file.extension() == ".synced")

@@ -22,6 +22,13 @@ struct ApiSettings {
   std::filesystem::path tokens_file;  ///< Named tokens, each with its scopes.
   std::filesystem::path audit_file;
   size_t old_audit_files = 9;
+  /// The authorities of clients' certificates, and their revocation lists.
+  std::filesystem::path client_ca_file;
+  std::filesystem::path client_crl_file;
+  /// A token then counts only beside a valid certificate.
+  bool require_client_certificate = false;
+  /// Whether the role enforces a token's peers and channels.
+  bool has_peers = false;
 
   [[nodiscard]] bool has_tokens() const { return !token.empty() || !tokens_file.empty(); }
 };
@@ -33,12 +40,19 @@ struct MapSettings {
   std::filesystem::path map_file;           ///< Used when it is newer than the map kept in `data_dir`. May be empty.
 };
 
+/// What a client shows to a server that asks who calls. Both are empty if it shows nothing.
+struct ClientProof {
+  std::string certificate_file;
+  std::string key_file;  ///< Empty if the key is in the certificate's file.
+};
+
 /// The `[coordinator]` table.
 struct CoordinatorAddress {
   std::vector<std::string> urls;  ///< None for a node that runs without a coordinator.
   std::string token;
   std::filesystem::path ca_file;
   std::filesystem::path token_file;  ///< Where `token` came from, if from a file.
+  ClientProof proof;
 };
 
 /// A relay's or a gateway's.

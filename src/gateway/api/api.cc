@@ -4,6 +4,7 @@
 
 #include "gateway/api/handlers.h"
 #include "gateway/api/meaning.h"
+#include "gateway/api/reach.h"
 #include "gateway/api/views.h"
 #include "gateway/forwarding/gathering.h"
 #include "node/audit/map_lines.h"
@@ -293,6 +294,9 @@ void Api::dispatch(const io::HttpExchangePtr& exchange, const std::shared_ptr<no
   if (const Status meant = check_meaning(request, route->honoured, peer_named(request).has_value()); !meant) {
     return call.refuse_as_invalid(meant.error().message);
   }
+  if (const Status within = admission->reach ? check_reach(*admission->reach, request, peer_named(request)) : Status();
+      !within)
+    return call.refuse(403, "forbidden", within.error().message);
   if (request.path[1] == "group") return route->handler(call);
   if (!router_) return route->handler({state_, exchange, holding(admission, unrouted_)});
   if (!peer_named(request)) return gather(state_.gateway, *router_, lifetime_, {exchange, admission});

@@ -1,0 +1,91 @@
+#include "io/client_certificate.h"
+
+#include <openssl/err.h>
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
+
+#include "base/check.h"
+
+namespace relaymesh::io {
+namespace {
+
+/// RSA of 2,048 bits or the like, and no SHA-1.
+constexpr int kLeastSecurityLevel = 2;
+
+std::string common_name(const X509* certificate) {
+  const X509_NAME* subject = X509_get_subject_name(certificate);
+  const int place = X509_NAME_get_index_by_NID(subject, NID_commonName, -1);
+  if (place < 0 || X509_NAME_get_index_by_NID(subject, NID_commonName, place) >= 0) return "";
+  unsigned char* text = nullptr;
+  const int size = ASN1_STRING_to_UTF8(&text, X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, place)));
+  std::string name(as_text({text, static_cast<size_t>(std::max(size, 0))}));
+  OPENSSL_free(text);
+  return name;
+}
+
+Status verify(X509_STORE* store, const std::vector<std::shared_ptr<X509>>& chain, WallTime now) {
+  const auto free_stack = [](STACK_OF(X509) * stack) { sk_X509_free(stack); };
+  const std::unique_ptr<STACK_OF(X509), decltype(free_stack)> shown(sk_X509_new_null(), free_stack);
+  for (const auto& certificate : chain) sk_X509_push(shown.get(), certificate.get());
+  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> context(X509_STORE_CTX_new(),
+                                                                                X509_STORE_CTX_free);
+  RM_CHECK(X509_STORE_CTX_init(context.get(), store, chain.front().get(), shown.get()) == 1);
+  X509_STORE_CTX_set_default(context.get(), "ssl_client");
+  X509_STORE_CTX_set_time(context.get(), 0, now.time_since_epoch() / 1s);
+  X509_VERIFY_PARAM_set_auth_level(X509_STORE_CTX_get0_param(context.get()), kLeastSecurityLevel);
+  if (X509_verify_cert(context.get()) == 1) return {};
+  ERR_clear_error();
+  switch (const int cause = X509_STORE_CTX_get_error(context.get())) {
+    case X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT_LOCALLY:
+    case X509_V_ERR_DEPTH_ZERO_SELF_SIGNED_CERT:
+    case X509_V_ERR_SELF_SIGNED_CERT_IN_CHAIN:
+    case X509_V_ERR_CERT_SIGNATURE_FAILURE:
+      return fail("no authority that this server trusts has issued it");
+    default:
+      return fail("{}", X509_verify_cert_error_string(cause));
+  }
+}
+
+}  // namespace
+
+std::shared_ptr<const ClientCertificate> ClientCertificate::of(const SSL* connection) {
+  X509* own = SSL_get0_peer_certificate(connection);
+  if (own == nullptr) return nullptr;
+  auto made = std::make_shared<ClientCertificate>();
+  made->name = common_name(own);
+  X509_digest(own, EVP_sha256(), made->sha256.data(), nullptr);
+  const auto keep = [&](X509* certificate) {
+    X509_up_ref(certificate);
+    made->chain_.emplace_back(certificate, X509_free);
+  };
+  keep(own);
+  const STACK_OF(X509)* others = SSL_get_peer_cert_chain(connection);
+  for (int i = 0; i < sk_X509_num(others); ++i) keep(sk_X509_value(others, i));
+  return made;
+}
+
+Result<ClientAuthorities> ClientAuthorities::load(const std::string& ca_file, const std::string& crl_file) {
+  ClientAuthorities made;
+  made.store_.reset(X509_STORE_new(), X509_STORE_free);
+  X509_LOOKUP* files = X509_STORE_add_lookup(made.store_.get(), X509_LOOKUP_file());
+  const bool has_authority = X509_load_cert_file(files, ca_file.c_str(), X509_FILETYPE_PEM) > 0;
+  const bool has_lists = !crl_file.empty() && X509_load_crl_file(files, crl_file.c_str(), X509_FILETYPE_PEM) > 0;
+  ERR_clear_error();
+  if (!has_authority) return fail("cannot use {} as PEM certificates to trust", ca_file);
+  if (!has_lists && !crl_file.empty()) return fail("cannot use {} as PEM revocation lists", crl_file);
+  // A bank may trust one issuing authority, and not all that are under its root.
+  X509_STORE_set_flags(made.store_.get(), X509_V_FLAG_PARTIAL_CHAIN | (has_lists ? X509_V_FLAG_CRL_CHECK : 0));
+  return made;
+}
+
+Status ClientAuthorities::check(const ClientCertificate& certificate, WallTime now) const {
+  now = std::chrono::floor<std::chrono::seconds>(now);
+  if (certificate.judged_at_ != now || certificate.judge_.lock() != store_) {
+    certificate.verdict_ = verify(store_.get(), certificate.chain_, now);
+    certificate.judged_at_ = now;
+    certificate.judge_ = store_;
+  }
+  return certificate.verdict_;
+}
+
+}  // namespace relaymesh::io

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "http/http_client.h"
+#include "node/settings.h"
+
+namespace relaymesh::node {
+
+/// Refuses a certificate that cannot be used with its key.
+Result<io::HttpClientOptions> with_proof(io::HttpClientOptions options, const ClientProof& proof);
+
+}  // namespace relaymesh::node

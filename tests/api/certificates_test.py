@@ -1,0 +1,170 @@
+"""docs/certificates.md: a client's certificate stands in for a token, and either may have limits."""
+
+import http.client
+import json
+import os
+import signal
+import ssl
+import unittest
+from contextlib import suppress
+from datetime import datetime, timedelta
+from ipaddress import ip_address
+from pathlib import Path
+from urllib.parse import urlsplit
+
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.hashes import SHA256
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
+
+from fixture import PATIENCE_S, MeshTest, eventually, parallel_paths, relaymesh
+
+
+def in_days(days: int) -> datetime:
+    return datetime.utcnow() + timedelta(days)
+
+
+class Issued:
+    """A certificate and its key, in one file. With no issuer it is an authority's."""
+
+    def __init__(self, folder: Path, name: str, issuer: "Issued | None" = None, days: int = 9) -> None:
+        self.key = ec.generate_private_key(ec.SECP256R1())
+        self.name = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, name)])
+        self.serial = x509.random_serial_number()
+        draft = x509.CertificateBuilder((issuer or self).name, self.name, self.key.public_key(), self.serial,
+                                        in_days(-9), in_days(days))
+        draft = draft.add_extension(x509.BasicConstraints(issuer is None, None), True)
+        draft = draft.add_extension(x509.SubjectAlternativeName([x509.IPAddress(ip_address("127.0.0.1"))]), False)
+        made = draft.sign((issuer or self).key, SHA256())
+        self.sha256, self.file = made.fingerprint(SHA256()), folder / f"{self.serial}.pem"
+        self.file.write_bytes(made.public_bytes(Encoding.PEM)
+                              + self.key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()))
+
+
+class CertificatesTest(MeshTest):
+    def setUp(self) -> None:
+        self.lab, self.files = self.start(parallel_paths(3)), self.folder()
+        self.authority, self.tokens = Issued(self.files, "authority"), self.files / "tokens"
+        self.revoke()
+
+    def issue(self, name: str, days: int = 9) -> Issued:
+        return Issued(self.files, name, self.authority, days)
+
+    def revoke(self, *certificates: Issued) -> None:
+        revoked = [x509.RevokedCertificateBuilder(one.serial, in_days(-1)).build() for one in certificates]
+        draft = x509.CertificateRevocationListBuilder(self.authority.name, in_days(-1), in_days(9), [], revoked)
+        (self.files / "crl").write_bytes(draft.sign(self.authority.key, SHA256()).public_bytes(Encoding.PEM))
+
+    def serve(self, name: str, tokens: str, more: str = "") -> None:
+        self.name, self.url = name, self.lab.gateway(name).url.replace("http:", "https:")
+        self.tokens.write_text(tokens)
+        own = self.issue(name).file
+        files = dict(tls_certificate=own, tls_key=own, client_ca=self.authority.file, client_crl=self.files / "crl",
+                     tokens=self.tokens)
+        more += "".join(f'{key}_file = "{path}"\n' for key, path in files.items())
+        self.lab.fault("kill", name)
+        settings = Path(self.lab.nodes()[name]["settings"])
+        settings.write_text(settings.read_text().replace("[api]\n", f"[api]\n{more}"))
+        self.lab.fault("start", name)
+
+        def is_ready() -> bool:
+            with suppress(OSError):
+                return self.ask(self.connect(None), "/readyz") == "200"
+            return False
+
+        eventually(is_ready, "it was ready")
+
+    def connect(self, client: Issued | None) -> http.client.HTTPSConnection:
+        context = ssl.create_default_context(cafile=self.authority.file)
+        if client:
+            context.load_cert_chain(client.file)
+        connection = http.client.HTTPSConnection(urlsplit(self.url).netloc, timeout=PATIENCE_S, context=context)
+        self.addCleanup(connection.close)
+        return connection
+
+    def ask(self, connection: http.client.HTTPSConnection, target: str = "/v1/peers", token: str = "") -> str:
+        connection.request("GET", target, headers={"Authorization": f"Bearer {token}"} if token else {})
+        answer = connection.getresponse()
+        body = answer.read()
+        return f"{answer.status} {json.loads(body)['message']}" if answer.status >= 400 else str(answer.status)
+
+    def reload(self) -> None:
+        os.kill(self.lab.nodes()[self.name]["pid"], signal.SIGHUP)
+
+    def test_each_refusal_has_its_cause_and_a_withdrawal_reaches_open_connections(self) -> None:
+        good, pinned = self.issue("pay ments"), self.issue("pinned")
+        self.serve("a", "payments send certificate-name:pay%20ments\n"
+                        f"watcher status certificate-sha256:{pinned.sha256.hex(':').upper()}\n")
+        for client, answer in ((good, "200"), (pinned, "200"), (None, "401 .*token is wrong or missing"),
+                               (self.issue("pay ments", days=-1), "401 .*has expired"),
+                               (Issued(self.files, "pay ments", Issued(self.files, "authority")), "401 .*no authority"),
+                               (Issued(self.files, "pay ments"), "401 .*no authority"),
+                               (self.issue("pinned"), '401 .*no scope to "pinned"')):
+            self.assertRegex(self.ask(self.connect(client)), answer)
+        for guess in ("pay ments", "certificate-name:pay%20ments"):
+            self.assertRegex(self.ask(self.connect(None), token=guess), "401")
+        self.assertRegex(self.ask(self.connect(good), "/v1/sessions"), "403 .*payments has send")
+
+        (self.files / "batch").write_text("pay")
+        relaymesh("send", "b", self.files / "batch", "--gateway", self.url, "--ca-file", self.authority.file,
+                  "--certificate-file", good.file)
+        log = Path(self.lab.nodes()["a"]["data_dir"], "audit.log")
+        eventually(lambda: '"action":"submit"' in log.read_text(), "it was logged")
+        self.assertRegex(log.read_text(), f'"token":"payments".*"submit".*"certificate":"{good.sha256.hex()}"')
+
+        old, renewed = self.connect(good), self.connect(self.issue("pay ments"))
+        self.assertEqual((self.ask(old), self.ask(renewed)), ("200", "200"))
+        self.revoke(good)
+        self.reload()
+        eventually(lambda: "revoked" in self.ask(old), "the old certificate was refused")
+        self.assertEqual(self.ask(renewed), "200")
+        self.tokens.write_text("")
+        self.reload()
+        eventually(lambda: "no scope" in self.ask(renewed), "the name was withdrawn")
+
+    def test_a_limited_caller_keeps_to_its_peers_and_channels(self) -> None:
+        self.serve("a", "one all certificate-name:to-b peers=b\ntwo all certificate-name:to-c peers=c\n"
+                        "three all certificate-name:cards channels=cards\nfour all certificate-name:plain channels=-\n",
+                   "require_client_certificate = true\n")
+        self.assertRegex(self.ask(self.connect(None), token=self.lab.gateway("a").token), "401 .*needs a client's")
+        callers = {name: self.connect(self.issue(name)) for name in ("to-b", "to-c", "cards", "plain")}
+        for target, allowed in (("outbox/b", "to-b plain"), ("inbox/b/1?wait=0&channel=cards", "to-b cards"),
+                                ("inbox/b?channel=", "to-b plain"), ("inbox?wait=0", "plain"),
+                                ("inbox?wait=0&channel=*", ""), ("archive/b/sent", "to-b"), ("archive", ""),
+                                ("sessions?peer=b", "to-b"), ("sessions", ""), ("group", ""), ("peers", "")):
+            self.assertEqual([name for name, caller in callers.items()
+                              if not self.ask(caller, f"/v1/{target}").startswith("403")], allowed.split(), target)
+        for target in ("inbox?wait=0&peer=b", "peers?peer=b", "archive?peer=b"):
+            self.assertRegex(self.ask(callers["to-b"], f"/v1/{target}"), "^40[03]")
+        (self.files / "batch").write_text("pay")
+        for name in ("to-b", "plain"):
+            relaymesh("send", "b", self.files / "batch", "--gateway", self.url, "--ca-file", self.authority.file,
+                      "--certificate-file", self.issue(name).file)
+
+    def test_the_coordinator_takes_them_from_commands_and_nodes(self) -> None:
+        plain = self.lab.gateway("coordinator").url
+        self.serve("coordinator", "desk publish,status certificate-name:desk\nnodes node certificate-name:node\n",
+                   "require_client_certificate = true\n")
+        fetch = ("map", "fetch", "--coordinator", self.url, "--ca-file", self.authority.file,
+                 "--operator-key", self.lab.dir / "operator.pub", "-o", self.files / "map", "--certificate-file")
+        relaymesh(*fetch, self.issue("desk").file)
+        self.assertIn("has expired", relaymesh(*fetch, self.issue("desk", days=-1).file, check=False).stderr)
+        for relay, more in (("r1", f'\ncertificate_file = "{self.issue("node").file}"'), ("r2", "")):
+            self.lab.fault("kill", relay)
+            settings = Path(self.lab.nodes()[relay]["settings"])
+            secure = f'"{self.url}"\nca_file = "{self.authority.file}"{more}'
+            settings.write_text(settings.read_text().replace(f'"{plain}"', secure))
+            self.lab.fault("start", relay)
+        log = Path(self.lab.nodes()["r2"]["log"])
+        eventually(lambda: "needs a client's certificate" in log.read_text(), "the relay with none was told why")
+        desk = self.connect(self.issue("desk"))
+
+        def is_heard() -> bool:
+            desk.request("GET", "/v1/nodes")
+            return any(node["state"] == "up" for node in json.load(desk.getresponse())["nodes"])
+
+        eventually(is_heard, "the relay with a certificate was heard")
+
+
+if __name__ == "__main__":
+    unittest.main()
