@@ -11,7 +11,9 @@ inline void add_certificate_options(CLI::App& command, node::ClientProof& proof,
       ->envname("RELAYMESH_CERTIFICATE_FILE")
       ->type_name("FILE")
       ->group(group);
-  command.add_option("--certificate-key", proof.key_file, "Its key, unless that is in the same file")
+  command
+      .add_option("--certificate-key", proof.key_file,
+                  "Its key's file or pkcs11: URI, unless the key is in the same file")
       ->envname("RELAYMESH_CERTIFICATE_KEY")
       ->type_name("FILE")
       ->group(group);

@@ -223,7 +223,10 @@ void add_map_signing(CLI::App& map) {
   });
 
   CLI::App& signing = add_draft_command(map, "sign", "Compare, then sign the next version", *options);
-  signing.add_option("--key", options->key_file, "The operator's private key file. Its newest key signs")->required();
+  signing
+      .add_option("--key", options->key_file,
+                  "The operator's private key file, whose newest key signs, or a pkcs11: URI")
+      ->required();
   signing.add_option("-o,--output", options->map_file, "Where to write the signed map")->required();
   signing
       .add_option("--operator-key", options->operator_key_file,
@@ -244,7 +247,8 @@ void add_map_signing(CLI::App& map) {
   CLI::App& second =
       *map.add_subcommand("countersign", "Show what a signed map changes, ask, and add a signature to it");
   second.add_option("MAP", options->map_file, "The signed map, which is changed in place")->required();
-  second.add_option("--key", options->key_file, "Your private key file. Its newest key signs")->required();
+  second.add_option("--key", options->key_file, "Your private key file, whose newest key signs, or a pkcs11: URI")
+      ->required();
   second
       .add_option("--operator-key", options->operator_key_file, "The operator's public keys, to check the previous map")
       ->envname("RELAYMESH_OPERATOR_KEY_FILE");

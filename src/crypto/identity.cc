@@ -47,10 +47,15 @@ std::optional<Key> Identity::shared_secret(const PublicKey& other) const {
 }
 
 Signer::Signer(const Identity& key)
-    : Signer(key.public_key(), [key](ByteView bytes) { return key.sign_bytes(bytes); }) {}
+    : public_key_(key.public_key()),
+      primitive_([key](ByteView bytes) { return key.sign_bytes(bytes); }),
+      is_foreign_(false) {}
 
 Result<Signature> Signer::sign(std::string_view purpose, ByteView message) const {
-  return primitive_(signed_bytes(purpose, message));
+  RM_ASSIGN(const Signature signature, primitive_(signed_bytes(purpose, message)));
+  if (is_foreign_ && !verify(public_key_, purpose, message, signature))
+    return fail("the key's signature does not fit its public half");
+  return signature;
 }
 
 bool verify(const PublicKey& signer, std::string_view purpose, ByteView message, const Signature& signature) {

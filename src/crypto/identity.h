@@ -54,6 +54,7 @@ class Signer {
  private:
   PublicKey public_key_;
   Primitive primitive_;
+  bool is_foreign_ = true;
 };
 
 bool verify(const PublicKey& signer, std::string_view purpose, ByteView message, const Signature& signature);

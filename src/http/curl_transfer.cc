@@ -103,7 +103,12 @@ void CurlTransfer::set_connection(const HttpClientOptions& server) {
   const bool has_own = !server.ca_file.empty();
   set(CURLOPT_CAINFO, has_own ? server.ca_file.c_str() : std::getenv(X509_get_default_cert_file_env()));
   if (!server.certificate_file.empty()) set(CURLOPT_SSLCERT, server.certificate_file.c_str());
-  if (!server.key_file.empty()) set(CURLOPT_SSLKEY, server.key_file.c_str());
+  if (!server.key_text.empty()) {
+    curl_blob key{const_cast<char*>(server.key_text.data()), server.key_text.size(), CURL_BLOB_COPY};
+    set(CURLOPT_SSLKEY_BLOB, &key);
+  } else if (!server.key_file.empty()) {
+    set(CURLOPT_SSLKEY, server.key_file.c_str());
+  }
   set(CURLOPT_CAPATH, has_own ? nullptr : folder);
 }
 

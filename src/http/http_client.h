@@ -37,6 +37,8 @@ struct HttpClientOptions {
   /// PEM files, for a server that asks who calls.
   std::string certificate_file;
   std::string key_file;
+  /// Unless it is empty, the PEM key itself.
+  std::string key_text;
 };
 
 /// HTTP/1.1 calls to one server by libcurl, each on a connection of its own, which is kept for later calls. Used on the

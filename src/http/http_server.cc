@@ -94,12 +94,12 @@ class Server final : public HttpServer {
   ~Server() override;
 
   [[nodiscard]] std::string address() const override { return acceptor_->address(); }
-  Status reload_certificate() override {
+  Status reload_certificate(std::string_view key_text) override {
     if (options.certificate_file.empty() != options.key_file.empty()) {
       return fail("TLS on {} needs both a certificate file and a key file", options.listen);
     }
     if (options.key_file.empty()) return {};
-    RM_ASSIGN(tls_, TlsContext::for_server(options.certificate_file, options.key_file));
+    RM_ASSIGN(tls_, TlsContext::for_server(options.certificate_file, options.key_file, key_text));
     if (options.asks_for_certificates) tls_->ask_for_certificates();
     return {};
   }
@@ -497,7 +497,7 @@ Result<std::unique_ptr<HttpServer>> HttpServer::listen(EventLoop& loop, const Ht
                                                        HttpHandler handler) {
   RM_ASSIGN(auto acceptor, Acceptor::listen(loop, options.listen));
   auto server = std::make_unique<Server>(loop, options, std::move(handler), std::move(acceptor));
-  RM_TRY(server->reload_certificate());
+  RM_TRY(server->reload_certificate(options.key_text));
   return server;
 }
 

@@ -87,6 +87,8 @@ struct HttpServerOptions {
   /// PEM files. With both, the server speaks only TLS.
   std::string certificate_file;
   std::string key_file;
+  /// Unless it is empty, the PEM key itself.
+  std::string key_text;
   bool asks_for_certificates = false;
   /// Threads for sockets and parsing. They start when needed, and take the connections that arrive while the loop
   /// is overworked or has hundreds. A connection that keeps finding it overworked is closed after an answer, so that
@@ -112,7 +114,7 @@ class HttpServer {
   /// `host:port`, as bound.
   [[nodiscard]] virtual std::string address() const = 0;
   /// Reads the certificate and its key again, for the connections to come. After an error the old ones stay.
-  virtual Status reload_certificate() = 0;
+  virtual Status reload_certificate(std::string_view key_text) = 0;
   /// Closes each connection whose request is under way and meets the condition.
   virtual void hang_up_on(const std::function<bool(const HttpRequest&)>& condition) = 0;
   /// Nothing without TLS.

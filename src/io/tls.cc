@@ -42,6 +42,15 @@ void take_any_certificate(SSL_CTX* context) {
       context, [](X509_STORE_CTX*, void*) { return 1; }, nullptr);
 }
 
+int use_key(SSL_CTX* context, const std::string& file, std::string_view text) {
+  if (text.empty()) return SSL_CTX_use_PrivateKey_file(context, file.c_str(), SSL_FILETYPE_PEM);
+  const std::unique_ptr<BIO, decltype(&BIO_free)> source(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())),
+                                                         BIO_free);
+  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
+      PEM_read_bio_PrivateKey(source.get(), nullptr, nullptr, nullptr), EVP_PKEY_free);
+  return key ? SSL_CTX_use_PrivateKey(context, key.get()) : 0;
+}
+
 }  // namespace
 
 TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
@@ -80,15 +89,15 @@ TlsContext TlsContext::for_node(const crypto::Identity& identity) {
   return made;
 }
 
-Result<TlsContext> TlsContext::for_server(const std::string& certificate_file, const std::string& key_file) {
+Result<TlsContext> TlsContext::for_server(const std::string& certificate_file, const std::string& key_file,
+                                          std::string_view key_text) {
   TlsContext made;
   SSL_CTX* context = made.context_.get();
   read_ahead(context);
   if (SSL_CTX_use_certificate_chain_file(context, certificate_file.c_str()) != 1) {
     return fail("cannot use {} as a PEM certificate: {}", certificate_file, openssl_error());
   }
-  if (SSL_CTX_use_PrivateKey_file(context, key_file.c_str(), SSL_FILETYPE_PEM) != 1 ||
-      SSL_CTX_check_private_key(context) != 1) {
+  if (use_key(context, key_file, key_text) != 1 || SSL_CTX_check_private_key(context) != 1) {
     return fail("cannot use {} as the PEM key of {}: {}", key_file, certificate_file, openssl_error());
   }
   return made;

@@ -21,7 +21,9 @@ class TlsContext {
   /// TLS 1.3 in which each side proves that it holds a key. Whether that is the right key is for the caller to say.
   /// It offers to end with the handshake, as in `TlsStream::hand_over`.
   static TlsContext for_node(const crypto::Identity& identity);
-  static Result<TlsContext> for_server(const std::string& certificate_file, const std::string& key_file);
+  /// `key_text`, unless it is empty, is the PEM key, and `key_file` then only names it.
+  static Result<TlsContext> for_server(const std::string& certificate_file, const std::string& key_file,
+                                       std::string_view key_text = {});
   /// With no file, it trusts what the system does.
   static Result<TlsContext> for_client(const std::string& ca_file);
 

@@ -2,31 +2,46 @@
 
 #include "io/log.h"
 #include "io/warm_heap.h"
+#include "node/hsm/token_keys.h"
 
 namespace relaymesh::node {
 
 Result<std::unique_ptr<ApiServer>> ApiServer::listen(io::EventLoop& loop, Access& access, ApiRoutes routes) {
   RM_TRY(access.reload());
   const ApiSettings& settings = access.settings();
+  RM_ASSIGN(const std::string key_text, unwrap_if_uri(settings.tls_key_file));
   const io::HttpServerOptions options{.listen = settings.listen,
                                       .certificate_file = settings.tls_certificate_file,
                                       .key_file = settings.tls_key_file,
+                                      .key_text = key_text,
                                       .asks_for_certificates = !settings.client_ca_file.empty(),
                                       .threads = routes.threads};
-  std::unique_ptr<ApiServer> server(new ApiServer(access, std::move(routes)));
+  std::unique_ptr<ApiServer> server(new ApiServer(loop, access, std::move(routes)));
   RM_ASSIGN(server->http_, io::HttpServer::listen(loop, options, std::bind_front(&ApiServer::handle, server.get())));
   return server;
 }
 
+ApiServer::ApiServer(Runtime& runtime, Access& access, ApiRoutes routes)
+    : access_(access),
+      routes_(std::move(routes)),
+      unwrapper_(runtime, access.settings().tls_key_file, std::bind_front(&ApiServer::reload_certificate, this)) {}
+
+void ApiServer::note_reload(const Status& loaded) {
+  if (loaded) return;
+  reload_failed_ = true;
+  io::log_error("credentials_not_reloaded", {{"reason", loaded.error().message}});
+}
+
 void ApiServer::reload() {
   reload_failed_ = false;
-  for (const Status& loaded : {access_.reload(), http_->reload_certificate()}) {
-    if (loaded) continue;
-    reload_failed_ = true;
-    io::log_error("credentials_not_reloaded", {{"reason", loaded.error().message}});
-  }
+  note_reload(access_.reload());
   // A 401 would promise that nothing has changed, and an upload may have been accepted.
   http_->hang_up_on(std::bind_front(&Access::was_withdrawn, &access_));
+  is_token_uri(access_.settings().tls_key_file) ? unwrapper_.ask() : reload_certificate(std::string());
+}
+
+void ApiServer::reload_certificate(const Result<std::string>& key_text) {
+  note_reload(key_text.and_then([this](const std::string& key) { return http_->reload_certificate(key); }));
   if (!reload_failed_) io::log_info("credentials_reloaded");
 }
 

@@ -4,6 +4,7 @@
 #include "io/metrics.h"
 #include "link/links.h"
 #include "node/access.h"
+#include "node/hsm/unwrapper.h"
 #include "protocol/relay.h"
 
 namespace relaymesh::node {
@@ -28,12 +29,15 @@ class ApiServer {
   void reload();
 
  private:
-  ApiServer(Access& access, ApiRoutes routes) : access_(access), routes_(std::move(routes)) {}
+  ApiServer(Runtime& runtime, Access& access, ApiRoutes routes);
+  void note_reload(const Status& loaded);
+  void reload_certificate(const Result<std::string>& key_text);
   void handle(io::HttpExchangePtr exchange);
   [[nodiscard]] std::string metrics() const;
 
   Access& access_;
   ApiRoutes routes_;
+  Unwrapper unwrapper_;
   bool reload_failed_ = false;
   std::unique_ptr<io::HttpServer> http_;
 };

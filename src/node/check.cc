@@ -4,6 +4,7 @@
 #include "ledger/days.h"
 #include "node/access.h"
 #include "node/client_proof.h"
+#include "node/hsm/token_keys.h"
 #include "node/key_file.h"
 #include "node/map_files.h"
 #include "node/operator_keys_file.h"
@@ -15,7 +16,8 @@ Status check_api(const ApiSettings& api, std::vector<std::string_view> scopes) {
   RM_TRY(load_tokens(api, scopes));
   if (!api.client_ca_file.empty()) RM_TRY(io::ClientAuthorities::load(api.client_ca_file, api.client_crl_file));
   if (api.tls_certificate_file.empty()) return {};
-  RM_ASSIGN(const auto tls, io::TlsContext::for_server(api.tls_certificate_file, api.tls_key_file));
+  RM_ASSIGN(const std::string key_text, unwrap_if_uri(api.tls_key_file));
+  RM_ASSIGN(const auto tls, io::TlsContext::for_server(api.tls_certificate_file, api.tls_key_file, key_text));
   if (tls.expiry() > std::chrono::system_clock::now()) return {};
   return fail("{} expired on {}", api.tls_certificate_file.string(), to_text(day_of(tls.expiry())));
 }

@@ -1,6 +1,7 @@
 #include "node/client_proof.h"
 
 #include "io/tls.h"
+#include "node/hsm/token_keys.h"
 
 namespace relaymesh::node {
 
@@ -11,7 +12,8 @@ Result<io::HttpClientOptions> with_proof(io::HttpClientOptions options, const Cl
   }
   options.certificate_file = proof.certificate_file;
   options.key_file = proof.key_file.empty() ? proof.certificate_file : proof.key_file;
-  RM_TRY(io::TlsContext::for_server(options.certificate_file, options.key_file));
+  RM_ASSIGN(options.key_text, unwrap_if_uri(options.key_file));
+  RM_TRY(io::TlsContext::for_server(options.certificate_file, options.key_file, options.key_text));
   return options;
 }
 

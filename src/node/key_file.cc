@@ -9,8 +9,10 @@
 #include <unistd.h>
 
 #include <boost/algorithm/string/trim.hpp>
+#include <sstream>
 
 #include "base/files.h"
+#include "node/hsm/token_keys.h"
 
 namespace relaymesh::node {
 namespace {
@@ -40,16 +42,40 @@ bool is_private(const std::filesystem::path& path) {
   return (file.st_mode & (group_may ? S_IRWXO : S_IRWXG | S_IRWXO)) == 0 || is_mounted_secret(path);
 }
 
-}  // namespace
-
-Status for_each_key_line(const std::filesystem::path& path, const std::function<Status(const std::string&)>& take) {
-  RM_ASSIGN(const std::vector<std::string> lines, read_lines(path, kMaxKeyFileBytes));
+Status take_lines(const std::vector<std::string>& lines, const std::filesystem::path& place, const TakeLine& take) {
   for (size_t number = 1; number <= lines.size(); ++number) {
     const std::string line = boost::algorithm::trim_copy(lines[number - 1].substr(0, lines[number - 1].find('#')));
     if (line.empty()) continue;
-    if (const Status taken = take(line); !taken) return fail("{}:{}: {}", path.string(), number, taken.error().message);
+    if (const Status taken = take(line); !taken)
+      return fail("{}:{}: {}", place.string(), number, taken.error().message);
   }
   return {};
+}
+
+Result<PrivateKeys> private_keys_in(const std::vector<std::string>& lines, const std::filesystem::path& place) {
+  PrivateKeys keys;
+  RM_TRY(take_lines(lines, place, [&](const std::string& line) -> Status {
+    const auto seed =
+        line.starts_with(kPrivatePrefix) ? parse_public_key(line.substr(kPrivatePrefix.size())) : std::nullopt;
+    if (!seed) return fail("this is not a private key, which is `{}` and 64 hexadecimal digits", kPrivatePrefix);
+    keys.emplace_back(*seed);
+    return {};
+  }));
+  if (keys.empty()) return fail("{} holds no private key; `relaymesh key new` makes one", place.string());
+  return keys;
+}
+
+std::string text_of(std::span<const crypto::Identity> keys) {
+  std::string text = "# Private keys. Never copy this file: `relaymesh key show` prints the public halves.\n";
+  for (const crypto::Identity& key : keys) text += fmt::format("{}{}\n", kPrivatePrefix, to_hex(key.seed()));
+  return text;
+}
+
+}  // namespace
+
+Status for_each_key_line(const std::filesystem::path& path, const TakeLine& take) {
+  RM_ASSIGN(const std::vector<std::string> lines, read_lines(path, kMaxKeyFileBytes));
+  return take_lines(lines, path, take);
 }
 
 std::optional<crypto::PublicKey> parse_public_key(std::string_view text) {
@@ -60,24 +86,45 @@ std::optional<crypto::PublicKey> parse_public_key(std::string_view text) {
   return key;
 }
 
-Result<std::vector<crypto::Identity>> read_private_keys(const std::filesystem::path& path) {
-  std::vector<crypto::Identity> keys;
-  RM_TRY(for_each_key_line(path, [&](const std::string& line) -> Status {
-    const auto seed =
-        line.starts_with(kPrivatePrefix) ? parse_public_key(line.substr(kPrivatePrefix.size())) : std::nullopt;
-    if (!seed) return fail("this is not a private key, which is `{}` and 64 hexadecimal digits", kPrivatePrefix);
-    keys.emplace_back(*seed);
-    return {};
-  }));
-  if (keys.empty()) return fail("{} holds no private key; `relaymesh key new` makes one", path.string());
-  if (!is_private(path)) {
-    return fail("{0} holds a private key, and is open to other users; run `chmod 600 {0}`", path.string());
+Result<PrivateKeys> parse_private_keys(const std::string& text, const std::filesystem::path& place) {
+  std::vector<std::string> lines;
+  std::istringstream rest(text);
+  for (std::string line; std::getline(rest, line);) lines.push_back(line);
+  return private_keys_in(lines, place);
+}
+
+Result<PrivateKeys> read_private_keys(const std::filesystem::path& place) {
+  if (is_token_uri(place)) {
+    RM_ASSIGN(const std::string text, unwrap_keys(place));
+    return parse_private_keys(text, place);
+  }
+  RM_ASSIGN(const std::vector<std::string> lines, read_lines(place, kMaxKeyFileBytes));
+  RM_ASSIGN(PrivateKeys keys, private_keys_in(lines, place));
+  if (!is_private(place)) {
+    return fail("{0} holds a private key, and is open to other users; run `chmod 600 {0}`", place.string());
   }
   return keys;
 }
 
-Result<std::vector<crypto::Signer>> open_signers(const std::string& path) {
-  RM_ASSIGN(const auto keys, read_private_keys(path));
+Status change_private_keys(const std::filesystem::path& place, const std::function<Status(PrivateKeys&)>& change) {
+  if (is_token_uri(place)) {
+    return change_wrapped_keys(place, [&](const std::string& text) -> Result<std::string> {
+      RM_ASSIGN(PrivateKeys keys, text.empty() ? PrivateKeys() : parse_private_keys(text, place));
+      RM_TRY(change(keys));
+      return text_of(keys);
+    });
+  }
+  RM_ASSIGN(const Descriptor turn, lock_folder_of(place));
+  std::error_code error;
+  RM_ASSIGN(PrivateKeys keys, std::filesystem::exists(place, error) ? read_private_keys(place) : PrivateKeys());
+  RM_TRY(change(keys));
+  return write_private_keys(place, keys);
+}
+
+Result<std::vector<crypto::Signer>> open_signers(const std::filesystem::path& place) {
+  if (is_token_uri(place))
+    return open_signing_key(place).map([](const crypto::Signer& one) { return std::vector{one}; });
+  RM_ASSIGN(const auto keys, read_private_keys(place));
   return std::vector<crypto::Signer>(keys.begin(), keys.end());
 }
 
@@ -92,9 +139,7 @@ Result<Descriptor> lock_folder_of(const std::filesystem::path& path) {
 }
 
 Status write_private_keys(const std::filesystem::path& path, std::span<const crypto::Identity> keys) {
-  std::string text = "# Private keys. Never copy this file: `relaymesh key show` prints the public halves.\n";
-  for (const crypto::Identity& key : keys) text += fmt::format("{}{}\n", kPrivatePrefix, to_hex(key.seed()));
-  return replace_file(path, as_bytes(text), Readers::kOwnerOnly);
+  return replace_file(path, as_bytes(text_of(keys)), Readers::kOwnerOnly);
 }
 
 Status write_public_keys(const std::filesystem::path& path, std::span<const crypto::PublicKey> keys) {

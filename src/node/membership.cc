@@ -9,6 +9,8 @@
 #include "io/log.h"
 #include "network/view_delta.h"
 #include "node/background_writer.h"
+#include "node/hsm/token_keys.h"
+#include "node/hsm/unwrapper.h"
 #include "node/key_file.h"
 #include "node/long_poll.h"
 #include "node/map_files.h"
@@ -97,6 +99,7 @@ class Member final : public Membership {
         keys_(std::move(keys)),
         credentials_{self},
         writer_(loop),
+        unwrapper_(loop, settings_.key_file, std::bind_front(&Member::take_unwrapped, this)),
         trim_timer_(loop, [] { ::malloc_trim(0); }) {
     later_keys_ = Buffer::copy_of(read_file(kept_keys_path(settings_), network::kMaxSignedMapBytes).value_or(Bytes()));
     keep(first);
@@ -139,6 +142,7 @@ class Member final : public Membership {
   }
 
   void reload() override {
+    ask_token();
     const Result<SignedMap> file =
         newer_map_file(settings_, map_, settings_.name).and_then(std::bind_front(&Member::with_known_handovers, this));
     if (!file) {
@@ -244,9 +248,22 @@ class Member final : public Membership {
     for (LongPoll& poll : polls_) poll.restart();
   }
 
-  /// Returns whether they changed.
-  bool read_keys() {
-    auto keys = read_private_keys(settings_.key_file);
+  /// Returns whether they changed. A token is left to `unwrapper_`.
+  bool read_keys() { return !is_token_uri(settings_.key_file) && set_keys(read_private_keys(settings_.key_file)); }
+
+  void ask_token() {
+    if (is_token_uri(settings_.key_file)) unwrapper_.ask();
+  }
+
+  void take_unwrapped(const Result<std::string>& text) {
+    if (!set_keys(
+            text.and_then([this](const std::string& keys) { return parse_private_keys(keys, settings_.key_file); })))
+      return;
+    announce();
+    ask_afresh();
+  }
+
+  bool set_keys(Result<Keys> keys) {
     if (!keys) io::log_error("key_file_unusable", {{"reason", keys.error().message}});
     const auto half = &crypto::Identity::public_key;
     if (!keys || std::ranges::equal(*keys, keys_, {}, half, half)) return false;
@@ -280,6 +297,7 @@ class Member final : public Membership {
     if (keys_version_ != version_before) keys_passed_over_ = 0;
     trim_timer_.set_after(kMapSettlesAfter);
     credentials_ = credentials_for(*map_, credentials_.self, keys_);
+    if (!enrolled() || credentials_.keys.size() < map_->enrolment(credentials_.self).keys.size()) ask_token();
     for (size_t left = keys_passed_over_; left > 0 && credentials_.keys.size() > 1; --left) {
       const crypto::PublicKey first = credentials_.current(*map_).public_key();
       std::erase_if(credentials_.keys, [&](const crypto::Identity& key) { return key.public_key() == first; });
@@ -311,6 +329,7 @@ class Member final : public Membership {
   std::vector<std::function<void()>> listeners_;
   uint64_t refusals_ = 0;
   BackgroundWriter writer_;
+  Unwrapper unwrapper_;
   /// Reading a map takes several times its size, which would otherwise be most of an idle relay's heap.
   Timer trim_timer_;
   CoordinatorClient::List coordinators_;

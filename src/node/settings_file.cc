@@ -18,6 +18,7 @@
 #include <set>
 
 #include "base/files.h"
+#include "node/hsm/token_keys.h"
 
 namespace relaymesh::node {
 namespace {
@@ -134,7 +135,7 @@ std::vector<std::string> SettingsFile::texts(std::string_view key) {
 
 std::filesystem::path SettingsFile::path(std::string_view key, std::optional<std::string> fallback) {
   const std::filesystem::path written = text(key, std::move(fallback));
-  return written.empty() ? written : state_->path.parent_path() / written;
+  return written.empty() || is_token_uri(written) ? written : state_->path.parent_path() / written;
 }
 
 bool SettingsFile::flag(std::string_view key, bool fallback) {
