@@ -35,6 +35,17 @@ foreach(library ${libraries})
 endforeach()
 install(PROGRAMS create-accounts set-up-group DESTINATION ${CMAKE_INSTALL_DATADIR}/relaymesh)
 
+find_program(PYTHON python3 HINTS /usr/bin)
+set(parts ${CMAKE_CURRENT_SOURCE_DIR}/image/parts.py)
+add_custom_command(OUTPUT ${CMAKE_BINARY_DIR}/relaymesh.spdx.json ${CMAKE_BINARY_DIR}/relaymesh.oci.tar
+  COMMAND ${PYTHON} -B ${parts} $<TARGET_FILE:relaymesh> relaymesh.spdx.json
+  COMMAND ${PYTHON} -B ${CMAKE_CURRENT_SOURCE_DIR}/image/image.py $<TARGET_FILE:relaymesh> relaymesh.oci.tar
+  DEPENDS relaymesh image/parts.py image/image.py built-in-libraries.txt WORKING_DIRECTORY ${CMAKE_BINARY_DIR})
+add_custom_target(image DEPENDS ${CMAKE_BINARY_DIR}/relaymesh.oci.tar)
+install(CODE "execute_process(COMMAND \"${PYTHON}\" -B \"${parts}\" \"$<TARGET_FILE:relaymesh>\"
+                                      \"${CMAKE_CURRENT_BINARY_DIR}/relaymesh.spdx.json\")")
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/relaymesh.spdx.json DESTINATION ${CMAKE_INSTALL_DATADIR}/relaymesh OPTIONAL)
+
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_CONTACT "The relaymesh project <maintainers@relaymesh.example>")
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "carries settlement batches between banks through untrusted relays")

@@ -9,9 +9,12 @@ add_test(NAME install_cpack COMMAND sh -c [[rm -rf "$3" && "$1" --config "$2" -B
 set_tests_properties(install_cpack PROPERTIES FIXTURES_SETUP package)
 
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
-foreach(name prefix package deploying upkeep upgrading groups sites)
+foreach(name prefix package deploying upkeep upgrading groups sites hardening)
   add_test(NAME install_${name} COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/${name}_test.py)
   set_tests_properties(install_${name} PROPERTIES
     ENVIRONMENT "RELAYMESH_BUILD=${CMAKE_BINARY_DIR};RELAYMESH_PACKAGES=${package_folder}"
     SKIP_RETURN_CODE 77 FIXTURES_REQUIRED package)
 endforeach()
+
+add_test(NAME install_image COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/image_test.py)
+set_tests_properties(install_image PROPERTIES ENVIRONMENT RELAYMESH_BUILD=${CMAKE_BINARY_DIR} SKIP_RETURN_CODE 77)

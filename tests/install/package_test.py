@@ -1,7 +1,10 @@
 """The Debian package, as an archive and a bank's security review would look at it."""
 
+import json
 import os
+import re
 import subprocess
+import tempfile
 import unittest
 from pathlib import Path
 
@@ -29,6 +32,17 @@ class PackageTest(unittest.TestCase):
         for name in ["NEWS.gz", "copyright", *(f"licences/{library}" for library in BUILT_IN)]:
             if name != "licences/libipsec-mb-dev" or self.package.stem.endswith("amd64"):
                 self.assertIn(f"/share/doc/relaymesh/{name}\n", contents)
+
+    def test_its_list_of_parts_has_all_that_is_built_in_or_needed(self) -> None:
+        tree = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        output_of("dpkg-deb", "--extract", self.package, tree)
+        document = json.loads((tree / "usr/share/relaymesh/relaymesh.spdx.json").read_text())
+        parts = {part["name"]: part for part in document["packages"]}
+        needed = re.findall(r"\blib\S+[^, ]", output_of("dpkg-deb", "--field", self.package, "Depends").strip())
+        for name in {*BUILT_IN, *needed} - (set() if self.package.stem.endswith("amd64") else {"libipsec-mb-dev"}):
+            self.assertEqual(parts[name]["versionInfo"], output_of("dpkg-query", "-Wf", "${Version}", name))
+        self.assertCountEqual([part["SPDXID"] for part in parts.values()],
+                              {relation["relatedSpdxElement"] for relation in document["relationships"]})
 
     def test_the_systems_updates_reach_its_cryptography(self) -> None:
         depends = output_of("dpkg-deb", "--field", self.package, "Depends")
