@@ -18,7 +18,7 @@ These were weighed on paper. Only the last was built.
 - *"Trust a lineage if one of its handovers has enough signatures from the file."* A key that an administrator had struck from the file then went on counting, since the two that remained had once
   signed a handover that listed it. Now the file must cover a whole quorum of the lineage: all its keys, at no lower threshold.
 - *Sessions' entries.* A relay took an entry for a later map on one signature, so one signer and one bank could use relays at any rate. Under a quorum it now takes only what a root lists.
-  That costs a relay with no coordinator the 3 s until it asks a neighbour for the root.
+  With the coordinator down, a changed session then stalled for 8.6 s, since each relay waited 3 s before it asked a neighbour for the root. Under a quorum it now asks at once.
 - *The way out from a thief's highest version* let any listed key sign any version once the last signer had left the file. A coordinator could then replay an old map after an ordinary rotation.
   Now it takes a key that the node has never trusted, and never applies to a threshold over one.
 - *The list of changes* is not the map. A whole map's parts for single nodes were never read, and an added former key, which makes receipts verify, was not listed.

@@ -10,6 +10,7 @@
 #include "io/log.h"
 #include "node/audit/map_lines.h"
 #include "node/key_proof.h"
+#include "node/reporter.h"
 
 namespace relaymesh::coordinator {
 namespace {
@@ -175,13 +176,31 @@ void Service::get_map(const Call& call) {
 
 void Service::put_map(const Call& call) {
   call.exchange->read_whole_body(network::kMaxSignedMapBytes, [this, exchange = call.exchange](Buffer bytes) {
-    access_.once_recorded([this, exchange, bytes = std::move(bytes)] {
-      const auto published = publish(bytes);
-      if (published) return exchange->respond({.status = 204});
-      const auto& [status, error] = published.error();
-      exchange->respond(HttpResponse::error(status, status == 422 ? "map_refused" : "disk_failed", error.message));
-    });
+    access_.once_recorded([this, exchange, bytes = std::move(bytes)] { answer_put(exchange, bytes); });
   });
+}
+
+void Service::answer_put(const io::HttpExchangePtr& exchange, const Buffer& signed_map) {
+  if (has_yet_to_hear_nodes() && network::inspect_map(signed_map.view()).map(network::wire_version_needed).value_or(0) >
+                                     network::wire_version_needed(map())) {
+    loop_.schedule(loop_.now() + 500ms, lifetime_.guard([=, this] { answer_put(exchange, signed_map); }));
+    return;
+  }
+  const auto published = publish(signed_map);
+  if (published) return exchange->respond({.status = 204});
+  const auto& [status, error] = published.error();
+  exchange->respond(HttpResponse::error(status, status == 422 ? "map_refused" : "disk_failed", error.message));
+}
+
+bool Service::has_yet_to_hear_nodes() const {
+  const Duration up_for = loop_.now() - board_.started();
+  // A bank that has been heard may have other members.
+  if (up_for < 2 * node::Reporter::kGatewayEvery) return true;
+  for (size_t place = 0; place < map().enrolments.size(); ++place) {
+    if (!map().enrolments[place].keys.empty() && board_.last_heard(static_cast<NodeId>(place)) == nullptr)
+      return up_for < 3 * node::Reporter::kRelayEvery / 2;
+  }
+  return false;
 }
 
 Status Service::check_wire_version(const network::Map& next) const {
@@ -196,7 +215,7 @@ Status Service::check_wire_version(const network::Map& next) const {
   }
   if (behind.empty()) return {};
   return fail(
-      "the map needs version {} of the wire, which {} nodes do not speak; upgrade or remove them first: {:.500}",
+      "the map needs version {} of the wire, which some nodes do not speak ({}); upgrade or remove them first: {:.500}",
       needed, behind.size(), fmt::format("{}", fmt::join(behind, ", ")));
 }
 

@@ -61,6 +61,9 @@ class Service {
   void read_report(const Call& call, node::ReportKind kind, TakeReport take);
 
   /// Refuses a map that would cut off nodes whose program is too old for it.
+  /// A map that some node may be too old for waits until each has had time to report.
+  void answer_put(const io::HttpExchangePtr& exchange, const Buffer& signed_map);
+  [[nodiscard]] bool has_yet_to_hear_nodes() const;
   [[nodiscard]] Status check_wire_version(const network::Map& next) const;
   Status keep(const node::SignedMap& map) const;
   /// Tries until it succeeds, since a full disk must not stop the start.
@@ -93,6 +96,7 @@ class Service {
   node::CoordinatorClient::List peers_;
   std::list<node::LongPoll> peer_polls_;
   std::list<Backfill> backfills_;
+  Lifetime lifetime_;
 };
 
 }  // namespace relaymesh::coordinator

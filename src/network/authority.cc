@@ -16,14 +16,22 @@ std::string describe_outsider(const crypto::PublicKey& key, const Map& map, cons
   return to_hex(key) + ", which is not the operator's key";
 }
 
+bool is_party_to_handover(const crypto::PublicKey& key, const Map& map) {
+  const size_t made = map.lineage.handovers.size();
+  return made > 0 && map.lineage.handovers.back().version == map.version &&
+         (map.lineage.quorum(made).has(key) || map.lineage.quorum(made - 1).has(key));
+}
+
 Status check_met(const Quorum& quorum, std::string_view whose, const Map& map, const OperatorKeys& trusted = {}) {
   const size_t count = quorum.count(map.approvals);
   if (count >= quorum.threshold) return {};
   std::vector<std::string> others;
   for (const Approval& approval : map.approvals) {
-    if (!quorum.has(approval.key)) others.push_back(describe_outsider(approval.key, map, trusted));
+    if (!quorum.has(approval.key) && (!trusted.present.keys.empty() || !is_party_to_handover(approval.key, map)))
+      others.push_back(describe_outsider(approval.key, map, trusted));
   }
-  if (count == 0) return fail("the map is signed by {}", fmt::join(others, ", and by "));
+  if (count == 0 && others.size() == map.approvals.size())
+    return fail("the map is signed by {}", fmt::join(others, ", and by "));
   return fail("the map has too few signatures: {} of the {} that {} needs{}. `relaymesh map countersign` adds one",
               count, quorum.threshold, whose,
               others.empty() ? "" : fmt::format(". It is also signed by {}", fmt::join(others, ", and by ")));
@@ -78,10 +86,6 @@ Status check_own_quorums(const Map& map) {
   const std::vector<Handover>& handovers = map.lineage.handovers;
   if (handovers.back().version < map.version) return check_met(handovers.back().quorum, "the operator's quorum", map);
   RM_TRY(check_met(map.lineage.quorum(handovers.size() - 1), "the old quorum", map));
-  if (handovers.back().quorum.count(map.approvals) == 0) {
-    return fail(
-        "the map has too few signatures: none by the keys that it hands over to. `relaymesh map countersign` adds one");
-  }
   return check_met(handovers.back().quorum, "the new quorum", map);
 }
 

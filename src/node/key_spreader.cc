@@ -3,6 +3,7 @@
 #include <set>
 
 #include "io/log.h"
+#include "network/authority.h"
 #include "wire/frames.h"
 
 namespace relaymesh::node {
@@ -97,7 +98,9 @@ void KeySpreader::on_notice(Connection connection, Peer& peer, wire::MapNotice n
   if (holding_ && peer.asked_for == 0) return ask(connection, peer);
   // The newer map may have withdrawn the key in use here, and its holders then drop all that this node says.
   const bool is_rotating = membership_.map()->enrolment(membership_.credentials().self).keys.size() > 1;
-  ask_timer_.set_by(is_rotating ? std::max(runtime_.now(), asked_at_ + kAskEvery) : runtime_.now() + kCoordinatorsTime);
+  // Under a quorum, only the root vouches for the terms in the plans that its holders now send.
+  const bool is_urgent = is_rotating || network::quorum_in_force(*membership_.map()).threshold > 1;
+  ask_timer_.set_by(is_urgent ? std::max(runtime_.now(), asked_at_ + kAskEvery) : runtime_.now() + kCoordinatorsTime);
 }
 
 void KeySpreader::answer(Connection connection) {

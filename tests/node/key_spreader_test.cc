@@ -186,6 +186,16 @@ TEST_F(KeySpreaderTest, GivesAMemberTheRootWithNoPriceAndNotWithoutEnd) {
   EXPECT_THAT(network::inspect_map(roots_sent[0].second.view())->network.links(), IsEmpty());
 }
 
+TEST_F(KeySpreaderTest, UnderAQuorumItAsksAtOnce) {
+  start(kOak);
+  std::ignore = write("operator.pub", fmt::format("{}\n{}\nthreshold 2", to_hex(operator_key.public_key()),
+                                                  to_hex(stranger.public_key())));
+  member->take_keys(kWest, root_of(network::countersign_map(sign(map(2)).view(), crypto::Signer(stranger)).value()));
+  meet(kEast, 3);
+  time.run_for(1100ms);
+  EXPECT_THAT(asked, ElementsAre(kEast));
+}
+
 TEST_F(KeySpreaderTest, KeysThatAThiefSignedEndWithTheThiefsKey) {
   meet(kOak, UINT64_MAX);
   hear(kOak, {.version = UINT64_MAX, .root = root_of(network::sign_map(revoking(UINT64_MAX), operator_key))});

@@ -10,7 +10,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from fixture import PROGRAM, MeshTest, eventually, parallel_paths, relaymesh
-from operator_tools import Operator, free_port, metric
+from operator_tools import Operator, free_port, metric, reconfigure
 
 
 class StartingTest(MeshTest):
@@ -181,6 +181,13 @@ class StartingTest(MeshTest):
             self.assertIn(struct.pack("<d", secret), self.operator.map.read_bytes())
             self.assertNotIn(struct.pack("<d", secret), view.read_bytes())
         self.assertIn("only a node's view", relaymesh("map", "export", view, self.folder(), check=False).stderr)
+
+    def test_a_coordinator_that_has_just_started_hears_the_nodes_before_it_takes_a_wire_version(self) -> None:
+        words = ("--previous", self.operator.map, "--key", self.lab.dir / "operator.key", "-o", self.operator.map)
+        relaymesh("map", "sign", self.operator.folder, *words, "--wire-version", 1000)
+        reconfigure(self.lab, "coordinator", "", "")
+        refused = relaymesh("map", "publish", self.operator.map, "--coordinator", self.operator.url, check=False)
+        self.assertRegex(refused.stderr, "do not speak.*a, b")
 
     def test_a_new_wire_version_waits_for_every_node(self) -> None:
         words = ("--previous", self.operator.map, "--key", self.lab.dir / "operator.key", "-o", self.operator.map)
