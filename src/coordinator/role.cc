@@ -53,6 +53,7 @@ Status run(io::EventLoop& loop, const std::filesystem::path& settings_file) {
             node::ApiServer::listen(loop, service.access(),
                                     {.write_metrics = [&](io::Metrics& metrics) { service.write_metrics(metrics); },
                                      .handler = [&](io::HttpExchangePtr exchange) { service.handle(exchange); }}));
+  service.on_listening();
   loop.on_signals({SIGHUP}, [&] {
     service.reload_map_file();
     service.reload_node_token();

@@ -37,12 +37,15 @@ Service::Service(io::EventLoop& loop, Settings settings, node::SignedMap map, no
       adviser_(loop, settings_.planning, [this] { waiters_.wake(); }),
       keep_timer_(loop, [this] { keep_current_map(); }) {
   keep_current_map();
-  access_.audit().add({.action = "start", .detail = RELAYMESH_VERSION});
-  node::audit_map(access_.audit(), settings_, *map.map);
   if (!map.map->salted_planning_digest) {
     io::log_warning("map_has_no_views", {{"advice", "every node gets the whole map until you sign the next version"}});
   }
   adviser_.set_map(std::move(map.map));
+}
+
+void Service::on_listening() {
+  access_.audit().add({.action = "start", .detail = RELAYMESH_VERSION});
+  node::audit_map(access_.audit(), settings_, map());
 }
 
 Status Service::follow_peers() {

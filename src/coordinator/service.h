@@ -20,6 +20,8 @@ class Service {
 
   /// Takes each new map from the other coordinators too, and what this one has missed.
   Status follow_peers();
+  /// Until then, another process may be writing the audit log.
+  void on_listening();
   void handle(const io::HttpExchangePtr& exchange);
   void write_metrics(io::Metrics& metrics) const;
   /// Takes `map_file` if it is newer.
