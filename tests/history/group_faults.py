@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from functools import cached_property
+from pathlib import Path
 
 from faults import OUTAGES, UNDO, Faults, replace_folder
 from gateways import Process
@@ -20,6 +21,13 @@ COMPOUND = ("mid-upload", "old-term", "blackout", "storm", "both-banks", "etcd-k
 STORM_FAULTS_EACH = 4
 # Time enough for etcd to start, and for a member that means to take over to do so.
 TAKEOVER_S = 4
+
+
+def has_stopped(thread: Path) -> bool:
+    try:
+        return "\nState:\tT" in (thread / "status").read_text()
+    except OSError:
+        return True
 
 
 @dataclass
@@ -83,6 +91,9 @@ class GroupFaults(Faults):
         time.sleep(1)
         for node in [ETCD, *(member.name for members in self._gateways.originals.values() for member in members)]:
             with self._under("pause", node):
+                # A thread first ends the call that it is in.
+                threads = Path(f"/proc/{self._lab.nodes()[node]['pid']}/task")
+                self._phases.until(lambda: all(map(has_stopped, threads.iterdir())), f"{node} had stopped")
                 self._back_up(node)
 
     def _single(self, action: str, holders: Holders, pool: ThreadPoolExecutor) -> None:
