@@ -175,6 +175,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Member {{ $labels.member }} of the group of {{ $labels.instance }} leaves its shards to the others."
+      - alert: LeftoversWaiting
+        expr: relaymesh_group_member_has_leftovers == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Member {{ $labels.member }} of the group of {{ $labels.instance }} has batches from before a takeover."
       - alert: SitesAtRisk
         expr: relaymesh_group_sites_at_risk == 1
         for: 1m

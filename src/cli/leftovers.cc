@@ -18,7 +18,7 @@ struct Options {
   GatewayAccess gateway;
   std::string data_dir = "/var/lib/relaymesh/gateway";
   bool json = false;
-  std::string peer;
+  PeerChannel with;
   std::vector<std::string> ids;
   bool all = false;
 };
@@ -29,15 +29,44 @@ struct Doubt : Leftover {
 };
 
 bool is_outbound(const Leftover& one) { return one.side == custody::Side::kOutbox; }
-std::string session_of(const Leftover& one) { return (is_outbound(one) ? "to " : "from ") + one.peer; }
+std::string session_of(const Leftover& one) { return (is_outbound(one) ? "to " : "from ") + one.with.label(); }
 
-/// The SHA-256 of the group's batch of that id. Empty if it has none.
-Result<std::string> groups_hash(bank::Client& client, const Leftover& one) {
-  if (one.id.empty()) return "";
-  const std::string target = fmt::format("{}?id={}", bank::peer_path(is_outbound(one) ? "outbox" : "inbox", one.peer),
-                                         io::percent_encode(one.id));
-  RM_ASSIGN(const json::value page, client.get(target, "/batches"));
-  return bank::text_at(page, "/batches/0/sha256");
+/// The SHA-256 of the group's batches, by id.
+using Hashes = std::map<std::string, std::string>;
+
+Result<Hashes> find_sent(bank::Client& client, std::span<const Leftover> session) {
+  std::vector<std::string> ids;
+  for (const Leftover& one : session) {
+    if (!one.id.empty()) ids.push_back(one.id);
+  }
+  RM_ASSIGN(const bank::Page page, client.find_sent(session.front().with, ids));
+  Hashes hashes;
+  for (const bank::Batch& batch : page.batches) hashes[batch.id] = batch.sha256;
+  return hashes;
+}
+
+Result<Hashes> find_received(bank::Client& client, std::span<const Leftover> session) {
+  Hashes hashes;
+  // A chain that is the group's vouches for all the batches before it in the same copy.
+  std::set<std::filesystem::path> proven;
+  for (auto one = session.rbegin(); one != session.rend(); ++one) {
+    if (one->id.empty()) continue;
+    if (proven.contains(one->file.parent_path())) {
+      hashes.emplace(one->id, one->sha256);
+      continue;
+    }
+    RM_ASSIGN(const json::value page,
+              client.get(bank::peer_path("inbox", one->with, "?id=" + io::percent_encode(one->id)), "/batches"));
+    hashes.emplace(one->id, bank::text_at(page, "/batches/0/sha256"));
+    if (bank::text_at(page, "/batches/0/chain") == one->chain) proven.insert(one->file.parent_path());
+  }
+  return hashes;
+}
+
+std::string obstacle_to(const Leftover& one, const Result<std::string>& groups_hash) {
+  if (!groups_hash) return "the group may have it: " + groups_hash.error().message;
+  if (!groups_hash->empty()) return "the group has other bytes under its id";
+  return is_outbound(one) || !one.problem.empty() ? one.problem : "only its sender can";
 }
 
 /// Removes the leftovers that the group has, and returns the rest.
@@ -49,27 +78,27 @@ Result<std::vector<Doubt>> sift(const Options& options, bank::Client& client) {
   RM_TRY(client.get("/v1/group", "/shards"));
   client.accept_stale_answers();
   std::vector<Doubt> doubts;
-  std::map<std::string, Status> sessions;
-  for (const Leftover& one : all) {
-    // A session that cannot be asked takes seconds to say so.
-    Status& answers = sessions[session_of(one)];
-    const Result<std::string> hash = answers.and_then([&] { return groups_hash(client, one); });
-    if (!hash) {
-      answers = tl::unexpected(hash.error());
-      doubts.push_back({one, "the group may have it: " + hash.error().message});
-    } else if (*hash == one.sha256) {
-      RM_TRY(gateway::remove_leftover(one));
-    } else if (!one.problem.empty() || !hash->empty()) {
-      doubts.push_back({one, hash->empty() ? one.problem : "the group has other bytes under its id"});
-    } else {
-      doubts.push_back({one, is_outbound(one) ? "" : "only its sender can"});
+  for (std::span rest = all; !rest.empty();) {
+    const std::span session(rest.begin(), std::ranges::find_if(rest, [&](const Leftover& one) {
+                              return one.side != rest.front().side || one.with != rest.front().with;
+                            }));
+    rest = rest.subspan(session.size());
+    Result<Hashes> hashes = (is_outbound(session.front()) ? find_sent : find_received)(client, session);
+    for (const Leftover& one : session) {
+      const Result<std::string> hash = hashes.map([&](Hashes& known) { return known[one.id]; });
+      if (hash == one.sha256) {
+        RM_TRY(gateway::remove_leftover(one));
+      } else {
+        doubts.push_back({one, obstacle_to(one, hash)});
+      }
     }
   }
   return doubts;
 }
 
 json::value view_of(const Doubt& doubt) {
-  return {{is_outbound(doubt) ? "to" : "from", doubt.peer},
+  return {{is_outbound(doubt) ? "to" : "from", doubt.with.peer},
+          {"channel", doubt.with.channel},
           {"id", doubt.id},
           {"bytes", doubt.bytes},
           {"sha256", doubt.sha256},
@@ -108,12 +137,12 @@ Result<std::vector<Doubt>> chosen(const Options& options, bank::Client& client) 
   if (options.all == !options.ids.empty()) return fail("give a PEER and the ids, or --all");
   RM_ASSIGN(std::vector<Doubt> doubts, sift(options, client));
   std::erase_if(doubts, [&](const Doubt& doubt) {
-    return (!options.peer.empty() && doubt.peer != options.peer) ||
+    return (!options.with.peer.empty() && doubt.with != options.with) ||
            (!options.all && std::ranges::count(options.ids, doubt.id) == 0);
   });
   for (const std::string& id : options.ids) {
     if (std::ranges::count(doubts, id, &Doubt::id) == 0)
-      return fail("{:?} is no batch of {} that is in doubt here", id, options.peer);
+      return fail("{:?} is no batch of {} that is in doubt here", id, options.with.label());
   }
   return doubts;
 }
@@ -122,7 +151,7 @@ Status send_one(bank::Client& client, const Doubt& doubt) {
   if (!doubt.obstacle.empty()) return fail("{}", doubt.obstacle);
   RM_ASSIGN(const bank::Content content, bank::hash_file(doubt.file));
   if (to_hex(content.sha256) != doubt.sha256) return fail("{} has changed", doubt.file.string());
-  RM_TRY(client.submit(doubt.peer, std::array{bank::Submission{doubt.id, doubt.file, content, doubt.name}}).stop);
+  RM_TRY(client.submit(doubt.with, std::array{bank::Submission{doubt.id, doubt.file, content, doubt.name}}).stop);
   return gateway::remove_leftover(doubt);
 }
 
@@ -172,9 +201,10 @@ void add_leftovers(CLI::App& app) {
   add("list", "Show the batches in doubt", list).add_flag("--json", options->json, "Print JSON, with each one's file");
   for (CLI::App* command :
        {&add("send", "Give them to the group, in their old order", send), &add("drop", "Delete them", drop)}) {
-    command->add_option("PEER", options->peer, "The other bank");
+    CLI::Option* peer = command->add_option("PEER", options->with.peer, "The other bank");
+    add_channel_option(*command, options->with.channel)->needs(peer);
     command->add_option("ID", options->ids, "The batches");
-    command->add_flag("--all", options->all, "All of that bank's, or with no PEER, all");
+    command->add_flag("--all", options->all, "All of that bank and channel, or with no PEER, all");
   }
 }
 

@@ -99,7 +99,7 @@ Status salvage(const std::filesystem::path& data_dir, const std::filesystem::pat
   if (!present.empty()) return fail("{} is in the way. Name a new folder", to->path_of(present.front()));
   uint64_t lost = 0;
   const auto print = [&](const custody::Salvaged& one) {
-    const std::string session = session_name(one.side, one.peer);
+    const std::string session = session_name(one.side, one.with.label());
     const std::string batches = one.label.id.empty()
                                     ? fmt::format("Batches {} to {} {}", one.first_seq, one.last_seq, session)
                                     : fmt::format("Batch {} {}, {:?}", one.first_seq, session, one.label.id);

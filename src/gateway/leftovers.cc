@@ -23,12 +23,14 @@ Status note(const fs::path& folder, const custody::Salvaged& one, json::array& i
   const std::string file = one.file.value_or(fmt::format("unreadable-{}", index.size()));
   const std::string more = one.last_seq > one.first_seq ? fmt::format(", through batch {}", one.last_seq) : "";
   index.push_back({{"sent", one.side == custody::Side::kOutbox},
-                   {"peer", one.peer},
+                   {"peer", one.with.peer},
+                   {"channel", one.with.channel},
                    {"seq", one.first_seq},
                    {"id", one.label.id},
                    {"name", one.label.name},
                    {"bytes", one.label.bytes},
                    {"sha256", to_hex(one.label.sha256)},
+                   {"chain", to_hex(one.chain)},
                    {"had_receipt", one.has_receipt},
                    {"file", file},
                    {"problem", one.file ? "" : one.file.error().message + more}});
@@ -41,10 +43,17 @@ Status read_index(const fs::path& folder, std::vector<Leftover>& all) try {
   for (const json::value& entry : index.as_array()) {
     const auto text = [&](std::string_view key) { return json::value_to<std::string>(entry.at(key)); };
     if (!fs::exists(folder / text("file"))) continue;
-    all.push_back({entry.at("sent").as_bool() ? custody::Side::kOutbox : custody::Side::kInbox, text("peer"),
-                   entry.at("seq").to_number<uint64_t>(), text("id"), text("name"),
-                   entry.at("bytes").to_number<uint64_t>(), text("sha256"), entry.at("had_receipt").as_bool(),
-                   folder / fs::path(text("file")).filename(), text("problem")});
+    all.push_back({entry.at("sent").as_bool() ? custody::Side::kOutbox : custody::Side::kInbox,
+                   {text("peer"), text("channel")},
+                   entry.at("seq").to_number<uint64_t>(),
+                   text("id"),
+                   text("name"),
+                   entry.at("bytes").to_number<uint64_t>(),
+                   text("sha256"),
+                   text("chain"),
+                   entry.at("had_receipt").as_bool(),
+                   folder / fs::path(text("file")).filename(),
+                   text("problem")});
   }
   return {};
 } catch (const std::exception& error) {
@@ -92,7 +101,7 @@ Result<std::vector<Leftover>> list_leftovers(const fs::path& data_dir) {
   std::vector<Leftover> all;
   RM_ASSIGN(const std::vector<fs::path> folders, list_files(data_dir / kFolder, kExtension));
   for (const fs::path& folder : folders) RM_TRY(read_index(folder, all));
-  std::ranges::stable_sort(all, {}, [](const Leftover& one) { return std::tie(one.side, one.peer, one.seq); });
+  std::ranges::stable_sort(all, {}, [](const Leftover& one) { return std::tie(one.side, one.with, one.seq); });
   return all;
 }
 

@@ -11,12 +11,13 @@ namespace relaymesh::gateway {
 
 struct Leftover {
   custody::Side side = custody::Side::kOutbox;
-  std::string peer;
+  PeerChannel with;
   uint64_t seq = 0;
   std::string id;  ///< Empty if it could not be read.
   std::string name;
   uint64_t bytes = 0;
   std::string sha256;
+  std::string chain;
   bool had_receipt = false;
   std::filesystem::path file;
   std::string problem;  ///< Why the file is empty, if its bytes could not be read.

@@ -131,6 +131,7 @@ class Context {
   Duration slack{};  ///< As `Lag` gave it then. Every wait for another member is that much longer.
   std::vector<std::shared_ptr<void>> doomed;  ///< Copies whose files are being removed.
   size_t fills = 0;                           ///< Feeds that are making a whole copy.
+  size_t due_in_another_site = 0;             ///< As `Shard::is_due_in_another_site`, when the last review began.
   Members listed;
   Sites sites;
   bool has_just_founded = false;

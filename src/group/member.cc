@@ -449,6 +449,7 @@ class MemberCore final : public Member {
       for (const auto& shard : shards_) lacked += shard->bytes_lacked_by(member);
       other.has_room = has_room_for_copies(other.said.free_bytes, lacked);
     }
+    context_.due_in_another_site = std::ranges::count_if(shards_, &Shard::is_due_in_another_site);
   }
 
   [[nodiscard]] bool is_calm() const { return context_.now() - unsettled_ > kCalmAfter; }

@@ -44,6 +44,8 @@ class Shard final : private Claim::Claimant {
   [[nodiscard]] uint64_t last_batch_bytes() const { return last_batch_bytes_; }
   /// Of the batches, if that member should have a copy and has none.
   [[nodiscard]] uint64_t bytes_lacked_by(MemberId member) const;
+  /// This member serves it, and would begin its first copy in another site if it were making no others.
+  [[nodiscard]] bool is_due_in_another_site() const;
   [[nodiscard]] Steward::Stake stake() const;
   [[nodiscard]] ShardReport report() const;
 
@@ -67,6 +69,8 @@ class Shard final : private Claim::Claimant {
   void resign();
   /// Its copy is damaged, and the other holder's is not known to be.
   [[nodiscard]] bool gives_way() const;
+  /// For one that should have a copy.
+  [[nodiscard]] bool awaits_feed(MemberId member) const;
   void review_feeds();
   void review_term(bool is_calm);
   /// The second holder is first in the order, or is the way to one in this site who is.

@@ -115,6 +115,20 @@ bool Shard::should_take_over() const {
          (record.owner == context_.self && context_.is_staying(context_.self));
 }
 
+bool Shard::awaits_feed(MemberId member) const {
+  if (member == context_.self || !context_.is_prompt(member) || tenure_->feed_of(member) != nullptr) return false;
+  // Two copies are better than a third that fills the disk, and so costs that member all of its others.
+  return !stand_ins_.contains(member) || stance_of(member)->holding.exists || context_.others.at(member).has_room;
+}
+
+bool Shard::is_due_in_another_site() const {
+  const auto is_there = [&](MemberId member) { return context_.sites.are_apart(context_.self, member); };
+  return tenure_ && tenure_->is_serving() &&
+         std::ranges::any_of(context_.sites.copy_keepers(order_),
+                             [&](MemberId member) { return is_there(member) && awaits_feed(member); }) &&
+         std::ranges::none_of(tenure_->fed(), is_there);
+}
+
 void Shard::review_feeds() {
   for (const MemberId member : tenure_->fed()) {
     // Nothing waits for a follower, so a slow disk is given the time that it needs to adopt its copy.
@@ -131,12 +145,13 @@ void Shard::review_feeds() {
 
   const std::span wanted = context_.sites.copy_keepers(order_);
   for (const MemberId member : wanted) {
-    if (member == context_.self || !context_.is_prompt(member)) continue;
+    if (!awaits_feed(member)) continue;
     const Holding& theirs = stance_of(member)->holding;
-    // Two copies are better than a third that fills the disk, and so costs that member all of its others.
-    if (stand_ins_.contains(member) && !theirs.exists && !context_.others.at(member).has_room) continue;
-    if (tenure_->feed_of(member) == nullptr && (context_.fills < kMostFills || tenure_->can_continue(theirs)))
-      tenure_->feed(member, theirs);
+    // A site that returns counts as lost until it has one copy of every shard, so those come first.
+    const bool may_fill =
+        context_.fills < kMostFills && (context_.due_in_another_site == 0 ||
+                                        !context_.sites.are_apart(context_.self, member) || is_due_in_another_site());
+    if (may_fill || tenure_->can_continue(theirs)) tenure_->feed(member, theirs);
   }
   const bool has_enough = has_wanted_copies();
   for (const auto& [member, acquaintance] : context_.others) {

@@ -102,6 +102,21 @@ TEST_F(TwoSites, GoOnSoonAfterAnySiteLosesPower) {
   }
 }
 
+TEST_F(TwoSites, OneThatReturnsGetsACopyOfEveryShardBeforeASecondOfAny) {
+  for (const MemberId id : sites[1]) group.kill(id, true);
+  group.run_traffic(3s);
+  for (const MemberId id : sites[1]) group.start(id);
+  const auto report = [&] { return group.member(1)->report(); };
+  const auto owned_with = [&](uint32_t copies) {
+    return std::ranges::count_if(report().shards,
+                                 [&](const auto& one) { return one.record.owner == 1 && one.copies == copies; });
+  };
+  ASSERT_GE(owned_with(2), 6);
+  ASSERT_TRUE(group.time.run_until([&] { return owned_with(4) > 0; }, 30s));
+  // An owner makes two at a time.
+  EXPECT_LE(owned_with(2), 1);
+}
+
 TEST_F(TwoSites, GoOnSoonAfterAnySiteIsPausedOrCutOff) {
   for (const Members& site : sites) {
     for (const MemberId id : site) group.set_paused(id, true);

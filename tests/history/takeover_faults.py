@@ -79,7 +79,8 @@ class TakeoverFaults(SiteFaults):
             for member in other:
                 listed = {batch["id"] for batch in json.loads(self._leftovers(member, "list", "--json"))["in_doubt"]}
                 if owed & listed:
-                    self._leftovers(member, "send", holders.session.receiver, *owed & listed)
+                    self._leftovers(member, "send", holders.session.receiver, *owed & listed,
+                                    *(("--channel", holders.session.channel) if holders.session.channel else ()))
                 owed -= listed
                 self._leftovers(member, "drop", "--all")
             assert not owed, f"{owed} had a 202, and are neither known nor listed as in doubt"

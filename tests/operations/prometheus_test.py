@@ -13,7 +13,8 @@ RULES = ROOT / "packaging" / "prometheus" / "alerts.yml"
 # These have samples only while a relay is suspect, or a bank is a group.
 SOMETIMES_ABSENT = {f"relaymesh_mesh_{name}" for name in ("suspect_accusers", "silent_members", "unserved_shards")}
 SOMETIMES_ABSENT |= {f"relaymesh_group_{name}" for name in ("member_answers", "unserved_shards", "register_failing")}
-SOMETIMES_ABSENT.update({"relaymesh_group_member_impaired", "relaymesh_group_sites_at_risk"})
+SOMETIMES_ABSENT.update({"relaymesh_group_member_impaired", "relaymesh_group_sites_at_risk",
+                         "relaymesh_group_member_has_leftovers"})
 # And these only with hot folders, or TLS.
 SOMETIMES_ABSENT |= {f"relaymesh_folders_{name}_files" for name in ("failed", "waiting", "vanished")}
 SOMETIMES_ABSENT.add("relaymesh_folders_report_age_seconds")

@@ -56,7 +56,7 @@ class Salvager {
   }
 
   Status skip_through(uint64_t seq, const Error& cause) {
-    if (seq > done_) report_({book_.side(), book_.label(), done_ + 1, seq, {}, tl::unexpected(cause)});
+    if (seq > done_) report_({book_.side(), book_.key().with, done_ + 1, seq, {}, tl::unexpected(cause)});
     done_ = std::max(done_, seq);
     return {};
   }
@@ -64,7 +64,8 @@ class Salvager {
   Status take_next(const Entry& entry) {
     const uint64_t seq = ++done_;
     const auto end = [&](Result<std::string> file) {
-      report_({book_.side(), book_.label(), seq, seq, entry.label, std::move(file), seq <= book_.receipted()});
+      report_({book_.side(), book_.key().with, seq, seq, entry.label, std::move(file), seq <= book_.receipted(),
+               entry.info(seq).chain});
       return Status();
     };
     if (!entry.payload) return end(fail("only the receiver had its bytes"));

@@ -7,7 +7,7 @@ namespace relaymesh::custody {
 /// What became of one uncollected batch, or of several whose names are damaged.
 struct Salvaged {
   Side side = Side::kOutbox;
-  std::string peer;
+  PeerChannel with;
   uint64_t first_seq = 0;
   uint64_t last_seq = 0;
   /// Blank if the names are damaged.
@@ -15,6 +15,7 @@ struct Salvaged {
   /// Its name in the folder, or why it has none.
   Result<std::string> file;
   bool has_receipt = false;
+  crypto::Digest chain{};
 };
 
 /// Copies every sound, uncollected batch of a store to a synced file of its own in an empty folder, and reports each

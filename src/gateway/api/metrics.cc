@@ -194,6 +194,8 @@ void write_group(io::Metrics& metrics, const group::GroupReport& report) {
     if (member.address.empty()) continue;
     metrics.gauge("group_member_answers", "1 for a member that this one hears.", member.answers,
                   {{"member", std::to_string(member.member)}});
+    metrics.gauge("group_member_has_leftovers", "1 for a member that keeps batches from before a takeover.",
+                  member.has_leftovers, {{"member", std::to_string(member.member)}});
     metrics.gauge("group_member_impaired", "1 for a member that runs, but leaves its shards to the others.",
                   !member.problem.empty(), {{"member", std::to_string(member.member)}});
   }

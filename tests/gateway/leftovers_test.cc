@@ -1,0 +1,44 @@
+#include "gateway/leftovers.h"
+
+#include <gmock/gmock.h>
+
+#include "base/files.h"
+#include "support/scratch_folder.h"
+
+namespace relaymesh::gateway {
+namespace {
+
+namespace fs = std::filesystem;
+
+class Leftovers : public ::testing::Test {
+ protected:
+  Leftovers() { fs::copy(fs::path(RELAYMESH_SOURCE_DIR) / "tests/custody/store-v3/alpha", store); }
+  Status keep(bool is_whole) { return keep_leftovers(home, *store::open_directory(store).value(), is_whole); }
+
+  ScratchFolder scratch;
+  fs::path home = scratch.path();
+  fs::path store = home / "store";
+};
+
+TEST_F(Leftovers, AreKeptOnceAndExactlyUntilEachIsRemoved) {
+  ASSERT_TRUE(keep(true));
+  const std::vector<Leftover> all = list_leftovers(home).value();
+  ASSERT_FALSE(all.empty());
+  ASSERT_TRUE(keep(true));
+  for (size_t left = all.size(); const Leftover& one : all) {
+    EXPECT_TRUE(has_leftovers(home));
+    EXPECT_EQ(list_leftovers(home).value().size(), left--);
+    EXPECT_EQ(to_hex(crypto::sha256(read_file(one.file, one.bytes).value())), one.sha256);
+    ASSERT_TRUE(remove_leftover(one));
+  }
+  EXPECT_FALSE(has_leftovers(home));
+}
+
+TEST_F(Leftovers, AWholeCopyThatCannotBeReadIsNotGivenUp) {
+  for (const fs::directory_entry& file : fs::directory_iterator(store)) fs::resize_file(file, 3);
+  EXPECT_FALSE(keep(true));
+  EXPECT_TRUE(keep(false));
+}
+
+}  // namespace
+}  // namespace relaymesh::gateway
