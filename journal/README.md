@@ -371,6 +371,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Mending an old copy](mending-copies.md)
 - [One file to many banks](one-file-to-many.md)
 - [Sites and a witness](sites.md)
+- [Which member serves a peer](choosing-the-member.md)
 - [Taking over with no majority](takeovers.md)
 - [Each disk's room has one owner](room-grants.md)
 - [A displaced gateway stays up](displaced-gateway.md)

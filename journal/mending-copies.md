@@ -80,3 +80,8 @@ All 40 seeds then pass in both orders. The figures above were not measured again
 A member that returns to a shard that serves still reads all of its copy, and the owner all of its own, twice. That took 36 s for 10 GB above, with two copies meanwhile. It is also the only scrub that a group has.
 A disk cannot cut a file short, so one that is longer than the owner's is sent whole. That is the likely cause of the 69 MB.
 Within a note, bytes that no record names may still differ until the second mending: a hole that was not synced, or the unsynced tail that a killed process left in an earlier opening. That is from reading the code, and has no test.
+
+## With 10 GB retained
+
+Three members, with their stores in memory and the 10 GB in one shard. A member was killed for 10 s, and missed 201 MB. It was sent 205 MB, both as the owner and as the follower, and had its copy again 13 to 14 s after its start.
+After all three were killed under load, the next receipt came in 0.38 s. That is one run, and a kill keeps the page cache that a power cut would lose.

@@ -48,6 +48,34 @@ Two sites of two members and a witness, 10 ms apart, with 0.1% loss on the links
 
 In the history checker, with the limit of 2 s on, the longest of all was 1.55 s.
 
+Later, with clients that go straight to the owner, `close` for 30 s on 32 cores that other work shared. The 200 gateways took 13 cores at 1.5 Gbit/s.
+
+| Rate | Kill | Pause | Cut | Verdict |
+|---|---|---|---|---|
+| 1.5 Gbit/s, seed 11 | 1.22 s | 3.41 s | 1.67 s | Passed. The pause came 7 s after the other site's restart, when that still lacked one shard |
+| 1.5 Gbit/s, seed 13 | 0.89 s | 1.97 s | 1.53 s | Passed. The slowest sessions were into the bank, with generations in flight to a paused member |
+| 2.5 Gbit/s, seed 12 | 24 s | 46 s | 35 s | Failed. The nodes got 22 cores, and banks with no fault stalled for 37 s too |
+
+Seed 11 showed that an owner made both of a returning site's copies of one shard before any of the next. It now makes one of each first, so the site holds every shard after half of the copying. The runs above are from before that.
+
+## Starved members
+
+The run that never resumed was reproduced with 150 busy loops on its four cores. Threads then wait for seconds, and every limit was fixed: 0.8 s for a death, 1.5 s for a phase of a claim, 1 s for etcd.
+Banks with no fault deposed their own owners, and each change cost claims, opened stores and mendings. A member now measures how late its own loop keeps running, and waits that much longer.
+It uses only its own lateness, so punctual members still replace a starved one at once.
+
+| `small`, starved | Build | Cores that its gateways got | Batches with receipts | p99 | Longest after the cut | Stores closed |
+|---|---|---|---|---|---|---|
+| 10 Mbit/s, side by side, 200 loops | Before | 0.45 | 196 of 196 | 57 s | 55 s | 15 at the banks with no fault |
+| | After | 0.34 | 190 of 196 | 43 s | 37 s | 7 |
+| 150 Mbit/s, at different times, 150 loops | Before | 0.57 | 658 of 2,009 | 84 s | Never | 48 at all banks |
+| | After, with a slack that faded in 10 s | 0.41 | 526 of 2,009 | 93 s | Never | 32 |
+
+So it removes one cause, and is no cure. All four runs failed, and at 150 Mbit/s the mesh lacks the processor time for its load. The stalls are uneven: a member that was punctual stops for seconds, is rightly replaced,
+and gets its shards back after 2 s of calm. A calm that grows with each relapse is the next thing to try.
+
+My first version took a member's start for a pause, so one real pause soon after gave it 20 s of slack. `TwoSites.ConfirmNothingInOneSiteWhileAMemberOfTheOtherWorks` caught that.
+
 ## What went wrong
 
 - Replacing a lost site was refused if the new members were added first. They cannot catch up until both old ones are removed, and each removal counted them as unable to vote. Removing an absent member now counts those that answer.

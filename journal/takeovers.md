@@ -26,6 +26,11 @@ Each would have let a site that was only cut off number its terms above the surv
 
 A fence that only ever rises would also have refused the bank for good once it went back to one gateway, or founded a new group. So a lone gateway shows no era, and a new group shows its founding time.
 
+## Figures
+
+With five real members for each of two banks, and etcd down to one node of three, the command returned with every shard served in 2.0 and 1.9 s.
+`leftovers list` first asked about each batch in turn, and took about 38 s for the two members of one history run, 10 ms from the owner. It now asks about an outbox's in bulk, and about an inbox's only until one chain matches.
+
 ## What it does not do
 
 - A peer that runs 0.3.3 skips the era. Its relays still send its answers to the highest term that they hear.
