@@ -44,6 +44,24 @@ Simulator seeds 1 to 24 gave 2,076 batches in 2,150 generations, 117 recoded and
 A wrong guess: real processes first gave a p99 of 289 and 438 ms, which was taken for generations of 1 MB, and 4959384 has a limit of 20 ms. But plans already keep them short on slow links, and with the limit the same runs gave 402 and 359 ms.
 That machine had over 100 processes waiting for its 32 cores: the file went at 64 Mbit/s with or without channels, and at 58 beside payments. The limit was removed.
 
+`bench/channels/behind_bulk.py` has real processes. One more starved run gave 307 ms, and once the file could reach its full rate, one run each gave:
+
+| File, uplinks | The file alone, Mbit/s | Beside payments | Payments' p50, ms | p99 | Idle p99 |
+|---|---|---|---|---|---|
+| 400 MB, two | 89.9 | 89.9 | 126 | 153 | 128 |
+| 700 MB, three | 179.9 | 180.0 | 132 | 157 | 122 |
+
+## Under attack
+
+Channels did not bring the p99 of small batches in `close-hostile` under 0.5 s. One pair of runs on a busy machine, seed 11, 12 s:
+
+| Small batches | p50, ms | p99 | Bill, of three copies |
+|---|---|---|---|
+| With the rest | 975 | 10,939 | 0.526 |
+| On their own channel | 1,276 | 9,733 | 0.517 |
+
+The cause was not isolated. Lanes share one ordered stream, so a generation that must be resent delays them all.
+
 ## Found on the way
 
 - A frame of one byte kept its whole generation in memory, and counted as one byte of credit. Small shares of a buffer are now copied.

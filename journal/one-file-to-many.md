@@ -25,7 +25,7 @@ A block counts its holders in 16 bits, so batches under 16 KiB are not shared.
 ## Result
 
 `bench/channels/send_all.py --spool-only --mbps 100`: 200 MB to 299 peers. The command was killed with 3 batches accepted, and the gateway during the repeat. After 10.7 s there were 299 batches, in 209 MB of disk.
-The 60 GB of delivered copies would not have fitted on that machine.
+The 60 GB of delivered copies would not have fitted on that machine. With `--mb 5` and the same kills, all 299 had stored the file after 26.6 s, and the hub's disk held 8 MB.
 
 ## Not done
 
