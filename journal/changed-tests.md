@@ -237,3 +237,8 @@ Neither is a fault test. Both stated the old limit of 24 kB, which [was raised](
 Short copies are gone, and with them `Book.SendsASmallGenerationAmongLargeOnesOnFewerLinks` and `Book.SpendsAtMostAHundredthOfItsBillOnSavingFrames`.
 `Book.AvoidsOneDoubtfulRelay...` compares the surcharges themselves, where it asked `heeds_every_doubt`.
 A spill now weighs its price against the wait. So `Spilling.CostsNoMoreThanItsShare...` has bursts of 70 MB in place of 20, which use up the share as before, and `KeepsTheLastOfItsAllowance...` gives a premium. Their limits are the same.
+
+## Channels
+
+The simulator and the history checker allowed only `unknown_peer` for a session that the map had dropped. For a named channel they also allow `unknown_channel`.
+`FakeChannel` has wider limits for a lane's questions, and the same as before for any other.
