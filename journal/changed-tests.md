@@ -242,3 +242,9 @@ A spill now weighs its price against the wait. So `Spilling.CostsNoMoreThanItsSh
 
 The simulator and the history checker allowed only `unknown_peer` for a session that the map had dropped. For a named channel they also allow `unknown_channel`.
 `FakeChannel` has wider limits for a lane's questions, and the same as before for any other.
+## Reading back on separate machines
+
+`check.py clients` gave the whole end of a run 120 s. On seven machines it reported 715 batches as unread that were all there, since it reads them back one by one, at 70 ms each.
+Once every writer has its receipts, within the same 120 s as before, that limit now counts from the last batch read. `check.py lab`, which is all that CTest runs, keeps the fixed limit.
+
+The checker also took a paused member's first backup while one of its threads was still ending a call, and `cp` once failed on a file that went. It now waits until every thread has stopped.

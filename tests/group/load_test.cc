@@ -72,12 +72,26 @@ TEST(Starved, MembersThatAllRunSecondsLateDoNotDeposeEachOther) {
 
   group.added_delays.clear();
   for (const MemberId id : all) group.set_paused(id, false);
-  group.run_traffic(35s);
+  group.run_traffic(15s);
   group.longest_gap = {};
   for (const MemberId id : {1, 3}) group.kill(id, true);
   group.run_traffic(3s);
   EXPECT_THAT(std::ranges::max(group.longest_gap), ::testing::AllOf(::testing::Gt(400ms), ::testing::Lt(1s)));
   EXPECT_EQ(group.violation, std::nullopt);
+}
+
+TEST(Starved, AMemberThatWasPausedTwiceAndIsWellMissesAnotherAsSoonAsAny) {
+  VirtualGroup group(3, 1);
+  ASSERT_TRUE(group.run_until_whole({1, 2, 3}));
+  for (const Duration well_for : {1s, 2s}) {
+    group.set_paused(2, true);
+    group.run_traffic(3s);
+    group.set_paused(2, false);
+    group.run_traffic(well_for);
+  }
+  group.isolate(1, true);
+  group.run_traffic(1s);
+  EXPECT_FALSE(group.member(2)->report().members.front().answers);
 }
 
 }  // namespace

@@ -185,7 +185,9 @@ def on_running_mesh(options: argparse.Namespace) -> bool:
         print(f"Add {time.time() - time.monotonic():.3f} to the record's times for Unix time.", flush=True)
         drive([Clients(gateways, each, options.seed, phases, options.load) for each in sessions], phases,
               options.seconds)
-    return report(options.record)
+    passed = report(options.record)
+    print("Every check passed." if passed else "FAILED: see the violations above.")
+    return passed
 
 
 def main() -> int:

@@ -86,6 +86,7 @@ class Clients:
         self._sizes: dict[int, int] = {}
         self._extra_ids = map(f"{self._prefix}extra-{{}}".format, count())
         self._collected = 0
+        self.read_back = 0
 
     def tasks(self) -> list[Callable[[], None]]:
         """Each needs a thread. All end once every batch is collected, or when the run is over."""
@@ -95,6 +96,9 @@ class Clients:
             tasks += [*(partial(self._write, writer) for writer in self._writers), self._follow, self._audit,
                       *(partial(self._watch, member) for member in members if len(members) > 1)]
         return tasks
+
+    def is_writing(self) -> bool:
+        return bool(self._writing)
 
     def _chance(self, role: object) -> random.Random:
         return random.Random(f"{self._prefix}{role}")
@@ -226,7 +230,7 @@ class Clients:
             if self._phases.closing.wait(None if self._load == "light" else chance.uniform(0.2, 4)):
                 time.sleep(RETRY_S)
             while seq <= through and (read := self._gateways.read(self._session, seq, 0, previous)).status == 200:
-                seq, previous = seq + 1, read.answer["chain"]
+                self.read_back, seq, previous = seq, seq + 1, read.answer["chain"]
             if previous and self._gateways.collect(self._session, seq - 1, previous).status == 204:
                 self._collected = seq - 1
 

@@ -1,7 +1,7 @@
 """Runs the clients and the faults side by side, and ends the run as soon as it cannot go on."""
 
 import time
-from collections.abc import Iterable
+from collections.abc import Collection
 from concurrent.futures import FIRST_EXCEPTION, Future, ThreadPoolExecutor, wait
 
 from clients import Clients, Phases, RunIsOver
@@ -11,7 +11,7 @@ from fixture import PATIENCE_S
 LOOK_EVERY_S = 0.1
 
 
-def drive(clients: Iterable[Clients], phases: Phases, seconds: float, faults: Faults | None = None) -> None:
+def drive(clients: Collection[Clients], phases: Phases, seconds: float, faults: Faults | None = None) -> None:
     """Runs until every kind of fault has struck and the time is up, then gives the mesh a calm in which to finish."""
     troubles = faults.tasks() if faults else []
     tasks = troubles + [task for banks in clients for task in banks.tasks()]
@@ -37,8 +37,12 @@ def drive(clients: Iterable[Clients], phases: Phases, seconds: float, faults: Fa
                 pass
             phases.calm.set()
             deadline = time.monotonic() + PATIENCE_S
+            read_back = 0
             while not look(running) and time.monotonic() < deadline:
-                pass
+                # Between machines, reading a long run back one batch at a time can take longer than that by itself.
+                before, read_back = read_back, sum(each.read_back for each in clients)
+                if not faults and read_back > before and not any(each.is_writing() for each in clients):
+                    deadline = time.monotonic() + PATIENCE_S
         finally:
             phases.closing.set()
             phases.over.set()

@@ -17,30 +17,24 @@ class Lag {
   void note(Duration late, Instant now) {
     if (late <= kHarmless) return;
     const bool recurs = now - late - std::exchange(last_at_, now) < kMemory;
-    const Duration before = std::exchange(last_, late);
-    const Duration wanted = std::min<Duration>(kFactor * (std::min(before, late) - kHarmless), kMostSlack);
-    if (!recurs || wanted < slack(now)) return;
-    peak_ = wanted;
-    peak_at_ = now;
+    const Duration shorter = std::min(std::exchange(last_, late), late);
+    slack_ = recurs ? std::clamp<Duration>(kFactor * (shorter - kHarmless), slack_ / 2, kMostSlack) : Duration();
   }
 
-  /// It fades once the loop is punctual.
-  [[nodiscard]] Duration slack(Instant now) const {
-    const Duration life = kMemory + 2 * peak_;
-    return peak_ * std::max<int64_t>((peak_at_ + life - now) / 1ms, 0) / (life / 1ms);
-  }
+  /// It ends once the loop is punctual, so that no failure after that is noticed late.
+  [[nodiscard]] Duration slack(Instant now) const { return now - last_at_ < kWellAfter ? slack_ : Duration(); }
 
  private:
   static constexpr Duration kHarmless = 250ms;
   static constexpr Duration kMemory = 10s;
+  static constexpr Duration kWellAfter = 1500ms;
   static constexpr Duration kMostSlack = 20s;
-  /// A question and its answer wait for six threads.
+  /// A question and its answer each wait for several threads.
   static constexpr int kFactor = 6;
 
   Duration last_{};
   Instant last_at_;
-  Duration peak_{};
-  Instant peak_at_;
+  Duration slack_{};
 };
 
 }  // namespace relaymesh::group
