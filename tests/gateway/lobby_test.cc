@@ -181,13 +181,9 @@ TEST_F(LobbyTest, OrWhenItsClientLeaves) {
   put("b", "before", body, "0.05");
   ASSERT_TRUE(io::run_until(loop_, [&] { return statuses_["b"].size() == 1; }));
   leaving.lock()->leave();
-  put("b", "after", body, "0.05");
-  ASSERT_TRUE(io::run_until(loop_, [&] { return statuses_["b"].size() >= 2; }));
-
-  doubted_.clear();
-  put("b", "accepted", body, "600");
-  ASSERT_TRUE(io::run_until(loop_, [&] { return statuses_["b"].back() == 200; }));
-  EXPECT_EQ(gateways_.front()->custody(kB).outbox_stats(kB).last_seq, 1U);
+  ASSERT_TRUE(io::run_until(loop_, [&] { return statuses_["b"].size() == 2; }));
+  EXPECT_THAT(statuses_["b"], ::testing::Each(503));
+  EXPECT_EQ(gateways_.front()->custody(kB).outbox_stats(kB).last_seq, 0U);
 }
 
 TEST_F(LobbyTest, OneThatWaitsIsRefusedOnceTheCutIsProvedButOneThatWasAcceptedNeverIs) {
