@@ -73,11 +73,29 @@ Each of these had gained nothing alone in earlier trials. They add up, once the 
 In another run, the two heaps without the first two steps gave 0.97, and all four 0.87. Large buffers in a `BlockHeap` gave 0.98 of the step before it. But a profile then showed 4.7% of the relays' time in clearing fresh huge pages,
 at about 2.5 s a GB on this machine, so relays leave them to `malloc`. The prototype's small objects went up to 512 bytes. `SmallHeap` takes 4,096, and gives memory back.
 
+## All together
+
+Old and new side by side, on `small` at 200 Mbit/s: relays took 0.89, 0.84 and 0.86 of their time, and the mesh 0.92, 0.90 and 0.89. The new build has other layers' changes too, and the lab's 4%. The busiest relay held 2 to 4 MB more.
+One pair of hostile closes at 4.5 Gbit/s, in turn, gave 38.1 CPU-s/GB against 40.9 and a p99 of 2.8 s against 6.9. The largest honest relay held 123 MB against 97.
+An earlier pair at 6 Gbit/s, with large buffers on huge pages, was worse: 34.7 against 32.9, 12.3 s against 10.5, and 177 MB against 143.
+
+## A hot relay
+
+`bench_relay` with 1,500-byte packets, on four shared cores: 4.3 to 6.3 Gbit/s, at 1.08 to 1.37 CPU-s/GB. The target of 16 Gbit/s needs 0.5.
+The field kernels take 25%, the cipher 17% and the kernel's copy in 16%. Those alone are 0.65 CPU-s/GB on such cores.
+
+The cipher's multiplications alone would take 0.042 CPU-s/GB on a core of their own. Two ways to get nearer, on busy cores:
+
+| CPU-s/GB, in the cache | Seal | Open | Kept |
+|---|---|---|---|
+| Before | 0.103 | 0.098 | |
+| Hash two datagrams ahead, so that nothing waits for a tag | 0.096 | 0.098 | Yes |
+| And weave the multiplications between the AES rounds | 0.093 | 0.097 | No |
+
 ## Not built
 
 | | At most |
 |---|---|
 | Reading acknowledgements only when awake. They would need a socket of their own, which a NAT would not pass | 2.5% |
 | No pacing timer. A frame that fits the burst has none already | 2% |
-| A cipher that interleaves its rounds better. It takes 0.085 CPU-s/GB, and its multiplications alone 0.042 | 3%, or 8% of a hot relay |
 | The tag check in the cipher's pass. The frame is in the cache by then | 2% |

@@ -92,16 +92,19 @@ class OnePass final : public SivKernel {
     }
   }
 
-  // A text cannot be encrypted before its tag is known, so each is hashed in the pass that encrypts the one before.
+  // A text cannot be encrypted before its tag is known, and a tag takes long to finish. So each text is hashed in the
+  // pass that encrypts the last but one.
   RM_TARGET void seal(std::span<const Message> messages) override {
-    uint64_t tag = 0;
+    constexpr size_t kAhead = 2;
+    uint64_t tags[kAhead] = {};
     for (size_t i = 0; i < messages.size(); ++i) {
       const Message& own = messages[i];
       const size_t size = own.text.size();
-      if (i == 0 || messages[i - 1].text.size() != size) tag = pass<Job::kHash>(own, 0, own);
+      uint64_t& tag = tags[i % kAhead];
+      if (i < kAhead || messages[i - kAhead].text.size() != size) tag = pass<Job::kHash>(own, 0, own);
       std::memcpy(own.out + size, &tag, sizeof tag);
-      const bool has_twin = i + 1 < messages.size() && messages[i + 1].text.size() == size;
-      tag = has_twin ? pass<Job::kCryptAndHash>(own, tag, messages[i + 1]) : pass<Job::kCrypt>(own, tag, own);
+      const bool has_twin = i + kAhead < messages.size() && messages[i + kAhead].text.size() == size;
+      tag = has_twin ? pass<Job::kCryptAndHash>(own, tag, messages[i + kAhead]) : pass<Job::kCrypt>(own, tag, own);
     }
   }
 
