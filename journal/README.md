@@ -420,6 +420,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Slow uploads, the HTTP client, and requests between members](uploads-and-clients.md)
 - [Landing windows on full links](landing-windows.md)
 - [Spilling a burst onto dearer links](spilling.md)
+- [What a backlog waits for](backlogs.md)
 - [Stalls when processors are short: hedges, a throttle and a measured lag](hedges-and-lag.md)
 - [One rule for losses, and a lag that ends](one-rule-for-losses.md)
 - [What stalls an overloaded mesh](overload-stalls.md)

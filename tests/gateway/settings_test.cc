@@ -50,8 +50,8 @@ TEST_F(SettingsTest, RefusesAnApiThatIsOpenOrInTheClear) {
 }
 
 TEST_F(SettingsTest, SpillingCannotBreakThePromiseOnTheBill) {
-  EXPECT_EQ(load(edit(example(), "#spill_percent = 2", "spill_percent = 0.5")).value().planning.spill_share, 0.005);
-  EXPECT_THAT(load(edit(example(), "#spill_percent = 2", "spill_percent = 20")).error().message,
+  EXPECT_EQ(load(edit(example(), "#spill_percent = 3", "spill_percent = 0.5")).value().planning.spill_share, 0.005);
+  EXPECT_THAT(load(edit(example(), "#spill_percent = 3", "spill_percent = 20")).error().message,
               HasSubstr("spill_percent"));
   EXPECT_EQ(load(edit(example(), "#linger_ms = 600", "linger_ms = 50")).value().planning.linger, 50ms);
 }
