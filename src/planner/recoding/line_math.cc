@@ -1,5 +1,6 @@
 #include "planner/recoding/line_math.h"
 
+#include <array>
 #include <cmath>
 
 #include "planner/recoding/full_width.h"
@@ -7,13 +8,19 @@
 namespace relaymesh::planner::recoding {
 namespace {
 
-using Lanes = double __attribute__((vector_size(kLineStep * sizeof(double)), aligned(8), may_alias));
-
-Lanes* lanes(double* at) { return reinterpret_cast<Lanes*>(at); }
-const Lanes* lanes(const double* at) { return reinterpret_cast<const Lanes*>(at); }
+/// In steps of a fixed length, which the compiler turns into vectors of any width. No two lines may overlap.
+template <typename Work>
+void for_each_entry(size_t count, Work work) {
+  for (size_t at = 0; at < count; at += kLineStep) {
+#ifndef __clang__
+#pragma GCC ivdep
+#endif
+    for (size_t lane = 0; lane < kLineStep; ++lane) work(at + lane, lane);
+  }
+}
 
 void add(double* to, const double* from, size_t count, double factor) {
-  for (size_t at = 0; at < count; at += kLineStep) *lanes(to + at) += *lanes(from + at) * factor;
+  for_each_entry(count, [=](size_t at, size_t) { to[at] += from[at] * factor; });
 }
 
 }  // namespace
@@ -37,15 +44,13 @@ size_t substitute(std::span<double> lines, size_t stride, std::span<const double
 }
 
 void add_squares(std::span<double> to, const double* from) {
-  at_full_width([=] {
-    for (size_t at = 0; at < to.size(); at += kLineStep) *lanes(&to[at]) += *lanes(from + at) * *lanes(from + at);
-  });
+  at_full_width([=] { for_each_entry(to.size(), [=](size_t at, size_t) { to[at] += from[at] * from[at]; }); });
 }
 
 double sum_of_squares(std::span<const double> line) {
   return at_full_width([=] {
-    Lanes sums{};
-    for (size_t at = 0; at < line.size(); at += kLineStep) sums += *lanes(&line[at]) * *lanes(&line[at]);
+    std::array<double, kLineStep> sums{};
+    for_each_entry(line.size(), [&](size_t at, size_t lane) { sums[lane] += line[at] * line[at]; });
     return (sums[0] + sums[4]) + (sums[1] + sums[5]) + (sums[2] + sums[6]) + (sums[3] + sums[7]);
   });
 }
