@@ -17,22 +17,10 @@ constexpr size_t kLeastCoresToShareOut = 16;
 constexpr size_t kCrowdedNodesPerCore = 8;
 constexpr ptrdiff_t kCrowdOfBanks = 100;
 constexpr double kMostNiceness = 12;
-/// Banks this small leave an eighth of the cores alone, where the hubs' caches then stay warm.
-constexpr int kMinorNiceness = 6;
 /// The kernel's, for each step of niceness.
 constexpr double kWeightRatio = 1.25;
 
 void add_niceness(int steps) { setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + steps); }
-
-/// Of a crowded machine, one in `divisor`. False if it is not crowded.
-bool keep_off_first_cores(const Board& board, size_t divisor) {
-  cpu_set_t cores;
-  if (!board.header().has_every_node || sched_getaffinity(0, sizeof cores, &cores) != 0) return false;
-  const size_t count = CPU_COUNT(&cores);
-  if (count < kLeastCoresToShareOut || board.nodes().size() < kCrowdedNodesPerCore * count) return false;
-  for (int core = 0; static_cast<size_t>(CPU_COUNT(&cores)) > count - count / divisor; ++core) CPU_CLR(core, &cores);
-  return sched_setaffinity(0, sizeof cores, &cores) == 0;
-}
 
 /// What each bank declares, in and out, and each relay's even share of its banks'.
 std::vector<double> declared_mbps(const network::Network& network) {
@@ -53,7 +41,12 @@ std::vector<double> declared_mbps(const network::Network& network) {
 void give_way_to_gateways(const Board& board) {
   if (board.nodes().size() < kLeastNodesToGiveWay) return;
   add_niceness(kRelayNiceness);
-  if (!keep_off_first_cores(board, 4)) return;
+  cpu_set_t cores;
+  if (!board.header().has_every_node || sched_getaffinity(0, sizeof cores, &cores) != 0) return;
+  const size_t count = CPU_COUNT(&cores);
+  if (count < kLeastCoresToShareOut || board.nodes().size() < kCrowdedNodesPerCore * count) return;
+  for (int core = 0; static_cast<size_t>(CPU_COUNT(&cores)) > count - count / 4; ++core) CPU_CLR(core, &cores);
+  sched_setaffinity(0, sizeof cores, &cores);
   const sched_param none{};
   sched_setscheduler(0, SCHED_BATCH, &none);
 }
@@ -65,7 +58,6 @@ void give_way_to_hubs(const Board& board, const network::Network& network, NodeI
   const double ratio = (1 + std::ranges::max(mbps)) / (1 + mbps[index(self)]);
   const auto niceness = static_cast<int>(std::min(kMostNiceness, std::log(ratio) / std::log(kWeightRatio)));
   add_niceness(std::max(0, niceness - (network.is_relay(self) ? kRelayNiceness : 0)));
-  if (niceness >= kMinorNiceness && !network.is_relay(self)) keep_off_first_cores(board, 8);
 }
 
 }  // namespace relaymesh::lab
