@@ -56,7 +56,7 @@ A wake-up that reads one acknowledgement runs a few thousand instructions in 25 
 | The objects of the last six wake-ups, about 540 lines | 0.97, 1.00. On the close 0.97 |
 | Both | 1.01, 0.99 |
 
-It failed. My guess is that the wait is for page walks and mispredicted branches, which a fetch does not spare.
+It failed. My guess is that the wait is for page walks and mispredicted branches, which a fetch does not spare. The prototype held one binary's addresses, and was not committed.
 
 ## Design 3: fewer pages
 
@@ -70,7 +70,7 @@ Each of these had gained nothing alone in earlier trials. They add up, once the 
 | Small objects packed by size on a huge page | 0.86 | Yes, as `SmallHeap` |
 | Large buffers on huge pages too | 0.83 | No |
 
-In another run, the two heaps without the first two steps gave 0.97, and all four 0.87. Large buffers in a `BlockHeap` gave 0.98 of the step before it. But a profile then showed 4.7% of the relays' time in clearing fresh huge pages,
+In another run, the two heaps without the first two steps gave 0.97, and all four 0.87. Large buffers in a `BlockHeap` (efc2de6) gave 0.98 of the third row. But a profile then showed 4.7% of the relays' time in clearing fresh huge pages,
 at about 2.5 s a GB on this machine, so relays leave them to `malloc`. The prototype's small objects went up to 512 bytes. `SmallHeap` takes 4,096, and gives memory back.
 
 ## All together
