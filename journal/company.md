@@ -99,6 +99,22 @@ All 30 s of the hostile run, on virtual time. The first row has the limit of 24 
 What is not watched must be tested, so the gain ends at 4. The p99 was 597 to 600 ms in all. A hub's plans share their relays, so it went back to watching at once.
 The price is that a small bank may meet a relay that has drained, as one failure within z, on a plan that it has hardly used.
 
+## No floor excuses it
+
+With both changes, 30 s of the lab at 2,500 batches a second and no faults billed **1.182**, and about 1.173 in its second half. The p99 was 610 ms, on 9.3 cores. In bytes it is 1.086, since the optimum is the cheapest and not the shortest.
+A generation held 10 kB on average. These parts are from virtual time, but for the estimates.
+
+| Over the optimum | Needed, with this wait and these formats | The rest |
+|---|---|---|
+| Headers of the packets with symbols, an estimate | 0.034 | |
+| Stripes and short plans | 0.036 | |
+| Heads, tags, coefficients and sealing | 0.017 | |
+| The sender's signature, and a receipt by one route, an estimate | 0.020 | |
+| Checks, plans, watches, other acknowledgements, and their headers | | 0.039 |
+| What only the lab has, by subtraction: keepalives, more of the links' acknowledgements, repairs and records | | 0.027 |
+
+So the floor is near 1.11, and a better design could keep the promise. The largest part that is left is a link's acknowledgement of a lone frame, and the next is the check before a sparse session's batch.
+
 ## Smaller steps, not measured alone
 
 - The sender signed a head after each write, 70 bytes. It now signs just before the generation leaves.

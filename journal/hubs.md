@@ -67,3 +67,63 @@ Summing all lesser peers would hide a stuck one from `BatchesStuck`. So the seri
 
 A loop counted as overworked after 30 ms awake. On a full machine a small bank's loop is "awake" for that long while it waits for a processor. It then started threads for HTTP and for signatures,
 and closed its connections so that they would move there, which all costs more wake-ups. Now it must also have used 5 ms of processor time since. This was not measured alone.
+
+## The workload again
+
+Single runs at top priority, while other work still took 5 to 8 of the 32 cores. So the waits are upper bounds, and like runs differ twofold.
+
+| `hub`, with faults | p99, s | Bill | Cores: relays, gateways, lab | Verdict |
+|---|---|---|---|---|
+| Before these changes | 2.5 | 1.158 | | 17 wrong `503`s |
+| [Company up to 100 kB](company.md#busy-sessions), the rule above, the lists of blocks and the lab's lean client | 1.7 | 1.140 | 10.2, 11.5, 1.9 | One wrong `503`. Its first 2.2 s billed 1.161 |
+| And later watches, with more taken by other work | 3.4 | 1.155 | 19.2 for all nodes | Nine, and 1.151 |
+| Twice the rate, with [cores kept for the hubs](#tried-and-removed) and no lists | 28 | 1.239 | 8.7, 10.3, 2.1 | Collapsed. 7% had no receipt 15 s after the trace |
+
+**It does not pass.** A further run of 20 s, with another seed and a later build, had a p99 of 18 s and billed 1.211. That one was not profiled.
+The lab judges the seconds before the first fault as a steady state, and they pay for the first plan of every session.
+
+At twice the rate, sessions were held by their gateway's throttle, which then had no floor for each session. The loops of banks of middle size also stood still for 11 s.
+Those need 3.5 times the processor time for their priority that the median node does. Three other rules for priorities, worked out on the same profiles, were no better on both: 2.5 to 4.6.
+
+| Share of a loop, in % | A hub | Other banks |
+|---|---|---|
+| Frames that arrive, and what they cause | 16 | 15 |
+| Requests, commits and answers | 20 | 16 |
+| Reviews of plans and health | 11 | 8 |
+| Sending generations | 14 | 13 |
+| The lab's watching | 3 | 5 |
+| In libraries: signatures, hashes and `malloc` | 15 | 11 |
+
+**The floor.** The mesh sends 150,000 frames a second, and a frame costs a cold relay about 70 µs. Symbols alone are 80,000, which is 5.6 cores. The hubs' loops are 75 to 80% busy.
+About a third of that follows the batches, so at twice the rate they need more than a core each, unless their banks put more in each request.
+
+## A thousand peers
+
+`many_peers.py` as it stands, one run each. The hub took 57 to 63 µs for each batch that was offered, and 266 to 326 MB before the kill. The limit moved twice, and the waits did not.
+
+| After | What held it | p99 before the kill, s | All back, s |
+|---|---|---|---|
+| The changes above | The hub received, and hardly took in requests. They had 1 ms of each turn, while links had as long as the rest | 26.5 | 22.1 |
+| Requests that queue get a fifth of the other work's time. Also `malloc` on huge pages, for this run only | It accepted 32 connections a turn. Requests overtook their predecessors by a second, and got `412` | 25.7 | 20.1 |
+| It accepts 512 a turn, and gives a crowd to its threads | No `412` before the kill. The gateway's throttle let a few generations out at a time | 27.9 | 22.7 |
+
+The throttle has since got a floor for each session, and the benchmark was not run again at this size.
+With 40 peers and half a core for the whole mesh, the builds before and after all this both took 15 s to return, side by side. The later had 277 wrong refusals against 38, 5 thin generations against 21, and billed 1.178 against 1.128.
+A batch that has no receipt at the kill waits for the return too, which is why the first column of waits is so long.
+
+In the return, a third of the hub's loop is in libraries, most likely for 2,000 handshakes. Its peers meanwhile take 15 cores to test and plan round it.
+
+**Not built: a loop for each share of the peers.** The loop is 80% busy before the kill, so it has little left for a backlog, and only more loops would give it that.
+A group's members already divide the peers among themselves. One process could do so too, but custody and the transport call each other directly.
+
+## Tried and removed
+
+| Design | Result |
+|---|---|
+| Each thread keeps its small blocks (2d6b10a) | 6% off `plan`. It gave way to the nodes' heap of small objects, since a program has one `operator new` |
+| mimalloc, jemalloc, tcmalloc, with `small_batches.py many` | The sender's loop took 20.0, 19.1 and 18.9 µs a batch, against 20.4. The receiver's took 12.4, 13.1 and 11.0, against 14.4. Means of two runs |
+| The lab's small banks keep off four cores (4a082f1) | A hub's loop got 0.77 and 0.86 of a core, against 0.78. Runs of `hub` were worse while it was in, and it takes cores from the banks that starve first |
+
+## The lab's client
+
+libcurl made the lab's banks take 3.5 cores. With a plain client of their own they take 1.9, in a later run. That is the lab's gain, not the product's.

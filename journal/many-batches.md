@@ -40,3 +40,7 @@ So no rule of custody changed, and a job that a new map has overtaken is only wa
 
 Two runs each, in turn, in µs of the sender's loop: 28.4 and 29.3 as it is, 27.8 and 28.8 with no fast bins, 26.8 and 26.6 with a thread cache of 2,000. That can be set only in the environment, so it was left.
 Those runs had the last row's code, on starved cores, and two clients submitted only 8,100 to 25,100 a second.
+
+## Two wrong answers
+
+`After` was checked for the first part alone, so a new part passed without its predecessor if the first was a repeat. And an id that is not UTF-8 came back raw in the JSON of a `207`. Both have tests now.

@@ -54,6 +54,24 @@ Small files are furthest from their floors, but their profiles are flat. A bank'
 | `send` hashes while it uploads, which would save a fifth of 4 GB's time | The digest goes in a header. Without it, a file that changes through a mapping would be delivered |
 | One `syncfs` for a group | It waits for every other program's writes |
 
+### On all 32 cores
+
+One run, beside other work, and with the same sizes. It ran out of time before the last two cells.
+
+| Seconds | 10,000 of 3 kB | 1,000 of 1 MB | One of 4 GB |
+|---|---|---|---|
+| Floor: hashing | 0.19 | 1.4 | 4.3 |
+| Floor: copying | 0.26 | 1.1 | 3.5 |
+| curl, submitting | 0.78 | 4.6 | 12.0 |
+| `send` | 1.46 | 5.5 | 17.1 |
+| curl, reading with no check | 0.09 | 1.4 | 5.1 |
+| `receive` | 1.43 | 2.9 | |
+| Hot folders, both ways at once | 2.46 | 9.1 | |
+
+For the larger two, `send` took about as long as curl and the hashing together. It now hashes the next files while a request is out, which does nothing for one file.
+On four busy cores, 600 files of 1 MB took 3.2, 5.6 and 5.7 s before, and in turn 2.7, 5.9 and 15.4 after. The load rose throughout, so only the first pair says anything.
+Small files are still furthest from their floors. Three tenths of the commands' own time goes to renaming and removing files, and a fifth to JSON.
+
 ## Two limits
 
 `send` took a paused writer's half file. It now honours `NAME.sha256`. Refusing a file that is open for writing would need no checksum, but breaks programs that flush, send and then close.

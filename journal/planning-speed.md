@@ -85,3 +85,17 @@ A looser LP saved no time that could be told from noise.
 
 Parts of the bill were chosen over counts of sessions, since they bound the loss on any map. One whose sessions are all alike is still searched nearly in full. The stated optimum rises by the same 0.3%.
 The profile is flat: the simplex has a third, finding cuts a third, and `malloc` an eighth.
+
+## The same steps, faster
+
+Each pair ran side by side on a busy machine, once, and printed the same bytes.
+
+| Change | CPU-s for `close` | Kept |
+|---|---|---|
+| Each thread keeps its small blocks (2d6b10a) | 69.7 to 65.4 | [No](hubs.md#tried-and-removed) |
+| Searches that know that a set is one word, and sweeps from the sink. The lines to update are listed with no branch | 70.5 to 67.0 | Not the list, which gained nothing |
+| Those searches, AVX-512 for lines and detours, and `memset` where a vector was filled a byte at a time | 66.0 to 53.9 | Yes |
+
+The 29,922 sessions went from 156 to 139 CPU-s, so the aim of 100 is missed. Their short searches spend less in the tableau, and an eighth in `malloc`.
+A vector type of 64 bytes went through the stack on processors with only AVX2, so the loops are plain ones.
+Not tried: starting a cheap session from the links of a dear one between the same cities.
