@@ -200,7 +200,8 @@ bool Service::has_yet_to_hear_nodes() const {
   // A bank that has been heard may have other members.
   if (up_for < 2 * node::Reporter::kGatewayEvery) return true;
   for (size_t place = 0; place < map().enrolments.size(); ++place) {
-    if (!map().enrolments[place].keys.empty() && board_.last_heard(static_cast<NodeId>(place)) == nullptr)
+    const WatchedNode* node = board_.last_heard(static_cast<NodeId>(place));
+    if (!map().enrolments[place].keys.empty() && (node == nullptr || !node->missing_members(loop_.now()).empty()))
       return up_for < 3 * node::Reporter::kRelayEvery / 2;
   }
   return false;
@@ -212,13 +213,19 @@ Status Service::check_wire_version(const network::Map& next) const {
   std::vector<std::string> behind;
   for (size_t place = 0; place < std::min(map().enrolments.size(), next.enrolments.size()); ++place) {
     const WatchedNode* node = board_.last_heard(static_cast<NodeId>(place));
-    if (node != nullptr && node->status.newest_wire_version < needed && !next.enrolments[place].keys.empty()) {
-      behind.push_back(next.network.nodes()[place].name);
+    if (node == nullptr || next.enrolments[place].keys.empty()) continue;
+    const std::string& name = next.network.nodes()[place].name;
+    if (node->status.newest_wire_version < needed) behind.push_back(name);
+    // One that is too old would come back, and count as a copy of stores that it cannot open.
+    for (const uint32_t member : node->missing_members(loop_.now())) {
+      if (!node->members.contains(member) || node->members.at(member).status.newest_wire_version < needed)
+        behind.push_back(fmt::format("{}'s silent member {}", name, member));
     }
   }
   if (behind.empty()) return {};
   return fail(
-      "the map needs version {} of the wire, which some nodes do not speak ({}); upgrade or remove them first: {:.500}",
+      "the map needs version {} of the wire, which some nodes do not speak, or have not said so ({}); start, upgrade "
+      "or remove them first: {:.500}",
       needed, behind.size(), fmt::format("{}", fmt::join(behind, ", ")));
 }
 

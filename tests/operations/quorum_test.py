@@ -100,3 +100,17 @@ class QuorumTest(MeshTest):
             self.assertRegex(done.stdout, r"(?s)WARNING.*bank a joins.*Sign version 2\?")
         self.publish(2)
         self.lab.gateway("a").send("b", "after", b"1")
+
+
+class WireVersionTest(MeshTest):
+    def test_a_member_that_may_be_too_old_holds_it_back_though_it_is_down(self) -> None:
+        lab = self.start(parallel_paths(3), "--members", 3)
+        operator = Operator(lab, self.folder())
+        operator.sign_options = ["--wire-version", "5"]
+        operator.sign()
+        lab.fault("kill", "a.3")
+        reconfigure(lab, "coordinator", "", "")
+        publish = ("map", "publish", operator.map, "--coordinator", operator.url)
+        self.assertIn("a's silent member 3", relaymesh(*publish, check=False).stderr)
+        lab.fault("start", "a.3")
+        eventually(lambda: relaymesh(*publish, check=False).returncode == 0, "the coordinator heard it")
