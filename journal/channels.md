@@ -66,5 +66,6 @@ The cause was not isolated. Lanes share one ordered stream, so a generation that
 
 - A frame of one byte kept its whole generation in memory, and counted as one byte of credit. Small shares of a buffer are now copied.
 - A new channel's empty book would have accepted a firm that the session's other books knew for a stranger.
+- Likewise it took a receipt from a site that had been taken over. At each map and start, a session's books now take the latest era that any of them knows.
 - `?channel=` with an unset variable read the unnamed channel. It is refused.
 - `/readyz` counted named channels, so one that a peer had yet to hear of took a healthy gateway out of service.

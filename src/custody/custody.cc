@@ -347,14 +347,14 @@ class GatewayCustody : public Custody {
     outbox_peers_.clear();
     inbox_peers_.clear();
     named_channels_.clear();
-    const std::set<std::pair<NodeId, Side>> strangers = find_strangers();
+    const auto known = pool_acquaintance();
     for (auto& [to, outbox] : outboxes_) {
-      outbox.sender().set_standing(follow_map(Side::kOutbox, to, strangers.contains({to.peer, Side::kOutbox})));
+      outbox.sender().set_standing(follow_map(Side::kOutbox, to, known.at({to.peer, Side::kOutbox})));
       if (to.name.empty()) continue;
       multiplexer(to.peer).set_source(to.name, session_of(Side::kOutbox, to) != nullptr ? &outbox.sender() : nullptr);
     }
     for (auto& [from, inbox] : inboxes_) {
-      inbox.receiver().set_standing(follow_map(Side::kInbox, from, strangers.contains({from.peer, Side::kInbox})));
+      inbox.receiver().set_standing(follow_map(Side::kInbox, from, known.at({from.peer, Side::kInbox})));
       if (from.name.empty()) continue;
       demultiplexer(from.peer).set_sink(from.name,
                                         session_of(Side::kInbox, from) != nullptr ? &inbox.receiver() : nullptr);
@@ -380,19 +380,27 @@ class GatewayCustody : public Custody {
     return (knows_it ? own.firm() : Firm{}).follow(context_.map->enrolment(id.peer));
   }
 
-  /// A new channel must not open the way to a firm that another channel knows to be the wrong one.
-  std::set<std::pair<NodeId, Side>> find_strangers() {
-    std::set<std::pair<NodeId, Side>> strangers;
-    for (const auto& [to, outbox] : outboxes_) {
-      if (!firm_of(Side::kOutbox, to)) strangers.emplace(to.peer, Side::kOutbox);
-    }
-    for (const auto& [from, inbox] : inboxes_) {
-      if (!firm_of(Side::kInbox, from)) strangers.emplace(from.peer, Side::kInbox);
-    }
-    return strangers;
+  /// What a session's channels know of its peer, between them.
+  struct Acquaintance {
+    bool is_stranger = false;
+    uint64_t era = 0;
+  };
+
+  /// A new channel must not open the way to a firm, or a site, that another channel knows to be the wrong one.
+  std::map<std::pair<NodeId, Side>, Acquaintance> pool_acquaintance() {
+    std::map<std::pair<NodeId, Side>, Acquaintance> pooled;
+    const auto add = [&](Side side, const ChannelId& id) {
+      Acquaintance& known = pooled[{id.peer, side}];
+      const std::optional<Firm> firm = firm_of(side, id);
+      known.is_stranger |= !firm;
+      if (firm) known.era = std::max(known.era, firm->era);
+    };
+    for (const auto& [to, outbox] : outboxes_) add(Side::kOutbox, to);
+    for (const auto& [from, inbox] : inboxes_) add(Side::kInbox, from);
+    return pooled;
   }
 
-  Standing follow_map(Side side, const ChannelId& id, bool is_stranger) {
+  Standing follow_map(Side side, const ChannelId& id, const Acquaintance& known) {
     const network::Session* session = session_of(side, id);
     Book& own = book(side, id);
     own.on_dropping(std::bind_front(&VaultKeeper::keep, vault_keeper(side, id)));
@@ -401,11 +409,12 @@ class GatewayCustody : public Custody {
       if (peers.empty() || peers.back() != id.peer) peers.push_back(id.peer);
       if (!id.name.empty()) named_channels_[{id.peer, side}].push_back(id.name);
     }
-    const std::optional<Firm> firm = is_stranger ? std::nullopt : firm_of(side, id);
+    std::optional<Firm> firm = known.is_stranger ? std::nullopt : firm_of(side, id);
     if (!firm) {
       context_.on_event({Event::Level::kError, "peer_is_another_firm", own.label(), stranger_cause(own.peer())});
       return Standing::kStranger;
     }
+    firm->era = known.era;
     own.set_firm(*firm);
     return session == nullptr ? Standing::kRemoved : session->closing ? Standing::kClosing : Standing::kOpen;
   }

@@ -177,6 +177,22 @@ TEST_F(Channels, ANewOneSendsNothingToAnotherFirm) {
   EXPECT_THAT(in("pay").put("b"), IsRefused(kClosing));
 }
 
+TEST_F(Channels, ANewOneSendsNothingToASiteThatWasTakenOver) {
+  const auto speak_as = [&](custody::Era era) {
+    beta.options.era = era;
+    restart(beta);
+    connect();
+  };
+  speak_as({200, true});
+  EXPECT_THAT(put("a"), HasReceipt(1));
+  speak_as({100, false});
+  set_channels({"pay"});
+  EXPECT_FALSE(in("pay").put("b", 10s).has_value());
+  EXPECT_EQ(beta->inbox_stats({kAlpha, "pay"}).last_seq, 0U);
+  speak_as({200, true});
+  EXPECT_THAT(put("b"), HasReceipt(1));
+}
+
 TEST_F(Channels, ABriefingNamesEach) {
   set_channels({"pay"});
   const Bytes briefing = encode(alpha->briefing());
