@@ -99,7 +99,10 @@ A `503` is due only within 3 s, so there was time to spare. Each row is 1,500 se
 What is left is a relay that truly holds tests for about 2 s, beside z that have failed. No gateway can tell that from a dropper in time, and "not known yet" is true of both. So the checker now times every frame, and allows a `503` just then.
 
 `peer_down` had been a guess from 1.2 s of silence. It now takes the word of more than z of the peer's relays, or 10 s.
+A gateway that hangs may still acknowledge datagrams, so after 2.5 s it is enough that they get no answer from it.
 I first changed only the word, and kept excusing the last links of a peer that was merely unheard. A peer behind flippers then put off its `422` for ever, with no state to explain that.
+
+The lab has no such measure. A saturated hub, in which one gateway's loop stood for 9 s, still gave 651 of these for 302,939 batches. That was before the rule for a gateway that hangs.
 
 ### A late `422` on a loaded machine
 

@@ -149,6 +149,20 @@ TEST(Feasibility, TwoDeadRelaysThatEachExplainTheShortfallGiveDeliveryOrARefusal
   }
 }
 
+TEST(Feasibility, BatchesAreSpooledForAPeerThatHangsAndStillAcknowledges) {
+  DrawnMesh mesh(kThreeRelays);
+  trickle(mesh, 2s);
+  for (const NodeId relay : mesh.mesh.network().neighbours(mesh.session.to)) {
+    mesh.receiver().node.stall_reading(relay, true);
+    mesh.receiver().node.stall_writing(relay, true);
+  }
+  for (int step = 0; step < 20; ++step) {
+    trickle(mesh, 200ms);
+    ASSERT_FALSE(mesh.turns_batches_away()) << step;
+  }
+  EXPECT_EQ(mesh.report().state, SessionState::kPeerDown);
+}
+
 TEST(Feasibility, ARefusalForLastLinksEndsWhenThePeerGoesDown) {
   DrawnMesh mesh(kThreeRelays);
   for (const char* relay : {"r1", "r2"}) mesh.misbehave(mesh.id[relay], adversary::Misbehaviour::kFlip);

@@ -33,6 +33,11 @@ TEST(Overload, RefusesNoBatchWithinZ) {
   expect_to_pass("blame", {100060379, 100060954});
 }
 
+TEST(Overload, NorWhileHonestRelaysAreFarBehind) {
+  const auto run = [] { expect_to_pass("blame", {100060379, 100060954, 100070169}, /*counts_delays=*/false); };
+  known_bug("while it checks its routes", run, kRare);
+}
+
 TEST(Overload, StallsNoSessionWithinZ) {
   known_bug("has delivered nothing", [] {
     expect_to_pass("stall", {100050004, 100050131, 100050207, 100060439, 100060484});

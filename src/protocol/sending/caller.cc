@@ -140,8 +140,14 @@ Caller::Presence Caller::judge_silence() const {
   const Duration silence = context_.now() - first_try_ - 2 * services_.health.lag();
   if (tries_ < kLeastUnansweredTries || silence < kLeastSilence) return Presence::kHeard;
   const size_t witnesses = services_.health.witnesses_of_absence(peer_);
-  if (silence >= kLongestStall || witnesses > context_.network().find_session(context_.self(), peer_)->z)
-    return Presence::kDown;
+  const network::Network& network = context_.network();
+  // A gateway that hangs may go on acknowledging datagrams.
+  const size_t ignored = std::ranges::count_if(network.neighbours(peer_), [&](NodeId relay) {
+    const LinkRecord* record = services_.health.find({relay, peer_});
+    return record != nullptr && record->state(context_.now()) == LinkState::kSuspect;
+  });
+  const uint32_t z = network.find_session(context_.self(), peer_)->z;
+  if (witnesses > z || (ignored > z && silence >= kUnheardAfter) || silence >= kLongestStall) return Presence::kDown;
   return witnesses > 0 ? Presence::kMissed : silence >= kUnheardAfter ? Presence::kUnheard : Presence::kHeard;
 }
 
