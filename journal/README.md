@@ -365,6 +365,8 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Sites under real power cuts](sites-and-power-cuts.md)
 - [A new owner goes on for a peer that is down](briefings.md)
 - [A quorum of operator keys](quorum.md)
+- [An audit log that follows the store](audit-log.md)
+- [Keys on a token, and clients' certificates](keys-and-certificates.md)
 - [A slow member](slow-members.md)
 - [A third answer for a broken cut: not known yet](not-known-yet.md)
 - [Channels](channels.md)
