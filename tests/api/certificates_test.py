@@ -129,7 +129,7 @@ class CertificatesTest(MeshTest):
         self.assertRegex(self.ask(self.connect(None), token=self.lab.gateway("a").token), "401 .*needs a client's")
         callers = {name: self.connect(self.issue(name)) for name in ("to-b", "to-c", "cards", "plain")}
         for target, allowed in (("outbox/b", "to-b plain"), ("inbox/b/1?wait=0&channel=cards", "to-b cards"),
-                                ("inbox/b?channel=", "to-b plain"), ("inbox?wait=0", "plain"),
+                                ("inbox/b", "to-b plain"), ("inbox?wait=0", "plain"),
                                 ("inbox?wait=0&channel=*", ""), ("archive/b/sent", "to-b"), ("archive", ""),
                                 ("sessions?peer=b", "to-b"), ("sessions", ""), ("group", ""), ("peers", "")):
             self.assertEqual([name for name, caller in callers.items()
