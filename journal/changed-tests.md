@@ -248,3 +248,7 @@ The simulator and the history checker allowed only `unknown_peer` for a session 
 Once every writer has its receipts, within the same 120 s as before, that limit now counts from the last batch read. `check.py lab`, which is all that CTest runs, keeps the fixed limit.
 
 The checker also took a paused member's first backup while one of its threads was still ending a call, and `cp` once failed on a file that went. It now waits until every thread has stopped.
+
+## Symbols that never arrive
+
+In `test_symbols_that_never_arrive_are_thin...`, the last batch of one byte now goes the other way. With no short copies and no re-planning it waited for the narrow link, so the run lasted until every symbol had arrived, and nothing was thin. The assertions are the same.

@@ -199,7 +199,8 @@ class VerdictTest(MeshTest):
 
     def test_symbols_that_never_arrive_are_thin_unless_the_lab_killed_the_relay_that_held_them(self) -> None:
         workload = parallel_paths(3)
-        workload.trace = [(0, "a", "b", 2_000_000), (4500, "a", "b", 1)]
+        # The second only keeps the run going past the kill, so it must not wait for the narrow link.
+        workload.trace = [(0, "a", "b", 2_000_000), (4500, "b", "a", 1)]
         for relay, passes in (("r1", False), ("r3", True)):
             with self.subTest(relay):
                 workload.faults = [(4000, "kill", relay, "")]
