@@ -2,9 +2,7 @@
 
 #include <fcntl.h>
 #include <openssl/crypto.h>
-#include <openssl/evp.h>
-
-#include <array>
+#include <unistd.h>
 
 #include "base/descriptor.h"
 #include "base/files.h"
@@ -14,13 +12,12 @@ namespace {
 
 constexpr size_t kMostPinBytes = 1024;
 
+// OpenSSL's own prompt comes before it turns the echo off, and so shows a PIN that is pasted at once.
 Result<Pin> ask(std::string_view token) {
-  std::array<char, kMostPinBytes> typed{};
-  const std::string prompt = fmt::format("PIN of the token {:?}: ", token);
-  if (EVP_read_pw_string(typed.data(), typed.size() - 1, prompt.c_str(), 0) != 0 || typed[0] == '\0')
-    return fail("no PIN was given");
-  Pin pin{typed.data(), true};
-  OPENSSL_cleanse(typed.data(), typed.size());
+  char* typed = ::getpass(fmt::format("PIN of the token {:?}: ", token).c_str());
+  if (typed == nullptr || *typed == '\0') return fail("no PIN was given");
+  Pin pin{typed, true};
+  OPENSSL_cleanse(typed, pin.text.size());
   return pin;
 }
 
