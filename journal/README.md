@@ -303,6 +303,8 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [`send` refused the batch whose bytes would end a fork](bugs/send-refuses-to-mend-fork.md)
 - [Sessions on standby are slowed, and unequally, where all would fit](bugs/standby-sessions-slowed-where-both-fit.md)
 - [Sessions paid for full copies whenever a relay was late](bugs/bystanders-bill-under-load.md)
+- [An owner on 0.3.3 took a named channel for the unnamed one](bugs/old-owner-ignored-the-channel.md)
+- [A batch that had been let in waited for ever for a small newcomer](bugs/admitted-batch-waited-for-a-small-newcomer.md)
 - [A bad bank's small frames took most of each turn of the loop](bugs/a-flood-took-most-of-each-turn.md)
 - [Slow uploads held up other peers](bugs/slow-uploads.md)
 - [Small batches to a stuck peer took nearly the whole disk](bugs/small-batches-starve-peers.md)

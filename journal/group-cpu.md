@@ -27,7 +27,7 @@ The four ran side by side on `small` at 300 Mbit/s, once. The relays took 0.53 t
 
 Not built: TLS in the kernel, which this one lacks, and our own records in TLS's format. Those would have needed no second form for 0.3.3, but one more copy, since a record's end is not a message's.
 
-**One sync for each commit**, as [a lone gateway has](one-sync.md), was built and removed. I expected it to matter most on a disk. But a receipt's commit has no chunks, so it syncs the journal anyway,
+**One sync for each commit**, as [a lone gateway has](one-sync.md), was built (cce075b) and removed. I expected it to matter most on a disk. But a receipt's commit has no chunks, so it syncs the journal anyway,
 and every commit still waits for the sync of its position. Side by side on `wan` at 300 Mbit/s, once:
 
 | Gateways' cores, and p50 in ms | In memory | On disk |

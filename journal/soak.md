@@ -169,3 +169,8 @@ No change was aimed at the members' disks, which fits that likely cause of the e
 An hour of `wan` at `825b031`, on a machine whose load went from 15 to 190, had 147,037 batches and 5,394 fault events. Every promise held, and memory and disks were level.
 **It failed on the gateways' descriptors**, which grew by 2.65 from a level of 38. They rose in steps, and were level for the last quarter.
 A second hour, at `11c1a29` and with another seed, passed, with growth of 0.89. It counted them by kind each minute. After the warm-up only the TCP connections moved much: about 175 in all, and up to 202 while the load was over 100. So the lab's own connections are the likely cause.
+
+## An hour with real packets
+
+An hour of `wan` at `6218591`, with the lab's default packets and a load of 100 to 300 from other work, **passed**. It had 147,656 batches and 5,394 fault events. Resident memory grew by 2.8% in relays,
+3.6% in the coordinator, and 4.8% in gateways, which is close to the limit.

@@ -158,6 +158,8 @@ class MemberCore final : public Member {
     return !context_.sites.is_witness(context_.self) && another_reaches_over(reach_);
   }
 
+  [[nodiscard]] bool is_outdated(MemberId member) const override { return outdated_.contains(member); }
+
   [[nodiscard]] bool has_newest_map() const override {
     return state_ != State::kCatchingUp && hears_majority() &&
            std::ranges::none_of(context_.others,

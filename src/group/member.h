@@ -107,6 +107,8 @@ class Member {
 
   /// Another member that could own its shards reaches more relays just now.
   [[nodiscard]] virtual bool is_outreached() const = 0;
+  /// That member, which is heard, runs 0.3.3.
+  [[nodiscard]] virtual bool is_outdated(MemberId member) const = 0;
   /// It has heard from its group, and no member has told of a later map.
   [[nodiscard]] virtual bool has_newest_map() const = 0;
   /// Of any shard's roster.

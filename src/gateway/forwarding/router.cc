@@ -101,7 +101,13 @@ void Router::join(Group& group) {
 }
 
 void Router::send_to(group::MemberId member, const Admitted& request) {
-  tunnels_&& member != group_->self() ? tunnels_->forward(member, request) : serve(request);
+  if (!tunnels_ || member == group_->self()) return serve(request);
+  // It would take the request for one about the unnamed channel.
+  if (request.exchange->request().parameter("channel").value_or("*") != "*" && group_->member().is_outdated(member)) {
+    return request.exchange->respond(io::HttpResponse::error(
+        404, "unknown_channel", fmt::format("member {} runs a release that has no channels: upgrade it", member)));
+  }
+  tunnels_->forward(member, request);
 }
 
 std::optional<group::MemberId> Router::owner_of(group::ShardId shard) const {
