@@ -111,7 +111,15 @@ The throttle has since got a floor for each session, and the benchmark was not r
 With 40 peers and half a core for the whole mesh, the builds before and after all this both took 15 s to return, side by side. The later had 277 wrong refusals against 38, 5 thin generations against 21, and billed 1.178 against 1.128.
 A batch that has no receipt at the kill waits for the return too, which is why the first column of waits is so long.
 
-In the return, a third of the hub's loop is in libraries, most likely for 2,000 handshakes. Its peers meanwhile take 15 cores to test and plan round it.
+With 100 peers and 4,000 batches a second on four shared cores, in turn, as the other load rose:
+
+| Seed | Busy sessions back, and all, s: before | After | The hub's µs a batch: before | After |
+|---|---|---|---|---|
+| 1 | 6.0, 6.2 | 1.7, 3.3 | 125 | 145 |
+| 2 | 11.8, 11.8 | 6.5, 6.8 | It fell behind | 132 |
+| 3 | 14.4, 14.4 | 13.1, 13.1, with nine wrong refusals | It fell behind | It fell behind |
+
+In the return of the 1,000, a third of the hub's loop is in libraries, most likely for 2,000 handshakes. Its peers meanwhile take 15 cores to test and plan round it.
 
 **Not built: a loop for each share of the peers.** The loop is 80% busy before the kill, so it has little left for a backlog, and only more loops would give it that.
 A group's members already divide the peers among themselves. One process could do so too, but custody and the transport call each other directly.

@@ -41,6 +41,18 @@ So no rule of custody changed, and a job that a new map has overtaken is only wa
 Two runs each, in turn, in µs of the sender's loop: 28.4 and 29.3 as it is, 27.8 and 28.8 with no fast bins, 26.8 and 26.6 with a thread cache of 2,000. That can be set only in the environment, so it was left.
 Those runs had the last row's code, on starved cores, and two clients submitted only 8,100 to 25,100 a second.
 
+## Measured again
+
+On four cores of a machine with a load of 100 to 160, three runs each.
+
+| | Runs | Aim |
+|---|---|---|
+| One client in turn on disk, in times one sync | 1.72, 1.47, 1.40 | 1.3 |
+| One client, 1,000 in a request, on disk | 17,200, 18,200, 6,800 a second | 20,000 |
+| Three clients, in memory | 24,000, 19,800, 14,600 a second | 50,000 |
+
+The sender's loop took 25 to 33 µs a batch there, and 18 to 21 at a quieter time. 50,000 a second needs under 20.
+
 ## Two wrong answers
 
 `After` was checked for the first part alone, so a new part passed without its predecessor if the first was a repeat. And an id that is not UTF-8 came back raw in the JSON of a `207`. Both have tests now.

@@ -449,7 +449,10 @@ void Server::begin_exchanges() {
     if (!clients_.contains(id)) continue;
     const auto exchange = std::make_shared<Exchange>(loop_, *this, id, std::move(request), std::move(body));
     note_event(id).latest = exchange;
+    const Instant began = loop_.now();
     handler_(exchange);
+    // The longer share is for many quick requests. A slow one ends it.
+    if (const Instant now = loop_.now(); now - began >= kRequestTimeInTurn) turn_ends_ = now;
   }
 }
 
