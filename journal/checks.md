@@ -119,3 +119,49 @@ For a power cut, each disk was an ext4 image, which was copied before it was unm
 
 Not judged from outside: relays that rewrite, clones, forks, changes of the map or of members, hubs, NATs, the dashboard and the bill. The load average was 50 to 500, so the 2 s for receipts to resume was not judged either.
 With no other fault, an upgrade's longest wait for a receipt was 3.2 s with lone gateways and 2.8 s with groups, while the clients themselves stood still for up to 3.3 s and 0.7 s.
+
+## A third time, with channels, takeovers, a quorum and the audit log
+
+A model that wrote none of the product wrote new throwaway clients and a judge from the user docs. Each node had a network namespace of its own, with TLS, four relays, and no added delay or loss. Stores were in memory, but for one run.
+Nodes were killed, stopped, paused, cut off, wiped and rolled back, and the map changed. With both disks rolled back on purpose, the judge raised seven kinds of violation.
+"Between" means builds of changes that landed between bf63a6f and b3f4d95, mostly their authors' own. Runs that failed are listed below, and not counted here.
+
+| Mesh | Commits | Runs | Requests | Batches by HTTP | Files | Faults |
+|---|---|---|---|---|---|---|
+| From 0.3.3 one node at a time, with groups and hot folders. Twice channels were then turned on | bf63a6f, between, b3f4d95 | 5 | 67,486 | 45,898 | 28,689 | 156 |
+| Lone gateways, groups or sites, one fault at a time. Four had channels | The same | 6 | 76,992 | 148,881 | 26,022 | 223 |
+| Groups or sites with overlapping faults, a paused peer, replaced members and rotated keys | bf63a6f, b3f4d95 | 5 | 68,877 | 122,694 | 0 | 326 |
+| The lab's sixteen bad relays on the thinnest cut, and then three at once | bf63a6f, 01cf02f | 2 | 26,798 | 66,822 | 0 | 80 |
+| Takeovers, also from a majority that still ran, and by two rivals in turn | Between, b3f4d95 | 6 | 17,423 | 17,166 | 0 | 47 |
+| Members on disks of 400 to 500 MB | bf63a6f | 2 | 10,254 | 25,228 | 0 | 35 |
+
+| Promise | Result |
+|---|---|
+| Exact bytes, one history, order, `After`, no gaps or duplicates, and nothing saved or pending is lost | Held. The judge recomputed the unnamed channel's chain, and the command verified samples of receipts |
+| A refusal changes nothing, an id names one batch, an old disk catches up first, and a collection stands | Held |
+| A broken cut is told, at 01b9fc7 | Dead relays: `422` in 1.5 s. Paused ones: `503` in 1.4 s, and `422` in 10.7 s. A dead, paused or cut peer was spooled for |
+| Receipts resume within 2 s, and a planned change is no stop | At most 1.5 s and 1.1 s while the cores were free. With other work on them it took up to 42 s |
+| No batch crosses channels. A fork or a full inbox in one holds up no other, and one that leaves the map stays in sight | Held, but for the first row below |
+| A small batch passes a large file | 4 ms when idle. Behind 600 MB on links of 100 Mbit/s, a median of 69 ms and at most 97 |
+| `send --all` gives each peer each file once | Held, for 381 files to four peers under 50 faults |
+| After a takeover, each `202` is delivered or listed as in doubt | Held |
+| The audit log has every batch and collection after crashes, and shows any change | Held, for 23,795 batches and 45 faults. Seven edits were found. A line put before the first passes as one of 0.3.3, with a note |
+| Too few signatures, a replaced key and an older quorum are refused | Held |
+| A foreign, unlisted or withdrawn certificate is refused, and a limited token reaches no further by any member | Held |
+| A wrapped key can be rotated, and an absent token stops no running node | Held, with SoftHSM |
+
+| What the runs turned up | Outcome |
+|---|---|
+| **During an upgrade, a new member passed `?channel=` to an owner of 0.3.3, which ignored it.** The unnamed channel was then read, written and collected under another's name | Fixed in 448861b. It then held through 21 faults in a mixed group |
+| After a member was paused twice, the owner's failure stopped receipts for 10.7 s | Fixed: 0.4 s |
+| Under a quorum, a gateway that had a new rate before its relays stalled for 8.6 s | Fixed: 0.5 s |
+| A new version of the wire was accepted while a member of 0.3.3 was down, or just after the coordinator's start | Fixed. The first was tried again from outside |
+| A peer that lacked a new channel's map made `/readyz` fail. An empty `?channel=` meant the unnamed one | Fixed |
+| A request for many batches could answer with invalid UTF-8, and ignored `After` behind a repeated first part | Fixed |
+| After takeovers, 636 files went to `failed`, and later ones passed them. None was lost or doubled | The page on sites now says so |
+| Small disks fell to 30 MB free, and a full member once stayed out for 60 s while the collector had stopped | As in the known issue of the reserve |
+| Two runs lost batches that had receipts. They wiped the peer right after a takeover, before it was made good | That is the loss of both disks. A run that waited for that held, through five wipes |
+| One group was not whole 48 s after two takeovers, on starved cores | Not explained. Later runs of that kind mended |
+| Four more runs failed | Three by the clients' own mistakes, and one by a crash of `leftovers` that a rebuild ended |
+
+Not judged from outside: power cuts, clones, secrecy, a bad bank, hubs, the bill, expired or revoked certificates, the image, and `set-up-group`.
