@@ -37,9 +37,23 @@ I did not run each change alone, but the log separates the first two. Stripes fo
 Mended plans rose from 0.021 and 0.020 to 0.032 and 0.028.
 
 It has a price. More is recoded, so more waits at a mixer when the attacker moves, and the p99 is 40 to 110 ms longer. The three banks mended for 13 to 18 CPU-s in 30 s, where the limit had allowed about 11.
-Cheap fill-ins were not kept: they gave the longest wait of all, 2.1 s.
+Cheap fill-ins were not kept. Tried again on the first attack with a later build, they billed 1.082, and the longest stall was 2.0 s where it had been 1.2.
 
 The timer that looked for lasting failures went too. The stake now starts the whole search as well.
+
+## With the attacker free
+
+Three whole traces at 6 Gbit/s, on virtual time, with the last row and [the changes for backlogs](backlogs.md):
+
+| | Of three copies | Resends' part | p99, ms |
+|---|---|---|---|
+| Before | 0.4942, 0.4964, 0.4952 | 0.004, 0.009, 0.006 | 518, 669, 560 |
+| After (74c607d) | 0.4919, 0.4920, 0.4966 | 0.005, 0.008, 0.008 | 548, 633, 714 |
+
+**The goal of 0.490 is missed,** and the mean gain of 0.002 is no more than like runs differ. On the last two traces the attacker now spent longer on the largest bank's uplinks, which all of its sessions share.
+It was not measured in the lab on a quiet machine.
+
+A congested gateway now takes stripes only if they cost at most 5% more, where it paid 10%. [Earlier runs](one-rule-for-losses.md#stragglers) put that at about 0.01 of the optimum. Its processor time at saturation is still unmeasured.
 
 ## Short copies
 
