@@ -104,6 +104,9 @@ I first changed only the word, and kept excusing the last links of a peer that w
 
 The lab has no such measure. A saturated hub, in which one gateway's loop stood for 9 s, still gave 651 of these for 302,939 batches. That was before the rule for a gateway that hangs.
 
+I removed the upload's wait for eight lags, and had to put it back. Starved relays stop acknowledging too, and without it `mesh_overload` had a `503` in two of four runs that shared their cores.
+Holding every lagging doubt for 3 s in the transport instead made one batch wait 8.4 s, past a test's limit.
+
 ### A late `422` on a loaded machine
 
 Random map 53038 once refused late, and its logs were not kept. On virtual time, `AfterStarvation` passes on that map for all 108 ways in which two or three relays can break its cut by dropping, pausing or dying, with 12 seeds each.

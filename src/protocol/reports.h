@@ -69,6 +69,7 @@ struct SessionReport {
   bool advised = false;          ///< It holds certified advice for this map.
   bool standing_by = false;      ///< Only the single path carries data.
   bool checking_routes = false;  ///< Its intake is `kChecking`.
+  Duration lag{};                ///< By how much the mesh answers later than z relays can make it.
   Hold held_by = Hold::kNone;
   /// Why it is infeasible or degraded. If `cut_has_failed`, these are the failed relays to restore, and `cut_links`
   /// are failed links that no one relay explains. Otherwise the map is too thin, and these relays limit it.

@@ -9,6 +9,31 @@
 
 namespace relaymesh::gateway {
 
+/// How long an upload sits out a doubt. In a mesh that lags, the tests that end a needless one are late too, so it
+/// stays for those even past its own `wait`.
+class Patience {
+ public:
+  explicit Patience(Instant until) : until_(until) {}
+
+  void on_gone() { is_gone_ = true; }
+  /// Asked from when the upload first meets a doubt.
+  bool has_run_out(Duration lag, Instant now) {
+    doubted_ = std::min(doubted_, now);
+    lag_ = std::max(lag_, lag);
+    return is_gone_ || now >= std::max(until_, doubted_ + std::min(kLags * lag_, kMostForLag));
+  }
+  [[nodiscard]] Duration wait_left(Instant now) const { return is_gone_ ? 0s : std::max<Duration>(until_ - now, 0s); }
+
+ private:
+  static constexpr int kLags = 8;
+  static constexpr Duration kMostForLag = 5s;
+
+  Instant until_;
+  Instant doubted_ = Instant::max();
+  Duration lag_{};
+  bool is_gone_ = false;
+};
+
 /// Where whole uploads wait while it is not known whether their session can send. Each peer's leave in the order that
 /// they came, but for those that give up.
 class Lobby {

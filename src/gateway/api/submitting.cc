@@ -83,12 +83,16 @@ void explain_refusal(const Call& call, const ChannelId& to, std::string_view id,
 
 void once_sure_of_session(const Call& call, const ChannelId& to, Duration wait,
                           std::function<void(Intake, Duration)> go_on) {
-  Runtime& runtime = call.gateway().runtime();
-  const auto until = std::make_shared<Instant>(runtime.now() + wait);
-  call.exchange().on_gone([until] { *until = {}; });
-  call.api().lobby.enter(to.peer, {[until, &runtime] { return runtime.now() >= *until; },
-                                   [until, &runtime, go_on = std::move(go_on)](Intake intake) {
-                                     go_on(intake, std::max<Duration>(*until - runtime.now(), 0s));
+  Gateway& gateway = call.gateway();
+  const auto patience = std::make_shared<Patience>(gateway.runtime().now() + wait);
+  call.exchange().on_gone([patience] { patience->on_gone(); });
+  const auto gives_up = [patience, &gateway, peer = to.peer] {
+    const Instant now = gateway.runtime().now();
+    // A session's report is too dear to make for every upload that waits.
+    return patience->has_run_out(patience->wait_left(now) > 0s ? 0s : gateway.session(peer).lag, now);
+  };
+  call.api().lobby.enter(to.peer, {gives_up, [patience, &gateway, go_on = std::move(go_on)](Intake intake) {
+                                     go_on(intake, patience->wait_left(gateway.runtime().now()));
                                    }});
 }
 

@@ -450,6 +450,7 @@ SessionReport Sender::report() const {
   report.connected = transmitter_.has_value();
   report.standing_by = session_.stands_by();
   report.checking_routes = is_checking_routes();
+  report.lag = session_.services.health.lag();
   if (const auto& since = session_.standing.in_doubt_since) report.time_in_doubt += context_.now() - *since;
   report.aborts = caller_.aborts();
   report.peer_clock_ahead = caller_.peer_clock_ahead();
