@@ -164,4 +164,6 @@ Nodes were killed, stopped, paused, cut off, wiped and rolled back, and the map 
 | One group was not whole 48 s after two takeovers, on starved cores | Not explained. Later runs of that kind mended |
 | Four more runs failed | Three by the clients' own mistakes, and one by a crash of `leftovers` that a rebuild ended |
 
+After the fixes, at 3799287, an upgrade, a run of lone gateways with channels and folders, rival takeovers and the broken cut were repeated, and all held. No test in the tree guards the first row's fix.
+
 Not judged from outside: power cuts, clones, secrecy, a bad bank, hubs, the bill, expired or revoked certificates, the image, and `set-up-group`.
