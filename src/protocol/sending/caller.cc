@@ -141,14 +141,18 @@ Caller::Presence Caller::judge_silence() const {
   if (tries_ < kLeastUnansweredTries || silence < kLeastSilence) return Presence::kHeard;
   const size_t witnesses = services_.health.witnesses_of_absence(peer_);
   const network::Network& network = context_.network();
-  // A gateway that hangs may go on acknowledging datagrams.
-  const size_t ignored = std::ranges::count_if(network.neighbours(peer_), [&](NodeId relay) {
+  // A gateway that hangs may go on acknowledging datagrams. And word from before it was last heard is no news of it.
+  size_t ignored = 0;
+  bool is_missed = false;
+  for (const NodeId relay : network.neighbours(peer_)) {
     const LinkRecord* record = services_.health.find({relay, peer_});
-    return record != nullptr && record->state(context_.now()) == LinkState::kSuspect;
-  });
+    if (record == nullptr || record->state(context_.now()) != LinkState::kSuspect) continue;
+    ++ignored;
+    is_missed = is_missed || record->is_seen_out();
+  }
   const uint32_t z = network.find_session(context_.self(), peer_)->z;
   if (witnesses > z || (ignored > z && silence >= kUnheardAfter) || silence >= kLongestStall) return Presence::kDown;
-  return witnesses > 0 ? Presence::kMissed : silence >= kUnheardAfter ? Presence::kUnheard : Presence::kHeard;
+  return is_missed ? Presence::kMissed : silence >= kUnheardAfter ? Presence::kUnheard : Presence::kHeard;
 }
 
 void Caller::heard() {
