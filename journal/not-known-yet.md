@@ -116,4 +116,4 @@ The likely cause is a gateway that went 0.4 s without a processor, which voids i
 
 Of 10,800 new seeds, none had a wrong `202` or `422`, and one named an honest relay with very narrow links. A first 100 random maps had no wrong answer.
 A second 100, on a machine with a load of 150, had two. Map 62096 had a late `422` for three droppers. Map 62026 accepted batches for 10 s with no route, as `degraded`.
-Only one relay's word that the peer had gone explains the second, so that word now counts only if it is newer than the peer's last answer. That fix has no test, and neither map was run again.
+Only one relay's word that the peer had gone explains the second, so that word now counts only if it is newer than the peer's last answer. That is an inference with no test: five more runs of that map passed, two of them without the fix.
