@@ -4,6 +4,7 @@
 #include "io/warm_heap.h"
 #include "lab/banks/banks.h"
 #include "lab/judging/receipts.h"
+#include "lab/running/fresh_memory.h"
 #include "lab/running/gauge.h"
 #include "lab/running/readiness.h"
 
@@ -180,6 +181,10 @@ Result<Record> play(const Workload& workload, MeshOptions mesh_options, const Ru
                           .exact_optimum = options.exact_optimum}};
   for (const network::Session& session : workload.network.sessions()) record.setup.surplus.push_back(session.surplus);
   if (!mesh_options.retention_seconds) mesh_options.retention_seconds = kRetentionSeconds;
+
+  uint64_t stored_bytes = 0;
+  for (const auto& batch : workload.batches) stored_bytes += 2 * batch.bytes * std::max(mesh_options.members, 1U);
+  RM_TRY(touch_memory(stored_bytes / mesh_options.hosts.size()));
 
   RM_ASSIGN(std::unique_ptr<Mesh> mesh, Mesh::start(workload.network, std::move(mesh_options)));
   mesh->start_recording();
