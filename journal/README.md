@@ -1,14 +1,147 @@
 # Journal
 
-One file for each bug, and one for each key decision. The README's known issues rank the open bugs and name their tests.
+One file for each key decision, with the options that were tried, their numbers and the wrong guesses. Then one for each bug, with its cause and its test.
+Each tells of its own time, and a later one may overturn it. The manual describes today's product, and its [known issues](../docs/known-issues.md) rank the open bugs.
+
+## Decisions and measurements
+
+### Goals and checks
+
+- [Goals against results](targets.md)
+- [The baseline](baseline.md)
+- [Fitting every check into 90 minutes on two cores](checks.md)
+- [Checking the tests that were replaced](changed-tests.md)
+- [What the fixes of 0.3.0 cost](cost-of-the-fixes.md)
+- [The history checker](history-checker.md)
+- [The simulator, and what it found](simulator.md)
+- [Tight disks, careless banks, and a cut](tight-seeds.md)
+- [The soak](soak.md)
+- [The lab](lab.md)
+- [A lab whose verdict can be trusted](lab-verdict.md)
+- [A lab that explains itself](lab-explains.md)
+- [Judging the bill under faults](bill-under-faults.md)
+
+### The code
+
+- [Why the surplus is z and not 2z](z-against-2z.md)
+- [Tags: the hash, and four bytes in place of eight](tags.md)
+- [Field kernels](field-kernels.md)
+- [A larger field, and no spare symbol](spare-symbol.md)
+- [Compression](compression.md)
+
+### Plans and the bill
+
+- [Stripes fast enough for failover](stripes.md)
+- [Sharing capacity](sharing.md)
+- [Refusing a session only on proof](refusals.md)
+- [The recoding LP: cuts, not flows, on a subgraph that the duals grow](recoding-lp.md)
+- [Whole symbols, and when recoding pays](recoding-rounding.md)
+- [A true lower bound](lower-bound.md)
+- [Where the recoding LP runs](where-to-refine.md)
+- [Planning in a quarter of the time](planning-speed.md)
+- [A gateway's planning, in turns](planning-in-turns.md)
+- [Repairs, off the gateway's loop](repairs-apart.md)
+- [A price for each frame](frames-in-plans.md)
+- [Fewer frames](fewer-frames.md)
+- [Company for small batches](company.md)
+- [Dividing spare capacity](dividing-the-spare.md)
+- [The bill under attack](bill-under-attack.md)
+- [The bill, by cause](bill-by-cause.md)
+- [Mending again](mending-again.md)
+- [Mending by stake](mending-by-stake.md)
+- [What to rent, and commits](suggestions-and-commits.md)
+
+### Flow and overload
+
+- [One controller, and one record for each link](controller.md)
+- [When a mixer stops waiting](deadlines.md)
+- [Topping up a late mix](top-ups.md)
+- [The wait under attack](waits-under-attack.md)
+- [Keeping overload out of the mesh](admission.md)
+- [Diagnosis that fed on overload](overload.md)
+- [Overload costs time, and not surplus](slowest-route.md)
+- [Three causes of a thin generation](thin-generations.md)
+- [Landing windows on full links](landing-windows.md)
+- [Stalls when processors are short: hedges, a throttle and a measured lag](hedges-and-lag.md)
+- [One rule for losses, and a lag that ends](one-rule-for-losses.md)
+- [What stalls an overloaded mesh](overload-stalls.md)
+- [Spilling a burst onto dearer links](spilling.md)
+- [What a backlog waits for](backlogs.md)
+
+### Failures and blame
+
+- [Finding the bad link](blame.md)
+- [Signed link state](link-state.md)
+- [Proving that a cut is broken](proving-a-cut.md)
+- [A third answer for a broken cut: not known yet](not-known-yet.md)
+- [Reading the protocol as an attacker would](protocol-review.md)
+- [Replay memory that cannot be flushed, and a share of each node for each bank](replay-and-budgets.md)
+
+### Links and processor time
+
+- [Links: paced datagrams in place of TCP](datagram-links.md)
+- [Links: the map's rate first, then CUBIC](link-congestion.md)
+- [Pacing between busy processors](pacing.md)
+- [Link security: a TLS handshake, then only heads are sealed](link-security.md)
+- [The links' cipher](link-cipher.md)
+- [Links on threads](links-on-threads.md)
+- [The packet path: what a cold relay still had to give](packet-path.md)
+- [A relay's CPU and memory](relay-cpu.md)
+- [Cold relays: where a hop's time goes](cold-relays.md)
+- [One pair of banks at 10 Gbit/s, within 500 MB](gateway-throughput.md)
+- [What grew with a hub's peers](hubs.md)
+
+### The store
+
+- [The store: its layout, and how it writes and syncs](store-layout.md)
+- [One sync for each commit, and no wait for a lone client](one-sync.md)
+- [Both banks sign the chain](signed-chain.md)
+- [Receipts and recovery](receipts-and-recovery.md)
+- [A displaced gateway stays up](displaced-gateway.md)
+- [Names on disk](names-on-disk.md)
+- [Where old receipts are kept](receipt-vault.md)
+- [Room on a small disk](room.md)
+
+### A bank's tools
+
+- [Slow uploads, the HTTP client, and requests between members](uploads-and-clients.md)
+- [Many batches in one request](many-batches.md)
+- [Channels](channels.md)
+- [One file to many banks](one-file-to-many.md)
+- [Hot folders: where they run, and when a file is complete](hot-folders.md)
+- [Hot folders that are told, and do not guess](explicit-hot-folders.md)
+- [Many files in a request](many-files-in-a-request.md)
+- [Who vouches for a file that the gateway has lost](who-vouches-for-a-lost-file.md)
+
+### Groups
+
+- [A bank of several machines](groups.md)
+- [A new owner goes on for a peer that is down](briefings.md)
+- [Which member serves a peer](choosing-the-member.md)
+- [A slow member](slow-members.md)
+- [Mending an old copy](mending-copies.md)
+- [Each disk's room has one owner](room-grants.md)
+- [A group's processor time](group-cpu.md)
+- [Sites and a witness](sites.md)
+- [Sites under real power cuts](sites-and-power-cuts.md)
+- [Taking over with no majority](takeovers.md)
+
+### Operating
+
+- [Who gets which part of the map](map-views.md)
+- [A quorum of operator keys](quorum.md)
+- [Keys on a token, and clients' certificates](keys-and-certificates.md)
+- [An audit log that follows the store](audit-log.md)
+- [A ledger that needs no relay's word](ledger.md)
+- [What the dashboard says](dashboard.md)
+- [The package, and testing the deployment page](packaging.md)
 
 ## Bugs that are open, in whole or in part
 
-- [A batch that was accepted while the smallest member was away stopped the session](bugs/small-member-returns.md)
 - [A group whose disks all have 0 bytes left cannot collect to make room (open)](bugs/full-group-cannot-collect.md)
+- [Small batches filled every disk of a group (partly open)](bugs/small-batches-overfill-the-disks.md)
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
 - [`infeasible` came late, and batches crossed the broken cut](bugs/late-refusals.md)
-- [Open: a group lets go of collected batches though no batch needs the room](bugs/group-retention-ends-early.md)
 - [Open: a sender's old backup forks if its peer keeps no receipts](bugs/old-backup-forks-without-vault.md)
 - [Overload could raise the bill](bugs/overload-thins-and-names.md)
 - [Plans far above the optimum on tight maps](bugs/plan-far-above-optimum.md)
@@ -16,19 +149,22 @@ One file for each bug, and one for each key decision. The README's known issues 
 
 ## Fixed bugs
 
-- [A stop left a waiting submission out of the audit log](bugs/stop-drops-audit-lines.md)
-- [A bad relay and late honest ones cost a resend within z](bugs/resend-within-z.md)
 - [`422` went on after the relays were mended, while the peer was down](bugs/peer-down-keeps-422.md)
 - [A backlog larger than the free disk delivered nothing](bugs/backlog-wedges-collector.md)
 - [A backup of an earlier chain erased unread batches](bugs/old-backup-erases-batches.md)
+- [A bad bank's small frames took most of each turn of the loop](bugs/a-flood-took-most-of-each-turn.md)
+- [A bad relay and late honest ones cost a resend within z](bugs/resend-within-z.md)
 - [A bank could forge its peer's side of the chain](bugs/bank-forges-chain.md)
 - [A batch in doubt was called stored](bugs/doubted-file-filed-as-sent.md)
 - [A batch larger than one member's whole disk got `429` for ever](bugs/small-member-gives-429.md)
 - [A batch of the size that `413` named got `429` for ever](bugs/429-for-ever-under-413-limit.md)
 - [A batch that did not fit filled the disk every second](bugs/unfitting-batch-fills-disk.md)
+- [A batch that had been let in waited for ever for a small newcomer](bugs/admitted-batch-waited-for-a-small-newcomer.md)
+- [A batch that was accepted while the smallest member was away stopped the session](bugs/small-member-returns.md)
 - [A batch was accepted for a broken cut, with no check of its routes](bugs/accepted-without-a-check.md)
 - [A batch was pending after its receipt](bugs/pending-after-receipt.md)
 - [A busy link closed with no fault present](bugs/link-replaced-under-load.md)
+- [A carrier that took over a dead relay's id was still blamed for it](bugs/new-carrier-inherits-blame.md)
 - [A change of owner hid the batches of a removed session](bugs/failover-hides-removed-session.md)
 - [A checkpoint cut a restored receiver's own retention](bugs/checkpoint-cuts-own-retention.md)
 - [A `chmod -R` after a `cp -a` reordered marked files](bugs/chmod-after-cp-a-reorders.md)
@@ -37,6 +173,8 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A closed last page hid a later run from `bill`](bugs/closed-last-page-hides-a-later-run.md)
 - [A collection ahead of a refill counted for other batches](bugs/collection-ahead-of-another-chain.md)
 - [A copy of the outbox renewed a stale marker](bugs/copy-renews-marker.md)
+- [A copy that brought the marker first, and was cut short, had half its file delivered](bugs/cut-copy-passes-for-whole.md)
+- [A crash lost the payload of batches that had had their receipts for seconds](bugs/crash-loses-receipted-payload.md)
 - [A credit with a quantity of zero hid an overcharge](bugs/credit-with-zero-quantity.md)
 - [A cut download was saved and collected](bugs/receive-keeps-cut-download.md)
 - [A damaged page of names that the start met left a gateway dead, and ready](bugs/damaged-page-at-start-looks-ready.md)
@@ -56,12 +194,14 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A dropped file that the bank submitted again was held again after a restart](bugs/folders-hold-resubmitted.md)
 - [A feasible session got `422` as its peer came back](bugs/peer-return-gives-wrong-422.md)
 - [A file that came unseen with an old marker overtook earlier files](bugs/old-marker-overtakes.md)
+- [A file that waited for an id's second firm went to the first, if the id returned to it](bugs/second-firms-file-goes-to-the-first.md)
 - [A file that was renamed over SFTP was never sent](bugs/sftp-rename-never-taken.md)
 - [A file that was replaced while it was taken was sent in part](bugs/replaced-file-sent-half-written.md)
 - [A file that was rewritten in `sending/` was sent with no word from its writer](bugs/file-written-after-it-was-taken.md)
 - [A file was sent twice after a stop longer than ids are kept](bugs/folders-double-after-long-stop.md)
 - [A firewall on one member stopped every shard of which it was second holder](bugs/deaf-second-holder-stops-shard.md)
 - [A flag lost to its variable](bugs/flag-loses-to-variable.md)
+- [A forward step of a node's clock slowed its links to a crawl](bugs/clock-step-collapses-links.md)
 - [A founder that went back to before its group served alone, and ousted the group](bugs/founder-restored-serves-alone.md)
 - [A full inbox deadlocked with its collector after a kill](bugs/collector-never-reports-after-kill.md)
 - [A full inbox took a collection of another chain](bugs/full-inbox-takes-any-chain.md)
@@ -73,9 +213,13 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A gateway that was restored from a backup made `bill` fail for that period for ever](bugs/restore-fails-bill-for-good.md)
 - [A group answered `429` for a minute after a member's disk had room again](bugs/group-stale-free-space.md)
 - [A group filled room that had yet to come back](bugs/large-batch-outruns-returning-room.md)
+- [A group let go of collected batches though no batch needed the room](bugs/group-retention-ends-early.md)
 - [A group whose disks were over half full never came back from a restart](bugs/half-full-group-never-returns.md)
 - [A group's long poll missed a peer that moved during it](bugs/group-poll-misses-batches.md)
 - [A group's owners each promised the same free space](bugs/owners-overfill-the-disks.md)
+- [A held file that was moved in before a failed `rm -r` deleted, or before a restart, had the deleted files collected](bugs/held-file-moved-in-before-the-deleting.md)
+- [A held file was lost if an `rm -r` met it just after it was moved into the inbox](bugs/held-file-moved-in-and-deleted.md)
+- [A held file was lost if another machine moved it into the inbox just before an `rm -r`](bugs/held-file-moved-in-unseen.md)
 - [A journal could take frames from the blocks of an earlier one](bugs/journal-stale-blocks.md)
 - [A journal that a full disk left in one file stayed so](bugs/second-journal-never-returns.md)
 - [A kill or a full disk ate a file's marker](bugs/ready-marker-eaten.md)
@@ -87,6 +231,8 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A link crawled once its repairs were spent](bugs/link-crawls-without-repairs.md)
 - [A link stayed closed on the word of a process that was gone](bugs/report-outlives-its-process.md)
 - [A link that was cut one way counted as starved](bugs/one-way-cut-counts-as-starved.md)
+- [A link that was cut one way during a pause counted as starved](bugs/one-way-cut-during-a-pause.md)
+- [A link's own subtotal was billed again](bugs/links-own-subtotal-disputed.md)
 - [A log's reader that stalled froze a node, and one that ended killed it](bugs/log-reader-stops-node.md)
 - [A long list of a fork, asked for at another member, aborted the owner](bugs/long-fork-list-aborts-owner.md)
 - [A long name in another script lost its extension](bugs/long-name-loses-extension.md)
@@ -96,6 +242,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A lost machine lost the unread files of its hot folders](bugs/collected-once-written.md)
 - [A map that replaced a relay billed that relay's last second at $0](bugs/replaced-relay-billed-at-zero.md)
 - [A marked file passed one that was renamed in before it](bugs/marked-file-passes-renamed.md)
+- [A member of 0.3.1 copied a new group's identity, and took it over](bugs/old-release-copies-the-identity.md)
 - [A member on an old map took a shard, and its whole group denied receipted batches](bugs/member-on-old-map-denies-batches.md)
 - [A member that could not reach the others never answered](bugs/unheard-member-never-answers.md)
 - [A member that lacked a relay accepted batches that the map could not protect](bugs/member-accepts-against-the-map.md)
@@ -104,6 +251,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A member that was paused for seconds usually got a whole new copy](bugs/short-pause-costs-whole-copy.md)
 - [A member whose shard store was moved aside wrote an empty one over the sound copies](bugs/missing-shard-store-wipes-copies.md)
 - [A missing `second-journal` passed `store check`, and was not logged](bugs/missing-second-journal-unseen.md)
+- [A mistaken founder replaced the records of members that ran 0.3.1](bugs/mistaken-founder-outranks-old-release.md)
 - [A moment without space or descriptors latched `disk_failed`, and a full disk stopped the start](bugs/shortage-latches-disk-failed.md)
 - [A move to even the load hid an absent sender's batches from `GET /v1/inbox`](bugs/planned-move-hides-absent-senders-batches.md)
 - [A name that the file system refused stopped the inbox](bugs/refused-name-stops-inbox.md)
@@ -119,6 +267,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A node that woke from a pause closed its own links](bugs/paused-node-closes-its-links.md)
 - [A page of names that could not be read gave blank entries](bugs/unreadable-page-gives-blanks.md)
 - [A passing shortage of disk space gave `413`, which is final](bugs/passing-shortage-gives-413.md)
+- [A peer that was down made `receive --all` crawl](bugs/down-peer-slows-receive-all.md)
 - [A peer's old backup put files in `failed` that were then delivered](bugs/peers-restore-fails-delivered-files.md)
 - [A plain refusal became `504 in_doubt` while a group was founded](bugs/founding-doubts-a-refusal.md)
 - [A policy missed a relay whose region was spelt in another case](bugs/policy-misses-relay-by-case.md)
@@ -131,7 +280,9 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A receiver's limit on names made a wiped sender deliver a repeat twice](bugs/name-limit-doubles-batch.md)
 - [A refill and then a wipe revived a forgotten name](bugs/refill-redates-names.md)
 - [A refill filled the inbox with collected batches, and restarted their retention](bugs/refill-restarts-retention.md)
+- [A refill that ran out of disk kept that disk full until a restart](bugs/refill-fills-a-disk-for-good.md)
 - [A refilled receiver's receipts carried the day of the refill](bugs/refill-redates-receipts.md)
+- [A refused change of members was carried out by the next one](bugs/refused-change-happens-later.md)
 - [A refused `collected` still collected, and unread batches were deleted](bugs/refused-collection-deletes.md)
 - [A relay that spoilt some answers put a refusal off](bugs/spoilt-answers-put-off-refusal.md)
 - [A relay that stopped beside dead neighbours hid a broken cut](bugs/stopped-relay-hides-the-cut.md)
@@ -161,6 +312,8 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A sender at its limit on names answered `429` for ever](bugs/names-never-forgotten.md)
 - [A sender that started while its receiver withheld receipts never caught up](bugs/withheld-receipts-stop-sender.md)
 - [A sender that started without a segment froze for every peer](bugs/lost-segment-freezes-gateway.md)
+- [A sender with a backlog accepted batches for a broken cut after one pause](bugs/busy-sender-accepts-after-a-pause.md)
+- [A sender with a backlog accepts batches for a broken cut after a second pause](bugs/busy-sender-accepts-after-a-second-pause.md)
 - [A sender with a lost disk fetched batches back across a broken cut](bugs/infeasible-session-fetches-batches.md)
 - [A session held its batches for good, and never refused](bugs/refusal-never-proved.md)
 - [A session that left the map hid and stranded its batches](bugs/removed-session-hides-batches.md)
@@ -172,6 +325,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A slow `rm -r` of many files passed for a reader](bugs/slow-rm-passes-for-a-reader.md)
 - [A stale draft of a group took the place of a lone store](bugs/stale-draft-becomes-group.md)
 - [A start on a full disk without a segment ruined the journal](bugs/dropped-part-ruins-journal.md)
+- [A stop left a waiting submission out of the audit log](bugs/stop-drops-audit-lines.md)
 - [A stopped `receive` never printed files that it had saved](bugs/receive-never-prints-file.md)
 - [A store whose lost batches were fetched back was still called damaged](bugs/mended-store-still-called-damaged.md)
 - [A thin generation in the hostile close at 6 Gbit/s](bugs/thin-at-the-close.md)
@@ -179,7 +333,11 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [A volume that came late, or was away, gave files the wrong bytes](bugs/late-mount.md)
 - [A volume that was away for a second stranded files](bugs/disk-hiccup-strands-files.md)
 - [A waiting file was overtaken, if another program took its id](bugs/taken-id-breaks-order.md)
+- [A waiting file went to a newcomer once the folders' `keys` was tidied away](bugs/tidied-keys-let-a-file-go.md)
+- [A warning that tests did not bear out held every batch for 5 s](bugs/warning-holds-every-batch.md)
 - [A what-if spared a relay whose region was spelt in another letter case](bugs/what-if-misses-relay-by-case.md)
+- [A what-if took `Zürich` and `ZÜRICH` for two regions](bugs/letter-case-beyond-ascii.md)
+- [A whole copy filled in the store's holes, and so did not fit](bugs/whole-copy-fills-in-holes.md)
 - [A wiped sender dropped names that had fitted its limit](bugs/wipe-forgets-names-that-fit.md)
 - [A wiped sender learned names that it had forgotten](bugs/wipe-revives-forgotten-names.md)
 - [A withdrawn token was still given batches](bugs/withdrawn-token-keeps-open-requests.md)
@@ -187,17 +345,17 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [`accepted_through` counted batches that were not yet synced](bugs/accepted-through-before-sync.md)
 - [After a crash, hot folders held their own files as if a fork had dropped them](bugs/folders-fail-own-files.md)
 - [After a fork was resolved, a session reported two copies and had one](bugs/resolve-leaves-unsigned-collection.md)
-- [Another file in `done` collected an unread batch of the same number](bugs/namesake-in-done-collects.md)
-- [After a snapshot was restored, hot folders sent a file that `fork resolve` dropped](bugs/snapshot-vouches-for-a-dropped-file.md)
 - [After a gateway's restore, `bill` failed with nothing missing, or passed with most of it missing](bugs/two-lost-disks-lower-bill.md)
 - [After a group's owner was paused, the dashboard counted its traffic again](bugs/dashboard-counts-a-members-past-again.md)
 - [After a long outage, `422` outlasted the repair by up to 4 s](bugs/long-outage-keeps-422.md)
 - [After a price change, the ledger's own figures were `price_too_high`](bugs/price-change-disputes-ledgers-figures.md)
 - [After a restore, lost days passed for days on which the gateway was stopped](bugs/restored-gateway-hides-lost-days.md)
+- [After a snapshot was restored, hot folders sent a file that `fork resolve` dropped](bugs/snapshot-vouches-for-a-dropped-file.md)
 - [After an outage, a session with uneven routes crawled for 10 s](bugs/uneven-routes-crawl.md)
 - [After both disks rolled back, `collected` took any number](bugs/collected-takes-any-number.md)
 - [After recovery from a stolen key, honest traffic stayed on the thief's ledger page](bugs/recovery-map-on-the-thiefs-page.md)
 - [After the recovery from a stolen operator's key, a bank was another firm for good](bugs/operator-key-recovery-strands-bank.md)
+- [An archive that dates everything 1970 stranded files whose markers came first](bugs/undated-archive-strands-files.md)
 - [An empty `RELAYMESH_GATEWAY` meant the default gateway](bugs/empty-variable-means-default.md)
 - [An identical file under a used name was logged as sent](bugs/identical-file-logged-as-sent.md)
 - [An inbox that was full of names told its bank to collect](bugs/full-of-names-says-collect.md)
@@ -205,16 +363,24 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [An interrupted `rsync -P` with no `-t` has half a file delivered](bugs/rsync-without-times-sends-half-file.md)
 - [An invoice at three times the price was `ok`, if the price had since risen](bugs/invoice-passes-at-later-price.md)
 - [An invoice lost charges, and its totals were counted as fees](bugs/invoice-rows-misread.md)
+- [An invoice passed though its total left out its own credit](bugs/total-leaves-out-a-credit.md)
 - [An old backup on a read-only disk answered look-ups by name](bugs/read-only-backup-answers-by-name.md)
 - [An open fork went on ageing](bugs/fork-ages-while-stopped.md)
+- [An owner on 0.3.3 took a named channel for the unnamed one](bugs/old-owner-ignored-the-channel.md)
 - [An owner that had lost a sender's relays kept its shard for good](bugs/cut-off-owner-waits-for-absent-sender.md)
 - [An owner that had lost its relays kept its shards](bugs/owner-keeps-shard-without-relays.md)
 - [An owner with no route to a peer kept the shard while a long upload lasted](bugs/owner-waits-for-upload.md)
 - [An `rm -r` that failed on a new file collected the unread files](bugs/failed-rm-collects-unread.md)
+- [An `rm -r` that is interrupted among the held files collects them](bugs/interrupted-rm-collects-held-files.md)
+- [An `rm -r` that lists the inbox between the moves of two held files collects the first](bugs/rm-lists-between-two-moves.md)
+- [An `rm -r` that paused after its listing, while a file came, collected the unread files](bugs/rm-that-pauses-after-its-listing.md)
+- [An `rm -r` that paused before the folder itself collected every unread file](bugs/rm-that-pauses-before-the-folder.md)
 - [An `rm -rf` of all the hot folders collected the held files](bugs/rm-rf-collects-held-files.md)
 - [An upgraded receiver forgot names before it had their receipts](bugs/upgraded-inbox-loses-receipts.md)
 - [An upload that fitted the disk got `429`](bugs/streamed-upload-counts-twice.md)
 - [An upload that was cut short was filed as refused for good](bugs/cut-upload-filed-as-failed.md)
+- [Another file in `done` collected an unread batch of the same number](bugs/namesake-in-done-collects.md)
+- [Another group's entry in etcd stopped a group for good](bugs/another-groups-entry-in-etcd.md)
 - [Another session's policy kept a feasible session at `422`](bugs/other-policy-keeps-422.md)
 - [Any `200` passed for a receipt](bugs/any-200-is-a-receipt.md)
 - [`api_folders` read a report too early](bugs/folders-test-reads-report-early.md)
@@ -227,6 +393,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Batches were accepted long after the cut had broken](bugs/accepted-across-a-broken-cut.md)
 - [Behind a proxy, `send` called a delivered batch refused](bugs/send-says-refused-after-502.md)
 - [`bill` called an idle member's short last run missing](bugs/idle-members-last-run-called-missing.md)
+- [`bill` called an idle member's short, clean run missing](bugs/idle-members-run-called-missing.md)
 - [`bill` did not notice that a member's pages were all missing](bugs/bill-misses-a-member.md)
 - [`bill` forgot a member's missing run once it returned with an empty disk](bugs/members-run-forgotten-on-an-empty-disk.md)
 - [Bugs of sessions and links that the work on 0.3.0 had already fixed](bugs/older-session-bugs.md)
@@ -244,27 +411,37 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Files came twice if the cursor was removed during an outage](bugs/cursor-forgotten-in-outage.md)
 - [Folders from a backup older than retention never got another batch](bugs/restored-folders-stick-at-410.md)
 - [`fork list` denied a fork after a restart](bugs/fork-denied-after-restart.md)
+- [`fork resolve --drop-all=false` dropped every batch in doubt](bugs/false-flag-drops-all.md)
 - [`fork resolve` said "no fork to resolve" after it had resolved the fork](bugs/resolve-says-refused-after-it-resolved.md)
 - [Frequent restarts stopped the retention clock](bugs/restarts-stop-retention-clock.md)
 - [`GET /v1/inbox` listed collected batches as uncollected](bugs/inbox-news-lists-collected-batches.md)
 - [`GET /v1/inbox` said "no batches" from a disk that had not caught up](bugs/all-inbox-says-nothing.md)
 - [Going back to 0.2.0 stranded files in `sending/`](bugs/way-back-strands-files.md)
+- [`group add` stopped at an empty member](bugs/group-add-stops-at-an-empty-member.md)
+- [`group add` succeeded at a member with an earlier group's disk](bugs/group-add-at-a-stranger-succeeds.md)
 - [Held files that the bank had removed were held again](bugs/held-files-held-again.md)
+- [Held files that were deleted at once came back for ever](bugs/held-files-came-back-for-ever.md)
 - [Honest invoices for a group's quiet links were disputed](bugs/group-keepalives-dispute-invoice.md)
 - [Honest relays that were starved gave wrong `422`s](bugs/starved-relays-refuse-batches.md)
 - [Honest relays' top-ups were in no ledger](bugs/top-ups-missing-from-ledger.md)
 - [Honest subtotals and credits were disputed](bugs/subtotals-and-credits-disputed.md)
 - [Honest totals were billed again, and bare figures were left out](bugs/invoice-totals-billed-again.md)
 - [Hot folders sent a departed bank's waiting file to another firm that got its id](bugs/waiting-files-go-to-a-newcomer.md)
+- [Hot folders with no copy of a peer's keys send a waiting file to a newcomer](bugs/folders-without-keys-trust-a-newcomer.md)
 - [In a fork, `trace` denied every batch](bugs/trace-denies-forked-batches.md)
+- [In a group of four, one member's stop filled the other three disks](bugs/stand-in-overfills-its-disk.md)
+- [In a lab, `bill` called every stopped gateway's run missing](bugs/lab-hides-a-gateways-start.md)
 - [`incidents` pinned old evidence on the carrier that has the relay's id now](bugs/incidents-blame-the-later-carrier.md)
 - [Just after a start, batches were accepted for an old broken cut](bugs/accepted-just-after-a-start.md)
 - [Long polls stayed after their clients had gone](bugs/abandoned-polls.md)
 - [Many names froze a gateway, and under a cap on memory it could not start again](bugs/many-names.md)
 - [Maps, bills and receipts were written open to all, whatever the umask](bugs/outputs-ignore-umask.md)
 - [Mounted keys were refused, a command as PID 1 ignored SIGTERM, the example missed IPv6, and health checks were warnings](bugs/hosts-as-people-run-them.md)
+- [Moving a held file into the inbox after a failed `rm -r` had the deleted files collected](bugs/held-file-moved-in-after-failed-rm.md)
+- [New hot folders keep the key in an old `map_file`, and hold every file for the real peer](bugs/new-folders-keep-an-old-maps-key.md)
 - [No refusal came when the peer was heard only against one-way links](bugs/refusal-missing-behind-one-way-links.md)
 - [Nodes stayed cut off from the coordinator after its certificate was renewed](bugs/renewed-certificate.md)
+- [On a tight disk, a shard's third copy never gave back collected batches](bugs/nudges-hold-back-removals.md)
 - [On slow links a live bank showed as `peer_down`](bugs/slow-links-show-peer-down.md)
 - [One bad bit on one member destroyed all three copies](bugs/damage-spreads-to-all-copies.md)
 - [One bad byte sent every later file to `failed/`, and they were then delivered](bugs/mended-fork-fails-files.md)
@@ -287,6 +464,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Relays that spoil some answers could put off a refusal for ever](bugs/flippers-put-off-the-refusal.md)
 - [Relays that were only starved were named](bugs/starved-relays-named.md)
 - [Removing a member made `bill` fail for that day](bugs/removed-member-fails-bill.md)
+- [Renewing the token ended `receive --follow`](bugs/renewal-ends-a-waiting-command.md)
 - [Resending a name that was twice in doubt marked unread batches as collected](bugs/resend-twin-collects-unread.md)
 - [Resolving a damaged vault's fork let repeats be delivered twice](bugs/resolved-vault-fork-doubles.md)
 - [Resolving a fork dropped batches that the operator had named](bugs/fork-drops-batch-named-for-resending.md)
@@ -301,23 +479,23 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [`send` called a batch in doubt stored if it could not ask about forks](bugs/send-ignores-failed-fork-query.md)
 - [`send` delivered a mix of a file that was being written](bugs/send-mixes-a-changing-file.md)
 - [`send` refused the batch whose bytes would end a fork](bugs/send-refuses-to-mend-fork.md)
+- [`send` said "was refused" of a file that a paused member then delivered](bugs/send-says-refused-after-silent-member.md)
 - [Sessions on standby are slowed, and unequally, where all would fit](bugs/standby-sessions-slowed-where-both-fit.md)
 - [Sessions paid for full copies whenever a relay was late](bugs/bystanders-bill-under-load.md)
-- [An owner on 0.3.3 took a named channel for the unnamed one](bugs/old-owner-ignored-the-channel.md)
-- [A batch that had been let in waited for ever for a small newcomer](bugs/admitted-batch-waited-for-a-small-newcomer.md)
-- [A bad bank's small frames took most of each turn of the loop](bugs/a-flood-took-most-of-each-turn.md)
 - [Slow uploads held up other peers](bugs/slow-uploads.md)
 - [Small batches to a stuck peer took nearly the whole disk](bugs/small-batches-starve-peers.md)
 - [Soon after one member's restart, the owner's failure costs a whole copy](bugs/failover-waits-for-whole-copy.md)
 - [Stalls of 2 s gave `422` if they recurred after just over 1 s](bugs/recurring-stalls-refuse.md)
-- [Starved relays in series gave `422`, though no stall lasted 2.5 s](bugs/starved-relays-in-series.md)
+- [Starved relays in series give `422`, though no stall lasts 2.5 s](bugs/starved-relays-in-series.md)
 - [`status` said that compression would have saved 130%](bugs/compression-saves-over-everything.md)
 - [`store check` and `store salvage` did not read a member's folder](bugs/store-check-refuses-member.md)
 - [`store check` listed nothing once a segment was short or missing](bugs/store-check-stops-at-segment.md)
+- [Subtotals in more forms were disputed, or hid an overcharge](bugs/subtotals-in-more-forms.md)
 - [`tar` stranded marked files](bugs/tar-strands-marked-files.md)
 - [The bystander test failed when the bad bank's own sessions were slow to start](bugs/bystander-test-counts-the-bad-banks-retries.md)
 - [The collector took its own look at a file for the bank's, and unread files were lost with their folder](bugs/own-read-loses-unread.md)
 - [The coordinator's memory grew for hours](bugs/coordinator-memory-grows.md)
+- [The dashboard counted a session's past dollars again when it returned to the map](bugs/returned-session-counts-its-past-again.md)
 - [The dashboard said "on course" while a session refused every batch](bugs/dashboard-on-course-with-full-spool.md)
 - [The etcd test failed whenever a sync took over 200 ms](bugs/etcd-test-fails-on-a-slow-disk.md)
 - [The folders of an earlier group took over a new one](bugs/earlier-group-takes-over.md)
@@ -326,9 +504,12 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [The key of a bank that had left could not be revoked](bugs/departed-key-cannot-be-revoked.md)
 - [The lab called a surplus thin that a later attacker had thinned](bugs/thin-after-a-later-fault.md)
 - [The lab called batches lost that it had only not read](bugs/lab-calls-unread-batches-lost.md)
+- [The lab reported a broken policy for a route that a liar chose](bugs/lab-blames-a-liars-route.md)
 - [The ledger counted late symbols twice](bugs/top-ups-counted-twice.md)
+- [The loss of one unused link moved a shard whose peer was down](bugs/lost-relay-moves-a-spooling-shard.md)
 - [The manual and two tests counted one of the journal's two files](bugs/manual-counts-one-journal.md)
 - [The manual's key rotation cut off an owner that got the second map late](bugs/rotation-cuts-off-late-owner.md)
+- [The manual's restore failed on a new machine](bugs/restore-fails-on-a-new-machine.md)
 - [The manual's rotation of the operator's key made the ledger unverified](bugs/rotation-unverifies-the-ledger.md)
 - [The old map's advice stalled a session, or billed 63 times the optimum](bugs/old-advice-outlives-map.md)
 - [The queue before a slow relay overflowed](bugs/slow-route-found-too-late.md)
@@ -342,6 +523,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Tidying a hot folder away stopped sending](bugs/removed-folder-stops-sending.md)
 - [Tidying the empty `inbox/PEER` away threw away each download](bugs/tidy-starves-inbox.md)
 - [`trace` showed the peer's file in place of one in doubt](bugs/trace-hides-fork-behind-namesake.md)
+- [`trace` showed yesterday's file with no warning while the hot folders were dead](bugs/trace-hides-stopped-folders.md)
 - [`trace` showed yesterday's file, with no word of what held up today's](bugs/trace-shows-yesterdays-file.md)
 - [Two banks with small disks waited for each other for ever](bugs/disk-room-deadlock.md)
 - [Two changes of owner after a quiet day made a shard "damaged" on every member](bugs/reused-segment-number.md)
@@ -351,6 +533,7 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [Two peers' batches of one name in one folder: one was lost](bugs/two-peers-one-folder.md)
 - [Two restarts left a shard unserved when the disks were over half full](bugs/two-restarts-wedge-half-full-group.md)
 - [Uploads that waited for one session's tests held up those to other peers](bugs/lobby-holds-up-other-peers.md)
+- [What an earlier group left in etcd misled a new one](bugs/earlier-group-in-etcd.md)
 - [While etcd hung, a planned move left a shard with no owner](bugs/hung-etcd-strands-planned-move.md)
 - [With `--settle` on FUSE, a live writer's half file was sent](bugs/settle-on-fuse-takes-live-file.md)
 - [With `--settle`, a periodic `chmod -R` stopped an outbox](bugs/chmod-job-stops-settling.md)
@@ -359,107 +542,3 @@ One file for each bug, and one for each key decision. The README's known issues 
 - [With no birth times, a removed inbox passed for an emptied one](bugs/inbox-without-birth-time.md)
 - [With no fault, a standby session resent and paid the full surplus for 10 s](bugs/standby-leaves-a-sound-route.md)
 - [`X.TMP` and `day.ready` were never sent, with no word](bugs/upper-case-tmp-never-sent.md)
-
-## Decisions and measurements
-
-- [A bank of several machines](groups.md)
-- [A group's processor time](group-cpu.md)
-- [Sites under real power cuts](sites-and-power-cuts.md)
-- [A new owner goes on for a peer that is down](briefings.md)
-- [A quorum of operator keys](quorum.md)
-- [An audit log that follows the store](audit-log.md)
-- [Keys on a token, and clients' certificates](keys-and-certificates.md)
-- [A slow member](slow-members.md)
-- [A third answer for a broken cut: not known yet](not-known-yet.md)
-- [Channels](channels.md)
-- [Mending an old copy](mending-copies.md)
-- [One file to many banks](one-file-to-many.md)
-- [Sites and a witness](sites.md)
-- [Which member serves a peer](choosing-the-member.md)
-- [Taking over with no majority](takeovers.md)
-- [Each disk's room has one owner](room-grants.md)
-- [A displaced gateway stays up](displaced-gateway.md)
-- [A gateway's planning, in turns](planning-in-turns.md)
-- [Repairs, off the gateway's loop](repairs-apart.md)
-- [What grew with a hub's peers](hubs.md)
-- [A lab whose verdict can be trusted](lab-verdict.md)
-- [Judging the bill under faults](bill-under-faults.md)
-- [A lab that explains itself](lab-explains.md)
-- [A larger field, and no spare symbol](spare-symbol.md)
-- [A ledger that needs no relay's word](ledger.md)
-- [A price for each frame](frames-in-plans.md)
-- [Company for small batches](company.md)
-- [Fewer frames](fewer-frames.md)
-- [A relay's CPU and memory](relay-cpu.md)
-- [A true lower bound](lower-bound.md)
-- [Both banks sign the chain](signed-chain.md)
-- [Checking the tests that were replaced](changed-tests.md)
-- [Compression](compression.md)
-- [Diagnosis that fed on overload](overload.md)
-- [Field kernels](field-kernels.md)
-- [Finding the bad link](blame.md)
-- [Fitting every check into 90 minutes on two cores](checks.md)
-- [Goals against results](targets.md)
-- [Hot folders that are told, and do not guess](explicit-hot-folders.md)
-- [Many files in a request](many-files-in-a-request.md)
-- [Who vouches for a file that the gateway has lost](who-vouches-for-a-lost-file.md)
-- [Hot folders: where they run, and when a file is complete](hot-folders.md)
-- [Keeping overload out of the mesh](admission.md)
-- [Link security: a TLS handshake, then only heads are sealed](link-security.md)
-- [Links: paced datagrams in place of TCP](datagram-links.md)
-- [Links: the map's rate first, then CUBIC](link-congestion.md)
-- [Names on disk](names-on-disk.md)
-- [One controller, and one record for each link](controller.md)
-- [One pair of banks at 10 Gbit/s, within 500 MB](gateway-throughput.md)
-- [Overload costs time, and not surplus](slowest-route.md)
-- [Planning in a quarter of the time](planning-speed.md)
-- [Proving that a cut is broken](proving-a-cut.md)
-- [Reading the protocol as an attacker would](protocol-review.md)
-- [Receipts and recovery](receipts-and-recovery.md)
-- [Refusing a session only on proof](refusals.md)
-- [Replay memory that cannot be flushed, and a share of each node for each bank](replay-and-budgets.md)
-- [Room on a small disk](room.md)
-- [Sharing capacity](sharing.md)
-- [Signed link state](link-state.md)
-- [Slow uploads, the HTTP client, and requests between members](uploads-and-clients.md)
-- [Landing windows on full links](landing-windows.md)
-- [Spilling a burst onto dearer links](spilling.md)
-- [What a backlog waits for](backlogs.md)
-- [Stalls when processors are short: hedges, a throttle and a measured lag](hedges-and-lag.md)
-- [One rule for losses, and a lag that ends](one-rule-for-losses.md)
-- [What stalls an overloaded mesh](overload-stalls.md)
-- [Stripes fast enough for failover](stripes.md)
-- [Tags: the hash, and four bytes in place of eight](tags.md)
-- [The baseline](baseline.md)
-- [The bill under attack](bill-under-attack.md)
-- [The bill, by cause](bill-by-cause.md)
-- [Mending again](mending-again.md)
-- [Mending by stake](mending-by-stake.md)
-- [Dividing spare capacity](dividing-the-spare.md)
-- [The history checker](history-checker.md)
-- [The lab](lab.md)
-- [The links' cipher](link-cipher.md)
-- [Links on threads](links-on-threads.md)
-- [The packet path](packet-path.md)
-- [Cold relays](cold-relays.md)
-- [Pacing between busy processors](pacing.md)
-- [The package, and testing the deployment page](packaging.md)
-- [The recoding LP: cuts, not flows, on a subgraph that the duals grow](recoding-lp.md)
-- [The simulator, and what it found](simulator.md)
-- [The soak](soak.md)
-- [Many batches in one request](many-batches.md)
-- [One sync for each commit, and no wait for a lone client](one-sync.md)
-- [The store: its layout, and how it writes and syncs](store-layout.md)
-- [The wait under attack](waits-under-attack.md)
-- [Three causes of a thin generation](thin-generations.md)
-- [Tight disks, careless banks, and a cut](tight-seeds.md)
-- [Topping up a late mix](top-ups.md)
-- [What the dashboard says](dashboard.md)
-- [What the fixes of 0.3.0 cost](cost-of-the-fixes.md)
-- [What to rent, and commits](suggestions-and-commits.md)
-- [When a mixer stops waiting](deadlines.md)
-- [Where old receipts are kept](receipt-vault.md)
-- [Where the recoding LP runs](where-to-refine.md)
-- [Who gets which part of the map](map-views.md)
-- [Whole symbols, and when recoding pays](recoding-rounding.md)
-- [Why the surplus is z and not 2z](z-against-2z.md)

@@ -119,7 +119,7 @@ These came to light once [the history judge](history-checker.md#the-cause-of-a-4
 more report about the *other* dead relay took a witness's say away.
 
 My first fix (d1f5f9b) kept a closed relay closed while more than z of its accusers were open. It passed every test, 100,000 simulator seeds and 63 history runs, and was
-far worse than the fault. A reviewer's trials had three to five relays dead at once, which none of those do, and an honest uplink stayed closed for good. They also showed that the
+far worse than the fault. The trials of a reviewer (a model) had three to five relays dead at once, which none of those do, and an honest uplink stayed closed for good. They also showed that the
 older code could do the same. The guess was never the trouble: nothing tested it again.
 
 In the first trial two uplinks and two or three cables of `ocean` die, and one uplink returns. In the second two uplinks die and stay dead. Both are on virtual time.

@@ -1,7 +1,7 @@
 # Checking the tests that were replaced
 
 Hot folders, refusals and flow control got new contracts after 0.3.3, and many tests went with the old ones. Whoever changes a rule is the worst judge of whether its new test is as strict.
-So someone who wrote none of those changes compared the tests of 71352cd with those of 2ad22f0.
+So an independent tester (a model) that wrote none of those changes compared the tests of 71352cd with those of 2ad22f0.
 
 ## What the lab calls thin
 

@@ -82,7 +82,7 @@ So the aim of 2,000 is met on tmpfs, and missed on that disk. The last change ga
 | Two look-ups, and the id | Sending | 2.3 | 3.0 |
 | Uploading | Sending | 2.8 | 4.5 |
 | Asking for receipts | Sending | 1.9 | 2.0 |
-| Filing them | Its helper | 2.2 | 8.3 |
+| Filing them | A thread of its own | 2.2 | 8.3 |
 
 We expected the second hashing to matter. It does not: on disk the limit is a sync for each file and each receipt, and otherwise four HTTP calls for each file.
 One `syncfs` for a group was not tried, since it waits for every other program's writes. A call that looks up many ids, and one that gives many receipts, are next.

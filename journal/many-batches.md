@@ -13,7 +13,7 @@ A client that needs order could send one batch for each sync. One that waited fo
 | `207` for a refusal after the first part | An error promises that nothing changed. The price is that `curl --fail` passes it |
 | Receipts by a request of their own | An answer for many waits for the last receipt, so the lab could not time each |
 
-A tester found that Beast's parser of parameters stops silently, so that `filename=pay 1.xml` gave the id `pay`. What it has read must now add up to the whole header.
+A tester (a model) found that Beast's parser of parameters stops silently, so that `filename=pay 1.xml` gave the id `pay`. What it has read must now add up to the whole header.
 
 ## The loop's time for each batch
 

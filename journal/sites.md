@@ -75,7 +75,7 @@ So it removes one cause, and is no cure. All four runs failed, and at 150 Mbit/s
 and gets its shards back after 2 s of calm. A calm that grows with each relapse is the next thing to try.
 
 My first version took a member's start for a pause, so one real pause soon after gave it 20 s of slack. `TwoSites.ConfirmNothingInOneSiteWhileAMemberOfTheOtherWorks` caught that.
-The slack in those runs also faded slowly, since stalls come in bursts. An independent tester paused a second holder twice, and cut the owner off 4 s later: receipts took 10.7 s, where the promise is 2.
+The slack in those runs also faded slowly, since stalls come in bursts. An independent tester (a model) paused a second holder twice, and cut the owner off 4 s later: receipts took 10.7 s, where the promise is 2.
 It now ends after 1.5 s of punctual turns. The starved runs were not repeated with that.
 
 ## What went wrong

@@ -6,7 +6,7 @@
   days out blocked a session, and a map at the stated limits blocked a gateway. Replays, strangers, a bad bank and a withdrawn key
   could stall or exhaust a node. Loss on TCP raised the bill, or stopped a long route.
 - **Cause.** Various. [Datagram links](../datagram-links.md) replaced TCP.
-- **Fix.** None was needed in this round. The testers' scripts pass. At 0.1% loss on the kernel's own network stack, one run each
+- **Fix.** None was still needed. The testers' scripts pass. At 0.1% loss on the kernel's own network stack, one run each
   of `far` and `uneven` had every batch acknowledged, and billed 1.08 and 1.03 of the optimum. `wan` was not run.
 - **Test.** `tests/planner/stripes_test.cc` and `tight_maps_test.cc`. `tests/links`. `replay_test.cc`, `bad_bank_test.cc` and
   `planning_turns_test.cc` in `tests/protocol`.

@@ -12,3 +12,4 @@
   The two larger shed nothing at 20%, and all shed at 8%.
 - **Tried, and not kept.** Each report of filling paused the sender for as long as the last one was ago, within the same budget. That test passed, and the two larger sessions shed nothing at 8%.
   But they still shed at 2%, the smallest still shed at 20%, and a slow route held a session's receipts for 400 ms, which fails `SlowestRoute.IsNotWaitedFor`.
+- **Closed since:** `NorThoughItCarriesATwelfthOfItsShare` now passes. See [landing windows](../landing-windows.md).

@@ -11,3 +11,4 @@
 - **Still open:** Adding a smaller member while such a batch is pending has the same effect, until that member is removed or stopped.
   `test_one_that_joins_does_not_stop_a_batch_that_is_already_pending` is expected to fail.
 - **Considered, and not built:** The member could stand aside, as a full one does. Any peer could then cost a group its third copy by announcing a large batch.
+- **Closed since:** A newcomer that is too small for a pending batch stands aside: see [room grants](../room-grants.md). That test now passes.
