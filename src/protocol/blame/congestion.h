@@ -4,10 +4,7 @@
 
 #include "base/time.h"
 
-#include <cstdlib>
-#include <cstring>
 namespace relaymesh::protocol {
-inline bool X(char c) { static const char* x = getenv("X") ? getenv("X") : ""; return strchr(x, c); }
 
 /// By how much answers come later than a few bad relays can make them, as when a machine that several nodes share is
 /// starved. Traces allow for that. Once it is large, silence proves little, and the tests of forty gateways would keep
@@ -24,10 +21,7 @@ class Congestion {
     // An attacker who moves can leave late links at z more relays, but cannot make a generation late.
     const Duration borne_out =
         now < generation_seen_ + kLeastMemory + 2 * generation_lag_ ? generation_lag_ : Duration{};
-    Duration seen = std::max(lags.beyond_2z, std::min(lags.beyond_z, borne_out));
-    if (X('Z')) return;
-    if (X('L')) seen = std::min(seen, now - prompt_ + kCongestedLag / 2);
-    if (note(seen, now)) answered_ = now;
+    if (note(std::max(lags.beyond_2z, std::min(lags.beyond_z, borne_out)), now)) answered_ = now;
   }
 
   void on_late_generation(Duration late_by, Instant now) {
@@ -43,7 +37,7 @@ class Congestion {
   }
 
   /// A few relays that have stalled together make answers late too, but then most generations still come in time.
-  void on_prompt_generation(Instant now) { prompt_ = now; lag_ -= lag_ / kPromptToFade; }
+  void on_prompt_generation() { lag_ -= lag_ / kPromptToFade; }
 
   [[nodiscard]] Duration lag(Instant now) const { return now < until_ ? lag_ : Duration{}; }
   /// The same, but only while late answers keep coming. Traces go by this, or a cut that breaks just as a lag
@@ -72,7 +66,6 @@ class Congestion {
   }
 
   Duration lag_{};
-  Instant prompt_;
   Instant began_;
   Instant answered_;
   Instant until_;

@@ -154,7 +154,7 @@ void Tester::on_timer() {
     if (test.due <= now) due.emplace_back(!wanted_.contains(link), test.due, link);
   }
   std::ranges::sort(due);
-  const size_t most = health_.is_congested() ? (X('R') ? 8 : 1) : kMostOutstanding;
+  const size_t most = health_.is_congested() ? 1 : kMostOutstanding;
   for (const auto& [can_wait, since, link] : due) {
     if (outstanding_ >= (can_wait && !tests_.at(link).explores ? most : kMostOutstanding)) continue;
     const auto haste = can_wait ? PlanningTurns::Haste::kIdle : PlanningTurns::Haste::kBusy;

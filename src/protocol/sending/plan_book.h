@@ -111,7 +111,7 @@ class PlanBook {
   /// Forgets every signed form, so that the next generation gets a new nonce.
   void renew_all();
 
- public:
+ private:
   using Candidates = std::vector<std::shared_ptr<Candidate>>;
 
   [[nodiscard]] std::shared_ptr<Candidate> held(const planner::Plan& plan) const;

@@ -70,7 +70,7 @@ void Spillway::make() {
 void Spillway::on_sent(const Candidate& used, const Candidate& usual, size_t bytes) {
   SpillAllowance& allowance = session_.services.spill;
   const double dollars = usual.tariff.dollars(bytes);
-  allowance.earn(X('S') && session_.services.health.is_congested() ? 0 : dollars, bytes);
+  allowance.earn(dollars, bytes);
   if (!stripes_ || &used != &*stripes_) return;
   allowance.spend(used.tariff.dollars(bytes) - dollars);
   next_sending_ = session_.context.now() + from_seconds(static_cast<double>(bytes) * 8 / (mbps_ * 1e6));

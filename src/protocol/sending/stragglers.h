@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "base/time.h"
-#include "protocol/blame/congestion.h"
 
 namespace relaymesh::protocol {
 
@@ -16,17 +15,12 @@ class Stragglers {
   void on_arrival(Duration late_by, Duration lag, Instant now) {
     lateness_ = std::max(std::min({late_by, kMostLags * lag, kLatest}), lateness(now));
     if (late_by <= 0s) lateness_ -= lateness_ / kPromptToFade;
-    if (late_by <= 0s) prompt_ = std::min<int64_t>(prompt_ + 1, 4096);
     sampled_ = now;
   }
-  int64_t prompt_ = 0;
-  void on_needless(int64_t n) { prompt_ = std::max<int64_t>(0, prompt_ - 32 * n); }
 
   /// What a generation is given beyond its expected time.
-  [[nodiscard]] Duration grace(Instant sent) const { if (X('Q') || (X('T') && prompt_ >= 256)) return {}; return std::min(kMargin * lateness(sent), 2 * kLatest); }
+  [[nodiscard]] Duration grace(Instant sent) const { return std::min(kMargin * lateness(sent), 2 * kLatest); }
 
-  void earn(double x) { credit_ = std::clamp(credit_ + x, -16.0, 64.0); }
-  double credit_ = 0;
  private:
   static constexpr int kMargin = 4;
   static constexpr int kMostLags = 8;

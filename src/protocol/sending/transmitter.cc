@@ -262,7 +262,6 @@ std::optional<Hold> Transmitter::send_on(Candidate* spill) {
   if (spill == nullptr) rate_.on_sent(bytes, recovery_.round_trip(), now);
   spillway_.on_sent(candidate, usual, bytes);
   book.note_sent(usual, bytes);
-  if (X('B')) fprintf(stderr, "GEN %.3f %s %g %g\n", to_seconds(now.time_since_epoch() % 1000s), lost ? "resend" : spill ? "spill" : &candidate == book.preferred_.front().get() ? "advice" : session_.topped_up.is_on(now) ? "guard" : !book.is_reserved(candidate) ? (candidate.plan.kind == planner::PlanKind::kRecoded ? "mended" : session_.services.outlook.exposure(book.advised_plan()) ? "repair-doubt" : "repair-closed") : !backlog.may_recode ? (&book.choose(kMaxGenerationBytes) != book.preferred_.front().get() ? "c-standin" : "congested") : &book.choose(kMaxGenerationBytes) != book.preferred_.front().get() ? "standin" : backlog.most_generation_bytes < std::min<uint64_t>(total, kMaxGenerationBytes) ? "cutsmall": "small", candidate.tariff.dollars(bytes), lost ? 0 : book.preferred_.front()->full_size_dollars * bytes / kMaxGenerationBytes);
   if (lost == 0) session_.services.on_sent(bytes);
   return std::nullopt;
 }
@@ -293,7 +292,7 @@ bool Transmitter::may_recode() const {
   // Mixers take processor time that is short, and miss their deadlines.
   const auto dollars = [](const Candidate& candidate) { return candidate.tariff.dollars(kMaxGenerationBytes); };
   return dollars(session_.book->plainest(kMaxGenerationBytes)) >
-         kMostForStripes * dollars(X('M') ? *session_.book->preferred_.front() : session_.book->choose(kMaxGenerationBytes));
+         kMostForStripes * dollars(session_.book->choose(kMaxGenerationBytes));
 }
 
 Duration Transmitter::longest_linger(size_t generation_bytes, size_t most_bytes) const {
@@ -373,7 +372,6 @@ size_t Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t stream_
   ++session_.totals.generations;
   session_.totals.recoded_generations += recoded ? 1 : 0;
   session_.totals.resent_generations += resent ? 1 : 0;
-  if (!resent) session_.services.stragglers.earn(0.02);
   return bytes;
 }
 
@@ -431,12 +429,7 @@ void Transmitter::on_ack(const wire::Ack& ack) {
     if (now <= arrival->expected) session_.services.health.decoded_in_time();
   }
   on_landings(ack);
-  if (staked_ > 0 && stream_.lost_bytes() == 0 && std::ranges::none_of(stream_.flights(), [](auto& f) { return f.second.sendings > 1; }))
-    session_.services.stragglers.earn(std::exchange(staked_, 0));
-  if (const uint64_t known = std::exchange(needless_resends_, ack.needless_resends); known < ack.needless_resends) {
-    session_.services.stragglers.earn(-double(ack.needless_resends - known));
-    session_.services.stragglers.on_needless(ack.needless_resends - known);
-    for (auto i = known; i < ack.needless_resends; ++i) fprintf(stderr, "NEEDLESS\n");
+  if (std::exchange(needless_resends_, ack.needless_resends) < ack.needless_resends) {
     // So that was a sample after all. A session that resends everything too soon would otherwise never get one.
     recovery_.on_arrival(recovery_.round_trip(), stream_.resent_late_by(), now);
     session_.services.stragglers.on_arrival(stream_.resent_late_by(), session_.services.health.lag(), now);
@@ -501,7 +494,6 @@ void Transmitter::lose_if(const std::function<bool(Flight&)>& is_lost) {
   stream_.lose_if([&](Flight& flight) {
     if (!is_lost(flight)) return false;
     plans_.audit(flight.plan, flight.generation);
-    session_.services.stragglers.credit_ -= 1; ++staked_;
     // The plan may be spoilt, with the one report of it lost and the generation too old to trace.
     plans_.renew(flight.plan, kRenewAfterLoss);
     session_.full_surplus.renew(context_.now());
@@ -529,10 +521,8 @@ Instant Transmitter::due(const Flight& flight) const {
   // On slow links that others share, its own bytes are a queue that no trace sees.
   const Duration queue =
       std::min<Duration>(4 * rate_.time_for(std::min(stream_.flight_bytes(), kLeastAllowanceBytes)), 1s);
-  const Instant patient = std::max(recovery_.due(flight, sign_of(flight), std::max(session_.services.health.lag(), queue)),
+  return std::max(recovery_.due(flight, sign_of(flight), std::max(session_.services.health.lag(), queue)),
                   flight.expected + session_.services.stragglers.grace(flight.sent));
-  if (!X('N') && (!X('H') || session_.services.stragglers.credit_ < 1)) return patient;
-  return std::min(patient, flight.expected + doubled(400ms, flight.sendings - 1, 10s) + 2 * queue);
 }
 
 uint64_t Transmitter::load_bytes() const {
@@ -542,20 +532,6 @@ uint64_t Transmitter::load_bytes() const {
 void Transmitter::update() {
   const Instant now = context_.now();
   const Flight* first = stream_.first_flight();
-  //DBG{
-  if (first != nullptr && now > first->first_expected + 700ms) {
-    static std::map<const void*, Instant> last;
-    if (now > last[this] + 400ms) {
-      last[this] = now;
-      const auto ms = [](Duration d) { return (int)(to_seconds(d) * 1000); };
-      fprintf(stderr, "DBG t=%d peer=%d age=%d late=%d n=%u sign=%d undec=%d due=%d grace=%d rec=%d lag=%d ack=%d hold=%d fl=%zu bytes=%zu\n",
-              ms(now.time_since_epoch() % 1000s), (int)index(session_.peer), ms(now - first->first_sent), ms(now - first->expected), first->sendings,
-              (int)sign_of(*first), first->is_undecodable, ms(due(*first) - now), ms(session_.services.stragglers.grace(first->sent)),
-              ms(recovery_.due(*first, sign_of(*first), session_.services.health.lag()) - first->expected),
-              ms(session_.services.health.lag()), ms(now - acknowledged_), (int)held_by_, stream_.flights().size(), first->bytes.size());
-    }
-  }
-  //DBG}
   const bool is_overdue = first != nullptr && probe_at(*first) <= now;
   unsent_.hold(stream_.unsent_bytes());
   unconsumed_.hold(stream_.window_bytes());

@@ -112,7 +112,6 @@ class Transmitter final : public SendChannel {
   uint64_t credit_bytes_;
   uint64_t congestion_marks_ = 0;
   uint64_t top_ups_ = 0;
-  uint32_t staked_ = 0;
   uint64_t needless_resends_ = 0;
   std::vector<wire::Partial> partials_;
   bool hears_of_landings_ = false;  ///< Not from a receiver of 0.3.3, so there decoding stands for landing.
