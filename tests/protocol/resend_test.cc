@@ -74,5 +74,18 @@ TEST(Stragglers, DelayResendsOnlyAsFarAsTheMeshLagsAndAreForgotten) {
   EXPECT_LT(stragglers.grace(now), 50ms);
 }
 
+TEST(Stragglers, DelayNoResendUntilTooManyHaveBeenNeedless) {
+  protocol::Stragglers stragglers;
+  const Instant now = Instant{} + 1h;
+  for (int prompt = 0; prompt < 1000; ++prompt) stragglers.on_arrival(-10ms, 0s, now);
+  stragglers.on_arrival(2500ms, 2s, now);
+  stragglers.on_needless_resends(10);
+  EXPECT_EQ(stragglers.grace(now), 0s);
+  stragglers.on_needless_resends(20);
+  EXPECT_EQ(stragglers.grace(now), 10s);
+  stragglers.on_needless_resends(UINT64_MAX);
+  EXPECT_EQ(stragglers.grace(now), 10s);
+}
+
 }  // namespace
 }  // namespace relaymesh::testing

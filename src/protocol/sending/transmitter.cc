@@ -429,7 +429,8 @@ void Transmitter::on_ack(const wire::Ack& ack) {
     if (now <= arrival->expected) session_.services.health.decoded_in_time();
   }
   on_landings(ack);
-  if (std::exchange(needless_resends_, ack.needless_resends) < ack.needless_resends) {
+  if (const uint64_t known = std::exchange(needless_resends_, ack.needless_resends); known < ack.needless_resends) {
+    session_.services.stragglers.on_needless_resends(ack.needless_resends - known);
     // So that was a sample after all. A session that resends everything too soon would otherwise never get one.
     recovery_.on_arrival(recovery_.round_trip(), stream_.resent_late_by(), now);
     session_.services.stragglers.on_arrival(stream_.resent_late_by(), session_.services.health.lag(), now);
