@@ -8,6 +8,8 @@ namespace relaymesh::protocol {
 namespace {
 
 constexpr size_t kMostOutstanding = 48;
+/// A test then takes most of a second. With fewer, sessions would pay for detours long after their links were back.
+constexpr size_t kMostIfCongested = 8;
 constexpr Duration kRound = 200ms;
 /// The gap between a link's tests grows with the age of its failure.
 constexpr Duration kLeastGap = 400ms;
@@ -154,7 +156,7 @@ void Tester::on_timer() {
     if (test.due <= now) due.emplace_back(!wanted_.contains(link), test.due, link);
   }
   std::ranges::sort(due);
-  const size_t most = health_.is_congested() ? 1 : kMostOutstanding;
+  const size_t most = health_.is_congested() ? kMostIfCongested : kMostOutstanding;
   for (const auto& [can_wait, since, link] : due) {
     if (outstanding_ >= (can_wait && !tests_.at(link).explores ? most : kMostOutstanding)) continue;
     const auto haste = can_wait ? PlanningTurns::Haste::kIdle : PlanningTurns::Haste::kBusy;
