@@ -17,6 +17,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Tight disks, careless banks, and a cut](tight-seeds.md)
 - [The soak](soak.md)
 - [The lab](lab.md)
+- [A regression that was the machine's memory](fresh-memory.md)
 - [A lab whose verdict can be trusted](lab-verdict.md)
 - [A lab that explains itself](lab-explains.md)
 - [Judging the bill under faults](bill-under-faults.md)
@@ -64,6 +65,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Landing windows on full links](landing-windows.md)
 - [Stalls when processors are short: hedges, a throttle and a measured lag](hedges-and-lag.md)
 - [One rule for losses, and a lag that ends](one-rule-for-losses.md)
+- [Stalls that outlasted their cause](stragglers-on-credit.md)
 - [What stalls an overloaded mesh](overload-stalls.md)
 - [Spilling a burst onto dearer links](spilling.md)
 - [What a backlog waits for](backlogs.md)
