@@ -181,6 +181,7 @@ ShardReport Shard::report() const {
     if (holder != 0 && theirs == nullptr) absent.push_back(holder);
     if (theirs == nullptr || !theirs->holding.counts_for(record)) continue;
     has_a_copy = true;
+    if (theirs->holding.is_damaged) continue;
     if (theirs->is_copying) return {record, false, 0, fmt::format("member {} is making a second copy", holder)};
     if (theirs->holding.is_live) return {record, false, 0, holder == context_.self ? problem_ : "a new term is due"};
   }

@@ -69,6 +69,8 @@ class Shard final : private Claim::Claimant {
   void resign();
   /// Its copy is damaged, and the other holder's is not known to be.
   [[nodiscard]] bool gives_way() const;
+  /// The other holder is known to have no sound one. Its silence does not show that (rule 11).
+  [[nodiscard]] bool has_the_last_copy() const;
   /// For one that should have a copy.
   [[nodiscard]] bool awaits_feed(MemberId member) const;
   void review_feeds();

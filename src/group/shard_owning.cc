@@ -58,7 +58,7 @@ void Shard::review(bool is_calm) {
     if (claim_) on_lost(problem_);
     return resign();
   }
-  if (tenure_ && holding().is_damaged) tenure_->spread_damage();
+  if (tenure_) tenure_->let_damage_spread(holding().is_damaged && has_the_last_copy());
   if (tenure_) review_feeds();
   const auto takes_part = [&](MemberId voter) { return context_.takes_part(voter); };
   const bool has_quorum = is_majority(pledge().record.roster, takes_part);
@@ -83,6 +83,15 @@ bool Shard::gives_way() const {
   const bool is_stamped =
       tenure_ && record_is_chosen() && tenure_->second_is_stamped() && tenure_->term() == record.term;
   return (is_stamped && !theirs->holding.is_damaged) || holding().gives_way_to(theirs->holding, record);
+}
+
+bool Shard::has_the_last_copy() const {
+  const Record& record = pledge().record;
+  const MemberId other = record.other_holder(context_.self);
+  const Stance* theirs = stance_of(other);
+  if (theirs == nullptr) return other == 0 || context_.is_gone(other);
+  // A heartbeat that has the record is later than the stamp.
+  return theirs->record.term >= record.term && (theirs->holding.is_damaged || !theirs->holding.counts_for(record));
 }
 
 bool Shard::has_rival() const {
@@ -139,7 +148,10 @@ void Shard::review_feeds() {
     if (member == tenure_->second() && context_.takes_part(member) && best_ready(pledge().record.roster) == member &&
         (tenure_->is_serving() || !context_.stands_aside(member)))
       continue;
-    on_broken(member, {.feed = tenure_->feed_of(member)->id(), .holding = {}});
+    // Its place is not known now, but its copy may well count.
+    Holding theirs = context_.others.at(member).said.shards[id_].holding;
+    theirs.is_live = false;
+    on_broken(member, {.feed = tenure_->feed_of(member)->id(), .holding = theirs});
   }
   if (!tenure_->is_serving()) return;
 

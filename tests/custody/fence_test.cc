@@ -50,5 +50,62 @@ TEST_F(Fence, TheBankMayStillGoBackToOneGatewayOrFoundAnotherGroup) {
   }
 }
 
+/// The site that was lost had gone further than the survivors' copy, and the peer's disk is lost while they catch up.
+TEST(TakenOver, ASenderDeliversAllThatItHeldWheneverThePeerIsWiped) {
+  size_t forks = 0;
+  for (Duration into = 0ms; into < 500ms && !HasFailure(); into += 10ms) {
+    SCOPED_TRACE(into / 1ms);
+    TwoBanks banks(1 + into / 1ms);
+    banks.put_all({"collected", "receipted"});
+    ASSERT_TRUE(banks.collect(1));
+    banks.channel.reset();
+    ASSERT_THAT(banks.put("pending", 0s), IsNotYet());
+    const SimulatedDisk::Image survivors = banks.alpha.disk.snapshot();
+    banks.connect();
+    banks.put_all({"pending", "at the lost site"});
+
+    banks.alpha.options.era = kTakenOver;
+    banks.restart(banks.alpha, survivors);
+    banks.connect(into);
+    std::vector<std::string> held{"receipted", "pending"};
+    if (banks.put("new", 0s)) held.emplace_back("new");
+    banks.restart(banks.beta, {});
+    banks.connect(10s);
+    if (const std::optional<custody::Fork> fork = banks.alpha->fork(TwoBanks::kBeta)) {
+      ++forks;
+      std::vector<std::string> resend;
+      for (const custody::Doubt& doubt : fork->in_doubt) {
+        EXPECT_EQ(doubt.can_resend, doubt.batch.id != "at the lost site");
+        if (doubt.can_resend) resend.push_back(doubt.batch.id);
+      }
+      ASSERT_TRUE(banks.resolve(resend));
+      banks.time.run_for(10s);
+    }
+    std::vector<std::string> delivered = banks.inbox();
+    std::erase_if(delivered, [](const std::string& id) { return id == "collected" || id == "at the lost site"; });
+    EXPECT_EQ(delivered, held);
+  }
+  // It had learned the lost batch's name, and not yet its bytes.
+  EXPECT_GT(forks, 0U);
+}
+
+TEST(TakenOver, AReceiverKeepsAllThatItHeldWheneverThePeerIsWiped) {
+  for (Duration into = 0ms; into < 400ms && !HasFailure(); into += 10ms) {
+    SCOPED_TRACE(into / 1ms);
+    TwoBanks banks(1 + into / 1ms);
+    banks.put_all({"a", "b"});
+    const SimulatedDisk::Image survivors = banks.beta.disk.snapshot();
+    banks.put_all({"at the lost site"});
+
+    banks.beta.options.era = kTakenOver;
+    banks.restart(banks.beta, survivors);
+    banks.connect(into);
+    banks.restart(banks.alpha, {});
+    banks.connect(10s);
+    banks.put_all({"at the lost site", "new"});
+    EXPECT_THAT(banks.inbox(), ElementsAre("a", "b", "at the lost site", "new"));
+  }
+}
+
 }  // namespace
 }  // namespace relaymesh::testing

@@ -88,6 +88,48 @@ TEST_P(DamagedCopy, OfAnyMemberIsMendedByARestartOfAll) {
   }
 }
 
+TEST_P(DamagedCopy, DoesNotReplaceThatOfAHolderWhichIsPausedAfterARestartOfAll) {
+  for (Duration into = 0ms; into < 64ms && !HasFailure(); into += 8ms) {
+    SCOPED_TRACE(into / 1ms);
+    damage(owner);
+    for (const MemberId id : all) group.kill(id);
+    for (const MemberId id : all) group.start(id);
+    group.time.run_for(into);
+    group.set_paused(second, true);
+    group.time.run_for(1s);
+    group.set_paused(second, false);
+    settle();
+    expect_three_sound_copies();
+  }
+}
+
+TEST_P(DamagedCopy, WaitsForTheOtherHolderAndSaysSo) {
+  damage(owner);
+  group.kill(follower);
+  group.start(follower);
+  ASSERT_TRUE(group.time.run_until([&] { return group.member(follower)->report().waits_for.empty(); }, 1s));
+  group.kill(second);
+  group.time.run_for(5s);
+  EXPECT_EQ(group.member(follower)->report().shards[kShard].problem,
+            fmt::format("it waits for its holders: start member {}", second));
+  group.start(second);
+  settle();
+  expect_three_sound_copies();
+}
+
+TEST_P(DamagedCopy, IsServedOnceTheOtherHolderIsRemoved) {
+  group.no_copy_verifies = true;
+  group.kill(follower);
+  group.start(follower);
+  ASSERT_TRUE(group.time.run_until([&] { return group.member(follower)->report().waits_for.empty(); }, 1s));
+  group.kill(second);
+  group.start(4);
+  group.time.run_for(2s);
+  ASSERT_EQ(group.refusal_of_change(owner, 4, "anywhere"), "");
+  ASSERT_EQ(group.refusal_of_change(owner, second, std::nullopt), "");
+  EXPECT_TRUE(group.run_until_whole({owner, follower, 4}));
+}
+
 TEST_P(DamagedCopy, ThatIsMovedAsideIsNotTakenForAnEmptyStore) {
   for (const MemberId id : all) group.kill(id);
   damage(owner);

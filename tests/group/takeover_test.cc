@@ -1,6 +1,7 @@
 // A minority goes on alone, on the staff's word. All times are virtual.
 #include <gmock/gmock.h>
 
+#include "group/election/takeover.h"
 #include "group/virtual_group.h"
 
 namespace relaymesh::testing {
@@ -158,6 +159,16 @@ TEST_P(Takeover, OneMemberGoesOnWithWhateverItsDiskHas) {
   ASSERT_EQ(group.refusal_of_takeover(3, {1, 2, 4, 5}, false), "");
   EXPECT_TRUE(confirms_at({3}));
   expect_all_to_return();
+}
+
+/// Its stamp is on its disk before the term serves, but a majority may note the record without it.
+TEST(Heir, IsTheHolderOfATermWhoseRecordNoSurvivorHas) {
+  const group::Directory directory{layout("ababw"), 100};
+  std::map<MemberId, group::Inventory> inventories;
+  for (const MemberId id : kSurvivors) inventories[id].records[0] = {{7}, 1, 2, kAll, kAll};
+  inventories[1].holdings[0] = {.exists = true, .is_live = true, .stamp = {7}, .place = {1, 900}};
+  inventories[3].holdings[0] = {.exists = true, .stamp = {8}, .place = {0, 800}};
+  EXPECT_EQ(group::inheritance_of(0, directory, inventories).record.owner, 3);
 }
 
 TEST_P(Takeover, ASiteThatWillNotReturnIsReplaced) {

@@ -8,7 +8,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from fixture import PROGRAM, ROOT, eventually, relaymesh, wrong_clock
+from fixture import PROGRAM, ROOT, Answer, eventually, relaymesh, wrong_clock
 from group_site import GroupSite
 from operator_tools import export_bundle, samples
 
@@ -63,6 +63,10 @@ class GroupTest(GroupSite):
 
         eventually(billed, "a member's bytes were in its bank's bill")
 
+    def files_with(self, batch: bytes, number: int) -> list[Path]:
+        folder = self.lone.with_name(f"data-{number}" if number > 1 else "data") / "group"
+        return [path for path in folder.glob("*.data-*") if batch in path.read_bytes()]
+
     def test_a_damaged_copy_is_replaced_by_a_sound_one(self) -> None:
         self.lab.fault("kill", "a")
         relaymesh("group", "create", self.settings_of(1), *self.first_members)
@@ -71,10 +75,6 @@ class GroupTest(GroupSite):
         batch = os.urandom(100_000)
         self.lab.gateway("b").send("a", "payments", batch)
         self.lab.fault("kill", "b")
-
-        def holding(number: int) -> list[Path]:
-            folder = self.lone.with_name(f"data-{number}" if number > 1 else "data") / "group"
-            return [path for path in folder.glob("*.data-*") if batch in path.read_bytes()]
 
         def restart_all() -> None:
             for number in running:
@@ -87,10 +87,38 @@ class GroupTest(GroupSite):
             for process in running.values():
                 process.kill()
                 process.wait()
-            for path in holding(damaged):
+            for path in self.files_with(batch, damaged):
                 path.write_bytes(path.read_bytes().replace(batch, batch[::-1]))
             restart_all()
             self.assertEqual(self.apis[damaged].read("b", 1), batch)
+
+    def test_a_read_that_meets_the_damage_is_answered_from_a_sound_copy(self) -> None:
+        self.lab.fault("kill", "a")
+        relaymesh("group", "create", self.settings_of(1), *self.first_members)
+        for number in (1, 2, 3):
+            self.spawn(PROGRAM, "gateway", self.settings_of(number))
+        self.await_members(1, 2, 3)
+        batch = os.urandom(100_000)
+        self.lab.gateway("b").send("a", "payments", batch)
+
+        def owners_answer() -> Answer:
+            answers: list[Answer] = []
+
+            def is_served() -> bool:
+                answers.append(self.apis[1].request("GET", "/v1/inbox/b/1"))
+                return answers[-1].status != 503 or answers[-1].json()["error"] != "no_owner"
+
+            eventually(is_served, "the shard had an owner")
+            return answers[-1]
+
+        # The first read takes the batch out of the owner's memory.
+        (path,) = self.files_with(batch, int(owners_answer().headers["Relaymesh-Owner"]))
+        with path.open("r+b") as file:
+            file.seek(file.read().index(batch))
+            file.write(batch[::-1])
+        second = owners_answer()
+        self.assertEqual(second.status, 200, second.body[:500])
+        self.assertEqual(second.body, batch)
 
     def bill_command(self) -> list[str]:
         yesterday = datetime.datetime.now(datetime.UTC).date() - datetime.timedelta(days=1)

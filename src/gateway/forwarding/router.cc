@@ -163,13 +163,21 @@ void Router::on_answer(const TripPtr& trip, io::HttpResponse head, std::optional
     trip->may_yet_land |= !is_owner_closed(head);
   }
   const Instant now = gateway_.runtime().now();
-  if (now > trip->attempt_began + kPatience / 3) trip->deadline = now + kPatience;
+  if (now > trip->attempt_began + kPatience / 3 || head.status == 507) trip->deadline = now + kPatience;
+  if (head.status == 507 && group_ != nullptr && trip->may_repeat()) return await_sound_copy(trip, head);
   if (is_no_owner(head) && trip->may_repeat() && now < std::max(trip->deadline, patient_until_) &&
       trip->body.rewind()) {
     gateway_.runtime().schedule(now + kRetryInterval, lifetime_.guard([this, trip] { set_out(trip); }));
     return;
   }
   finish(trip, std::move(head), std::move(body));
+}
+
+void Router::await_sound_copy(const TripPtr& trip, const io::HttpResponse& failure) {
+  const bool has_moved = owner_of(trip->shard) != trip->target;
+  if (!has_moved && awaiting_owner_.may_wait(trip->deadline))
+    return awaiting_owner_.add(0, trip->deadline, [this, trip, failure] { await_sound_copy(trip, failure); });
+  has_moved ? on_answer(trip, no_owner(), std::nullopt) : finish(trip, failure, std::nullopt);
 }
 
 void Router::finish(const TripPtr& trip, io::HttpResponse head, std::optional<io::StreamedBody> body) {

@@ -47,6 +47,8 @@ class Router {
   [[nodiscard]] std::optional<group::MemberId> owner_of(group::ShardId shard) const;
   void set_out(const TripPtr& trip);
   void on_answer(const TripPtr& trip, io::HttpResponse head, std::optional<io::StreamedBody> body);
+  /// An owner whose copy has failed gives way if the other holder's is sound, and the request then goes to that one.
+  void await_sound_copy(const TripPtr& trip, const io::HttpResponse& failure);
   void finish(const TripPtr& trip, io::HttpResponse head, std::optional<io::StreamedBody> body);
   void on_owners_changed();
   void check_majority();

@@ -117,8 +117,10 @@ Inheritance inheritance_of(ShardId shard, const Directory& directory,
   };
   const MemberId heir = *std::ranges::max_element(keepers, {}, [&](MemberId member) {
     const Holding copy = usable(member);
-    return std::tuple(copy.counts_for(latest), copy.is_whole(), copy.exists, !copy.is_damaged,
-                      copy.counts_for(latest) && copy.is_live, copy.place.position);
+    // A later stamp may be of a term that has served, though no survivor has its record.
+    const auto as_holder = copy.counts_for(latest) ? std::pair(copy.stamp, copy.is_live) : std::pair(Term{}, false);
+    return std::tuple(copy.counts_for(latest), copy.is_whole(), copy.exists, !copy.is_damaged, as_holder,
+                      copy.place.position);
   });
 
   // A roster of more than one needs a second holder.

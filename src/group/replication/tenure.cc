@@ -173,7 +173,6 @@ void Tenure::verify(const store::SegmentLengths& unread) {
 
 void Tenure::note_damage(const Error& error) {
   if (std::exchange(copy_.is_damaged, true)) return;
-  spreads_damage_ = false;
   context_.host.on_event("copy_failed", topic_.shard, error.message);
   context_.on_news();
 }

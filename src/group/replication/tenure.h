@@ -26,8 +26,8 @@ class Tenure final : public Runtime {
   /// Starts a feed, in place of any that the member has. A whole copy is adopted only once all that it may be sent has
   /// been verified.
   void feed(MemberId member, const Holding& holding);
-  /// No sound copy is to be had, so a damaged one may be passed on.
-  void spread_damage() { spreads_damage_ = true; }
+  /// A damaged copy may be passed on only while no sound one is to be had.
+  void let_damage_spread(bool may) { spreads_damage_ = may; }
   /// The log is kept for a while from where that copy was, so that a short absence costs no whole copy.
   void drop_feed(MemberId member);
   [[nodiscard]] const Feed* feed_of(MemberId member) const;
