@@ -97,6 +97,23 @@ TEST_F(CollectorTest, TakesNoPartButTheBatchThatItAskedFor) {
   }
 }
 
+TEST_F(CollectorTest, TakesNothingFromAnotherPeerOrChannel) {
+  gateway_.inbox = {{"a", "one"}};
+  for (const bool serves_many : {true, false}) {
+    for (const std::string header : {"Batch-From", "Batch-Channel"}) {
+      gateway_.serves_many = serves_many;
+      gateway_.tamper = [header](const io::HttpRequest&, io::HttpResponse& answer) {
+        std::erase_if(answer.headers.fields, [&](const auto& field) { return field.first == header; });
+        answer.headers.add(header, "another");
+      };
+      const Status collected = collect_all();
+      ASSERT_FALSE(collected) << header;
+      EXPECT_THAT(collected.error().message, HasSubstr("the answer is not"));
+      EXPECT_EQ(contents_of(inbox_), Contents());
+    }
+  }
+}
+
 TEST_F(CollectorTest, TakesNothingButTheBatchThatItAskedFor) {
   gateway_.serves_many = false;
   gateway_.inbox = {{"a", "one"}};

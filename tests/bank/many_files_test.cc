@@ -47,6 +47,34 @@ TEST_F(ManyFiles, AreAllInDoubtIfTheAnswerIsLost) {
   EXPECT_EQ(gateway_.outbox.size(), 1);
 }
 
+TEST_F(ManyFiles, AndIfNoAnswerCanBeRead) {
+  gateway_.tamper = [&](const io::HttpRequest& request, io::HttpResponse& answer) {
+    if (request.path[1] != "outbox" || request.method != "POST") return;
+    gateway_.outbox.resize(1);
+    answer.headers.add("Transfer-Encoding", "chunked");
+  };
+  const Status lost = step();
+  ASSERT_FALSE(lost);
+  ASSERT_THAT(lost.error().message, ::testing::HasSubstr("no answer"));
+  gateway_.tamper = nullptr;
+  gateway_.epoch = gateway_.peer_epoch = "after a fork";
+  ASSERT_TRUE(step());
+  EXPECT_THAT(in("failed"), ElementsAre(Key("b"), Key("c")));
+  EXPECT_EQ(gateway_.outbox.size(), 1);
+}
+
+TEST_F(ManyFiles, NameTheirOwnPredecessorThoughTheGatewayHasALaterOne) {
+  ASSERT_TRUE(step());
+  gateway_.outbox = {{"a", "a"}, {"c", "c"}};
+  restart();
+  std::vector<std::string> predecessors;
+  gateway_.tamper = [&](const io::HttpRequest& request, io::HttpResponse&) {
+    if (const auto after = request.headers.find("After")) predecessors.emplace_back(*after);
+  };
+  ASSERT_TRUE(step());
+  EXPECT_THAT(predecessors, ElementsAre("a"));
+}
+
 TEST_F(ManyFiles, AreEachFiledOnlyOnAReceiptForTheirOwnBytes) {
   ASSERT_TRUE(step());
   gateway_.receipted = 3;

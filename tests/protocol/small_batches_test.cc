@@ -35,6 +35,11 @@ TEST_F(SmallBatches, AreRecodedWhereThereAreNoLargeOnesToPayForSavingFrames) {
   EXPECT_EQ(mesh.report().recoded_generations, recoded);
 }
 
+TEST_F(SmallBatches, AreRecodedThoughTheyWaitForCompany) {
+  stream(300, 30'000, 100ms);
+  EXPECT_GT(mesh.report().recoded_generations, mesh.report().generations * 250 / 300);
+}
+
 TEST_F(SmallBatches, ThatEachFollowTheLastDoNotWaitLongForCompanyThatCannotCome) {
   constexpr int kBatches = 200;
   Duration waited{};
