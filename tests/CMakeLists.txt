@@ -28,6 +28,12 @@ function(add_test_program folder)
   endforeach()
 endfunction()
 
+# A simulator runs a seed on every core, and CTest counts it as one. Several at once would starve the tests that keep
+# real time, so they give way.
+function(add_seeds_test name program)
+  add_test(NAME ${name} COMMAND nice -n 19 $<TARGET_FILE:${program}> ${ARGN})
+endfunction()
+
 # A folder with its own CMakeLists.txt builds itself. Any other folder's *_test.cc files are one test program.
 file(GLOB folders CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *)
 foreach(folder ${folders})
