@@ -9,6 +9,7 @@ from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
+from typing import Any
 
 from faults import OUTAGES, UNDO, Faults, replace_folder
 from gateways import Process
@@ -28,6 +29,10 @@ def has_stopped(thread: Path) -> bool:
         return "\nState:\tT" in (thread / "status").read_text()
     except OSError:
         return True
+
+
+def shard_with(peer: str, asked: Process) -> Any:
+    return next(each for each in view_of(asked)["shards"] if peer in each["peers"])
 
 
 @dataclass
@@ -60,6 +65,7 @@ class GroupFaults(Faults):
     def _play(self) -> None:
         self._await_three_copies("the start")
         self._take_backups()
+        self._await_three_copies("the first backups")
         for kind in self._deal(self._kinds, self._chance, 0.3):
             # The judge times only a fault that comes alone.
             time.sleep(GRACE_S if kind in SINGLE or kind.startswith(ETCD) else 0)
@@ -72,7 +78,7 @@ class GroupFaults(Faults):
     def _episode(self, kind: str, holders: Holders, pool: ThreadPoolExecutor) -> None:
         match kind.split("-"):
             case ["mid", "upload"]:
-                self._mid_upload(self._holders(holders.session.sender, holders.session), pool)
+                self._phases.until(lambda: self._mid_upload(holders.session, pool), "an owner was cut off")
             case ["old", "term"]:
                 self._old_term(self._holders(holders.session.sender, holders.session))
             case ["blackout"]:
@@ -107,17 +113,23 @@ class GroupFaults(Faults):
                 [probe.result() for probe in probes]
                 time.sleep(self._chance.uniform(0, 1.5))
 
-    def _mid_upload(self, holders: Holders, pool: ThreadPoolExecutor) -> None:
-        """An upload that the owner has begun to take ends just after that owner is cut off."""
-        is_cut = threading.Event()
-        upload = pool.submit(self._clients[holders.session].deliver_through, holders.owner, is_cut.wait)
+    def _mid_upload(self, session: Session, pool: ThreadPoolExecutor) -> bool:
+        """An upload that the owner has begun to take ends just after that owner is cut off.
+
+        False if the shard changed hands before the cut, as it may to even the load."""
+        self._await_three_copies("a change of owner")
+        owner, is_cut = self._holders(session.sender, session).owner, threading.Event()
+        before = shard_with(session.receiver, owner)
+        upload = pool.submit(self._clients[session].deliver_through, owner, is_cut.wait)
         time.sleep(0.2)
         with ExitStack() as stack:
             stack.callback(is_cut.set)
-            stack.enter_context(self._failed("cut", holders.owner.name))
+            stack.enter_context(self._failed("cut", owner.name))
             is_cut.set()
-            self._deliver_around(holders.session, holders.owner)
+            after = shard_with(session.receiver, owner)
+            self._deliver_around(session, owner)
         upload.result()
+        return (after["term"], f"{session.sender}.{after['owner']}") == (before["term"], owner.name)
 
     def _old_term(self, holders: Holders) -> None:
         """A holder that missed a term is the only member that seems able to take over, and must not.
@@ -204,7 +216,7 @@ class GroupFaults(Faults):
                                                   if bank in (each.sender, each.receiver)])
         peer = session.receiver if bank == session.sender else session.sender
         members = {member.name: member for member in self._gateways.originals[bank]}
-        shard = next(each for each in view_of(self._gateways.originals[bank][0])["shards"] if peer in each["peers"])
+        shard = shard_with(peer, self._gateways.originals[bank][0])
         owner, second = (members.pop(f"{bank}.{shard[part]}") for part in ("owner", "second"))
         return Holders(bank, session, owner, second, list(members.values()))
 
