@@ -41,6 +41,7 @@ class Gateway final : private protocol::EndpointOwner {
   void stop();
 
   [[nodiscard]] Runtime& runtime() const { return loop_; }
+  [[nodiscard]] Duration own_lag() const { return loop_.lag(); }
   [[nodiscard]] NodeId self() const { return membership_->credentials().self; }
   [[nodiscard]] const network::Map& map() const { return *membership_->map(); }
   [[nodiscard]] const std::string& name_of(NodeId node) const { return map().network.node(node).name; }

@@ -31,6 +31,8 @@ constexpr int kRoundsInATurn = 8;
 constexpr Duration kGatherTime = 1ms;
 /// Descriptors that are still to be served after this wait for the next turn, so that timers and links go between.
 constexpr Duration kLongestServing = 10ms;
+/// A loop that keeps up has shorter turns than this.
+constexpr Duration kLeastLag = 5 * kLongestServing;
 
 /// Time awake adds to it, and time asleep takes off a part of its length. So it is high after `threshold` without a
 /// break, or when the loop is awake for more than 1 / (1 + `sleep_divisor`) of the time.
@@ -43,6 +45,24 @@ struct Load {
     level = std::max(std::min(level + awake, 2 * threshold) - asleep / sleep_divisor, Duration::zero());
   }
   [[nodiscard]] bool is_high(Duration awake_since) const { return level + awake_since > threshold; }
+};
+
+/// The longest of the turns that ended lately. It fades as time passes.
+class LongestTurn {
+ public:
+  void add(Duration length, Instant ended) {
+    if (length < at(ended)) return;
+    length_ = std::min(length, kLongest);
+    ended_ = ended;
+  }
+  [[nodiscard]] Duration at(Instant now) const { return length_ - (now - ended_) / kMemoryPerLength; }
+
+ private:
+  static constexpr Duration kLongest = 1s;
+  static constexpr int kMemoryPerLength = 8;
+
+  Duration length_{};
+  Instant ended_;
 };
 
 Duration cpu_time_of_thread() {
@@ -156,6 +176,7 @@ struct EventLoop::State {
     }
     const int count = should_gather(timeout) ? gather(timeout) : wait_for_events(epoll.get(), events, timeout);
     sleeping = false;
+    if (woke_at != Instant()) longest_turn.add(slept_at - woke_at, slept_at);
     const Duration awake = slept_at - std::exchange(woke_at, loop.now());
     brief_load.add(awake, woke_at - slept_at);
     lasting_load.add(awake, woke_at - slept_at);
@@ -247,6 +268,7 @@ struct EventLoop::State {
   /// One large batch is a few milliseconds of work, and is through sooner on the loop than by way of other threads.
   Load lasting_load{.threshold = 30ms, .sleep_divisor = 1};
   Toil toil;
+  LongestTurn longest_turn;
   bool gathers_input = false;
   int waiting_writers = 0;
 
@@ -334,6 +356,13 @@ bool EventLoop::busy() const { return state_->brief_load.is_high(now() - state_-
 
 bool EventLoop::overworked() const {
   return state_->lasting_load.is_high(now() - state_->woke_at) && state_->toil.is_proved();
+}
+
+Duration EventLoop::lag() const {
+  if (state_->woke_at == Instant()) return Duration::zero();
+  const Instant time = now();
+  const Duration longest = std::max(state_->longest_turn.at(time), time - state_->woke_at);
+  return longest >= kLeastLag ? longest : Duration::zero();
 }
 
 Instant EventLoop::now() const { return std::chrono::time_point_cast<Duration>(std::chrono::steady_clock::now()); }

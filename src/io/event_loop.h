@@ -37,6 +37,8 @@ class EventLoop final : public Runtime {
   [[nodiscard]] bool busy() const;
   /// Whether that has lasted for longer than a burst, and not for want of a processor, so that more threads pay.
   [[nodiscard]] bool overworked() const;
+  /// How long input has lately had to wait for the loop. Zero while it keeps up.
+  [[nodiscard]] Duration lag() const;
 
   [[nodiscard]] Instant now() const override;
   [[nodiscard]] WallTime wall_time() const override;

@@ -186,6 +186,18 @@ TEST_F(LobbyTest, OrWhenItsClientLeaves) {
   EXPECT_EQ(gateways_.front()->custody(kB).outbox_stats(kB).last_seq, 0U);
 }
 
+TEST_F(LobbyTest, AGatewayThatLagsHoldsEvenABatchWithNoWaitThroughABriefDoubt) {
+  loop_.post([&] {
+    std::this_thread::sleep_for(200ms);
+    doubted_ = {{kB, Intake::kChecking}};
+    put("b", "hasty", io::noise(1000, 1));
+    EXPECT_EQ(read_bytes_, 0U);
+    doubted_.clear();
+  });
+  ASSERT_TRUE(io::run_until(loop_, [&] { return !statuses_.empty(); }));
+  EXPECT_THAT(statuses_["b"], ::testing::ElementsAre(::testing::AnyOf(200, 202)));
+}
+
 TEST_F(LobbyTest, OneThatWaitsIsRefusedOnceTheCutIsProvedButOneThatWasAcceptedNeverIs) {
   const Buffer body = io::noise(1000, 1);
   const auto await_answers = [&](size_t count) {

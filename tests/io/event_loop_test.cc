@@ -134,6 +134,18 @@ TEST(EventLoop, HandsComputeToAWorkerOnceItIsOverworked) {
   EXPECT_NE(worker, std::this_thread::get_id());
 }
 
+TEST(EventLoop, LagsForAWhileAfterALongTurn) {
+  EventLoop loop;
+  loop.post([&] {
+    std::this_thread::sleep_for(300ms);
+    loop.schedule(loop.now() + 1ms, [&] { loop.stop(); });
+  });
+  loop.run();
+  EXPECT_GT(loop.lag(), 0s);
+  bool has_faded = false;
+  EXPECT_TRUE(run_until(loop, [&] { return has_faded = has_faded || loop.lag() == 0s; }));
+}
+
 TEST(EventLoop, ComputesForItselfInABurst) {
   EventLoop loop;
   std::thread::id worker;

@@ -126,7 +126,7 @@ void put_batch(const Call& call, const ChannelId& to, const std::string& id) {
   auto upload = begin_upload(call, to, std::move(*submission));
   if (!upload) return refuse_batch(call, to, id, upload.error());
   const Intake intake = call.gateway().intake(to.peer);
-  if (refuse_if_unsendable(call, to, id, intake == Intake::kChecking && *wait > 0s ? Intake::kWaiting : intake)) return;
+  if (refuse_if_unsendable(call, to, id, intake == Intake::kChecking ? Intake::kWaiting : intake)) return;
   if (call.request().content_length && !call.request().headers.find("Content-Length")) {
     return call.refuse_as_invalid("no batch came with this request: give a Content-Length, even of 0, or send chunks");
   }
@@ -139,12 +139,20 @@ void put_batch(const Call& call, const ChannelId& to, const std::string& id) {
     call.api().transfers.remove(*ended);
     refuse_batch(call, to, id, read.error());
   };
-  // A batch with no room is refused before its client is asked for the body.
-  arrival->upload->write({}, [=, &begun = *arrival, stated = std::make_shared<StatedDigests>(std::move(*digests))](
-                                 const custody::Outcome<void>& has_room) {
-    if (!has_room) return on_end(has_room);
-    begun.reader.emplace(call, to.peer, *begun.upload, std::move(*stated), on_end);
-  });
+  const auto stated = std::make_shared<StatedDigests>(std::move(*digests));
+  const auto read_body = [=, weak = std::weak_ptr(arrival)](Intake found, Duration /*wait_left*/) {
+    const std::shared_ptr<Arrival> held = weak.lock();
+    if (held == nullptr) return;
+    if (refuse_if_unsendable(call, to, id, found)) return call.api().transfers.remove(*held);
+    // A batch with no room is refused before its client is asked for the body.
+    held->upload->write({}, [=, &begun = *held](const custody::Outcome<void>& has_room) {
+      if (!has_room) return on_end(has_room);
+      begun.reader.emplace(call, to.peer, *begun.upload, std::move(*stated), on_end);
+    });
+  };
+  // So is one that has no `wait` in which to outlast a doubt.
+  const bool is_hasty = intake == Intake::kChecking && *wait == 0s && !call.gateway().custody(to).knows(to, id);
+  is_hasty ? once_sure_of_session(call, to, 0s, read_body) : read_body(Intake::kOpen, *wait);
 }
 
 void get_receipt(const Call& call, const ChannelId& to, const std::string& id) {

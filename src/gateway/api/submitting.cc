@@ -89,7 +89,9 @@ void once_sure_of_session(const Call& call, const ChannelId& to, Duration wait,
   const auto gives_up = [patience, &gateway, peer = to.peer] {
     const Instant now = gateway.runtime().now();
     // A session's report is too dear to make for every upload that waits.
-    return patience->has_run_out(patience->wait_left(now) > 0s ? 0s : gateway.session(peer).lag, now);
+    if (patience->wait_left(now) > 0s) return patience->has_run_out(0s, now);
+    // A gateway that lags itself has yet to read the late answers by which it would know that the mesh does.
+    return patience->has_run_out(std::max(gateway.session(peer).lag, gateway.own_lag()), now);
   };
   call.api().lobby.enter(to.peer, {gives_up, [patience, &gateway, go_on = std::move(go_on)](Intake intake) {
                                      go_on(intake, patience->wait_left(gateway.runtime().now()));
