@@ -11,6 +11,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [The baseline](baseline.md)
 - [Fitting every check into 90 minutes on two cores](checks.md)
 - [Checking the tests that were replaced](changed-tests.md)
+- [The load under which tests run](ci-load.md)
 - [What the fixes of 0.3.0 cost](cost-of-the-fixes.md)
 - [The history checker](history-checker.md)
 - [The simulator, and what it found](simulator.md)
@@ -534,6 +535,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Two late answers by chance named an honest relay](bugs/chance-silences-name-a-relay.md)
 - [Two peers' batches of one name in one folder: one was lost](bugs/two-peers-one-folder.md)
 - [Two restarts left a shard unserved when the disks were over half full](bugs/two-restarts-wedge-half-full-group.md)
+- [A starved gateway answered `503` before it could learn that the mesh lagged](bugs/starved-gateway-gives-up-at-once.md)
 - [Uploads that waited for one session's tests held up those to other peers](bugs/lobby-holds-up-other-peers.md)
 - [What an earlier group left in etcd misled a new one](bugs/earlier-group-in-etcd.md)
 - [While etcd hung, a planned move left a shard with no owner](bugs/hung-etcd-strands-planned-move.md)

@@ -206,6 +206,9 @@ One test of the collector has the new path.
 Their stores are now in memory. `history_member_confirms_alone` once missed its bug: the cut owner stepped down before it had confirmed anything, while the disk was busy.
 The episodes, limits and expected verdicts are the same, and the tests of the unplanted program still run on disk.
 
+It missed its bug once more. The pauses for the first backups had moved the shard, and it moved home 0.1 s before the cut, so the member that was cut off owned nothing.
+`mid-upload` now counts only if that member still held the same term when it was cut off. That is stricter for the unplanted program too, which could pass with no owner cut. The judge's verdict plays no part in it.
+
 ## A link after an outage
 
 `Outage.ABusyLinkThatLastsThroughOneDoesNotCloseAfterIt` is no longer expected to fail. It keeps its ten seeds and its timing, no longer excuses a link that closes during the outage,
