@@ -548,107 +548,3 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`X.TMP` and `day.ready` were never sent, with no word](bugs/upper-case-tmp-never-sent.md)
 - [A damaged copy replaced both sound ones](bugs/damaged-copy-replaces-sound-ones.md)
 - [Does a takeover lose what a survivor holds?](bugs/takeover-passes-over-a-later-stamp.md)
-
-## Decisions and measurements
-
-- [A bank of several machines](groups.md)
-- [A group's processor time](group-cpu.md)
-- [Sites under real power cuts](sites-and-power-cuts.md)
-- [A new owner goes on for a peer that is down](briefings.md)
-- [A quorum of operator keys](quorum.md)
-- [An audit log that follows the store](audit-log.md)
-- [Keys on a token, and clients' certificates](keys-and-certificates.md)
-- [A slow member](slow-members.md)
-- [A third answer for a broken cut: not known yet](not-known-yet.md)
-- [Channels](channels.md)
-- [Mending an old copy](mending-copies.md)
-- [One file to many banks](one-file-to-many.md)
-- [Sites and a witness](sites.md)
-- [Which member serves a peer](choosing-the-member.md)
-- [Taking over with no majority](takeovers.md)
-- [Each disk's room has one owner](room-grants.md)
-- [A displaced gateway stays up](displaced-gateway.md)
-- [A gateway's planning, in turns](planning-in-turns.md)
-- [Repairs, off the gateway's loop](repairs-apart.md)
-- [What grew with a hub's peers](hubs.md)
-- [A lab whose verdict can be trusted](lab-verdict.md)
-- [Judging the bill under faults](bill-under-faults.md)
-- [A lab that explains itself](lab-explains.md)
-- [A larger field, and no spare symbol](spare-symbol.md)
-- [A ledger that needs no relay's word](ledger.md)
-- [A price for each frame](frames-in-plans.md)
-- [Company for small batches](company.md)
-- [Fewer frames](fewer-frames.md)
-- [A relay's CPU and memory](relay-cpu.md)
-- [A true lower bound](lower-bound.md)
-- [Both banks sign the chain](signed-chain.md)
-- [Checking the tests that were replaced](changed-tests.md)
-- [Compression](compression.md)
-- [Diagnosis that fed on overload](overload.md)
-- [Field kernels](field-kernels.md)
-- [Finding the bad link](blame.md)
-- [Fitting every check into 90 minutes on two cores](checks.md)
-- [Goals against results](targets.md)
-- [Hot folders that are told, and do not guess](explicit-hot-folders.md)
-- [Many files in a request](many-files-in-a-request.md)
-- [Who vouches for a file that the gateway has lost](who-vouches-for-a-lost-file.md)
-- [Hot folders: where they run, and when a file is complete](hot-folders.md)
-- [Keeping overload out of the mesh](admission.md)
-- [Link security: a TLS handshake, then only heads are sealed](link-security.md)
-- [Links: paced datagrams in place of TCP](datagram-links.md)
-- [Links: the map's rate first, then CUBIC](link-congestion.md)
-- [Names on disk](names-on-disk.md)
-- [One controller, and one record for each link](controller.md)
-- [One pair of banks at 10 Gbit/s, within 500 MB](gateway-throughput.md)
-- [Overload costs time, and not surplus](slowest-route.md)
-- [Planning in a quarter of the time](planning-speed.md)
-- [Proving that a cut is broken](proving-a-cut.md)
-- [Reading the protocol as an attacker would](protocol-review.md)
-- [Receipts and recovery](receipts-and-recovery.md)
-- [Refusing a session only on proof](refusals.md)
-- [Replay memory that cannot be flushed, and a share of each node for each bank](replay-and-budgets.md)
-- [Room on a small disk](room.md)
-- [Sharing capacity](sharing.md)
-- [Signed link state](link-state.md)
-- [Slow uploads, the HTTP client, and requests between members](uploads-and-clients.md)
-- [Landing windows on full links](landing-windows.md)
-- [Spilling a burst onto dearer links](spilling.md)
-- [What a backlog waits for](backlogs.md)
-- [Stalls when processors are short: hedges, a throttle and a measured lag](hedges-and-lag.md)
-- [One rule for losses, and a lag that ends](one-rule-for-losses.md)
-- [What stalls an overloaded mesh](overload-stalls.md)
-- [Stripes fast enough for failover](stripes.md)
-- [Tags: the hash, and four bytes in place of eight](tags.md)
-- [The baseline](baseline.md)
-- [The bill under attack](bill-under-attack.md)
-- [The bill, by cause](bill-by-cause.md)
-- [Mending again](mending-again.md)
-- [Mending by stake](mending-by-stake.md)
-- [Dividing spare capacity](dividing-the-spare.md)
-- [The history checker](history-checker.md)
-- [The lab](lab.md)
-- [The links' cipher](link-cipher.md)
-- [Links on threads](links-on-threads.md)
-- [The packet path](packet-path.md)
-- [Cold relays](cold-relays.md)
-- [Pacing between busy processors](pacing.md)
-- [The package, and testing the deployment page](packaging.md)
-- [The recoding LP: cuts, not flows, on a subgraph that the duals grow](recoding-lp.md)
-- [The simulator, and what it found](simulator.md)
-- [The soak](soak.md)
-- [Many batches in one request](many-batches.md)
-- [One sync for each commit, and no wait for a lone client](one-sync.md)
-- [The store: its layout, and how it writes and syncs](store-layout.md)
-- [The wait under attack](waits-under-attack.md)
-- [Three causes of a thin generation](thin-generations.md)
-- [Tight disks, careless banks, and a cut](tight-seeds.md)
-- [Topping up a late mix](top-ups.md)
-- [What the dashboard says](dashboard.md)
-- [What the fixes of 0.3.0 cost](cost-of-the-fixes.md)
-- [What to rent, and commits](suggestions-and-commits.md)
-- [When a mixer stops waiting](deadlines.md)
-- [Where old receipts are kept](receipt-vault.md)
-- [Where the recoding LP runs](where-to-refine.md)
-- [Who gets which part of the map](map-views.md)
-- [Whole symbols, and when recoding pays](recoding-rounding.md)
-- [Why the surplus is z and not 2z](z-against-2z.md)
