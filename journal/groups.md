@@ -85,7 +85,7 @@ The first five together, on `small` at 300 Mbit/s with all four banks on one 8-c
 | After | 100 | 346 | 30.5 |
 
 What is left is mostly the price of the design. Each byte is written three times and crosses TLS 2.7 times, each message wakes four threads, and an idle member
-takes 2 to 3% of a core on these virtual machines, where a wake-up costs some 100 µs. [figures.md](../docs/figures.md#groups) has the cost on separate machines. The 10 ms is missed there,
+takes 2 to 3% of a core on these virtual machines, where a wake-up costs some 100 µs. `docs/figures.md` of 71352cd has the cost on separate machines. The 10 ms is missed there,
 by a little for batches of up to 100 kB (13 and 15 ms; the first build added 33 on the same machines) and by far for 1 MB (150 ms). A receipt needs a commit at each bank and mostly a forwarded request. That is four round trips between
 members at 2 to 3 ms each, two more syncs, and three more transfers of the batch. Its p99 is also that of the slowest of six machines, not of two. The tail at 1 MB was not traced.
 
@@ -122,7 +122,7 @@ Under the hostile close the longest waits were 0.9 s after a kill, 1.8 after a c
 | A handover under bulk could cost a whole copy before the shard served: the old owner shipped its tail for only 300 ms, the claim did not wait for the last vote, and it preferred a prompt member to one with a copy | It ships for as long as that moves, the claim waits 150 ms, and a copy counts first |
 | A removed member lost its vote before its successor had a copy, so a failover then made a whole copy first | It stays until then |
 
-The 3.09 s that is left in [figures.md](../docs/figures.md#groups) came while the member that had been cut off was being copied afresh onto the one disk of all 120, and every other bank was slow too. It was measured before
+The 3.09 s that is left in `docs/figures.md` of 71352cd came while the member that had been cut off was being copied afresh onto the one disk of all 120, and every other bank was slow too. It was measured before
 the quicker wake, the kept log and the mended handover.
 **With those, three runs on one disk of another machine were far worse,** at 14 to 27 s, and broke promise 4. No run of that build in memory was made, so a regression is not ruled out. That is the next thing to run.
 With an etcd that takes 400 ms a call, the second holder also took over from an owner that was only changing terms, again and again. It now leaves an open store to its owner.
