@@ -268,3 +268,26 @@ A model that wrote none of the changes read those up to 8483453, and planted fau
 | `SmallBatches.AreRecodedWhere...` | **Weaker.** Its batches are 1.3 s apart in place of 0.1, so it no longer shows that gathered ones are recoded |
 | `Outage`, the members' network, the quorum, the audit log, spilling, the loop's threads, symbols that never arrive, and the judges' channels and takeovers | As strict, or stricter |
 | Reading back on separate machines | As strict for receipts. Reading has no fixed limit there while it makes progress |
+
+## A fourth check
+
+An independent tester (a model) that wrote none of the changes went back to the three that had been left weaker, with planted faults, and read the later ones.
+
+| Change | Verdict |
+|---|---|
+| 14eb709, many files in a request | **Strict again.** Each of its three unguarded faults now fails one new case: `TakesNothingFromAnotherPeerOrChannel`, `AndIfNoAnswerCanBeRead` and `NameTheirOwnPredecessor...` |
+| `SmallBatches.AreRecodedWhere...` | **Strict again.** `AreRecodedThoughTheyWaitForCompany` has the old workload, and demands the old share of generations, 250 in 300. With a fixed price for frames, both fail |
+| 01b9fc7, the overload series' excuse for `blame` | **Still weaker,** as the table below shows. The seeds that `Overload.RefusesNoBatchWithinZ` holds to the old rule are the real guard |
+| 6e5103a, the history's `mid-upload` | Stricter, by reading. The fault and the judge are the same, and every try stays in the record |
+| d08c4db, simulators at a low priority | As strict, by reading: the same seeds and options, on virtual time |
+| The test of a damaged copy in `group_test.py` | As strict, by reading: only a function moved |
+
+| Planted fault | Seeds of 150 that fail `blame` with the excuse | Without it |
+|---|---|---|
+| None | 0 | 0 |
+| Every doubt gives `503` at once | 1 | 2 |
+| A queue is waited out for 0.5 s, in place of 2 | 0 | 0 |
+
+Those are the seeds from 100060000. The last fault fails two seeds of `Overload.RefusesNoBatchWithinZ`.
+CTest's series run `blame` only in the scenarios `full` and `liars`, where neither fault shows even under the old rule. So taking the excuse out of them would gain nothing.
+A change to the protocol reshuffles the pinned seeds, and they may then guard nothing. Plant the last fault again after one.

@@ -167,3 +167,64 @@ Nodes were killed, stopped, paused, cut off, wiped and rolled back, and the map 
 After the fixes, at 3799287, an upgrade, a run of lone gateways with channels and folders, rival takeovers and the broken cut were repeated, and all held. No test in the tree guards the first row's fix.
 
 Not judged from outside: power cuts, clones, secrecy, a bad bank, hubs, the bill, expired or revoked certificates, the image, and `set-up-group`.
+
+## A fourth time, with every kind of mesh under one judge
+
+An independent tester (a model) that wrote none of the product wrote new throwaway clients and a judge from the user docs.
+Three banks shared six relays, with z = 1 and two channels in each session. Each node had a network namespace of its own, with TLS, 0.1% loss and no added delay. Relays that misbehave ran under `lab up`.
+Every run had single requests, requests for many batches, `send --all`, `receive` and hot folders at once. The last two were killed every few seconds. One client stayed with each member, and asked it about the newest facts.
+Some runs compressed, and kept collected batches for 1 s. Stores were in memory, but for two runs with batches of up to 40 MB. The load average was 50 to 400 on 32 cores.
+
+**No loss, wrong answer or crash was found,** at 1627764, ddeea7a, 9d6d04e or 1273942.
+
+| Mesh | Runs | Requests | Batches | Faults | Lost disks | Takeovers |
+|---|---|---|---|---|---|---|
+| Lone gateways | 5 | 212,890 | 198,957 | 281 | 34 | |
+| Groups of three | 10 | 530,127 | 422,932 | 462 | 40 | 25 |
+| Two sites and a witness, with a lone peer and a group | 8 | 383,542 | 305,250 | 348 | 27 | 27 |
+| Bad relays, with lone gateways or groups | 6 | 316,176 | 252,484 | 147 | 4 | |
+| From 71352cd one node at a time, with faults between the steps, and then channels turned on | 5 | 199,022 | 149,001 | 233 | 26 | 3 |
+| No faults, for the bill | 2 | 50,584 | 47,282 | | | |
+
+Nodes were killed, stopped, paused, cut off in one direction or both, wiped and rolled back, and etcd was killed, paused or emptied. Faults came singly, before a lost disk was made good, and to all gateways at once.
+Sites were lost, members were replaced, and takeovers were made by a site that was behind, and by one member that restarted part way.
+
+| Promise | How it was judged | Result |
+|---|---|---|
+| Exact bytes, and no gaps or duplicates | Every read, list and file against what was sent | Held |
+| A receipt stands | The judge recomputed each channel's chain and 682,964 proofs, and outside the lab both signatures | Held |
+| Nothing saved or pending is lost, and a group's `202` is safe | Each `200` and `202`, with its number, against the final chain. Only a lone sender's lost disk, or a takeover that may be behind, excuses a `202` | Held |
+| Order and `After` | Each batch against all that were answered before it began | Held |
+| A refusal changes nothing, and an id names one batch | 42,090 cut uploads, wrong digests, unknown predecessors and conflicts, and 80,702 batches that were abandoned once turned away | Held. None arrived |
+| An old or empty disk catches up first, any member answers as the bank, and a collection stands | Each "pending", `204`, `404`, `410`, `412`, list and cursor against all earlier answers | Held |
+| No error without a cause | Each code against the faults. No fork is excused | Held. No `422` or `503 checking_routes` lacked a fault |
+| Everything is delivered in the end, and a group mends itself | 90 s for each step of a recovery | Held |
+| A broken cut is told | 31 breaks by two or three relays, often just after the peer had been away. No `202` may come after 3 s | Held. Dead or rewriting relays: `422` within 1.5 s. Paused, cut or dropping ones: `503` within 3.0 s, and `422` within 11.9 s. Accepts within 1.0 s of the repair |
+| Receipts resume within 2 s | 21 failures of an owner | Held. At most 0.6 s for a pause, 0.8 s for a kill and 1.8 s for SIGTERM |
+| A takeover loses nothing that a survivor or a peer holds | As above. 50 batches had a `202` from the lost site alone | Held. All 50 were listed, and `leftovers send` delivered them |
+| `send --all` gives each peer each file once and in order | 30,734 deliveries, also while one peer stayed away and the sender failed | Held |
+| Hot folders and `receive` lose, double and cut no file | Each file dropped or imported. One copy in 50 was cut short | Held. 378 files went to `failed`, 357 of them in one upgrade, as that page warns |
+| The audit log has every batch, and shows a change | 1,362,491 batches against the bank's logs together, with those of lost disks. `audit verify` on each live log, and on a copy with a line removed | Held |
+| Bytes within 15% of the optimum | The kernel's count of IP bytes, against 4.5 for each byte of payload, which was worked out by hand | Held: 1.025 to 1.047, for about 200 MB each time |
+
+### Can the judge fail?
+
+After each run, eleven false answers were put into its record, and each had to fail its own check. Two bugs were also built into the program.
+
+| Planted bug | Outcome |
+|---|---|
+| A sender answers before it has compared chains | Caught in the first run |
+| An owner confirms what only its own disk has | **Missed through 52 random faults.** An owner asks its second holder before each request, so only an upload that has begun can show it. Once some uploads ended just after a cut, it was caught within 20 s |
+
+### Runs that failed
+
+All twelve were the tester's own mistakes.
+
+| Runs | Cause |
+|---|---|
+| 5 | The judge forgot that a list leaves out expired batches. The same records pass the corrected judge, and are counted above |
+| 1 | A planted false answer reversed a request of one batch, which changes nothing. Likewise |
+| 4 | Relays were given a gateway's setting, and refused to start. Not counted |
+| 2 | The driver crashed: on a connection to a restarted member, and on backing up a folder that was not yet made. Not judged, and not counted |
+
+Not judged: power cuts, full or damaged disks, clones, forks, secrecy, a bad bank, hubs, the coordinator, rotated keys, a refill's cost, other members' pace, the pause of a planned change, and the bill in dollars or under faults.
