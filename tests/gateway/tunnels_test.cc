@@ -11,7 +11,9 @@ namespace {
 /// One of two members.
 struct End final : group::Network {
   End(Runtime& runtime, group::MemberId self, std::function<void(Admitted)> serve)
-      : runtime(runtime), self(self), tunnels(runtime, *this, std::move(serve)) {}
+      : runtime(runtime),
+        self(self),
+        tunnels(runtime, *this, std::move(serve), [this](group::MemberId) { return other->is_outdated; }) {}
 
   void set_members(const std::vector<group::Listing>&) override {}
   [[nodiscard]] Duration wait_to_send(group::MemberId) const override { return {}; }
@@ -25,6 +27,7 @@ struct End final : group::Network {
   group::MemberId self;
   Tunnels tunnels;
   End* other = nullptr;
+  bool is_outdated = false;
 };
 
 TEST(Tunnels, CarryAnAnswerThatIsLargerThanAnyMessage) {
@@ -51,6 +54,41 @@ TEST(Tunnels, CarryAnAnswerThatIsLargerThanAnyMessage) {
     ASSERT_TRUE(time.run_until([&, before = size_of(pieces)] { return size_of(pieces) > before; }, 1min));
   }
   EXPECT_TRUE(std::ranges::equal(flatten(pieces).view(), list.view()));
+}
+
+TEST(Tunnels, PassNoRequestForANamedChannelToAMemberThatKnowsNone) {
+  testing::VirtualTime time(1);
+  int served = 0;
+  End asked(time, 1, nullptr);
+  End owner(time, 2, [&](const Admitted& request) {
+    ++served;
+    request.exchange->respond({.status = 204});
+  });
+  asked.other = &owner;
+  owner.other = &asked;
+  const auto answer_to = [&](const char* method, const char* channel) {
+    io::HttpRequest request{.method = method, .path = {"v1", "inbox", "b", "collected"}};
+    if (channel != nullptr) request.query["channel"] = channel;
+    io::HttpResponse answer;
+    const auto take = [&](io::HttpResponse head, const auto& /*body*/) { answer = std::move(head); };
+    const auto exchange =
+        std::make_shared<io::RelayedExchange>(time, request, io::RelayedExchange::Client{nullptr, take});
+    asked.tunnels.forward(2, {exchange, std::make_shared<node::Admission>()});
+    time.run_for(1s);
+    return answer;
+  };
+
+  owner.is_outdated = true;
+  for (const char* method : {"GET", "POST"}) {
+    const io::HttpResponse refusal = answer_to(method, "cards");
+    EXPECT_EQ(refusal.status, 404);
+    EXPECT_TRUE(refusal.body_text().starts_with(R"({"error":"unknown_channel")")) << refusal.body_text();
+  }
+  EXPECT_EQ(served, 0);
+  EXPECT_EQ(answer_to("GET", nullptr).status, 204);
+  EXPECT_EQ(answer_to("GET", "*").status, 204);
+  owner.is_outdated = false;
+  EXPECT_EQ(answer_to("GET", "cards").status, 204);
 }
 
 }  // namespace

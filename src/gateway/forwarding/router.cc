@@ -88,7 +88,9 @@ void Router::withdraw() {
 void Router::join(Group& group) {
   group_ = &group;
   patient_until_ = std::min(patient_until_, gateway_.runtime().now() + kFoundersPatience);
-  tunnels_.emplace(gateway_.runtime(), group.network(), [this](Admitted request) { serve(std::move(request)); });
+  tunnels_.emplace(
+      gateway_.runtime(), group.network(), [this](Admitted request) { serve(std::move(request)); },
+      [&group](group::MemberId member) { return group.member().is_outdated(member); });
   const auto soon = [this] {
     gateway_.runtime().schedule(gateway_.runtime().now(), lifetime_.guard([this] { on_owners_changed(); }));
   };
@@ -102,11 +104,6 @@ void Router::join(Group& group) {
 
 void Router::send_to(group::MemberId member, const Admitted& request) {
   if (!tunnels_ || member == group_->self()) return serve(request);
-  // It would take the request for one about the unnamed channel.
-  if (request.exchange->request().parameter("channel").value_or("*") != "*" && group_->member().is_outdated(member)) {
-    return request.exchange->respond(io::HttpResponse::error(
-        404, "unknown_channel", fmt::format("member {} runs a release that has no channels: upgrade it", member)));
-  }
   tunnels_->forward(member, request);
 }
 

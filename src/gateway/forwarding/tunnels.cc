@@ -105,10 +105,12 @@ io::HttpResponse owner_closed() {
 
 bool is_owner_closed(const io::HttpResponse& response) { return response.headers.find(kOwnerClosedHeader).has_value(); }
 
-Tunnels::Tunnels(Runtime& runtime, group::Network& network, std::function<void(Admitted)> serve)
+Tunnels::Tunnels(Runtime& runtime, group::Network& network, std::function<void(Admitted)> serve,
+                 std::function<bool(group::MemberId)> is_outdated)
     : runtime_(runtime),
       network_(network),
       serve_(std::move(serve)),
+      is_outdated_(std::move(is_outdated)),
       next_id_(Reader(runtime.random().array<8>()).fixed<uint64_t>()),
       pulse_timer_(runtime, [this] { pulse(); }) {}
 
@@ -158,9 +160,14 @@ void Tunnels::pulse() {
 }
 
 void Tunnels::forward(group::MemberId to, const Admitted& request) {
+  const io::HttpRequest& asked = request.exchange->request();
+  // It would take the request for one about the unnamed channel.
+  if (asked.parameter("channel").value_or("*") != "*" && is_outdated_(to)) {
+    return request.exchange->respond(io::HttpResponse::error(
+        404, "unknown_channel", fmt::format("member {} runs a release that has no channels: upgrade it", to)));
+  }
   const Key key(to, next_id_++);
   open(key).request = request;
-  const io::HttpRequest& asked = request.exchange->request();
   request.exchange->on_answer(lifetime_.guard([this, key](int) {
     // Unless the answer came through the tunnel, someone has given up on it.
     const auto found = tunnels_.find(key);

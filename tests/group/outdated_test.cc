@@ -1,0 +1,33 @@
+#include <gtest/gtest.h>
+
+#include "group/virtual_group.h"
+
+namespace relaymesh::testing {
+namespace {
+
+/// Requests go to an owner as soon as one is named.
+TEST(OutdatedMember, IsKnownAsSuchWheneverItIsNamedAsAnOwner) {
+  VirtualGroup group(3, 1);
+  group.outdated = {2};
+  ASSERT_TRUE(group.run_until_whole({1, 2, 3}));
+  for (const group::MemberId restarted : {1, 2}) {
+    group.kill(restarted);
+    group.start(restarted);
+    int times_named = 0;
+    for (Duration done{}; done < 10s; done += 5ms) {
+      group.time.run_for(5ms);
+      for (group::ShardId shard = 0; shard < group::kShards; ++shard) {
+        const std::optional<group::MemberId> owner = group.member(1)->owner(shard);
+        if (!owner) continue;
+        ASSERT_EQ(group.member(1)->is_outdated(*owner), *owner == 2);
+        times_named += *owner == 2 ? 1 : 0;
+      }
+    }
+    EXPECT_GT(times_named, 0);
+  }
+  group.outdated = {};
+  EXPECT_TRUE(group.time.run_until([&] { return !group.member(1)->is_outdated(2); }, 1s));
+}
+
+}  // namespace
+}  // namespace relaymesh::testing
