@@ -214,6 +214,11 @@ bool Health::has_been_absent(NodeId bank, Instant since) const {
          runtime_.now() - found->second.heard >= kLastingSilence;
 }
 
+Instant Health::last_heard(NodeId bank) const {
+  const auto found = banks_.find(bank);
+  return found == banks_.end() ? Instant::min() : found->second.heard;
+}
+
 void Health::heard_from(NodeId bank, Instant asked) {
   if (has_been_absent(bank, runtime_.now())) banks_[bank].returned = runtime_.now();
   banks_[bank].heard = runtime_.now();
@@ -230,9 +235,12 @@ void Health::excuse_links_to(NodeId bank) {
   if (!links.empty()) on_change();
 }
 
-size_t Health::witnesses_of_absence(NodeId bank) const {
-  return std::ranges::count_if(links_into(records_, bank),
-                               [](const auto& entry) { return entry.second.is_seen_out(); });
+std::vector<NodeId> Health::witnesses_of_absence(NodeId bank, Instant since) const {
+  std::vector<NodeId> relays;
+  for (const auto& [link, record] : links_into(records_, bank)) {
+    if (record.is_seen_out(since)) relays.push_back(link.from);
+  }
+  return relays;
 }
 
 bool Health::wants_word_from(NodeId bank) const {

@@ -45,10 +45,11 @@ class Health {
   /// Whether it has gone unheard in every way for a while, up to some moment since then. Bad relays may spoil every
   /// answer to a poll, and still let traces through.
   [[nodiscard]] bool has_been_absent(NodeId bank, Instant since) const;
+  [[nodiscard]] Instant last_heard(NodeId bank) const;
   /// The bank itself was down.
   void excuse_links_to(NodeId bank);
-  /// How many of its relays say that it has gone.
-  [[nodiscard]] size_t witnesses_of_absence(NodeId bank) const;
+  /// Those of its relays that say that it has gone, and have said so since then.
+  [[nodiscard]] std::vector<NodeId> witnesses_of_absence(NodeId bank, Instant since = Instant::min()) const;
   [[nodiscard]] bool wants_word_from(NodeId bank) const;
   [[nodiscard]] std::vector<NodeId> banks_to_hear_from() const;
 

@@ -62,7 +62,9 @@ class LinkRecord {
   /// Symbols were lost or corrupt since it began to fail, which no slowness explains.
   [[nodiscard]] bool is_proved_wrong() const { return fails_tests_ && wrong_; }
   /// Its sending end says that it has no connection, or that the far end has long acknowledged nothing.
-  [[nodiscard]] bool is_seen_out() const { return reported_by_from_ || (fails_tests_ && seen_out_); }
+  [[nodiscard]] bool is_seen_out(Instant since = Instant::min()) const {
+    return (reported_by_from_ && reported_ >= since) || (fails_tests_ && seen_out_ && failed_ >= since);
+  }
   /// Its last test found it down while its bank's links may have been coming back one by one.
   [[nodiscard]] bool is_excused() const { return !wrong_ && fault_ == LinkFault::kDown && failed_ < excused_until_; }
   /// The worst since it began to fail. A forger spoils traces too, so its latest fault is most often a silence.

@@ -177,7 +177,8 @@ std::set<LinkId> links_that_break(const network::Network& network, const planner
   return arriving < plan.source_symbols ? links : std::set<LinkId>{};
 }
 
-/// Without those that lie behind others. No test can reach them, so they may have ended long ago.
+/// Without those that lie behind others. No test can reach them, so they may have ended long ago. Nor does it
+/// close any relay, since a wrong guess can make one culprit seem to explain the work of several.
 planner::Conditions within_reach(const network::Network& network, NodeId sender, const planner::Conditions& failures) {
   planner::Conditions met;
   std::vector<bool> is_reached(network.nodes().size());
@@ -233,7 +234,7 @@ Standing assess(const planner::PricedGraph& whole, const Situation& situation, c
     // Failures that leave z+1 routes may still break a plan that was made for worse ones.
     if (shortfall.exceeds_surplus || shortfall.failures.closed_links.empty()) return shortfall;
     const planner::Conditions met = within_reach(network, session.from, failures);
-    if (met.closed_links.size() > session.z && met.closed_links != failures.closed_links) {
+    if (met.closed_links.size() > session.z && met != failures) {
       if (Shortfall nearer = shortfall_in(serving ? *serving : whole, session, met); nearer.exceeds_surplus)
         return nearer;
     }
@@ -249,9 +250,16 @@ Standing assess(const planner::PricedGraph& whole, const Situation& situation, c
     const auto found = std::ranges::find(known, failures, &decltype(known)::value_type::first);
     return found != known.end() ? found->second : known.emplace_back(failures, find_anew(failures)).second;
   };
+  const auto shows_nothing = [&](LinkEnds link) {
+    const LinkRecord& record = *health.find(link);
+    // No test could clear a link into a peer that is down, and in a mesh that lags it takes long to be missed.
+    if (link.to == session.to)
+      return situation.peer_is_down || (record.is_seen_out() && health.has_been_absent(link.to, now));
+    // Without those, a doubt could hang on links that tests no longer reach, and so can never prove.
+    return situation.peer_is_down && record.failed() < now - kLongestStall;
+  };
   const auto breaks_cut = [&](LinkSet links) {
-    // No test could clear a link into a peer that is down.
-    if (situation.peer_is_down) std::erase_if(links, [&](LinkEnds link) { return link.to == session.to; });
+    std::erase_if(links, shows_nothing);
     return links.size() > session.z && shortfall_of(health.closures_for(links)).exceeds_surplus;
   };
   Shortfall shortfall = shortfall_of(health.conditions());

@@ -15,6 +15,8 @@ constexpr Duration kRound = 200ms;
 constexpr Duration kLeastGap = 400ms;
 constexpr Duration kLongestGap = 8s;
 constexpr int kAgePerGap = 12;
+/// A late answer would have withdrawn a silence by then.
+constexpr Duration kLongestLag = 3s;
 /// Lets a probe through the queues before its trace, which does not wait in them.
 constexpr Duration kHeadStart = 15ms;
 constexpr size_t kLeastProbeBytes = 300;
@@ -56,7 +58,13 @@ void Tester::on_failure(LinkEnds link, NodeId peer) {
   const LinkRecord& record = *health_.find(link);
   const bool is_out = is_outage(record.fault());
   // Most silences of a congested mesh are false, and each test that one drew would find another.
-  if (is_out && health_.is_congested()) return;
+  if (is_out && health_.is_congested()) {
+    // But no lag explains a relay that answers for itself, and has long brought no answer from one that acknowledges.
+    if (health_.heard_lag() == 0s && record.unacknowledged_tests() == 0 && !record.is_backed_up(context_.now()) &&
+        context_.now() >= record.failing_since() + kLongestLag)
+      try_other_links(link.from, link, peer);
+    return;
+  }
   // The neighbours of a silent relay find out only when they have something for it, and each takes a second to be sure.
   if (record.fault() == LinkFault::kSilent && record.unacknowledged_tests() > 0) try_other_links(link.to, link, peer);
   // Most attackers move on, so anything else waits until the link has failed again.
@@ -122,11 +130,13 @@ void Tester::begin_round() {
   std::vector<std::tuple<bool, Instant, Instant, LinkEnds>> links;
   const auto may_be_unreachable = [&](LinkEnds link) { return !fails_tests(link) && is_closed(link.from); };
   std::set<NodeId> entered;
+  std::set<NodeId> reached;
   for (const auto& [link, peer] : wanted_) {
     const LinkRecord* record = health_.find(link);
     if (record == nullptr || !(is_whole || record->is_reported() || record->unacknowledged_tests() > 0)) continue;
     if (!may_be_unreachable(link)) entered.insert(link.to);
     const bool is_fresh = record->fails_tests() && context_.now() < record->failed() + 2 * kLeastGap;
+    if (is_fresh) reached.insert(link.from);
     links.emplace_back(!is_fresh, is_fresh ? Instant() : last_turns_[link], record->failing_since(), link);
   }
   std::ranges::sort(links);
@@ -134,8 +144,8 @@ void Tester::begin_round() {
   std::set<NodeId> explored;
   for (const auto& [is_stale, last_turn, since, link] : links) {
     // A link out of a dead relay cannot be reached, and a few into it are enough to show that it is. With none
-    // into it under test, only those out of it can clear it.
-    if (may_be_unreachable(link) && entered.contains(link.from)) continue;
+    // into it under test, only those out of it can clear it. One that tells of a failure beyond it is not dead.
+    if (may_be_unreachable(link) && entered.contains(link.from) && !reached.contains(link.from)) continue;
     if (is_closed(link.to) && ++tests_into[link.to] > health_.most_bad() + 2) continue;
     last_turns_[link] = context_.now();
     if (!is_urgent_ && was_probed_lately(link)) continue;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "protocol/blame/test_routes.h"
+
 namespace relaymesh::protocol {
 namespace {
 
@@ -120,6 +122,7 @@ void Caller::send_try(bool by_every_way) {
   // A first handshake often meets links that are still coming up, which is no evidence against them.
   if (tries_ > 0 && (confirmed_ || context_.now() - first_try_ >= kLeastSilence))
     services_.auditor.trace_routes(peer_, routes);
+  if (tries_ + 1 >= kLeastUnansweredTries) ask_witnesses();
   try_timer_.set_after(interval(tries_++));
 }
 
@@ -130,7 +133,8 @@ void Caller::try_again() {
     ++abandoned_handshakes_;
     restart();
   }
-  const Presence before = std::exchange(presence_, std::max(presence_, judge_silence()));
+  const Presence before = presence_;
+  presence_ = std::max(before == Presence::kMissed ? Presence::kUnheard : before, judge_silence());
   send_try();
   if (presence_ != before) listener_.on_presence();
 }
@@ -139,20 +143,28 @@ Caller::Presence Caller::judge_silence() const {
   // The lag may have come to light since the tries were timed.
   const Duration silence = context_.now() - first_try_ - 2 * services_.health.lag();
   if (tries_ < kLeastUnansweredTries || silence < kLeastSilence) return Presence::kHeard;
-  const size_t witnesses = services_.health.witnesses_of_absence(peer_);
+  const size_t witnesses = services_.health.witnesses_of_absence(peer_).size();
   const network::Network& network = context_.network();
-  // A gateway that hangs may go on acknowledging datagrams. And word from before it was last heard is no news of it.
-  size_t ignored = 0;
-  bool is_missed = false;
-  for (const NodeId relay : network.neighbours(peer_)) {
+  // A gateway that hangs may go on acknowledging datagrams.
+  const size_t ignored = std::ranges::count_if(network.neighbours(peer_), [&](NodeId relay) {
     const LinkRecord* record = services_.health.find({relay, peer_});
-    if (record == nullptr || record->state(context_.now()) != LinkState::kSuspect) continue;
-    ++ignored;
-    is_missed = is_missed || record->is_seen_out();
-  }
+    return record != nullptr && record->state(context_.now()) == LinkState::kSuspect &&
+           (record->failed() >= first_try_ || record->is_seen_out(first_try_));
+  });
   const uint32_t z = network.find_session(context_.self(), peer_)->z;
   if (witnesses > z || (ignored > z && silence >= kUnheardAfter) || silence >= kLongestStall) return Presence::kDown;
-  return is_missed ? Presence::kMissed : silence >= kUnheardAfter ? Presence::kUnheard : Presence::kHeard;
+  const Instant lately = std::min(last_try_, context_.now() - kLeastSilence);
+  if (!services_.health.witnesses_of_absence(peer_, lately).empty()) return Presence::kMissed;
+  return silence >= kUnheardAfter ? Presence::kUnheard : Presence::kHeard;
+}
+
+void Caller::ask_witnesses() {
+  const std::vector<NodeId> witnesses = services_.health.witnesses_of_absence(peer_);
+  if (presence_ == Presence::kDown || witnesses.size() > services_.health.most_bad()) return;
+  for (const NodeId witness : witnesses) {
+    if (const auto route = route_through(services_.outlook, context_.self(), peer_, {witness, peer_}))
+      services_.auditor.trace_routes(peer_, {&*route, 1}, true);
+  }
 }
 
 void Caller::heard() {

@@ -10,11 +10,11 @@ namespace relaymesh::protocol {
 /// receiver answers.
 class Caller {
  public:
-  /// What its silence shows of the peer. It only rises, until the peer answers.
+  /// What its silence shows of the peer. It only rises until the peer answers, except that `kMissed` lapses.
   enum class Presence : uint8_t {
     kHeard,
     kUnheard,  ///< It may be down, out of reach or only behind.
-    kMissed,   ///< One of its relays says that it has gone.
+    kMissed,   ///< One of its relays keeps saying that it has gone.
     kDown,     ///< More than z say so, or the silence is longer than any stall.
   };
 
@@ -87,6 +87,8 @@ class Caller {
   void expect_replies(size_t count, size_t bytes);
   void send_try(bool by_every_way = false);
   void send_poll(std::span<const wire::Route> routes);
+  /// A relay that is behind a broken cut, or has failed itself, cannot take its word back. So it must repeat it.
+  void ask_witnesses();
   void heard();
   void on_ack(const wire::Ack& ack, uint64_t nonce, const wire::Route& route);
   void on_answer(const wire::Answer& answer);

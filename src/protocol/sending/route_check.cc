@@ -53,6 +53,12 @@ void RouteCheck::before_sending(bool holds_backlog) {
   end_if_overdue();
 }
 
+bool RouteCheck::gave_up_too_soon() const {
+  const Instant since = session_.context.now() - kGoodFor;
+  return ended_ > since && passed_ < since &&
+         (session_.services.health.last_heard(session_.peer) < since || awaits_tests());
+}
+
 bool RouteCheck::lapses_by(Instant when, Instant shown) const {
   const Instant tried = newest_ ? newest_->began : passed_;
   return !session_.check_due && tried + kTimeToNotice < session_.context.now() &&

@@ -20,6 +20,9 @@ class RouteCheck {
   void on_doubt_ended();
   /// Whether a new batch must wait for its answer.
   [[nodiscard]] bool is_awaited() const { return session_.check_due && session_.context.now() >= due_; }
+  /// The last one ran out of time, and now the peer has been unheard for longer than a broken cut may go unnoticed, or
+  /// tests are about to decide on one.
+  [[nodiscard]] bool gave_up_too_soon() const;
   /// Something is to be sent. Unless a check has ended lately, one begins. New batches wait for it in any case.
   void before_sending(bool holds_backlog = true);
   /// Whether no check will be good then, if traffic last showed the routes at `shown`.

@@ -344,7 +344,11 @@ Intake Sender::intake() {
     return is_checking_routes() ? Intake::kChecking : Intake::kWaiting;
   if (!transmitter_ || caller_.misses_peer()) return Intake::kOpen;
   check_if_stale();
-  return route_check_.is_awaited() ? Intake::kWaiting : Intake::kOpen;
+  if (route_check_.is_awaited()) return Intake::kWaiting;
+  if (!route_check_.gave_up_too_soon()) return Intake::kOpen;
+  // Either the peer answers, or it comes to be missed.
+  caller_.poll();
+  return Intake::kWaiting;
 }
 
 void Sender::survey() {
