@@ -3,6 +3,7 @@
 
 #include "group/election/balance.h"
 #include "group/virtual_group.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -77,6 +78,28 @@ TEST(Starved, MembersThatAllRunSecondsLateDoNotDeposeEachOther) {
   for (const MemberId id : {1, 3}) group.kill(id, true);
   group.run_traffic(3s);
   EXPECT_THAT(std::ranges::max(group.longest_gap), ::testing::AllOf(::testing::Gt(400ms), ::testing::Lt(1s)));
+  EXPECT_EQ(group.violation, std::nullopt);
+}
+
+/// The busiest member waits longest for a processor, while the others are punctual.
+TEST(Starved, AShardThatStallsEachOwnerIsNotPassedRound) {
+  VirtualGroup group(3, 1);
+  ASSERT_TRUE(group.run_until_whole({1, 2, 3}));
+  group.time.run_for(5s);
+  const auto stall_the_owner = [&] {
+    const MemberId owner = group.member(1)->report().shards[0].record.owner;
+    for (const Duration stall : {300ms, 300ms, 300ms, 1200ms}) {
+      group.set_paused(owner, true);
+      group.time.run_for(stall);
+      group.set_paused(owner, false);
+      group.run_traffic(200ms);
+    }
+    return owner;
+  };
+  for (int round = 0; round < 3; ++round) stall_the_owner();
+  const group::Members owners{stall_the_owner(), stall_the_owner(), stall_the_owner()};
+  known_bug("it is passed round", [&] { EXPECT_EQ(owners.size(), 1U) << "it is passed round"; });
+  EXPECT_TRUE(group.run_until_whole({1, 2, 3}));
   EXPECT_EQ(group.violation, std::nullopt);
 }
 
