@@ -7,3 +7,6 @@ All that the copy held is delivered, in order. Only a batch that the lost site a
 
 **The choice of heir could.** This was found by reading. A second holder takes its stamp before the term serves, but a majority may note the record without it. If it then loses power, and the other survivor was cut off in the term before, both copies count for the older record.
 The live one was preferred, and the other was given up with whatever it had confirmed. The later stamp now comes first. Nothing shows that the tester's runs met this.
+
+**So could rot that nobody had met.** The first record of an era has one holder, so a damaged heir took itself for the last copy, and mended the other survivor's from it. Copies that would be mended from each other are now read before the choice.
+That is one more reading of those stores. Survivors that have not restarted read nothing, as before.

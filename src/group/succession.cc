@@ -9,9 +9,34 @@ constexpr Duration kRetryInterval = 5s;
 
 std::string Succession::advance() {
   if (phase_ == Phase::kStopping && std::ranges::all_of(shards_, &Shard::is_at_rest))
-    part_ == Part::kSurvivor ? take_inventory() : sort();
+    part_ == Part::kSurvivor ? read_copies() : sort();
   if (phase_ == Phase::kComparing) compare();
   return waits_for_;
+}
+
+bool Succession::may_replace_another(ShardId shard) const {
+  const Holding own = shards_[shard]->replica().holding();
+  return own.is_whole() && std::ranges::any_of(directory().survivors, [&](const Life& survivor) {
+           const auto other = context_.others.find(survivor.member);
+           const Holding theirs = other != context_.others.end() ? other->second.said.shards[shard].holding : Holding{};
+           return theirs.is_whole() && !(own.is_live && theirs.is_live);
+         });
+}
+
+void Succession::read_copies() {
+  phase_ = Phase::kReading;
+  waits_for_ = "its copies from before the takeover to be read";
+  for (ShardId shard = 0; shard < kShards; ++shard) {
+    if (!may_replace_another(shard)) continue;
+    ++shards_left_;
+    Copy& copy = *shards_[shard]->replica().copy();
+    context_.host.verify(shard, copy.folder(), {}, lifetime_.guard([this, shard, &copy](const Status& sound) {
+      if (!sound) context_.host.on_event("copy_failed", shard, sound.error().message);
+      copy.is_damaged |= !sound;
+      if (--shards_left_ == 0) take_inventory();
+    }));
+  }
+  if (shards_left_ == 0) take_inventory();
 }
 
 void Succession::take_inventory() {

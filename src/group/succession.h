@@ -22,8 +22,11 @@ class Succession {
   [[nodiscard]] std::optional<Inventory> inventory() const;
 
  private:
-  enum class Phase : uint8_t { kStopping, kSaving, kComparing, kSorting, kStamping };
+  enum class Phase : uint8_t { kStopping, kReading, kSaving, kComparing, kSorting, kStamping };
 
+  /// Another survivor's whole copy would be mended from it. So it is read before the heir is chosen (rule 11).
+  [[nodiscard]] bool may_replace_another(ShardId shard) const;
+  void read_copies();
   void take_inventory();
   /// Null unless that very process has said it, in this era.
   [[nodiscard]] const Heartbeat* word_of(const Life& survivor) const;

@@ -102,6 +102,25 @@ TEST_P(Takeover, ItFreesAMemberThatRestartedWhileASiteWasLost) {
   expect_all_to_return();
 }
 
+TEST_P(Takeover, GoesOnFromTheSoundCopyIfARestartedHoldersHasRotted) {
+  constexpr group::ShardId kShard = VirtualGroup::kBusyShards;
+  for (const MemberId id : {2, 4}) group.kill(id, true);
+  ASSERT_TRUE(confirms_at(kSurvivors));
+  for (const MemberId id : kSurvivors) group.append(id, kShard);
+  group.time.run_for(1s);
+  ASSERT_EQ(group.confirmed(kShard), 1U);
+  lose(kAll);
+  for (const auto& [name, bytes] : group.disk(1).snapshot()) {
+    if (name.starts_with(group::key_of(kShard)) && name.ends_with("entries-0")) group.disk(1).flip_a_bit(name, 62);
+  }
+  restart(kSurvivors);
+  ASSERT_EQ(group.refusal_of_takeover(1, kLost), "");
+  EXPECT_TRUE(confirms_at(kSurvivors));
+  for (const MemberId id : kSurvivors) group.append(id, kShard);
+  group.time.run_for(1s);
+  EXPECT_EQ(group.confirmed(kShard), 2U);
+}
+
 TEST_P(Takeover, IsRefusedUnlessItIsNeededAndTheStatementFits) {
   EXPECT_THAT(group.refusal_of_takeover(1, {}), HasSubstr("no takeover is needed"));
   EXPECT_THAT(group.refusal_of_takeover(1, kLost), HasSubstr("member 2 answers"));
