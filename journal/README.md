@@ -122,6 +122,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A new owner goes on for a peer that is down](briefings.md)
 - [Which member serves a peer](choosing-the-member.md)
 - [A slow member](slow-members.md)
+- [Starved groups pass their busiest shards round](starved-groups.md)
 - [Mending an old copy](mending-copies.md)
 - [Each disk's room has one owner](room-grants.md)
 - [A group's processor time](group-cpu.md)
