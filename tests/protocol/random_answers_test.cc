@@ -7,7 +7,6 @@
 #include <numeric>
 
 #include "protocol/drawn_network.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -235,18 +234,14 @@ std::vector<uint64_t> seeds_or(std::vector<uint64_t> seeds) {
 
 TEST(RandomAnswers, AreRightAndInTimeWhenRelaysFail) {
   const std::vector<uint64_t> known{
-      4,    20,   754,  1201,   // The broken cut keeps up a lag, under which a dropper's other links go untested.
-      516,  666,  913,  11515,  // A check of the routes runs out of time.
-      380,                      // Two droppers get honest relays closed.
-      1258,                     // An old report keeps a dropper's link from being tested.
-      1256, 2477, 6350, 10044,  // Old findings that no test can reach keep up a doubt.
+      4,     20,   754,  1201,   // The broken cut keeps up a lag, under which a dropper's other links go untested.
+      516,   666,  913,  11515,  // A check of the routes runs out of time.
+      30455,                     // The same, where the dropper has said that symbols were queued.
+      380,                       // Two droppers get honest relays closed.
+      1258,                      // An old report keeps a dropper's link from being tested.
+      1256,  2477, 6350, 10044,  // Old findings that no test can reach keep up a doubt.
   };
   for (const uint64_t seed : seeds_or(known)) Trial(seed).end_with_failed_relays();
-}
-
-TEST(RandomAnswers, NorIsARefusalLateIfADropperIsFoundOnlyAsTheLagEnds) {
-  known_bug(
-      "a late 422", [] { Trial(30455).end_with_failed_relays(); }, KnownBug::kByChance);
 }
 
 TEST(RandomAnswers, RefuseNothingWhenThePeerDiesBesideZRelays) {

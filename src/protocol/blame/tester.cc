@@ -60,7 +60,7 @@ void Tester::on_failure(LinkEnds link, NodeId peer) {
   // Most silences of a congested mesh are false, and each test that one drew would find another.
   if (is_out && health_.is_congested()) {
     // But no lag explains a relay that answers for itself, and has long brought no answer from one that acknowledges.
-    if (health_.heard_lag() == 0s && record.unacknowledged_tests() == 0 && !record.is_backed_up(context_.now()) &&
+    if (health_.heard_lag() == 0s && record.unacknowledged_tests() == 0 &&
         context_.now() >= record.failing_since() + kLongestLag)
       try_other_links(link.from, link, peer);
     return;
