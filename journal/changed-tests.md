@@ -280,7 +280,7 @@ An independent tester (a model) that wrote none of the changes went back to the 
 | 01b9fc7, the overload series' excuse for `blame` | **Still weaker,** as the table below shows. The seeds that `Overload.RefusesNoBatchWithinZ` holds to the old rule are the real guard |
 | 6e5103a, the history's `mid-upload` | Stricter, by reading. The fault and the judge are the same, and every try stays in the record |
 | d08c4db, simulators at a low priority | As strict, by reading: the same seeds and options, on virtual time |
-| The test of a damaged copy in `group_test.py` | As strict, by reading: only a function moved |
+| The test of a damaged copy in `group_test.py`, and `tunnels_test.cc` | As strict, by reading: a function moved, and a fixture takes one more argument |
 
 | Planted fault | Seeds of 150 that fail `blame` with the excuse | Without it |
 |---|---|---|

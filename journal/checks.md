@@ -228,3 +228,14 @@ All twelve were the tester's own mistakes.
 | 2 | The driver crashed: on a connection to a restarted member, and on backing up a folder that was not yet made. Not judged, and not counted |
 
 Not judged: power cuts, full or damaged disks, clones, forks, secrecy, a bad bank, hubs, the coordinator, rotated keys, a refill's cost, other members' pace, the pause of a planned change, and the bill in dollars or under faults.
+
+### A peer that cannot hear
+
+Thirteen more runs followed at 4b72082 and c1a3b03, the last six aimed at broken cuts and takeovers. Eleven held. Two failed `rightly_infeasible`, when every packet into a lone peer was dropped and its own still left.
+
+| The sender ran | It answered | Verdict |
+|---|---|---|
+| 0.3.3, part way through an upgrade | `422` after 2.5 s | That release's rule. The judge now counts these apart |
+| c1a3b03, in ten such faults | `503` from 1.2 to 2.6 s, and `422` at 11 s in the two that lasted so long | Right, since three links had failed for 10 s. The judge had counted only relays, and now takes that as a cause |
+
+Both records pass the corrected judge. A peer that was paused, or cut off in both directions, was spooled for as `peer_down`.
