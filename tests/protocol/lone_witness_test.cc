@@ -52,5 +52,20 @@ TEST(LoneWitness, WhoseLinkWasClosedAlreadyStillGetsBatchesSpooled) {
   }
 }
 
+/// It takes its word back a round trip before the peer is heard.
+TEST(LoneWitness, CausesNoRefusalAsThePeerReturns) {
+  for (Duration down = 2s; down < 8s; down += 350ms) {
+    const DrawnNetwork id("a-r1 a-r2 r1-b r2-b", 100, 30);
+    StreamMesh mesh(id.network(), id.session(), {}, 1, PacketFaults{});
+    mesh.kill(id["r2"]);
+    trickle(mesh, 1s);
+    mesh.kill(id["b"]);
+    trickle(mesh, down);
+    mesh.start(id["b"]);
+    EXPECT_FALSE(mesh.mesh.time.run_until([&] { return mesh.turns_batches_away(); }, 3s)) << down / 1s;
+    EXPECT_TRUE(mesh.drain(1s));
+  }
+}
+
 }  // namespace
 }  // namespace relaymesh::testing

@@ -38,6 +38,11 @@ TEST(Overload, NorWhileHonestRelaysAreFarBehind) {
   known_bug("while it checks its routes", run, kRare);
 }
 
+TEST(UnheardPeer, IsSentNothingWhileNewBatchesAreTurnedAway) {
+  const auto run = [] { expect_to_pass("restraint", {751329, 754665}); };
+  known_bug("sent data while the cut was in doubt", run, kRare);
+}
+
 TEST(Overload, StallsNoSessionWithinZ) {
   known_bug("has delivered nothing", [] {
     expect_to_pass("stall", {100050004, 100050131, 100050207, 100060439, 100060484});
