@@ -99,3 +99,5 @@ Now the gateway's list says what the file is called and what it holds, and the f
 It is now put back first. `SendingFaults.OrThoughItsVolumeWentJustThen` failed before.
 
 [Many files in a request](many-files-in-a-request.md) has the size and the speed since.
+
+A later search for the missing lines, at 3,944, found no function without a caller and no repeated logic, only namespace aliases and structs of like shape. What is left is channels, groups' members, many batches in a request and the upgrade from 0.3.3, so the aim stays missed.

@@ -117,3 +117,39 @@ The likely cause is a gateway that went 0.4 s without a processor, which voids i
 Of 10,800 new seeds, none had a wrong `202` or `422`, and one named an honest relay with very narrow links. A first 100 random maps had no wrong answer.
 A second 100, on a machine with a load of 150, had two. Map 62096 had a late `422` for three droppers. Map 62026 accepted batches for 10 s with no route, as `degraded`.
 Only one relay's word that the peer had gone explains the second, so that word now counts only if it is newer than the peer's last answer. That is an inference with no test: five more runs of that map passed, two of them without the fix.
+
+## The same trial on virtual time
+
+I had blamed the machine's load for those two maps. That was wrong. `RandomAnswers` plays the same trial on virtual time, and 25 of its first 1,800 maps failed, which is the rate of the real ones.
+Those that I traced nearly all had a lag left over from the starvation. A broken cut holds up generations, and that keeps the lag up for 20 s.
+
+| Wrong answer | Cause | Fix |
+|---|---|---|
+| `202` for 10 s with no route, as on map 62026 | A relay said that the peer had gone, and then fell behind the cut, where it could not take that back | The word lapses unless it is repeated, and each poll asks for it |
+| A late `422`, as on map 62096. Most failures were of this kind | A congested gateway tried no other link of a dropper, so the doubt began only when the lag ended | It does after 3 s with no late answer, if the link still acknowledges |
+| `202` for up to 3 s, late in the outage | A check that ran out of time counted as passed | New batches wait on while the peer is unheard, or tests are deciding |
+| `202` for 2 s with one route | Two droppers got honest relays closed, and then one dropper seemed to explain the rest | The links are judged by themselves too |
+| `202` with one route, to the end of the run | An old report made a dropper seem dead, so the one link that would settle it was never tested | A relay that tells of a failure is not dead |
+| `503` to the end of the run | The doubt hung on findings that no test could reach again | With the peer down they count for 10 s |
+| `503` or `422` for a peer that had died | In a lag it takes up to 11 s to be missed, and the links into it counted meanwhile | Not those that are seen to be out while it is unheard |
+
+The logs of map 62026 do not say which relay gave the word, so `LoneWitness` reproduces its symptom and not its very run. It breaks the cut at 12 moments.
+Nine failed before the earlier guess, and one with it, which was a false `peer_down` from an old finding. The guess had also brought a `422` for a dead peer whose one witness had a closed link.
+
+**Tried and dropped:** ending all of a congested gateway's thrift with tests 3 s after its last late answer. That mended the late `422`s too, but a starved bank hears no late answers either.
+
+| The map of `StarvedMachine.ABankOnItGetsEverythingInTheEnd`, 36 seeds | Median last receipt | Unfinished at 70 s |
+|---|---|---|
+| Before | 61 s | 5 |
+| No thrift without late answers | 69 s | 17 |
+| Only the other links, and whole rounds in a doubt | 66 s | 11 |
+| **Only the other links** | 64 s | 7 |
+
+So that test's one seed has little margin. Sparing also a link whose sender tells of a queue gave 6 unfinished, and one late `422` in 3,000 maps.
+
+| With the fixes, on new seeds | Result |
+|---|---|
+| 3,000 virtual maps, and 600 in which the peer dies beside z relays | No wrong or late answer. On a version shortly before, 2 of 900 of the second kind had `503` for 0.6 s at most |
+| 100 real maps before the last fix, 20 at once on six busy cores | None |
+| 100 after it | No wrong `202` or late `422`. On map 74035 a right `422` came 9.9 s after a relay was cut off. That relay had been accused just before, so I infer that it was silent already |
+| 20,000 simulator seeds from 750001 | No wrong `202` or `422`. In 751329 and 754665 the backlog went to an unheard peer while new batches got `503`. In 768061 a tiny spool was still draining after the 60 s. The last two fail without the fixes too |
