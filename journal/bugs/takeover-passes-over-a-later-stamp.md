@@ -10,3 +10,8 @@ The live one was preferred, and the other was given up with whatever it had conf
 
 **So could rot that nobody had met.** The first record of an era has one holder, so a damaged heir took itself for the last copy, and mended the other survivor's from it. Copies that would be mended from each other are now read before the choice.
 That is one more reading of those stores. Survivors that have not restarted read nothing, as before.
+
+**That was half a fix.** Its test had both holders among the survivors. With two sites, the usual pair is one holder and a follower, and a tester's flipped bit then reached all four disks, in three takeovers of three.
+A restarted follower's copy is not whole, so nothing was read, and a damaged holder outranked a sound follower anyway. A lone survivor's rot spread to those that returned.
+
+A damaged copy is now never the heir, and a lone copy is read too. Ranking it last was the other option, but a lone survivor would then still have had a shard that answers `507` for good.

@@ -16,11 +16,15 @@ std::string Succession::advance() {
 
 bool Succession::may_replace_another(ShardId shard) const {
   const Holding own = shards_[shard]->replica().holding();
-  return own.is_whole() && std::ranges::any_of(directory().survivors, [&](const Life& survivor) {
-           const auto other = context_.others.find(survivor.member);
-           const Holding theirs = other != context_.others.end() ? other->second.said.shards[shard].holding : Holding{};
-           return theirs.is_whole() && !(own.is_live && theirs.is_live);
-         });
+  bool has_a_live_twin = false;
+  for (const Life& survivor : directory().survivors) {
+    const auto other = context_.others.find(survivor.member);
+    const Holding theirs = other != context_.others.end() ? other->second.said.shards[shard].holding : Holding{};
+    if (!theirs.is_whole()) continue;
+    has_a_live_twin = own.is_live && theirs.is_live;
+    if (!has_a_live_twin) break;
+  }
+  return own.is_whole() && !has_a_live_twin;
 }
 
 void Succession::read_copies() {

@@ -24,7 +24,8 @@ class Succession {
  private:
   enum class Phase : uint8_t { kStopping, kReading, kSaving, kComparing, kSorting, kStamping };
 
-  /// Another survivor's whole copy would be mended from it. So it is read before the heir is chosen (rule 11).
+  /// Another survivor's whole copy, or all other copies, would be made from it. So it is read before the heir is
+  /// chosen.
   [[nodiscard]] bool may_replace_another(ShardId shard) const;
   void read_copies();
   void take_inventory();

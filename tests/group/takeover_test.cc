@@ -16,6 +16,7 @@ using ::testing::Not;
 const Members kAll{1, 2, 3, 4, 5};
 const Members kSurvivors{1, 3};
 const Members kLost{2, 4, 5};
+constexpr group::ShardId kQuietShard = VirtualGroup::kBusyShards;
 
 /// Members 1 and 3 are in site a, 2 and 4 in site b, and 5 is the witness.
 class Takeover : public ::testing::TestWithParam<uint64_t> {
@@ -54,6 +55,21 @@ class Takeover : public ::testing::TestWithParam<uint64_t> {
     group.run_traffic(500ms);
     group.on_confirmed = nullptr;
     return shards.size() == VirtualGroup::kBusyShards;
+  }
+  /// Adds an entry to the quiet shard, and returns how many it has confirmed.
+  size_t append_at(const Members& members) {
+    for (const MemberId id : members) group.append(id, kQuietShard);
+    group.time.run_for(1s);
+    return group.confirmed(kQuietShard);
+  }
+  void rot(MemberId id) {
+    for (const auto& [name, bytes] : group.disk(id).snapshot()) {
+      if (name.starts_with(group::key_of(kQuietShard)) && name.ends_with("entries-0"))
+        group.disk(id).flip_a_bit(name, 62);
+    }
+  }
+  [[nodiscard]] MemberId surviving_holder() {
+    return group.member(1)->report().shards[kQuietShard].record.is_held_by(1) ? 1 : 3;
   }
   void expect_all_to_return() {
     group.register_is_down = false;
@@ -103,22 +119,43 @@ TEST_P(Takeover, ItFreesAMemberThatRestartedWhileASiteWasLost) {
 }
 
 TEST_P(Takeover, GoesOnFromTheSoundCopyIfARestartedHoldersHasRotted) {
-  constexpr group::ShardId kShard = VirtualGroup::kBusyShards;
   for (const MemberId id : {2, 4}) group.kill(id, true);
   ASSERT_TRUE(confirms_at(kSurvivors));
-  for (const MemberId id : kSurvivors) group.append(id, kShard);
-  group.time.run_for(1s);
-  ASSERT_EQ(group.confirmed(kShard), 1U);
+  ASSERT_EQ(append_at(kSurvivors), 1U);
   lose(kAll);
-  for (const auto& [name, bytes] : group.disk(1).snapshot()) {
-    if (name.starts_with(group::key_of(kShard)) && name.ends_with("entries-0")) group.disk(1).flip_a_bit(name, 62);
-  }
+  rot(1);
   restart(kSurvivors);
   ASSERT_EQ(group.refusal_of_takeover(1, kLost), "");
   EXPECT_TRUE(confirms_at(kSurvivors));
-  for (const MemberId id : kSurvivors) group.append(id, kShard);
-  group.time.run_for(1s);
-  EXPECT_EQ(group.confirmed(kShard), 2U);
+  EXPECT_EQ(append_at(kSurvivors), 2U);
+}
+
+TEST_P(Takeover, EvenIfTheSoundCopyIsAFollowers) {
+  group.rot_spares_journals = true;
+  ASSERT_EQ(append_at(kAll), 1U);
+  const MemberId holder = surviving_holder();
+  lose(kLost);
+  for (const MemberId id : kSurvivors) group.kill(id, false);
+  rot(holder);
+  for (const MemberId id : kSurvivors) group.start(id);
+  group.run_traffic(1s);
+  ASSERT_EQ(group.refusal_of_takeover(1, kLost), "");
+  EXPECT_TRUE(confirms_at(kSurvivors));
+  EXPECT_EQ(append_at(kSurvivors), 2U);
+}
+
+TEST_P(Takeover, StartsAShardEmptyIfItsOnlyCopyHasRotted) {
+  group.rot_spares_journals = true;
+  ASSERT_EQ(append_at(kAll), 1U);
+  const MemberId holder = surviving_holder();
+  Members others = kAll;
+  others.erase(holder);
+  lose(others);
+  rot(holder);
+  ASSERT_EQ(group.refusal_of_takeover(holder, others, false), "");
+  EXPECT_TRUE(confirms_at({holder}));
+  EXPECT_EQ(append_at({holder}), 1U);
+  EXPECT_EQ(append_at({holder}), 2U);
 }
 
 TEST_P(Takeover, IsRefusedUnlessItIsNeededAndTheStatementFits) {

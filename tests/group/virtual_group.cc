@@ -153,7 +153,7 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
         [=, this] {
           if (!group_.leftovers_have_room) return done(fail("no room"));
           if (*entries) group_.leftovers.insert((*entries)->begin(), (*entries)->end());
-          done(is_whole ? entries->map([](const auto&) {}) : Status());
+          done(is_whole && !group_.rot_spares_journals ? entries->map([](const auto&) {}) : Status());
         });
   }
   [[nodiscard]] bool has_leftovers() const override { return false; }

@@ -119,6 +119,8 @@ class VirtualGroup {
   store::SegmentLengths last_unread;
   std::set<uint64_t> leftovers;
   bool leftovers_have_room = true;
+  /// As rot in a batch does. A whole copy that is damaged can then still be set aside.
+  bool rot_spares_journals = false;
   /// The first wrong answer.
   std::optional<std::string> violation;
   /// For each shard, the longest time between two confirmations.

@@ -115,23 +115,24 @@ Inheritance inheritance_of(ShardId shard, const Directory& directory,
     const Inventory& inventory = inventories.at(member);
     return inventory.copies_era == copies_era ? inventory.holdings[shard] : Holding{};
   };
+  // The heir holds alone at first, so its damage would replace every other copy.
+  const auto sound = [&](MemberId member) { return usable(member).is_damaged ? Holding{} : usable(member); };
   const MemberId heir = *std::ranges::max_element(keepers, {}, [&](MemberId member) {
-    const Holding copy = usable(member);
+    const Holding copy = sound(member);
     // A later stamp may be of a term that has served, though no survivor has its record.
     const auto as_holder = copy.counts_for(latest) ? std::pair(copy.stamp, copy.is_live) : std::pair(Term{}, false);
-    return std::tuple(copy.counts_for(latest), copy.is_whole(), copy.exists, !copy.is_damaged, as_holder,
-                      copy.place.position);
+    return std::tuple(copy.counts_for(latest), copy.is_whole(), copy.exists, as_holder, copy.place.position);
   });
 
   // A roster of more than one needs a second holder.
   const Members& roster = keepers.size() > 1 ? all : keepers;
-  const Holding best = usable(heir);
+  const Holding best = sound(heir);
   Inheritance inheritance{{{directory.era}, heir, 0, roster, roster}, !best.is_whole()};
   for (const auto& [member, inventory] : inventories) {
     const Holding copy = usable(member);
-    const bool is_within = best.counts_for(latest) && !best.is_damaged &&
+    const bool is_within = best.counts_for(latest) && copy.stamp <= best.stamp &&
                            (copy.counts_for(latest) || copy.place.position <= best.place.position);
-    if (inventory.holdings[shard].exists && !(copy.exists && (member == heir || is_within)))
+    if (inventory.holdings[shard].exists && !(copy.exists && (member == heir ? best.exists : is_within)))
       inheritance.have_leftovers.insert(member);
   }
   return inheritance;
