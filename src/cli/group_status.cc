@@ -50,9 +50,11 @@ void print_troubles(const json::value& group) {
   for (const json::value& shard : group.at("shards").as_array()) {
     const bool served = shard.at("served").as_bool();
     const uint64_t wanted = has_sites(group) ? number(shard, "wanted_copies") : group::kCopies;
-    if (served && number(shard, "copies") >= wanted) continue;
-    auto& [shards, peers] = troubles[served ? fmt::format("only {} of {} copies", number(shard, "copies"), wanted)
-                                            : "not served: " + text(shard, "problem")];
+    std::string trouble = (served ? "" : "not served: ") + text(shard, "problem");
+    if (trouble.empty() && number(shard, "copies") < wanted)
+      trouble = fmt::format("only {} of {} copies", number(shard, "copies"), wanted);
+    if (trouble.empty()) continue;
+    auto& [shards, peers] = troubles[trouble];
     ++shards;
     for (const json::value& peer : shard.at("peers").as_array()) peers.emplace_back(peer.as_string());
   }

@@ -9,7 +9,7 @@ struct ShardReport {
   bool is_served = false;
   /// Members whose copy is up to date, the holders included. Zero unless it is served.
   uint32_t copies = 0;
-  /// Why it is not served, and what would help. Otherwise empty.
+  /// Why it is not served, and what would help, or that it is served from a damaged copy. Otherwise empty.
   std::string problem;
   uint32_t wanted_copies = kCopies;
 };

@@ -168,7 +168,8 @@ ShardReport Shard::report() const {
   const Record& record = pledge().record;
   const Stance own = stance();
   const Stance* owners = record.owner == context_.self ? &own : stance_of(record.owner);
-  if (owners != nullptr && owners->is_open && owners->is_serving) return {record, true, owners->copies};
+  if (owners != nullptr && owners->is_open && owners->is_serving)
+    return {record, true, owners->copies, owners->holding.is_damaged ? "the owner's copy is damaged" : ""};
 
   const auto takes_part = [&](MemberId member) { return context_.takes_part(member); };
   if (!is_majority(record.roster, takes_part)) {

@@ -169,6 +169,14 @@ TEST_P(DamagedCopy, OfEveryMemberIsNotPassedRoundForEver) {
   }
 }
 
+TEST_P(DamagedCopy, OfEveryMemberIsReported) {
+  group.no_copy_verifies = true;
+  restart({follower});
+  settle();
+  for (const MemberId id : all)
+    EXPECT_EQ(group.member(id)->report().shards[kShard].problem, "the owner's copy is damaged");
+}
+
 INSTANTIATE_TEST_SUITE_P(In, DamagedCopy, ::testing::Values("entries-0", "journal"));
 
 }  // namespace
