@@ -45,12 +45,12 @@ def wrong_clock(offset: str) -> dict[str, str]:
             "ASAN_OPTIONS": "verify_asan_link_order=0:allocator_release_to_os_interval_ms=-1"}
 
 
-def eventually(condition: Callable[[], object], what: str) -> None:
+def eventually(condition: Callable[[], object], what: str, pause_s: float = 0.05) -> None:
     deadline = time.monotonic() + PATIENCE_S
     while not condition():
         if time.monotonic() > deadline:
             raise AssertionError(f"it never happened that {what}")
-        time.sleep(0.05)
+        time.sleep(pause_s)
 
 
 def is_running(pid: int) -> bool:

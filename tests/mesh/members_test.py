@@ -31,6 +31,17 @@ class MembersTest(MeshTest):
         eventually(lambda: members[0].session("b")["refusing"] is None, "the session accepted batches")
         self.assertEqual(members[1].send("b", "after", b"x")["seq"], 2)
 
+    def test_a_member_that_is_ready_again_after_a_cut_refuses_no_request(self) -> None:
+        lab = self.start(parallel_paths(3), "--members", 3)
+        member = lab.gateway("a.1")
+        lab.fault("cut", "a.1")
+        eventually(lambda: member.request("GET", "/readyz").status == 503, "it was not ready")
+        self.assertEqual(member.request("GET", "/v1/sessions?peer=b").json()["error"], "no_owner")
+        lab.fault("heal", "a.1")
+        eventually(lambda: member.request("GET", "/readyz").status == 200, "it was ready", pause_s=0.001)
+        answer = member.request("GET", "/v1/sessions?peer=b")
+        self.assertEqual(answer.status, 200, answer.body)
+
     def test_no_fault_of_one_member_loses_a_batch(self) -> None:
         workload = parallel_paths(3)
         spells = [("kill", "start"), ("wipe", "start"), ("pause", "resume"), ("cut", "heal")]

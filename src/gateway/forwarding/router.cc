@@ -133,7 +133,7 @@ void Router::send_to_owner(Admitted request, NodeId peer) {
 void Router::set_out(const TripPtr& trip) {
   const std::optional<group::MemberId> owner = owner_of(trip->shard);
   trip->deadline = std::max(trip->deadline, patient_until_);
-  if (is_cut_off_) return finish(trip, no_owner(), std::nullopt);
+  if (is_cut_off()) return finish(trip, no_owner(), std::nullopt);
   if (!owner && awaiting_owner_.may_wait(trip->deadline)) {
     return awaiting_owner_.add(0, trip->deadline, [this, trip] { set_out(trip); });
   }
@@ -196,15 +196,17 @@ void Router::check_majority() {
   majority_timer_.set_after(kMajorityInterval);
   // Twice in a row, since a member that was paused has yet to read what the others have said.
   const bool heard_before = std::exchange(heard_majority_, group_->hears_majority());
-  is_cut_off_ = !heard_before && !heard_majority_;
-  if (is_cut_off_) on_owners_changed();
+  was_cut_off_ = !heard_before && !heard_majority_;
+  if (was_cut_off_) on_owners_changed();
 }
+
+bool Router::is_cut_off() const { return was_cut_off_ && !group_->hears_majority(); }
 
 void Router::on_owners_changed() {
   std::vector<std::shared_ptr<io::RelayedExchange>> astray;
   for (const TripPtr& trip : trips_) {
     const auto attempt = trip->attempt.lock();
-    if (attempt && (is_cut_off_ || owner_of(trip->shard).value_or(trip->target) != trip->target))
+    if (attempt && (is_cut_off() || owner_of(trip->shard).value_or(trip->target) != trip->target))
       astray.push_back(attempt);
   }
   for (const auto& attempt : astray) attempt->respond(no_owner());

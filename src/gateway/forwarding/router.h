@@ -52,6 +52,8 @@ class Router {
   void finish(const TripPtr& trip, io::HttpResponse head, std::optional<io::StreamedBody> body);
   void on_owners_changed();
   void check_majority();
+  /// False as soon as a majority is heard again, since `/readyz` then invites requests.
+  [[nodiscard]] bool is_cut_off() const;
 
   void serve(Admitted request);
   void serve_all_inboxes(const Admitted& request);
@@ -70,7 +72,7 @@ class Router {
   std::list<TripPtr> trips_;
   custody::Waiters awaiting_owner_;
   /// Cut off from its group, a member holds no request, so that its clients move to another.
-  bool is_cut_off_ = false;
+  bool was_cut_off_ = false;
   bool heard_majority_ = true;
   Timer majority_timer_{gateway_.runtime(), [this] { check_majority(); }};
 
