@@ -169,6 +169,37 @@ TEST(SettledSegments, AreNotReadBeforeServiceReturnsButRotInThemIsMendedSoonAfte
   EXPECT_TRUE(store.ends_with_three_equal_copies());
 }
 
+TEST(SettledSegments, AreReadPastTheirLastWholePartSinceThatMayBeSent) {
+  Segmented store(1);
+  VirtualGroup& group = store.group;
+  store.begin_segment();
+  store.append((12 << 20) + kPartBytes / 2);
+  group.run_traffic(3s);
+  store.cut_all_power();
+  for (const MemberId id : kAll) group.start(id);
+  ASSERT_TRUE(group.time.run_until([&] { return group.member(3)->owner(0).has_value(); }, 3s));
+  EXPECT_EQ(group.last_unread, (store::SegmentLengths{{2, 12 << 20}}));
+}
+
+TEST(SettledSegments, AndInFullIfTheyAreSentInFull) {
+  Segmented store(1);
+  VirtualGroup& group = store.group;
+  for (int i = 0; i < 2; ++i) {
+    store.begin_segment();
+    store.append(12 << 20);
+    group.run_traffic(3s);
+  }
+  store.cut_all_power();
+  SimulatedDisk::Image too_long = group.disk(3).snapshot();
+  for (auto& [name, bytes] : too_long) {
+    if (name.ends_with(store::segment_name(3))) bytes.push_back(1);
+  }
+  group.disk(3).restore(too_long);
+  for (const MemberId id : kAll) group.start(id);
+  ASSERT_TRUE(group.time.run_until([&] { return group.member(3)->owner(0).has_value(); }, 3s));
+  EXPECT_EQ(group.last_unread, (store::SegmentLengths{{2, 12 << 20}}));
+}
+
 TEST(SettledSegments, OfAnEarlierTermAreComparedSinceTheirNamesMayHaveComeBack) {
   Segmented store(1);
   VirtualGroup& group = store.group;

@@ -39,6 +39,7 @@ class Feed {
   [[nodiscard]] bool awaits_adoption() const { return awaits_adoption_; }
   /// The member has yet to say what need not be compared.
   [[nodiscard]] bool awaits_settled() const { return awaits_settled_; }
+  [[nodiscard]] const store::SegmentLengths& skipped() const { return fill_.skipped(); }
   /// The copy is whole, and no further behind than its window.
   [[nodiscard]] bool is_ready() const;
   /// The length of the operations that the member has yet to apply.

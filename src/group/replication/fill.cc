@@ -4,8 +4,14 @@ namespace relaymesh::group {
 
 void Fill::skip(const Recorder::Contents& contents, const store::SegmentLengths& settled) {
   uncompared_.clear();
-  for (const auto& [name, file] : contents.files)
-    uncompared_.push_back({file, length_of(settled, name) / kPartBytes * kPartBytes});
+  for (const auto& [name, file] : contents.files) {
+    const uint64_t length = length_of(settled, name) / kPartBytes * kPartBytes;
+    uncompared_.push_back({file, length});
+    if (const auto segment = store::segment_number(name); segment && length > 0) {
+      skipped_[*segment] = length;
+      skipped_numbers_[file] = *segment;
+    }
+  }
 }
 
 void Fill::hear(bool is_mending, std::span<const Difference> differences) {
@@ -24,6 +30,7 @@ void Fill::want(const Stretch& compared, const Difference& difference) {
   const auto follows_on = [&] { return !unsent_.empty() && unsent_.back().file == compared.file; };
   if (difference.lacks_whole_file) {
     while (follows_on()) unsent_.pop_back();
+    if (const auto number = skipped_numbers_.extract(compared.file)) skipped_.erase(number.mapped());
     return unsent_.push_back({compared.file});
   }
   for (size_t part = 0; part < kPartsPerComparison; ++part) {

@@ -21,6 +21,8 @@ class Fill {
   void add(const Recorder::IdentityPtr& file) { uncompared_.push_back(all_.emplace_back(Stretch{file})); }
   /// Before the first read. Whole parts within these are not compared.
   void skip(const Recorder::Contents& contents, const store::SegmentLengths& settled);
+  /// How much of each segment will not be sent. One drops out if the member turns out to need all of it.
+  [[nodiscard]] const store::SegmentLengths& skipped() const { return skipped_; }
   /// From each of the member's answers. Until the first, it is taken to be mending.
   void hear(bool is_mending, std::span<const Difference> differences);
 
@@ -43,6 +45,8 @@ class Fill {
   std::deque<Stretch> uncompared_;
   std::map<uint64_t, Stretch> asked_;  ///< By serial.
   std::deque<Stretch> unsent_;
+  store::SegmentLengths skipped_;
+  std::map<Recorder::IdentityPtr, uint64_t> skipped_numbers_;  ///< Of those segments, by their files.
 };
 
 }  // namespace relaymesh::group

@@ -228,8 +228,11 @@ bool Tenure::second_is_level() const {
 void Tenure::on_applied(MemberId from, const Applied& applied) {
   const auto feed = feeds_.find(from);
   if (feed == feeds_.end() || feed->second.id() != applied.feed) return;
-  if (feed->second.awaits_settled()) verify(applied.settled);
+  const bool is_first = feed->second.awaits_settled();
+  const size_t skipped = feed->second.skipped().size();
   feed->second.on_applied(applied);
+  // Rule 11: only what is not sent may go unread.
+  if (is_first || feed->second.skipped().size() < skipped) has_opened() ? verify() : verify(feed->second.skipped());
   if (applied.size_bytes != UINT64_MAX) context_.others.at(from).disk_bytes = applied.size_bytes;
   advance();
 }
