@@ -291,3 +291,12 @@ An independent tester (a model) that wrote none of the changes went back to the 
 Those are the seeds from 100060000. The last fault fails two seeds of `Overload.RefusesNoBatchWithinZ`.
 CTest's series run `blame` only in the scenarios `full` and `liars`, where neither fault shows even under the old rule. So taking the excuse out of them would gain nothing.
 A change to the protocol reshuffles the pinned seeds, and they may then guard nothing. Plant the last fault again after one.
+
+## Two tests that failed by chance
+
+These verdicts are by the changes' author.
+
+| Change | Why | Verdict |
+|---|---|---|
+| `mesh_lab`'s hosts start their trace after 120 s, and its two cases run side by side as one test | The start was guessed from a trial on one host. In CI the load rose after the trial, and a host was ready 1.7 s late | The same workloads and checks. It no longer bounds how long hosts take to get ready by that trial, which nothing promises. It takes about 100 s longer |
+| `test_a_damaged_copy_is_replaced_by_a_sound_one` repeats a read that gets `503 no_owner`, as the next test did | The damage moves the shard. In 1 of about 80 runs on a loaded machine that outlasted the member's 3 s | As strict about damage: any other answer fails it, and so do other bytes. It no longer times the move |

@@ -6,9 +6,12 @@ import signal
 import socket
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from fixture import PROGRAM, Lab, MeshTest, eventually, is_running, parallel_paths, relaymesh
+from fixture import PATIENCE_S, PROGRAM, Lab, MeshTest, eventually, is_running, parallel_paths, relaymesh
+
+HOSTS = ["127.0.0.1", "127.0.0.2", "127.0.0.3"]
 
 
 def pids_of(lab: Lab) -> list[int]:
@@ -79,18 +82,14 @@ class ProcessTest(MeshTest):
         up.kill()
         eventually(lambda: not any(map(is_running, pids_of(lab))), "every node ended")
 
-    def play_on_hosts(self, processes: int, *options: object) -> None:
-        workload, hosts, folder = parallel_paths(3), ["127.0.0.1", "127.0.0.2", "127.0.0.3"], self.folder()
+    def play_on_hosts(self, processes: int, first_port: int, *options: object) -> None:
+        workload, folder = parallel_paths(3), self.folder()
         workload.trace = [(at_ms, *pair, 300_000) for at_ms in range(0, 1000, 100) for pair in ("ab", "ba")]
         workload.faults = [(500, "cut", "r1", "")]
         files = workload.write(folder / "workload")
-        # Hosts cannot wait for each other, so the start allows for how long this machine takes to make them ready.
-        began = time.monotonic()
-        relaymesh("lab", "up", files, "--dir", folder / "trial", *options)
-        lead = 3 + processes + 2 * (time.monotonic() - began)
-        Lab(folder / "trial").down()
-        shared = ["--hosts", ",".join(hosts), "--key-seed", "test", "--first-port", free_ports(16, hosts)]
-        shared += [*options, "--start-at", time.time() + lead, "--patience", 5]
+        shared = ["--hosts", ",".join(HOSTS), "--key-seed", "test", "--first-port", first_port, *options]
+        # Hosts cannot wait for each other, so the start leaves them as long to get ready as any other wait would.
+        shared += ["--start-at", time.time() + PATIENCE_S, "--patience", 5]
         records = [folder / f"record{host}" for host in range(3)]
         runs = [
             self.begin("run", files, "--dir", folder / f"run{host}", "--host", host, "--record", record, *shared)
@@ -107,10 +106,12 @@ class ProcessTest(MeshTest):
         self.assertIn("host 2 has 0 records", relaymesh("lab", "merge", files, *records[:2], check=False).stderr)
 
     def test_hosts_play_their_shares_and_their_records_merge(self) -> None:
-        self.play_on_hosts(5)
-
-    def test_a_banks_members_may_be_on_several_hosts(self) -> None:
-        self.play_on_hosts(9, "--members", 3)
+        """With lone gateways, and with each bank's members on several hosts. The two share the wait for the start."""
+        first_port = free_ports(32, HOSTS)
+        with ThreadPoolExecutor() as pool:
+            lone = pool.submit(self.play_on_hosts, 5, first_port)
+            self.play_on_hosts(9, first_port + 16, "--members", 3)
+            lone.result()
 
     def test_a_batch_from_nowhere_fails_the_run(self) -> None:
         workload, lab = parallel_paths(3), Lab(self.folder())

@@ -67,6 +67,18 @@ class GroupTest(GroupSite):
         folder = self.lone.with_name(f"data-{number}" if number > 1 else "data") / "group"
         return [path for path in folder.glob("*.data-*") if batch in path.read_bytes()]
 
+    def read_from_an_owner(self, number: int) -> Answer:
+        """Damage moves the shard. If that outlasts the member's patience, docs/api.md has the client ask again."""
+        answers: list[Answer] = []
+
+        def is_served() -> bool:
+            answers.append(self.apis[number].request("GET", "/v1/inbox/b/1"))
+            return answers[-1].status != 503 or answers[-1].json()["error"] != "no_owner"
+
+        eventually(is_served, "the shard had an owner")
+        self.assertEqual(answers[-1].status, 200, answers[-1].body[:500])
+        return answers[-1]
+
     def test_a_damaged_copy_is_replaced_by_a_sound_one(self) -> None:
         self.lab.fault("kill", "a")
         relaymesh("group", "create", self.settings_of(1), *self.first_members)
@@ -90,7 +102,7 @@ class GroupTest(GroupSite):
             for path in self.files_with(batch, damaged):
                 path.write_bytes(path.read_bytes().replace(batch, batch[::-1]))
             restart_all()
-            self.assertEqual(self.apis[damaged].read("b", 1), batch)
+            self.assertEqual(self.read_from_an_owner(damaged).body, batch)
 
     def test_a_read_that_meets_the_damage_is_answered_from_a_sound_copy(self) -> None:
         self.lab.fault("kill", "a")
@@ -101,24 +113,12 @@ class GroupTest(GroupSite):
         batch = os.urandom(100_000)
         self.lab.gateway("b").send("a", "payments", batch)
 
-        def owners_answer() -> Answer:
-            answers: list[Answer] = []
-
-            def is_served() -> bool:
-                answers.append(self.apis[1].request("GET", "/v1/inbox/b/1"))
-                return answers[-1].status != 503 or answers[-1].json()["error"] != "no_owner"
-
-            eventually(is_served, "the shard had an owner")
-            return answers[-1]
-
         # The first read takes the batch out of the owner's memory.
-        (path,) = self.files_with(batch, int(owners_answer().headers["Relaymesh-Owner"]))
+        (path,) = self.files_with(batch, int(self.read_from_an_owner(1).headers["Relaymesh-Owner"]))
         with path.open("r+b") as file:
             file.seek(file.read().index(batch))
             file.write(batch[::-1])
-        second = owners_answer()
-        self.assertEqual(second.status, 200, second.body[:500])
-        self.assertEqual(second.body, batch)
+        self.assertEqual(self.read_from_an_owner(1).body, batch)
 
     def bill_command(self) -> list[str]:
         yesterday = datetime.datetime.now(datetime.UTC).date() - datetime.timedelta(days=1)
