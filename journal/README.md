@@ -253,6 +253,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A member that reached no relay kept its shards](bugs/member-without-wan.md)
 - [A member that was listed but did not run made `bill` fail for good](bugs/idle-member-fails-bill.md)
 - [A member that was paused for seconds usually got a whole new copy](bugs/short-pause-costs-whole-copy.md)
+- [A member that was ready again still answered `503 no_owner`](bugs/ready-member-has-no-owner.md)
 - [A member whose shard store was moved aside wrote an empty one over the sound copies](bugs/missing-shard-store-wipes-copies.md)
 - [A missing `second-journal` passed `store check`, and was not logged](bugs/missing-second-journal-unseen.md)
 - [A mistaken founder replaced the records of members that ran 0.3.1](bugs/mistaken-founder-outranks-old-release.md)
@@ -406,6 +407,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`chown -R` reordered marked files](bugs/chown-reorders-marked-files.md)
 - [Commands exited with 0 when their output was lost](bugs/stdout-write-errors.md)
 - [`cp -a` into the outbox made a moved file overtake](bugs/cp-a-reorders-moved-files.md)
+- [Damage near a segment's end reached every copy after a restart of all](bugs/settled-tail-spreads-damage.md)
 - [Damage to the journal's last block passed for a torn write](bugs/journal-tail-damage-unseen.md)
 - [Dead relays that were neighbours gave neither delivery nor `422`](bugs/dead-neighbours-hide-the-cut.md)
 - [Draining slowed sessions that the draining relay would have carried](bugs/drain-slows-sessions-that-share.md)
