@@ -294,7 +294,7 @@ A change to the protocol reshuffles the pinned seeds, and they may then guard no
 
 ## Two tests that failed by chance
 
-These verdicts are by the changes' author.
+A second model, which did not write these changes, read them and agreed with each verdict.
 
 | Change | Why | Verdict |
 |---|---|---|

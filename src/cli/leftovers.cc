@@ -69,13 +69,24 @@ std::string obstacle_to(const Leftover& one, const Result<std::string>& groups_h
   return is_outbound(one) || !one.problem.empty() ? one.problem : "only its sender can";
 }
 
+/// A damaged store still lists the batches that it cannot read. For a shard that is not served, requests wait or fail.
+Status check_shard(const json::value& group, std::string_view peer) {
+  for (const json::value& shard : bank::list_at(group, "/shards")) {
+    const std::string problem = bank::text_at(shard, "/problem");
+    if (bank::flag_at(shard, "/served") && !problem.empty() &&
+        std::ranges::count(bank::list_at(shard, "/peers"), json::value(peer)) > 0)
+      return fail("{}", problem);
+  }
+  return {};
+}
+
 /// Removes the leftovers that the group has, and returns the rest.
 Result<std::vector<Doubt>> sift(const Options& options, bank::Client& client) {
   if (std::error_code error; !is_directory(std::filesystem::path(options.data_dir) / node::kGroupFolder, error))
     return fail("{} is no member's data_dir that you may read. Run this on the member, as root, or give --data-dir",
                 options.data_dir);
   RM_ASSIGN(const std::vector<Leftover> all, gateway::list_leftovers(options.data_dir));
-  RM_TRY(client.get("/v1/group", "/shards"));
+  RM_ASSIGN(const json::value group, client.get("/v1/group", "/shards"));
   client.accept_stale_answers();
   std::vector<Doubt> doubts;
   for (std::span rest = all; !rest.empty();) {
@@ -83,7 +94,9 @@ Result<std::vector<Doubt>> sift(const Options& options, bank::Client& client) {
                               return one.side != rest.front().side || one.with != rest.front().with;
                             }));
     rest = rest.subspan(session.size());
-    Result<Hashes> hashes = (is_outbound(session.front()) ? find_sent : find_received)(client, session);
+    Result<Hashes> hashes = check_shard(group, session.front().with.peer).and_then([&] {
+      return (is_outbound(session.front()) ? find_sent : find_received)(client, session);
+    });
     for (const Leftover& one : session) {
       const Result<std::string> hash = hashes.map([&](Hashes& known) { return known[one.id]; });
       if (hash == one.sha256) {
