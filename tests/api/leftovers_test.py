@@ -15,7 +15,7 @@ BATCH = {"id": "x", "sha256": "ab" * 32, "chain": "cd" * 32}
 class LeftoversTest(MeshTest):
     def test_one_is_deleted_only_once_its_shard_is_sound(self) -> None:
         shard = {"peers": ["b"], "served": True, "problem": "the owner's copy is damaged"}
-        unrelated = {**shard, "peers": ["c"]}
+        unrelated = shard | {"peers": ["c"]}
 
         class Group(BaseHTTPRequestHandler):
             def do_GET(self) -> None:
