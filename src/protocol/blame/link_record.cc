@@ -113,8 +113,7 @@ bool LinkRecord::on_slowness(bool overflows, Instant now) {
   if (overflows && now - std::exchange(overflowed_, now) >= kSlowLeastGap) ++overflows_;
   if (now - slowed_ < kSlowLeastGap) return overflows;
   if (now - std::exchange(slowed_, now) > kSlowMostGap) return false;
-  // One queue is seen many times over, and a second of it would earn the longest probation.
-  if (now >= probation_until_) ++strikes_;
+  ++strikes_;
   put_on_probation(kProbation, now);
   return true;
 }
