@@ -174,3 +174,5 @@ A second hour, at `11c1a29` and with another seed, passed, with growth of 0.89. 
 
 An hour of `wan` at `6218591`, with the lab's default packets and a load of 100 to 300 from other work, **passed**. It had 147,656 batches and 5,394 fault events. Resident memory grew by 2.8% in relays,
 3.6% in the coordinator, and 4.8% in gateways, which is close to the limit.
+
+An hour at `ee0055a` **passed** too, with 146,492 batches. Relays grew by 0.8% and gateways by 2.9%, and the coordinator shrank. Its first half had a load of 100 to 230 from other work.

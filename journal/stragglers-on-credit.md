@@ -43,8 +43,21 @@ These are a third of that trace on 14 cores, one run each. The attack ends at 15
 | That, and **eight retests at a time** | 0.050 | 0.004 | 1.250 |
 | Those, and mending while congested. Three batches got a needless `503` | 0.053 | 0.008 | 1.189 |
 
-Only the retests were kept (ffb3b3d). **The promise is still broken.** The judged time is the last 5 to 8 s. Spills add up to 0.06 in it, and links on probation up to 0.04.
-My guess for the rest is symbols that were queued when it began, whose bytes are counted and whose payload is not. That is untested.
+Only the retests were kept (ffb3b3d). **The promise is still broken.** The judged time is the last 5 to 8 s.
+
+I guessed that the lab was counting symbols that were queued when that time began, and not their payload. That was wrong. In full runs on 32 cores, the plans that senders chose explain it.
+Those of one seed cost 1.140 of the optimum from 24 to 27 s, and the meters showed 1.187. Headers make most of that gap. Of the 0.140, spills were 0.028, stripes after too many top-ups 0.032, and detours round links on probation 0.078.
+That last part grew after the attack had ended. The backlog filled the largest banks' uplinks, which were then taken for slow, or for too narrow to carry a surplus.
+
+| Seed 9703, at 14 Gbit/s | Judged bill |
+|---|---|
+| As it is | 1.197, 1.168 |
+| One strike for each spell of slowness, not for each sighting (ea9731b) | 1.249, 1.178 |
+| A slow link costs no more, unless it is too narrow | 1.172 |
+| Nor if it is | 1.097 |
+
+Two other seeds passed, at 1.088 as it is and 1.091 with the second row. Only the last row helps, and it would leave sessions on links that shed their surplus. So nothing was changed.
+Telling a link that other backlogs have filled from one that is narrow is untried.
 
 ## The two together
 
@@ -53,3 +66,16 @@ My guess for the rest is symbols that were queued when it began, whose bytes are
 | Overloaded seeds that fail a checker, of 500 | 16 | 14 |
 | London on one core: last receipt and longest stall, s | 10.6, 4.2 | 10.3, 3.5 |
 | On half a core | 23.4, 12.1 | 21.5, 10.6 |
+
+## The wait on credit, measured alone
+
+The hostile close on 32 Zen 5 cores, in turn, mostly beside a small mesh. Each list is in the order of its seeds.
+
+| | p99, s | Longest stall, s | Of three copies |
+|---|---|---|---|
+| 6 Gbit/s, with credit | 1.8, 2.5, 2.5, 1.0, 2.1 | 2.5, 2.5, 4.6, 1.6, 4.5 | 0.510, 0.517, 0.510, 0.504, 0.498 |
+| Without | 3.1, 4.9, 2.6, 3.0, 1.9 | 5.8, 4.9, 4.2, 4.4, 2.5 | 0.511, 0.509, 0.505, 0.512, 0.504 |
+| 7.5 Gbit/s, with credit | 11.6, 16.1, 8.6 | 7.2, 7.4, 8.2 | 0.517, 0.521, 0.515 |
+| Without | 13.9, 8.1, 6.3 | 7.5, 8.2, 3.8 | 0.509, 0.513, 0.510 |
+
+It lowered the p99 in four closes of five, for the same bill. Past the machine's limit it cost 0.007 of three copies, and was slower in two of three. It stays, since the close is the job.
