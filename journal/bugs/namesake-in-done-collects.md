@@ -8,4 +8,5 @@
   Files that 0.3.3 showed have no such record, and still go by number.
 - **Cost:** one more small file for each group of up to 512, synced with them.
 - **Not built:** asking the gateway for the name, since a restored gateway may not list a batch until it hears that it is collected. Names in the cursor, which is rewritten whole for each group.
+- **Since replaced:** a file in `done` must have the name and bytes that the gateway lists, so one that 0.3.3 showed no longer goes by number. `InboxGoes.NeverAndNorDoesOneForAFileThatTheLastReleaseShowed` shows that.
 - **Test:** `InboxGoes.NeverAndNoOtherFileInDoneStandsForOneThatVanished`.

@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <sched.h>
+#include <sys/fsuid.h>
 #include <sys/mount.h>
 
 #include <barrier>
@@ -436,6 +437,37 @@ TEST_F(InboxGoes, NeverButTheCursorDoesAndADoneFileDoesNotComeAgain) {
   finish(1);
   look();
   EXPECT_EQ(gateway_.collected, 2);
+}
+
+TEST_F(InboxGoes, NeverButTheCursorDoesAndNorDoesAFileThatIsDoneWhileTheFoldersCatchUp) {
+  show(2);
+  collector_.reset();
+  fs::remove_all(private_);
+  collector_ = std::make_unique<Collector>(open().value());
+  ASSERT_TRUE(collector_->look(now_));
+  finish(1);
+  EXPECT_THAT(look(), IsEmpty());
+  EXPECT_THAT(announced_, IsEmpty());
+  EXPECT_EQ(gateway_.collected, 1);
+}
+
+TEST_F(InboxGoes, NeverAndADoneFileThatCannotBeCheckedIsCheckedAgain) {
+  constexpr uid_t kNobody = 65534;
+  show(1);
+  finish(1);
+  fs::permissions(scratch_.path(), fs::perms::all);
+  for (const fs::path& path : fs::recursive_directory_iterator(scratch_.path())) fs::permissions(path, fs::perms::all);
+  const fs::path done = done_ / file(1).filename();
+  fs::permissions(done, fs::perms::none);
+  ::setfsuid(kNobody);
+  const Result<Inbox::Survey> survey = collector_->look(now_);
+  ::setfsuid(::geteuid());
+  ASSERT_TRUE(survey.value().absent.empty());
+  EXPECT_THAT(survey->unchecked, HasSubstr("Permission denied"));
+  EXPECT_EQ(gateway_.collected, 0);
+  fs::permissions(done, fs::perms::all);
+  EXPECT_THAT(look(), IsEmpty());
+  EXPECT_EQ(gateway_.collected, 1);
 }
 
 TEST_F(InboxGoes, AfterARollbackAndAnEarlierFileOfTheSameNumberCountsForNothing) {

@@ -249,5 +249,42 @@ TEST_F(DropFolderTest, ItSettlesAfreshAfterAWriteThatKeepsItsSizeAndDateButNotAf
   EXPECT_THAT(by_settling_.ready(now_ + 2s).value(), ElementsAre("legacy"));
 }
 
+TEST_F(DropFolderTest, AWriteThatIsSeenLateInASlowLookHasItsWholeTimeToSettle) {
+  for (const char* name : {"archive", "pay"}) write(name);
+  vouch("archive", "others");
+  Duration hashing = 3s;
+  DropFolder folder(outbox_, {[&](const std::string& name) {
+                      if (name == "archive") now_ += std::exchange(hashing, 0s);
+                      return SendRule{kSettle, 2s};
+                    }});
+  const auto clock = [this] { return now_; };
+  EXPECT_THAT(folder.ready(clock).value(), IsEmpty());
+  now_ += 1s;
+  EXPECT_THAT(folder.ready(clock).value(), IsEmpty());
+  now_ += 1s;
+  EXPECT_THAT(folder.ready(clock).value(), ElementsAre("pay"));
+}
+
+TEST_F(DropFolderTest, AFileThatCannotBeCheckedKeepsItsPlaceForOneLookAndThenHoldsBackNoOther) {
+  const std::string too_long(250, 'a');
+  for (const std::string& name : {too_long, std::string("pay"), std::string("pay.ready")}) write(name);
+  EXPECT_FALSE(by_marker_.ready(now_));
+  ASSERT_TRUE(by_marker_.ready(now_));
+  EXPECT_THAT(taken(by_marker_), ElementsAre("pay"));
+  EXPECT_THAT(by_marker_.waiting(), ElementsAre(Pair(too_long, HasSubstr("too long"))));
+}
+
+TEST_F(DropFolderTest, AJobThatKeepsSettingModesHoldsBackNothing) {
+  const std::string bytes(size_t{16} << 20, 'x');
+  write("large", bytes);
+  vouch("large", bytes);
+  const std::jthread job([this](const std::stop_token& stop) {
+    while (!stop.stop_requested()) fs::permissions(outbox_ / "large", fs::perms::owner_all);
+  });
+  const auto names = by_default_.ready(now_);
+  ASSERT_TRUE(names) << names.error().message;
+  EXPECT_THAT(*names, ElementsAre("large"));
+}
+
 }  // namespace
 }  // namespace relaymesh::bank

@@ -129,6 +129,42 @@ TEST_F(SendingFaults, OrThoughItsVolumeWentJustThen) {
   EXPECT_EQ(gateway_.outbox, (Batches{{"a", "a"}, {"b", "b"}}));
 }
 
+TEST_F(SendingFaults, TheFoldersOwnChecksumHoldsBackNoFileAfterAKillWhileItWasWritten) {
+  rules_.rule_for = [](const std::string&) { return SendRule{SendRule::Kind::kMarker}; };
+  for (const char* name : {"a", "a.ready", "b", "b.ready"}) std::ofstream(at("outbox/peer") / name) << name;
+  std::ofstream(at(".relaymesh/to/peer/000000000001#a")) << "";
+  restart();
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox, (Batches{{"a", "a"}, {"b", "b"}}));
+  EXPECT_THAT(in("outbox"), IsEmpty());
+  EXPECT_THAT(in("reasons"), IsEmpty());
+}
+
+TEST_F(SendingFaults, AFileThatAnEarlierReleaseTookIsNotSentIfItWasWrittenSince) {
+  uint64_t number = 0;
+  for (const char* name : {"rewritten", "whole"}) {
+    const fs::path path = at("sending/peer") / numbered_name(++number, name, kNoIdYet);
+    std::ofstream(path) << "all of Monday";
+    const FileStamp stamp = stamp_of(path).value_or(FileStamp());
+    std::ofstream(at(".relaymesh/to/peer") / numbered_name(number, "taken"))
+        << fmt::format("{}/{}/{}/{}\n", name, stamp.inode, stamp.bytes, stamp.written_ns);
+  }
+  std::ofstream(at("sending/peer/000000000001_rewritten")) << "half";
+  restart();
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox, (Batches{{"whole", "all of Monday"}}));
+  EXPECT_THAT(in("reasons"), ElementsAre(Pair("rewritten.txt", HasSubstr("written to after it was taken"))));
+}
+
+TEST_F(SendingFaults, NorIsOneWhileItsChecksumCannotBeRead) {
+  queue_up({"a"});
+  std::ofstream(at("sending/peer/000000000001-a")) << "half";
+  fs::permissions(at(".relaymesh/to/peer/000000000001#a"), fs::perms::none);
+  become_ordinary_user();
+  for (int tries = 0; tries < 2; ++tries) EXPECT_FALSE(step());
+  EXPECT_THAT(gateway_.outbox, IsEmpty());
+}
+
 TEST_F(SendingFaults, AFileThatIsWithdrawnTooLateLeavesAWarningWhetherOrNotTheFoldersRan) {
   gateway_.receipted = 0;
   for (const char* name : {"a", "b", "c"}) drop(name, name);

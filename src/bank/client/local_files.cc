@@ -137,7 +137,7 @@ Result<Content> hash_file(const fs::path& path) {
     sha256.update(ByteView(block).first(got));
     bytes += got;
   }
-  if (bytes != file.stamp.bytes || stamp_of(file.descriptor) != file.stamp) {
+  if (bytes != file.stamp.bytes || !file.stamp.has_same_writes(stamp_of(file.descriptor).value_or(FileStamp()))) {
     return fail("{} changed while it was being read, or is not as long as it says", path.string());
   }
   return Content{file.stamp, sha256.finish()};

@@ -24,17 +24,18 @@ std::span<const NumberedFile> files_of(uint64_t seq, const std::vector<NumberedF
           std::ranges::upper_bound(files, seq, {}, &NumberedFile::number)};
 }
 
-bool has_file_of(const Batch& batch, const std::vector<NumberedFile>& files) {
-  return std::ranges::any_of(files_of(batch.seq, files), std::bind_front(is_file_of, std::cref(batch)));
-}
-
-/// As `SEQ~NAME`, so that they no longer stand for the batch of their number.
-Status set_aside(uint64_t seq, const std::vector<NumberedFile>& files) {
-  for (const NumberedFile& file : files_of(seq, files)) {
-    if (file.separator != '-' || is_absent(file.path)) continue;
-    RM_TRY(move_file(file.path, free_path(file.path.parent_path(), numbered_name(seq, file.name, '~'))));
+/// Whether one of these files in `done` is the batch's. If none is, those of its number become `SEQ~NAME`, so that they
+/// no longer stand for it.
+Result<bool> sift_done(const Batch& batch, const std::vector<NumberedFile>& files) {
+  std::vector<const NumberedFile*> others;
+  for (const NumberedFile& file : files_of(batch.seq, files)) {
+    RM_ASSIGN(const Likeness likeness, compare(batch, file));
+    if (likeness == Likeness::kSame) return true;
+    if (likeness == Likeness::kOther && file.separator == '-') others.push_back(&file);
   }
-  return {};
+  for (const NumberedFile* file : others)
+    RM_TRY(move_file(file->path, free_path(file->path.parent_path(), numbered_name(batch.seq, file->name, '~'))));
+  return false;
 }
 
 }  // namespace
@@ -107,13 +108,27 @@ Status Collector::prepare(std::vector<fs::path>& shown) {
   }
   if (!knows_cursor_) {
     RM_ASSIGN(cursor_, starting_cursor());
-    RM_ASSIGN(done_ahead_, is_absent(inbox_.done) ? std::vector<NumberedFile>() : list_numbered(inbox_.done));
-    std::erase_if(done_ahead_, [this](const NumberedFile& file) { return !cursor_.wants(file.number); });
+    RM_TRY(find_done_ahead());
     knows_cursor_ = true;
   }
   RM_TRY(staging_.discard(cursor_));
   if (!stamp_of(path)) RM_TRY(save_cursor(path, cursor_));
   return show_staged(shown);
+}
+
+Status Collector::find_done_ahead() {
+  done_ahead_.clear();
+  // In the order in which files move, so that none slips between two listings.
+  for (const fs::path& folder : {inbox_.held(), inbox_.view, inbox_.done}) {
+    if (inbox_.done.empty() || is_absent(folder)) continue;
+    RM_ASSIGN(auto files, list_numbered(folder));
+    for (NumberedFile& file : files) {
+      file.path = inbox_.done / file.path.filename();
+      if (cursor_.wants(file.number)) done_ahead_.push_back(std::move(file));
+    }
+  }
+  std::ranges::sort(done_ahead_, {}, &NumberedFile::number);
+  return {};
 }
 
 Result<bool> Collector::keep_lock() {
@@ -241,17 +256,17 @@ Status Collector::pass_collected(uint64_t first, const Page& kept, Cursor& next)
 
 Status Collector::stage(const SavedBatch& batch, Group& group) {
   Cursor& next = group.next;
-  if (!has_file_of(batch, done_ahead_)) {
-    RM_TRY(set_aside(batch.seq, done_ahead_));
-    RM_ASSIGN(fs::path file, staging_.stage(batch));
-    if (staging_.has_twin(batch, file)) {
-      RM_TRY(remove_file(file));
-    } else {
-      group.files.push_back(std::move(file));
-      group.batches += batch.seq;
-    }
-    if (when_ != Collected::kOnceSaved) next.unread += batch.seq;
+  RM_ASSIGN(fs::path file, staging_.stage(batch));
+  // `done` comes last, since the bank may be moving the file there.
+  RM_ASSIGN(const bool has_twin, staging_.has_twin(batch, file));
+  RM_ASSIGN(const bool is_done, sift_done(batch, done_ahead_));
+  if (has_twin || is_done) {
+    RM_TRY(remove_file(file));
+  } else {
+    group.files.push_back(std::move(file));
+    group.batches += batch.seq;
   }
+  if (!is_done && when_ != Collected::kOnceSaved) next.unread += batch.seq;
   next.missing -= batch.seq;
   if (batch.seq > next.seq) std::tie(next.seq, next.chain) = std::pair(batch.seq, batch.chain);
   return {};
@@ -336,11 +351,13 @@ Status Collector::check_done(Inbox::Survey& survey, SeqSet& unread) {
     unread -= rest & SeqSet::interval_type::closed(0, page.collected_through);
     for (const Batch& batch : page.batches) {
       if (!icl::contains(rest, batch.seq)) continue;
-      if (has_file_of(batch, survey.done_files)) {
+      const Result<bool> is_done = sift_done(batch, survey.done_files);
+      if (!is_done) {
+        if (survey.unchecked.empty()) survey.unchecked = is_done.error().message;
+      } else if (*is_done) {
         unread -= batch.seq;
       } else {
         survey.absent += batch.seq;
-        RM_TRY(set_aside(batch.seq, survey.done_files));
       }
     }
     if (page.batches.empty() || page.batches.back().seq < icl::first(rest)) break;

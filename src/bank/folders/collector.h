@@ -47,6 +47,7 @@ class Collector {
   /// Says whether the private folder is another than before.
   Result<bool> keep_lock();
   Result<Cursor> starting_cursor();
+  Status find_done_ahead();
   /// A cursor at the last batch that is collected, from a gateway that is sure of it.
   Result<Cursor> gateways_mark();
   /// Saves and collects some batches of a disk that is too old for anyone to check its chain.
@@ -84,7 +85,7 @@ class Collector {
   uint64_t reported_seq_ = 0;
   /// Staged by this process, and yet to be shown.
   SeqSet unshown_;
-  /// What `done` had past the cursor, when that was loaded or made.
+  /// Where in `done` the files are, or will be, that the bank had past the cursor when that was loaded or made.
   std::vector<NumberedFile> done_ahead_;
 };
 

@@ -57,13 +57,13 @@ void DropFolder::await_change(Duration most) {
   if (::sigtimedwait(&signals, nullptr, &limit) > 0) std::this_thread::sleep_for(2ms);
 }
 
-Result<std::vector<std::string>> DropFolder::ready(Instant now) {
-  now_ = now;
+Result<std::vector<std::string>> DropFolder::ready(const ReadClock& clock) {
   RM_TRY(make_folder(folder_));
   watch_ = watch(folder_);
   // A look is no snapshot: it can find a file ready, and miss one that was so earlier. The next look cannot miss that.
-  RM_TRY(look());
-  if (std::ranges::any_of(seen_, [&](const auto& file) { return file.second.ready_since == looks_; })) RM_TRY(look());
+  RM_TRY(look(clock));
+  if (std::ranges::any_of(seen_, [&](const auto& file) { return file.second.ready_since == looks_; }))
+    RM_TRY(look(clock));
 
   std::vector<std::tuple<int64_t, std::string_view, uint64_t>> order;
   for (const auto& [name, file] : seen_) {
@@ -84,7 +84,7 @@ Result<std::vector<std::string>> DropFolder::ready(Instant now) {
   return names;
 }
 
-Status DropFolder::look() {
+Status DropFolder::look(const ReadClock& clock) {
   ++looks_;
   RM_ASSIGN(auto names, list_names(folder_));
   std::ranges::sort(names);
@@ -99,14 +99,20 @@ Status DropFolder::look() {
     }
   }
   seen_ = std::move(seen);
+  Status outcome;
   for (auto& [name, file] : seen_) {
-    RM_ASSIGN(const bool is_ready, judge(name, file));
+    now_ = clock();
+    const Result<bool> verdict = judge(name, file, clock);
+    if (!verdict) file.why_it_waits = verdict.error().message;
+    // A passing fault of the disk must not cost a file its place.
+    if (!std::exchange(file.had_fault, !verdict) && !verdict) outcome = tl::unexpected(verdict.error());
+    const bool is_ready = verdict.value_or(false);
     if (!is_ready || file.ready_since == 0) file.ready_since = is_ready ? looks_ : 0;
   }
-  return {};
+  return outcome;
 }
 
-Result<bool> DropFolder::judge(const std::string& name, Sighting& file) const {
+Result<bool> DropFolder::judge(const std::string& name, Sighting& file, const ReadClock& clock) {
   using enum SendRule::Kind;
   if (now_ < file.move_again_at) return false;
   file.why_it_waits.clear();
@@ -120,7 +126,7 @@ Result<bool> DropFolder::judge(const std::string& name, Sighting& file) const {
   if (!file.stamp) return waits("it is not a regular file");
   const FileStamp stamp = *file.stamp;
   const bool was_written = !before || !before->has_same_writes(stamp);
-  if (was_written) file.since = now_;
+  if (was_written) file.since = now_ = clock();
   if (is_no_batch(name)) {
     if (now_ - file.since < kWritersPatience) return false;
     return waits("it is named as a temporary file is, or as a checksum or marker with no file. Rename or delete it");
@@ -136,7 +142,7 @@ Result<bool> DropFolder::judge(const std::string& name, Sighting& file) const {
   }
   if (!may_read(path)) return waits(cannot("read", path).value().message);
   if (rule.kind != kChecksum && has_writer(path)) return waits("a process has it open for writing");
-  RM_ASSIGN(const bool is_hashed, hash(name, file));
+  RM_ASSIGN(const bool is_hashed, hash(name, file, clock));
   if (!is_hashed) return false;
   if (!file.checksum.empty()) {
     if (!stamp_of(folder_ / file.checksum)) return waits("its checksum is not a regular file");
@@ -148,14 +154,14 @@ Result<bool> DropFolder::judge(const std::string& name, Sighting& file) const {
   return now_ - file.since >= rule.settle;
 }
 
-Result<bool> DropFolder::hash(const std::string& name, Sighting& file) const {
+Result<bool> DropFolder::hash(const std::string& name, Sighting& file, const ReadClock& clock) {
   // A stamp can miss a write, within one tick or through a mapping. So a file that stays is read ever more rarely.
   if (file.content.stamp == file.stamp && now_ < file.hash_again_at) return true;
   const Result<Content> content = hash_file(folder_ / name);
   const FileStamp after = content ? content->stamp : stamp_of(folder_ / name).value_or(FileStamp());
   if (!after.has_same_writes(file.stamp.value_or(FileStamp()))) return false;
   RM_TRY(content);
-  if (file.content.stamp != FileStamp() && file.content.sha256 != content->sha256) file.since = now_;
+  if (file.content.stamp != FileStamp() && file.content.sha256 != content->sha256) file.since = now_ = clock();
   file.content = *content;
   file.hash_again_at = now_ + std::max<Duration>(1s, now_ - file.since);
   return true;

@@ -22,13 +22,20 @@ struct DropRules {
   int64_t upgraded_ns = 0;
 };
 
+/// A look that hashes large files takes seconds, so it reads the time for each file.
+using ReadClock = std::function<Instant()>;
+
 /// A folder that other programs write files into. It finds those that are ready, and their order.
 class DropFolder {
  public:
   DropFolder(std::filesystem::path folder, DropRules rules) : folder_(std::move(folder)), rules_(std::move(rules)) {}
 
   /// In the order of their names. It leaves out no file that was ready before one with a higher name that it gives.
-  Result<std::vector<std::string>> ready(Instant now);
+  /// A file that cannot be checked fails one call. If the fault lasts, that file alone waits.
+  Result<std::vector<std::string>> ready(const ReadClock& clock);
+  Result<std::vector<std::string>> ready(Instant now) {
+    return ready([now] { return now; });
+  }
   /// Moves one of them away, and before that its checksum, which it writes if there is none. Sync the file first.
   /// False if it has a fault of its own. After an error no later file may be taken.
   Result<bool> take(const std::string& name, const std::filesystem::path& to, const std::filesystem::path& checksum_to);
@@ -55,19 +62,22 @@ class DropFolder {
     /// The look since which it has been ready, or zero.
     uint64_t ready_since = 0;
     std::string why_it_waits;
+    /// The last look could not check it.
+    bool had_fault = false;
   };
 
-  Status look();
+  Status look(const ReadClock& clock);
   /// Whether it is ready. If not, it may have set the reason.
-  Result<bool> judge(const std::string& name, Sighting& file) const;
+  Result<bool> judge(const std::string& name, Sighting& file, const ReadClock& clock);
   /// False if the file is being written.
-  Result<bool> hash(const std::string& name, Sighting& file) const;
+  Result<bool> hash(const std::string& name, Sighting& file, const ReadClock& clock);
 
   std::filesystem::path folder_;
   DropRules rules_;
   Descriptor watch_;
   std::map<std::string, Sighting> seen_;
   uint64_t looks_ = 0;
+  /// Read before a file is looked at, and again once it is seen to have changed, so that no quiet time is overstated.
   Instant now_;
 };
 

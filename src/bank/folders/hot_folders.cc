@@ -30,6 +30,8 @@ constexpr std::string_view kHeldBatches =
     "{} has batches that the bank may have had, as from the gateway's old backup: import any that it has not, and move "
     "them all to {}";
 
+Instant read_clock() { return std::chrono::time_point_cast<Duration>(Clock::now()); }
+
 /// Threads for each channel and direction, so that a large file or a stalled session delays no other.
 class HotFolders {
  public:
@@ -130,7 +132,7 @@ class HotFolders {
     SendingFolder& folder = *senders_[peer];
     RM_TRY(start("taking files for " + peer, [&folder]() -> Step {
       return [&folder]() -> Status {
-        RM_TRY(folder.take_files(std::chrono::time_point_cast<Duration>(Clock::now())));
+        RM_TRY(folder.take_files_by(read_clock));
         DropFolder::await_change(kScanInterval);
         return {};
       };
@@ -149,7 +151,7 @@ class HotFolders {
     const auto dispatcher =
         std::make_shared<Dispatcher>(*client, folder, root_ / kPrivateFolder / "to" / folder.peer(), to);
     return [this, client, dispatcher, &folder] {
-      folder.check_sent(std::chrono::time_point_cast<Duration>(Clock::now()));
+      folder.check_sent(read_clock());
       Status stepped = dispatcher->step(kScanInterval);
       const std::lock_guard lock(mutex_);
       tallies_[folder.peer()].sending_files = dispatcher->files_on_their_way();
@@ -181,6 +183,7 @@ class HotFolders {
     const Inbox inbox = Inbox::of_hot_folders(root_, from);
     const bool has_held = !names_in(inbox.held()).empty();
     note("held from " + peer, has_held ? fail(kHeldBatches, inbox.held().string(), inbox.done.string()) : Status());
+    note("checking done/" + peer, survey.unchecked.empty() ? Status() : fail("{}", survey.unchecked));
     const char* more = boost::icl::length(survey.absent) > vanished.size() ? " and more" : "";
     const Status named = fail("{}{}: see `relaymesh files vanished {} {}`", fmt::join(vanished, ", "), more,
                               root_.string(), from.arguments());

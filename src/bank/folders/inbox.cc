@@ -55,13 +55,21 @@ Status Inbox::tidy(Cursor& cursor, uint64_t collected, std::time_t now) const {
   return {};
 }
 
-bool has_bytes_of(const Batch& batch, const fs::path& file) {
-  return stamp_of(file) && to_hex(hash_file(file).value_or(Content()).sha256) == batch.sha256;
+Result<Likeness> compare_bytes(const Batch& batch, const fs::path& file) {
+  std::error_code fault;
+  const fs::file_type type = fs::symlink_status(file, fault).type();
+  if (type == fs::file_type::not_found) return Likeness::kAbsent;
+  if (!fault && type != fs::file_type::regular) return Likeness::kOther;
+  const Result<Content> content = hash_file(file);
+  if (!content && is_absent(file)) return Likeness::kAbsent;
+  RM_TRY(content);
+  return to_hex(content->sha256) == batch.sha256 ? Likeness::kSame : Likeness::kOther;
 }
 
-bool is_file_of(const Batch& batch, const NumberedFile& file) {
-  return (has_name(file.name, file_name_for(batch.name)) || has_name(file.name, plain_file_name_for(batch.name))) &&
-         has_bytes_of(batch, file.path);
+Result<Likeness> compare(const Batch& batch, const NumberedFile& file) {
+  if (has_name(file.name, file_name_for(batch.name)) || has_name(file.name, plain_file_name_for(batch.name)))
+    return compare_bytes(batch, file.path);
+  return is_absent(file.path) ? Likeness::kAbsent : Likeness::kOther;
 }
 
 std::vector<std::string> name_files(Client& client, const PeerChannel& peer, const SeqSet& batches, size_t most) {

@@ -22,6 +22,8 @@ struct Inbox {
     SeqSet absent;
     /// The first that is in view or held.
     std::string oldest;
+    /// Why the first file in `done` that could not be checked was not. It is neither collected nor absent.
+    std::string unchecked;
   };
 
   static Inbox of_hot_folders(const std::filesystem::path& root, const PeerChannel& peer);
@@ -40,10 +42,12 @@ struct Inbox {
   std::filesystem::path done;
 };
 
-/// False if it cannot be read.
-bool has_bytes_of(const Batch& batch, const std::filesystem::path& file);
+enum class Likeness : uint8_t { kAbsent, kSame, kOther };
+
+/// An error means that it cannot be told now.
+Result<Likeness> compare_bytes(const Batch& batch, const std::filesystem::path& file);
 /// By its name too.
-bool is_file_of(const Batch& batch, const NumberedFile& file);
+Result<Likeness> compare(const Batch& batch, const NumberedFile& file);
 
 /// The names of the first of these batches' files. One that the gateway does not list has only its number.
 std::vector<std::string> name_files(Client& client, const PeerChannel& peer, const SeqSet& batches, size_t most);

@@ -32,7 +32,7 @@ void Notices::post(Stage stage, Reasons reasons) {
     const bool is_news = earlier == before.end() || earlier->second != reason;
     if (is_news)
       io::log_warning("file_waits", {{"file", name}, {"reason", reason}, {"notice", path_of(name).string()}});
-    if (!is_news && stamp_of(path_of(name))) continue;
+    if (!is_news && stamp_of(path_of(name)).value_or(FileStamp()).bytes > reason.size()) continue;
     (void)make_folder(folder_);
     (void)write_text(path_of(name), reason);
   }

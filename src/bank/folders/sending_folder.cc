@@ -26,6 +26,28 @@ std::string text_of(const fs::path& path) {
   return std::string(as_text(read_file(path, kMostSmallFileBytes).value_or(Bytes())));
 }
 
+/// The hash in a taken file's checksum. Empty if there is none, as when a run ended while it wrote one.
+Result<std::string> noted_hash(const fs::path& checksum, std::string_view name) {
+  if (is_absent(checksum)) return "";
+  RM_TRY(read_file(checksum, kMostSmallFileBytes));
+  return read_checksum(checksum, name).value_or("");
+}
+
+/// By the note that 0.3.3 kept in place of a checksum. It says nothing of a copy, which has another inode.
+bool was_written_since(const std::string& note, std::string_view name, const FileStamp& now) {
+  const std::string whose = fmt::format("{}/{}/", name, now.inode);
+  return note.starts_with(whose) && note.ends_with('\n') &&
+         note != fmt::format("{}{}/{}\n", whose, now.bytes, now.written_ns);
+}
+
+/// False only if the file is gone, or is known to have other bytes.
+bool may_belong_to(const NumberedFile& checksum, const fs::path& file) {
+  if (is_absent(file)) return false;
+  const std::string noted = noted_hash(checksum.path, checksum.name).value_or("");
+  const Result<Content> content = hash_file(file);
+  return noted.empty() || !content || noted == to_hex(content->sha256);
+}
+
 bool is_same_batch(const fs::path& filed, const json::value& receipt) {
   const json::value other = parse_json(text_of(filed));
   return text_at(other, "/chain") == text_at(receipt, "/chain") &&
@@ -52,10 +74,10 @@ Status SendingFolder::make_folders() const {
   return make_folder(private_folder());
 }
 
-Status SendingFolder::take_files(Instant now) {
+Status SendingFolder::take_files_by(const ReadClock& clock) {
   // Its files keep their places before the new ones, and so does one whose checksum alone was taken.
   if (const std::lock_guard lock(mutex_); identity_of_folder(folder("sending")) != identity_) RM_TRY(list_sending());
-  RM_ASSIGN(const auto names, outbox_.ready(now));
+  RM_ASSIGN(const auto names, outbox_.ready(clock));
   Status taken;
   for (size_t first = 0; taken && first < names.size(); first += kFilesInGroup) {
     taken = take_group(std::span(names).subspan(first, std::min(kFilesInGroup, names.size() - first)));
@@ -121,14 +143,13 @@ Status SendingFolder::clear_checksums(const std::vector<NumberedFile>& files) co
   for (const NumberedFile& checksum : list_numbered(private_folder()).value_or(std::vector<NumberedFile>())) {
     if (std::ranges::binary_search(files, checksum.number, {}, &NumberedFile::number)) continue;
     const fs::path untaken = outbox_.path() / checksum.name;
-    const auto is_its_file = [&](const Content& content) {
-      return !contradicts(checksum.path, checksum.name, content.sha256);
-    };
     if (checksum.separator != kChecksum) {
       // An earlier release's note.
-    } else if (hash_file(untaken).map(is_its_file).value_or(false)) {
-      // A run ended between the moves of the two.
-      std::ignore = move_file(checksum.path, untaken.string().append(kChecksumSuffix));
+    } else if (may_belong_to(checksum, untaken)) {
+      // A run ended between the moves of the two. Under the other rules it may be these folders' own, and is not
+      // needed.
+      if (outbox_.rules().rule_for(checksum.name).kind == SendRule::Kind::kChecksum)
+        std::ignore = move_file(checksum.path, untaken.string().append(kChecksumSuffix));
     } else {
       const std::string why = fmt::format(
           "{0} was removed from sending/{1} before its receipt came. If the gateway had it, it is delivered all the "
@@ -170,8 +191,17 @@ fs::path SendingFolder::checksum_of(const NumberedFile& file) const {
 }
 
 Status SendingFolder::read_again(Parcel& parcel) const {
-  RM_ASSIGN(parcel.content, hash_file(parcel.path));
-  parcel.is_rewritten = contradicts(checksum_of(parcel), parcel.name, parcel.content.sha256);
+  RM_ASSIGN(const Content content, hash_file(parcel.path));
+  RM_ASSIGN(const std::string noted, noted_hash(checksum_of(parcel), parcel.name));
+  if (noted.empty()) {
+    const fs::path path = private_folder() / numbered_name(parcel.number, "taken");
+    RM_ASSIGN(const Bytes note, is_absent(path) ? Bytes() : read_file(path, kMostSmallFileBytes));
+    parcel.is_rewritten |= was_written_since(std::string(as_text(note)), parcel.name, content.stamp) ||
+                           (parcel.content.stamp != FileStamp() && parcel.content.sha256 != content.sha256);
+  } else {
+    parcel.is_rewritten = noted != to_hex(content.sha256);
+  }
+  parcel.content = content;
   return {};
 }
 
@@ -182,8 +212,11 @@ void SendingFolder::check_sent(Instant now) {
   for (const std::string& name : names) {
     const fs::path note = private_folder() / "sent" / name;
     const NumberedFile file{.name = name, .path = folder("sent") / name};
-    const json::value sent = parse_json(text_of(note));
-    const std::optional<FileStamp> stamp = stamp_of(file.path);
+    const Result<Bytes> text = read_file(note, kMostSmallFileBytes);
+    const Result<std::optional<FileStamp>> seen = look_at(file.path);
+    if (!text || !seen) continue;
+    const json::value sent = parse_json(as_text(*text));
+    const std::optional<FileStamp>& stamp = *seen;
     const bool has_grown = stamp && has(sent, "/bytes") && stamp->bytes > count_at(sent, "/bytes");
     if (has_grown && !file_as_outgrown(file, count_at(sent, "/bytes"), count_at(sent, "/seq"))) continue;
     if (has_grown || !stamp || count_at(sent, "/until") < static_cast<uint64_t>(std::time(nullptr)))
@@ -213,10 +246,9 @@ Result<bool> SendingFolder::file_as_sent(std::span<const Parcel> files, std::spa
 
 Status SendingFolder::move_to_sent(const Parcel& file, uint64_t seq) const {
   const Content& content = file.content;
-  const auto has_sent_bytes = [&](const Content& now) { return now.sha256 == content.sha256; };
-  if (!content.stamp.has_same_writes(stamp_of(file.path).value_or(FileStamp())) &&
-      !hash_file(file.path).map(has_sent_bytes).value_or(false)) {
-    return file_as_outgrown(file, content.stamp.bytes, seq);
+  if (!content.stamp.has_same_writes(stamp_of(file.path).value_or(FileStamp()))) {
+    RM_ASSIGN(const Content now, hash_file(file.path));
+    if (now.sha256 != content.sha256) return file_as_outgrown(file, content.stamp.bytes, seq);
   }
   const fs::path kept = free_path(folder("sent"), file.name);
   const fs::path note = private_folder() / "sent" / kept.filename();

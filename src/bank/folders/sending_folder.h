@@ -38,7 +38,10 @@ class SendingFolder {
   static Result<std::unique_ptr<SendingFolder>> open(std::filesystem::path root, std::string peer, DropRules rules);
 
   /// Moves the ready files from `outbox/PEER` to `sending/PEER`, under numbers that fix their order.
-  Status take_files(Instant now);
+  Status take_files_by(const ReadClock& clock);
+  Status take_files(Instant now) {
+    return take_files_by([now] { return now; });
+  }
 
   /// Makes it all that `sending/PEER` holds, in order. Those that it had keep what is known of them.
   Status update(std::vector<Parcel>& queue);

@@ -52,15 +52,20 @@ Result<fs::path> Staging::stage(const SavedBatch& batch) const {
 Result<fs::path> Staging::hold(const SavedBatch& batch) const {
   return name_draft(batch, [&](const std::string& file) {
     // An earlier try may have left the same batch.
-    if (std::error_code absent; has_bytes_of(batch, inbox_.held() / file)) fs::remove(inbox_.held() / file, absent);
+    if (std::error_code absent; compare_bytes(batch, inbox_.held() / file) == Likeness::kSame)
+      fs::remove(inbox_.held() / file, absent);
     return free_path(inbox_.held(), file);
   });
 }
 
-bool Staging::has_twin(const Batch& batch, const fs::path& staged) const {
+Result<bool> Staging::has_twin(const Batch& batch, const fs::path& staged) const {
+  RM_ASSIGN(const Likeness held, compare_bytes(batch, inbox_.held() / staged.filename()));
+  if (held == Likeness::kSame) return true;
+  const Result<Likeness> in_view = compare_bytes(batch, inbox_.view / staged.filename());
   // Another peer's twin is another batch.
-  return (has_bytes_of(batch, inbox_.view / staged.filename()) && !is_shared()) ||
-         has_bytes_of(batch, inbox_.held() / staged.filename());
+  if (in_view == Likeness::kAbsent || is_shared()) return false;
+  RM_TRY(in_view);
+  return in_view == Likeness::kSame;
 }
 
 Status Staging::discard(const Cursor& cursor) const {

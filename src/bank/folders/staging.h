@@ -22,7 +22,7 @@ class Staging {
   /// Straight to the held folder.
   Result<std::filesystem::path> hold(const SavedBatch& batch) const;
   /// Whether the bank has the file already, as when the cursor was lost and the folder was not.
-  [[nodiscard]] bool has_twin(const Batch& batch, const std::filesystem::path& staged) const;
+  [[nodiscard]] Result<bool> has_twin(const Batch& batch, const std::filesystem::path& staged) const;
   /// Removes the drafts, and the files that the cursor has yet to pass.
   Status discard(const Cursor& cursor) const;
   /// Shows and announces every staged file, in order. Adds the new files to `shown`, and takes from `unshown`.
