@@ -21,17 +21,26 @@ std::string_view trimmed(std::string_view text) {
   return text.substr(0, text.find_last_not_of(" \t") + 1);
 }
 
+/// Much faster than `std::string_view::find` on bytes with many dashes.
+size_t find(std::string_view text, std::string_view wanted, size_t from) {
+  const void* found = ::memmem(text.data() + from, text.size() - from, wanted.data(), wanted.size());
+  return found != nullptr ? static_cast<const char*>(found) - text.data() : std::string_view::npos;
+}
+
 /// Each line has its end.
-Result<HttpHeaders> parse_fields(std::string_view lines) {
+Result<HttpHeaders> parse_fields(std::string_view lines, std::string_view boundary) {
   HttpHeaders headers;
   while (!lines.empty()) {
     const std::string_view line = lines.substr(0, lines.find(kLineEnd));
     lines.remove_prefix(line.size() + kLineEnd.size());
+    // One with a colon would pass for a header.
+    if (line.starts_with(boundary)) return fail("a part's headers are not followed by an empty line");
     const size_t colon = line.find(':');
     const std::string_view name = line.substr(0, colon);
     const auto is_control = [](unsigned char c) { return c < ' ' || c == 0x7f; };
-    if (colon == std::string_view::npos || name.empty() || name.find(' ') != std::string_view::npos ||
-        std::ranges::any_of(name, is_control) || std::ranges::any_of(trimmed(line.substr(colon + 1)), is_control)) {
+    const auto is_visible = [](unsigned char c) { return c > ' ' && c < 0x7f; };
+    if (colon == std::string_view::npos || name.empty() || !std::ranges::all_of(name, is_visible) ||
+        std::ranges::any_of(trimmed(line.substr(colon + 1)), is_control)) {
       return fail("each header of a part must be one line, as NAME: VALUE, with no control characters");
     }
     headers.fields.emplace_back(name, trimmed(line.substr(colon + 1)));
@@ -52,7 +61,7 @@ std::string MultipartWriter::head(const HttpHeaders& headers, uint64_t bytes) co
 }
 
 MultipartReader::MultipartReader(std::string_view boundary, Listener listener)
-    : boundary_(fmt::format("\r\n--{}", boundary)), listener_(std::move(listener)) {}
+    : boundary_(fmt::format("--{}", boundary)), listener_(std::move(listener)) {}
 
 Result<MultipartReader> MultipartReader::create(std::string_view content_type, Listener listener) {
   const size_t end = std::min(content_type.find(';'), content_type.size());
@@ -85,8 +94,10 @@ Result<bool> MultipartReader::read(std::string_view& text) {
   switch (stage_) {
     case Stage::kPreamble:
     case Stage::kUncountedBytes:
+    case Stage::kBoundary:
       return read_to_boundary(text);
     case Stage::kAfterBoundary:
+    case Stage::kPadding:
       return read_after_boundary(text);
     case Stage::kHead:
       return read_head(text);
@@ -98,12 +109,6 @@ Result<bool> MultipartReader::read(std::string_view& text) {
       if (bytes_left_ == 0) stage_ = Stage::kBoundary;
       return bytes_left_ == 0;
     }
-    case Stage::kBoundary:
-      if (text.size() < boundary_.size()) return false;
-      if (!text.starts_with(boundary_)) return fail("a part does not end where its Content-Length says");
-      text.remove_prefix(boundary_.size());
-      stage_ = Stage::kAfterBoundary;
-      return true;
     case Stage::kEpilogue:
       break;
   }
@@ -113,25 +118,41 @@ Result<bool> MultipartReader::read(std::string_view& text) {
   return false;
 }
 
+Result<size_t> MultipartReader::find_boundary(std::string_view text) {
+  if (std::exchange(is_at_line_start_, false) && text.starts_with(boundary_)) return 0;
+  for (size_t at = find(text, boundary_, 0); at != std::string_view::npos; at = find(text, boundary_, at + 1)) {
+    const std::string_view before = text.substr(0, at);
+    if (before.ends_with(kLineEnd)) return at;
+    // Its writer, or another parser, may take it for the start of a part, which would be lost here.
+    if (!is_in_part_ || before.ends_with('\r') || before.ends_with('\n'))
+      return fail("a boundary does not follow CRLF, or a part holds it");
+  }
+  return std::string_view::npos;
+}
+
 Result<bool> MultipartReader::read_to_boundary(std::string_view& text) {
-  // The first needs no line break before it.
-  const std::string_view bare = std::string_view(boundary_).substr(kLineEnd.size());
-  if (text.size() < bare.size()) return false;
-  const std::string_view wanted = std::exchange(is_at_start_, false) && text.starts_with(bare) ? bare : boundary_;
-  const auto* found = static_cast<const char*>(::memmem(text.data(), text.size(), wanted.data(), wanted.size()));
-  const size_t before = found != nullptr ? found - text.data() : text.size() - std::min(text.size(), wanted.size());
-  if (is_in_part_ && before > 0) RM_TRY(listener_.on_bytes(as_bytes(text.substr(0, before))));
-  text.remove_prefix(before);
-  if (found == nullptr) return false;
-  text.remove_prefix(wanted.size());
+  if (text.size() < boundary_.size()) return false;
+  RM_ASSIGN(const size_t found, find_boundary(text));
+  // The last bytes may be the first of a boundary.
+  const size_t earliest = std::min(found, text.size() - boundary_.size());
+  const std::string_view bytes = text.substr(0, earliest - std::min(earliest, kLineEnd.size()));
+  if (stage_ == Stage::kBoundary && !bytes.empty()) return fail("a part does not end where its Content-Length says");
+  if (is_in_part_ && !bytes.empty()) RM_TRY(listener_.on_bytes(as_bytes(bytes)));
+  if (found == std::string_view::npos) {
+    text.remove_prefix(bytes.size());
+    return false;
+  }
+  text.remove_prefix(found + boundary_.size());
   stage_ = Stage::kAfterBoundary;
   return true;
 }
 
 Result<bool> MultipartReader::read_after_boundary(std::string_view& text) {
-  text.remove_prefix(std::min(text.find_first_not_of(" \t"), text.size()));
+  const size_t padding = std::min(text.find_first_not_of(" \t"), text.size());
+  if (padding > 0) stage_ = Stage::kPadding;
+  text.remove_prefix(padding);
   if (text.size() < kLineEnd.size()) return false;
-  const bool is_last = text.starts_with("--");
+  const bool is_last = stage_ == Stage::kAfterBoundary && text.starts_with("--");
   if (!is_last && !text.starts_with(kLineEnd)) return fail("a boundary is not followed by CRLF, or a part holds it");
   if (is_last) text.remove_prefix(2);
   stage_ = is_last ? Stage::kEpilogue : Stage::kHead;
@@ -146,7 +167,7 @@ Result<bool> MultipartReader::read_head(std::string_view& text) {
     if (text.size() < kMaxHeadBytes) return false;
     return fail("a part's headers are longer than {} bytes", kMaxHeadBytes);
   }
-  RM_ASSIGN(HttpHeaders headers, parse_fields(text.substr(kLineEnd.size(), length)));
+  RM_ASSIGN(HttpHeaders headers, parse_fields(text.substr(kLineEnd.size(), length), boundary_));
   text.remove_prefix(length + 2 * kLineEnd.size());
   stage_ = Stage::kUncountedBytes;
   if (const std::optional<std::string_view> stated = headers.find("Content-Length")) {
@@ -156,6 +177,7 @@ Result<bool> MultipartReader::read_head(std::string_view& text) {
     stage_ = Stage::kCountedBytes;
   }
   is_in_part_ = true;
+  is_at_line_start_ = bytes_left_ == 0;
   RM_TRY(listener_.on_head(std::move(headers)));
   return true;
 }

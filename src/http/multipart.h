@@ -45,7 +45,16 @@ class MultipartReader {
   [[nodiscard]] Status finish() const;
 
  private:
-  enum class Stage : uint8_t { kPreamble, kAfterBoundary, kHead, kCountedBytes, kBoundary, kUncountedBytes, kEpilogue };
+  enum class Stage : uint8_t {
+    kPreamble,
+    kAfterBoundary,
+    kPadding,
+    kHead,
+    kCountedBytes,
+    kBoundary,
+    kUncountedBytes,
+    kEpilogue
+  };
 
   MultipartReader(std::string_view boundary, Listener listener);
 
@@ -54,12 +63,15 @@ class MultipartReader {
   Result<bool> read_to_boundary(std::string_view& text);
   Result<bool> read_after_boundary(std::string_view& text);
   Result<bool> read_head(std::string_view& text);
+  /// Where the first boundary that begins a line is, or `npos`.
+  Result<size_t> find_boundary(std::string_view text);
 
-  /// With the line break and the dashes before it.
+  /// With the dashes before it.
   std::string boundary_;
   Listener listener_;
   Stage stage_ = Stage::kPreamble;
-  bool is_at_start_ = true;
+  /// A boundary needs no line break of its own at the start of the body, or after the head of an empty part.
+  bool is_at_line_start_ = true;
   bool is_in_part_ = false;
   uint64_t bytes_left_ = 0;
   std::string unread_;

@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <random>
+
 namespace relaymesh::io {
 namespace {
 
@@ -57,6 +59,42 @@ TEST(Multipart, ACutBodyFailsAndGivesOnlyWholeParts) {
     const Reading reading = read(kBody.substr(0, bytes));
     EXPECT_FALSE(reading.status) << bytes;
     EXPECT_TRUE(std::ranges::equal(reading.parts, std::span(kParts).first(reading.parts.size()))) << bytes;
+  }
+}
+
+TEST(Multipart, AnEmptyPartNeedsNoLineOfItsOwn) {
+  constexpr std::string_view kEmpty =
+      "--a b\r\nName: bare\r\n\r\n--a b\r\nName: counted\r\nContent-Length: 0\r\n\r\n--a b\r\n\r\n"
+      "--a b\r\nName: full\r\n\r\nx--a b\r\n--a b\r\nName: last\r\n\r\n--a b--";
+  for (size_t bytes = 1; bytes <= kEmpty.size(); ++bytes) {
+    ASSERT_TRUE(read(kEmpty, bytes).status) << bytes;
+    ASSERT_THAT(read(kEmpty, bytes).parts, ElementsAre("bare=", "counted=", "=", "full=x--a b", "last=")) << bytes;
+  }
+}
+
+TEST(Multipart, RefusesABoundaryThatIsOutOfPlace) {
+  for (const std::string_view body :
+       {"\n--a b\r\n\r\n1\r\n--a b\r\n\r\n2\r\n--a b--", "\xef\xbb\xbf--a b\r\n\r\n1\r\n--a b\r\n\r\n2\r\n--a b--",
+        "--a b\r\n\r\n1\n--a b\r\n\r\n2\r\n--a b--", "--a b\r\n\r\n1\r--a b\r\n\r\n2\r\n--a b--",
+        "--a b\r\n\r\n1\r\n--a b --", "--a b\r\nContent-Length: 1\r\n\r\n1--a b--"}) {
+    for (size_t bytes = 1; bytes <= body.size(); ++bytes) ASSERT_FALSE(read(body, bytes).status) << body << bytes;
+  }
+}
+
+TEST(Multipart, AnyBodyReadsTheSameInPiecesOfAnySize) {
+  constexpr auto kWords = std::to_array<std::string_view>(
+      {"\r\n", "\r\n\r\n", "--a b", "\r\n--a b\r\n\r\n", "--a b\r\nContent-Length: 2\r\n\r\n", "--", "x", "\n", " "});
+  std::mt19937 draw(1);
+  for (int round = 0; round < 2000; ++round) {
+    std::string body = "--a b\r\n\r\n";
+    for (size_t words = draw() % 8; words > 0; --words) body += kWords[draw() % kWords.size()];
+    body += "\r\n--a b--";
+    const Reading whole = read(body);
+    for (size_t bytes = 1; bytes < body.size(); ++bytes) {
+      const Reading cut = read(body, bytes);
+      ASSERT_EQ(cut.status.has_value(), whole.status.has_value()) << body << bytes;
+      ASSERT_EQ(cut.parts, whole.parts) << body << bytes;
+    }
   }
 }
 
