@@ -8,6 +8,7 @@
 #include <unordered_map>
 
 #include "crypto/hash.h"
+#include "http/answer_observers.h"
 #include "http/http_connection.h"
 #include "io/acceptor.h"
 #include "io/address.h"
@@ -216,7 +217,7 @@ class Exchange final : public HttpExchange, public std::enable_shared_from_this<
     if (server_ == nullptr) report_loss_soon();
   }
 
-  void on_answer(std::function<void(int)> observer) override { on_answer_ = std::move(observer); }
+  void on_answer(std::function<void(int)> observer) override { observers_.add(std::move(observer)); }
 
   void deliver(Result<BodyPart> piece) {
     if (on_piece_) std::exchange(on_piece_, nullptr)(std::move(piece));
@@ -253,7 +254,7 @@ class Exchange final : public HttpExchange, public std::enable_shared_from_this<
 
   void answer(uint64_t body_bytes, HttpResponse&& response) {
     if (std::exchange(answered_, true)) return;
-    if (on_answer_) std::exchange(on_answer_, nullptr)(response.status);
+    observers_.tell(response.status);
     if (server_ != nullptr) {
       if (!streaming_self_) server_->note_idle(id_);
       server_->tell_connection_soon(id_,
@@ -317,7 +318,7 @@ class Exchange final : public HttpExchange, public std::enable_shared_from_this<
   bool answered_ = false;
   Error loss_;
   PartCallback on_piece_;
-  std::function<void(int)> on_answer_;
+  AnswerObservers observers_;
   Task on_gone_;
   StreamedBody body_;
   std::shared_ptr<Exchange> streaming_self_;
@@ -487,13 +488,23 @@ void HttpExchange::read_body(size_t piece_bytes, PieceCallback callback) {
             [callback = std::move(callback)](Result<BodyPart> part) { callback(part.map(&BodyPart::bytes)); });
 }
 
+/// A relayed exchange may give less than it is asked for.
+static void read_rest(const HttpExchangePtr& exchange, size_t most_bytes, std::vector<Buffer> parts, bool has_ended,
+                      std::function<void(Buffer)> callback) {
+  if (std::max<uint64_t>(size_of(parts), exchange->request().content_length.value_or(0)) > most_bytes)
+    return exchange->respond(HttpResponse::error(413, "too_large", fmt::format("the limit is {} bytes", most_bytes)));
+  if (has_ended) return callback(flatten(parts));
+  const size_t wanted = most_bytes + 1 - size_of(parts);
+  auto take = [=, parts = std::move(parts), callback = std::move(callback)](Result<BodyPart> part) mutable {
+    if (!part) return exchange->respond(HttpResponse::error(400, "bad_request", part.error().message));
+    parts.push_back(std::move(part->bytes));
+    read_rest(exchange, most_bytes, std::move(parts), part->last, std::move(callback));
+  };
+  exchange->read_part({wanted, wanted}, std::move(take));
+}
+
 void HttpExchange::read_whole_body(size_t most_bytes, std::function<void(Buffer)> callback) {
-  const auto too_large = HttpResponse::error(413, "too_large", fmt::format("the limit is {} bytes", most_bytes));
-  if (request().content_length.value_or(0) > most_bytes) return respond(too_large);
-  read_body(most_bytes + 1, [=, self = shared()](Result<Buffer> body) {
-    if (!body) return self->respond(HttpResponse::error(400, "bad_request", body.error().message));
-    body->size() > most_bytes ? self->respond(too_large) : callback(std::move(*body));
-  });
+  read_rest(shared(), most_bytes, {}, false, std::move(callback));
 }
 
 Result<std::unique_ptr<HttpServer>> HttpServer::listen(EventLoop& loop, const HttpServerOptions& options,

@@ -69,7 +69,7 @@ class HttpExchange {
   virtual void on_gone(Task task) = 0;
   /// The status that an observer gets if the server goes first.
   static constexpr int kNoAnswer = 0;
-  /// Tells of the answer, inside the call that gives it, whether or not the client is still there.
+  /// Tells each observer of the answer, even if the client is gone: inside the call that gives it, or else now.
   virtual void on_answer(std::function<void(int status)> observer) = 0;
 
  protected:

@@ -38,7 +38,7 @@ void RelayedExchange::answer(HttpResponse head, std::optional<StreamedBody> body
   if (on_part_ || on_gone_) {
     runtime_.schedule(runtime_.now(), [a = std::exchange(on_part_, {}), b = std::exchange(on_gone_, {})] {});
   }
-  if (on_answer_) std::exchange(on_answer_, nullptr)(head.status);
+  observers_.tell(head.status);
   std::exchange(client_, {}).take_answer(std::move(head), std::move(body));
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "http/answer_observers.h"
 #include "http/http_server.h"
 
 namespace relaymesh::io {
@@ -23,7 +24,7 @@ class RelayedExchange final : public HttpExchange, public std::enable_shared_fro
   void respond(HttpResponse response) override { answer(std::move(response), std::nullopt); }
   void respond(HttpResponse head, StreamedBody body) override { answer(std::move(head), std::move(body)); }
   void on_gone(Task task) override;
-  void on_answer(std::function<void(int)> observer) override { on_answer_ = std::move(observer); }
+  void on_answer(std::function<void(int)> observer) override { observers_.add(std::move(observer)); }
 
   [[nodiscard]] bool is_answered() const { return answered_; }
   /// The client has gone.
@@ -41,7 +42,7 @@ class RelayedExchange final : public HttpExchange, public std::enable_shared_fro
   bool gone_ = false;
   PartCallback on_part_;
   Task on_gone_;
-  std::function<void(int)> on_answer_;
+  AnswerObservers observers_;
 };
 
 /// Gives a relayed answer to the exchange that it was for.

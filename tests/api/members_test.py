@@ -1,6 +1,7 @@
 """A bank of three machines answers as one, through whichever member is asked and whichever is lost."""
 
 import hashlib
+import http.client
 import json
 import os
 import random
@@ -11,9 +12,10 @@ import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
+from urllib.parse import urlsplit
 
 from banks import Bank, contents_of, multipart
-from fixture import PROGRAM, MeshTest, eventually, is_running, parallel_paths, relaymesh
+from fixture import PATIENCE_S, PROGRAM, MeshTest, eventually, is_running, parallel_paths, relaymesh
 from operator_tools import Operator, metric
 
 
@@ -166,6 +168,26 @@ class MembersTest(MeshTest):
             self.lab.fault("resume", member.name)
         eventually(lambda: others[0].curl("GET", owner.outbox("x")).status == 200, "it was delivered")
         self.assertEqual(others[0].curl("GET", owner.outbox("y")).outcome, "404 unknown_batch")
+
+    def test_an_upload_that_is_turned_away_in_a_blip_gives_back_its_room(self) -> None:
+        owner, others = self.owner_and_others(self.a)
+        eventually(lambda: owner.put("before", b"1").status == 200, "it had a receipt")
+
+        def spooled() -> list[int]:
+            return [each["spool_bytes"] for each in owner.curl("GET", "/v1/sessions?peer=b").json.get("sessions", [])]
+
+        before = spooled()
+        upload = http.client.HTTPConnection(urlsplit(owner.api).netloc, timeout=PATIENCE_S)
+        self.addCleanup(upload.close)
+        upload.request("PUT", owner.outbox("large"), b"start",
+                       {"Authorization": f"Bearer {owner.token}", "Content-Length": "20000000"})
+        eventually(lambda: spooled() > before, "it had its room")
+        for member in others:
+            self.lab.fault("pause", member.name)
+        self.assertEqual(upload.getresponse().status, 503)
+        for member in others:
+            self.lab.fault("resume", member.name)
+        eventually(lambda: spooled() == before, "the room was free")
 
     def test_a_new_owner_goes_on_spooling_for_a_peer_that_is_down(self) -> None:
         owner, (asked, _) = self.owner_and_others(self.a)

@@ -24,7 +24,7 @@ struct ApiState {
   RefusalCounts refusals;
   Turnstile turnstile{gateway.runtime()};
   uint64_t uploads = 0;
-  Transfers transfers;
+  Transfers transfers{gateway.runtime()};
   Lobby lobby{gateway.runtime(), [this](NodeId to) { return gateway.intake(to); }};
   custody::Waiters inbox_polls{gateway.runtime()};
   /// Between the pages that they search.

@@ -132,18 +132,14 @@ void put_batch(const Call& call, const ChannelId& to, const std::string& id) {
   }
   const auto arrival = std::make_shared<Arrival>();
   arrival->upload = std::move(*upload);
-  call.api().transfers.add(to.peer, arrival);
+  call.api().transfers.add_upload(to.peer, arrival, call.exchange());
   const auto on_end = [=, wait = *wait, weak = std::weak_ptr(arrival)](const custody::Outcome<void>& read) {
-    if (read) return submit_once_sure(call, to, id, weak, wait);
-    const std::shared_ptr<Arrival> ended = weak.lock();
-    call.api().transfers.remove(*ended);
-    refuse_batch(call, to, id, read.error());
+    read ? submit_once_sure(call, to, id, weak, wait) : refuse_batch(call, to, id, read.error());
   };
   const auto stated = std::make_shared<StatedDigests>(std::move(*digests));
   const auto read_body = [=, weak = std::weak_ptr(arrival)](Intake found, Duration /*wait_left*/) {
     const std::shared_ptr<Arrival> held = weak.lock();
-    if (held == nullptr) return;
-    if (refuse_if_unsendable(call, to, id, found)) return call.api().transfers.remove(*held);
+    if (held == nullptr || refuse_if_unsendable(call, to, id, found)) return;
     // A batch with no room is refused before its client is asked for the body.
     held->upload->write({}, [=, &begun = *held](const custody::Outcome<void>& has_room) {
       if (!has_room) return on_end(has_room);

@@ -151,11 +151,7 @@ class Arrivals : public Transfer, public std::enable_shared_from_this<Arrivals> 
   }
 
   void on_read(const custody::Outcome<void>& read) {
-    const std::shared_ptr<Arrivals> self = shared_from_this();
-    if (!read) {
-      call_.api().transfers.remove(*this);
-      return call_.refuse(read.error());
-    }
+    if (!read) return call_.refuse(read.error());
     const auto is_known = [this](const std::string& id) { return custody().knows(to_, id); };
     if (std::ranges::all_of(std::span(report_->ids).first(whole_uploads_), is_known))
       return submit(protocol::Intake::kOpen, wait_);
@@ -221,7 +217,7 @@ void post_batches(const Call& call, const ChannelId& to) {
                                    "alone with PUT",
                                    kMaxManyBytes));
   }
-  call.api().transfers.add(to.peer, std::make_shared<Arrivals>(call, to, *wait, first->after));
+  call.api().transfers.add_upload(to.peer, std::make_shared<Arrivals>(call, to, *wait, first->after), call.exchange());
 }
 
 }  // namespace relaymesh::gateway

@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "base/runtime.h"
+#include "http/http_server.h"
 
 namespace relaymesh::gateway {
 
@@ -18,6 +19,16 @@ struct Transfer {
 /// Owns the transfers under way. Others hold one only for the length of a call.
 class Transfers {
  public:
+  explicit Transfers(Runtime& runtime) : runtime_(runtime) {}
+
+  /// It ends with its request at the latest, whoever answers that, and so gives back its turn and its room.
+  void add_upload(NodeId peer, const std::shared_ptr<Transfer>& upload, io::HttpExchange& request) {
+    add(peer, upload);
+    request.on_answer(lifetime_.guard([this, weak = std::weak_ptr(upload)](int /*status*/) {
+      // The answer may come from inside the upload.
+      if (!weak.expired()) runtime_.schedule(runtime_.now(), lifetime_.guard([this, weak] { end(weak); }));
+    }));
+  }
   void add(NodeId peer, std::shared_ptr<Transfer> transfer) {
     const Transfer* key = transfer.get();
     all_.try_emplace(key, peer, std::move(transfer));
@@ -28,7 +39,7 @@ class Transfers {
     ++leases_;
     return {nullptr, lifetime_.guard([this, weak = std::weak_ptr(all_.at(&transfer).second)](void*) {
               --leases_;
-              if (const auto held = weak.lock()) remove(*held);
+              end(weak);
             })};
   }
   /// Each download that is being sent has one.
@@ -43,6 +54,11 @@ class Transfers {
   }
 
  private:
+  void end(const std::weak_ptr<Transfer>& transfer) {
+    if (const auto held = transfer.lock()) remove(*held);
+  }
+
+  Runtime& runtime_;
   std::unordered_map<const Transfer*, std::pair<NodeId, std::shared_ptr<Transfer>>> all_;
   size_t leases_ = 0;
   Lifetime lifetime_;

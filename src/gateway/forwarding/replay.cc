@@ -32,6 +32,11 @@ void Replay::serve() {
   size_t ready = 0;
   for (const Buffer& piece : ungiven_) ready += piece.size();
   if (ready < want_.least_bytes && !ended_ && !(has_fetched_ && want_.within)) {
+    if (fetching_ && want_.within) {
+      // An earlier reader's read is still out, and may have no limit.
+      has_fetched_ = true;
+      timer_.set_within(*want_.within);
+    }
     if (std::exchange(fetching_, true)) return;
     return exchange_->read_part({want_.most_bytes - ready, want_.least_bytes - ready, want_.within},
                                 lifetime_.guard([this](Result<io::BodyPart> part) { take(std::move(part)); }));

@@ -259,6 +259,12 @@ Admitted Router::answered_once_confirmed(const Admitted& request, group::ShardId
   const auto inner = std::make_shared<io::RelayedExchange>(
       gateway_.runtime(), outer->request(),
       io::RelayedExchange::Client{std::bind_front(&io::HttpExchange::read_part, outer), take});
+  outer->on_gone([weak = std::weak_ptr(inner)] {
+    if (const auto served = weak.lock()) served->leave();
+  });
+  outer->on_answer([weak = std::weak_ptr(inner)](int /*status*/) {
+    if (const auto served = weak.lock()) served->respond(no_owner());
+  });
   group_->member().confirm_owner(shard, [gate, outer](bool is_owner) {
     gate->is_confirmed = is_owner;
     if (!is_owner) return outer->respond(no_owner());
