@@ -5,6 +5,7 @@
 
 #include "bank/dispatcher_fixture.h"
 #include "bank/folders/peer_keys.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::bank {
 namespace {
@@ -629,6 +630,53 @@ TEST_F(AnswerLost, ALossOfPowerUnderTheUploadHoldsNothing) {
   restart();
   ASSERT_TRUE(step());
   EXPECT_THAT(in("sent"), ElementsAre(Key("a"), Key("b")));
+}
+
+TEST_F(AnswerLost, ItWaitsInItsPlaceUntilANewGatewayHasHeardThePeer) {
+  gateway_.epoch = "second";
+  gateway_.peer_epoch.clear();
+  drop("c", "c");
+  for (int run = 0; run < 2; ++run) {
+    restart();
+    ASSERT_FALSE(step());
+    EXPECT_EQ(gateway_.outbox.size(), 1);
+  }
+  ASSERT_FALSE(step());
+  EXPECT_THAT(in("reasons"), ElementsAre(Pair("b.waiting.txt", HasSubstr("yet to hear"))));
+  gateway_.peer_epoch = "first";
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox, (Batches{{"a", "a"}, {"b", "b"}, {"c", "c"}}));
+}
+
+TEST_F(AnswerLost, AndIsHeldIfThatPeerHasRestartedToo) {
+  gateway_.epoch = "second";
+  gateway_.peer_epoch.clear();
+  std::ignore = step();
+  restart();
+  gateway_.peer_epoch = "second";
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox.size(), 1);
+  EXPECT_THAT(in("failed"), ElementsAre(Key("b")));
+}
+
+TEST_F(AnswerLost, NoFilePassesOneThatIsInDoubt) {
+  end_both_epochs();
+  drop("c", "c");
+  std::ignore = step();
+  ASSERT_THAT(in("failed"), ElementsAre(Key("b")));
+  known_bug("passed it", [&] { EXPECT_EQ(gateway_.outbox.size(), 1) << "a later file passed it"; });
+}
+
+TEST_F(SendingFaults, AFileThatWasInDoubtIsFiledAsSentOnceItsForkIsMended) {
+  gateway_.receipted = 0;
+  drop("a", "a");
+  ASSERT_TRUE(step());
+  gateway_.in_doubt = {"a"};
+  ASSERT_FALSE(step());
+  gateway_.in_doubt.clear();
+  gateway_.receipted = 1;
+  ASSERT_TRUE(step());
+  known_bug("stays failed", [&] { EXPECT_THAT(in("sent"), ElementsAre(Key("a"))) << "it stays failed"; });
 }
 
 TEST_F(AnswerLost, APeerThatCountsNoForksVouchesForNothing) {

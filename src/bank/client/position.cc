@@ -11,11 +11,16 @@ namespace json = boost::json;
 
 void Position::follow(const Page& page) {
   const auto lasts = [](const std::string& before, const std::string& now) { return !now.empty() && now == before; };
-  if (!lasts(epoch, page.epoch) && !lasts(peer_epoch, page.peer_epoch)) doubted = std::max(doubted, tried);
+  if (!lasts(epoch, page.epoch)) undecided = std::max(undecided, tried);
+  // A gateway that has just started gives no `peer_epoch`, which does not say that it has changed.
+  if (undecided == 0 || peer_epoch.empty() || !page.peer_epoch.empty()) {
+    if (!lasts(peer_epoch, page.peer_epoch)) doubted = std::max(doubted, undecided);
+    undecided = 0;
+    peer_epoch = page.peer_epoch;
+  }
   // After a rollback, the files that are sent again get lower numbers.
   after = std::min(after, page.accepted_through);
   epoch = page.epoch;
-  peer_epoch = page.peer_epoch;
 }
 
 // The file has `doubted` as "accepted", which to 0.3.3 means the files that an earlier epoch may have accepted.
@@ -29,13 +34,15 @@ std::optional<Position> load_position(const std::filesystem::path& path) {
                   .doubted = count_at(saved, "/accepted"),
                   .epoch = text_at(saved, "/epoch"),
                   .peer_epoch = text_at(saved, "/peer_epoch"),
-                  .inherited = has(saved, "/inherited") ? count_at(saved, "/inherited") : UINT64_MAX};
+                  .inherited = has(saved, "/inherited") ? count_at(saved, "/inherited") : UINT64_MAX,
+                  .undecided = count_at(saved, "/undecided")};
 }
 
 Status save_position(const std::filesystem::path& path, const Position& position) {
   const json::value saved{{"after", position.after},           {"tried", position.tried},
                           {"accepted", position.doubted},      {"epoch", position.epoch},
-                          {"peer_epoch", position.peer_epoch}, {"inherited", position.inherited}};
+                          {"peer_epoch", position.peer_epoch}, {"inherited", position.inherited},
+                          {"undecided", position.undecided}};
   return replace_file(path, as_bytes(json::serialize(saved)));
 }
 

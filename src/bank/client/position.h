@@ -21,6 +21,8 @@ struct Position {
   std::string peer_epoch;
   /// Those up to this one had their ids before any record of their tries was kept.
   uint64_t inherited = 0;
+  /// Only `peer_epoch` can vouch for those up to this one, and the gateway has yet to hear whether it lasts.
+  uint64_t undecided = 0;
 
   bool operator==(const Position&) const = default;
   /// Takes the word of a gateway that has caught up.

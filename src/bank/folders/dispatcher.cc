@@ -118,6 +118,13 @@ Status Dispatcher::send_group(size_t first) {
       after = id_of(parcel);
       continue;
     }
+    if (parcel.separator != kNoIdYet && parcel.number > position_.doubted && parcel.number <= position_.undecided) {
+      if (!unsent.empty()) break;
+      return fail(
+          "the gateway has changed since {} was tried, and has yet to hear from {} that no fork dropped it. A peer "
+          "that runs 0.3.3 must upgrade first",
+          parcel.name, to_.peer);
+    }
     std::string why_not = why_it_is_held(parcel, page);
     const Batch* twin = has_bytes_of(parcel, known[parcel.name]) ? known[parcel.name] : known[ids[2 * i + 1]];
     if (why_not.empty() && has_bytes_of(parcel, twin)) {
