@@ -73,8 +73,8 @@ class Disk {
   [[nodiscard]] virtual bool is_durable() const { return true; }
   /// Whether all that it held when it was handed over is synced, as it cannot be after a kill or a failed sync.
   [[nodiscard]] virtual bool is_settled() const { return false; }
-  /// False if its files are copied to programs that may be too old to read a journal's trail.
-  [[nodiscard]] virtual bool takes_trail() const { return false; }
+  /// False if its files are copied to programs that may be too old to read the journal's newest version.
+  [[nodiscard]] virtual bool takes_newest_format() const { return false; }
 
   /// These three may be undone by a power loss until `sync_names` succeeds. `create` empties an existing file.
   virtual DiskResult<FilePtr> create(const std::string& name) = 0;

@@ -16,8 +16,9 @@ constexpr const char* kMarkerName = "in-use";
 constexpr std::string_view kMagic = "RMJOURNL";
 /// It is rewritten, as every journal is, when the store is opened.
 constexpr uint32_t kOldestVersion = 1;
-/// Before it, the header ends with the version. It is still written where there is to be no trail.
+/// Before it, the header ends with the version. The members of a group still write it.
 constexpr uint32_t kSaltedVersion = 3;
+/// Its frames may name a trail, though only 0.4.0 wrote one.
 constexpr uint32_t kTrailVersion = 4;
 /// After the salt come the durable length and, with a trail, the settled one. Each is followed by its complement.
 constexpr size_t kLengthsOffset = kMagic.size() + sizeof(uint32_t) + sizeof(uint64_t);
@@ -199,14 +200,14 @@ DiskStatus Journal::open_files(Disk& disk, size_t count) {
 }
 
 DiskResult<Journal> Journal::create(Disk& disk, ByteView snapshot, WallTime now) {
-  return create(disk, {kSaltedVersion, checksum(snapshot, now.time_since_epoch().count())}, snapshot, {});
+  return create(disk, {kSaltedVersion, checksum(snapshot, now.time_since_epoch().count())}, snapshot);
 }
 
-DiskResult<Journal> Journal::create_with_trail(Disk& disk, ByteView snapshot, uint64_t salt, const Place& next) {
-  return create(disk, {kTrailVersion, salt}, snapshot, next);
+DiskResult<Journal> Journal::create_newest(Disk& disk, ByteView snapshot, uint64_t salt) {
+  return create(disk, {kTrailVersion, salt}, snapshot);
 }
 
-DiskResult<Journal> Journal::create(Disk& disk, Journal journal, ByteView snapshot, const Place& next) {
+DiskResult<Journal> Journal::create(Disk& disk, Journal journal, ByteView snapshot) {
   Writer header;
   header.raw(as_bytes(kMagic)).fixed(journal.version_).fixed(journal.salt_).raw(Bytes(journal.end_ - kLengthsOffset));
   for (const char* name : kDraftNames) {
@@ -214,7 +215,7 @@ DiskResult<Journal> Journal::create(Disk& disk, Journal journal, ByteView snapsh
     journal.files_.push_back(std::move(file));
   }
   RM_TRY(journal.write(0, std::array{header.view()}));
-  RM_TRY(journal.append(snapshot, next));
+  RM_TRY(journal.append(snapshot));
   journal.snapshot_bytes_ = journal.end_;
   for (size_t i = 0; i < kNames.size(); ++i) RM_TRY(disk.rename(kDraftNames.at(i), kNames.at(i)));
   RM_TRY(disk.sync_names());
@@ -258,34 +259,12 @@ Result<Journal> Journal::reuse(Disk& disk) {
   return journal;
 }
 
-DiskStatus Journal::append(ByteView group, const Place& next) {
+DiskStatus Journal::append(ByteView group) {
   RM_CHECK(!is_of_older_version());
-  const Bytes head = frame_head(group, next);
+  const Bytes head = frame_head(group);
   RM_TRY(write(end_, std::array{ByteView(head), group}));
   RM_TRY(sync());
-  settled_end_ = end_ + head.size() + group.size();
-  return advance(head.size() + group.size(), next);
-}
-
-Buffer Journal::next_frame(ByteView group, const Place& next) const {
-  return Buffer::copy_of(Writer().raw(frame_head(group, next)).raw(group).view());
-}
-
-DiskStatus Journal::append_trailed(ByteView frame, const Place& next) {
-  RM_TRY(write(end_, std::array{frame}));
-  return advance(frame.size(), next);
-}
-
-DiskStatus Journal::settle() {
-  if (settled_end_ == end_) return {};
-  RM_TRY(sync());
-  settled_end_ = end_;
-  return vouch();
-}
-
-DiskStatus Journal::advance(uint64_t frame_bytes, const Place& next) {
-  end_ += frame_bytes;
-  if (version_ == kTrailVersion && has_twin()) trail_ = next;
+  end_ += head.size() + group.size();
   if (reserved_end_ < end_ + kReservedBytes / 2) {
     for (const FilePtr& file : files_) file->reserve(end_, kReservedBytes);
     reserved_end_ = end_ + kReservedBytes;
@@ -299,16 +278,15 @@ DiskStatus Journal::advance(uint64_t frame_bytes, const Place& next) {
 DiskStatus Journal::vouch() {
   Writer lengths;
   lengths.fixed(end_).fixed(~end_);
-  if (version_ == kTrailVersion) lengths.fixed(settled_end_).fixed(~settled_end_);
+  if (version_ == kTrailVersion) lengths.fixed(end_).fixed(~end_);
   DiskStatus vouched = write(kLengthsOffset, std::array{lengths.view()});
   if (!vouched && !vouched.error().is_shortage) return vouched;
   return has_twin() ? DiskStatus() : sync();
 }
 
-Bytes Journal::frame_head(ByteView group, const Place& next) const {
+Bytes Journal::frame_head(ByteView group) const {
   Writer head;
-  version_ == kTrailVersion ? head.varint(group.size()).varint(next.segment).varint(next.offset)
-                            : head.fixed<uint64_t>(group.size());
+  version_ == kTrailVersion ? head.varint(group.size()).varint(0).varint(0) : head.fixed<uint64_t>(group.size());
   head.fixed(checksum(group));
   return head.fixed(checksum(head.view(), salt_ + end_)).take();
 }

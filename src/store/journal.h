@@ -5,8 +5,8 @@
 #include "store/trail.h"
 
 // The journal is a snapshot followed by groups of changes. A group is kept whole or not at all. It is kept in two
-// files with the same bytes, so that damage to one loses nothing. Its newest frames may be synced only
-// in its trail (trail.h). These calls block.
+// files with the same bytes, so that damage to one loses nothing. In one that 0.4.0 wrote, the newest frames may
+// be only in its trail (trail.h). These calls block.
 
 namespace relaymesh::store {
 
@@ -52,8 +52,8 @@ class Journal {
   /// Durably replaces the directory's journal. A crash leaves the old one or the new. It takes no frame from one with
   /// another snapshot or time, whose blocks some file systems show again after a crash.
   static DiskResult<Journal> create(Disk& disk, ByteView snapshot, WallTime now = {});
-  /// The same for one that may have a trail, from `next` on. The salt is random.
-  static DiskResult<Journal> create_with_trail(Disk& disk, ByteView snapshot, uint64_t salt, const Place& next);
+  /// The same in the newest version, which 0.3.3 refuses. The salt is random.
+  static DiskResult<Journal> create_newest(Disk& disk, ByteView snapshot, uint64_t salt);
   /// Carries on with the directory's journal, which it makes durable where it lies. That needs no more space.
   /// If its files differ, only the better one is kept.
   static Result<Journal> reuse(Disk& disk);
@@ -64,45 +64,31 @@ class Journal {
   [[nodiscard]] bool is_of_older_version() const;
   /// Only a journal that was reused can lack its second file.
   [[nodiscard]] bool has_twin() const { return files_.size() > 1; }
-  /// Returns once the group and all before it are synced. The next group's trailer may follow `next`.
-  DiskStatus append(ByteView group, const Place& next = {});
-
-  /// What the next group's trailer must follow, or zero if it can have none. These three do not block.
-  [[nodiscard]] const Place& trail() const { return trail_; }
-  [[nodiscard]] uint64_t trailer_key() const { return salt_ + end_; }
-  [[nodiscard]] Buffer next_frame(ByteView group, const Place& next) const;
-  /// For that frame, once its trailer is synced. It syncs nothing.
-  DiskStatus append_trailed(ByteView frame, const Place& next);
-  /// After it, no trailer so far is needed.
-  DiskStatus settle();
+  /// Returns once the group is synced in every file.
+  DiskStatus append(ByteView group);
 
   [[nodiscard]] uint64_t bytes() const { return end_; }
   [[nodiscard]] uint64_t snapshot_bytes() const { return snapshot_bytes_; }
 
  private:
   Journal(uint32_t version, uint64_t salt);
-  static DiskResult<Journal> create(Disk& disk, Journal journal, ByteView snapshot, const Place& next);
+  static DiskResult<Journal> create(Disk& disk, Journal journal, ByteView snapshot);
   explicit Journal(const JournalContents& contents);
   DiskStatus open_files(Disk& disk, size_t count);
   /// Each does the same to every file.
   DiskStatus write(uint64_t offset, std::span<const ByteView> parts);
   DiskStatus sync();
   /// All of a frame that comes before its group.
-  [[nodiscard]] Bytes frame_head(ByteView group, const Place& next) const;
-  /// Follows the writing of a frame that is durable.
-  DiskStatus advance(uint64_t frame_bytes, const Place& next);
+  [[nodiscard]] Bytes frame_head(ByteView group) const;
   /// Notes in the header that every frame is durable.
   DiskStatus vouch();
 
   std::vector<FilePtr> files_;
   uint32_t version_;
   uint64_t end_;
-  /// Through here the files themselves are synced.
-  uint64_t settled_end_ = end_;
   uint64_t salt_;
   uint64_t snapshot_bytes_ = 0;
   uint64_t reserved_end_ = 0;
-  Place trail_;
 };
 
 }  // namespace relaymesh::store

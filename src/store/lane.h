@@ -22,8 +22,6 @@ class Lane {
    public:
     /// Blocks. After a shortage it may be run again.
     DiskStatus run(Disk& disk);
-    /// Before it has run, the file that the last write ended in.
-    [[nodiscard]] const FilePtr& open_file() const { return open_file_; }
     [[nodiscard]] const std::vector<FilePtr>& touched() const { return touched_; }
     /// On the disk, after the write.
     [[nodiscard]] uint64_t free_bytes() const { return free_bytes_; }

@@ -227,7 +227,7 @@ class PosixDisk : public Disk {
   }
 
   [[nodiscard]] bool is_durable() const override { return !in_memory_; }
-  [[nodiscard]] bool takes_trail() const override { return true; }
+  [[nodiscard]] bool takes_newest_format() const override { return true; }
   [[nodiscard]] bool writes_in_place() const override { return !in_memory_; }
 
   DiskResult<Buffer> read_once(const std::string& name, uint64_t offset, size_t size) override {

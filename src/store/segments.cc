@@ -136,12 +136,6 @@ Extent Segments::place(size_t lane, uint32_t size, uint64_t checksum, std::optio
   return {.segment = *open, .offset = offset, .size = size, .checksum = checksum};
 }
 
-Place Segments::end_of(size_t lane, size_t room_bytes) const {
-  const std::optional<uint64_t>& open = open_.at(lane);
-  if (!open || segments_.at(*open).end + room_bytes > segment_bytes_) return {};
-  return {*open, segments_.at(*open).end};
-}
-
 void Segments::align(size_t lane) {
   const std::optional<uint64_t>& open = open_.at(lane);
   if (!open) return;

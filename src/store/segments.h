@@ -89,8 +89,6 @@ class Segments {
   /// The lane's next chunk will start on a page.
   void align(size_t lane);
   [[nodiscard]] bool has_open_segment(size_t lane) const { return open_.at(lane).has_value(); }
-  /// Where the lane's next chunk would go, if so many bytes still fit in its segment. Otherwise zero.
-  [[nodiscard]] Place end_of(size_t lane, size_t room_bytes = 0) const;
   void hold(const Extent& extent);
   void release(const Extent& extent);
 

@@ -23,9 +23,6 @@ constexpr uint64_t kSmallStateBytes = 32 * kMiB;
 constexpr int kCommitLengthsInInterval = 3;
 constexpr Duration kLeastCommitInterval = 2ms;
 constexpr Duration kMostCommitInterval = 15ms;
-/// With less room than this, a commit must be sure to cost no more than its chunks.
-constexpr uint64_t kRoomForTrailBytes = 1024 * kMiB;
-constexpr uint64_t kChunkBytesPerTrailerByte = 4;
 constexpr Duration kRetryInterval = 250ms;
 constexpr Duration kSpareLife = 10s;
 /// With less room than this, all unused space is given back at once.
@@ -64,17 +61,16 @@ DiskStatus sync_all(std::vector<FilePtr>& files) {
 
 /// A journal that is to be written on any thread.
 struct JournalPlan {
-  JournalPlan(Runtime& runtime, Place next)
-      : now(runtime.wall_time()), salt(Reader(runtime.random().array<8>()).fixed<uint64_t>()), next(next) {}
+  explicit JournalPlan(Runtime& runtime)
+      : now(runtime.wall_time()), salt(Reader(runtime.random().array<8>()).fixed<uint64_t>()) {}
 
   [[nodiscard]] DiskResult<Journal> create(Disk& disk, ByteView snapshot) const {
-    return disk.takes_trail() ? Journal::create_with_trail(disk, snapshot, salt, next)
-                              : Journal::create(disk, snapshot, now);
+    return disk.takes_newest_format() ? Journal::create_newest(disk, snapshot, salt)
+                                      : Journal::create(disk, snapshot, now);
   }
 
   WallTime now;
   uint64_t salt;
-  Place next;
 };
 
 DiskResult<Journal> start_journal(Runtime& runtime, Disk& disk, Journaled& state) {
@@ -82,7 +78,7 @@ DiskResult<Journal> start_journal(Runtime& runtime, Disk& disk, Journaled& state
   // What was just read may be in the kernel's memory only, after a kill or a failed sync. Writing it again is the
   // one sure way to make it durable.
   RM_TRY(make_durable(disk, state.unproven_chunks()));
-  DiskResult<Journal> fresh = JournalPlan(runtime, {}).create(disk, state.snapshot());
+  DiskResult<Journal> fresh = JournalPlan(runtime).create(disk, state.snapshot());
   // The old journal still needs the changes that were made since it was read.
   if (fresh) state.take_changes();
   if (!fresh && fresh.error().is_shortage) {
@@ -128,7 +124,6 @@ void Store::put(Payload& payload, Pieces chunk, uint64_t checksum) {
   const Extent extent = segments_->place(index, size_of(chunk), checksum,
                                          disk_->writes_in_place() ? best_start_in_page(chunk) : std::nullopt);
   payload.add(extent);
-  if (index == 0 && !failure_) first_lane_chunks_.push_back(extent);
   if (!failure_ && payload.extents().size() <= kMostRecentChunksOfBatch) recent_.add(extent, chunk);
   enqueue(index, extent, std::move(chunk));
 }
@@ -253,11 +248,7 @@ bool Store::wants_snapshot() const {
 }
 
 void Store::close_group() {
-  Group group{.records = state_.take_changes(),
-              .chunks = std::exchange(first_lane_chunks_, {}),
-              .end = segments_->end_of(0),
-              .settles = std::exchange(must_settle_, false),
-              .tasks = std::exchange(durable_tasks_, {})};
+  Group group{.records = state_.take_changes(), .tasks = std::exchange(durable_tasks_, {})};
   if (std::exchange(asked_, Asked::kNever) == Asked::kInSeveralTurns) group.shared_since = runtime_.now();
   turn_timer_.cancel();
   commit_wanted_ = Instant::max();
@@ -306,52 +297,27 @@ void Store::sync_group() {
   Lane& lane = lanes_[0];
   // A short write is done by the job that syncs it, which saves a trip between threads.
   if (group_awaits(0) && (lane.writing() || lane.queued_bytes() >= kLeastWriteBytes)) return;
-  const Buffer frame = lane.writing() || lane.queued_bytes() >= kLeastWriteBytes ? Buffer() : add_trailer(group);
-  const bool writes = group_awaits(0) || !frame.empty();
+  const bool writes = group_awaits(0);
   const uint64_t through = written_bytes_ + (writes ? lane.queued_bytes() : 0);
   const std::shared_ptr<Lane::Write> write = writes ? begin_write(0) : nullptr;
-  // A trailer may be written only once the other segments are synced.
-  if (write && !frame.empty()) std::erase(unsynced_files_, write->open_file());
   group.syncing = true;
   run(
-      [write, frame, files = std::exchange(unsynced_files_, {}), records = std::move(group.records), end = group.end,
-       settles = group.settles, journal = journal_, disk = disk_,
-       plan =
-           group.is_snapshot ? std::optional(JournalPlan(runtime_, group.end)) : std::nullopt]() mutable -> DiskStatus {
-        if (!frame.empty()) RM_TRY(sync_all(files));
+      [write, files = std::exchange(unsynced_files_, {}), records = std::move(group.records), journal = journal_,
+       disk = disk_,
+       plan = group.is_snapshot ? std::optional(JournalPlan(runtime_)) : std::nullopt]() mutable -> DiskStatus {
         if (write) {
           RM_TRY(write->run(*disk));
           add_once(files, write->touched());
         }
         RM_TRY(sync_all(files));
         if (plan) return plan->create(*disk, records).map([&](Journal fresh) { *journal = std::move(fresh); });
-        if (!frame.empty()) return journal->append_trailed(frame.view(), end);
-        if (!records.empty()) return journal->append(records, end);
-        return settles ? journal->settle() : DiskStatus();
+        return records.empty() ? DiskStatus() : journal->append(records);
       },
       [this, write, through] {
         if (write) end_write(0, *write);
         synced_bytes_ = through;
         finish_group();
       });
-}
-
-Buffer Store::add_trailer(Group& group) {
-  const Place& trail = journal_->trail();
-  // A trailer takes room for as long as its neighbours are kept, so it must be small beside them.
-  if (group.records.empty() || group.records.size() > disk_bytes_of(group.chunks) / kChunkBytesPerTrailerByte ||
-      group.is_snapshot || group.settles || group.chunks.front().segment != trail.segment ||
-      unclaimed_bytes() < kRoomForTrailBytes) {
-    return {};
-  }
-  const Trailer trailer{journal_->next_frame(group.records, group.end), std::move(group.chunks)};
-  Buffer bytes = encode(trailer, journal_->trailer_key());
-  const size_t most_bytes = bytes.size() + kPageBytes;
-  const Place end = segments_->end_of(0, most_bytes);
-  if (end.segment != trail.segment || end.offset + most_bytes > trail.offset + kTrailReachBytes) return {};
-  const Extent extent = segments_->place(0, bytes.size(), 0, round_up_to_page(bytes.size()) - bytes.size());
-  enqueue(0, extent, {std::move(bytes)});
-  return trailer.frame;
 }
 
 void Store::finish_group() {
@@ -375,8 +341,7 @@ void Store::tidy() {
   const bool is_short = unclaimed_bytes() < kRoomForSparesBytes + returning_bytes();
   Garbage taken = segments_->take_garbage(is_short ? kEverything : holes ? kOldHoles : kSegments);
   bytes_being_removed_ = taken.bytes;
-  // The records that let go of this space are synced before it is removed, and so are those whose trailers lie in it.
-  must_settle_ = true;
+  // The records that let go of this space are synced before it is removed.
   when_durable([this, garbage = std::move(taken)]() mutable {
     if (failure_) return;
     for (size_t lane = 0; lane < kLanes; ++lane) {

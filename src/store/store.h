@@ -92,11 +92,6 @@ class Store {
     Bytes records;
     bool is_snapshot = false;
     std::array<uint64_t, kLanes> needs_written_bytes{};
-    /// Those of the first lane, and where it ended as the group closed.
-    std::vector<Extent> chunks;
-    Place end;
-    /// Whether the journal's own files must be synced.
-    bool settles = false;
     /// Set if it was asked for at several times, so that waiting may gather more for the next.
     std::optional<Instant> shared_since;
     std::vector<Task> tasks;
@@ -119,8 +114,6 @@ class Store {
   void write_chunks(size_t lane);
   /// Starts the group's sync, unless it must wait for writes.
   void sync_group();
-  /// Queues the group's trailer and returns its frame, or an empty one if it cannot have one.
-  Buffer add_trailer(Group& group);
   void finish_group();
   /// Takes the full segments as spares, and adds the spares that are not needed.
   void sort_spares(Garbage& garbage);
@@ -157,8 +150,6 @@ class Store {
   enum class Asked : uint8_t { kNever, kInThisTurn, kInOneTurn, kInSeveralTurns };
   Asked asked_ = Asked::kNever;
   Timer turn_timer_{runtime_, [this] { asked_ = Asked::kInOneTurn; }};
-  std::vector<Extent> first_lane_chunks_;
-  bool must_settle_ = false;
   std::vector<Task> uncrowded_tasks_;
   std::optional<Group> group_;
   Instant next_group_;

@@ -13,46 +13,52 @@ constexpr size_t kCheckedFooterBytes = 16;
 /// A search reads one page at first, and then ever more.
 constexpr uint64_t kMostReadBytes = 1024 * 1024;
 
-DiskResult<std::optional<Trailer>> read_trailer(File& file, uint64_t segment, uint64_t end, ByteView footer) {
-  Reader fields(footer);
-  const uint64_t frame_bytes = fields.fixed<uint32_t>();
-  const uint64_t bytes = frame_bytes + fields.fixed<uint32_t>() * kListedChunkBytes;
-  if (bytes + kFooterBytes > end) return std::nullopt;
-  Buffer body = Buffer::allocate(bytes);
-  RM_TRY(file.read(end - kFooterBytes - bytes, body.writable()));
-  if (checksum(body.view()) != fields.fixed<uint64_t>()) return std::nullopt;
-  Trailer trailer{.frame = body.slice(0, frame_bytes)};
-  for (Reader list(body.view().subspan(frame_bytes)); list.remaining() > 0;)
-    trailer.chunks.push_back({segment, list.fixed<uint32_t>(), list.fixed<uint32_t>(), list.fixed<uint64_t>()});
-  return trailer;
+struct Footer {
+  /// Of the whole trailer, in its segment.
+  uint64_t end = 0;
+  uint64_t frame_bytes = 0;
+  uint64_t chunks = 0;
+  uint64_t body_checksum = 0;
+};
+
+DiskResult<std::optional<Footer>> find_footer(File& file, uint64_t after, uint64_t key) {
+  RM_ASSIGN(const uint64_t size, file.size());
+  const uint64_t limit = std::min(size, after + kTrailReachBytes) / kPageBytes * kPageBytes;
+  Bytes pages;
+  for (uint64_t at = after - after % kPageBytes; at < limit; at += pages.size()) {
+    pages.resize(std::min(std::clamp<uint64_t>(2 * pages.size(), kPageBytes, kMostReadBytes), limit - at));
+    RM_TRY(file.read(at, pages));
+    for (size_t end = kPageBytes; end <= pages.size(); end += kPageBytes) {
+      const ByteView bytes = ByteView(pages).first(end).last(kFooterBytes);
+      Reader fields(bytes);
+      const Footer footer{at + end, fields.fixed<uint32_t>(), fields.fixed<uint32_t>(), fields.fixed<uint64_t>()};
+      if (checksum(bytes.first(kCheckedFooterBytes), key) == fields.fixed<uint64_t>()) return footer;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
 
-Buffer encode(const Trailer& trailer, uint64_t key) {
-  Writer writer;
-  writer.raw(trailer.frame.view());
-  for (const Extent& chunk : trailer.chunks) writer.fixed(chunk.offset).fixed(chunk.size).fixed(chunk.checksum);
-  const uint64_t body_checksum = checksum(writer.view());
-  writer.fixed<uint32_t>(trailer.frame.size()).fixed<uint32_t>(trailer.chunks.size()).fixed(body_checksum);
-  return Buffer::copy_of(writer.fixed(checksum(writer.view().last(kCheckedFooterBytes), key)).view());
-}
-
 DiskResult<std::optional<Trailer>> find_trailer(Disk& disk, const Place& after, uint64_t key) {
-  RM_ASSIGN(const FilePtr file, disk.open_to_read(segment_name(after.segment)));
-  RM_ASSIGN(const uint64_t size, file->size());
-  const uint64_t limit = std::min(size, uint64_t{after.offset} + kTrailReachBytes) / kPageBytes * kPageBytes;
-  Bytes pages;
-  for (uint64_t at = after.offset - after.offset % kPageBytes; at < limit; at += pages.size()) {
-    pages.resize(std::min(std::clamp<uint64_t>(2 * pages.size(), kPageBytes, kMostReadBytes), limit - at));
-    RM_TRY(file->read(at, pages));
-    for (size_t end = kPageBytes; end <= pages.size(); end += kPageBytes) {
-      const ByteView footer = ByteView(pages).first(end).last(kFooterBytes);
-      if (checksum(footer.first(kCheckedFooterBytes), key) == Reader(footer.last(sizeof key)).fixed<uint64_t>())
-        return read_trailer(*file, after.segment, at + end, footer);
-    }
+  const std::string name = segment_name(after.segment);
+  RM_ASSIGN(const FilePtr file, disk.open_to_read(name));
+  RM_ASSIGN(const std::optional<Footer> footer, find_footer(*file, after.offset, key));
+  if (!footer) return std::nullopt;
+  const uint64_t bytes = footer->frame_bytes + footer->chunks * kListedChunkBytes;
+  if (bytes + kFooterBytes > footer->end) return std::nullopt;
+  const uint64_t start = footer->end - kFooterBytes - bytes;
+  Buffer body = Buffer::allocate(bytes);
+  RM_TRY(file->read(start, body.writable()));
+  if (checksum(body.view()) != footer->body_checksum) {
+    RM_ASSIGN(const std::optional<Footer> next, find_footer(*file, footer->end, key + footer->frame_bytes));
+    if (next) return fail("{} is damaged in the {} bytes from byte {}", disk.path_of(name), bytes, start);
+    return std::nullopt;
   }
-  return std::nullopt;
+  Trailer trailer{.frame = body.slice(0, footer->frame_bytes)};
+  for (Reader list(body.view().subspan(footer->frame_bytes)); list.remaining() > 0;)
+    trailer.chunks.push_back({after.segment, list.fixed<uint32_t>(), list.fixed<uint32_t>(), list.fixed<uint64_t>()});
+  return trailer;
 }
 
 DiskResult<bool> has_chunks(Disk& disk, const Trailer& trailer) {

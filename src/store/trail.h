@@ -2,8 +2,8 @@
 
 #include "store/segments.h"
 
-// A commit that has chunks needs only their segment's sync, if a copy of its frame follows them there. These
-// *trailers* stand in for the journal's frames until its own files are synced. docs/storage.md gives the layout.
+// 0.4.0 put a copy of a commit's frame behind its chunks, and synced the journal's own files later. These *trailers*
+// are no longer written, but its stores need them after a power loss. docs/storage.md gives the layout.
 
 namespace relaymesh::store {
 
@@ -16,10 +16,7 @@ struct Trailer {
   std::vector<Extent> chunks;
 };
 
-/// It must be placed so that it ends on a page. `key` is one frame's own, and secret, so no batch can hold a false one.
-Buffer encode(const Trailer& trailer, uint64_t key);
-
-/// Blocks. Nothing if no sound one with this key follows the place.
+/// Blocks. Nothing if no whole one with this key follows the place. It fails at one that is damaged and not the last.
 DiskResult<std::optional<Trailer>> find_trailer(Disk& disk, const Place& after, uint64_t key);
 /// Blocks. Whether all its chunks are whole.
 DiskResult<bool> has_chunks(Disk& disk, const Trailer& trailer);

@@ -51,7 +51,6 @@ class Damage : public ::testing::Test, public TwoBanks {
 TEST_F(Damage, AJournalThatHasLostItsEndIsNotTakenForATornOne) {
   channel.reset();
   for (const std::string& id : numbered("a", 150)) ASSERT_THAT(put(id, 0s), IsNotYet());
-  // Until its own files are synced, the trail makes good what they lack.
   SimulatedDisk::Image unsettled = alpha.disk.snapshot();
   time.run_for(2s);
   kill(alpha);
@@ -458,11 +457,7 @@ TEST_F(Damage, SoundBatchesAreSalvagedWhicheverOtherFileOrPageOfNamesIsDamaged) 
     const size_t saved = count_saved(image);
     losses += 29 - saved;
     const size_t at = as_text(bytes).find("batch-");
-    // A file of batches has their names too, in its trailers.
-    const auto is_here = [text = as_text(bytes)](const std::string& id) {
-      return text.starts_with(as_text(content(id)));
-    };
-    if (!store::segment_number(name) || at == std::string_view::npos || std::ranges::any_of(ids, is_here)) continue;
+    if (!store::segment_number(name) || at == std::string_view::npos) continue;
     ++files_of_names;
     image = sound;
     image[name][at] ^= 1;

@@ -150,12 +150,12 @@ TEST_F(DiskFailure, AnotherBanksStoreOrAnotherVersionIsRefused) {
   EXPECT_THAT(refusal_to_start(beta, image), HasSubstr("format version 5"));
 }
 
-/// Fails the nth write or sync of one batch's way to the disk, with a trailer or without.
+/// Fails the nth write or sync of one batch's way to the disk, with much room or little.
 class FailingStep : public DiskFailure, public ::testing::WithParamInterface<std::tuple<bool, bool, int>> {
  protected:
   void break_disk(Bank& bank) {
-    const auto [has_trailer, sync, after] = GetParam();
-    if (!has_trailer) bank.disk.set_capacity(900'000'000);
+    const auto [has_room, sync, after] = GetParam();
+    if (!has_room) bank.disk.set_capacity(900'000'000);
     put_all({"a"});
     time.run_for(2s);
     sync ? bank.disk.fail_sync(after) : bank.disk.fail_write(after);
@@ -196,10 +196,7 @@ TEST_P(FailingStep, TheReceiverConfirmsNothingMore) {
 }
 
 INSTANTIATE_TEST_SUITE_P(DataThenJournal, FailingStep,
-                         ::testing::Combine(::testing::Values(false), ::testing::Bool(), ::testing::Values(0, 1, 2)));
-INSTANTIATE_TEST_SUITE_P(OneSync, FailingStep,
-                         ::testing::Values(std::tuple(true, false, 0), std::tuple(true, false, 1),
-                                           std::tuple(true, false, 2), std::tuple(true, true, 0)));
+                         ::testing::Combine(::testing::Bool(), ::testing::Bool(), ::testing::Values(0, 1, 2)));
 
 TEST_F(DiskFailure, AFailureIsLoggedOnce) {
   beta.disk.fail_sync();

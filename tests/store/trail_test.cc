@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
+#include "base/files.h"
 #include "store/checksum.h"
 #include "store/store.h"
 #include "support/simulated_disk.h"
@@ -87,18 +88,18 @@ class Chunks : public Journaled {
   std::unique_ptr<Store> store_;
 };
 
-TEST(Trail, OneWriterInTurnPaysOneSyncEachAndNeverWaitsToGather) {
+TEST(Commits, OneWriterInTurnSyncsItsSegmentAndBothJournalsAndNeverWaitsToGather) {
   Chunks chunks(1);
   chunks.put_and_wait(3000);
   const uint64_t syncs = chunks.disk.syncs();
   const Instant start = chunks.time.now();
   for (int i = 0; i < 200; ++i) chunks.put_and_wait(3000);
-  EXPECT_EQ(chunks.disk.syncs() - syncs, 200);
+  EXPECT_EQ(chunks.disk.syncs() - syncs, 3 * 200);
   EXPECT_LT(chunks.time.now() - start, 200 * 2ms);
   EXPECT_LE(chunks.disk.snapshot().at(segment_name(1)).size(), 201 * kPageBytes);
 }
 
-TEST(Trail, ManyWritersShareTheirCommits) {
+TEST(Commits, ManyWritersShareTheirCommits) {
   Chunks chunks(1);
   for (int i = 0; i < 2000; ++i) {
     chunks.put(100);
@@ -107,7 +108,7 @@ TEST(Trail, ManyWritersShareTheirCommits) {
   EXPECT_LE(chunks.store().commits(), 60);
 }
 
-TEST(Trail, NoKillOrPowerLossOrFailedSyncLosesAGroupOrKeepsOneWithoutItsChunks) {
+TEST(Commits, NoKillOrPowerLossOrFailedSyncLosesAGroupOrKeepsOneWithoutItsChunks) {
   for (uint64_t seed = 0; seed < 60 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     Chunks chunks(seed);
@@ -131,7 +132,7 @@ TEST(Trail, NoKillOrPowerLossOrFailedSyncLosesAGroupOrKeepsOneWithoutItsChunks) 
   }
 }
 
-TEST(Trail, NoSegmentGoesWhileItsTrailersAreNeeded) {
+TEST(Commits, NoRecordGoesWithItsSegment) {
   for (uint64_t seed = 0; seed < 20; ++seed) {
     Chunks chunks(seed);
     for (int i = 0; i < 5; ++i) chunks.put_and_wait(kChunkBytes);
@@ -144,26 +145,51 @@ TEST(Trail, NoSegmentGoesWhileItsTrailersAreNeeded) {
   }
 }
 
+TEST(Commits, NoFlippedBitAfterAPowerLossDropsOneThatWasConfirmed) {
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    Chunks chunks(seed);
+    for (int i = 0; i < 4; ++i) chunks.put_and_wait(3000);
+    chunks.disk.lose_power();
+    const testing::SimulatedDisk::Image image = chunks.disk.snapshot();
+    for (const auto& [name, bytes] : image) {
+      for (size_t at = 0; at < bytes.size(); at += 7) {
+        chunks.disk.restore(image);
+        chunks.disk.flip_a_bit(name, at);
+        ASSERT_EQ(read_journal(*chunks.disk.mount()).value_or(JournalContents()).groups.size(), 5) << name << " " << at;
+      }
+    }
+  }
+}
+
+TEST(Commits, TheJournalIsReadThoughNoSegmentCanBe) {
+  Chunks chunks(1);
+  for (int i = 0; i < 4; ++i) chunks.put_and_wait(3000);
+  chunks.disk.fail_reads(segment_name(1));
+  EXPECT_EQ(read_journal(*chunks.disk.mount()).value_or(JournalContents()).groups.size(), 5);
+}
+
 class LostJournalEnds : public ::testing::Test {
  protected:
-  /// Of three groups, the journal's files keep only the first.
+  /// 0.4.0 wrote three groups with a page each, and the journal's files keep only the first.
   LostJournalEnds() {
-    chunks.put_and_wait(3000);
-    const testing::SimulatedDisk::Image settled = chunks.disk.snapshot();
-    chunks.put_and_wait(3000);
-    chunks.put_and_wait(3000);
-    image = chunks.disk.snapshot();
-    for (const char* name : {"journal", "second-journal"}) image[name] = settled.at(name);
+    for (const auto& file : std::filesystem::directory_iterator(RELAYMESH_SOURCE_DIR "/tests/store/trail-v4"))
+      image[file.path().filename()] = read_file(file.path(), 1 << 20).value();
   }
 
   size_t groups() {
-    chunks.disk.restore(image);
-    return read_journal(*chunks.disk.mount()).value().groups.size() - 1;
+    disk.restore(image);
+    return read_journal(*disk.mount()).value().groups.size() - 1;
   }
 
-  Chunks chunks{1};
+  testing::SimulatedDisk disk;
   testing::SimulatedDisk::Image image;
 };
+
+TEST_F(LostJournalEnds, DamageToAnEarlierTrailerIsNotTakenForATornWrite) {
+  image[segment_name(1)][2 * size_t{kPageBytes} - 50] ^= 1;
+  disk.restore(image);
+  EXPECT_FALSE(read_journal(*disk.mount()));
+}
 
 TEST_F(LostJournalEnds, DamageToAnEarlierChunkIsNotTakenForATornWrite) {
   EXPECT_EQ(groups(), 3);
@@ -174,10 +200,10 @@ TEST_F(LostJournalEnds, DamageToAnEarlierChunkIsNotTakenForATornWrite) {
 }
 
 TEST_F(LostJournalEnds, AJournalThatIsReusedGetsThemBack) {
-  chunks.disk.restore(image);
-  ASSERT_TRUE(Journal::reuse(*chunks.disk.mount()));
-  chunks.disk.lose_power();
-  image = chunks.disk.snapshot();
+  disk.restore(image);
+  ASSERT_TRUE(Journal::reuse(*disk.mount()));
+  disk.lose_power();
+  image = disk.snapshot();
   image.erase(segment_name(1));
   EXPECT_EQ(groups(), 3);
 }

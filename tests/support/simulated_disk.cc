@@ -22,6 +22,7 @@ struct Inode {
   /// These take no space.
   std::set<size_t> holes;
   size_t reserved_end = 0;
+  bool is_unreadable = false;
 
   [[nodiscard]] size_t used_bytes() const { return seen.size() - holes.size() * kSectorBytes; }
 
@@ -119,6 +120,7 @@ class SimulatedFile : public store::File {
 
   DiskStatus read(uint64_t offset, MutableBytes out) override {
     RM_TRY(state_->check(mount_));
+    if (inode_->is_unreadable) return fail("cannot read: Input/output error");
     if (offset + out.size() > inode_->seen.size()) return fail("the file ends early");
     std::copy_n(inode_->seen.begin() + offset, out.size(), out.begin());
     return {};
@@ -164,7 +166,7 @@ class Mount : public store::Disk {
   explicit Mount(StatePtr state) : state_(std::move(state)), mount_(state_->mount) {}
 
   [[nodiscard]] std::string path_of(const std::string& name) const override { return name; }
-  [[nodiscard]] bool takes_trail() const override { return true; }
+  [[nodiscard]] bool takes_newest_format() const override { return true; }
 
   DiskResult<std::vector<std::string>> list() override {
     RM_TRY(state_->check(mount_));
@@ -291,6 +293,7 @@ void SimulatedDisk::set_capacity(uint64_t bytes) { state_->capacity = bytes; }
 void SimulatedDisk::set_others_bytes(uint64_t bytes) { state_->others_bytes = bytes; }
 void SimulatedDisk::set_has_descriptors(bool has) { state_->has_descriptors = has; }
 void SimulatedDisk::set_read_only(bool is) { state_->is_read_only = is; }
+void SimulatedDisk::fail_reads(const std::string& name) { state_->names.at(name)->is_unreadable = true; }
 void SimulatedDisk::flip_a_bit(const std::string& name, size_t offset) {
   Inode& inode = *state_->names.at(name);
   inode.seen.at(offset) ^= 1;

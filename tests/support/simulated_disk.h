@@ -38,6 +38,8 @@ class SimulatedDisk {
   void set_has_descriptors(bool has);
   /// While it is, no file can be made, written or opened for writing.
   void set_read_only(bool is);
+  /// Every sector of the file is bad from now on.
+  void fail_reads(const std::string& name);
   /// In place, as rot does.
   void flip_a_bit(const std::string& name, size_t offset);
 
