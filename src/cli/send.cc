@@ -54,13 +54,21 @@ Result<std::vector<bank::Submission>> plan_submissions(const SendOptions& option
   return submissions;
 }
 
-/// A file whose writer has paused looks whole. Only a checksum beside it can tell.
+/// A file whose writer has paused looks whole. Only a checksum beside it, or the kernel, can tell.
 Result<bank::Content> read_whole(const fs::path& file) {
-  RM_ASSIGN(const bank::Content content, bank::hash_file(file));
   const std::string checksum = file.string().append(bank::kChecksumSuffix);
-  if (std::error_code absent;
-      !fs::is_regular_file(checksum, absent) || !bank::contradicts(checksum, file.filename().string(), content.sha256))
-    return content;
+  std::error_code error;
+  const bool has_checksum =
+      fs::symlink_status(checksum, error).type() != fs::file_type::not_found && error != std::errc::filename_too_long;
+  if (!has_checksum && bank::has_writer(fs::canonical(file, error)))
+    return fail("a process has {} open for writing, so it may be half written, and is not sent", file.string());
+  RM_ASSIGN(const bank::Content content, bank::hash_file(file));
+  if (!has_checksum) return content;
+  const Result<std::string> stated = fs::is_regular_file(checksum, error)
+                                         ? bank::read_checksum(checksum, file.filename().string())
+                                         : fail("{} is not a regular file", checksum);
+  if (!stated) return fail("{} cannot be checked, and is not sent: {}", file.string(), stated.error().message);
+  if (*stated == to_hex(content.sha256)) return content;
   return fail("{} does not match {}, so it may be half written, and is not sent", file.string(), checksum);
 }
 

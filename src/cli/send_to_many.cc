@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "bank/client/fields.h"
+#include "bank/client/position.h"
 #include "cli/progress.h"
 #include "cli/run.h"
 #include "cli/text_table.h"
@@ -22,6 +23,10 @@ constexpr Duration kRoundInterval = 500ms;
 /// How far one peer has come.
 struct Recipient {
   PeerChannel to;
+  /// It counts the files that were ever accepted, and outlasts the loss of the gateway's disk.
+  bank::Position position;
+  /// The same with those whose requests got no sure answer.
+  size_t offered = 0;
   /// So many of the files, from the front.
   size_t accepted = 0;
   std::vector<bank::Answer> receipts;
@@ -34,10 +39,16 @@ struct Recipient {
 };
 
 Result<std::vector<Recipient>> find_recipients(bank::Client& client, const ManyOptions& options) {
-  RM_ASSIGN(const boost::json::value listed, client.get("/v1/peers", "/peers"));
+  const Result<boost::json::value> listed = client.get("/v1/peers", "/peers");
   std::set<std::string> unknown(options.peers.begin(), options.peers.end());
   std::vector<Recipient> recipients;
-  for (const boost::json::value& peer : bank::list_at(listed, "/peers")) {
+  if (!listed && !unknown.empty() && !client.gateway_is_away()) {
+    // A token that is limited to some peers may not list them all. Each submission then says what is wrong with it.
+    for (const std::string& peer : unknown) recipients.push_back({PeerChannel(peer, options.channel)});
+    return recipients;
+  }
+  RM_TRY(listed);
+  for (const boost::json::value& peer : bank::list_at(*listed, "/peers")) {
     for (const PeerChannel& to : bank::channels_of(peer, "outbound")) {
       if (to.channel == options.channel && (options.peers.empty() || unknown.erase(to.peer) > 0))
         recipients.push_back({to});
@@ -117,8 +128,33 @@ class Circular {
 
   void visit(bank::Client& client, Recipient& one) {
     one.problem.clear();
+    if (one.accepted < files_.size()) check_none_dropped(client, one);
     while (one.accepted < files_.size() && one.problem.empty()) submit(client, one);
     while (one.receipts.size() < one.accepted && take_receipts(client, one)) {
+    }
+  }
+
+  /// Comes before any submission, and notes a problem unless that is safe.
+  void check_none_dropped(bank::Client& client, Recipient& one) const {
+    std::vector<std::string> ids;
+    for (const bank::Submission& file : std::span(files_).first(std::max<size_t>(one.offered, 1)))
+      ids.push_back(file.id);
+    const Result<bank::Page> page = client.find_sent(one.to, ids);
+    if (!page) {
+      if (one.offered <= one.accepted) return;
+      one.problem = page.error().message;
+      one.is_refused = !client.gateway_is_away();
+      return;
+    }
+    one.position.follow(*page);
+    std::set<std::string_view> known;
+    for (const bank::Batch& batch : page->batches) known.insert(batch.id);
+    for (size_t place = one.accepted; place < one.offered && !one.is_refused; ++place) {
+      const bool was_dropped = page->dropped.contains(to_hex(files_[place].content.sha256));
+      if (known.contains(ids[place]) || (!was_dropped && place >= one.position.doubted)) continue;
+      one.is_refused = true;
+      one.problem = fmt::format("`relaymesh fork resolve` {} dropped {}. Send it again only if {} should have it",
+                                was_dropped ? "has" : "may have", ids[place], one.to.label());
     }
   }
 
@@ -134,6 +170,8 @@ class Circular {
       if (seq == 0 || seq > one.latest.first) one.latest = {std::max(seq, one.latest.first), files_[one.accepted].id};
       ++one.accepted;
     }
+    one.position.tried = std::max<uint64_t>(one.position.tried, one.accepted);
+    one.offered = std::max(one.offered, one.accepted + done.unsure);
     if (done.stop) return;
     one.problem = done.stop.error().message;
     const bank::Submission& file = files_[one.accepted];
@@ -174,8 +212,8 @@ class Circular {
     one.sent_bytes = bank::count_at(first.body, "/sent_bytes");
     if (first.status == 202) return note(bank::text_at(first.body, "/problem"));
     if (first.code() == "unknown_batch") {
-      // The gateway has lost its disk.
-      one = {one.to};
+      // The gateway has lost its disk, or a fork was resolved.
+      one = {one.to, one.position, one.offered};
     } else if (!first.succeeded()) {
       one.is_refused |= !bank::will_pass(first.code()) && !client.gateway_is_away();
     }

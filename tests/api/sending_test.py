@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import shutil
+import signal
 import socket
 import subprocess
 import tempfile
@@ -91,6 +92,57 @@ class SendingTest(TwoBanks):
         self.file("pay", b"half and half")
         self.a.command("send", "bank-b", *files, checksum)
         self.assertEqual(self.delivered(), ["first", "pay", "last", "pay.sha256"])
+
+    def test_nor_beside_a_checksum_that_cannot_be_used(self) -> None:
+        pay = self.file("pay", b"half")
+        for text in (hashlib.sha256(b"half and half").hexdigest().encode("utf-16"), b"", b"0123"):
+            checksum = self.file("pay.sha256", text)
+            for to in ("bank-b", "--all"):
+                self.assertIn("is not sent", self.a.command("send", to, pay, status=1))
+        checksum.unlink()
+        checksum.symlink_to("gone")
+        self.assertIn("cannot be checked", self.a.command("send", "bank-b", pay, status=1))
+        self.send("next", b"1")
+        self.assertEqual(self.delivered(), ["next"])
+
+    def test_nor_while_its_writer_has_paused(self) -> None:
+        with open(self.files / "pay", "wb", buffering=0) as writer:
+            writer.write(b"half")
+            self.assertIn("open for writing", self.a.command("send", "bank-b", self.files / "pay", status=1))
+            writer.write(b" and half")
+        self.a.command("send", "bank-b", self.files / "pay")
+        self.assertEqual(self.b.read(1).body, b"half and half")
+
+    def test_a_send_to_all_that_missed_a_fork_does_not_send_what_was_dropped(self) -> None:
+        self.send("agreed", b"1")
+        self.b.kill()
+        waiting = self.spawn(self.a, "send", "--all", self.file("pay", os.urandom(20_000)))
+        eventually(lambda: self.a.session()["accepted_through"] == 2, "it was accepted")
+        waiting.send_signal(signal.SIGSTOP)
+        self.b.start()
+        eventually(lambda: self.a.curl("GET", self.a.outbox("pay")).status == 200, "it had its receipt")
+        for bank in (self.a, self.b):
+            bank.kill()
+        shutil.rmtree(self.b.data_dir / "store")
+        for segment in self.a.data_dir.glob("store/data-*"):
+            segment.unlink()
+        for bank in (self.a, self.b):
+            bank.start()
+        self.await_session("forked")
+        self.a.command("fork", "resolve", "bank-b", "--drop-all")
+        self.await_session()
+        self.send("next", b"2")
+        waiting.send_signal(signal.SIGCONT)
+        self.assertEqual(waiting.wait(PATIENCE_S), 1)
+        self.assertEqual(self.delivered(), ["next"])
+
+    def test_a_token_for_some_peers_sends_to_those(self) -> None:
+        self.a.kill()
+        self.a.add_settings("api", tokens_file=str(self.file("tokens", b"reports send %s peers=bank-b" % (b"r" * 24))))
+        self.a.start()
+        self.await_session()
+        self.a.environment = {**self.a.environment, "RELAYMESH_TOKEN": "r" * 24}
+        self.assertIn("stored", self.a.command("send", "--to", "bank-b", self.file("pay", bytes(20_000))))
 
     def test_many_ids_are_looked_up_at_once(self) -> None:
         self.a.command("send", "bank-b", self.file("a", b"1"), self.file("b", b"2"))
