@@ -35,7 +35,7 @@ Result<std::string> check_coordinator(const std::filesystem::path& path) {
   RM_ASSIGN(const coordinator::Settings settings, coordinator::load_settings(path));
   RM_TRY(node::check_api(settings.api, {coordinator::kScopes.begin(), coordinator::kScopes.end()}));
   RM_ASSIGN(const node::SignedMap found, node::load_map(settings));
-  RM_TRY(node::newer_map_file(settings, found.map));
+  RM_TRY(node::newer_map_file(settings, {found.map}));
   return fmt::format("It has version {} of the map.", found.map->version);
 }
 

@@ -134,7 +134,7 @@ void Service::write_metrics(io::Metrics& metrics) const {
 }
 
 void Service::reload_map_file() {
-  const Result<node::SignedMap> file = node::newer_map_file(settings_, shelf_.map());
+  const Result<node::SignedMap> file = node::newer_map_file(settings_, {shelf_.map()});
   if (!file) return io::log_warning("map_file_unusable", {{"reason", file.error().message}});
   if (file->map) std::ignore = publish(file->bytes);
 }

@@ -4,7 +4,10 @@
 #include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
+#include <set>
+
 #include "base/check.h"
+#include "io/revocation_lists.h"
 
 namespace relaymesh::io {
 namespace {
@@ -23,7 +26,26 @@ std::string common_name(const X509* certificate) {
   return name;
 }
 
-Status verify(X509_STORE* store, const std::vector<std::shared_ptr<X509>>& chain, WallTime now) {
+/// The verified chain ends at the first authority that is trusted. Those above it may have revoked it too.
+bool has_revoked_link(X509_STORE_CTX* context, const RevocationLists& lists, WallTime now) {
+  const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(context);
+  X509* link = nullptr;
+  for (int place = 0; place < sk_X509_num(chain); ++place) {
+    link = sk_X509_value(chain, place);
+    if (lists.revoke(link, now)) return true;
+  }
+  // Authorities may have signed each other.
+  std::set<X509*> seen{link};
+  for (X509* issuer = nullptr; X509_STORE_CTX_get1_issuer(&issuer, context, link) == 1; link = issuer) {
+    X509_free(issuer);  // The store keeps it.
+    if (!seen.insert(issuer).second) break;
+    if (lists.revoke(issuer, now)) return true;
+  }
+  return false;
+}
+
+Status verify(X509_STORE* store, const RevocationLists& lists, const std::vector<std::shared_ptr<X509>>& chain,
+              WallTime now) {
   const auto free_stack = [](STACK_OF(X509) * stack) { sk_X509_free(stack); };
   const std::unique_ptr<STACK_OF(X509), decltype(free_stack)> shown(sk_X509_new_null(), free_stack);
   for (const auto& certificate : chain) sk_X509_push(shown.get(), certificate.get());
@@ -33,7 +55,14 @@ Status verify(X509_STORE* store, const std::vector<std::shared_ptr<X509>>& chain
   X509_STORE_CTX_set_default(context.get(), "ssl_client");
   X509_STORE_CTX_set_time(context.get(), 0, now.time_since_epoch() / 1s);
   X509_VERIFY_PARAM_set_auth_level(X509_STORE_CTX_get0_param(context.get()), kLeastSecurityLevel);
-  if (X509_verify_cert(context.get()) == 1) return {};
+  // OpenSSL reads only one list, and only for the client's own certificate. It is left to see that one is current.
+  X509_STORE_CTX_set_verify_cb(context.get(), [](int passed, X509_STORE_CTX* at) {
+    return X509_STORE_CTX_get_error(at) == X509_V_ERR_CERT_REVOKED ? 1 : passed;
+  });
+  if (X509_verify_cert(context.get()) == 1) {
+    if (!has_revoked_link(context.get(), lists, now)) return {};
+    X509_STORE_CTX_set_error(context.get(), X509_V_ERR_CERT_REVOKED);
+  }
   ERR_clear_error();
   switch (const int cause = X509_STORE_CTX_get_error(context.get())) {
     case X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT_LOCALLY:
@@ -69,10 +98,12 @@ Result<ClientAuthorities> ClientAuthorities::load(const std::string& ca_file, co
   made.store_.reset(X509_STORE_new(), X509_STORE_free);
   X509_LOOKUP* files = X509_STORE_add_lookup(made.store_.get(), X509_LOOKUP_file());
   const bool has_authority = X509_load_cert_file(files, ca_file.c_str(), X509_FILETYPE_PEM) > 0;
-  const bool has_lists = !crl_file.empty() && X509_load_crl_file(files, crl_file.c_str(), X509_FILETYPE_PEM) > 0;
   ERR_clear_error();
   if (!has_authority) return fail("cannot use {} as PEM certificates to trust", ca_file);
-  if (!has_lists && !crl_file.empty()) return fail("cannot use {} as PEM revocation lists", crl_file);
+  const bool has_lists = !crl_file.empty();
+  RM_ASSIGN(RevocationLists lists, has_lists ? RevocationLists::load(crl_file) : RevocationLists());
+  lists.add_full_ones_to(made.store_.get());
+  made.lists_ = std::make_shared<const RevocationLists>(std::move(lists));
   // A bank may trust one issuing authority, and not all that are under its root.
   X509_STORE_set_flags(made.store_.get(), X509_V_FLAG_PARTIAL_CHAIN | (has_lists ? X509_V_FLAG_CRL_CHECK : 0));
   return made;
@@ -81,7 +112,7 @@ Result<ClientAuthorities> ClientAuthorities::load(const std::string& ca_file, co
 Status ClientAuthorities::check(const ClientCertificate& certificate, WallTime now) const {
   now = std::chrono::floor<std::chrono::seconds>(now);
   if (certificate.judged_at_ != now || certificate.judge_.lock() != store_) {
-    certificate.verdict_ = verify(store_.get(), certificate.chain_, now);
+    certificate.verdict_ = verify(store_.get(), *lists_, certificate.chain_, now);
     certificate.judged_at_ = now;
     certificate.judge_ = store_;
   }

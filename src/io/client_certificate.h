@@ -37,6 +37,8 @@ class ClientCertificate {
   mutable Status verdict_;
 };
 
+class RevocationLists;
+
 class ClientAuthorities {
  public:
   /// PEM files. With a file of revocation lists, each client's issuer must have a current one there.
@@ -46,6 +48,7 @@ class ClientAuthorities {
 
  private:
   std::shared_ptr<x509_store_st> store_;
+  std::shared_ptr<const RevocationLists> lists_;
 };
 
 }  // namespace relaymesh::io

@@ -37,19 +37,40 @@ Status check_met(const Quorum& quorum, std::string_view whose, const Map& map, c
               others.empty() ? "" : fmt::format(". It is also signed by {}", fmt::join(others, ", and by ")));
 }
 
-bool is_handed_down_from(const Quorum& trusted, const Map& map) {
-  const Lineage& lineage = map.lineage;
-  for (size_t made = lineage.handovers.size(); made > 0; --made) {
-    const Handover& handover = lineage.handovers[made - 1];
-    const Quorum& giver = lineage.quorum(made - 1);
-    if (!giver.is_met_by(handover.approvals) || !handover.quorum.is_met_by(handover.approvals)) return false;
-    if (!trusted.covers(giver)) continue;
-    // From the trusted end, so that a stranger's long lineage costs one check.
-    return std::ranges::all_of(std::span(lineage.handovers).subspan(made - 1), [&](const Handover& one) {
-      return Ballot::of(map.mesh, one.version, one.root, lineage).is_signed_by_all(one.approvals);
-    });
+/// Whether the quorum before this handover, and the one that it names, have both signed it.
+bool is_agreed(const Map& map, size_t place) {
+  const Handover& handover = map.lineage.handovers[place];
+  return map.lineage.quorum(place).is_met_by(handover.approvals) && handover.quorum.is_met_by(handover.approvals) &&
+         Ballot::of(map.mesh, handover.version, handover.root, map.lineage).is_signed_by_all(handover.approvals);
+}
+
+Status check_handovers(const Map& map) {
+  for (size_t place = 0; place < map.lineage.handovers.size(); ++place) {
+    if (is_agreed(map, place)) continue;
+    return fail("the map is forged: it says that version {} handed it to other keys, but not both quorums signed that",
+                map.lineage.handovers[place].version);
+  }
+  return {};
+}
+
+Status check_last_quorums(const Map& map) {
+  if (map.lineage.empty()) return {};
+  const std::vector<Handover>& handovers = map.lineage.handovers;
+  if (handovers.back().version < map.version) return check_met(handovers.back().quorum, "the operator's quorum", map);
+  RM_TRY(check_met(map.lineage.quorum(handovers.size() - 1), "the old quorum", map));
+  return check_met(handovers.back().quorum, "the new quorum", map);
+}
+
+bool has_handed_over(const Quorum& trusted, const Map& map) {
+  for (size_t place = map.lineage.handovers.size(); place-- > 0;) {
+    if (trusted.covers(map.lineage.quorum(place))) return is_agreed(map, place);
   }
   return false;
+}
+
+/// Whether the keys that `next` was verified with no longer lead to `held`.
+bool has_lost_trust(const Map& held, const Map& next) {
+  return !next.operator_keys.present.keys.empty() && !check_authority(held, {next.operator_keys.present});
 }
 
 Status check_same_mesh(const Map& current, const Map& next) {
@@ -82,20 +103,19 @@ Status check_has_not_signed(const Map& map, const crypto::PublicKey& key) {
 }
 
 Status check_own_quorums(const Map& map) {
-  if (map.lineage.empty()) return {};
-  const std::vector<Handover>& handovers = map.lineage.handovers;
-  if (handovers.back().version < map.version) return check_met(handovers.back().quorum, "the operator's quorum", map);
-  RM_TRY(check_met(map.lineage.quorum(handovers.size() - 1), "the old quorum", map));
-  return check_met(handovers.back().quorum, "the new quorum", map);
+  RM_TRY(check_last_quorums(map));
+  return check_handovers(map);
 }
 
 Status check_authority(const Map& map, const OperatorKeys& trusted) {
-  RM_TRY(check_own_quorums(map));
+  RM_TRY(check_last_quorums(map));
   const bool is_of_its_time = std::ranges::any_of(trusted.former, [&](const OperatorKeys::Former& former) {
     return map.version <= former.last_version && former.quorum.is_met_by(map.approvals);
   });
-  const Status met = check_met(trusted.present, "the operator's quorum", map, trusted);
-  return met || is_of_its_time || is_handed_down_from(trusted.present, map) ? Status() : met;
+  if (!is_of_its_time && !has_handed_over(trusted.present, map))
+    RM_TRY(check_met(trusted.present, "the operator's quorum", map, trusted));
+  // Last, so that a stranger's long lineage costs little.
+  return check_handovers(map);
 }
 
 OperatorKeys keys_for_earlier_maps(const Map& newest) {
@@ -118,7 +138,7 @@ Status check_keeps_handovers(const Map& current, const Map& next) {
     const bool is_kept =
         kept != next.lineage.handovers.end() && kept->root == known.root && kept->quorum == known.quorum;
     if (is_kept || known.version > next.version) continue;
-    if (!next.operator_keys.present.keys.empty() && !check_authority(current, {next.operator_keys.present})) return {};
+    if (has_lost_trust(current, next)) return {};
     return fail(
         "the map is signed by an older quorum: version {} handed the map to other keys, and version {} ignores that",
         known.version, next.version);
@@ -138,6 +158,13 @@ Status check_succession(const Map& current, const Map& next) {
   }
   RM_TRY(check_keeps_handovers(current, next));
   return check_keeps_places(current, next, current.network.nodes().size());
+}
+
+Status check_fits_shown_keys(const Map& shown, const Map& next) {
+  RM_TRY(check_keeps_handovers(shown, next));
+  if (next.version >= shown.version || has_lost_trust(shown, next) || check_succession(next, shown)) return {};
+  return fail("version {} of the map, which a neighbour has shown, does not follow this version {}", shown.version,
+              next.version);
 }
 
 Status check_takeover(const Map& disowned, const Map& next) {

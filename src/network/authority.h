@@ -12,7 +12,7 @@ const Quorum& quorum_in_force(const Map& map);
 
 Status check_has_not_signed(const Map& map, const crypto::PublicKey& key);
 
-/// Whether the quorums that the map itself names have signed it. It passes if it names none.
+/// Whether the quorums that the map itself names have signed it, and each of its handovers. It passes if it names none.
 Status check_own_quorums(const Map& map);
 
 /// That, and also that `trusted` signed it, or that its handovers lead on from a quorum which `trusted` covers.
@@ -30,6 +30,9 @@ Status check_keeps_handovers(const Map& current, const Map& next);
 /// Refuses that too, and a map that is no newer than the current one, is another mesh's, or gives an id to another
 /// node.
 Status check_succession(const Map& current, const Map& next);
+
+/// Refuses a map that would undo the keys of `shown`, a root that is later than the reader's own map.
+Status check_fits_shown_keys(const Map& shown, const Map& next);
 
 /// For the successor of a disowned map, which is bound neither by its version nor by the nodes that it added.
 Status check_takeover(const Map& disowned, const Map& next);

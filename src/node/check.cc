@@ -33,7 +33,7 @@ Result<std::string> check_node(const NodeSettings& settings, network::NodeKind k
     return "It has no map yet, and will ask the coordinator.";
   }
   RM_ASSIGN(const SignedMap found, load_map(settings, settings.name));
-  RM_TRY(newer_map_file(settings, found.map, settings.name));
+  RM_TRY(newer_map_file(settings, {found.map, inspect_kept_maps(settings).shown}, settings.name));
   const network::Map& map = *found.map;
   RM_ASSIGN(const NodeId self, find_self(map, settings.name, kind));
   if (!holds_accepted_key(map.enrolment(self), keys)) {

@@ -10,6 +10,10 @@ namespace relaymesh::node {
 namespace {
 
 constexpr Duration kAskEvery = 1s;
+/// A neighbour drops a request that is over its allowance.
+constexpr Duration kAskAgainAfter = 10s;
+/// After a root that did not help. It is long enough for the neighbour's allowance to grow.
+constexpr Duration kAskAfterAnswer = 2min;
 /// For a neighbour that says it has a newer map to show it.
 constexpr Duration kRootsTime = 3s;
 /// A link that is dialled takes two, and its first frame half of one more.
@@ -92,7 +96,10 @@ void KeySpreader::tell(Connection connection, bool wants_root, Buffer root) {
 void KeySpreader::on_notice(Connection connection, Peer& peer, wire::MapNotice notice) {
   peer.version = notice.version;
   if (notice.wants_root) answer(connection);
-  if (!notice.root.empty() && std::exchange(peer.owes_root, false)) peer.root = std::move(notice.root);
+  if (!notice.root.empty() && std::exchange(peer.owes_root, false)) {
+    peer.root = std::move(notice.root);
+    peer.ask_again_at = runtime_.now() + kAskAfterAnswer;
+  }
   if (holding_ || !peer.root.empty()) review_timer_.set_within(0s);
   if (!is_worth_asking(peer)) return;
   if (holding_ && peer.asked_for == 0) return ask(connection, peer);
@@ -118,6 +125,8 @@ bool KeySpreader::is_worth_asking(const Peer& peer) const {
 void KeySpreader::ask(Connection connection, Peer& peer) {
   peer.asked_for = peer.version.value_or(0);
   peer.owes_root = true;
+  peer.ask_again_at = runtime_.now() + kAskAgainAfter;
+  again_timer_.set_within(kAskAgainAfter);
   tell(connection, true);
 }
 
@@ -134,6 +143,16 @@ void KeySpreader::ask_in_turn() {
   }
 }
 
+void KeySpreader::ask_again() {
+  for (auto& [connection, peer] : peers_) {
+    if (peer.version.value_or(0) <= membership_.keys_version()) continue;
+    again_timer_.set_within(kAskEvery);
+    if (runtime_.now() < peer.ask_again_at) continue;
+    peer.asked_for = 0;
+    ask_timer_.set_by(std::max(runtime_.now(), asked_at_ + kAskEvery));
+  }
+}
+
 void KeySpreader::review() {
   std::vector<std::pair<NodeId, Buffer>> roots;
   for (auto& [connection, peer] : peers_) {
@@ -142,6 +161,8 @@ void KeySpreader::review() {
   for (auto& [neighbour, root] : roots) membership_.take_keys(neighbour, std::move(root));
   if (std::exchange(told_version_, membership_.keys_version()) != membership_.keys_version()) {
     for (const auto& [connection, peer] : peers_) tell(connection);
+    // The version falls if its signer is withdrawn.
+    again_timer_.set_within(kAskAgainAfter);
   }
   if (holding_ && has_heard_enough()) release();
 }

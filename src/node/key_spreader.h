@@ -42,6 +42,7 @@ class KeySpreader final : public wire::LinkListener {
   struct Peer {
     std::optional<uint64_t> version;
     uint64_t asked_for = 0;
+    Instant ask_again_at;
     bool owes_root = false;
     Buffer root;  ///< Until it is checked.
     std::vector<Buffer> held;
@@ -53,6 +54,7 @@ class KeySpreader final : public wire::LinkListener {
   [[nodiscard]] bool is_worth_asking(const Peer& peer) const;
   void ask(Connection connection, Peer& peer);
   void ask_in_turn();
+  void ask_again();
   void review();
   [[nodiscard]] bool has_heard_enough() const;
   [[nodiscard]] Duration time_for_uplinks() const;
@@ -74,6 +76,7 @@ class KeySpreader final : public wire::LinkListener {
   bool holding_;
   bool has_waited_for_a_root_ = false;
   Timer ask_timer_{runtime_, [this] { ask_in_turn(); }};
+  Timer again_timer_{runtime_, [this] { ask_again(); }};
   /// A new map may close the link that is being read, so none is taken inside a call from the links.
   Timer review_timer_{runtime_, [this] { review(); }};
   Timer release_timer_{runtime_, [this] { stop_waiting(); }};

@@ -33,9 +33,21 @@ bool takes_over(const MapSettings& settings, const network::Map& current, const 
 Status check_follows(const MapSettings& settings, const network::Map& current, const network::Map& next) {
   const bool widens = current.view_of == network::kOutsider && next.view_of != network::kOutsider;
   const bool has_gained_signatures = !network::check_authority(current, next.operator_keys);
-  if (next.root == current.root && (widens || has_gained_signatures)) return {};
+  if (next.root == current.root && (widens || has_gained_signatures))
+    return network::check_keeps_handovers(current, next);
   return takes_over(settings, current, next) ? network::check_takeover(current, next)
                                              : network::check_succession(current, next);
+}
+
+/// Judges every map that a role takes, wherever it comes from.
+Status check_agrees(const MapSettings& settings, const KnownMaps& known, const network::Map& next) {
+  if (known.current) RM_TRY(check_follows(settings, *known.current, next));
+  return known.shown ? network::check_fits_shown_keys(*known.shown, next) : Status();
+}
+
+network::MapPtr inspect_file(const std::filesystem::path& path) {
+  auto map = read_file(path, network::kMaxSignedMapBytes).and_then(network::inspect_map);
+  return map ? std::make_shared<const network::Map>(std::move(*map)) : nullptr;
 }
 
 auto in_file(const std::filesystem::path& path) {
@@ -64,6 +76,8 @@ Result<network::OperatorKeys> present_keys(const MapSettings& settings) {
 
 std::filesystem::path kept_map_path(const MapSettings& settings) { return settings.data_dir / "map"; }
 
+std::filesystem::path kept_keys_path(const MapSettings& settings) { return settings.data_dir / "keys.map"; }
+
 std::filesystem::path archived_map_path(const MapSettings& settings, uint64_t version) {
   return settings.data_dir / "maps" / fmt::format("{}.map", version);
 }
@@ -79,12 +93,20 @@ std::optional<Buffer> more_keys_seen(const MapSettings& settings, const network:
   return Buffer::copy_of(as_bytes(to_text(network::OperatorKeys{seen})));
 }
 
-network::MapPtr inspect_kept_map(const MapSettings& settings) {
-  auto map = read_file(kept_map_path(settings), network::kMaxSignedMapBytes).and_then(network::inspect_map);
-  return map ? std::make_shared<const network::Map>(std::move(*map)) : nullptr;
+network::MapPtr inspect_kept_map(const MapSettings& settings) { return inspect_file(kept_map_path(settings)); }
+
+KnownMaps inspect_kept_maps(const MapSettings& settings) {
+  KnownMaps kept{inspect_kept_map(settings), inspect_file(kept_keys_path(settings))};
+  if (kept.current && kept.shown && kept.shown->version <= kept.current->version) kept.shown = nullptr;
+  return kept;
 }
 
 Result<SignedMap> accept_map(const MapSettings& settings, const network::MapPtr& current, Buffer bytes,
+                             std::string_view holder) {
+  return accept_map(settings, KnownMaps{current}, std::move(bytes), holder);
+}
+
+Result<SignedMap> accept_map(const MapSettings& settings, const KnownMaps& known, Buffer bytes,
                              std::string_view holder) {
   RM_ASSIGN(const auto operator_keys, present_keys(settings));
   RM_ASSIGN(network::Map map, network::verify_map(bytes.view(), operator_keys));
@@ -94,16 +116,16 @@ Result<SignedMap> accept_map(const MapSettings& settings, const network::MapPtr&
     return fail("map version {} turns on version {} of the wire, and this program speaks {} to {}; upgrade it",
                 map.version, map.wire_version, wire::kOldestVersion, wire::kVersion);
   }
-  if (current) RM_TRY(check_follows(settings, *current, map));
+  RM_TRY(check_agrees(settings, known, map));
   return SignedMap{std::make_shared<const network::Map>(std::move(map)), std::move(bytes)};
 }
 
-Result<SignedMap> newer_map_file(const MapSettings& settings, const network::MapPtr& current, std::string_view holder) {
+Result<SignedMap> newer_map_file(const MapSettings& settings, const KnownMaps& known, std::string_view holder) {
   if (settings.map_file.empty()) return SignedMap();
   RM_ASSIGN(SignedMap file, read_map(settings, settings.map_file, holder));
-  const Status follows = check_follows(settings, *current, *file.map);
+  const Status follows = check_agrees(settings, known, *file.map);
   if (follows) return file;
-  if (file.map->root == current->root || is_superseded(settings, *file.map, *current)) return SignedMap();
+  if (file.map->root == known.current->root || is_superseded(settings, *file.map, *known.current)) return SignedMap();
   return tl::unexpected(in_file(settings.map_file)(follows.error()));
 }
 
@@ -115,15 +137,19 @@ Result<SignedMap> load_map(const MapSettings& settings, std::string_view holder)
     return fail("there is no map yet; set `map_file` to one that the operator has signed");
   }
   Result<SignedMap> file = read_map(settings, settings.map_file, holder);
-  if (!has_kept) return file;
-
   Result<SignedMap> kept = read_map(settings, kept_map_path(settings), holder);
-  const network::MapPtr last = kept ? kept->map : inspect_kept_map(settings);
-  if (file && last && file->map->root != last->root) {
-    if (kept && is_superseded(settings, *file->map, *last)) return kept;
-    const Status follows = check_follows(settings, *last, *file->map).map_error(in_file(settings.map_file));
-    if (!follows) file = tl::unexpected(follows.error());
+  if (file) {
+    if (kept && is_superseded(settings, *file->map, *kept->map)) return kept;
+    const KnownMaps known = inspect_kept_maps(settings);
+    // The root does not cover the handovers, so a retired key can sign it again without them.
+    const Status follows = known.current && file->map->root == known.current->root
+                               ? network::check_keeps_handovers(*known.current, *file->map).and_then([&] {
+                                   return check_agrees(settings, {.shown = known.shown}, *file->map);
+                                 })
+                               : check_agrees(settings, known, *file->map);
+    if (!follows) file = tl::unexpected(in_file(settings.map_file)(follows.error()));
   }
+  if (!has_kept) return file;
   if (!kept && !file) return fail("{}; {}", kept.error().message, file.error().message);
   if (!kept || !file) io::log_warning("map_file_unusable", {{"reason", (kept ? file : kept).error().message}});
   return file ? file : kept;

@@ -14,8 +14,17 @@ struct SignedMap {
   Buffer bytes;
 };
 
+/// All that a role's next map must agree with. Either may be null.
+struct KnownMaps {
+  network::MapPtr current;
+  /// A later root, which binds as soon as a neighbour has shown it.
+  network::MapPtr shown;
+};
+
 /// Where a role keeps the map in use, which every later one must follow.
 std::filesystem::path kept_map_path(const MapSettings& settings);
+/// Where a node keeps a later root that a neighbour has shown.
+std::filesystem::path kept_keys_path(const MapSettings& settings);
 /// Where gateways and coordinators keep every version, for old bills and receipts.
 std::filesystem::path archived_map_path(const MapSettings& settings, uint64_t version);
 
@@ -27,14 +36,18 @@ std::optional<Buffer> more_keys_seen(const MapSettings& settings, const network:
 /// The kept map, even if its signers are no longer trusted: the store's ids are still its ids. It may be null.
 network::MapPtr inspect_kept_map(const MapSettings& settings);
 
+/// That, and the root beside it.
+KnownMaps inspect_kept_maps(const MapSettings& settings);
+
 /// Takes a map that the operator signed and that may follow `current`, which may be null. It reads the operator's
 /// keys each time, so that they can change with no restart.
 Result<SignedMap> accept_map(const MapSettings& settings, const network::MapPtr& current, Buffer bytes,
                              std::string_view holder = {});
+Result<SignedMap> accept_map(const MapSettings& settings, const KnownMaps& known, Buffer bytes,
+                             std::string_view holder);
 
-/// `map_file`, if it may follow `current`. A null map if there is no such setting, or the file is older or the same.
-Result<SignedMap> newer_map_file(const MapSettings& settings, const network::MapPtr& current,
-                                 std::string_view holder = {});
+/// `map_file`, if it may follow. A null map if there is no such setting, or the file is older or the same.
+Result<SignedMap> newer_map_file(const MapSettings& settings, const KnownMaps& known, std::string_view holder = {});
 
 /// `map_file` if it may follow the kept map, and else the kept map. If only one is unusable, that is a warning.
 Result<SignedMap> load_map(const MapSettings& settings, std::string_view holder = {});

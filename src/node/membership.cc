@@ -14,6 +14,7 @@
 #include "node/key_file.h"
 #include "node/long_poll.h"
 #include "node/map_files.h"
+#include "node/operator_keys_file.h"
 
 namespace relaymesh::node {
 namespace {
@@ -24,7 +25,7 @@ using Keys = std::vector<crypto::Identity>;
 constexpr Duration kMapSettlesAfter = 2s;
 
 /// A view with no links would stop the node, so a coordinator may give one only if the operator has withdrawn its keys.
-Result<SignedMap> accept_from_coordinator(const NodeSettings& settings, const Keys& keys, const network::MapPtr& held,
+Result<SignedMap> accept_from_coordinator(const NodeSettings& settings, const Keys& keys, const KnownMaps& held,
                                           Buffer bytes) {
   RM_ASSIGN(SignedMap next, accept_map(settings, held, std::move(bytes), settings.name));
   const std::optional<NodeId> self = next.map->network.find_node(settings.name);
@@ -42,13 +43,14 @@ std::string fetch_map(const NodeSettings& settings, const Keys& keys, SignedMap&
   io::EventLoop loop;
   const auto clients = CoordinatorClient::create(loop, settings.coordinator, keys);
   if (!clients) return "; " + clients.error().message;
+  const KnownMaps kept = inspect_kept_maps(settings);
   std::string faults;
   for (const auto& client : *clients) {
     client->call({.target = map_question(settings, held.map), .patience = 15s}, [&](Result<io::HttpResponse> response) {
       loop.stop();
       const Result<SignedMap> next = successful_body(std::move(response)).and_then([&](Buffer bytes) {
         return bytes.empty() ? held
-                             : accept_from_coordinator(settings, keys, held.map ? held.map : inspect_kept_map(settings),
+                             : accept_from_coordinator(settings, keys, {held.map ? held.map : kept.current, kept.shown},
                                                        std::move(bytes));
       });
       if (next) held = *next;
@@ -71,11 +73,10 @@ Result<SignedMap> first_map(const NodeSettings& settings, const Keys& keys) {
   return fail("{}{}", find_self(*held.map, settings.name, {}).error().message, faults);
 }
 
-std::filesystem::path kept_keys_path(const NodeSettings& settings) { return settings.data_dir / "keys.map"; }
-
-/// Keys from a map that is later than `view`, and could follow it.
-Result<SignedMap> accept_keys(const NodeSettings& settings, const network::MapPtr& view, Buffer bytes) {
-  RM_ASSIGN(SignedMap later, accept_map(settings, view, std::move(bytes), settings.name));
+/// Keys from a map that is later than the current one, and could follow it.
+Result<SignedMap> accept_keys(const NodeSettings& settings, const KnownMaps& known, Buffer bytes) {
+  const network::MapPtr& view = known.current;
+  RM_ASSIGN(SignedMap later, accept_map(settings, known, std::move(bytes), settings.name));
   if (later.map->version <= view->version || later.map->enrolments.size() < view->enrolments.size())
     return fail("version {} of the map does not follow version {}", later.map->version, view->version);
   later.bytes = network::MapViews(later.map, later.bytes).joined(network::kOutsider);
@@ -143,8 +144,7 @@ class Member final : public Membership {
 
   void reload() override {
     ask_token();
-    const Result<SignedMap> file =
-        newer_map_file(settings_, map_, settings_.name).and_then(std::bind_front(&Member::with_known_handovers, this));
+    const Result<SignedMap> file = newer_map_file(settings_, known(), settings_.name);
     if (!file) {
       ++refusals_;
       io::log_warning("map_file_unusable", {{"reason", file.error().message}});
@@ -166,14 +166,14 @@ class Member final : public Membership {
     // A coordinator may have brought the same map meanwhile.
     const Result<network::Map> claim = network::inspect_map(signed_keys.view());
     if (claim && claim->version <= keys_version_) return;
-    const Result<SignedMap> later = accept_keys(settings_, view_, std::move(signed_keys))
-                                        .and_then(std::bind_front(&Member::with_known_handovers, this));
+    const Result<SignedMap> later = accept_keys(settings_, known(), std::move(signed_keys));
     const std::string name = map_->network.node(neighbour).name;
     if (!later) {
       ++refusals_;
       return io::log_warning("neighbours_keys_refused", {{"neighbour", name}, {"reason", later.error().message}});
     }
     later_keys_ = later->bytes;
+    later_map_ = later->map;
     writer_.write(kept_keys_path(settings_), later_keys_);
     io::log_warning("map_behind",
                     {{"version", view_->version},
@@ -199,11 +199,7 @@ class Member final : public Membership {
     return map_question(settings_, map_) + "&held=" + network::view_name(signed_view_.view());
   }
 
-  /// A handover binds as soon as a neighbour has shown it.
-  [[nodiscard]] Result<SignedMap> with_known_handovers(SignedMap next) const {
-    if (later_map_ && next.map) RM_TRY(network::check_keeps_handovers(*later_map_, *next.map));
-    return next;
-  }
+  [[nodiscard]] KnownMaps known() const { return {view_, later_map_}; }
 
   Status offer(Buffer bytes) {
     // The answer was for the keys that were proved, and the file may since have gained the one that the map lists.
@@ -215,8 +211,7 @@ class Member final : public Membership {
     if (network::is_view_delta(bytes.view())) {
       RM_ASSIGN(bytes, network::apply_view_delta(signed_view_.view(), bytes.view()));
     }
-    RM_ASSIGN(const SignedMap next, accept_from_coordinator(settings_, keys_, map_, std::move(bytes))
-                                        .and_then(std::bind_front(&Member::with_known_handovers, this)));
+    RM_ASSIGN(const SignedMap next, accept_from_coordinator(settings_, keys_, known(), std::move(bytes)));
     take(next);
     return {};
   }
@@ -275,9 +270,14 @@ class Member final : public Membership {
   void compose_map() {
     map_ = view_;
     keys_version_ = view_->version;
-    later_map_ = nullptr;
-    if (later_keys_.empty()) return;
-    const Result<SignedMap> later = accept_keys(settings_, view_, std::exchange(later_keys_, {}));
+    const SignedMap before{std::exchange(later_map_, nullptr), std::exchange(later_keys_, {})};
+    if (before.bytes.empty()) return;
+    Result<SignedMap> later = accept_keys(settings_, {view_}, before.bytes);
+    // A file that cannot be read withdraws nobody.
+    if (before.map && before.map->version > view_->version && !read_operator_keys(settings_.operator_key_file) &&
+        before.map->enrolments.size() >= view_->enrolments.size()) {
+      later = before;
+    }
     if (!later) return;
     auto composed = std::make_shared<network::Map>(*view_);
     std::copy_n(later->map->enrolments.begin(), composed->enrolments.size(), composed->enrolments.begin());

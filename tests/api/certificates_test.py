@@ -27,18 +27,31 @@ def in_days(days: int) -> datetime:
 class Issued:
     """A certificate and its key, in one file. With no issuer it is an authority's."""
 
-    def __init__(self, folder: Path, name: str, issuer: "Issued | None" = None, days: int = 9) -> None:
+    def __init__(self, folder: Path, name: str, issuer: "Issued | None" = None, days: int = 9,
+                 issues: bool = False) -> None:
         self.key = ec.generate_private_key(ec.SECP256R1())
         self.name = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, name)])
         self.serial = x509.random_serial_number()
         draft = x509.CertificateBuilder((issuer or self).name, self.name, self.key.public_key(), self.serial,
                                         in_days(-9), in_days(days))
-        draft = draft.add_extension(x509.BasicConstraints(issuer is None, None), True)
+        draft = draft.add_extension(x509.BasicConstraints(issues or issuer is None, None), True)
         draft = draft.add_extension(x509.SubjectAlternativeName([x509.IPAddress(ip_address("127.0.0.1"))]), False)
         made = draft.sign((issuer or self).key, SHA256())
         self.sha256, self.file = made.fingerprint(SHA256()), folder / f"{self.serial}.pem"
         self.file.write_bytes(made.public_bytes(Encoding.PEM)
                               + self.key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()))
+        self.pem = made.public_bytes(Encoding.PEM)
+
+    def list(self, number: int, entries: "dict[Issued, str]", base: int = 0, days: int = 9) -> bytes:
+        """A revocation list with these reasons. With a base, it is a delta list."""
+        revoked = [x509.RevokedCertificateBuilder(one.serial, in_days(-9))
+                   .add_extension(x509.CRLReason(x509.ReasonFlags(reason)), False).build()
+                   for one, reason in entries.items()]
+        draft = x509.CertificateRevocationListBuilder(self.name, in_days(number - 9), in_days(days), [], revoked)
+        draft = draft.add_extension(x509.CRLNumber(number), False)
+        if base:
+            draft = draft.add_extension(x509.DeltaCRLIndicator(base), True)
+        return draft.sign(self.key, SHA256()).public_bytes(Encoding.PEM)
 
 
 class CertificatesTest(MeshTest):
@@ -121,6 +134,43 @@ class CertificatesTest(MeshTest):
         self.tokens.write_text("")
         self.reload()
         eventually(lambda: "no scope" in self.ask(renewed), "the name was withdrawn")
+
+    def test_every_list_counts_for_every_certificate_of_the_chain(self) -> None:
+        root = self.authority
+        middle = Issued(self.files, "middle", root, issues=True)
+        issuer = Issued(self.files, "issuer", middle, issues=True)
+        client = Issued(self.files, "payments", issuer)
+        client.file.write_bytes(client.file.read_bytes() + issuer.pem + middle.pem)
+        self.serve("a", "payments send certificate-name:payments\n")
+        log = Path(self.lab.nodes()["a"]["log"])
+
+        def answer_with(*lists: bytes, trusting: bytes = root.pem, event: str = "credentials_reloaded") -> str:
+            connection, before = self.connect(client), log.read_text().count(event)
+            (self.files / "crl").write_bytes(b"".join(lists))
+            root.file.write_bytes(trusting)
+            self.reload()
+            eventually(lambda: log.read_text().count(event) > before, event)
+            root.file.write_bytes(root.pem)
+            return self.ask(connection)
+
+        stolen, held, freed = ({client: why} for why in ("keyCompromise", "certificateHold", "removeFromCRL"))
+        clean = issuer.list(1, {})
+        for case, lists, answer in (
+                ("nothing", (clean, issuer.list(2, {}, base=1)), "200"),
+                ("in the full list", (issuer.list(1, stolen), issuer.list(2, {}, base=1)), "401 .*revoked"),
+                ("in the delta list", (issuer.list(2, stolen, base=1), clean), "401 .*revoked"),
+                ("on hold", (issuer.list(1, held), issuer.list(2, {}, base=1), root.list(3, {})), "401 .*revoked"),
+                ("freed by a delta list", (issuer.list(1, held), issuer.list(2, freed, base=1)), "200"),
+                ("freed by a full list", (issuer.list(2, {}), issuer.list(1, held)), "200"),
+                ("an old full list", (issuer.list(1, {}, days=-1), issuer.list(2, {}, base=1)), "401 .*expired")):
+            with self.subTest(case):
+                self.assertRegex(answer_with(*lists), answer)
+        for trusting in (root.pem, root.pem + middle.pem + issuer.pem, middle.pem):
+            with self.subTest("an authority", authorities=trusting.count(b"BEGIN")):
+                self.assertEqual(answer_with(clean, root.list(1, {}), trusting=trusting), "200")
+                for above in (root.list(1, {middle: "cACompromise"}), middle.list(1, {issuer: "cACompromise"})):
+                    self.assertRegex(answer_with(clean, above, trusting=trusting), "401 .*revoked")
+        self.assertRegex(answer_with(clean, issuer.list(3, {}, base=2), event="credentials_not_reloaded"), "401")
 
     def test_a_limited_caller_keeps_to_its_peers_and_channels(self) -> None:
         self.serve("a", "one all certificate-name:to-b peers=b\ntwo all certificate-name:to-c peers=c\n"

@@ -2,6 +2,7 @@
 
 #include "admin/approval.h"
 #include "admin/map_changes.h"
+#include "base/random.h"
 #include "network/session_entry.h"
 #include "network/signed_map.h"
 #include "network/view_delta.h"
@@ -162,6 +163,148 @@ TEST_F(QuorumTest, AHandoverThatOnlyANeighbourShowedBindsToo) {
   EXPECT_EQ(member->keys_version(), 3);
   const Map forged = inspect_map(alone).value();
   EXPECT_FALSE(check_session_entry(*member->map(), session_entry(forged, forged.network.sessions()[0])));
+}
+
+TEST_F(QuorumTest, AHandoverThatANeighbourShowedOutlastsARestart) {
+  trust(first.present);
+  start(v1);
+  member->take_keys(kEast, views(v3).joined(kOutsider));
+  start(signed_by(map(9), "a"));
+  EXPECT_EQ(member->map()->version, 1);
+  EXPECT_EQ(member->keys_version(), 3);
+  EXPECT_EQ(offer(v2), 2);
+}
+
+TEST_F(QuorumTest, NoEarlierMapUndoesAHandoverThatANeighbourShowed) {
+  trust(first.present);
+  start(v1);
+  member->take_keys(kEast, views(signed_by(after(v1, quorum("bc", 2), 5), "abc")).joined(kOutsider));
+  EXPECT_EQ(offer(signed_by(after(v1, quorum("x", 1)), "ax")), 1);
+  EXPECT_EQ(member->keys_version(), 5);
+}
+
+TEST_F(QuorumTest, AFileOfKeysThatCannotBeReadUndoesNoHandover) {
+  trust(first.present);
+  start(v1);
+  member->take_keys(kEast, views(v3).joined(kOutsider));
+  std::ignore = write("operator.pub", "");
+  member->reload();
+  trust(first.present);
+  EXPECT_EQ(offer(signed_by(map(9), "a")), 1);
+}
+
+TEST_F(QuorumTest, ARetiredKeyCannotStripTheHandoversFromTheMapInUse) {
+  const Bytes whole = signed_by(after(v2), "ab");
+  Map bare = after(v2);
+  bare.lineage = {};
+  const Bytes stripped = signed_by(bare, "a");
+  ASSERT_EQ(inspect_map(stripped)->root, inspect_map(whole)->root);
+  trust(first.present);
+  start(whole);
+  start(stripped);
+  EXPECT_EQ(offer(signed_by(map(9), "a")), 3);
+  const MapPtr outsiders =
+      node::accept_map(settings, nullptr, views(whole).joined(kOutsider), settings.name).value().map;
+  EXPECT_FALSE(node::accept_map(settings, outsiders, Buffer::copy_of(stripped)));
+}
+
+TEST_F(QuorumTest, ARetiredKeyCannotHandTheMapBackToItself) {
+  Map seizing = after(v2, {}, 4);
+  seizing.lineage.handovers.push_back({3, first.present, {}, {{person('a').public_key()}}});
+  const Bytes forged = signed_by(seizing, "a");
+  EXPECT_THAT(fault_of(verify_map(forged, first)), HasSubstr("forged"));
+  EXPECT_FALSE(admin::Signatory{first.present}.check_vouched_for(inspect_map(forged).value()));
+  trust(first.present);
+  start(v2);
+  EXPECT_EQ(offer(forged), 2);
+}
+
+/// Random chains of maps, judged by a model that knows only who really signed what.
+struct QuorumModelTest : QuorumTest {
+  struct People {
+    std::string letters;
+    size_t threshold = 1;
+
+    [[nodiscard]] Quorum keys() const { return quorum(letters, threshold); }
+    [[nodiscard]] size_t among(const std::string& others) const {
+      return std::ranges::count_if(letters, [&](char letter) { return others.find(letter) != std::string::npos; });
+    }
+    [[nodiscard]] bool agree(const std::string& signers) const { return among(signers) >= threshold; }
+  };
+  struct Chain {
+    Bytes newest;
+    std::string signers = "a";
+    std::vector<People> quorums{{"a"}};
+    /// A number for each handover that was ever made.
+    std::vector<int> handovers;
+    bool is_unbroken = true;
+
+    [[nodiscard]] bool convinces(const People& reader) const {
+      const auto is_trusted = [&](const People& one) {
+        return one.threshold >= reader.threshold && one.among(reader.letters) == one.letters.size();
+      };
+      return is_unbroken && quorums.back().agree(signers) &&
+             (reader.agree(signers) || std::ranges::any_of(quorums, is_trusted));
+    }
+    [[nodiscard]] bool leads_on_from(const Chain& held) const {
+      return std::ranges::mismatch(held.handovers, handovers).in1 == held.handovers.end();
+    }
+  };
+
+  std::string some_people(uint64_t in_ten) {
+    std::string letters;
+    while (letters.empty())
+      std::ranges::copy_if(std::string("abcd"), std::back_inserter(letters),
+                           [&](char) { return random.below(10) < in_ten; });
+    return letters;
+  }
+
+  Chain extended(Chain chain, int version) {
+    Map next = after(chain.newest, {}, version);
+    if (!next.lineage.empty() && !chain.is_unbroken && random.below(2) == 0) {
+      std::vector<Approval>& claimed = next.lineage.handovers.back().approvals;
+      for (const crypto::PublicKey& key : quorum("abcd", 1).keys) {
+        if (std::ranges::count(claimed, key, &Approval::key) == 0) claimed.push_back({key});
+      }
+    }
+    chain.signers = some_people(7);
+    if (random.below(3) != 0) {
+      People heirs{some_people(4)};
+      heirs.threshold = 1 + random.below(heirs.letters.size());
+      chain.is_unbroken = chain.is_unbroken && chain.quorums.back().agree(chain.signers) && heirs.agree(chain.signers);
+      chain.quorums.push_back(heirs);
+      chain.handovers.push_back(version);
+      next.lineage.founders = first.present;
+      next.lineage.handovers.push_back({next.version, heirs.keys()});
+    }
+    chain.newest = signed_by(next, chain.signers);
+    return chain;
+  }
+
+  Random random = Random::from_seed(1);
+};
+
+TEST_F(QuorumModelTest, ReadersOfEveryAgeTakeJustWhatEachQuorumInTurnHasSigned) {
+  std::array<int, 2> verdicts{};
+  for (int round = 0; round < 60; ++round) {
+    std::vector<Chain> chains{{v1}};
+    for (int version = 2; version < 9; ++version) {
+      const Chain next = extended(random.below(3) == 0 ? chains[random.below(chains.size())] : chains.back(), version);
+      std::vector<People> readers = next.quorums;
+      readers.push_back({some_people(4)});
+      for (const People& reader : readers) {
+        SCOPED_TRACE(fmt::format("round {}, version {}, reader {}", round, version, reader.letters));
+        const Result<Map> read = verify_map(next.newest, {reader.keys()});
+        ASSERT_EQ(read.has_value(), next.convinces(reader)) << fault_of(read);
+        const Chain& held = chains[random.below(chains.size())];
+        if (!read || !held.convinces(reader)) continue;
+        ASSERT_EQ(check_succession(inspect_map(held.newest).value(), *read).has_value(), next.leads_on_from(held));
+        ++verdicts.at(next.leads_on_from(held) ? 1 : 0);
+      }
+      chains.push_back(next);
+    }
+  }
+  EXPECT_THAT(verdicts, ::testing::Each(::testing::Gt(20)));
 }
 
 TEST_F(QuorumTest, NoChangeToTheFileLetsAnOldMapBePlayedAgain) {

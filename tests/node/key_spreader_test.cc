@@ -151,6 +151,26 @@ TEST_F(KeySpreaderTest, ALiarThatKeepsRaisingItsClaimGetsOnlyItsTurn) {
   EXPECT_LE(std::ranges::count(asked, kEast), 2);
 }
 
+TEST_F(KeySpreaderTest, AsksAgainUntilItHasTheKeys) {
+  start(kOak);
+  meet(kEast, 2);
+  time.run_for(30s);
+  EXPECT_GE(asked.size(), 2);
+  EXPECT_LE(asked.size(), 4);
+
+  hear(kEast, {.version = 2, .root = true_root().slice(0, 200)});
+  asked.clear();
+  time.run_for(1min);
+  EXPECT_THAT(asked, IsEmpty());
+  time.run_for(2min);
+  hear(kEast, {.version = 2, .root = true_root()});
+  EXPECT_EQ(west(), KeyStanding::kRevoked);
+
+  asked.clear();
+  time.run_for(10min);
+  EXPECT_THAT(asked, IsEmpty());
+}
+
 TEST_F(KeySpreaderTest, ARootCostsNothingWhileTheCoordinatorDoesItsJob) {
   start(kOak);
   meet(kEast, 2);
