@@ -76,7 +76,9 @@ json::object node_row(const Overview& overview, NodeId id) {
   describe_process(row, overview, watched->status, watched->heard, overview.health.state(id) == NodeState::kUp);
   if (watched->status.group.member == 0) return row;
   row["members"] = member_rows(overview, *watched);
-  if (!watched->is_silent(overview.now)) row["has_spare"] = watched->has_spare(overview.now);
+  if (watched->is_silent(overview.now)) return row;
+  row["has_spare"] = watched->has_spare(overview.now);
+  row["unserved_shards"] = watched->status.group.unserved_shards;
   return row;
 }
 

@@ -46,6 +46,7 @@ SessionView view_session(const Overview& overview, NodeId from, NodeId to) {
   if (const WatchedNode* sender = overview.board.last_heard(from); sender != nullptr && sender->sessions.contains(to)) {
     view.watched = &sender->sessions.at(to);
     view.is_current = overview.now - view.watched->heard() < StatusBoard::kSilentAfter &&
+                      !sender->lacks_owner(to, overview.now) &&
                       !(overview.health.state(from) == NodeState::kDown && sender->is_overdue(overview.now));
   }
   view.receiver = overview.board.current(to, overview.now);

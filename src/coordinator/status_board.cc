@@ -93,6 +93,12 @@ bool WatchedNode::has_spare(Instant now) const {
   });
 }
 
+bool WatchedNode::lacks_owner(NodeId to, Instant now) const {
+  return status.group.unserved_shards > 0 && std::ranges::none_of(members, [&](const auto& member) {
+           return member.second.receivers.contains(to) && state_of(member.first, now) != MemberState::kDown;
+         });
+}
+
 std::vector<uint32_t> WatchedNode::missing_members(Instant now) const {
   std::vector<uint32_t> missing = status.group.listed_members;
   std::erase_if(missing, [&](uint32_t member) {

@@ -41,6 +41,8 @@ struct WatchedNode {
   [[nodiscard]] MemberState state_of(uint32_t member, Instant now) const;
   /// Whether its group would go on without any one more member.
   [[nodiscard]] bool has_spare(Instant now) const;
+  /// Whether its group leaves some shard unserved, and no member that may still run has the session to that bank.
+  [[nodiscard]] bool lacks_owner(NodeId to, Instant now) const;
   /// The listed members that do not report.
   [[nodiscard]] std::vector<uint32_t> missing_members(Instant now) const;
   [[nodiscard]] const node::Inbox* inbox(NodeId from) const;

@@ -396,6 +396,24 @@ TEST_F(OverviewTest, NothingIsKnownOfTheCloseWhileASessionsOwnerCannotReport) {
   EXPECT_EQ(look().outlook, Outlook::kOnCourse);
 }
 
+TEST_F(OverviewTest, AGroupThatHasStoppedBlocksTheCloseFromItsFirstReport) {
+  for (const uint32_t owner : {1U, 2U}) {
+    run_members({1, 2, 3}, {1, 2, 3}, owner);
+    EXPECT_EQ(look().outlook, Outlook::kOnCourse);
+    now += 2s;
+    report(kWest, {});
+    report(kEast, {.group = {2, {1, 2, 3}, 24, 0, {2}, 1}});
+    EXPECT_EQ(look().outlook, Outlook::kBlocked) << owner;
+    EXPECT_EQ(cause().code, "no_owner");
+  }
+}
+
+TEST_F(OverviewTest, ButNotASessionThatAMemberStillServes) {
+  run_members({1, 2, 3}, {1, 2, 3}, 1);
+  report(kEast, {.group = {2, {1, 2, 3}, 1, 0, {1, 2}, 2}});
+  EXPECT_EQ(look().outlook, Outlook::kOnCourse);
+}
+
 TEST_F(OverviewTest, OnlyADeadMemberLeavesItsBankWithNoSpare) {
   run_members({1, 2, 3}, {1, 2, 3}, 2);
   run_members({2, 3}, {1, 2, 3}, 2);

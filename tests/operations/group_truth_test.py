@@ -26,3 +26,8 @@ class GroupTruthTest(GroupSite):
         browser.run("location.hash = 'a'")
         browser.await_text("#session-facts", "up no spare")
         self.assertEqual(browser.errors(), [])
+
+        running[2].kill()
+        browser.await_text("#close", "blocked")
+        browser.await_text("#session-facts", "not serving")
+        self.assertNotIn("up no spare", browser.text("#session-facts"))

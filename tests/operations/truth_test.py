@@ -111,6 +111,15 @@ class TruthTest(MeshTest):
         browser.await_text("#close", "Yes, on course")
         browser.await_text("#cost", "Too little to judge")
 
+    def test_traffic_that_delivers_nothing_is_not_called_unbilled(self) -> None:
+        lab, browser = self.watch(parallel_paths(2))
+        lab.fault("kill", "b")
+        lab.gateway("a").put("b", "stranded", os.urandom(100_000), wait=0)
+        eventually(lambda: lab.gateway("coordinator").request("GET", "/v1/overview").json()["costs"]["billed"] > 0,
+                   "something was billed")
+        browser.await_text("#protection", "not protected")
+        self.assertIn("Too little to judge", browser.text("#cost"))
+
     def test_a_large_batch_moves_at_its_links_pace_and_keeps_its_price(self) -> None:
         lab, browser = self.watch(parallel_paths(2, mbps=40))
         coordinator = lab.gateway("coordinator")

@@ -63,7 +63,8 @@ export function showSession(session) {
 }
 
 const mapWords = (node) => ('map_version' in node ? `${node.map_version}${node.has_this_map ? '' : ', not this one'}` : '–');
-const nodeState = (node) => [stateLabel(node.state), node.suspect && make('span.bad', ' suspect'),
+const servingState = (node) => (node.state === 'up' && node.unserved_shards > 0 ? make('span.bad', 'not serving') : stateLabel(node.state));
+const nodeState = (node) => [servingState(node), node.suspect && make('span.bad', ' suspect'),
   node.has_spare === false && make('span.warn', ' no spare'), node.problem && make('span.bad', ' has a problem'),
   node.draining && ' draining', node.closing && ' closing'].filter(Boolean);
 

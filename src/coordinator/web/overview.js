@@ -36,7 +36,7 @@ function closeAnswer({close, silent}) {
 function costAnswer(costs) {
   const partial = costs.partial && make('p.warn', 'Partial: it lacks what the coordinator has not heard');
   if (!(costs.enough && costs.optimum > 0)) {
-    return [make('p.headline.faint', costs.gb > 0 ? 'Too little to judge' : 'No billed traffic'), partial];
+    return [make('p.headline.faint', 'Too little to judge'), make('p.faint', 'A price needs delivered batches'), partial];
   }
   const schemes = [['Billed', costs.billed], ['Optimum', costs.optimum], ['Three copies', costs.three_copies]];
   const most = Math.max(...schemes.map(([, dollars]) => dollars));
@@ -72,7 +72,8 @@ function blameAnswer({suspects, accused, failingLinks, relays, nodes}) {
   const headline = [suspects.length > 0 && count(suspects.length, 'suspect'), down.length > 0 && `${whole(down.length)} down`];
   return [
     headline.some(Boolean) ? make('p.headline.bad', headline.filter(Boolean).join(', ')) :
-      make(accused.length > 0 ? 'p.headline.warn' : 'p.headline.good', accused.length > 0 ? `${whole(accused.length)} accused` : 'No suspects'),
+      make(accused.length + unknown.length > 0 ? 'p.headline.warn' : 'p.headline.good',
+          accused.length > 0 ? `${whole(accused.length)} accused` : 'No suspects'),
     suspects.length > 0 && make('p.bad', `Suspect: ${some(suspects)}`),
     accused.length > 0 && make('p.warn', `Accused by one bank: ${some(accused)}`),
     down.length > 0 && make('p.bad', `Down: ${some(down)}`),
