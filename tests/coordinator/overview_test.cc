@@ -396,11 +396,11 @@ TEST_F(OverviewTest, NothingIsKnownOfTheCloseWhileASessionsOwnerCannotReport) {
   EXPECT_EQ(look().outlook, Outlook::kOnCourse);
 }
 
-TEST_F(OverviewTest, AGroupThatHasStoppedBlocksTheCloseFromItsFirstReport) {
+TEST_F(OverviewTest, AGroupThatHasStoppedBlocksTheCloseOnceItsOwnerMissesAReport) {
   for (const uint32_t owner : {1U, 2U}) {
     run_members({1, 2, 3}, {1, 2, 3}, owner);
     EXPECT_EQ(look().outlook, Outlook::kOnCourse);
-    now += 2s;
+    now += 6s;
     report(kWest, {});
     report(kEast, {.group = {2, {1, 2, 3}, 24, 0, {2}, 1}});
     EXPECT_EQ(look().outlook, Outlook::kBlocked) << owner;
