@@ -240,6 +240,8 @@ struct QuorumModelTest : QuorumTest {
     bool is_unbroken = true;
 
     [[nodiscard]] bool convinces(const People& reader) const {
+      // With no handover, a map names no quorum of its own.
+      if (handovers.empty()) return reader.agree(signers);
       const auto is_trusted = [&](const People& one) {
         return one.threshold >= reader.threshold && one.among(reader.letters) == one.letters.size();
       };
