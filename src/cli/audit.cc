@@ -50,6 +50,15 @@ Result<std::vector<AuditHead>> read_heads(const Options& options) {
   return heads;
 }
 
+bool have_same_bytes(const fs::path& one, const fs::path& other) {
+  using Chars = std::istreambuf_iterator<char>;
+  std::error_code error;
+  if (fs::file_size(one, error) != fs::file_size(other, error) || error) return false;
+  std::ifstream first(one, std::ios::binary);
+  std::ifstream second(other, std::ios::binary);
+  return first && second && std::equal(Chars(first), Chars(), Chars(second), Chars());
+}
+
 Result<std::vector<node::AuditCheck::File>> open_files(const Options& options) {
   std::error_code error;
   std::set<fs::path> paths;
@@ -57,7 +66,10 @@ Result<std::vector<node::AuditCheck::File>> open_files(const Options& options) {
     const fs::path path = node::rotated_path(options.files.front(), age);
     if (fs::exists(path, error)) paths.insert(fs::weakly_canonical(path, error));
   }
-  for (const std::string& name : std::span(options.files).subspan(1)) paths.insert(fs::weakly_canonical(name, error));
+  for (const std::string& name : std::span(options.files).subspan(1)) {
+    const bool is_copy = std::ranges::any_of(paths, [&](const fs::path& path) { return have_same_bytes(path, name); });
+    if (!is_copy) paths.insert(fs::weakly_canonical(name, error));
+  }
   std::vector<node::AuditCheck::File> files;
   for (const fs::path& path : paths) {
     files.push_back({path.string(), std::make_unique<std::ifstream>(path, std::ios::binary)});
@@ -141,7 +153,8 @@ void add_audit(CLI::App& app) {
       "  relaymesh audit verify /var/lib/relaymesh/gateway/audit.log --operator-key operator.pub");
   const auto options = std::make_shared<Options>();
   command
-      .add_option("LOG", options->files, "The log, whose rotated files are read too, and then any that were moved away")
+      .add_option("LOG", options->files,
+                  "The log, whose rotated files are read too, and then any copies of earlier ones")
       ->required();
   command.add_option("--operator-key", options->operator_key_file, "The file of the operator's public keys")
       ->envname("RELAYMESH_OPERATOR_KEY_FILE");

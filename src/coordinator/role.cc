@@ -17,7 +17,8 @@ constexpr int kLargestHeapBlockBytes = 8 * 1024 * 1024;
 constexpr Duration kTrimEvery = 1min;
 
 Result<node::AuditAuthor> audit_author(const Settings& settings) {
-  const std::filesystem::path file = settings.key_file.empty() ? settings.data_dir / "audit.key" : settings.key_file;
+  const std::filesystem::path own_file = settings.data_dir / "audit.key";
+  const std::filesystem::path file = settings.key_file.empty() ? own_file : settings.key_file;
   if (std::error_code error; settings.key_file.empty() && !std::filesystem::exists(file, error)) {
     Random random = Random::from_system();
     const crypto::Identity key = crypto::Identity::generate(random);
@@ -29,6 +30,9 @@ Result<node::AuditAuthor> audit_author(const Settings& settings) {
   RM_ASSIGN(const std::vector<crypto::Identity> keys, node::read_private_keys(file));
   node::AuditAuthor author{.key = keys.back()};
   for (const crypto::Identity& key : keys) author.other_keys.push_back(key.public_key());
+  // It signed with this one before it had a `key_file`.
+  for (const crypto::Identity& key : node::read_private_keys(own_file).value_or(std::vector<crypto::Identity>()))
+    author.other_keys.push_back(key.public_key());
   return author;
 }
 

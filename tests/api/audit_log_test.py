@@ -69,8 +69,11 @@ class AuditLogTest(MeshTest):
         self.stop(a, signal.SIGTERM)
         head = shutil.copy(a.data_dir / "audit.head", earlier / "kept")
         log = a.data_dir / "audit.log"
+        with_copy = shutil.copy(log, earlier / "copy"), "--operator-key", self.lab.dir / "operator.pub"
+        self.assertRegex(self.verdict(a, *with_copy), "^0 Valid: lines 1 to")
         log.write_text(log.read_text().replace("late-7", "late-8", 1))
         self.assertRegex(self.verdict(a), r"(?s)^1 .*audit.log:\d+: the line was changed")
+        self.assertRegex(self.verdict(a, *with_copy), r"(?s)^1 .*audit.log:\d+: the line was changed")
         shutil.copytree(earlier / "a", a.data_dir, dirs_exist_ok=True)
         self.assertRegex(self.verdict(a, "--operator-key", self.lab.dir / "operator.pub", "--head", head),
                          "(?s)^1 .*of the head cannot be found")
@@ -87,6 +90,13 @@ class AuditLogTest(MeshTest):
         self.assertEqual([line["detail"] for line in lines_of(coordinator, "begin")], ["publish"])
         key = relaymesh("key", "show", coordinator.data_dir / "audit.key").stdout.strip()
         self.assertRegex(self.verdict(coordinator, "--key", key), "^0 Valid")
+
+        self.stop(coordinator, signal.SIGTERM)
+        second = relaymesh("key", "new", coordinator.settings_file.with_name("second.key")).stdout.strip()
+        coordinator.settings_file.write_text('key_file = "second.key"\n' + coordinator.settings_file.read_text())
+        coordinator.start()
+        eventually(lambda: len(lines_of(coordinator, "start")) == 2, "it went on under a key of its own")
+        self.assertRegex(self.verdict(coordinator, "--key", key, "--key", second), "^0 Valid: lines 1 to")
 
     def test_a_new_owner_logs_what_the_old_one_did_not(self) -> None:
         self.lab = self.start(parallel_paths(3), "--members", 3)

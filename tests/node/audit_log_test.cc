@@ -41,9 +41,10 @@ struct AuditLogTest : ::testing::Test {
     std::ofstream file(settings.file);
     for (const std::string& line : all) file << line << '\n';
   }
-  [[nodiscard]] AuditReport check() const {
-    AuditCheck check{
-        .check_key = [this](const auto& key) { return author.has_had(key) ? Status() : fail("a stranger's key"); }};
+  [[nodiscard]] AuditReport check(std::vector<AuditHead> copied_heads = {}) const {
+    AuditCheck check{.heads = std::move(copied_heads), .check_key = [this](const auto& key) {
+                       return author.has_had(key) ? Status() : fail("a stranger's key");
+                     }};
     for (const fs::path& path : {latest_head_path(settings.file), synced_head_path(settings.file)})
       check.heads.push_back(AuditHead::read(path).value());
     for (size_t age = 0; age < 20; ++age) {
@@ -129,6 +130,45 @@ TEST_F(AuditLogTest, RotationKeepsABoundedNumberOfFilesAndNoneOfThoseCanGo) {
   }
 }
 
+TEST_F(AuditLogTest, KeepingFewerFilesLeavesNoGap) {
+  settings.file_bytes = 1;
+  for (const size_t old_files : {6, 2}) {
+    settings.old_files = old_files;
+    restart();
+    write(8);
+    EXPECT_THAT(check().faults, IsEmpty());
+  }
+}
+
+TEST_F(AuditLogTest, ARotationThatStopsHalfWayLeavesNoGap) {
+  settings.file_bytes = 1;
+  restart();
+  write(5);
+  // A folder cannot be moved over a file, so the rotation stops before its first move, which is made here.
+  const fs::path second = rotated_path(settings.file, 2);
+  fs::rename(second, rotated_path(settings.file, 3));
+  fs::create_directory(second);
+  write(1);
+  fs::remove(second);
+  for (int round = 0; round < 5; ++round) {
+    EXPECT_THAT(check().faults, IsEmpty()) << round;
+    restart();
+    write(1);
+  }
+}
+
+TEST_F(AuditLogTest, ACrashAfterARotationsLastMoveLeavesNoGap) {
+  restart();
+  write(1);
+  fs::rename(settings.file, rotated_path(settings.file, 1));
+  settings.file_bytes = 1;
+  restart();
+  for (int round = 0; round < 5; ++round) {
+    write(1);
+    EXPECT_THAT(check().faults, IsEmpty()) << round;
+  }
+}
+
 TEST_F(AuditLogTest, APowerLossAtAnyByteLeavesASoundLogWithTrueMarks) {
   restart();
   write(1);
@@ -170,6 +210,68 @@ TEST_F(AuditLogTest, TheLinesOfAnEarlierReleaseStay) {
   restart();
   EXPECT_THAT(check().faults, IsEmpty());
   EXPECT_EQ(check().unchained_lines, 1);
+}
+
+TEST_F(AuditLogTest, ALogThatIsWrittenAnewPastACopiedHeadIsFound) {
+  restart();
+  write(2);
+  const AuditHead copy = AuditHead::read(latest_head_path(settings.file)).value();
+  for (AuditPlace place : {copy.place, AuditPlace{4}, AuditPlace{40}, AuditPlace{1}}) {
+    std::string forged;
+    append_chained(forged, opening_of_file(R"({"a":"forged")", place), place, author.name, &author.key);
+    set_text(forged);
+    for (const fs::path& path : {latest_head_path(settings.file), synced_head_path(settings.file)})
+      std::ofstream(path) << AuditHead{author.name, place, {std::max<uint64_t>(place.line, 5)}}.signed_by(author.key);
+    EXPECT_THAT(check({copy}).faults, ElementsAre(HasSubstr("cannot be found"))) << place.line;
+  }
+}
+
+TEST_F(AuditLogTest, ALineOrAFileThatIsPutBeforeTheFirstIsFound) {
+  const std::string old = "{\"action\":\"submit\"}\n";
+  const std::string forged = "{\"action\":\"collect\"}\n";
+  for (const bool is_upgraded : {false, true}) {
+    settings.file = folder.path() / fmt::format("{}.log", is_upgraded);
+    if (is_upgraded) set_text(old);
+    if (is_upgraded) std::ofstream(rotated_path(settings.file, 1)) << old << old;
+    restart();
+    write(1);
+    const std::string intact = text();
+    EXPECT_THAT(check().faults, IsEmpty());
+    for (const std::string& changed : {forged + intact, intact.substr(intact.find('\n') + 1)}) {
+      set_text(changed);
+      EXPECT_THAT(check().faults, Contains(HasSubstr(":1: "))) << changed;
+    }
+    set_text(intact);
+    std::ofstream(rotated_path(settings.file, 2)) << forged;
+    EXPECT_THAT(check().faults, ElementsAre(HasSubstr(".log.2:1: ")));
+  }
+}
+
+TEST_F(AuditLogTest, AChainThatAdoptedNothingHasEarlierLinesOnlyIfItDidNotOpenItsFile) {
+  for (const bool opened_its_file : {false, true}) {
+    std::string all = "{\"action\":\"submit\"}\n";
+    AuditPlace place;
+    append_chained(all, opened_its_file ? opening_of_file(R"({"a":1)", place) : R"({"a":1)", place, author.name,
+                   &author.key);
+    set_text(all);
+    for (const fs::path& path : {latest_head_path(settings.file), synced_head_path(settings.file)})
+      std::ofstream(path) << AuditHead{author.name, place}.signed_by(author.key);
+    EXPECT_EQ(check().faults.size(), opened_its_file ? 1 : 0);
+  }
+}
+
+TEST_F(AuditLogTest, WhatAnEarlierReleaseAddedToTheChainIsSetAside) {
+  const std::string old = R"({"action":"publish"})";
+  restart();
+  for (int turn = 0; turn < 2; ++turn) {
+    write(1);
+    set_text(text() + old + "\n");
+    restart();
+  }
+  write(1);
+  EXPECT_THAT(check().faults, IsEmpty());
+  EXPECT_EQ(lines().size(), 6);
+  EXPECT_THAT(read_lines(folder.path() / "audit.log.unsigned", 1000).value_or(Lines()), ElementsAre(old, old));
 }
 
 TEST_F(AuditLogTest, WhatCannotBeWrittenIsCountedAndItsMarksGoBack) {

@@ -17,14 +17,8 @@ namespace json = boost::json;
 constexpr std::string_view kLinePurpose = "relaymesh audit line 1";
 constexpr std::string_view kHeadPurpose = "relaymesh audit head 1";
 constexpr std::string_view kNumberField = R"(,"line":)";
+constexpr std::string_view kAdoptsField = R"(,"adopts":")";
 constexpr size_t kMostHeadBytes = 64 * 1024 * 1024;
-
-crypto::Digest link(const crypto::Digest& before, std::string_view covered) {
-  crypto::Sha256 hash;
-  hash.update(before);
-  hash.update(as_bytes(covered));
-  return hash.finish();
-}
 
 Bytes statement(std::string_view author, const AuditPlace& place) {
   return Writer().text(author).raw(place.chain).take();
@@ -55,12 +49,19 @@ std::string_view without_end(std::string_view text) {
 
 }  // namespace
 
+crypto::Digest chain_on(const crypto::Digest& before, std::string_view covered) {
+  crypto::Sha256 hash;
+  hash.update(before);
+  hash.update(as_bytes(covered));
+  return hash.finish();
+}
+
 void append_chained(std::string& out, std::string_view opening, AuditPlace& place, std::string_view author,
                     const crypto::Identity* key) {
   const size_t start = out.size();
   out.append(opening).append(kNumberField).append(std::to_string(++place.line));
   if (key != nullptr) append_hex_field(out, "key", key->public_key());
-  place.chain = link(place.chain, std::string_view(out).substr(start));
+  place.chain = chain_on(place.chain, std::string_view(out).substr(start));
   append_hex_field(out, "chain", place.chain);
   if (key != nullptr) append_hex_field(out, "signature", key->sign(kLinePurpose, statement(author, place)));
   out.append("}\n");
@@ -69,6 +70,12 @@ void append_chained(std::string& out, std::string_view opening, AuditPlace& plac
 std::string opening_of_file(std::string opening, const AuditPlace& before) {
   append_hex_field(opening, "after", before.chain);
   return opening;
+}
+
+std::string opening_of_chain(std::string_view opening, std::span<const crypto::Digest> earlier_files) {
+  std::vector<std::string> chains;
+  for (const crypto::Digest& chain : earlier_files) chains.push_back(to_hex(chain));
+  return fmt::format("{}{}{}\"", opening, kAdoptsField, fmt::join(chains, " "));
 }
 
 std::optional<ChainedLine> ChainedLine::parse(std::string_view text) {
@@ -89,7 +96,12 @@ std::optional<ChainedLine> ChainedLine::parse(std::string_view text) {
 }
 
 bool ChainedLine::follows(const AuditPlace& before) const {
-  return place.line == before.line + 1 && place.chain == link(before.chain, covered);
+  return place.line == before.line + 1 && place.chain == chain_on(before.chain, covered);
+}
+
+bool ChainedLine::disowns(const crypto::Digest& earlier_file) const {
+  const size_t field = covered.rfind(kAdoptsField);
+  return field != std::string_view::npos && covered.find(to_hex(earlier_file), field) == std::string_view::npos;
 }
 
 bool ChainedLine::is_signed_for(std::string_view author) const {

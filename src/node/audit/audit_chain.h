@@ -26,6 +26,8 @@ struct AuditPlace {
 /// For each subject whose events are numbered, such as one outbox, the last number that the log has.
 using AuditMarks = std::map<std::string, uint64_t, std::less<>>;
 
+crypto::Digest chain_on(const crypto::Digest& before, std::string_view covered);
+
 /// Ends the JSON object that `opening` begins, and moves `place` on. With a key, the line signs all up to itself.
 void append_chained(std::string& out, std::string_view opening, AuditPlace& place, std::string_view author,
                     const crypto::Identity* key);
@@ -33,12 +35,17 @@ void append_chained(std::string& out, std::string_view opening, AuditPlace& plac
 /// The first line of a file says which chain it follows, so that it can be checked once the file before is gone.
 std::string opening_of_file(std::string opening, const AuditPlace& before);
 
+/// Line 1 gives a chain for each file's lines of 0.3.3, so that none can be added to those later.
+std::string opening_of_chain(std::string_view opening, std::span<const crypto::Digest> earlier_files);
+
 /// A line of the log, whose text it views.
 struct ChainedLine {
   /// Nothing if it lacks a number or a chain, as those of 0.3.3 do.
   static std::optional<ChainedLine> parse(std::string_view text);
 
   [[nodiscard]] bool follows(const AuditPlace& before) const;
+  /// For line 1. One that 0.4.0 wrote says nothing of the lines before it.
+  [[nodiscard]] bool disowns(const crypto::Digest& earlier_file) const;
   [[nodiscard]] bool is_signed_for(std::string_view author) const;
 
   AuditPlace place;

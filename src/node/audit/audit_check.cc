@@ -33,6 +33,7 @@ class Checker {
   explicit Checker(const AuditCheck& check) : check_(check) {
     for (const AuditHead& head : check.heads) {
       end_ = std::max(end_, head.place.line);
+      if (head.place.line > 0) earliest_head_ = std::min(earliest_head_, head.place.line);
       if (!head.starts.empty()) start_ = std::max(start_, head.starts.front());
       check_key("the head", head.key);
     }
@@ -43,19 +44,15 @@ class Checker {
     for (std::string text; std::getline(*file.lines, text);) {
       where_ = {file.name, ++number};
       const std::optional<ChainedLine> line = ChainedLine::parse(text);
-      if (line) {
-        take(*line);
-      } else if (strays_++ == 0) {
-        first_stray_ = where();
-      }
+      line ? take(*line) : take_stray(text);
     }
     if (file.lines->bad()) fault(file.name, "it cannot be read");
   }
 
   AuditReport finish() {
-    if (place_.line < end_ && end_ >= start_) {
+    if (place_.line < end_) {
       fault(strays_ > 0 ? first_stray_ : "the end of the log",
-            fmt::format("{} of the head cannot be found", lines_text(std::max(place_.line + 1, start_), end_)));
+            fmt::format("{} of the head cannot be found", lines_text(std::clamp(start_, place_.line + 1, end_), end_)));
     } else if (place_.line == 0) {
       report_.unchained_lines = strays_;
     } else {
@@ -65,6 +62,12 @@ class Checker {
   }
 
  private:
+  /// One file's lines before the chain begins.
+  struct EarlierFile {
+    std::string where;
+    crypto::Digest chain{};
+  };
+
   [[nodiscard]] std::string where() const { return fmt::format("{}:{}", where_.first, where_.second); }
 
   void fault(std::string_view place, std::string_view what) {
@@ -74,6 +77,13 @@ class Checker {
   void check_key(std::string_view place, const crypto::PublicKey& key) {
     if (!keys_.insert(key).second) return;
     if (const Status fits = check_.check_key(key); !fits) fault(place, fits.error().message);
+  }
+
+  void take_stray(std::string_view text) {
+    if (strays_++ == 0) first_stray_ = where();
+    if (place_.line > 0) return;
+    if (where_.second == 1 || earlier_files_.empty()) earlier_files_.push_back({where()});
+    earlier_files_.back().chain = chain_on(earlier_files_.back().chain, text);
   }
 
   void take(const ChainedLine& line) {
@@ -95,13 +105,30 @@ class Checker {
 
   void check_first(const ChainedLine& line, uint64_t strays) {
     report_.first_line = line.place.line;
-    if (line.place.line == 1) report_.unchained_lines = std::exchange(strays, 0);
+    if (line.place.line == 1) {
+      report_.unchained_lines = std::exchange(strays, 0);
+      check_earlier_files(line);
+    }
     if (strays > 0) {
       fault(first_stray_, "the line was changed or added");
     } else if (line.place.line > start_) {
       fault(where(), fmt::format("{} cannot be found before it", lines_text(start_, line.place.line - 1)));
+    } else if (line.place.line > earliest_head_) {
+      fault(where(), fmt::format("line {} of a head cannot be found before it. If that was rotated away, name the "
+                                 "copies of the files since then",
+                                 earliest_head_));
     } else if (!line.follows({line.place.line - 1, line.after.value_or(crypto::Digest())})) {
       fault(where(), "the line was changed, or those before it in its file were removed");
+    }
+  }
+
+  void check_earlier_files(const ChainedLine& first) {
+    if (first.after && where_.second > 1)
+      return fault(fmt::format("{}:1", where_.first), "the line was put before the first");
+    if (!first.after && where_.second == 1) fault(where(), "the lines before it in its file were removed");
+    for (const EarlierFile& file : earlier_files_) {
+      if (first.disowns(file.chain))
+        fault(file.where, "of this file's lines in the form of 0.3.3, one was changed, added or removed");
     }
   }
 
@@ -134,6 +161,9 @@ class Checker {
   /// The heads say that the files have every line from the one to the other.
   uint64_t start_ = 1;
   uint64_t end_ = 0;
+  /// Whoever has the key can say that any lines were rotated away, so each head's own line must be seen.
+  uint64_t earliest_head_ = UINT64_MAX;
+  std::vector<EarlierFile> earlier_files_;
   AuditPlace place_;
   std::pair<std::string_view, uint64_t> where_;
   /// Lines with no chain since the last that has one.

@@ -28,6 +28,41 @@ bool ends_in_mid_line(const Descriptor& file, off_t size) {
   return size > 0 && ::pread(file.get(), &last, 1, size - 1) == 1 && last != '\n';
 }
 
+bool has_just_rotated(const AuditSettings& settings) {
+  std::error_code error;
+  const uint64_t bytes = std::filesystem::file_size(rotated_path(settings.file, 1), error);
+  return !error && bytes >= settings.file_bytes && !std::filesystem::exists(settings.file, error);
+}
+
+std::vector<crypto::Digest> chains_of_files(const std::filesystem::path& log) {
+  std::vector<crypto::Digest> chains;
+  for (size_t age = 0; age <= kMostOldAuditFiles; ++age) {
+    if (std::error_code error; !std::filesystem::is_regular_file(rotated_path(log, age), error)) continue;
+    std::ifstream lines(rotated_path(log, age), std::ios::binary);
+    crypto::Digest chain{};
+    for (std::string text; std::getline(lines, text);) chain = chain_on(chain, text);
+    if (chain != crypto::Digest()) chains.push_back(chain);
+  }
+  return chains;
+}
+
+/// 0.3.3 writes such lines if a role goes back to it. So could anyone, so they are kept but not taken into the chain.
+Status set_unchained_lines_aside(const std::filesystem::path& log, uint64_t offset) {
+  std::ifstream lines(log, std::ios::binary);
+  lines.seekg(static_cast<std::streamoff>(offset));
+  std::string unchained;
+  for (std::string text; std::getline(lines, text) && !lines.eof();) {
+    if (!ChainedLine::parse(text)) unchained.append(text).push_back('\n');
+  }
+  if (unchained.empty()) return {};
+  const std::filesystem::path path = log.string() + ".unsigned";
+  const Descriptor file(::open(path.c_str(), O_RDWR | O_APPEND | O_CREAT | O_CLOEXEC, 0640));
+  if (!file.valid()) return cannot("write", path);
+  if (ends_in_mid_line(file, ::lseek(file.get(), 0, SEEK_END))) unchained.insert(0, "\n");
+  if (!write_all(file, as_bytes(unchained)) || ::fsync(file.get()) != 0) return cannot("write", path);
+  return sync_folder(std::filesystem::path(path).replace_filename("."));
+}
+
 }  // namespace
 
 bool AuditAuthor::has_had(const crypto::PublicKey& signer) const {
@@ -49,9 +84,21 @@ AuditFiles::AuditFiles(AuditSettings settings, const AuditAuthor& author) : sett
   if (latest_counts && latest->place.line >= head_.place.line) head_.starts = latest->starts;
   if (latest_counts && latest->place.line > head_.place.line) {
     head_.place = latest->place;
-  } else if (std::error_code error; sound_bytes && !lost_its_head_) {
-    std::filesystem::resize_file(settings_.file, *sound_bytes, error);
+  } else if (!lost_its_head_) {
+    cut_at_ = sound_bytes;
+    std::ignore = cut_unsigned_end();
   }
+  if (has_just_rotated(settings_)) note_new_file();
+}
+
+Status AuditFiles::cut_unsigned_end() {
+  if (!cut_at_) return {};
+  const uint64_t size = *cut_at_;
+  RM_TRY(set_unchained_lines_aside(settings_.file, size));
+  std::error_code error;
+  std::filesystem::resize_file(settings_.file, size, error);
+  cut_at_.reset();
+  return {};
 }
 
 std::optional<uint64_t> AuditFiles::read_on(const AuditAuthor& author) {
@@ -81,6 +128,8 @@ std::optional<uint64_t> AuditFiles::read_on(const AuditAuthor& author) {
 }
 
 Status AuditFiles::append(std::span<const AuditEntry> entries, const AuditAuthor& author) {
+  RM_TRY(cut_unsigned_end());
+  if (head_.place.line == 0 && earlier_files_.empty()) earlier_files_ = chains_of_files(settings_.file);
   // So that signed lines with no head are never the work of a crash.
   if (!has_synced_head_) RM_TRY(sync(author));
   const Descriptor file(::open(settings_.file.c_str(), O_RDWR | O_APPEND | O_CREAT | O_NONBLOCK | O_CLOEXEC, 0640));
@@ -93,8 +142,8 @@ Status AuditFiles::append(std::span<const AuditEntry> entries, const AuditAuthor
   for (const AuditEntry& entry : entries) {
     if (entry.opening.empty()) continue;
     const crypto::Identity* key = &entry == &*last ? &author.key : nullptr;
-    if (size == 0 && lines.empty()) {
-      append_chained(lines, opening_of_file(entry.opening, place), place, author.name, key);
+    if (place.line == head_.place.line) {
+      append_chained(lines, first_opening(entry.opening, size == 0), place, author.name, key);
     } else {
       append_chained(lines, entry.opening, place, author.name, key);
     }
@@ -113,6 +162,15 @@ Status AuditFiles::append(std::span<const AuditEntry> entries, const AuditAuthor
     if (!status) io::log_error("audit_head_not_written", {{"reason", status.error().message}});
   }
   return {};
+}
+
+std::string AuditFiles::first_opening(const std::string& opening, bool opens_file) const {
+  const std::string text = head_.place.line == 0 ? opening_of_chain(opening, earlier_files_) : opening;
+  return opens_file ? opening_of_file(text, head_.place) : text;
+}
+
+void AuditFiles::note_new_file() {
+  if (head_.starts.back() <= head_.place.line) head_.starts.push_back(head_.place.line + 1);
 }
 
 // In place, since some file systems write a file out at once if it is renamed over another.
@@ -136,14 +194,19 @@ Status AuditFiles::sync(const AuditAuthor& author) {
 }
 
 Status AuditFiles::rotate(const AuditAuthor& author) {
+  // The head lets go of a file before the file goes.
+  while (head_.starts.size() > settings_.old_files) head_.starts.erase(head_.starts.begin());
   RM_TRY(sync(author));
-  for (size_t age = settings_.old_files; age > 0; --age) {
+  // A rotation that was cut short has left a free name, and goes on from there.
+  size_t free_age = 1;
+  for (std::error_code error; std::filesystem::exists(rotated_path(settings_.file, free_age), error);) ++free_age;
+  for (size_t age = free_age - 1; age > settings_.old_files; --age) ::unlink(rotated_path(settings_.file, age).c_str());
+  for (size_t age = std::min(free_age, settings_.old_files); age > 0; --age) {
     const auto younger = rotated_path(settings_.file, age - 1);
     if (::rename(younger.c_str(), rotated_path(settings_.file, age).c_str()) != 0 && errno != ENOENT)
       return cannot("move", younger);
   }
-  head_.starts.push_back(head_.place.line + 1);
-  while (head_.starts.size() > settings_.old_files + 1) head_.starts.erase(head_.starts.begin());
+  note_new_file();
   return sync(author);
 }
 

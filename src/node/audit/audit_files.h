@@ -52,12 +52,18 @@ class AuditFiles {
   /// Takes on the file's signed lines that follow the head. Returns the size of all up to the last line that the head
   /// then covers, if the file has that line.
   std::optional<uint64_t> read_on(const AuditAuthor& author);
+  /// No line is added until this has succeeded.
+  Status cut_unsigned_end();
+  [[nodiscard]] std::string first_opening(const std::string& opening, bool opens_file) const;
+  void note_new_file();
   Status rotate(const AuditAuthor& author);
   Status write_latest_head(const AuditAuthor& author) const;
 
   AuditSettings settings_;
   std::string boot_ = this_boot();
   AuditHead head_;
+  std::optional<uint64_t> cut_at_;
+  std::vector<crypto::Digest> earlier_files_;
   bool has_synced_head_ = false;
   bool lost_its_head_ = false;
 };

@@ -1,0 +1,9 @@
+# `audit verify` passed a rewritten log, and a line before the first
+
+- **Found by:** An independent tester (a model), on backups and upgrades.
+- **How it showed:** A log written anew with the node's key, and numbered after a copied `--head`, was "Valid". So was any line put before line 1.
+- **Cause:** A head was compared only if its line turned up, and the forger's own head said that it had been rotated away. Nothing covered the lines of 0.3.3, so a forged one passed for one of those.
+- **Fix:** Every head's line must be seen. Line 1 has a chain of each earlier file, and if it opened its file, nothing may precede it there.
+- **Test:** `AuditLogTest.ALogThatIsWrittenAnewPastACopiedHeadIsFound`, `ALineOrAFileThatIsPutBeforeTheFirstIsFound` and the one after it.
+- **Cost:** An old head needs the copies of the rotated files. The first write after an upgrade from 0.3.3 reads the old files once.
+- **What is left:** Where 0.4.0 began the chain, nothing recorded the lines of 0.3.3. The verdict still counts them as unsigned.
