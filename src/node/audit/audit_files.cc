@@ -39,9 +39,8 @@ std::vector<crypto::Digest> chains_of_files(const std::filesystem::path& log) {
   for (size_t age = 0; age <= kMostOldAuditFiles; ++age) {
     if (std::error_code error; !std::filesystem::is_regular_file(rotated_path(log, age), error)) continue;
     std::ifstream lines(rotated_path(log, age), std::ios::binary);
-    crypto::Digest chain{};
+    crypto::Digest& chain = chains.emplace_back();
     for (std::string text; std::getline(lines, text);) chain = chain_on(chain, text);
-    if (chain != crypto::Digest()) chains.push_back(chain);
   }
   return chains;
 }
