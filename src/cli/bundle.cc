@@ -83,7 +83,7 @@ void print_report(const custody::BundleReport& report) {
     fmt::print("  {} to {}{}: {}", session.from, session.to, part("in channel", session.channel), session.receipts);
     if (session.receipts > 0) fmt::print(", from batch {} to {}", session.first_seq, session.last_seq);
     if (session.breaks > 0 && scope.id.empty()) fmt::print(". Breaks in their numbers: {}", session.breaks);
-    fmt::print("{}\n", session.catching_up ? ". The gateway had not heard from this peer since it started" : "");
+    fmt::print("{}\n", session.catching_up ? ". The gateway had yet to catch up, so it may lack some" : "");
   }
   fmt::print("Keys were judged by version {} of the map{}. Only a later one knows of later revocations.\n",
              report.map_version,

@@ -38,23 +38,31 @@ struct Recipient {
   bool is_refused = false;
 };
 
-Result<std::vector<Recipient>> find_recipients(bank::Client& client, const ManyOptions& options) {
+struct Audience {
+  std::vector<PeerChannel> peers;
+  /// Unless the gateway may yet learn of more.
+  bool is_whole = true;
+};
+
+Result<Audience> find_audience(bank::Client& client, const ManyOptions& options) {
   const Result<boost::json::value> listed = client.get("/v1/peers", "/peers");
   std::set<std::string> unknown(options.peers.begin(), options.peers.end());
-  std::vector<Recipient> recipients;
-  if (!listed && !unknown.empty() && !client.gateway_is_away()) {
-    // A token that is limited to some peers may not list them all. Each submission then says what is wrong with it.
-    for (const std::string& peer : unknown) recipients.push_back({PeerChannel(peer, options.channel)});
-    return recipients;
+  if (unknown.empty() || client.gateway_is_away()) RM_TRY(listed);
+  const bool is_complete = listed && (!bank::has(*listed, "/complete") || bank::flag_at(*listed, "/complete"));
+  Audience audience;
+  if (!is_complete && !unknown.empty()) {
+    // The token may not list them all, or the map is old. Each submission then says what is wrong with it.
+    for (const std::string& peer : unknown) audience.peers.emplace_back(peer, options.channel);
+    return audience;
   }
-  RM_TRY(listed);
+  audience.is_whole = is_complete;
   for (const boost::json::value& peer : bank::list_at(*listed, "/peers")) {
     for (const PeerChannel& to : bank::channels_of(peer, "outbound")) {
       if (to.channel == options.channel && (options.peers.empty() || unknown.erase(to.peer) > 0))
-        recipients.push_back({to});
+        audience.peers.push_back(to);
     }
   }
-  if (unknown.empty() && !recipients.empty()) return recipients;
+  if (!is_complete || (unknown.empty() && !audience.peers.empty())) return audience;
   return fail("this gateway has no session to {}{}, so nothing was sent",
               unknown.empty() ? "any bank" : *unknown.begin(),
               options.channel.empty() ? "" : " with the channel " + options.channel);
@@ -62,15 +70,18 @@ Result<std::vector<Recipient>> find_recipients(bank::Client& client, const ManyO
 
 class Circular {
  public:
-  Circular(std::vector<bank::Client> clients, std::vector<Recipient> recipients,
-           const std::vector<bank::Submission>& files, const ManyOptions& options)
-      : clients_(std::move(clients)), recipients_(std::move(recipients)), files_(files), options_(options) {}
+  Circular(std::vector<bank::Client> clients, const Audience& audience, const std::vector<bank::Submission>& files,
+           const ManyOptions& options)
+      : clients_(std::move(clients)), files_(files), options_(options) {
+    add(audience);
+  }
 
   void run() {
     uint64_t progress = 0;
     for (Clock::time_point moved = Clock::now();; std::this_thread::sleep_for(kRoundInterval)) {
+      if (!has_all_peers_) add(find_audience(clients_.front(), options_).value_or(Audience{.is_whole = false}));
       visit_all();
-      if (std::ranges::none_of(recipients_, std::bind_front(&Circular::is_waiting, this))) return;
+      if (has_all_peers_ && std::ranges::none_of(recipients_, std::bind_front(&Circular::is_waiting, this))) return;
       if (const uint64_t now = show_progress(); now > progress)
         std::tie(progress, moved) = std::pair(now, Clock::now());
       if (Clock::now() >= moved + options_.patience) return;
@@ -92,6 +103,12 @@ class Circular {
     }
     if (!options_.json) print_table(rows);
     RM_TRY(flush_output());
+    if (!has_all_peers_) {
+      return fail(
+          "this gateway's map may lack sessions, so there may be more peers than these {}. Let it reach a "
+          "coordinator, or give it the newest map. Then run the same command again, which sends only what is missing",
+          recipients_.size());
+    }
     if (unfinished == 0) return {};
     return fail(
         "{} of {} peers lack some file. The gateway keeps trying those that are spooled: keep your copy, and run the "
@@ -100,6 +117,13 @@ class Circular {
   }
 
  private:
+  void add(const Audience& audience) {
+    has_all_peers_ = audience.is_whole;
+    for (const PeerChannel& to : audience.peers) {
+      if (std::ranges::count(recipients_, to, &Recipient::to) == 0) recipients_.push_back({to});
+    }
+  }
+
   [[nodiscard]] bool is_done(const Recipient& one) const {
     return !one.is_refused && (options_.no_wait ? one.accepted : one.receipts.size()) == files_.size();
   }
@@ -256,6 +280,7 @@ class Circular {
 
   std::vector<bank::Client> clients_;
   std::vector<Recipient> recipients_;
+  bool has_all_peers_ = false;
   const std::vector<bank::Submission>& files_;
   const ManyOptions& options_;
   /// During a round it guards `progress_` too.
@@ -269,14 +294,14 @@ Status send_to_many(const GatewayAccess& gateway, const std::vector<bank::Submis
                     const ManyOptions& options) {
   std::vector<bank::Client> clients;
   RM_ASSIGN(bank::Client lister, gateway.client());
-  RM_ASSIGN(std::vector<Recipient> recipients, find_recipients(lister, options));
-  while (clients.size() < std::min(kMostRequests, recipients.size())) {
+  RM_ASSIGN(const Audience audience, find_audience(lister, options));
+  while (clients.size() < (audience.is_whole ? std::min(kMostRequests, audience.peers.size()) : kMostRequests)) {
     RM_ASSIGN(bank::Client client, gateway.client());
     // No request may wait for a peer that is down.
     client.accept_stale_answers();
     clients.push_back(std::move(client));
   }
-  Circular circular(std::move(clients), std::move(recipients), files, options);
+  Circular circular(std::move(clients), audience, files, options);
   circular.run();
   return circular.report();
 }

@@ -228,7 +228,10 @@ bool Gateway::knows_all_sessions() const {
 }
 
 bool Gateway::may_have_returned(const ChannelId& channel, custody::Side side) const {
-  if (side == custody::Side::kOutbox ? sends_to(channel) : receives_from(channel)) return false;
+  return !(side == custody::Side::kOutbox ? sends_to(channel) : receives_from(channel)) && awaits_map();
+}
+
+bool Gateway::awaits_map() const {
   // A bank that has left has no relay to ask, and must still be able to empty its inboxes.
   return !map().enrolment(self()).has_left() && !knows_all_sessions();
 }

@@ -70,6 +70,8 @@ class Gateway final : private protocol::EndpointOwner {
   [[nodiscard]] Status check_ready() const;
   /// False if the bank may have sessions that this map lacks, as when it came back with an old disk.
   [[nodiscard]] bool knows_all_sessions() const;
+  /// It may lack sessions, and can expect to learn of them.
+  [[nodiscard]] bool awaits_map() const;
   /// This map lacks the channel, and a later one may have brought it back.
   [[nodiscard]] bool may_have_returned(const ChannelId& channel, custody::Side side) const;
   /// Zero unless a coordinator has told the time.

@@ -57,7 +57,12 @@ void ApiServer::handle(io::HttpExchangePtr exchange) {
     exchange->respond(ready ? io::HttpResponse::text(200, "text/plain", "ok\n")
                             : io::HttpResponse::error(503, "not_ready", ready.error().message));
   } else if (page == "metrics") {
-    if (!access_.admit(*exchange, {{kMetricsScope}})) return;
+    const std::shared_ptr<Admission> admission = access_.admit(*exchange, {{kMetricsScope}});
+    if (!admission) return;
+    if (admission->reach) {
+      return exchange->respond(io::HttpResponse::error(
+          403, "forbidden", "the metrics cover every peer and channel, so they need a token with no limit"));
+    }
     exchange->respond(io::HttpResponse::text(200, io::Metrics::kContentType, metrics()));
   } else if (routes_.handler) {
     routes_.handler(std::move(exchange));

@@ -12,7 +12,7 @@ from typing import Any
 from urllib.parse import unquote, urlsplit
 
 from banks import Transfer, TwoBanks, multipart
-from fixture import PATIENCE_S, ROOT
+from fixture import PATIENCE_S, ROOT, eventually
 
 sys.path.insert(0, str(ROOT / "packaging" / "examples"))
 from many import Gateway  # noqa: E402
@@ -91,6 +91,31 @@ class ManyTest(TwoBanks):
         self.assertEqual(self.a.post(body, "-H", "Peer-Keys: 00").outcome, "409 session_closing")
         self.assertEqual(statuses(self.a.post(body, "-H", "After: taken")), [200, 200, 200])
         self.assertEqual(self.sent_ids(), ["taken", "before-0", "before-1", "before-2", "twice"])
+
+    def test_a_repeat_whose_first_batch_is_refused_gets_that_error(self) -> None:
+        self.send("first", b"1")
+        self.b.kill()
+        body = multipart([(f"Batch-Id: {name}", b"1") for name in ("one", "two", "three")])
+        eventually(lambda: self.a.post(body, "--url-query", "wait=0").status == 202, "they were spooled")
+        self.a.restart_with()
+        self.assertEqual(self.a.post(body, "--url-query", "wait=0").outcome, "503 catching_up")
+
+    def test_a_damaged_batch_does_not_hide_the_sound_ones_before_it(self) -> None:
+        parts = [(f"Batch-Id: {number}", random.randbytes(5000)) for number in range(10)]
+        self.await_session()
+        self.assertEqual(self.a.post(multipart(parts)).status, 200)
+        self.send("later", b"1")
+        self.b.kill()
+        [segment] = (self.b.data_dir / "store").glob("data-*")
+        with segment.open("r+b") as file:
+            file.seek(file.read().index(parts[5][1][:64]))
+            file.write(bytes(255 - byte for byte in parts[5][1][:2]))
+        self.b.start()
+        for seq in range(1, 6):
+            answer = self.b.curl("GET", f"/v1/inbox/bank-a/{seq}/onward")
+            self.assertEqual(answer.outcome, "200")
+            self.assertIn(parts[seq - 1][1], answer.body)
+        self.assertEqual(self.b.curl("GET", "/v1/inbox/bank-a/6/onward").outcome, "507 disk_failed")
 
     def test_an_id_that_is_not_text_leaves_the_answer_readable(self) -> None:
         answer = self.a.post(multipart([("Batch-Id: good", b"1"), ("Batch-Id: %ff", b"2"), ("Batch-Id: %fe", b"3")]))

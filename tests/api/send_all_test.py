@@ -5,7 +5,8 @@ import os
 import unittest
 
 from banks import Bank, TwoBanks
-from fixture import eventually, parallel_paths
+from fixture import PATIENCE_S, eventually, parallel_paths
+from operator_tools import Operator
 
 MEMBERS = ["b", "c", "d", "e"]
 REPORT = os.urandom(20_000_000)
@@ -60,6 +61,34 @@ class SendAllTest(TwoBanks):
         for member in MEMBERS:
             batches = Bank(self.lab, member, "a").curl("GET", "/v1/inbox/a").json["batches"]
             self.assertEqual([batch["id"] for batch in batches], ["cover", "report", "annex"])
+
+    def test_a_gateway_whose_map_is_old_does_not_take_its_peers_for_all(self) -> None:
+        self.start_banks()
+        operator = Operator(self.lab, self.folder())
+        sessions = operator.network.sessions
+        operator.network.sessions = [session for session in sessions if session[1] != "e"]
+        operator.publish()
+        self.a.back_up("old")
+        operator.network.sessions = sessions
+        operator.publish()
+        self.lab.fault("kill", "coordinator")
+        self.a.kill()
+        self.a.restore("old")
+        self.a.start()
+        self.a.command("send", "--to", "b", "--to", "c", "--to", "d", self.paths[0])
+        for peers in (["--all"], ["--to", "b", "--to", "e"]):
+            errors = self.a.command("send", *peers, self.paths[0], "--wait", "1", "--json", status=1)
+            self.assertIn("map may lack sessions", errors)
+        bundle = self.files / "bundle"
+        self.a.command("bundle", "export", "-o", bundle)
+        self.assertIn("a to e: 0. The gateway had yet to catch up",
+                      self.a.command("bundle", "verify", bundle, "--operator-key", self.lab.dir / "operator.pub"))
+
+        waiting = self.spawn(self.a, "send", "--all", self.paths[2], "--wait", str(PATIENCE_S))
+        self.assertEqual(Bank(self.lab, "b", "a").read(2).body, b"last")
+        self.lab.fault("start", "coordinator")
+        self.assertEqual(waiting.wait(PATIENCE_S), 0)
+        self.assertEqual(Bank(self.lab, "e", "a").read(1).body, b"last")
 
     def test_a_group_sends_to_the_peers_of_every_shard(self) -> None:
         self.start_banks("--members", 3, house="a.1")

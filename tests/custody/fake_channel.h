@@ -26,6 +26,7 @@ class FakeChannel : public protocol::SendChannel, public protocol::ReceiveChanne
 
   size_t window_bytes = 100'000;
   bool loses_statuses = false;
+  bool loses_questions = false;
   /// Changes what is written, as a faulty sender would.
   std::function<Buffer(Buffer)> corrupt;
 

@@ -27,6 +27,21 @@ TEST_F(Waiting, ACallerThatLeavesIsAnsweredAtOnceAndNeverAgain) {
   EXPECT_EQ(answers, 2);
 }
 
+TEST_F(Waiting, OnlyOneUploadWaitsInVainForNewsOfRoom) {
+  alpha.options.spool_bytes = 100'000;
+  restart(alpha);
+  connect();
+  ASSERT_THAT(put_sized("a", 70'000), HasReceipt(1));
+  channel->loses_questions = true;
+  const auto time_to_refuse = [&] {
+    const Instant began = time.now();
+    EXPECT_THAT(put_sized("b", 70'000), IsRefused(custody::Refusal::Code::kSpoolFull));
+    return time.now() - began;
+  };
+  EXPECT_GT(time_to_refuse(), 1s);
+  EXPECT_LT(time_to_refuse(), 10ms);
+}
+
 TEST_F(Waiting, ACallerMayLeaveAfterItsGatewayHasGone) {
   custody::Wait wait = 1h;
   wait.caller = std::make_shared<custody::Caller>();

@@ -113,6 +113,27 @@ class FoundingTest(GroupSite):
             eventually(lambda: self.apis[2].request("GET", f"/v1/outbox/{peer}/batch-1").status == 200, "it was kept")
         self.assertGreaterEqual(self.apis[3].request("GET", "/v1/inbox/b").json()["collected_through"], len(read))
 
+    def test_nor_is_a_question(self) -> None:
+        def ask(method: str, target: str, body: bytes = b"") -> None:
+            while not self.stopping.wait(0.002):
+                answer = self.api.request(method, target, body or None)
+                self.assertEqual(answer.status, 200, (target, answer.body))
+
+        self.api.send("b", "known", b"1")
+        eventually(lambda: self.api.request("GET", "/v1/inbox").status == 200, "it had heard every peer")
+        self.settings.write_text(self.with_group)
+        with ThreadPoolExecutor(5) as pool:
+            asking = [pool.submit(ask, "GET", f"/v1/{target}")
+                      for target in ("receipts/b", "trace/b/known", "forks/b", "inbox")]
+            asking.append(pool.submit(ask, "POST", "/v1/lookups/b", b'{"ids": ["known"]}'))
+            try:
+                self.assertIn("holds the new group", self.create().stdout)
+                self.api.send("b", "later", b"2")
+            finally:
+                self.stopping.set()
+        for one in asking:
+            one.result()
+
     def test_a_batch_that_waits_in_vain_for_its_predecessor_is_refused_and_not_in_doubt(self) -> None:
         statuses: list[int] = []
 

@@ -15,7 +15,8 @@ StoredDownload::StoredDownload(Context& context, const Book& book, const Entry& 
 
 void StoredDownload::extend(size_t most_batches, uint64_t most_bytes) {
   uint64_t bytes = info().bytes;
-  if (bytes > most_bytes) return;
+  // On a failed disk any later batch may be damaged, and would take this one with it.
+  if (bytes > most_bytes || context_.failed()) return;
   const std::shared_ptr<store::Payload> all = context_.store->new_payload();
   for (const store::Extent& extent : payload_->extents()) all->add(extent);
   for (uint64_t seq = info().seq + 1; seq <= durable_ && batches_.size() < most_batches; ++seq) {

@@ -130,12 +130,18 @@ void Sender::ask_head(std::function<void(const HeadAnswer&)> answered) {
 }
 
 bool Sender::may_have_news() const {
-  return is_streaming() && (book_.collected() < book_.last() || largest_batch_.fits() < kMaxBatchBytes);
+  return is_streaming() && !link_->poll_is_overdue &&
+         (book_.collected() < book_.last() || largest_batch_.fits() < kMaxBatchBytes);
 }
 
 void Sender::refresh(Task task) {
   // A question that is already on its way may have been answered before the news.
-  awaiting_poll_.add(polls_ + 1, context_.runtime.now() + kLongestRefresh, std::move(task));
+  awaiting_poll_.add(polls_ + 1, context_.runtime.now() + kLongestRefresh,
+                     [this, answered = answered_poll_, task = std::move(task)] {
+                       // Those that wait for a silent peer hold memory that other peers' uploads need.
+                       if (link_ && link_->polling && answered_poll_ == answered) link_->poll_is_overdue = true;
+                       task();
+                     });
   poll_if_awaited();
 }
 
@@ -159,6 +165,7 @@ void Sender::poll() {
   link_->polling = true;
   ask_head([this, number = ++polls_](const HeadAnswer& head) {
     link_->polling = false;
+    link_->poll_is_overdue = false;
     link_->next_poll = context_.runtime.now() + link_->poll_interval;
     offer(head.progress);
     answered_poll_ = number;

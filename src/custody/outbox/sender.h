@@ -241,6 +241,7 @@ class Sender : public protocol::StreamSource {
     std::optional<StreamWriter> writer;
     std::optional<Fetcher> fetcher;
     bool polling = false;
+    bool poll_is_overdue = false;
     Instant next_poll;
     Duration poll_interval{};
     Lifetime lifetime;

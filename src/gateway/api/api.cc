@@ -127,6 +127,7 @@ struct Route {
   std::string_view method;
   /// `*` stands for any one segment.
   std::vector<std::string_view> path;
+  Subject subject;
   void (*handler)(const Call&);
   node::Permission permission;
   Honoured honoured;
@@ -143,52 +144,62 @@ namespace {
 
 const std::vector<Route>& routes() {
   using enum Direction;
+  using enum Subject;
   static const Honoured archive{{"bundle", "id", "first_day", "last_day", "after"}};
   static const std::vector<Route> all{
       {"PUT",
        {"v1", "outbox", "*", "*"},
+       kOutbox,
        with_peer<kOutbound, put_batch>,
        {{kSend}, "submit"},
        {{"wait", "body"}, {"After", "Batch-Name", "Peer-Keys"}, true}},
       {"POST",
        {"v1", "outbox", "*"},
+       kOutbox,
        with_peer<kOutbound, post_batches>,
        {{kSend}, "submit"},
        {.parameters = {"wait"}, .headers = {"After", "Peer-Keys", "Content-Type"}, .forms = true}},
-      {"GET", {"v1", "receipts", "*"}, with_peer<kOutbound, get_receipts>, {{kSend}}, {{"after", "wait"}}},
+      {"GET", {"v1", "receipts", "*"}, kOutbox, with_peer<kOutbound, get_receipts>, {{kSend}}, {{"after", "wait"}}},
       {"GET",
        {"v1", "inbox", "*", "*", "onward"},
+       kInbox,
        with_peer<kInbound, get_batches>,
        {{kRead}, "read"},
        {{"wait", "limit"}, {"Previous-Chain"}}},
-      {"GET", {"v1", "outbox", "*", "*"}, with_peer<kOutbound, get_receipt>, {{kSend}}, {{"wait"}}},
-      {"GET", {"v1", "inbox", "*", "collected"}, with_peer<kInbound, get_collected>, {{kRead}}},
+      {"GET", {"v1", "outbox", "*", "*"}, kOutbox, with_peer<kOutbound, get_receipt>, {{kSend}}, {{"wait"}}},
+      {"GET", {"v1", "inbox", "*", "collected"}, kInbox, with_peer<kInbound, get_collected>, {{kRead}}},
       {"GET",
        {"v1", "inbox", "*", "*"},
+       kInbox,
        with_peer<kInbound, get_batch>,
        {{kRead}, "read"},
        {{"wait"}, {"Previous-Chain", "Range", "If-Range", "If-Match", "If-None-Match"}}},
-      {"GET", {"v1", "inbox", "*"}, with_peer<kInbound, list_batches>, {{kRead}}, {{"after", "id"}}},
-      {"GET", {"v1", "inbox", "*", "*", "receipt"}, with_peer<kInbound, get_proof>, {{kRead}}},
-      {"GET", {"v1", "inbox"}, list_all_batches, {{kRead}}, {{"after", "wait", "channel"}}},
-      {"GET", {"v1", "outbox", "*"}, with_peer<kOutbound, list_sent>, {{kSend}}, {{"after", "id"}}},
-      {"POST", {"v1", "lookups", "*"}, with_peer<kOutbound, look_up_sent>, {{kSend}}},
-      {"GET", {"v1", "archive"}, get_archive, {{kSend, kRead}}},
-      {"GET", {"v1", "archive", "*", "sent"}, with_peer<kEitherOrNone, get_archive_page>, {{kSend}}, archive},
-      {"GET", {"v1", "archive", "*", "received"}, with_peer<kEitherOrNone, get_archive_page>, {{kRead}}, archive},
-      {"GET", {"v1", "trace", "*", "*"}, with_peer<kEither, trace_batch>, {{kStatus}}},
-      {"POST", {"v1", "folders"}, take_folder_report, {{kSend}}},
-      {"POST", {"v1", "inbox", "*", "collected"}, with_peer<kInbound, mark_collected>, {{kCollect}, "collect"}},
-      {"GET", {"v1", "forks", "*"}, with_peer<kOutbound, get_fork>, {{kSend, kResolve}}, {{"after"}}},
-      {"POST", {"v1", "forks", "*", "resolve"}, with_peer<kOutbound, resolve_fork>, {{kResolve}, "resolve"}},
-      {"GET", {"v1", "sessions"}, get_sessions, {{kStatus}}, {{"peer"}}},
-      {"GET", {"v1", "group"}, get_group, {{kStatus, kGroup}}},
-      {"GET", {"v1", "group", "self"}, get_self, {{kSend, kRead, kStatus}}},
-      {"PUT", {"v1", "group"}, put_group, {{kGroup}, "create_group"}, {{"wait"}}},
-      {"POST", {"v1", "group", "takeover"}, post_takeover, {{kGroup}, "take_over"}},
-      {"PUT", {"v1", "group", "members", "*"}, put_member, {{kGroup}, "add_member"}},
-      {"DELETE", {"v1", "group", "members", "*"}, delete_member, {{kGroup}, "remove_member"}},
-      {"GET", {"v1", "peers"}, get_peers, {{kSend, kRead, kStatus}}},
+      {"GET", {"v1", "inbox", "*"}, kInbox, with_peer<kInbound, list_batches>, {{kRead}}, {{"after", "id"}}},
+      {"GET", {"v1", "inbox", "*", "*", "receipt"}, kInbox, with_peer<kInbound, get_proof>, {{kRead}}},
+      {"GET", {"v1", "inbox"}, kAllInboxes, list_all_batches, {{kRead}}, {{"after", "wait", "channel"}}},
+      {"GET", {"v1", "outbox", "*"}, kOutbox, with_peer<kOutbound, list_sent>, {{kSend}}, {{"after", "id"}}},
+      {"POST", {"v1", "lookups", "*"}, kOutbox, with_peer<kOutbound, look_up_sent>, {{kSend}}},
+      {"GET", {"v1", "archive"}, kBank, get_archive, {{kSend, kRead}}},
+      {"GET", {"v1", "archive", "*", "sent"}, kArchive, with_peer<kEitherOrNone, get_archive_page>, {{kSend}}, archive},
+      {"GET",
+       {"v1", "archive", "*", "received"},
+       kArchive,
+       with_peer<kEitherOrNone, get_archive_page>,
+       {{kRead}},
+       archive},
+      {"GET", {"v1", "trace", "*", "*"}, kBothBoxes, with_peer<kEither, trace_batch>, {{kStatus}}},
+      {"POST", {"v1", "folders"}, kBank, take_folder_report, {{kSend}}},
+      {"POST", {"v1", "inbox", "*", "collected"}, kInbox, with_peer<kInbound, mark_collected>, {{kCollect}, "collect"}},
+      {"GET", {"v1", "forks", "*"}, kOutbox, with_peer<kOutbound, get_fork>, {{kSend, kResolve}}, {{"after"}}},
+      {"POST", {"v1", "forks", "*", "resolve"}, kOutbox, with_peer<kOutbound, resolve_fork>, {{kResolve}, "resolve"}},
+      {"GET", {"v1", "sessions"}, kSessions, get_sessions, {{kStatus}}, {{"peer"}}},
+      {"GET", {"v1", "group"}, kBank, get_group, {{kStatus, kGroup}}},
+      {"GET", {"v1", "group", "self"}, kMember, get_self, {{kSend, kRead, kStatus}}},
+      {"PUT", {"v1", "group"}, kBank, put_group, {{kGroup}, "create_group"}, {{"wait"}}},
+      {"POST", {"v1", "group", "takeover"}, kBank, post_takeover, {{kGroup}, "take_over"}},
+      {"PUT", {"v1", "group", "members", "*"}, kBank, put_member, {{kGroup}, "add_member"}},
+      {"DELETE", {"v1", "group", "members", "*"}, kBank, delete_member, {{kGroup}, "remove_member"}},
+      {"GET", {"v1", "peers"}, kBank, get_peers, {{kSend, kRead, kStatus}}},
   };
   return all;
 }
@@ -209,6 +220,17 @@ std::optional<std::string_view> peer_named(const io::HttpRequest& request) {
 std::optional<NodeId> peer_of(const Gateway& gateway, const io::HttpRequest& request) {
   const std::optional<std::string_view> name = peer_named(request);
   return name ? gateway.map().network.find_node(*name) : std::nullopt;
+}
+
+bool is_catching_up(const Gateway& gateway, const io::HttpRequest& request, NodeId peer) {
+  const Route* route = find_route(request);
+  const auto uses = [route](Subject box) {
+    return route != nullptr && (route->subject == box || route->subject == Subject::kBothBoxes);
+  };
+  const ChannelId channel(peer, channel_of(request));
+  const custody::Custody& custody = gateway.custody(peer);
+  return (uses(Subject::kOutbox) && gateway.sends_to(channel) && custody.outbox_stats(channel).catching_up) ||
+         (uses(Subject::kInbox) && gateway.receives_from(channel) && custody.inbox_stats(channel).catching_up);
 }
 
 void refuse_unrouted(const Call& call) {
@@ -258,8 +280,10 @@ void Api::start_router() {
   const auto end_transfers = [this](group::ShardId shard) {
     state_.transfers.end_those_with([shard](NodeId peer) { return group::shard_of(peer) == shard; });
   };
-  router_ = std::make_unique<Router>(state_.gateway, Router::Api{std::bind_front(peer_of, std::cref(state_.gateway)),
-                                                                 std::bind_front(&Api::serve, this), end_transfers});
+  router_ =
+      std::make_unique<Router>(state_.gateway, Router::Api{std::bind_front(peer_of, std::cref(state_.gateway)),
+                                                           std::bind_front(is_catching_up, std::cref(state_.gateway)),
+                                                           std::bind_front(&Api::serve, this), end_transfers});
 }
 
 Founding::Requests Api::requests() {
@@ -294,7 +318,8 @@ void Api::dispatch(const io::HttpExchangePtr& exchange, const std::shared_ptr<no
   if (const Status meant = check_meaning(request, route->honoured, peer_named(request).has_value()); !meant) {
     return call.refuse_as_invalid(meant.error().message);
   }
-  if (const Status within = admission->reach ? check_reach(*admission->reach, request, peer_named(request)) : Status();
+  if (const Status within =
+          admission->reach ? check_reach(*admission->reach, route->subject, request, peer_named(request)) : Status();
       !within)
     return call.refuse(403, "forbidden", within.error().message);
   if (request.path[1] == "group") return route->handler(call);

@@ -37,6 +37,7 @@ custody::Outcome<custody::ReceiptFilter> filter_of(const custody::BundleScope& s
 }
 
 bool is_catching_up(const Gateway& gateway, const ChannelId& channel, bool sent) {
+  if (gateway.awaits_map()) return true;
   const custody::Custody& custody = gateway.custody(channel);
   return sent ? gateway.sends_to(channel) && custody.outbox_stats(channel).catching_up
               : gateway.receives_from(channel) && custody.inbox_stats(channel).catching_up;

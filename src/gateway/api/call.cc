@@ -156,7 +156,7 @@ void Call::refuse(const Session& session, const custody::Refusal& refusal) const
 }
 
 void Call::confirm(const std::vector<Session>& sessions, custody::Reply<void> reply) const {
-  if (sessions.empty() || request().headers.find("Cache-Control") == "max-stale") return reply({});
+  if (sessions.empty() || accepts_stale()) return reply({});
   for (const auto& [channel, side] : sessions) {
     if (gateway().may_have_returned(channel, side)) return reply(tl::unexpected(old_map_refusal()));
   }

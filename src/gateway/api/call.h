@@ -42,6 +42,7 @@ custody::Outcome<uint64_t> parse_seq(std::string_view text, std::string_view wha
 custody::Outcome<crypto::Digest> parse_chain(std::string_view text, std::string_view what);
 /// For a request about all peers.
 inline constexpr std::string_view kEveryChannel = "*";
+inline constexpr std::string_view kNoSuchInbox = "no session to this bank has that channel";
 /// Empty for the unnamed one.
 inline std::string channel_of(const io::HttpRequest& request) {
   return std::string(request.parameter("channel").value_or(""));
@@ -117,6 +118,7 @@ class Call {
   void refuse(const custody::Refusal& refusal) const { refuse(Rejection::of(refusal)); }
   /// The same for one that may deny a batch of this session.
   void refuse(const Session& session, const custody::Refusal& refusal) const;
+  [[nodiscard]] bool accepts_stale() const { return request().headers.find("Cache-Control") == "max-stale"; }
   /// Comes before an answer that these sessions have no such batch, or nothing newer: see `Custody::confirm`. A
   /// client that only polls spares its peers the question, with `Cache-Control: max-stale`.
   void confirm(const std::vector<Session>& sessions, custody::Reply<void> reply) const;

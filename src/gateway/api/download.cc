@@ -66,14 +66,14 @@ struct Reading : Transfer {
 
 /// Reads the first piece before it answers, so that damage there is still an error and not a broken connection.
 void stream(const Call& call, const ChannelId& from, io::HttpResponse head, const std::shared_ptr<Reading>& reading,
-            uint64_t bytes) {
+            uint64_t bytes, const Task& ask_for_less = nullptr) {
   reading->unread_bytes = bytes;
   if (!from.name.empty()) head.headers.add("Batch-Channel", from.name);
   call.api().transfers.add(from.peer, reading);
   reading->read([=, weak = std::weak_ptr(reading)](const custody::Outcome<Buffer>& piece) mutable {
     const std::shared_ptr<Reading> self = weak.lock();
     const std::shared_ptr<void> lease = call.api().transfers.lease(*self);
-    if (!piece) return call.refuse(piece.error());
+    if (!piece) return ask_for_less ? ask_for_less() : call.refuse(piece.error());
     head.body = self->cut(*piece);
     if (self->unread_bytes == 0) return call.exchange().respond(std::move(head));
     auto next = [weak, lease, first = std::exchange(head.body, {})](io::PieceCallback give) mutable {
@@ -124,6 +124,9 @@ void send_batch(const Call& call, const ChannelId& from, std::unique_ptr<custody
   stream(call, from, std::move(head), reading, span.bytes);
 }
 
+template <typename Send>
+void find_batch(const Call& call, const ChannelId& from, const std::string& seq_text, Send send);
+
 void send_batches(size_t most, const Call& call, const ChannelId& from, std::unique_ptr<custody::Download> download) {
   const auto reading = std::make_shared<Reading>();
   reading->download = std::move(download);
@@ -134,7 +137,11 @@ void send_batches(size_t most, const Call& call, const ChannelId& from, std::uni
   head.headers.add("Content-Type", writer.content_type()).add("X-Content-Type-Options", "nosniff");
   head.headers.add("Batch-From", io::percent_encode(call.gateway().name_of(from.peer)));
   call.note(fmt::format("through {}", reading->download->batches().back().seq));
-  stream(call, from, std::move(head), reading, bytes);
+  // The damage may be a later batch's.
+  const Task first_alone = [call, from, seq = reading->download->info().seq] {
+    find_batch(call, from, std::to_string(seq), std::bind_front(send_batches, size_t{1}));
+  };
+  stream(call, from, std::move(head), reading, bytes, reading->download->batches().size() > 1 ? first_alone : nullptr);
 }
 
 /// Answers the request itself, unless the batch is there to `send`.

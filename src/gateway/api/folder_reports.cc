@@ -19,6 +19,14 @@ std::string plain_text(const json::value& value) {
   return text;
 }
 
+/// By how the hot folders begin a problem of one peer's or channel's folders.
+bool is_about(std::string_view problem, const std::string& label) {
+  const std::array starts{label + "/", "sending to " + label + ": ", "taking files for " + label + ": ",
+                          "receiving from " + label + ": ",
+                          "a withdrawn file may still be delivered: read reasons/" + label + "/"};
+  return std::ranges::any_of(starts, [&](const std::string& start) { return problem.starts_with(start); });
+}
+
 }  // namespace
 
 Result<FolderReport> FolderReport::parse(const json::object& body, Instant now) {
@@ -41,6 +49,18 @@ Result<FolderReport> FolderReport::parse(const json::object& body, Instant now) 
   if (report.peers.size() + report.problems.size() > kMostItems)
     return fail("a report has at most {} items", kMostItems);
   return report;
+}
+
+FolderReport FolderReport::about(const std::string& bank) const {
+  FolderReport part{.time = time};
+  for (const auto& [label, peer] : peers) {
+    if (label != bank && !label.starts_with(bank + "@")) continue;
+    part.peers.emplace(label, peer);
+    for (const std::string& problem : problems) {
+      if (is_about(problem, label)) part.problems.push_back(problem);
+    }
+  }
+  return part;
 }
 
 json::object FolderReport::view(Instant now) const {

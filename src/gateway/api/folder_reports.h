@@ -31,6 +31,8 @@ struct FolderReport {
   std::vector<std::string> problems;
 
   static Result<FolderReport> parse(const boost::json::object& body, Instant now);
+  /// Only what is known to be about that bank, since the caller may be limited to it.
+  [[nodiscard]] FolderReport about(const std::string& bank) const;
   [[nodiscard]] boost::json::object view(Instant now) const;
 };
 

@@ -101,13 +101,13 @@ void poll_all(const Call& call, const Positions& positions, const custody::Deadl
   });
 }
 
-/// A misspelt channel must not pass for an empty one.
+/// A misspelt channel must not pass for an empty one. A group's answer is judged where it is gathered.
 bool may_have_channel(const Call& call) {
   const std::string wanted = channel_of(call.request());
   const auto has_it = [&](const network::Session& session) {
     return session.to == call.gateway().self() && session.has_channel(wanted);
   };
-  return wanted.empty() || wanted == kEveryChannel ||
+  return wanted.empty() || wanted == kEveryChannel || !call.gateway().is_lone() || !inboxes_of(call).empty() ||
          std::ranges::any_of(call.gateway().map().network.sessions(), has_it);
 }
 
@@ -143,7 +143,7 @@ void list_all_batches(const Call& call) {
   if (!positions) return call.refuse(positions.error());
   if (!may_have_channel(call)) {
     return call.refuse(call.gateway().knows_all_sessions()
-                           ? custody::Refusal{Code::kUnknownChannel, "no session to this bank has that channel"}
+                           ? custody::Refusal{Code::kUnknownChannel, std::string(kNoSuchInbox)}
                            : old_map_refusal());
   }
   poll_all(call, *positions, call.while_here(*wait).from(call.gateway().runtime().now()));

@@ -89,15 +89,18 @@ json::object page_view(const Call& call, const ChannelId& to, const std::vector<
     for (const crypto::Digest& sha256 : custody.dropped(to, id)) dropped.emplace_back(to_hex(sha256));
   }
   const custody::OutboxStats outbox = custody.outbox_stats(to);
-  return in_channel(to.name, {{"to", call.gateway().name_of(to.peer)},
-                              {"batches", std::move(batches)},
-                              {"epoch", outbox.epoch},
-                              {"previous_epoch", outbox.previous_epoch},
-                              {"peer_epoch", outbox.peer_epoch},
-                              {"dropped", std::move(dropped)},
-                              {"accepted_through", outbox.last_seq},
-                              {"collected_through", outbox.collected_seq},
-                              {"forgotten_through", outbox.forgotten_seq}});
+  json::object view = in_channel(to.name, {{"to", call.gateway().name_of(to.peer)},
+                                           {"batches", std::move(batches)},
+                                           {"epoch", outbox.epoch},
+                                           {"previous_epoch", outbox.previous_epoch},
+                                           {"peer_epoch", outbox.peer_epoch},
+                                           {"dropped", std::move(dropped)},
+                                           {"accepted_through", outbox.last_seq},
+                                           {"collected_through", outbox.collected_seq},
+                                           {"forgotten_through", outbox.forgotten_seq}});
+  // A session that has left the map is listed from a disk that may be an old one, with nobody to ask.
+  if ((outbox.catching_up || outbox.forked) && !call.accepts_stale()) view.erase("accepted_through");
+  return view;
 }
 
 void answer_lookup(const Call& call, const ChannelId& to, const std::vector<std::string>& ids) {
@@ -108,8 +111,9 @@ void answer_lookup(const Call& call, const ChannelId& to, const std::vector<std:
     if (!sent && sent.error().code != custody::Refusal::Code::kUnknownBatch) return call.refuse(sent.error());
     if (sent) page.push_back(std::move(*sent));
   }
-  Task answer = [call, view = page_view(call, to, page, ids)] { call.answer(200, view); };
-  page.size() == ids.size() ? answer() : call.once_confirmed({session_to(to)}, std::move(answer));
+  json::object view = page_view(call, to, page, ids);
+  if (page.size() == ids.size()) return call.answer_with_page(session_to(to), std::move(view), "accepted_through");
+  call.once_confirmed({session_to(to)}, [call, view = std::move(view)] { call.answer(200, view); });
 }
 
 }  // namespace
@@ -164,8 +168,10 @@ void get_receipts(const Call& call, const ChannelId& to) {
   if (!wait) return call.refuse(wait.error());
   const custody::Outcome<uint64_t> after = parse_seq(call.request().parameter("after").value_or("0"), "after");
   if (!after) return call.refuse(after.error());
-  call.gateway().custody(to).receipts(to, *after, call.while_here(*wait), [call](auto page) {
+  call.gateway().custody(to).receipts(to, *after, call.while_here(*wait), [call, to](auto page) {
     if (!page) return call.refuse(page.error());
+    if (page->empty())
+      return call.once_confirmed({session_to(to)}, [call] { call.answer(200, {{"receipts", json::array()}}); });
     const size_t count = page->size();
     call.answer_with_text(200, count, [receipts = std::move(*page)] {
       std::string text = R"({"receipts":[)";

@@ -91,7 +91,7 @@ PeersReport PeersReport::read(const json::value& view) {
                 field_if_any<Names>(item, "outbound_channels"),
                 field_if_any<Names>(item, "inbound_channels")};
   };
-  return {field<std::string>(view, "gateway"), read_list(view, "peers", peer)};
+  return {field<std::string>(view, "gateway"), read_list(view, "peers", peer), field_if_any<bool>(view, "complete")};
 }
 
 json::object PeersReport::view() const {
@@ -103,7 +103,7 @@ json::object PeersReport::view() const {
     if (!item.inbound_channels.empty()) view["inbound_channels"] = list_view(item.inbound_channels);
     return view;
   };
-  return {{"gateway", gateway}, {"peers", list_view(peers, peer)}};
+  return {{"gateway", gateway}, {"peers", list_view(peers, peer)}, {"complete", complete}};
 }
 
 void PeersReport::add(PeersReport other) {
@@ -119,6 +119,7 @@ void PeersReport::add(PeersReport other) {
     add_missing(peer.inbound_channels, same->second->inbound_channels);
   }
   add_missing(peers, std::move(other.peers), &Peer::key);
+  complete |= other.complete;
 }
 
 SessionsReport::Row SessionsReport::session(json::value view) { return row(std::move(view), {"to"}); }

@@ -47,6 +47,8 @@ struct PeersReport {
 
   std::string gateway;
   std::vector<Peer> peers;
+  /// Unless a later map may have more sessions.
+  bool complete = false;
 
   static PeersReport read(const boost::json::value& view);
   [[nodiscard]] boost::json::object view() const;

@@ -80,13 +80,26 @@ custody::Refusal chain_was_taken() {
   return {Code::kCatchingUp, "this gateway took its peer's chain during the request. Repeat it"};
 }
 
+/// A batch may be refused while it waits for its receipt. A new one behind it cannot then be called untried.
+std::optional<Rejection> find_doubt(const std::vector<custody::Verdict>& verdicts, const std::vector<bool>& are_new,
+                                    size_t refused) {
+  for (size_t place = refused + 1; place < verdicts.size(); ++place) {
+    if (!are_new[place]) continue;
+    if (verdicts[place]) {
+      return Rejection{504, "in_doubt",
+                       "the session changed under this request, which has had some of its effect: repeat it"};
+    }
+    if (verdicts[place].error().code == Code::kDiskFailed) return Rejection::of(verdicts[place].error());
+  }
+  return std::nullopt;
+}
+
 /// `refusal` is of the batch after the verdicts. `epoch` is the outbox's from before it was refused.
 void explain_and_answer(const Call& call, const ChannelId& to, const std::shared_ptr<Report>& report,
                         std::optional<custody::Refusal> refusal, const std::string& epoch) {
   const custody::Custody& custody = call.gateway().custody(to);
   for (size_t place = 0; place < report->verdicts.size(); ++place) {
-    custody::Verdict& verdict = report->verdicts[place];
-    if (!verdict && verdict.error().denies) verdict = tl::unexpected(chain_was_taken());
+    const custody::Verdict& verdict = report->verdicts[place];
     if (!verdict || verdict->has_value()) continue;
     if (auto sent = custody.find_sent(to, report->ids[place])) report->pending[place] = std::move(sent->batch);
   }
@@ -173,12 +186,16 @@ class Arrivals : public Transfer, public std::enable_shared_from_this<Arrivals> 
     uploads_.resize(whole_uploads_);
     const bool takes_all = whole_uploads_ == report_->ids.size();
     if (takes_all && !custody().knows(to_, report_->ids.back())) call_.gateway().note_spool(to_, false);
-    const auto on_verdicts = [call = call_, to = to_, report = report_, refusal = refusal_,
+    std::vector<bool> are_new(whole_uploads_);
+    for (size_t place = 0; place < whole_uploads_; ++place) are_new[place] = !custody().knows(to_, report_->ids[place]);
+    const auto on_verdicts = [are_new, call = call_, to = to_, report = report_, refusal = refusal_,
                               epoch = epoch_](std::vector<custody::Verdict> verdicts) {
       std::optional<custody::Refusal> first_refusal = refusal;
-      if (!verdicts.empty() && !verdicts.back()) {
-        first_refusal = verdicts.back().error();
-        verdicts.pop_back();
+      if (const auto first = std::ranges::find_if_not(verdicts, &custody::Verdict::has_value);
+          first != verdicts.end()) {
+        if (const auto doubt = find_doubt(verdicts, are_new, first - verdicts.begin())) return call.refuse(*doubt);
+        first_refusal = first->error();
+        verdicts.erase(first, verdicts.end());
       }
       report->verdicts = std::move(verdicts);
       explain_and_answer(call, to, report, first_refusal, epoch);

@@ -146,7 +146,8 @@ SessionsReport sessions_report(const ApiState& api, std::optional<NodeId> peer) 
   const custody::DiskStats disk = gateway.stores().disk_stats();
   SessionsReport all{gateway.name_of(gateway.self()), gateway.map().version, disk.failure, disk.durable,
                      gateway_problems(gateway)};
-  if (api.folders) all.hot_folders = api.folders->view(gateway.runtime().now());
+  if (const Instant now = gateway.runtime().now(); api.folders)
+    all.hot_folders = peer ? api.folders->about(gateway.name_of(*peer)).view(now) : api.folders->view(now);
   for (const NodeId to : peer ? gateway.stores().outbox_peers() : gateway.outbound_peers()) {
     if (!peer || to == peer) all.sessions.push_back(SessionsReport::session(outbound_view(api, gateway.session(to))));
   }
@@ -165,7 +166,7 @@ SessionsReport sessions_report(const ApiState& api, std::optional<NodeId> peer) 
 }
 
 PeersReport peers_report(const Gateway& gateway) {
-  PeersReport report{gateway.name_of(gateway.self())};
+  PeersReport report{.gateway = gateway.name_of(gateway.self()), .complete = !gateway.awaits_map()};
   const std::vector<NodeId> uncollected = gateway.inbound_peers();
   for (size_t i = 0; i < gateway.map().network.nodes().size(); ++i) {
     const auto peer = static_cast<NodeId>(i);

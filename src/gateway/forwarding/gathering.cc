@@ -148,12 +148,23 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     });
   }
 
+  /// Only its peer's owner knows of a channel that has left the map.
+  [[nodiscard]] bool is_unknown_channel() const {
+    const std::string wanted = channel_of(request_.exchange->request());
+    const auto* report = sum<InboxReport>();
+    return !wanted.empty() && wanted != kEveryChannel && report != nullptr && report->peers.empty() &&
+           report->unconfirmed.empty();
+  }
+
   /// Only the owners of all the peers together can say that there is nothing new.
   void conclude_empty_poll(Instant poll_ends) {
     const Instant now = gateway_.runtime().now();
     const bool is_sure = has_every_sender() && covers_every_bank() && gateway_.knows_all_sessions();
+    if (is_sure && is_unknown_channel()) return finish(io::HttpResponse::error(404, "unknown_channel", kNoSuchInbox));
     if (now < poll_ends) return after(is_sure || is_first_round() ? kPollGrace : kRetryInterval, &Gathering::ask_all);
     if (is_sure) return finish_with_sum();
+    if (now < router_.patient_until() && (!refusal_ || refusal_->status == 503))
+      return after(kRetryInterval, &Gathering::ask_all);
     if (refusal_) return finish(*refusal_);
     now < deadline_ ? after(kRetryInterval, &Gathering::ask_all) : finish(no_owner());
   }

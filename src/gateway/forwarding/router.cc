@@ -275,13 +275,9 @@ Admitted Router::answered_once_confirmed(const Admitted& request, group::ShardId
 
 void Router::serve_once_caught_up(Admitted request, NodeId peer, std::shared_ptr<bool> is_open) {
   if (!*is_open || !gateway_.stores().serves(peer)) return request.exchange->respond(no_owner());
-  const std::string& collection = request.exchange->request().path.at(1);
-  const ChannelId channel(peer, channel_of(request.exchange->request()));
-  const custody::Custody& custody = gateway_.custody(peer);
   const Instant now = gateway_.runtime().now();
   if (now < std::max(group_->served_since(group::shard_of(peer)) + kCatchingUpTime, patient_until_) &&
-      ((collection == "outbox" && gateway_.sends_to(channel) && custody.outbox_stats(channel).catching_up) ||
-       (collection == "inbox" && gateway_.receives_from(channel) && custody.inbox_stats(channel).catching_up))) {
+      api_.is_catching_up(request.exchange->request(), peer)) {
     gateway_.runtime().schedule(now + kRetryInterval,
                                 lifetime_.guard([=, this] { serve_once_caught_up(request, peer, is_open); }));
     return;

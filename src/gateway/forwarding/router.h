@@ -19,6 +19,8 @@ class Router {
   struct Api {
     /// The peer that a request is about, if it is one that the map has.
     std::function<std::optional<NodeId>(const io::HttpRequest&)> peer_of;
+    /// Whether it needs a chain that has yet to be compared with that peer's.
+    std::function<bool(const io::HttpRequest&, NodeId)> is_catching_up;
     /// Answers from this member's own stores.
     std::function<void(Admitted)> serve;
     std::function<void(group::ShardId)> end_transfers;
@@ -34,6 +36,8 @@ class Router {
   /// Takes every request back from the lone store, to be made again.
   void withdraw();
   void join(Group& group);
+  /// Until then, a gateway that has founded its group holds the requests that it cannot answer yet.
+  [[nodiscard]] Instant patient_until() const { return patient_until_; }
 
   void send_to_owner(Admitted request, NodeId peer);
   void send_to(group::MemberId member, const Admitted& request);
