@@ -170,7 +170,9 @@ class EndpointCore final : public Endpoint, private Site {
   }
 
   [[nodiscard]] SessionState state_without_sender(NodeId to) const {
-    return unstarted_.contains(to) ? SessionState::kDegraded : SessionState::kInfeasible;
+    const auto earlier = to_start_again_.find(to);
+    const bool refused = earlier != to_start_again_.end() && earlier->second.rounds.has_failed(health_.awake_since());
+    return unstarted_.contains(to) && !refused ? SessionState::kDegraded : SessionState::kInfeasible;
   }
 
   void follow_map(const network::Network& before) {
@@ -186,7 +188,7 @@ class EndpointCore final : public Endpoint, private Site {
       if (!is_large && turns_.is_free(Haste::kIdle)) {
         turns_.run([&] { senders_.at(peer)->on_new_map(session); });
       } else if (!senders_.at(peer)->carry_over(session, before)) {
-        to_start_again_.insert(peer);
+        to_start_again_[peer] = senders_.at(peer)->standing();
       }
     }
     if (is_large) turns_.rest();
@@ -200,6 +202,7 @@ class EndpointCore final : public Endpoint, private Site {
     end_sessions([&](NodeId from, NodeId to) { return !serves(from, to); });
     if (context_.member != 0)
       std::erase_if(services_.incarnations, [&](auto& entry) { return !terms_.contains(entry.first); });
+    std::erase_if(to_start_again_, [&](auto& entry) { return !serves(context_.self(), entry.first); });
     double declared_mbps = 0;
     size_t inbound = 0;
     unstarted_.clear();
@@ -244,11 +247,13 @@ class EndpointCore final : public Endpoint, private Site {
   void start_sender(NodeId peer) {
     unstarted_.erase(peer);
     const network::Session& session = *context_.network().find_session(context_.self(), peer);
-    Sender& sender = *(senders_[peer] = std::make_unique<Sender>(services_, turns_, session));
+    const auto earlier = to_start_again_.extract(peer);
+    senders_[peer] = std::make_unique<Sender>(services_, turns_, session, earlier ? earlier.mapped() : Standing{});
+    Sender& sender = *senders_[peer];
     // If it no longer passes, it changes nothing.
     if (kept_advice_.contains(peer)) std::ignore = sender.advise(kept_advice_.at(peer));
     if (context_.member == 0) kept_advice_.erase(peer);
-    if (to_start_again_.erase(peer) > 0) sender.caller().poll();
+    if (earlier) sender.caller().poll();
     unattached_.push_back(peer);
     attach_timer_.set_within(0ms);
   }
@@ -444,8 +449,8 @@ class EndpointCore final : public Endpoint, private Site {
   ChecksAhead checks_ahead_{context_.runtime, senders_};
   /// Peers whose senders wait for their turn to plan.
   std::set<NodeId> unstarted_;
-  /// Those of them whose plans a new map has broken.
-  std::set<NodeId> to_start_again_;
+  /// Those of them whose plans a new map has broken, and where each stood.
+  std::map<NodeId, Standing> to_start_again_;
   /// Peers whose senders are new, or have a new map.
   std::vector<NodeId> unattached_;
   CreditPool credit_;

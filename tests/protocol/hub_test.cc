@@ -8,6 +8,7 @@
 namespace relaymesh::testing {
 namespace {
 
+using protocol::Intake;
 using protocol::SessionReport;
 
 constexpr size_t kPeers = 299;
@@ -141,6 +142,47 @@ TEST_F(Hub, TakesAFailureOnlyToTheSessionsThatItConcerns) {
   EXPECT_EQ(active.size(), (kPeers + 9) / 10);
   for (const SessionReport& session : hub().sessions())
     EXPECT_EQ(std::ranges::count(session.plan.links, relay_of(0, 0), &planner::PlanLink::to), 0);
+}
+
+/// Two of its three uplinks are dead, and every session refuses batches.
+class CutOffHub : public Hub {
+ protected:
+  CutOffHub() {
+    for (const NodeId relay : {NodeId{1}, NodeId{2}}) kill(relay);
+    mesh.time.run_for(3s);
+    EXPECT_EQ(count(Intake::kRefusing), kPeers);
+  }
+
+  void give_it_a_map_with(const std::vector<network::Session>& sessions) {
+    mesh.change_map([&](network::Map& map) { map.network = {map.network.nodes(), map.network.links(), sessions}; });
+    hub().set_map(mesh.map(), mesh.credentials(kHub));
+  }
+  /// Offers each session a batch.
+  size_t count(Intake answer) {
+    size_t found = 0;
+    for (size_t rank = 0; rank < kPeers; ++rank) {
+      hub().start_now(peer(rank));
+      found += hub().intake(peer(rank)) == answer ? 1 : 0;
+    }
+    return found;
+  }
+};
+
+TEST_F(CutOffHub, GoesOnRefusingUnderAMapThatStartsItsSessionsAgain) {
+  std::vector<network::Session> faster = mesh.network().sessions();
+  for (network::Session& session : faster) session.mbps += 1;
+  give_it_a_map_with(faster);
+  EXPECT_EQ(std::ranges::count(hub().sessions(), protocol::SessionState::kInfeasible, &SessionReport::state), kPeers);
+  for (int step = 0; step < 200; ++step, mesh.time.run_for(10ms)) ASSERT_EQ(count(Intake::kRefusing), kPeers) << step;
+}
+
+TEST_F(CutOffHub, AcceptsNothingInSessionsThatAMapAdds) {
+  const std::vector<network::Session> all = mesh.network().sessions();
+  give_it_a_map_with({all.begin(), all.begin() + 2});
+  mesh.time.run_for(1s);
+  give_it_a_map_with(all);
+  for (int step = 0; step < 300; ++step, mesh.time.run_for(10ms)) ASSERT_EQ(count(Intake::kOpen), 0U) << step;
+  EXPECT_EQ(count(Intake::kRefusing), kPeers);
 }
 
 TEST_F(Hub, TakesALargeBatchOnLittleCreditWithNoResend) {

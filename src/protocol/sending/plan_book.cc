@@ -221,7 +221,7 @@ double PlanBook::least_mbps(Candidate& candidate) const {
 }
 
 bool PlanBook::is_stale(Instant now) const {
-  if (falls_short() && reviewed_version_ && now < reviewed_ + kLeastShortfallGap) return false;
+  if (falls_short() && reviewed_version_ && now < *reviewed_ + kLeastShortfallGap) return false;
   if (keeps_reserve_until_ ? now >= *keeps_reserve_until_ : wants_its_reserve_) return true;
   return map_is_feasible_ &&
          (reviewed_version_ != outlook_.version() || (repair_ && !falls_short_ && may_improve_repair(now)));

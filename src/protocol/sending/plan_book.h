@@ -95,6 +95,10 @@ class PlanBook {
   /// The failures leave no plan that meets the cut condition, or none at a reserved rate that a backlog needs. The one
   /// in use leans on them as little as it can.
   [[nodiscard]] bool falls_short() const { return falls_short_; }
+  /// It is new, and so `falls_short` says nothing until a review.
+  [[nodiscard]] bool has_yet_to_weigh_failures() const {
+    return map_is_feasible_ && !reviewed_ && outlook_.has_doubts();
+  }
   /// None if the map itself is infeasible.
   [[nodiscard]] const std::vector<std::shared_ptr<Candidate>>& usable() const { return usable_; }
 
@@ -163,7 +167,7 @@ class PlanBook {
   std::optional<uint64_t> reviewed_version_;
   uint64_t repair_version_ = 0;
   double repair_exposure_ = 0;
-  Instant reviewed_;
+  std::optional<Instant> reviewed_;
   Instant repaired_;
   bool falls_short_ = false;
   /// Since the last review, a backlog has needed more than the repair has room for.

@@ -23,6 +23,8 @@ class RouteCheck {
   /// The last one ran out of time, and now the peer has been unheard for longer than a broken cut may go unnoticed, or
   /// tests are about to decide on one.
   [[nodiscard]] bool gave_up_too_soon() const;
+  /// More than z failures seem to break the cut, and tests may yet bear that out.
+  [[nodiscard]] bool awaits_tests() const;
   /// Something is to be sent. Unless a check has ended lately, one begins. New batches wait for it in any case.
   void before_sending(bool holds_backlog = true);
   /// Whether no check will be good then, if traffic last showed the routes at `shown`.
@@ -50,8 +52,6 @@ class RouteCheck {
   void try_spares();
   void on_result(Attempt& attempt, const wire::Route& route, std::span<const Verdict> verdicts);
   void try_again();
-  /// More than z failures seem to break the cut, and tests may yet bear that out.
-  [[nodiscard]] bool awaits_tests() const;
   void end_if_overdue();
   void end();
 

@@ -26,7 +26,7 @@ constexpr Duration kFar = 160ms;
 
 }  // namespace
 
-Sender::Sender(Services& services, PlanningTurns& turns, const network::Session& session)
+Sender::Sender(Services& services, PlanningTurns& turns, const network::Session& session, Standing standing)
     : session_(services, session),
       context_(session_.context),
       turns_(turns),
@@ -40,10 +40,12 @@ Sender::Sender(Services& services, PlanningTurns& turns, const network::Session&
       word_timer_(context_.runtime, [this] { turns_.run_or_wait(word_timer_, haste(), [this] { seek_word(); }); }),
       survey_timer_(context_.runtime,
                     [this] { turns_.run_or_wait(survey_timer_, Haste::kIdle, [this] { on_survey_timer(); }); }) {
+  session_.standing = std::move(standing);
   session_.written = checked_ = context_.now() - kBusyFor;
   session_.on_write = [this] { check_if_stale(); };
   session_.holds_batches = [this] {
-    return session_.standing.holds_batches || session_.awaits_check() || warning_.holds(session_);
+    return session_.standing.holds_batches || awaits_first_verdict() || session_.awaits_check() ||
+           warning_.holds(session_);
   };
   route_check_.on_ended = [this] {
     session_.services.on_checked(session_.peer);
@@ -219,6 +221,7 @@ void Sender::review_plans(Instant learned, const PlanBook::Delegate& delegate) {
 
 void Sender::review_standing() {
   Outlook& outlook = session_.services.outlook;
+  if (book().has_yet_to_weigh_failures()) return;
   if (!book().falls_short()) {
     set_standing(book().map_is_feasible() ? Standing{} : Standing{SessionState::kInfeasible, true});
     assessed_version_ = 0;
@@ -242,6 +245,7 @@ void Sender::set_standing(Standing standing) {
     session_.totals.time_in_doubt += context_.now() - *since;
     route_check_.on_doubt_ended();
   }
+  has_been_within_surplus_ = has_been_within_surplus_ || !standing.exceeded_since;
   session_.standing = std::move(standing);
 }
 
@@ -338,9 +342,13 @@ bool Sender::is_checking_routes() const {
   return !refuses() && (is_out_of_reach() || (since && context_.now() >= *since + passing));
 }
 
+bool Sender::awaits_first_verdict() const {
+  return !has_been_within_surplus_ && (book().has_yet_to_weigh_failures() || route_check_.awaits_tests());
+}
+
 Intake Sender::intake() {
   if (refuses()) return Intake::kRefusing;
-  if (session_.standing.in_doubt_since || is_out_of_reach())
+  if (session_.standing.in_doubt_since || is_out_of_reach() || awaits_first_verdict())
     return is_checking_routes() ? Intake::kChecking : Intake::kWaiting;
   if (!transmitter_ || caller_.misses_peer()) return Intake::kOpen;
   check_if_stale();

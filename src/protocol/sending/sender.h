@@ -10,7 +10,8 @@ namespace relaymesh::protocol {
 /// handshake.
 class Sender final : private Caller::Listener {
  public:
-  Sender(Services& services, PlanningTurns& turns, const network::Session& session);
+  /// `standing` is that of the sender that it follows, if any.
+  Sender(Services& services, PlanningTurns& turns, const network::Session& session, Standing standing);
   ~Sender() override { session_.services.concerns.set_crossed(session_.peer, {}); }
 
   /// Finds its source. This comes before any message is handled.
@@ -72,6 +73,8 @@ class Sender final : private Caller::Listener {
   /// The peer is unheard, tests on the way to it fail, and no relay says that it has gone.
   [[nodiscard]] bool is_out_of_reach() const;
   [[nodiscard]] bool is_checking_routes() const;
+  /// It began among failures, and has yet to learn whether they break its cut.
+  [[nodiscard]] bool awaits_first_verdict() const;
   void set_standing(Standing standing);
   void describe_cut(SessionReport& report) const;
   void find_lost_relays();
@@ -111,6 +114,7 @@ class Sender final : private Caller::Listener {
   /// The ends of the links that must be restored, to which there is no other way.
   std::set<NodeId> lost_relays_;
   bool is_carried_over_ = false;
+  bool has_been_within_surplus_ = false;
   Stage stage_ = Stage::kPlans;  ///< Where the next review starts.
   Instant learned_;              ///< For the review that is due.
   Timer look_timer_;
