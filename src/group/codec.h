@@ -6,7 +6,7 @@
 
 #include "base/buffer.h"
 #include "base/extensions.h"
-#include "group/types.h"
+#include "group/messages.h"
 #include "store/segments.h"
 
 // A struct is its fields in the order of its description. A whole message or file ends in extensions, which is
@@ -19,6 +19,10 @@ BOOST_DESCRIBE_STRUCT(Record, (), (term, owner, second, roster, former))
 BOOST_DESCRIBE_STRUCT(Life, (), (member, boot))
 BOOST_DESCRIBE_STRUCT(Listing, (), (member, address, is_removed, version))
 BOOST_DESCRIBE_STRUCT(Directory, (), (listings))
+BOOST_DESCRIBE_STRUCT(Place, (), (tenure, position))
+BOOST_DESCRIBE_STRUCT(Holding, (), (exists, is_live, stamp, place, is_damaged))
+BOOST_DESCRIBE_STRUCT(Inventory, (), (copies_era, records, holdings))
+BOOST_DESCRIBE_STRUCT(Remarks, (), (era, last_era, has_sound_records))
 
 template <typename T>
 using FieldsOf = boost::describe::describe_members<T, boost::describe::mod_public>;
@@ -163,6 +167,25 @@ inline void get_era(Reader& in, Directory& directory) {
   directory.era = fields.era;
   directory.survivors = std::move(fields.survivors);
   for (Listing& listing : directory.listings) listing.is_left_behind = fields.left_behind.contains(listing.member);
+}
+
+/// The remarks come last, where 0.4.0 does not look.
+inline void put_inventory(Writer& out, uint64_t tag, const std::optional<Inventory>& inventory) {
+  if (!inventory) return;
+  PieceWriter fields;
+  put(fields, *inventory);
+  if (inventory->remarks) put(fields, *inventory->remarks);
+  write_extension(out, tag, [&](Writer& bytes) { bytes.raw(fields.view()); });
+}
+
+inline Inventory get_inventory(Reader& in) {
+  const Buffer bytes = Buffer::copy_of(in.raw(in.remaining()));
+  Reader fields(bytes.view());
+  Inventory inventory;
+  get(fields, bytes, inventory);
+  if (fields.remaining() > 0) get(fields, bytes, inventory.remarks.emplace());
+  in.require(fields.ok());
+  return inventory;
 }
 
 template <>

@@ -69,6 +69,9 @@ class MemberCore final : public Member {
     if (context_.has_just_founded) take_part();
     for (ShardId shard = 0; shard < kShards; ++shard) shards_.push_back(std::make_unique<Shard>(context_, shard));
     follow_directory();
+    if (const Pledges& own = context_.book.pledges;
+        own.survived_era == own.directory.era && own.copies_era < own.survived_era)
+      enter_era(Succession::Part::kSurvivor, [this] { state_ = State::kCatchingUp; });
     tick_timer_.set_after(0ms);
   }
 
@@ -245,12 +248,17 @@ class MemberCore final : public Member {
     state_ = State::kCatchingUp;
     const bool has_survived = std::ranges::count(directory().survivors, Life{context_.self, boot_}) > 0;
     context_.host.on_event("taken_over", std::nullopt, has_survived ? "with this member" : "without this member");
-    if (has_survived) enter_era(Succession::Part::kSurvivor);
+    if (!has_survived) return;
+    context_.book.pledges.survived_era = directory().era;
+    enter_era(Succession::Part::kSurvivor, [this] {
+      state_ = State::kCatchingUp;
+      if (context_.book.pledges.copies_era == directory().era) save_and_take_part();
+    });
   }
 
-  void enter_era(Succession::Part part) {
+  void enter_era(Succession::Part part, Task done) {
     state_ = State::kEnteringEra;
-    succession_ = std::make_unique<Succession>(context_, shards_, part, [this] { save_and_take_part(); });
+    succession_ = std::make_unique<Succession>(context_, shards_, part, std::move(done));
   }
 
   void follow_directory() {
@@ -395,7 +403,7 @@ class MemberCore final : public Member {
     heartbeat.map_version = map_version_;
     heartbeat.promised_bytes = steward_.news().use.unwritten;
     heartbeat.room = steward_.news();
-    if (succession_) heartbeat.inventory = succession_->inventory();
+    if (!succession_ || !succession_->is_saving_inventory()) heartbeat.inventory = inventory_to_show(context_);
     heartbeat.has_leftovers = context_.host.has_leftovers();
     for (const auto& [member, other] : context_.others) {
       if (context_.heard(member) != nullptr) heartbeat.heard.push_back({member, other.said.boot});
@@ -472,7 +480,8 @@ class MemberCore final : public Member {
       if (!strangers_.empty()) waits_for_ += ", but " + stranger_problem(*strangers_.begin());
       return;
     }
-    context_.book.pledges.copies_era < directory().era ? enter_era(Succession::Part::kLatecomer) : save_and_take_part();
+    if (context_.book.pledges.copies_era == directory().era) return save_and_take_part();
+    enter_era(Succession::Part::kLatecomer, [this] { save_and_take_part(); });
   }
 
   void save_and_take_part() {

@@ -10,12 +10,9 @@ BOOST_DESCRIBE_STRUCT(Yield, (), (retained, returning))
 namespace relaymesh::group {
 
 BOOST_DESCRIBE_STRUCT(Operation, (), (kind, name, new_name, offset, discarded_bytes, bytes, is_uncached))
-BOOST_DESCRIBE_STRUCT(Place, (), (tenure, position))
-BOOST_DESCRIBE_STRUCT(Holding, (), (exists, is_live, stamp, place, is_damaged))
 BOOST_DESCRIBE_STRUCT(Stance, (),
                       (promise, record, holding, is_open, is_serving, is_copying, has_yielded, copies, is_claiming,
                        batch_bytes))
-BOOST_DESCRIBE_STRUCT(Inventory, (), (copies_era, records, holdings))
 BOOST_DESCRIBE_STRUCT(Balance, (), (version, members, owners))
 BOOST_DESCRIBE_STRUCT(Allowance, (), (to, limit, heard_round))
 BOOST_DESCRIBE_STRUCT(RoomNews, (), (use, yields, round, allowances, yield, most_retained))
@@ -62,7 +59,7 @@ struct Extensions<Heartbeat> {
     put_sites(out, kSites, heartbeat.directory);
     if (heartbeat.room) put_extension(out, kRoom, *heartbeat.room);
     put_era(out, kEra, heartbeat.directory);
-    if (heartbeat.inventory) put_extension(out, kInventory, *heartbeat.inventory);
+    put_inventory(out, kInventory, heartbeat.inventory);
     if (heartbeat.has_leftovers) put_extension(out, kLeftovers, true);
     if (heartbeat.balance) put_extension(out, kBalance, *heartbeat.balance);
   }
@@ -74,7 +71,7 @@ struct Extensions<Heartbeat> {
       heartbeat.knows_sites |= tag == kSites;
       if (tag == kRoom) get_extension(value, heartbeat.room.emplace());
       if (tag == kEra) get_era(value, heartbeat.directory);
-      if (tag == kInventory) get_extension(value, heartbeat.inventory.emplace());
+      if (tag == kInventory) heartbeat.inventory = get_inventory(value);
       if (tag == kLeftovers) get_extension(value, heartbeat.has_leftovers);
       if (tag == kBalance) get_extension(value, heartbeat.balance.emplace());
       if (tag != kPace) return;

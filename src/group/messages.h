@@ -52,11 +52,20 @@ struct Stance {
   uint64_t batch_bytes = 0;  ///< While it is open.
 };
 
+/// The part of an inventory that 0.4.0 leaves out.
+struct Remarks {
+  uint64_t era = 0;       ///< Of the takeover.
+  uint64_t last_era = 0;  ///< Of the last one for which this disk made an inventory.
+  /// For a damaged copy: only the bytes of batches are, so it can go on without those.
+  std::array<bool, kShards> has_sound_records{};
+};
+
 /// What one survivor of a takeover held once it had stopped every shard. It never changes.
 struct Inventory {
   uint64_t copies_era = 0;  ///< As in `Pledges`.
   std::array<Record, kShards> records;
   std::array<Holding, kShards> holdings;
+  std::optional<Remarks> remarks;
 };
 
 enum class Slowness : uint8_t { kNone = 0, kDisk = 1, kNetwork = 2 };

@@ -249,6 +249,8 @@ void Shard::review_term(bool is_calm) {
     return tenure_->suspend();
   }
   if (!second_will_do || !tenure_->is_open() || !tenure_->feed_of(second)->is_ready()) return;
+  // The next owner would find no second holder.
+  if (context_.sites.is_witness(context_.self) && order_.size() < 2) return;
   const bool second_is_better = (is_calm && second_leads_to_first()) ||
                                 (context_.is_slow(context_.self) && !context_.health_of(second).goes_last);
   if (context_.is_staying(context_.self) && !second_is_better) return due_since_.reset();

@@ -5,6 +5,13 @@ namespace {
 
 constexpr Duration kRetryInterval = 5s;
 
+std::string waiting_for(MemberId survivor) {
+  return fmt::format(
+      "member {}, in a takeover. If that is lost, or waits for the takeover to end, run `relaymesh group take-over` "
+      "again",
+      survivor);
+}
+
 }  // namespace
 
 std::string Succession::advance() {
@@ -28,65 +35,88 @@ bool Succession::may_replace_another(ShardId shard) const {
 }
 
 void Succession::read_copies() {
+  if (context_.book.pledges.inventory_era() == directory().era) {
+    phase_ = Phase::kComparing;
+    return;
+  }
   phase_ = Phase::kReading;
   waits_for_ = "its copies from before the takeover to be read";
+  shards_left_ = kShards;
   for (ShardId shard = 0; shard < kShards; ++shard) {
-    if (!may_replace_another(shard)) continue;
-    ++shards_left_;
+    if (!may_replace_another(shard)) {
+      on_read(shard);
+      continue;
+    }
     Copy& copy = *shards_[shard]->replica().copy();
     context_.host.verify(shard, copy.folder(), {}, lifetime_.guard([this, shard, &copy](const Status& sound) {
       if (!sound) context_.host.on_event("copy_failed", shard, sound.error().message);
       copy.is_damaged |= !sound;
-      if (--shards_left_ == 0) take_inventory();
+      on_read(shard);
     }));
   }
-  if (shards_left_ == 0) take_inventory();
+}
+
+void Succession::on_read(ShardId shard) {
+  const Task count = lifetime_.guard([this] {
+    if (--shards_left_ == 0) take_inventory();
+  });
+  // A follower's copy must be as the inventory says even after a power cut.
+  Copy* copy = shards_[shard]->replica().copy();
+  copy != nullptr && copy->is_live ? copy->finish(false, count) : count();
 }
 
 void Succession::take_inventory() {
   phase_ = Phase::kSaving;
-  own_.copies_era = context_.book.pledges.copies_era;
+  Pledges& pledges = context_.book.pledges;
+  Inventory own{.copies_era = pledges.copies_era, .remarks = Remarks{directory().era, pledges.inventory_era()}};
   for (ShardId shard = 0; shard < kShards; ++shard) {
-    own_.records[shard] = shards_[shard]->replica().pledge().record;
-    own_.holdings[shard] = shards_[shard]->replica().holding();
+    own.records[shard] = shards_[shard]->replica().pledge().record;
+    own.holdings[shard] = shards_[shard]->replica().holding();
   }
+  pledges.inventory = std::move(own);
   context_.book.save(lifetime_.guard([this] {
     phase_ = Phase::kComparing;
     context_.on_news();
   }));
 }
 
-const Heartbeat* Succession::word_of(const Life& survivor) const {
-  const auto other = context_.others.find(survivor.member);
-  if (other == context_.others.end()) return nullptr;
-  const Heartbeat& said = other->second.said;
-  return said.boot == survivor.boot && said.directory.era == directory().era ? &said : nullptr;
+const Inventory* Succession::inventory_of(MemberId survivor) const {
+  const auto address_of = [](const std::optional<Inventory>& inventory) { return inventory ? &*inventory : nullptr; };
+  if (survivor == context_.self) return address_of(context_.book.pledges.inventory);
+  const auto other = context_.others.find(survivor);
+  if (other == context_.others.end() || other->second.said.directory.era != directory().era) return nullptr;
+  return address_of(other->second.said.inventory);
 }
 
-std::optional<Inventory> Succession::inventory() const {
+bool Succession::is_long_over() const {
+  return std::ranges::any_of(context_.others, [&](const auto& other) {
+    return std::ranges::all_of(other.second.said.shards,
+                               [&](const Stance& stance) { return stance.record.term.number > directory().era; });
+  });
+}
+
+std::optional<Inventory> inventory_to_show(const Context& context) {
+  const Pledges& pledges = context.book.pledges;
   const auto may_need_it = [&](const Life& survivor) {
-    const auto other = context_.others.find(survivor.member);
-    if (other == context_.others.end()) return false;
-    const Heartbeat& said = other->second.said;
-    return said.boot == survivor.boot && (said.directory.era != directory().era || !said.has_caught_up);
+    const auto other = context.others.find(survivor.member);
+    if (other == context.others.end()) return false;
+    return other->second.said.directory.era != pledges.directory.era || !other->second.said.has_caught_up;
   };
-  const bool is_shown = part_ == Part::kSurvivor && phase_ >= Phase::kComparing &&
-                        std::ranges::any_of(directory().survivors, may_need_it);
-  return is_shown ? std::optional(own_) : std::nullopt;
+  const bool is_shown =
+      pledges.inventory_era() == pledges.directory.era && std::ranges::any_of(pledges.directory.survivors, may_need_it);
+  return is_shown ? pledges.inventory : std::nullopt;
 }
 
 void Succession::compare() {
-  std::map<MemberId, Inventory> inventories{{context_.self, own_}};
+  std::map<MemberId, Inventory> inventories;
   for (const Life& survivor : directory().survivors) {
-    if (survivor.member == context_.self) continue;
-    const Heartbeat* said = word_of(survivor);
-    if (said == nullptr || !said->inventory) {
-      waits_for_ = fmt::format(
-          "member {}, in a takeover. If that has stopped or restarted since, run `relaymesh group take-over` again",
-          survivor.member);
+    const Inventory* inventory = inventory_of(survivor.member);
+    if (inventory == nullptr) {
+      waits_for_ = waiting_for(survivor.member);
+      if (is_long_over()) done_();
       return;
     }
-    inventories[survivor.member] = *said->inventory;
+    inventories[survivor.member] = *inventory;
   }
   for (ShardId shard = 0; shard < kShards; ++shard)
     inheritances_[shard] = inheritance_of(shard, directory(), inventories);
@@ -140,9 +170,11 @@ void Succession::stamp() {
   shards_left_ = kShards;
   for (ShardId shard = 0; shard < kShards; ++shard)
     shards_[shard]->replica().pledge().record = inheritances_[shard].record;
-  for (const auto& shard : shards_) {
-    Replica& replica = shard->replica();
-    if (replica.pledge().record.owner != context_.self) {
+  for (ShardId shard = 0; shard < kShards; ++shard) {
+    Replica& replica = shards_[shard]->replica();
+    // An empty copy in place of one that went missing in a restart would replace the other survivors'.
+    const bool is_missing = replica.copy() == nullptr && !inheritances_[shard].is_unproven;
+    if (replica.pledge().record.owner != context_.self || is_missing) {
       on_shard_done();
       continue;
     }
@@ -153,8 +185,9 @@ void Succession::stamp() {
 
 void Succession::on_shard_done() {
   if (--shards_left_ > 0) return;
+  if (part_ == Part::kSurvivor && phase_ == Phase::kSorting) return stamp();
   context_.book.pledges.copies_era = directory().era;
-  part_ == Part::kSurvivor&& phase_ == Phase::kSorting ? stamp() : done_();
+  done_();
 }
 
 }  // namespace relaymesh::group

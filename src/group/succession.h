@@ -12,14 +12,14 @@ class Succession {
  public:
   enum class Part : uint8_t { kSurvivor, kLatecomer };
 
-  /// `done` comes once the pledges in memory are of the new era.
+  /// `done` comes once the pledges in memory are of the new era. A survivor that has restarted goes on from its
+  /// inventory. If the group has gone on without it, `done` comes with nothing changed, and it is a latecomer.
   Succession(Context& context, std::span<const std::unique_ptr<Shard>> shards, Part part, Task done)
       : context_(context), shards_(shards), part_(part), done_(std::move(done)) {}
 
   /// At each review until then. Returns what it waits for.
   std::string advance();
-  /// For the heartbeat, even after that.
-  [[nodiscard]] std::optional<Inventory> inventory() const;
+  [[nodiscard]] bool is_saving_inventory() const { return phase_ == Phase::kSaving; }
 
  private:
   enum class Phase : uint8_t { kStopping, kReading, kSaving, kComparing, kSorting, kStamping };
@@ -28,9 +28,12 @@ class Succession {
   /// chosen.
   [[nodiscard]] bool may_replace_another(ShardId shard) const;
   void read_copies();
+  void on_read(ShardId shard);
   void take_inventory();
-  /// Null unless that very process has said it, in this era.
-  [[nodiscard]] const Heartbeat* word_of(const Life& survivor) const;
+  /// Null until it has shown one in this era.
+  [[nodiscard]] const Inventory* inventory_of(MemberId survivor) const;
+  /// Every shard has had a term since the takeover.
+  [[nodiscard]] bool is_long_over() const;
   void compare();
   void sort();
   void prove(ShardId shard);
@@ -45,10 +48,12 @@ class Succession {
   Task done_;
   Phase phase_ = Phase::kStopping;
   std::string waits_for_ = "its disk, in a takeover";
-  Inventory own_;
   std::array<Inheritance, kShards> inheritances_;
   size_t shards_left_ = 0;  ///< In this phase.
   Lifetime lifetime_;
 };
+
+/// This member's in the latest takeover, while another survivor may need it.
+std::optional<Inventory> inventory_to_show(const Context& context);
 
 }  // namespace relaymesh::group

@@ -71,6 +71,15 @@ class Takeover : public ::testing::TestWithParam<uint64_t> {
   [[nodiscard]] MemberId surviving_holder() {
     return group.member(1)->report().shards[kQuietShard].record.is_held_by(1) ? 1 : 3;
   }
+  /// Member 3 misses the quiet shard's second entry, and is back once the other sites are lost.
+  void leave_only_member_1_up_to_date() {
+    ASSERT_EQ(append_at(kAll), 1U);
+    group.kill(3);
+    group.run_traffic(3s);
+    ASSERT_EQ(append_at(kAll), 2U);
+    lose(kLost);
+    restart({3});
+  }
   void expect_all_to_return() {
     group.register_is_down = false;
     for (const MemberId id : kAll) group.start(id);
@@ -250,6 +259,122 @@ TEST_P(Takeover, OneThatAPowerCutInterruptsIsRunAgain) {
     EXPECT_TRUE(confirms_at(kSurvivors));
     expect_all_to_return();
   }
+}
+
+class InterruptedTakeover : public Takeover {
+ protected:
+  /// Until member 3's disk answers again, it cannot tell what it holds.
+  void begin() {
+    leave_only_member_1_up_to_date();
+    group.set_disk_hangs(3, true);
+    ASSERT_EQ(group.refusal_of_takeover(1, kLost), "");
+  }
+  void let_member_3_end_after(const Task& fault) {
+    begin();
+    group.run_traffic(1s);
+    ASSERT_THAT(group.member(1)->report().waits_for, HasSubstr("member 3, in a takeover"));
+    fault();
+    group.set_disk_hangs(3, false);
+    group.run_traffic(1s);
+  }
+  void expect_no_loss() {
+    EXPECT_TRUE(confirms_at(kSurvivors));
+    EXPECT_EQ(append_at(kSurvivors), 3U);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, InterruptedTakeover, ::testing::Values(1));
+
+TEST_P(InterruptedTakeover, GoesOnOnceTheHeirHasRestarted) {
+  let_member_3_end_after([&] { group.kill(1, true); });
+  restart({1});
+  expect_no_loss();
+}
+
+TEST_P(InterruptedTakeover, OrBothSurvivorsHaveBeforeTheyCompared) {
+  begin();
+  const auto pledges = [&] { return group.disk(3).snapshot().at("group"); };
+  group.set_disk_hangs(3, false);
+  ASSERT_TRUE(group.time.run_until([&, before = pledges()] { return pledges() != before; }, 1s));
+  restart(kSurvivors);
+  expect_no_loss();
+}
+
+TEST_P(InterruptedTakeover, MayBeRunAgainBeforeTheHeirHasHeardThatItIs) {
+  let_member_3_end_after([&] { group.cut(3, 1, true); });
+  ASSERT_EQ(group.refusal_of_takeover(3, kLost), "");
+  group.run_traffic(1s);
+  group.cut(3, 1, false);
+  expect_no_loss();
+}
+
+TEST_P(Takeover, ADiskFromItsMiddleRejoinsLongAfter) {
+  lose(kLost);
+  ASSERT_EQ(group.refusal_of_takeover(1, kLost), "");
+  const SimulatedDisk::Image backup = group.disk(1).snapshot();
+  expect_all_to_return();
+  for (const auto& [id, image] : {std::pair(3, SimulatedDisk::Image()), std::pair(1, backup)}) {
+    group.kill(id);
+    group.disk(id).restore(image);
+    expect_all_to_return();
+  }
+}
+
+/// The parameter is whether member 1 becomes a witness, or else is removed.
+class TakeoverDuringAChange : public ::testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(Of, TakeoverDuringAChange, ::testing::Bool());
+
+TEST_P(TakeoverDuringAChange, GoesOnFromTheCopyThatWasToBeHandedOn) {
+  VirtualGroup group{layout("abc"), 1};
+  ASSERT_TRUE(group.run_until_whole({1, 2, 3}));
+  group.run_traffic(3s);
+  for (const MemberId id : {1, 2, 3}) group.append(id, kQuietShard);
+  group.start(4);
+  group.set_disk_hangs(4, true);
+  group.time.run_for(1s);
+  ASSERT_EQ(group.refusal_of_change(1, {.member = 4, .address = "anywhere", .site = "a"}), "");
+  ASSERT_EQ(group.refusal_of_change(
+                1, {.member = 1, .address = "anywhere", .is_removed = !GetParam(), .is_witness = GetParam()}),
+            "");
+  group.time.run_for(1s);
+  for (const MemberId id : {2, 3}) group.kill(id);
+  group.set_disk_hangs(4, false);
+  group.time.run_for(1s);
+  ASSERT_EQ(group.refusal_of_takeover(4, {2, 3}), "");
+  group.run_traffic(5s);
+  for (const MemberId id : {1, 4}) group.append(id, kQuietShard);
+  group.time.run_for(1s);
+  EXPECT_EQ(group.confirmed(kQuietShard), 2U);
+  for (const MemberId id : {2, 3}) group.start(id);
+  EXPECT_TRUE(group.run_until_whole(GetParam() ? Members{1, 2, 3, 4} : Members{2, 3, 4}));
+  EXPECT_EQ(group.violation, std::nullopt);
+}
+
+TEST(TakeoverByOneHolder, IsNeededThoughWitnessesGiveItAMajority) {
+  VirtualGroup group{layout("abcww"), 1};
+  ASSERT_TRUE(group.run_until_whole(kAll));
+  for (const MemberId id : {3, 2}) {
+    group.kill(id);
+    group.run_traffic(3s);
+  }
+  ASSERT_EQ(group.refusal_of_takeover(1, {2, 3}), "");
+  const size_t before = group.confirmed(0);
+  group.run_traffic(3s);
+  EXPECT_GT(group.confirmed(0), before + 10);
+  for (const MemberId id : {2, 3}) group.start(id);
+  EXPECT_TRUE(group.run_until_whole(kAll));
+  EXPECT_EQ(group.violation, std::nullopt);
+}
+
+TEST_P(Takeover, AWitnessThatWasLeftBehindStaysOneAtANewAddress) {
+  lose(kLost);
+  ASSERT_EQ(group.refusal_of_takeover(1, kLost), "");
+  ASSERT_TRUE(confirms_at(kSurvivors));
+  ASSERT_EQ(group.refusal_of_change(1, 5, "elsewhere"), "");
+  expect_all_to_return();
+  const group::Listing& witness = group.member(1)->directory().listings.back();
+  EXPECT_EQ(std::tie(witness.address, witness.site, witness.is_witness), std::tuple("elsewhere", "w", true));
 }
 
 }  // namespace

@@ -159,7 +159,7 @@ Result<Directory> changed(Directory directory, const Listing& wanted) {
     if (!is_listed && !std::exchange(listing.is_left_behind, false)) return fail("the group has no member {}", member);
     listing.is_removed = true;
   } else {
-    if (!is_listed) listing = {.member = member, .version = listing.version};
+    if (!is_listed && !listing.is_left_behind) listing = {.member = member, .version = listing.version};
     listing.address = wanted.address;
     if (!wanted.site.empty()) listing.site = wanted.site;
     listing.is_witness |= wanted.is_witness;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "group/disk_queue.h"
-#include "group/types.h"
+#include "group/messages.h"
 
 namespace relaymesh::group {
 
@@ -19,7 +19,12 @@ struct Pledges {
   std::array<Pledge, kShards> shards;
   /// Behind the directory's era until it has sorted its copies for that (rule 16).
   uint64_t copies_era = 0;
+  /// Of the last takeover that had this member among its survivors.
+  uint64_t survived_era = 0;
+  /// The last that it made. The other survivors may have acted on it, so a restart must not change it.
+  std::optional<Inventory> inventory;
 
+  [[nodiscard]] uint64_t inventory_era() const { return inventory && inventory->remarks ? inventory->remarks->era : 0; }
   /// It has never caught up, or has lost its disk since.
   [[nodiscard]] bool is_empty() const { return shards.front().record.term == Term{}; }
   /// As one whose disk is full does.

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include "group/election/sites.h"
+
 namespace relaymesh::group {
 namespace {
 
@@ -35,8 +37,21 @@ bool can_change_owner(const Directory& directory, const Census& census, ShardId 
     const MemberId other = record.other_holder(holder);
     return holding.counts_for(record) && (holding.is_live || takes_part(other) || !directory.members().contains(other));
   };
-  return is_majority(record.roster, takes_part) && is_majority(record.former, takes_part) &&
+  const Sites sites(directory);
+  const auto can_hold = [&](MemberId member) { return takes_part(member) && !sites.is_witness(member); };
+  const bool has_two_holders = record.roster.size() == 1 || std::ranges::count_if(record.roster, can_hold) >= 2;
+  return is_majority(record.roster, takes_part) && is_majority(record.former, takes_part) && has_two_holders &&
          (may_claim(record.owner) || may_claim(record.second));
+}
+
+/// For one that has been removed. It may have the best copy of a shard until another has taken its place.
+bool is_still_leaving(const Census& census, MemberId member) {
+  if (!census.present.contains(member)) return false;
+  for (ShardId shard = 0; shard < kShards; ++shard) {
+    if (latest_record(census, shard).roster.contains(member) || census.present.at(member).shards[shard].holding.exists)
+      return true;
+  }
+  return false;
 }
 
 Status check_statement(const Directory& directory, const Census& census, const Members& stopped) {
@@ -74,9 +89,10 @@ Result<Directory> taken_over(Directory directory, const Census& census, MemberId
   directory.era = next_era(directory, census, self, now);
   directory.survivors.clear();
   for (Listing& listing : directory.listings) {
-    if (listing.is_removed && !listing.is_left_behind) continue;
-    listing.is_removed = listing.is_left_behind = !census.present.contains(listing.member);
-    if (!listing.is_removed) directory.survivors.push_back({listing.member, census.present.at(listing.member).boot});
+    if (!listing.is_removed || listing.is_left_behind)
+      listing.is_removed = listing.is_left_behind = !census.present.contains(listing.member);
+    if (!listing.is_removed || is_still_leaving(census, listing.member))
+      directory.survivors.push_back({listing.member, census.present.at(listing.member).boot});
   }
   if (!directory.members().contains(self)) return fail("this member has been removed. Ask another");
   if (directory.keepers().empty())
@@ -99,6 +115,12 @@ uint64_t era_at_peers(const Directory& directory) {
 
 Inheritance inheritance_of(ShardId shard, const Directory& directory,
                            const std::map<MemberId, Inventory>& inventories) {
+  // All must come to the same end, so with a survivor that runs 0.4.0 they do as that does.
+  const bool all_remark =
+      std::ranges::all_of(inventories, [](const auto& one) { return one.second.remarks.has_value(); });
+  const auto remarks = [&](MemberId member) {
+    return all_remark ? inventories.at(member).remarks.value_or(Remarks{}) : Remarks{};
+  };
   Record latest;
   uint64_t copies_era = 0;
   Members all;
@@ -106,14 +128,21 @@ Inheritance inheritance_of(ShardId shard, const Directory& directory,
   for (const auto& [member, inventory] : inventories) {
     if (inventory.records[shard].term > latest.term) latest = inventory.records[shard];
     all.insert(member);
-    if (std::ranges::find(directory.listings, member, &Listing::member)->is_witness) continue;
+    // One that has just been made a witness may have yet to hand its copy on.
+    const bool is_witness = std::ranges::find(directory.listings, member, &Listing::member)->is_witness;
+    if (is_witness && !(all_remark && inventory.holdings[shard].exists)) continue;
     keepers.insert(member);
     copies_era = std::max(copies_era, inventory.copies_era);
   }
+  // The latest record is that of a takeover that was cut short, and that member had a part in it.
+  const auto was_interrupted = [&](MemberId member) {
+    return latest.term != Term{} && latest.term == Term{latest.term.number} &&
+           remarks(member).last_era >= latest.term.number;
+  };
   // A copy that an earlier takeover passed over has batches that must not be sent unasked.
   const auto usable = [&](MemberId member) {
     const Inventory& inventory = inventories.at(member);
-    return inventory.copies_era == copies_era ? inventory.holdings[shard] : Holding{};
+    return inventory.copies_era == copies_era || was_interrupted(member) ? inventory.holdings[shard] : Holding{};
   };
   // The heir holds alone at first, so its damage would replace every other copy.
   const auto sound = [&](MemberId member) { return usable(member).is_damaged ? Holding{} : usable(member); };
@@ -121,7 +150,10 @@ Inheritance inheritance_of(ShardId shard, const Directory& directory,
     const Holding copy = sound(member);
     // A later stamp may be of a term that has served, though no survivor has its record.
     const auto as_holder = copy.counts_for(latest) ? std::pair(copy.stamp, copy.is_live) : std::pair(Term{}, false);
-    return std::tuple(copy.counts_for(latest), copy.is_whole(), copy.exists, as_holder, copy.place.position);
+    const bool was_chosen =
+        copy.exists && !copy.counts_for(latest) && member == latest.owner && was_interrupted(member);
+    return std::tuple(copy.counts_for(latest), was_chosen, copy.is_whole(), copy.exists, as_holder,
+                      copy.place.position);
   });
 
   // A roster of more than one needs a second holder.
