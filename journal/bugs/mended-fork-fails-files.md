@@ -5,5 +5,5 @@
 - **Cause:** The hot folders took every fork for one that only `fork resolve` ends.
 - **Fix:** Such a fork says `ends_if_sent_again`, and the files wait. If it is resolved instead, those that were dropped are filed as that.
 - **Test:** `SendingFaults.FilesWaitWhileSendingOneAgainWouldEndAFork`, and `DiskFailure.AFlippedBitInTheSpoolIsNeverSent` for the gateway's word.
-- **Not changed:** in any other fork, files in doubt go to `failed/` and stay there, though a resend or a mending may deliver them. Their reason now says so. Moving one back sends nothing twice: it is a duplicate.
+- **Other forks:** see [files-pass-one-in-doubt.md](files-pass-one-in-doubt.md).
 - **Cost:** None. The folders have the bytes and could mend the fork by themselves, which was not built.

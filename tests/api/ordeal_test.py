@@ -176,7 +176,11 @@ class HotFoldersOrdeal(Ordeal):
     def settle(self, may_vanish: bool = False, may_fail: frozenset[bytes] = frozenset()) -> None:
         """Waits until every file is accounted for and collected, and judges the records."""
         def is_done() -> bool:
-            self.failed |= set(contents_of(self.at("failed")).values())
+            for name, body in contents_of(self.at("failed")).items():
+                self.failed.add(body)
+                self.assertTrue((self.at("reasons") / f"{name}.txt").read_text())
+                # Later files wait until the operator has dealt with it.
+                (self.at("failed") / name).unlink()
             # The reasons are read only for a failure, since those of waiting files come and go.
             if wrongly_failed := self.numbers(list(self.failed - may_fail)):
                 self.fail(f"{wrongly_failed} failed: {contents_of(self.at('reasons'))}")
@@ -190,8 +194,6 @@ class HotFoldersOrdeal(Ordeal):
 
         self.reading_until(is_done, "every file was delivered or held")
         self.assertEqual(self.numbers(list(self.failed & {*self.read, *self.rescued})), [], "failed, and delivered")
-        for name in contents_of(self.at("failed")):
-            self.assertTrue((self.at("reasons") / f"{name}.txt").read_text())
         sent = list(contents_of(self.at("sent")).values())
         self.assertEqual(sorted(self.numbers(sent)), sorted(self.numbers(list(self.delivered_by_folders()))))
         receipts = {json.loads(text)["sha256"] for text in contents_of(self.at("receipts")).values()}

@@ -347,6 +347,10 @@ class SendingTest(TwoBanks):
         root = self.files / "bank-a"
         self.serve_folders(self.a)
         drop_file(root / "outbox/bank-b/new", b"3")
+        eventually((root / "failed/bank-b/dropped").exists, "it was held")
+        eventually((root / "reasons/bank-b/new.waiting.txt").exists, "the last waited")
+        self.assertEqual(self.delivered(), ["agreed"])
+        (root / "failed/bank-b/dropped").unlink()
         eventually((root / "sent/bank-b/new").exists, "the last was sent")
         self.assertEqual(self.delivered(), ["agreed", "new"])
         self.assertIn("may have dropped it", (root / "reasons/bank-b/dropped.txt").read_text())

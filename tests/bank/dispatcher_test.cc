@@ -93,6 +93,9 @@ TEST_F(DispatcherTest, AFileWhoseIdMayHaveBeenForgottenIsHeldAndNoOtherIs) {
   gateway_.forgotten = gateway_.receipted = 2;
   restart();
   drop("b", "two");
+  EXPECT_FALSE(step());
+  ASSERT_EQ(in("failed"), (Contents{{"a", "one"}}));
+  std::filesystem::remove(root_.path() / "failed/peer/a");
   ASSERT_TRUE(step());
   EXPECT_EQ(gateway_.outbox, (Batches{{"old", "zero"}, {"a", "one"}, {"b", "two"}}));
   EXPECT_THAT(in("reasons").at("a.txt"), HasSubstr("may have been sent already"));
@@ -160,6 +163,8 @@ TEST_F(DispatcherTest, ABatchThatIsDroppedAfterAForkIsNotSentAgain) {
 
   gateway_.in_doubt.clear();
   gateway_.outbox.clear();
+  EXPECT_FALSE(step()) << "nothing says yet what became of it";
+  gateway_.dropped = {{"a", "one"}};
   ASSERT_TRUE(step());
   EXPECT_EQ(gateway_.outbox, (Batches{{"b", "two"}}));
   EXPECT_THAT(in("reasons").at("a.txt"), HasSubstr("in doubt"));

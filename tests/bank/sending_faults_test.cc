@@ -5,7 +5,6 @@
 
 #include "bank/dispatcher_fixture.h"
 #include "bank/folders/peer_keys.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::bank {
 namespace {
@@ -359,6 +358,7 @@ class DiskLostAfterAFork : public SendingFaults {
 TEST_F(DiskLostAfterAFork, NoFileIsSentWhosePlaceAnotherBatchHasTaken) {
   restart();
   expect_held({{"filed", "filed"}, {"other", ""}}, {{"a", "a"}, {"b", "b"}});
+  fs::remove(at("failed/peer/a"));
   drop("b", "b");
   ASSERT_TRUE(step());
   EXPECT_EQ(gateway_.outbox.back().id, "b");
@@ -373,9 +373,12 @@ TEST_F(DiskLostAfterAFork, NorOneWhoseLossANewFileIsTheFirstToMeet) {
   std::ignore = step();
   gateway_.tamper = nullptr;
   gateway_.receipted = 99;
+  EXPECT_FALSE(step());
+  EXPECT_THAT(gateway_.outbox, IsEmpty());
+  EXPECT_THAT(in("failed"), ElementsAre(Key("a"), Key("b")));
+  fs::remove_all(at("failed"));
   ASSERT_TRUE(step());
   EXPECT_EQ(gateway_.outbox, (Batches{{"c", "c"}}));
-  EXPECT_THAT(in("failed"), ElementsAre(Key("a"), Key("b")));
 }
 
 TEST_F(DiskLostAfterAFork, NorOneBehindAFileThatWasResent) { expect_held({{"other", ""}, {"a", "a"}}, {{"b", "b"}}); }
@@ -664,7 +667,35 @@ TEST_F(AnswerLost, NoFilePassesOneThatIsInDoubt) {
   drop("c", "c");
   std::ignore = step();
   ASSERT_THAT(in("failed"), ElementsAre(Key("b")));
-  known_bug("passed it", [&] { EXPECT_EQ(gateway_.outbox.size(), 1) << "a later file passed it"; });
+  EXPECT_EQ(gateway_.outbox.size(), 1) << "a later file passed it";
+  restart();
+  for (int look = 0; look < 2; ++look) EXPECT_FALSE(step());
+  EXPECT_THAT(in("reasons")["c.waiting.txt"], HasSubstr("behind failed/peer/b"));
+  fs::remove(at("failed/peer/b"));
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox, (Batches{{"a", "a"}, {"c", "c"}}));
+}
+
+TEST_F(DiskLostAfterAFork, FilesInDoubtThatAreSentAgainHaveTheirOldPlaces) {
+  expect_held({{"filed", "filed"}}, {{"a", "a"}, {"b", "b"}});
+  restart();
+  drop("c", "c");
+  for (const char* name : {"b", "a"}) {
+    fs::rename(at("failed/peer") / name, at("outbox/peer") / name);
+    std::ignore = step();
+    ASSERT_EQ(gateway_.outbox.size(), 1) << "it has no checksum yet";
+    write_checksum(at("outbox/peer") / name, name);
+    std::ignore = step();
+  }
+  EXPECT_EQ(gateway_.outbox, (Batches{{"filed", "filed"}, {"a", "a"}, {"b", "b"}, {"c", "c"}}));
+}
+
+TEST_F(AnswerLost, ANamesakeDoesNotTakeThePlaceOfAFileInDoubt) {
+  end_both_epochs();
+  ASSERT_TRUE(step());
+  drop("b", "the next day's");
+  EXPECT_FALSE(step());
+  EXPECT_EQ(gateway_.outbox.size(), 1);
 }
 
 TEST_F(SendingFaults, AFileThatWasInDoubtIsFiledAsSentOnceItsForkIsMended) {
@@ -676,7 +707,9 @@ TEST_F(SendingFaults, AFileThatWasInDoubtIsFiledAsSentOnceItsForkIsMended) {
   gateway_.in_doubt.clear();
   gateway_.receipted = 1;
   ASSERT_TRUE(step());
-  known_bug("stays failed", [&] { EXPECT_THAT(in("sent"), ElementsAre(Key("a"))) << "it stays failed"; });
+  EXPECT_THAT(in("sent"), ElementsAre(Key("a"))) << "it stays failed";
+  EXPECT_THAT(in("receipts"), ElementsAre(Key("000000000001-a.json")));
+  EXPECT_THAT(in("reasons"), IsEmpty());
 }
 
 TEST_F(AnswerLost, APeerThatCountsNoForksVouchesForNothing) {
@@ -694,9 +727,12 @@ TEST_F(AnswerLost, WithNeitherItIsHeldThoughAnEarlierFileIsFiledFirst) {
   end_both_epochs();
   gateway_.outbox = {{"other", ""}, {"a", "a"}};
   drop("c", "c");
+  EXPECT_FALSE(step());
+  EXPECT_THAT(in("sent"), ElementsAre(Key("a")));
+  EXPECT_THAT(in("failed"), ElementsAre(Key("b")));
+  fs::remove(at("failed/peer/b"));
   ASSERT_TRUE(step());
   EXPECT_THAT(in("sent"), ElementsAre(Key("a"), Key("c")));
-  EXPECT_THAT(in("failed"), ElementsAre(Key("b")));
 }
 
 TEST_F(AnswerLost, ButNotOnceItsOwnEpochHasRefusedIt) {

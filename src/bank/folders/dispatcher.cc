@@ -28,6 +28,12 @@ bool has_bytes_of(const Parcel& parcel, const Batch* batch) {
   return batch != nullptr && batch->sha256 == to_hex(parcel.content.sha256);
 }
 
+std::map<std::string, const Batch*> by_id(const Page& page) {
+  std::map<std::string, const Batch*> batches;
+  for (const Batch& batch : page.batches) batches[batch.id] = &batch;
+  return batches;
+}
+
 Status give_id(Parcel& parcel, char separator) {
   if (parcel.separator == separator) return {};
   const std::filesystem::path path = parcel.path.parent_path() / numbered_name(parcel.number, parcel.name, separator);
@@ -41,8 +47,10 @@ Status give_id(Parcel& parcel, char separator) {
 
 Status Dispatcher::step(Duration wait) {
   if (queue_.empty()) folder_.await_taken(wait);
+  // They stay in doubt for as long as the gateway cannot tell.
+  if (!in_doubt_.empty()) std::ignore = settle_doubts();
   const Clock::time_point began = Clock::now();
-  RM_TRY(folder_.update(queue_));
+  RM_ASSIGN(in_doubt_, folder_.update(queue_));
   if (wait > 0s) wait = std::max(wait, std::chrono::ceil<Duration>(kListingsInWait * (Clock::now() - began)));
   if (!queue_.empty()) RM_TRY(folder_.make_folders().and_then([this] { return find_position(); }));
 
@@ -101,10 +109,9 @@ Status Dispatcher::send_group(size_t first) {
   for (const Parcel* parcel : group)
     ids.insert(ids.end(), {parcel->name, id_for_reused_name(parcel->name, parcel->content.sha256)});
   RM_ASSIGN(const Page page, client_.find_sent(to_, ids));
-  std::map<std::string, const Batch*> known;
-  for (const Batch& batch : page.batches) known[batch.id] = &batch;
-  // Ids are given in order, so if the first file has none, no file has.
-  Position position = queue_.front().separator == kNoIdYet ? Position{.after = page.accepted_through} : position_;
+  auto known = by_id(page);
+  const bool are_all_new = std::ranges::all_of(queue_, [](const Parcel& file) { return file.separator == kNoIdYet; });
+  Position position = are_all_new ? Position{.after = page.accepted_through} : position_;
   position.follow(page);
   RM_TRY(set_position(position));
 
@@ -125,17 +132,17 @@ Status Dispatcher::send_group(size_t first) {
           "that runs 0.3.3 must upgrade first",
           parcel.name, to_.peer);
     }
-    std::string why_not = why_it_is_held(parcel, page);
     const Batch* twin = has_bytes_of(parcel, known[parcel.name]) ? known[parcel.name] : known[ids[2 * i + 1]];
-    if (why_not.empty() && has_bytes_of(parcel, twin)) {
-      why_not = fmt::format(
-          "a duplicate, so it was not sent: batch {} to {} has this name and these very bytes. To send it all the "
-          "same, give it another name",
-          twin->seq, folder_.peer());
-    }
-    if (!why_not.empty()) {
-      RM_TRY(folder_.file_as_failed(parcel, why_not));
+    if (const Verdict verdict = judge(parcel, page, twin); !verdict.why_not.empty()) {
+      RM_TRY(set_aside(parcel, verdict));
       continue;
+    }
+    if (!in_doubt_.empty() && in_doubt_.front().number < parcel.number) {
+      if (i > 0) break;
+      return fail(
+          "it waits behind failed/{}/{}, which is in doubt. Move that into the outbox to send it first, or elsewhere "
+          "to go on without it",
+          folder_.peer(), in_doubt_.front().path.filename().string());
     }
     // Another program of this bank may have taken the id that it had.
     if (parcel.separator != kNameIsReused)
@@ -145,26 +152,40 @@ Status Dispatcher::send_group(size_t first) {
   return unsent.empty() ? Status() : submit(unsent, after);
 }
 
-std::string Dispatcher::why_it_is_held(const Parcel& parcel, const Page& page) const {
+Dispatcher::Verdict Dispatcher::judge(const Parcel& parcel, const Page& page, const Batch* twin) const {
   const auto is_among = [&](uint64_t last) { return parcel.separator != kNoIdYet && parcel.number <= last; };
+  const auto in_doubt = [&](std::string_view why) {
+    return Verdict{fmt::format("held, since {}. Later files wait for it. If {} lacks it and should have it, move it "
+                               "into the outbox again. Otherwise move it out of `failed`",
+                               why, to_.peer),
+                   true};
+  };
   const bool lacks_witness = is_among(position_.doubted) || is_among(position_.inherited);
   if (lacks_witness && page.dropped.contains(to_hex(parcel.content.sha256))) {
-    return "it was in doubt after a fork, and `relaymesh fork resolve` dropped it. To send it all the same, move it "
-           "into the outbox again";
+    return {
+        "it was in doubt after a fork, and `relaymesh fork resolve` dropped it. To send it all the same, move it into "
+        "the outbox again"};
   }
-  if ((lacks_witness || is_among(position_.tried)) && page.forgotten_through > position_.after) {
-    return fmt::format(
-        "held, since it may have been sent already: it was on its way for longer than the gateway remembers ids. Ask "
-        "{} whether it has the file. If not, move it into the outbox again",
-        folder_.peer());
-  }
+  if ((lacks_witness || is_among(position_.tried)) && page.forgotten_through > position_.after)
+    return in_doubt("it may have been sent already: it was on its way for longer than the gateway remembers ids");
   if (is_among(position_.doubted)) {
-    return fmt::format(
-        "held, since the gateway may have lost it, and no gateway that has run since can rule out a fork: `relaymesh "
-        "fork resolve` may have dropped it. If {} lacks it and should have it, move it into the outbox again",
-        folder_.peer());
+    return in_doubt(
+        "the gateway may have lost it, and no gateway that has run since can rule out a fork: `relaymesh fork resolve` "
+        "may have dropped it");
   }
-  return parcel.is_rewritten ? given_up(parcel, "it was written to after it was taken, so it may be half written") : "";
+  if (parcel.is_rewritten) return {given_up(parcel, "it was written to after it was taken, so it may be half written")};
+  if (!has_bytes_of(parcel, twin)) return {};
+  return {
+      fmt::format("a duplicate, so it was not sent: batch {} to {} has this name and these very bytes. To send it all "
+                  "the same, give it another name",
+                  twin->seq, folder_.peer())};
+}
+
+Status Dispatcher::set_aside(const Parcel& parcel, const Verdict& verdict) {
+  if (!verdict.is_in_doubt) return folder_.file_as_failed(parcel, verdict.why_not);
+  RM_TRY(folder_.file_as_in_doubt(parcel, verdict.why_not));
+  in_doubt_.insert(std::ranges::upper_bound(in_doubt_, parcel.number, {}, &Parcel::number), parcel);
+  return {};
 }
 
 std::string Dispatcher::given_up(const Parcel& parcel, std::string_view why) const {
@@ -236,14 +257,38 @@ Status Dispatcher::set_aside_doubts() {
   doubt_accepted();
   const std::string why = fmt::format(
       "in doubt after a fork: `relaymesh fork list {}` shows it, and `relaymesh fork resolve` decides whether it is "
-      "sent. It stays here even if it is, or if the fork is mended: `relaymesh trace` then tells",
+      "sent. If it gets a receipt, it moves to `sent`",
       to_.arguments());
   for (Parcel& parcel : queue_) {
-    if (parcel.separator == kNameIsReused && parcel.content.stamp == FileStamp())
-      std::ignore = folder_.read_again(parcel);
-    if (parcel.separator != kNoIdYet && in_doubt->contains(id_of(parcel)) && !is_absent(parcel.path))
-      RM_TRY(folder_.file_as_failed(parcel, why));
+    if (parcel.separator == kNoIdYet || is_absent(parcel.path)) continue;
+    if (parcel.content.stamp == FileStamp()) std::ignore = folder_.read_again(parcel);
+    if (in_doubt->contains(id_of(parcel))) RM_TRY(folder_.file_as_in_doubt(parcel, why));
   }
+  return {};
+}
+
+Status Dispatcher::settle_doubts() {
+  // While it lasts, a batch still has its old receipt, though the peer may have lost it.
+  RM_ASSIGN(const auto fork, client_.in_doubt(to_));
+  if (fork) return {};
+  const auto files = std::span(in_doubt_).first(std::min(in_doubt_.size(), kFilesInGroup));
+  std::vector<std::string> ids;
+  for (const Parcel& file : files) ids.push_back(id_of(file));
+  RM_ASSIGN(const Page page, client_.find_sent(to_, ids));
+  auto known = by_id(page);
+  std::vector<Parcel> accepted;
+  for (const Parcel& file : files) {
+    if (const Batch* batch = known[id_of(file)]; has_bytes_of(file, batch)) {
+      accepted.emplace_back(file).content.stamp.bytes = batch->bytes;
+    } else if (page.dropped.contains(to_hex(file.content.sha256))) {
+      RM_TRY(folder_.give_up_place(file));
+    }
+  }
+  std::string problem;
+  RM_ASSIGN(const auto receipts, fetch_receipts(accepted, 0s, problem));
+  if (receipts.empty()) return {};
+  RM_TRY(folder_.make_folders());
+  RM_TRY(folder_.file_as_sent(accepted, receipts));
   return {};
 }
 

@@ -29,18 +29,26 @@ class Dispatcher {
 
  private:
   using Group = std::vector<Parcel*>;
+  struct Verdict {
+    /// Empty if the file may go.
+    std::string why_not;
+    /// Only the bank can say whether it should go, so no later file may pass it.
+    bool is_in_doubt = false;
+  };
 
   /// The gateway has the files before `first`.
   Status send_group(size_t first);
   Result<Group> read_group(std::span<Parcel> files);
-  /// For a file that the gateway lacks. Empty if it may go.
-  [[nodiscard]] std::string why_it_is_held(const Parcel& parcel, const Page& page) const;
+  /// For a file that the gateway lacks. `twin` is the batch that it may repeat.
+  [[nodiscard]] Verdict judge(const Parcel& parcel, const Page& page, const Batch* twin) const;
+  Status set_aside(const Parcel& parcel, const Verdict& verdict);
   /// For one that can go no further, and whose earlier try may have been accepted.
   [[nodiscard]] std::string given_up(const Parcel& parcel, std::string_view why) const;
   Status submit(const Group& group, std::string after);
   /// For the first of these files, and some of the next. Otherwise `problem` may say why there is none.
   Result<std::vector<Answer>> fetch_receipts(std::span<const Parcel> accepted, Duration wait, std::string& problem);
   Status set_aside_doubts();
+  Status settle_doubts();
   void doubt_accepted();
 
   Status find_position();
@@ -51,6 +59,8 @@ class Dispatcher {
   PeerChannel to_;
   std::filesystem::path position_file_;
   std::vector<Parcel> queue_;
+  /// In `failed`. No later file goes before the gateway or the bank has settled their fate.
+  std::vector<Parcel> in_doubt_;
   Position position_;
   /// One after a refusal, so that a gateway that takes nothing is not offered hundreds of files each second.
   size_t files_to_offer_ = 1;

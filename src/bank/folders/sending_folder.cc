@@ -67,7 +67,8 @@ SendingFolder::SendingFolder(fs::path root, std::string peer, DropRules rules)
     : root_(std::move(root)),
       peer_(std::move(peer)),
       outbox_(folder("outbox"), std::move(rules)),
-      notices_(folder("reasons")) {}
+      notices_(folder("reasons")),
+      places_(private_folder() / "places", folder("failed")) {}
 
 Status SendingFolder::make_folders() const {
   for (const char* stage : {"sending", "outbox", "sent", "receipts", "failed"}) RM_TRY(make_folder(folder(stage)));
@@ -109,7 +110,11 @@ Status SendingFolder::take_group(std::span<const std::string> names) {
 }
 
 Status SendingFolder::take(const std::string& name) {
-  const uint64_t number = ++last_number_;
+  const Content content = outbox_.content_of(name);
+  const auto place = std::ranges::find_if(in_doubt_, [&](const Parcel& file) {
+    return file.content.sha256 == content.sha256 && (name == file.name || name == file.path.filename());
+  });
+  const uint64_t number = place == in_doubt_.end() ? ++last_number_ : place->number;
   NumberedFile file{number, kNoIdYet, name, folder("sending") / numbered_name(number, name, kNoIdYet)};
   std::string why_it_fails;
   if (name.size() > kMaxNameBytes) {
@@ -117,13 +122,13 @@ Status SendingFolder::take(const std::string& name) {
     file.name = file_name_for(name, kMaxNameBytes);
     RM_ASSIGN(file.path, write_reason(file.name, why_it_fails));
   }
-  const Content content = outbox_.content_of(name);
   RM_ASSIGN(const bool moved, outbox_.take(name, file.path, checksum_of(file)));
   if (moved && !why_it_fails.empty()) {
     io::log_error("file_failed", {{"peer", peer_}, {"file", file.name}, {"reason", why_it_fails}});
     return remove_file(checksum_of(file));
   }
   if (moved) taken_[number] = content;
+  if (moved && place != in_doubt_.end()) in_doubt_.erase(place);
   return {};
 }
 
@@ -135,6 +140,7 @@ Result<std::vector<NumberedFile>> SendingFolder::list_sending() {
   if (identity_of_folder(folder("sending")) != identity)
     return fail("{} went away while it was being read", folder("sending").string());
   RM_TRY(clear_checksums(files));
+  RM_TRY(review_places(files));
   identity_ = identity;
   return files;
 }
@@ -163,10 +169,29 @@ Status SendingFolder::clear_checksums(const std::vector<NumberedFile>& files) co
   return {};
 }
 
-Status SendingFolder::update(std::vector<Parcel>& queue) {
+Status SendingFolder::review_places(const std::vector<NumberedFile>& files) {
+  RM_ASSIGN(auto noted, places_.load());
+  std::vector<Parcel> kept;
+  for (Parcel& file : noted) {
+    // In the direction in which the bank moves it.
+    const bool is_gone = is_absent(file.path) && is_absent(outbox_.path() / file.path.filename()) &&
+                         is_absent(outbox_.path() / file.name);
+    if (is_gone || std::ranges::binary_search(files, file.number, {}, &NumberedFile::number)) {
+      RM_TRY(places_.give_up(file));
+    } else {
+      last_number_ = std::max(last_number_, file.number);
+      kept.push_back(std::move(file));
+    }
+  }
+  in_doubt_ = std::move(kept);
+  return {};
+}
+
+Result<std::vector<Parcel>> SendingFolder::update(std::vector<Parcel>& queue) {
   std::unique_lock lock(mutex_);
   RM_ASSIGN(auto files, list_sending());
   auto taken = std::exchange(taken_, {});
+  std::vector<Parcel> in_doubt = in_doubt_;
   lock.unlock();
   std::vector<Parcel> before = std::exchange(queue, {});
   for (NumberedFile& file : files) {
@@ -178,7 +203,7 @@ Status SendingFolder::update(std::vector<Parcel>& queue) {
       queue.push_back({std::move(file), content});
     }
   }
-  return {};
+  return in_doubt;
 }
 
 void SendingFolder::await_taken(Duration most) {
@@ -260,6 +285,7 @@ Status SendingFolder::move_to_sent(const Parcel& file, uint64_t seq) const {
   }
   RM_TRY(remove_file(checksum_of(file)));
   RM_TRY(move_file(file.path, kept));
+  if (file.path.parent_path() == folder("failed")) RM_TRY(remove_file(reason_of(file.path.filename())));
   io::log_info("file_sent", {{"peer", peer_}, {"file", file.name}, {"seq", seq}});
   return {};
 }
@@ -272,6 +298,24 @@ Status SendingFolder::file_as_outgrown(const NumberedFile& file, uint64_t sent_b
 
 Status SendingFolder::file_as_failed(const NumberedFile& file, std::string_view why) const {
   RM_ASSIGN(const fs::path kept, write_reason(file.name, why));
+  return move_to_failed(file, kept, why);
+}
+
+Status SendingFolder::file_as_in_doubt(const Parcel& file, std::string_view why) {
+  RM_ASSIGN(const fs::path kept, write_reason(file.name, why));
+  const std::lock_guard lock(mutex_);
+  // So the places are read again before any file is taken.
+  identity_.clear();
+  RM_TRY(places_.keep(file, kept.filename()));
+  return move_to_failed(file, kept, why);
+}
+
+Status SendingFolder::give_up_place(const Parcel& file) {
+  const std::lock_guard lock(mutex_);
+  return places_.give_up(file);
+}
+
+Status SendingFolder::move_to_failed(const NumberedFile& file, const fs::path& kept, std::string_view why) const {
   RM_TRY(move_file(file.path, kept));
   io::log_error("file_failed", {{"peer", peer_}, {"file", file.name}, {"reason", why}});
   return remove_file(checksum_of(file));

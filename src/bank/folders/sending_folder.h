@@ -4,30 +4,15 @@
 
 #include "bank/client/client.h"
 #include "bank/folders/drop_folder.h"
+#include "bank/folders/kept_places.h"
 
 namespace relaymesh::bank {
 
 /// Under the root, for what the hot folders keep for themselves.
 inline constexpr std::string_view kPrivateFolder = ".relaymesh";
 
-/// What stands between a file's number and its name in `sending/PEER`. It records which id the file was given, so that
-/// after a crash the file is not taken for a duplicate of itself.
-inline constexpr char kNoIdYet = '_';
-inline constexpr char kNameIsId = '-';
-inline constexpr char kNameIsReused = '+';
-
 /// Ends the name of a warning in `reasons/PEER`, which status shows until the bank deletes it.
 inline constexpr std::string_view kWithdrawnSuffix = ".withdrawn.txt";
-
-/// A file in `sending/PEER`, and what this process has learned of it.
-struct Parcel : NumberedFile {
-  /// Until the file is read, it is that of none.
-  Content content;
-  /// Since it was taken, as through another link.
-  bool is_rewritten = false;
-  bool is_accepted = false;
-  bool had_bad_request = false;
-};
 
 /// One peer's folders on the way out, and the files that have been taken from its outbox.
 ///
@@ -44,7 +29,8 @@ class SendingFolder {
   }
 
   /// Makes it all that `sending/PEER` holds, in order. Those that it had keep what is known of them.
-  Status update(std::vector<Parcel>& queue);
+  /// Gives the files in doubt whose places are kept.
+  Result<std::vector<Parcel>> update(std::vector<Parcel>& queue);
   void await_taken(Duration most);
   Status read_again(Parcel& parcel) const;
   /// Fails the files that only seemed to have settled, and have grown in their first day in `sent/PEER`.
@@ -54,6 +40,9 @@ class SendingFolder {
   /// False if it stopped at one that is gone.
   Result<bool> file_as_sent(std::span<const Parcel> files, std::span<const Answer> receipts) const;
   Status file_as_failed(const NumberedFile& file, std::string_view why) const;
+  /// Files it as failed, and keeps its place while it is there or back in the outbox.
+  Status file_as_in_doubt(const Parcel& file, std::string_view why);
+  Status give_up_place(const Parcel& file);
 
   [[nodiscard]] const std::filesystem::path& root() const { return root_; }
   [[nodiscard]] const std::string& peer() const { return peer_; }
@@ -65,12 +54,14 @@ class SendingFolder {
  private:
   SendingFolder(std::filesystem::path root, std::string peer, DropRules rules);
   Status take_group(std::span<const std::string> names);
-  /// These three are called with the mutex held.
+  /// These four are called with the mutex held.
   Status take(const std::string& name);
   Result<std::vector<NumberedFile>> list_sending();
   /// Deals with the checksums that have none of these files.
   Status clear_checksums(const std::vector<NumberedFile>& files) const;
+  Status review_places(const std::vector<NumberedFile>& files);
 
+  Status move_to_failed(const NumberedFile& file, const std::filesystem::path& kept, std::string_view why) const;
   Status move_to_sent(const Parcel& file, uint64_t seq) const;
   Status file_as_outgrown(const NumberedFile& file, uint64_t sent_bytes, uint64_t seq) const;
   /// Gives the path in `failed/PEER` that the reason is for.
@@ -83,12 +74,14 @@ class SendingFolder {
   std::string peer_;
   DropFolder outbox_;
   Notices notices_;
+  KeptPlaces places_;
   Instant next_check_of_sent_;
 
   std::mutex mutex_;
   std::condition_variable taken_changed_;
   /// Since the last update, by their numbers.
   std::map<uint64_t, Content> taken_;
+  std::vector<Parcel> in_doubt_;
   uint64_t last_number_ = 0;
   /// Of `sending/PEER` when it was last listed. Empty if a move has failed since.
   std::string identity_;
