@@ -30,4 +30,4 @@
   inbox's batch still fails the store. `store salvage` copies the sound batches out of either. The test is
   `Damage.SoundBatchesAreSalvagedWhicheverOtherFileOrPageOfNamesIsDamaged`.
 - **Left:** a batch whose own record is lost cannot be found, though its bytes are sound: segments hold bare chunks. That takes
-  damage to its archived name, or to both files of the journal, and the loss of the peer's disk.
+  damage to its archived name [beyond its parity](damaged-name-hides-sound-bytes.md), or to both files of the journal, and the loss of the peer's disk.

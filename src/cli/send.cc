@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "bank/client/fields.h"
+#include "bank/client/position.h"
 #include "bank/folders/checksum.h"
 #include "cli/gateway_access.h"
 #include "cli/progress.h"
@@ -112,6 +113,13 @@ class Sender {
     if (!options_.after.empty() && predecessor_seq_ == 0) group = group.first(1);
     const auto show = [&](uint64_t done, uint64_t total) { progress_.show_transfer(id, done, total); };
     for (const auto deadline = next_deadline();; std::this_thread::sleep_for(500ms)) {
+      if (unsure_ > 0) {
+        const auto tried = rest.first(std::min(unsure_, rest.size()));
+        const Result<bank::Page> page = client_.find_sent(options_.peer, bank::ids_of(tried));
+        if (!page && Clock::now() < deadline) continue;
+        if (!page) return fail("{} may have been accepted, so run this again: {}", id, page.error().message);
+        for (const bank::Submission& file : tried) RM_TRY(bank::check_not_dropped(file, *page));
+      }
       auto further = std::async([this, rest] { return read_further(rest); });
       const bank::Submitted done = client_.submit(options_.peer, group, predecessor_, "", show);
       read_ = further.get();

@@ -160,10 +160,8 @@ class Circular {
 
   /// Comes before any submission, and notes a problem unless that is safe.
   void check_none_dropped(bank::Client& client, Recipient& one) const {
-    std::vector<std::string> ids;
-    for (const bank::Submission& file : std::span(files_).first(std::max<size_t>(one.offered, 1)))
-      ids.push_back(file.id);
-    const Result<bank::Page> page = client.find_sent(one.to, ids);
+    const Result<bank::Page> page =
+        client.find_sent(one.to, bank::ids_of(std::span(files_).first(std::max<size_t>(one.offered, 1))));
     if (!page) {
       if (one.offered <= one.accepted) return;
       one.problem = page.error().message;
@@ -171,14 +169,11 @@ class Circular {
       return;
     }
     one.position.follow(*page);
-    std::set<std::string_view> known;
-    for (const bank::Batch& batch : page->batches) known.insert(batch.id);
     for (size_t place = one.accepted; place < one.offered && !one.is_refused; ++place) {
-      const bool was_dropped = page->dropped.contains(to_hex(files_[place].content.sha256));
-      if (known.contains(ids[place]) || (!was_dropped && place >= one.position.doubted)) continue;
+      const Status kept = bank::check_not_dropped(files_[place], *page, place < one.position.doubted);
+      if (kept) continue;
       one.is_refused = true;
-      one.problem = fmt::format("`relaymesh fork resolve` {} dropped {}. Send it again only if {} should have it",
-                                was_dropped ? "has" : "may have", ids[place], one.to.label());
+      one.problem = kept.error().message;
     }
   }
 

@@ -17,6 +17,7 @@ from urllib.parse import urlencode
 
 from banks import TwoBanks, drop_file
 from fixture import PATIENCE_S, PROGRAM, eventually
+from known_bug import known_bug
 
 
 def serve(test: unittest.TestCase, handler: type[BaseHTTPRequestHandler]) -> str:
@@ -135,6 +136,36 @@ class SendingTest(TwoBanks):
         waiting.send_signal(signal.SIGCONT)
         self.assertEqual(waiting.wait(PATIENCE_S), 1)
         self.assertEqual(self.delivered(), ["next"])
+
+    def test_nor_does_a_send_whose_upload_got_no_sure_answer(self) -> None:
+        uploads: list[bytes] = []
+
+        class Forked(BaseHTTPRequestHandler):
+            """By the time of any request after the upload, a fork has dropped it."""
+
+            def answer(self) -> None:
+                body = self.rfile.read(int(self.headers["Content-Length"] or 0))
+                page = {"to": "bank-b", "batches": [], "collected_through": 0, "forked": False, "in_doubt": [],
+                        "dropped": [hashlib.sha256(upload).hexdigest() for upload in uploads]}
+                is_upload = self.command == "PUT"
+                uploads.extend([body] * is_upload)
+                self.send_response(504 if is_upload else 200)
+                self.end_headers()
+                self.wfile.write(json.dumps({"error": "in_doubt"} if is_upload else page).encode())
+
+            do_GET = do_POST = do_PUT = answer
+
+        said = self.a.command("send", "bank-b", self.file("pay", b"1"), "--gateway", serve(self, Forked), status=1)
+        self.assertIn("has dropped pay", said)
+        self.assertEqual(uploads, [b"1"])
+
+    @known_bug("half was delivered")
+    def test_no_half_file_goes_though_its_writer_closes_it_between_writes(self) -> None:
+        pay = self.file("pay", b"half")
+        self.spawn(self.a, "send", "bank-b", pay).wait(PATIENCE_S)
+        with open(pay, "ab") as writer:
+            writer.write(b" and half")
+        self.assertEqual(self.delivered(), [], "half was delivered")
 
     def test_a_token_for_some_peers_sends_to_those(self) -> None:
         self.a.kill()

@@ -13,6 +13,7 @@
 #include "bank/folder_contents.h"
 #include "bank/folders/collector.h"
 #include "bank/poor_file_system.h"
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace relaymesh::bank {
@@ -136,6 +137,18 @@ TEST_F(CollectorFaults, AFileThatWasShownAndNotAnnouncedIsAnnouncedByTheNextRunA
   ASSERT_EQ(run(), "");
   EXPECT_THAT(announced_, ElementsAre("000000000001-a", "000000000002-b", "000000000003-c"));
   EXPECT_EQ(gateway_.collected, 3);
+}
+
+TEST_F(CollectorFaults, NoFileIsAnnouncedTwiceThoughARunEndsJustAfterItsWord) {
+  const auto announce_and_end = [this](const fs::path& file, const std::function<Status()>& /*record*/) -> Status {
+    announced_.push_back(file.filename());
+    return fail("killed");
+  };
+  gateway_.inbox = {{"a", "one"}};
+  ASSERT_FALSE(Collector::open(client_, "peer", {inbox_, private_, done_}, when_, announce_and_end)->collect(0s));
+  ASSERT_EQ(announced_.size(), 1);
+  ASSERT_EQ(run(), "");
+  known_bug("came twice", [&] { EXPECT_EQ(announced_.size(), 1) << "its path came twice"; });
 }
 
 TEST_F(CollectorFaults, ANewCursorWaitsForTheGatewayToBeSureOfItsMark) {

@@ -37,10 +37,13 @@ TEST(IdIndex, NeverMissesAnIdAndRarelyNamesAWrongPage) {
   EXPECT_TRUE(index.pages_with(IdIndex::key_of("0")).empty());
 }
 
+/// Two bits in one column are more than parity can mend.
 SimulatedDisk::Image with_damaged_name(SimulatedDisk::Image image, std::string_view id) {
   for (auto& [name, bytes] : image) {
     const size_t at = as_text(bytes).find(id);
-    if (store::segment_number(name) && at != std::string_view::npos) bytes[at] ^= 1;
+    if (!store::segment_number(name) || at == std::string_view::npos) continue;
+    bytes[at] ^= 1;
+    bytes.at(at < 2048 ? at + 2048 : at - 2048) ^= 1;
   }
   return image;
 }

@@ -8,6 +8,7 @@
 #include "custody/two_banks.h"
 #include "store/journal.h"
 #include "store/segments.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -30,6 +31,11 @@ class Damage : public ::testing::Test, public TwoBanks {
   static void flip_a_bit(SimulatedDisk::Image& image, const std::string& id) {
     const auto [segment, at] = find_batch(image, id);
     segment[at] ^= 1;
+  }
+
+  /// More than a row of a small slice.
+  static void damage_beyond_parity(Bytes& segment, size_t at) {
+    for (size_t byte = at; byte < at + 520; ++byte) segment.at(byte) ^= 1;
   }
 
   static constexpr size_t kLargeBytes = 20'000'000;
@@ -461,11 +467,30 @@ TEST_F(Damage, SoundBatchesAreSalvagedWhicheverOtherFileOrPageOfNamesIsDamaged) 
     ++files_of_names;
     image = sound;
     image[name][at] ^= 1;
+    EXPECT_EQ(count_saved(image), 29) << name;
+    EXPECT_FALSE(custody::verify_store(*alpha.disk.mount()));
+    image = sound;
+    damage_beyond_parity(image[name], at);
     EXPECT_THAT(count_saved(image), ::testing::AllOf(::testing::Gt(saved), ::testing::Lt(29))) << name;
   }
   EXPECT_EQ(files_of_names, 3);
   // Each is lost with the file of its bytes, and with that of its name if that is archived.
   EXPECT_EQ(losses, 29 + 29 - kRecentNames);
+}
+
+TEST_F(Damage, AndSoAreThoseWhoseWholeFileOfNamesIsLost) {
+  put_all(numbered("batch-", 30));
+  time.run_for(5s);
+  kill(alpha);
+  SimulatedDisk::Image image = alpha.disk.snapshot();
+  const auto has_names = [](const auto& file) {
+    return store::segment_number(file.first) && as_text(file.second).find("batch-") != std::string_view::npos;
+  };
+  ASSERT_EQ(std::erase_if(image, has_names), 1);
+  alpha.disk.restore(image);
+  SimulatedDisk folder;
+  ASSERT_TRUE(custody::salvage(*alpha.disk.mount(), *folder.mount(), [](const custody::Salvaged&) {}));
+  known_bug("not found", [&] { EXPECT_EQ(folder.snapshot().size(), 30) << "sound bytes were not found"; });
 }
 
 TEST_F(Damage, ToAPageOfNamesCostsNothingUntilItIsNeededThoughALostSegmentHasItRead) {
@@ -480,7 +505,7 @@ TEST_F(Damage, ToAPageOfNamesCostsNothingUntilItIsNeededThoughALostSegmentHasItR
   ASSERT_EQ(image.erase(store::segment_name(1)), 1);
   for (auto& [name, bytes] : image) {
     const size_t at = as_text(bytes).find("batch-10");
-    if (store::segment_number(name) && at != std::string_view::npos) bytes[at] ^= 1;
+    if (store::segment_number(name) && at != std::string_view::npos) damage_beyond_parity(bytes, at);
   }
   restart(beta, image);
   EXPECT_TRUE(get(31));
@@ -585,6 +610,24 @@ TEST_P(RottenSpool, APendingBatchKeepsItsPlaceUntilTheBankSendsItAgain) {
   EXPECT_THAT(fork().reason, HasSubstr("cannot be read"));
   EXPECT_THAT(put("a3"), HasReceipt(3));
   EXPECT_THAT(receipt("a20"), HasReceipt(20));
+  EXPECT_EQ(inbox(), ids);
+}
+
+TEST_P(RottenSpool, NoRepeatIsRefusedWhileALaterBatchHasYetToBeSentAgain) {
+  restart(alpha);
+  connect();
+  channel.reset();
+  for (const std::string& id : ids) ASSERT_THAT(put(id, 0s), IsNotYet());
+  time.run_for(5s);
+  SimulatedDisk::Image image = alpha.disk.snapshot();
+  const auto [segment, at] = find_batch(image, "a19");
+  segment.resize(at);
+  restart(alpha, image);
+  connect();
+  ASSERT_TRUE(fork().ends_if_sent_again);
+  for (const char* id : {"a18", "a19"}) EXPECT_THAT(put(id), IsNotYet());
+  EXPECT_THAT(put("new"), IsRefused(Code::kForked));
+  EXPECT_THAT(put("a20"), HasReceipt(20));
   EXPECT_EQ(inbox(), ids);
 }
 

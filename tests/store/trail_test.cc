@@ -4,6 +4,7 @@
 #include "base/files.h"
 #include "store/checksum.h"
 #include "store/store.h"
+#include "support/known_bug.h"
 #include "support/simulated_disk.h"
 #include "support/virtual_time.h"
 
@@ -197,6 +198,12 @@ TEST_F(LostJournalEnds, DamageToAnEarlierChunkIsNotTakenForATornWrite) {
   EXPECT_EQ(groups(), 3);
   image[segment_name(1)][2 * size_t{kPageBytes}] ^= 1;
   EXPECT_EQ(groups(), 2);
+}
+
+TEST_F(LostJournalEnds, WhatTheJournalHasIsReadThoughItsSegmentCannotBe) {
+  ASSERT_EQ(groups(), 3);
+  disk.fail_reads(segment_name(1));
+  known_bug("nothing is read", [&] { EXPECT_TRUE(read_journal(*disk.mount())) << "nothing is read"; });
 }
 
 TEST_F(LostJournalEnds, AJournalThatIsReusedGetsThemBack) {

@@ -23,6 +23,19 @@ void Position::follow(const Page& page) {
   epoch = page.epoch;
 }
 
+std::vector<std::string> ids_of(std::span<const Submission> files) {
+  std::vector<std::string> ids;
+  for (const Submission& file : files) ids.push_back(file.id);
+  return ids;
+}
+
+Status check_not_dropped(const Submission& file, const Page& page, bool is_doubted) {
+  const bool was_dropped = page.dropped.contains(to_hex(file.content.sha256));
+  if ((!was_dropped && !is_doubted) || std::ranges::count(page.batches, file.id, &Batch::id) > 0) return {};
+  return fail("`relaymesh fork resolve` {} dropped {}. Send it again only if the peer should have it",
+              was_dropped ? "has" : "may have", file.id);
+}
+
 // The file has `doubted` as "accepted", which to 0.3.3 means the files that an earlier epoch may have accepted.
 
 std::optional<Position> load_position(const std::filesystem::path& path) {

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "bank/client/batch.h"
+#include "bank/client/transfers.h"
 
 namespace relaymesh::bank {
 
@@ -28,6 +29,10 @@ struct Position {
   /// Takes the word of a gateway that has caught up.
   void follow(const Page& page);
 };
+
+std::vector<std::string> ids_of(std::span<const Submission> files);
+/// For a command that is about to try a file again. `is_doubted` if the gateway may have lost its record of a drop.
+Status check_not_dropped(const Submission& file, const Page& page, bool is_doubted = false);
 
 /// Nothing if the file cannot be read.
 std::optional<Position> load_position(const std::filesystem::path& path);

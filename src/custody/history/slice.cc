@@ -2,6 +2,7 @@
 
 #include "base/codec_parts.h"
 #include "store/checksum.h"
+#include "store/parity.h"
 
 namespace relaymesh::custody {
 namespace {
@@ -76,6 +77,22 @@ std::optional<Page> parse_page(ByteView bytes, const PageInfo& info, uint64_t ex
   return page;
 }
 
+Status read_into(MutableBytes bytes, const Slice& slice, uint32_t offset) {
+  for (const Stretch& stretch : stretches_of(slice, offset, bytes.size())) {
+    RM_TRY(stretch.file->read(stretch.offset, bytes.first(stretch.size)));
+    bytes = bytes.subspan(stretch.size);
+  }
+  return {};
+}
+
+/// A sector that cannot be read is damage like any other.
+Bytes read_what_is_left(const Slice& slice) {
+  Bytes whole(slice.bytes);
+  for (size_t at = 0; at < whole.size(); at += store::kWidestRow)
+    std::ignore = read_into(MutableBytes(whole).subspan(at, std::min(store::kWidestRow, whole.size() - at)), slice, at);
+  return whole;
+}
+
 }  // namespace
 
 Draft draft_slice(const Chain& chain, const std::deque<SignedHead>& heads, uint64_t through, size_t page_entries) {
@@ -115,7 +132,7 @@ Draft draft_slice(const Chain& chain, const std::deque<SignedHead>& heads, uint6
     write_summary(fields, page);
     summary.blob(fields.view());
   }
-  draft.bytes = Buffer::copy_of(pages.raw(summary.view()).view());
+  draft.bytes = Buffer::copy_of(store::with_parity(pages.view(), summary.view()));
   draft.slice = {.last = seq,
                  .bytes = static_cast<uint32_t>(draft.bytes.size()),
                  .summary_bytes = static_cast<uint32_t>(summary.view().size()),
@@ -163,12 +180,11 @@ std::vector<Stretch> stretches_of(const Slice& slice, uint32_t offset, uint32_t 
 }
 
 Result<Bytes> Shelf::read(const Slice& slice, uint32_t offset, uint32_t size, uint64_t checksum) {
-  Bytes bytes;
-  for (const Stretch& stretch : stretches_of(slice, offset, size)) {
-    bytes.resize(bytes.size() + stretch.size);
-    RM_TRY(stretch.file->read(stretch.offset, MutableBytes(bytes).last(stretch.size)));
-  }
-  if (bytes.size() == size && store::checksum(bytes) == checksum) return bytes;
+  Bytes bytes(std::min(size, slice.bytes));
+  const Status read = read_into(bytes, slice, offset);
+  if (read && store::checksum(bytes) == checksum) return bytes;
+  if (auto mended = store::mend_part(read_what_is_left(slice), offset, size, checksum)) return std::move(*mended);
+  RM_TRY(read);
   const store::Extent& first = slice.payload->extents().front();
   return fail("the names that start at byte {} of {} are damaged", first.offset, store::segment_name(first.segment));
 }

@@ -428,6 +428,12 @@ void Outbox::receipt(const std::string& id, const Deadline& deadline, ReceiptRep
   if (seq && *seq <= sender_.receipted() && (put || knows_names())) return reply(sender_.notary().receipt(*seq));
   const Outcome<void> open = check_current(seq.value_or(0));
   if (!seq && open) return reply(deny());
+  if (seq && put && sender_.awaits_bytes() && !book_.lacks_bytes(*seq)) {
+    // A refusal would stop the bank before it came to the batches that the fork waits for.
+    return context_.store->when_durable([this, reply = std::move(reply)] {
+      context_.failed() ? reply(context_.refuse_failed()) : reply(std::nullopt);
+    });
+  }
   const bool may_come = seq && (open || (open.error().code == Code::kCatchingUp && !context_.displaced));
   const bool waits = may_come && awaiting_receipt_.may_wait(deadline);
   // Until it has caught up, the disk may lack a receipt that was already given.

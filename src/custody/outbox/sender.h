@@ -36,6 +36,8 @@ class Sender : public protocol::StreamSource {
   /// As `caught_up`, though a failed disk may never hold what that showed.
   [[nodiscard]] bool has_compared() const { return is_streaming(); }
   [[nodiscard]] bool forked() const { return fork_.has_value(); }
+  /// It is forked only until the bank has sent some pending batches again.
+  [[nodiscard]] bool awaits_bytes() const { return fork_ && fork_->ends_if_sent_again; }
   /// The receiver has later batches that this book lacks, which may have used its ids again.
   [[nodiscard]] bool forked_behind() const {
     return fork_ && fork_->receiver_seq > std::max(fork_->agreed_seq, book_.receipted());

@@ -81,17 +81,20 @@ Read<void> check_book(store::Disk& disk, size_t readers, const Book& book, const
     if (!lies_within(*entry->payload, unread)) checker.add(seq, *entry);
   }
   checker.catch_up(0);
-  for (const Volume& volume : book.vault().volumes()) {
-    if (lies_within(*volume.payload, unread)) continue;
-    for (const store::Extent& extent : volume.payload->extents()) {
+  const auto check_chunks = [&](const store::Payload& payload, uint64_t last, std::string_view what) {
+    if (lies_within(payload, unread)) return;
+    for (const store::Extent& extent : payload.extents()) {
       if (const auto chunk = store::read_chunk(disk, extent); !chunk) {
         report.damage.push_back({book.side(),
                                  book.label(),
-                                 {.seq = volume.last},
-                                 "the old receipts that end with it: " + chunk.error().message});
+                                 {.seq = last},
+                                 fmt::format("the {} that end with it: {}", what, chunk.error().message)});
       }
     }
-  }
+  };
+  // Their parity has hidden any damage so far.
+  for (const Slice& slice : chain.slices()) check_chunks(*slice.payload, slice.last, "names, still readable,");
+  for (const Volume& volume : book.vault().volumes()) check_chunks(*volume.payload, volume.last, "old receipts");
   if (!book.is_remnant()) report.sessions.push_back(std::move(session));
   return {};
 }
