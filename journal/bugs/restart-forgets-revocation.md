@@ -7,6 +7,4 @@
 - **Fix:** Both try again each second, and a node once more as it stops. A map from `map_file` was already kept at the start.
 - **Test:** `tests/coordinator/kept_map_test.cc`.
 - **Cost:** None.
-- **What failed, and what is left:** A node that is killed while its disk is still full starts on the older map, until a neighbour
-  or a coordinator shows it the newer keys. Refusing a map that cannot be kept would be worse, since the revoked key would then
-  stay valid all along.
+- **What was left:** [A kill while the disk was still full](kill-on-a-full-disk-forgets-revocation.md).

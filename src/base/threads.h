@@ -1,9 +1,11 @@
 #pragma once
 
+#include <functional>
 #include <system_error>
 #include <thread>
 
 #include "base/result.h"
+#include "base/time.h"
 
 namespace relaymesh {
 
@@ -16,5 +18,10 @@ Result<std::jthread> start_thread(std::string_view purpose, Body body) {
     return fail("cannot start a thread for {}: {}", purpose, error.what());
   }
 }
+
+/// For a call that may never return, so that nothing waits for its thread.
+Status start_loose_thread(std::string_view purpose, std::function<void()> body);
+/// If some stay, the process must end without `exit`, which would tear down the libraries that those threads are in.
+bool join_loose_threads(Duration patience);
 
 }  // namespace relaymesh

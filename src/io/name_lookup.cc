@@ -26,9 +26,9 @@ NameLookup::NameLookup(EventLoop& loop, const std::string& address, Callback cal
     mailbox_->post(std::move(numeric));
     return;
   }
-  auto thread = start_thread("looking up " + address,
-                             [mailbox = mailbox_, address] { mailbox->post(resolve(address, Lookup::kNames)); });
-  thread ? thread->detach() : mailbox_->post(tl::unexpected(thread.error()));
+  const Status started = start_loose_thread(
+      "looking up " + address, [mailbox = mailbox_, address] { mailbox->post(resolve(address, Lookup::kNames)); });
+  if (!started) mailbox_->post(tl::unexpected(started.error()));
 }
 
 NameLookup::~NameLookup() {

@@ -33,7 +33,8 @@ struct BackgroundWriter::Queue {
     Files files = take();
     files.merge(std::exchange(failed, {}));
     for (const auto& [path, bytes] : files) {
-      if (const Status written = replace_file(path, bytes.view()); !written) {
+      const Status written = spares ? spares->replace(path, bytes.view()) : replace_file(path, bytes.view());
+      if (!written) {
         io::log_error("write_failed", {{"reason", written.error().message}});
         failed.emplace(path, bytes);
       }
@@ -42,13 +43,16 @@ struct BackgroundWriter::Queue {
   }
 
   std::mutex disk_mutex;
+  std::optional<SpareFiles> spares;
   Files failed;
   std::mutex waiting_mutex;
   Files waiting;
 };
 
-BackgroundWriter::BackgroundWriter(Runtime& runtime)
-    : runtime_(runtime), queue_(std::make_shared<Queue>()), retry_timer_(runtime, [this] { drain(); }) {}
+BackgroundWriter::BackgroundWriter(Runtime& runtime, std::optional<SpareFiles> spares)
+    : runtime_(runtime), queue_(std::make_shared<Queue>()), retry_timer_(runtime, [this] { drain(); }) {
+  queue_->spares = std::move(spares);
+}
 
 BackgroundWriter::~BackgroundWriter() { queue_->drain(); }
 

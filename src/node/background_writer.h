@@ -4,6 +4,7 @@
 
 #include "base/buffer.h"
 #include "base/runtime.h"
+#include "node/spare_files.h"
 
 namespace relaymesh::node {
 
@@ -11,7 +12,7 @@ namespace relaymesh::node {
 /// and tried again until it succeeds, so that a disk that was full does not keep an old map.
 class BackgroundWriter {
  public:
-  explicit BackgroundWriter(Runtime& runtime);
+  explicit BackgroundWriter(Runtime& runtime, std::optional<SpareFiles> spares = std::nullopt);
   BackgroundWriter(const BackgroundWriter&) = delete;
   BackgroundWriter& operator=(const BackgroundWriter&) = delete;
   /// Waits until everything has been tried.

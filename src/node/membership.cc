@@ -99,7 +99,7 @@ class Member final : public Membership {
       : settings_(std::move(settings)),
         keys_(std::move(keys)),
         credentials_{self},
-        writer_(loop),
+        writer_(loop, SpareFiles(settings_.data_dir)),
         unwrapper_(loop, settings_.key_file, std::bind_front(&Member::take_unwrapped, this)),
         trim_timer_(loop, [] { ::malloc_trim(0); }) {
     later_keys_ = Buffer::copy_of(read_file(kept_keys_path(settings_), network::kMaxSignedMapBytes).value_or(Bytes()));

@@ -2,14 +2,16 @@
 
 import os
 import pty
+import re
 import signal
 import subprocess
+import time
 import unittest
 from pathlib import Path
 from unittest.mock import patch
 
 from banks import Bank
-from fixture import PROGRAM, MeshTest, eventually, parallel_paths, relaymesh
+from fixture import PATIENCE_S, PROGRAM, MeshTest, eventually, is_running, parallel_paths, relaymesh
 from operator_tools import Operator, Traffic
 
 MODULE = "/usr/lib/softhsm/libsofthsm2.so"
@@ -65,6 +67,40 @@ class HsmTest(MeshTest):
             while not (shown.strip() and shown.endswith(b"\n")):
                 shown += os.read(ours, 1000)
         self.assertEqual(shown.decode().split(), relaymesh("key", "show", self.uri("signer")).stdout.split())
+
+    def test_a_wrapped_key_outlives_the_aes_keys_of_commands_that_lost_a_race(self) -> None:
+        public = []
+        for _ in range(4):
+            public += relaymesh("key", "new", "--wrapped", self.uri("node")).stdout.split()
+            subprocess.run(["pkcs11-tool", "--module", MODULE, "--token-label", "bank", "--pin", "4711pin", "--keygen",
+                            "--key-type", "AES:32", "--label", "node"], check=True, capture_output=True)
+            self.assertEqual(relaymesh("key", "show", self.uri("node")).stdout.split(), public)
+
+    def test_a_stop_during_a_call_of_the_token_is_clean(self) -> None:
+        lab = self.start(parallel_paths(3))
+        a, uri = Bank(lab, "a", "b"), self.uri("node")
+        key = a.settings_file.with_name("key").read_bytes()
+        subprocess.run([PROGRAM, "key", "import", uri], input=key, check=True, capture_output=True)
+        pid = lab.nodes()["a"]["pid"]
+        a.kill()
+        eventually(lambda: not is_running(pid), "it ended")
+        a.settings_file.write_text(a.settings_file.read_text().replace('"key"', f'"{uri}"'))
+        for turn in range(41):
+            with subprocess.Popen([PROGRAM, "gateway", a.settings_file], stderr=subprocess.PIPE) as gateway:
+                try:
+                    said = next(line for line in gateway.stderr or () if re.search(b"_started|^relaymesh:", line))
+                    self.assertIn(b"gateway_started", said)
+                    if turn == 40:
+                        # This call never returns.
+                        self.pin.unlink()
+                        os.mkfifo(self.pin)
+                    gateway.send_signal(signal.SIGHUP)
+                    # Each turn stops it at another point of the call.
+                    time.sleep(turn / 10_000)
+                    gateway.terminate()
+                    self.assertEqual(gateway.wait(PATIENCE_S), 0)
+                finally:
+                    gateway.kill()
 
     def test_a_gateway_moves_its_key_to_a_token_rotates_it_and_outlives_the_token(self) -> None:
         lab = self.start(parallel_paths(3))

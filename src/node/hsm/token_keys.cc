@@ -75,16 +75,21 @@ Result<Bytes> run_gcm(const TokenSession& session, Way way, CK_OBJECT_HANDLE key
   return output;
 }
 
+/// Commands that first store a key at the same moment each make an AES key. The tag tells which one was used.
 Result<std::string> unwrap(const TokenSession& session, Wrapped wrapped) {
-  RM_ASSIGN(const auto key, find_one(session, CKO_SECRET_KEY));
-  if (!key || wrapped.number == 0) {
+  RM_ASSIGN(const std::vector<CK_OBJECT_HANDLE> keys, session.find(CKO_SECRET_KEY));
+  if (keys.empty() || wrapped.number == 0) {
     return fail("{} has no wrapped key of that name; `relaymesh key new --wrapped` and `relaymesh key import` make one",
                 session.name());
   }
   const rlimit none{};
   ::setrlimit(RLIMIT_CORE, &none);
-  RM_ASSIGN(const Bytes text, run_gcm(session, Way::kUnwrap, *key, wrapped.nonce, wrapped.sealed));
-  return std::string(as_text(text));
+  Result<Bytes> text;
+  for (const CK_OBJECT_HANDLE key : keys) {
+    text = run_gcm(session, Way::kUnwrap, key, wrapped.nonce, wrapped.sealed);
+    if (text) break;
+  }
+  return text.map([](const Bytes& bytes) { return std::string(as_text(bytes)); });
 }
 
 Attributes unextractable(const TokenSession& session, CK_OBJECT_CLASS kind) {
@@ -92,8 +97,8 @@ Attributes unextractable(const TokenSession& session, CK_OBJECT_CLASS kind) {
 }
 
 Result<CK_OBJECT_HANDLE> wrapping_key(const TokenSession& session) {
-  RM_ASSIGN(const auto found, find_one(session, CKO_SECRET_KEY));
-  if (found) return *found;
+  RM_ASSIGN(const std::vector<CK_OBJECT_HANDLE> found, session.find(CKO_SECRET_KEY));
+  if (!found.empty()) return found.front();
   Attributes wanted = unextractable(session, CKO_SECRET_KEY);
   wanted.number(CKA_VALUE_LEN, kWrappingKeyBytes)
       .flags({CKA_ENCRYPT, CKA_DECRYPT}, true)
@@ -126,7 +131,12 @@ Result<crypto::PublicKey> make_signing_key(const std::string& uri) {
   CK_OBJECT_HANDLE private_key = CK_INVALID_HANDLE;
   RM_TRY(session->call("make an Ed25519 key", &Functions::C_GenerateKeyPair, &mechanism, shown_list.data(),
                        shown_list.size(), hidden_list.data(), hidden_list.size(), &public_key, &private_key));
-  return public_half(*session);
+  Result<crypto::PublicKey> made = public_half(*session);
+  if (made) return made;
+  // Another command may have made a key of that name meanwhile, and reported it.
+  for (const CK_OBJECT_HANDLE object : {public_key, private_key})
+    RM_TRY(session->call("remove the new key", &Functions::C_DestroyObject, object));
+  return made;
 }
 
 Result<crypto::Signer> open_signing_key(const std::string& uri) {

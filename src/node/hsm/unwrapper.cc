@@ -15,11 +15,11 @@ void Unwrapper::ask() {
 void Unwrapper::look() {
   if (answer_.valid() && answer_.wait_for(0s) == std::future_status::ready) take_(answer_.get());
   if (!answer_.valid() && std::exchange(is_wanted_, false)) {
-    std::packaged_task<Result<std::string>()> task([uri = uri_] { return unwrap_keys(uri, Prompting::kNever); });
-    auto answer = task.get_future();
-    Result<std::jthread> thread = start_thread("the token", std::move(task));
-    if (!thread) return take_(tl::unexpected(thread.error()));
-    thread->detach();
+    const auto promise = std::make_shared<std::promise<Result<std::string>>>();
+    auto answer = promise->get_future();
+    const Status started = start_loose_thread(
+        "the token", [promise, uri = uri_] { promise->set_value(unwrap_keys(uri, Prompting::kNever)); });
+    if (!started) return take_(tl::unexpected(started.error()));
     answer_ = std::move(answer);
   }
   if (answer_.valid()) timer_.set_within(kLookEvery);

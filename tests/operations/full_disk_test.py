@@ -1,0 +1,79 @@
+"""What a gateway keeps of the maps that it takes while another program holds its disk full."""
+
+import json
+import subprocess
+from contextlib import suppress
+from pathlib import Path
+
+from fixture import PROGRAM, MeshTest, eventually, is_running, parallel_paths
+from operator_tools import Operator, metric, reconfigure
+
+UNSHARE = ["unshare", "--mount", "--map-root-user"]
+
+
+class FullDiskTest(MeshTest):
+    def setUp(self) -> None:
+        if subprocess.run([*UNSHARE, "true"], capture_output=True).returncode != 0:
+            self.skipTest("it needs a mount namespace")
+        self.lab = self.start(parallel_paths(3))
+        self.operator = Operator(self.lab, self.folder())
+        node = self.lab.nodes()["a"]
+        self.lab.fault("kill", "a")
+        eventually(lambda: not is_running(node["pid"]), "the gateway ended")
+        on_its_own_disk = 'cd "$0" && mount -t tmpfs -o size=170m none "$0" && cp -a . "$0" && exec "$1" gateway "$2"'
+        self.gateway = self.enterContext(subprocess.Popen(
+            [*UNSHARE, "sh", "-c", on_its_own_disk, node["data_dir"], PROGRAM, node["settings"]],
+            stderr=subprocess.DEVNULL))
+        self.addCleanup(self.gateway.kill)
+        self.disk = Path(f"/proc/{self.gateway.pid}/root{node['data_dir']}")
+
+        def answers() -> bool:
+            with suppress(OSError):
+                return self.lab.gateway("a").request("GET", "/healthz").status == 200
+            return False
+
+        eventually(answers, "the gateway answered")
+        self.publish()
+
+    def fill(self) -> None:
+        with suppress(OSError), open(self.disk / "filler", "ab", buffering=0) as filler:
+            while filler.write(bytes(1 << 20)):
+                pass
+
+    def publish(self) -> None:
+        before = (self.disk / "map").read_bytes()
+        self.operator.publish()
+        eventually(lambda: (self.disk / "map").read_bytes() != before, "the map was kept")
+
+    def test_a_kill_loses_no_map(self) -> None:
+        for _ in range(4):
+            self.fill()
+            self.publish()
+        kept = (self.disk / "map").read_bytes()
+        self.gateway.kill()
+        self.gateway.wait()
+        for name in self.lab.nodes().keys() - {"a"}:
+            self.lab.fault("kill", name)
+        Path(self.lab.nodes()["a"]["data_dir"], "map").write_bytes(kept)
+        reconfigure(self.lab, "a", "", "")
+        self.assertEqual(metric(self.lab.gateway("a"), "map_keys_version"), 6)
+
+    def test_the_audit_log_gets_each_map_once_there_is_room(self) -> None:
+        def loses_lines() -> bool:
+            self.fill()
+            self.lab.gateway("a").request("GET", "/v1/inbox/nobody/1")
+            return metric(self.lab.gateway("a"), "audit_lost_lines_total") > 20
+
+        def logged() -> list[int]:
+            lines = map(json.loads, (self.disk / "audit.log").read_bytes().split(b"\n")[:-1])
+            return [line["through"] for line in lines if line["action"] == "take_map"]
+
+        for _ in range(2):
+            eventually(loses_lines, "the log's last block was full")
+            self.operator.publish()
+        lost = metric(self.lab.gateway("a"), "audit_lost_lines_total")
+        eventually(lambda: loses_lines() and metric(self.lab.gateway("a"), "audit_lost_lines_total") > lost + 20,
+                   "later writes failed")
+        (self.disk / "filler").unlink()
+        eventually(lambda: 4 in logged(), "the log had the last map")
+        self.assertEqual(logged(), [1, 2, 3, 4])
