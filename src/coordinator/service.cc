@@ -8,7 +8,6 @@
 #include "coordinator/metrics.h"
 #include "coordinator/views.h"
 #include "io/log.h"
-#include "node/audit/map_lines.h"
 #include "node/key_proof.h"
 #include "node/reporter.h"
 
@@ -45,7 +44,7 @@ Service::Service(io::EventLoop& loop, Settings settings, node::SignedMap map, no
 
 void Service::on_listening() {
   access_.audit().add({.action = "start", .detail = RELAYMESH_VERSION});
-  node::audit_map(access_.audit(), settings_, map());
+  map_audit_.take(map());
 }
 
 Status Service::follow_peers() {
@@ -255,7 +254,7 @@ tl::expected<void, std::pair<int, Error>> Service::publish(Buffer signed_map) {
   board_.on_map_changed(map(), *next->map);
   shelf_.replace(std::move(*next));
   access_.audit().set_author(author_, map().version);
-  node::audit_map(access_.audit(), settings_, map());
+  map_audit_.take(map());
   io::log_info("map_changed", {{"version", map().version}});
   adviser_.set_map(shelf_.map());
   waiters_.wake();

@@ -9,6 +9,7 @@
 #include "coordinator/waiters.h"
 #include "io/metrics.h"
 #include "node/access.h"
+#include "node/audit/map_lines.h"
 #include "node/long_poll.h"
 
 namespace relaymesh::coordinator {
@@ -80,6 +81,7 @@ class Service {
   Settings settings_;
   node::AuditAuthor author_;
   node::Access access_;
+  node::MapAudit map_audit_{access_.audit(), settings_};
   MapShelf shelf_;
   /// Tells gateways that this is a new run, to which they post every ledger page again.
   std::string run_name_;

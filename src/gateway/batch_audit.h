@@ -17,13 +17,16 @@ class BatchAudit {
  private:
   struct Followed {
     custody::Extent extent;
+    /// The log's mark, as of when it was last known to be of this store's batches.
+    node::AuditMark checked;
     /// Alive while a page is being read.
     std::weak_ptr<char> reading;
   };
 
   void look();
   void follow(const custody::Extent& extent);
-  void copy_page(const std::string& path, const ChannelId& channel);
+  void renumber(const std::string& path, Followed& followed, uint64_t through);
+  void copy_page(const std::string& path);
   void share_marks();
   void take_marks(ByteView message);
 

@@ -78,6 +78,43 @@ class AuditLogTest(MeshTest):
         self.assertRegex(self.verdict(a, "--operator-key", self.lab.dir / "operator.pub", "--head", head),
                          "(?s)^1 .*of the head cannot be found")
 
+    def test_a_log_that_missed_a_forks_resolution_gets_the_new_chain(self) -> None:
+        self.lab, earlier = self.start(parallel_paths(3)), self.folder()
+        a, b = Bank(self.lab, "a", "b"), Bank(self.lab, "b", "a")
+        self.post(a, "x", 4)
+        eventually(lambda: len(accepted(a)) == 4, "the log had them")
+        for bank in (a, b):
+            self.stop(bank, signal.SIGTERM)
+            bank.data_dir.rename(bank.data_dir.with_name("first"))
+        for bank in (a, b):
+            bank.start()
+        eventually(lambda: not a.session()["catching_up"], "it caught up")
+        self.post(a, "y", 2)
+        self.stop(a)
+        a.restore("first")
+        shutil.copytree(a.data_dir, earlier / "a", ignore=shutil.ignore_patterns("[!a]*", "a[!u]*"))
+        a.start()
+        eventually(lambda: a.curl("GET", "/v1/forks/b").json.get("forked"), "it forked")
+        resolved = a.curl("POST", "/v1/forks/b/resolve", "--data", '{"resend": ["x-1"]}')
+        self.assertEqual(resolved.status // 100, 2, resolved.body)
+
+        def named() -> list[str]:
+            ids: list[str] = []
+            for line in map(json.loads, (a.data_dir / "audit.log").read_bytes().split(b"\n")[:-1]):
+                ids = ids[:line["through"]] if line["action"] == "renumber" else ids
+                ids += [batch["id"] for batch in line.get("batches", [])]
+            return ids
+
+        # The new chain is shorter than the old, then as long, and then longer.
+        chain = ["y-0", "y-1", "x-1"]
+        for turn in range(3):
+            self.stop(a)
+            shutil.copytree(earlier / "a", a.data_dir, dirs_exist_ok=True)
+            a.start()
+            eventually(lambda: named() == chain, f"the log named {chain}")
+            eventually(lambda: not a.session()["catching_up"], "it caught up")
+            chain.append(self.post(a, f"z{turn}", 1)[0][0])
+
     def test_each_map_is_logged_with_its_signers(self) -> None:
         self.lab = self.start(parallel_paths(3))
         Operator(self.lab, self.folder()).publish()
@@ -105,6 +142,8 @@ class AuditLogTest(MeshTest):
         for member in members:
             head = member.data_dir / "audit.synced"
             eventually(lambda: head.exists() and '"/v1/outbox/b":20' in head.read_text(), "each member had the mark")
+        heads = [json.loads((member.data_dir / "audit.synced").read_text()) for member in members]
+        self.assertEqual(len({head["fingerprints"]["/v1/outbox/b"] for head in heads}), 1)
         logged = accepted(*members)
         shards = members[0].curl("GET", "/v1/group").json["shards"]
         owner = members[next(shard["owner"] for shard in shards if "b" in shard["peers"]) - 1]

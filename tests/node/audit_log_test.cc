@@ -25,7 +25,7 @@ struct AuditLogTest : ::testing::Test {
   void write(int rounds) {
     for (; rounds > 0; --rounds) {
       ++mark;
-      const std::vector<AuditEntry> entries{{fmt::format(R"({{"path":"p","through":{})", mark), "p", mark},
+      const std::vector<AuditEntry> entries{{fmt::format(R"({{"path":"p","through":{})", mark), "p", {mark}},
                                             {R"({"a":"b")"}};
       ASSERT_TRUE(files->append(entries, author));
     }
@@ -182,7 +182,7 @@ TEST_F(AuditLogTest, APowerLossAtAnyByteLeavesASoundLogWithTrueMarks) {
     set_text(whole.substr(0, size) + std::string(size % 3, '\0'));
     std::ofstream(latest_head_path(settings.file)) << of_last_boot.signed_by(author.key);
     restart();
-    EXPECT_EQ(files->head().marks.at("p"), lines().size() / 2);
+    EXPECT_EQ(files->head().marks.at("p").through, lines().size() / 2);
     write(1);
     EXPECT_THAT(check().faults, IsEmpty()) << size;
   }
@@ -279,18 +279,23 @@ TEST_F(AuditLogTest, WhatCannotBeWrittenIsCountedAndItsMarksGoBack) {
   AuditLog log(time, settings, author, 1);
   log.add({.action = "read"});
   log.add({.action = "accepted", .path = "p", .through = 5});
-  EXPECT_EQ(log.mark("p"), 5);
+  EXPECT_EQ(log.mark("p"), AuditMark{5});
   time.run_for(5s);
   EXPECT_EQ(log.lost_lines(), 1);
   EXPECT_EQ(log.mark("p"), std::nullopt);
 
   fs::remove(settings.file);
-  log.add({.action = "accepted", .path = "p", .through = 5});
-  log.set_mark("q", 7);
+  log.add({.action = "accepted", .path = "p", .through = 5, .fingerprint = 9});
+  log.set_mark("q", {7});
   time.run_for(1min);
   EXPECT_THAT(check().faults, IsEmpty());
   EXPECT_EQ(check().lost_lines, 1);
-  EXPECT_EQ(log.synced_marks(), (AuditMarks{{"p", 5}, {"q", 7}}));
+  EXPECT_EQ(log.synced_marks(), (AuditMarks{{"p", {5, 9}}, {"q", {7}}}));
+
+  log.add({.action = "accepted", .path = "r", .through = 1, .fingerprint = 2});
+  time.run_for(1s);
+  restart();
+  EXPECT_EQ(files->head().marks, (AuditMarks{{"p", {5, 9}}, {"q", {7}}, {"r", {1, 2}}}));
 }
 
 }  // namespace

@@ -7,7 +7,6 @@
 #include "gateway/api/reach.h"
 #include "gateway/api/views.h"
 #include "gateway/forwarding/gathering.h"
-#include "node/audit/map_lines.h"
 
 namespace relaymesh::gateway {
 namespace {
@@ -254,12 +253,13 @@ Api::Api(Gateway& gateway, const node::ApiSettings& settings)
     : access_(gateway.runtime(), settings, {kScopes.begin(), kScopes.end()}, node::audit_author(gateway.membership()),
               gateway.map().version),
       batch_audit_(gateway, access_.audit()),
+      map_audit_(access_.audit(), gateway.membership().settings()),
       founding_(gateway, requests()),
       state_{gateway, founding_} {
   access_.audit().add({.action = "start", .detail = RELAYMESH_VERSION});
-  const auto audit_map = [&log = access_.audit(), &membership = gateway.membership()] {
-    log.set_author(node::audit_author(membership), membership.map()->version);
-    node::audit_map(log, membership.settings(), *membership.map());
+  const auto audit_map = [this, &membership = gateway.membership()] {
+    access_.audit().set_author(node::audit_author(membership), membership.map()->version);
+    map_audit_.take(*membership.map());
   };
   audit_map();
   gateway.membership().on_change(lifetime_.guard(audit_map));

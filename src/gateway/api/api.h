@@ -4,6 +4,7 @@
 #include "gateway/batch_audit.h"
 #include "gateway/forwarding/router.h"
 #include "gateway/founding.h"
+#include "node/audit/map_lines.h"
 
 namespace relaymesh::gateway {
 
@@ -40,6 +41,7 @@ class Api {
 
   node::Access access_;
   BatchAudit batch_audit_;
+  node::MapAudit map_audit_;
   Founding founding_;
   ApiState state_;
   /// A lone gateway has none until it begins to found a group.

@@ -47,6 +47,16 @@ std::string_view without_end(std::string_view text) {
   return last != std::string_view::npos && text[last] == '}' ? text.substr(0, last) : "";
 }
 
+AuditMarks marks_of(const json::object& head) {
+  AuditMarks marks;
+  for (const auto& mark : head.at("marks").as_object())
+    marks[mark.key()].through = json::value_to<uint64_t>(mark.value());
+  if (!head.contains("fingerprints")) return marks;
+  for (const auto& mark : head.at("fingerprints").as_object())
+    marks[mark.key()].fingerprint = json::value_to<uint64_t>(mark.value());
+  return marks;
+}
+
 }  // namespace
 
 crypto::Digest chain_on(const crypto::Digest& before, std::string_view covered) {
@@ -109,12 +119,19 @@ bool ChainedLine::is_signed_for(std::string_view author) const {
 }
 
 std::string AuditHead::signed_by(const crypto::Identity& signer) const {
+  json::object numbers;
+  json::object fingerprints;
+  for (const auto& [subject, mark] : marks) {
+    numbers[subject] = mark.through;
+    if (mark.fingerprint != 0) fingerprints[subject] = mark.fingerprint;
+  }
   std::string text = json::serialize(json::object{{"relaymesh_audit_head", 1},
                                                   {"author", author},
                                                   {"line", place.line},
                                                   {"starts", json::value_from(starts)},
                                                   {"boot", boot},
-                                                  {"marks", json::value_from(marks)}});
+                                                  {"marks", std::move(numbers)},
+                                                  {"fingerprints", std::move(fingerprints)}});
   text.pop_back();
   append_hex_field(text, "chain", place.chain);
   append_hex_field(text, "key", signer.public_key());
@@ -137,7 +154,7 @@ Result<AuditHead> AuditHead::read(const std::filesystem::path& file) {
                      {json::value_to<uint64_t>(fields.at("line")), *chain},
                      json::value_to<std::vector<uint64_t>>(fields.at("starts")),
                      json::value_to<std::string>(fields.at("boot")),
-                     json::value_to<AuditMarks>(fields.at("marks")),
+                     marks_of(fields.as_object()),
                      *key};
   } catch (const std::exception&) {
     return fail("{} is signed, but is not the head of an audit log", file.string());

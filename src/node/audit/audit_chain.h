@@ -23,8 +23,16 @@ struct AuditPlace {
   bool operator==(const AuditPlace&) const = default;
 };
 
-/// For each subject whose events are numbered, such as one outbox, the last number that the log has.
-using AuditMarks = std::map<std::string, uint64_t, std::less<>>;
+/// For a subject whose events are numbered, such as one outbox, the last number that the log has.
+struct AuditMark {
+  uint64_t through = 0;
+  /// Of the events up to there, for a subject that may give its numbers to others. Zero if it is not known.
+  uint64_t fingerprint = 0;
+
+  bool operator==(const AuditMark&) const = default;
+};
+
+using AuditMarks = std::map<std::string, AuditMark, std::less<>>;
 
 crypto::Digest chain_on(const crypto::Digest& before, std::string_view covered);
 

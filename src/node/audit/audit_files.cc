@@ -19,8 +19,10 @@ void note_mark(std::string_view line, AuditMarks& marks) {
   const boost::json::value fields = boost::json::parse(line, error);
   const boost::json::value* path = fields.find_pointer("/path", error);
   const boost::json::value* through = fields.find_pointer("/through", error);
-  if (path != nullptr && through != nullptr && path->is_string())
-    marks[std::string(path->get_string())] = through->to_number<uint64_t>(error);
+  const boost::json::value* fingerprint = fields.find_pointer("/fingerprint", error);
+  if (path == nullptr || through == nullptr || !path->is_string()) return;
+  marks[std::string(path->get_string())] = {through->to_number<uint64_t>(error),
+                                            fingerprint != nullptr ? fingerprint->to_number<uint64_t>(error) : 0};
 }
 
 bool ends_in_mid_line(const Descriptor& file, off_t size) {
@@ -120,7 +122,7 @@ std::optional<uint64_t> AuditFiles::read_on(const AuditAuthor& author) {
     note_mark(text, marks);
     if (!line->key || !author.has_had(*line->key) || !line->is_signed_for(author.name)) continue;
     head_.place = place;
-    for (auto& [subject, through] : std::exchange(marks, {})) head_.marks[subject] = through;
+    for (auto& [subject, mark] : std::exchange(marks, {})) head_.marks[subject] = mark;
     sound_bytes = bytes;
   }
   return sound_bytes;
@@ -154,7 +156,7 @@ Status AuditFiles::append(std::span<const AuditEntry> entries, const AuditAuthor
   }
   head_.place = place;
   for (const AuditEntry& entry : entries) {
-    if (!entry.subject.empty()) head_.marks[entry.subject] = entry.through;
+    if (!entry.subject.empty()) head_.marks[entry.subject] = entry.mark;
   }
   const Status rotated = size + lines.size() >= settings_.file_bytes ? rotate(author) : Status();
   for (const Status& status : {rotated, write_latest_head(author)}) {

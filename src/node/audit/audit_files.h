@@ -28,9 +28,9 @@ struct AuditAuthor {
 struct AuditEntry {
   /// A JSON object, without its closing brace. Empty for a mark with no line.
   std::string opening;
-  /// If not empty, the line's `path`, whose mark moves to the line's `through`.
+  /// If not empty, the line's `path`, whose mark moves.
   std::string subject;
-  uint64_t through = 0;
+  AuditMark mark;
 };
 
 /// One audit log's files and heads. Every call blocks, and comes from one thread at a time.

@@ -96,8 +96,9 @@ AuditEntry AuditLog::entry_of(const AuditEvent& event) const {
   name("map_version") += std::to_string(map_version_);
   if (event.through) {
     name("through") += std::to_string(*event.through);
+    if (event.fingerprint != 0) name("fingerprint") += std::to_string(event.fingerprint);
     entry.subject = event.path;
-    entry.through = *event.through;
+    entry.mark = {*event.through, event.fingerprint};
   }
   out += event.more;
   return entry;
@@ -108,7 +109,7 @@ void AuditLog::add(const AuditEvent& event) {
   if (unwritten_bytes_ > kMostUnwrittenBytes && !event.through) return void(++lost_lines_);
   const AuditEntry& entry = unwritten_.emplace_back(entry_of(event));
   unwritten_bytes_ += entry.opening.size();
-  if (event.through) marks_[entry.subject] = entry.through;
+  if (event.through) marks_[entry.subject] = entry.mark;
   write_timer_.set_within(unwritten_bytes_ < kMostUnwrittenBytes / 16 ? kWriteDelay : 0s);
 }
 
@@ -128,14 +129,14 @@ void AuditLog::stop_waiting() {
   for (const Task& task : tasks) task();
 }
 
-std::optional<uint64_t> AuditLog::mark(std::string_view path) const {
+std::optional<AuditMark> AuditLog::mark(std::string_view path) const {
   const auto found = marks_.find(path);
   return found != marks_.end() ? std::optional(found->second) : std::nullopt;
 }
 
-void AuditLog::set_mark(std::string_view path, uint64_t through) {
-  if (is_behind() || mark(path) == through) return;
-  marks_[unwritten_.emplace_back(AuditEntry{"", std::string(path), through}).subject] = through;
+void AuditLog::set_mark(std::string_view path, AuditMark next) {
+  if (is_behind() || mark(path) == next) return;
+  marks_[unwritten_.emplace_back(AuditEntry{"", std::string(path), next}).subject] = next;
   unwritten_bytes_ += sizeof(AuditEntry) + path.size();
   write_timer_.set_within(kWriteDelay);
 }
@@ -182,6 +183,7 @@ void AuditLog::on_flushed(Round& round) {
     lost_lines_ += std::ranges::count(round.entries, "", &AuditEntry::subject) - (round.admitted_losses > 0 ? 1 : 0);
     drop_marked_lines();
     retry_at_ = runtime_.now() + kRetryDelay;
+    retry_timer_.set_within(kRetryDelay);
     io::log_error("audit_lines_lost", {{"reason", round.written.error().message}});
   }
   if (round.syncs && round.synced) {

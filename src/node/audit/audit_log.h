@@ -18,6 +18,7 @@ struct AuditEvent {
   std::string_view detail;
   /// Moves the mark of `path`.
   std::optional<uint64_t> through;
+  uint64_t fingerprint = 0;
   /// More members of the line, as JSON, each after a comma.
   std::string_view more;
 };
@@ -49,9 +50,11 @@ class AuditLog {
   }
 
   /// With the lines that are not written yet.
-  [[nodiscard]] std::optional<uint64_t> mark(std::string_view path) const;
+  [[nodiscard]] std::optional<AuditMark> mark(std::string_view path) const;
   /// Moves it with no line, since another log has those.
-  void set_mark(std::string_view path, uint64_t through);
+  void set_mark(std::string_view path, AuditMark next);
+  /// The task runs a moment after each write that fails, for a subject that nothing else looks at again.
+  void on_marks_taken_back(Task task) { add_again_ = std::move(task); }
   [[nodiscard]] const AuditMarks& synced_marks() const { return synced_marks_; }
   /// Whether lines that can wait should.
   [[nodiscard]] bool is_behind() const;
@@ -85,6 +88,8 @@ class AuditLog {
   uint64_t lost_lines_ = 0;
   /// Of those, how many a later line has told of.
   uint64_t admitted_losses_ = 0;
+  Task add_again_ = [] {};
+  Timer retry_timer_{runtime_, [this] { add_again_(); }};
   Timer write_timer_{runtime_, [this] { flush(); }};
   Timer sync_timer_{runtime_, [this] { sync_soon(); }};
   Timer patience_timer_{runtime_, [this] { stop_waiting(); }};

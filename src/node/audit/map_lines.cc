@@ -12,16 +12,6 @@ namespace {
 constexpr std::string_view kPath = "/v1/map";
 constexpr uint64_t kMostMissedMaps = 100;
 
-void add_line(AuditLog& log, const network::Map& map) {
-  std::vector<std::string> signers;
-  signers.reserve(map.approvals.size());
-  for (const network::Approval& approval : map.approvals) signers.push_back('"' + to_hex(approval.key) + '"');
-  log.add({.action = "take_map",
-           .path = kPath,
-           .through = map.version,
-           .more = fmt::format(R"(,"root":"{}","signers":[{}])", to_hex(map.root), fmt::join(signers, ","))});
-}
-
 }  // namespace
 
 AuditAuthor audit_author(const Membership& membership) {
@@ -32,16 +22,38 @@ AuditAuthor audit_author(const Membership& membership) {
   return author;
 }
 
-void audit_map(AuditLog& log, const MapSettings& settings, const network::Map& map) {
-  const uint64_t logged = log.mark(kPath).value_or(map.version - 1);
+MapAudit::MapAudit(AuditLog& log, const MapSettings& settings) : log_(log), settings_(settings) {
+  log_.on_marks_taken_back(lifetime_.guard([this] { add_missing(); }));
+}
+
+void MapAudit::take(const network::Map& map) {
+  const uint64_t logged =
+      lines_.empty() ? log_.mark(kPath).value_or(AuditMark{map.version - 1}).through : lines_.back().version;
   if (logged == map.version) return;
   for (uint64_t back = logged < map.version ? std::min(map.version - logged - 1, kMostMissedMaps) : 0; back > 0;
        --back) {
-    const auto missed = read_file(archived_map_path(settings, map.version - back), network::kMaxSignedMapBytes)
+    const auto missed = read_file(archived_map_path(settings_, map.version - back), network::kMaxSignedMapBytes)
                             .and_then(network::inspect_map);
-    if (missed) add_line(log, *missed);
+    if (missed) note(*missed);
   }
-  add_line(log, map);
+  note(map);
+  add_missing();
+}
+
+void MapAudit::note(const network::Map& map) {
+  std::vector<std::string> signers;
+  signers.reserve(map.approvals.size());
+  for (const network::Approval& approval : map.approvals) signers.push_back('"' + to_hex(approval.key) + '"');
+  if (lines_.size() > kMostMissedMaps) lines_.pop_front();
+  lines_.push_back(
+      {map.version, fmt::format(R"(,"root":"{}","signers":[{}])", to_hex(map.root), fmt::join(signers, ","))});
+}
+
+void MapAudit::add_missing() {
+  const uint64_t logged = log_.mark(kPath).value_or(AuditMark()).through;
+  const auto last = std::ranges::find(lines_.rbegin(), lines_.rend(), logged, &Line::version);
+  for (auto line = last.base(); line != lines_.end(); ++line)
+    log_.add({.action = "take_map", .path = kPath, .through = line->version, .more = line->members});
 }
 
 }  // namespace relaymesh::node

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "node/audit/audit_log.h"
 #include "node/membership.h"
 
@@ -7,7 +9,28 @@ namespace relaymesh::node {
 
 AuditAuthor audit_author(const Membership& membership);
 
-/// Adds a line for this map, unless the log has one, and first for any kept map that a crash left without.
-void audit_map(AuditLog& log, const MapSettings& settings, const network::Map& map);
+/// Gives the log a line for each map that a role takes, and again if a write loses it.
+class MapAudit {
+ public:
+  MapAudit(AuditLog& log, const MapSettings& settings);
+
+  /// Adds none if the log has it. First come those of any kept maps that a crash left without.
+  void take(const network::Map& map);
+
+ private:
+  struct Line {
+    uint64_t version = 0;
+    std::string members;
+  };
+
+  void note(const network::Map& map);
+  void add_missing();
+
+  AuditLog& log_;
+  const MapSettings& settings_;
+  /// The latest, oldest first. A full disk may not have the maps either.
+  std::deque<Line> lines_;
+  Lifetime lifetime_;
+};
 
 }  // namespace relaymesh::node
