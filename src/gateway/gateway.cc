@@ -172,7 +172,9 @@ void Gateway::start_links() {
 void Gateway::tell_group_of_links() {
   if (!transport_) return;
   link_timer_.set_after(kLinkInterval);
-  group_->member().set_reach(transport_->links->statistics().answering);
+  auto links = transport_->links->statistics();
+  group_->member().set_reach(links.answering);
+  group_->member().set_silent_relays(std::move(links.silent));
 }
 
 void Gateway::measure_files() {

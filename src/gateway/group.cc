@@ -3,6 +3,7 @@
 #include "custody/recovery/store_check.h"
 #include "gateway/leftovers.h"
 #include "group/election/takeover.h"
+#include "group/network/etcd_register.h"
 #include "io/log.h"
 
 namespace relaymesh::gateway {
@@ -22,7 +23,6 @@ Result<std::unique_ptr<Group>> Group::start(io::EventLoop& loop, const Settings&
   RM_ASSIGN(auto network, node::MemberNetwork::listen(loop, settings.group, membership));
   RM_ASSIGN(auto etcd, node::EtcdRegister::create(loop, settings.group.etcd));
   node::MemberNetwork& connections = *network;
-  group.etcd_ = etcd.get();
   group.network_ = parts.wrap_members(std::move(network));
   group.register_ = parts.wrap_register(std::move(etcd));
   RM_ASSIGN(group.member_,
@@ -129,11 +129,7 @@ std::map<NodeId, uint64_t> Group::terms() const {
   return terms;
 }
 
-group::GroupReport Group::report() const {
-  group::GroupReport report = member_->report();
-  if (report.register_problem.empty()) report.register_problem = etcd_->problem();
-  return report;
-}
+group::GroupReport Group::report() const { return member_->report(); }
 
 Status Group::check_ready() const {
   if (draining_) return fail("this member is stopping");

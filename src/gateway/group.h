@@ -6,7 +6,6 @@
 #include "gateway/settings.h"
 #include "gateway/stores.h"
 #include "group/member.h"
-#include "group/network/etcd_register.h"
 #include "group/network/member_network.h"
 #include "node/status.h"
 #include "protocol/reports.h"
@@ -131,7 +130,6 @@ class Group final : private group::Host {
   Timer map_timer_{loop_, [this] { pass_map_on(); }};
   mutable bool has_been_whole_ = false;
   std::unique_ptr<group::Network> network_;
-  node::EtcdRegister* etcd_ = nullptr;
   std::unique_ptr<group::Register> register_;
   std::unique_ptr<group::Member> member_;
   Lifetime lifetime_;

@@ -100,8 +100,7 @@ class Context {
   /// The operator has removed it, and it does not answer, so it is like a member whose disk is lost.
   [[nodiscard]] bool is_gone(MemberId member) const { return !listed.contains(member) && heard(member) == nullptr; }
 
-  /// Not while the machines that a takeover left behind are away, since most of the register's went with them.
-  [[nodiscard]] bool needs_register() const { return book.pledges.directory.left_behind().empty(); }
+  [[nodiscard]] bool needs_register() const { return book.pledges.directory.needs_register(); }
 
   /// Of the others that hold copies, or will when they are back.
   [[nodiscard]] uint64_t smallest_disk_bytes() const {
@@ -139,7 +138,6 @@ class Context {
   Health health;
   /// It is unlinked, and by so much that its sessions are hardly of use. One relay's doing is no reason to hurry.
   bool is_stranded = false;
-  std::string register_problem;
   uint64_t terms_begun = 0;
 
  private:

@@ -110,6 +110,11 @@ class MemberCore final : public Member {
 
   void set_reach(uint64_t relays) override { reach_ = relays; }
 
+  void set_silent_relays(std::vector<NodeId> relays) override {
+    silent_relays_ = std::move(relays);
+    std::ranges::sort(silent_relays_);
+  }
+
   void ask_for_room() override { context_.on_news(); }
 
   void set_map_version(uint64_t version) override {
@@ -181,7 +186,7 @@ class MemberCore final : public Member {
   }
 
   [[nodiscard]] GroupReport report() const override {
-    GroupReport report{context_.self, waits_for_, context_.register_problem};
+    GroupReport report{context_.self, waits_for_, context_.shared.condition().problem};
     for (const Listing& listing : directory().listings) {
       if (listing.is_removed && !listing.is_left_behind && !has_a_vote(listing.member)) continue;
       const bool is_self = listing.member == context_.self;
@@ -203,7 +208,7 @@ class MemberCore final : public Member {
       }
     }
     report.terms_begun = context_.terms_begun;
-    report_sites(context_, report);
+    if (directory().has_sites()) report_sites(context_, census(), report);
     return report;
   }
 
@@ -410,6 +415,8 @@ class MemberCore final : public Member {
     }
     heartbeat.shards = stances();
     heartbeat.balance = balancer_.balance();
+    const Register::Condition shared = context_.shared.condition();
+    heartbeat.contacts = {shared.problem.empty(), shared.is_whole, silent_relays_};
     return heartbeat;
   }
 
@@ -521,6 +528,7 @@ class MemberCore final : public Member {
   std::string waits_for_ = "word from the other members";
   Instant unsettled_;
   uint64_t reach_ = 0;
+  std::vector<NodeId> silent_relays_;
   uint64_t map_version_ = 0;
   std::array<double, kShards> weights_{};
   Placement placement_;

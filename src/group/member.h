@@ -39,7 +39,7 @@ struct GroupReport {
   MemberId self = 0;
   /// What this member waits for before it takes part. Empty once it has caught up.
   std::string waits_for;
-  /// The register's last error, until a call succeeds.
+  /// As in `Register::Condition`.
   std::string register_problem;
   std::vector<MemberReport> members;
   std::array<ShardReport, kShards> shards;
@@ -80,6 +80,8 @@ class Member {
   virtual void set_weights(const std::array<double, kShards>& weights) = 0;
   /// How many of the bank's relays answer it. Once another member has had more for a while, it owns no shard.
   virtual void set_reach(uint64_t relays) = 0;
+  /// Which of them do not. It only tells the others.
+  virtual void set_silent_relays(std::vector<NodeId> relays) = 0;
   /// A batch has begun to wait for a grant.
   virtual void ask_for_room() = 0;
   /// It only tells the others.

@@ -14,6 +14,7 @@ BOOST_DESCRIBE_STRUCT(Stance, (),
                       (promise, record, holding, is_open, is_serving, is_copying, has_yielded, copies, is_claiming,
                        batch_bytes))
 BOOST_DESCRIBE_STRUCT(Balance, (), (version, members, owners))
+BOOST_DESCRIBE_STRUCT(Contacts, (), (can_use_register, register_is_whole, silent_relays))
 BOOST_DESCRIBE_STRUCT(Allowance, (), (to, limit, heard_round))
 BOOST_DESCRIBE_STRUCT(RoomNews, (), (use, yields, round, allowances, yield, most_retained))
 BOOST_DESCRIBE_STRUCT(Health, (), (is_full, is_stalled, goes_last))
@@ -47,6 +48,7 @@ struct Extensions<Heartbeat> {
   static constexpr uint64_t kInventory = 7;
   static constexpr uint64_t kLeftovers = 8;
   static constexpr uint64_t kBalance = 9;
+  static constexpr uint64_t kContacts = 10;
 
   static void write(Writer& out, const Heartbeat& heartbeat) {
     write_extension(out, kPromised, [&](Writer& value) { value.varint(heartbeat.promised_bytes); });
@@ -62,6 +64,7 @@ struct Extensions<Heartbeat> {
     put_inventory(out, kInventory, heartbeat.inventory);
     if (heartbeat.has_leftovers) put_extension(out, kLeftovers, true);
     if (heartbeat.balance) put_extension(out, kBalance, *heartbeat.balance);
+    if (heartbeat.contacts) put_extension(out, kContacts, *heartbeat.contacts);
   }
   static void read(Reader& in, Heartbeat& heartbeat) {
     read_extensions(in, [&](uint64_t tag, Reader& value) {
@@ -74,6 +77,7 @@ struct Extensions<Heartbeat> {
       if (tag == kInventory) heartbeat.inventory = get_inventory(value);
       if (tag == kLeftovers) get_extension(value, heartbeat.has_leftovers);
       if (tag == kBalance) get_extension(value, heartbeat.balance.emplace());
+      if (tag == kContacts) get_extension(value, heartbeat.contacts.emplace());
       if (tag != kPace) return;
       heartbeat.health.slowness = static_cast<Slowness>(value.varint());
       heartbeat.save_time = static_cast<int64_t>(value.varint()) * 1ms;

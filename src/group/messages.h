@@ -111,6 +111,13 @@ struct Balance {
   }
 };
 
+/// How a member stands with what it needs outside its group.
+struct Contacts {
+  bool can_use_register = false;
+  bool register_is_whole = false;
+  std::vector<NodeId> silent_relays;  ///< Sorted.
+};
+
 struct Heartbeat {
   static constexpr uint8_t kKind = 1;
   uint64_t boot = 0;
@@ -134,6 +141,7 @@ struct Heartbeat {
   std::optional<Inventory> inventory;  ///< While another survivor may need it.
   bool has_leftovers = false;
   std::optional<Balance> balance;
+  std::optional<Contacts> contacts;  ///< A member of 0.4.0 leaves it out.
 };
 
 /// Every other message is about one term of one shard.

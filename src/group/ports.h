@@ -47,12 +47,20 @@ class Register {
  public:
   using Value = std::optional<Bytes>;
 
+  struct Condition {
+    std::string problem;    ///< What would make the next change of owner fail, such as a full quota. Empty if nothing.
+    bool is_whole = false;  ///< Every one of its nodes would take a write.
+  };
+
   virtual ~Register() = default;
 
   virtual void get(std::string key, std::function<void(Result<Value>)> done) = 0;
   /// Puts the value only if the key still has the expected one. Says whether the key then has the value, so that a
   /// request which is repeated on its way does not lose to itself.
   virtual void swap(std::string key, Value expected, Bytes value, std::function<void(Result<bool>)> done) = 0;
+
+  /// As a look found it within the last few seconds, or soon after a call that ended otherwise.
+  [[nodiscard]] virtual Condition condition() const = 0;
 };
 
 /// The layer above, which keeps a store for each shard that this member owns.

@@ -1,5 +1,7 @@
 #include "group/site_report.h"
 
+#include "group/election/fitness.h"
+
 namespace relaymesh::group {
 namespace {
 
@@ -16,18 +18,19 @@ SiteState state_of(const Context& context, const Sites::Site& site, const GroupR
   return votes && !is_left_out ? SiteState::kUp : SiteState::kCatchingUp;
 }
 
-std::string find_problem(const Context& context, const GroupReport& report) {
+std::string find_problem(const Context& context, const Census& census, const GroupReport& report) {
   if (std::string weakness = context.sites.weakness(); !weakness.empty()) return weakness;
   for (const SiteReport& site : report.sites) {
     if (site.state == SiteState::kLost) return fmt::format("site {} is lost", site.name);
     if (site.state == SiteState::kCatchingUp)
       return fmt::format("site {} counts as lost until it has caught up", site.name);
   }
+  const Directory& directory = context.book.pledges.directory;
+  const Members voters = voters_in(census, directory);
+  if (const Status fit = check_can_stand_in(census, directory, voters); !fit) return fit.error().message;
   for (const ShardReport& shard : report.shards) {
     for (const Sites::Site& site : context.sites.all()) {
-      const auto is_left = [&](MemberId member) {
-        return context.takes_part(member) && !site.members.contains(member);
-      };
+      const auto is_left = [&](MemberId member) { return voters.contains(member) && !site.members.contains(member); };
       if (!is_majority(shard.record.roster, is_left) || !is_majority(shard.record.former, is_left))
         return fmt::format("too few members outside site {} can vote", site.name);
     }
@@ -38,10 +41,10 @@ std::string find_problem(const Context& context, const GroupReport& report) {
 
 }  // namespace
 
-void report_sites(const Context& context, GroupReport& report) {
+void report_sites(const Context& context, const Census& census, GroupReport& report) {
   for (const Sites::Site& site : context.sites.all())
     report.sites.push_back({site.name, state_of(context, site, report)});
-  if (!report.sites.empty()) report.site_problem = find_problem(context, report);
+  report.site_problem = find_problem(context, census, report);
 }
 
 }  // namespace relaymesh::group

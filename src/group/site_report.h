@@ -1,11 +1,12 @@
 #pragma once
 
 #include "group/context.h"
+#include "group/election/directory.h"
 #include "group/member.h"
 
 namespace relaymesh::group {
 
 /// Fills in the report's sites and `site_problem`, from its shards.
-void report_sites(const Context& context, GroupReport& report);
+void report_sites(const Context& context, const Census& census, GroupReport& report);
 
 }  // namespace relaymesh::group

@@ -115,6 +115,8 @@ struct Directory {
     }
     return all;
   }
+  /// Not while the machines that a takeover left behind are away, since most of the register's went with them.
+  [[nodiscard]] bool needs_register() const { return left_behind().empty(); }
   [[nodiscard]] bool has_sites() const {
     return std::ranges::any_of(listings, [](const Listing& one) { return !one.is_removed && !one.site.empty(); });
   }

@@ -85,6 +85,7 @@ class NodeLinks final : public UdpLinks {
       ++statistics.neighbours;
       statistics.up += neighbours_.find(id)->up() ? 1 : 0;
       statistics.answering += neighbours_.find(id)->answers() ? 1 : 0;
+      if (!neighbours_.find(id)->answers()) statistics.silent.push_back(id);
       statistics.links.push_back(neighbours_.find(id)->report());
     }
     statistics.udp_blocked = statistics.udp_blocked && statistics.up == 0;

@@ -80,6 +80,7 @@ struct LinkStatistics {
   /// No neighbour has answered for a while, not even by ICMP.
   bool udp_blocked = false;
   std::vector<LinkReport> links;
+  std::vector<NodeId> silent;  ///< The neighbours that are not `answering`.
 };
 
 /// One paced, reliable and mutually authenticated flow of UDP datagrams to each neighbour in the map. All calls, in and

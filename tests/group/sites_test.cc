@@ -235,6 +235,54 @@ TEST_F(TwoSites, AWitnessThatReachesMoreRelaysOrNoneMovesNothing) {
   EXPECT_EQ(group.register_values, before);
 }
 
+TEST_F(TwoSites, CannotLoseOneWhileTheOtherDoesNotHearTheWitness) {
+  for (const MemberId id : sites[1]) group.cut(kWitness, id, true);
+  group.run_traffic(2s);
+  EXPECT_EQ(problem(1), "member 2 does not hear member 5");
+  for (const MemberId id : sites[1]) group.cut(kWitness, id, false);
+  settle();
+}
+
+TEST_F(TwoSites, CannotLoseOneWhileAMemberLacksANodeOfTheRegister) {
+  group.lack_a_register_node = {4};
+  group.run_traffic(1s);
+  for (const MemberId id : kAll) EXPECT_EQ(problem(id), "member 4 cannot use every node of etcd");
+}
+
+TEST_F(TwoSites, CannotLoseOneWithoutTheRegisterButCanThenTakeOver) {
+  group.register_is_down = true;
+  group.run_traffic(1s);
+  for (const MemberId id : kAll) EXPECT_EQ(problem(id), "member 1 cannot use etcd");
+  EXPECT_THAT(group.refusal_of_takeover(2, {}), HasSubstr("Mend etcd"));
+  for (const MemberId id : sites[0]) group.kill(id, true);
+  group.run_traffic(2s);
+  EXPECT_EQ(group.refusal_of_takeover(2, sites[0]), "");
+  group.run_traffic(5s);
+  group.longest_gap = {};
+  EXPECT_LT(longest_gap(), 2s);
+}
+
+TEST_F(TwoSites, CannotLoseOneWhileTheOtherLacksRelays) {
+  for (const MemberId id : kAll) group.member(id)->set_silent_relays({static_cast<NodeId>(id % 2)});
+  group.run_traffic(1s);
+  EXPECT_EQ(problem(), "member 1 lacks a relay that member 2 reaches");
+  for (const MemberId id : kAll) group.member(id)->set_silent_relays({NodeId{1}});
+  group.run_traffic(1s);
+  EXPECT_EQ(problem(), "");
+  for (const MemberId id : sites[1]) group.member(id)->set_reach(0);
+  group.run_traffic(10s);
+  for (const MemberId id : kAll) EXPECT_EQ(problem(id), "member 2 reaches no relay");
+}
+
+TEST_F(TwoSites, CannotLoseOneWhileTheDiskOfTheWitnessHangs) {
+  group.set_disk_hangs(kWitness, true);
+  group.run_traffic(7s);
+  for (const MemberId id : kAll) EXPECT_EQ(problem(id), "the disk of member 5 does not answer");
+  for (const MemberId id : sites[1]) group.kill(id, true);
+  group.run_traffic(2s);
+  EXPECT_THAT(group.refusal_of_takeover(1, sites[1]), HasSubstr("member 5 does not answer. Mend that, or stop"));
+}
+
 TEST_F(TwoSites, AMemberOfAnEarlierReleaseTakesNoPart) {
   group.kill(3);
   EXPECT_THAT(as_text(group.disk(3).mount()->read_once(group::kPledgesName, 0, 18)->view()), "relaymesh group 2\n");

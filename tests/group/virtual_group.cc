@@ -80,10 +80,13 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
     return unsent.empty() ? Duration() : group_.time.now() - unsent.front().first;
   }
 
+  [[nodiscard]] bool is_reachable() const { return !group_.register_is_down && !group_.isolated_.contains(id_); }
+  [[nodiscard]] Condition condition() const override {
+    return is_reachable() ? Condition{"", !group_.lack_a_register_node.contains(id_)} : Condition{"it does not answer"};
+  }
   /// A call that fails may have had its effect, even late.
   template <typename T>
   void call_register(std::function<T()> effect, std::function<void(Result<T>)> done) {
-    const auto is_reachable = [this] { return !group_.register_is_down && !group_.isolated_.contains(id_); };
     const auto time_out = [this, done] {
       schedule(now() + group_.register_patience, [done] { done(fail("the register does not answer")); });
     };

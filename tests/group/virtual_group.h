@@ -88,6 +88,7 @@ class VirtualGroup {
   /// shard closes. That store is not judged, and takes no traffic.
   std::function<std::shared_ptr<void>(Runtime&, store::DiskPtr)> open_first_store;
   bool register_is_down = false;
+  group::Members lack_a_register_node;
   bool hosts_are_busy = false;
   bool peers_are_cut_off = false;
   /// What the first shard's store says that it holds.

@@ -9,6 +9,7 @@
 #include <fstream>
 
 #include "base/files.h"
+#include "http/http_server.h"
 #include "io/acceptor.h"
 #include "io/run_until.h"
 #include "support/enrolled_network.h"
@@ -92,6 +93,36 @@ struct EtcdRegisterTest : ::testing::Test {
     return await<bool>([&](auto done) { shared->swap("key", expected, value, done); });
   }
 
+  void turn_authentication_on(const std::string& password) const {
+    etcdctl({"user", "add", "root:secret"});
+    etcdctl({"user", "add", "bank:" + password});
+    etcdctl({"role", "add", "mesh"});
+    etcdctl({"role", "grant-permission", "mesh", "--prefix", "readwrite", "east/"});
+    etcdctl({"user", "grant-role", "bank", "mesh"});
+    etcdctl({"auth", "enable"});
+  }
+  void use_a_user(Duration give_up_after = 50s) {
+    std::ofstream(password_file) << "password";
+    user = "bank";
+    turn_authentication_on("password");
+    use({url}, "east/", give_up_after);
+  }
+
+  /// With no call but the register's own.
+  bool looks_until(const std::function<bool()>& holds) {
+    return eventually([&] {
+      if (holds()) return true;
+      clock.run_for(1s);
+      return false;
+    });
+  }
+  bool comes_to_say(std::string_view problem) {
+    return looks_until([&] { return shared->condition().problem.find(problem) != std::string::npos; });
+  }
+  bool comes_to_be_whole() {
+    return looks_until([&] { return shared->condition().is_whole; });
+  }
+
   ScratchFolder folder;
   io::EventLoop loop;
   /// Keeps pace with the loop's while a call is awaited, unless it is stopped.
@@ -144,12 +175,7 @@ TEST_F(EtcdRegisterTest, LogsInWheneverItMustAndSaysWhatIsLacking) {
   use({url});
   EXPECT_TRUE(swap(std::nullopt, {1}).value());
 
-  etcdctl({"user", "add", "root:secret"});
-  etcdctl({"user", "add", "bank:open \"sesame\""});
-  etcdctl({"role", "add", "mesh"});
-  etcdctl({"role", "grant-permission", "mesh", "--prefix", "readwrite", "east/"});
-  etcdctl({"user", "grant-role", "bank", "mesh"});
-  etcdctl({"auth", "enable"});
+  turn_authentication_on("open \"sesame\"");
   EXPECT_TRUE(swap(Bytes{1}, {2}).value());
 
   // That ends the user's tokens.
@@ -181,9 +207,72 @@ TEST_F(EtcdRegisterTest, NamesAFullQuotaBeforeAWriteNeedsRoom) {
     held = value;
   }
   use({url});
-  clock.run_for(1ms);
-  ASSERT_TRUE(io::run_until(loop, [&] { return !shared->problem().empty(); }));
-  EXPECT_THAT(shared->problem(), HasSubstr("NOSPACE"));
+  EXPECT_TRUE(comes_to_say("NOSPACE"));
+}
+
+TEST_F(EtcdRegisterTest, LogsInAgainAfterARestore) {
+  use_a_user(1500ms);
+  // The token names the length of the log, which must be more than a restored etcd's will reach.
+  for (int entry = 0; entry < 100; ++entry) ASSERT_TRUE(eventually([&] { return swap(Bytes{1}, {2}).has_value(); }));
+  use({url}, "east/", 1500ms);
+  ASSERT_TRUE(comes_to_be_whole());
+  const std::string snapshot = folder.path() / "snapshot";
+  etcdctl({"--user=root:secret", "snapshot", "save", snapshot});
+  stop();
+  std::filesystem::remove_all(folder.path() / "etcd");
+  etcdctl({"snapshot", "restore", snapshot, "--data-dir=" + (folder.path() / "etcd").string(),
+           "--initial-cluster=default=" + peer, "--initial-advertise-peer-urls=" + peer});
+  start();
+  etcdctl({"--user=root:secret", "put", "ready", "yes"});
+  EXPECT_TRUE(eventually([&] { return get("key").has_value(); }));
+}
+
+/// The server answers as etcd 3.4.16 does once any user has been added.
+TEST_F(EtcdRegisterTest, LogsInAgainWhateverStatusRefusesItsToken) {
+  bool token_is_old = false;
+  const auto answer = [&](const io::HttpExchangePtr& exchange) {
+    if (exchange->request().path.back() == "authenticate") token_is_old = false;
+    exchange->respond(!token_is_old ? io::HttpResponse::json(200, R"({"header": {}, "token": "signed"})")
+                                    : io::HttpResponse::json(500, R"({"message": "auth: revision in header is old"})"));
+  };
+  const auto server = io::HttpServer::listen(loop, {.listen = "127.0.0.1:0"}, answer).value();
+  std::ofstream(password_file) << "password";
+  user = "bank";
+  use({"http://" + server->address()});
+  ASSERT_TRUE(get("key"));
+  token_is_old = true;
+  EXPECT_TRUE(get("key"));
+}
+
+TEST_F(EtcdRegisterTest, RaisesNoAlarmForALapsedToken) {
+  use_a_user();
+  ASSERT_TRUE(comes_to_be_whole());
+  // That ends the user's tokens. The lost role shows that a look has got past the login.
+  etcdctl({"--user=root:secret", "user", "delete", "bank"});
+  etcdctl({"--user=root:secret", "user", "add", "bank:password"});
+  EXPECT_TRUE(comes_to_say("needs a role")) << shared->condition().problem;
+  etcdctl({"--user=root:secret", "user", "grant-role", "bank", "mesh"});
+  EXPECT_TRUE(comes_to_be_whole());
+}
+
+TEST_F(EtcdRegisterTest, SaysThatItWouldBeRefusedBeforeAnyCallIs) {
+  ASSERT_TRUE(comes_to_be_whole());
+  use_a_user();
+  etcdctl({"--user=root:secret", "role", "grant-permission", "mesh", "--prefix", "read", "east/"});
+  EXPECT_TRUE(comes_to_say("needs a role"));
+  EXPECT_EQ(get("probe").value(), Value());
+  user.clear();
+  use({url});
+  EXPECT_TRUE(comes_to_say("set `group.etcd_user`"));
+}
+
+TEST_F(EtcdRegisterTest, IsUsableButNotWholeWithoutOneNode) {
+  stop();
+  use({url, unused_url()});
+  ASSERT_TRUE(comes_to_say(url));
+  start();
+  ASSERT_TRUE(looks_until([&] { return shared->condition().problem.empty(); }));
+  EXPECT_FALSE(shared->condition().is_whole);
 }
 
 }  // namespace

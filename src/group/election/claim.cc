@@ -51,7 +51,6 @@ void Claim::enter(Phase phase) {
 }
 
 bool Claim::heed(const Status& from_register) {
-  context_.register_problem = from_register ? "" : from_register.error().message;
   skips_register_ = !from_register;
   awaits_register_ = false;
   enter(phase_);

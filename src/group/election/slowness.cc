@@ -14,6 +14,8 @@ constexpr Duration kForgivenAfter = 1h;
 constexpr Duration kSlowSave = 250ms;
 constexpr int kSlowerBy = 4;
 constexpr Duration kProbePause = 500ms;
+/// A disk that hangs while it is idle, as a witness's is, would otherwise show that only once a site was lost.
+constexpr Duration kLongestIdleWithSites = 2s;
 /// A feed's whole window takes longer than this at 100 Mbit/s.
 constexpr Duration kLongestWaitToSend = 500ms;
 /// A whole copy fills any connection, though with a smaller window.
@@ -55,9 +57,12 @@ void SlownessWatch::watch_disk(Duration oldest_job) {
   }
   disk_.note(own > kSlowSave && slowest_other && own > kSlowerBy * *slowest_other, context_.now());
 
-  if (!context_.book.is_idle()) next_probe_ = context_.now() + kProbePause;
-  if (longest <= kSlowSave || context_.now() < next_probe_ || context_.health.is_full) return;
-  next_probe_ = context_.now() + kProbePause;
+  if (!context_.book.is_idle()) last_saving_ = context_.now();
+  const Duration idle = context_.now() - last_saving_;
+  const bool is_due =
+      longest > kSlowSave ? idle >= kProbePause : !context_.sites.all().empty() && idle >= kLongestIdleWithSites;
+  if (!is_due || context_.health.is_full) return;
+  last_saving_ = context_.now();
   context_.book.save();
 }
 

@@ -36,7 +36,7 @@ class SlownessWatch {
   Context& context_;
   Complaint disk_;
   std::map<MemberId, Complaint> connections_;
-  Instant next_probe_;
+  Instant last_saving_;
 };
 
 }  // namespace relaymesh::group

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "group/election/sites.h"
+#include "group/election/fitness.h"
 
 namespace relaymesh::group {
 namespace {
@@ -77,14 +78,28 @@ Status check_statement(const Directory& directory, const Census& census, const M
               fmt::join(unnamed, " or "));
 }
 
+Status check_need(const Directory& directory, const Census& census) {
+  for (ShardId shard = 0; shard < kShards; ++shard) {
+    if (!can_change_owner(directory, census, shard)) return {};
+  }
+  const Members voters = voters_in(census, directory);
+  // A takeover would wait for such a member, as a claim does.
+  if (const Status fit = check_can_vote(census, voters); !fit)
+    return fail("{}. Mend that, or stop that member and name it too", fit.error().message);
+  const Status usable = check_can_use_register(census, directory, voters);
+  if (usable) return fail("the members that answer can go on by themselves, so no takeover is needed");
+  // Only a group that has left a member behind does without the register.
+  if (std::ranges::all_of(directory.members(), [&](MemberId member) { return census.present.contains(member); }))
+    return fail("{}, but every member answers. Mend etcd, or set up an empty one", usable.error().message);
+  return {};
+}
+
 }  // namespace
 
 Result<Directory> taken_over(Directory directory, const Census& census, MemberId self, const Members& stopped,
                              WallTime now) {
   RM_TRY(check_statement(directory, census, stopped));
-  bool is_needed = false;
-  for (ShardId shard = 0; shard < kShards; ++shard) is_needed |= !can_change_owner(directory, census, shard);
-  if (!is_needed) return fail("the members that answer can go on by themselves, so no takeover is needed");
+  RM_TRY(check_need(directory, census));
 
   directory.era = next_era(directory, census, self, now);
   directory.survivors.clear();

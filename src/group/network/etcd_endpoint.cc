@@ -16,7 +16,8 @@ constexpr size_t kMostPasswordBytes = 4096;
 const std::string kLogin = "/v3/auth/authenticate";
 
 /// By what etcd's refusal says.
-constexpr std::array<std::pair<std::string_view, std::string_view>, 4> kRemedies{{
+constexpr std::array<std::pair<std::string_view, std::string_view>, 5> kRemedies{{
+    {"database space exceeded", "etcd has the alarm NOSPACE, and takes no write"},
     {"CommonName",
      "With authentication on, etcd takes no user from a certificate here. Use one with no CommonName, and set "
      "`group.etcd_user` and `group.etcd_password_file`"},
@@ -81,11 +82,8 @@ Result<std::unique_ptr<EtcdEndpoint>> EtcdEndpoint::create(io::EventLoop& loop, 
 
 void EtcdEndpoint::call(const std::string& target, const Buffer& body, const Done& done) {
   if (!token_) return call_once_logged_in(target, body, done);
-  post(target, body, [=, this, used = token_](Result<io::HttpResponse> response) {
-    // A token that has lapsed gets 401. One that is missing, or older than a change of roles, gets 400.
-    if (settings_.user.empty() || !response || (response->status != 400 && response->status != 401))
-      return done(answer_in(std::move(response), target));
-    if (token_ == used) token_.reset();
+  post(target, body, [=, this](Result<io::HttpResponse> response) {
+    if (settings_.user.empty() || !response || response->status == 200) return done(answer_in(std::move(response)));
     call_once_logged_in(target, body, done);
   });
 }
@@ -93,7 +91,7 @@ void EtcdEndpoint::call(const std::string& target, const Buffer& body, const Don
 void EtcdEndpoint::call_once_logged_in(const std::string& target, const Buffer& body, const Done& done) {
   const auto send = [=, this](const Result<std::string>& token) {
     if (!token) return done(tl::unexpected(token.error()));
-    post(target, body, [=, this](Result<io::HttpResponse> response) { done(answer_in(std::move(response), target)); });
+    post(target, body, [=, this](Result<io::HttpResponse> response) { done(answer_in(std::move(response))); });
   };
   if (token_) return send(*token_);
   waiting_.emplace_back(send);
@@ -106,7 +104,12 @@ void EtcdEndpoint::post(const std::string& target, const Buffer& body, io::HttpC
   // An etcd member that is cut off from its peers then refuses at once, and does not wait for a leader.
   request.headers.add("Grpc-Metadata-hasleader", "true").add("Content-Type", "application/json");
   if (token_ && !token_->empty()) request.headers.add("Authorization", *token_);
-  client_->call(std::move(request), std::move(done));
+  client_->call(std::move(request), [this, used = token_, done = std::move(done)](Result<io::HttpResponse> response) {
+    // Any failure may be the token's. Releases of etcd refuse an old one with 400, 401 or 500, and one that was
+    // restored holds the request until its log is as long as when it gave the token.
+    if (!settings_.user.empty() && token_ == used && !(response && response->status == 200)) token_.reset();
+    done(std::move(response));
+  });
 }
 
 void EtcdEndpoint::log_in() {
@@ -115,7 +118,7 @@ void EtcdEndpoint::log_in() {
   if (!password) return on_login(password);
   const std::string body = json::serialize(json::object{{"name", settings_.user}, {"password", *password}});
   post(kLogin, Buffer::copy_of(as_bytes(body)),
-       [this](Result<io::HttpResponse> response) { on_login(token_in(answer_in(std::move(response), kLogin))); });
+       [this](Result<io::HttpResponse> response) { on_login(token_in(answer_in(std::move(response)))); });
 }
 
 void EtcdEndpoint::on_login(const Result<std::string>& token) {
@@ -123,14 +126,12 @@ void EtcdEndpoint::on_login(const Result<std::string>& token) {
   for (const auto& send : std::exchange(waiting_, {})) send(token);
 }
 
-Result<json::value> EtcdEndpoint::answer_in(Result<io::HttpResponse> response, std::string_view target) const {
+Result<json::value> EtcdEndpoint::answer_in(Result<io::HttpResponse> response) const {
   // The client's own errors name the URL.
   RM_ASSIGN(const io::HttpResponse answer, std::move(response));
   json::error_code error;
   json::value body = json::parse(answer.body_text(), error);
-  // Only the answer about alarms has no header, in etcd 3.4.
-  if (answer.status == 200 && body.is_object() && (target == kEtcdAlarms || body.get_object().contains("header")))
-    return body;
+  if (answer.status == 200 && body.is_object() && body.get_object().contains("header")) return body;
   return fail("{}: {}", url_, describe_refusal(answer, body));
 }
 

@@ -7,10 +7,8 @@
 
 namespace relaymesh::node {
 
-inline constexpr std::string_view kEtcdAlarms = "/v3/maintenance/alarm";
-
-/// One node of etcd, over the JSON form of its v3 API. If the settings name a user, it logs in, and again whenever
-/// its token is no longer taken.
+/// One node of etcd, over the JSON form of its v3 API. If the settings name a user, it logs in, and again after
+/// any failure.
 class EtcdEndpoint {
  public:
   /// Comes once, and never inside the call. An error names the URL, and what would help.
@@ -29,7 +27,7 @@ class EtcdEndpoint {
   void call_once_logged_in(const std::string& target, const Buffer& body, const Done& done);
   void log_in();
   void on_login(const Result<std::string>& token);
-  [[nodiscard]] Result<boost::json::value> answer_in(Result<io::HttpResponse> response, std::string_view target) const;
+  [[nodiscard]] Result<boost::json::value> answer_in(Result<io::HttpResponse> response) const;
 
   EtcdSettings settings_;
   std::string url_;

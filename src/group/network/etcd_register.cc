@@ -1,7 +1,11 @@
 #include "group/network/etcd_register.h"
 
+#include <fmt/ranges.h>
+
 #include <boost/json.hpp>
 #include <map>
+#include <set>
+#include <utility>
 
 #include "base/base64.h"
 #include "group/network/etcd_endpoint.h"
@@ -15,6 +19,7 @@ using Value = group::Register::Value;
 
 constexpr Duration kTryNextAfter = 200ms;
 constexpr Duration kLookEvery = 5s;
+const std::string kTransaction = "/v3/kv/txn";
 
 const json::value* find(const json::value& document, std::string_view pointer) {
   json::error_code error;
@@ -36,6 +41,18 @@ Result<Value> value_in(const json::value* range) {
   return decoded(find(*pair, "/value"));
 }
 
+json::object swap_of(const std::string& key, const Value& expected, const Bytes& value) {
+  json::object test{{"key", key}, {"result", "EQUAL"}, {"target", expected ? "VALUE" : "CREATE"}};
+  if (expected) test["value"] = to_base64(*expected);
+  if (!expected) test["create_revision"] = "0";
+  const auto list_of = [](json::object item) { return json::array(1, json::value(std::move(item))); };
+  return {{"compare", list_of(std::move(test))},
+          {"success", list_of({{"request_put", json::object{{"key", key}, {"value", to_base64(value)}}}})},
+          {"failure", list_of({{"request_range", json::object{{"key", key}}}})}};
+}
+
+Buffer body_of(const json::object& request) { return Buffer::copy_of(as_bytes(json::serialize(request))); }
+
 class Etcd final : public EtcdRegister {
  public:
   Etcd(Runtime& runtime, std::string prefix, std::vector<std::unique_ptr<EtcdEndpoint>> endpoints,
@@ -44,7 +61,7 @@ class Etcd final : public EtcdRegister {
         give_up_after_(give_up_after),
         prefix_(std::move(prefix)),
         endpoints_(std::move(endpoints)),
-        look_timer_(runtime, [this] { look_for_alarms(); }) {
+        look_timer_(runtime, [this] { look(); }) {
     look_timer_.set_after(0s);
   }
 
@@ -55,16 +72,8 @@ class Etcd final : public EtcdRegister {
   }
 
   void swap(std::string key, Value expected, Bytes value, std::function<void(Result<bool>)> done) override {
-    const std::string name = full_key(key);
-    json::object test{{"key", name}, {"result", "EQUAL"}, {"target", expected ? "VALUE" : "CREATE"}};
-    if (expected) test["value"] = to_base64(*expected);
-    if (!expected) test["create_revision"] = "0";
-    const auto list_of = [](json::object item) { return json::array(1, json::value(std::move(item))); };
-    const json::object transaction{
-        {"compare", list_of(std::move(test))},
-        {"success", list_of({{"request_put", json::object{{"key", name}, {"value", to_base64(value)}}}})},
-        {"failure", list_of({{"request_range", json::object{{"key", name}}}})}};
-    call("/v3/kv/txn", transaction,
+    const json::object transaction = swap_of(full_key(key), expected, value);
+    call(kTransaction, transaction,
          [value = std::move(value), done = std::move(done)](const Result<json::value>& answer) {
            done(answer.and_then([&](const json::value& outcome) -> Result<bool> {
              const json::value* succeeded = find(outcome, "/succeeded");
@@ -77,7 +86,7 @@ class Etcd final : public EtcdRegister {
          });
   }
 
-  [[nodiscard]] const std::string& problem() const override { return problem_; }
+  [[nodiscard]] Condition condition() const override { return condition_; }
 
  private:
   using Done = EtcdEndpoint::Done;
@@ -94,12 +103,16 @@ class Etcd final : public EtcdRegister {
     std::unique_ptr<Timer> timer;
   };
 
+  struct Look {
+    size_t answers = 0;
+    std::multiset<std::string> faults;
+  };
+
   [[nodiscard]] std::string full_key(const std::string& key) const { return to_base64(as_bytes(prefix_ + key)); }
 
   void call(std::string target, const json::object& body, Done done) {
     const uint64_t id = ++last_id_;
-    calls_[id] = {std::move(target), Buffer::copy_of(as_bytes(json::serialize(body))), std::move(done), preferred_,
-                  runtime_.now() + give_up_after_};
+    calls_[id] = {std::move(target), body_of(body), std::move(done), preferred_, runtime_.now() + give_up_after_};
     calls_[id].timer = std::make_unique<Timer>(runtime_, [this, id] { try_next(id); });
     try_next(id);
   }
@@ -129,21 +142,30 @@ class Etcd final : public EtcdRegister {
 
   void finish(uint64_t id, const Result<json::value>& answer) {
     const Call call = std::move(calls_.extract(id).mapped());
+    if (!look_ && answer.has_value() != condition_.problem.empty()) look_timer_.set_within(kTryNextAfter);
     call.done(answer);
   }
 
-  /// Asking for the alarms goes through etcd's log, and so proves that it has a quorum, but adds no revision.
-  void look_for_alarms() {
-    call(std::string(kEtcdAlarms), {{"action", "GET"}}, [this](const Result<json::value>& answer) {
-      std::string problem = answer ? "" : answer.error().message;
-      if (const json::value* alarm = answer ? find(*answer, "/alarms/0/alarm") : nullptr) {
-        problem = fmt::format("etcd has the alarm {}, and takes no write", json::serialize(*alarm));
-      }
-      if (problem != problem_ && !problem.empty()) io::log_warning("etcd_unusable", {{"reason", problem}});
-      if (problem != problem_ && problem.empty()) io::log_info("etcd_usable", {});
-      problem_ = std::move(problem);
-      look_timer_.set_after(kLookEvery);
-    });
+  /// Asks every endpoint for a swap that cannot succeed, since nothing writes its key. etcd checks the user, its role
+  /// and the quota as for a claim's, and puts it through its log, but adds no revision.
+  void look() {
+    look_ = Look{};
+    for (const auto& endpoint : endpoints_)
+      endpoint->call(kTransaction, body_of(swap_of(full_key("probe"), Bytes{0}, {})),
+                     std::bind_front(&Etcd::on_looked, this));
+  }
+
+  void on_looked(const Result<json::value>& answer) {
+    ++look_->answers;
+    if (!answer) look_->faults.insert(answer.error().message);
+    if (look_->answers < endpoints_.size()) return;
+    const std::multiset<std::string> faults = std::exchange(look_, std::nullopt)->faults;
+    const std::string problem =
+        faults.size() == endpoints_.size() ? fmt::format("etcd cannot be used; {}", fmt::join(faults, "; ")) : "";
+    if (problem != condition_.problem)
+      problem.empty() ? io::log_info("etcd_usable", {}) : io::log_warning("etcd_unusable", {{"reason", problem}});
+    condition_ = {problem, faults.empty()};
+    look_timer_.set_after(kLookEvery);
   }
 
   Runtime& runtime_;
@@ -153,7 +175,8 @@ class Etcd final : public EtcdRegister {
   std::vector<std::unique_ptr<EtcdEndpoint>> endpoints_;
   size_t preferred_ = 0;
   uint64_t last_id_ = 0;
-  std::string problem_;
+  Condition condition_;
+  std::optional<Look> look_;  ///< While one is under way.
   Timer look_timer_;
 };
 

@@ -16,10 +16,6 @@ class EtcdRegister : public group::Register {
   /// `clock` says when an endpoint is slow. A call that no endpoint has answered within `give_up_after` fails.
   static Result<std::unique_ptr<EtcdRegister>> create(io::EventLoop& loop, Runtime& clock, const EtcdSettings& settings,
                                                       Duration give_up_after);
-
-  /// What would make the next change of owner fail, such as a full quota. It looks every few seconds, with no
-  /// write. Empty if all is well.
-  [[nodiscard]] virtual const std::string& problem() const = 0;
 };
 
 }  // namespace relaymesh::node

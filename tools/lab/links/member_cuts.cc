@@ -64,12 +64,15 @@ class CutRegister final : public group::Register {
     self_.cut ? time_out(std::move(done))
               : shared_->swap(std::move(key), std::move(expected), std::move(value), std::move(done));
   }
+  [[nodiscard]] Condition condition() const override { return self_.cut ? Condition{kCutOff} : shared_->condition(); }
 
  private:
+  static constexpr const char* kCutOff = "the lab has cut this member off";
+
   template <typename Done>
   void time_out(Done done) {
     runtime_.schedule(runtime_.now() + kTimeout,
-                      lifetime_.guard([done = std::move(done)] { done(fail("the lab has cut this member off")); }));
+                      lifetime_.guard([done = std::move(done)] { done(fail("{}", kCutOff)); }));
   }
 
   std::unique_ptr<group::Register> shared_;
