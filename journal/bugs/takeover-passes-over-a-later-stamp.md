@@ -17,6 +17,6 @@ A restarted follower's copy is not whole, so nothing was read, and a damaged hol
 A damaged copy is now never the heir, and a lone copy is read too. Ranking it last was the other option, but a lone survivor would then still have had a shard that answers `507` for good.
 
 The price is that the sound copy may be behind. In 17 more takeovers, every batch with a `202` that the group then denied was among the leftovers, with the right bytes. A collection was undone in two runs of five.
-Both holders' copies are gone by then, so this is a stated limit. Mending the damaged copy batch by batch from the sound one would remove it, and is untried.
+Both holders' copies are gone by then, so this was made a stated limit. It has [since been fixed](one-bit-condemns-a-copy.md).
 
 `leftovers list` also deleted the last sound bytes, since a damaged store still lists its batches. A shard's report now says that it is damaged, and its leftovers stay.

@@ -135,6 +135,13 @@ void Book::attach(uint64_t seq, store::PayloadPtr payload) {
   count_padding();
 }
 
+Read<void> Book::detach(uint64_t seq) {
+  if (seq <= history_.archived()) RM_TRY(unarchive(seq));
+  history_.attach(seq, nullptr);
+  recount();
+  return {};
+}
+
 bool Book::note_losses(const store::Segments& segments) {
   bool has_losses = false;
   const auto is_lost = [&](const store::PayloadPtr& payload) {

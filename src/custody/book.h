@@ -94,6 +94,8 @@ class Book {
   virtual void append(Label label, store::PayloadPtr payload);
   /// For an entry that lacks its bytes.
   virtual void attach(uint64_t seq, store::PayloadPtr payload);
+  /// Gives up an entry's bytes. Only a snapshot stores that.
+  virtual Read<void> detach(uint64_t seq);
   /// Its bytes stay, and are tried again after a restart: this is not stored.
   void note_unreadable(uint64_t seq) { unreadable_.insert(seq); }
   /// The first such batch that is not collected.

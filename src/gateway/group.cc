@@ -1,5 +1,6 @@
 #include "gateway/group.h"
 
+#include "custody/recovery/damage.h"
 #include "custody/recovery/store_check.h"
 #include "gateway/leftovers.h"
 #include "group/election/takeover.h"
@@ -181,6 +182,22 @@ void Group::verify(group::ShardId shard, store::DiskPtr disk, store::SegmentLeng
                   if (--shard.verifications == 0 && shard.custody) shard.custody->release_space();
                   done(verified);
                 }});
+}
+
+void Group::find_flaws(store::DiskPtr disk, std::function<void(group::Flaws)> done) {
+  const auto flaws = std::make_shared<group::Flaws>();
+  const auto find = [flaws, disk] {
+    const custody::DamagedChunks damaged = custody::find_damaged_chunks(*disk);
+    flaws->has_sound_records = damaged.has_sound_records;
+    for (const store::Extent& extent : damaged.extents)
+      flaws->chunks.push_back({store::segment_name(extent.segment), extent.offset, extent.size, extent.checksum});
+    return Status();
+  };
+  read_in_turn({find, [flaws, done = std::move(done)](const Status&) { done(std::move(*flaws)); }});
+}
+
+void Group::drop_flaws(store::DiskPtr disk, std::function<void(Status)> done) {
+  read_in_turn({[disk] { return custody::drop_damaged_bytes(*disk); }, std::move(done)});
 }
 
 void Group::keep_leftovers(store::DiskPtr disk, bool is_whole, std::function<void(Status)> done) {

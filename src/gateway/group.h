@@ -95,6 +95,8 @@ class Group final : private group::Host {
   void set_grant(group::ShardId shard, const store::Grant& grant) override { shards_[shard].custody->set_grant(grant); }
   void verify(group::ShardId shard, store::DiskPtr disk, store::SegmentLengths unread,
               std::function<void(Status)> done) override;
+  void find_flaws(store::DiskPtr disk, std::function<void(group::Flaws)> done) override;
+  void drop_flaws(store::DiskPtr disk, std::function<void(Status)> done) override;
   void keep_leftovers(store::DiskPtr disk, bool is_whole, std::function<void(Status)> done) override;
   [[nodiscard]] bool has_leftovers() const override { return has_leftovers_; }
   [[nodiscard]] Status condition(group::ShardId shard) const override;

@@ -47,7 +47,8 @@ class Context {
 
   [[nodiscard]] Instant now() const { return runtime.now(); }
   /// Runs the task soon, unless the member has ended.
-  void post(Task task) { runtime.schedule(now(), lifetime_.guard(std::move(task))); }
+  void post(Task task) { runtime.schedule(now(), guard(std::move(task))); }
+  Task guard(Task task) { return lifetime_.guard(std::move(task)); }
   void send(MemberId to, const Message& message) { network.send(to, encode(message)); }
 
   /// Its last heartbeat, unless it was taken for dead at `as_of`.

@@ -87,6 +87,12 @@ class MemberCore final : public Member {
     if ((context_.others.contains(from) ? context_.others.at(from).said.directory.era : 0) != directory().era) return;
     // One that was taken for dead is back only with a heartbeat, since what is known of its copies is out of date.
     if (context_.heard(from) != nullptr) hear(context_.others.at(from));
+    if (auto* need = std::get_if<Need>(&*message)) {
+      const Copy* copy = shards_[need->topic.shard]->replica().copy();
+      return Repair::answer(context_, copy, from, std::move(*need));
+    }
+    if (auto* spares = std::get_if<Spares>(&*message); spares != nullptr && succession_)
+      return succession_->on_spares(from, std::move(*spares));
     if (state_ != State::kTakingPart) return;
     const ShardId shard = std::visit(
         []<typename Kind>(const Kind& kind) -> ShardId {

@@ -36,6 +36,9 @@ BOOST_DESCRIBE_STRUCT(Comparison, (), (name, offset, bytes, ends_file, digests))
 BOOST_DESCRIBE_STRUCT(Difference, (), (serial, parts, lacks_whole_file))
 BOOST_DESCRIBE_STRUCT(Broken, (), (topic, feed, holding))
 BOOST_DESCRIBE_STRUCT(Release, (), (topic))
+BOOST_DESCRIBE_STRUCT(Flaw, (), (name, offset, size, checksum))
+BOOST_DESCRIBE_STRUCT(Need, (), (topic, id, flaws))
+BOOST_DESCRIBE_STRUCT(Spares, (), (topic, id, chunks))
 
 template <>
 struct Extensions<Heartbeat> {

@@ -56,7 +56,7 @@ struct Stance {
 struct Remarks {
   uint64_t era = 0;       ///< Of the takeover.
   uint64_t last_era = 0;  ///< Of the last one for which this disk made an inventory.
-  /// For a damaged copy: only the bytes of batches are, so it can go on without those.
+  /// As in `Flaws`, for each damaged copy.
   std::array<bool, kShards> has_sound_records{};
 };
 
@@ -258,8 +258,24 @@ struct Release {
   Topic topic;
 };
 
+/// From a survivor of a takeover whose copy is damaged. 0.4.0 does not answer.
+struct Need {
+  static constexpr uint8_t kKind = 13;
+  Topic topic;
+  uint64_t id = 0;
+  std::vector<Flaw> flaws;
+};
+
+/// What the member's copy has in those places, if anything.
+struct Spares {
+  static constexpr uint8_t kKind = 14;
+  Topic topic;
+  uint64_t id = 0;
+  std::vector<Buffer> chunks;
+};
+
 using Message = std::variant<Heartbeat, Canvass, Vote, Announce, Noted, Refused, Check, Checked, Shipment, Applied,
-                             Broken, Release>;
+                             Broken, Release, Need, Spares>;
 
 Parcel encode(const Message& message);
 /// Nothing if it is malformed, or of a kind that a later release has added.

@@ -63,6 +63,22 @@ class Register {
   [[nodiscard]] virtual Condition condition() const = 0;
 };
 
+/// A chunk of a store's file that does not fit its checksum.
+struct Flaw {
+  std::string name;
+  uint64_t offset = 0;
+  uint32_t size = 0;
+  uint64_t checksum = 0;
+
+  bool operator==(const Flaw&) const = default;
+};
+
+struct Flaws {
+  std::vector<Flaw> chunks;
+  /// Only the bytes of batches are damaged, so the store could go on without those.
+  bool has_sound_records = false;
+};
+
 /// The layer above, which keeps a store for each shard that this member owns.
 class Host {
  public:
@@ -92,6 +108,9 @@ class Host {
   /// thread. `done` is told of any damage.
   virtual void verify(ShardId shard, store::DiskPtr disk, store::SegmentLengths unread,
                       std::function<void(Status)> done) = 0;
+  /// These two are for a closed store, and run off the runtime's thread. The second needs sound records.
+  virtual void find_flaws(store::DiskPtr disk, std::function<void(Flaws)> done) = 0;
+  virtual void drop_flaws(store::DiskPtr disk, std::function<void(Status)> done) = 0;
   /// Keeps the uncollected batches of a closed store for the bank's staff, off the runtime's thread. The store is
   /// removed if `done` is told of no failure. One that is not `whole` may be unreadable, and then has nothing to keep.
   virtual void keep_leftovers(store::DiskPtr disk, bool is_whole, std::function<void(Status)> done) = 0;

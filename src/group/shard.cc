@@ -45,6 +45,8 @@ void Shard::save_and_answer(MemberId to, const Topic& topic, std::function<Messa
 void Shard::on_message(MemberId from, Message message) {
   const Overloaded handle{
       [](const Heartbeat&) {},
+      [](const Need&) {},
+      [](const Spares&) {},
       [&](const Canvass& asked) {
         if (!admit(from, asked.topic)) return;
         save_and_answer(from, asked.topic, [this, asked] { return Vote{asked.topic, pledge().record, holding()}; });

@@ -17,8 +17,18 @@ std::string waiting_for(MemberId survivor) {
 std::string Succession::advance() {
   if (phase_ == Phase::kStopping && std::ranges::all_of(shards_, &Shard::is_at_rest))
     part_ == Part::kSurvivor ? read_copies() : sort();
+  for (const Life& survivor : directory().survivors) {
+    const Inventory* theirs = inventory_of(survivor.member);
+    if (theirs == nullptr || theirs->remarks) continue;
+    for (auto& [shard, repair] : repairs_) repair.pass_over(survivor.member);
+  }
   if (phase_ == Phase::kComparing) compare();
   return waits_for_;
+}
+
+void Succession::on_spares(MemberId from, Spares spares) {
+  const auto repair = repairs_.find(spares.topic.shard);
+  if (repair != repairs_.end()) repair->second.on_spares(from, std::move(spares));
 }
 
 bool Succession::may_replace_another(ShardId shard) const {
@@ -28,7 +38,9 @@ bool Succession::may_replace_another(ShardId shard) const {
     const auto other = context_.others.find(survivor.member);
     const Holding theirs = other != context_.others.end() ? other->second.said.shards[shard].holding : Holding{};
     if (!theirs.is_whole()) continue;
-    has_a_live_twin = own.is_live && theirs.is_live;
+    has_a_live_twin =
+        own.is_live && theirs.is_live && !own.is_damaged && !theirs.is_damaged &&
+        (theirs.place.position > own.place.position || shards_[shard]->replica().copy()->leads_on_from(theirs.place));
     if (!has_a_live_twin) break;
   }
   return own.is_whole() && !has_a_live_twin;
@@ -42,18 +54,28 @@ void Succession::read_copies() {
   phase_ = Phase::kReading;
   waits_for_ = "its copies from before the takeover to be read";
   shards_left_ = kShards;
-  for (ShardId shard = 0; shard < kShards; ++shard) {
-    if (!may_replace_another(shard)) {
-      on_read(shard);
-      continue;
-    }
-    Copy& copy = *shards_[shard]->replica().copy();
-    context_.host.verify(shard, copy.folder(), {}, lifetime_.guard([this, shard, &copy](const Status& sound) {
-      if (!sound) context_.host.on_event("copy_failed", shard, sound.error().message);
-      copy.is_damaged |= !sound;
-      on_read(shard);
-    }));
-  }
+  for (ShardId shard = 0; shard < kShards; ++shard) may_replace_another(shard) ? read(shard) : on_read(shard);
+}
+
+void Succession::read(ShardId shard) {
+  Copy& copy = *shards_[shard]->replica().copy();
+  context_.host.verify(shard, copy.folder(), {}, lifetime_.guard([this, shard, &copy](const Status& sound) {
+    copy.is_damaged = !sound;
+    if (sound || repairs_.contains(shard)) return on_read(shard);
+    context_.host.on_event("copy_failed", shard, sound.error().message);
+    repair(shard);
+  }));
+}
+
+void Succession::repair(ShardId shard) {
+  Members donors;
+  for (const Life& survivor : directory().survivors) donors.insert(survivor.member);
+  donors.erase(context_.self);
+  repairs_.try_emplace(shard, context_, shard, shards_[shard]->replica().copy()->folder(), std::move(donors),
+                       [this, shard](const Flaws& left) {
+                         has_sound_records_[shard] = left.has_sound_records && !left.chunks.empty();
+                         left.chunks.empty() ? read(shard) : on_read(shard);
+                       });
 }
 
 void Succession::on_read(ShardId shard) {
@@ -68,7 +90,8 @@ void Succession::on_read(ShardId shard) {
 void Succession::take_inventory() {
   phase_ = Phase::kSaving;
   Pledges& pledges = context_.book.pledges;
-  Inventory own{.copies_era = pledges.copies_era, .remarks = Remarks{directory().era, pledges.inventory_era()}};
+  Inventory own{.copies_era = pledges.copies_era,
+                .remarks = Remarks{directory().era, pledges.inventory_era(), has_sound_records_}};
   for (ShardId shard = 0; shard < kShards; ++shard) {
     own.records[shard] = shards_[shard]->replica().pledge().record;
     own.holdings[shard] = shards_[shard]->replica().holding();
@@ -134,6 +157,8 @@ void Succession::sort() {
     if (copy != nullptr) copy->briefing.clear();
     if (copy != nullptr && (part_ == Part::kLatecomer || inheritance.have_leftovers.contains(context_.self))) {
       set_aside(shard);
+    } else if (copy != nullptr && inheritance.record.owner == context_.self && inheritance.is_damaged) {
+      cut_out_damage(shard);
     } else if (copy != nullptr && inheritance.record.owner == context_.self && inheritance.is_unproven) {
       prove(shard);
     } else {
@@ -153,16 +178,32 @@ void Succession::prove(ShardId shard) {
 
 void Succession::set_aside(ShardId shard) {
   Replica& replica = shards_[shard]->replica();
-  const auto on_kept = [this, shard, &replica](const Status& kept) {
-    if (kept) {
-      replica.release();
-      return on_shard_done();
-    }
-    waits_for_ = "its batches from before the takeover to be set aside, which failed: " + kept.error().message;
-    context_.host.on_event("leftovers_failed", std::nullopt, kept.error().message);
-    context_.runtime.schedule(context_.now() + kRetryInterval, lifetime_.guard([this, shard] { set_aside(shard); }));
-  };
-  context_.host.keep_leftovers(replica.copy()->folder(), replica.holding().is_whole(), lifetime_.guard(on_kept));
+  persist(
+      std::bind_front(&Host::keep_leftovers, &context_.host, replica.copy()->folder(), replica.holding().is_whole()),
+      [this, &replica] {
+        replica.release();
+        on_shard_done();
+      });
+}
+
+void Succession::cut_out_damage(ShardId shard) {
+  Copy& copy = *shards_[shard]->replica().copy();
+  copy.forget_tenures();
+  persist(std::bind_front(&Host::keep_leftovers, &context_.host, copy.folder(), true), [this, &copy] {
+    persist(std::bind_front(&Host::drop_flaws, &context_.host, copy.folder()), [this, &copy] {
+      copy.is_damaged = false;
+      on_shard_done();
+    });
+  });
+}
+
+void Succession::persist(const std::function<void(std::function<void(Status)>)>& attempt, const Task& then) {
+  attempt(lifetime_.guard([=, this](const Status& outcome) {
+    if (outcome) return then();
+    waits_for_ = "its batches from before the takeover to be set aside, which failed: " + outcome.error().message;
+    context_.host.on_event("leftovers_failed", std::nullopt, outcome.error().message);
+    context_.runtime.schedule(context_.now() + kRetryInterval, lifetime_.guard([=, this] { persist(attempt, then); }));
+  }));
 }
 
 void Succession::stamp() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "group/election/takeover.h"
+#include "group/replication/repair.h"
 #include "group/shard.h"
 
 namespace relaymesh::group {
@@ -19,6 +20,7 @@ class Succession {
 
   /// At each review until then. Returns what it waits for.
   std::string advance();
+  void on_spares(MemberId from, Spares spares);
   [[nodiscard]] bool is_saving_inventory() const { return phase_ == Phase::kSaving; }
 
  private:
@@ -28,6 +30,8 @@ class Succession {
   /// chosen.
   [[nodiscard]] bool may_replace_another(ShardId shard) const;
   void read_copies();
+  void read(ShardId shard);
+  void repair(ShardId shard);
   void on_read(ShardId shard);
   void take_inventory();
   /// Null until it has shown one in this era.
@@ -37,7 +41,12 @@ class Succession {
   void compare();
   void sort();
   void prove(ShardId shard);
+  /// Keeps the copy's batches for the staff, and gives it up.
   void set_aside(ShardId shard);
+  /// The same, but it gives up only what is damaged.
+  void cut_out_damage(ShardId shard);
+  /// Tries until it succeeds.
+  void persist(const std::function<void(std::function<void(Status)>)>& attempt, const Task& then);
   void stamp();
   void on_shard_done();
   [[nodiscard]] const Directory& directory() const { return context_.book.pledges.directory; }
@@ -49,6 +58,8 @@ class Succession {
   Phase phase_ = Phase::kStopping;
   std::string waits_for_ = "its disk, in a takeover";
   std::array<Inheritance, kShards> inheritances_;
+  std::map<ShardId, Repair> repairs_;
+  std::array<bool, kShards> has_sound_records_{};
   size_t shards_left_ = 0;  ///< In this phase.
   Lifetime lifetime_;
 };

@@ -3,6 +3,7 @@
 #include <ctime>
 
 #include "custody/books.h"
+#include "custody/recovery/damage.h"
 #include "custody/recovery/salvage.h"
 #include "custody/recovery/store_check.h"
 #include "custody/two_banks.h"
@@ -647,6 +648,67 @@ TEST_P(RottenSpool, NoBatchGoesOnUnaskedWithoutTheOneThatItMayHaveNamedInAfter) 
 }
 
 INSTANTIATE_TEST_SUITE_P(ArchivedOrNot, RottenSpool, ::testing::Values(2, 1000));
+
+/// The parameter is how many batches there are. Of many, the damaged one's name is archived.
+class DroppedBytes : public Damage, public ::testing::WithParamInterface<size_t> {
+ protected:
+  void rot_and_drop(Bank& bank, const std::string& id) {
+    kill(bank);
+    SimulatedDisk::Image image = bank.disk.snapshot();
+    flip_a_bit(image, id);
+    bank.disk.restore(image);
+    const custody::DamagedChunks found = custody::find_damaged_chunks(*bank.disk.mount());
+    EXPECT_TRUE(found.has_sound_records);
+    EXPECT_EQ(found.extents.size(), 1U);
+    ASSERT_TRUE(custody::drop_damaged_bytes(*bank.disk.mount()));
+    ASSERT_TRUE(custody::verify_store(*bank.disk.mount()));
+    ASSERT_TRUE(start(bank));
+    connect(10s);
+  }
+
+  std::vector<std::string> ids = numbered("a", GetParam());
+};
+
+INSTANTIATE_TEST_SUITE_P(Among, DroppedBytes, ::testing::Values(4, 300));
+
+TEST_P(DroppedBytes, OfAnInboxAreSentAgainAndItsCollectionStands) {
+  put_all(ids);
+  channel.reset();
+  ASSERT_TRUE(collect(1));
+  rot_and_drop(beta, ids[2]);
+  EXPECT_EQ(beta->inbox_stats(kAlpha).collected_seq, 1U);
+  put_all({ids.emplace_back("next")});
+  EXPECT_EQ(inbox(), ids);
+}
+
+TEST_P(DroppedBytes, ThatWereCollectedTakeNoOtherBatchWithThem) {
+  put_all(ids);
+  channel.reset();
+  ASSERT_TRUE(collect(3));
+  rot_and_drop(beta, ids[1]);
+  rot_and_drop(alpha, ids[2]);
+  EXPECT_EQ(beta->inbox_stats(kAlpha).collected_seq, 3U);
+  for (const uint64_t seq : {1, 3, 4}) EXPECT_EQ(value_of(get(seq)).bytes, content(ids[seq - 1]));
+  EXPECT_THAT(get(2), IsRefused(Code::kExpired));
+  EXPECT_THAT(put("next"), HasReceipt(ids.size() + 1));
+}
+
+TEST_P(DroppedBytes, OfAnOutboxAreFetchedBack) {
+  put_all(ids);
+  rot_and_drop(alpha, ids[1]);
+  restart(beta, {});
+  connect(10s);
+  EXPECT_EQ(inbox(), ids);
+}
+
+TEST_P(DroppedBytes, ThatOnlyTheBankHasKeepTheirPlaceUntilItSendsThemAgain) {
+  channel.reset();
+  for (const std::string& id : ids) ASSERT_THAT(put(id, 0s), IsNotYet());
+  rot_and_drop(alpha, ids[1]);
+  EXPECT_THAT(put(ids[1]), HasReceipt(2));
+  EXPECT_THAT(receipt(ids.back()), HasReceipt(ids.size()));
+  EXPECT_EQ(inbox(), ids);
+}
 
 }  // namespace
 }  // namespace relaymesh::testing

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "store/checksum.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -12,6 +13,8 @@ constexpr size_t kEntriesPerFile = 16;
 /// The bytes of older entries are given up.
 constexpr size_t kKeptEntries = 40;
 constexpr size_t kEntriesPerJournal = 25;
+/// Its bytes stand in for those that were given up as damaged.
+constexpr uint64_t kDropped = UINT64_MAX;
 
 std::string file_of(size_t place) { return fmt::format("entries-{}", place / kEntriesPerFile); }
 uint64_t offset_of(size_t place) { return place % kEntriesPerFile * kEntryBytes; }
@@ -27,6 +30,27 @@ Bytes group_of(std::span<const uint64_t> entries) {
   out.varint(entries.size());
   for (const uint64_t entry : entries) out.varint(entry);
   return out.take();
+}
+
+Result<std::vector<uint64_t>> read_entries(store::Disk& disk) {
+  std::vector<uint64_t> entries;
+  RM_ASSIGN(const store::JournalContents contents, store::read_journal(disk));
+  for (const Buffer& group : contents.groups) {
+    Reader in(group.view());
+    for (size_t left = in.varint(); left > 0; --left) entries.push_back(in.varint());
+  }
+  return entries;
+}
+
+size_t first_kept(const std::vector<uint64_t>& entries) {
+  return entries.size() - std::min(entries.size(), kKeptEntries);
+}
+
+Status check(store::Disk& disk, size_t place, uint64_t entry) {
+  RM_ASSIGN(const Buffer read, disk.read_once(file_of(place), offset_of(place), kEntryBytes));
+  const Bytes bytes = to_bytes(read.view());
+  if (bytes != bytes_of(entry) && bytes != bytes_of(kDropped)) return fail("entry {} is damaged", place);
+  return {};
 }
 
 }  // namespace
@@ -72,18 +96,29 @@ Ledger::Ledger(Runtime& runtime, std::shared_ptr<Files> files)
     : runtime_(runtime), files_(std::move(files)), entries_(files_->entries) {}
 
 Result<std::vector<uint64_t>> Ledger::read(store::Disk& disk) {
-  std::vector<uint64_t> entries;
-  RM_ASSIGN(const store::JournalContents contents, store::read_journal(disk));
-  for (const Buffer& group : contents.groups) {
-    Reader in(group.view());
-    for (size_t left = in.varint(); left > 0; --left) entries.push_back(in.varint());
-  }
-  const size_t count = entries.size();
-  for (size_t place = count - std::min(count, kKeptEntries); place < count; ++place) {
-    RM_ASSIGN(const Buffer bytes, disk.read_once(file_of(place), offset_of(place), kEntryBytes));
-    if (to_bytes(bytes.view()) != bytes_of(entries[place])) return fail("entry {} is damaged", place);
-  }
+  RM_ASSIGN(std::vector<uint64_t> entries, read_entries(disk));
+  for (size_t place = first_kept(entries); place < entries.size(); ++place) RM_TRY(check(disk, place, entries[place]));
   return entries;
+}
+
+group::Flaws Ledger::find_flaws(store::Disk& disk) {
+  const auto entries = read_entries(disk);
+  if (!entries) return {};
+  group::Flaws flaws{.has_sound_records = true};
+  for (size_t place = first_kept(*entries); place < entries->size(); ++place) {
+    if (const uint64_t entry = (*entries)[place]; !check(disk, place, entry))
+      flaws.chunks.push_back({file_of(place), offset_of(place), kEntryBytes, store::checksum(bytes_of(entry))});
+  }
+  return flaws;
+}
+
+Status Ledger::drop_flaws(store::Disk& disk) {
+  for (const group::Flaw& flaw : find_flaws(disk).chunks) {
+    RM_ASSIGN(const store::FilePtr file, disk.open(flaw.name));
+    RM_TRY(file->write(flaw.offset, std::array{ByteView(bytes_of(kDropped))}));
+    RM_TRY(file->sync());
+  }
+  return {};
 }
 
 Result<std::unique_ptr<Ledger>> Ledger::open(Runtime& runtime, store::DiskPtr disk) {

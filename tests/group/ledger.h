@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/runtime.h"
+#include "group/ports.h"
 #include "store/journal.h"
 
 namespace relaymesh::testing {
@@ -14,6 +15,9 @@ class Ledger {
   static Result<std::unique_ptr<Ledger>> open(Runtime& runtime, store::DiskPtr disk);
   /// The same, and changes nothing. Returns the entries.
   static Result<std::vector<uint64_t>> read(store::Disk& disk);
+  /// As the host's calls. An entry whose bytes are dropped keeps its place.
+  static group::Flaws find_flaws(store::Disk& disk);
+  static Status drop_flaws(store::Disk& disk);
 
   /// `confirmed` is given the entry's place.
   void append(uint64_t entry, std::function<void(size_t)> confirmed);

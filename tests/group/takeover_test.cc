@@ -62,10 +62,10 @@ class Takeover : public ::testing::TestWithParam<uint64_t> {
     group.time.run_for(1s);
     return group.confirmed(kQuietShard);
   }
-  void rot(MemberId id) {
+  void rot(MemberId id, size_t entry = 0) {
     for (const auto& [name, bytes] : group.disk(id).snapshot()) {
       if (name.starts_with(group::key_of(kQuietShard)) && name.ends_with("entries-0"))
-        group.disk(id).flip_a_bit(name, 62);
+        group.disk(id).flip_a_bit(name, 1500 * entry + 62);
     }
   }
   [[nodiscard]] MemberId surviving_holder() {
@@ -153,7 +153,29 @@ TEST_P(Takeover, EvenIfTheSoundCopyIsAFollowers) {
   EXPECT_EQ(append_at(kSurvivors), 2U);
 }
 
-TEST_P(Takeover, StartsAShardEmptyIfItsOnlyCopyHasRotted) {
+TEST_P(Takeover, MendsTheHoldersCopyFromOneThatIsBehind) {
+  group.rot_spares_journals = true;
+  leave_only_member_1_up_to_date();
+  rot(1);
+  ASSERT_EQ(group.refusal_of_takeover(1, kLost), "");
+  EXPECT_TRUE(confirms_at(kSurvivors));
+  EXPECT_EQ(append_at(kSurvivors), 3U);
+  EXPECT_EQ(group.flaws_dropped, 0U);
+}
+
+TEST_P(Takeover, GivesUpOnlyTheBytesThatNoSurvivorHas) {
+  group.rot_spares_journals = true;
+  leave_only_member_1_up_to_date();
+  rot(1, 1);
+  ASSERT_EQ(group.refusal_of_takeover(1, kLost), "");
+  EXPECT_TRUE(confirms_at(kSurvivors));
+  EXPECT_EQ(append_at(kSurvivors), 3U);
+  EXPECT_EQ(group.flaws_dropped, 1U);
+  expect_all_to_return();
+  EXPECT_EQ(group.member(1)->report().shards[kQuietShard].problem, "");
+}
+
+TEST_P(Takeover, KeepsTheRecordsOfAnOnlyCopyThatHasRotted) {
   group.rot_spares_journals = true;
   ASSERT_EQ(append_at(kAll), 1U);
   const MemberId holder = surviving_holder();
@@ -161,10 +183,10 @@ TEST_P(Takeover, StartsAShardEmptyIfItsOnlyCopyHasRotted) {
   others.erase(holder);
   lose(others);
   rot(holder);
-  ASSERT_EQ(group.refusal_of_takeover(holder, others, false), "");
+  ASSERT_EQ(group.refusal_of_takeover(holder, others), "");
   EXPECT_TRUE(confirms_at({holder}));
-  EXPECT_EQ(append_at({holder}), 1U);
   EXPECT_EQ(append_at({holder}), 2U);
+  EXPECT_EQ(append_at({holder}), 3U);
 }
 
 TEST_P(Takeover, IsRefusedUnlessItIsNeededAndTheStatementFits) {

@@ -149,6 +149,13 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
         Work::kDisk, [=] { *verified = Ledger::read(*disk).map([](const auto&) {}); },
         [=, this] { done(group_.no_copy_verifies ? fail("it is damaged") : *verified); });
   }
+  void find_flaws(store::DiskPtr disk, std::function<void(group::Flaws)> done) override {
+    post([=] { done(Ledger::find_flaws(*disk)); });
+  }
+  void drop_flaws(store::DiskPtr disk, std::function<void(Status)> done) override {
+    ++group_.flaws_dropped;
+    post([=] { done(Ledger::drop_flaws(*disk)); });
+  }
   void keep_leftovers(store::DiskPtr disk, bool is_whole, std::function<void(Status)> done) override {
     const auto entries = std::make_shared<Result<std::vector<uint64_t>>>();
     offload(

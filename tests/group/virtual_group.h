@@ -119,6 +119,8 @@ class VirtualGroup {
   /// By the last verification that left anything out.
   store::SegmentLengths last_unread;
   std::set<uint64_t> leftovers;
+  /// How often a store has given up bytes.
+  size_t flaws_dropped = 0;
   bool leftovers_have_room = true;
   /// As rot in a batch does. A whole copy that is damaged can then still be set aside.
   bool rot_spares_journals = false;

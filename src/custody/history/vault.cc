@@ -44,6 +44,12 @@ void Vault::close(Volume volume) {
   volumes_.push_back(std::move(volume));
 }
 
+void Vault::lose(size_t place, store::PayloadPtr stand_in) {
+  Volume& volume = volumes_.at(place);
+  closed_bytes_ -= std::exchange(volume.bytes, kLostVolume.size()) - kLostVolume.size();
+  volume.payload = std::move(stand_in);
+}
+
 void Vault::expire(Duration added_by) {
   const uint64_t had = bytes();
   for (; !volumes_.empty() && volumes_.front().added_at <= added_by; volumes_.pop_front())

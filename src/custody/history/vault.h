@@ -49,6 +49,8 @@ class Vault {
   void add(const Volume& open, ByteView bytes);
   /// `volume` takes the place of the open one, and has its payload.
   void close(Volume volume);
+  /// `stand_in` holds `kLostVolume`. Only a snapshot stores this.
+  void lose(size_t place, store::PayloadPtr stand_in);
   /// Drops the volumes that were last added to by this time.
   void expire(Duration added_by);
 

@@ -47,6 +47,11 @@ void OutboxBook::attach(uint64_t seq, store::PayloadPtr payload) {
   Book::attach(seq, std::move(payload));
 }
 
+Read<void> OutboxBook::detach(uint64_t seq) {
+  shared_.erase(seq);
+  return Book::detach(seq);
+}
+
 void OutboxBook::collect(uint64_t through, Duration at) {
   for (auto next = shared_.upper_bound(collected()); next != shared_.end() && next->first <= through; ++next)
     next->second.collect();

@@ -36,6 +36,7 @@ class OutboxBook final : public Book {
   void append(Label label, store::PayloadPtr payload) override;
   void truncate(const Checkpoint& last) override;
   void attach(uint64_t seq, store::PayloadPtr payload) override;
+  Read<void> detach(uint64_t seq) override;
   void collect(uint64_t through, Duration at) override;
   void expire(uint64_t through) override;
   void add_head(const SignedHead& head) override;

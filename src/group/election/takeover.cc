@@ -159,25 +159,28 @@ Inheritance inheritance_of(ShardId shard, const Directory& directory,
     const Inventory& inventory = inventories.at(member);
     return inventory.copies_era == copies_era || was_interrupted(member) ? inventory.holdings[shard] : Holding{};
   };
-  // The heir holds alone at first, so its damage would replace every other copy.
-  const auto sound = [&](MemberId member) { return usable(member).is_damaged ? Holding{} : usable(member); };
+  // The heir holds alone at first, so damage that it cannot cut out would replace every other copy.
+  const auto sound = [&](MemberId member) {
+    return usable(member).is_damaged && !remarks(member).has_sound_records[shard] ? Holding{} : usable(member);
+  };
   const MemberId heir = *std::ranges::max_element(keepers, {}, [&](MemberId member) {
     const Holding copy = sound(member);
     // A later stamp may be of a term that has served, though no survivor has its record.
-    const auto as_holder = copy.counts_for(latest) ? std::pair(copy.stamp, copy.is_live) : std::pair(Term{}, false);
+    const auto as_holder = copy.counts_for(latest) ? std::tuple(copy.stamp, !copy.is_damaged, copy.is_live)
+                                                   : std::tuple(Term{}, false, false);
     const bool was_chosen =
         copy.exists && !copy.counts_for(latest) && member == latest.owner && was_interrupted(member);
-    return std::tuple(copy.counts_for(latest), was_chosen, copy.is_whole(), copy.exists, as_holder,
-                      copy.place.position);
+    return std::tuple(copy.counts_for(latest), was_chosen, copy.is_whole(), copy.exists, as_holder, copy.place.position,
+                      !copy.is_damaged);
   });
 
   // A roster of more than one needs a second holder.
   const Members& roster = keepers.size() > 1 ? all : keepers;
   const Holding best = sound(heir);
-  Inheritance inheritance{{{directory.era}, heir, 0, roster, roster}, !best.is_whole()};
+  Inheritance inheritance{{{directory.era}, heir, 0, roster, roster}, !best.is_whole(), best.is_damaged};
   for (const auto& [member, inventory] : inventories) {
     const Holding copy = usable(member);
-    const bool is_within = best.counts_for(latest) && copy.stamp <= best.stamp &&
+    const bool is_within = best.counts_for(latest) && !best.is_damaged && copy.stamp <= best.stamp &&
                            (copy.counts_for(latest) || copy.place.position <= best.place.position);
     if (inventory.holdings[shard].exists && !(copy.exists && (member == heir ? best.exists : is_within)))
       inheritance.have_leftovers.insert(member);

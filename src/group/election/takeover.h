@@ -23,6 +23,8 @@ struct Inheritance {
   Record record;
   /// The owner's copy may be anything, or missing. If it is not sound, the shard starts empty.
   bool is_unproven = false;
+  /// No survivor has the bytes of some of its batches. It goes on without those.
+  bool is_damaged = false;
   /// Their copies may have batches that the owner's lacks.
   Members have_leftovers;
 };

@@ -209,6 +209,11 @@ void Copy::begin_tenure(uint64_t tenure) {
   tenure_ = tenure;
 }
 
+void Copy::forget_tenures() {
+  tenure_ = 0;
+  former_.clear();
+}
+
 bool Copy::leads_on_from(const Place& other) const {
   const auto follows = [&](const Place& own) { return own.tenure == other.tenure && own.position >= other.position; };
   return other.position >= log.start() && (follows(place()) || std::ranges::any_of(former_, follows));
@@ -303,8 +308,7 @@ void Copy::add_job(DiskQueue::Job job, Task done) {
 Task Copy::begin_mending(Position position, const std::vector<Operation>& creations) {
   log = Log(position);
   made_ = settled_ = position;
-  tenure_ = 0;
-  former_.clear();
+  forget_tenures();
   unmarked_.clear();
   unsynced_.clear();
   is_live = is_damaged = is_sealed_ = false;

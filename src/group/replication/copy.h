@@ -31,6 +31,8 @@ class Copy {
   [[nodiscard]] Place place() const { return {tenure_, log.tip()}; }
   /// From here on it takes that tenure's operations.
   void begin_tenure(uint64_t tenure);
+  /// Its files have changed outside the log, which so leads on from no other copy.
+  void forget_tenures();
   /// Whether the log brings a copy at that place level with this one.
   [[nodiscard]] bool leads_on_from(const Place& other) const;
   /// Every operation up to here has been made, and every sync among them has been followed by that of the position.
