@@ -184,6 +184,20 @@ void Group::verify(group::ShardId shard, store::DiskPtr disk, store::SegmentLeng
                 }});
 }
 
+void Group::scrub(group::ShardId /*shard*/, store::DiskPtr disk, std::function<void(Status)> done) {
+  scrub_on(std::make_shared<custody::Scrub>(std::move(disk)), done);
+}
+
+void Group::scrub_on(const std::shared_ptr<custody::Scrub>& scrub, const std::function<void(Status)>& done) {
+  constexpr uint64_t kStepBytes = 1 << 20;
+  static constexpr Duration kPause = 125ms;
+  read_in_turn({[scrub] { return scrub->step(kStepBytes); },
+                [=, this](const Status& sound) {
+                  if (!sound || scrub->is_done()) return done(sound);
+                  loop_.schedule(loop_.now() + kPause, lifetime_.guard([=, this] { scrub_on(scrub, done); }));
+                }});
+}
+
 void Group::find_flaws(store::DiskPtr disk, std::function<void(group::Flaws)> done) {
   const auto flaws = std::make_shared<group::Flaws>();
   const auto find = [flaws, disk] {

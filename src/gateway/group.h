@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "custody/recovery/scrub.h"
 #include "gateway/role.h"
 #include "gateway/settings.h"
 #include "gateway/stores.h"
@@ -95,6 +96,7 @@ class Group final : private group::Host {
   void set_grant(group::ShardId shard, const store::Grant& grant) override { shards_[shard].custody->set_grant(grant); }
   void verify(group::ShardId shard, store::DiskPtr disk, store::SegmentLengths unread,
               std::function<void(Status)> done) override;
+  void scrub(group::ShardId shard, store::DiskPtr disk, std::function<void(Status)> done) override;
   void find_flaws(store::DiskPtr disk, std::function<void(group::Flaws)> done) override;
   void drop_flaws(store::DiskPtr disk, std::function<void(Status)> done) override;
   void keep_leftovers(store::DiskPtr disk, bool is_whole, std::function<void(Status)> done) override;
@@ -106,6 +108,7 @@ class Group final : private group::Host {
   void on_owners_changed() override;
   void on_event(std::string_view name, std::optional<group::ShardId> shard, const std::string& detail) override;
 
+  void scrub_on(const std::shared_ptr<custody::Scrub>& scrub, const std::function<void(Status)>& done);
   void read_in_turn(Reading reading);
   void read_next();
   /// Again and again while there are any, since the staff's command removes them behind its back.

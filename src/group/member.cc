@@ -12,6 +12,7 @@
 #include "group/election/slowness.h"
 #include "group/election/takeover.h"
 #include "group/room/gauge.h"
+#include "group/scrubber.h"
 #include "group/shard.h"
 #include "group/site_report.h"
 #include "group/succession.h"
@@ -549,6 +550,7 @@ class MemberCore final : public Member {
   Timer tick_timer_;
   Timer news_timer_;
   std::vector<std::unique_ptr<Shard>> shards_;
+  Scrubber scrubber_{context_, shards_};
   std::list<std::optional<Change>> changes_;
   std::unique_ptr<Succession> succession_;
   Lifetime saving_;

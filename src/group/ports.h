@@ -108,6 +108,8 @@ class Host {
   /// thread. `done` is told of any damage.
   virtual void verify(ShardId shard, store::DiskPtr disk, store::SegmentLengths unread,
                       std::function<void(Status)> done) = 0;
+  /// The same for all of a copy that may be written meanwhile, at a pace that leaves the disk to others.
+  virtual void scrub(ShardId shard, store::DiskPtr disk, std::function<void(Status)> done) = 0;
   /// These two are for a closed store, and run off the runtime's thread. The second needs sound records.
   virtual void find_flaws(store::DiskPtr disk, std::function<void(Flaws)> done) = 0;
   virtual void drop_flaws(store::DiskPtr disk, std::function<void(Status)> done) = 0;

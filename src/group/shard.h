@@ -29,7 +29,7 @@ class Shard final : private Claim::Claimant {
   [[nodiscard]] bool is_at_rest() const {
     return !tenure_ && (replica_.copy() == nullptr || replica_.copy()->is_idle());
   }
-  /// Only while it is at rest.
+  /// Its copy may be changed only while it is at rest.
   Replica& replica() { return replica_; }
 
   void confirm_owner(std::function<void(bool)> done);
@@ -71,6 +71,8 @@ class Shard final : private Claim::Claimant {
   [[nodiscard]] bool gives_way() const;
   /// The other holder is known to have no sound one. Its silence does not show that (rule 11).
   [[nodiscard]] bool has_the_last_copy() const;
+  /// Its own copy is damaged, and a follower's is ready and not known to be.
+  [[nodiscard]] bool has_sounder_follower() const;
   /// For one that should have a copy.
   [[nodiscard]] bool awaits_feed(MemberId member) const;
   void review_feeds();

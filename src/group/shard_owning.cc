@@ -94,6 +94,14 @@ bool Shard::has_the_last_copy() const {
   return theirs->record.term >= record.term && (theirs->holding.is_damaged || !theirs->holding.counts_for(record));
 }
 
+bool Shard::has_sounder_follower() const {
+  return holding().is_damaged && std::ranges::any_of(pledge().record.roster, [&](MemberId member) {
+           const Feed* feed = member != tenure_->second() ? tenure_->feed_of(member) : nullptr;
+           const Stance* theirs = stance_of(member);
+           return feed != nullptr && feed->is_ready() && theirs != nullptr && !theirs->holding.is_damaged;
+         });
+}
+
 bool Shard::has_rival() const {
   return std::ranges::any_of(pledge().record.roster, [&](MemberId member) {
     const Stance* theirs = stance_of(member);
@@ -248,6 +256,8 @@ void Shard::review_term(bool is_calm) {
        ((is_calm && context_.now() >= next_choice_) || !second_will_do || context_.is_slow(second) || regains_site))) {
     return tenure_->suspend();
   }
+  // It can give way only to a holder.
+  if (has_sounder_follower()) return tenure_->suspend();
   if (!second_will_do || !tenure_->is_open() || !tenure_->feed_of(second)->is_ready()) return;
   // The next owner would find no second holder.
   if (context_.sites.is_witness(context_.self) && order_.size() < 2) return;
@@ -281,16 +291,18 @@ Result<Record> Shard::propose(const Term& term, const std::map<MemberId, Holding
   const auto holding_of = [&](MemberId member) {
     return votes.contains(member) ? votes.at(member) : stance_of(member)->holding;
   };
-  // After rule 13, best is one whose disk answers and that needs only the log's tail, then one that answers, then one
-  // that stays, then the order. A vote has been synced, so it shows a disk that hangs before its member does. A whole
-  // copy is best made for one that is no holder, which can first give up its old one, and so needs no room for two.
+  // After rules 11 and 13, best is one whose disk answers and that needs only the log's tail, then one that answers,
+  // then one that stays, then the order. A vote has been synced, so it shows a disk that hangs before its member does.
+  // A whole copy is best made for one that is no holder, which can first give up its old one, and so needs no room for
+  // two.
   const auto merit = [&](MemberId member) {
     const Feed* feed = tenure_->feed_of(member);
     const bool is_quick = feed != nullptr ? feed->is_ready() && feed->stalled_for() < kLongestStall + context_.slack
                                           : tenure_->can_continue(holding_of(member));
     const bool has_room = is_quick || (context_.is_staying(member) && !holding_of(member).counts_for(pledge().record));
     const bool is_across = context_.works_in_another_site(member);
-    return std::tuple(feed != nullptr ? is_fed_in_another_site(member) : is_across && is_quick,
+    return std::tuple(holding().is_damaged && is_quick && !holding_of(member).is_damaged,
+                      feed != nullptr ? is_fed_in_another_site(member) : is_across && is_quick,
                       !context_.health_of(member).is_stalled, is_quick, is_across, !context_.is_slow(member),
                       context_.is_prompt(member), has_room, votes.contains(member),
                       order_.end() - std::ranges::find(order_, member));

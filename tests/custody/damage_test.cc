@@ -5,6 +5,7 @@
 #include "custody/books.h"
 #include "custody/recovery/damage.h"
 #include "custody/recovery/salvage.h"
+#include "custody/recovery/scrub.h"
 #include "custody/recovery/store_check.h"
 #include "custody/two_banks.h"
 #include "store/journal.h"
@@ -648,6 +649,42 @@ TEST_P(RottenSpool, NoBatchGoesOnUnaskedWithoutTheOneThatItMayHaveNamedInAfter) 
 }
 
 INSTANTIATE_TEST_SUITE_P(ArchivedOrNot, RottenSpool, ::testing::Values(2, 1000));
+
+TEST_F(Damage, AScrubFindsABitInABatchOrInOneJournalAndKeepsToItsPace) {
+  put_all(numbered("a", 20));
+  kill(beta);
+  const SimulatedDisk::Image sound = beta.disk.snapshot();
+  const auto count_steps = [&](const SimulatedDisk::Image& image) -> Result<int> {
+    beta.disk.restore(image);
+    int steps = 0;
+    for (custody::Scrub scrub(beta.disk.mount()); !scrub.is_done(); ++steps) RM_TRY(scrub.step(2 * store::kPageBytes));
+    return steps;
+  };
+  EXPECT_GE(count_steps(sound).value_or(0), 10);
+  SimulatedDisk::Image image = sound;
+  flip_a_bit(image, numbered("a", 20).back());
+  EXPECT_FALSE(count_steps(image));
+  image = sound;
+  image.at("second-journal")[70] ^= 1;
+  EXPECT_FALSE(count_steps(image));
+}
+
+TEST_F(Damage, AScrubDoesNotTakeWhatHasSinceExpiredForDamage) {
+  for (const std::string& id : numbered("a", 4)) ASSERT_TRUE(put_sized(id, 1 << 20));
+  SimulatedDisk copy;
+  copy.restore(beta.disk.snapshot());
+  const store::DiskPtr disk = copy.mount();
+  custody::Scrub scrub(disk);
+  ASSERT_TRUE(scrub.step(1));
+  ASSERT_TRUE(collect(4));
+  beta.options.retention = 1s;
+  restart(beta);
+  ASSERT_TRUE(time.run_until([&] { return beta.disk.used_bytes() < copy.used_bytes() - (3 << 20); }, 1h));
+  for (const auto& [name, bytes] : copy.snapshot()) ASSERT_TRUE(disk->remove(name));
+  for (const auto& [name, bytes] : beta.disk.snapshot())
+    ASSERT_TRUE(disk->create(name).value()->write(0, std::array{ByteView(bytes)}));
+  while (!scrub.is_done()) ASSERT_TRUE(scrub.step(1));
+}
 
 /// The parameter is how many batches there are. Of many, the damaged one's name is archived.
 class DroppedBytes : public Damage, public ::testing::WithParamInterface<size_t> {

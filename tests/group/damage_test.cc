@@ -158,6 +158,17 @@ TEST_P(DamagedCopy, ThatItsStoreMeetsIsMendedWithNoRestart) {
   expect_three_sound_copies();
 }
 
+TEST_P(DamagedCopy, ThatNothingAsksForIsFoundAndMended) {
+  for (const group::Members& damaged :
+       std::vector<group::Members>{{follower}, {owner, second}, {second, follower}, {owner, follower}}) {
+    for (const MemberId id : damaged) damage(id);
+    for (int looks = 0; looks < 60 && !std::ranges::all_of(all, [&](MemberId id) { return is_sound(id); }); ++looks)
+      group.time.run_for(5s);
+    settle();
+    expect_three_sound_copies();
+  }
+}
+
 TEST_P(DamagedCopy, OfEveryMemberIsNotPassedRoundForEver) {
   group.no_copy_verifies = true;
   for (const group::Members& restarted : {group::Members{follower}, all}) {

@@ -149,6 +149,9 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
         Work::kDisk, [=] { *verified = Ledger::read(*disk).map([](const auto&) {}); },
         [=, this] { done(group_.no_copy_verifies ? fail("it is damaged") : *verified); });
   }
+  void scrub(ShardId shard, store::DiskPtr disk, std::function<void(Status)> done) override {
+    post([=, this] { done(has_ledger(shard) ? Ledger::read(*disk).map([](const auto&) {}) : Status()); });
+  }
   void find_flaws(store::DiskPtr disk, std::function<void(group::Flaws)> done) override {
     post([=] { done(Ledger::find_flaws(*disk)); });
   }

@@ -353,6 +353,12 @@ void Copy::settle_segments(const Term& term) {
   add_job([files = files_, names, settled] { return files->settle(names, settled); }, [] {});
 }
 
+void Copy::note_damage(ShardId shard, const Error& error) {
+  if (std::exchange(is_damaged, true)) return;
+  context_.host.on_event("copy_failed", shard, error.message);
+  context_.on_news();
+}
+
 void Copy::erase(std::unique_ptr<Copy> copy) {
   if (!copy) return;
   Copy& doomed = *copy;

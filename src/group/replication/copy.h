@@ -57,6 +57,7 @@ class Copy {
   void finish(bool is_open, Task done);
   /// For a follower in that term, several times a second. Now and then it syncs the segments, and notes how far.
   void settle_segments(const Term& term);
+  void note_damage(ShardId shard, const Error& error);
   /// Only once it can no longer count (rule 7).
   void stop_syncing() { is_sealed_ = false; }
   /// Removes its files, after the job that is running. The others are dropped.

@@ -53,7 +53,7 @@ Status Tenure::serve() {
   if (state_ == State::kUnopened) {
     if (copy_.is_damaged) copy_.briefing.clear();
     RM_TRY(context_.host.open(topic_.shard, *this, recorder_, copy_.briefing).or_else([this](const Error& error) {
-      note_damage(error);
+      copy_.note_damage(topic_.shard, error);
     }));
     state_ = State::kOpening;
     gather();
@@ -166,15 +166,9 @@ void Tenure::verify(const store::SegmentLengths& unread) {
     --verifications_;
     if (is_of_all) is_verifying_all_ = false;
     if (is_of_all && verified) copy_.is_damaged = false;
-    if (!verified) note_damage(verified.error());
+    if (!verified) copy_.note_damage(topic_.shard, verified.error());
     advance();
   }));
-}
-
-void Tenure::note_damage(const Error& error) {
-  if (std::exchange(copy_.is_damaged, true)) return;
-  context_.host.on_event("copy_failed", topic_.shard, error.message);
-  context_.on_news();
 }
 
 void Tenure::feed(MemberId member, const Holding& holding) {
@@ -241,7 +235,7 @@ void Tenure::tick() {
   brief();
   gather();
   if (const Status sound = is_open() ? context_.host.condition(topic_.shard) : Status(); !sound)
-    note_damage(sound.error());
+    copy_.note_damage(topic_.shard, sound.error());
   std::erase_if(feeds_, [&](const auto& feed) {
     const Position applied = feed.second.applied().position;
     return feed.first != second_ && copy_.log.tip() > applied + kMostLogBytes;

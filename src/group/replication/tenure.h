@@ -71,7 +71,6 @@ class Tenure final : public Runtime {
   void brief();
   void advance();
   void verify(const store::SegmentLengths& unread = {});
-  void note_damage(const Error& error);
   [[nodiscard]] Position confirmed() const;
   void send_check();
   void answer_checks(std::vector<std::function<void(bool)>> checks, bool is_owner);

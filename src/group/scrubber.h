@@ -1,0 +1,22 @@
+#pragma once
+
+#include "group/shard.h"
+
+namespace relaymesh::group {
+
+/// Has the host read this member's copies in turn, so that damage is mended while the other copies are sound.
+class Scrubber {
+ public:
+  Scrubber(Context& context, const std::vector<std::unique_ptr<Shard>>& shards);
+
+ private:
+  void read_next();
+
+  Context& context_;
+  const std::vector<std::unique_ptr<Shard>>& shards_;
+  ShardId next_ = 0;
+  Timer timer_;
+  Lifetime lifetime_;
+};
+
+}  // namespace relaymesh::group
