@@ -20,6 +20,14 @@ Result<Quorum> founders(const Signatory& signatory, const Map& previous, const Q
   return fail("the first handover must name the keys that the nodes trust now; give their file with --operator-key");
 }
 
+/// Whether the signer's `operator.pub` says who signs this map, which has no handover. An old one does not if the map
+/// starts over.
+bool speaks_for(const Quorum& given, const Map& map, const Map& previous) {
+  if (given.keys.empty()) return false;
+  const bool starts_over = !previous.lineage.empty() || given.count(map.approvals) == 0;
+  return !starts_over || previous.version == 0 || !network::check_authority(previous, {given});
+}
+
 }  // namespace
 
 Status Signatory::check_vouched_for(const Map& previous) const {
@@ -47,24 +55,31 @@ Status Signatory::check_counts_for(const Map& map) const {
   const crypto::PublicKey& key = own.keys.back();
   if (made == 0 || map.lineage.quorum(made).has(key)) return {};
   if (map.lineage.handovers.back().version == map.version && map.lineage.quorum(made - 1).has(key)) return {};
-  return fail("{} is not among the keys that sign since version {}, so it would not count", to_hex(key),
-              map.lineage.handovers.back().version);
+  return fail(
+      "{} is not among the keys that sign since version {}, so it would not count. If those are lost or stolen, sign "
+      "with --start-over, and replace them in every operator_key_file",
+      to_hex(key), map.lineage.handovers.back().version);
 }
 
-Status Signatory::check_may_countersign(const Map& map) const {
+Status Signatory::check_may_countersign(const Map& map, const Map& previous) const {
   const crypto::PublicKey& key = own.keys.back();
   RM_TRY(network::check_has_not_signed(map, key));
-  if (map.lineage.empty() && !operator_keys.present.keys.empty() && !operator_keys.present.has(key))
+  if (map.lineage.empty() && speaks_for(operator_keys.present, map, previous) && !operator_keys.present.has(key))
     return fail("{} is not the operator's key, so it would not count", to_hex(key));
   return check_counts_for(map);
 }
 
 Status Signatory::check_complete(const Map& map, const Map& previous) const {
   if (!map.lineage.empty()) return network::check_own_quorums(map);
-  if (operator_keys.present.threshold > 1) return network::check_authority(map, {operator_keys.present});
-  if (!operator_keys.present.keys.empty() || map.approvals.size() >= previous.approvals.size()) return {};
-  return fail("version {} has {} signatures, and this has {}. `relaymesh map countersign` adds one", previous.version,
-              previous.approvals.size(), map.approvals.size());
+  const Quorum& given = operator_keys.present;
+  if (speaks_for(given, map, previous)) return given.threshold > 1 ? network::check_authority(map, {given}) : Status();
+  const size_t needed = !previous.lineage.empty() ? previous.lineage.handovers.back().quorum.threshold
+                        : given.keys.empty()      ? previous.approvals.size()
+                                                  : given.threshold;
+  if (map.approvals.size() >= needed) return {};
+  return fail(
+      "version {} took {} signatures, and this has {}. If as many must sign now, `relaymesh map countersign` adds one",
+      previous.version, needed, map.approvals.size());
 }
 
 Status Signatory::hand_over(Map& map, const Map& previous, const Quorum& next) const {

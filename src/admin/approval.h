@@ -20,7 +20,7 @@ struct Signatory {
   /// Refuses a key that is in none of the quorums that the map names.
   [[nodiscard]] Status check_counts_for(const network::Map& map) const;
   /// Also one that has signed, or that is not the operator's.
-  [[nodiscard]] Status check_may_countersign(const network::Map& map) const;
+  [[nodiscard]] Status check_may_countersign(const network::Map& map, const network::Map& previous) const;
   /// Fails if more must sign, as far as the signer can tell.
   [[nodiscard]] Status check_complete(const network::Map& map, const network::Map& previous) const;
 

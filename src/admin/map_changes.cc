@@ -99,12 +99,25 @@ void compare_quorums(ChangeList& changes, const network::Lineage& before, const 
   }
 }
 
+void compare_states(ChangeList& changes, const std::string& subject, const Enrolment& before, const Enrolment& after) {
+  if (before.draining != after.draining) {
+    changes.add("{} {} draining", subject, after.draining ? "starts" : "stops");
+  }
+  if (before.closing != after.closing) {
+    changes.add("{} {} closing", subject, after.closing ? "starts" : "stops");
+  }
+}
+
 void compare_node(ChangeList& changes, NodeId id, const Map& before, const Map& after) {
   const network::Node& node = after.network.node(id);
   const Enrolment& enrolment = after.enrolment(id);
   const std::string subject = (after.network.is_relay(id) ? "relay " : "bank ") + node.name;
   if (!before.network.has(id) || before.enrolment(id).address.empty()) {
-    if (!enrolment.address.empty()) changes.add("{} joins at {}{}", subject, enrolment.address, whereabouts(node));
+    if (!enrolment.address.empty()) {
+      changes.add("{} joins at {}{}", subject, enrolment.address, whereabouts(node));
+      changes.compare(subject, "capacity_mbps", network::Node().capacity_mbps, node.capacity_mbps);
+      compare_states(changes, subject, Enrolment(), enrolment);
+    }
     return compare_keys(changes, subject, before.network.has(id) ? before.enrolment(id) : Enrolment(), enrolment);
   }
   if (enrolment.address.empty()) {
@@ -121,12 +134,7 @@ void compare_node(ChangeList& changes, NodeId id, const Map& before, const Map& 
   changes.compare(subject, "tags", listed(old.tags), listed(node.tags));
   changes.compare(subject, "capacity_mbps", old.capacity_mbps, node.capacity_mbps);
   changes.compare(subject, "address", before.enrolment(id).address, enrolment.address);
-  if (before.enrolment(id).draining != enrolment.draining) {
-    changes.add("{} {} draining", subject, enrolment.draining ? "starts" : "stops");
-  }
-  if (before.enrolment(id).closing != enrolment.closing) {
-    changes.add("{} {} closing", subject, enrolment.closing ? "starts" : "stops");
-  }
+  compare_states(changes, subject, before.enrolment(id), enrolment);
   compare_keys(changes, subject, before.enrolment(id), enrolment);
 }
 
@@ -159,7 +167,8 @@ void compare_links(ChangeList& changes, const Network& before, const Network& af
     const std::string subject = "link " + pair_name(after, link);
     const std::optional<LinkId> id = before.find_link(link.from, link.to);
     if (!id) {
-      changes.add("{} is added: ${}/GB, {} Mbit/s", subject, link.price_per_gb, link.capacity_mbps);
+      changes.add("{} is added: ${}/GB, {} Mbit/s, {} ms", subject, link.price_per_gb, link.capacity_mbps,
+                  link.latency_ms);
       continue;
     }
     changes.compare(subject, "price_per_gb", before.link(*id).price_per_gb, link.price_per_gb);

@@ -2,6 +2,7 @@
 #include "base/files.h"
 #include "cli/coordinator_access.h"
 #include "cli/map_signing.h"
+#include "network/authority.h"
 #include "network/signed_map.h"
 #include "node/operator_keys_file.h"
 
@@ -27,8 +28,16 @@ Status publish(Options& options) {
   return {};
 }
 
+/// The newest map says who signed the earlier ones.
+Result<network::OperatorKeys> keys_to_fetch_with(Options& options) {
+  RM_ASSIGN(const auto given, node::read_operator_keys(options.operator_key_file));
+  if (options.version == 0) return given;
+  RM_ASSIGN(const Buffer newest, options.coordinator.call({.target = "/v1/map"}));
+  return network::verify_map(newest.view(), given).map(network::keys_for_earlier_maps).value_or(given);
+}
+
 Status fetch(Options& options) {
-  RM_ASSIGN(const auto operator_keys, node::read_operator_keys(options.operator_key_file));
+  RM_ASSIGN(const auto operator_keys, keys_to_fetch_with(options));
   const std::string target = options.version == 0 ? "/v1/map" : fmt::format("/v1/maps/{}", options.version);
   RM_ASSIGN(const Buffer bytes, options.coordinator.call({.target = target}));
   RM_ASSIGN(const network::Map map, network::verify_map(bytes.view(), operator_keys));
@@ -46,6 +55,7 @@ Status fetch(Options& options) {
       return fail("{} is version {}, and the coordinator has only {}; publish yours", options.map_file, held.version,
                   map.version);
     }
+    RM_TRY(network::check_keeps_handovers(held, map));
   }
   RM_TRY(replace_file(options.map_file, bytes.view()));
   fmt::print("Saved version {} as {}.\n", map.version, options.map_file);
@@ -72,8 +82,9 @@ Status write_view(const Options& options) {
 Status show_keys(const Options& options) {
   RM_ASSIGN(const auto operator_keys, node::read_operator_keys(options.operator_key_file));
   RM_ASSIGN(const Bytes bytes, read_file(options.map_file, network::kMaxSignedMapBytes));
-  RM_ASSIGN(const network::Map map, network::verify_map(bytes, {operator_keys.present}));
-  fmt::print("{}", node::to_text(map.lineage.empty() ? operator_keys : map.lineage.as_keys()));
+  RM_ASSIGN(const network::Map map, network::verify_map(bytes, operator_keys));
+  RM_TRY(network::check_authority(map, {operator_keys.present}));
+  fmt::print("{}", node::to_text(network::keys_for_earlier_maps(map)));
   return {};
 }
 

@@ -180,9 +180,9 @@ Status countersign(Options options) {
   RM_ASSIGN(const Bytes bytes, read_file(options.map_file, network::kMaxSignedMapBytes));
   RM_TRY(network::check_nothing_is_hidden(bytes).map_error(about(options.map_file)));
   RM_ASSIGN(const network::Map map, network::inspect_map(bytes));
-  RM_TRY(signatory.check_may_countersign(map));
   RM_ASSIGN(const Bytes named, read_if_named(options.previous));
   const ByteView previous = options.previous.empty() ? network::enclosure_of(bytes) : named;
+  RM_TRY(signatory.check_may_countersign(map, network::inspect_map(previous).value_or(network::Map())));
   RM_TRY(show_for_approval(options, signatory, map, previous));
   if (!options.yes && !agrees(map.version)) return fail("nothing is signed. A script answers with --yes");
   RM_ASSIGN(const Bytes signed_map, network::countersign_map(bytes, signers.back()));

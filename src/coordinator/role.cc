@@ -36,6 +36,14 @@ Result<node::AuditAuthor> audit_author(const Settings& settings) {
   return author;
 }
 
+/// The kept map, if `next` needs a newer wire than that. The nodes must then be heard first, as at any other time.
+std::optional<node::SignedMap> map_to_wait_on(node::MapSettings settings, const network::Map& next) {
+  settings.map_file.clear();
+  Result<node::SignedMap> kept = node::load_map(settings);
+  if (!kept || network::wire_version_needed(next) <= network::wire_version_needed(*kept->map)) return std::nullopt;
+  return std::move(*kept);
+}
+
 }  // namespace
 
 Status run(io::EventLoop& loop, const std::filesystem::path& settings_file) {
@@ -51,6 +59,8 @@ Status run(io::EventLoop& loop, const std::filesystem::path& settings_file) {
   });
   trim.set_after(kTrimEvery);
   RM_ASSIGN(node::AuditAuthor author, audit_author(settings));
+  std::optional<node::SignedMap> kept = map_to_wait_on(settings, *map.map);
+  if (kept) map = std::move(*kept);
   Service service(loop, settings, std::move(map), std::move(author));
   RM_TRY(service.follow_peers());
   RM_ASSIGN(const auto server,
@@ -58,6 +68,7 @@ Status run(io::EventLoop& loop, const std::filesystem::path& settings_file) {
                                     {.write_metrics = [&](io::Metrics& metrics) { service.write_metrics(metrics); },
                                      .handler = [&](io::HttpExchangePtr exchange) { service.handle(exchange); }}));
   service.on_listening();
+  if (kept) service.reload_map_file();
   loop.on_signals({SIGHUP}, [&] {
     service.reload_map_file();
     service.reload_node_token();

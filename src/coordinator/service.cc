@@ -17,6 +17,7 @@ namespace {
 using io::HttpResponse;
 
 constexpr uint64_t kMostWaitSeconds = 600;
+constexpr Duration kListenFor = 500ms;
 
 enum class Caller : uint8_t { kNode, kOperator };
 
@@ -135,7 +136,9 @@ void Service::write_metrics(io::Metrics& metrics) const {
 void Service::reload_map_file() {
   const Result<node::SignedMap> file = node::newer_map_file(settings_, {shelf_.map()});
   if (!file) return io::log_warning("map_file_unusable", {{"reason", file.error().message}});
-  if (file->map) std::ignore = publish(file->bytes);
+  if (!file->map) return;
+  if (must_hear_nodes_for(*file->map)) return reload_timer_.set_within(kListenFor);
+  std::ignore = publish(file->bytes);
 }
 
 void Service::reload_node_token() {
@@ -183,9 +186,8 @@ void Service::put_map(const Call& call) {
 }
 
 void Service::answer_put(const io::HttpExchangePtr& exchange, const Buffer& signed_map) {
-  if (has_yet_to_hear_nodes() && network::inspect_map(signed_map.view()).map(network::wire_version_needed).value_or(0) >
-                                     network::wire_version_needed(map())) {
-    loop_.schedule(loop_.now() + 500ms, lifetime_.guard([=, this] { answer_put(exchange, signed_map); }));
+  if (const Result<network::Map> next = network::inspect_map(signed_map.view()); next && must_hear_nodes_for(*next)) {
+    loop_.schedule(loop_.now() + kListenFor, lifetime_.guard([=, this] { answer_put(exchange, signed_map); }));
     return;
   }
   const auto published = publish(signed_map);
@@ -194,7 +196,8 @@ void Service::answer_put(const io::HttpExchangePtr& exchange, const Buffer& sign
   exchange->respond(HttpResponse::error(status, status == 422 ? "map_refused" : "disk_failed", error.message));
 }
 
-bool Service::has_yet_to_hear_nodes() const {
+bool Service::must_hear_nodes_for(const network::Map& next) const {
+  if (network::wire_version_needed(next) <= network::wire_version_needed(map())) return false;
   const Duration up_for = loop_.now() - board_.started();
   // A bank that has been heard may have other members.
   if (up_for < 2 * node::Reporter::kGatewayEvery) return true;

@@ -66,7 +66,7 @@ class Service {
   /// Refuses a map that would cut off nodes whose program is too old for it.
   /// A map that some node may be too old for waits until each has had time to report.
   void answer_put(const io::HttpExchangePtr& exchange, const Buffer& signed_map);
-  [[nodiscard]] bool has_yet_to_hear_nodes() const;
+  [[nodiscard]] bool must_hear_nodes_for(const network::Map& next) const;
   [[nodiscard]] Status check_wire_version(const network::Map& next) const;
   Status keep(const node::SignedMap& map) const;
   /// Tries until it succeeds, since a full disk must not stop the start.
@@ -96,6 +96,7 @@ class Service {
   Waiters waiters_;
   Adviser adviser_;
   Timer keep_timer_;
+  Timer reload_timer_{loop_, [this] { reload_map_file(); }};
   const std::vector<crypto::Identity> no_keys_;
   node::CoordinatorClient::List peers_;
   std::list<node::LongPoll> peer_polls_;

@@ -121,9 +121,16 @@ Status check_authority(const Map& map, const OperatorKeys& trusted) {
 OperatorKeys keys_for_earlier_maps(const Map& newest) {
   if (newest.lineage.empty()) return newest.operator_keys;
   OperatorKeys keys = newest.lineage.as_keys();
+  const auto add = [&keys](const OperatorKeys::Former& next) {
+    const auto says_as_much = [&](const OperatorKeys::Former& known) {
+      return known.last_version >= next.last_version && known.quorum.covers(next.quorum);
+    };
+    if (!keys.present.covers(next.quorum) && std::ranges::none_of(keys.former, says_as_much))
+      keys.former.push_back(next);
+  };
   // The reader's file may be from before the handovers, so it does not speak for the time after the first.
-  keys.former.push_back({newest.lineage.handovers.front().version - 1, newest.operator_keys.present});
-  std::ranges::copy(newest.operator_keys.former, std::back_inserter(keys.former));
+  add({newest.lineage.handovers.front().version - 1, newest.operator_keys.present});
+  std::ranges::for_each(newest.operator_keys.former, add);
   return keys;
 }
 
@@ -140,7 +147,8 @@ Status check_keeps_handovers(const Map& current, const Map& next) {
     if (is_kept || known.version > next.version) continue;
     if (has_lost_trust(current, next)) return {};
     return fail(
-        "the map is signed by an older quorum: version {} handed the map to other keys, and version {} ignores that",
+        "the map is signed by an older quorum: version {} handed the map to other keys, and version {} ignores that. A "
+        "start over needs an operator_key_file in which the old keys no longer count",
         known.version, next.version);
   }
   return {};

@@ -74,6 +74,19 @@ TEST_F(EnrolmentTest, ANodeThatLeavesKeepsItsIdAndItsKeyForReceipts) {
   EXPECT_THAT(list_changes(second, build(second).value()), IsEmpty());
 }
 
+TEST_F(EnrolmentTest, AllThatANewNodeOrLinkHasIsListed) {
+  Map map = first;
+  std::vector<network::Node> nodes = map.network.nodes();
+  std::vector<network::Link> links = map.network.links();
+  nodes[2].capacity_mbps = 77;
+  links[0].latency_ms = 88;
+  map.network = network::Network(nodes, links, map.network.sessions(), {});
+  map.enrolments[2].draining = map.enrolments[0].closing = true;
+  EXPECT_THAT(list_changes({}, map),
+              AllOf(Contains("relay oak: capacity_mbps 0 -> 77"), Contains("relay oak starts draining"),
+                    Contains("bank east starts closing"), Contains(HasSubstr("88 ms"))));
+}
+
 TEST_F(EnrolmentTest, RotatesAndRevokesKeys) {
   members[0].keys += " " + fresh;
   const Map both = build(first).value();

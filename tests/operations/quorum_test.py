@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+from pathlib import Path
 
 from fixture import PROGRAM, MeshTest, eventually, is_running, parallel_paths, relaymesh
 from operator_tools import Operator, Traffic, export_bundle, metric, reconfigure
@@ -20,8 +21,8 @@ class QuorumTest(MeshTest):
         for names in ("abc", "bcd"):
             (self.desk / names).write_text("".join(self.public[name] for name in names) + "threshold 2\n")
 
-    def countersign(self, name: str) -> Done:
-        return relaymesh("map", "countersign", self.draft, "--key", self.desk / name, "--yes", check=False)
+    def countersign(self, name: str, *words: object) -> Done:
+        return relaymesh("map", "countersign", self.draft, "--key", self.desk / name, "--yes", *words, check=False)
 
     def sign(self, names: str, *words: object) -> None:
         self.draft.unlink(missing_ok=True)
@@ -40,6 +41,63 @@ class QuorumTest(MeshTest):
         shutil.copy(self.draft, self.operator.map)
         for name in self.lab.nodes().keys() - {away}:
             eventually(lambda: metric(self.lab.gateway(name), "map_version") == version, f"{name} took the map")
+
+    def fetch(self, keys: Path, output: Path, *words: object) -> Done:
+        return relaymesh("map", "fetch", "--coordinator", self.operator.url, "--operator-key", keys, "-o", output,
+                         *words, check=False)
+
+    def test_a_lost_key_is_replaced_after_a_handover(self) -> None:
+        (self.desk / "b.pub").write_text(self.public["b"])
+        self.sign("ab", "--hand-over-to", self.desk / "b.pub")
+        self.publish(2)
+        with self.assertRaisesRegex(AssertionError, "would not count.*--start-over"):
+            self.sign("c")
+        self.sign("c", "--start-over")
+        old = relaymesh("map", "keys", self.operator.map, "--operator-key", self.first_keys).stdout
+        self.first_keys.write_text(self.public["c"] + old)
+        self.assertRegex(self.refusal(), "older quorum.*operator_key_file")
+        self.first_keys.write_text(self.public["c"] + "until 2\n" + old)
+        self.publish(3)
+        for version in "123":
+            self.assertEqual(self.fetch(self.first_keys, self.desk / version, "--map-version", version).stderr, "")
+
+    def test_a_new_quorum_starts_over_with_the_old_file(self) -> None:
+        self.sign("ab", "--hand-over-to", self.desk / "abc")
+        self.publish(2)
+        new = self.public["d"] + relaymesh("key", "new", self.desk / "e").stdout + "threshold 2\n"
+        old_file = ("--operator-key", self.desk / "abc")
+        for first, words in (("a", old_file), ("d", ()), ("d", old_file)):
+            self.sign(first, "--start-over")
+            done = self.countersign("e", *words)
+            self.assertEqual(done.stderr, "")
+            self.assertRegex(done.stdout, "(?s)STARTS OVER(?!.*not ready)")
+        self.first_keys.write_text(new + "until 2\n" + relaymesh("map", "keys", self.operator.map, *old_file).stdout)
+        self.sign("d", "--start-over")
+        self.assertIn("would not count", self.countersign("a", "--operator-key", self.first_keys).stderr)
+        self.assertNotRegex(self.countersign("e", "--operator-key", self.first_keys).stdout, "WARNING|not ready")
+        self.publish(3)
+
+    def test_maps_from_before_a_handover_verify_with_later_keys(self) -> None:
+        self.first_keys.write_text(self.public["a"] + self.public["b"])
+        self.sign("b")
+        self.publish(2)
+        self.sign("bc", "--hand-over-to", self.desk / "bcd")
+        self.publish(3)
+        new = self.desk / "new.pub"
+        new.write_text(relaymesh("map", "keys", self.draft, "--operator-key", self.first_keys).stdout)
+        self.assertEqual(relaymesh("map", "keys", self.draft, "--operator-key", new).stdout, new.read_text())
+        self.assertEqual(self.fetch(new, self.desk / "1", "--map-version", 1).stderr, "")
+        self.assertEqual(self.fetch(self.desk / "bcd", self.desk / "2", "--map-version", 2).stderr, "")
+
+    def test_fetch_keeps_a_map_whose_handover_the_coordinators_ignores(self) -> None:
+        self.sign("abc", "--mesh", "m", "--hand-over-to", self.desk / "bcd")
+        held = self.draft.rename(self.desk / "held.map")
+        before = held.read_bytes()
+        for version in (2, 3):
+            self.sign("a", "--mesh", "m")
+            self.publish(version)
+        self.assertIn("older quorum", self.fetch(self.first_keys, held).stderr)
+        self.assertEqual(held.read_bytes(), before)
 
     def test_a_mesh_moves_to_a_quorum_and_replaces_a_key_with_no_visit(self) -> None:
         lab, first_map, receipt = self.lab, self.desk / "first.map", self.desk / "receipt"

@@ -189,6 +189,17 @@ class StartingTest(MeshTest):
         refused = relaymesh("map", "publish", self.operator.map, "--coordinator", self.operator.url, check=False)
         self.assertRegex(refused.stderr, "do not speak.*a, b")
 
+    def test_it_does_so_too_for_the_map_file_that_it_starts_with(self) -> None:
+        words = ("--previous", self.operator.map, "--key", self.lab.dir / "operator.key")
+        for name, wire in (("unspoken", 1000), ("spoken", 4)):
+            relaymesh("map", "sign", self.operator.folder, *words, "-o", self.lab.dir / name, "--wire-version", wire)
+        coordinator, log = self.lab.gateway("coordinator"), Path(self.lab.nodes()["coordinator"]["log"])
+        reconfigure(self.lab, "coordinator", "../../map", "../../unspoken")
+        eventually(lambda: "do not speak" in log.read_text() or metric(coordinator, "map_version") > 1, "it decided")
+        self.assertEqual(metric(coordinator, "map_version"), 1)
+        reconfigure(self.lab, "coordinator", "../../unspoken", "../../spoken")
+        eventually(lambda: metric(self.lab.gateway("a"), "map_version") == 2, "it took a map that all can read")
+
     def test_a_new_wire_version_waits_for_every_node(self) -> None:
         words = ("--previous", self.operator.map, "--key", self.lab.dir / "operator.key", "-o", self.operator.map)
         relaymesh("map", "sign", self.operator.folder, *words, "--wire-version", 1000)

@@ -1,0 +1,9 @@
+# A coordinator's start took a map that some nodes were too old for
+
+- **Found by:** An independent tester (a model), on maps.
+- **How it showed:** A move to a quorum, refused at `publish` and at SIGHUP, was served after a restart. Nodes of 0.3.3 then missed a revocation.
+- **Cause:** The start read `map_file` by another path than SIGHUP.
+- **Fix:** For a file that needs a newer wire, it starts on the kept map and reloads. A reload now waits to hear the nodes, as `publish` does.
+- **Test:** `test_it_does_so_too_for_the_map_file_that_it_starts_with`.
+- **Cost:** Such a map is served up to 15 s later.
+- **What is left:** A coordinator with no usable kept map has only the file to start on.
