@@ -48,6 +48,13 @@ using Kind = Tunnels::Message::Kind;
 
 constexpr Duration kPulseInterval = 150ms;
 constexpr Duration kLongestSilence = 2500ms;
+/// A read with a limit holds memory that other uploads need, so it waits only this much longer for the other member.
+constexpr Duration kPartGrace = 150ms;
+/// No other budget counts them. While a member has so many, such reads do not ask it.
+constexpr int kMostLateParts = 16;
+/// Nothing else is heard while a part crosses, so it is small until one has come in time.
+constexpr size_t kSlowPartBytes = 256 * 1024;
+constexpr size_t kFastPartBytes = 1024 * 1024;
 constexpr size_t kMostPartBytes = group::kMaxMessageBytes - 4096;
 constexpr std::string_view kNoOwnerHeader = "No-Owner";
 constexpr std::string_view kOwnerClosedHeader = "Owner-Closed";
@@ -148,7 +155,7 @@ void Tunnels::pulse() {
   std::map<group::MemberId, Message> pulses;
   std::vector<Key> silent;
   for (const auto& [key, tunnel] : tunnels_) {
-    if (runtime_.now() > tunnel.heard + kLongestSilence) silent.push_back(key);
+    if (runtime_.now() > std::max(tunnel.heard, others_[key.first].replied) + kLongestSilence) silent.push_back(key);
     pulses[key.first].counts.push_back({key.second, tunnel.sent});
   }
   for (auto& [member, message] : pulses) {
@@ -204,11 +211,15 @@ void Tunnels::on_message(group::MemberId from, const Buffer& bytes) {
   Tunnel& tunnel = found->second;
   ++tunnel.received;
   tunnel.heard = runtime_.now();
+  if (message->kind != Kind::kClosed) others_[from].replied = runtime_.now();
   if (message->kind == Kind::kWantPart && tunnel.request.exchange) {
     give_part(key, tunnel, *message);
-  } else if (message->kind == Kind::kPart && tunnel.awaits_part) {
+  } else if (message->kind == Kind::kPart && std::exchange(tunnel.has_open_ask, false)) {
     const Result<io::BodyPart> part = io::BodyPart{message->bytes, message->last};
-    std::exchange(tunnel.awaits_part, nullptr)(message->text.empty() ? part : fail("{}", message->text));
+    tunnel.unread = message->text.empty() ? part : fail("{}", message->text);
+    tunnel.is_fast =
+        runtime_.now() < tunnel.asked + kPartGrace && (tunnel.is_fast || message->bytes.size() == kSlowPartBytes);
+    end_read(tunnel);
   } else if (message->kind == Kind::kAnswer && tunnel.request.exchange) {
     take_answer(key, tunnel, *message);
   } else if (message->kind == Kind::kWantPiece) {
@@ -226,13 +237,7 @@ void Tunnels::take_request(const Key& key, const Message& message) {
   if (message.maybe_length > 0) request.content_length = message.maybe_length - 1;
   const auto admission = std::make_shared<node::Admission>();
   const auto read = [this, key](io::BodyWant want, io::PartCallback callback) {
-    const auto found = tunnels_.find(key);
-    if (found == tunnels_.end()) return;
-    found->second.awaits_part = std::move(callback);
-    send(key, {.kind = Kind::kWantPart,
-               .most_bytes = std::min(want.most_bytes, kMostPartBytes),
-               .least_bytes = std::min(want.least_bytes, kMostPartBytes),
-               .maybe_within_us = want.within ? static_cast<uint64_t>(want.within->count()) + 1 : 0});
+    read_part(key, want, std::move(callback));
   };
   const auto take = [=, this, is_head = request.method == "HEAD"](const io::HttpResponse& head,
                                                                   std::optional<io::StreamedBody> body) {
@@ -244,6 +249,41 @@ void Tunnels::take_request(const Key& key, const Message& message) {
   tunnel.received = 1;
   tunnel.served = exchange;
   serve_({exchange, admission});
+}
+
+void Tunnels::read_part(const Key& key, io::BodyWant want, io::PartCallback callback) {
+  const auto found = tunnels_.find(key);
+  if (found == tunnels_.end()) return;
+  Tunnel& tunnel = found->second;
+  tunnel.awaits_part = std::move(callback);
+  tunnel.most_bytes = want.most_bytes;
+  const Task end = lifetime_.guard([this, key, read = ++tunnel.reads] {
+    const auto same = tunnels_.find(key);
+    if (same == tunnels_.end() || same->second.reads != read) return;
+    if (same->second.has_open_ask) same->second.lateness = others_[key.first].lateness;
+    end_read(same->second);
+  });
+  if (tunnel.unread || (want.within && others_[key.first].lateness.use_count() > kMostLateParts))
+    return void(runtime_.schedule(runtime_.now(), end));
+  if (want.within) runtime_.schedule(runtime_.now() + *want.within + kPartGrace, end);
+  if (std::exchange(tunnel.has_open_ask, true)) return;
+  tunnel.asked = runtime_.now();
+  const size_t most = tunnel.is_fast ? kFastPartBytes : kSlowPartBytes;
+  send(key, {.kind = Kind::kWantPart,
+             .most_bytes = std::min(want.most_bytes, most),
+             .least_bytes = std::min(want.least_bytes, most),
+             .maybe_within_us = want.within ? static_cast<uint64_t>(want.within->count()) + 1 : 0});
+}
+
+void Tunnels::end_read(Tunnel& tunnel) {
+  if (!tunnel.awaits_part) return;
+  Result<io::BodyPart> part = std::exchange(tunnel.unread, std::nullopt).value_or(io::BodyPart());
+  if (part && part->bytes.size() > tunnel.most_bytes) {
+    tunnel.unread = io::BodyPart{part->bytes.slice(tunnel.most_bytes), part->last};
+    part = io::BodyPart{part->bytes.slice(0, tunnel.most_bytes)};
+  }
+  if (!tunnel.unread && !tunnel.has_open_ask) tunnel.lateness.reset();
+  std::exchange(tunnel.awaits_part, nullptr)(std::move(part));
 }
 
 void Tunnels::give_part(const Key& key, Tunnel& tunnel, const Message& message) {

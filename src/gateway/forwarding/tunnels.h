@@ -57,7 +57,22 @@ class Tunnels {
     // At the member that answers.
     std::weak_ptr<io::RelayedExchange> served;
     io::PartCallback awaits_part;
+    size_t most_bytes = 0;
+    uint64_t reads = 0;
+    /// It stays open if the read that made it ends by its limit, and `unread` keeps what it brings for later ones.
+    bool has_open_ask = false;
+    Instant asked;
+    std::optional<Result<io::BodyPart>> unread;
+    std::shared_ptr<char> lateness;
+    bool is_fast = false;
     std::optional<io::StreamedBody> answer;
+  };
+
+  struct Other {
+    /// In any tunnel. That shows it to be in touch while its pulses queue behind parts.
+    Instant replied;
+    /// Shared with each tunnel that has a late part to come, or to be read.
+    std::shared_ptr<char> lateness = std::make_shared<char>();
   };
 
   Tunnel& open(const Key& key);
@@ -66,6 +81,9 @@ class Tunnels {
   void pulse();
 
   void take_request(const Key& key, const Message& message);
+  void read_part(const Key& key, io::BodyWant want, io::PartCallback callback);
+  /// With what has come, or with nothing.
+  static void end_read(Tunnel& tunnel);
   void send_answer(const Key& key, const io::HttpResponse& head, std::optional<io::StreamedBody> body,
                    const std::string& detail, bool is_head);
   void give_piece(const Key& key, Tunnel& tunnel);
@@ -79,6 +97,7 @@ class Tunnels {
   /// From a random start, so that no two members, or runs of one, use the same.
   uint64_t next_id_;
   std::map<Key, Tunnel> tunnels_;
+  std::map<group::MemberId, Other> others_;
   Timer pulse_timer_;
   Lifetime lifetime_;
 };
