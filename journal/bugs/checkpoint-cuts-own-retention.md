@@ -23,3 +23,6 @@ The count of forks cannot settle it, since the wait for an old disk's uncollecte
 The `410` now names the three ways in which bytes go, since a book does not record which it was.
 
 **Tests.** `Remnant.*`, `OldDisk.ARestoredReceiverKeepsCollectedBatchesForItsOwnRetention` and `Vault.ASendersVolumesJoinAnOldInboxToItsChainUnlessOneIsDamaged`.
+
+**Still open.** `Remnant.NorABatchOfAChainThatWasLeft` shows the other chain's batch. Once the sender has neither names nor vault, nothing that it stores tells the two histories apart, and refusing in both is the loss above.
+Not tried: a sender could keep the last number of each of its epochs for good, and vouch for a remnant by that. It needs a new record and message, and a wiped sender could vouch for none.

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import contract
 from banks import Bank, Transfer, TwoBanks, contents_of
 from fixture import eventually, parallel_paths
+from known_bug import known_bug
 from operator_tools import Operator
 
 OPERATIONS = {item[method]["operationId"]: (method.upper(), path)
@@ -115,7 +116,7 @@ class GuardsTest(TwoBanks):
         self.assertEqual(len(page.result().json["batches"]), 1)
         self.assertNotIn("accepted_through", page.result().json)
 
-    def test_nor_by_an_old_disk_once_the_channel_has_left_the_map(self) -> None:
+    def lose_the_second_batch_and_the_channel(self) -> None:
         self.start_banks()
         self.exchange("first")
         self.a.back_up("old")
@@ -125,6 +126,17 @@ class GuardsTest(TwoBanks):
         self.a.restore("old")
         self.a.start()
         eventually(lambda: self.a.curl("GET", "/v1/inbox/nobody").outcome == "404 unknown_peer", "it had the map")
+
+    @known_bug("the poll is empty")
+    def test_nor_by_an_old_disks_poll_that_names_no_bank(self) -> None:
+        self.lose_the_second_batch_and_the_channel()
+        chain = self.a.curl("GET", "/v1/inbox/b/1?channel=cards").headers["chain"]
+        mark = json.dumps({"through": 1, "chain": chain})
+        self.assertEqual(self.a.curl("POST", "/v1/inbox/b/collected?channel=cards", "-d", mark).status, 204)
+        self.assertNotEqual(self.a.curl("GET", "/v1/inbox?channel=cards").json.get("batches"), [], "the poll is empty")
+
+    def test_nor_by_an_old_disk_once_the_channel_has_left_the_map(self) -> None:
+        self.lose_the_second_batch_and_the_channel()
         submissions = dict.fromkeys(("putBatch", "postBatches"), "404 unknown_channel")
         self.assertEqual(self.denials(), dict.fromkeys(DENIALS, "503 catching_up") | submissions)
         page = self.a.curl("GET", "/v1/outbox/b?channel=cards").json

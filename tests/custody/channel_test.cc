@@ -1,4 +1,5 @@
 #include "custody/two_banks.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -202,6 +203,18 @@ TEST_F(Channels, ABriefingNamesEach) {
   EXPECT_FALSE(alpha->outbox_stats(kBeta).catching_up);
   EXPECT_FALSE(alpha->outbox_stats({kBeta, "pay"}).catching_up);
   EXPECT_TRUE(alpha->outbox_stats({kBeta, "cards"}).catching_up);
+}
+
+TEST_F(Channels, OneThatOnlyOneDirectionHasIsFetchedBackOnTheStream) {
+  set_sessions({{.from = kAlpha, .to = kBeta, .channels = {"cards"}}, {.from = kBeta, .to = kAlpha}});
+  time.run_for(2s);
+  for (const std::string& id : numbered("file", 10)) ASSERT_TRUE(in("cards").put_sized(id, 1'000'000).value());
+  restart(alpha, {});
+  FakeChannel back(time, beta->source_for(kAlpha), alpha->sink_for(kBeta));
+  back.window_bytes = 2'000'000;
+  connect(1min);
+  ASSERT_EQ(alpha->disk_stats().spool_bytes.used, 10'000'000);
+  known_bug("as answers", [&] { EXPECT_GT(back.stream_bytes, 1'000'000) << "they all came as answers"; });
 }
 
 }  // namespace

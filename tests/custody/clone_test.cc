@@ -1,6 +1,7 @@
 // A process that has not heard of its clone must not deny the clone's batches.
 
 #include "custody/two_banks.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -68,6 +69,17 @@ TEST_P(Clone, ItOutlastsANewChannelAndALostStatus) {
 }
 
 INSTANTIATE_TEST_SUITE_P(EitherSide, Clone, ::testing::Values(Side::kOutbox, Side::kInbox));
+
+TEST(UnheardClone, DoesNotCallPendingWhatTheOtherHasDelivered) {
+  TwoBanks banks;
+  banks.channel.reset();
+  ASSERT_THAT(banks.put("a", 0s), IsNotYet());
+  TwoBanks::Bank clone{.id = TwoBanks::kAlpha, .disk = SimulatedDisk(3)};
+  banks.restart(clone, banks.alpha.disk.snapshot());
+  const FakeChannel channel(banks.time, clone->source_for(TwoBanks::kBeta), banks.beta->sink_for(TwoBanks::kAlpha));
+  ASSERT_EQ(value_of(banks.get(1, 1min)).info.id, "a");
+  known_bug("it is pending", [&] { EXPECT_THAT(banks.receipt("a"), ::testing::Not(IsNotYet())) << "it is pending"; });
+}
 
 }  // namespace
 }  // namespace relaymesh::testing

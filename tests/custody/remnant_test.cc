@@ -3,6 +3,7 @@
 #include "custody/exporting.h"
 #include "custody/recovery/store_check.h"
 #include "custody/two_banks.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -118,6 +119,21 @@ TEST_F(Remnant, ALongOneOutlastsPowerCutsWhileItIsMade) {
   EXPECT_EQ(inbox(), ids);
   time.run_for(2h);
   EXPECT_THAT(inbox(), IsEmpty());
+}
+
+TEST_F(Remnant, NorABatchOfAChainThatWasLeft) {
+  deliver_and_collect({"a"});
+  const std::array before{alpha.disk.snapshot(), beta.disk.snapshot()};
+  deliver_and_collect({"left"});
+  const SimulatedDisk::Image forked = beta.disk.snapshot();
+  restart(alpha, before[0]);
+  restart(beta, before[1]);
+  connect();
+  deliver_and_collect(numbered("present", 4));
+  restart(beta, forked);
+  connect(10s);
+  ASSERT_THAT(put("new"), HasReceipt(6));
+  known_bug("the other chain", [&] { EXPECT_THAT(inbox(), Not(::testing::Contains("left"))) << "the other chain"; });
 }
 
 }  // namespace

@@ -1,5 +1,6 @@
 #include "custody/recovery/export.h"
 #include "custody/two_banks.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -81,6 +82,43 @@ TEST_F(SharedBytes, TheyGiveWayOnceAllHaveCollected) {
   EXPECT_EQ(alpha->batch_bytes(), kBytes);
 }
 
+TEST_F(SharedBytes, OnePeersCollectedCopiesGiveWayThoughAnotherStillNeedsTheBytes) {
+  alpha.options.retention = 1h;
+  restart(alpha);
+  meet_gamma();
+  connect();
+  ASSERT_THAT(put_sized("report", kBytes), HasReceipt(1));
+  ASSERT_THAT(share("report"), IsNotYet());
+  ASSERT_TRUE(collect(1));
+  connect();
+  EXPECT_THAT(put_sized("next", 200'000), HasReceipt(2));
+  meet_gamma();
+  EXPECT_TRUE(read_at_gamma() == content("report", kBytes));
+}
+
+/// The spool has room to fetch the smaller sizes twice at once, and the largest only once.
+class SharedRefill : public SharedBytes, public ::testing::WithParamInterface<size_t> {};
+INSTANTIATE_TEST_SUITE_P(Sizes, SharedRefill, ::testing::Values(20'000, 300'000, kBytes));
+
+TEST_P(SharedRefill, KeepsThemOnce) {
+  const size_t bytes = GetParam();
+  ASSERT_THAT(put_sized("report", bytes), HasReceipt(1));
+  ASSERT_THAT(share("report", bytes), IsNotYet());
+  meet_gamma();
+  restart(alpha, {});
+  connect(0s);
+  meet_gamma();
+  EXPECT_EQ(spooled_bytes(), bytes);
+  restart(alpha);
+  EXPECT_EQ(spooled_bytes(), bytes);
+  restart(beta, {});
+  restart(gamma, {});
+  connect();
+  meet_gamma();
+  EXPECT_TRUE(value_of(get(1)).bytes == content("report", bytes));
+  EXPECT_TRUE(read_at_gamma() == content("report", bytes));
+}
+
 TEST_F(SharedBytes, OnlyTheVeryBytesAreShared) {
   EXPECT_THAT(share("report"), IsRefused(kExpired));
   ASSERT_THAT(put_sized("report", kBytes), HasReceipt(1));
@@ -108,6 +146,18 @@ TEST_F(SharedBytes, AnExportedStoreStillHasThemOnce) {
   connect();
   EXPECT_TRUE(read_at_gamma() == content("report", kBytes));
   EXPECT_THAT(inbox(), ElementsAre("report"));
+}
+
+TEST_F(SharedBytes, AGroupsRefillKeepsThemOnceToo) {
+  ASSERT_THAT(put_sized("report", 20'000), HasReceipt(1));
+  ASSERT_THAT(share("report", 20'000), IsNotYet());
+  meet_gamma();
+  alpha.options.commons = custody::make_commons([] {});
+  restart(alpha, {});
+  connect();
+  meet_gamma();
+  ASSERT_EQ(alpha->outbox_stats(kGamma).batches_to_fetch, 0);
+  known_bug("for each peer", [&] { EXPECT_EQ(spooled_bytes(), 20'000) << "once for each peer"; });
 }
 
 }  // namespace

@@ -250,11 +250,7 @@ Outcome<std::unique_ptr<Upload>> Outbox::begin_upload(Submission submission) {
 
 std::optional<uint64_t> Outbox::find_to_share(const Submission& submission) const {
   const std::optional<uint64_t> seq = seq_of(submission.id).value_or(std::nullopt);
-  if (!seq || *seq <= book_.expired() || *seq > sender_.durable() || book_.lacks_bytes(*seq)) return std::nullopt;
-  const EntryPtr entry = book_.chain().at(*seq).value_or(nullptr);
-  const bool serves = entry && entry->label.sha256 == submission.sha256 && entry->label.bytes >= kLeastSharedBytes &&
-                      entry->payload && !context_.books->shelf().segments()->has_lost(entry->payload->extents());
-  return serves ? seq : std::nullopt;
+  return seq && *seq <= sender_.durable() && book_.bytes_to_share(*seq, submission.sha256) ? seq : std::nullopt;
 }
 
 Outcome<std::unique_ptr<Upload>> Outbox::begin_shared(Submission submission, Outbox* other) {

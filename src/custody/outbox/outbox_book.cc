@@ -36,6 +36,14 @@ std::optional<uint64_t> OutboxBook::sharing_key(uint64_t seq) const {
   return found != shared_.end() ? std::optional(found->second.key()) : std::nullopt;
 }
 
+store::PayloadPtr OutboxBook::bytes_to_share(uint64_t seq, const std::optional<crypto::Digest>& sha256) const {
+  if (seq <= expired() || lacks_bytes(seq)) return nullptr;
+  const EntryPtr entry = chain().at(seq).value_or(nullptr);
+  const bool serves = entry && entry->label.sha256 == sha256 && entry->label.bytes >= kLeastSharedBytes &&
+                      entry->payload && !chain().shelf().segments()->has_lost(entry->payload->extents());
+  return serves ? entry->payload : nullptr;
+}
+
 void OutboxBook::share(uint64_t seq, uint64_t key, uint64_t bytes) {
   const auto [place, is_new] = shared_.try_emplace(seq, shared_bytes_, key, bytes);
   if (seq <= collected()) place->second.collect();

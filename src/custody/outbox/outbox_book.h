@@ -23,6 +23,9 @@ class OutboxBook final : public Book {
   /// As in `SharedBytes`, if the batch's bytes may be another outbox's too.
   [[nodiscard]] std::optional<uint64_t> sharing_key(uint64_t seq) const;
 
+  /// Null unless that batch has bytes with this hash, which another outbox may share.
+  [[nodiscard]] store::PayloadPtr bytes_to_share(uint64_t seq, const std::optional<crypto::Digest>& sha256) const;
+
   /// For a batch that has its bytes.
   void share(uint64_t seq, uint64_t key, uint64_t bytes);
   void set_epoch(const Epoch& epoch, uint64_t tally);

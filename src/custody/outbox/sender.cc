@@ -364,7 +364,16 @@ void Sender::append(Label label, store::PayloadPtr payload, std::optional<uint64
 void Sender::supply(uint64_t seq, store::PayloadPtr payload, std::shared_ptr<Reservation> room) {
   context_.store->when_durable(numbering_.guard([this, seq, payload = std::move(payload), room = std::move(room)] {
     if (context_.failed() || !book_.lacks_bytes(seq)) return;
+    const std::optional<Twin> twin = find_twin(context_, book_, seq);
+    // The twin's bytes may not be synced yet.
+    if (twin && !std::ranges::equal(twin->payload->extents(), payload->extents()))
+      return supply(seq, twin->payload, room);
     book_.attach(seq, payload);
+    if (twin) {
+      const uint64_t key = twin->book->sharing_key(twin->seq).value_or(context_.runtime.random().next());
+      twin->book->share(twin->seq, key, twin->bytes);
+      book_.share(seq, key, twin->bytes);
+    }
     fork_is_stale_ = true;
     cross_off(seq, seq);
     if (is_in(Phase::kDeciding) && link_->theirs && can_stream(comparison())) start_stream();

@@ -16,6 +16,26 @@ constexpr uint64_t kMostRecallBatches = 100'000;
 
 }  // namespace
 
+std::optional<Twin> find_twin(Context& context, const OutboxBook& book, uint64_t seq) {
+  // Another member may run 0.3.3, which cannot read that bytes are shared.
+  if (context.commons->ask_for_room) return std::nullopt;
+  const EntryPtr entry = book.chain().at(seq).value_or(nullptr);
+  // Bytes that this outbox cannot read may be the very ones that another has.
+  if (!entry || entry->payload || entry->label.bytes < kLeastSharedBytes) return std::nullopt;
+  for (Book& other : context.books->all()) {
+    if (other.side() != Side::kOutbox || other.key().with.channel != book.key().with.channel) continue;
+    auto& outbox = static_cast<OutboxBook&>(other);
+    const std::optional<uint64_t> found = outbox.find(entry->label.id).value_or(std::nullopt);
+    if (!found) continue;
+    const store::PayloadPtr theirs = outbox.bytes_to_share(*found, entry->label.sha256);
+    if (!theirs) continue;
+    const std::shared_ptr<store::Payload> payload = context.store->new_payload();
+    for (const store::Extent& extent : theirs->extents()) payload->add(extent);
+    return Twin{&outbox, *found, entry->label.bytes, payload};
+  }
+  return std::nullopt;
+}
+
 Fetcher::Fetcher(Context& context, OutboxBook& book, protocol::SendChannel& channel, Supply supply)
     : context_(context),
       book_(book),
@@ -81,6 +101,11 @@ bool Fetcher::ask_next() {
   const std::optional<uint64_t> first = book_.next_without_bytes(cursor_.seq);
   asked_all_ = !first;
   if (!first) return false;
+  if (const std::optional<Twin> twin = find_twin(context_, book_, *first)) {
+    cursor_ = {.seq = *first};
+    supply_(*first, twin->payload, nullptr);
+    return true;
+  }
   if (const EntryPtr entry = lacking(*first); entry && bytes_in_answer(entry->label.bytes) > kFetchBytes) {
     room_ = reserve(*entry);
     if (!room_) return false;

@@ -6,6 +6,17 @@
 
 namespace relaymesh::custody {
 
+/// Another outbox's batch with the same channel, id and bytes.
+struct Twin {
+  OutboxBook* book = nullptr;
+  uint64_t seq = 0;
+  uint64_t bytes = 0;
+  /// A new one, of the same chunks.
+  store::PayloadPtr payload;
+};
+/// For a batch whose bytes this store has never had.
+std::optional<Twin> find_twin(Context& context, const OutboxBook& book, uint64_t seq);
+
 /// Fetches back, over one channel, the uncollected batches that only the receiver holds, so that two copies exist
 /// again. They take room in the spool as any batch does. Questions bring the oldest, slowly but surely. If there is an
 /// opposite session, its stream brings the latest at full speed, until the two meet.

@@ -151,7 +151,9 @@ Lack make_room(Context& context, Book& book, uint64_t bytes, uint64_t counted) {
       // Only its own emptiness lets this one in, so the others' copies would go for nothing.
       book.expire_oldest();
     } else if (!expire_oldest_copy(context, lack == Lack::kShare ? std::optional(book.side()) : std::nullopt)) {
-      return lack;
+      // A copy whose bytes another outbox still needs frees no disk, but it counts against its own session's share.
+      if (book.retained_bytes().used() == 0) return lack;
+      book.expire_oldest();
     }
   }
 }
