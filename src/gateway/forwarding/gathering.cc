@@ -10,8 +10,8 @@ namespace {
 
 constexpr size_t kMostBodyBytes = 4 * 1024 * 1024;
 constexpr Duration kRetryInterval = 100ms;
-/// A poll first asks every member for what it has now, and waits this long for one that may have failed.
-constexpr Duration kFirstRound = 300ms;
+/// Each round of a poll waits this much longer than it asked the members to, for one that may have failed.
+constexpr Duration kRoundGrace = 300ms;
 /// Once one member has had news during a long poll, the others have this long to add theirs.
 constexpr Duration kPollGrace = 5ms;
 /// A long poll asks the members afresh this often, since a peer may have moved to one that was away.
@@ -38,14 +38,19 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
       if (const auto self = weak.lock()) self->finish(no_owner());
     });
     ask_all();
-    if (is_first_round()) after(kFirstRound, &Gathering::end_first_round);
   }
 
  private:
   [[nodiscard]] bool is_first_round() const { return poll_ends_ && round_ == 1 && !was_lone_; }
 
-  void end_first_round() {
-    if (round_ > 1 || unanswered_ == 0) return;
+  /// The first asks every member for what it has now.
+  [[nodiscard]] Duration wait_of_round(Instant poll_ends) const {
+    const Duration left = std::max<Duration>(poll_ends - gateway_.runtime().now(), 0s);
+    return was_lone_ ? left : std::min<Duration>(left, is_first_round() ? 0s : kPollRound);
+  }
+
+  void end_round(uint64_t round) {
+    if (round != round_ || unanswered_ == 0) return;
     is_patient_ = false;
     if (has_news() || gateway_.runtime().now() < poll_ends_) conclude();
   }
@@ -65,6 +70,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
       if (other.answers && other.member != members.front()) members.push_back(other.member);
     }
     unanswered_ = members.size();
+    if (poll_ends_ && !was_lone_) after(wait_of_round(*poll_ends_) + kRoundGrace, &Gathering::end_round, round_);
     for (const group::MemberId member : members) {
       if (!finished_) ask(member);
     }
@@ -84,11 +90,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
       if (round == self->round_) self->take(answer);
     };
     io::HttpRequest request = request_.exchange->request();
-    if (poll_ends_) {
-      const Duration left = std::max<Duration>(*poll_ends_ - gateway_.runtime().now(), 0s);
-      const Duration most = was_lone_ ? left : is_first_round() ? 0s : kPollRound;
-      request.query["wait"] = fmt::format("{}", to_seconds(std::min(left, most)));
-    }
+    if (poll_ends_) request.query["wait"] = fmt::format("{}", to_seconds(wait_of_round(*poll_ends_)));
     const auto exchange = std::make_shared<io::RelayedExchange>(
         gateway_.runtime(), std::move(request), io::RelayedExchange::Client{read, lifetime_.guard(take)});
     asked_.push_back(exchange);
@@ -196,9 +198,9 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     });
   }
 
-  void after(Duration delay, void (Gathering::*step)()) {
+  void after(Duration delay, auto step, auto... arguments) {
     Runtime& runtime = gateway_.runtime();
-    runtime.schedule(runtime.now() + delay, lifetime_.guard(std::bind_front(step, shared_from_this())));
+    runtime.schedule(runtime.now() + delay, lifetime_.guard(std::bind_front(step, shared_from_this(), arguments...)));
   }
 
   void finish(io::HttpResponse answer) {
