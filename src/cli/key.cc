@@ -1,6 +1,7 @@
 #include <iostream>
 
 #include "cli/commands.h"
+#include "io/tls.h"
 #include "node/hsm/token_keys.h"
 #include "node/key_file.h"
 
@@ -63,6 +64,7 @@ Status import_keys(const std::string& uri) {
   if (is_pem(text)) {
     if (text.find("ENCRYPTED") != std::string::npos)
       return fail("the key has a passphrase; pass it through `openssl pkey`");
+    if (!io::is_private_key(text)) return fail("the key is cut short or damaged, so nothing was imported");
     return node::change_wrapped_keys(uri, [&](const std::string& old) -> Result<std::string> {
       if (!old.empty() && !is_pem(old)) return fail("a node's keys have that name; give the TLS key another object=");
       return text;

@@ -71,8 +71,7 @@ Status run(io::EventLoop& loop, const std::filesystem::path& settings_file) {
   if (kept) service.reload_map_file();
   loop.on_signals({SIGHUP}, [&] {
     service.reload_map_file();
-    service.reload_node_token();
-    server->reload();
+    server->reload(service.reload_node_token());
   });
   loop.stop_on_termination();
   io::log_info("coordinator_started", {{"api", server->address()}});

@@ -141,14 +141,14 @@ void Service::reload_map_file() {
   std::ignore = publish(file->bytes);
 }
 
-void Service::reload_node_token() {
-  if (settings_.node_token_file.empty()) return;
-  Result<std::string> token = node::read_token_file(settings_.node_token_file);
+Status Service::reload_node_token() {
+  if (settings_.node_token_file.empty()) return {};
+  RM_ASSIGN(const std::string token, node::read_token_file(settings_.node_token_file));
   if (token == node::read_token_file(settings_.api.token_file).value_or(settings_.api.token)) {
-    token = fail("the node token, which every carrier holds, must differ from the operator's");
+    return fail("the node token, which every carrier holds, must differ from the operator's");
   }
-  if (!token) return io::log_error("credentials_not_reloaded", {{"reason", token.error().message}});
-  settings_.node_token = std::move(*token);
+  settings_.node_token = token;
+  return {};
 }
 
 void Service::wait(const Call& call, Waiters::Answer answer) {
@@ -235,6 +235,7 @@ Status Service::keep(const node::SignedMap& map) const {
   if (const auto seen = node::more_keys_seen(settings_, *map.map))
     RM_TRY(replace_file(node::seen_keys_path(settings_), seen->view()));
   RM_TRY(replace_file(node::archived_map_path(settings_, map.map->version), map.bytes.view()));
+  RM_TRY(replace_file(node::map_copy_path(settings_), map.bytes.view()));
   return replace_file(node::kept_map_path(settings_), map.bytes.view());
 }
 

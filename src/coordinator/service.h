@@ -27,8 +27,8 @@ class Service {
   void write_metrics(io::Metrics& metrics) const;
   /// Takes `map_file` if it is newer.
   void reload_map_file();
-  /// After an error, which is logged, the old one stays.
-  void reload_node_token();
+  /// After an error, the old one stays.
+  Status reload_node_token();
   node::Access& access() { return access_; }
 
  private:

@@ -26,6 +26,19 @@ std::string common_name(const X509* certificate) {
   return name;
 }
 
+/// One that is trusted, or else one that the client showed. Null if there is none.
+X509* find_issuer(X509_STORE_CTX* context, X509* certificate) {
+  if (X509* trusted = nullptr; X509_STORE_CTX_get1_issuer(&trusted, context, certificate) == 1) {
+    X509_free(trusted);  // The store keeps it.
+    return trusted;
+  }
+  const STACK_OF(X509)* shown = X509_STORE_CTX_get0_untrusted(context);
+  for (int place = 0; place < sk_X509_num(shown); ++place) {
+    if (X509_check_issued(sk_X509_value(shown, place), certificate) == X509_V_OK) return sk_X509_value(shown, place);
+  }
+  return nullptr;
+}
+
 /// The verified chain ends at the first authority that is trusted. Those above it may have revoked it too.
 bool has_revoked_link(X509_STORE_CTX* context, const RevocationLists& lists, WallTime now) {
   const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(context);
@@ -36,10 +49,9 @@ bool has_revoked_link(X509_STORE_CTX* context, const RevocationLists& lists, Wal
   }
   // Authorities may have signed each other.
   std::set<X509*> seen{link};
-  for (X509* issuer = nullptr; X509_STORE_CTX_get1_issuer(&issuer, context, link) == 1; link = issuer) {
-    X509_free(issuer);  // The store keeps it.
-    if (!seen.insert(issuer).second) break;
-    if (lists.revoke(issuer, now)) return true;
+  for (link = find_issuer(context, link); link != nullptr && seen.insert(link).second;
+       link = find_issuer(context, link)) {
+    if (lists.revoke(link, now)) return true;
   }
   return false;
 }

@@ -19,20 +19,29 @@ bool is_lower(const Number& a, const Number& b) { return b && (!a || ASN1_INTEGE
 
 bool is_delta(const X509_CRL* list) { return X509_CRL_get_ext_by_NID(list, NID_delta_crl, -1) >= 0; }
 
-/// Null if the list is for all of its issuer's certificates.
-const ASN1_STRING* scope_of(const X509_CRL* list) {
-  const int place = X509_CRL_get_ext_by_NID(list, NID_issuing_distribution_point, -1);
+/// Null if it has none.
+const ASN1_STRING* extension_of(const X509_CRL* list, int kind) {
+  const int place = X509_CRL_get_ext_by_NID(list, kind, -1);
   return place < 0 ? nullptr : X509_EXTENSION_get_data(X509_CRL_get_ext(list, place));
 }
 
-bool is_full_list_by_issuer_of(const X509_CRL* list, const X509_CRL* other) {
-  return !is_delta(list) && X509_NAME_cmp(X509_CRL_get_issuer(list), X509_CRL_get_issuer(other)) == 0;
+bool agree_on(int kind, const X509_CRL* one, const X509_CRL* other) {
+  const ASN1_STRING* a = extension_of(one, kind);
+  const ASN1_STRING* b = extension_of(other, kind);
+  return a != nullptr && b != nullptr ? ASN1_STRING_cmp(a, b) == 0 : a == b;
 }
 
-bool replaces(const X509_CRL* later, const X509_CRL* earlier) {
-  const ASN1_STRING* scope = scope_of(later);
-  return is_full_list_by_issuer_of(later, earlier) &&
-         (scope == nullptr || (scope_of(earlier) != nullptr && ASN1_STRING_cmp(scope, scope_of(earlier)) == 0));
+/// An authority that was renewed has one name, and may have lists for each of its keys.
+bool have_one_signer(const X509_CRL* one, const X509_CRL* other) {
+  return X509_NAME_cmp(X509_CRL_get_issuer(one), X509_CRL_get_issuer(other)) == 0 &&
+         agree_on(NID_authority_key_identifier, one, other);
+}
+
+/// A list that names no scope is for all of its signer's certificates.
+bool updates(const X509_CRL* later, const X509_CRL* earlier) {
+  constexpr int kScope = NID_issuing_distribution_point;
+  return have_one_signer(later, earlier) &&
+         (extension_of(later, kScope) == nullptr || agree_on(kScope, later, earlier));
 }
 
 }  // namespace
@@ -52,7 +61,7 @@ Result<RevocationLists> RevocationLists::load(const std::string& pem_file) {
   });
   for (const auto& delta : made.lists_) {
     const auto is_base = [&](const auto& list) {
-      return is_full_list_by_issuer_of(list.get(), delta.get()) &&
+      return !is_delta(list.get()) && have_one_signer(list.get(), delta.get()) &&
              !is_lower(number_of(list.get()), base_of(delta.get()));
     };
     if (is_delta(delta.get()) && std::ranges::none_of(made.lists_, is_base))
@@ -68,26 +77,27 @@ void RevocationLists::add_full_ones_to(X509_STORE* store) const {
 }
 
 bool RevocationLists::revoke(X509* certificate, WallTime now) const {
-  const X509_CRL* holder = nullptr;
+  std::vector<const X509_CRL*> holders;
   for (const auto& list : lists_) {
     const bool has_begun = ASN1_TIME_cmp_time_t(X509_CRL_get0_lastUpdate(list.get()), now.time_since_epoch() / 1s) <= 0;
+    const auto is_updated = [&](const X509_CRL* holder) { return has_begun && updates(list.get(), holder); };
     X509_REVOKED* entry = nullptr;
     if (X509_CRL_get0_by_cert(list.get(), &entry, certificate) == 0) {
-      if (has_begun && holder != nullptr && replaces(list.get(), holder)) holder = nullptr;
+      if (!is_delta(list.get())) std::erase_if(holders, is_updated);
       continue;
     }
     switch (ASN1_ENUMERATED_get(own(X509_REVOKED_get_ext_d2i(entry, NID_crl_reason, nullptr, nullptr)).get())) {
       case CRL_REASON_CERTIFICATE_HOLD:
-        holder = list.get();
+        holders.push_back(list.get());
         break;
       case CRL_REASON_REMOVE_FROM_CRL:
-        if (has_begun) holder = nullptr;
+        std::erase_if(holders, is_updated);
         break;
       default:
         return true;
     }
   }
-  return holder != nullptr;
+  return !holders.empty();
 }
 
 }  // namespace relaymesh::io

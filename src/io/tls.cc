@@ -42,16 +42,21 @@ void take_any_certificate(SSL_CTX* context) {
       context, [](X509_STORE_CTX*, void*) { return 1; }, nullptr);
 }
 
-int use_key(SSL_CTX* context, const std::string& file, std::string_view text) {
-  if (text.empty()) return SSL_CTX_use_PrivateKey_file(context, file.c_str(), SSL_FILETYPE_PEM);
+std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> parse_key(std::string_view text) {
   const std::unique_ptr<BIO, decltype(&BIO_free)> source(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())),
                                                          BIO_free);
-  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
-      PEM_read_bio_PrivateKey(source.get(), nullptr, nullptr, nullptr), EVP_PKEY_free);
+  return {PEM_read_bio_PrivateKey(source.get(), nullptr, nullptr, nullptr), EVP_PKEY_free};
+}
+
+int use_key(SSL_CTX* context, const std::string& file, std::string_view text) {
+  if (text.empty()) return SSL_CTX_use_PrivateKey_file(context, file.c_str(), SSL_FILETYPE_PEM);
+  const auto key = parse_key(text);
   return key ? SSL_CTX_use_PrivateKey(context, key.get()) : 0;
 }
 
 }  // namespace
+
+bool is_private_key(std::string_view pem) { return parse_key(pem) != nullptr; }
 
 TlsContext::TlsContext() : context_(SSL_CTX_new(TLS_method()), SSL_CTX_free) {
   RM_CHECK(context_ != nullptr);

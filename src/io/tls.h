@@ -98,4 +98,6 @@ class TlsStream final : public Stream, private StreamListener {
   Lifetime lifetime_;
 };
 
+bool is_private_key(std::string_view pem);
+
 }  // namespace relaymesh::io

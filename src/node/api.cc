@@ -32,8 +32,9 @@ void ApiServer::note_reload(const Status& loaded) {
   io::log_error("credentials_not_reloaded", {{"reason", loaded.error().message}});
 }
 
-void ApiServer::reload() {
+void ApiServer::reload(const Status& others) {
   reload_failed_ = false;
+  note_reload(others);
   note_reload(access_.reload());
   // A 401 would promise that nothing has changed, and an upload may have been accepted.
   http_->hang_up_on(std::bind_front(&Access::was_withdrawn, &access_));

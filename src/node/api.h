@@ -26,7 +26,8 @@ class ApiServer {
 
   [[nodiscard]] std::string address() const { return http_->address(); }
   /// Reads the tokens and the certificate again, for SIGHUP. What is unusable is logged, and its predecessor stays.
-  void reload();
+  /// `others` is how the role's own credentials fared.
+  void reload(const Status& others = {});
 
  private:
   ApiServer(Runtime& runtime, Access& access, ApiRoutes routes);

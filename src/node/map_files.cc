@@ -50,6 +50,13 @@ network::MapPtr inspect_file(const std::filesystem::path& path) {
   return map ? std::make_shared<const network::Map>(std::move(*map)) : nullptr;
 }
 
+std::filesystem::path sound_kept_path(const MapSettings& settings) {
+  std::error_code error;
+  const bool is_damaged =
+      std::filesystem::is_regular_file(kept_map_path(settings), error) && !inspect_file(kept_map_path(settings));
+  return is_damaged && inspect_file(map_copy_path(settings)) ? map_copy_path(settings) : kept_map_path(settings);
+}
+
 auto in_file(const std::filesystem::path& path) {
   return [path](const Error& error) { return Error{fmt::format("{}: {}", path.string(), error.message)}; };
 }
@@ -76,6 +83,8 @@ Result<network::OperatorKeys> present_keys(const MapSettings& settings) {
 
 std::filesystem::path kept_map_path(const MapSettings& settings) { return settings.data_dir / "map"; }
 
+std::filesystem::path map_copy_path(const MapSettings& settings) { return settings.data_dir / "map.copy"; }
+
 std::filesystem::path kept_keys_path(const MapSettings& settings) { return settings.data_dir / "keys.map"; }
 
 std::filesystem::path archived_map_path(const MapSettings& settings, uint64_t version) {
@@ -93,7 +102,7 @@ std::optional<Buffer> more_keys_seen(const MapSettings& settings, const network:
   return Buffer::copy_of(as_bytes(to_text(network::OperatorKeys{seen})));
 }
 
-network::MapPtr inspect_kept_map(const MapSettings& settings) { return inspect_file(kept_map_path(settings)); }
+network::MapPtr inspect_kept_map(const MapSettings& settings) { return inspect_file(sound_kept_path(settings)); }
 
 KnownMaps inspect_kept_maps(const MapSettings& settings) {
   KnownMaps kept{inspect_kept_map(settings), inspect_file(kept_keys_path(settings))};
@@ -131,13 +140,17 @@ Result<SignedMap> newer_map_file(const MapSettings& settings, const KnownMaps& k
 
 Result<SignedMap> load_map(const MapSettings& settings, std::string_view holder) {
   std::error_code error;
-  const bool has_kept = std::filesystem::exists(kept_map_path(settings), error);
+  const std::filesystem::path kept_path = sound_kept_path(settings);
+  if (kept_path != kept_map_path(settings))
+    io::log_warning("map_file_unusable",
+                    {{"reason", kept_map_path(settings).string() + " is damaged, so its copy is used"}});
+  const bool has_kept = std::filesystem::exists(kept_path, error);
   if (settings.map_file.empty()) {
-    if (has_kept) return read_map(settings, kept_map_path(settings), holder);
+    if (has_kept) return read_map(settings, kept_path, holder);
     return fail("there is no map yet; set `map_file` to one that the operator has signed");
   }
   Result<SignedMap> file = read_map(settings, settings.map_file, holder);
-  Result<SignedMap> kept = read_map(settings, kept_map_path(settings), holder);
+  Result<SignedMap> kept = read_map(settings, kept_path, holder);
   if (file) {
     if (kept && is_superseded(settings, *file->map, *kept->map)) return kept;
     const KnownMaps known = inspect_kept_maps(settings);

@@ -23,6 +23,8 @@ struct KnownMaps {
 
 /// Where a role keeps the map in use, which every later one must follow.
 std::filesystem::path kept_map_path(const MapSettings& settings);
+/// Stands in for that if it is damaged, but not if it was deleted.
+std::filesystem::path map_copy_path(const MapSettings& settings);
 /// Where a node keeps a later root that a neighbour has shown.
 std::filesystem::path kept_keys_path(const MapSettings& settings);
 /// Where gateways and coordinators keep every version, for old bills and receipts.

@@ -231,6 +231,7 @@ class Member final : public Membership {
     const Buffer view = views.joined(credentials_.self);
     if (const auto seen = more_keys_seen(settings_, *view_)) writer_.write(seen_keys_path(settings_), *seen);
     writer_.write(kept_map_path(settings_), view);
+    writer_.write(map_copy_path(settings_), view);
     if (!view_->network.is_relay(credentials_.self)) {
       writer_.write(archived_map_path(settings_, view_->version), view);
     }

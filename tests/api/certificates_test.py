@@ -49,6 +49,7 @@ class Issued:
                    for one, reason in entries.items()]
         draft = x509.CertificateRevocationListBuilder(self.name, in_days(number - 9), in_days(days), [], revoked)
         draft = draft.add_extension(x509.CRLNumber(number), False)
+        draft = draft.add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key()), False)
         if base:
             draft = draft.add_extension(x509.DeltaCRLIndicator(base), True)
         return draft.sign(self.key, SHA256()).public_bytes(Encoding.PEM)
@@ -154,7 +155,8 @@ class CertificatesTest(MeshTest):
             return self.ask(connection)
 
         stolen, held, freed = ({client: why} for why in ("keyCompromise", "certificateHold", "removeFromCRL"))
-        clean = issuer.list(1, {})
+        clean, renewed = issuer.list(1, {}), Issued(self.files, "middle", root, issues=True)
+        above_held = middle.list(1, {issuer: "certificateHold"})
         for case, lists, answer in (
                 ("nothing", (clean, issuer.list(2, {}, base=1)), "200"),
                 ("in the full list", (issuer.list(1, stolen), issuer.list(2, {}, base=1)), "401 .*revoked"),
@@ -162,10 +164,13 @@ class CertificatesTest(MeshTest):
                 ("on hold", (issuer.list(1, held), issuer.list(2, {}, base=1), root.list(3, {})), "401 .*revoked"),
                 ("freed by a delta list", (issuer.list(1, held), issuer.list(2, freed, base=1)), "200"),
                 ("freed by a full list", (issuer.list(2, {}), issuer.list(1, held)), "200"),
+                ("another key's full list", (clean, above_held, renewed.list(2, {})), "401 .*revoked"),
+                ("another key's hold ends", (clean, above_held, renewed.list(2, {issuer: "certificateHold"}),
+                                             renewed.list(3, {issuer: "removeFromCRL"}, base=2)), "401 .*revoked"),
                 ("an old full list", (issuer.list(1, {}, days=-1), issuer.list(2, {}, base=1)), "401 .*expired")):
             with self.subTest(case):
                 self.assertRegex(answer_with(*lists), answer)
-        for trusting in (root.pem, root.pem + middle.pem + issuer.pem, middle.pem):
+        for trusting in (root.pem, root.pem + middle.pem + issuer.pem, middle.pem, root.pem + issuer.pem, issuer.pem):
             with self.subTest("an authority", authorities=trusting.count(b"BEGIN")):
                 self.assertEqual(answer_with(clean, root.list(1, {}), trusting=trusting), "200")
                 for above in (root.list(1, {middle: "cACompromise"}), middle.list(1, {issuer: "cACompromise"})):

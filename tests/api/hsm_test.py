@@ -76,7 +76,13 @@ class HsmTest(MeshTest):
                             "--key-type", "AES:32", "--label", "node"], check=True, capture_output=True)
             self.assertEqual(relaymesh("key", "show", self.uri("node")).stdout.split(), public)
 
-    def test_a_stop_during_a_call_of_the_token_is_clean(self) -> None:
+    def test_a_cut_tls_key_is_not_imported(self) -> None:
+        key = subprocess.run(["openssl", "genpkey", "-algorithm", "RSA"], check=True, capture_output=True).stdout
+        for text, status in ((key, 0), (key[:500], 1), (key[:500] + key[700:], 1)):
+            done = subprocess.run([PROGRAM, "key", "import", self.uri("tls")], input=text, capture_output=True)
+            self.assertEqual(done.returncode, status, done.stderr)
+
+    def stopped_gateway_on_the_token(self) -> Bank:
         lab = self.start(parallel_paths(3))
         a, uri = Bank(lab, "a", "b"), self.uri("node")
         key = a.settings_file.with_name("key").read_bytes()
@@ -85,6 +91,25 @@ class HsmTest(MeshTest):
         a.kill()
         eventually(lambda: not is_running(pid), "it ended")
         a.settings_file.write_text(a.settings_file.read_text().replace('"key"', f'"{uri}"'))
+        return a
+
+    def test_a_process_that_has_unwrapped_a_key_cannot_be_dumped(self) -> None:
+        a = self.stopped_gateway_on_the_token()
+        powerless = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"] if os.geteuid() == 0 else []
+
+        def is_dumpable(*words: object) -> bool:
+            """The same flag lets the user's other processes look into it."""
+            with subprocess.Popen([*powerless, *map(str, words)], stderr=subprocess.PIPE) as process:
+                self.assertTrue(any(b"started" in line for line in process.stderr or ()))
+                looked = subprocess.run([*powerless, "readlink", f"/proc/{process.pid}/exe"], capture_output=True)
+                process.kill()
+            return looked.returncode == 0
+
+        self.assertTrue(is_dumpable("sh", "-c", "echo started >&2; exec sleep 1000"))
+        self.assertFalse(is_dumpable(PROGRAM, "gateway", a.settings_file))
+
+    def test_a_stop_during_a_call_of_the_token_is_clean(self) -> None:
+        a = self.stopped_gateway_on_the_token()
         for turn in range(41):
             with subprocess.Popen([PROGRAM, "gateway", a.settings_file], stderr=subprocess.PIPE) as gateway:
                 try:

@@ -1,6 +1,8 @@
 """docs/quorum.md on a running mesh."""
 
+import os
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
@@ -98,6 +100,22 @@ class QuorumTest(MeshTest):
             self.publish(version)
         self.assertIn("older quorum", self.fetch(self.first_keys, held).stderr)
         self.assertEqual(held.read_bytes(), before)
+
+    def test_a_damaged_map_on_disk_undoes_no_handover(self) -> None:
+        self.sign("abc", "--hand-over-to", self.desk / "bcd")
+        self.publish(2)
+        nodes = self.lab.nodes()
+        for node in nodes.values():
+            os.kill(node["pid"], signal.SIGTERM)
+            eventually(lambda: not is_running(node["pid"]), "it ended")
+        for name in ("r1", "a", "coordinator"):
+            kept = Path(nodes[name]["data_dir"], "map")
+            damaged = bytearray(kept.read_bytes())
+            damaged[len(damaged) // 2] ^= 1
+            kept.write_bytes(damaged)
+            reconfigure(self.lab, name, "", "")
+            self.assertEqual(metric(self.lab.gateway(name), "map_version"), 2, name)
+            self.lab.fault("kill", name)
 
     def test_a_mesh_moves_to_a_quorum_and_replaces_a_key_with_no_visit(self) -> None:
         lab, first_map, receipt = self.lab, self.desk / "first.map", self.desk / "receipt"

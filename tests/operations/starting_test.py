@@ -200,6 +200,14 @@ class StartingTest(MeshTest):
         reconfigure(self.lab, "coordinator", "../../unspoken", "../../spoken")
         eventually(lambda: metric(self.lab.gateway("a"), "map_version") == 2, "it took a map that all can read")
 
+    def test_an_unusable_node_token_fails_the_coordinators_reload(self) -> None:
+        token = self.file_of("coordinator", "node.token")
+        token.write_text("n" * 24)
+        reconfigure(self.lab, "coordinator", "", 'node_token_file = "node.token"\n')
+        token.write_text("two words")
+        os.kill(self.lab.nodes()["coordinator"]["pid"], signal.SIGHUP)
+        eventually(lambda: metric(self.lab.gateway("coordinator"), "credentials_reload_failed") == 1, "it said so")
+
     def test_a_new_wire_version_waits_for_every_node(self) -> None:
         words = ("--previous", self.operator.map, "--key", self.lab.dir / "operator.key", "-o", self.operator.map)
         relaymesh("map", "sign", self.operator.folder, *words, "--wire-version", 1000)

@@ -1,5 +1,6 @@
 #include "node/hsm/token_keys.h"
 
+#include <sys/prctl.h>
 #include <sys/resource.h>
 
 #include "base/codec.h"
@@ -84,6 +85,8 @@ Result<std::string> unwrap(const TokenSession& session, Wrapped wrapped) {
   }
   const rlimit none{};
   ::setrlimit(RLIMIT_CORE, &none);
+  // That limit does not hold where cores are piped to a program.
+  ::prctl(PR_SET_DUMPABLE, 0);
   Result<Bytes> text;
   for (const CK_OBJECT_HANDLE key : keys) {
     text = run_gcm(session, Way::kUnwrap, key, wrapped.nonce, wrapped.sealed);
