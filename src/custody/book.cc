@@ -135,6 +135,13 @@ void Book::attach(uint64_t seq, store::PayloadPtr payload) {
   count_padding();
 }
 
+Read<void> Book::unarchive_after(uint64_t seq) {
+  const uint64_t was_expired = expired();
+  RM_TRY(unarchive(seq + 1));
+  expire(was_expired);
+  return {};
+}
+
 Read<void> Book::detach(uint64_t seq) {
   if (seq <= history_.archived()) RM_TRY(unarchive(seq));
   history_.attach(seq, nullptr);

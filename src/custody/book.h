@@ -94,6 +94,8 @@ class Book {
   virtual void append(Label label, store::PayloadPtr payload);
   /// For an entry that lacks its bytes.
   virtual void attach(uint64_t seq, store::PayloadPtr payload);
+  /// Drops the slices that have the entries after this one, and keeps those in memory. Only a snapshot stores that.
+  Read<void> unarchive_after(uint64_t seq);
   /// Gives up an entry's bytes. Only a snapshot stores that.
   virtual Read<void> detach(uint64_t seq);
   /// Its bytes stay, and are tried again after a restart: this is not stored.

@@ -686,6 +686,38 @@ TEST_F(Damage, AScrubDoesNotTakeWhatHasSinceExpiredForDamage) {
   while (!scrub.is_done()) ASSERT_TRUE(scrub.step(1));
 }
 
+TEST_F(Damage, ToArchivedNamesIsFoundByAScrubAndCutOutWithNoLoss) {
+  const std::vector<std::string> ids = numbered("a", 300);
+  put_all(ids);
+  for (Bank* bank : {&alpha, &beta}) {
+    bank->options.retention = 1s;
+    restart(*bank);
+  }
+  connect();
+  ASSERT_TRUE(collect(5));
+  time.run_for(1min);
+  for (Bank* bank : {&alpha, &beta}) {
+    kill(*bank);
+    const store::DiskPtr disk = bank->disk.mount();
+    const auto books = custody::Books::load(*disk, std::make_shared<store::Segments>()).value();
+    const custody::Book& book = *std::ranges::max_element(books->all(), {}, &custody::Book::last);
+    const store::Extent names = book.chain().slices().at(0).payload->extents().front();
+    bank->disk.flip_a_bit(store::segment_name(names.segment), names.offset + 10);
+    EXPECT_FALSE(custody::Scrub(disk).step(1 << 30));
+    const custody::DamagedChunks found = custody::find_damaged_chunks(*disk);
+    EXPECT_TRUE(found.has_sound_records);
+    EXPECT_THAT(found.extents, ElementsAre(names));
+    ASSERT_TRUE(custody::drop_damaged_bytes(*disk));
+    ASSERT_TRUE(custody::verify_store(*disk));
+    ASSERT_TRUE(start(*bank));
+  }
+  connect();
+  EXPECT_EQ(beta->inbox_stats(kAlpha).collected_seq, 5U);
+  EXPECT_EQ(inbox(), std::vector(ids.begin() + 5, ids.end()));
+  EXPECT_THAT(put(ids[1]), HasReceipt(2));
+  EXPECT_THAT(put("next"), HasReceipt(301));
+}
+
 /// The parameter is how many batches there are. Of many, the damaged one's name is archived.
 class DroppedBytes : public Damage, public ::testing::WithParamInterface<size_t> {
  protected:

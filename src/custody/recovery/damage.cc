@@ -21,12 +21,19 @@ Result<bool> add_damaged(store::Disk& disk, const store::PayloadPtr& payload, Ex
 }
 
 struct BookDamage {
+  /// The entry before the first slice that only its parity keeps readable.
+  std::optional<uint64_t> names_after;
   std::vector<uint64_t> seqs;
   std::vector<size_t> volumes;
 };
 
 Result<BookDamage> find_in(store::Disk& disk, const Book& book, Extents& damaged) {
   BookDamage found;
+  for (uint64_t after = book.chain().base().seq; const Slice& slice : book.chain().slices()) {
+    RM_ASSIGN(const bool is_damaged, add_damaged(disk, slice.payload, damaged));
+    if (is_damaged && !found.names_after) found.names_after = after;
+    after = slice.last;
+  }
   for (uint64_t seq = book.chain().base().seq + 1; seq <= book.last(); ++seq) {
     RM_ASSIGN(const EntryPtr entry, book.chain().at(seq));
     RM_ASSIGN(const bool is_damaged, add_damaged(disk, entry->payload, damaged));
@@ -55,6 +62,7 @@ Result<Extents> find_in_names(store::Disk& disk) {
 }
 
 Status drop_from(Book& book, const BookDamage& damage, Packer& packer) {
+  if (damage.names_after) RM_TRY(book.unarchive_after(*damage.names_after));
   for (const uint64_t seq : damage.seqs) {
     if (book.side() == Side::kOutbox || seq <= book.collected()) {
       RM_TRY(book.detach(seq));

@@ -47,6 +47,11 @@ Result<bool> Scrub::read_book(const Book& book) {
     RM_ASSIGN(const bool has_ended, read_payload(entry->payload));
     if (!has_ended) return false;
   }
+  // Their parity hides damage from a reader of names.
+  for (; at_.slice < book.chain().slices().size(); ++at_.slice) {
+    RM_ASSIGN(const bool has_ended, read_payload(book.chain().slices()[at_.slice].payload));
+    if (!has_ended) return false;
+  }
   for (; at_.volume < book.vault().volumes().size(); ++at_.volume) {
     RM_ASSIGN(const bool has_ended, read_payload(book.vault().volumes()[at_.volume].payload));
     if (!has_ended) return false;

@@ -28,6 +28,7 @@ class Scrub {
   struct {
     size_t book = 0;
     uint64_t seq = 0;
+    size_t slice = 0;
     size_t volume = 0;
     size_t chunk = 0;
     /// The book's last batch when it was begun, since it may grow faster than it is read.
