@@ -15,10 +15,11 @@ constexpr Duration kThreadRetryTime = 1s;
 
 using TierPtr = std::shared_ptr<const Tier>;
 
-TierPtr make_tier(const network::Map& map, PricedAllocation priced, bool is_final) {
+TierPtr make_tier(const PlanningSettings& settings, const network::Map& map, PricedAllocation priced, bool is_final) {
   std::vector<std::vector<planner::Advice>> by_sender(map.network.nodes().size());
   for (const planner::Verdict& verdict : priced.allocation.verdicts) {
-    if (verdict.advice) by_sender[index(verdict.advice->from)].push_back(*verdict.advice);
+    if (!verdict.advice) continue;
+    by_sender[index(verdict.advice->from)].emplace_back(*verdict.advice).may_recode = settings.recoding;
   }
   auto tier = std::make_shared<Tier>(Tier{std::move(priced), is_final});
   const crypto::Digest digest = network::advice_digest(map);
@@ -44,14 +45,14 @@ std::vector<double> price_three_copies(const network::Network& network, const pl
 
 void allocate(const PlanningSettings& settings, const network::Map& map, const std::stop_token& stop,
               const std::function<void(TierPtr)>& publish) {
-  if (auto cached = find_cached(settings, map)) return publish(make_tier(map, std::move(*cached), true));
+  if (auto cached = find_cached(settings, map)) return publish(make_tier(settings, map, std::move(*cached), true));
 
   const planner::Conditions conditions = planner::conditions_of(map);
   auto three_copies = std::async(std::launch::async | std::launch::deferred,
                                  [&] { return price_three_copies(map.network, conditions, stop); });
   planner::Trails trails;
   const auto on_stripes = [&](const planner::Allocation& stripes) {
-    publish(make_tier(map, {stripes}, false));
+    publish(make_tier(settings, map, {stripes}, false));
     if (settings.recoding) trails = find_trails(settings);
   };
   PricedAllocation priced{planner::allocate(map.network, {.recoding = settings.recoding,
@@ -67,7 +68,7 @@ void allocate(const PlanningSettings& settings, const network::Map& map, const s
   });
   if (!cached) io::log_error("write_failed", {{"reason", cached.error().message}});
   io::log_info("sessions_planned", {{"searched", trails.searched}, {"untouched", trails.retraced}});
-  publish(make_tier(map, std::move(priced), true));
+  publish(make_tier(settings, map, std::move(priced), true));
 }
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "planner/advice_codec.h"
 
+#include <limits>
+
 #include "base/codec_parts.h"
 #include "network/network_files.h"
 
@@ -8,6 +10,8 @@ namespace {
 
 constexpr uint8_t kVersion = 2;
 constexpr size_t kMaxPlansInAdvice = 16;
+/// In place of `optimum_link_bytes`, which no gateway uses. Those up to 0.4.0 would refuse a field of its own.
+constexpr double kStripesOnly = std::numeric_limits<double>::max();
 
 enum class Content : uint8_t { kAdvice = 'A', kAllocation = 'L' };
 enum class VerdictTag : uint8_t { kAdvised, kSlowedByLink, kSlowedByNode, kRefused };
@@ -16,17 +20,21 @@ uint32_t read_symbols(Reader& in) { return in.varint(kMaxSymbols); }
 
 void write_advice(Writer& out, const Advice& advice) {
   out.varint(index(advice.from)).varint(index(advice.to));
-  out.real(advice.reserved_mbps).real(advice.optimum_per_gb).real(advice.optimum_link_bytes);
+  out.real(advice.reserved_mbps).real(advice.optimum_per_gb);
+  out.real(advice.may_recode ? advice.optimum_link_bytes : kStripesOnly);
   write_list(out, advice.plans, write_plan);
 }
 
 Advice read_advice(Reader& in) {
-  return {.from = read_node(in),
-          .to = read_node(in),
-          .reserved_mbps = read_amount(in),
-          .optimum_per_gb = read_amount(in),
-          .optimum_link_bytes = read_amount(in),
-          .plans = read_list(in, kMaxPlansInAdvice, read_plan)};
+  Advice advice{.from = read_node(in),
+                .to = read_node(in),
+                .reserved_mbps = read_amount(in),
+                .optimum_per_gb = read_amount(in),
+                .optimum_link_bytes = read_amount(in),
+                .plans = read_list(in, kMaxPlansInAdvice, read_plan)};
+  advice.may_recode = advice.optimum_link_bytes != kStripesOnly;
+  if (!advice.may_recode) advice.optimum_link_bytes = 0;
+  return advice;
 }
 
 using Unreserved = std::shared_ptr<const Load>;

@@ -103,6 +103,8 @@ struct Advice {
   std::vector<Plan> plans;
   /// What no session has reserved at the listed places. One list serves all sessions, and is null if it is empty.
   std::shared_ptr<const Load> unreserved;
+  /// False if the operator wants stripes only, after a failure too.
+  bool may_recode = true;
 };
 
 }  // namespace relaymesh::planner

@@ -54,6 +54,7 @@ TEST_F(CoordinatorTest, AdviceIsForTheLastOfSeveralQuickMaps) {
   start();
   for (uint64_t version = 2; version <= 6; ++version) ASSERT_TRUE(publish(sign(map(version, 0.01 * version))));
   const auto message = node::decode_advice_message(call({.target = "/v1/advice/east?wait=60"}).value().view()).value();
+  EXPECT_FALSE(message.advice.at(0).may_recode) << "its settings say so";
   EXPECT_EQ(message.planning_digest, network::inspect_map(sign(map(6, 0.01 * 6)).view())->salted_planning_digest);
   EXPECT_NEAR(message.advice.at(0).optimum_per_gb, 0.18, 1e-9);
 }

@@ -268,6 +268,7 @@ TEST(Mending, NeverRecodesWhereTheOperatorAdvisesStripesAlone) {
   StreamMesh mesh(small_network(), small_session(1));
   planner::Advice advice{mesh.session.from, mesh.session.to, mesh.session.mbps};
   advice.plans = {planner::plan_stripes(mesh.mesh.network(), mesh.session).value()};
+  advice.may_recode = false;
   ASSERT_TRUE(mesh.sender().endpoint->advise(advice));
   mesh.kill(mesh.mesh.network().neighbours(mesh.session.to).front());
   mesh.run_traffic(10s, 30);

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "protocol/blame/promise_trail.h"
 #include "protocol/hand_mesh.h"
 #include "protocol/sending/top_up_guard.h"
 
@@ -173,15 +174,17 @@ TEST_F(TopUp, DoesNotWaitForAnInputThatNeverCompletes) {
 }
 
 /// The share of ten minutes' generations, ten a second, that the guard keeps off mixers.
-double share_on_stripes(int generations_per_promise) {
+double share_on_stripes(int generations_per_promise, double cost_in_generations = 0) {
   constexpr int kGenerations = 6000;
   protocol::TopUpGuard guard;
   int recoded = 0;
   for (int generation = 0; generation < kGenerations; ++generation) {
     const Instant now(1h + generation * 100ms);
     if (guard.is_on(now)) continue;
-    guard.on_recoded_generation();
-    if (++recoded % generations_per_promise == 0) guard.on_promises(1, now);
+    guard.on_recoded_generation(1);
+    if (++recoded % generations_per_promise != 0) continue;
+    guard.on_promises(1, now);
+    guard.on_top_ups(cost_in_generations, now);
   }
   return 1 - static_cast<double>(recoded) / kGenerations;
 }
@@ -189,6 +192,29 @@ double share_on_stripes(int generations_per_promise) {
 TEST(TopUpGuard, LetsBurstsMeetNowAndThenForEver) { EXPECT_EQ(share_on_stripes(50), 0); }
 
 TEST(TopUpGuard, KeepsASessionFromARelayThatAlwaysPromises) { EXPECT_GT(share_on_stripes(1), 0.98); }
+
+TEST(TopUpGuard, WeighsWhatTheTopUpsCost) {
+  EXPECT_EQ(share_on_stripes(3, 0.03), 0) << "as when links lose 2% of their packets in bursts";
+  EXPECT_GT(share_on_stripes(10, 0.7), 0.95);
+}
+
+TEST(PromiseTrail, PointsOnlyToTheLinksOfARelayThatBeginsPromisesWhateverItSays) {
+  using protocol::Promise;
+  const auto sources = [](std::array<Promise, 2> first_hops) {
+    protocol::PromiseTrail trail(
+        {.vertices = {kSender, kPrompt, kLate, kMixer, kNext}, .edges = {{0, 1}, {0, 2}, {1, 3}, {2, 3}, {3, 4}}});
+    using Verdicts = std::vector<protocol::Verdict>;
+    trail.add({kSender, kPrompt, kMixer, kNext},
+              Verdicts{{.promise = Promise::kNone}, {.promise = Promise::kNone}, {.promise = Promise::kMade}});
+    trail.add({kSender, kLate, kMixer}, Verdicts{{.promise = first_hops[0]}, {.promise = first_hops[1]}});
+    return trail.sources();
+  };
+  for (const Promise sent : {Promise::kMade, Promise::kDenied, Promise::kLate}) {
+    EXPECT_EQ(sources({Promise::kNone, sent}), (protocol::LinkSet{{kLate, kMixer}}));
+    EXPECT_EQ(sources({sent, Promise::kMade}), (protocol::LinkSet{{kSender, kLate}}));
+  }
+  EXPECT_THAT(sources({Promise::kUnknown, Promise::kUnknown}), IsEmpty());
+}
 
 TEST(TopUpGuard, OverlooksOnlyThePromisesThatAFailureExplains) {
   protocol::TopUpGuard guard;

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "planner/failure_units.h"
 #include "protocol/detours.h"
 
 namespace relaymesh::protocol {
@@ -138,6 +139,21 @@ bool Outlook::is_only_late(const planner::Plan& stripes) const {
     prompt_symbols += is_open ? stripe.symbols : 0;
   }
   return prompt_symbols >= stripes.source_symbols && map_allows(stripes);
+}
+
+std::set<NodeId> Outlook::failures_within_surplus(const planner::Plan& stripes, const network::Session& session) const {
+  const std::vector<NodeId> unit_of = planner::failure_unit_of(network(), session.unit);
+  std::set<NodeId> relays;
+  std::set<NodeId> units;
+  for (const planner::Stripe& stripe : stripes.stripes) {
+    const auto link = std::ranges::adjacent_find(stripe.route, std::bind_front(&Outlook::is_closed, this));
+    if (link == stripe.route.end()) continue;
+    const NodeId relay = network().is_relay(link[1]) ? link[1] : link[0];
+    if (!network().is_relay(relay)) return {};
+    relays.insert(relay);
+    units.insert(unit_of[index(relay)]);
+  }
+  return units.size() <= session.z ? relays : std::set<NodeId>{};
 }
 
 }  // namespace relaymesh::protocol

@@ -50,6 +50,9 @@ class Outlook {
   [[nodiscard]] std::optional<double> exposure(const planner::Plan& plan) const;
   /// Whether the stripes that are open decode by themselves, and the others may only be late.
   [[nodiscard]] bool is_only_late(const planner::Plan& stripes) const;
+  /// The relay at which each broken stripe first fails. None if those are over the session's z relays, or carriers.
+  [[nodiscard]] std::set<NodeId> failures_within_surplus(const planner::Plan& stripes,
+                                                         const network::Session& session) const;
 
  private:
   [[nodiscard]] bool is_closed(NodeId from, NodeId to) const;

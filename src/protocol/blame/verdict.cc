@@ -38,6 +38,12 @@ std::optional<LinkFault> fault_in_symbols(const TracedLink& link, const HopRepor
   return to.input_marks != from.output_marks ? std::optional(LinkFault::kSlow) : std::nullopt;
 }
 
+Promise promise_on(const HopReport& from, const HopReport& to) {
+  if (to.input != Input::kArrived) return Promise::kLate;
+  if ((to.input_marks & wire::kMarkMore) == 0) return Promise::kNone;
+  return (from.output_marks & wire::kMarkMore) != 0 ? Promise::kMade : Promise::kDenied;
+}
+
 Verdict judge_link(const TracedLink& link, const HopReport& from, const HopReport& to) {
   // The two ends time their holds by clocks whose rates may differ.
   Verdict verdict{.lag = from.held_ms * 1ms - to.held_ms * 1250us - link.allowed};
@@ -45,6 +51,7 @@ Verdict judge_link(const TracedLink& link, const HopReport& from, const HopRepor
     verdict.fault = fault_in_symbols(link, from, to);
     verdict.carried = arrived(to) && verdict.fault != LinkFault::kLost;
     verdict.congested = has_queued(from);
+    verdict.promise = promise_on(from, to);
   }
   if (!verdict.fault && verdict.lag > kSlowAnswer) verdict.fault = LinkFault::kSlow;
   return verdict;

@@ -14,6 +14,15 @@ struct TracedLink {
   uint32_t symbols = 0;
 };
 
+/// Whether a link's symbols came with the promise of a top-up.
+enum class Promise : uint8_t {
+  kUnknown,
+  kNone,
+  kLate,  ///< They missed the deadline, so the receiving end had to make one.
+  kMade,
+  kDenied,  ///< One came, and the sending end says that it made none.
+};
+
 /// What the two ends of one link say, taken together.
 struct Verdict {
   std::optional<LinkFault> fault;
@@ -25,6 +34,7 @@ struct Verdict {
   bool congested = false;
   /// How much longer than it was allowed the answer took across it.
   Duration lag{};
+  Promise promise = Promise::kUnknown;
 };
 
 /// One verdict for each link, as far as the first that gave no answer. Each rests on the word of that link's own

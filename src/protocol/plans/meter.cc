@@ -128,6 +128,12 @@ void Meter::count_top_ups(NodeId relay, const wire::TopUps& sent) {
   const double price = count_link(sent.peer, link.from, link.to, bytes, health_.is_failing(link), frames);
   accounts_[sent.peer].bytes.surplus += static_cast<double>(bytes);
   accounts_[sent.peer].dollars.surplus += static_cast<double>(bytes) * price;
+  top_up_dollars_[sent.peer] += static_cast<double>(bytes) * price;
+}
+
+double Meter::take_top_up_dollars(NodeId peer) {
+  const auto taken = top_up_dollars_.extract(peer);
+  return taken ? taken.mapped() : 0;
 }
 
 void Meter::name_route(const wire::Route& route) {

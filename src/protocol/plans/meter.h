@@ -29,6 +29,8 @@ class Meter {
   /// for each promise, and for each generation. Promises take a session off its mixers, so a lie gains no more than
   /// real top-ups would.
   void count_top_ups(NodeId relay, const wire::TopUps& sent);
+  /// What those have cost the session since the last call.
+  double take_top_up_dollars(NodeId peer);
   /// The envelope is as it left here, or as it arrived. One that arrived counts only if this gateway has lately named
   /// its route, and only in proportion to what this gateway has sent. So no peer can run up this bank's bill.
   void count_envelope(NodeId peer, const wire::Envelope& envelope);
@@ -61,6 +63,7 @@ class Meter {
   std::array<boost::unordered_flat_set<wire::Route>, 2> named_;  ///< The newer half, and the older.
   std::unordered_map<NodeId, size_t> answer_credit_;
   std::unordered_map<NodeId, std::map<LinkEnds, TopUpRoom>> top_up_room_;  ///< By peer.
+  std::map<NodeId, double> top_up_dollars_;
 };
 
 }  // namespace relaymesh::protocol

@@ -33,6 +33,9 @@ constexpr double kMendingWorthBytes = 2 * 40 * 2000;
 constexpr double kLeftToWin = 0.25;
 /// Of the stripes' cost, by recoding, where no advice says.
 constexpr double kLikelySaving = 0.1;
+/// Only recoded traffic can show whether a link still brings top-ups, and each try costs a few generations' worth.
+constexpr Duration kFirstShun = 15s;
+constexpr Duration kLongestShun = 10min;
 
 bool is_stripes(const std::shared_ptr<Candidate>& candidate) {
   return candidate->plan.kind == planner::PlanKind::kStripes;
@@ -70,6 +73,8 @@ bool PlanBook::carry_over(const network::Network& before) {
   keeps_reserve_until_.reset();
   wants_its_reserve_ = false;
   refined_.clear();
+  shunned_.clear();
+  unavoidable_.clear();
   repair_.reset();
   standby_.reset();
   return !usable_.empty();
@@ -154,6 +159,12 @@ Status PlanBook::take_refined(const planner::Advice& refined) {
   return {};
 }
 
+void PlanBook::shun(LinkEnds link, Instant now) {
+  if (!outlook_.network().find_link(link.from, link.to) || !shunned_.insert(link).second) return;
+  shunned_for_.try_emplace(link, kFirstShun, kLongestShun).first->second.start(now);
+  make_stale();
+}
+
 std::vector<planner::Place> PlanBook::damage() const {
   const planner::Conditions& doubts = outlook_.doubts();
   std::vector<planner::Place> places(doubts.closed_relays.begin(), doubts.closed_relays.end());
@@ -162,16 +173,18 @@ std::vector<planner::Place> PlanBook::damage() const {
     if (!doubts.closed_relays.contains(link.from) && !doubts.closed_relays.contains(link.to)) places.emplace_back(id);
   }
   std::erase_if(places, [&](planner::Place place) { return !claim_.held().contains(place); });
+  for (const LinkEnds link : shunned_) places.emplace_back(*outlook_.network().find_link(link.from, link.to));
   return places;
 }
 
 double PlanBook::cost_of_standing_in(const Candidate& candidate, size_t bytes) const {
   const Candidate& best = choose(kMaxGenerationBytes);
   // A generation that is too small for one recoded plan would be for another.
-  if (!recoding_ || falls_short_ || best.plan.kind != candidate.plan.kind) return 0;
+  if (best.plan.kind != candidate.plan.kind) return 0;
+  if (!recoding_ || (advice_ && !advice_->may_recode) || (falls_short_ && unavoidable_.empty())) return 0;
   const bool is_recoded = best.plan.kind == planner::PlanKind::kRecoded;
   if (!advice_) return is_recoded ? 0 : kLikelySaving * candidate.tariff.dollars(bytes);
-  if (&best == preferred_.front().get() || outlook_.exposure(advised_plan()) == 0.0) return 0;
+  if (&best == preferred_.front().get() || exposure(advised_plan()) == 0.0) return 0;
   return (is_recoded ? kLeftToWin : 1) *
          std::max(0.0, candidate.tariff.dollars(bytes) - preferred_.front()->tariff.dollars(bytes));
 }
@@ -223,6 +236,7 @@ double PlanBook::least_mbps(Candidate& candidate) const {
 bool PlanBook::is_stale(Instant now) const {
   if (falls_short() && reviewed_version_ && now < *reviewed_ + kLeastShortfallGap) return false;
   if (keeps_reserve_until_ ? now >= *keeps_reserve_until_ : wants_its_reserve_) return true;
+  if (std::ranges::any_of(shunned_, [&](LinkEnds link) { return may_return(link, now); })) return true;
   return map_is_feasible_ &&
          (reviewed_version_ != outlook_.version() || (repair_ && !falls_short_ && may_improve_repair(now)));
 }
@@ -257,12 +271,37 @@ double PlanBook::credence() const {
   return std::pow(most_bad / std::max(culprits, most_bad), 3);
 }
 
+planner::Conditions PlanBook::conditions() const {
+  planner::Conditions conditions = outlook_.conditions(doubt_cost_);
+  const auto is_its_link = [&](LinkId id) {
+    return is_unavoidable(outlook_.network().link(id).from, outlook_.network().link(id).to);
+  };
+  std::erase_if(conditions.closed_links, is_its_link);
+  std::erase_if(conditions.link_surcharges, [&](const auto& entry) { return is_its_link(entry.first); });
+  for (const NodeId relay : unavoidable_) {
+    conditions.closed_relays.erase(relay);
+    conditions.relay_surcharges.erase(relay);
+  }
+  for (const LinkEnds link : shunned_)
+    conditions.closed_links.insert(*outlook_.network().find_link(link.from, link.to));
+  return conditions;
+}
+
+std::optional<double> PlanBook::exposure(const planner::Plan& plan) const {
+  const auto is_shunned = [&](const planner::PlanLink& link) { return shunned_.contains({link.from, link.to}); };
+  if (plan.kind == planner::PlanKind::kRecoded && std::ranges::any_of(plan.links, is_shunned)) return std::nullopt;
+  if (unavoidable_.empty()) return outlook_.exposure(plan);
+  planner::Plan rest = plan;
+  std::erase_if(rest.links, [&](const planner::PlanLink& link) { return is_unavoidable(link.from, link.to); });
+  return outlook_.exposure(rest);
+}
+
 void PlanBook::add_open(const Candidates& candidates, size_t most) {
   const size_t others = usable_.size();
   for (const auto& candidate : candidates) {
-    const auto exposure = outlook_.exposure(candidate->plan);
-    if (!exposure) continue;
-    candidate->exposure = *exposure;
+    const auto surcharge = exposure(candidate->plan);
+    if (!surcharge) continue;
+    candidate->exposure = *surcharge;
     usable_.push_back(candidate);
   }
   if (usable_.size() - others <= most) return;
@@ -274,6 +313,8 @@ void PlanBook::add_open(const Candidates& candidates, size_t most) {
 bool PlanBook::review(Instant now, const Delegate& delegate) {
   if (!is_stale(now)) return false;
   const Candidates before = std::exchange(usable_, {});
+  unavoidable_.clear();
+  if (std::erase_if(shunned_, [&](LinkEnds link) { return may_return(link, now); }) > 0) make_stale();
   add_open(preferred_);
   const bool has_clean_stripes = std::ranges::any_of(
       usable_, [](const auto& candidate) { return is_stripes(candidate) && candidate->exposure == 0; });
@@ -364,6 +405,15 @@ void PlanBook::fall_short() {
   auto stripes = planner::plan_stripes(outlook_.hopeful(usual_cost_), session_);
   if (stripes) repair_ = own_candidate(std::move(*stripes));
   usable_ = {stripes ? repair_ : preferred_.front()};
+  if (stripes) unavoidable_ = outlook_.failures_within_surplus(repair_->plan, session_);
+  if (unavoidable_.empty()) return;
+  repair_->exposure = exposure(repair_->plan).value_or(0);
+  const auto recoded = [](Candidates candidates) {
+    std::erase_if(candidates, is_stripes);
+    return candidates;
+  };
+  add_open(recoded(preferred_));
+  add_open(recoded(refined_), kMostRefinedInUse);
 }
 
 double PlanBook::price_of(const Candidate& candidate, size_t generation_bytes) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/result.h"
+#include "protocol/back_off.h"
 #include "protocol/blame/outlook.h"
 #include "protocol/sending/repair_search.h"
 
@@ -49,6 +50,8 @@ class PlanBook {
   /// These certify what they take, and change nothing if that fails.
   Status advise(const planner::Advice& advice);
   Status take_refined(const planner::Advice& refined);
+  /// Keeps recoded plans off the link for a while, since it brings top-ups. Stripes have none, and may still use it.
+  void shun(LinkEnds link, Instant now);
   /// The places that the session holds, and that failures have closed.
   [[nodiscard]] std::vector<planner::Place> damage() const;
   /// What stand-ins have cost over the advice, and would for this backlog, as a multiple of what mending's processor
@@ -57,7 +60,10 @@ class PlanBook {
   /// For full-size generations. With no advice, stripes on the whole map.
   [[nodiscard]] const planner::Plan& advised_plan() const { return preferred_.front()->plan; }
   /// What to plan around, as far as this session heeds it.
-  [[nodiscard]] planner::Conditions conditions() const { return outlook_.conditions(doubt_cost_); }
+  [[nodiscard]] planner::Conditions conditions() const;
+  /// As `Outlook::exposure`, but the failures that the session cannot avoid close no plan, and a shunned link closes a
+  /// recoded one.
+  [[nodiscard]] std::optional<double> exposure(const planner::Plan& plan) const;
   /// The session at the rate that is reserved for it.
   [[nodiscard]] network::Session as_reserved() const;
   /// What it may count on at a link: its reservation and its share of the spare. Cheap. It may use more while others
@@ -142,6 +148,10 @@ class PlanBook {
   /// Whether the repair has no room for the reserved rate, while the advised stripes that keep up still decode.
   [[nodiscard]] bool only_advice_has_room() const;
   void fall_short();
+  [[nodiscard]] bool may_return(LinkEnds shunned, Instant now) const { return !shunned_for_.at(shunned).is_on(now); }
+  [[nodiscard]] bool is_unavoidable(NodeId from, NodeId to) const {
+    return unavoidable_.contains(from) || unavoidable_.contains(to);
+  }
 
   Outlook& outlook_;
   network::Session session_;
@@ -163,6 +173,8 @@ class PlanBook {
   std::optional<Repair> found_;
   std::shared_ptr<Candidate> standby_;
   Candidates usable_;
+  LinkSet shunned_;
+  std::map<LinkEnds, BackOff> shunned_for_;  ///< Also those that are back.
 
   std::optional<uint64_t> reviewed_version_;
   uint64_t repair_version_ = 0;
@@ -170,6 +182,9 @@ class PlanBook {
   std::optional<Instant> reviewed_;
   Instant repaired_;
   bool falls_short_ = false;
+  /// While it falls short, the failing relays that its stripes lean on, if its surplus covers them. Any certified plan
+  /// that meets no other failure has as much surplus left.
+  std::set<NodeId> unavoidable_;
   /// Since the last review, a backlog has needed more than the repair has room for.
   bool wants_its_reserve_ = false;
   /// Until then it stays on its advised stripes for that, or z relays could hold it under its reserved rate.

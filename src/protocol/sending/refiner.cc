@@ -19,25 +19,16 @@ constexpr double kStakeForThread = 3;
 
 }  // namespace
 
-bool Refiner::may_recode(const PlanBook& book) const {
-  return !book.advice() || std::ranges::any_of(senders_, [](const auto& sender) {
-    const PlanBook& other = sender.second->book();
-    return other.advice() &&
-           std::ranges::count(other.advice()->plans, planner::PlanKind::kRecoded, &planner::Plan::kind) > 0;
-  });
-}
-
 bool Refiner::mend(NodeId peer, double stake) {
   if (const auto own = solving_.find(peer); own != solving_.end()) return own->second;
   const PlanBook& book = senders_.at(peer)->book();
-  if (solving_.size() >= kMostThreads || stake < std::pow(kStakeForThread, solving_.size()) || !may_recode(book))
-    return false;
+  if (solving_.size() >= kMostThreads || stake < std::pow(kStakeForThread, solving_.size())) return false;
   const Instant now = runtime_.now();
   auto& [mended, searching] = records_[peer];
   std::vector<planner::Place> damage = book.damage();
   std::erase_if(mended, [&](const Mended& earlier) {
     return earlier.map != outlook_.map() || now >= earlier.when + kMendedFor ||
-           (earlier.damage == damage && !outlook_.exposure(earlier.outcome));
+           (earlier.damage == damage && !book.exposure(earlier.outcome));
   });
   const bool lasts = !mended.empty() && mended.back().damage == damage &&
                      now >= mended.back().when + (book.advice() ? kLasting : kLastingWithoutAdvice);

@@ -27,8 +27,6 @@ class Refiner {
     BackOff searching{10s, 10min};  ///< Recoding may not help it at all.
   };
 
-  /// Advice with no recoded plan for any session may mean that the operator forbids them.
-  [[nodiscard]] bool may_recode(const PlanBook& book) const;
   /// Runs the LP on another thread, and gives its plans to the session.
   void solve(NodeId peer, bool is_quick);
 

@@ -71,4 +71,24 @@ void SignedPlans::audit(wire::PlanId id, uint64_t generation, Cause cause, uint6
   wants_full_audit_ = sound_inputs != 0;
 }
 
+void SignedPlans::trace_promises(wire::PlanId id, uint64_t generation) {
+  const auto plan = plans_.find(id);
+  if (promise_gap_.is_on(session_.context.now()) || plan == plans_.end() || !plan->second->layout.plan.recoded ||
+      !session_.book->uses(*plan->second) || has_failed(id) || session_.services.health.is_congested())
+    return;
+  const auto trail = std::make_shared<PromiseTrail>(plan->second->layout.plan);
+  const auto listener = [this, trail, before = last_trail_](const wire::Route& route,
+                                                            std::span<const Verdict> verdicts) {
+    trail->add(route, verdicts);
+    const LinkSet earlier = before ? before->sources() : LinkSet{};
+    for (const LinkEnds link : trail->sources()) {
+      if (earlier.contains(link)) session_.book->shun(link, session_.context.now());
+    }
+  };
+  if (!session_.services.auditor.audit(session_.peer, *plan->second, generation, false, lifetime_.guard(listener)))
+    return;
+  promise_gap_.start(session_.context.now());
+  last_trail_ = trail;
+}
+
 }  // namespace relaymesh::protocol

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/blame/promise_trail.h"
 #include "protocol/sending/outbound.h"
 
 namespace relaymesh::protocol {
@@ -34,6 +35,8 @@ class SignedPlans {
   };
   /// Does nothing if the last audit was too recent, or a known failure explains the trouble.
   void audit(wire::PlanId id, uint64_t generation, Cause cause = Cause::kLateness, uint64_t sound_inputs = 0);
+  /// Has the book shun a link at which promises of top-ups began in two such audits running.
+  void trace_promises(wire::PlanId id, uint64_t generation);
 
  private:
   Outbound& session_;
@@ -45,6 +48,8 @@ class SignedPlans {
   BackOff narrow_gap_{300ms, 300ms};
   /// The last left links out and has found nothing. One bad relay can wipe the mark that shows another.
   bool wants_full_audit_ = false;
+  BackOff promise_gap_{150ms, 5s};
+  std::shared_ptr<PromiseTrail> last_trail_;
   Lifetime lifetime_;
 };
 

@@ -262,6 +262,7 @@ std::optional<Hold> Transmitter::send_on(Candidate* spill) {
   if (spill == nullptr) rate_.on_sent(bytes, recovery_.round_trip(), now);
   spillway_.on_sent(candidate, usual, bytes);
   book.note_sent(usual, bytes);
+  if (plan->layout.plan.recoded) session_.topped_up.on_recoded_generation(candidate.tariff.dollars(bytes));
   if (lost == 0) session_.services.on_sent(bytes);
   return std::nullopt;
 }
@@ -368,7 +369,6 @@ size_t Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t stream_
   caller_.on_generation();
   session_.services.frame_price.on_generation(bytes);
   fruitless_polls_ = 0;
-  if (recoded) session_.topped_up.on_recoded_generation();
   ++session_.totals.generations;
   session_.totals.recoded_generations += recoded ? 1 : 0;
   session_.totals.resent_generations += resent ? 1 : 0;
@@ -447,16 +447,24 @@ void Transmitter::on_ack(const wire::Ack& ack) {
     using enum SignedPlans::Cause;
     plans_.audit(arrived->first, arrived->second, window_.is_overdrawn() ? kNarrow : kStanding);
   }
-  if (const uint64_t known = std::exchange(top_ups_, ack.top_ups); known < ack.top_ups) {
-    session_.services.meter.on_promises(session_.peer, ack.top_ups - known);
-    if (session_.services.options.replanning) session_.topped_up.on_promises(ack.top_ups - known, now);
-  }
+  weigh_top_ups(ack.top_ups);
   for (const wire::Trouble& trouble : ack.troubles) on_trouble(trouble);
 
   acknowledged_ = now;
   find_losses();
   probe_timer_.cancel();
   pump();
+}
+
+void Transmitter::weigh_top_ups(uint64_t promised) {
+  const uint64_t promises = promised - std::min(std::exchange(top_ups_, promised), promised);
+  if (promises > 0) session_.services.meter.on_promises(session_.peer, promises);
+  if (!session_.services.options.replanning) return;
+  TopUpGuard& guard = session_.topped_up;
+  guard.on_promises(promises, context_.now());
+  guard.on_top_ups(session_.services.meter.take_top_up_dollars(session_.peer), context_.now());
+  if (const auto& arrived = stream_.newest_arrived(); arrived && promises > 0 && guard.wants_an_audit())
+    plans_.trace_promises(arrived->first, arrived->second);
 }
 
 void Transmitter::find_losses() {

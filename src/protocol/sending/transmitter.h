@@ -75,6 +75,7 @@ class Transmitter final : public SendChannel {
   void allow_for_one_route(const wire::Ack& ack, Arrival& arrival);
   void on_landings(const wire::Ack& ack);
   void write_off_failures();
+  void weigh_top_ups(uint64_t promised);
   void on_trouble(const wire::Trouble& trouble);
   void lose_if(const std::function<bool(Flight&)>& is_lost);
   void find_losses();

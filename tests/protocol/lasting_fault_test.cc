@@ -1,0 +1,105 @@
+// What a session pays while a fault lasts, on maps where recoding matters. All times are virtual.
+
+#include <gtest/gtest.h>
+
+#include "planner/advice_codec.h"
+#include "planner/refine.h"
+#include "protocol/drawn_network.h"
+
+namespace relaymesh::testing {
+namespace {
+
+constexpr double kPromised = 1.15;
+
+/// Each bank has a few cheap uplinks, and six dear cables lie between those. So may some cheap routes.
+network::Network crossing(int uplinks, int cheap_routes = 0) {
+  std::string drawing;
+  for (int up = 0; up < uplinks; ++up) {
+    drawing += fmt::format(" a-ua{0} b-ub{0}", up);
+    for (int cable = 0; cable < 6; ++cable) drawing += fmt::format(" ua{0}-w{1} ub{0}-e{1}", up, cable);
+    if (up < cheap_routes) drawing += fmt::format(" ua{0}-cheap{0} cheap{0}-ub{0}", up);
+  }
+  for (int cable = 0; cable < 6; ++cable) drawing += fmt::format(" w{0}-e{0}$", cable);
+  const network::Network drawn = DrawnNetwork(drawing).network();
+  std::vector<network::Link> links = drawn.links();
+  for (network::Link& link : links) {
+    const bool is_cable = link.price_per_gb > drawn.links().front().price_per_gb;
+    link.price_per_gb = is_cable ? 0.08 : 0.001;
+    link.latency_ms = is_cable ? 20 : 1;
+  }
+  return {drawn.nodes(), links, {}};
+}
+
+network::Session session_on(const network::Network& network, uint32_t z) {
+  return {*network.find_node("a"), *network.find_node("b"), 50, z};
+}
+
+/// Sends 40 Mbit/s. Gives the dollars after the first 5 s, as a share of the optimum without those relays.
+double share_of_optimum(StreamMesh& mesh, const std::set<NodeId>& without, Duration time = 10s) {
+  const auto send_for = [&](Duration duration) {
+    for (Duration done{}; done < duration; done += 100ms) {
+      mesh.offer(500'000);
+      mesh.mesh.time.run_for(100ms);
+    }
+    EXPECT_TRUE(mesh.drain());
+  };
+  send_for(5s);
+  const uint64_t before = mesh.offered_bytes;
+  mesh.dollars = 0;
+  send_for(time);
+  const double per_gb = mesh.dollars / static_cast<double>(mesh.offered_bytes - before) * 1e9;
+  return per_gb / planner::refine(mesh.mesh.network(), mesh.session, {without}).optimum_per_gb;
+}
+
+TEST(LastingFault, ADegradedSessionKeepsItsRecodedPlan) {
+  const network::Network network = crossing(2);
+  for (const char* uplink : {"ua0", "ub0"}) {
+    StreamMesh mesh(network, session_on(network, 1));
+    mesh.kill(*network.find_node(uplink));
+    EXPECT_LT(share_of_optimum(mesh, {}), kPromised) << uplink;
+    EXPECT_EQ(mesh.report().state, protocol::SessionState::kDegraded);
+  }
+}
+
+TEST(LastingFault, AndMendsItAroundWhatItCanAvoid) {
+  const network::Network network = crossing(3);
+  const NodeId cable = *network.find_node("e0");
+  StreamMesh mesh(network, session_on(network, 2));
+  mesh.kill(*network.find_node("ub0"));
+  mesh.kill(cable);
+  EXPECT_LT(share_of_optimum(mesh, {cable}), kPromised);
+  EXPECT_FALSE(mesh.plan_uses(cable)) << "it must survive one more failure, as its stripes would";
+}
+
+TEST(LastingFault, ASessionThatWasAdvisedStripesRecodesOnceThatPays) {
+  const network::Network network = crossing(3, 3);
+  const std::set dead{*network.find_node("cheap0"), *network.find_node("cheap1")};
+  StreamMesh mesh(network, session_on(network, 2));
+  ASSERT_EQ(mesh.report().plan.kind, planner::PlanKind::kStripes);
+  for (const NodeId relay : dead) mesh.kill(relay);
+  EXPECT_LT(share_of_optimum(mesh, dead), kPromised);
+}
+
+TEST(LastingFault, ButNotIfItsAdviceSaysThatTheOperatorWantsStripes) {
+  const network::Network network = crossing(3, 3);
+  StreamMesh mesh(network, session_on(network, 2));
+  planner::Advice advice = planner::refine(network, mesh.session);
+  advice.may_recode = false;
+  ASSERT_TRUE(mesh.sender().endpoint->advise(planner::decode_advice(planner::encode_advice({&advice, 1}))->front()));
+  for (const char* relay : {"cheap0", "cheap1"}) mesh.kill(*network.find_node(relay));
+  mesh.run_traffic(10s, 40);
+  EXPECT_EQ(mesh.report().recoded_generations, 0U);
+}
+
+TEST(LastingFault, ASessionLeavesARelayThatKeepsPromisingTopUps) {
+  const network::Network network = crossing(3);
+  for (const char* relay : {"w0", "e0"}) {
+    const NodeId bad = *network.find_node(relay);
+    StreamMesh mesh(network, session_on(network, 1));
+    mesh.misbehave(bad, adversary::Misbehaviour::kTopUp);
+    EXPECT_LT(share_of_optimum(mesh, {bad}, 25s), kPromised) << relay;
+  }
+}
+
+}  // namespace
+}  // namespace relaymesh::testing
