@@ -221,8 +221,10 @@ class MembersTest(MeshTest):
 
     def test_a_paused_member_does_not_deafen_a_long_poll(self) -> None:
         def is_answered_before_the_tunnel_times_out() -> bool:
-            """The batch comes just after the members' first wait of a second. Load can only spoil a try."""
+            """The batch comes just after the members' first wait of a second. Load may spoil a try."""
             owner, others = self.owner_and_others(self.b)
+            eventually(lambda: all(one["answers"] for one in owner.curl("GET", "/v1/group").json["members"]),
+                       "every member answered")
             self.lab.fault("pause", others[-1].name)
             with ThreadPoolExecutor() as pool:
                 began = time.monotonic()
@@ -232,10 +234,10 @@ class MembersTest(MeshTest):
                 self.assertEqual([batch["id"] for batch in poll.result().json["batches"]], [str(began)])
                 waits.append(time.monotonic() - began)
             self.lab.fault("resume", others[-1].name)
-            return waits[-1] < 2.8
+            return len(waits) > 1 and max(waits[-2:]) < 2.4
 
         waits: list[float] = []
-        eventually(is_answered_before_the_tunnel_times_out, "a poll was answered in time")
+        eventually(is_answered_before_the_tunnel_times_out, "two polls in a row were answered in time")
 
     def test_a_wait_does_not_start_again_with_another_owner(self) -> None:
         owner, (asked, _) = self.owner_and_others(self.b)
