@@ -261,6 +261,29 @@ TEST_F(BillTest, LacksNoPageOfAListedMemberThatNeverAnswered) {
   EXPECT_THAT(lacks(), ElementsAre("east: member 2 has no page for 2027-01-31"));
 }
 
+TEST_F(BillTest, LacksALostDayOnWhichNoPeerHadItsBatches) {
+  post_east(1, -3, -3);
+  post_east(2, -1, -3);
+  ASSERT_EQ(answers.erase("/v1/ledger/2027-01-30?bank=east"), 1);
+  post_east(2, 0, -3);
+  known_bug("the lost day", [&] { EXPECT_FALSE(lacks().empty()) << "nothing names the lost day"; });
+}
+
+TEST_F(BillTest, LacksThePageOfAMemberThatWasCutOffAllDay) {
+  const auto post_alone = [&](uint32_t self) {
+    const group::GroupReport report{.self = self, .members = {{1, "a:1", self == 1}, {2, "b:1", self == 2}}};
+    node::LedgerPage counts = page();
+    counts.id = counts.place.series = counts.place.member = self;
+    for (const auto& [member, boot] : gateway::members_with_pages(report)) counts.place.members[member] = day;
+    post(kEast, counts);
+  };
+  post_alone(1);
+  const uint64_t billed = east().sent.bytes;
+  known_bug("the lost member", [&] { EXPECT_FALSE(lacks().empty()) << "nothing names the lost member"; });
+  post_alone(2);
+  EXPECT_GT(east().sent.bytes, billed);
+}
+
 TEST_F(BillTest, LacksThePageOfAGatewayThatStartedAgainTodayAndCannotPost) {
   post_east(1, 0, 0);
   node::LedgerPage later = page();

@@ -6,6 +6,7 @@
 
 #include "base/files.h"
 #include "node/audit/audit_check.h"
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 #include "support/virtual_time.h"
 
@@ -247,7 +248,7 @@ TEST_F(AuditLogTest, ALineOrAFileThatIsPutBeforeTheFirstIsFound) {
   }
 }
 
-TEST_F(AuditLogTest, AChainThatAdoptedNothingHasEarlierLinesOnlyIfItDidNotOpenItsFile) {
+TEST_F(AuditLogTest, SoIsOneBeforeAChainThatAdoptedNothing) {
   for (const bool opened_its_file : {false, true}) {
     std::string all = "{\"action\":\"submit\"}\n";
     AuditPlace place;
@@ -256,7 +257,8 @@ TEST_F(AuditLogTest, AChainThatAdoptedNothingHasEarlierLinesOnlyIfItDidNotOpenIt
     set_text(all);
     for (const fs::path& path : {latest_head_path(settings.file), synced_head_path(settings.file)})
       std::ofstream(path) << AuditHead{author.name, place}.signed_by(author.key);
-    EXPECT_EQ(check().faults.size(), opened_its_file ? 1 : 0);
+    const auto expect_found = [&] { EXPECT_EQ(check().faults.size(), 1) << "the added line passes"; };
+    opened_its_file ? expect_found() : known_bug("the added line passes", expect_found);
   }
 }
 

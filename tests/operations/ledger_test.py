@@ -16,6 +16,7 @@ from urllib.parse import urlsplit
 
 from fixture import (OCEAN, PROGRAM, Lab, MeshTest, Workload, eventually, is_running, parallel_paths, relaymesh,
                      wrong_clock)
+from known_bug import known_bug
 from operator_tools import Traffic, metric, restart, samples
 
 TOLERANCE = 0.02
@@ -60,6 +61,17 @@ def await_posting(lab: Lab, banks: list[str]) -> None:
 class LedgerTest(MeshTest):
     def assert_near(self, counted: float, metered: float, what: object) -> None:
         self.assertAlmostEqual(counted / metered, 1, delta=TOLERANCE, msg=f"{what}: {counted} against {metered}")
+
+    @known_bug("beyond a relay that drops")
+    def test_agrees_with_the_meters_while_an_attacker_moves(self) -> None:
+        lab = self.start(parallel_paths(3))
+        for relay in ("r1", "r2", "r3"):
+            lab.fault("misbehave", relay, "drop")
+            lab.gateway("a").send("b", relay, os.urandom(2_000_000))
+            lab.fault("behave", relay)
+        await_posting(lab, ["a", "b"])
+        counted = sum(float(row["bytes"]) for row in bill(lab, "--by", "bank"))
+        self.assertLess(counted / lab.meters()["total"]["bytes"], 1 + TOLERANCE, "it counts beyond a relay that drops")
 
     def test_agrees_with_the_meters_across_restarts(self) -> None:
         banks = ["london", "newyork"]
