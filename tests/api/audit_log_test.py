@@ -115,6 +115,32 @@ class AuditLogTest(MeshTest):
             eventually(lambda: not a.session()["catching_up"], "it caught up")
             chain.append(self.post(a, f"z{turn}", 1)[0][0])
 
+    def test_a_key_that_is_not_enrolled_signs_nothing(self) -> None:
+        self.lab = self.start(parallel_paths(3))
+        a = Bank(self.lab, "a", "b")
+        key, aside = a.settings_file.with_name("key"), a.data_dir / "audit.log.unsigned"
+        sent = self.post(a, "early", 1)
+        for turn, restarts in enumerate((True, False), 1):
+            self.stop(a, signal.SIGTERM)
+            right = key.rename(key.with_name("right.key"))
+            relaymesh("key", "new", key)
+            a.start()
+            self.assertGreaterEqual(a.curl("GET", f"/v1/inbox/nobody/{turn}").status, 400)
+            eventually(lambda: any(f"nobody/{turn}" in log.read_text() for log in a.data_dir.glob("audit.log*")),
+                       "the request had a line")
+            right.replace(key)
+            if restarts:
+                self.stop(a, signal.SIGTERM)
+                a.start()
+            else:
+                os.kill(self.lab.nodes()["a"]["pid"], signal.SIGHUP)
+            eventually(lambda: not a.session()["catching_up"], "it caught up")
+            sent += self.post(a, f"late{turn}", 1)
+            eventually(lambda: sent[-1] in accepted(a), "the log went on")
+            self.assertRegex(self.verdict(a), "^0 Valid: lines 1 to")
+            self.assertIn(f"nobody/{turn}", aside.read_text())
+        self.assertEqual(accepted(a), sent)
+
     def test_each_map_is_logged_with_its_signers(self) -> None:
         self.lab = self.start(parallel_paths(3))
         Operator(self.lab, self.folder()).publish()

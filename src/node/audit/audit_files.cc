@@ -47,6 +47,16 @@ std::vector<crypto::Digest> chains_of_files(const std::filesystem::path& log) {
   return chains;
 }
 
+Status append_unsigned(const std::filesystem::path& log, std::string unchained) {
+  if (unchained.empty()) return {};
+  const std::filesystem::path path = log.string() + ".unsigned";
+  const Descriptor file(::open(path.c_str(), O_RDWR | O_APPEND | O_CREAT | O_CLOEXEC, 0640));
+  if (!file.valid()) return cannot("write", path);
+  if (ends_in_mid_line(file, ::lseek(file.get(), 0, SEEK_END))) unchained.insert(0, "\n");
+  if (!write_all(file, as_bytes(unchained)) || ::fsync(file.get()) != 0) return cannot("write", path);
+  return sync_folder(std::filesystem::path(path).replace_filename("."));
+}
+
 /// 0.3.3 writes such lines if a role goes back to it. So could anyone, so they are kept but not taken into the chain.
 Status set_unchained_lines_aside(const std::filesystem::path& log, uint64_t offset) {
   std::ifstream lines(log, std::ios::binary);
@@ -55,13 +65,15 @@ Status set_unchained_lines_aside(const std::filesystem::path& log, uint64_t offs
   for (std::string text; std::getline(lines, text) && !lines.eof();) {
     if (!ChainedLine::parse(text)) unchained.append(text).push_back('\n');
   }
-  if (unchained.empty()) return {};
-  const std::filesystem::path path = log.string() + ".unsigned";
-  const Descriptor file(::open(path.c_str(), O_RDWR | O_APPEND | O_CREAT | O_CLOEXEC, 0640));
-  if (!file.valid()) return cannot("write", path);
-  if (ends_in_mid_line(file, ::lseek(file.get(), 0, SEEK_END))) unchained.insert(0, "\n");
-  if (!write_all(file, as_bytes(unchained)) || ::fsync(file.get()) != 0) return cannot("write", path);
-  return sync_folder(std::filesystem::path(path).replace_filename("."));
+  return append_unsigned(log, std::move(unchained));
+}
+
+std::string unchained_lines(std::span<const AuditEntry> entries) {
+  std::string lines;
+  for (const AuditEntry& entry : entries) {
+    if (!entry.opening.empty()) lines.append(entry.opening).append("}\n");
+  }
+  return lines;
 }
 
 }  // namespace
@@ -129,6 +141,7 @@ std::optional<uint64_t> AuditFiles::read_on(const AuditAuthor& author) {
 }
 
 Status AuditFiles::append(std::span<const AuditEntry> entries, const AuditAuthor& author) {
+  if (!author.is_known) return append_unsigned(settings_.file, unchained_lines(entries));
   RM_TRY(cut_unsigned_end());
   if (head_.place.line == 0 && earlier_files_.empty()) earlier_files_ = chains_of_files(settings_.file);
   // So that signed lines with no head are never the work of a crash.
@@ -186,6 +199,7 @@ Status AuditFiles::write_latest_head(const AuditAuthor& author) const {
 }
 
 Status AuditFiles::sync(const AuditAuthor& author) {
+  if (!author.is_known) return {};
   const Descriptor file(::open(settings_.file.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   if (file.valid() ? ::fdatasync(file.get()) != 0 && errno != EINVAL : errno != ENOENT)
     return cannot("sync", settings_.file);

@@ -20,6 +20,8 @@ struct AuditAuthor {
   crypto::Identity key{crypto::Key{}};
   /// Others that it has had.
   std::vector<crypto::PublicKey> other_keys;
+  /// If not, no reader would take its word, so its lines are kept beside the log and move no mark.
+  bool is_known = true;
 
   [[nodiscard]] bool has_had(const crypto::PublicKey& signer) const;
 };

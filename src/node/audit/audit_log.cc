@@ -29,6 +29,8 @@ struct AuditLog::Round {
   Status synced;
   std::once_flag once;
 
+  [[nodiscard]] bool is_in_chain() const { return written && author->is_known; }
+
   void run() {
     std::call_once(once, [this] {
       if (!entries.empty()) written = files->append(entries, *author);
@@ -65,7 +67,7 @@ AuditLog::AuditLog(Runtime& runtime, const AuditSettings& settings, AuditAuthor 
 AuditLog::~AuditLog() {
   if (!round_ && unwritten_.empty() && !sync_timer_.armed() && awaiting_sync_.empty()) return;
   if (round_) round_->run();
-  if (round_ && !round_->written) drop_marked_lines();
+  if (round_ && !round_->is_in_chain()) drop_marked_lines();
   const std::shared_ptr<Round> last = next_round();
   last->syncs = true;
   last->run();
@@ -142,7 +144,7 @@ void AuditLog::set_mark(std::string_view path, AuditMark next) {
 }
 
 bool AuditLog::is_behind() const {
-  return !files_ || unwritten_bytes_ > kMostUnwrittenBytes / 4 || runtime_.now() < retry_at_;
+  return !files_ || !author_->is_known || unwritten_bytes_ > kMostUnwrittenBytes / 4 || runtime_.now() < retry_at_;
 }
 
 std::shared_ptr<AuditLog::Round> AuditLog::next_round() {
@@ -181,10 +183,12 @@ void AuditLog::on_flushed(Round& round) {
     admitted_losses_ += round.admitted_losses;
   } else {
     lost_lines_ += std::ranges::count(round.entries, "", &AuditEntry::subject) - (round.admitted_losses > 0 ? 1 : 0);
+    io::log_error("audit_lines_lost", {{"reason", round.written.error().message}});
+  }
+  if (!round.is_in_chain()) {
     drop_marked_lines();
     retry_at_ = runtime_.now() + kRetryDelay;
     retry_timer_.set_within(kRetryDelay);
-    io::log_error("audit_lines_lost", {{"reason", round.written.error().message}});
   }
   if (round.syncs && round.synced) {
     synced_marks_ = files_->head().marks;

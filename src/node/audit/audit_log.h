@@ -89,7 +89,7 @@ class AuditLog {
   /// Of those, how many a later line has told of.
   uint64_t admitted_losses_ = 0;
   Task add_again_ = [] {};
-  Timer retry_timer_{runtime_, [this] { add_again_(); }};
+  Timer retry_timer_{runtime_, [this] { author_->is_known ? add_again_() : retry_timer_.set_after(kWriteDelay); }};
   Timer write_timer_{runtime_, [this] { flush(); }};
   Timer sync_timer_{runtime_, [this] { sync_soon(); }};
   Timer patience_timer_{runtime_, [this] { stop_waiting(); }};

@@ -19,6 +19,7 @@ AuditAuthor audit_author(const Membership& membership) {
   const network::Enrolment& enrolment = membership.map()->enrolment(credentials.self);
   AuditAuthor author{membership.settings().name, credentials.current(*membership.map()), enrolment.keys};
   std::ranges::copy(enrolment.former_keys, std::back_inserter(author.other_keys));
+  author.is_known = enrolment.standing(author.key.public_key()) != network::KeyStanding::kUnknown;
   return author;
 }
 
