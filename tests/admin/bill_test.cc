@@ -270,7 +270,7 @@ TEST_F(BillTest, LacksALostDayOnWhichNoPeerHadItsBatches) {
 }
 
 TEST_F(BillTest, LacksThePageOfAMemberThatWasCutOffAllDay) {
-  const auto post_alone = [&](uint32_t self) {
+  const auto post_alone = [&](group::MemberId self) {
     const group::GroupReport report{.self = self, .members = {{1, "a:1", self == 1}, {2, "b:1", self == 2}}};
     node::LedgerPage counts = page();
     counts.id = counts.place.series = counts.place.member = self;
