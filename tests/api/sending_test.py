@@ -10,6 +10,7 @@ import socket
 import subprocess
 import tempfile
 import threading
+import time
 import unittest
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -166,6 +167,14 @@ class SendingTest(TwoBanks):
         with open(pay, "ab") as writer:
             writer.write(b" and half")
         self.assertEqual(self.delivered(), [], "half was delivered")
+
+    @known_bug("it waited on the silent one")
+    def test_a_command_soon_turns_from_a_silent_first_member(self) -> None:
+        silent = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        urls = f"http://127.0.0.1:{silent.getsockname()[1]},{self.a.environment['RELAYMESH_GATEWAY']}"
+        began = time.monotonic()
+        self.a.command("send", "bank-b", self.file("pay", b"1"), "--gateway", urls)
+        self.assertLess(time.monotonic() - began, 7, "it waited on the silent one")
 
     def test_a_token_for_some_peers_sends_to_those(self) -> None:
         self.a.kill()

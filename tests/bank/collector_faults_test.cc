@@ -151,6 +151,25 @@ TEST_F(CollectorFaults, NoFileIsAnnouncedTwiceThoughARunEndsJustAfterItsWord) {
   known_bug("came twice", [&] { EXPECT_EQ(announced_.size(), 1) << "its path came twice"; });
 }
 
+TEST_F(CollectorFaults, AnUnreadableFileInDoneNeitherStopsANewCursorNorComesAgain) {
+  when_ = Collected::kOnceDone;
+  gateway_.inbox = {{"a", "one"}, {"b", "two"}};
+  fs::permissions(root_, fs::perms::all);
+  const auto become_root = [](void*) { ::setfsuid(::geteuid()); };
+  const std::shared_ptr<void> at_end(nullptr, become_root);
+  ::setfsuid(65534);
+  fs::create_directories(done_);
+  ASSERT_TRUE(write_text(done_ / "000000000001-a", "one"));
+  fs::permissions(done_ / "000000000001-a", fs::perms::none);
+  ASSERT_EQ(run(), "");
+  EXPECT_THAT(announced_, ElementsAre("000000000002-b"));
+  EXPECT_EQ(gateway_.collected, 0);
+  fs::permissions(done_ / "000000000001-a", fs::perms::owner_read);
+  ASSERT_TRUE(open()->look(0));
+  ASSERT_EQ(run(), "");
+  EXPECT_EQ(gateway_.collected, 1);
+}
+
 TEST_F(CollectorFaults, ANewCursorWaitsForTheGatewayToBeSureOfItsMark) {
   gateway_.inbox = {{"a", "one"}, {"b", "two"}, {"c", "three"}};
   gateway_.collected = 1;

@@ -225,6 +225,19 @@ TEST_F(DropFolderTest, AMarkerSaysNothingOfWhatIsWrittenAfterIt) {
   EXPECT_THAT(taken(by_marker_), ElementsAre("daily"));
 }
 
+TEST_F(DropFolderTest, NorAfterAChmodThoughACopyWithAnOldDateDoes) {
+  for (const char* name : {"daily.ready", "daily"}) {
+    write(name);
+    await_tick();
+  }
+  fs::permissions(outbox_ / "daily.ready", fs::perms::all);
+  EXPECT_THAT(taken(by_marker_), IsEmpty());
+  fs::remove(outbox_ / "daily.ready");
+  write("daily.ready");
+  fs::last_write_time(outbox_ / "daily.ready", fs::file_time_type::clock::now() - 1h);
+  EXPECT_THAT(taken(by_marker_), ElementsAre("daily"));
+}
+
 TEST_F(DropFolderTest, NoFileSettlesWhileItIsOpenForWriting) {
   std::ofstream writer(outbox_ / "slow");
   writer << "half" << std::flush;

@@ -712,9 +712,27 @@ TEST_F(SendingFaults, AFileThatWasInDoubtIsFiledAsSentOnceItsForkIsMended) {
   EXPECT_THAT(in("reasons"), IsEmpty());
 }
 
-TEST_F(AnswerLost, APeerThatCountsNoForksVouchesForNothing) {
+TEST_F(SendingFaults, ThePeerVouchesForAFileThatWasTriedWhileItWasUnheard) {
+  drop("a", "a");
+  ASSERT_TRUE(step());
+  gateway_.epoch = "second";
   gateway_.peer_epoch.clear();
   gateway_.refusals["b"] = {504, "in_doubt"};
+  drop("b", "b");
+  ASSERT_FALSE(step());
+  gateway_.refusals.clear();
+  gateway_.epoch = "third";
+  gateway_.peer_epoch = "first";
+  ASSERT_TRUE(step());
+  EXPECT_THAT(in("sent"), ElementsAre(Key("a"), Key("b")));
+}
+
+TEST_F(SendingFaults, APeerThatCountsNoForksVouchesForNothing) {
+  gateway_.peer_epoch.clear();
+  drop("a", "a");
+  ASSERT_TRUE(step());
+  gateway_.refusals["b"] = {504, "in_doubt"};
+  drop("b", "b");
   ASSERT_FALSE(step());
   gateway_.refusals.clear();
   gateway_.epoch = "second";

@@ -13,7 +13,7 @@ void Position::follow(const Page& page) {
   const auto lasts = [](const std::string& before, const std::string& now) { return !now.empty() && now == before; };
   if (!lasts(epoch, page.epoch)) undecided = std::max(undecided, tried);
   // A gateway that has just started gives no `peer_epoch`, which does not say that it has changed.
-  if (undecided == 0 || peer_epoch.empty() || !page.peer_epoch.empty()) {
+  if (peer_epoch.empty() || !page.peer_epoch.empty()) {
     if (!lasts(peer_epoch, page.peer_epoch)) doubted = std::max(doubted, undecided);
     undecided = 0;
     peer_epoch = page.peer_epoch;

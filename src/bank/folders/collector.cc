@@ -259,8 +259,11 @@ Status Collector::stage(const SavedBatch& batch, Group& group) {
   RM_ASSIGN(fs::path file, staging_.stage(batch));
   // `done` comes last, since the bank may be moving the file there.
   RM_ASSIGN(const bool has_twin, staging_.has_twin(batch, file));
-  RM_ASSIGN(const bool is_done, sift_done(batch, done_ahead_));
-  if (has_twin || is_done) {
+  const Result<bool> sifted = sift_done(batch, done_ahead_);
+  const bool is_done = sifted.value_or(false);
+  // A file that cannot be read stands for the batch until a look can tell. If it is another, the batch has vanished.
+  if (!sifted) next.doubted += batch.seq;
+  if (has_twin || is_done || !sifted) {
     RM_TRY(remove_file(file));
   } else {
     group.files.push_back(std::move(file));

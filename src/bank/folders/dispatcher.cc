@@ -111,7 +111,8 @@ Status Dispatcher::send_group(size_t first) {
   RM_ASSIGN(const Page page, client_.find_sent(to_, ids));
   auto known = by_id(page);
   const bool are_all_new = std::ranges::all_of(queue_, [](const Parcel& file) { return file.separator == kNoIdYet; });
-  Position position = are_all_new ? Position{.after = page.accepted_through} : position_;
+  Position position =
+      are_all_new ? Position{.after = page.accepted_through, .peer_epoch = position_.peer_epoch} : position_;
   position.follow(page);
   RM_TRY(set_position(position));
 
