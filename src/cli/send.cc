@@ -113,8 +113,8 @@ class Sender {
     if (!options_.after.empty() && predecessor_seq_ == 0) group = group.first(1);
     const auto show = [&](uint64_t done, uint64_t total) { progress_.show_transfer(id, done, total); };
     for (const auto deadline = next_deadline();; std::this_thread::sleep_for(500ms)) {
-      if (unsure_ > 0) {
-        const auto tried = rest.first(std::min(unsure_, rest.size()));
+      if (perhaps_taken_ > 0) {
+        const auto tried = rest.first(std::min(perhaps_taken_, rest.size()));
         const Result<bank::Page> page = client_.find_sent(options_.peer, bank::ids_of(tried));
         if (!page && Clock::now() < deadline) continue;
         if (!page) return fail("{} may have been accepted, so run this again: {}", id, page.error().message);
@@ -125,6 +125,7 @@ class Sender {
       read_ = further.get();
       const size_t accepted = done.accepted.size();
       unsure_ = std::max(unsure_ - std::min(unsure_, accepted), done.unsure);
+      perhaps_taken_ = std::max(perhaps_taken_ - std::min(perhaps_taken_, accepted), done.perhaps_taken);
       read_ -= accepted;
       if (accepted > 0 && accepted < rest.size()) follow(group, done.accepted);
       if (accepted > 0) return accepted;
@@ -263,6 +264,7 @@ class Sender {
   /// These count from the first file that is not accepted.
   size_t read_ = 0;
   size_t unsure_ = 0;
+  size_t perhaps_taken_ = 0;
 };
 
 /// The bytes that a fork lacks count only under the batch's own file name, as the hot folders give a daily file.

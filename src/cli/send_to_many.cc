@@ -190,7 +190,7 @@ class Circular {
       ++one.accepted;
     }
     one.position.tried = std::max<uint64_t>(one.position.tried, one.accepted);
-    one.offered = std::max(one.offered, one.accepted + done.unsure);
+    one.offered = std::max(one.offered, one.accepted + done.perhaps_taken);
     if (done.stop) return;
     one.problem = done.stop.error().message;
     const bank::Submission& file = files_[one.accepted];

@@ -160,6 +160,21 @@ class SendingTest(TwoBanks):
         self.assertIn("has dropped pay", said)
         self.assertEqual(uploads, [b"1"])
 
+    def test_but_a_new_command_sends_a_dropped_file_though_the_gateway_was_catching_up(self) -> None:
+        self.fork_with({"pay": b"1", "rates": b"2"})
+        self.a.command("fork", "resolve", "bank-b", "--drop-all")
+        self.await_session()
+        for to, file in (("bank-b", self.file("pay", b"1")), ("--all", self.file("rates", b"2"))):
+            for bank in (self.a, self.b):
+                bank.kill()
+            self.a.start()
+            waiting = self.spawn(self.a, "send", to, file)
+            with self.assertRaises(subprocess.TimeoutExpired):
+                waiting.wait(3)
+            self.b.start()
+            self.assertEqual(waiting.wait(PATIENCE_S), 0)
+        self.assertEqual(self.delivered()[-2:], ["pay", "rates"])
+
     @known_bug("half was delivered")
     def test_no_half_file_goes_though_its_writer_closes_it_between_writes(self) -> None:
         pay = self.file("pay", b"half")

@@ -154,17 +154,33 @@ TEST_F(CollectorFaults, NoFileIsAnnouncedTwiceThoughARunEndsJustAfterItsWord) {
 TEST_F(CollectorFaults, AnUnreadableFileInDoneNeitherStopsANewCursorNorComesAgain) {
   when_ = Collected::kOnceDone;
   gateway_.inbox = {{"a", "one"}, {"b", "two"}};
-  fs::permissions(root_, fs::perms::all);
+  fs::permissions(scratch_.path(), fs::perms::all);
   const auto become_root = [](void*) { ::setfsuid(::geteuid()); };
   const std::shared_ptr<void> at_end(nullptr, become_root);
   ::setfsuid(65534);
   fs::create_directories(done_);
-  ASSERT_TRUE(write_text(done_ / "000000000001-a", "one"));
+  write(done_ / "000000000001-a", "one");
   fs::permissions(done_ / "000000000001-a", fs::perms::none);
   ASSERT_EQ(run(), "");
   EXPECT_THAT(announced_, ElementsAre("000000000002-b"));
   EXPECT_EQ(gateway_.collected, 0);
   fs::permissions(done_ / "000000000001-a", fs::perms::owner_read);
+  ASSERT_TRUE(open()->look(0));
+  ASSERT_EQ(run(), "");
+  EXPECT_EQ(gateway_.collected, 1);
+}
+
+TEST_F(CollectorFaults, NoFileComesAgainThatIsRemovedWhileANewCursorCatchesUp) {
+  when_ = Collected::kOnceRemoved;
+  gateway_.inbox = {{"a", "one"}, {"b", "two"}};
+  write(inbox_ / "000000000001-a", "one");
+  write(inbox_ / "000000000002-b", "another chain's");
+  gateway_.tamper = [this](const io::HttpRequest& request, io::HttpResponse&) {
+    if (request.path.back() != "onward" || !announced_.empty()) return;
+    for (const char* name : {"000000000001-a", "000000000002-b"}) fs::remove(inbox_ / name);
+  };
+  ASSERT_EQ(run(), "");
+  EXPECT_THAT(announced_, ElementsAre("000000000002-b"));
   ASSERT_TRUE(open()->look(0));
   ASSERT_EQ(run(), "");
   EXPECT_EQ(gateway_.collected, 1);

@@ -125,9 +125,11 @@ Submitted Client::submit(const PeerChannel& peer, std::span<const Submission> fi
     done.stop = answer.succeeded() ? not_a_receipt(files[place]) : answer.refusal();
     done.status = answer.status;
     done.code = answer.code();
-    if ((answer.status / 100 != 4 || done.code.empty()) && done.code != "checking_routes") unsure = files.size();
+    if ((answer.status / 100 != 4 && answer.status != 503) || done.code.empty()) unsure = files.size();
   }
-  done.unsure = done.stop ? 0 : unsure - std::min(unsure, done.accepted.size());
+  done.perhaps_taken = done.stop ? 0 : unsure - std::min(unsure, done.accepted.size());
+  const bool could_not_look = done.status == 503 && done.code != "checking_routes";
+  done.unsure = could_not_look ? files.size() - done.accepted.size() : done.perhaps_taken;
   return done;
 }
 

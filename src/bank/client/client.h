@@ -32,6 +32,8 @@ struct Submitted {
   std::string code;
   /// So many from there on may have been all the same, as by a gateway whose disk failed or whose proxy gave up.
   size_t unsure = 0;
+  /// The same, without those that only an earlier call could have brought.
+  size_t perhaps_taken = 0;
 };
 
 struct Downloaded {

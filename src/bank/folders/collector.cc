@@ -118,13 +118,20 @@ Status Collector::prepare(std::vector<fs::path>& shown) {
 
 Status Collector::find_done_ahead() {
   done_ahead_.clear();
+  shown_ahead_.clear();
   // In the order in which files move, so that none slips between two listings.
   for (const fs::path& folder : {inbox_.held(), inbox_.view, inbox_.done}) {
     if (inbox_.done.empty() || is_absent(folder)) continue;
     RM_ASSIGN(auto files, list_numbered(folder));
     for (NumberedFile& file : files) {
+      if (!cursor_.wants(file.number)) continue;
+      if (folder == inbox_.view && when_ != Collected::kOnceSaved) {
+        const Result<Content> content = hash_file(file.path);
+        if (content || is_absent(file.path))
+          shown_ahead_[file.path.filename()] = content ? to_hex(content->sha256) : "";
+      }
       file.path = inbox_.done / file.path.filename();
-      if (cursor_.wants(file.number)) done_ahead_.push_back(std::move(file));
+      done_ahead_.push_back(std::move(file));
     }
   }
   std::ranges::sort(done_ahead_, {}, &NumberedFile::number);
@@ -261,9 +268,11 @@ Status Collector::stage(const SavedBatch& batch, Group& group) {
   RM_ASSIGN(const bool has_twin, staging_.has_twin(batch, file));
   const Result<bool> sifted = sift_done(batch, done_ahead_);
   const bool is_done = sifted.value_or(false);
-  // A file that cannot be read stands for the batch until a look can tell. If it is another, the batch has vanished.
-  if (!sifted) next.doubted += batch.seq;
-  if (has_twin || is_done || !sifted) {
+  const auto shown = shown_ahead_.extract(file.filename());
+  // A file that could not be read stands for the batch. Unless a look finds that it is, the batch has vanished.
+  const bool is_unsure = !is_done && (!sifted || (shown && shown.mapped().empty()));
+  if (is_unsure) next.doubted += batch.seq;
+  if (has_twin || is_done || is_unsure || (shown && shown.mapped() == batch.sha256)) {
     RM_TRY(remove_file(file));
   } else {
     group.files.push_back(std::move(file));

@@ -87,6 +87,8 @@ class Collector {
   SeqSet unshown_;
   /// Where in `done` the files are, or will be, that the bank had past the cursor when that was loaded or made.
   std::vector<NumberedFile> done_ahead_;
+  /// The hashes of those that were in view then, by name. Empty for one that went before it was read.
+  std::map<std::string, std::string> shown_ahead_;
 };
 
 }  // namespace relaymesh::bank
