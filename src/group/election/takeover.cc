@@ -2,8 +2,8 @@
 
 #include <fmt/ranges.h>
 
-#include "group/election/sites.h"
 #include "group/election/fitness.h"
+#include "group/election/sites.h"
 
 namespace relaymesh::group {
 namespace {
