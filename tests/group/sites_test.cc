@@ -225,6 +225,16 @@ TEST_F(TwoSites, AChangeThatWouldStopAShardIsRefused) {
   EXPECT_LT(longest_gap(), 1s);
 }
 
+TEST_F(TwoSites, NoHolderBecomesAWitnessForTheSakeOfAMemberThatCannotCatchUp) {
+  for (const MemberId id : sites[1]) group.kill(id);
+  group.run_traffic(2s);
+  group.start(2);
+  group.run_traffic(2s);
+  EXPECT_THAT(group.refusal_of_change(1, {.member = 3, .address = "anywhere", .is_witness = true}),
+              HasSubstr("fewer than two that hold batches"));
+  EXPECT_LT(longest_gap(), 1s);
+}
+
 TEST_F(TwoSites, AWitnessThatReachesMoreRelaysOrNoneMovesNothing) {
   const VirtualGroup::RegisterValues before = group.register_values;
   for (const uint64_t relays : {uint64_t{0}, 3 * VirtualGroup::kRelays}) {

@@ -15,16 +15,19 @@ uint64_t batch_bytes(const Census& census, ShardId shard) {
   return bytes;
 }
 
+/// One that has restarted waits for all who are listed (rule 5).
+bool will_take_part(const Census& census, const Members& listed, MemberId member) {
+  const auto is_present = [&](MemberId one) { return census.present.contains(one); };
+  return is_present(member) && (census.present.at(member).has_caught_up || std::ranges::all_of(listed, is_present));
+}
+
 /// Each roster must vote the leaver out, and the members that stay must be able to vote without it.
 Status check_votes(const Census& census, const Members& after, MemberId leaver) {
   Members absent;
   for (const MemberId member : after) {
     if (!census.present.contains(member)) absent.insert(member);
   }
-  // One that has restarted waits for all who are listed (rule 5).
-  const auto will_vote = [&](MemberId member) {
-    return census.present.contains(member) && (census.present.at(member).has_caught_up || absent.empty());
-  };
+  const auto will_vote = [&](MemberId member) { return will_take_part(census, after, member); };
   // Those that replace a lost site can catch up only once all of its members have been removed.
   const auto may_vote = [&](MemberId member) {
     return census.present.contains(leaver) ? will_vote(member) : census.present.contains(member);
@@ -60,10 +63,10 @@ Status check_holders(const Census& census, MemberId leaver) {
 }
 
 /// A majority may be mostly witnesses.
-Status check_keepers(const Census& census, const Members& after, MemberId leaver) {
-  const auto is_present = [&](MemberId member) { return census.present.contains(member); };
-  if (!is_present(leaver) || std::ranges::count_if(after, is_present) >= 2) return {};
-  return fail("without member {}, fewer than two that hold batches would answer. Start another first", leaver);
+Status check_keepers(const Census& census, const Directory& after, MemberId leaver) {
+  const auto can_hold = [&](MemberId member) { return will_take_part(census, after.members(), member); };
+  if (!census.present.contains(leaver) || std::ranges::count_if(after.keepers(), can_hold) >= 2) return {};
+  return fail("without member {}, fewer than two that hold batches would take part. Start another first", leaver);
 }
 
 Status check_releases(const Census& census, const Directory& before, const Directory& after) {
@@ -178,7 +181,7 @@ Status check_change(const Census& census, const Directory& before, const Directo
     RM_TRY(check_holders(census, member));
   }
   for (const MemberId member : before.keepers()) {
-    if (!after.keepers().contains(member)) RM_TRY(check_keepers(census, after.keepers(), member));
+    if (!after.keepers().contains(member)) RM_TRY(check_keepers(census, after, member));
   }
   RM_TRY(check_releases(census, before, after));
   return check_room(census, before, after);
