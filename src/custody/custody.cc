@@ -286,7 +286,9 @@ class GatewayCustody : public Custody {
   }
 
  private:
-  static tl::unexpected<Refusal> refuse_unknown(const ChannelId& id) {
+  [[nodiscard]] tl::unexpected<Refusal> refuse_unknown(const ChannelId& id) const {
+    if (!id.name.empty() && context_.options.has_outdated_reader())
+      return refuse(Refusal::Code::kUnknownChannel, "a member runs a release that has no channels: upgrade it");
     if (!id.name.empty()) return refuse(Refusal::Code::kUnknownChannel, "the map has no such channel with that bank");
     return refuse(Refusal::Code::kUnknownPeer, "the map has no such session with that bank");
   }
@@ -337,6 +339,7 @@ class GatewayCustody : public Custody {
       const Side side = session.from == self() ? Side::kOutbox : Side::kInbox;
       const NodeId peer = session.from == self() ? session.to : session.from;
       open_channel(side, peer);
+      if (context_.options.has_outdated_reader()) continue;
       for (const std::string& name : session.channels) open_channel(side, {peer, name});
     }
     for (const Book& book : context_.books->all()) {

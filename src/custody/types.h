@@ -55,6 +55,9 @@ struct Options {
   std::shared_ptr<Commons> commons;
   /// A lone gateway has none, and relays keep it from running beside a group.
   std::optional<Era> era;
+  /// Whether a member on 0.3.3 may have to open the store. It then begins no channel and shares no bytes. Call
+  /// `set_map` once that ends.
+  std::function<bool()> has_outdated_reader = [] { return false; };
 
   [[nodiscard]] Duration names_kept_for() const { return std::max(retention, name_retention); }
 };

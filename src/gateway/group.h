@@ -130,6 +130,7 @@ class Group final : private group::Host {
   std::filesystem::path data_dir_;
   bool has_leftovers_ = false;
   Timer leftovers_timer_{loop_, [this] { look_for_leftovers(); }};
+  bool holds_formats_back_ = false;
   bool draining_ = false;
   std::map<group::MemberId, Instant> next_map_at_;
   Timer map_timer_{loop_, [this] { pass_map_on(); }};

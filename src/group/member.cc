@@ -175,6 +175,12 @@ class MemberCore final : public Member {
 
   [[nodiscard]] bool is_outdated(MemberId member) const override { return outdated_.contains(member); }
 
+  [[nodiscard]] bool has_outdated_member() const override {
+    return std::ranges::any_of(context_.others, [&](const auto& other) {
+      return context_.listed.contains(other.first) && !other.second.said.knows_sites;
+    });
+  }
+
   [[nodiscard]] bool has_newest_map() const override {
     return state_ != State::kCatchingUp && hears_majority() &&
            std::ranges::none_of(context_.others,

@@ -111,6 +111,9 @@ class Member {
   [[nodiscard]] virtual bool is_outreached() const = 0;
   /// That member, which is heard, runs 0.3.3.
   [[nodiscard]] virtual bool is_outdated(MemberId member) const = 0;
+  /// A listed member ran 0.3.3 when it was last heard, so no store may take a format that is later than that. One that
+  /// takes part has heard all but newcomers (rule 5).
+  [[nodiscard]] virtual bool has_outdated_member() const = 0;
   /// It has heard from its group, and no member has told of a later map.
   [[nodiscard]] virtual bool has_newest_map() const = 0;
   /// Of any shard's roster.

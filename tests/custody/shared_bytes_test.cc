@@ -69,6 +69,18 @@ TEST_F(SharedBytes, TheyCountOnceAndStayUntilTheLastPeerHasCollected) {
   EXPECT_THAT(share("report"), HasReceipt(1));
 }
 
+TEST_F(SharedBytes, ThereAreNoneWhileAnOutdatedMemberMayReadTheStore) {
+  const auto is_outdated = std::make_shared<bool>(true);
+  alpha.options.has_outdated_reader = [is_outdated] { return *is_outdated; };
+  restart(alpha);
+  meet_gamma();
+  connect();
+  ASSERT_THAT(put_sized("report", kBytes), HasReceipt(1));
+  EXPECT_THAT(share("report"), IsRefused(kExpired));
+  *is_outdated = false;
+  EXPECT_THAT(share("report"), IsNotYet());
+}
+
 TEST_F(SharedBytes, TheyGiveWayOnceAllHaveCollected) {
   ASSERT_THAT(put_sized("report", kBytes), HasReceipt(1));
   ASSERT_TRUE(collect(1));

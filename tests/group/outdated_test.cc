@@ -29,5 +29,17 @@ TEST(OutdatedMember, IsKnownAsSuchWheneverItIsNamedAsAnOwner) {
   EXPECT_TRUE(group.time.run_until([&] { return !group.member(1)->is_outdated(2); }, 1s));
 }
 
+TEST(OutdatedMember, HoldsNewFormatsBackEvenWhileItIsAway) {
+  VirtualGroup group(3, 1);
+  group.outdated = {2};
+  ASSERT_TRUE(group.run_until_whole({1, 2, 3}));
+  group.kill(2);
+  group.run_traffic(2s);
+  EXPECT_TRUE(group.member(1)->has_outdated_member());
+  group.outdated = {};
+  group.start(2);
+  EXPECT_TRUE(group.time.run_until([&] { return !group.member(1)->has_outdated_member(); }, 1s));
+}
+
 }  // namespace
 }  // namespace relaymesh::testing
