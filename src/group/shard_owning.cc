@@ -291,20 +291,24 @@ Result<Record> Shard::propose(const Term& term, const std::map<MemberId, Holding
   const auto holding_of = [&](MemberId member) {
     return votes.contains(member) ? votes.at(member) : stance_of(member)->holding;
   };
-  // After rules 11 and 13, best is one whose disk answers and that needs only the log's tail, then one that answers,
-  // then one that stays, then the order. A vote has been synced, so it shows a disk that hangs before its member does.
-  // A whole copy is best made for one that is no holder, which can first give up its old one, and so needs no room for
-  // two.
+  // After rules 11 and 13, best is one whose disk answers and that needs only the log's tail, then one that has a copy
+  // or the room for one, then one that answers, then one that stays, then the order. A vote has been synced, so it
+  // shows a disk that hangs before its member does. One that is no holder is mended with less reading.
   const auto merit = [&](MemberId member) {
     const Feed* feed = tenure_->feed_of(member);
     const bool is_quick = feed != nullptr ? feed->is_ready() && feed->stalled_for() < kLongestStall + context_.slack
                                           : tenure_->can_continue(holding_of(member));
-    const bool has_room = is_quick || (context_.is_staying(member) && !holding_of(member).counts_for(pledge().record));
+    const bool has_room =
+        is_quick || (!context_.health_of(member).is_full &&
+                     (holding_of(member).exists ||
+                      has_room_for_copies(context_.heard(member)->free_bytes, tenure_->rough_bytes())));
+    const bool reads_little =
+        is_quick || (context_.is_staying(member) && !holding_of(member).counts_for(pledge().record));
     const bool is_across = context_.works_in_another_site(member);
     return std::tuple(holding().is_damaged && is_quick && !holding_of(member).is_damaged,
                       feed != nullptr ? is_fed_in_another_site(member) : is_across && is_quick,
-                      !context_.health_of(member).is_stalled, is_quick, is_across, !context_.is_slow(member),
-                      context_.is_prompt(member), has_room, votes.contains(member),
+                      !context_.health_of(member).is_stalled, is_quick, is_across, has_room, !context_.is_slow(member),
+                      context_.is_prompt(member), reads_little, votes.contains(member),
                       order_.end() - std::ranges::find(order_, member));
   };
   for (const MemberId member : record.roster) {

@@ -81,6 +81,10 @@ class Disk {
   virtual DiskStatus rename(const std::string& from, const std::string& to) = 0;
   virtual DiskStatus remove(const std::string& name) = 0;
   virtual DiskStatus sync_names() = 0;
+  /// Gives a file a second name, as durably as those. Not every disk can.
+  virtual DiskStatus link(const std::string& from, const std::string& /*to*/) {
+    return fail("cannot link {}", path_of(from));
+  }
 
   /// Like `open`, for a file whose bytes the caller caches itself. One thread at a time writes it from its
   /// start. Each write starts on a page, and may fill the rest of its last page.

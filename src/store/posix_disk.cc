@@ -260,6 +260,12 @@ class PosixDisk : public Disk {
     return {};
   }
 
+  DiskStatus link(const std::string& from, const std::string& to) override {
+    if (::linkat(directory_.get(), from.c_str(), directory_.get(), to.c_str(), 0) != 0)
+      return failed_to("link", path_ / from);
+    return {};
+  }
+
   DiskStatus remove(const std::string& name) override {
     if (::unlinkat(directory_.get(), name.c_str(), 0) != 0) return failed_to("remove", path_ / name);
     return {};

@@ -3,7 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "group/election/pledges.h"
-#include "group/replication/comparison.h"
+#include "group/replication/borrowed.h"
+#include "group/replication/copy.h"
 #include "group/virtual_group.h"
 
 namespace relaymesh::testing {
@@ -105,6 +106,66 @@ TEST_F(LargeStore, IsNotCopiedAgainAfterAPowerCut) {
   for (const MemberId id : kAll) group.start(id);
   EXPECT_TRUE(ends_with_three_equal_copies());
   EXPECT_LT(group.sent_bytes[group::channel_of(0)], kPartBytes);
+}
+
+/// The follower's disk is full, so after a power cut one holder must be the other's second.
+class WithoutAFollower : public LargeStore {
+ protected:
+  WithoutAFollower() {
+    group.disk(3).set_capacity(32 << 20);
+    EXPECT_TRUE(group.time.run_until([&] { return group.disk(3).used_bytes() < kPartBytes; }, 10s));
+  }
+};
+
+TEST_F(WithoutAFollower, NoDiskNeedsRoomForTwoCopiesAfterAPowerCut) {
+  for (const MemberId id : kAll) group.kill(id, true);
+  for (const MemberId id : kAll) group.start(id);
+  uint64_t most_used = 0;
+  EXPECT_TRUE(group.time.run_until(
+      [&] {
+        for (const MemberId id : kAll) most_used = std::max(most_used, group.disk(id).used_bytes());
+        return group.member(3)->owner(0).has_value();
+      },
+      3s));
+  EXPECT_LT(most_used, 25U << 20);
+  EXPECT_TRUE(copy_on(1) == copy_on(2));
+}
+
+TEST_F(WithoutAFollower, AHoldersCopyStaysAsItIsUntilTheNewOneIsAdopted) {
+  for (const MemberId id : kAll) group.kill(id, true);
+  const auto pledge = [&] { return group::read_pledges(*group.disk(2).mount()).value().shards[0]; };
+  const uint64_t old_copy = pledge().copy;
+  const std::string name = group::Copy::prefix(0, old_copy) + "store.retained";
+  group.disk(2).flip_a_bit(name, 5);
+  const Bytes before = group.disk(2).snapshot().at(name);
+  group.sent_bytes = {};
+  for (const MemberId id : kAll) group.start(id);
+  ASSERT_TRUE(group.time.run_until([&] { return group.sent_bytes[group::channel_of(0)] > 8 << 20; }, 3s));
+  group.kill(2);
+  ASSERT_EQ(pledge().copy, old_copy);
+  EXPECT_TRUE(group.disk(2).snapshot().at(name) == before);
+  group.disk(3).set_capacity(uint64_t{1} << 40);
+  group.start(2);
+  EXPECT_TRUE(ends_with_three_equal_copies());
+}
+
+TEST(BorrowedFiles, AreLetGoOfBeforeAnyChangeUnderAnyName) {
+  using enum group::Operation::Kind;
+  SimulatedDisk disk;
+  disk.restore({{"old.a", {1, 2}}, {"old.b", {3, 4}}, {"old.c", {5}}});
+  const store::DiskPtr files = disk.mount();
+  group::Borrowed borrowed(files, "new.", "draft");
+  for (const char* name : {"a", "b", "c", "d"}) ASSERT_TRUE(borrowed.borrow("old.", name));
+  EXPECT_EQ(disk.used_bytes(), 5U);
+  ASSERT_TRUE(borrowed.make_way_for({kRename, "a", "d"}) && files->rename("new.a", "new.d"));
+  ASSERT_TRUE(borrowed.make_way_for({kWrite, "d"}));
+  ASSERT_TRUE(files->open("new.d").value()->write(0, std::array{ByteView(Bytes{9})}));
+  ASSERT_TRUE(borrowed.make_way_for({kDiscard, "b"}));
+  files->open("new.b").value()->discard(0, 1);
+  ASSERT_TRUE(borrowed.make_way_for({kCreate, "c"}));
+  EXPECT_EQ(disk.snapshot(),
+            (SimulatedDisk::Image{
+                {"old.a", {1, 2}}, {"old.b", {3, 4}}, {"old.c", {5}}, {"new.b", {0, 4}}, {"new.d", {9, 2}}}));
 }
 
 TEST_F(LargeStore, NoCopyIsChangedUnderItsOldStamp) {

@@ -23,6 +23,7 @@ struct Inode {
   std::set<size_t> holes;
   size_t reserved_end = 0;
   bool is_unreadable = false;
+  bool was_linked = false;
 
   [[nodiscard]] size_t used_bytes() const { return seen.size() - holes.size() * kSectorBytes; }
 
@@ -74,7 +75,10 @@ struct SimulatedDisk::State {
   }
   [[nodiscard]] uint64_t used_bytes() const {
     uint64_t used = 0;
-    for (const auto& [name, inode] : names) used += inode->used_bytes();
+    std::set<InodePtr> counted;
+    for (const auto& [name, inode] : names) {
+      if (!inode->was_linked || counted.insert(inode).second) used += inode->used_bytes();
+    }
     return used;
   }
 
@@ -204,6 +208,13 @@ class Mount : public store::Disk {
       names.erase(from);
       names[to] = inode;
     });
+    return {};
+  }
+
+  DiskStatus link(const std::string& from, const std::string& to) override {
+    RM_TRY(check_exists(from));
+    state_->names.at(from)->was_linked = true;
+    change_names([to, inode = state_->names.at(from)](Names& names) { names[to] = inode; });
     return {};
   }
 

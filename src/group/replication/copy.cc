@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "group/replication/borrowed.h"
 #include "group/replication/folder.h"
 
 namespace relaymesh::group {
@@ -10,6 +11,7 @@ namespace {
 
 using store::DiskStatus;
 
+const std::string kStorePrefix = "store.";
 const std::string kMarkName = "position";
 /// The position and its complement, in one of two sectors by turns, so that a write that fails leaves the one before.
 constexpr size_t kMarkBytes = 16;
@@ -36,7 +38,10 @@ std::array<std::optional<Position>, 2> read_marks(store::Disk& disk, const std::
 class Copy::Files {
  public:
   Files(const store::DiskPtr& disk, ShardId shard, uint64_t id)
-      : all(disk, prefix(shard, id)), store(Copy::folder(disk, shard, id)) {}
+      : all(disk, prefix(shard, id)),
+        store(Copy::folder(disk, shard, id)),
+        store_prefix(prefix(shard, id) + kStorePrefix),
+        borrowed(disk, store_prefix, prefix(shard, id) + "draft") {}
 
   /// For any but a write.
   DiskStatus make(const Operation& operation) {
@@ -61,6 +66,10 @@ class Copy::Files {
   /// Makes the first, and with it the writes that follow on from it. Returns how many that is.
   store::DiskResult<size_t> make_some(std::span<const Operation> operations) {
     const Operation& first = operations.front();
+    if (!borrowed.is_empty()) {
+      open_.clear();
+      RM_TRY(borrowed.make_way_for(first));
+    }
     if (first.kind != Operation::Kind::kWrite) return make(first).map([] { return size_t{1}; });
     std::vector<ByteView> parts;
     uint64_t end = first.offset;
@@ -125,7 +134,7 @@ class Copy::Files {
 
   store::DiskResult<Difference> compare(const Comparison& comparison) {
     open_.clear();
-    return clear_what_differs(*store, comparison);
+    return borrowed.compare(comparison);
   }
 
   DiskStatus erase() {
@@ -136,6 +145,8 @@ class Copy::Files {
 
   Folder all;
   const store::DiskPtr store;
+  const std::string store_prefix;
+  Borrowed borrowed;
   bool has_mark = false;
   size_t next_mark = 0;
 
@@ -161,7 +172,7 @@ class Copy::Files {
 std::string Copy::prefix(ShardId shard, uint64_t id) { return fmt::format("shard-{:02}-{:016x}.", shard, id); }
 
 store::DiskPtr Copy::folder(const store::DiskPtr& disk, ShardId shard, uint64_t id) {
-  return std::make_shared<Folder>(disk, prefix(shard, id) + "store.");
+  return std::make_shared<Folder>(disk, prefix(shard, id) + kStorePrefix);
 }
 
 store::DiskPtr Copy::folder() const { return files_->store; }
@@ -319,6 +330,24 @@ Task Copy::begin_mending(Position position, const std::vector<Operation>& creati
   queue_.hold();
   add_job([files = files_, names, position] { return files->start_again(names, position); }, [] {});
   return [this] { queue_.release(); };
+}
+
+void Copy::borrow_from(const Copy& old, const std::vector<Operation>& creations) {
+  add_job(
+      [files = files_, lender = old.files_->store_prefix, creations]() -> DiskStatus {
+        for (const Operation& creation : creations) RM_TRY(files->borrowed.borrow(lender, creation.name));
+        return {};
+      },
+      [] {});
+}
+
+void Copy::keep_what_is_borrowed() {
+  add_job(
+      [files = files_] {
+        files->borrowed.keep_all();
+        return DiskStatus();
+      },
+      [] {});
 }
 
 void Copy::compare(Comparison comparison, std::function<void(Difference)> done) {

@@ -52,6 +52,10 @@ class Copy {
   /// Starts again as a new copy at that position would with this first filling, but each file that it has of those
   /// keeps its bytes until it has been compared. Nothing on disk changes before the task that it returns has run.
   [[nodiscard]] Task begin_mending(Position position, const std::vector<Operation>& creations);
+  /// For a new one, in place of its first filling. It is then mended, and the old one, which is idle, stays as it is.
+  void borrow_from(const Copy& old, const std::vector<Operation>& creations);
+  /// Once the old one is no longer the member's, on disk.
+  void keep_what_is_borrowed();
   void compare(Comparison comparison, std::function<void(Difference)> done);
   /// `done` comes once the copy is fit to be stamped. Unless a store has it open, all of it is synced by then.
   void finish(bool is_open, Task done);

@@ -28,6 +28,9 @@ class Folder : public store::Disk {
   store::DiskStatus rename(const std::string& from, const std::string& to) override {
     return disk_->rename(prefix_ + from, prefix_ + to);
   }
+  store::DiskStatus link(const std::string& from, const std::string& to) override {
+    return disk_->link(prefix_ + from, prefix_ + to);
+  }
   store::DiskStatus remove(const std::string& name) override { return disk_->remove(prefix_ + name); }
   store::DiskStatus sync_names() override { return disk_->sync_names(); }
   store::DiskResult<store::FilePtr> open_uncached(const std::string& name) override {

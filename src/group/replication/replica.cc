@@ -18,16 +18,18 @@ bool Replica::begin_feed(MemberId from, Shipment& first) {
   // A disk that is over half full has no room for both. A holder's must stay until the new one is whole (rule 8).
   const bool is_void = is_afresh && (first.voids_old_copy || !holding().counts_for(pledge().record));
   const bool mends = is_void && copy_ && first.may_mend;
+  const bool borrows = is_afresh && !is_void && first.may_mend && copy_->is_idle();
   is_void && !mends ? release() : end_feed();
   inflow_ = std::make_unique<Inflow>();
   inflow_->from = from;
-  inflow_->applied = {.feed = first.feed, .is_adopted = !is_afresh, .is_mending = mends};
+  inflow_->applied = {.feed = first.feed, .is_adopted = !is_afresh, .is_mending = mends || borrows};
   store::SegmentLengths synced;
   for (const Operation& creation : first.filling) {
     if (const auto segment = store::segment_number(creation.name)) synced[*segment] = creation.offset;
   }
   if (mends) begin_mending(first);
   if (is_afresh && !mends) inflow_->fresh = std::make_unique<Copy>(context_, shard_, first.from.position);
+  if (borrows) inflow_->fresh->borrow_from(*copy_, std::exchange(first.filling, {}));
   Copy& target = inflow_->fresh ? *inflow_->fresh : *copy_;
   target.begin_tenure(first.tenure);
   if (is_afresh) target.synced = {std::move(synced), first.synced_at};
@@ -136,7 +138,8 @@ void Replica::switch_to(std::unique_ptr<Copy> copy, const Term& stamp, Task done
   half_mended_ = 0;
   pledge().copy = copy_ ? copy_->id() : 0;
   pledge().stamp = stamp;
-  context_.book.save([old, done = std::move(done)] {
+  context_.book.save([this, old, id = pledge().copy, done = std::move(done)] {
+    if (*old && copy_ && copy_->id() == id) copy_->keep_what_is_borrowed();
     Copy::erase(std::move(*old));
     done();
   });

@@ -23,6 +23,8 @@ class Tenure final : public Runtime {
 
   /// Whether that copy can go on from the log.
   [[nodiscard]] bool can_continue(const Holding& holding) const;
+  /// As if each file were a full segment.
+  [[nodiscard]] uint64_t rough_bytes() const { return recorder_->contents().files.size() * store::kMaxSegmentBytes; }
   /// Starts a feed, in place of any that the member has. A whole copy is adopted only once all that it may be sent has
   /// been verified.
   void feed(MemberId member, const Holding& holding);

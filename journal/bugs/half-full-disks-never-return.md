@@ -1,0 +1,10 @@
+# A shard on half full disks never returned after a power cut
+
+- **Found by:** an independent tester (a model), on replicas.
+- **Showed:** with disks 60% full and a follower that was full or slow, the new owner filled a sound member's disk. That member failed, and every shard stopped.
+- **Cause:** a holder's copy must stay until a new one is whole (rule 8), and the new one was written in full beside it. The choice of a second holder never looked at free space.
+- **Fix:** the new copy starts as hard links to the old one's files, and is compared as in any mending. A file that differs, or is written to, becomes its own first.
+  A member that has neither a copy nor the room for one is chosen last in its site.
+- **Rejected:** mending the holder's copy in place. One lost disk in that time would leave no copy that counts.
+- **Cost:** a file that differs anywhere is sent whole, and needs up to 64 MiB. The messages are unchanged, so an owner on 0.4.0 can feed such a copy.
+- **Test:** `WithoutAFollower.*` and `BorrowedFiles.*`.
