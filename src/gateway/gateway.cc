@@ -102,6 +102,7 @@ Status Gateway::become_member(const node::GroupSettings& group, node::GroupDraft
 }
 
 Status Gateway::start_as_founder(const node::GroupSettings& group, node::GroupDraft& draft) {
+  const custody::Briefing briefing = lone_custody_->briefing();
   stop_transport();
   stores_ = {};
   lone_custody_.reset();
@@ -114,6 +115,7 @@ Status Gateway::start_as_founder(const node::GroupSettings& group, node::GroupDr
   settings_.group = group;
   RM_ASSIGN(store::DiskPtr disk, store::open_directory(settings_.node.data_dir / node::kGroupFolder));
   RM_TRY(start_stores(std::move(disk), group::Member::Origin::kJustFounded));
+  group_->brief(briefing);
   return start_transport();
 }
 

@@ -67,6 +67,10 @@ Group::Group(io::EventLoop& loop, const Settings& settings, node::Membership& me
 // The member closes its shards as it ends, which needs the rest of this.
 Group::~Group() { member_.reset(); }
 
+void Group::brief(const custody::Briefing& briefing) {
+  for (auto& shard : shards_) shard.first_briefing = briefing;
+}
+
 std::optional<NodeId> Group::peer_of(const network::Session& session) const {
   const NodeId bank = membership_.credentials().self;
   if (session.from != bank && session.to != bank) return std::nullopt;
@@ -153,10 +157,11 @@ Status Group::check_ready() const {
 }
 
 Status Group::open(group::ShardId shard, Runtime& runtime, store::DiskPtr disk, ByteView briefing) {
+  const custody::Briefing first_briefing = std::exchange(shards_[shard].first_briefing, {});
   options_.era = {group::era_at_peers(member_->directory()), member_->directory().era > 0};
   RM_ASSIGN(shards_[shard].custody,
             custody::Custody::open(runtime, std::move(disk), map_for(shard), membership_.credentials(), options_));
-  shards_[shard].custody->take_briefing(custody::decode_briefing(briefing));
+  shards_[shard].custody->take_briefing(briefing.empty() ? first_briefing : custody::decode_briefing(briefing));
   owner_.on_opened(*shards_[shard].custody);
   if (shards_[shard].verifications > 0) shards_[shard].custody->hold_space([] {});
   return {};

@@ -49,6 +49,9 @@ class Group final : private group::Host {
                                               node::Membership& membership, Stores& stores, Owner owner);
   ~Group() override;
 
+  /// For a founder, before its shards open: what its lone store knew of the peers (rule 12).
+  void brief(const custody::Briefing& briefing);
+
   void apply_map();
   void drain(Task done);
 
@@ -73,6 +76,7 @@ class Group final : private group::Host {
     std::optional<uint64_t> term;  ///< Nothing until it is served.
     Instant served_since;
     size_t verifications = 0;
+    custody::Briefing first_briefing;  ///< Until it has been opened.
   };
   struct Reading {
     std::function<Status()> read;

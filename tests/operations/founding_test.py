@@ -74,6 +74,14 @@ class FoundingTest(GroupSite):
             mark = self.api.collect(peer, len(read))
             self.assertEqual(mark.status, 204, mark.body)
 
+    def test_batches_for_a_peer_that_is_down_are_still_spooled(self) -> None:
+        self.api.send("b", "before", b"one")
+        self.lab.fault("kill", "b")
+        self.settings.write_text(self.with_group)
+        self.assertIn("holds the new group", self.create().stdout)
+        answer = self.api.request("PUT", "/v1/outbox/b/after?wait=0", b"two")
+        self.assertEqual(answer.status, 202, answer.body)
+
     def test_no_request_is_refused_and_no_batch_is_lost(self) -> None:
         sent: dict[str, list[bytes]] = {"b": [], "c": [], "a": []}
         read: list[bytes] = []
