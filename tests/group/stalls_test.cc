@@ -1,0 +1,101 @@
+// Known ways in which a group stalls or stays weak. All times are virtual.
+
+#include <gtest/gtest.h>
+
+#include "group/virtual_group.h"
+#include "support/known_bug.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using group::MemberId;
+
+/// Member 1 owns the first shard, and 2 is its second holder.
+void settle(VirtualGroup& group, const group::Members& all = {1, 2, 3}) {
+  ASSERT_TRUE(group.run_until_whole(all));
+  group.run_traffic(5s);
+  ASSERT_EQ(group.member(3)->owner(0), 1);
+}
+
+bool confirms_within(VirtualGroup& group, Duration limit) {
+  // What was under way does not count.
+  group.run_traffic(100ms);
+  const size_t before = group.confirmed(0);
+  group.run_traffic(limit - 100ms);
+  return group.confirmed(0) > before;
+}
+
+TEST(Stalls, NoneIfAMemberRestartsWhileASiteIsLost) {
+  VirtualGroup group(layout("ababw"), 1);
+  settle(group, {1, 2, 3, 4, 5});
+  for (const MemberId id : {2, 4}) group.kill(id, true);
+  ASSERT_TRUE(confirms_within(group, 2s));
+  group.kill(3);
+  group.start(3);
+  known_bug("it stops", [&] { EXPECT_TRUE(confirms_within(group, 10s)) << "it stops"; });
+  EXPECT_NE(group.member(3)->report().waits_for, "");
+}
+
+TEST(Stalls, NoneOverTwoSecondsIfTheOwnersDiskHangs) {
+  VirtualGroup group(3, 1);
+  settle(group);
+  group.set_disk_hangs(1, true);
+  known_bug("too late", [&] { EXPECT_TRUE(confirms_within(group, 2s)) << "too late"; });
+  EXPECT_TRUE(confirms_within(group, 10s));
+}
+
+TEST(Stalls, NoneOverTwoSecondsIfTheOwnerLosesItsLinks) {
+  VirtualGroup group(3, 1);
+  settle(group);
+  group.member(1)->set_reach(0);
+  const auto has_moved = [&] { return group.member(3)->owner(0) == 2; };
+  known_bug("too late", [&] { EXPECT_TRUE(group.time.run_until(has_moved, 2s)) << "too late"; });
+  EXPECT_TRUE(group.time.run_until(has_moved, 10s));
+}
+
+TEST(Stalls, NoneOverTwoSecondsIfTheRegisterHangsForAMomentAsASiteIsLost) {
+  VirtualGroup group(layout("ababw"), 1);
+  for (const MemberId id : {1, 2, 3, 4, 5}) group.added_delays[id] = 15ms;
+  settle(group, {1, 2, 3, 4, 5});
+  group.register_patience = 1500ms;
+  group.register_is_down = true;
+  group.time.schedule(group.time.now() + 700ms, [&] { group.register_is_down = false; });
+  for (const MemberId id : {1, 3}) group.set_paused(id, true);
+  known_bug("too late", [&] { EXPECT_TRUE(confirms_within(group, 2s)) << "too late"; });
+  EXPECT_TRUE(confirms_within(group, 2s));
+}
+
+TEST(Stalls, NoneWhileAnotherMemberHasTheRelaysThatTheOwnerLacks) {
+  VirtualGroup group(3, 1);
+  settle(group);
+  for (const MemberId id : {1, 2, 3}) group.member(id)->set_silent_relays({static_cast<NodeId>(id)});
+  group.peers_are_cut_off = true;
+  const auto has_moved = [&] { return group.member(3)->owner(0) != 1; };
+  known_bug("no other tries", [&] { EXPECT_TRUE(group.time.run_until(has_moved, 20s)) << "no other tries"; });
+}
+
+TEST(Stalls, NoOutdatedMemberJoinsAGroupThatMayUseNewFormats) {
+  VirtualGroup group(3, 1);
+  settle(group);
+  ASSERT_FALSE(group.member(1)->has_outdated_member());
+  group.kill(3);
+  group.disk(3).restore({});
+  group.outdated = {3};
+  group.start(3);
+  known_bug("it joins", [&] { EXPECT_FALSE(group.run_until_whole({1, 2, 3}, 10s)) << "it joins"; });
+}
+
+TEST(Stalls, NoShardStaysAtTwoCopiesBehindASlowFollower) {
+  VirtualGroup group(3, 1);
+  settle(group);
+  group.port_mbps[3] = 10;
+  const Bytes bulk(500'000, 1);
+  for (int step = 0; step < 120; ++step) {
+    ASSERT_TRUE(group.disk_of_store(1, 0)->create("bulk").value()->write(0, std::array{ByteView(bulk)}));
+    group.run_traffic(100ms);
+  }
+  known_bug("left behind", [&] { EXPECT_EQ(group.member(1)->report().shards[0].copies, 3U) << "left behind"; });
+}
+
+}  // namespace
+}  // namespace relaymesh::testing
