@@ -6,3 +6,4 @@
 - **Fix:** it looks the file up first, by the check that `send --all` uses.
 - **Test:** `test_nor_does_a_send_whose_upload_got_no_sure_answer`.
 - **Left:** a fork that begins and is resolved between that look-up and the upload, or whose record is lost with the disk.
+- **First try:** it repeated any failed look-up in silence, so a fork held `send` for its whole wait. An independent tester (a model) showed that. It now waits only for a gateway that is away.

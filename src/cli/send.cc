@@ -116,9 +116,12 @@ class Sender {
       if (perhaps_taken_ > 0) {
         const auto tried = rest.first(std::min(perhaps_taken_, rest.size()));
         const Result<bank::Page> page = client_.find_sent(options_.peer, bank::ids_of(tried));
-        if (!page && Clock::now() < deadline) continue;
-        if (!page) return fail("{} may have been accepted, so run this again: {}", id, page.error().message);
-        for (const bank::Submission& file : tried) RM_TRY(bank::check_not_dropped(file, *page));
+        if (!page && client_.gateway_is_away()) {
+          RM_TRY(pause_to_ask_again(id + " may have been accepted", page.error().message, deadline));
+          continue;
+        }
+        // Any other refusal, such as a fork's, is the upload's too.
+        for (size_t i = 0; page && i < tried.size(); ++i) RM_TRY(bank::check_not_dropped(tried[i], *page));
       }
       auto further = std::async([this, rest] { return read_further(rest); });
       const bank::Submitted done = client_.submit(options_.peer, group, predecessor_, "", show);

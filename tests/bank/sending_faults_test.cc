@@ -690,6 +690,42 @@ TEST_F(DiskLostAfterAFork, FilesInDoubtThatAreSentAgainHaveTheirOldPlaces) {
   EXPECT_EQ(gateway_.outbox, (Batches{{"filed", "filed"}, {"a", "a"}, {"b", "b"}, {"c", "c"}}));
 }
 
+TEST_F(AnswerLost, AFileInDoubtGetsItsOwnNameBack) {
+  std::ofstream(at("failed/peer/b")) << "the day before's";
+  end_both_epochs();
+  ASSERT_TRUE(step());
+  fs::rename(at("failed/peer/b.2"), at("outbox/peer/b.2"));
+  write_checksum(at("outbox/peer/b.2"), "b");
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox, (Batches{{"a", "a"}, {"b", "b"}}));
+}
+
+TEST_F(AnswerLost, ANamesakeInTheOutboxKeepsNoDoubtAlive) {
+  end_both_epochs();
+  ASSERT_TRUE(step());
+  std::ofstream(at("outbox/peer/b")) << "the next day's";
+  fs::remove(at("failed/peer/b"));
+  drop("c", "c");
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox, (Batches{{"a", "a"}, {"c", "c"}}));
+}
+
+TEST_F(SendingFaults, AnEarlierDropSettlesNoDoubtAboutALaterTry) {
+  gateway_.dropped = {{"a", "a"}};
+  gateway_.refusals["a"] = {504, "in_doubt"};
+  drop("a", "a");
+  ASSERT_FALSE(step());
+  gateway_.refusals.clear();
+  end_both_epochs();
+  drop("b", "b");
+  for (int run = 0; run < 3; ++run) {
+    restart();
+    for (int look = 0; look < 3; ++look) EXPECT_FALSE(step());
+  }
+  EXPECT_THAT(in("failed"), ElementsAre(Key("a")));
+  EXPECT_THAT(gateway_.outbox, IsEmpty());
+}
+
 TEST_F(AnswerLost, ANamesakeDoesNotTakeThePlaceOfAFileInDoubt) {
   end_both_epochs();
   ASSERT_TRUE(step());

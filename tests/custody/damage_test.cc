@@ -633,6 +633,25 @@ TEST_P(RottenSpool, NoRepeatIsRefusedWhileALaterBatchHasYetToBeSentAgain) {
   EXPECT_EQ(inbox(), ids);
 }
 
+TEST_P(RottenSpool, OneRepeatOfEachMendsSeveralThatAreDamagedInPlace) {
+  restart(alpha);
+  connect();
+  channel.reset();
+  for (const std::string& id : ids) ASSERT_THAT(put(id, 0s), IsNotYet());
+  time.run_for(5s);
+  SimulatedDisk::Image image = alpha.disk.snapshot();
+  flip_a_bit(image, "a4");
+  restart(alpha, image);
+  meet_damage_in("a3");
+  ASSERT_TRUE(fork().ends_if_sent_again);
+  for (const std::string& id : ids) start_put({.id = id}, content(id), 0s, [](const Answer&) {});
+  for (int round = 0; round < 3; ++round) {
+    time.run_for(5s);
+    connect();
+  }
+  known_bug("forked again", [&] { EXPECT_FALSE(fork().ends_if_sent_again) << "it forked again at the next"; });
+}
+
 TEST_P(RottenSpool, NoBatchGoesOnUnaskedWithoutTheOneThatItMayHaveNamedInAfter) {
   restart(alpha);
   connect();

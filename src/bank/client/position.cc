@@ -48,14 +48,15 @@ std::optional<Position> load_position(const std::filesystem::path& path) {
                   .epoch = text_at(saved, "/epoch"),
                   .peer_epoch = text_at(saved, "/peer_epoch"),
                   .inherited = has(saved, "/inherited") ? count_at(saved, "/inherited") : UINT64_MAX,
-                  .undecided = count_at(saved, "/undecided")};
+                  .undecided = count_at(saved, "/undecided"),
+                  .resent = count_at(saved, "/resent")};
 }
 
 Status save_position(const std::filesystem::path& path, const Position& position) {
   const json::value saved{{"after", position.after},           {"tried", position.tried},
                           {"accepted", position.doubted},      {"epoch", position.epoch},
                           {"peer_epoch", position.peer_epoch}, {"inherited", position.inherited},
-                          {"undecided", position.undecided}};
+                          {"undecided", position.undecided},   {"resent", position.resent}};
   return replace_file(path, as_bytes(json::serialize(saved)));
 }
 

@@ -24,6 +24,8 @@ struct Position {
   uint64_t inherited = 0;
   /// Only `peer_epoch` can vouch for those up to this one, and the gateway has yet to hear whether it lasts.
   uint64_t undecided = 0;
+  /// A record of a drop may be older than the tries of those up to this one.
+  uint64_t resent = 0;
 
   bool operator==(const Position&) const = default;
   /// Takes the word of a gateway that has caught up.

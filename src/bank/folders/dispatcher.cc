@@ -28,6 +28,10 @@ bool has_bytes_of(const Parcel& parcel, const Batch* batch) {
   return batch != nullptr && batch->sha256 == to_hex(parcel.content.sha256);
 }
 
+bool is_listed_as_dropped(const Parcel& parcel, const Page& page) {
+  return page.dropped.contains(to_hex(parcel.content.sha256));
+}
+
 std::map<std::string, const Batch*> by_id(const Page& page) {
   std::map<std::string, const Batch*> batches;
   for (const Batch& batch : page.batches) batches[batch.id] = &batch;
@@ -113,6 +117,11 @@ Status Dispatcher::send_group(size_t first) {
   const bool are_all_new = std::ranges::all_of(queue_, [](const Parcel& file) { return file.separator == kNoIdYet; });
   Position position =
       are_all_new ? Position{.after = page.accepted_through, .peer_epoch = position_.peer_epoch} : position_;
+  if (!in_doubt_.empty()) position.resent = position_.resent;
+  for (const Parcel* file : group) {
+    if (file->separator == kNoIdYet && is_listed_as_dropped(*file, page))
+      position.resent = std::max(position.resent, file->number);
+  }
   position.follow(page);
   RM_TRY(set_position(position));
 
@@ -162,7 +171,9 @@ Dispatcher::Verdict Dispatcher::judge(const Parcel& parcel, const Page& page, co
                    true};
   };
   const bool lacks_witness = is_among(position_.doubted) || is_among(position_.inherited);
-  if (lacks_witness && page.dropped.contains(to_hex(parcel.content.sha256))) {
+  if (lacks_witness && is_listed_as_dropped(parcel, page)) {
+    if (is_among(position_.resent))
+      return in_doubt("`relaymesh fork resolve` has dropped it, but perhaps only before this try");
     return {
         "it was in doubt after a fork, and `relaymesh fork resolve` dropped it. To send it all the same, move it into "
         "the outbox again"};
@@ -272,6 +283,7 @@ Status Dispatcher::settle_doubts() {
   // While it lasts, a batch still has its old receipt, though the peer may have lost it.
   RM_ASSIGN(const auto fork, client_.in_doubt(to_));
   if (fork) return {};
+  position_ = load_position(position_file_).value_or(position_);
   const auto files = std::span(in_doubt_).first(std::min(in_doubt_.size(), kFilesInGroup));
   std::vector<std::string> ids;
   for (const Parcel& file : files) ids.push_back(id_of(file));
@@ -281,7 +293,7 @@ Status Dispatcher::settle_doubts() {
   for (const Parcel& file : files) {
     if (const Batch* batch = known[id_of(file)]; has_bytes_of(file, batch)) {
       accepted.emplace_back(file).content.stamp.bytes = batch->bytes;
-    } else if (page.dropped.contains(to_hex(file.content.sha256))) {
+    } else if (file.number > position_.resent && is_listed_as_dropped(file, page)) {
       RM_TRY(folder_.give_up_place(file));
     }
   }

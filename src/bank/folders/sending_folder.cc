@@ -40,12 +40,11 @@ bool was_written_since(const std::string& note, std::string_view name, const Fil
          note != fmt::format("{}{}/{}\n", whose, now.bytes, now.written_ns);
 }
 
-/// False only if the file is gone, or is known to have other bytes.
-bool may_belong_to(const NumberedFile& checksum, const fs::path& file) {
+/// False only if the file is gone, or is known to have other bytes. The hash may be empty.
+bool may_have_hash(const fs::path& file, const std::string& hash) {
   if (is_absent(file)) return false;
-  const std::string noted = noted_hash(checksum.path, checksum.name).value_or("");
   const Result<Content> content = hash_file(file);
-  return noted.empty() || !content || noted == to_hex(content->sha256);
+  return hash.empty() || !content || hash == to_hex(content->sha256);
 }
 
 bool is_same_batch(const fs::path& filed, const json::value& receipt) {
@@ -115,9 +114,10 @@ Status SendingFolder::take(const std::string& name) {
     return file.content.sha256 == content.sha256 && (name == file.name || name == file.path.filename());
   });
   const uint64_t number = place == in_doubt_.end() ? ++last_number_ : place->number;
-  NumberedFile file{number, kNoIdYet, name, folder("sending") / numbered_name(number, name, kNoIdYet)};
+  const std::string own_name = place == in_doubt_.end() ? name : place->name;
+  NumberedFile file{number, kNoIdYet, own_name, folder("sending") / numbered_name(number, own_name, kNoIdYet)};
   std::string why_it_fails;
-  if (name.size() > kMaxNameBytes) {
+  if (own_name.size() > kMaxNameBytes) {
     why_it_fails = fmt::format("its name had {} bytes, and the limit is {}", name.size(), kMaxNameBytes);
     file.name = file_name_for(name, kMaxNameBytes);
     RM_ASSIGN(file.path, write_reason(file.name, why_it_fails));
@@ -151,7 +151,7 @@ Status SendingFolder::clear_checksums(const std::vector<NumberedFile>& files) co
     const fs::path untaken = outbox_.path() / checksum.name;
     if (checksum.separator != kChecksum) {
       // An earlier release's note.
-    } else if (may_belong_to(checksum, untaken)) {
+    } else if (may_have_hash(untaken, noted_hash(checksum.path, checksum.name).value_or(""))) {
       // A run ended between the moves of the two. Under the other rules it may be these folders' own, and is not
       // needed.
       if (outbox_.rules().rule_for(checksum.name).kind == SendRule::Kind::kChecksum)
@@ -173,9 +173,11 @@ Status SendingFolder::review_places(const std::vector<NumberedFile>& files) {
   RM_ASSIGN(auto noted, places_.load());
   std::vector<Parcel> kept;
   for (Parcel& file : noted) {
+    const auto is_back_as = [&](const fs::path& name) {
+      return may_have_hash(outbox_.path() / name, to_hex(file.content.sha256));
+    };
     // In the direction in which the bank moves it.
-    const bool is_gone = is_absent(file.path) && is_absent(outbox_.path() / file.path.filename()) &&
-                         is_absent(outbox_.path() / file.name);
+    const bool is_gone = is_absent(file.path) && !is_back_as(file.path.filename()) && !is_back_as(file.name);
     if (is_gone || std::ranges::binary_search(files, file.number, {}, &NumberedFile::number)) {
       RM_TRY(places_.give_up(file));
     } else {
