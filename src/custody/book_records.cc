@@ -10,6 +10,7 @@ constexpr uint64_t kAppendNameTag = 1;
 constexpr uint64_t kCheckpointTag = 1;
 constexpr uint64_t kForksTag = 1;
 constexpr uint64_t kEraTag = 1;
+constexpr uint64_t kMustShowEraTag = 2;
 
 void write_checkpoint_extension(Writer& fields, const Checkpoint& checkpoint) {
   write_extension(fields, kCheckpointTag, [&](Writer& value) { write(value, checkpoint); });
@@ -79,6 +80,7 @@ void Book::write_firm(Writer& writer) const {
   write_own(writer, RecordKind::kFirm, [&](Writer& fields) {
     write_list(fields.varint(firm_.has_left ? 1 : 0), firm_.keys, [](Writer& out, const auto& key) { out.raw(key); });
     if (firm_.era > 0) write_extension(fields, kEraTag, [&](Writer& value) { value.varint(firm_.era); });
+    if (firm_.must_show_era) write_extension(fields, kMustShowEraTag, [](Writer&) {});
   });
 }
 
@@ -129,8 +131,12 @@ void Book::replay(RecordKind kind, RecordReader& record) {
       return vault_.replay(kind, record, segments());
     case RecordKind::kFirm: {
       const bool has_left = reader.varint(1) == 1;
-      return set_firm({read_list(reader, Firm::kMaxKeys, [](Reader& in) { return in.array<32>(); }), has_left,
-                       record.read_count(kEraTag)});
+      Firm firm{read_list(reader, Firm::kMaxKeys, [](Reader& in) { return in.array<32>(); }), has_left};
+      record.read_extensions([&](uint64_t tag, Reader& value) {
+        if (tag == kEraTag) firm.era = value.varint();
+        firm.must_show_era |= tag == kMustShowEraTag;
+      });
+      return set_firm(std::move(firm));
     }
     default:
       const uint64_t seq = reader.varint(last());

@@ -129,10 +129,6 @@ enum class Standing {
   kStranger,
 };
 
-inline std::string fenced_cause(const std::string& peer) {
-  return fmt::format("other members of {} have taken over from the one that spoke, which was said to be stopped", peer);
-}
-
 inline std::string stranger_cause(const std::string& peer) {
   return fmt::format(
       "the map gives {} only keys that are not those of the firm that had that id. An id names one firm for ever: "

@@ -387,6 +387,7 @@ class GatewayCustody : public Custody {
   struct Acquaintance {
     bool is_stranger = false;
     uint64_t era = 0;
+    bool must_show_era = false;
   };
 
   /// A new channel must not open the way to a firm, or a site, that another channel knows to be the wrong one.
@@ -397,6 +398,7 @@ class GatewayCustody : public Custody {
       const std::optional<Firm> firm = firm_of(side, id);
       known.is_stranger |= !firm;
       if (firm) known.era = std::max(known.era, firm->era);
+      known.must_show_era |= firm && firm->must_show_era;
     };
     for (const auto& [to, outbox] : outboxes_) add(Side::kOutbox, to);
     for (const auto& [from, inbox] : inboxes_) add(Side::kInbox, from);
@@ -418,6 +420,7 @@ class GatewayCustody : public Custody {
       return Standing::kStranger;
     }
     firm->era = known.era;
+    firm->must_show_era = known.must_show_era;
     own.set_firm(*firm);
     return session == nullptr ? Standing::kRemoved : session->closing ? Standing::kClosing : Standing::kOpen;
   }

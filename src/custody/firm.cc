@@ -25,7 +25,8 @@ std::optional<Firm> Firm::follow(const network::Enrolment& enrolment) const {
   if (enrolment.keys.empty()) {
     // This gateway may have missed a last change of keys.
     const bool learns = !has_left && map_knows_it && !enrolment.parting_keys.empty();
-    return Firm{learns ? joined(keys, enrolment.parting_keys) : keys, has_left || enrolment.has_left(), era};
+    return Firm{learns ? joined(keys, enrolment.parting_keys) : keys, has_left || enrolment.has_left(), era,
+                must_show_era};
   }
   // A bank that stays may replace its key in one step, as after a theft. One that returns needs a key that it had,
   // which `map sign` sees to since format 2, and this gateway may not have seen the map that it returned in.
@@ -33,12 +34,13 @@ std::optional<Firm> Firm::follow(const network::Enrolment& enrolment) const {
       std::ranges::any_of(keys, [&](const crypto::PublicKey& key) { return enrolment.standing(key) == kAccepted; });
   if (!map_knows_it || (enrolment.is_format_1 && has_left && !keys.empty() && !returns_with_its_key))
     return std::nullopt;
-  return Firm{joined(keys, enrolment.keys), false, era};
+  const Keys all = joined(keys, enrolment.keys);
+  return Firm{all, false, era, must_show_era && all == keys};
 }
 
 std::optional<Firm> Firm::follow(const std::optional<Era>& shown) const {
-  if (shown && shown->number < era) return std::nullopt;
-  return Firm{keys, has_left, shown && shown->fences ? shown->number : era};
+  if (shown ? shown->number < era : must_show_era) return std::nullopt;
+  return shown && shown->fences && shown->number > era ? Firm{keys, has_left, shown->number, true} : *this;
 }
 
 }  // namespace relaymesh::custody

@@ -75,12 +75,14 @@ void Gateway::stop_transport() {
 
 Status Gateway::start_stores(store::DiskPtr disk, group::Member::Origin origin) {
   if (settings_.group.member != 0) {
-    const Group::Owner owner{std::bind_front(&Gateway::watch, this), [this] { apply_peers(); },
+    const Group::Owner owner{std::bind_front(&Gateway::watch, this),
+                             [this] { apply_peers(); },
                              [this] { start_links(); },
                              [this](NodeId to, protocol::SessionState state) {
                                return transport_ && sends_to(to) && transport_->endpoint->state(to) == state;
                              },
-                             [this](NodeId to) { return transport_ && session(to).checking_routes; }};
+                             [this](NodeId to) { return transport_ && session(to).checking_routes; },
+                             [this](NodeId to) { return transport_ ? session(to).aborts.last_cause : ""; }};
     RM_ASSIGN(group_, Group::start(loop_, settings_, parts_, std::move(disk), origin, *membership_, stores_, owner));
     return {};
   }

@@ -175,6 +175,19 @@ bool Group::has_cut_off_peer(group::ShardId shard) const {
   });
 }
 
+bool Group::is_fenced() const {
+  if (loop_.now() < next_look_for_fences_) return is_fenced_;
+  next_look_for_fences_ = loop_.now() + 1s;
+  return is_fenced_ = std::ranges::any_of(shards_, [&](const Shard& shard) {
+           return shard.term && std::ranges::any_of(shard.custody->outbox_peers(), [&](NodeId to) {
+                    // A session with several channels tells their outboxes of a refusal. Any other keeps the cause.
+                    const custody::OutboxStats outbox = shard.custody->outbox_stats(to);
+                    return outbox.problem.ends_with(custody::kFencedWords) ||
+                           owner_.last_abort_cause(to).ends_with(custody::kFencedWords);
+                  });
+         });
+}
+
 void Group::verify(group::ShardId shard, store::DiskPtr disk, store::SegmentLengths unread,
                    std::function<void(Status)> done) {
   // Then the store is closed, and little is to be read.

@@ -33,6 +33,7 @@ class Group final : private group::Host {
     /// Whether the session to a peer that this member serves is in that state.
     std::function<bool(NodeId, protocol::SessionState)> is_in_state;
     std::function<bool(NodeId)> is_checking_routes;
+    std::function<std::string(NodeId)> last_abort_cause;
   };
   /// The API's. Any may be empty.
   struct Listener {
@@ -92,6 +93,7 @@ class Group final : private group::Host {
   }
   [[nodiscard]] Bytes briefing(group::ShardId shard) const override;
   [[nodiscard]] bool has_cut_off_peer(group::ShardId shard) const override;
+  [[nodiscard]] bool is_fenced() const override;
   [[nodiscard]] uint64_t batch_bytes(group::ShardId shard) const override {
     return shards_[shard].custody->batch_bytes();
   }
@@ -135,6 +137,9 @@ class Group final : private group::Host {
   bool has_leftovers_ = false;
   Timer leftovers_timer_{loop_, [this] { look_for_leftovers(); }};
   bool holds_formats_back_ = false;
+  /// A look goes through every session.
+  mutable Instant next_look_for_fences_;
+  mutable bool is_fenced_ = false;
   bool draining_ = false;
   std::map<group::MemberId, Instant> next_map_at_;
   Timer map_timer_{loop_, [this] { pass_map_on(); }};

@@ -1,6 +1,7 @@
 #include "gateway/leftovers.h"
 
 #include <boost/json.hpp>
+#include <charconv>
 
 #include "base/descriptor.h"
 #include "base/files.h"
@@ -60,6 +61,24 @@ Status read_index(const fs::path& folder, std::vector<Leftover>& all) try {
   return fail("cannot read {}: {}", (folder / kIndex).string(), error.what());
 }
 
+/// A name begins with the folder's place, and a dash. Those of 0.4.0 have none, and come first.
+uint64_t place_of(const fs::path& folder) {
+  const std::string name = folder.filename().string();
+  uint64_t place = 0;
+  if (const size_t dash = name.find('-'); dash != std::string::npos) std::from_chars(name.data(), &name[dash], place);
+  return place;
+}
+
+/// The oldest first.
+Result<std::vector<fs::path>> list_folders(const fs::path& parent) {
+  RM_ASSIGN(std::vector<fs::path> folders, list_files(parent, kExtension));
+  std::ranges::stable_sort(folders, {}, [](const fs::path& folder) {
+    std::error_code ignored;
+    return std::pair(place_of(folder), fs::last_write_time(folder / kIndex, ignored));
+  });
+  return folders;
+}
+
 Status fill_and_rename(const fs::path& draft, store::Disk& store) {
   json::array index;
   Status noted;
@@ -71,9 +90,12 @@ Status fill_and_rename(const fs::path& draft, store::Disk& store) {
   const std::string text = json::serialize(index);
   RM_TRY(replace_file(draft / kIndex, as_bytes(text)));
   // Named for what it holds, so that a repeat after a crash adds nothing.
-  const std::string name = to_hex(crypto::sha256(as_bytes(text))).substr(0, 32).append(kExtension);
-  if (::rename(draft.c_str(), (draft.parent_path() / name).c_str()) != 0 && errno != ENOTEMPTY && errno != EEXIST)
-    return cannot("rename", draft);
+  const std::string ending = to_hex(crypto::sha256(as_bytes(text))).substr(0, 32).append(kExtension);
+  RM_ASSIGN(const std::vector<fs::path> earlier, list_folders(draft.parent_path()));
+  const bool is_new =
+      std::ranges::none_of(earlier, [&](const fs::path& one) { return one.string().ends_with(ending); });
+  const std::string name = fmt::format("{}-{}", earlier.empty() ? 1 : place_of(earlier.back()) + 1, ending);
+  if (is_new && ::rename(draft.c_str(), (draft.parent_path() / name).c_str()) != 0) return cannot("rename", draft);
   return sync_folder(draft.parent_path());
 }
 
@@ -99,9 +121,9 @@ bool has_leftovers(const fs::path& data_dir) {
 
 Result<std::vector<Leftover>> list_leftovers(const fs::path& data_dir) {
   std::vector<Leftover> all;
-  RM_ASSIGN(const std::vector<fs::path> folders, list_files(data_dir / kFolder, kExtension));
+  RM_ASSIGN(const std::vector<fs::path> folders, list_folders(data_dir / kFolder));
   for (const fs::path& folder : folders) RM_TRY(read_index(folder, all));
-  std::ranges::stable_sort(all, {}, [](const Leftover& one) { return std::tie(one.side, one.with, one.seq); });
+  std::ranges::stable_sort(all, {}, [](const Leftover& one) { return std::tie(one.side, one.with); });
   return all;
 }
 

@@ -26,7 +26,7 @@ struct Leftover {
 /// As `group::Host::keep_leftovers`. A crash leaves all of a store's or none.
 Status keep_leftovers(const std::filesystem::path& data_dir, store::Disk& store, bool is_whole);
 bool has_leftovers(const std::filesystem::path& data_dir);
-/// By direction, peer and number.
+/// By direction, peer, takeover and number.
 Result<std::vector<Leftover>> list_leftovers(const std::filesystem::path& data_dir);
 Status remove_leftover(const Leftover& leftover);
 

@@ -422,6 +422,7 @@ class MemberCore final : public Member {
     heartbeat.promised_bytes = steward_.news().use.unwritten;
     heartbeat.room = steward_.news();
     if (!succession_ || !succession_->is_saving_inventory()) heartbeat.inventory = inventory_to_show(context_);
+    heartbeat.is_fenced = context_.host.is_fenced();
     heartbeat.has_leftovers = context_.host.has_leftovers();
     for (const auto& [member, other] : context_.others) {
       if (context_.heard(member) != nullptr) heartbeat.heard.push_back({member, other.said.boot});

@@ -52,6 +52,7 @@ struct Extensions<Heartbeat> {
   static constexpr uint64_t kLeftovers = 8;
   static constexpr uint64_t kBalance = 9;
   static constexpr uint64_t kContacts = 10;
+  static constexpr uint64_t kFenced = 11;
 
   static void write(Writer& out, const Heartbeat& heartbeat) {
     write_extension(out, kPromised, [&](Writer& value) { value.varint(heartbeat.promised_bytes); });
@@ -68,6 +69,7 @@ struct Extensions<Heartbeat> {
     if (heartbeat.has_leftovers) put_extension(out, kLeftovers, true);
     if (heartbeat.balance) put_extension(out, kBalance, *heartbeat.balance);
     if (heartbeat.contacts) put_extension(out, kContacts, *heartbeat.contacts);
+    if (heartbeat.is_fenced) put_extension(out, kFenced, true);
   }
   static void read(Reader& in, Heartbeat& heartbeat) {
     read_extensions(in, [&](uint64_t tag, Reader& value) {
@@ -81,6 +83,7 @@ struct Extensions<Heartbeat> {
       if (tag == kLeftovers) get_extension(value, heartbeat.has_leftovers);
       if (tag == kBalance) get_extension(value, heartbeat.balance.emplace());
       if (tag == kContacts) get_extension(value, heartbeat.contacts.emplace());
+      if (tag == kFenced) get_extension(value, heartbeat.is_fenced);
       if (tag != kPace) return;
       heartbeat.health.slowness = static_cast<Slowness>(value.varint());
       heartbeat.save_time = static_cast<int64_t>(value.varint()) * 1ms;

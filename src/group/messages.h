@@ -142,6 +142,7 @@ struct Heartbeat {
   bool has_leftovers = false;
   std::optional<Balance> balance;
   std::optional<Contacts> contacts;  ///< A member of 0.4.0 leaves it out.
+  bool is_fenced = false;            ///< As `Host::is_fenced`.
 };
 
 /// Every other message is about one term of one shard.

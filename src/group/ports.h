@@ -97,6 +97,8 @@ class Host {
   [[nodiscard]] virtual Bytes briefing(ShardId shard) const = 0;
   /// This member's relays do not meet the cut condition of one of the shard's sessions.
   [[nodiscard]] virtual bool has_cut_off_peer(ShardId shard) const = 0;
+  /// A peer of one of the open stores refuses it, since it has heard of a later takeover.
+  [[nodiscard]] virtual bool is_fenced() const = 0;
   /// Of the batches in the open store, which will give their space back in time.
   [[nodiscard]] virtual uint64_t batch_bytes(ShardId shard) const = 0;
   /// Of all the open stores.

@@ -1,5 +1,6 @@
 // A peer's part in a takeover.
 #include "custody/two_banks.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -42,9 +43,37 @@ TEST_F(Fence, NorDoesASenderGiveItAnything) {
   EXPECT_THAT(receipt("b"), HasReceipt(2));
 }
 
+TEST_F(Fence, AMemberThatIsTooOldToShowAnEraIsRefusedToo) {
+  speak_as(alpha, kTakenOver);
+  put_all({"a"});
+  const custody::Briefing briefing = alpha->briefing();
+  restart(beta);
+  speak_as(alpha, std::nullopt);
+  alpha->take_briefing(briefing);
+  EXPECT_THAT(put("b", 10s), IsNotYet());
+}
+
+TEST_F(Fence, EvenWhileItsBankChangesKeys) {
+  speak_as(alpha, kTakenOver);
+  put_all({"a"});
+  change_map(
+      [](network::Map& next) { next.enrolments.at(index(kAlpha)).keys.push_back(key_of(kAlpha, 1).public_key()); });
+  speak_as(alpha, std::nullopt);
+  known_bug("got a receipt", [&] { EXPECT_THAT(put("b", 10s), ::testing::Not(HasReceipt(2))) << "it got a receipt"; });
+}
+
+TEST_F(Fence, AReceiverThatIsRefusedLearnsWhy) {
+  speak_as(beta, kTakenOver);
+  put_all({"a"});
+  speak_as(beta, kFounded);
+  ASSERT_THAT(alpha->outbox_stats(kBeta).problem, ::testing::HasSubstr("taken over"));
+  known_bug("taken over", [&] { EXPECT_THAT(beta->inbox_stats(kAlpha).problem, ::testing::HasSubstr("taken over")); });
+}
+
 TEST_F(Fence, TheBankMayStillGoBackToOneGatewayOrFoundAnotherGroup) {
   const std::vector<std::optional<custody::Era>> eras{kTakenOver, std::nullopt, {{400, false}}, {{300, false}}};
   for (size_t seq = 1; seq <= eras.size(); ++seq) {
+    if (!eras[seq - 1]) replace_key(alpha);
     speak_as(alpha, eras[seq - 1]);
     EXPECT_THAT(put(std::to_string(seq)), HasReceipt(seq));
   }

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include "base/files.h"
 #include "support/scratch_folder.h"
 
@@ -32,6 +34,19 @@ TEST_F(Leftovers, AreKeptOnceAndExactlyUntilEachIsRemoved) {
     ASSERT_TRUE(remove_leftover(one));
   }
   EXPECT_FALSE(has_leftovers(home));
+}
+
+TEST_F(Leftovers, OfAnEarlierTakeoverComeFirstWhateverTheirNumbers) {
+  ASSERT_TRUE(keep(true));
+  const fs::path first = list_leftovers(home).value().front().file.parent_path();
+  const fs::path earlier = home / "leftovers/7-other.kept";
+  fs::rename(first, earlier);
+  const std::string index(as_text(read_file(earlier / "index.json", 1 << 20).value()));
+  ASSERT_TRUE(
+      replace_file(earlier / "index.json", as_bytes(boost::replace_all_copy(index, "\"seq\":", "\"seq\":999"))));
+  ASSERT_TRUE(keep(true));
+  EXPECT_EQ(list_leftovers(home).value().front().file.parent_path(), earlier);
+  EXPECT_NE(list_leftovers(home).value().back().file.parent_path(), earlier);
 }
 
 TEST_F(Leftovers, AWholeCopyThatCannotBeReadIsNotGivenUp) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "group/virtual_group.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -189,6 +190,21 @@ TEST_P(DamagedCopy, OfEveryMemberIsReported) {
 }
 
 INSTANTIATE_TEST_SUITE_P(In, DamagedCopy, ::testing::Values("entries-0", "journal"));
+
+using DamagedCopies = DamagedCopy;
+
+TEST_F(DamagedCopies, AreMendedFromEachOtherIfEachHasLostAnotherEntry) {
+  for (const MemberId id : all) {
+    for (const auto& [name, bytes] : group.disk(id).snapshot()) {
+      if (name.starts_with(group::key_of(kShard)) && name.ends_with("entries-0"))
+        group.disk(id).flip_a_bit(name, bytes.size() / 5 * id);
+    }
+  }
+  group.time.run_for(40s);
+  known_bug("no sound copy", [&] {
+    EXPECT_TRUE(std::ranges::any_of(all, [&](MemberId id) { return is_sound(id); })) << "there is no sound copy";
+  });
+}
 
 }  // namespace
 }  // namespace relaymesh::testing

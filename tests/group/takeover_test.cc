@@ -240,6 +240,20 @@ TEST_P(Takeover, OfTwoThatKnewNothingOfEachOtherTheLaterStands) {
   EXPECT_EQ(group.member(4)->directory().era, era);
 }
 
+TEST_P(Takeover, MembersThatAPeerRefusesMayTakeOverThoughTheyHaveAMajority) {
+  set_cut(true);
+  ASSERT_TRUE(confirms_at(kLost));
+  ASSERT_EQ(group.refusal_of_takeover(1, kLost, false), "");
+  ASSERT_TRUE(confirms_at(kSurvivors));
+  const uint64_t era = group.member(1)->directory().era;
+  for (const MemberId id : kSurvivors) group.kill(id);
+  group.fenced = {4};
+  group.run_traffic(1s);
+  ASSERT_EQ(group.refusal_of_takeover(2, kSurvivors, false), "");
+  EXPECT_TRUE(confirms_at(kLost));
+  EXPECT_GT(group.member(4)->directory().era, era);
+}
+
 TEST_P(Takeover, OneMemberGoesOnWithWhateverItsDiskHas) {
   lose(kAll);
   restart({3});

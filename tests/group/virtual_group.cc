@@ -136,6 +136,7 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
   [[nodiscard]] bool is_busy(ShardId /*shard*/) const override { return group_.hosts_are_busy; }
   [[nodiscard]] Bytes briefing(ShardId shard) const override { return briefings.at(shard); }
   [[nodiscard]] bool has_cut_off_peer(ShardId /*shard*/) const override { return group_.peers_are_cut_off; }
+  [[nodiscard]] bool is_fenced() const override { return group_.fenced.contains(id_); }
   [[nodiscard]] uint64_t batch_bytes(ShardId shard) const override { return shard == 0 ? group_.backlog_bytes : 0; }
   [[nodiscard]] store::RoomUse room_use() const override { return group_.room_uses[id_]; }
   [[nodiscard]] store::Yield yield(ShardId shard) const override { return group_.yields[shard]; }

@@ -91,6 +91,8 @@ class VirtualGroup {
   group::Members lack_a_register_node;
   bool hosts_are_busy = false;
   bool peers_are_cut_off = false;
+  /// The peers refuse these members.
+  group::Members fenced;
   /// What the first shard's store says that it holds.
   uint64_t backlog_bytes = 0;
   /// What the members' stores say of room, and what each shard's was last told.

@@ -79,6 +79,8 @@ Status check_statement(const Directory& directory, const Census& census, const M
 }
 
 Status check_need(const Directory& directory, const Census& census) {
+  // Members that took over without these may since have been lost.
+  if (std::ranges::any_of(census.present, [](const auto& one) { return one.second.is_fenced; })) return {};
   for (ShardId shard = 0; shard < kShards; ++shard) {
     if (!can_change_owner(directory, census, shard)) return {};
   }
