@@ -286,9 +286,7 @@ class GatewayCustody : public Custody {
   }
 
  private:
-  [[nodiscard]] tl::unexpected<Refusal> refuse_unknown(const ChannelId& id) const {
-    if (!id.name.empty() && context_.options.has_outdated_reader())
-      return refuse(Refusal::Code::kUnknownChannel, "a member runs a release that has no channels: upgrade it");
+  static tl::unexpected<Refusal> refuse_unknown(const ChannelId& id) {
     if (!id.name.empty()) return refuse(Refusal::Code::kUnknownChannel, "the map has no such channel with that bank");
     return refuse(Refusal::Code::kUnknownPeer, "the map has no such session with that bank");
   }
