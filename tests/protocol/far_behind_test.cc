@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/drawn_network.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -45,6 +46,66 @@ TEST(FarBehind, RelaysAreNeitherRefusedNorNamedHoweverLateTheirAnswersAre) {
     EXPECT_EQ(wrong_answers({"r1", "r2", "r3"}, cores), 0U) << cores;
     EXPECT_EQ(wrong_answers({"r7", "r8", "r9"}, cores), 0U) << cores;
   }
+}
+
+/// Offers 20 MB, and then looks five times a second.
+struct Answers {
+  Answers(StreamMesh& mesh, Duration time) {
+    mesh.offer(20'000'000);
+    for (Duration done{}; done < time; done += 200ms) {
+      mesh.mesh.time.run_for(200ms);
+      refusals += mesh.intake() == protocol::Intake::kRefusing ? 1 : 0;
+      names += mesh.sender().endpoint->health().suspects.size();
+    }
+  }
+
+  size_t refusals = 0;
+  size_t names = 0;
+};
+
+TEST(FarBehind, NorIsASessionRefusedWhileTheirBacklogMoves) {
+  const DrawnNetwork id(kThreeTiers);
+  VirtualMachine machine{0.0002};
+  StreamMesh mesh(id.network(), id.session());
+  trickle(mesh, 1s);
+  for (const char* relay : {"r1", "r2", "r3"}) mesh.process(id[relay]).move_to(machine);
+  const Answers answers(mesh, 80s);
+  EXPECT_EQ(answers.refusals, 0U);
+  EXPECT_EQ(answers.names, 0U);
+  EXPECT_GT(mesh.report().doubts, 0U);
+}
+
+/// With the real link's core.
+class HonestRelays : public ::testing::Test {
+ protected:
+  HonestRelays() { trickle(mesh, 1s); }
+
+  void narrow(const char* relay, double share) {
+    for (const NodeId other : mesh.mesh.network().neighbours(id[relay])) {
+      mesh.mesh.set_width(other, id[relay], share);
+      mesh.mesh.set_width(id[relay], other, share);
+    }
+  }
+
+  DrawnNetwork id{std::string(kThreeTiers) + " r1-r5 r1-r6 r2-r4 r2-r6 r3-r4 r3-r5"};
+  VirtualMachine machine{0.0005};
+  StreamMesh mesh{id.network(), id.session(), {}, 1, PacketFaults{}};
+};
+
+TEST_F(HonestRelays, OnVeryNarrowLinksBringNoRefusal) {
+  for (const char* relay : {"r4", "r5", "r6"}) narrow(relay, 0.001);
+  known_bug("refusals", [&] { EXPECT_EQ(Answers(mesh, 20s).refusals, 0U); });
+}
+
+TEST_F(HonestRelays, OnVeryNarrowLinksAreNotNamed) {
+  narrow("r4", 0.0001);
+  known_bug("names", [&] { EXPECT_EQ(Answers(mesh, 30s).names, 0U); });
+}
+
+TEST_F(HonestRelays, ThatAreStarvedAreNeitherRefusedNorNamed) {
+  for (const char* relay : {"r1", "r2", "r3"}) mesh.process(id[relay]).move_to(machine);
+  const Answers answers(mesh, 30s);
+  known_bug("refusals", [&] { EXPECT_EQ(answers.refusals + answers.names, 0U); });
 }
 
 }  // namespace

@@ -126,7 +126,18 @@ bool Health::fail(LinkEnds link, LinkFault fault, Instant sent, wire::NextLink s
 }
 
 void Health::answered(LinkEnds link, Instant sent) {
-  if (is_failing(link) && record_of(link)->on_answer(sent, runtime_.now())) on_change();
+  const auto found = records_.find(link);
+  if (found == records_.end()) return;
+  if (found->second.is_failing()) expiry_timer_.set_within(kTidyAfter);
+  if (found->second.on_answer(sent, runtime_.now())) on_change();
+}
+
+void Health::decoded_late(Duration late_by) {
+  congestion_.on_late_generation(late_by, runtime_.now());
+  bool has_withdrawn = false;
+  for (auto& [link, record] : records_)
+    has_withdrawn = (record.fails_tests() && record.on_progress(late_by, runtime_.now())) || has_withdrawn;
+  if (has_withdrawn) on_evidence();
 }
 
 void Health::pass(LinkEnds link, Instant sent) {

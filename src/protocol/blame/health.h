@@ -31,7 +31,7 @@ class Health {
   void backed_up(LinkEnds link);
   void decoded_in_time() { congestion_.on_prompt_generation(); }
   /// A generation was decoded this much later than z relays could have made it.
-  void decoded_late(Duration late_by) { congestion_.on_late_generation(late_by, runtime_.now()); }
+  void decoded_late(Duration late_by);
   /// The same of one that has not been so far.
   void overdue(Duration late_by) { congestion_.on_overdue_generation(late_by, runtime_.now()); }
 

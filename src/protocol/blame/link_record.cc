@@ -26,6 +26,8 @@ constexpr Duration kSlowLeastGap = 100ms;
 constexpr Duration kSlowMostGap = 3s;
 /// A late answer is remembered for this long, and for as long again as it was late, up to this.
 constexpr Duration kMostLag = 1s;
+/// Hops forget a trace after this long, so no answer could come.
+constexpr Duration kMostBehind = 1min;
 
 }  // namespace
 
@@ -64,10 +66,6 @@ bool LinkRecord::on_failure(LinkFault fault, wire::NextLink seen, Instant sent, 
   }
   if (!is_outage(fault) && wrong_ != LinkFault::kCorrupt) wrong_ = fault;
   if (!unanswered_since_ || sent > failed_ + kMostTestGap) unanswered_since_ = now;
-  const Instant moment = fault == LinkFault::kDown ? sent - kTimeToDial : sent;
-  const bool may_be_stall = fault == LinkFault::kSilent && sent < *unanswered_since_ + kLongestStall;
-  const bool may_be_bank = is_outage(fault) && (awaits_bank_since_ || moment < excused_until_);
-  if (!may_be_stall && !may_be_bank) proved_ = moment;
   seen_out_ = fault == LinkFault::kDown || seen == wire::NextLink::kSilent;
   unacknowledged_tests_ = seen == wire::NextLink::kUp && fault != LinkFault::kDown ? 0 : unacknowledged_tests() + 1;
   failed_ = sent;
@@ -75,10 +73,16 @@ bool LinkRecord::on_failure(LinkFault fault, wire::NextLink seen, Instant sent, 
   fails_tests_ = true;
   fault_ = fault;
   tested_ = sent;
+  const Instant moment = fault == LinkFault::kDown ? sent - kTimeToDial : sent;
+  const bool may_be_stall = fault == LinkFault::kSilent && sent < *unanswered_since_ + kLongestStall;
+  const bool may_be_bank = is_outage(fault) && (awaits_bank_since_ || moment < excused_until_);
+  if (!may_be_stall && !may_be_bank && !is_behind(sent)) proved_ = moment;
   return true;
 }
 
 bool LinkRecord::on_answer(Instant sent, Instant now) {
+  if (now < sent + kLongestQueue) behind_until_ = {};
+  if (!is_failing()) return false;
   unanswered_since_.reset();
   if (!fails_tests_ || wrong_) return false;
   const bool was_proved = std::exchange(proved_, std::nullopt).has_value();
@@ -98,7 +102,14 @@ bool LinkRecord::on_pass(Instant sent, Instant now) {
   return before != state(now) || is_reported();
 }
 
+bool LinkRecord::on_progress(Duration late_by, Instant now) {
+  if (late_by <= kLongestQueue) return false;
+  behind_until_ = std::max(behind_until_, now + std::min(2 * late_by, kMostBehind));
+  return is_behind(now) && std::exchange(proved_, std::nullopt).has_value();
+}
+
 bool LinkRecord::on_late_answer(Duration lag, Instant now) {
+  on_progress(lag, now);
   lag_ = std::min(lag, 2 * kMostLag);
   answered_late_ = now;
   if (!fails_tests_ || fault_ != LinkFault::kSilent) return false;

@@ -15,6 +15,8 @@ enum class LinkState : uint8_t {
   kProbation,  ///< It failed or was slow lately, and costs more.
 };
 
+/// A burst can hold up an honest link's answers for this long. A `503` is due within 3 s, so it waits no longer.
+inline constexpr Duration kLongestQueue = 2s;
 /// A process may get no processor for this long, so a shorter silence proves nothing.
 inline constexpr Duration kLongestStall = 10s;
 /// A machine that is short of processors may fall this far behind.
@@ -41,6 +43,9 @@ class LinkRecord {
   /// It withdraws a silence. Returns whether there was one.
   bool on_late_answer(Duration lag, Instant now);
   void on_backlog(Instant now) { backed_up_until_ = now + kLongestBacklog; }
+  /// Something has just come out of a backlog that it may be in. Tests wait behind the rest, and their answers as long
+  /// again, so for that time a silence proves nothing. Returns whether one had.
+  bool on_progress(Duration late_by, Instant now);
   /// Slowness counts once it is seen twice. Returns whether it did.
   bool on_slowness(bool overflows, Instant now);
   void on_report(bool by_sending_end, bool is_down, Instant now);
@@ -88,6 +93,10 @@ class LinkRecord {
   [[nodiscard]] bool has_been_late(Instant now) const { return now < answered_late_ + kLongestBacklog; }
   /// Symbols have queued for it, so it may be too far behind for even a late answer to have come.
   [[nodiscard]] bool is_backed_up(Instant now) const { return now < backed_up_until_; }
+  /// A backlog that still moves explains its silence.
+  [[nodiscard]] bool is_behind(Instant when) const {
+    return gravest_fault() == LinkFault::kSilent && !seen_out_ && when < behind_until_;
+  }
   /// It has been silent only for as long as a backlog may take, and neither end has reported it.
   [[nodiscard]] bool is_newly_silent(Instant now) const;
   /// When its state next changes by itself, or it may be forgotten.
@@ -122,6 +131,7 @@ class LinkRecord {
   Instant overflowed_;
   Instant answered_late_;
   Instant backed_up_until_;
+  Instant behind_until_;
   Duration lag_{};
 };
 

@@ -5,9 +5,6 @@
 
 namespace relaymesh::protocol {
 
-/// A burst can hold up an honest link's answers for this long. A `503` is due within 3 s, so it waits no longer.
-inline constexpr Duration kLongestQueue = 2s;
-
 /// How failures break a session's cut condition.
 struct Shortfall {
   /// Those that the break needs, and no others.
