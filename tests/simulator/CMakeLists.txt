@@ -6,7 +6,7 @@ target_link_libraries(simulator_objects PUBLIC test_support)
 add_executable(simulator)
 target_link_libraries(simulator PRIVATE simulator_objects)
 # With slow processors or many narrow links, some seeds fail the other checkers: see docs/known-issues.md.
-set(overload_checkers exactness,progress,carriage,memory,reserve)
+set(overload_checkers exactness,progress,carriage,memory,reserve,blame)
 if(RELAYMESH_SANITIZE)
   add_seeds_test(simulator_overload simulator 100002000 10 --only ${overload_checkers})
   add_seeds_test(simulator simulator 401 100)

@@ -49,6 +49,15 @@ TEST(Overload, StallsNoSessionWithinZ) {
   });
 }
 
+TEST(Overload, ResendsNothingWithinZ) {
+  known_bug("resent_generations", [] { EXPECT_EQ(simulate(100000103, false).totals.resent_generations, 0U); });
+}
+
+TEST(TinySpool, DrainsOnceTheFaultsHaveEnded) {
+  known_bug(
+      "has stopped with", [] { expect_to_pass("progress", {768061}); }, kRare);
+}
+
 TEST(Overload, LeavesEachSessionItsReservedRate) {
   known_bug(
       "behind its reserved", [] { expect_to_pass("reserve", {100050284}); }, kRare);

@@ -1,0 +1,164 @@
+// Open bugs of late answers, thin surplus and dear bills: see docs/known-issues.md. All times are virtual.
+
+#include <gtest/gtest.h>
+
+#include "coding/decoder.h"
+#include "planner/allocation.h"
+#include "protocol/drawn_network.h"
+#include "protocol/hand_mesh.h"
+#include "protocol/small_mesh.h"
+#include "support/known_bug.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using protocol::Intake;
+
+class ThreeRoutes : public ::testing::Test {
+ protected:
+  ThreeRoutes() { trickle(mesh, 1s); }
+
+  void run_for(Duration time) { mesh.mesh.time.run_for(time); }
+  /// At most 30.
+  double seconds_until(Intake answer) {
+    Duration waited{};
+    for (; waited < 30s && mesh.intake() != answer; waited += 200ms) trickle(mesh, 200ms);
+    return to_seconds(waited);
+  }
+  void lag_by(Duration most) {
+    for (const network::Link& link : mesh.mesh.network().links()) mesh.mesh.set_jitter(link.from, link.to, most);
+  }
+  void break_cut_after_a_lag() {
+    lag_by(600ms);
+    trickle(mesh, 10s);
+    lag_by(0s);
+    for (const char* relay : {"r4", "r5"}) mesh.misbehave(id[relay], adversary::Misbehaviour::kDrop);
+  }
+
+  DrawnNetwork id{"a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-b r5-b r6-b"};
+  VirtualMachine machine{0.0001};
+  StreamMesh mesh{id.network(), id.session(), {}, 1, PacketFaults{}};
+};
+
+TEST_F(ThreeRoutes, AreRefusedInTheEndThoughTheGatewayKeepsBeingPaused) {
+  for (const char* relay : {"r1", "r2"}) mesh.kill(id[relay]);
+  bool has_refused = false;
+  for (int pauses = 0; pauses < 75; ++pauses) {
+    mesh.sender().node.pause();
+    run_for(700ms);
+    mesh.sender().node.resume();
+    run_for(100ms);
+    has_refused = has_refused || mesh.intake() == Intake::kRefusing;
+  }
+  known_bug("has_refused", [&] { EXPECT_TRUE(has_refused); });
+}
+
+TEST_F(ThreeRoutes, AreInDoubtInTimeAfterALag) {
+  break_cut_after_a_lag();
+  known_bug("seconds_until", [&] { EXPECT_LE(seconds_until(Intake::kChecking), 3); });
+}
+
+TEST_F(ThreeRoutes, AreRefusedInTimeAfterALag) {
+  break_cut_after_a_lag();
+  known_bug("seconds_until", [&] { EXPECT_LE(seconds_until(Intake::kRefusing), 13); });
+}
+
+TEST_F(ThreeRoutes, KeepOneStateThoughALinkIsVeryNarrow) {
+  mesh.kill(id["r3"]);
+  mesh.mesh.set_width(id["r1"], id["r4"], 0.003);
+  mesh.run_traffic(30s, 4);
+  known_bug("states", [&] { EXPECT_LE(mesh.sender().states.size(), 4U); });
+}
+
+TEST_F(ThreeRoutes, CarryTheWholeSurplusOfAStarvedGateway) {
+  std::map<std::pair<wire::PlanId, uint64_t>, int> stripes;
+  run_for(1s);
+  mesh.receiver().endpoint->observe([&](const auto& frame) { ++stripes[{frame.plan, frame.generation.number}]; });
+  mesh.sender().node.move_to(machine);
+  mesh.offer(20'000'000);
+  run_for(90s);
+  machine.cores = 1;
+  EXPECT_TRUE(mesh.drain(1min));
+  run_for(5s);
+  mesh.receiver().endpoint->observe({});
+  const auto thin = std::ranges::count_if(stripes, [](const auto& entry) { return entry.second < 3; });
+  known_bug("thin", [&] { EXPECT_EQ(thin, 0); });
+}
+
+/// The bad relay leaves out what only it was sent, and mixes what the mixer has from the other relay already.
+TEST(RepeatedCombinations, AreNoticedByTheMixerThatTheyLeaveShort) {
+  constexpr NodeId kSender{0};
+  constexpr NodeId kHonest{1};
+  constexpr NodeId kBad{2};
+  constexpr NodeId kMixer{3};
+  constexpr NodeId kReceiver{4};
+  VirtualMesh mesh(hand_network(
+      {"sender", "honest", "bad", "mixer", "receiver"}, kReceiver,
+      {{kSender, kHonest}, {kSender, kBad}, {kHonest, kBad}, {kHonest, kMixer}, {kBad, kMixer}, {kMixer, kReceiver}}));
+  HandNode sender(mesh, kSender);
+  HandNode honest(mesh, kHonest);
+  HandNode bad(mesh, kBad);
+  HandNode mixer(mesh, kMixer);
+  HandPlan plan(sender,
+                {.source_symbols = 4,
+                 .recoded = true,
+                 .vertices = {kSender, kHonest, kBad, kMixer, kReceiver},
+                 .edges = {{0, 1, 2}, {0, 2, 2, 50}, {1, 2, 2, 50}, {1, 3, 2, 900}, {2, 3, 2, 900}, {3, 4, 4}}});
+  plan.send(0);
+  sender.pass_to(honest);
+  honest.pass_to(bad);
+  honest.pass_to(mixer);
+  mesh.time.run_for(200ms);
+  const std::vector<wire::Frame> sent = bad.take(kMixer);
+  wire::SymbolsFrame repeated = symbols_in(sent).at(0);
+  repeated.marks = 0;
+  mixer.hear(kBad, sent.front());
+  mixer.hear(kBad, wire::encode(repeated));
+  const wire::SymbolsFrame mixed = symbols_in(mixer.take(kReceiver)).at(0);
+  ASSERT_EQ(coding::rank({&mixed.symbols, 1}), 2U);
+  known_bug("kMarkShort", [&] { EXPECT_NE(mixed.marks & wire::kMarkShort, 0); });
+}
+
+/// 75 Mbit/s for each would fill the uplinks exactly.
+TEST(StandbySessions, OnThreeUplinksGetAllThatFits) {
+  const DrawnNetwork id("a-r1 a-r2$ a-r3$ r1-b r2-b r3-b$ r1-c r2-c r3-c$", 100);
+  std::vector<network::Session> sessions;
+  for (const char* peer : {"b", "c"})
+    sessions.push_back({id["a"], id[peer], 90, 1, network::FailureUnit::kRelay, network::Surplus::kStandby});
+  double reserved_mbps = 0;
+  const planner::Allocation allocation = planner::allocate({id.network().nodes(), id.network().links(), sessions}, {});
+  for (const planner::Verdict& verdict : allocation.verdicts) reserved_mbps += verdict.advice.value().reserved_mbps;
+  known_bug("reserved_mbps", [&] { EXPECT_GT(reserved_mbps, 2 * 74); });
+}
+
+double share_of_optimum(StreamMesh& mesh, const Task& send) {
+  const uint64_t before = mesh.delivered_bytes;
+  mesh.dollars = 0;
+  send();
+  EXPECT_TRUE(mesh.drain(1min));
+  return mesh.dollars / static_cast<double>(mesh.delivered_bytes - before) * 1e9 / mesh.report().optimum_per_gb;
+}
+
+TEST(SteadyBill, IsNearTheOptimumForSparseSmallBatches) {
+  StreamMesh mesh(small_network(), small_session(1));
+  trickle(mesh, 5s);
+  const double share = share_of_optimum(mesh, [&] {
+    for (int batch = 0; batch < 30; ++batch) {
+      mesh.offer(2000);
+      mesh.mesh.time.run_for(1s);
+    }
+  });
+  known_bug("share", [&] { EXPECT_LE(share, 1.15); });
+}
+
+TEST(SteadyBill, IsNearTheOptimumWhileABacklogDrains) {
+  const DrawnNetwork id("a-r1 a-r2 a-r3 r1-b r2-b r3-b", 20);
+  StreamMesh mesh(id.network(), id.session());
+  // Other sessions' backlogs take the rest, which leaves this one far more than it has reserved.
+  mesh.mesh.set_width(id["r1"], id["b"], 0.2);
+  const double share = share_of_optimum(mesh, [&] { mesh.offer(30'000'000); });
+  known_bug("share", [&] { EXPECT_LE(share, 1.15); });
+}
+
+}  // namespace
+}  // namespace relaymesh::testing
