@@ -300,3 +300,12 @@ A second model, which did not write these changes, read them and agreed with eac
 |---|---|---|
 | `mesh_lab`'s hosts start their trace after 120 s, and its two cases run side by side as one test | The start was guessed from a trial on one host. In CI the load rose after the trial, and a host was ready 1.7 s late | The same workloads and checks. It no longer bounds how long hosts take to get ready by that trial, which nothing promises. It takes about 100 s longer |
 | `test_a_damaged_copy_is_replaced_by_a_sound_one` repeats a read that gets `503 no_owner`, as the next test did | The damage moves the shard. In 1 of about 80 runs on a loaded machine that outlasted the member's 3 s | As strict about damage: any other answer fails it, and so do other bytes. It no longer times the move |
+
+## With the fixes to takeovers
+
+These verdicts are by the changes' author.
+
+| Change | Why | Verdict |
+|---|---|---|
+| `Takeover.StartsAShardEmptyIfItsOnlyCopyHasRotted` is now `KeepsTheRecordsOfAnOnlyCopyThatHasRotted` | It expected the [loss](bugs/one-bit-condemns-a-copy.md) | Stricter: the shard may not go back |
+| `Fence.TheBankMayStillGoBackToOneGatewayOrFoundAnotherGroup` gives the lone gateway a new key | Relays refuse one without, and [peers now do too](bugs/fence-passes-old-members.md) | The same checks, on the manual's steps |

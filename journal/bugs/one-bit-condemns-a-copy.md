@@ -16,7 +16,7 @@
 
 **Not chosen.** To copy the newer records into the sound copy. That needs a merge for each kind of record, and does nothing for a lone survivor.
 
-**The same elsewhere.** Two survivors that had not restarted read nothing, even if one was too far behind for the log. The heir's damage then replaced the other's copy.
+**The same elsewhere.** Two survivors that had not restarted read nothing, even if one was too far behind for the log. The heir's damage then replaced the other's copy. A tester [found more](damage-replaces-sound-bytes.md).
 
 **Tests.** `Takeover.MendsTheHoldersCopyFromOneThatIsBehind`, `GivesUpOnlyTheBytesThatNoSurvivorHas` and `KeepsTheRecordsOfAnOnlyCopyThatHasRotted`, and `DroppedBytes` for the store.
 The third replaces `StartsAShardEmptyIfItsOnlyCopyHasRotted`, which expected the loss. Five real members were also run with a bit flipped in each of four kinds of batch. 0.4.0 failed all four, and this release none.

@@ -92,7 +92,7 @@ class MemberCore final : public Member {
       const Copy* copy = shards_[need->topic.shard]->replica().copy();
       return Repair::answer(context_, copy, from, std::move(*need));
     }
-    if (auto* spares = std::get_if<Spares>(&*message); spares != nullptr && succession_)
+    if (auto* spares = std::get_if<Spares>(&*message); spares != nullptr && state_ == State::kEnteringEra)
       return succession_->on_spares(from, std::move(*spares));
     if (state_ != State::kTakingPart) return;
     const ShardId shard = std::visit(

@@ -259,7 +259,7 @@ struct Release {
   Topic topic;
 };
 
-/// From a survivor of a takeover whose copy is damaged. 0.4.0 does not answer.
+/// From a member whose copy is damaged, and may replace the others. 0.4.0 does not answer.
 struct Need {
   static constexpr uint8_t kKind = 13;
   Topic topic;

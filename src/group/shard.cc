@@ -46,7 +46,7 @@ void Shard::on_message(MemberId from, Message message) {
   const Overloaded handle{
       [](const Heartbeat&) {},
       [](const Need&) {},
-      [](const Spares&) {},
+      [&](Spares& spares) { repair_ ? repair_->on_spares(from, std::move(spares)) : void(); },
       [&](const Canvass& asked) {
         if (!admit(from, asked.topic)) return;
         save_and_answer(from, asked.topic, [this, asked] { return Vote{asked.topic, pledge().record, holding()}; });
@@ -65,11 +65,11 @@ void Shard::on_message(MemberId from, Message message) {
         if (!admit(from, shipment.topic)) return;
         if (tenure_ && tenure_->is_over()) tenure_.reset();
         // Until its own store's last jobs have ended, the copy is not free.
-        if (tenure_) return context_.send(from, Broken{shipment.topic, shipment.feed, holding()});
+        if (tenure_ || repair_) return context_.send(from, Broken{shipment.topic, shipment.feed, holding()});
         replica_.on_shipment(from, std::move(shipment));
       },
       [&](const Release& release) {
-        if (admit(from, release.topic) && !tenure_) replica_.release();
+        if (admit(from, release.topic) && !tenure_ && !repair_) replica_.release();
       },
       [&](const Vote& vote) { claim_ ? claim_->on_vote(from, vote) : void(); },
       [&](const Noted& noted) { claim_ ? claim_->on_noted(from, noted) : void(); },
@@ -112,6 +112,8 @@ void Shard::tick() {
 }
 
 void Shard::stop() {
+  repair_.reset();
+  donors_.clear();
   claim_.reset();
   yielded_.reset();
   resign();

@@ -2,6 +2,7 @@
 
 #include "group/election/claim.h"
 #include "group/member.h"
+#include "group/replication/repair.h"
 #include "group/replication/replica.h"
 #include "group/replication/tenure.h"
 #include "group/room/steward.h"
@@ -73,6 +74,9 @@ class Shard final : private Claim::Claimant {
   [[nodiscard]] bool has_the_last_copy() const;
   /// Its own copy is damaged, and a follower's is ready and not known to be.
   [[nodiscard]] bool has_sounder_follower() const;
+  /// The last copy may pass its damage on only once each other copy has been asked for those bytes. Returns whether
+  /// that is under way, with the store closed.
+  bool review_repair();
   /// For one that should have a copy.
   [[nodiscard]] bool awaits_feed(MemberId member) const;
   void review_feeds();
@@ -98,6 +102,9 @@ class Shard final : private Claim::Claimant {
   Replica replica_;
   std::unique_ptr<Tenure> tenure_;
   std::unique_ptr<Claim> claim_;
+  std::unique_ptr<Repair> repair_;
+  Members donors_;         ///< For the repair that is due, or under way.
+  Members former_donors_;  ///< Since its copy was last sound.
   std::vector<MemberId> order_;
   Members stand_ins_;  ///< Followers that are wanted only while another ails or is absent.
   uint64_t last_batch_bytes_ = 0;

@@ -53,7 +53,7 @@ void Shard::review(bool is_calm) {
     yielded_.reset();
 
   if (tenure_ && tenure_->is_closed()) return on_tenure_changed();
-  if (gives_way()) {
+  if (review_repair() || gives_way()) {
     problem_ = "its copy is damaged";
     if (claim_) on_lost(problem_);
     return resign();
@@ -92,6 +92,34 @@ bool Shard::has_the_last_copy() const {
   if (theirs == nullptr) return other == 0 || context_.is_gone(other);
   // A heartbeat that has the record is later than the stamp.
   return theirs->record.term >= record.term && (theirs->holding.is_damaged || !theirs->holding.counts_for(record));
+}
+
+bool Shard::review_repair() {
+  if (repair_) {
+    for (const MemberId donor : donors_) {
+      // One that runs an earlier release would never answer.
+      if (!context_.takes_part(donor) || !context_.heard(donor)->contacts) repair_->pass_over(donor);
+    }
+    return true;
+  }
+  if (!holding().is_damaged) former_donors_.clear();
+  if (!holding().is_damaged || !may_follow_record() || !has_the_last_copy()) {
+    donors_.clear();
+    return false;
+  }
+  for (const auto& [member, other] : context_.others) {
+    const Stance* theirs = tenure_ ? stance_of(member) : nullptr;
+    if (theirs != nullptr && theirs->holding.exists && !former_donors_.contains(member)) donors_.insert(member);
+  }
+  if (donors_.empty() || !is_at_rest()) return !donors_.empty();
+  replica_.end_feed();
+  repair_ = std::make_unique<Repair>(context_, id_, replica_.copy()->folder(), donors_, [this](const Flaws&) {
+    if (repair_->has_mended_all()) replica_.copy()->is_damaged = false;
+    former_donors_.merge(std::exchange(donors_, {}));
+    repair_.reset();
+    context_.on_news();
+  });
+  return true;
 }
 
 bool Shard::has_sounder_follower() const {

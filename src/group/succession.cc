@@ -31,21 +31,6 @@ void Succession::on_spares(MemberId from, Spares spares) {
   if (repair != repairs_.end()) repair->second.on_spares(from, std::move(spares));
 }
 
-bool Succession::may_replace_another(ShardId shard) const {
-  const Holding own = shards_[shard]->replica().holding();
-  bool has_a_live_twin = false;
-  for (const Life& survivor : directory().survivors) {
-    const auto other = context_.others.find(survivor.member);
-    const Holding theirs = other != context_.others.end() ? other->second.said.shards[shard].holding : Holding{};
-    if (!theirs.is_whole()) continue;
-    has_a_live_twin =
-        own.is_live && theirs.is_live && !own.is_damaged && !theirs.is_damaged &&
-        (theirs.place.position > own.place.position || shards_[shard]->replica().copy()->leads_on_from(theirs.place));
-    if (!has_a_live_twin) break;
-  }
-  return own.is_whole() && !has_a_live_twin;
-}
-
 void Succession::read_copies() {
   if (context_.book.pledges.inventory_era() == directory().era) {
     phase_ = Phase::kComparing;
@@ -54,7 +39,8 @@ void Succession::read_copies() {
   phase_ = Phase::kReading;
   waits_for_ = "its copies from before the takeover to be read";
   shards_left_ = kShards;
-  for (ShardId shard = 0; shard < kShards; ++shard) may_replace_another(shard) ? read(shard) : on_read(shard);
+  for (ShardId shard = 0; shard < kShards; ++shard)
+    shards_[shard]->replica().copy() != nullptr ? read(shard) : on_read(shard);
 }
 
 void Succession::read(ShardId shard) {

@@ -26,9 +26,7 @@ class Succession {
  private:
   enum class Phase : uint8_t { kStopping, kReading, kSaving, kComparing, kSorting, kStamping };
 
-  /// Another survivor's whole copy, or all other copies, would be made from it. So it is read before the heir is
-  /// chosen.
-  [[nodiscard]] bool may_replace_another(ShardId shard) const;
+  /// Each, since the others may be made from any.
   void read_copies();
   void read(ShardId shard);
   void repair(ShardId shard);

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "group/virtual_group.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -201,9 +200,7 @@ TEST_F(DamagedCopies, AreMendedFromEachOtherIfEachHasLostAnotherEntry) {
     }
   }
   group.time.run_for(40s);
-  known_bug("no sound copy", [&] {
-    EXPECT_TRUE(std::ranges::any_of(all, [&](MemberId id) { return is_sound(id); })) << "there is no sound copy";
-  });
+  expect_three_sound_copies();
 }
 
 }  // namespace

@@ -114,7 +114,7 @@ group::Flaws Ledger::find_flaws(store::Disk& disk) {
 
 Status Ledger::drop_flaws(store::Disk& disk) {
   for (const group::Flaw& flaw : find_flaws(disk).chunks) {
-    RM_ASSIGN(const store::FilePtr file, disk.open(flaw.name));
+    RM_ASSIGN(const store::FilePtr file, disk.open(flaw.name) ? disk.open(flaw.name) : disk.create(flaw.name));
     RM_TRY(file->write(flaw.offset, std::array{ByteView(bytes_of(kDropped))}));
     RM_TRY(file->sync());
   }

@@ -189,6 +189,37 @@ TEST_P(Takeover, KeepsTheRecordsOfAnOnlyCopyThatHasRotted) {
   EXPECT_EQ(append_at({holder}), 3U);
 }
 
+TEST_P(Takeover, EvenIfItIsThatOfAFollowerThatHasRestarted) {
+  group.rot_spares_journals = true;
+  ASSERT_EQ(append_at(kAll), 1U);
+  const MemberId follower = surviving_holder() == 1 ? 3 : 1;
+  Members others = kAll;
+  others.erase(follower);
+  for (const MemberId id : kAll) group.kill(id);
+  rot(follower);
+  group.start(follower);
+  ASSERT_EQ(group.refusal_of_takeover(follower, others, false), "");
+  EXPECT_TRUE(confirms_at({follower}));
+  EXPECT_EQ(append_at({follower}), 2U);
+}
+
+TEST_P(Takeover, ARestartOfTheFollowerInItDoesNotLetTheHeirsRotSpread) {
+  group.rot_spares_journals = true;
+  ASSERT_EQ(append_at(kAll), 1U);
+  const MemberId holder = surviving_holder();
+  const MemberId follower = holder == 1 ? 3 : 1;
+  lose(kLost);
+  rot(holder);
+  group.set_disk_hangs(holder, true);
+  ASSERT_EQ(group.refusal_of_takeover(follower, kLost), "");
+  group.run_traffic(1s);
+  restart({follower});
+  group.set_disk_hangs(holder, false);
+  EXPECT_TRUE(confirms_at(kSurvivors));
+  EXPECT_EQ(append_at(kSurvivors), 2U);
+  EXPECT_EQ(group.flaws_dropped, 0U);
+}
+
 TEST_P(Takeover, IsRefusedUnlessItIsNeededAndTheStatementFits) {
   EXPECT_THAT(group.refusal_of_takeover(1, {}), HasSubstr("no takeover is needed"));
   EXPECT_THAT(group.refusal_of_takeover(1, kLost), HasSubstr("member 2 answers"));

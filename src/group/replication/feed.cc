@@ -100,7 +100,7 @@ bool Feed::can_wait(Position end, Adoption wanted) const {
 
 uint64_t Feed::unapplied_bytes() const { return std::accumulate(unapplied_.begin(), unapplied_.end(), uint64_t{0}); }
 
-void Feed::pump(Position end, Position keep_from, Adoption wanted) {
+void Feed::pump(Position end, Position keep_from, Adoption wanted, bool source_is_in_doubt) {
   // A part that is being read will belong at the recorder's present position, or a later one.
   if (!reads_.is_idle() || awaits_settled_) return;
   if (awaits_adoption_) end = reading_ ? reading_->part.position : source_.log.tip();
@@ -110,9 +110,11 @@ void Feed::pump(Position end, Position keep_from, Adoption wanted) {
   if (shipped_ < end) return;
   if (reading_) {
     ship_reading();
-    return pump(end, keep_from, wanted);
+    return pump(end, keep_from, wanted, source_is_in_doubt);
   }
   if (!fill_.is_done()) {
+    // A comparison clears what differs, which may be the only sound bytes.
+    if (source_is_in_doubt && (applied_.shipments == 0 || applied_.is_mending)) return;
     if (const auto next = fill_.next(); next && unapplied_bytes() < kFillingWindowBytes) read(*next);
     return;
   }

@@ -24,7 +24,7 @@ class Feed {
   ~Feed() { end_fill(); }
 
   /// Ships what the window allows of the operations before `end`. A copy that is being filled may get later ones.
-  void pump(Position end, Position keep_from, Adoption wanted);
+  void pump(Position end, Position keep_from, Adoption wanted, bool source_is_in_doubt);
   /// Whether the operations before `end` can wait to share a shipment with later ones.
   [[nodiscard]] bool can_wait(Position end, Adoption wanted) const;
   /// Ships the briefing if it has changed.

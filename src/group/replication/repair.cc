@@ -40,7 +40,8 @@ Repair::Repair(Context& context, ShardId shard, store::DiskPtr store, Members do
 void Repair::find_flaws() {
   context_.host.find_flaws(store_, lifetime_.guard([this](Flaws found) {
     const Flaws before = std::exchange(flaws_, std::move(found));
-    if (flaws_.chunks.empty() || flaws_.chunks == before.chunks) return done_(flaws_);
+    if (flaws_.chunks.empty() || flaws_.chunks == before.chunks) return std::exchange(done_, nullptr)(flaws_);
+    has_found_any_ = true;
     unasked_ = donors_;
     ask();
   }));

@@ -8,12 +8,15 @@ namespace relaymesh::group {
 /// Each must fit the checksum in this copy's own records, so the others' may be behind, damaged or half mended.
 class Repair {
  public:
-  /// `done` is told of what is left.
+  /// `done` is told of what is left, and may destroy this.
   Repair(Context& context, ShardId shard, store::DiskPtr store, Members donors, std::function<void(const Flaws&)> done);
 
   /// The other side. `copy` may be null.
   static void answer(Context& context, const Copy* copy, MemberId to, Need need);
   void on_spares(MemberId from, Spares spares);
+  [[nodiscard]] bool has_mended_all() const {
+    return has_found_any_ && flaws_.chunks.empty() && flaws_.has_sound_records;
+  }
   /// For one that will never answer.
   void pass_over(MemberId donor);
 
@@ -28,6 +31,7 @@ class Repair {
   Members donors_;
   std::function<void(const Flaws&)> done_;
   Flaws flaws_;
+  bool has_found_any_ = false;
   Members unasked_;  ///< The first is being asked.
   size_t next_flaw_ = 0;
   std::optional<Need> asked_;

@@ -138,7 +138,7 @@ void Tenure::advance() {
     const Adoption as_follower = is_serving_ ? Adoption::kAsFollower : Adoption::kNone;
     const bool is_in_doubt = feed.awaits_adoption() && (verifications_ > 0 || (copy_.is_damaged && !spreads_damage_));
     const Adoption wanted = is_in_doubt ? Adoption::kNone : member == second_ ? Adoption::kAsHolder : as_follower;
-    if (!is_serving_ || !is_open() || !feed.can_wait(end, wanted)) feed.pump(end, slowest, wanted);
+    if (!is_serving_ || !is_open() || !feed.can_wait(end, wanted)) feed.pump(end, slowest, wanted, is_in_doubt);
   }
   std::erase_if(absences_, [&](const auto& entry) {
     return copy_.log.tip() > entry.second.position + kMostMissedBytes || now() > entry.second.since + kLongestAbsence;
