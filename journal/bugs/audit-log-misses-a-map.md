@@ -6,3 +6,4 @@
 - **Fix:** The log calls back a second after each failed write. The lines wait in memory: the first try read them from the kept maps, which the full disk lacked too.
 - **Test:** `FullDiskTest.test_the_audit_log_gets_each_map_once_there_is_room`.
 - **Cost:** None.
+- **What is left:** A second tester killed the gateway while the disk was still full. All but the last map are then gone, and get `skip` lines.

@@ -7,3 +7,4 @@
 - **Test:** `test_it_does_so_too_for_the_map_file_that_it_starts_with`.
 - **Cost:** Such a map is served up to 15 s later.
 - **What is left:** A coordinator with no usable kept map has only the file to start on.
+- **What a second tester found:** The fix held a restored coordinator on its backup's map while any member was down, so a map that most nodes have now passes. And a new `operator.pub` made the kept map unusable, so the file's handovers now vouch for that. `tests/operations/quorum_test.py` has both.

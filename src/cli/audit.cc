@@ -66,13 +66,14 @@ Result<std::vector<node::AuditCheck::File>> open_files(const Options& options) {
     const fs::path path = node::rotated_path(options.files.front(), age);
     if (fs::exists(path, error)) paths.insert(fs::weakly_canonical(path, error));
   }
+  const std::set<fs::path> kept = paths;
   for (const std::string& name : std::span(options.files).subspan(1)) {
     const bool is_copy = std::ranges::any_of(paths, [&](const fs::path& path) { return have_same_bytes(path, name); });
     if (!is_copy) paths.insert(fs::weakly_canonical(name, error));
   }
   std::vector<node::AuditCheck::File> files;
   for (const fs::path& path : paths) {
-    files.push_back({path.string(), std::make_unique<std::ifstream>(path, std::ios::binary)});
+    files.push_back({path.string(), std::make_unique<std::ifstream>(path, std::ios::binary), !kept.contains(path)});
     if (!*files.back().lines) return cannot("read", path);
   }
   return files;

@@ -37,9 +37,8 @@ Result<node::AuditAuthor> audit_author(const Settings& settings) {
 }
 
 /// The kept map, if `next` needs a newer wire than that. The nodes must then be heard first, as at any other time.
-std::optional<node::SignedMap> map_to_wait_on(node::MapSettings settings, const network::Map& next) {
-  settings.map_file.clear();
-  Result<node::SignedMap> kept = node::load_map(settings);
+std::optional<node::SignedMap> map_to_wait_on(const Settings& settings, const network::Map& next) {
+  Result<node::SignedMap> kept = node::kept_map_before(settings, next);
   if (!kept || network::wire_version_needed(next) <= network::wire_version_needed(*kept->map)) return std::nullopt;
   return std::move(*kept);
 }

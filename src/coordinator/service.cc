@@ -196,8 +196,21 @@ void Service::answer_put(const io::HttpExchangePtr& exchange, const Buffer& sign
   exchange->respond(HttpResponse::error(status, status == 422 ? "map_refused" : "disk_failed", error.message));
 }
 
-bool Service::must_hear_nodes_for(const network::Map& next) const {
+bool Service::raises_wire(const network::Map& next) const {
   if (network::wire_version_needed(next) <= network::wire_version_needed(map())) return false;
+  size_t enrolled = 0;
+  size_t using_it = 0;
+  for (size_t place = 0; place < map().enrolments.size(); ++place) {
+    if (map().enrolments[place].keys.empty()) continue;
+    ++enrolled;
+    const WatchedNode* node = board_.last_heard(static_cast<NodeId>(place));
+    if (node != nullptr && node->status.map_version >= next.version) ++using_it;
+  }
+  return 2 * using_it <= enrolled;
+}
+
+bool Service::must_hear_nodes_for(const network::Map& next) const {
+  if (!raises_wire(next)) return false;
   const Duration up_for = loop_.now() - board_.started();
   // A bank that has been heard may have other members.
   if (up_for < 2 * node::Reporter::kGatewayEvery) return true;
@@ -211,7 +224,7 @@ bool Service::must_hear_nodes_for(const network::Map& next) const {
 
 Status Service::check_wire_version(const network::Map& next) const {
   const uint32_t needed = network::wire_version_needed(next);
-  if (needed <= network::wire_version_needed(map())) return {};
+  if (!raises_wire(next)) return {};
   std::vector<std::string> behind;
   for (size_t place = 0; place < std::min(map().enrolments.size(), next.enrolments.size()); ++place) {
     const WatchedNode* node = board_.last_heard(static_cast<NodeId>(place));

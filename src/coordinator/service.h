@@ -66,6 +66,8 @@ class Service {
   /// Refuses a map that would cut off nodes whose program is too old for it.
   /// A map that some node may be too old for waits until each has had time to report.
   void answer_put(const io::HttpExchangePtr& exchange, const Buffer& signed_map);
+  /// Not if most nodes have it already, as when the coordinator was restored.
+  [[nodiscard]] bool raises_wire(const network::Map& next) const;
   [[nodiscard]] bool must_hear_nodes_for(const network::Map& next) const;
   [[nodiscard]] Status check_wire_version(const network::Map& next) const;
   Status keep(const node::SignedMap& map) const;

@@ -168,6 +168,14 @@ Result<SignedMap> load_map(const MapSettings& settings, std::string_view holder)
   return file ? file : kept;
 }
 
+Result<SignedMap> kept_map_before(const MapSettings& settings, const network::Map& next) {
+  RM_ASSIGN(const Bytes bytes, read_file(sound_kept_path(settings), network::kMaxSignedMapBytes));
+  RM_ASSIGN(network::Map kept, network::verify_map(bytes, network::keys_for_earlier_maps(next)));
+  RM_TRY(check_holder(kept, {}));
+  kept.operator_keys = next.operator_keys;
+  return SignedMap{std::make_shared<const network::Map>(std::move(kept)), Buffer::copy_of(bytes)};
+}
+
 bool holds_accepted_key(const network::Enrolment& enrolment, std::span<const crypto::Identity> keys) {
   return std::ranges::any_of(keys, [&](const crypto::Identity& key) {
     return enrolment.standing(key.public_key()) == network::KeyStanding::kAccepted;

@@ -54,6 +54,9 @@ Result<SignedMap> newer_map_file(const MapSettings& settings, const KnownMaps& k
 /// `map_file` if it may follow the kept map, and else the kept map. If only one is unusable, that is a warning.
 Result<SignedMap> load_map(const MapSettings& settings, std::string_view holder = {});
 
+/// The kept map, if `next`, which is verified, vouches for its signers.
+Result<SignedMap> kept_map_before(const MapSettings& settings, const network::Map& next);
+
 bool holds_accepted_key(const network::Enrolment& enrolment, std::span<const crypto::Identity> keys);
 
 /// Refuses a map that lacks the node, or has it as the other kind.

@@ -71,6 +71,8 @@ class AuditLogTest(MeshTest):
         log = a.data_dir / "audit.log"
         with_copy = shutil.copy(log, earlier / "copy"), "--operator-key", self.lab.dir / "operator.pub"
         self.assertRegex(self.verdict(a, *with_copy), "^0 Valid: lines 1 to")
+        (earlier / "moved").write_text('{"action":"submit"}\n')
+        self.assertRegex(self.verdict(a, earlier / "moved", *with_copy), "(?s)^0 Valid.*Nothing signs the 1 lines")
         log.write_text(log.read_text().replace("late-7", "late-8", 1))
         self.assertRegex(self.verdict(a), r"(?s)^1 .*audit.log:\d+: the line was changed")
         self.assertRegex(self.verdict(a, *with_copy), r"(?s)^1 .*audit.log:\d+: the line was changed")

@@ -6,6 +6,7 @@
 
 #include "base/files.h"
 #include "node/audit/audit_check.h"
+#include "node/audit/map_lines.h"
 #include "support/known_bug.h"
 #include "support/scratch_folder.h"
 #include "support/virtual_time.h"
@@ -274,6 +275,32 @@ TEST_F(AuditLogTest, WhatAnEarlierReleaseAddedToTheChainIsSetAside) {
   EXPECT_THAT(check().faults, IsEmpty());
   EXPECT_EQ(lines().size(), 6);
   EXPECT_THAT(read_lines(folder.path() / "audit.log.unsigned", 1000).value_or(Lines()), ElementsAre(old, old));
+}
+
+TEST_F(AuditLogTest, MapsThatWereTakenOnAFullDiskBeforeAKillGetLines) {
+  const MapSettings role{.data_dir = folder.path()};
+  const auto take_in_one_run = [&](std::initializer_list<uint64_t> versions) {
+    AuditLog log(time, settings, author, 1);
+    MapAudit maps(log, role);
+    network::Map map;
+    for (const uint64_t version : versions) {
+      map.version = version;
+      maps.take(map);
+    }
+  };
+  take_in_one_run({1});
+  fs::rename(settings.file, folder.path() / "aside");
+  fs::create_directory(settings.file);
+  take_in_one_run({2, 3});
+  fs::remove(settings.file);
+  fs::rename(folder.path() / "aside", settings.file);
+  take_in_one_run({3});
+  using ::testing::ContainsRegex;
+  EXPECT_THAT(lines(), Contains(ContainsRegex(R"("skip".*"through":2)")));
+  EXPECT_THAT(lines(), Contains(ContainsRegex(R"("take_map".*"through":3)")));
+  known_bug("the map between", [&] {
+    EXPECT_THAT(lines(), Contains(ContainsRegex(R"("take_map".*"through":2)"))) << "the map between has no line";
+  });
 }
 
 TEST_F(AuditLogTest, WhatCannotBeWrittenIsCountedAndItsMarksGoBack) {

@@ -117,6 +117,33 @@ class QuorumTest(MeshTest):
             self.assertEqual(metric(self.lab.gateway(name), "map_version"), 2, name)
             self.lab.fault("kill", name)
 
+    def test_a_coordinator_that_starts_with_only_the_new_keys_still_hears_the_nodes(self) -> None:
+        self.sign("abc", "--hand-over-to", self.desk / "bcd", "--wire-version", 1000)
+        node, coordinator = self.lab.nodes()["coordinator"], self.lab.gateway("coordinator")
+        settings, log = Path(node["settings"]), Path(node["log"])
+        settings.write_text(settings.read_text().replace("../../operator.pub", str(self.desk / "bcd")))
+        reconfigure(self.lab, "coordinator", "../../map", str(self.draft))
+        eventually(lambda: "do not speak" in log.read_text() or metric(coordinator, "map_version") > 1, "it decided")
+        self.assertEqual(metric(coordinator, "map_version"), 1)
+
+    def test_a_restored_coordinator_takes_the_map_in_use_though_a_member_is_down(self) -> None:
+        self.lab.down()
+        lab = self.lab = self.start(parallel_paths(3), "--members", 3)
+        self.operator = Operator(lab, self.folder())
+        data_dir = Path(lab.nodes()["coordinator"]["data_dir"])
+        backup = (data_dir / "map").read_bytes()
+        self.operator.sign_options = ["--wire-version", "5"]
+        self.operator.sign()
+        shutil.copy(self.operator.map, self.draft)
+        self.publish(2, away="etcd")
+        pid = lab.nodes()["coordinator"]["pid"]
+        for name in ("a.3", "coordinator"):
+            lab.fault("kill", name)
+        eventually(lambda: not is_running(pid), "it ended")
+        (data_dir / "map").write_bytes(backup)
+        reconfigure(lab, "coordinator", "../../map", str(self.operator.map))
+        eventually(lambda: metric(lab.gateway("coordinator"), "map_version") == 2, "it took the map in use")
+
     def test_a_mesh_moves_to_a_quorum_and_replaces_a_key_with_no_visit(self) -> None:
         lab, first_map, receipt = self.lab, self.desk / "first.map", self.desk / "receipt"
         shutil.copy(self.operator.map, first_map)

@@ -44,7 +44,7 @@ class Checker {
     for (std::string text; std::getline(*file.lines, text);) {
       where_ = {file.name, ++number};
       const std::optional<ChainedLine> line = ChainedLine::parse(text);
-      line ? take(*line) : take_stray(text);
+      line ? take(*line) : take_stray(text, file);
     }
     if (file.lines->bad()) fault(file.name, "it cannot be read");
   }
@@ -79,9 +79,9 @@ class Checker {
     if (const Status fits = check_.check_key(key); !fits) fault(place, fits.error().message);
   }
 
-  void take_stray(std::string_view text) {
+  void take_stray(std::string_view text, const AuditCheck::File& file) {
     if (strays_++ == 0) first_stray_ = where();
-    if (place_.line > 0) return;
+    if (place_.line > 0 || file.is_from_elsewhere) return;
     if (where_.second == 1 || earlier_files_.empty()) earlier_files_.push_back({where()});
     earlier_files_.back().chain = chain_on(earlier_files_.back().chain, text);
   }

@@ -9,6 +9,8 @@ struct AuditCheck {
   struct File {
     std::string name;
     std::unique_ptr<std::istream> lines;
+    /// It may have left the log's folder before the chain began, so line 1 need not know it.
+    bool is_from_elsewhere = false;
   };
 
   std::vector<File> files;

@@ -28,6 +28,7 @@ MapAudit::MapAudit(AuditLog& log, const MapSettings& settings) : log_(log), sett
 }
 
 void MapAudit::take(const network::Map& map) {
+  const bool is_start = !std::exchange(has_started_, true);
   const uint64_t logged =
       lines_.empty() ? log_.mark(kPath).value_or(AuditMark{map.version - 1}).through : lines_.back().version;
   if (logged == map.version) return;
@@ -36,6 +37,7 @@ void MapAudit::take(const network::Map& map) {
     const auto missed = read_file(archived_map_path(settings_, map.version - back), network::kMaxSignedMapBytes)
                             .and_then(network::inspect_map);
     if (missed) note(*missed);
+    if (!missed && is_start) lines_.push_back({map.version - back});
   }
   note(map);
   add_missing();
@@ -54,7 +56,10 @@ void MapAudit::add_missing() {
   const uint64_t logged = log_.mark(kPath).value_or(AuditMark()).through;
   const auto last = std::ranges::find(lines_.rbegin(), lines_.rend(), logged, &Line::version);
   for (auto line = last.base(); line != lines_.end(); ++line)
-    log_.add({.action = "take_map", .path = kPath, .through = line->version, .more = line->members});
+    log_.add({.action = line->members.empty() ? "skip" : "take_map",
+              .path = kPath,
+              .through = line->version,
+              .more = line->members});
 }
 
 }  // namespace relaymesh::node

@@ -20,6 +20,7 @@ class MapAudit {
  private:
   struct Line {
     uint64_t version = 0;
+    /// None for a version that an earlier run may have taken, and did not keep.
     std::string members;
   };
 
@@ -30,6 +31,7 @@ class MapAudit {
   const MapSettings& settings_;
   /// The latest, oldest first. A full disk may not have the maps either.
   std::deque<Line> lines_;
+  bool has_started_ = false;
   Lifetime lifetime_;
 };
 
