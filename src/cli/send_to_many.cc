@@ -79,9 +79,9 @@ class Circular {
   void run() {
     uint64_t progress = 0;
     for (Clock::time_point moved = Clock::now();; std::this_thread::sleep_for(kRoundInterval)) {
-      if (!has_all_peers_) add(find_audience(clients_.front(), options_).value_or(Audience{.is_whole = false}));
       visit_all();
-      if (has_all_peers_ && std::ranges::none_of(recipients_, std::bind_front(&Circular::is_waiting, this))) return;
+      if (!has_all_peers_) add(find_audience(clients_.front(), options_).value_or(Audience{.is_whole = false}));
+      if (!awaits_map() && std::ranges::none_of(recipients_, std::bind_front(&Circular::is_waiting, this))) return;
       if (const uint64_t now = show_progress(); now > progress)
         std::tie(progress, moved) = std::pair(now, Clock::now());
       if (Clock::now() >= moved + options_.patience) return;
@@ -124,6 +124,7 @@ class Circular {
     }
   }
 
+  [[nodiscard]] bool awaits_map() const { return !has_all_peers_ && !options_.no_wait; }
   [[nodiscard]] bool is_done(const Recipient& one) const {
     return !one.is_refused && (options_.no_wait ? one.accepted : one.receipts.size()) == files_.size();
   }
@@ -266,7 +267,8 @@ class Circular {
       }
       if (problem.empty() && !one.problem.empty()) problem = fmt::format(". {}: {}", one.to.label(), one.problem);
     }
-    progress_.show(fmt::format("{} of {} peers are done, and {} of {} sent on{}",
+    progress_.show(fmt::format("{}{} of {} peers are done, and {} of {} sent on{}",
+                               awaits_map() ? "Waiting for the newest map, which may have more peers. " : "",
                                std::ranges::count_if(recipients_, std::bind_front(&Circular::is_done, this)),
                                recipients_.size(), format_bytes(static_cast<double>(sent_bytes)),
                                format_bytes(static_cast<double>(all_bytes)), problem));

@@ -171,9 +171,9 @@ class TwoBanks(MeshTest):
     def serve_folders(self, bank: Bank, *options: str) -> "subprocess.Popen[bytes]":
         return self.spawn(bank, "folders", self.files / bank.name, *options)
 
-    def spawn(self, bank: Bank, *words: str | Path) -> "subprocess.Popen[bytes]":
+    def spawn(self, bank: Bank, *words: str | Path, stderr: int = subprocess.DEVNULL) -> "subprocess.Popen[bytes]":
         process = self.enterContext(subprocess.Popen([PROGRAM, *words], env=bank.environment,
-                                                     stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
+                                                     stdout=subprocess.DEVNULL, stderr=stderr))
         self.addCleanup(process.kill)
         return process
 

@@ -2,6 +2,7 @@
 
 import json
 import os
+import subprocess
 import unittest
 
 from banks import Bank, TwoBanks
@@ -79,12 +80,15 @@ class SendAllTest(TwoBanks):
         for peers in (["--all"], ["--to", "b", "--to", "e"]):
             errors = self.a.command("send", *peers, self.paths[0], "--wait", "1", "--json", status=1)
             self.assertIn("map may lack sessions", errors)
+        self.assertIn("there may be more peers", self.a.command("send", "--all", self.paths[0], "--no-wait", status=1))
         bundle = self.files / "bundle"
         self.a.command("bundle", "export", "-o", bundle)
         self.assertIn("a to e: 0. The gateway had yet to catch up",
                       self.a.command("bundle", "verify", bundle, "--operator-key", self.lab.dir / "operator.pub"))
 
-        waiting = self.spawn(self.a, "send", "--all", self.paths[2], "--wait", str(PATIENCE_S))
+        waiting = self.spawn(self.a, "send", "--all", self.paths[2], "--wait", str(PATIENCE_S), stderr=subprocess.PIPE)
+        assert waiting.stderr
+        self.assertIn(b"Waiting for the newest map", waiting.stderr.readline())
         self.assertEqual(Bank(self.lab, "b", "a").read(2).body, b"last")
         self.lab.fault("start", "coordinator")
         self.assertEqual(waiting.wait(PATIENCE_S), 0)
