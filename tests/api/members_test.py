@@ -9,7 +9,6 @@ import signal
 import socket
 import subprocess
 import threading
-import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -218,26 +217,6 @@ class MembersTest(MeshTest):
             eventually(lambda: self.shard(others[0])["owner"] == number, "the peer moved back")
             eventually(lambda: self.a[0].put("x", b"1").status == 200, "it was stored")
             self.assertEqual([batch["id"] for batch in poll.result().json["batches"]], ["x"])
-
-    def test_a_paused_member_does_not_deafen_a_long_poll(self) -> None:
-        def is_answered_before_the_tunnel_times_out() -> bool:
-            """The batch comes just after the members' first wait of a second. Load may spoil a try."""
-            owner, others = self.owner_and_others(self.b)
-            eventually(lambda: all(one["answers"] for one in owner.curl("GET", "/v1/group").json["members"]),
-                       "every member answered")
-            self.lab.fault("pause", others[-1].name)
-            with ThreadPoolExecutor() as pool:
-                began = time.monotonic()
-                poll = pool.submit(owner.curl, "GET", f"/v1/inbox?wait=100&after=a:{len(waits)}")
-                time.sleep(1.6)
-                eventually(lambda: self.a[0].put(str(began), b"1").status == 200, "it was stored")
-                self.assertEqual([batch["id"] for batch in poll.result().json["batches"]], [str(began)])
-                waits.append(time.monotonic() - began)
-            self.lab.fault("resume", others[-1].name)
-            return len(waits) > 1 and max(waits[-2:]) < 2.4
-
-        waits: list[float] = []
-        eventually(is_answered_before_the_tunnel_times_out, "two polls in a row were answered in time")
 
     def test_a_wait_does_not_start_again_with_another_owner(self) -> None:
         owner, (asked, _) = self.owner_and_others(self.b)

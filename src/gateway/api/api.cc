@@ -328,7 +328,8 @@ void Api::dispatch(const io::HttpExchangePtr& exchange, const std::shared_ptr<no
     return call.refuse(403, "forbidden", within.error().message);
   if (request.path[1] == "group") return route->handler(call);
   if (!router_) return route->handler({state_, exchange, holding(admission, unrouted_)});
-  if (!peer_named(request)) return gather(state_.gateway, *router_, lifetime_, {exchange, admission});
+  if (!peer_named(request))
+    return gather(state_.gateway.runtime(), members_of(state_.gateway, *router_), lifetime_, {exchange, admission});
   const std::optional<NodeId> peer = peer_of(state_.gateway, request);
   peer ? router_->send_to_owner({exchange, admission}, *peer) : route->handler(call);
 }

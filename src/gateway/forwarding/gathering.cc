@@ -17,19 +17,45 @@ constexpr Duration kPollGrace = 5ms;
 /// A long poll asks the members afresh this often, since a peer may have moved to one that was away.
 constexpr Duration kPollRound = 1s;
 
+class RoutedMembers final : public Members {
+ public:
+  RoutedMembers(Gateway& gateway, Router& router) : gateway_(gateway), router_(router) {}
+
+  [[nodiscard]] bool is_lone() const override { return gateway_.is_lone(); }
+  [[nodiscard]] std::vector<group::MemberId> answering() const override {
+    if (gateway_.transport() == nullptr) return {};
+    const group::GroupReport report = is_lone() ? group::GroupReport() : gateway_.group()->report();
+    std::vector<group::MemberId> members{report.self};
+    for (const group::MemberReport& other : report.members) {
+      if (other.answers && other.member != members.front()) members.push_back(other.member);
+    }
+    return members;
+  }
+  void send_to(group::MemberId member, const Admitted& request) override { router_.send_to(member, request); }
+  [[nodiscard]] Instant patient_until() const override { return router_.patient_until(); }
+
+  [[nodiscard]] NodeId bank() const override { return gateway_.self(); }
+  [[nodiscard]] const network::Network& network() const override { return gateway_.map().network; }
+  [[nodiscard]] bool knows_all_sessions() const override { return gateway_.knows_all_sessions(); }
+
+ private:
+  Gateway& gateway_;
+  Router& router_;
+};
+
 class Gathering : public std::enable_shared_from_this<Gathering> {
  public:
-  Gathering(Gateway& gateway, Router& router, const Lifetime& lifetime, Admitted request, Buffer body)
-      : gateway_(gateway),
-        router_(router),
+  Gathering(Runtime& runtime, std::shared_ptr<Members> members, const Lifetime& lifetime, Admitted request, Buffer body)
+      : runtime_(runtime),
+        members_(std::move(members)),
         lifetime_(lifetime),
         request_(std::move(request)),
         body_(std::move(body)),
-        deadline_(gateway.runtime().now() + Router::kPatience) {
+        deadline_(runtime.now() + Router::kPatience) {
     const io::HttpRequest& asked = request_.exchange->request();
     const custody::Outcome<Duration> wait = parse_wait(asked, 0s);
     if (asked.path.at(1) != "inbox" || !wait) return;
-    poll_ends_ = gateway.runtime().now() + *wait;
+    poll_ends_ = runtime.now() + *wait;
     deadline_ += *wait;
   }
 
@@ -41,34 +67,31 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   }
 
  private:
+  [[nodiscard]] const std::string& name_of(NodeId node) const { return members_->network().node(node).name; }
   [[nodiscard]] bool is_first_round() const { return poll_ends_ && round_ == 1 && !was_lone_; }
 
   /// The first asks every member for what it has now.
   [[nodiscard]] Duration wait_of_round(Instant poll_ends) const {
-    const Duration left = std::max<Duration>(poll_ends - gateway_.runtime().now(), 0s);
+    const Duration left = std::max<Duration>(poll_ends - runtime_.now(), 0s);
     return was_lone_ ? left : std::min<Duration>(left, is_first_round() ? 0s : kPollRound);
   }
 
   void end_round(uint64_t round) {
     if (round != round_ || unanswered_ == 0) return;
     is_patient_ = false;
-    if (has_news() || gateway_.runtime().now() < poll_ends_) conclude();
+    if (has_news() || runtime_.now() < poll_ends_) conclude();
   }
 
   void ask_all() {
     if (finished_) return;
     ++round_;
     leave_members();
-    if (gateway_.transport() == nullptr) return finish(no_owner());
+    const std::vector<group::MemberId> members = members_->answering();
+    if (members.empty()) return finish(no_owner());
     sum_.reset();
     covered_.reset();
     refusal_.reset();
-    was_lone_ = gateway_.is_lone();
-    const group::GroupReport report = was_lone_ ? group::GroupReport() : gateway_.group()->report();
-    std::vector<group::MemberId> members{report.self};
-    for (const group::MemberReport& other : report.members) {
-      if (other.answers && other.member != members.front()) members.push_back(other.member);
-    }
+    was_lone_ = members_->is_lone();
     unanswered_ = members.size();
     if (poll_ends_ && !was_lone_) after(wait_of_round(*poll_ends_) + kRoundGrace, &Gathering::end_round, round_);
     for (const group::MemberId member : members) {
@@ -78,12 +101,12 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
 
   /// The lone gateway has become a member under it.
   void ask_again() {
-    deadline_ = gateway_.runtime().now() + Router::kPatience;
+    deadline_ = runtime_.now() + Router::kPatience;
     ask_all();
   }
 
   void ask(group::MemberId member) {
-    const auto read = [&runtime = gateway_.runtime(), body = body_](io::BodyWant, const io::PartCallback& callback) {
+    const auto read = [&runtime = runtime_, body = body_](io::BodyWant, const io::PartCallback& callback) {
       runtime.schedule(runtime.now(), [=] { callback(io::BodyPart{body, true}); });
     };
     const auto take = [self = shared_from_this(), round = round_](const io::HttpResponse& answer, const auto&) {
@@ -92,9 +115,9 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     io::HttpRequest request = request_.exchange->request();
     if (poll_ends_) request.query["wait"] = fmt::format("{}", to_seconds(wait_of_round(*poll_ends_)));
     const auto exchange = std::make_shared<io::RelayedExchange>(
-        gateway_.runtime(), std::move(request), io::RelayedExchange::Client{read, lifetime_.guard(take)});
+        runtime_, std::move(request), io::RelayedExchange::Client{read, lifetime_.guard(take)});
     asked_.push_back(exchange);
-    router_.send_to(member, {exchange, std::make_shared<node::Admission>()});
+    members_->send_to(member, {exchange, std::make_shared<node::Admission>()});
   }
 
   void take(const io::HttpResponse& answer) {
@@ -129,10 +152,10 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
 
   /// A bank may have batches here whether or not the map still has its session.
   [[nodiscard]] bool covers_every_bank() const {
-    const network::Network& network = gateway_.map().network;
+    const network::Network& network = members_->network();
     for (size_t place = 0; place < network.nodes().size(); ++place) {
       const auto node = static_cast<NodeId>(place);
-      if (node != gateway_.self() && !network.is_relay(node) && !covered_[group::shard_of(node)]) return false;
+      if (node != members_->bank() && !network.is_relay(node) && !covered_[group::shard_of(node)]) return false;
     }
     return true;
   }
@@ -141,12 +164,12 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     const auto* report = sum<InboxReport>();
     if (report == nullptr) return false;
     const std::string wanted = channel_of(request_.exchange->request());
-    return std::ranges::all_of(gateway_.map().network.sessions(), [&](const network::Session& session) {
+    return std::ranges::all_of(members_->network().sessions(), [&](const network::Session& session) {
       const auto is_known = [&](const std::string& channel) {
         return (wanted != channel && wanted != kEveryChannel) ||
-               std::ranges::count(report->peers, gateway_.names_of({session.from, channel}).label()) > 0;
+               std::ranges::count(report->peers, PeerChannel{name_of(session.from), channel}.label()) > 0;
       };
-      return session.to != gateway_.self() || (is_known("") && std::ranges::all_of(session.channels, is_known));
+      return session.to != members_->bank() || (is_known("") && std::ranges::all_of(session.channels, is_known));
     });
   }
 
@@ -160,12 +183,12 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
 
   /// Only the owners of all the peers together can say that there is nothing new.
   void conclude_empty_poll(Instant poll_ends) {
-    const Instant now = gateway_.runtime().now();
-    const bool is_sure = has_every_sender() && covers_every_bank() && gateway_.knows_all_sessions();
+    const Instant now = runtime_.now();
+    const bool is_sure = has_every_sender() && covers_every_bank() && members_->knows_all_sessions();
     if (is_sure && is_unknown_channel()) return finish(io::HttpResponse::error(404, "unknown_channel", kNoSuchInbox));
     if (now < poll_ends) return after(is_sure || is_first_round() ? kPollGrace : kRetryInterval, &Gathering::ask_all);
     if (is_sure) return finish_with_sum();
-    if (now < router_.patient_until() && (!refusal_ || refusal_->status == 503))
+    if (now < members_->patient_until() && (!refusal_ || refusal_->status == 503))
       return after(kRetryInterval, &Gathering::ask_all);
     if (refusal_) return finish(*refusal_);
     now < deadline_ ? after(kRetryInterval, &Gathering::ask_all) : finish(no_owner());
@@ -178,7 +201,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     const auto* sessions = sum<SessionsReport>();
     const bool is_whole =
         sessions != nullptr ? has_every_session(*sessions) : poll_ends_ || !sum_ || covers_every_bank();
-    if (!is_whole && gateway_.runtime().now() < deadline_) return after(kRetryInterval, &Gathering::ask_all);
+    if (!is_whole && runtime_.now() < deadline_) return after(kRetryInterval, &Gathering::ask_all);
     finish_with_sum();
   }
 
@@ -190,17 +213,16 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
 
   [[nodiscard]] bool has_every_session(const SessionsReport& report) const {
     const auto has = [this](const std::vector<SessionsReport::Row>& rows, NodeId peer) {
-      return std::ranges::any_of(rows, [&](const auto& row) { return row.names.front() == gateway_.name_of(peer); });
+      return std::ranges::any_of(rows, [&](const auto& row) { return row.names.front() == name_of(peer); });
     };
-    return std::ranges::all_of(gateway_.map().network.sessions(), [&](const network::Session& session) {
-      return (session.from != gateway_.self() || has(report.sessions, session.to)) &&
-             (session.to != gateway_.self() || has(report.inbound, session.from));
+    return std::ranges::all_of(members_->network().sessions(), [&](const network::Session& session) {
+      return (session.from != members_->bank() || has(report.sessions, session.to)) &&
+             (session.to != members_->bank() || has(report.inbound, session.from));
     });
   }
 
   void after(Duration delay, auto step, auto... arguments) {
-    Runtime& runtime = gateway_.runtime();
-    runtime.schedule(runtime.now() + delay, lifetime_.guard(std::bind_front(step, shared_from_this(), arguments...)));
+    runtime_.schedule(runtime_.now() + delay, lifetime_.guard(std::bind_front(step, shared_from_this(), arguments...)));
   }
 
   void finish(io::HttpResponse answer) {
@@ -218,8 +240,8 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     }
   }
 
-  Gateway& gateway_;
-  Router& router_;
+  Runtime& runtime_;
+  std::shared_ptr<Members> members_;
   const Lifetime& lifetime_;
   Admitted request_;
   Buffer body_;
@@ -239,9 +261,13 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
 
 }  // namespace
 
-void gather(Gateway& gateway, Router& router, const Lifetime& lifetime, Admitted request) {
-  const auto begin = [&gateway, &router, &lifetime, request](Buffer body) {
-    std::make_shared<Gathering>(gateway, router, lifetime, request, std::move(body))->begin();
+std::shared_ptr<Members> members_of(Gateway& gateway, Router& router) {
+  return std::make_shared<RoutedMembers>(gateway, router);
+}
+
+void gather(Runtime& runtime, const std::shared_ptr<Members>& members, const Lifetime& lifetime, Admitted request) {
+  const auto begin = [&runtime, members, &lifetime, request](Buffer body) {
+    std::make_shared<Gathering>(runtime, members, lifetime, request, std::move(body))->begin();
   };
   if (request.exchange->request().method != "POST") return begin({});
   request.exchange->read_whole_body(kMostBodyBytes, lifetime.guard(begin));

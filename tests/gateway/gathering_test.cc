@@ -1,0 +1,63 @@
+#include "gateway/forwarding/gathering.h"
+
+#include <gtest/gtest.h>
+
+#include <boost/json/serialize.hpp>
+
+#include "gateway/api/call.h"
+#include "gateway/api/reports.h"
+#include "support/virtual_time.h"
+
+namespace relaymesh::gateway {
+namespace {
+
+/// The first gets a batch at `stored_at`, the second gets none, and the third is paused but not yet missed.
+struct ThreeMembers final : Members {
+  ThreeMembers(Runtime& runtime, Instant stored_at) : runtime(runtime), stored_at(stored_at) {}
+
+  [[nodiscard]] bool is_lone() const override { return false; }
+  [[nodiscard]] std::vector<group::MemberId> answering() const override { return {1, 2, 3}; }
+  [[nodiscard]] Instant patient_until() const override { return {}; }
+  [[nodiscard]] NodeId bank() const override { return {}; }
+  [[nodiscard]] const network::Network& network() const override { return map; }
+  [[nodiscard]] bool knows_all_sessions() const override { return false; }
+
+  void send_to(group::MemberId member, const Admitted& request) override {
+    if (member == 3) return unread.push_back(request);
+    const Instant wait_ends = runtime.now() + parse_wait(request.exchange->request(), 0s).value();
+    const bool has_news = member == 1 && stored_at <= wait_ends;
+    InboxReport report;
+    if (has_news) report.batches.push_back({.from = "a", .info = {.seq = 1, .id = "payments"}});
+    runtime.schedule(has_news ? std::max(stored_at, runtime.now()) : wait_ends, [request, report] {
+      request.exchange->respond(io::HttpResponse::json(200, boost::json::serialize(report.view())));
+    });
+  }
+
+  Runtime& runtime;
+  Instant stored_at;
+  network::Network map;
+  std::vector<Admitted> unread;
+};
+
+TEST(Gathering, APausedMemberDoesNotDeafenALongPoll) {
+  for (Duration quiet = 0s; quiet < 5s; quiet += 10ms) {
+    SCOPED_TRACE(fmt::format("the batch comes after {} ms", to_ms(quiet)));
+    std::optional<io::HttpResponse> answer;
+    testing::VirtualTime time(1);
+    const auto members = std::make_shared<ThreeMembers>(time, time.now() + quiet);
+    const Lifetime lifetime;
+    io::HttpRequest poll{.method = "GET", .path = {"v1", "inbox"}};
+    poll.query["wait"] = "20";
+    const auto take = [&](const io::HttpResponse& head, const auto& /*body*/) { answer = head; };
+    const auto exchange = std::make_shared<io::RelayedExchange>(time, poll, io::RelayedExchange::Client{nullptr, take});
+    gather(time, members, lifetime, {exchange, std::make_shared<node::Admission>()});
+
+    ASSERT_TRUE(time.run_until([&] { return answer.has_value(); }, 1min));
+    ASSERT_EQ(answer->status, 200);
+    ASSERT_NE(answer->body_text().find("payments"), std::string::npos);
+    ASSERT_LE(to_ms(time.now() - members->stored_at), 405);
+  }
+}
+
+}  // namespace
+}  // namespace relaymesh::gateway
