@@ -102,6 +102,39 @@ class GuardsTest(TwoBanks):
         eventually(lambda: shown("/v1/sessions") == [True, True], "both files were reported")
         self.assertEqual(shown("/v1/sessions?peer=b", FOR_B), [True, False])
 
+    def test_a_peers_status_names_its_own_vanished_file(self) -> None:
+        self.start_banks()
+        self.limit_tokens()
+        self.serve_folders(self.a)
+        self.exchange("first")
+        file = self.files / "a/inbox/b@cards/000000000001-first"
+        eventually(lambda: b'"unread_files":1' in self.a.curl("GET", "/v1/sessions").body, "the file was reported")
+        file.unlink()
+        line = "vanished from inbox/b@cards: "
+        eventually(lambda: line in self.a.curl("GET", "/v1/sessions").body.decode(), "it was missed")
+        self.assertIn(line, self.a.curl("GET", "/v1/sessions?peer=b", token=FOR_B).body.decode())
+        self.assertEqual(self.a.curl("GET", "/v1/sessions?peer=c").json["hot_folders"]["problems"], [])
+
+    def test_a_problem_is_a_peers_only_if_the_folders_say_so(self) -> None:
+        problems = ["b/x waits: for c", "in any words"]
+
+        def report(**more: list[str]) -> int:
+            body = json.dumps({"peers": [], "problems": problems, **more})
+            return self.a.curl("POST", "/v1/folders", "-d", body).status
+
+        def check(query: str, token: str | None, shown: list[str]) -> None:
+            view = self.a.curl("GET", "/v1/sessions" + query, token=token).json
+            self.assertEqual(view["hot_folders"]["problems"], shown)
+
+        self.start_banks()
+        self.limit_tokens()
+        self.assertEqual(report(), 204)  # As 0.4.0 does.
+        check("", None, problems)
+        check("?peer=b", FOR_B, [])
+        self.assertEqual(report(problem_peers=["c", "b"]), 204)
+        check("?peer=b", FOR_B, problems[1:])
+        self.assertEqual(report(problem_peers=["b"]), 400)
+
     def test_no_batch_is_denied_while_the_peer_is_silent(self) -> None:
         self.assertEqual(DENIALS.keys() | OTHERS, OPERATIONS.keys())
         self.start_banks()

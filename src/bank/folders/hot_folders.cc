@@ -32,6 +32,15 @@ constexpr std::string_view kHeldBatches =
 
 Instant read_clock() { return std::chrono::time_point_cast<Duration>(Clock::now()); }
 
+struct Job {
+  std::string action;
+  /// The label of its peer or channel, which ends its name. Empty if it has none.
+  std::string peer;
+
+  [[nodiscard]] std::string name() const { return action + peer; }
+  auto operator<=>(const Job&) const = default;
+};
+
 /// Threads for each channel and direction, so that a large file or a stalled session delays no other.
 class HotFolders {
  public:
@@ -41,7 +50,7 @@ class HotFolders {
   using Step = std::function<Status()>;
 
   /// For ever, and more slowly while it fails.
-  [[noreturn]] void repeat(const std::string& job, const Step& step) {
+  [[noreturn]] void repeat(const Job& job, const Step& step) {
     while (true) {
       const Status status = keep_lock().and_then(step);
       note(job, status);
@@ -70,7 +79,7 @@ class HotFolders {
     for (const json::value& peer : list_at(peers, "/peers")) {
       const std::string name = text_at(peer, "/name");
       if (name.empty() || name.starts_with('.') || name.find('/') != std::string::npos) {
-        note("serving " + name, fail("its name cannot be a folder's"));
+        note({"serving ", name}, fail("its name cannot be a folder's"));
         continue;
       }
       std::vector<std::string> keys;
@@ -79,12 +88,12 @@ class HotFolders {
       if (flag_at(peer, "/another_firm")) keys.clear();
       for (const PeerChannel& to : channels_of(peer, "outbound")) {
         const auto follow = [&] { return follow_peer_keys(root_, to.label(), keys, peer_keys_[to.label()]); };
-        note("keeping the keys of " + to.label(), keep_lock().and_then(follow));
+        note({"keeping the keys of ", to.label()}, keep_lock().and_then(follow));
         try_sending(to);
       }
       for (const PeerChannel& from : channels_of(peer, "inbound")) {
-        note("starting to receive from " + from.label(),
-             start("receiving from " + from.label(), [&] { return receiving(from); }));
+        note({"starting to receive from ", from.label()},
+             start({"receiving from ", from.label()}, [&] { return receiving(from); }));
       }
     }
     RM_TRY(point_out_strays());
@@ -100,25 +109,25 @@ class HotFolders {
   };
 
   /// One job's fault stops no other. A lasting one is logged once for each reason.
-  void note(const std::string& job, const Status& status) {
+  void note(const Job& job, const Status& status) {
     const std::string fault = status ? "" : status.error().message;
     const std::lock_guard lock(mutex_);
     if (std::exchange(faults_[job], fault) == fault) return;
-    status ? io::log_info("folders_resumed", {{"job", job}})
-           : io::log_warning("folders_waiting", {{"job", job}, {"reason", fault}});
+    status ? io::log_info("folders_resumed", {{"job", job.name()}})
+           : io::log_warning("folders_waiting", {{"job", job.name()}, {"reason", fault}});
   }
 
   [[nodiscard]] fs::path mark_of_channel(const PeerChannel& to) const {
     return root_ / kPrivateFolder / "channels" / to.label();
   }
 
-  void try_sending(const PeerChannel& to) { note("starting to send to " + to.label(), start_sending(to)); }
+  void try_sending(const PeerChannel& to) { note({"starting to send to ", to.label()}, start_sending(to)); }
 
   /// Does nothing if the job runs already.
-  Status start(const std::string& job, const std::function<Result<Step>()>& prepare) {
+  Status start(const Job& job, const std::function<Result<Step>()>& prepare) {
     if (jobs_.contains(job)) return {};
     RM_ASSIGN(const Step step, prepare());
-    RM_ASSIGN(jobs_[job], start_thread(job, [this, job, step] { repeat(job, step); }));
+    RM_ASSIGN(jobs_[job], start_thread(job.name(), [this, job, step] { repeat(job, step); }));
     return {};
   }
 
@@ -130,14 +139,14 @@ class HotFolders {
       senders_[peer] = std::move(opened);
     }
     SendingFolder& folder = *senders_[peer];
-    RM_TRY(start("taking files for " + peer, [&folder]() -> Step {
+    RM_TRY(start({"taking files for ", peer}, [&folder]() -> Step {
       return [&folder]() -> Status {
         RM_TRY(folder.take_files_by(read_clock));
         DropFolder::await_change(kScanInterval);
         return {};
       };
     }));
-    return start("sending to " + peer, [&] { return sending(folder, to); });
+    return start({"sending to ", peer}, [&] { return sending(folder, to); });
   }
 
   [[nodiscard]] Result<std::shared_ptr<Client>> new_client() const {
@@ -182,12 +191,12 @@ class HotFolders {
     const std::string peer = from.label();
     const Inbox inbox = Inbox::of_hot_folders(root_, from);
     const bool has_held = !names_in(inbox.held()).empty();
-    note("held from " + peer, has_held ? fail(kHeldBatches, inbox.held().string(), inbox.done.string()) : Status());
-    note("checking done/" + peer, survey.unchecked.empty() ? Status() : fail("{}", survey.unchecked));
+    note({"held from ", peer}, has_held ? fail(kHeldBatches, inbox.held().string(), inbox.done.string()) : Status());
+    note({"checking done/", peer}, survey.unchecked.empty() ? Status() : fail("{}", survey.unchecked));
     const char* more = boost::icl::length(survey.absent) > vanished.size() ? " and more" : "";
     const Status named = fail("{}{}: see `relaymesh files vanished {} {}`", fmt::join(vanished, ", "), more,
                               root_.string(), from.arguments());
-    note("vanished from inbox/" + peer, vanished.empty() ? Status() : named);
+    note({"vanished from inbox/", peer}, vanished.empty() ? Status() : named);
     const SeqSet present = survey.in_view + survey.held;
     const std::lock_guard lock(mutex_);
     Tally& tally = tallies_[peer];
@@ -216,26 +225,32 @@ class HotFolders {
     std::unique_lock lock(mutex_);
     const auto tallies = tallies_;
     json::array problems;
+    json::array problem_peers;
+    const auto add_problem = [&](const std::string& peer, const std::string& text) {
+      problems.emplace_back(as_utf8(text));
+      problem_peers.emplace_back(as_utf8(peer));
+    };
     for (const auto& [job, fault] : faults_) {
-      if (!fault.empty() && job != kMainJob) problems.emplace_back(as_utf8(fmt::format("{}: {}", job, fault)));
+      if (!fault.empty() && job.action != kMainJob) add_problem(job.peer, fmt::format("{}: {}", job.name(), fault));
     }
     lock.unlock();
 
-    const auto describe = [&](const fs::path& folder, const Notices::Reasons& waiting) {
+    const auto describe = [&](const std::string& peer, const Notices::Reasons& waiting) {
+      const fs::path folder = peer.empty() ? "outbox" : peer;
       for (const auto& [name, reason] : waiting) {
         if (problems.size() >= kMostReportedFiles) break;
-        problems.emplace_back(as_utf8(fmt::format("{} waits: {}", (folder / file_name_for(name)).string(), reason)));
+        add_problem(peer, fmt::format("{} waits: {}", (folder / file_name_for(name)).string(), reason));
       }
       return waiting.size();
     };
-    describe("outbox", strays_.all());
+    describe("", strays_.all());
     json::array peers;
     for (const auto& [peer, tally] : tallies) {
       const auto sender = senders_.find(peer);
       for (const std::string& name : names_in(root_ / "reasons" / peer)) {
         if (!name.ends_with(kWithdrawnSuffix) || problems.size() >= kMostReportedFiles) continue;
-        problems.emplace_back(as_utf8(
-            fmt::format("a withdrawn file may still be delivered: read reasons/{}/{}, and delete that", peer, name)));
+        add_problem(peer, fmt::format("a withdrawn file may still be delivered: read reasons/{}/{}, and delete that",
+                                      peer, name));
       }
       peers.push_back(
           {{"peer", peer},
@@ -246,7 +261,8 @@ class HotFolders {
            {"vanished_files", tally.vanished_files},
            {"oldest_unread", as_utf8(tally.oldest_unread)}});
     }
-    return {{"peers", std::move(peers)}, {"problems", std::move(problems)}};
+    return {
+        {"peers", std::move(peers)}, {"problems", std::move(problems)}, {"problem_peers", std::move(problem_peers)}};
   }
 
   io::HttpClientOptions gateway_;
@@ -255,14 +271,14 @@ class HotFolders {
   Notices strays_{root_ / "reasons"};
   std::map<std::string, std::string> peer_keys_;
   std::map<std::string, std::unique_ptr<SendingFolder>> senders_;
-  std::map<std::string, std::jthread> jobs_;
+  std::map<Job, std::jthread> jobs_;
 
   std::mutex lock_mutex_;
   FolderLock lock_;
 
   std::mutex mutex_;
   std::map<std::string, Tally> tallies_;
-  std::map<std::string, std::string> faults_;
+  std::map<Job, std::string> faults_;
 };
 
 }  // namespace
@@ -277,7 +293,7 @@ Status serve_hot_folders(const io::HttpClientOptions& gateway, const fs::path& r
   HotFolders folders(gateway, root, std::move(rules), std::move(lock));
   folders.resume();
   io::log_info("folders_started", {{"root", root.string()}, {"gateway", gateway.url}});
-  folders.repeat(std::string(kMainJob), [&]() -> Status {
+  folders.repeat({.action = std::string(kMainJob)}, [&]() -> Status {
     folders.resume();
     RM_TRY(folders.follow_peers(client));
     std::this_thread::sleep_for(kPeersInterval);

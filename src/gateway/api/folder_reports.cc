@@ -19,14 +19,6 @@ std::string plain_text(const json::value& value) {
   return text;
 }
 
-/// By how the hot folders begin a problem of one peer's or channel's folders.
-bool is_about(std::string_view problem, const std::string& label) {
-  const std::array starts{label + "/", "sending to " + label + ": ", "taking files for " + label + ": ",
-                          "receiving from " + label + ": ",
-                          "a withdrawn file may still be delivered: read reasons/" + label + "/"};
-  return std::ranges::any_of(starts, [&](const std::string& start) { return problem.starts_with(start); });
-}
-
 }  // namespace
 
 Result<FolderReport> FolderReport::parse(const json::object& body, Instant now) {
@@ -42,7 +34,13 @@ Result<FolderReport> FolderReport::parse(const json::object& body, Instant now) 
       }
       peer.oldest_unread = plain_text(given.at("oldest_unread"));
     }
-    for (const json::value& problem : body.at("problems").as_array()) report.problems.push_back(plain_text(problem));
+    for (const json::value& problem : body.at("problems").as_array())
+      report.problems.push_back({.text = plain_text(problem)});
+    // A list of its own, since 0.4.0 sends and takes only texts as problems.
+    if (const json::value* peers = body.if_contains("problem_peers")) {
+      if (peers->as_array().size() != report.problems.size()) return fail("problem_peers must be as long as problems");
+      for (size_t i = 0; i < report.problems.size(); ++i) report.problems[i].peer = plain_text(peers->at(i));
+    }
   } catch (const std::exception&) {
     return fail("the body must be a report as docs/openapi.json describes it");
   }
@@ -51,15 +49,15 @@ Result<FolderReport> FolderReport::parse(const json::object& body, Instant now) 
   return report;
 }
 
-FolderReport FolderReport::about(const std::string& bank) const {
-  FolderReport part{.time = time};
-  for (const auto& [label, peer] : peers) {
-    if (label != bank && !label.starts_with(bank + "@")) continue;
-    part.peers.emplace(label, peer);
-    for (const std::string& problem : problems) {
-      if (is_about(problem, label)) part.problems.push_back(problem);
-    }
-  }
+FolderReport FolderReport::about(NodeId bank, const network::Network& network) const {
+  const auto is_its_own = [&](const std::string& label) {
+    // Another bank's own name may look like a channel's label.
+    const std::optional<NodeId> named = network.find_node(label);
+    return named ? *named == bank : label.starts_with(network.node(bank).name + "@");
+  };
+  FolderReport part = *this;
+  std::erase_if(part.peers, [&](const auto& peer) { return !is_its_own(peer.first); });
+  std::erase_if(part.problems, [&](const Problem& problem) { return !is_its_own(problem.peer); });
   return part;
 }
 
@@ -70,9 +68,9 @@ json::object FolderReport::view(Instant now) const {
     for (size_t i = 0; i < kCounts.size(); ++i) view[kCounts[i].first] = peer.counts[i];
     views.push_back(std::move(view));
   }
-  return {{"age_ms", to_ms(now - time)},
-          {"peers", std::move(views)},
-          {"problems", json::array(problems.begin(), problems.end())}};
+  json::array texts;
+  for (const Problem& problem : problems) texts.emplace_back(problem.text);
+  return {{"age_ms", to_ms(now - time)}, {"peers", std::move(views)}, {"problems", std::move(texts)}};
 }
 
 }  // namespace relaymesh::gateway

@@ -5,6 +5,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
+#include "network/network.h"
 
 namespace relaymesh::gateway {
 
@@ -26,13 +27,19 @@ struct FolderReport {
     std::string oldest_unread;
   };
 
+  struct Problem {
+    std::string text;
+    /// A peer's or a channel's label. Empty if it is about none, or if the hot folders are too old to say.
+    std::string peer;
+  };
+
   Instant time;
   std::map<std::string, Peer> peers;
-  std::vector<std::string> problems;
+  std::vector<Problem> problems;
 
   static Result<FolderReport> parse(const boost::json::object& body, Instant now);
   /// Only what is known to be about that bank, since the caller may be limited to it.
-  [[nodiscard]] FolderReport about(const std::string& bank) const;
+  [[nodiscard]] FolderReport about(NodeId bank, const network::Network& network) const;
   [[nodiscard]] boost::json::object view(Instant now) const;
 };
 

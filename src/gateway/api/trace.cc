@@ -61,8 +61,8 @@ std::vector<std::string> in_hot_folders(const Call& call, const Search& search, 
   }
   if (!folders->peers.contains(peer)) return warnings;
   const std::string prefix = fmt::format("{}/{} waits: ", peer, search.id);
-  for (const std::string& problem : folders->problems) {
-    if (problem.starts_with(prefix)) warnings.push_back("in the hot folders, " + problem);
+  for (const FolderReport::Problem& problem : folders->problems) {
+    if (problem.text.starts_with(prefix)) warnings.push_back("in the hot folders, " + problem.text);
   }
   // The report names only some of them.
   const auto [waiting, sending, failed, unread, vanished] = folders->peers.at(peer).counts;

@@ -147,7 +147,7 @@ SessionsReport sessions_report(const ApiState& api, std::optional<NodeId> peer) 
   SessionsReport all{gateway.name_of(gateway.self()), gateway.map().version, disk.failure, disk.durable,
                      gateway_problems(gateway)};
   if (const Instant now = gateway.runtime().now(); api.folders)
-    all.hot_folders = peer ? api.folders->about(gateway.name_of(*peer)).view(now) : api.folders->view(now);
+    all.hot_folders = peer ? api.folders->about(*peer, gateway.map().network).view(now) : api.folders->view(now);
   for (const NodeId to : peer ? gateway.stores().outbox_peers() : gateway.outbound_peers()) {
     if (!peer || to == peer) all.sessions.push_back(SessionsReport::session(outbound_view(api, gateway.session(to))));
   }
