@@ -1,5 +1,7 @@
 #include "group/scrubber.h"
 
+#include "group/replication/reading.h"
+
 namespace relaymesh::group {
 namespace {
 
@@ -25,7 +27,8 @@ void Scrubber::read_next() {
     // An owner now gives way. Any other member's owner finds that it cannot go on from the log.
     replica.end_feed();
   };
-  context_.host.scrub(shard, replica.copy()->folder(), lifetime_.guard(on_read));
+  read_despite_shortages(context_, replica.copy()->folder(), std::bind_front(&Host::scrub, &context_.host, shard),
+                         lifetime_.guard(on_read));
 }
 
 }  // namespace relaymesh::group

@@ -1,5 +1,7 @@
 #include "group/succession.h"
 
+#include "group/replication/reading.h"
+
 namespace relaymesh::group {
 namespace {
 
@@ -45,12 +47,13 @@ void Succession::read_copies() {
 
 void Succession::read(ShardId shard) {
   Copy& copy = *shards_[shard]->replica().copy();
-  context_.host.verify(shard, copy.folder(), {}, lifetime_.guard([this, shard, &copy](const Status& sound) {
-    copy.is_damaged = !sound;
-    if (sound || repairs_.contains(shard)) return on_read(shard);
-    context_.host.on_event("copy_failed", shard, sound.error().message);
-    repair(shard);
-  }));
+  verify_despite_shortages(context_, shard, copy.folder(), {},
+                           lifetime_.guard([this, shard, &copy](const Status& sound) {
+                             copy.is_damaged = !sound;
+                             if (sound || repairs_.contains(shard)) return on_read(shard);
+                             context_.host.on_event("copy_failed", shard, sound.error().message);
+                             repair(shard);
+                           }));
 }
 
 void Succession::repair(ShardId shard) {
@@ -154,12 +157,12 @@ void Succession::sort() {
 }
 
 void Succession::prove(ShardId shard) {
-  context_.host.verify(shard, shards_[shard]->replica().copy()->folder(), {},
-                       lifetime_.guard([this, shard](const Status& sound) {
-                         if (sound) return on_shard_done();
-                         context_.host.on_event("copy_failed", shard, sound.error().message);
-                         set_aside(shard);
-                       }));
+  verify_despite_shortages(context_, shard, shards_[shard]->replica().copy()->folder(), {},
+                           lifetime_.guard([this, shard](const Status& sound) {
+                             if (sound) return on_shard_done();
+                             context_.host.on_event("copy_failed", shard, sound.error().message);
+                             set_aside(shard);
+                           }));
 }
 
 void Succession::set_aside(ShardId shard) {

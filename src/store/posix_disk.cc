@@ -212,8 +212,9 @@ class PosixDisk : public Disk {
          entry.increment(error)) {
       names.push_back(entry->path().filename());
     }
-    if (error) return fail("cannot list {}: {}", path_.string(), error.message());
-    return names;
+    if (!error) return names;
+    const Error why = fail("cannot list {}: {}", path_.string(), error.message()).value();
+    return tl::unexpected(DiskError(why, is_shortage(error.value())));
   }
 
   DiskResult<FilePtr> open(const std::string& name) override { return open_file(name, O_RDWR); }

@@ -192,6 +192,51 @@ INSTANTIATE_TEST_SUITE_P(In, DamagedCopy, ::testing::Values("entries-0", "journa
 
 using DamagedCopies = DamagedCopy;
 
+TEST_F(DamagedCopies, AreNotSeenInAShortageOfDescriptors) {
+  const VirtualGroup::RegisterValues before = group.register_values;
+  for (const bool has_descriptors : {false, true}) {
+    for (const MemberId id : all) group.disk(id).set_has_descriptors(has_descriptors);
+    group.time.run_for(20s);
+    EXPECT_EQ(group.member(owner)->report().shards[kShard].problem, "");
+  }
+  EXPECT_EQ(group.register_values, before);
+}
+
+class SoundFollower : public DamagedCopy {};
+
+TEST_P(SoundFollower, KeepsAFileThatTheSecondHolderHasLost) {
+  damage(owner);
+  for (const MemberId id : all) group.kill(id);
+  SimulatedDisk::Image image = group.disk(second).snapshot();
+  const auto is_lost = [&](const auto& file) {
+    return file.first.starts_with(group::key_of(kShard)) && file.first.ends_with(GetParam());
+  };
+  ASSERT_EQ(std::erase_if(image, is_lost), 1);
+  group.disk(second).restore(image);
+  for (const MemberId id : all) group.start(id);
+  group.time.run_for(1min);
+  EXPECT_TRUE(is_sound(follower)) << "the sound copy is gone";
+}
+
+TEST_P(SoundFollower, IsAskedAgainIfItWasSilentInARepair) {
+  group.opens_despite_rot = true;
+  for (const MemberId id : {owner, second}) damage(id);
+  group.kill(follower);
+  group.start(follower);
+  bool is_asked = false;
+  group.on_sent = [&](MemberId to, const group::Message& message) {
+    if (to == follower && std::holds_alternative<group::Need>(message) && !std::exchange(is_asked, true))
+      group.set_paused(follower, true);
+  };
+  ASSERT_TRUE(group.time.run_until([&] { return is_asked; }, 5min));
+  group.time.run_for(20s);
+  group.set_paused(follower, false);
+  group.time.run_for(1min);
+  EXPECT_TRUE(is_sound(follower)) << "the sound copy is gone";
+}
+
+INSTANTIATE_TEST_SUITE_P(In, SoundFollower, ::testing::Values("entries-0"));
+
 TEST_F(DamagedCopies, AreMendedFromEachOtherIfEachHasLostAnotherEntry) {
   for (const MemberId id : all) {
     for (const auto& [name, bytes] : group.disk(id).snapshot()) {

@@ -121,9 +121,9 @@ Status Ledger::drop_flaws(store::Disk& disk) {
   return {};
 }
 
-Result<std::unique_ptr<Ledger>> Ledger::open(Runtime& runtime, store::DiskPtr disk) {
+Result<std::unique_ptr<Ledger>> Ledger::open(Runtime& runtime, store::DiskPtr disk, bool reads_only_journal) {
   const auto files = std::make_shared<Files>(Files{std::move(disk)});
-  RM_ASSIGN(files->entries, read(*files->disk));
+  RM_ASSIGN(files->entries, reads_only_journal ? read_entries(*files->disk) : read(*files->disk));
   if (auto resumed = store::Journal::resume(*files->disk)) files->journal = std::move(*resumed);
   if (!files->journal) RM_TRY(files->rewrite_journal());
   return std::unique_ptr<Ledger>(new Ledger(runtime, files));

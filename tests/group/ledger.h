@@ -12,7 +12,7 @@ namespace relaymesh::testing {
 class Ledger {
  public:
   /// Blocks. Fails if an entry's bytes are not as they were written.
-  static Result<std::unique_ptr<Ledger>> open(Runtime& runtime, store::DiskPtr disk);
+  static Result<std::unique_ptr<Ledger>> open(Runtime& runtime, store::DiskPtr disk, bool reads_only_journal = false);
   /// The same, and changes nothing. Returns the entries.
   static Result<std::vector<uint64_t>> read(store::Disk& disk);
   /// As the host's calls. An entry whose bytes are dropped keeps its place.

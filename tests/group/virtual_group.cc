@@ -69,6 +69,7 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
     RM_CHECK(size_of(message.pieces) <= group::kMaxMessageBytes);
     if (!alive() || std::ranges::count(called_, to, &group::Listing::member) == 0) return;
     if (group_.outdated.contains(id_)) message.pieces = {without_sites(flatten(message.pieces))};
+    if (group_.on_sent) group_.on_sent(to, group::parse_message(flatten(message.pieces)).value());
     group_.sent_bytes[message.channel] += size_of(message.pieces);
     group_.carry(
         id_, to, message.channel, size_of(message.pieces),
@@ -122,7 +123,7 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
       first_store_ = group_.open_first_store(runtime, std::move(disk));
       return {};
     }
-    auto ledger = Ledger::open(runtime, std::move(disk));
+    auto ledger = Ledger::open(runtime, std::move(disk), group_.opens_despite_rot);
     if (!ledger && !group_.may_be_damaged && ledger.error().message.find("Input/output error") == std::string::npos) {
       group_.violate(fmt::format("durability: shard {} does not open: {}", shard, ledger.error().message));
     }

@@ -5,6 +5,7 @@
 
 #include "group/ledger.h"
 #include "group/member.h"
+#include "group/messages.h"
 #include "support/simulated_disk.h"
 #include "support/virtual_process.h"
 
@@ -114,6 +115,7 @@ class VirtualGroup {
   std::map<group::MemberId, double> port_mbps;
   std::map<group::MemberId, Duration> added_delays;  ///< To all that they send or are sent.
   std::map<group::Channel, uint64_t> sent_bytes;
+  std::function<void(group::MemberId to, const group::Message&)> on_sent;
   /// Told of the owner, at each confirmation.
   std::function<void(group::MemberId, group::ShardId)> on_confirmed;
   /// Their heartbeats end as those of 0.3.3 do.
@@ -126,6 +128,8 @@ class VirtualGroup {
   bool leftovers_have_room = true;
   /// As rot in a batch does. A whole copy that is damaged can then still be set aside.
   bool rot_spares_journals = false;
+  /// As a real store does, which reads no batch at its start.
+  bool opens_despite_rot = false;
   /// The first wrong answer.
   std::optional<std::string> violation;
   /// For each shard, the longest time between two confirmations.

@@ -52,6 +52,9 @@ class Copy::Files {
       std::erase_if(open_, [&](const auto& entry) {
         return entry.first.first == operation.name || entry.first.first == operation.new_name;
       });
+      for (const std::string& name : {operation.name, operation.new_name}) {
+        if (unlisted_.erase(name) > 0) RM_TRY(store->remove(name));
+      }
       if (operation.kind == kRename) return store->rename(operation.name, operation.new_name);
       if (operation.kind == kRemove) return store->remove(operation.name);
       RM_TRY(store->create(operation.name));
@@ -100,6 +103,7 @@ class Copy::Files {
 
   /// Syncs those files and all names, and then the position.
   DiskStatus seal(const std::vector<std::string>& names, Position position) {
+    RM_TRY(remove_unlisted());
     for (const std::string& name : names) RM_TRY(make({Operation::Kind::kSync, name}));
     // A store may be next to use the files, and give their names to others.
     open_.clear();
@@ -119,13 +123,14 @@ class Copy::Files {
     return !written && written.error().is_shortage ? DiskStatus() : written;
   }
 
-  /// Leaves just those files, and a position that both sectors agree on, since the old one may be higher.
+  /// Makes those files, and leaves a position that both sectors agree on, since the old one may be higher.
   DiskStatus start_again(std::set<std::string> names, Position position) {
     open_.clear();
+    unlisted_.clear();
     RM_TRY(forget_settled(all));
     RM_ASSIGN(const std::vector<std::string> present, store->list());
     for (const std::string& name : present) {
-      if (names.erase(name) == 0) RM_TRY(store->remove(name));
+      if (names.erase(name) == 0) unlisted_.insert(name);
     }
     for (const std::string& name : names) RM_TRY(store->create(name));
     RM_TRY(mark(position));
@@ -134,6 +139,7 @@ class Copy::Files {
 
   store::DiskResult<Difference> compare(const Comparison& comparison) {
     open_.clear();
+    RM_TRY(remove_unlisted());
     return borrowed.compare(comparison);
   }
 
@@ -164,7 +170,14 @@ class Copy::Files {
     return open_[{name, is_uncached}] = file;
   }
 
+  DiskStatus remove_unlisted() {
+    for (; !unlisted_.empty(); unlisted_.erase(unlisted_.begin())) RM_TRY(store->remove(*unlisted_.begin()));
+    return {};
+  }
+
   std::map<std::pair<std::string, bool>, store::FilePtr> open_;
+  /// The source of a mending lacks these. It may have lost them, so they stay until it has been found sound.
+  std::set<std::string> unlisted_;
   store::FilePtr mark_;
   bool has_synced_a_name_ = false;
 };

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "group/replication/reading.h"
+
 namespace relaymesh::group {
 namespace {
 
@@ -161,14 +163,15 @@ void Tenure::verify(const store::SegmentLengths& unread) {
   const bool is_of_all = unread.empty();
   if (is_of_all && std::exchange(is_verifying_all_, true)) return;
   ++verifications_;
-  context_.host.verify(topic_.shard, recorder_, unread, lifetime_.guard([this, is_of_all](const Status& verified) {
-    if (is_closed()) return;
-    --verifications_;
-    if (is_of_all) is_verifying_all_ = false;
-    if (is_of_all && verified) copy_.is_damaged = false;
-    if (!verified) copy_.note_damage(topic_.shard, verified.error());
-    advance();
-  }));
+  verify_despite_shortages(context_, topic_.shard, recorder_, unread,
+                           lifetime_.guard([this, is_of_all](const Status& verified) {
+                             if (is_closed()) return;
+                             --verifications_;
+                             if (is_of_all) is_verifying_all_ = false;
+                             if (is_of_all && verified) copy_.is_damaged = false;
+                             if (!verified) copy_.note_damage(topic_.shard, verified.error());
+                             advance();
+                           }));
 }
 
 void Tenure::feed(MemberId member, const Holding& holding) {
