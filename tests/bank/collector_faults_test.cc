@@ -186,6 +186,40 @@ TEST_F(CollectorFaults, NoFileComesAgainThatIsRemovedWhileANewCursorCatchesUp) {
   EXPECT_EQ(gateway_.collected, 1);
 }
 
+class NewCursorWaits : public CollectorFaults {
+ protected:
+  /// Gives how many batches are collected in the end.
+  uint64_t remove_meanwhile(const fs::path& path) {
+    when_ = Collected::kOnceRemoved;
+    gateway_.inbox = {{"a", "one"}};
+    gateway_.catching_up = true;
+    write(inbox_ / "000000000001-a", "one");
+    Collector collector = open().value();
+    EXPECT_FALSE(drain(collector));
+    fs::rename(path, scratch_.path() / "away");
+    gateway_.catching_up = false;
+    EXPECT_TRUE(drain(collector) && collector.look(0) && drain(collector));
+    EXPECT_THAT(announced_, IsEmpty());
+    return gateway_.collected;
+  }
+};
+
+TEST_F(NewCursorWaits, AFileThatIsRemovedIsCollected) { EXPECT_EQ(remove_meanwhile(inbox_ / "000000000001-a"), 1); }
+
+TEST_F(NewCursorWaits, ButNotOneThatGoesWithItsFolder) { EXPECT_EQ(remove_meanwhile(inbox_), 0); }
+
+TEST_F(NewCursorWaits, NorDoesOneComeAgainAfterARestart) {
+  when_ = Collected::kOnceRemoved;
+  gateway_.inbox = {{"a", "one"}};
+  gateway_.catching_up = true;
+  write(inbox_ / "000000000001-a", "one");
+  ASSERT_THAT(run(), HasSubstr("catching_up"));
+  fs::remove(inbox_ / "000000000001-a");
+  gateway_.catching_up = false;
+  ASSERT_EQ(run(), "");
+  known_bug("came again", [&] { EXPECT_THAT(announced_, IsEmpty()) << "it came again"; });
+}
+
 TEST_F(CollectorFaults, ANewCursorWaitsForTheGatewayToBeSureOfItsMark) {
   gateway_.inbox = {{"a", "one"}, {"b", "two"}, {"c", "three"}};
   gateway_.collected = 1;

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "bank/folder_contents.h"
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace relaymesh::bank {
@@ -236,6 +237,16 @@ TEST_F(DropFolderTest, NorAfterAChmodThoughACopyWithAnOldDateDoes) {
   write("daily.ready");
   fs::last_write_time(outbox_ / "daily.ready", fs::file_time_type::clock::now() - 1h);
   EXPECT_THAT(taken(by_marker_), ElementsAre("daily"));
+}
+
+TEST_F(DropFolderTest, NorDoesAStaleMarkerThatIsDatedAhead) {
+  write("daily.ready");
+  fs::last_write_time(outbox_ / "daily.ready", fs::file_time_type::clock::now() + 1h);
+  await_tick();
+  write("daily");
+  await_tick();
+  fs::permissions(outbox_ / "daily.ready", fs::perms::all);
+  known_bug("half a file", [&] { EXPECT_THAT(taken(by_marker_), IsEmpty()) << "half a file went"; });
 }
 
 TEST_F(DropFolderTest, NoFileSettlesWhileItIsOpenForWriting) {

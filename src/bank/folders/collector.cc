@@ -108,7 +108,6 @@ Status Collector::prepare(std::vector<fs::path>& shown) {
   }
   if (!knows_cursor_) {
     RM_ASSIGN(cursor_, starting_cursor());
-    RM_TRY(find_done_ahead());
     knows_cursor_ = true;
   }
   RM_TRY(staging_.discard(cursor_));
@@ -116,19 +115,19 @@ Status Collector::prepare(std::vector<fs::path>& shown) {
   return show_staged(shown);
 }
 
-Status Collector::find_done_ahead() {
+Status Collector::find_done_ahead(const Cursor& cursor) {
   done_ahead_.clear();
-  shown_ahead_.clear();
+  const std::string view = identity_of_folder(inbox_.view).value_or("");
   // In the order in which files move, so that none slips between two listings.
   for (const fs::path& folder : {inbox_.held(), inbox_.view, inbox_.done}) {
     if (inbox_.done.empty() || is_absent(folder)) continue;
     RM_ASSIGN(auto files, list_numbered(folder));
     for (NumberedFile& file : files) {
-      if (!cursor_.wants(file.number)) continue;
-      if (folder == inbox_.view && when_ != Collected::kOnceSaved) {
+      if (!cursor.wants(file.number)) continue;
+      if (folder == inbox_.view && when_ != Collected::kOnceSaved && !shown_ahead_.contains(file.path.filename())) {
         const Result<Content> content = hash_file(file.path);
         if (content || is_absent(file.path))
-          shown_ahead_[file.path.filename()] = content ? to_hex(content->sha256) : "";
+          shown_ahead_[file.path.filename()] = {view, content ? to_hex(content->sha256) : ""};
       }
       file.path = inbox_.done / file.path.filename();
       done_ahead_.push_back(std::move(file));
@@ -152,6 +151,8 @@ Result<Cursor> Collector::starting_cursor() {
   const fs::path path = inbox_.cursor();
   RM_ASSIGN(std::optional<Cursor> saved, load_cursor(path));
   if (!saved) RM_TRY(make_folder(inbox_.view));
+  // The bank goes on importing while the gateway is awaited.
+  RM_TRY(find_done_ahead(saved.value_or(Cursor())));
   if (saved && (saved->seq == 0 || !saved->chain.empty())) return *saved;
   RM_ASSIGN(Cursor mark, gateways_mark());
   if (!saved) {
@@ -269,10 +270,13 @@ Status Collector::stage(const SavedBatch& batch, Group& group) {
   const Result<bool> sifted = sift_done(batch, done_ahead_);
   const bool is_done = sifted.value_or(false);
   const auto shown = shown_ahead_.extract(file.filename());
-  // A file that could not be read stands for the batch. Unless a look finds that it is, the batch has vanished.
-  const bool is_unsure = !is_done && (!sifted || (shown && shown.mapped().empty()));
+  const bool was_shown = shown && (shown.mapped().sha256.empty() || shown.mapped().sha256 == batch.sha256);
+  // A file that could not be read, or went with its folder, has vanished unless a look finds it.
+  const bool is_unsure =
+      !is_done && (!sifted || (was_shown && (shown.mapped().sha256.empty() ||
+                                             identity_of_folder(inbox_.view) != shown.mapped().folder)));
   if (is_unsure) next.doubted += batch.seq;
-  if (has_twin || is_done || is_unsure || (shown && shown.mapped() == batch.sha256)) {
+  if (has_twin || is_done || is_unsure || was_shown) {
     RM_TRY(remove_file(file));
   } else {
     group.files.push_back(std::move(file));

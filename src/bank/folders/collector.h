@@ -47,7 +47,7 @@ class Collector {
   /// Says whether the private folder is another than before.
   Result<bool> keep_lock();
   Result<Cursor> starting_cursor();
-  Status find_done_ahead();
+  Status find_done_ahead(const Cursor& cursor);
   /// A cursor at the last batch that is collected, from a gateway that is sure of it.
   Result<Cursor> gateways_mark();
   /// Saves and collects some batches of a disk that is too old for anyone to check its chain.
@@ -87,8 +87,12 @@ class Collector {
   SeqSet unshown_;
   /// Where in `done` the files are, or will be, that the bank had past the cursor when that was loaded or made.
   std::vector<NumberedFile> done_ahead_;
-  /// The hashes of those that were in view then, by name. Empty for one that went before it was read.
-  std::map<std::string, std::string> shown_ahead_;
+  struct Shown {
+    std::string folder;  ///< Its identity.
+    std::string sha256;  ///< Empty if the file went before it was read.
+  };
+  /// Those that were in view then, by name.
+  std::map<std::string, Shown> shown_ahead_;
 };
 
 }  // namespace relaymesh::bank
