@@ -309,3 +309,13 @@ These verdicts are by the changes' author.
 |---|---|---|
 | `Takeover.StartsAShardEmptyIfItsOnlyCopyHasRotted` is now `KeepsTheRecordsOfAnOnlyCopyThatHasRotted` | It expected the [loss](bugs/one-bit-condemns-a-copy.md) | Stricter: the shard may not go back |
 | `Fence.TheBankMayStillGoBackToOneGatewayOrFoundAnotherGroup` gives the lone gateway a new key | Relays refuse one without, and [peers now do too](bugs/fence-passes-old-members.md) | The same checks, on the manual's steps |
+
+## In 0.4.1
+
+Independent testers (models) read the replaced tests. These check less than they did:
+
+| Test | Change |
+|---|---|
+| `history_takeovers` | [No majority returns before it has heard](bugs/history-heals-a-stale-majority.md) of the takeover |
+| `api_ordeal` | Its operator removes failed files, so it would not see one move to `sent` |
+| `NamesAFullQuotaBeforeAWriteNeedsRoom` | Any probe may name the quota, and not only the first |

@@ -2,8 +2,9 @@
 
 import json
 import os
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from fixture import relaymesh
@@ -44,6 +45,7 @@ class TakeoverFaults(SiteFaults):
         survivors, other, witness = self._sites(holders)
         with ExitStack() as lost:
             lost.enter_context(self._failed("kill", witness.name))
+            lost.enter_context(self._until_rejoined(other, survivors[0]))
             action = self._chance.choice(("kill", "pause", "cut", "wipe", "rollback"))
             lost.enter_context(self._site_failed(action, holders, other[0]))
             lost.enter_context(self._failed("kill", ETCD))
@@ -68,6 +70,7 @@ class TakeoverFaults(SiteFaults):
                         no_peer.enter_context(self._failed("cut", member.name))
                     unsent = last.enter_context(clients.unattended(other[0]))
                     lost.enter_context(self._failed("cut", witness.name))
+                    lost.enter_context(self._until_rejoined(other, survivors[0]))
                     lost.enter_context(self._site_failed(self._chance.choice(("kill", "cut")), holders, other[0]))
                 self._take_over(holders, survivors)
                 clients.deliver_through(survivors[0])
@@ -84,6 +87,18 @@ class TakeoverFaults(SiteFaults):
                 owed -= listed
                 self._leftovers(member, "drop", "--all")
             assert not owed, f"{owed} had a 202, and are neither known nor listed as in doubt"
+
+    @contextmanager
+    def _until_rejoined(self, members: list[Process], survivor: Process) -> Iterator[None]:
+        """Nothing is promised of a majority that has not heard of the takeover, so the witness returns last."""
+        yield
+        numbers = {int(member.name.rpartition(".")[2]) for member in members}
+
+        def have_heard() -> bool:
+            behind = view_of(survivor).get("left_behind")
+            return behind is not None and numbers.isdisjoint(one["member"] for one in behind)
+
+        self._phases.until(have_heard, f"members {numbers} heard of the takeover")
 
     def _sites(self, holders: Holders) -> tuple[list[Process], list[Process], Process]:
         """The members of the two sites, in any order, and the witness."""
