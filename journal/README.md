@@ -22,6 +22,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A lab whose verdict can be trusted](lab-verdict.md)
 - [A lab that explains itself](lab-explains.md)
 - [Judging the bill under faults](bill-under-faults.md)
+- [What the fixes of 0.4.1 cost](cost-of-0.4.1.md)
 
 ### The code
 
@@ -115,6 +116,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Hot folders that are told, and do not guess](explicit-hot-folders.md)
 - [Many files in a request](many-files-in-a-request.md)
 - [Who vouches for a file that the gateway has lost](who-vouches-for-a-lost-file.md)
+- [Two faults of the commands that no design removes](what-a-command-cannot-know.md)
 
 ### Groups
 
@@ -150,6 +152,12 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Overload could raise the bill](bugs/overload-thins-and-names.md)
 - [Plans far above the optimum on tight maps](bugs/plan-far-above-optimum.md)
 - [The first start on a store of 0.2.0 failed on a full disk](bugs/upgrade-needs-free-disk.md)
+- [`bill` passes though the pages of a run that nobody witnessed are missing](bugs/bill-passes-unwitnessed-runs.md)
+- [Commands wait up to 37 s on a silent member (open)](bugs/commands-wait-on-a-silent-member.md)
+- [One bad bit in a page of names hid up to 128 sound batches](bugs/damaged-name-hides-sound-bytes.md)
+- [A fork that said `ends_if_sent_again` did not](bugs/repeat-refused-while-a-fork-awaits-bytes.md)
+- [A peer that was down was taken for a broken cut (open)](bugs/dead-peer-taken-for-a-broken-cut.md)
+- [`mesh_overload` can break promise 5 (open)](bugs/starved-mesh-passes-the-bill.md)
 
 ## Fixed bugs
 
@@ -551,3 +559,85 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`X.TMP` and `day.ready` were never sent, with no word](bugs/upper-case-tmp-never-sent.md)
 - [A damaged copy replaced both sound ones](bugs/damaged-copy-replaces-sound-ones.md)
 - [Does a takeover lose what a survivor holds?](bugs/takeover-passes-over-a-later-stamp.md)
+- [A map that was taken on a full disk never got its audit line](bugs/audit-log-misses-a-map.md)
+- [After a crash at `fork resolve`, the audit log named dropped batches for good](bugs/audit-log-misses-a-renumbering.md)
+- [`audit verify` called sound logs tampered with](bugs/audit-verify-blames-sound-logs.md)
+- [`audit verify` passed a rewritten log, and a line before the first](bugs/audit-verify-passes-forgeries.md)
+- [A bad sector with no batch in it stopped a start and `store salvage`](bugs/bad-sector-stops-a-start.md)
+- ["The group can lose any one site" was false](bugs/can-lose-a-site-is-false.md)
+- [A held certificate, and one under a revoked authority, got in](bugs/certificate-lists-of-renewed-and-middle-authorities.md)
+- [A `chmod` made an early marker count](bugs/chmod-revives-a-marker.md)
+- [One peer that was down stopped `send --all` for the others](bugs/collected-shared-copies-block-peers.md)
+- [A coordinator's start took a map that some nodes were too old for](bugs/coordinator-start-skips-wire-guard.md)
+- [Damage replaced the only sound bytes](bugs/damage-replaces-sound-bytes.md)
+- [One flipped bit in the kept map undid a handover](bugs/damaged-kept-map.md)
+- [The dashboard said "No billed traffic" of billed traffic](bugs/dashboard-denies-billed-traffic.md)
+- [The dashboard said "on course" and "up" of a group that had stopped](bugs/dashboard-misses-a-stopped-group.md)
+- [Requests for a dead peer delayed other peers' uploads](bugs/dead-peer-holds-the-turnstile.md)
+- [An empty part got a receipt for the next part's bytes](bugs/empty-part-swallows-the-next.md)
+- [Status raised a false alarm about etcd, and missed a true one](bugs/etcd-alarm-is-wrong.md)
+- [Members kept a token that etcd would never take](bugs/etcd-token-is-kept.md)
+- [A repeated request got `207` with every part refused](bugs/every-part-refused-with-207.md)
+- [One fault held a session on dear stripes](bugs/faults-put-sessions-on-stripes.md)
+- [A peer gave receipts to members on 0.3.3 that were left behind](bugs/fence-passes-old-members.md)
+- [Members that were left behind could neither deliver nor take over](bugs/fenced-site-cannot-take-over.md)
+- [Later files passed one in doubt, which stayed failed though it was delivered](bugs/files-pass-one-in-doubt.md)
+- [After a power loss, one flipped bit dropped a second's accepted batches](bugs/flipped-bit-after-a-power-loss.md)
+- [A file was put in doubt though its peer had run throughout](bugs/folders-forget-the-peers-epoch.md)
+- [A paused or slow member stopped the owner's other uploads](bugs/forwarder-holds-the-turnstile.md)
+- [`group create` refused look-ups and polls](bugs/group-create-refuses-lookups.md)
+- [`group create` stopped the spooling for a peer that was down](bugs/group-create-stops-spooling.md)
+- [A shard on half full disks never returned after a power cut](bugs/half-full-disks-never-return.md)
+- [The history of takeovers failed now and then with `never_stale`](bugs/history-heals-a-stale-majority.md)
+- [Nothing read an idle copy](bugs/idle-copies-rot-unseen.md)
+- [A kill stranded a file behind the folders' own empty checksum](bugs/kill-leaves-empty-checksum.md)
+- [A kill on a full disk went back to a map in which a revoked key was valid](bugs/kill-on-a-full-disk-forgets-revocation.md)
+- [The leftovers of two takeovers were shuffled together](bugs/leftovers-interleave.md)
+- [A limited token saw other peers' files, and all metrics](bugs/limited-token-sees-too-much.md)
+- [With a lost cursor, files that were being imported came again](bugs/lost-cursor-doubles-imports.md)
+- [`map keys`, `fetch` and `compare` each left something out](bugs/map-commands-miss-keys-and-changes.md)
+- [Relays that were working off a backlog brought a `422`](bugs/moving-backlog-brings-a-refusal.md)
+- [A lost cursor doubled files that the importer was removing](bugs/new-cursor-doubles-removed-files.md)
+- [A new format reached a member that could not read it](bugs/new-format-reaches-old-member.md)
+- [A new map made infeasible sessions accept batches](bugs/new-map-forgets-a-broken-cut.md)
+- [A new `send` refused a file that a fork had dropped before it began](bugs/new-send-refuses-an-old-drop.md)
+- [An unusable `node_token_file` raised no alarm](bugs/node-token-reload-unreported.md)
+- [An old disk gave `accepted_through` for a channel that had left](bugs/old-disk-says-accepted-through.md)
+- [One flipped bit made a takeover give up a whole copy](bugs/one-bit-condemns-a-copy.md)
+- [`/onward` refused sound batches before a damaged one](bugs/onward-refuses-sound-batches.md)
+- [A paused member made a long poll miss the others' batches](bugs/paused-member-deafens-a-poll.md)
+- [`status PEER` left out that peer's vanished files](bugs/peers-status-hides-its-vanished-files.md)
+- [A poll denied a channel that had left the map](bugs/poll-denies-a-channel-that-left.md)
+- [A refill kept a shared file once for each peer](bugs/refill-multiplies-a-shared-file.md)
+- [A replaced gateway said that there were no more receipts](bugs/replaced-gateway-denies-receipts.md)
+- [A restart forgot a handover that neighbours had shown](bugs/restart-forgets-handover.md)
+- [A restart in a takeover set the best copy aside](bugs/restart-in-a-takeover.md)
+- [A restored root sent a waiting file a second time (a limit)](bugs/restored-root-sends-a-file-again.md)
+- [One retired key took the map back from the quorum](bugs/retired-key-takes-the-map.md)
+- [A revocation never spread once a request for it was dropped](bugs/revocation-never-spreads.md)
+- [A revoked certificate got in](bugs/revoked-certificate-gets-in.md)
+- [A second upgrade erased what 0.3.3 had logged meanwhile](bugs/second-upgrade-erases-audit-lines.md)
+- [`send --all` at a restored gateway left out a peer, and succeeded](bugs/send-all-leaves-out-a-peer.md)
+- [`send --all --no-wait` waited for a map, and did not say so](bugs/send-all-no-wait-waits-for-a-map.md)
+- [A waiting `send --all` sent again what a fork had dropped](bugs/send-all-resends-a-dropped-batch.md)
+- [`send` tried again an upload that a fork had dropped](bugs/send-repeats-a-dropped-upload.md)
+- [`send` delivered half a file that it could have known of](bugs/send-takes-unchecked-for-checked.md)
+- [`send --to` refused a token for just those peers](bugs/send-to-refuses-a-limited-token.md)
+- [A shortage of descriptors was taken for damage](bugs/shortage-taken-for-damage.md)
+- [Silent uploads held up a new owner's others](bugs/silent-uploads-hold-up-a-new-owner.md)
+- [Under `--settle`, a growing file was sent in pieces](bugs/slow-look-cuts-settling.md)
+- [A slow member's network cut off a multipart request again and again](bugs/slow-member-cuts-off-multipart.md)
+- [The manual's steps for lost operator keys failed](bugs/start-over-steps-fail.md)
+- [A stop during a call of the token crashed or hung](bugs/stop-during-a-token-call.md)
+- [Two mistakes about witnesses in a takeover](bugs/takeover-and-witnesses.md)
+- [A takeover ignored a member that was being removed](bugs/takeover-ignores-a-leaving-member.md)
+- [`key import` took a cut TLS key, and an unwrapped key could be dumped](bugs/token-takes-a-cut-key.md)
+- [Two imports at once left a key on a token unreadable](bugs/two-imports-at-once.md)
+- [A `chmod` made a done file vanish, and it or a long name stopped an outbox](bugs/unchecked-file-taken-for-another.md)
+- [A member's crash put an unsent file in `failed`](bugs/unheard-peer-fails-files.md)
+- [With a lost cursor, one unreadable file in `done` stopped its inbox](bugs/unreadable-file-stops-a-new-cursor.md)
+- [An upgrade sent a half rewritten file](bugs/upgrade-sends-rewritten-file.md)
+- [After a blip, a member never again answered a large upload](bugs/uploads-hang-after-a-blip.md)
+- [Making a member a witness stopped shards](bugs/witness-change-stops-shards.md)
+- [One start with a wrong key broke the audit log for good](bugs/wrong-key-breaks-audit-log.md)
+- [Mending still destroyed the last sound bytes, in two ways](bugs/mending-destroys-the-last-sound-bytes.md)

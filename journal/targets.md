@@ -1,6 +1,6 @@
 # Goals against results
 
-What this release aimed at, and what was measured. [figures.md](../docs/figures.md) has the commands. A result is the median of three runs unless it says otherwise, with the worst in brackets.
+What 0.4.0 aimed at, and what was measured. [figures.md](../docs/figures.md) has the commands. A result is the median of three runs unless it says otherwise, with the worst in brackets.
 **Earlier** marks a figure from an earlier build of this release, often of one run on a busy machine. The goals of 0.3.0 are in this file at 71352cd.
 
 The goals for speed were set on Zen 5 cores. The results for hubs, groups and single gateways are from older ones, with no GFNI, and the rates were not lowered for that, but for the groups'.
@@ -9,7 +9,7 @@ The goals for speed were set on Zen 5 cores. The results for hubs, groups and si
 
 | Goal | Result | Met |
 |---|---|---|
-| No known loss or wrong answer with the defaults | None is among the [known issues](../docs/known-issues.md). A takeover whose only holder is damaged is a [stated limit](bugs/takeover-passes-over-a-later-stamp.md) | Yes |
+| No known loss or wrong answer with the defaults | [A takeover whose only holder was damaged](bugs/takeover-passes-over-a-later-stamp.md) undid collections, and testers then found many more. The [known issues](../docs/known-issues.md) have those that are still open | No |
 | Real writers, `rm -r` and kills cause no half file, and collect no unread one | Earlier: [held](checks.md) for cut copies and kills. The rest was not run again for this page | For those |
 | A broken cut gives `503` within 3 s, and `422` after 10 s or on hard evidence | [No `202` after 1.2 s](checks.md). Silent relays: `503` within 4.0 s just after a stall, and `422` at 10.1 to 11.0 s. Dead ones: `422` within 1.4 s | But for that `503` |
 | `src/bank` is 1,000 lines shorter | 818 shorter, at 3,944 | No |
@@ -99,7 +99,7 @@ The goals for speed were set on Zen 5 cores. The results for hubs, groups and si
 |---|---|---|
 | Every figure is measured again or removed | All, on builds of this release, which each part names | Not all on the last one |
 | After the last change, someone who did not write the code checks each promise | [checks.md](checks.md) has each check, its commits, and what it did not judge | Yes |
-| No loss or wrong answer that a tester found is open, and each lesser bug has a test | None is open. Four [known issues](../docs/known-issues.md) have no test | Not the tests |
+| No loss or wrong answer that a tester found is open, and each lesser bug has a test | The [known issues](../docs/known-issues.md) have some of each, and several with no test | No |
 | A mesh of 0.3.3 with groups and hot folders is upgraded under load, and loses nothing | [Held](checks.md) | Yes |
 | Stores and receipts of 1fbb815 still open | The tests open those of version 1 | Yes |
 | An hour's soak meets its limits | [Passed](soak.md#an-hour-with-real-packets) | Yes |

@@ -17,3 +17,5 @@
   Old gateways refuse advice with a new field, so the operator's choice takes the place of a number that they do not use.
 - **What is left:** These are still four rules, and not the one that we wanted. The relay that promises is left, but not named. On lossy links, a relay that
   overstates its top-ups could keep a session on stripes. We have not tried that.
+
+An independent tester (a model) then found two cases that 0.4.0 has too, and that are still open: top-ups at an uplink that cannot be avoided, and a dead uplink at each bank. Neither is traced.

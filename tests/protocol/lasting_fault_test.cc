@@ -5,6 +5,7 @@
 #include "planner/advice_codec.h"
 #include "planner/refine.h"
 #include "protocol/drawn_network.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -99,6 +100,22 @@ TEST(LastingFault, ASessionLeavesARelayThatKeepsPromisingTopUps) {
     mesh.misbehave(bad, adversary::Misbehaviour::kTopUp);
     EXPECT_LT(share_of_optimum(mesh, {bad}, 25s), kPromised) << relay;
   }
+}
+
+TEST(LastingFault, NorDoesOneThatItCannotAvoidHoldItOnStripes) {
+  const network::Network network = crossing(2);
+  StreamMesh mesh(network, session_on(network, 1));
+  mesh.misbehave(*network.find_node("ua0"), adversary::Misbehaviour::kTopUp);
+  const double share = share_of_optimum(mesh, {});
+  known_bug("too dear", [&] { EXPECT_LT(share, kPromised) << "too dear"; });
+}
+
+TEST(LastingFault, NorDoesADeadUplinkAtEachBank) {
+  const network::Network network = crossing(3);
+  StreamMesh mesh(network, session_on(network, 2));
+  for (const char* uplink : {"ua0", "ub1"}) mesh.kill(*network.find_node(uplink));
+  const double share = share_of_optimum(mesh, {});
+  known_bug("too dear", [&] { EXPECT_LT(share, kPromised) << "too dear"; });
 }
 
 }  // namespace
