@@ -46,6 +46,7 @@ CurlTransfer::CurlTransfer(Runtime& runtime, const HttpClientOptions& server, Ht
       on_stuck_(std::move(on_stuck)),
       last_moved_(runtime.now()),
       patience_timer_(runtime, [this] { check_patience(); }),
+      stillness_timer_(runtime, [this] { check_stillness(); }),
       resume_timer_(runtime, [this] { curl_easy_pause(handle(), CURLPAUSE_CONT); }),
       unsent_(call_.body),
       unfetched_bytes_(call_.streamed_body ? call_.streamed_body->bytes : 0) {
@@ -81,6 +82,7 @@ CurlTransfer::CurlTransfer(Runtime& runtime, const HttpClientOptions& server, Ht
         return taken ? size * count : 0;
       });
   patience_timer_.set_after(std::min(call_.patience, kConnectStep));
+  if (call_.is_worth_waiting) stillness_timer_.set_after(HttpCall::kStillness);
 }
 
 void CurlTransfer::set_connection(const HttpClientOptions& server) {
@@ -206,6 +208,12 @@ void CurlTransfer::check_patience() {
   curl_easy_pause(handle(), CURLPAUSE_RECV);
   curl_easy_pause(handle(), CURLPAUSE_CONT);
   patience_timer_.set(std::min(deadline, runtime_.now() + kConnectStep));
+}
+
+void CurlTransfer::check_stillness() {
+  if (const Instant due = last_moved_ + HttpCall::kStillness; runtime_.now() < due) return stillness_timer_.set(due);
+  if (!call_.is_worth_waiting()) return Task{on_stuck_}();
+  stillness_timer_.set_after(HttpCall::kStillness);
 }
 
 Result<HttpResponse> CurlTransfer::outcome(CURLcode code) {

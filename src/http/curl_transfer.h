@@ -30,12 +30,14 @@ class CurlTransfer {
   void take_header(std::string_view line);
   Status take_body(ByteView piece);
   void check_patience();
+  void check_stillness();
 
   Runtime& runtime_;
   HttpCall call_;
   Task on_stuck_;
   Instant last_moved_;
   Timer patience_timer_;
+  Timer stillness_timer_;
   Timer resume_timer_;
   std::optional<Error> error_;
   std::array<char, CURL_ERROR_SIZE> curl_message_{};

@@ -21,6 +21,9 @@ struct HttpCall {
   size_t max_gathered_bytes = 64 * 1024 * 1024;
   /// The call fails when no byte has moved for this long.
   Duration patience = 90s;
+  /// If set, it is asked after each `kStillness` in which no byte has moved, and false ends the call in the same way.
+  std::function<bool()> is_worth_waiting;
+  static constexpr Duration kStillness = 500ms;
 };
 
 struct HttpClientOptions {

@@ -9,8 +9,8 @@ namespace {
 
 /// Where there is another member to ask. It outlasts a change of owner.
 constexpr Duration kMemberPatience = 8s;
-/// An owner that is silent for this long has been replaced, unless it is syncing a large upload.
-constexpr Duration kOwnerPatience = 1500ms;
+/// A member that is silent for this long has been replaced, unless it is syncing a large upload.
+constexpr Duration kLongestSilence = 1500ms;
 constexpr uint64_t kUploadBytesPerMs = 4096;
 constexpr Duration kNumberPatience = 300ms;
 constexpr Duration kShunnedFor = 1min;
@@ -21,6 +21,21 @@ bool is_answered(const Result<io::HttpResponse>& response) {
   return response && response->status != 503 && response->status != 504;
 }
 
+Duration longest_silence(const Members::Request& request) {
+  return std::min(kLongestSilence + static_cast<int64_t>(request.upload_bytes / kUploadBytesPerMs) * 1ms,
+                  kMemberPatience);
+}
+
+/// Tells a member that is silent from one that rightly takes its time over a request.
+bool shows_life(std::optional<io::BlockingHttpClient>& prober, const io::HttpClientOptions& member, Duration patience) {
+  if (!prober) {
+    Result<io::BlockingHttpClient> made = io::BlockingHttpClient::create(member);
+    if (!made) return true;
+    prober = std::move(*made);
+  }
+  return prober->call({.target = "/healthz", .patience = patience}).has_value();
+}
+
 }  // namespace
 
 Result<Members> Members::create(io::HttpClientOptions options) {
@@ -28,7 +43,7 @@ Result<Members> Members::create(io::HttpClientOptions options) {
   std::istringstream urls(options.url + ",");
   while (std::getline(urls >> std::ws, options.url, ',')) {
     RM_ASSIGN(auto client, io::BlockingHttpClient::create(options));
-    members.members_.push_back({std::move(client)});
+    members.members_.push_back({std::move(client), options});
   }
   return members;
 }
@@ -36,8 +51,7 @@ Result<Members> Members::create(io::HttpClientOptions options) {
 Result<io::HttpResponse> Members::call(const Request& request) {
   Member* owner = owner_of(request);
   if (owner == nullptr || owner == &members_[current_]) return call_in_turn(request);
-  const Duration patience = kOwnerPatience + static_cast<int64_t>(request.upload_bytes / kUploadBytesPerMs) * 1ms;
-  Result<io::HttpResponse> response = call_one(*owner, request, 0s, std::min(patience, kMemberPatience));
+  Result<io::HttpResponse> response = call_one(*owner, request, 0s, longest_silence(request));
   // A proxy in front of that one member may have answered in its place.
   const bool is_owners = is_answered(response) && response->headers.find("Relaymesh-Owner");
   if (is_owners && (response->status != 204 || request.wait == 0s)) return response;
@@ -49,21 +63,33 @@ Result<io::HttpResponse> Members::call(const Request& request) {
 }
 
 Result<io::HttpResponse> Members::call_in_turn(const Request& request) {
+  if (members_.size() == 1) return call_one(members_[0], request, request.wait, std::nullopt);
   Result<io::HttpResponse> response;
-  for (size_t tried = 0; tried < members_.size(); ++tried, current_ = (current_ + 1) % members_.size()) {
-    Result<io::HttpResponse> answer = call_one(members_[current_], request, request.wait,
-                                               members_.size() > 1 ? std::optional(kMemberPatience) : std::nullopt);
+  // One that showed no life may only be slow, so it gets a second turn, with no probe, if no other answers.
+  std::vector<bool> was_silent(members_.size());
+  for (size_t turn = 0; turn < 2 * members_.size(); ++turn, current_ = (current_ + 1) % members_.size()) {
+    const bool is_second = turn >= members_.size();
+    if (is_second && !was_silent[current_]) continue;
+    Member& member = members_[current_];
+    std::optional<io::BlockingHttpClient> prober;
+    Result<io::HttpResponse> answer = call_one(member, request, request.wait, kMemberPatience, [&] {
+      if (is_second || shows_life(prober, member.options, longest_silence(request) - io::HttpCall::kStillness))
+        return true;
+      was_silent[current_] = true;
+      return false;
+    });
     // A dead member must not hide that another has said to wait.
-    if (tried == 0 || answer || !response) response = std::move(answer);
+    if (turn == 0 || answer || !response) response = std::move(answer);
     if (is_answered(response)) break;
   }
   return response;
 }
 
 Result<io::HttpResponse> Members::call_one(Member& member, const Request& request, Duration wait,
-                                           std::optional<Duration> patience) {
+                                           std::optional<Duration> patience, std::function<bool()> is_worth_waiting) {
   io::HttpCall call = request.make(wait);
   call.patience = wait + patience.value_or(call.patience);
+  call.is_worth_waiting = std::move(is_worth_waiting);
   Result<io::HttpResponse> answer = member.client.call(std::move(call));
   request.see_try(answer);
   if (!answer) member.shunned_until = Clock::now() + kShunnedFor;

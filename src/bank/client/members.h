@@ -31,6 +31,7 @@ class Members {
 
   struct Member {
     io::BlockingHttpClient client;
+    io::HttpClientOptions options;
     std::string number;  ///< Empty until it has told it.
     /// It has failed, and may be silent, so it is tried only in its turn.
     Clock::time_point shunned_until;
@@ -38,7 +39,7 @@ class Members {
 
   Result<io::HttpResponse> call_in_turn(const Request& request);
   Result<io::HttpResponse> call_one(Member& member, const Request& request, Duration wait,
-                                    std::optional<Duration> patience);
+                                    std::optional<Duration> patience, std::function<bool()> is_worth_waiting = {});
   Member* owner_of(const Request& request);
 
   std::vector<Member> members_;
