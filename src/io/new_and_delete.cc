@@ -4,7 +4,7 @@
 
 #include <cstdlib>
 
-#if __has_feature(address_sanitizer) || defined(__SANITIZE_ADDRESS__)
+#if __has_feature(address_sanitizer) || defined(__SANITIZE_ADDRESS__) || __has_feature(thread_sanitizer)
 
 void relaymesh::io::give_this_thread_a_small_heap() {}
 relaymesh::io::SmallHeap* relaymesh::io::own_small_heap() { return nullptr; }
