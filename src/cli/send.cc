@@ -55,12 +55,22 @@ Result<std::vector<bank::Submission>> plan_submissions(const SendOptions& option
   return submissions;
 }
 
+/// Empty if there is none. As in the hot folders, the letters of its suffix may have either case.
+std::string checksum_beside(const fs::path& file) {
+  for (const char* letters : {"sha", "SHA", "Sha", "SHa", "ShA", "sHA", "sHa", "shA"}) {
+    std::string path = fmt::format("{}.{}256", file.string(), letters);
+    std::error_code error;
+    if (fs::symlink_status(path, error).type() != fs::file_type::not_found && error != std::errc::filename_too_long)
+      return path;
+  }
+  return "";
+}
+
 /// A file whose writer has paused looks whole. Only a checksum beside it, or the kernel, can tell.
 Result<bank::Content> read_whole(const fs::path& file) {
-  const std::string checksum = file.string().append(bank::kChecksumSuffix);
+  const std::string checksum = checksum_beside(file);
+  const bool has_checksum = !checksum.empty();
   std::error_code error;
-  const bool has_checksum =
-      fs::symlink_status(checksum, error).type() != fs::file_type::not_found && error != std::errc::filename_too_long;
   if (!has_checksum && bank::has_writer(fs::canonical(file, error)))
     return fail("a process has {} open for writing, so it may be half written, and is not sent", file.string());
   RM_ASSIGN(const bank::Content content, bank::hash_file(file));

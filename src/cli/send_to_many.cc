@@ -172,6 +172,9 @@ class Circular {
     one.position.follow(*page);
     for (size_t place = one.accepted; place < one.offered && !one.is_refused; ++place) {
       const Status kept = bank::check_not_dropped(files_[place], *page, place < one.position.doubted);
+      const std::string& id = files_[place].id;
+      if (place < one.position.undecided && std::ranges::count(page->batches, id, &bank::Batch::id) == 0)
+        one.problem = fmt::format("the gateway has changed, and has yet to hear that no fork dropped {}", id);
       if (kept) continue;
       one.is_refused = true;
       one.problem = kept.error().message;

@@ -95,6 +95,11 @@ class SendingTest(TwoBanks):
         self.a.command("send", "bank-b", *files, checksum)
         self.assertEqual(self.delivered(), ["first", "pay", "last", "pay.sha256"])
 
+    def test_nor_if_the_checksums_suffix_is_in_capitals(self) -> None:
+        self.file("PAY.SHA256", hashlib.sha256(b"half and half").hexdigest().encode())
+        self.assertIn("may be half written", self.a.command("send", "bank-b", self.file("PAY", b"half"), status=1))
+        self.a.command("send", "bank-b", self.file("PAY", b"half and half"))
+
     def test_nor_beside_a_checksum_that_cannot_be_used(self) -> None:
         pay = self.file("pay", b"half")
         for text in (hashlib.sha256(b"half and half").hexdigest().encode("utf-16"), b"", b"0123"):
@@ -160,6 +165,35 @@ class SendingTest(TwoBanks):
         self.assertIn("has dropped pay", said)
         self.assertEqual(uploads, [b"1"])
 
+    def test_nor_does_a_send_to_all_before_a_restored_gateway_has_the_peers_word(self) -> None:
+        uploads: list[bytes] = []
+        peer_epochs = itertools.chain(["", ""], itertools.repeat("restored"))
+
+        class Restored(BaseHTTPRequestHandler):
+            """After the upload both disks go back, and with them any record of a drop."""
+
+            def reply(self, status: int, **fields: object) -> None:
+                self.send_response(status)
+                self.end_headers()
+                self.wfile.write(json.dumps({"to": "bank-b", **fields}).encode())
+
+            def do_PUT(self) -> None:
+                uploads.append(self.rfile.read(int(self.headers["Content-Length"])))
+                self.reply(202, id="pay", seq=1, bytes=1, sha256=hashlib.sha256(b"1").hexdigest(), state="protected")
+
+            def do_POST(self) -> None:
+                self.rfile.read(int(self.headers["Content-Length"]))
+                self.reply(200, batches=[], collected_through=0, epoch="restored" if uploads else "first",
+                           peer_epoch=next(peer_epochs) if uploads else "first")
+
+            def do_GET(self) -> None:
+                self.reply(404, error="unknown_batch")
+
+        pay, gateway = self.file("pay", b"1"), serve(self, Restored)
+        said = self.a.command("send", "--to", "bank-b", pay, "--json", "--gateway", gateway, status=1)
+        self.assertEqual(uploads, [b"1"])
+        self.assertIn("may have dropped pay", said)
+
     def test_but_a_new_command_sends_a_dropped_file_though_the_gateway_was_catching_up(self) -> None:
         self.fork_with({"pay": b"1", "rates": b"2"})
         self.a.command("fork", "resolve", "bank-b", "--drop-all")
@@ -183,7 +217,6 @@ class SendingTest(TwoBanks):
             writer.write(b" and half")
         self.assertEqual(self.delivered(), [], "half was delivered")
 
-    @known_bug("it waited on the silent one")
     def test_a_command_soon_turns_from_a_silent_first_member(self) -> None:
         silent = self.enterContext(socket.create_server(("127.0.0.1", 0)))
         urls = f"http://127.0.0.1:{silent.getsockname()[1]},{self.a.environment['RELAYMESH_GATEWAY']}"
@@ -522,6 +555,31 @@ class LostAnswersTest(unittest.TestCase):
         down.bind(("127.0.0.1", 0))
         others = f",http://127.0.0.1:{down.getsockname()[1]},{serve(self, RefusingGateway)}"
         self.assertIn("a was refused", self.send(Ownerless, "a", others))
+
+    def test_a_slow_request_stays_with_a_member_that_shows_life(self) -> None:
+        probes = threading.Semaphore(0)
+        uploads = []
+
+        class Slow(RefusingGateway):
+            def parse_request(self) -> bool:
+                is_sound = super().parse_request()
+                if self.path == "/healthz":
+                    probes.release()
+                elif self.command == "PUT":
+                    uploads.append(all(probes.acquire(timeout=PATIENCE_S) for _ in range(4)))
+                return is_sound
+
+        self.assertIn("a was refused", self.send(Slow, "a", f",{serve(self, Slow)}"))
+        self.assertEqual(uploads, [True])
+
+    def test_members_that_are_all_too_slow_to_show_life_are_still_heard(self) -> None:
+        class Distant(RefusingGateway):
+            def parse_request(self) -> bool:
+                is_sound = super().parse_request()
+                time.sleep(3 if self.command == "PUT" or self.path == "/healthz" else 0)
+                return is_sound
+
+        self.assertIn(Distant.code.decode(), self.send(Distant, "a", f",{serve(self, Distant)}"))
 
 
 if __name__ == "__main__":
