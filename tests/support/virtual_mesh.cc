@@ -230,6 +230,7 @@ void VirtualNode::redial(NodeId neighbour) {
   schedule(now() + backoff / 2 + Duration(random().below(backoff.count() / 2)), [this, neighbour, &state] {
     state.dialling = false;
     if (state.socket || state.superseded) return;
+    if (mesh_.rejected_.contains({id_, neighbour})) return redial(neighbour);
     std::vector<VirtualNode*> answering;
     for (const auto& peer : mesh_.processes_[index(neighbour)]) {
       if (peer->running() && peer->listener_ != nullptr && !peer->neighbours_.at(id_).superseded)
@@ -332,6 +333,11 @@ void VirtualMesh::cut(NodeId from, NodeId to, bool is_cut) {
   if (is_cut) return void(cuts_.insert({from, to}));
   cuts_.erase({from, to});
   for (const auto& process : processes_[index(from)]) process->wake(to);
+}
+
+void VirtualMesh::reject(NodeId a, NodeId b) {
+  rejected_.insert({{a, b}, {b, a}});
+  reset(a, b);
 }
 
 void VirtualMesh::reset(NodeId a, NodeId b) {

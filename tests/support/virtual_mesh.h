@@ -104,6 +104,8 @@ class VirtualMesh {
   void cut(NodeId from, NodeId to, bool is_cut = true);
   /// Breaks the connection, as a corrupted byte does. What was in flight is lost.
   void reset(NodeId a, NodeId b);
+  /// The same, and every later dial is refused, as by a firewall.
+  void reject(NodeId a, NodeId b);
   /// Each frame from `from` to `to` takes up to this much longer.
   void set_jitter(NodeId from, NodeId to, Duration most) { jitter_[{from, to}] = most; }
   /// The link from `from` to `to` carries only this share of what the map says.
@@ -126,6 +128,7 @@ class VirtualMesh {
   std::vector<network::Credentials> credentials_;
   std::vector<std::vector<std::unique_ptr<VirtualNode>>> processes_;  ///< By node, oldest first.
   std::set<std::pair<NodeId, NodeId>> cuts_;
+  std::set<std::pair<NodeId, NodeId>> rejected_;
   std::map<std::pair<NodeId, NodeId>, Duration> jitter_;
   std::map<std::pair<NodeId, NodeId>, double> widths_;
 };

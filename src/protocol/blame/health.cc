@@ -236,7 +236,7 @@ void Health::heard_from(NodeId bank, Instant asked) {
   banks_[bank].asked = std::max(banks_[bank].asked, asked);
   bool has_closed = false;
   for (auto& [link, record] : links_into(records_, bank))
-    has_closed = record.on_bank_heard(runtime_.now()) || has_closed;
+    has_closed = record.on_bank_heard(asked, runtime_.now()) || has_closed;
   if (has_closed) on_change();
 }
 
@@ -258,6 +258,11 @@ bool Health::wants_word_from(NodeId bank) const {
   return std::ranges::any_of(links_into(records_, bank), [&](const auto& entry) {
     return entry.second.state(runtime_.now()) == LinkState::kSuspect;
   });
+}
+
+bool Health::wants_answer_from(NodeId bank) const {
+  return std::ranges::any_of(links_into(records_, bank),
+                             [](const auto& entry) { return entry.second.may_have_lost_its_bank(); });
 }
 
 std::vector<NodeId> Health::banks_to_hear_from() const {

@@ -60,6 +60,8 @@ bool LinkRecord::on_failure(LinkFault fault, wire::NextLink seen, Instant sent, 
   begin_failing(sent, now);
   since_ = std::min(since_, sent);
   if (!is_outage(fault)) awaits_bank_since_.reset();
+  if (!fails_tests_ || fault != LinkFault::kDown) down_.reset();
+  if (ends_at_a_bank_ && fault == LinkFault::kDown && !down_) down_ = Down{now};
   if (!fails_tests_) {
     wrong_.reset();
     unanswered_since_ = proved_ = std::nullopt;
@@ -74,7 +76,9 @@ bool LinkRecord::on_failure(LinkFault fault, wire::NextLink seen, Instant sent, 
   fault_ = fault;
   tested_ = sent;
   const Instant moment = fault == LinkFault::kDown ? sent - kTimeToDial : sent;
-  const bool may_be_stall = fault == LinkFault::kSilent && sent < *unanswered_since_ + kLongestStall;
+  const bool is_hard =
+      down_ ? down_->bank_alive && moment >= *down_->bank_alive + kReturnTime : fault != LinkFault::kSilent;
+  const bool may_be_stall = !is_hard && sent < *unanswered_since_ + kLongestStall;
   const bool may_be_bank = is_outage(fault) && (awaits_bank_since_ || moment < excused_until_);
   if (!may_be_stall && !may_be_bank && !is_behind(sent)) proved_ = moment;
   return true;
@@ -84,6 +88,7 @@ bool LinkRecord::on_answer(Instant sent, Instant now) {
   if (now < sent + kLongestQueue) behind_until_ = {};
   if (!is_failing()) return false;
   unanswered_since_.reset();
+  down_.reset();
   if (!fails_tests_ || wrong_) return false;
   const bool was_proved = std::exchange(proved_, std::nullopt).has_value();
   return (seen_out_ && on_pass(sent, now)) || was_proved;
@@ -139,7 +144,8 @@ void LinkRecord::on_report(bool by_sending_end, bool is_down, Instant now) {
   if (was_closed && !is_failing()) put_on_probation(kProbationAfterOutage, now);
 }
 
-bool LinkRecord::on_bank_heard(Instant now) {
+bool LinkRecord::on_bank_heard(Instant asked, Instant now) {
+  if (down_ && !down_->bank_alive && asked >= down_->found) down_->bank_alive = asked;
   if (!is_failing() || !awaits_bank_since_ || now < *awaits_bank_since_ + kProofOfLife) return false;
   close(now);
   return true;

@@ -49,8 +49,8 @@ class LinkRecord {
   /// Slowness counts once it is seen twice. Returns whether it did.
   bool on_slowness(bool overflows, Instant now);
   void on_report(bool by_sending_end, bool is_down, Instant now);
-  /// Returns whether the link is now closed.
-  bool on_bank_heard(Instant now);
+  /// `asked` is when the trace left that it has answered, if any. Returns whether the link is now closed.
+  bool on_bank_heard(Instant asked, Instant now);
   /// If it is suspect.
   void close(Instant now);
   /// The bank was down, which explains what tests have found.
@@ -72,6 +72,8 @@ class LinkRecord {
   }
   /// Its last test found it down while its bank's links may have been coming back one by one.
   [[nodiscard]] bool is_excused() const { return !wrong_ && fault_ == LinkFault::kDown && failed_ < excused_until_; }
+  /// It was found down, and its bank has answered nothing that was asked since. Other word may be from before a death.
+  [[nodiscard]] bool may_have_lost_its_bank() const { return fails_tests_ && down_ && !down_->bank_alive; }
   /// The worst since it began to fail. A forger spoils traces too, so its latest fault is most often a silence.
   [[nodiscard]] LinkFault gravest_fault() const { return is_proved_wrong() ? *wrong_ : fault(); }
   [[nodiscard]] Instant failing_since() const { return since_; }
@@ -104,6 +106,12 @@ class LinkRecord {
   [[nodiscard]] bool is_forgotten(Instant now) const { return !is_failing() && next_change(now) <= now; }
 
  private:
+  /// A run of tests that have found a link into a bank down.
+  struct Down {
+    Instant found;
+    std::optional<Instant> bank_alive;  ///< The first later moment at which it is known to have been.
+  };
+
   void begin_failing(Instant since, Instant now);
   void put_on_probation(Duration first_time, Instant now);
 
@@ -121,6 +129,7 @@ class LinkRecord {
   Instant since_;
   std::optional<Instant> awaits_bank_since_;
   Instant excused_until_;
+  std::optional<Down> down_;
   std::optional<Instant> unanswered_since_;  ///< It has failed test after test since then, and nothing has crossed it.
   std::optional<Instant> proved_;
   Instant reported_;

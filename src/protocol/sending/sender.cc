@@ -376,6 +376,8 @@ void Sender::seek_word() {
   const bool unsure = book().falls_short() || session_.services.health.wants_word_from(session_.peer);
   if (!unsure || caller_.misses_peer()) return;
   caller_.poll();
+  if (session_.standing.exceeded_since && session_.services.health.wants_answer_from(session_.peer))
+    session_.services.auditor.trace_routes(session_.peer, session_.routes.usual(), true);
   word_timer_.set_after(kWordInterval);
 }
 
