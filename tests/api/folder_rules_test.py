@@ -4,6 +4,8 @@ folders-0.3.3.tar.gz holds both banks' roots as 0.3.3 left them when it was kill
 Each file holds its own name.
 """
 
+import hashlib
+import shutil
 import subprocess
 import unittest
 
@@ -29,6 +31,24 @@ class RulesTest(TwoBanks):
         for path in inbox.iterdir():
             path.unlink()
         eventually(lambda: self.a.session()["collected_through"] == 2, "both were collected")
+
+    def test_no_file_comes_again_that_is_imported_while_the_cursor_is_lost_and_the_gateway_down(self) -> None:
+        inbox, own = self.files / "bank-b/inbox/bank-a", self.files / "bank-b/.relaymesh"
+        folders = self.serve_folders(self.b, "--collect", "removed")
+        self.await_session()
+        self.send("pay", b"1")
+        eventually((inbox / f"{1:012}-pay").exists, "it came")
+        folders.kill()
+        folders.wait()
+        self.b.kill()
+        shutil.rmtree(own)
+        self.serve_folders(self.b, "--collect", "removed")
+        notes = own / "from/bank-a/shown-ahead.json"
+        eventually(lambda: notes.exists() and hashlib.sha256(b"1").hexdigest() in notes.read_text(), "it was read")
+        (inbox / f"{1:012}-pay").unlink()
+        self.b.start()
+        eventually(lambda: self.a.session()["collected_through"] == 1, "it was collected")
+        self.assertEqual(contents_of(inbox), {})
 
     def test_a_rule_that_makes_no_sense_is_refused(self) -> None:
         for options in ("--settle 0", "--settle nan", "--settle bank-b", "--settle =2", "--collect moved",

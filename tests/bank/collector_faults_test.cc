@@ -217,7 +217,23 @@ TEST_F(NewCursorWaits, NorDoesOneComeAgainAfterARestart) {
   fs::remove(inbox_ / "000000000001-a");
   gateway_.catching_up = false;
   ASSERT_EQ(run(), "");
-  known_bug("came again", [&] { EXPECT_THAT(announced_, IsEmpty()) << "it came again"; });
+  EXPECT_THAT(announced_, IsEmpty());
+  ASSERT_TRUE(open()->look(0));
+  ASSERT_EQ(run(), "");
+  EXPECT_EQ(gateway_.collected, 1);
+  EXPECT_FALSE(fs::exists(private_ / "shown-ahead.json"));
+}
+
+TEST_F(NewCursorWaits, NorWhileADamagedCursorAwaitsItsRemoval) {
+  when_ = Collected::kOnceRemoved;
+  gateway_.inbox = {{"a", "one"}};
+  write(inbox_ / "000000000001-a", "one");
+  write(private_ / "cursor.json", "rot");
+  ASSERT_THAT(run(), HasSubstr("remove it"));
+  fs::remove(inbox_ / "000000000001-a");
+  fs::remove(private_ / "cursor.json");
+  ASSERT_EQ(run(), "");
+  EXPECT_THAT(announced_, IsEmpty());
 }
 
 TEST_F(CollectorFaults, ANewCursorWaitsForTheGatewayToBeSureOfItsMark) {

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "bank/folder_contents.h"
+#include "bank/poor_file_system.h"
 #include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
@@ -244,6 +245,50 @@ TEST_F(DropFolderTest, NorDoesAStaleMarkerThatIsDatedAhead) {
   fs::last_write_time(outbox_ / "daily.ready", fs::file_time_type::clock::now() + 1h);
   await_tick();
   write("daily");
+  await_tick();
+  fs::permissions(outbox_ / "daily.ready", fs::perms::all);
+  EXPECT_THAT(taken(by_marker_), IsEmpty());
+  // As a `touch` from a machine whose clock is fast.
+  fs::last_write_time(outbox_ / "daily.ready", fs::file_time_type::clock::now() + 1h);
+  EXPECT_THAT(taken(by_marker_), ElementsAre("daily"));
+}
+
+TEST_F(DropFolderTest, NorOnceThatDateHasPassed) {
+  write("daily.ready");
+  await_tick();
+  write("daily");
+  await_tick();
+  fs::last_write_time(outbox_ / "daily.ready", fs::last_write_time(outbox_ / "daily") + 1ms);
+  EXPECT_THAT(taken(by_marker_), IsEmpty());
+}
+
+TEST_F(DropFolderTest, NorOneThatWasSeenToBeStaleWhereNoBirthIsKept) {
+  const PoorFileSystem poor;
+  write("daily.ready");
+  fs::last_write_time(outbox_ / "daily.ready", fs::file_time_type::clock::now() + 1h);
+  await_tick();
+  write("daily");
+  EXPECT_THAT(taken(by_marker_), IsEmpty());
+  fs::permissions(outbox_ / "daily.ready", fs::perms::all);
+  EXPECT_THAT(taken(by_marker_), IsEmpty());
+}
+
+TEST_F(DropFolderTest, ButANewMarkerFromAFastClockCountsAndSoDoesAnOldOneThatWasTouchedUnseen) {
+  write("touched.ready");
+  await_tick();
+  for (const char* name : {"fast", "fast.ready", "touched", "touched.ready"}) write(name);
+  fs::last_write_time(outbox_ / "fast.ready", fs::file_time_type::clock::now() + 1h);
+  await_tick();
+  fs::permissions(outbox_ / "fast.ready", fs::perms::all);
+  EXPECT_THAT(taken(by_marker_), ElementsAre("fast", "touched"));
+}
+
+TEST_F(DropFolderTest, AMarkerThatIsDatedAheadSaysNothingOfARewriteThatNoLookSaw) {
+  write("daily");
+  write("daily.ready");
+  fs::last_write_time(outbox_ / "daily.ready", fs::file_time_type::clock::now() + 1h);
+  await_tick();
+  write("daily", "half");
   await_tick();
   fs::permissions(outbox_ / "daily.ready", fs::perms::all);
   known_bug("half a file", [&] { EXPECT_THAT(taken(by_marker_), IsEmpty()) << "half a file went"; });

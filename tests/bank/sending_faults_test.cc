@@ -690,6 +690,57 @@ TEST_F(DiskLostAfterAFork, FilesInDoubtThatAreSentAgainHaveTheirOldPlaces) {
   EXPECT_EQ(gateway_.outbox, (Batches{{"filed", "filed"}, {"a", "a"}, {"b", "b"}, {"c", "c"}}));
 }
 
+TEST_F(AnswerLost, AFileThatIsPutBackWaitsThroughARefusalThoughALaterOneHasItsId) {
+  // It was in the same group, and was never offered.
+  std::ofstream(at("sending/peer/000000000003-c")) << "c";
+  end_both_epochs();
+  std::ignore = step();
+  fs::rename(at("failed/peer/b"), at("outbox/peer/b"));
+  write_checksum(at("outbox/peer/b"), "b");
+  gateway_.refusals["b"] = {503, "checking_routes"};
+  for (int look = 0; look < 2; ++look) EXPECT_FALSE(step());
+  EXPECT_THAT(in("failed"), IsEmpty());
+  gateway_.refusals.clear();
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox, (Batches{{"a", "a"}, {"b", "b"}, {"c", "c"}}));
+}
+
+TEST_F(AnswerLost, OrThoughAnEarlierOneAwaitsItsReceipt) {
+  gateway_.receipted = 0;
+  end_both_epochs();
+  std::ignore = step();
+  fs::rename(at("failed/peer/b"), at("outbox/peer/b"));
+  write_checksum(at("outbox/peer/b"), "b");
+  gateway_.refusals["b"] = {503, "checking_routes"};
+  for (int look = 0; look < 2; ++look) std::ignore = step();
+  EXPECT_THAT(in("failed"), IsEmpty());
+  gateway_.refusals.clear();
+  gateway_.receipted = 99;
+  ASSERT_TRUE(step());
+  EXPECT_THAT(in("sent"), ElementsAre(Key("a"), Key("b")));
+}
+
+TEST_F(SendingFaults, AFileThatAnOldBackupHasAsUntriedIsHeldIfItsIdMayBeForgotten) {
+  drop("a", "a");
+  ASSERT_TRUE(step());
+  drop("b", "b");
+  ASSERT_TRUE(folder_->take_files({}));
+  const ScratchFolder backup;
+  fs::copy(root_.path(), backup.path(), fs::copy_options::recursive);
+  ASSERT_TRUE(step());
+  gateway_.forgotten = 2;
+  fs::remove_all(root_.path());
+  fs::copy(backup.path(), root_.path(), fs::copy_options::recursive);
+  restart();
+  ASSERT_TRUE(step());
+  ASSERT_EQ(gateway_.outbox.size(), 2);
+  EXPECT_THAT(in("reasons")["b.txt"], HasSubstr("may have been sent already"));
+  fs::rename(at("failed/peer/b"), at("outbox/peer/b"));
+  write_checksum(at("outbox/peer/b"), "b");
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox.size(), 3);
+}
+
 TEST_F(AnswerLost, AFileInDoubtGetsItsOwnNameBack) {
   std::ofstream(at("failed/peer/b")) << "the day before's";
   end_both_epochs();

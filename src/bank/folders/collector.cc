@@ -112,23 +112,18 @@ Status Collector::prepare(std::vector<fs::path>& shown) {
   }
   RM_TRY(staging_.discard(cursor_));
   if (!stamp_of(path)) RM_TRY(save_cursor(path, cursor_));
+  shown_ahead_.follow(cursor_);
   return show_staged(shown);
 }
 
 Status Collector::find_done_ahead(const Cursor& cursor) {
   done_ahead_.clear();
-  const std::string view = identity_of_folder(inbox_.view).value_or("");
   // In the order in which files move, so that none slips between two listings.
   for (const fs::path& folder : {inbox_.held(), inbox_.view, inbox_.done}) {
     if (inbox_.done.empty() || is_absent(folder)) continue;
     RM_ASSIGN(auto files, list_numbered(folder));
     for (NumberedFile& file : files) {
       if (!cursor.wants(file.number)) continue;
-      if (folder == inbox_.view && when_ != Collected::kOnceSaved && !shown_ahead_.contains(file.path.filename())) {
-        const Result<Content> content = hash_file(file.path);
-        if (content || is_absent(file.path))
-          shown_ahead_[file.path.filename()] = {view, content ? to_hex(content->sha256) : ""};
-      }
       file.path = inbox_.done / file.path.filename();
       done_ahead_.push_back(std::move(file));
     }
@@ -149,9 +144,10 @@ Result<bool> Collector::keep_lock() {
 
 Result<Cursor> Collector::starting_cursor() {
   const fs::path path = inbox_.cursor();
+  // The bank goes on importing while the gateway is awaited.
+  if (when_ != Collected::kOnceSaved) RM_TRY(shown_ahead_.look());
   RM_ASSIGN(std::optional<Cursor> saved, load_cursor(path));
   if (!saved) RM_TRY(make_folder(inbox_.view));
-  // The bank goes on importing while the gateway is awaited.
   RM_TRY(find_done_ahead(saved.value_or(Cursor())));
   if (saved && (saved->seq == 0 || !saved->chain.empty())) return *saved;
   RM_ASSIGN(Cursor mark, gateways_mark());
@@ -269,14 +265,11 @@ Status Collector::stage(const SavedBatch& batch, Group& group) {
   RM_ASSIGN(const bool has_twin, staging_.has_twin(batch, file));
   const Result<bool> sifted = sift_done(batch, done_ahead_);
   const bool is_done = sifted.value_or(false);
-  const auto shown = shown_ahead_.extract(file.filename());
-  const bool was_shown = shown && (shown.mapped().sha256.empty() || shown.mapped().sha256 == batch.sha256);
-  // A file that could not be read, or went with its folder, has vanished unless a look finds it.
-  const bool is_unsure =
-      !is_done && (!sifted || (was_shown && (shown.mapped().sha256.empty() ||
-                                             identity_of_folder(inbox_.view) != shown.mapped().folder)));
+  const ShownAhead::Verdict shown = shown_ahead_.was_shown(batch, file.filename());
+  // Such a file has vanished, unless a look finds it.
+  const bool is_unsure = !is_done && (!sifted || shown == ShownAhead::Verdict::kUnsure);
   if (is_unsure) next.doubted += batch.seq;
-  if (has_twin || is_done || is_unsure || was_shown) {
+  if (has_twin || is_done || is_unsure || shown == ShownAhead::Verdict::kYes) {
     RM_TRY(remove_file(file));
   } else {
     group.files.push_back(std::move(file));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "bank/client/folder_lock.h"
+#include "bank/folders/shown_ahead.h"
 #include "bank/folders/staging.h"
 
 namespace relaymesh::bank {
@@ -87,12 +88,7 @@ class Collector {
   SeqSet unshown_;
   /// Where in `done` the files are, or will be, that the bank had past the cursor when that was loaded or made.
   std::vector<NumberedFile> done_ahead_;
-  struct Shown {
-    std::string folder;  ///< Its identity.
-    std::string sha256;  ///< Empty if the file went before it was read.
-  };
-  /// Those that were in view then, by name.
-  std::map<std::string, Shown> shown_ahead_;
+  ShownAhead shown_ahead_{inbox_};
 };
 
 }  // namespace relaymesh::bank

@@ -38,6 +38,10 @@ std::map<std::string, const Batch*> by_id(const Page& page) {
   return batches;
 }
 
+uint64_t last_tried(const Position& position) {
+  return std::max({position.tried, position.doubted, position.undecided, position.inherited});
+}
+
 Status give_id(Parcel& parcel, char separator) {
   if (parcel.separator == separator) return {};
   const std::filesystem::path path = parcel.path.parent_path() / numbered_name(parcel.number, parcel.name, separator);
@@ -106,6 +110,29 @@ Result<Dispatcher::Group> Dispatcher::read_group(std::span<Parcel> files) {
   return group;
 }
 
+bool Dispatcher::is_put_back(const Parcel& file) const {
+  return file.separator == kNoIdYet && file.number <= last_tried(position_);
+}
+
+Position Dispatcher::position_for(const Group& group, const Page& page) const {
+  // What is known of a file's earlier tries must not count against it once the bank has put it back.
+  const bool starts_again = is_put_back(*group.front());
+  const auto needs_position = [&](const Parcel& file) {
+    if (file.was_found && page.forgotten_through > position_.after) return true;
+    return file.separator != kNoIdYet && (!starts_again || file.number <= last_tried(position_));
+  };
+  Position position = std::ranges::any_of(queue_, needs_position)
+                          ? position_
+                          : Position{.after = page.accepted_through, .peer_epoch = position_.peer_epoch};
+  if (!in_doubt_.empty() || starts_again) position.resent = position_.resent;
+  for (const Parcel* file : group) {
+    if (file->separator == kNoIdYet && is_listed_as_dropped(*file, page))
+      position.resent = std::max(position.resent, file->number);
+  }
+  position.follow(page);
+  return position;
+}
+
 Status Dispatcher::send_group(size_t first) {
   RM_ASSIGN(const Group group, read_group(std::span(queue_).subspan(first)));
   if (group.empty()) return {};
@@ -114,16 +141,7 @@ Status Dispatcher::send_group(size_t first) {
     ids.insert(ids.end(), {parcel->name, id_for_reused_name(parcel->name, parcel->content.sha256)});
   RM_ASSIGN(const Page page, client_.find_sent(to_, ids));
   auto known = by_id(page);
-  const bool are_all_new = std::ranges::all_of(queue_, [](const Parcel& file) { return file.separator == kNoIdYet; });
-  Position position =
-      are_all_new ? Position{.after = page.accepted_through, .peer_epoch = position_.peer_epoch} : position_;
-  if (!in_doubt_.empty()) position.resent = position_.resent;
-  for (const Parcel* file : group) {
-    if (file->separator == kNoIdYet && is_listed_as_dropped(*file, page))
-      position.resent = std::max(position.resent, file->number);
-  }
-  position.follow(page);
-  RM_TRY(set_position(position));
+  RM_TRY(set_position(position_for(group, page)));
 
   Group unsent;
   std::string after = first > 0 ? id_of(queue_[first - 1]) : "";
@@ -147,6 +165,9 @@ Status Dispatcher::send_group(size_t first) {
       RM_TRY(set_aside(parcel, verdict));
       continue;
     }
+    parcel.was_found = false;
+    // The position starts again once the files before it are filed.
+    if (first + i > 0 && unsent.empty() && is_put_back(parcel)) break;
     if (!in_doubt_.empty() && in_doubt_.front().number < parcel.number) {
       if (i > 0) break;
       return fail(
@@ -178,7 +199,9 @@ Dispatcher::Verdict Dispatcher::judge(const Parcel& parcel, const Page& page, co
         "it was in doubt after a fork, and `relaymesh fork resolve` dropped it. To send it all the same, move it into "
         "the outbox again"};
   }
-  if ((lacks_witness || is_among(position_.tried)) && page.forgotten_through > position_.after)
+  const bool may_have_gone =
+      lacks_witness || is_among(position_.tried) || (parcel.was_found && !has_bytes_of(parcel, twin));
+  if (may_have_gone && page.forgotten_through > position_.after)
     return in_doubt("it may have been sent already: it was on its way for longer than the gateway remembers ids");
   if (is_among(position_.doubted)) {
     return in_doubt(

@@ -39,6 +39,9 @@ class Dispatcher {
   /// The gateway has the files before `first`.
   Status send_group(size_t first);
   Result<Group> read_group(std::span<Parcel> files);
+  /// It has the place of a file that was in doubt.
+  [[nodiscard]] bool is_put_back(const Parcel& file) const;
+  [[nodiscard]] Position position_for(const Group& group, const Page& page) const;
   /// For a file that the gateway lacks. `twin` is the batch that it may repeat.
   [[nodiscard]] Verdict judge(const Parcel& parcel, const Page& page, const Batch* twin) const;
   Status set_aside(const Parcel& parcel, const Verdict& verdict);

@@ -1,7 +1,6 @@
 #include "bank/folders/drop_folder.h"
 
 #include <fcntl.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -16,7 +15,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kMarkerSuffix = ".ready";
 /// A checksum may follow its file by a moment.
 constexpr Duration kQuietBeforeNotice = 1s;
 /// How long a writer may take over its rename, or over the file that follows a checksum.
@@ -28,15 +26,6 @@ bool is_no_batch(std::string_view name) {
                                                              "~",     ".crdownload", kMarkerSuffix, kChecksumSuffix};
   return name.starts_with("~$") ||
          std::ranges::any_of(kSuffixes, [&](std::string_view suffix) { return boost::iends_with(name, suffix); });
-}
-
-/// When a marker was made or touched. Its time of change would also count a `chmod`.
-int64_t marked_ns(const fs::path& marker, const FileStamp& stamp) {
-  struct statx facts {};
-  ::statx(AT_FDCWD, marker.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BTIME, &facts);
-  const int64_t born_ns =
-      (facts.stx_mask & STATX_BTIME) != 0 ? facts.stx_btime.tv_sec * (1s / 1ns) + facts.stx_btime.tv_nsec : 0;
-  return std::min(stamp.changed_ns, std::max(born_ns, stamp.written_ns));
 }
 
 sigset_t wake_signal() {
@@ -146,9 +135,8 @@ Result<bool> DropFolder::judge(const std::string& name, Sighting& file, const Re
     return waits(fmt::format("it has no checksum: run `sha256sum` on the original, into {}{}", name, kChecksumSuffix));
   }
   if (rule.kind == kMarker) {
-    const fs::path marker_path = path.string().append(kMarkerSuffix);
-    RM_ASSIGN(const auto marker, look_at(marker_path));
-    if (!marker || marked_ns(marker_path, *marker) < std::min(stamp.written_ns, stamp.changed_ns))
+    RM_ASSIGN(const bool is_marked, file.marker.follows(path, stamp));
+    if (!is_marked)
       return waits(fmt::format("it has no {}{} from after its last write: touch that", name, kMarkerSuffix));
   }
   if (!may_read(path)) return waits(cannot("read", path).value().message);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "bank/client/local_files.h"
+#include "bank/folders/marker.h"
 #include "bank/folders/notices.h"
 #include "base/time.h"
 
@@ -59,6 +60,7 @@ class DropFolder {
     Instant move_again_at;
     /// The name of its checksum, if it has one.
     std::string checksum;
+    Marker marker;
     /// The look since which it has been ready, or zero.
     uint64_t ready_since = 0;
     std::string why_it_waits;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <future>
+
 #include "bank/client/fields.h"
 #include "bank/client/file_names.h"
 #include "bank/folders/dispatcher.h"
@@ -64,8 +66,10 @@ class HotFolders {
     return lock_.keep().map([this](bool /*is_other_folder*/) { rules_.keep_root(); });
   }
 
-  /// Files that are dropped for the peers of an earlier run are taken even while the gateway is away.
+  /// Files that are dropped for the peers of an earlier run are taken even while the gateway is away, and their inboxes
+  /// are looked at.
   void resume() {
+    for (const std::string& name : names_in(root_ / "inbox")) start_first_look(name);
     for (const std::string& name : names_in(root_ / "sending")) {
       if (std::error_code error; !fs::is_directory(root_ / "sending" / name, error)) continue;
       // A bank's own name may look like a channel's label. If nothing says which it is, the gateway's list will.
@@ -121,6 +125,16 @@ class HotFolders {
     return root_ / kPrivateFolder / "channels" / to.label();
   }
 
+  /// The bank may import a file that a lost cursor had passed, before any collector can start.
+  void start_first_look(const std::string& label) {
+    if (first_looks_.contains(label)) return;
+    const Inbox inbox = Inbox::of_hot_folders(root_, PeerChannel::from_label(label));
+    if (is_absent(inbox.own) && is_absent(inbox.done)) return;
+    // The collector looks again, and reports any fault.
+    const auto look = [inbox] { std::ignore = ShownAhead(inbox).look(); };
+    first_looks_[label] = std::async(std::launch::async | std::launch::deferred, look);
+  }
+
   void try_sending(const PeerChannel& to) { note({"starting to send to ", to.label()}, start_sending(to)); }
 
   /// Does nothing if the job runs already.
@@ -173,7 +187,9 @@ class HotFolders {
     RM_ASSIGN(Collector opened,
               Collector::open(*client, peer, Inbox::of_hot_folders(root_, peer), rules_.collecting(peer)));
     const auto collector = std::make_shared<Collector>(std::move(opened));
-    return [this, client, collector, peer, next_look = std::make_shared<Clock::time_point>()]() -> Status {
+    return [this, client, collector, peer, first_look = first_looks_[peer.label()],
+            next_look = std::make_shared<Clock::time_point>()]() -> Status {
+      if (first_look.valid()) first_look.wait();
       if (const Clock::time_point began = Clock::now(); began >= *next_look) {
         RM_ASSIGN(const Inbox::Survey survey, collector->look(std::time(nullptr)));
         *next_look =
@@ -272,6 +288,8 @@ class HotFolders {
   std::map<std::string, std::string> peer_keys_;
   std::map<std::string, std::unique_ptr<SendingFolder>> senders_;
   std::map<Job, std::jthread> jobs_;
+  /// Empty for an inbox whose collector came first.
+  std::map<std::string, std::shared_future<void>> first_looks_;
 
   std::mutex lock_mutex_;
   FolderLock lock_;

@@ -16,6 +16,8 @@ struct Parcel : NumberedFile {
   Content content;
   /// Since it was taken, as through another link.
   bool is_rewritten = false;
+  /// This run did not take it, and has yet to judge it. So it may be from a backup, and have been sent since.
+  bool was_found = false;
   bool is_accepted = false;
   bool had_bad_request = false;
 };

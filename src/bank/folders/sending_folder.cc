@@ -201,8 +201,9 @@ Result<std::vector<Parcel>> SendingFolder::update(std::vector<Parcel>& queue) {
     if (known != before.end() && known->path.native() == file.path.native()) {
       queue.push_back(std::move(*known));
     } else if (std::error_code gone; fs::is_regular_file(fs::symlink_status(file.path, gone)) || gone) {
-      const Content content = taken[file.number];
-      queue.push_back({std::move(file), content});
+      Parcel& parcel = queue.emplace_back(Parcel{std::move(file)});
+      parcel.was_found = !taken.contains(parcel.number);
+      parcel.content = taken[parcel.number];
     }
   }
   return in_doubt;
