@@ -24,7 +24,8 @@ enum AckTag : uint8_t {
   kAckPartials = 5,
   kAckLanded = 6,
   kAckNeedless = 7,
-  kAckSoundInputs = 8
+  kAckSoundInputs = 8,
+  kAckNeeded = 9
 };
 
 Writer& write(Writer& writer, Incarnation incarnation) { return writer.fixed(static_cast<uint64_t>(incarnation)); }
@@ -164,10 +165,13 @@ void write(Writer& writer, const Ack& ack) {
   if (ack.landed) write_extension(writer, kAckLanded, [&](Writer& value) { write(value, *ack.landed); });
   if (ack.needless_resends > 0)
     write_extension(writer, kAckNeedless, [&](Writer& value) { value.varint(ack.needless_resends); });
-  if (std::ranges::none_of(ack.troubles, &Trouble::sound_inputs)) return;
-  write_extension(writer, kAckSoundInputs, [&](Writer& value) {
-    for (const Trouble& trouble : ack.troubles) value.varint(trouble.sound_inputs);
-  });
+  if (std::ranges::any_of(ack.troubles, &Trouble::sound_inputs)) {
+    write_extension(writer, kAckSoundInputs, [&](Writer& value) {
+      for (const Trouble& trouble : ack.troubles) value.varint(trouble.sound_inputs);
+    });
+  }
+  if (ack.needed_resends)
+    write_extension(writer, kAckNeeded, [&](Writer& value) { value.varint(*ack.needed_resends); });
 }
 void read(Reader& reader, Ack& ack) {
   ack.consumed = reader.varint(kMaxOffset);
@@ -193,6 +197,7 @@ void read(Reader& reader, Ack& ack) {
     if (tag == kAckPartials) read(value, ack.partials);
     if (tag == kAckLanded) read(value, ack.landed.emplace());
     if (tag == kAckNeedless) ack.needless_resends = value.varint();
+    if (tag == kAckNeeded) ack.needed_resends = value.varint();
     if (tag != kAckSoundInputs) return;
     for (Trouble& trouble : ack.troubles) trouble.sound_inputs = value.varint();
   });

@@ -144,6 +144,8 @@ struct Ack {
   uint64_t needless_resends = 0;  ///< Those that brought nothing new.
   /// It takes one route only, since a generation has just come whole, by every route of its plan.
   bool alone = false;
+  /// The resends that brought something new. The answer to a poll has this, if only zero, from 0.4.1 on.
+  std::optional<uint64_t> needed_resends;
 };
 
 struct Question {

@@ -92,8 +92,13 @@ class HonestRelays : public ::testing::Test {
   StreamMesh mesh{id.network(), id.session(), {}, 1, PacketFaults{}};
 };
 
-TEST_F(HonestRelays, OnVeryNarrowLinksBringNoRefusal) {
+TEST_F(HonestRelays, OnNarrowLinksBringNoRefusal) {
   for (const char* relay : {"r4", "r5", "r6"}) narrow(relay, 0.001);
+  EXPECT_EQ(Answers(mesh, 20s).refusals, 0U);
+}
+
+TEST_F(HonestRelays, OnVeryNarrowLinksBringNoRefusal) {
+  for (const char* relay : {"r4", "r5", "r6"}) narrow(relay, 0.0003);
   known_bug("refusals", [&] { EXPECT_EQ(Answers(mesh, 20s).refusals, 0U); });
 }
 

@@ -3,7 +3,9 @@
 #include <gtest/gtest.h>
 
 #include "protocol/drawn_network.h"
+#include "protocol/sending/send_stream.h"
 #include "protocol/sending/stragglers.h"
+#include "protocol/small_mesh.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -60,6 +62,49 @@ TEST(Resend, IsRareInAStarvedMeshThatLosesNothing) {
     resent += mesh.report().resent_generations;
   }
   EXPECT_LE(resent, generations / 25);
+}
+
+/// The gateway has measured no lag yet, its traces find links silent, and small generations outrun large ones.
+TEST(Resend, KeepsTheBillThoughABurstStarvesEveryRelay) {
+  for (const double cores : {0.01, 0.03, 0.05}) {
+    for (uint64_t seed = 1; seed <= 3; ++seed) {
+      VirtualMachine machine{cores};
+      StreamMesh mesh(small_network(), small_session(1), {}, seed);
+      for (size_t node = 0; node < mesh.mesh.network().nodes().size(); ++node) {
+        if (const auto id = static_cast<NodeId>(node); mesh.mesh.network().is_relay(id))
+          mesh.process(id).move_to(machine);
+      }
+      mesh.run_traffic(1s, 160);
+      ASSERT_TRUE(mesh.drain(5min));
+      const double per_gb = mesh.dollars / static_cast<double>(mesh.offered_bytes) * 1e9;
+      EXPECT_LT(per_gb / mesh.report().optimum_per_gb, 1.15) << cores << " cores, seed " << seed;
+    }
+  }
+}
+
+/// Two flights leave on one plan. The first goes again on another, and is then acknowledged.
+bool is_the_second_lost(std::optional<uint64_t> needed_resends) {
+  protocol::SendStream stream;
+  Instant now(1h);
+  const auto launch = [&](wire::PlanId plan) {
+    protocol::Flight& flight = stream.launch(100).second;
+    flight.plan = plan;
+    flight.sent = now += 1s;
+    if (flight.sendings == 1) flight.first_sent = now;
+  };
+  stream.write(Buffer::copy_of(Bytes(200)), 0, now);
+  launch(wire::PlanId{1});
+  launch(wire::PlanId{1});
+  stream.lose_if([first = stream.first_flight()](const protocol::Flight& flight) { return &flight == first; });
+  launch(wire::PlanId{2});
+  stream.acknowledge({.received = 100, .needed_resends = needed_resends}, now + 1s, 100ms);
+  return stream.first_flight()->is_passed_over;
+}
+
+TEST(Resend, OfTheRestFollowsOnlyIfTheFirstWasNeeded) {
+  EXPECT_FALSE(is_the_second_lost(0));
+  EXPECT_TRUE(is_the_second_lost(1));
+  EXPECT_TRUE(is_the_second_lost(std::nullopt)) << "a receiver before 0.4.1 does not say";
 }
 
 TEST(Stragglers, DelayResendsOnlyAsFarAsTheMeshLagsAndAreForgotten) {

@@ -205,6 +205,8 @@ TEST(Notes, SayWhenOneRouteMayServeAndWhichInputsWereSound) {
   EXPECT_EQ(through(Poll{.alone_after = 3s}).alone_after, 3s);
   const Ack ack = through(Ack{.troubles = {{PlanId{4}, 1, false, 0}, {PlanId{4}, 2, true, 0b101}}, .alone = true});
   EXPECT_TRUE(ack.alone && !ack.cut_off);
+  EXPECT_EQ(ack.needed_resends, std::nullopt);
+  EXPECT_EQ(through(Ack{.troubles = ack.troubles, .needed_resends = 0}).needed_resends, 0U);
   EXPECT_EQ(ack.troubles.at(1).sound_inputs, 0b101U);
 }
 

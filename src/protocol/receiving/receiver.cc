@@ -148,6 +148,7 @@ void Receiver::on_poll(const wire::Poll& poll, uint64_t nonce, const wire::Route
   wire::Ack ack = make_ack(true);
   ack.clock = context_.runtime.wall_time();
   ack.landed = stream_->landings.all();
+  ack.needed_resends = stream_->needed_resends;
   send(back, seal(ack));
 }
 
@@ -204,7 +205,8 @@ void Receiver::on_opened(wire::Trouble trouble, bool resent, const std::optional
   if (!stream_->credit.admit(end, stream_->consumed)) return context_.tally.drop(Drop::kOverBudget);
   const uint64_t known_bytes = stream_->reassembly.distinct_bytes();
   std::vector<Buffer> ready = stream_->reassembly.add(*segment);
-  if (resent && stream_->reassembly.distinct_bytes() == known_bytes) ++stream_->needless_resends;
+  if (resent)
+    ++(stream_->reassembly.distinct_bytes() > known_bytes ? stream_->needed_resends : stream_->needless_resends);
   for (Buffer& bytes : ready) {
     if (stream_ && !stream_->aborted) sink_.on_data(std::move(bytes));
   }
@@ -303,6 +305,7 @@ void Receiver::acknowledge(std::span<const wire::Route> routes, bool alone) {
   wire::Ack ack = make_ack(stream_->status_is_news);
   ack.landed = stream_->landings.take_news();
   ack.alone = alone;
+  if (stream_->needed_resends > 0) ack.needed_resends = stream_->needed_resends;
   const wire::Message sealed = seal(ack);
   for (const wire::Route& route : routes) send(route, sealed);
   acknowledged_ = context_.now();

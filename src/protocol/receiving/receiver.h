@@ -60,6 +60,7 @@ class Receiver final : public ReceiveChannel {
     Landings landings;
     uint64_t top_ups = 0;
     uint64_t needless_resends = 0;
+    uint64_t needed_resends = 0;
     bool cut_off = false;
     std::vector<wire::Trouble> troubles;
     std::optional<Bytes> status;

@@ -38,7 +38,9 @@ Instant Recovery::due(const Flight& flight, Sign sign, Duration lag) const {
   const Duration wait = sign >= Sign::kExplained
                             ? doubled(kSlack / 2, flight.sendings - 1, kLongest)
                             : doubled(kSlack, timeouts_, kLongest) + (sign == Sign::kPartial ? 0ms : 2 * kSlack);
-  return flight.expected + std::min(std::max(late + kSlack / 2, late / 2 + wait), kLongest);
+  const Instant due = flight.expected + std::min(std::max(late + kSlack / 2, late / 2 + wait), kLongest);
+  // While earlier flights keep arriving, it waits in a queue that moves, however long that is.
+  return flight.is_passed_over ? due : std::max(due, flight.moved_up + std::min(late, kLongest) / 2);
 }
 
 }  // namespace relaymesh::protocol

@@ -16,7 +16,7 @@ class Recovery {
     kOvertaken,  ///< Something that was sent later has arrived.
   };
 
-  /// Only what was sent once gives a sample, since an acknowledgement does not say which sending it answers.
+  /// Only what is known to have come by its first sending gives a sample.
   void on_arrival(Duration round_trip, Duration late_by, Instant now);
   /// A flight was resent with no sign of its loss. The mesh may only be slow, so the next wait is longer.
   void on_timeout() { ++timeouts_; }

@@ -71,36 +71,57 @@ std::pair<const uint64_t, Flight>& SendStream::launch(size_t bytes) {
            .emplace(lost.key(), Flight{lost.mapped().bytes.take(bytes), lost.mapped().sendings + 1,
                                        lost.mapped().first_sent, lost.mapped().first_expected, lost.mapped().draft})
            .first;
+  flight.second.load = lost.mapped().load;
   lost.key() += bytes;
   if (lost.mapped().bytes.size() > 0) lost_.insert(std::move(lost));
   return flight;
 }
 
-std::optional<Arrival> SendStream::acknowledge(const wire::Ack& ack, Instant now, Duration least_round_trip) {
-  consumed_ = std::clamp(ack.consumed, consumed_, sent_);
-  std::optional<Arrival> newest;
-  const auto settle = [&](std::map<uint64_t, Flight>& parts, wire::Range range) {
+std::vector<Flight> SendStream::take_arrived(const wire::Ack& ack) {
+  std::vector<Flight> arrived;
+  const auto take = [&](std::map<uint64_t, Flight>& parts, wire::Range range) {
     auto part = parts.lower_bound(range.begin);
-    while (part != parts.end() && part->first + part->second.bytes.size() <= range.end) {
-      const Flight& flight = part->second;
-      if (flight.sendings == 1) {
-        const Instant first_expected = newest ? std::min(newest->first_expected, flight.expected) : flight.expected;
-        if (!newest || newest->sent < flight.sent) newest = {flight.sent, flight.expected, flight.load};
-        newest->first_expected = first_expected;
-      } else {
-        resent_late_by_ = now - flight.first_expected;
-      }
-      newest_arrived_ = {flight.plan, flight.generation};
-      if (&parts == &flights_) flight_bytes_ -= flight.bytes.size();
-      // A part that was resent may have arrived by its first sending, if the answer came too soon for the last.
-      if (flight.sendings == 1 || now - flight.sent >= least_round_trip)
-        newest_arrival_sent_ = std::max(newest_arrival_sent_, flight.sent);
-      part = parts.erase(part);
+    for (; part != parts.end() && part->first + part->second.bytes.size() <= range.end; part = parts.erase(part)) {
+      if (&parts == &flights_) flight_bytes_ -= part->second.bytes.size();
+      arrived.push_back(std::move(part->second));
     }
   };
   for (auto* parts : {&flights_, &lost_}) {
-    settle(*parts, {0, ack.received});
-    for (wire::Range range : ack.beyond) settle(*parts, range);
+    take(*parts, {0, ack.received});
+    for (wire::Range range : ack.beyond) take(*parts, range);
+  }
+  return arrived;
+}
+
+std::optional<Arrival> SendStream::acknowledge(const wire::Ack& ack, Instant now, Duration least_round_trip) {
+  consumed_ = std::clamp(ack.consumed, consumed_, sent_);
+  const bool has_needed_a_resend = ack.needed_resends > needed_resends_.value_or(0);
+  needed_resends_ = std::max(needed_resends_, ack.needed_resends);
+  std::optional<Arrival> newest;
+  std::map<wire::PlanId, Instant> newest_of_plan;
+  Instant newest_resend;
+  Instant oldest = Instant::max();
+  for (const Flight& flight : take_arrived(ack)) {
+    newest_arrived_ = {flight.plan, flight.generation};
+    if (flight.sendings == 1) {
+      newest_of_plan[flight.plan] = std::max(newest_of_plan[flight.plan], flight.sent);
+    } else {
+      resent_late_by_ = now - flight.first_expected;
+    }
+    if (flight.sendings == 1 || (needed_resends_ && !has_needed_a_resend)) {
+      const Instant first_expected = std::min(newest ? newest->first_expected : Instant::max(), flight.first_expected);
+      if (!newest || newest->sent < flight.first_sent) newest = {flight.first_sent, flight.first_expected, flight.load};
+      newest->first_expected = first_expected;
+      oldest = std::min(oldest, flight.first_sent);
+    } else if (now - flight.sent >= least_round_trip) {
+      // Or the answer has come too soon for the last sending.
+      newest_resend = std::max(newest_resend, flight.sent);
+    }
+  }
+  newest_arrival_sent_ = std::max({newest_arrival_sent_, newest_resend, newest ? newest->sent : Instant{}});
+  for (auto& [offset, flight] : flights_) {
+    flight.is_passed_over |= flight.sent < std::max(newest_resend, newest_of_plan[flight.plan]);
+    if (oldest <= flight.sent) flight.moved_up = now;
   }
   return newest;
 }

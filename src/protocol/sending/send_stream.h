@@ -73,11 +73,14 @@ struct Flight {
   Instant expected;
   wire::PlanId plan{};
   uint64_t generation = 0;
-  Load load;
+  Load load;                    ///< At its first sending.
   bool is_undecodable = false;  ///< The receiver says so.
+  /// A later generation of the same plan has arrived, though links keep them in order, or a later resend was needed.
+  bool is_passed_over = false;
+  Instant moved_up;  ///< When something that left before it last arrived.
 };
 
-/// The times of the flights that one acknowledgement covers, of those that were sent only once.
+/// The times of the flights that one acknowledgement covers, of those that came by their first sending.
 struct Arrival {
   Instant sent;  ///< These three are the newest's.
   Instant expected;
@@ -132,6 +135,8 @@ class SendStream {
   void lose_if(const std::function<bool(Flight&)>& is_lost);
 
  private:
+  std::vector<Flight> take_arrived(const wire::Ack& ack);
+
   Unsent unsent_;
   uint64_t following_ = 0;
   Instant unsent_since_;
@@ -142,6 +147,7 @@ class SendStream {
   std::map<uint64_t, Flight> lost_;
   Instant newest_arrival_sent_;
   Duration resent_late_by_{};
+  std::optional<uint64_t> needed_resends_;  ///< None from a receiver before 0.4.1.
   std::optional<std::pair<wire::PlanId, uint64_t>> newest_arrived_;
 };
 

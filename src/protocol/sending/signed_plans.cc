@@ -30,12 +30,21 @@ void SignedPlans::renew(wire::PlanId id, Duration least_age) {
     plan->second->is_retired = true;
 }
 
-bool SignedPlans::has_failed(wire::PlanId id) const {
+bool SignedPlans::crosses(wire::PlanId id, const std::function<bool(const LinkRecord&)>& is_such) const {
   const auto plan = plans_.find(id);
   if (plan == plans_.end()) return false;
   const wire::Plan& laid = plan->second->layout.plan;
   return std::ranges::any_of(laid.edges, [&](const wire::Edge& edge) {
-    return session_.services.health.is_failing({laid.vertices[edge.from], laid.vertices[edge.to]});
+    const LinkRecord* record = session_.services.health.find({laid.vertices[edge.from], laid.vertices[edge.to]});
+    return record != nullptr && is_such(*record);
+  });
+}
+
+bool SignedPlans::has_failed(wire::PlanId id) const { return crosses(id, &LinkRecord::is_failing); }
+
+bool SignedPlans::is_broken(wire::PlanId id) const {
+  return crosses(id, [](const LinkRecord& link) {
+    return link.is_reported() || (link.fails_tests() && link.gravest_fault() != LinkFault::kSilent);
   });
 }
 

@@ -24,7 +24,9 @@ class SignedPlans {
   [[nodiscard]] bool has(wire::PlanId id) const { return plans_.contains(id); }
   /// Whether it crosses a link that is known to fail.
   [[nodiscard]] bool has_failed(wire::PlanId id) const;
-  /// When the last recoded generation on any such plan is past its deadlines.
+  /// The same, if it is down or has spoilt symbols. A link that is only silent may be slow.
+  [[nodiscard]] bool is_broken(wire::PlanId id) const;
+  /// When the last recoded generation on any failed plan is past its deadlines.
   [[nodiscard]] Instant failed_mixers_done() const;
 
   enum class Cause : uint8_t {
@@ -39,6 +41,8 @@ class SignedPlans {
   void trace_promises(wire::PlanId id, uint64_t generation);
 
  private:
+  [[nodiscard]] bool crosses(wire::PlanId id, const std::function<bool(const LinkRecord&)>& is_such) const;
+
   Outbound& session_;
   const Epoch& epoch_;
   std::map<wire::PlanId, std::shared_ptr<LivePlan>> plans_;

@@ -346,7 +346,7 @@ size_t Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t stream_
   flight.plan = plan->id();
   flight.sent = now;
   seat_.set_load(load_bytes());
-  flight.load = {load_bytes(), session_.services.admission.load_bytes()};
+  if (!resent) flight.load = {load_bytes(), session_.services.admission.load_bytes()};
   flight.expected =
       now + wire::stretch(plan->layout.worst_delay, patience_of(flight)) + session_.routes.round_trip() / 2;
   if (!resent) std::tie(flight.first_sent, flight.first_expected) = std::pair(now, flight.expected);
@@ -471,17 +471,24 @@ void Transmitter::find_losses() {
   const Instant now = context_.now();
   // If all is overdue the mesh may only be slow, so the first part alone goes again, to find out. Not while the parts
   // before it are arriving, as they do when a receiver works through a backlog.
-  const Flight* probe = stream_.lost_bytes() > 0 || now < arrived_ + kLateAfter ? nullptr : stream_.first_flight();
-  // In a congested mesh most failures are only lateness.
-  const auto enough = session_.services.health.is_congested() ? Recovery::Sign::kOvertaken : Recovery::Sign::kExplained;
+  const Flight* probe = stream_.lost_bytes() > 0 ? nullptr : stream_.first_flight();
   lose_if([&](const Flight& flight) {
     // A receiver that holds a part says at once if the rest comes. Otherwise only its word shows that nothing has.
     if ((now < flight.expected && !flight.is_undecodable) || (is_partial(flight) ? now : acknowledged_) < due(flight))
       return false;
-    if (flight.is_undecodable || sign_of(flight) >= enough) return true;
-    if (&flight == probe) recovery_.on_timeout();
-    return &flight == probe;
+    if (is_shown_lost(flight)) return true;
+    if (&flight != probe || sign_of(flight) >= Recovery::Sign::kExplained) return &flight == probe;
+    if (now < arrived_ + kLateAfter) return false;
+    recovery_.on_timeout();
+    return true;
   });
+}
+
+bool Transmitter::is_shown_lost(const Flight& flight) const {
+  if (flight.is_undecodable || flight.is_passed_over) return true;
+  // The surplus covers a broken link, so in a congested mesh the other routes are more likely late.
+  return flight.sent < plan_lost_ && plans_.is_broken(flight.plan) &&
+         (stream_.is_overtaken(flight) || !session_.services.health.is_congested());
 }
 
 void Transmitter::on_trouble(const wire::Trouble& trouble) {

@@ -79,6 +79,8 @@ class Transmitter final : public SendChannel {
   void on_trouble(const wire::Trouble& trouble);
   void lose_if(const std::function<bool(Flight&)>& is_lost);
   void find_losses();
+  /// Whether there is more against an overdue flight than slow relays could bring about.
+  [[nodiscard]] bool is_shown_lost(const Flight& flight) const;
   [[nodiscard]] bool is_partial(const Flight& flight) const;
   [[nodiscard]] Recovery::Sign sign_of(const Flight& flight) const;
   [[nodiscard]] Instant due(const Flight& flight) const;
