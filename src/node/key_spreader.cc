@@ -2,8 +2,8 @@
 
 #include <set>
 
-#include "io/log.h"
 #include "network/authority.h"
+#include "network/signed_map.h"
 #include "wire/frames.h"
 
 namespace relaymesh::node {
@@ -24,7 +24,7 @@ constexpr double kRootsAtOnce = 16;
 /// From each neighbour. A handshake that is dropped is tried again.
 constexpr size_t kMostHeldFrames = 1024;
 constexpr size_t kMostHeldFrameBytes = 4096;
-constexpr size_t kMostRootBytes = wire::kMaxFrameBytes - 32;
+constexpr size_t kMostPieceBytes = wire::kMaxFrameBytes - 32;
 
 bool is_from_a_peer(const Buffer& frame) {
   const std::optional<wire::ParsedFrame> parsed = wire::parse_frame(frame);
@@ -78,7 +78,7 @@ void KeySpreader::on_frame(NodeId neighbour, Buffer frame) {
   if (key_timer_.armed()) key_timer_.cancel();
   if (std::optional<wire::MapNotice> notice = wire::parse_map_notice(frame)) {
     const auto peer = peers_.find({neighbour, notice->member});
-    if (peer != peers_.end()) on_notice(peer->first, peer->second, std::move(*notice));
+    if (peer != peers_.end()) on_notice(peer->first, peer->second, *notice);
   } else if (!holding_ || !is_from_a_peer(frame)) {
     core_.on_frame(neighbour, std::move(frame));
   } else if (auto& held = peers_[{neighbour, 0}].held;
@@ -87,19 +87,26 @@ void KeySpreader::on_frame(NodeId neighbour, Buffer frame) {
   }
 }
 
-void KeySpreader::tell(Connection connection, bool wants_root, Buffer root) {
-  wire::Frame frame = wire::encode(wire::MapNotice{member_, membership_.keys_version(), wants_root, std::move(root)});
+void KeySpreader::tell(Connection connection, wire::MapNotice notice) {
+  notice.member = member_;
+  notice.version = membership_.keys_version();
+  wire::Frame frame = wire::encode(notice);
   frame.member = connection.second;
   links_.send(connection.first, std::move(frame));
 }
 
-void KeySpreader::on_notice(Connection connection, Peer& peer, wire::MapNotice notice) {
+void KeySpreader::take_piece(Peer& peer, const wire::MapNotice& notice) {
+  const ByteView piece = notice.root.view();
+  peer.start_of_root.insert(peer.start_of_root.end(), piece.begin(), piece.end());
+  peer.owes_root = notice.root_goes_on && peer.start_of_root.size() < network::kMaxSignedMapBytes;
+  peer.ask_again_at = runtime_.now() + kAskAfterAnswer;
+  if (!peer.owes_root) peer.root = Buffer::copy_of(std::exchange(peer.start_of_root, {}));
+}
+
+void KeySpreader::on_notice(Connection connection, Peer& peer, const wire::MapNotice& notice) {
   peer.version = notice.version;
   if (notice.wants_root) answer(connection);
-  if (!notice.root.empty() && std::exchange(peer.owes_root, false)) {
-    peer.root = std::move(notice.root);
-    peer.ask_again_at = runtime_.now() + kAskAfterAnswer;
-  }
+  if (!notice.root.empty() && peer.owes_root) take_piece(peer, notice);
   if (holding_ || !peer.root.empty()) review_timer_.set_within(0s);
   if (!is_worth_asking(peer)) return;
   if (holding_ && peer.asked_for == 0) return ask(connection, peer);
@@ -114,8 +121,11 @@ void KeySpreader::answer(Connection connection) {
   auto& allowance = allowances_.try_emplace(connection.first, kRootsPerSecond, kRootsAtOnce).first->second;
   if (!allowance.take(runtime_.now())) return;
   const Buffer& root = membership_.signed_keys();
-  if (root.size() <= kMostRootBytes) return tell(connection, false, root);
-  io::log_error("keys_not_passed_on", {{"reason", "the map's nodes, keys and sessions' hashes take over 4 MiB"}});
+  for (size_t start = 0; start < root.size(); start += kMostPieceBytes) {
+    const size_t rest = root.size() - start;
+    tell(connection,
+         {.root = root.slice(start, std::min(rest, kMostPieceBytes)), .root_goes_on = rest > kMostPieceBytes});
+  }
 }
 
 bool KeySpreader::is_worth_asking(const Peer& peer) const {
@@ -127,7 +137,7 @@ void KeySpreader::ask(Connection connection, Peer& peer) {
   peer.owes_root = true;
   peer.ask_again_at = runtime_.now() + kAskAgainAfter;
   again_timer_.set_within(kAskAgainAfter);
-  tell(connection, true);
+  tell(connection, {.wants_root = true});
 }
 
 /// One at a time, since a root is large and one true answer is enough. No liar gets a second turn before the rest.

@@ -44,12 +44,14 @@ class KeySpreader final : public wire::LinkListener {
     uint64_t asked_for = 0;
     Instant ask_again_at;
     bool owes_root = false;
+    Bytes start_of_root;
     Buffer root;  ///< Until it is checked.
     std::vector<Buffer> held;
   };
 
-  void tell(Connection connection, bool wants_root = false, Buffer root = {});
-  void on_notice(Connection connection, Peer& peer, wire::MapNotice notice);
+  void tell(Connection connection, wire::MapNotice notice = {});
+  void take_piece(Peer& peer, const wire::MapNotice& notice);
+  void on_notice(Connection connection, Peer& peer, const wire::MapNotice& notice);
   void answer(Connection connection);
   [[nodiscard]] bool is_worth_asking(const Peer& peer) const;
   void ask(Connection connection, Peer& peer);

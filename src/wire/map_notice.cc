@@ -7,13 +7,18 @@ namespace {
 
 /// Well clear of the kinds that cores know.
 constexpr uint8_t kKind = 64;
+constexpr uint64_t kRootGoesOn = 0;
 
 }  // namespace
 
 Frame encode(const MapNotice& notice) {
   Writer head;
   head.fixed(kKind).fixed(notice.member).varint(notice.version).varint(notice.wants_root ? 1 : 0);
-  return {head.varint(notice.root.size()).take(), notice.root};
+  head.varint(notice.root.size());
+  if (!notice.root_goes_on) return {head.take(), notice.root};
+  Writer tail;
+  write_extension(tail, kRootGoesOn, [](Writer&) {});
+  return {head.take(), flatten(std::array{notice.root, Buffer::copy_of(tail.view())})};
 }
 
 std::optional<MapNotice> parse_map_notice(const Buffer& frame) {
@@ -22,7 +27,7 @@ std::optional<MapNotice> parse_map_notice(const Buffer& frame) {
   MapNotice notice{.member = in.fixed<Member>(), .version = in.varint(), .wants_root = in.varint(1) == 1};
   const size_t root_bytes = in.blob(in.remaining()).size();
   const size_t root_end = frame.size() - in.remaining();
-  skip_extensions(in);
+  read_extensions(in, [&](uint64_t tag, Reader&) { notice.root_goes_on |= tag == kRootGoesOn; });
   if (!in.ok()) return std::nullopt;
   notice.root = frame.slice(root_end - root_bytes, root_bytes);
   return notice;

@@ -14,6 +14,8 @@ struct MapNotice {
   bool wants_root = false;
   /// That map's nodes and keys, as the operator signed them. Empty unless it was asked for.
   Buffer root;
+  /// The root is too long for a frame, and the next notice has more of it.
+  bool root_goes_on = false;
 };
 
 Frame encode(const MapNotice& notice);

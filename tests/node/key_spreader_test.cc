@@ -64,6 +64,8 @@ struct KeySpreaderTest : ::testing::Test, testing::EnrolledNetwork, wire::Links,
     if (notice.wants_root) asked.push_back(to);
     if (!notice.root.empty()) roots_sent.emplace_back(frame.member, notice.root);
     told[to] = notice.version;
+    EXPECT_LE(joined(frame).size(), wire::kMaxFrameBytes);
+    notices.push_back(notice);
   }
   void on_link_up(NodeId) override {}
   void on_link_down(NodeId, wire::LinkLoss) override {}
@@ -75,6 +77,7 @@ struct KeySpreaderTest : ::testing::Test, testing::EnrolledNetwork, wire::Links,
   NodeSettings settings;
   std::unique_ptr<Membership> member;
   std::optional<KeySpreader> spreader;
+  std::vector<wire::MapNotice> notices;
   std::vector<NodeId> asked;
   std::map<NodeId, uint64_t> told;
   std::vector<std::pair<wire::Member, Buffer>> roots_sent;
@@ -94,6 +97,31 @@ TEST_F(KeySpreaderTest, AGatewayOnAnOldMapHearsNoPeerUntilItHasTheNewKeys) {
   EXPECT_EQ(member->map()->version, 1);
 
   start(kEast);
+  EXPECT_EQ(west(), KeyStanding::kRevoked);
+}
+
+TEST_F(KeySpreaderTest, ARevocationSpreadsThoughTheRootOutgrowsAFrame) {
+  network::Map large = revoking(2);
+  std::vector<network::Node> nodes = large.network.nodes();
+  while (nodes.size() < 10'000) {
+    nodes.push_back({.name = fmt::format("relay-{}", nodes.size()), .carrier = "many"});
+    std::vector<crypto::PublicKey> rotated(13);
+    for (crypto::PublicKey& one : rotated) random.fill(one);
+    large.enrolments.push_back({nodes.back().name + ":1", {rotated.front()}, {rotated.begin() + 1, rotated.end()}});
+  }
+  large.network = network::Network(nodes, large.network.links(), large.network.sessions());
+  const Buffer root = root_of(network::sign_map(large, operator_key));
+  ASSERT_GT(root.size(), wire::kMaxFrameBytes);
+  start(kElm);
+  member->take_keys(kWest, root);
+  meet(kEast, 1);
+  hear(kEast, {.version = 1, .wants_root = true});
+  const std::vector<wire::MapNotice> from_elm = notices;
+
+  start(kEast);
+  ASSERT_EQ(west(), KeyStanding::kAccepted);
+  spreader->on_link_up(kElm);
+  for (const wire::MapNotice& notice : from_elm) hear(kElm, notice);
   EXPECT_EQ(west(), KeyStanding::kRevoked);
 }
 
