@@ -6,5 +6,6 @@
 - **Fix:** Every head's line must be seen. Line 1 has a chain of each earlier file, and if it opened its file, nothing may precede it there.
 - **Test:** `AuditLogTest.ALogThatIsWrittenAnewPastACopiedHeadIsFound`, `ALineOrAFileThatIsPutBeforeTheFirstIsFound` and the one after it.
 - **Cost:** An old head needs the copies of the rotated files. The first write after an upgrade from 0.3.3 reads the old files once.
-- **What is left:** Where 0.4.0 began the chain, nothing recorded the lines of 0.3.3. The verdict still counts them as unsigned.
+- **Where 0.4.0 began the chain,** the first line after the upgrade adopts the lines of 0.3.3: `AuditLogTest.AnUpgradeAdoptsTheLinesBeforeSuchAChain`.
+- **What is left:** A line that was added before that upgrade. The files are then byte for byte those of a sound log, which must verify, so no fix is possible. The verdict counts it as unsigned.
 - **What a second tester found:** The fix blamed a file that had been moved away under 0.3.3, as its manual advised. Such a file, when named, counts as unsigned. Nothing tells the removal of a whole file of 0.3.3 from its rotation.

@@ -140,6 +140,7 @@ TEST_F(AuditLogTest, KeepingFewerFilesLeavesNoGap) {
     write(8);
     EXPECT_THAT(check().faults, IsEmpty());
   }
+  EXPECT_TRUE(fs::exists(settings.file.string() + ".surplus.4")) << "those beyond the new limit were deleted";
 }
 
 TEST_F(AuditLogTest, ARotationThatStopsHalfWayLeavesNoGap) {
@@ -261,6 +262,26 @@ TEST_F(AuditLogTest, SoIsOneBeforeAChainThatAdoptedNothing) {
     const auto expect_found = [&] { EXPECT_EQ(check().faults.size(), 1) << "the added line passes"; };
     opened_its_file ? expect_found() : known_bug("the added line passes", expect_found);
   }
+}
+
+TEST_F(AuditLogTest, AnUpgradeAdoptsTheLinesBeforeSuchAChain) {
+  const std::string old = "{\"action\":\"submit\"}\n";
+  const std::string forged = "{\"action\":\"collect\"}\n";
+  std::string all = old;
+  AuditPlace place;
+  append_chained(all, R"({"a":1)", place, author.name, &author.key);
+  set_text(all);
+  std::ofstream(rotated_path(settings.file, 1)) << old << old;
+  for (const fs::path& path : {latest_head_path(settings.file), synced_head_path(settings.file)})
+    std::ofstream(path) << AuditHead{author.name, place}.signed_by(author.key);
+  restart();
+  write(1);
+  EXPECT_THAT(check().faults, IsEmpty());
+  set_text(forged + text());
+  std::ofstream(rotated_path(settings.file, 2)) << forged;
+  restart();
+  write(1);
+  EXPECT_THAT(check().faults, ElementsAre(HasSubstr(".log.2:1: "), HasSubstr(".log:1: ")));
 }
 
 TEST_F(AuditLogTest, WhatAnEarlierReleaseAddedToTheChainIsSetAside) {

@@ -130,6 +130,7 @@ std::string AuditHead::signed_by(const crypto::Identity& signer) const {
                                                   {"line", place.line},
                                                   {"starts", json::value_from(starts)},
                                                   {"boot", boot},
+                                                  {"adopted", has_adopted},
                                                   {"marks", std::move(numbers)},
                                                   {"fingerprints", std::move(fingerprints)}});
   text.pop_back();
@@ -155,7 +156,8 @@ Result<AuditHead> AuditHead::read(const std::filesystem::path& file) {
                      json::value_to<std::vector<uint64_t>>(fields.at("starts")),
                      json::value_to<std::string>(fields.at("boot")),
                      marks_of(fields.as_object()),
-                     *key};
+                     *key,
+                     fields.as_object().contains("adopted") && fields.at("adopted").as_bool()};
   } catch (const std::exception&) {
     return fail("{} is signed, but is not the head of an audit log", file.string());
   }

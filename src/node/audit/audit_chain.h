@@ -43,7 +43,8 @@ void append_chained(std::string& out, std::string_view opening, AuditPlace& plac
 /// The first line of a file says which chain it follows, so that it can be checked once the file before is gone.
 std::string opening_of_file(std::string opening, const AuditPlace& before);
 
-/// Line 1 gives a chain for each file's lines of 0.3.3, so that none can be added to those later.
+/// Line 1 gives a chain for each file's lines of 0.3.3, so that none can be added to those later. Where 0.4.0 wrote
+/// line 1, the first line after the upgrade does.
 std::string opening_of_chain(std::string_view opening, std::span<const crypto::Digest> earlier_files);
 
 /// A line of the log, whose text it views.
@@ -52,7 +53,7 @@ struct ChainedLine {
   static std::optional<ChainedLine> parse(std::string_view text);
 
   [[nodiscard]] bool follows(const AuditPlace& before) const;
-  /// For line 1. One that 0.4.0 wrote says nothing of the lines before it.
+  /// False for a line that adopts nothing.
   [[nodiscard]] bool disowns(const crypto::Digest& earlier_file) const;
   [[nodiscard]] bool is_signed_for(std::string_view author) const;
 
@@ -77,6 +78,8 @@ struct AuditHead {
   AuditMarks marks;
   /// Set when it is read. Whether that is the author's is the reader's question.
   crypto::PublicKey key{};
+  /// A line has given the chains of the lines of 0.3.3. Only the synced head says so.
+  bool has_adopted = false;
 };
 
 /// That of the last line that was written.

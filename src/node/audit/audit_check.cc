@@ -89,6 +89,7 @@ class Checker {
   void take(const ChainedLine& line) {
     const uint64_t strays = std::exchange(strays_, 0);
     place_.line == 0 ? check_first(line, strays) : check_next(line, strays);
+    check_adoption(line);
     place_ = line.place;
     for (const AuditHead& head : check_.heads) {
       if (head.place.line == place_.line && head.place != place_) fault(where(), "a head has another chain up to here");
@@ -107,7 +108,9 @@ class Checker {
     report_.first_line = line.place.line;
     if (line.place.line == 1) {
       report_.unchained_lines = std::exchange(strays, 0);
-      check_earlier_files(line);
+      check_start_of_file(line);
+    } else {
+      earlier_files_.clear();
     }
     if (strays > 0) {
       fault(first_stray_, "the line was changed or added");
@@ -122,14 +125,18 @@ class Checker {
     }
   }
 
-  void check_earlier_files(const ChainedLine& first) {
+  void check_start_of_file(const ChainedLine& first) {
     if (first.after && where_.second > 1)
       return fault(fmt::format("{}:1", where_.first), "the line was put before the first");
     if (!first.after && where_.second == 1) fault(where(), "the lines before it in its file were removed");
-    for (const EarlierFile& file : earlier_files_) {
-      if (first.disowns(file.chain))
-        fault(file.where, "of this file's lines in the form of 0.3.3, one was changed, added or removed");
-    }
+  }
+
+  void check_adoption(const ChainedLine& line) {
+    std::erase_if(earlier_files_, [&](const EarlierFile& file) {
+      if (!line.disowns(file.chain)) return false;
+      fault(file.where, "of this file's lines in the form of 0.3.3, one was changed, added or removed");
+      return true;
+    });
   }
 
   void check_next(const ChainedLine& line, uint64_t strays) {

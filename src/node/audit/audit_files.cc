@@ -30,6 +30,12 @@ bool ends_in_mid_line(const Descriptor& file, off_t size) {
   return size > 0 && ::pread(file.get(), &last, 1, size - 1) == 1 && last != '\n';
 }
 
+size_t first_free_age(const std::filesystem::path& log) {
+  size_t age = 1;
+  for (std::error_code error; std::filesystem::exists(rotated_path(log, age), error);) ++age;
+  return age;
+}
+
 bool has_just_rotated(const AuditSettings& settings) {
   std::error_code error;
   const uint64_t bytes = std::filesystem::file_size(rotated_path(settings.file, 1), error);
@@ -41,8 +47,9 @@ std::vector<crypto::Digest> chains_of_files(const std::filesystem::path& log) {
   for (size_t age = 0; age <= kMostOldAuditFiles; ++age) {
     if (std::error_code error; !std::filesystem::is_regular_file(rotated_path(log, age), error)) continue;
     std::ifstream lines(rotated_path(log, age), std::ios::binary);
-    crypto::Digest& chain = chains.emplace_back();
-    for (std::string text; std::getline(lines, text);) chain = chain_on(chain, text);
+    crypto::Digest chain{};
+    for (std::string text; std::getline(lines, text) && !ChainedLine::parse(text);) chain = chain_on(chain, text);
+    if (chain != crypto::Digest()) chains.push_back(chain);
   }
   return chains;
 }
@@ -66,6 +73,14 @@ Status set_unchained_lines_aside(const std::filesystem::path& log, uint64_t offs
     if (!ChainedLine::parse(text)) unchained.append(text).push_back('\n');
   }
   return append_unsigned(log, std::move(unchained));
+}
+
+/// For one beyond a limit that was lowered. It may be the only copy, and under its own name it would lie behind a gap.
+Status set_file_aside(const std::filesystem::path& log, size_t age) {
+  const std::filesystem::path stem = log.string() + ".surplus";
+  const std::filesystem::path file = rotated_path(log, age);
+  if (::rename(file.c_str(), rotated_path(stem, first_free_age(stem)).c_str()) != 0) return cannot("move", file);
+  return {};
 }
 
 std::string unchained_lines(std::span<const AuditEntry> entries) {
@@ -143,7 +158,7 @@ std::optional<uint64_t> AuditFiles::read_on(const AuditAuthor& author) {
 Status AuditFiles::append(std::span<const AuditEntry> entries, const AuditAuthor& author) {
   if (!author.is_known) return append_unsigned(settings_.file, unchained_lines(entries));
   RM_TRY(cut_unsigned_end());
-  if (head_.place.line == 0 && earlier_files_.empty()) earlier_files_ = chains_of_files(settings_.file);
+  if (!head_.has_adopted && earlier_files_.empty()) earlier_files_ = chains_of_files(settings_.file);
   // So that signed lines with no head are never the work of a crash.
   if (!has_synced_head_) RM_TRY(sync(author));
   const Descriptor file(::open(settings_.file.c_str(), O_RDWR | O_APPEND | O_CREAT | O_NONBLOCK | O_CLOEXEC, 0640));
@@ -167,6 +182,7 @@ Status AuditFiles::append(std::span<const AuditEntry> entries, const AuditAuthor
     std::ignore = ::ftruncate(file.get(), size);
     return failure;
   }
+  head_.has_adopted |= place != head_.place;
   head_.place = place;
   for (const AuditEntry& entry : entries) {
     if (!entry.subject.empty()) head_.marks[entry.subject] = entry.mark;
@@ -179,7 +195,7 @@ Status AuditFiles::append(std::span<const AuditEntry> entries, const AuditAuthor
 }
 
 std::string AuditFiles::first_opening(const std::string& opening, bool opens_file) const {
-  const std::string text = head_.place.line == 0 ? opening_of_chain(opening, earlier_files_) : opening;
+  const std::string text = head_.has_adopted ? opening : opening_of_chain(opening, earlier_files_);
   return opens_file ? opening_of_file(text, head_.place) : text;
 }
 
@@ -213,9 +229,8 @@ Status AuditFiles::rotate(const AuditAuthor& author) {
   while (head_.starts.size() > settings_.old_files) head_.starts.erase(head_.starts.begin());
   RM_TRY(sync(author));
   // A rotation that was cut short has left a free name, and goes on from there.
-  size_t free_age = 1;
-  for (std::error_code error; std::filesystem::exists(rotated_path(settings_.file, free_age), error);) ++free_age;
-  for (size_t age = free_age - 1; age > settings_.old_files; --age) ::unlink(rotated_path(settings_.file, age).c_str());
+  const size_t free_age = first_free_age(settings_.file);
+  for (size_t age = free_age - 1; age > settings_.old_files; --age) RM_TRY(set_file_aside(settings_.file, age));
   for (size_t age = std::min(free_age, settings_.old_files); age > 0; --age) {
     const auto younger = rotated_path(settings_.file, age - 1);
     if (::rename(younger.c_str(), rotated_path(settings_.file, age).c_str()) != 0 && errno != ENOENT)
