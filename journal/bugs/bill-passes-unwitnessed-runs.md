@@ -1,8 +1,11 @@
-# `bill` passes though the pages of a run that nobody witnessed are missing
+# `bill` passed though the pages of a run were missing
 
 - **Found by:** An independent tester (a model), on bills. It is what the fixes for [restored gateways](restored-gateway-hides-lost-days.md) and [idle members](idle-member-fails-bill.md) left.
-- **How it shows:** Status 0, though a lost day of a restored gateway, or a day of a member that was cut off, has no page.
-- **Cause:** The pages that remain are the very ones that a gateway or member leaves that was stopped that day, and `bill` must not name a gap for that.
-- **Fix:** None. It is open. No rule over today's pages can tell the two apart. If peers also noted idle gateways that they hear, fewer lost days would pass, which was not tried.
-  A run that was cut off from everyone would still leave no trace but with the relays, whose word the ledger does not take.
-- **Test:** `BillTest.LacksALostDayOnWhichNoPeerHadItsBatches` and `LacksThePageOfAMemberThatWasCutOffAllDay`, both expected to fail.
+- **How it showed:** Status 0, though a lost day of a restored gateway, or a day of members that were cut off, had no page.
+- **Cause:** Peers noted only a gateway that exchanged batches, and only the last time, which for a whole day is midnight and so names no day. Any member's page then answered for the whole bank.
+- **Fix:** A page also notes the peers that answer idle traces, and keeps their last times away from midnight. A peer's word that it had batches needs a page of that day with bytes for that peer.
+- **Test:** `test_a_bill_lacks_an_idle_day_that_a_restored_backup_passes_over` and `BillTest.LacksTheBatchesOfAMemberThatNoOtherHeard`.
+- **Cost:** Two extensions of a page, which earlier releases skip, and about 21 bytes for each peer.
+- **What is left:** A lost day on which no peer heard the gateway, and a cut-off member that alone served no peer. The other pages are then the very ones of a gateway or member that was stopped,
+  for which `bill` must name no gap. Only relays know of such a run, and one bad relay must not fail a bill.
+  `BillTest.LacksALostDayOnWhichNoPeerHadItsBatches` and `LacksThePageOfAMemberThatWasCutOffAllDay` are expected to fail.

@@ -50,6 +50,19 @@ Status reprice(node::LedgerPage& page, const network::Network& newest, const net
   return {};
 }
 
+void note_peers(NodeId bank, const node::LedgerPage& page, std::map<NodeId, BankPages>& banks) {
+  for (const auto& [link, counts] : page.lines) {
+    if (link.peer) banks[bank].peers_counted.insert({page.day, *link.peer});
+  }
+  for (const auto& [peer, bytes] : page.payload_bytes) {
+    if (bytes > 0) banks[peer].seen_by_peers.insert(page.day);
+  }
+  for (const auto& [peer, time] : page.last_heard.peers) banks[peer].note_at_work(time);
+  for (const auto& [peer, time] : page.last_heard.in_the_day) banks[peer].note_at_work(time);
+  for (const auto& [peer, started] : page.last_heard.runs) banks[peer].note_run(started);
+  for (const auto& [peer, time] : page.last_heard.senders) banks[peer].note_batches(bank, time);
+}
+
 void widen(std::optional<Period>& period, Period more) {
   period = period ? Period{std::min(period->first, more.first), std::max(period->last, more.last)} : more;
 }
@@ -182,11 +195,7 @@ Status Ledger::read_bank(NodeId bank, Reading& reading, const Take& take) {
       RM_ASSIGN(const network::Map* next, map_of(checked.map != nullptr ? checked.map->version + 1 : 0));
       if (next != nullptr && next->signed_at != WallTime() && node::day_of(next->signed_at) + days(1) < day)
         widen(outdated, {day, day});
-      for (const auto& [peer, bytes] : checked.page.payload_bytes) {
-        if (bytes > 0) reading.banks[peer].seen_by_peers.insert(day);
-      }
-      for (const auto& [peer, time] : checked.page.last_heard.peers) reading.banks[peer].note_at_work(time);
-      for (const auto& [peer, started] : checked.page.last_heard.runs) reading.banks[peer].note_run(started);
+      note_peers(bank, checked.page, reading.banks);
       seen.note_members(checked.page);
     }
   }

@@ -54,6 +54,7 @@ class Audit {
     check_members_disks();
     check_earlier_boots();
     check_last_pages();
+    check_batches();
     return std::move(findings_);
   }
 
@@ -198,6 +199,26 @@ class Audit {
     }
   }
 
+  /// Members that are cut off from the rest and from the coordinator are known only to the peers that they serve.
+  void check_batches() {
+    std::map<Day, WallTime> uncounted;
+    for (const auto& [day_and_peer, time] : bank_.batches_seen) {
+      const Day day = day_and_peer.first;
+      const auto may_lack_them = [&, &time = time](const Mark& mark) {
+        const node::PagePlace& page = mark.place;
+        return page.end != node::PageEnd::kClosed && is_of_time(page, time) && page.counted_until < time + kStaleAfter;
+      };
+      // A day with no page at all is named as that.
+      if (period_.has(day) && !bank_.peers_counted.contains(day_and_peer) &&
+          std::ranges::count(bank_.marks, day, &Mark::day) > 0 && std::ranges::none_of(bank_.marks, may_lack_them))
+        uncounted[day] = std::max(uncounted[day], time);
+    }
+    for (const auto& [day, time] : uncounted) {
+      if (time < now_ - kStaleAfter)
+        findings_.lacks.push_back(fmt::format("it sent batches at {} that no page counts", time_of(time)));
+    }
+  }
+
   /// Starts are all by the bank's own clock, so they need no slack. A run has as long to post as an open page has.
   [[nodiscard]] bool lacks_last_run(const Mark& last) const {
     const auto is_earlier = [&](const Mark& mark) { return mark.place.run_started < bank_.last_run; };
@@ -255,8 +276,12 @@ void BankPages::note_members(const node::LedgerPage& page) {
 
 void BankPages::note_at_work(WallTime time) {
   last_heard[0] = std::max(last_heard[0], time);
-  // Near midnight the two clocks may give different days.
-  if (node::day_of(time - kStaleAfter) == node::day_of(time + kStaleAfter)) seen_by_peers.insert(node::day_of(time));
+  if (!node::is_near_midnight(time)) seen_by_peers.insert(node::day_of(time));
+}
+
+void BankPages::note_batches(NodeId peer, WallTime time) {
+  WallTime& last = batches_seen[{node::day_of(time), peer}];
+  last = std::max(last, time);
 }
 
 std::string to_text(Period period) {

@@ -37,8 +37,12 @@ struct BankPages {
   std::vector<Mark> marks;
   /// When the map gave it a session, so that its gateway should have run.
   std::optional<Period> in_session;
-  /// The days on which other banks had its receipts or its batches.
+  /// The days on which other banks heard it.
   std::set<node::Day> seen_by_peers;
+  /// When each peer last had its batches on each day, by that peer's word.
+  std::map<std::pair<node::Day, NodeId>, WallTime> batches_seen;
+  /// The peers for which its own pages of each day count bytes.
+  std::set<std::pair<node::Day, NodeId>> peers_counted;
   /// When a page of the period last found it at work, by member. Zero stands for the bank as a whole.
   std::map<uint32_t, WallTime> last_heard;
   /// The start of the last run that a peer found at work, by the bank's own clock.
@@ -51,6 +55,7 @@ struct BankPages {
   void note_members(const node::LedgerPage& page);
   /// By a peer's word.
   void note_at_work(WallTime time);
+  void note_batches(NodeId peer, WallTime time);
   void note_run(WallTime started) { last_run = std::max(last_run, started); }
 };
 

@@ -27,7 +27,9 @@ enum Tag : uint8_t {
   kMapRoot = 7,
   kRuns = 8,
   kBoots = 9,
-  kEarlierBoots = 10
+  kEarlierBoots = 10,
+  kHeardInTheDay = 11,
+  kSenders = 12
 };
 
 using Line = std::pair<BilledLink, ByteCounts>;
@@ -85,21 +87,26 @@ std::map<uint32_t, WallTime> read_member_times(Reader& in) {
   return times;
 }
 
-void write_last_heard(Writer& out, const LastHeard& heard) {
-  write_list(out, heard.peers,
+void write_peer_times(Writer& out, const std::map<NodeId, WallTime>& times) {
+  write_list(out, times,
              [](Writer& to, auto peer) { network::write_seconds(to.varint(index(peer.first)), peer.second); });
+}
+
+std::map<NodeId, WallTime> read_peer_times(Reader& in) {
+  std::map<NodeId, WallTime> times;
+  for (size_t left = in.count(network::kMaxNodes); left > 0; --left) {
+    const NodeId peer = read_node(in);
+    times[peer] = network::read_seconds(in);
+  }
+  return times;
+}
+
+void write_last_heard(Writer& out, const LastHeard& heard) {
+  write_peer_times(out, heard.peers);
   write_member_times(out, heard.members);
 }
 
-LastHeard read_last_heard(Reader& in) {
-  LastHeard heard;
-  for (size_t left = in.count(network::kMaxNodes); left > 0; --left) {
-    const NodeId peer = read_node(in);
-    heard.peers[peer] = network::read_seconds(in);
-  }
-  heard.members = read_member_times(in);
-  return heard;
-}
+LastHeard read_last_heard(Reader& in) { return {read_peer_times(in), read_member_times(in)}; }
 
 void write_place(Writer& out, const PagePlace& place) {
   write_day(out.fixed(place.series).varint(place.sequence), place.previous_day);
@@ -222,6 +229,10 @@ Bytes encode(const LedgerPage& page) {
   if (!page.place.boots.empty()) write_extension(out, kBoots, [&](Writer& to) { write_boots(to, page.place.boots); });
   if (const std::vector<HeardBoot>& earlier = page.last_heard.earlier_boots; !earlier.empty())
     write_extension(out, kEarlierBoots, [&](Writer& to) { write_list(to, earlier, write_heard_boot); });
+  if (const auto& peers = page.last_heard.in_the_day; !peers.empty())
+    write_extension(out, kHeardInTheDay, [&](Writer& to) { write_peer_times(to, peers); });
+  if (const auto& senders = page.last_heard.senders; !senders.empty())
+    write_extension(out, kSenders, [&](Writer& to) { write_peer_times(to, senders); });
   return out.take();
 }
 
@@ -242,6 +253,8 @@ Result<LedgerPage> decode_ledger_page(ByteView bytes) {
     if (tag == kBoots) page.place.boots = read_boots(value);
     if (tag == kEarlierBoots)
       page.last_heard.earlier_boots = read_list(value, kMostEarlierBootsOfMember * group::kMaxMembers, read_heard_boot);
+    if (tag == kHeardInTheDay) page.last_heard.in_the_day = read_peer_times(value);
+    if (tag == kSenders) page.last_heard.senders = read_peer_times(value);
     if (tag != kPayload) return;
     for (size_t left = value.count(network::kMaxNodes); left > 0; --left) {
       const NodeId peer = read_node(value);

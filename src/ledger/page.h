@@ -79,15 +79,21 @@ struct HeardBoot {
 /// On one page. A member that keeps crashing pushes out only its own.
 inline constexpr size_t kMostEarlierBootsOfMember = 256;
 
+/// Two sound clocks may then give different days.
+inline bool is_near_midnight(WallTime time) { return day_of(time - 5min) != day_of(time + 5min); }
+
 /// When others were last found at work, so that a page shows to be missing though none follows it.
 struct LastHeard {
-  /// Those that sent or stored batches, by a clock that agreed with this one.
+  /// Those that sent or stored batches, or answered a trace, by a clock that agreed with this one.
   std::map<NodeId, WallTime> peers;
   std::map<uint32_t, WallTime> members;
-  /// The `run_started` of those peers that are lone gateways.
+  /// The `run_started` of the lone gateways among them that sent or stored batches.
   std::map<NodeId, WallTime> runs;
   /// Those that later ones have replaced in the page's `boots`.
   std::vector<HeardBoot> earlier_boots;
+  /// When each of `peers` was last heard, and last sent batches, at a time that was not near midnight.
+  std::map<NodeId, WallTime> in_the_day;
+  std::map<NodeId, WallTime> senders;
 
   bool operator==(const LastHeard&) const = default;
 };

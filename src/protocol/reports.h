@@ -80,8 +80,9 @@ struct SessionReport {
   double reserved_mbps = 0;
   double optimum_per_gb = 0;
   uint64_t plan_changes = 0;
-  uint64_t doubts = 0;       ///< How often the cut has come into doubt, however briefly.
-  Duration time_in_doubt{};  ///< Or infeasible for failures.
+  uint64_t answered_traces = 0;  ///< By the peer itself, which so shows that it runs though the session is idle.
+  uint64_t doubts = 0;           ///< How often the cut has come into doubt, however briefly.
+  Duration time_in_doubt{};      ///< Or infeasible for failures.
   uint64_t stream_bytes = 0;
   uint64_t delivered_bytes = 0;  ///< Of the stream, that the peer has stored.
   uint64_t in_flight_bytes = 0;

@@ -269,6 +269,25 @@ TEST_F(BillTest, LacksALostDayOnWhichNoPeerHadItsBatches) {
   known_bug("the lost day", [&] { EXPECT_FALSE(lacks().empty()) << "nothing names the lost day"; });
 }
 
+TEST_F(BillTest, LacksTheBatchesOfAMemberThatNoOtherHeard) {
+  node::LedgerPage witness = page();
+  witness.id = witness.place.sequence = 2;
+  witness.last_heard.senders[kEast] = witness.place.counted_until = day + 3h;
+  post(kWest, witness);
+  const auto post_alone = [&](group::MemberId self, NodeId peer) {
+    node::LedgerPage counts = page();
+    counts.id = counts.place.series = counts.place.member = self;
+    counts.place.members[self] = day;
+    counts.place.counted_until = day + 23h;
+    counts.lines = {{{kEast, kOak, 0.01, "oak", peer}, {kGb}}};
+    post(kEast, counts);
+  };
+  post_alone(1, kEast);
+  EXPECT_THAT(lacks(), ElementsAre("east: it sent batches at 2027-01-31 03:00:00 UTC that no page counts"));
+  post_alone(2, kWest);
+  EXPECT_THAT(lacks(), IsEmpty());
+}
+
 TEST_F(BillTest, LacksThePageOfAMemberThatWasCutOffAllDay) {
   const auto post_alone = [&](group::MemberId self) {
     const group::GroupReport report{.self = self, .members = {{1, "a:1", self == 1}, {2, "b:1", self == 2}}};

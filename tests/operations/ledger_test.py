@@ -189,6 +189,45 @@ class LedgerTest(MeshTest):
         lab.fault("start", "coordinator")
         eventually(lambda: "Missing: a: " in complaints(), "the bill lacked that run")
 
+    def test_a_bill_lacks_an_idle_day_that_a_restored_backup_passes_over(self) -> None:
+        lab = self.start(parallel_paths(3))
+        nodes = lab.nodes()
+        await_posting(lab, ["a", "b"])
+        lost, next_day = (yesterday() + datetime.timedelta(days=days) for days in (2, 3))
+
+        def run(name: str, day: datetime.date) -> "subprocess.Popen[bytes]":
+            noon = datetime.datetime.combine(day, datetime.time(12), datetime.UTC).timestamp()
+            process = self.enterContext(subprocess.Popen([PROGRAM, "gateway", nodes[name]["settings"]],
+                                                         env=wrong_clock(f"+{noon - time.time():.0f}"),
+                                                         stderr=subprocess.DEVNULL))
+            self.addCleanup(process.kill)
+            return process
+
+        def pages_of_a(day: datetime.date) -> list[Path]:
+            return list(Path(nodes["coordinator"]["data_dir"]).glob(f"ledger/{day}/0-*.page"))
+
+        def complaints() -> str:
+            for page in pages_of_a(lost):
+                page.unlink()
+            words = [PROGRAM, "bill", *access(lab), "--from", lost, "--to", lost]
+            return subprocess.run(list(map(str, words)), env=wrong_clock("+3d"), capture_output=True, text=True).stderr
+
+        for name in "ab":
+            lab.fault("kill", name)
+        # The backup's day is played first, so that the test can wait in the lost one.
+        ledger, backup = Path(nodes["a"]["data_dir"]) / "ledger", self.folder() / "backup"
+        shutil.copytree(ledger, backup)
+        restored = run("a", next_day)
+        eventually(lambda: pages_of_a(next_day), "the restored gateway posted a page")
+        restored.terminate()
+        restored.wait()
+        self.assertNotIn("Missing: a: ", complaints())
+        shutil.rmtree(ledger)
+        shutil.copytree(backup, ledger)
+        for name in "ab":
+            run(name, lost)
+        eventually(lambda: f"Missing: a: it has no page for {lost}" in complaints(), "the bill lacked it", pause_s=1)
+
     def test_a_batch_that_was_pending_in_a_snapshot_is_payload_once(self) -> None:
         lab = self.start(parallel_paths(3))
         sender, node, snapshot = lab.gateway("a"), lab.nodes()["a"], self.folder() / "store"

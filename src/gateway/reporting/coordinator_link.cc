@@ -79,6 +79,15 @@ class Link final : public CoordinatorLink {
     Bytes bytes;
   };
 
+  /// Of one peer.
+  struct Progress {
+    uint64_t stored = 0;
+    uint64_t sent = 0;
+    uint64_t answered = 0;
+    WallTime started;
+    bool is_out_of_time = false;
+  };
+
   void count() override {
     // The endpoint hears of a new map first, and may already have used a link that only that one prices.
     std::vector<protocol::LinkUsage> usage;
@@ -105,21 +114,28 @@ class Link final : public CoordinatorLink {
     count_timer_.set_after(kCountEvery);
   }
 
-  /// Those that have stored or sent more since the last call, and when each started. A time by this clock says nothing
-  /// of one that is out.
-  std::map<NodeId, WallTime> peers_at_work() {
-    std::map<NodeId, uint64_t> progress;
-    std::map<NodeId, WallTime> peers;
-    std::set<NodeId> out_of_time;
-    const auto add = [&](NodeId peer, uint64_t done, const auto& session) {
-      progress[peer] += done;
-      peers[peer] = std::max(peers[peer], session.peer_started);
-      if (session.peer_clock_ahead != 0s) out_of_time.insert(peer);
+  /// Those that have stored, sent or answered more since the last call. A time by this clock says nothing of one that
+  /// is out.
+  GatewayLedger::HeardPeers peers_at_work() {
+    std::map<NodeId, Progress> progress;
+    const auto add = [&](NodeId peer, const auto& session) -> Progress& {
+      Progress& sum = progress[peer];
+      sum.started = std::max(sum.started, session.peer_started);
+      sum.is_out_of_time |= session.peer_clock_ahead != 0s;
+      return sum;
     };
-    for (const auto& session : endpoint_.sessions()) add(session.to, session.delivered_bytes, session);
-    for (const auto& session : endpoint_.inbound()) add(session.from, session.generations, session);
-    for (const auto& [peer, done] : progress) {
-      if (done <= progress_[peer] || out_of_time.contains(peer)) peers.erase(peer);
+    for (const auto& session : endpoint_.sessions()) {
+      Progress& sum = add(session.to, session);
+      sum.stored = session.delivered_bytes;
+      sum.answered = session.answered_traces;
+    }
+    for (const auto& session : endpoint_.inbound()) add(session.from, session).sent = session.generations;
+    GatewayLedger::HeardPeers peers;
+    for (const auto& [peer, now] : progress) {
+      if (now.is_out_of_time) continue;
+      const Progress& before = progress_[peer];
+      if (now.answered > before.answered) peers[peer] = {};
+      if (now.stored > before.stored || now.sent > before.sent) peers[peer] = {now.started, now.sent > before.sent};
     }
     progress_ = std::move(progress);
     return peers;
@@ -191,7 +207,7 @@ class Link final : public CoordinatorLink {
   network::MapPtr billing_map_;
   /// These two are by peer, at the last count.
   std::map<ChannelId, uint64_t> acknowledged_;
-  std::map<NodeId, uint64_t> progress_;
+  std::map<NodeId, Progress> progress_;
   BacklogAges ages_;
   std::multimap<NodeId, SignedAccusation> accusations_;
   /// When each relay passed to another carrier.

@@ -67,8 +67,7 @@ void GatewayLedger::continue_series() {
 }
 
 void GatewayLedger::record(const network::Map& map, const std::vector<protocol::LinkUsage>& usage,
-                           const std::map<ChannelId, Payload>& payload, const std::map<NodeId, WallTime>& peers,
-                           const Boots& members) {
+                           const std::map<ChannelId, Payload>& payload, const HeardPeers& peers, const Boots& members) {
   std::optional<WallTime> witness;
   for (const auto& coordinator : membership_.coordinators()) witness = witness ? witness : coordinator->time();
   const WallTime now = calendar_.read(runtime_.now(), runtime_.wall_time(), witness);
@@ -78,9 +77,12 @@ void GatewayLedger::record(const network::Map& map, const std::vector<protocol::
   const WallTime from = std::min(std::exchange(now_, now), now);
   LedgerPage& page = page_ ? *page_ : page_.emplace(next_page(map, from));
   // What is heard after a pause may have been said at its start.
-  for (const auto& [peer, started] : peers) {
+  for (const auto& [peer, heard] : peers) {
     page.last_heard.peers[peer] = from;
-    if (started != WallTime()) page.last_heard.runs[peer] = started;
+    if (heard.started != WallTime()) page.last_heard.runs[peer] = heard.started;
+    if (is_near_midnight(from)) continue;
+    page.last_heard.in_the_day[peer] = from;
+    if (heard.has_sent) page.last_heard.senders[peer] = from;
   }
   for (const auto& [member, boot] : members) {
     note_boot(page, member, boot);

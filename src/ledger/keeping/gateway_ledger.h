@@ -21,16 +21,22 @@ class GatewayLedger {
     custody::Tally own;
   };
 
+  struct HeardPeer {
+    /// Zero if it only answered, since a short run that is idle leaves no page.
+    WallTime started;
+    bool has_sent = false;
+  };
+  using HeardPeers = std::map<NodeId, HeardPeer>;
+
   /// Reads the last page on disk, and closes it if a crash left it open.
   GatewayLedger(Runtime& runtime, const Membership& membership, uint32_t member, WallTime started = {});
   ~GatewayLedger();
 
   /// Adds to the page of today and of `map`, which the bytes were sent under. `peers` are
-  /// those that were at work since the last call, with their starts, and `members` those of the group that answer.
+  /// those that were heard since the last call, and `members` those of the group that answer.
   /// Call it every second or so, also with nothing to add.
   void record(const network::Map& map, const std::vector<protocol::LinkUsage>& usage,
-              const std::map<ChannelId, Payload>& payload, const std::map<NodeId, WallTime>& peers,
-              const Boots& members);
+              const std::map<ChannelId, Payload>& payload, const HeardPeers& peers, const Boots& members);
 
   /// The bank sent batches at that time from another disk, whose pages only a coordinator may have.
   void note_lost_disk(WallTime ran_at);

@@ -157,6 +157,7 @@ void RouteCheck::on_result(Attempt& attempt, const wire::Route& route, std::span
   }
   if (!has_fault && verdicts.size() + 1 == route.size()) {
     has_answer_ = true;
+    ++session_.totals.answered_traces;
     attempt.answered.push_back(route);
     attempt.unanswered.erase(std::ranges::find(attempt.unanswered, route));
   } else {
