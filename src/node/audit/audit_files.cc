@@ -47,9 +47,10 @@ std::vector<crypto::Digest> chains_of_files(const std::filesystem::path& log) {
   for (size_t age = 0; age <= kMostOldAuditFiles; ++age) {
     if (std::error_code error; !std::filesystem::is_regular_file(rotated_path(log, age), error)) continue;
     std::ifstream lines(rotated_path(log, age), std::ios::binary);
-    crypto::Digest chain{};
-    for (std::string text; std::getline(lines, text) && !ChainedLine::parse(text);) chain = chain_on(chain, text);
-    if (chain != crypto::Digest()) chains.push_back(chain);
+    std::optional<crypto::Digest> chain;
+    for (std::string text; std::getline(lines, text) && !ChainedLine::parse(text);)
+      chain = chain_on(chain.value_or(crypto::Digest()), text);
+    if (chain) chains.push_back(*chain);
   }
   return chains;
 }
