@@ -104,13 +104,15 @@ void CurlTransfer::set_connection(const HttpClientOptions& server) {
   if (folder == nullptr) folder = X509_get_default_cert_dir();
   const bool has_own = !server.ca_file.empty();
   set(CURLOPT_CAINFO, has_own ? server.ca_file.c_str() : std::getenv(X509_get_default_cert_file_env()));
-  if (!server.certificate_file.empty()) set(CURLOPT_SSLCERT, server.certificate_file.c_str());
-  if (!server.key_text.empty()) {
-    curl_blob key{const_cast<char*>(server.key_text.data()), server.key_text.size(), CURL_BLOB_COPY};
-    set(CURLOPT_SSLKEY_BLOB, &key);
-  } else if (!server.key_file.empty()) {
-    set(CURLOPT_SSLKEY, server.key_file.c_str());
-  }
+  const auto set_pem = [this](CURLoption as_text, const std::string& text, CURLoption as_file,
+                              const std::string& file) {
+    curl_blob blob{const_cast<char*>(text.data()), text.size(), CURL_BLOB_COPY};
+    if (!text.empty()) return set(as_text, &blob);
+    if (!file.empty()) set(as_file, file.c_str());
+  };
+  // libcurl reuses no connection that was made with another certificate's text.
+  set_pem(CURLOPT_SSLCERT_BLOB, server.certificate_text, CURLOPT_SSLCERT, server.certificate_file);
+  set_pem(CURLOPT_SSLKEY_BLOB, server.key_text, CURLOPT_SSLKEY, server.key_file);
   set(CURLOPT_CAPATH, has_own ? nullptr : folder);
 }
 

@@ -18,8 +18,9 @@ namespace {
 
 /// To find a free connection, libcurl looks at every one that a multi handle has.
 constexpr size_t kCallsInPool = 64;
-constexpr Duration kTokenLife = 1s;
+constexpr Duration kCredentialsLife = 1s;
 constexpr size_t kMaxTokenFileBytes = 4096;
+constexpr size_t kMaxCertificateFileBytes = 1 << 20;
 
 /// A multi handle on the loop: some calls, and the connections that they share.
 class Pool {
@@ -140,6 +141,12 @@ class Pool {
   Lifetime lifetime_;
 };
 
+/// Empty if it cannot be read, or is a pipe, which can be read only once.
+std::string read_again(const std::string& file, size_t most_bytes) {
+  if (std::error_code error; !std::filesystem::is_regular_file(file, error)) return "";
+  return std::string(as_text(read_file(file, most_bytes).value_or(Bytes())));
+}
+
 class Client final : public HttpClient {
  public:
   Client(EventLoop& loop, HttpClientOptions options) : loop_(loop), options_(std::move(options)) {}
@@ -152,9 +159,10 @@ class Client final : public HttpClient {
  private:
   void dispatch() {
     for (; !waiting_.empty() && running_ < options_.max_connections; waiting_.pop_front()) {
-      if (loop_.now() >= token_read_ + kTokenLife) renew_token();
+      if (loop_.now() >= credentials_read_ + kCredentialsLife) renew_credentials();
       auto& [call, done] = waiting_.front();
-      if (!options_.token_file.empty() && !call.streamed_body) done = repeat_with_newer_token(call, std::move(done));
+      const bool may_renew = !options_.token_file.empty() || !options_.certificate_file.empty();
+      if (may_renew && !call.streamed_body) done = repeat_if_renewed(call, std::move(done));
       const auto free = std::ranges::find_if(pools_, &Pool::has_room);
       Pool& pool = free != pools_.end() ? *free : pools_.emplace_back(loop_);
       ++running_;
@@ -167,30 +175,36 @@ class Client final : public HttpClient {
   }
 
   /// A server hangs up on the calls of a token that is withdrawn, and libcurl then repeats them with that token.
-  Callback repeat_with_newer_token(HttpCall again, Callback done) {
+  Callback repeat_if_renewed(HttpCall again, Callback done) {
     return
-        [this, used = options_.token, again = std::move(again), done = std::move(done)](Result<HttpResponse> outcome) {
+        [this, used = credentials(), again = std::move(again), done = std::move(done)](Result<HttpResponse> outcome) {
           if (outcome && outcome->status == 401) {
-            renew_token();
-            if (options_.token != used) return call(again, done);
+            renew_credentials();
+            if (credentials() != used) return call(again, done);
           }
           done(std::move(outcome));
         };
   }
 
-  void renew_token() {
-    if (options_.token_file.empty()) return;
-    token_read_ = loop_.now();
-    // A pipe can be read only once.
-    if (std::error_code error; !std::filesystem::is_regular_file(options_.token_file, error)) return;
-    const Bytes text = read_file(options_.token_file, kMaxTokenFileBytes).value_or(Bytes());
-    std::string token = boost::trim_copy(std::string(as_text(text)));
+  [[nodiscard]] std::string credentials() const { return options_.token + options_.certificate_text; }
+
+  void renew_credentials() {
+    credentials_read_ = loop_.now();
+    std::string token = boost::trim_copy(read_again(options_.token_file, kMaxTokenFileBytes));
     if (!token.empty()) options_.token = std::move(token);
+    std::string certificate = read_again(options_.certificate_file, kMaxCertificateFileBytes);
+    if (certificate.empty() || certificate == options_.certificate_text) return;
+    const std::string& key_file = options_.key_file.empty() ? options_.certificate_file : options_.key_file;
+    std::string key = given_key_.empty() ? read_again(key_file, kMaxCertificateFileBytes) : given_key_;
+    if (key.empty() || !TlsContext::for_server(options_.certificate_file, key_file, key)) return;
+    options_.certificate_text = std::move(certificate);
+    options_.key_text = std::move(key);
   }
 
   EventLoop& loop_;
   HttpClientOptions options_;
-  Instant token_read_ = loop_.now();
+  Instant credentials_read_ = loop_.now();
+  const std::string given_key_ = options_.key_text;
   size_t running_ = 0;
   std::deque<std::pair<HttpCall, Callback>> waiting_;
   std::list<Pool> pools_;

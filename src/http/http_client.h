@@ -37,11 +37,13 @@ struct HttpClientOptions {
   size_t max_connections = 4096;
   /// Where `token` came from. It is read again as calls are made, so that a token can be replaced.
   std::string token_file;
-  /// PEM files, for a server that asks who calls.
+  /// PEM files, for a server that asks who calls. A renewed certificate is shown once its key is there too.
   std::string certificate_file;
   std::string key_file;
   /// Unless it is empty, the PEM key itself.
   std::string key_text;
+  /// The same for the certificate, as the client last read it.
+  std::string certificate_text;
 };
 
 /// HTTP/1.1 calls to one server by libcurl, each on a connection of its own, which is kept for later calls. Used on the

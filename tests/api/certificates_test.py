@@ -1,10 +1,12 @@
 """docs/certificates.md: a client's certificate stands in for a token, and either may have limits."""
 
 import http.client
+import itertools
 import json
 import os
 import signal
 import ssl
+import subprocess
 import unittest
 from contextlib import suppress
 from datetime import datetime, timedelta
@@ -17,7 +19,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
-from fixture import PATIENCE_S, MeshTest, eventually, parallel_paths, relaymesh
+from fixture import PATIENCE_S, PROGRAM, MeshTest, eventually, parallel_paths, relaymesh
 
 
 def in_days(days: int) -> datetime:
@@ -195,6 +197,25 @@ class CertificatesTest(MeshTest):
         for name in ("to-b", "plain"):
             relaymesh("send", "b", self.files / "batch", "--gateway", self.url, "--ca-file", self.authority.file,
                       "--certificate-file", self.issue(name).file)
+
+    def test_a_running_command_shows_its_renewed_certificate(self) -> None:
+        old, renewed, inbox = self.issue("app"), self.issue("app"), self.files / "in"
+        self.serve("b", "app all certificate-name:app\n")
+        access = ["--gateway", self.url, "--ca-file", str(self.authority.file), "--certificate-file", str(old.file)]
+        follower = self.enterContext(subprocess.Popen([PROGRAM, "receive", "a", inbox, "--follow", *access]))
+        self.addCleanup(follower.kill)
+        (self.files / "batch").write_text("pay")
+        (self.files / "token").write_text(self.lab.gateway("a").token)
+        log, ids = Path(self.lab.nodes()["b"]["data_dir"], "audit.log"), itertools.count()
+
+        def collects_with(certificate: Issued) -> bool:
+            relaymesh("send", "b", self.files / "batch", "--id", str(next(ids)), "--gateway", self.lab.gateway("a").url,
+                      "--token-file", self.files / "token")
+            return certificate.sha256.hex() in log.read_text()
+
+        eventually(lambda: collects_with(old), "it showed the old certificate")
+        renewed.file.replace(old.file)
+        eventually(lambda: collects_with(renewed), "it showed the renewed certificate")
 
     def test_the_coordinator_takes_them_from_commands_and_nodes(self) -> None:
         plain = self.lab.gateway("coordinator").url
