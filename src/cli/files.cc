@@ -84,7 +84,7 @@ Status release(const FilesOptions& options) {
   if (bank::is_absent(fs::path(options.root) / bank::kPrivateFolder / "to" / options.peer.label()))
     return fail("{} has no hot folders that send to {}: start them first", options.root, options.peer.label());
   RM_ASSIGN(bank::Client client, options.gateway.client());
-  RM_ASSIGN(const boost::json::value peers, client.get("/v1/peers", "/peers"));
+  RM_ASSIGN(const boost::json::value peers, client.list_peers());
   for (const boost::json::value& peer : bank::list_at(peers, "/peers")) {
     if (bank::text_at(peer, "/name") != options.peer.peer) continue;
     if (bank::flag_at(peer, "/another_firm"))

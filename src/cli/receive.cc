@@ -10,6 +10,7 @@
 #include "cli/gateway_access.h"
 #include "cli/progress.h"
 #include "cli/run.h"
+#include "io/acceptor.h"
 
 namespace relaymesh::cli {
 namespace {
@@ -19,6 +20,8 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Duration kLongestPoll = 30s;
 constexpr Duration kRetryInterval = 1s;
+/// Of a poll. Proxies often refuse a line of over 8 KiB.
+constexpr size_t kMostPositionBytes = 6 * 1024;
 
 struct ReceiveOptions {
   GatewayAccess gateway;
@@ -87,15 +90,17 @@ class Receiver {
 
   /// The peers with batches past their collectors. It leaves out those with faults.
   Result<std::set<PeerChannel>> await_news(Duration wait) {
-    std::map<PeerChannel, uint64_t> positions;
-    for (const auto& [peer, collector] : collectors_) {
-      // Those of every channel would not fit in a request. For one that is left out, the gateway takes its collection.
-      if (peer.channel.empty()) positions[peer] = collector.seq();
-    }
-    for (const auto& [peer, fault] : faults) positions[peer] = std::numeric_limits<int64_t>::max();
     std::string after;
-    for (const auto& [peer, seq] : positions) after += fmt::format("{}:{},", io::percent_encode(peer.label()), seq);
-    std::string target = fmt::format("/v1/inbox?after={}&wait={}", io::percent_encode(after), to_seconds(wait));
+    // For an inbox that is left out, the gateway takes its collection.
+    const auto skip = [&](const PeerChannel& peer, uint64_t seq) {
+      if (after.size() < kMostPositionBytes)
+        after += io::percent_encode(fmt::format("{}:{},", io::percent_encode(peer.label()), seq));
+    };
+    for (const auto& [peer, fault] : faults) skip(peer, std::numeric_limits<int64_t>::max());
+    for (const auto& [peer, collector] : collectors_) {
+      if (peer.channel.empty() && !faults.contains(peer)) skip(peer, collector.seq());
+    }
+    std::string target = fmt::format("/v1/inbox?after={}&wait={}", after, to_seconds(wait));
     // A gateway of 0.3.3 refuses the parameter.
     if (const std::string channel = options_.channel.value_or(has_named_channels_ ? "*" : ""); !channel.empty())
       target += "&channel=" + channel;
@@ -107,7 +112,8 @@ class Receiver {
   }
 
   Result<std::set<PeerChannel>> inbound_peers() {
-    RM_ASSIGN(const boost::json::value listed, client_.get("/v1/peers", "/peers"));
+    RM_ASSIGN(const boost::json::value listed, client_.list_peers());
+    has_named_channels_ |= !bank::has_all_peers(listed);
     std::set<PeerChannel> peers;
     for (const boost::json::value& peer : bank::list_at(listed, "/peers")) {
       for (const PeerChannel& from : bank::channels_of(peer, "inbound")) {
@@ -139,11 +145,10 @@ class Receiver {
     }
     RM_ASSIGN(std::set<PeerChannel> due, std::move(news));
     due.merge(std::exchange(busy_, {}));
+    const size_t unskipped = std::erase_if(due, [&](const PeerChannel& peer) { return faults.contains(peer); });
+    if (unskipped > 0 && due.empty() && !was_refused) std::this_thread::sleep_for(wait);
     std::set<PeerChannel> faulty;
-    for (const auto& [peer, fault] : faults) {
-      due.erase(peer);
-      faulty.insert(peer);
-    }
+    for (const auto& [peer, fault] : faults) faulty.insert(peer);
 
     RM_ASSIGN(size_t received, visit(due));
     // A sure answer waits for a silent peer, which must not come between every two groups of another's batches.
@@ -204,6 +209,8 @@ Status receive(ReceiveOptions options) {
   if (options.all) std::swap(options.peer, options.folder);
   if (!options.all && options.peer.empty()) return fail("name the sending bank, or give --all");
   if (options.folder.empty()) options.folder = ".";
+  // Each inbox holds its folder's lock.
+  io::raise_descriptor_limit();
   RM_ASSIGN(bank::Client client, options.gateway.client());
   Receiver receiver(client, options);
   if (options.follow) return follow(client, receiver);

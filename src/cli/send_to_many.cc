@@ -45,10 +45,10 @@ struct Audience {
 };
 
 Result<Audience> find_audience(bank::Client& client, const ManyOptions& options) {
-  const Result<boost::json::value> listed = client.get("/v1/peers", "/peers");
+  const Result<boost::json::value> listed = client.list_peers();
   std::set<std::string> unknown(options.peers.begin(), options.peers.end());
   if (unknown.empty() || client.gateway_is_away()) RM_TRY(listed);
-  const bool is_complete = listed && (!bank::has(*listed, "/complete") || bank::flag_at(*listed, "/complete"));
+  const bool is_complete = listed && bank::has_all_peers(*listed);
   Audience audience;
   if (!is_complete && !unknown.empty()) {
     // The token may not list them all, or the map is old. Each submission then says what is wrong with it.

@@ -17,6 +17,10 @@ std::string peer_path(std::string_view collection, const PeerChannel& peer, std:
   return path;
 }
 
+bool has_all_peers(const boost::json::value& listed) {
+  return !has(listed, "/complete") || flag_at(listed, "/complete");
+}
+
 std::vector<PeerChannel> channels_of(const boost::json::value& peer, std::string_view direction) {
   std::vector<PeerChannel> channels;
   if (flag_at(peer, fmt::format("/{}", direction))) channels.emplace_back(text_at(peer, "/name"));

@@ -41,7 +41,9 @@ tl::unexpected<Error> not_a_gateway(std::string_view expected);
 
 /// `/v1/COLLECTION/PEER`, then `rest`, which may end in a query, and then the channel.
 std::string peer_path(std::string_view collection, const PeerChannel& peer, std::string_view rest = {});
-/// From the answer of `GET /v1/peers`. `direction` is `outbound` or `inbound`.
+/// Of the answer of `GET /v1/peers`: false while that gateway's map may lack sessions.
+bool has_all_peers(const boost::json::value& listed);
+/// From the same. `direction` is `outbound` or `inbound`.
 std::vector<PeerChannel> channels_of(const boost::json::value& peer, std::string_view direction);
 
 Result<Batch> parse_batch(const boost::json::value& batch);

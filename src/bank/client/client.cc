@@ -232,6 +232,15 @@ Result<Page> Client::list_received(const PeerChannel& peer, uint64_t after) {
   return success_from(call(perhaps_stale({.target = target}))).and_then(parse_page);
 }
 
+Result<json::value> Client::list_peers() {
+  const Members::Request request{
+      .make = [](Duration /*wait*/) { return io::HttpCall{.target = "/v1/peers"}; },
+      .is_enough = [](const io::HttpResponse& answer) { return has_all_peers(parse_json(answer.body_text())); }};
+  RM_ASSIGN(json::value body, success_from(members_.call(request)));
+  if (!has(body, "/peers")) return not_a_gateway("a gateway's");
+  return body;
+}
+
 Result<json::value> Client::get(const std::string& target, std::string_view member, Duration wait) {
   RM_ASSIGN(json::value body, success_from(call(perhaps_stale({.target = target}, accepts_stale_), wait)));
   if (!has(body, member)) return not_a_gateway("a gateway's");

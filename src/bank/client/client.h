@@ -70,6 +70,8 @@ class Client {
   Result<std::optional<std::map<std::string, bool>>> in_doubt(const PeerChannel& peer);
   /// It may end early, if the gateway has been replaced.
   Result<Page> list_received(const PeerChannel& peer, uint64_t after);
+  /// From a member that knows them all, if there is one.
+  Result<boost::json::value> list_peers();
   /// The answer must have `member`, a JSON pointer.
   Result<boost::json::value> get(const std::string& target, std::string_view member, Duration wait = {});
   /// The answer must be 204.

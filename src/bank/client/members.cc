@@ -79,8 +79,9 @@ Result<io::HttpResponse> Members::call_in_turn(const Request& request) {
       return false;
     });
     // A dead member must not hide that another has said to wait.
-    if (turn == 0 || answer || !response) response = std::move(answer);
-    if (is_answered(response)) break;
+    if (turn == 0 || !response || is_answered(answer) || (answer && !is_answered(response)))
+      response = std::move(answer);
+    if (is_answered(response) && request.is_enough(*response)) break;
   }
   return response;
 }

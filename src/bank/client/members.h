@@ -17,6 +17,8 @@ class Members {
     std::string peer;
     uint64_t upload_bytes = 0;
     std::function<void(const Result<io::HttpResponse>&)> see_try = [](const auto&) {};
+    /// If not, the other members are asked too, and it stands only if none does better.
+    std::function<bool(const io::HttpResponse&)> is_enough = [](const auto&) { return true; };
   };
 
   /// The URL may be a list with commas.

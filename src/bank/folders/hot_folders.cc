@@ -79,7 +79,7 @@ class HotFolders {
   }
 
   Status follow_peers(Client& client) {
-    RM_ASSIGN(const json::value peers, client.get("/v1/peers", "/peers"));
+    RM_ASSIGN(const json::value peers, client.list_peers());
     for (const json::value& peer : list_at(peers, "/peers")) {
       const std::string name = text_at(peer, "/name");
       if (name.empty() || name.starts_with('.') || name.find('/') != std::string::npos) {

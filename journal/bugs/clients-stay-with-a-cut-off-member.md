@@ -1,0 +1,7 @@
+# Commands took their list of peers from a member that was cut off
+
+- **Found by:** an independent tester (a model), on the commands in groups.
+- **Showed:** the hot folders ignored new banks, and `receive --all` denied a batch in a new channel. `send --all` waited and failed though every peer had the file, which was a regression.
+- **Cause:** that member answers `200` with `complete: false`, and any `200` kept a client with it.
+- **Fix:** `Client::list_peers` asks the other members too. While no list is complete, `receive --all` polls every channel.
+- **Tests:** `test_a_member_that_may_lack_peers_is_passed_over`, and the one after it.
