@@ -41,19 +41,19 @@ class AllPeersTest(unittest.TestCase):
 
         return serve(self, Idle)
 
-    def receive_all(self, *gateways: str, descriptors: int = 1024) -> None:
+    def receive_all(self, *gateways: str, descriptors: int = 1024, wait: int = 0) -> None:
         folder = self.enterContext(tempfile.TemporaryDirectory())
         limit = f"--nofile={descriptors}:{resource.getrlimit(resource.RLIMIT_NOFILE)[1]}"
         access = {"RELAYMESH_GATEWAY": ",".join(gateways), "RELAYMESH_TOKEN": "x" * 32}
-        done = subprocess.run(["prlimit", limit, PROGRAM, "receive", "--all", folder], env={**os.environ, **access},
-                              capture_output=True, text=True, timeout=4 * PATIENCE_S)
+        done = subprocess.run(["prlimit", limit, PROGRAM, "receive", "--all", folder, f"--wait={wait}"],
+                              env={**os.environ, **access}, capture_output=True, text=True, timeout=4 * PATIENCE_S)
         self.assertEqual(done.returncode, 0, done.stderr[-300:])
 
     def test_inboxes_may_outnumber_the_soft_limit_on_descriptors(self) -> None:
         self.receive_all(self.gateway([f"bank-{number}" for number in range(30)]), descriptors=32)
 
     def test_their_positions_may_outgrow_a_request(self) -> None:
-        self.receive_all(self.gateway([f"{'τ' * 31}-{number}" for number in range(56)]))
+        self.receive_all(self.gateway([f"{'τ' * 31}-{number}" for number in range(56)]), wait=5)
 
     def test_a_member_that_may_lack_peers_is_passed_over(self) -> None:
         self.receive_all(self.gateway(["old"], complete=False), self.gateway(["old", "new"]))
