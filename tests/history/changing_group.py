@@ -39,7 +39,8 @@ class ChangingGroupFaults(GroupFaults):
         stayers = [member for member in holders.members if member != leaver]
         troubled = stayers if kind == "replace-in-storm" else []
         number = next(n for n in count(1) if n not in map(number_of, holders.members))
-        address = next(each["address"] for each in view_of(leaver)["members"] if each["member"] == number_of(leaver))
+        listing = next(each for each in view_of(leaver)["members"] if each["member"] == number_of(leaver))
+        site = f"@{listing['site']}" if listing.get("site") else ""
         guest = Guest(f"{bank}.{number}", self._nodes[leaver.name], number)
         replace_folder(guest.data_dir, None)
         self._guests.append(guest)
@@ -50,10 +51,10 @@ class ChangingGroupFaults(GroupFaults):
                 if kind == "replace-dead":
                     absence.enter_context(self._recorded("wipe", leaver.name))
                     self._kill(leaver.name)
-                    self._group_command(stayers, "add", f"{number}={guest.group_address}")
+                    self._group_command(stayers, "add", f"{number}={guest.group_address}{site}")
                     self._gateways.originals[bank].append(guest.process)
                 else:
-                    self._add(bank, guest.process, guest.group_address, troubled)
+                    self._add(bank, guest.process, guest.group_address + site, troubled)
                 self._remove(bank, leaver, troubled)
             with self._recorded("leave", leaver.name, planned=True):
                 self._kill(leaver.name)
@@ -61,8 +62,9 @@ class ChangingGroupFaults(GroupFaults):
                 # Its old disk must never start again.
                 self._backups[leaver.name].clear()
                 self._lab.fault("start", leaver.name)
-            self._add(bank, leaver, address, troubled)
+            self._add(bank, leaver, listing["address"] + site, troubled)
             self._remove(bank, guest.process, troubled)
+        self._gateways.originals[bank][:] = sorted(self._gateways.originals[bank], key=number_of)
         with self._under("pause", leaver.name):
             self._back_up(leaver.name)
 

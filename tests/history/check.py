@@ -27,6 +27,7 @@ from founding import FoundingFaults  # noqa: E402
 from gateway_faults import GatewayFaults  # noqa: E402
 from gateways import Gateways, Process  # noqa: E402
 from judge import histories_in, judge  # noqa: E402
+from mixed_faults import MixedFaults  # noqa: E402
 from record import Bank, Record, Recorder, Routes, Session  # noqa: E402
 from site_faults import SiteFaults  # noqa: E402
 from takeover_faults import TakeoverFaults  # noqa: E402
@@ -138,6 +139,8 @@ def faults_for(options: argparse.Namespace) -> type[Faults]:
         return BystanderFaults
     if options.founding:
         return FoundingFaults
+    if options.mixed:
+        return MixedFaults
     if options.sites:
         return TakeoverFaults if options.takeovers else SiteFaults
     return ChangingGroupFaults if options.members else GatewayFaults
@@ -201,6 +204,8 @@ def main() -> int:
     lab.add_argument("--witness", action="store_true", help="add a witness, in a site of its own")
     lab.add_argument("--takeovers", action="store_true",
                      help="with two sites and a witness: lose two of the three, and slow disks down")
+    lab.add_argument("--mixed", action="store_true",
+                     help="with --takeovers: also flip bits and restart survivors, lose sites, and replace members")
     lab.add_argument("--site-latency-ms", type=float, default=10, help="one way between sites (default: 10)")
     lab.add_argument("--resume-seconds", type=float, default=2, help="the limit for a failover (default: 2)")
     lab.add_argument("--spared-seconds", type=float, default=0.5,
@@ -234,6 +239,8 @@ def main() -> int:
             parser.error("--founding starts from lone gateways, so it takes no --members")
         if options.takeovers and (options.sites != 2 or not options.witness):
             parser.error("--takeovers needs --sites 2 and --witness")
+        if options.mixed and not options.takeovers:
+            parser.error("--mixed needs --takeovers")
         if not set(options.only or ()) <= set(faults_for(options).KINDS):
             parser.error(f"--only takes {', '.join(faults_for(options).KINDS)}")
     return 0 if options.run(options) else 1

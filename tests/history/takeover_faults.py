@@ -18,7 +18,7 @@ SLOW_SYNC_MS = range(200, 900)
 
 
 class TakeoverFaults(SiteFaults):
-    KINDS = ("takeover-lost", "takeover-blackout", "takeover-behind", "slow-disk")
+    KINDS: tuple[str, ...] = ("takeover-lost", "takeover-blackout", "takeover-behind", "slow-disk")
 
     def _episode(self, kind: str, holders: Holders, pool: ThreadPoolExecutor) -> None:
         if kind == "slow-disk":
@@ -108,10 +108,13 @@ class TakeoverFaults(SiteFaults):
 
     def _take_over(self, holders: Holders, survivors: list[Process]) -> None:
         """It is refused until the survivors hear each other, and none of the rest."""
+        asked = self._chance.choice(survivors)
+        self._phases.until(lambda: self._ask_to_take_over(holders, survivors, asked)
+                           or view_of(asked).get("left_behind"), f"{asked.name} took over")
+
+    def _ask_to_take_over(self, holders: Holders, survivors: list[Process], asked: Process) -> bool:
         stopped = [member.name.rpartition(".")[2] for member in holders.members if member not in survivors]
-        asked = [self._chance.choice(survivors)]
-        self._phases.until(lambda: self._group_command(asked, "take-over", "--stopped-member", *stopped, check=False)
-                           or view_of(asked[0]).get("left_behind"), f"{asked[0].name} took over")
+        return self._group_command([asked], "take-over", "--stopped-member", *stopped, check=False)
 
     def _leftovers(self, member: Process, *words: object) -> str:
         return relaymesh("leftovers", *words, "--data-dir", self._data_dir(member.name), "--gateway", member.api,
