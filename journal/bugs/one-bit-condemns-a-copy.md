@@ -23,4 +23,4 @@ The third replaces `StartsAShardEmptyIfItsOnlyCopyHasRotted`, which expected the
 
 **Cost.** A damaged copy is read up to four more times before its shard serves. Two new messages, which 0.4.0 ignores.
 
-**Names.** Archived names that only their parity keeps readable go back into the journal. If they are beyond that, and no other survivor has them, that still costs the whole copy, since a store cannot open without them.
+**Names.** Archived names that only their parity keeps readable go back into the journal. If they are beyond that, and no other survivor has them, that cost the whole copy, until [a later fix](lost-names-condemn-a-copy.md).

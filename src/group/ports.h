@@ -75,7 +75,7 @@ struct Flaw {
 
 struct Flaws {
   std::vector<Flaw> chunks;
-  /// Only the bytes of batches are damaged, so the store could go on without those.
+  /// Its journal is sound, so the store could go on without those.
   bool has_sound_records = false;
 };
 

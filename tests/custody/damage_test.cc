@@ -737,17 +737,6 @@ TEST_F(Damage, ToArchivedNamesIsFoundByAScrubAndCutOutWithNoLoss) {
   EXPECT_THAT(put("next"), HasReceipt(301));
 }
 
-TEST_F(Damage, ATakeoverCanUseAStoreWhoseFileOfNamesIsLost) {
-  put_all(numbered("a", 300));
-  time.run_for(1min);
-  kill(beta);
-  const store::DiskPtr disk = beta.disk.mount();
-  const auto books = custody::Books::load_journal(*disk, std::make_shared<store::Segments>()).value();
-  const custody::Book& book = *std::ranges::max_element(books->all(), {}, &custody::Book::last);
-  ASSERT_TRUE(disk->remove(store::segment_name(book.chain().slices().at(0).payload->extents().front().segment)));
-  known_bug("has_sound_records", [&] { EXPECT_TRUE(custody::find_damaged_chunks(*disk).has_sound_records); });
-}
-
 /// The parameter is how many batches there are. Of many, the damaged one's name is archived.
 class DroppedBytes : public Damage, public ::testing::WithParamInterface<size_t> {
  protected:

@@ -163,6 +163,21 @@ TEST_P(Takeover, MendsTheHoldersCopyFromOneThatIsBehind) {
   EXPECT_EQ(group.flaws_dropped, 0U);
 }
 
+TEST_P(Takeover, EvenIfEitherIsShortOfDescriptorsMeanwhile) {
+  group.rot_spares_journals = true;
+  leave_only_member_1_up_to_date();
+  rot(1);
+  SimulatedDisk& disk = group.disk(GetParam() == 1 ? 1 : 3);
+  group.before_first_search_for_flaws = [&] {
+    disk.set_has_descriptors(false);
+    group.time.schedule(group.time.now() + 500ms, [&] { disk.set_has_descriptors(true); });
+  };
+  ASSERT_EQ(group.refusal_of_takeover(1, kLost), "");
+  EXPECT_TRUE(confirms_at(kSurvivors));
+  EXPECT_EQ(append_at(kSurvivors), 3U);
+  EXPECT_EQ(group.flaws_dropped, 0U);
+}
+
 TEST_P(Takeover, GivesUpOnlyTheBytesThatNoSurvivorHas) {
   group.rot_spares_journals = true;
   leave_only_member_1_up_to_date();

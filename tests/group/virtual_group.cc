@@ -155,6 +155,7 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
     post([=, this] { done(has_ledger(shard) ? Ledger::read(*disk).map([](const auto&) {}) : Status()); });
   }
   void find_flaws(store::DiskPtr disk, std::function<void(group::Flaws)> done) override {
+    if (const Task task = std::exchange(group_.before_first_search_for_flaws, nullptr)) task();
     post([=] { done(Ledger::find_flaws(*disk)); });
   }
   void drop_flaws(store::DiskPtr disk, std::function<void(Status)> done) override {

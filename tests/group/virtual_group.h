@@ -123,6 +123,7 @@ class VirtualGroup {
   /// By the last verification that left anything out.
   store::SegmentLengths last_unread;
   std::set<uint64_t> leftovers;
+  Task before_first_search_for_flaws;
   /// How often a store has given up bytes.
   size_t flaws_dropped = 0;
   bool leftovers_have_room = true;

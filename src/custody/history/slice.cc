@@ -167,6 +167,18 @@ store::DiskStatus Shelf::open_files(Slice& slice,
   return {};
 }
 
+store::DiskResult<std::vector<PageSummary>> Shelf::open_pages(store::Disk& disk, Slice& slice) {
+  RM_TRY(open_files(slice, [&](uint64_t segment) { return disk.open_to_read(store::segment_name(segment)); }));
+  RM_ASSIGN(const Bytes summary,
+            read(slice, slice.bytes - slice.summary_bytes, slice.summary_bytes, slice.summary_checksum));
+  std::vector<PageSummary> pages = parse_summary(summary).value_or(std::vector<PageSummary>());
+  for (PageSummary& page : pages) {
+    page.info.slice = &slice;
+    page.info.holds = true;
+  }
+  return pages;
+}
+
 std::vector<Stretch> stretches_of(const Slice& slice, uint32_t offset, uint32_t size) {
   std::vector<Stretch> stretches;
   const uint64_t end = uint64_t{offset} + size;

@@ -108,6 +108,8 @@ class Shelf {
 
   /// Gives the slice its files, with `open` for those that no other slice has.
   store::DiskStatus open_files(Slice& slice, const std::function<store::DiskResult<store::FilePtr>(uint64_t)>& open);
+  /// For a copy of a slice that its history has not loaded. They point to it.
+  store::DiskResult<std::vector<PageSummary>> open_pages(store::Disk& disk, Slice& slice);
   [[nodiscard]] static Result<Bytes> read(const Slice& slice, uint32_t offset, uint32_t size, uint64_t checksum);
   /// Entries through `expired` get no bytes.
   Read<std::shared_ptr<Page>> page(const PageInfo& info, uint64_t expired);

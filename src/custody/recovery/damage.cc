@@ -1,6 +1,6 @@
 #include "custody/recovery/damage.h"
 
-#include "custody/books.h"
+#include "custody/recovery/lost_names.h"
 #include "custody/recovery/packer.h"
 
 namespace relaymesh::custody {
@@ -27,10 +27,12 @@ struct BookDamage {
   std::vector<size_t> volumes;
 };
 
+/// Adds all but the chunks of names to `damaged`.
 Result<BookDamage> find_in(store::Disk& disk, const Book& book, Extents& damaged) {
   BookDamage found;
   for (uint64_t after = book.chain().base().seq; const Slice& slice : book.chain().slices()) {
-    RM_ASSIGN(const bool is_damaged, add_damaged(disk, slice.payload, damaged));
+    Extents of_names;
+    RM_ASSIGN(const bool is_damaged, add_damaged(disk, slice.payload, of_names));
     if (is_damaged && !found.names_after) found.names_after = after;
     after = slice.last;
   }
@@ -47,18 +49,17 @@ Result<BookDamage> find_in(store::Disk& disk, const Book& book, Extents& damaged
 }
 
 Status find_in_batches(store::Disk& disk, Extents& damaged) {
-  RM_ASSIGN(const std::unique_ptr<Books> books, Books::load(disk, std::make_shared<store::Segments>()));
+  RM_ASSIGN(const std::unique_ptr<Books> books, load_without_lost_names(disk, std::make_shared<store::Segments>()));
   for (const Book& book : books->all()) RM_TRY(find_in(disk, book, damaged));
   return {};
 }
 
-Result<Extents> find_in_names(store::Disk& disk) {
+Status find_in_names(store::Disk& disk, Extents& damaged) {
   RM_ASSIGN(const std::unique_ptr<Books> books, Books::load_journal(disk, std::make_shared<store::Segments>()));
-  Extents damaged;
   for (const Book& book : books->all()) {
     for (const Slice& slice : book.chain().slices()) RM_TRY(add_damaged(disk, slice.payload, damaged));
   }
-  return damaged;
+  return {};
 }
 
 Status drop_from(Book& book, const BookDamage& damage, Packer& packer) {
@@ -85,13 +86,14 @@ Status drop_from(Book& book, const BookDamage& damage, Packer& packer) {
 }  // namespace
 
 DamagedChunks find_damaged_chunks(store::Disk& disk) {
-  if (Extents damaged; find_in_batches(disk, damaged)) return {std::move(damaged), true};
-  return {find_in_names(disk).value_or(Extents())};
+  DamagedChunks found;
+  found.has_sound_records = find_in_names(disk, found.extents) && find_in_batches(disk, found.extents);
+  return found;
 }
 
 Status drop_damaged_bytes(store::Disk& disk) {
   Packer packer(disk, [](size_t) { return Status(); });
-  RM_ASSIGN(const std::unique_ptr<Books> books, Books::load(disk, packer.segments()));
+  RM_ASSIGN(const std::unique_ptr<Books> books, load_without_lost_names(disk, packer.segments()));
   RM_TRY(packer.segments()->survey(disk));
   for (Book& book : books->all()) {
     Extents damaged;

@@ -7,9 +7,9 @@
 namespace relaymesh::custody {
 
 struct DamagedChunks {
-  /// While archived names are damaged, only their chunks are known.
+  /// Those of batches that would go with lost names are left out.
   std::vector<store::Extent> extents;
-  /// Its journal and its names can be read.
+  /// Its journal can be read.
   bool has_sound_records = false;
 };
 
@@ -17,7 +17,7 @@ DamagedChunks find_damaged_chunks(store::Disk& disk);
 
 /// Makes a store with sound records a sound store. It keeps every number and collection, and gives up the bytes that it
 /// cannot read, so that the peer is asked for those. An inbox goes back to before its first such batch that is not
-/// collected, as on an old disk.
+/// collected, as on an old disk. So does any book before names that it has lost.
 Status drop_damaged_bytes(store::Disk& disk);
 
 }  // namespace relaymesh::custody

@@ -28,22 +28,11 @@ class Salvager {
   }
 
  private:
-  Result<std::vector<PageSummary>> open_slice(Slice& slice) {
-    RM_TRY(book_.chain().shelf().open_files(
-        slice, [&](uint64_t segment) { return from_.open_to_read(store::segment_name(segment)); }));
-    RM_ASSIGN(const Bytes summary,
-              Shelf::read(slice, slice.bytes - slice.summary_bytes, slice.summary_bytes, slice.summary_checksum));
-    return parse_summary(summary).value_or(std::vector<PageSummary>());
-  }
-
   Status take_slice(Slice slice) {
-    Result<std::vector<PageSummary>> pages = open_slice(slice);
+    const auto pages = book_.chain().shelf().open_pages(from_, slice);
     if (!pages) return skip_through(slice.last, pages.error());
-    for (PageSummary& page : *pages) {
-      page.info.slice = &slice;
-      page.info.holds = true;
+    for (const PageSummary& page : *pages)
       RM_TRY(take_page(page.info, std::min(page.info.after + page.info.entries, slice.last)));
-    }
     return skip_through(slice.last, {"their names make no sense"});
   }
 

@@ -1,5 +1,6 @@
 #include "group/replication/repair.h"
 
+#include "group/replication/reading.h"
 #include "store/checksum.h"
 
 namespace relaymesh::group {
@@ -38,8 +39,15 @@ Repair::Repair(Context& context, ShardId shard, store::DiskPtr store, Members do
 
 // Names that have been put right may show more flaws, so it goes round until nothing changes.
 void Repair::find_flaws() {
-  context_.host.find_flaws(store_, lifetime_.guard([this](Flaws found) {
-    const Flaws before = std::exchange(flaws_, std::move(found));
+  const auto found = std::make_shared<Flaws>();
+  const auto find = [found, &host = context_.host](store::DiskPtr store, Verdict verdict) {
+    host.find_flaws(std::move(store), [found, verdict = std::move(verdict)](Flaws flaws) {
+      *found = std::move(flaws);
+      verdict(fail("a shortage would make these wrong"));
+    });
+  };
+  read_despite_shortages(context_, store_, find, lifetime_.guard([this, found](const Status&) {
+    const Flaws before = std::exchange(flaws_, std::move(*found));
     if (flaws_.chunks.empty() || flaws_.chunks == before.chunks) return std::exchange(done_, nullptr)(flaws_);
     has_found_any_ = true;
     unasked_ = donors_;
@@ -72,15 +80,20 @@ void Repair::answer(Context& context, const Copy* copy, MemberId to, Need need) 
   const auto spares = std::make_shared<Spares>(Spares{need.topic, need.id});
   if (copy == nullptr) return context.send(to, *spares);
   need.flaws.resize(std::min(need.flaws.size(), kMostFlawsAtOnce));
+  const size_t wanted = need.flaws.size();
   context.runtime.offload(
       Work::kDisk,
       [spares, store = copy->folder(), flaws = std::move(need.flaws)] {
         for (const Flaw& flaw : flaws) {
-          const size_t size = std::min<size_t>(flaw.size, store::kChunkBytes);
-          spares->chunks.push_back(store->read_once(flaw.name, flaw.offset, size).value_or(Buffer()));
+          const auto chunk = store->read_once(flaw.name, flaw.offset, std::min<size_t>(flaw.size, store::kChunkBytes));
+          if (!chunk && chunk.error().is_shortage) return;
+          spares->chunks.push_back(chunk.value_or(Buffer()));
         }
       },
-      context.guard([&context, to, spares] { context.send(to, *spares); }));
+      // After a shortage it says nothing, and is asked again.
+      context.guard([&context, to, spares, wanted] {
+        if (spares->chunks.size() == wanted) context.send(to, *spares);
+      }));
 }
 
 void Repair::on_spares(MemberId from, Spares spares) {
