@@ -25,8 +25,10 @@ class TakeoverFaults(SiteFaults):
             self._slow_disk(holders, pool)
         elif kind == "takeover-behind":
             self._from_behind(self._holders(holders.session.sender, holders.session))
-        else:
+        elif kind.startswith("takeover-"):
             self._from_level(holders, kind == "takeover-blackout", pool)
+        else:
+            super()._episode(kind, holders, pool)
 
     def _slow_disk(self, holders: Holders, pool: ThreadPoolExecutor) -> None:
         """A holder's syncs are slow, and another member fails meanwhile."""
