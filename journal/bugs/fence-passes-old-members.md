@@ -12,4 +12,4 @@
 
 **Test.** `Fence.AMemberThatIsTooOldToShowAnEraIsRefusedToo`. `TheBankMayStillGoBackToOneGatewayOrFoundAnotherGroup` now takes the new key that the manual's steps and the relays ask for.
 
-**Cost.** Two bytes in a record. If the bank gets a new key while such members still run, they are heard again until the old key is retired.
+**Cost.** Two bytes in a record. If the bank gets a new key while such members still run, they were heard again until the old key was retired, which has [since been fixed](new-key-lifts-the-fence.md).

@@ -10,7 +10,15 @@ constexpr uint64_t kAppendNameTag = 1;
 constexpr uint64_t kCheckpointTag = 1;
 constexpr uint64_t kForksTag = 1;
 constexpr uint64_t kEraTag = 1;
-constexpr uint64_t kMustShowEraTag = 2;
+constexpr uint64_t kMembersKeysTag = 2;
+
+void write_keys(Writer& fields, const std::vector<crypto::PublicKey>& keys) {
+  write_list(fields, keys, [](Writer& out, const auto& key) { out.raw(key); });
+}
+
+std::vector<crypto::PublicKey> read_keys(Reader& fields) {
+  return read_list(fields, Firm::kMaxKeys, [](Reader& in) { return in.array<32>(); });
+}
 
 void write_checkpoint_extension(Writer& fields, const Checkpoint& checkpoint) {
   write_extension(fields, kCheckpointTag, [&](Writer& value) { write(value, checkpoint); });
@@ -78,9 +86,12 @@ void Book::write_forked(Writer& writer) const {
 
 void Book::write_firm(Writer& writer) const {
   write_own(writer, RecordKind::kFirm, [&](Writer& fields) {
-    write_list(fields.varint(firm_.has_left ? 1 : 0), firm_.keys, [](Writer& out, const auto& key) { out.raw(key); });
+    write_keys(fields.varint(firm_.has_left ? 1 : 0), firm_.keys);
     if (firm_.era > 0) write_extension(fields, kEraTag, [&](Writer& value) { value.varint(firm_.era); });
-    if (firm_.must_show_era) write_extension(fields, kMustShowEraTag, [](Writer&) {});
+    if (firm_.members_keys.empty()) return;
+    write_extension(fields, kMembersKeysTag, [&](Writer& value) {
+      if (firm_.members_keys != firm_.keys) write_keys(value, firm_.members_keys);
+    });
   });
 }
 
@@ -131,10 +142,10 @@ void Book::replay(RecordKind kind, RecordReader& record) {
       return vault_.replay(kind, record, segments());
     case RecordKind::kFirm: {
       const bool has_left = reader.varint(1) == 1;
-      Firm firm{read_list(reader, Firm::kMaxKeys, [](Reader& in) { return in.array<32>(); }), has_left};
+      Firm firm{read_keys(reader), has_left};
       record.read_extensions([&](uint64_t tag, Reader& value) {
         if (tag == kEraTag) firm.era = value.varint();
-        firm.must_show_era |= tag == kMustShowEraTag;
+        if (tag == kMembersKeysTag) firm.members_keys = value.remaining() > 0 ? read_keys(value) : firm.keys;
       });
       return set_firm(std::move(firm));
     }

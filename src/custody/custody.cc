@@ -378,14 +378,15 @@ class GatewayCustody : public Custody {
     // An empty book has nothing to keep from a newcomer, but files may wait for a peer that an outbox has reached. One
     // that never has may have its keys from a stale map.
     const bool knows_it = own.last() > 0 || (side == Side::kOutbox && outbox(id).book().epoch());
-    return (knows_it ? own.firm() : Firm{}).follow(context_.map->enrolment(id.peer));
+    const network::Enrolment& enrolment = context_.map->enrolment(id.peer);
+    const std::optional<Firm> known = own.firm().follow(enrolment);
+    return knows_it || (known && known->era > 0) ? known : Firm{}.follow(enrolment);
   }
 
   /// What a session's channels know of its peer, between them.
   struct Acquaintance {
     bool is_stranger = false;
-    uint64_t era = 0;
-    bool must_show_era = false;
+    Firm fence;
   };
 
   /// A new channel must not open the way to a firm, or a site, that another channel knows to be the wrong one.
@@ -395,8 +396,7 @@ class GatewayCustody : public Custody {
       Acquaintance& known = pooled[{id.peer, side}];
       const std::optional<Firm> firm = firm_of(side, id);
       known.is_stranger |= !firm;
-      if (firm) known.era = std::max(known.era, firm->era);
-      known.must_show_era |= firm && firm->must_show_era;
+      if (firm) known.fence.learn_fence(*firm);
     };
     for (const auto& [to, outbox] : outboxes_) add(Side::kOutbox, to);
     for (const auto& [from, inbox] : inboxes_) add(Side::kInbox, from);
@@ -417,8 +417,7 @@ class GatewayCustody : public Custody {
       context_.on_event({Event::Level::kError, "peer_is_another_firm", own.label(), stranger_cause(own.peer())});
       return Standing::kStranger;
     }
-    firm->era = known.era;
-    firm->must_show_era = known.must_show_era;
+    firm->learn_fence(known.fence);
     own.set_firm(*firm);
     return session == nullptr ? Standing::kRemoved : session->closing ? Standing::kClosing : Standing::kOpen;
   }

@@ -26,7 +26,7 @@ std::optional<Firm> Firm::follow(const network::Enrolment& enrolment) const {
     // This gateway may have missed a last change of keys.
     const bool learns = !has_left && map_knows_it && !enrolment.parting_keys.empty();
     return Firm{learns ? joined(keys, enrolment.parting_keys) : keys, has_left || enrolment.has_left(), era,
-                must_show_era};
+                members_keys};
   }
   // A bank that stays may replace its key in one step, as after a theft. One that returns needs a key that it had,
   // which `map sign` sees to since format 2, and this gateway may not have seen the map that it returned in.
@@ -34,13 +34,21 @@ std::optional<Firm> Firm::follow(const network::Enrolment& enrolment) const {
       std::ranges::any_of(keys, [&](const crypto::PublicKey& key) { return enrolment.standing(key) == kAccepted; });
   if (!map_knows_it || (enrolment.is_format_1 && has_left && !keys.empty() && !returns_with_its_key))
     return std::nullopt;
-  const Keys all = joined(keys, enrolment.keys);
-  return Firm{all, false, era, must_show_era && all == keys};
+  return Firm{joined(keys, enrolment.keys), false, era, members_keys};
 }
 
-std::optional<Firm> Firm::follow(const std::optional<Era>& shown) const {
-  if (shown ? shown->number < era : must_show_era) return std::nullopt;
-  return shown && shown->fences && shown->number > era ? Firm{keys, has_left, shown->number, true} : *this;
+std::optional<Firm> Firm::follow(const std::optional<Era>& shown, const std::optional<crypto::PublicKey>& key) const {
+  if (shown ? shown->number < era : key && std::ranges::count(members_keys, *key) > 0) return std::nullopt;
+  Firm next = *this;
+  if (!shown || !shown->fences) return next;
+  if (shown->number > era) next.learn_fence({.era = shown->number, .members_keys = keys});
+  if (key) next.members_keys = joined(next.members_keys, {*key});
+  return next;
+}
+
+void Firm::learn_fence(const Firm& other) {
+  era = std::max(era, other.era);
+  members_keys = joined(members_keys, other.members_keys);
 }
 
 }  // namespace relaymesh::custody

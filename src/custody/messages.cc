@@ -14,7 +14,7 @@ constexpr uint8_t kVersion = 2;
 
 enum ProgressTag : uint8_t { kMarkTag = 1, kLargestBatchTag = 2, kFullTag = 3, kCursorTag = 4, kChallengeTag = 5 };
 enum HeadAnswerTag : uint8_t { kSentTag = 1, kPartTag = 2, kAheadTag = 3, kHeardForksTag = 4, kReceiversEraTag = 5 };
-enum HeadQuestionTag : uint8_t { kSendersEraTag = 1 };
+enum HeadQuestionTag : uint8_t { kSendersEraTag = 1, kHeardEraTag = 2 };
 enum PositionTag : uint8_t { kForksTag = 1 };
 enum NamesQuestionTag : uint8_t { kWantsHeadsTag = 1 };
 enum NamesAnswerTag : uint8_t { kCollectionsTag = 1, kFollowsDamageTag = 2, kHeadsTag = 3 };
@@ -204,6 +204,9 @@ Bytes encode(const Question& question) {
   std::visit(Overloaded{[&](const HeadQuestion& head) {
                           writer.varint(head.names_kept_for.count());
                           write_era(writer, kSendersEraTag, head.era);
+                          if (head.receivers_era > 0)
+                            write_extension(writer, kHeardEraTag,
+                                            [&](Writer& value) { value.varint(head.receivers_era); });
                         },
                         [&](const Position& position) {
                           writer.varint(position.round).varint(position.last).varint(position.receipted);
@@ -233,6 +236,7 @@ std::optional<Question> decode_question(ByteView bytes) {
   read_extensions(reader, [&](uint64_t tag, Reader& value) {
     auto* head = std::get_if<HeadQuestion>(&question);
     if (head != nullptr && tag == kSendersEraTag) head->era = read_era(value);
+    if (head != nullptr && tag == kHeardEraTag) head->receivers_era = value.varint();
     auto* position = std::get_if<Position>(&question);
     if (position != nullptr && tag == kForksTag) position->forks = value.varint(kMaxSeq);
     auto* names = std::get_if<NamesQuestion>(&question);

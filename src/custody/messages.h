@@ -35,6 +35,8 @@ struct HeadQuestion {
   /// By the sender, which will need them from here if it loses its disk.
   Duration names_kept_for{};
   std::optional<Era> era;
+  /// Of the last takeover there that the sender has heard of.
+  uint64_t receivers_era = 0;
 };
 struct HeadAnswer {
   /// What the receiver holds of the batch after its head.

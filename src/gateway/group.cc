@@ -178,13 +178,16 @@ bool Group::has_cut_off_peer(group::ShardId shard) const {
 bool Group::is_fenced() const {
   if (loop_.now() < next_look_for_fences_) return is_fenced_;
   next_look_for_fences_ = loop_.now() + 1s;
+  const std::string cause = custody::fenced_cause(membership_.map()->network.node(membership_.credentials().self).name);
   return is_fenced_ = std::ranges::any_of(shards_, [&](const Shard& shard) {
-           return shard.term && std::ranges::any_of(shard.custody->outbox_peers(), [&](NodeId to) {
-                    // A session with several channels tells their outboxes of a refusal. Any other keeps the cause.
-                    const custody::OutboxStats outbox = shard.custody->outbox_stats(to);
-                    return outbox.problem.ends_with(custody::kFencedWords) ||
-                           owner_.last_abort_cause(to).ends_with(custody::kFencedWords);
-                  });
+           const auto refuses_to_take = [&](NodeId to) {
+             // A session with several channels tells their outboxes of a refusal. Any other keeps the cause.
+             return shard.custody->outbox_stats(to).problem.ends_with(cause) ||
+                    owner_.last_abort_cause(to).ends_with(cause);
+           };
+           const auto refuses_to_give = [&](NodeId from) { return shard.custody->inbox_stats(from).problem == cause; };
+           return shard.term && (std::ranges::any_of(shard.custody->outbox_peers(), refuses_to_take) ||
+                                 std::ranges::any_of(shard.custody->inbox_peers(), refuses_to_give));
          });
 }
 

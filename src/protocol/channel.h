@@ -4,6 +4,7 @@
 
 #include "base/buffer.h"
 #include "base/runtime.h"
+#include "crypto/identity.h"
 
 // What a session's transport offers to the custody of batches. A channel lasts from one confirmed handshake to
 // the next, between one incarnation of each gateway. All that crosses it is sealed, and is delivered exactly.
@@ -27,6 +28,8 @@ class SendChannel {
  public:
   virtual ~SendChannel() = default;
 
+  /// That signed its half of the handshake, if the channel had one.
+  [[nodiscard]] virtual std::optional<crypto::PublicKey> receivers_key() const { return std::nullopt; }
   /// How much more the stream wants now. A write may overshoot it. `on_room` follows a zero.
   [[nodiscard]] virtual size_t room() const = 0;
   /// Appends to the ordered, reliable stream. `following` is how many more bytes are on their way from the
@@ -77,6 +80,8 @@ class ReceiveChannel {
  public:
   virtual ~ReceiveChannel() = default;
 
+  /// As `SendChannel::receivers_key`.
+  [[nodiscard]] virtual std::optional<crypto::PublicKey> senders_key() const { return std::nullopt; }
   /// This many more bytes of the stream have left memory. The sender's window waits on it.
   virtual void consumed(size_t bytes) = 0;
   /// The rest will not be consumed until something outside has changed, such as a bank's collecting.

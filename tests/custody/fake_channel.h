@@ -16,6 +16,8 @@ class FakeChannel : public protocol::SendChannel, public protocol::ReceiveChanne
   FakeChannel(Runtime& runtime, protocol::StreamSource& source, protocol::StreamSink& sink);
   ~FakeChannel() override;
 
+  [[nodiscard]] std::optional<crypto::PublicKey> receivers_key() const override { return keys.receiver; }
+  [[nodiscard]] std::optional<crypto::PublicKey> senders_key() const override { return keys.sender; }
   [[nodiscard]] size_t room() const override { return window_bytes - std::min(window_bytes, unconsumed_bytes_); }
   void write(Buffer bytes, uint64_t following) override;
   void ask(Bytes question, size_t most_bytes, std::function<void(ByteView)> answered) override;
@@ -24,6 +26,10 @@ class FakeChannel : public protocol::SendChannel, public protocol::ReceiveChanne
   void set_status(Bytes status, bool urgent) override;
   void abort(std::string_view cause) override { aborted = cause; }
 
+  struct {
+    std::optional<crypto::PublicKey> sender;
+    std::optional<crypto::PublicKey> receiver;
+  } keys;
   size_t window_bytes = 100'000;
   bool loses_statuses = false;
   bool loses_questions = false;

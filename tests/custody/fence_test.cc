@@ -1,6 +1,5 @@
 // A peer's part in a takeover.
 #include "custody/two_banks.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -16,6 +15,11 @@ class Fence : public ::testing::Test, public TwoBanks {
     bank.options.era = era;
     restart(bank);
     connect();
+  }
+  void add_key(const Bank& bank) {
+    change_map([&](network::Map& next) {
+      next.enrolments.at(index(bank.id)).keys.push_back(key_of(bank.id, 1).public_key());
+    });
   }
 };
 
@@ -56,10 +60,40 @@ TEST_F(Fence, AMemberThatIsTooOldToShowAnEraIsRefusedToo) {
 TEST_F(Fence, EvenWhileItsBankChangesKeys) {
   speak_as(alpha, kTakenOver);
   put_all({"a"});
-  change_map(
-      [](network::Map& next) { next.enrolments.at(index(kAlpha)).keys.push_back(key_of(kAlpha, 1).public_key()); });
+  add_key(alpha);
+  restart(beta);
   speak_as(alpha, std::nullopt);
-  known_bug("got a receipt", [&] { EXPECT_THAT(put("b", 10s), ::testing::Not(HasReceipt(2))) << "it got a receipt"; });
+  EXPECT_THAT(put("b", 10s), ::testing::Not(HasReceipt(2)));
+  alpha.key_generation = 1;
+  speak_as(alpha, std::nullopt);
+  EXPECT_THAT(put("b"), HasReceipt(2));
+}
+
+TEST_F(Fence, OrIfItReceivesOrHasAKeyThatTheOthersHaveUsedSince) {
+  speak_as(beta, kTakenOver);
+  add_key(beta);
+  beta.key_generation = 1;
+  speak_as(beta, kTakenOver);
+  speak_as(beta, std::nullopt);
+  EXPECT_THAT(put("a", 10s), IsNotYet());
+}
+
+TEST_F(Fence, OutlastsTheRestartOfAReceiverThatHasNoBatchYet) {
+  speak_as(alpha, kTakenOver);
+  restart(beta);
+  speak_as(alpha, kFounded);
+  EXPECT_THAT(put("a", 10s), ::testing::Not(HasReceipt(1)));
+}
+
+TEST_F(Fence, StandsAgainOnceARestoredPeerHasHeardTheSurvivors) {
+  put_all({"a"});
+  for (const SimulatedDisk::Image& backup : {beta.disk.snapshot(), SimulatedDisk::Image()}) {
+    speak_as(alpha, kTakenOver);
+    restart(beta, backup);
+    connect();
+    speak_as(alpha, kFounded);
+    EXPECT_THAT(put("b", 10s), ::testing::Not(HasReceipt(2)));
+  }
 }
 
 TEST_F(Fence, AReceiverThatIsRefusedLearnsWhy) {
@@ -67,7 +101,7 @@ TEST_F(Fence, AReceiverThatIsRefusedLearnsWhy) {
   put_all({"a"});
   speak_as(beta, kFounded);
   ASSERT_THAT(alpha->outbox_stats(kBeta).problem, ::testing::HasSubstr("taken over"));
-  known_bug("taken over", [&] { EXPECT_THAT(beta->inbox_stats(kAlpha).problem, ::testing::HasSubstr("taken over")); });
+  EXPECT_EQ(beta->inbox_stats(kAlpha).problem, alpha->outbox_stats(kBeta).problem);
 }
 
 TEST_F(Fence, TheBankMayStillGoBackToOneGatewayOrFoundAnotherGroup) {
@@ -133,6 +167,42 @@ TEST(TakenOver, AReceiverKeepsAllThatItHeldWheneverThePeerIsWiped) {
     banks.connect(10s);
     banks.put_all({"at the lost site", "new"});
     EXPECT_THAT(banks.inbox(), ElementsAre("a", "b", "at the lost site", "new"));
+  }
+}
+
+/// Both sites confirmed to the end, so the survivors have what the owner's disk has after a power cut.
+TEST(TakenOver, NothingIsLostIfThePeerIsWipedWhileBatchesAndCollectionsAreUnderWay) {
+  for (uint64_t seed = 1; seed <= 60 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    TwoBanks banks(seed);
+    Random& random = banks.time.random();
+    std::vector<std::string> accepted;
+    uint64_t collected = 0;
+    const auto work = [&](uint64_t steps) {
+      for (; steps > 0; --steps) {
+        const std::string id = std::to_string(accepted.size());
+        if (banks.put(id, 0s)) accepted.push_back(id);
+        const uint64_t stored = banks.beta->inbox_stats(TwoBanks::kAlpha).last_seq;
+        if (random.below(8) == 0 && stored > collected && banks.collect(stored)) collected = stored;
+        banks.time.run_for(random.below(40) * 1ms);
+      }
+    };
+    work(random.below(60));
+    const bool is_sender = seed % 2 == 0;
+    TwoBanks::Bank& group = is_sender ? banks.alpha : banks.beta;
+    group.options.era = kTakenOver;
+    group.disk.lose_power();
+    banks.restart(group);
+    banks.connect(0s);
+    work(random.below(15));
+    const uint64_t receipted = banks.alpha->outbox_stats(TwoBanks::kBeta).receipted_seq;
+    banks.restart(is_sender ? banks.beta : banks.alpha, {});
+    banks.connect(20s);
+
+    ASSERT_FALSE(banks.alpha->fork(TwoBanks::kBeta));
+    for (uint64_t seq = collected + 1; seq <= (is_sender ? accepted.size() : receipted); ++seq)
+      EXPECT_EQ(value_of(banks.get(seq)).bytes, TwoBanks::content(accepted[seq - 1]));
+    for (uint64_t seq = 1; seq <= accepted.size(); ++seq) EXPECT_THAT(banks.put(accepted[seq - 1]), HasReceipt(seq));
   }
 }
 

@@ -56,6 +56,7 @@ void TwoBanks::restart(Bank& bank, const SimulatedDisk::Image& image) {
 void TwoBanks::connect(Duration settle) {
   channel.reset();
   channel = std::make_unique<FakeChannel>(time, alpha->source_for(kBeta), beta->sink_for(kAlpha));
+  channel->keys = {key_of(kAlpha, alpha.key_generation).public_key(), key_of(kBeta, beta.key_generation).public_key()};
   time.run_for(settle);
 }
 

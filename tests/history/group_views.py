@@ -21,7 +21,7 @@ def has_caught_up(view: Any) -> bool:
             and all(member["answers"] and member["has_caught_up"] for member in view["members"]))
 
 
-def is_whole(members: list[Process]) -> bool:
-    return all(has_caught_up(view) and not view.get("site_problem")
+def is_whole(members: list[Process], is_lopsided: bool = False) -> bool:
+    return all(has_caught_up(view) and (is_lopsided or not view.get("site_problem"))
                and all(one["served"] and one["copies"] >= one.get("wanted_copies", COPIES) for one in view["shards"])
                for view in map(view_of, members))

@@ -1,8 +1,10 @@
 """Takeovers whose survivors rot and restart, among losses of sites and changes of members."""
 
 import os
+import re
 import time
 from contextlib import suppress
+from pathlib import Path
 
 from changing_group import REPLACEMENTS, ChangingGroupFaults
 from gateways import Process
@@ -12,6 +14,7 @@ from site_faults import OF_SITES
 from takeover_faults import TakeoverFaults
 
 BITS_IN_EACH_SEGMENT = 3
+COMPARED_BYTES = 4096
 
 
 class MixedFaults(TakeoverFaults, ChangingGroupFaults):
@@ -24,7 +27,7 @@ class MixedFaults(TakeoverFaults, ChangingGroupFaults):
         return victim
 
     def _take_over(self, holders: Holders, survivors: list[Process]) -> None:
-        self._flip_bits(self._chance.choice(survivors))
+        self._flip_bits(*self._chance.sample(survivors, 2))
         super()._take_over(holders, survivors)
         if self._chance.random() < 0.3:
             return
@@ -40,12 +43,17 @@ class MixedFaults(TakeoverFaults, ChangingGroupFaults):
 
         self._phases.until(is_over, "the takeover ended, after a survivor's restart")
 
-    def _flip_bits(self, member: Process) -> None:
+    def _flip_bits(self, member: Process, other: Process) -> None:
+        """Only where the other has the same bytes, since a session stops for a batch that has no sound copy at all."""
         with self._recorded("rot", member.name):
-            segments = sorted(self._data_dir(member.name).rglob("shard-*.store.data-*"))
-            assert segments, f"{member.name} has no segment to damage"
-            for segment in segments:
-                with suppress(FileNotFoundError), open(segment, "r+b") as file:
-                    size = file.seek(0, os.SEEK_END)
-                    for offset in self._chance.sample(range(size), min(size, BITS_IN_EACH_SEGMENT)):
-                        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
+            for segment in sorted(self._data_dir(member.name).rglob("shard-*.store.data-*")):
+                for twin in self._data_dir(other.name).rglob(re.sub(r"-\w+\.store", "-*.store", segment.name)):
+                    with suppress(FileNotFoundError):
+                        self._flip_in(segment, twin.read_bytes())
+
+    def _flip_in(self, segment: Path, twin: bytes) -> None:
+        with open(segment, "r+b") as file:
+            own = file.read()
+            for at in self._chance.sample(range(len(own)), min(len(own), BITS_IN_EACH_SEGMENT)):
+                if own[at:at + COMPARED_BYTES] == twin[at:at + COMPARED_BYTES]:
+                    os.pwrite(file.fileno(), bytes([own[at] ^ 1]), at)

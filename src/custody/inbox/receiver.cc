@@ -296,16 +296,7 @@ void Receiver::on_question(ByteView bytes, std::function<void(Bytes)> answer) {
   if (!link_ || link_->aborted) return;
   const std::optional<Question> question = decode_question(bytes);
   if (!question) return abort("a question came that this release cannot read");
-  std::visit(Overloaded{[&](const HeadQuestion& head) {
-                          const std::optional<Firm> firm = book_.firm().follow(head.era);
-                          if (!firm) return abort(fenced_cause(book_.peer()));
-                          // The answer waits until this is synced.
-                          book_.set_firm(*firm);
-                          keep_names_for_sender(head.names_kept_for);
-                          if (link_->head_questions.size() >= kMostHeadQuestions) return;
-                          link_->head_questions.push_back(std::move(answer));
-                          if (!link_->answering_heads) answer_heads();
-                        },
+  std::visit(Overloaded{[&](const HeadQuestion& head) { take_head_question(head, std::move(answer)); },
                         [&](const Position& position) {
                           answer({});
                           take_position(position);
@@ -324,6 +315,20 @@ void Receiver::on_question(ByteView bytes, std::function<void(Bytes)> answer) {
                         },
                         [&](const auto& wanted) { answerer_.ask(wanted, std::move(answer)); }},
              *question);
+}
+
+void Receiver::take_head_question(const HeadQuestion& head, std::function<void(Bytes)> answer) {
+  const std::optional<Firm> firm = book_.firm().follow(head.era, link_->channel.senders_key());
+  if (!firm) return abort(fenced_cause(book_.peer()));
+  // The answer waits until this is synced.
+  book_.set_firm(*firm);
+  // The sender will refuse that answer, and the transport does not say why.
+  const std::optional<Era>& own = context_.options.era;
+  is_fenced_ = own && own->number < head.receivers_era;
+  keep_names_for_sender(head.names_kept_for);
+  if (link_->head_questions.size() >= kMostHeadQuestions) return;
+  link_->head_questions.push_back(std::move(answer));
+  if (!link_->answering_heads) answer_heads();
 }
 
 void Receiver::keep_names_for_sender(Duration wanted) {
@@ -418,6 +423,7 @@ InboxStats Receiver::stats() const {
         "the inbox is full of names, which it must keep for their sender. Raise batches.max_names, or set "
         "batches.receipt_retention_seconds above 0";
   }
+  if (is_fenced_) stats.problem = fenced_cause(context_.books->owner());
   return stats;
 }
 

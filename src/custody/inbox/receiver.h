@@ -81,6 +81,7 @@ class Receiver : public protocol::StreamSink {
   void keep_names_for_sender(Duration wanted);
   void take_dates(Dates dates);
   void answer_heads();
+  void take_head_question(const HeadQuestion& head, std::function<void(Bytes)> answer);
   [[nodiscard]] Read<HeadAnswer> head_answer();
   void take_position(const Position& position);
   void challenge();
@@ -101,6 +102,8 @@ class Receiver : public protocol::StreamSink {
   bool has_all_ = false;
   bool went_back_ = false;
   bool was_full_ = false;
+  /// The sender has heard of a takeover that left this member behind.
+  bool is_fenced_ = false;
   std::optional<Position> position_;
   Cursor cursor_;
   /// The last few that the sender of `position_` found on its chain, since a bank may have several readers.

@@ -30,7 +30,7 @@ void Sender::on_open(protocol::SendChannel& channel) {
   link_.reset(new Link{.channel = channel, .offered_before = offered_, .poll_interval = kFirstPollInterval});
   if (standing_ == Standing::kStranger) return abort(stranger_cause(book_.peer()));
   ask_head([this](const HeadAnswer& head) {
-    const std::optional<Firm> firm = book_.firm().follow(head.era);
+    const std::optional<Firm> firm = book_.firm().follow(head.era, link_->channel.receivers_key());
     if (!firm) return abort(fenced_cause(book_.peer()));
     book_.set_firm(*firm);
     link_->head = head;
@@ -121,7 +121,7 @@ void Sender::take_as_settled(const LargestBatch& largest) {
 }
 
 void Sender::ask_head(std::function<void(const HeadAnswer&)> answered) {
-  link_->channel.ask(encode(HeadQuestion{context_.options.names_kept_for(), context_.options.era}),
+  link_->channel.ask(encode(HeadQuestion{context_.options.names_kept_for(), context_.options.era, book_.firm().era}),
                      kMostHeadAnswerBytes, [this, answered = std::move(answered)](ByteView answer) {
                        if (is_in(Phase::kAborted)) return;
                        const std::optional<HeadAnswer> head = decode_head_answer(answer);

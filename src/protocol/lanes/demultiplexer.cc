@@ -28,6 +28,9 @@ class Demultiplexer::ReceiveLane final : public ReceiveChannel {
   ReceiveLane(Demultiplexer& owner, Lane number, StreamSink& sink)
       : owner_(owner), stream_(*owner.stream_), sink_(&sink), news_{.lane = number} {}
 
+  [[nodiscard]] std::optional<crypto::PublicKey> senders_key() const override {
+    return stream_.transport.senders_key();
+  }
   void consumed(size_t bytes) override {
     unconsumed_bytes_ -= bytes;
     const size_t unparked = std::min(bytes, parked_bytes_);

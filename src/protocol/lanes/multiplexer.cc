@@ -15,6 +15,9 @@ class Multiplexer::SendLane final : public SendChannel {
   SendLane(Multiplexer& owner, std::string channel, StreamSource& source)
       : owner_(owner), stream_(*owner.stream_), channel_(std::move(channel)), source_(source) {}
 
+  [[nodiscard]] std::optional<crypto::PublicKey> receivers_key() const override {
+    return stream_.transport.receivers_key();
+  }
   [[nodiscard]] size_t room() const override {
     if (!stream_.is_shared) return stream_.transport.room();
     return stream_.is_agreed && is_open() ? stream_.transport.room_in(number_) : 0;

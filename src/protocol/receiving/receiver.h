@@ -39,6 +39,9 @@ class Receiver final : public ReceiveChannel {
 
   [[nodiscard]] InboundReport report() const;
 
+  [[nodiscard]] std::optional<crypto::PublicKey> senders_key() const override {
+    return stream_ ? std::optional(stream_->epoch.peer().key) : std::nullopt;
+  }
   void consumed(size_t bytes) override;
   void set_status(Bytes status, bool urgent) override;
   void abort(std::string_view cause) override;

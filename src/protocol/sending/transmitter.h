@@ -36,6 +36,9 @@ class Transmitter final : public SendChannel {
   [[nodiscard]] uint64_t in_flight_bytes() const { return stream_.window_bytes(); }
   [[nodiscard]] Duration round_trip() const { return recovery_.round_trip(); }
 
+  [[nodiscard]] std::optional<crypto::PublicKey> receivers_key() const override {
+    return caller_.epoch() != nullptr ? std::optional(caller_.epoch()->peer().key) : std::nullopt;
+  }
   [[nodiscard]] size_t room() const override;
   void write(Buffer bytes, uint64_t following) override;
   [[nodiscard]] size_t room_in(Lane lane) const override;
