@@ -5,6 +5,10 @@
 **The sessions lose nothing.** `TakenOver` in `tests/custody/fence_test.cc` starts the survivors on a copy that is behind the lost site's, and wipes the peer at every 10 ms of their catching up, in both directions.
 All that the copy held is delivered, in order. Only a batch that the lost site and the peer alone had is missing, and that is the loss of both disks.
 
+So it is with batches and collections under way, and a power cut for the takeover: 3,000 seeds lost nothing, and CI runs 60.
+
+**The leftovers could.** That last batch should be safe once the lost site returns. On real processes it [was not](leftovers-go-with-a-wiped-peer.md), with just the reported symptom.
+
 **The choice of heir could.** This was found by reading. A second holder takes its stamp before the term serves, but a majority may note the record without it. If it then loses power, and the other survivor was cut off in the term before, both copies count for the older record.
 The live one was preferred, and the other was given up with whatever it had confirmed. The later stamp now comes first. Nothing shows that the tester's runs met this.
 

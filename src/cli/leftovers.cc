@@ -25,7 +25,13 @@ struct Options {
 
 /// A leftover that the group is not known to have.
 struct Doubt : Leftover {
+  /// The group knows a batch that is named or awaited, and may lack only its bytes.
+  enum class Standing : uint8_t { kUnknown, kNamed, kAwaited };
+
   std::string obstacle;  ///< To sending it.
+  Standing standing = Standing::kUnknown;
+
+  [[nodiscard]] bool is_awaited() const { return standing == Standing::kAwaited; }
 };
 
 bool is_outbound(const Leftover& one) { return one.side == custody::Side::kOutbox; }
@@ -80,6 +86,33 @@ Status check_shard(const json::value& group, std::string_view peer) {
   return {};
 }
 
+/// An outbox learns names from its peer before it has their bytes, and the peer's disk may be lost in between.
+bool has_all_its_bytes(bank::Client& client, const PeerChannel& to) {
+  const auto is_whole = [](const json::value& outbox) {
+    return !bank::flag_at(outbox, "/catching_up") && bank::text_at(outbox, "/state") != "forked" &&
+           bank::count_at(outbox, "/batches_to_fetch") == 0;
+  };
+  const json::value view =
+      client.get("/v1/sessions?peer=" + io::percent_encode(to.peer), "/sessions").value_or(json::value());
+  for (const json::value& session : bank::list_at(view, "/sessions")) {
+    if (to.channel.empty()) return is_whole(session);
+    for (const json::value& channel : bank::list_at(session, "/channels")) {
+      if (bank::text_at(channel, "/channel") == to.channel) return is_whole(channel);
+    }
+  }
+  return false;
+}
+
+/// Those that a forked session waits for, since neither bank has their bytes.
+Hashes find_awaited(bank::Client& client, const PeerChannel& to) {
+  const json::value fork = client.fork(to).value_or(json::value());
+  Hashes hashes;
+  for (const json::value& batch : bank::list_at(fork, "/in_doubt")) {
+    if (!bank::flag_at(batch, "/can_resend")) hashes[bank::text_at(batch, "/id")] = bank::text_at(batch, "/sha256");
+  }
+  return hashes;
+}
+
 /// Removes the leftovers that the group has, and returns the rest.
 Result<std::vector<Doubt>> sift(const Options& options, bank::Client& client) {
   if (std::error_code error; !is_directory(std::filesystem::path(options.data_dir) / node::kGroupFolder, error))
@@ -97,12 +130,19 @@ Result<std::vector<Doubt>> sift(const Options& options, bank::Client& client) {
     Result<Hashes> hashes = check_shard(group, session.front().with.peer).and_then([&] {
       return (is_outbound(session.front()) ? find_sent : find_received)(client, session);
     });
+    // Only now, since it may have learned those names a moment ago.
+    const bool has_bytes = hashes && (!is_outbound(session.front()) || has_all_its_bytes(client, session.front().with));
+    Hashes awaited = !hashes && is_outbound(session.front()) ? find_awaited(client, session.front().with) : Hashes();
     for (const Leftover& one : session) {
       const Result<std::string> hash = hashes.map([&](Hashes& known) { return known[one.id]; });
-      if (hash == one.sha256) {
+      if (one.problem.empty() && awaited[one.id] == one.sha256) {
+        doubts.push_back({one, "", Doubt::Standing::kAwaited});
+      } else if (hash != one.sha256) {
+        doubts.push_back({one, obstacle_to(one, hash)});
+      } else if (has_bytes || !one.problem.empty()) {
         RM_TRY(gateway::remove_leftover(one));
       } else {
-        doubts.push_back({one, obstacle_to(one, hash)});
+        doubts.push_back({one, "", Doubt::Standing::kNamed});
       }
     }
   }
@@ -138,7 +178,8 @@ Status list(const Options& options) {
   } else {
     print_table(rows);
     fmt::print(
-        "\nThe group does not know these. One that is older than its name retention may have been delivered.\n"
+        "\nThe group does not know these, or may lack their bytes.\n"
+        "One that is older than its name retention may have been delivered.\n"
         "Check each against your records, then:\n"
         "  relaymesh leftovers send PEER ID...\n"
         "  relaymesh leftovers drop PEER ID...\n");
@@ -146,13 +187,15 @@ Status list(const Options& options) {
   return {};
 }
 
+bool is_chosen(const Options& options, const Doubt& doubt) {
+  return (options.with.peer.empty() || doubt.with == options.with) &&
+         (options.all || std::ranges::count(options.ids, doubt.id) > 0);
+}
+
 Result<std::vector<Doubt>> chosen(const Options& options, bank::Client& client) {
   if (options.all == !options.ids.empty()) return fail("give a PEER and the ids, or --all");
   RM_ASSIGN(std::vector<Doubt> doubts, sift(options, client));
-  std::erase_if(doubts, [&](const Doubt& doubt) {
-    return (!options.with.peer.empty() && doubt.with != options.with) ||
-           (!options.all && std::ranges::count(options.ids, doubt.id) == 0);
-  });
+  std::erase_if(doubts, [&](const Doubt& doubt) { return !is_chosen(options, doubt); });
   for (const std::string& id : options.ids) {
     if (std::ranges::count(doubts, id, &Doubt::id) == 0)
       return fail("{:?} is no batch of {} that is in doubt here", id, options.with.label());
@@ -164,21 +207,28 @@ Status send_one(bank::Client& client, const Doubt& doubt) {
   if (!doubt.obstacle.empty()) return fail("{}", doubt.obstacle);
   RM_ASSIGN(const bank::Content content, bank::hash_file(doubt.file));
   if (to_hex(content.sha256) != doubt.sha256) return fail("{} has changed", doubt.file.string());
-  RM_TRY(client.submit(doubt.with, std::array{bank::Submission{doubt.id, doubt.file, content, doubt.name}}).stop);
-  return gateway::remove_leftover(doubt);
+  const bank::Submitted submitted =
+      client.submit(doubt.with, std::array{bank::Submission{doubt.id, doubt.file, content, doubt.name}});
+  // The fork lasts until the last of them has come.
+  if (!doubt.is_awaited() || submitted.code != "forked") RM_TRY(submitted.stop);
+  // The answer to a repeat does not show that its bytes were taken.
+  return doubt.standing == Doubt::Standing::kUnknown ? gateway::remove_leftover(doubt) : Status();
 }
 
 Status send(const Options& options) {
   RM_ASSIGN(bank::Client client, options.gateway.client());
   RM_ASSIGN(const std::vector<Doubt> doubts, chosen(options, client));
-  // A batch may have named the one before it in `After`.
+  // A batch may have named the one before it in `After`. One that is awaited has its number already.
   std::set<std::string> stopped;
   for (const Doubt& doubt : doubts) {
-    const Status sent =
-        stopped.contains(session_of(doubt)) ? fail("it follows one that was not") : send_one(client, doubt);
+    const bool must_wait = stopped.contains(session_of(doubt)) && !doubt.is_awaited();
+    const Status sent = must_wait ? fail("it follows one that was not") : send_one(client, doubt);
     if (!sent) stopped.insert(session_of(doubt));
-    fmt::print("{} {}: {}\n", doubt.id, session_of(doubt), sent ? "accepted" : "not sent: " + sent.error().message);
+    const char* success = doubt.is_awaited() ? "offered to its forked session" : "accepted";
+    fmt::print("{} {}: {}\n", doubt.id, session_of(doubt), sent ? success : "not sent: " + sent.error().message);
   }
+  if (std::ranges::any_of(doubts, &Doubt::is_awaited))
+    return fail("a session was forked. Run this again once `relaymesh fork list` shows that that has ended");
   return stopped.empty() ? Status() : fail("some batches are still in doubt");
 }
 
