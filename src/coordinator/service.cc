@@ -8,6 +8,7 @@
 #include "coordinator/metrics.h"
 #include "coordinator/views.h"
 #include "io/log.h"
+#include "network/authority.h"
 #include "node/key_proof.h"
 #include "node/reporter.h"
 
@@ -133,12 +134,42 @@ void Service::write_metrics(io::Metrics& metrics) const {
                   refused_reports_);
 }
 
+void Service::on_audit_key_kept() {
+  author_.is_known = true;
+  access_.audit().set_author(author_, map().version);
+}
+
 void Service::reload_map_file() {
+  waiting_file_ = nullptr;
+  has_reported_waiting_file_ = false;
+  reload_timer_.cancel();
   const Result<node::SignedMap> file = node::newer_map_file(settings_, {shelf_.map()});
   if (!file) return io::log_warning("map_file_unusable", {{"reason", file.error().message}});
   if (!file->map) return;
-  if (must_hear_nodes_for(*file->map)) return reload_timer_.set_within(kListenFor);
+  if (must_hear_nodes_for(*file->map) || !check_wire_version(*file->map)) {
+    waiting_file_ = file->map;
+    return reload_timer_.set_within(0s);
+  }
   std::ignore = publish(file->bytes);
+}
+
+void Service::take_waiting_file() {
+  reload_timer_.set_after(kListenFor);
+  if (must_hear_nodes_for(*waiting_file_)) return;
+  const Status spoken = check_wire_version(*waiting_file_);
+  if (spoken) return reload_map_file();
+  if (!std::exchange(has_reported_waiting_file_, true))
+    io::log_warning("map_refused", {{"reason", spoken.error().message}});
+}
+
+Status Service::check_waiting_file(const network::Map& next) const {
+  if (!waiting_file_) return {};
+  const Result<node::SignedMap> file = node::newer_map_file(settings_, {shelf_.map()});
+  if (!file || !file->map || network::check_keeps_handovers(*file->map, next)) return {};
+  return fail(
+      "the map is signed by an older quorum: version {} in `map_file` hands the map to other keys, and waits for the "
+      "nodes. If no node has that version, you may put the map in use back in its place",
+      file->map->version);
 }
 
 Status Service::reload_node_token() {
@@ -262,8 +293,10 @@ void Service::keep_current_map() {
 tl::expected<void, std::pair<int, Error>> Service::publish(Buffer signed_map) {
   if (std::ranges::equal(signed_map.view(), shelf_.bytes().view())) return {};
   Result<node::SignedMap> next = node::accept_map(settings_, shelf_.map(), std::move(signed_map));
-  if (const Status spoken = next ? check_wire_version(*next->map) : Status(); !spoken)
-    next = tl::unexpected(spoken.error());
+  for (const auto check : {&Service::check_waiting_file, &Service::check_wire_version}) {
+    if (const Status passed = next ? (this->*check)(*next->map) : Status(); !passed)
+      next = tl::unexpected(passed.error());
+  }
   if (const Status kept = next.and_then([this](const node::SignedMap& map) { return keep(map); }); !kept) {
     io::log_warning("map_refused", {{"reason", kept.error().message}});
     return tl::unexpected(std::pair(next ? 507 : 422, kept.error()));
@@ -277,6 +310,7 @@ tl::expected<void, std::pair<int, Error>> Service::publish(Buffer signed_map) {
   waiters_.wake();
   for (node::LongPoll& poll : peer_polls_) poll.restart();
   for (Backfill& backfill : backfills_) backfill.on_new_map();
+  if (waiting_file_) reload_map_file();
   return {};
 }
 

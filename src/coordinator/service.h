@@ -25,8 +25,10 @@ class Service {
   void on_listening();
   void handle(const io::HttpExchangePtr& exchange);
   void write_metrics(io::Metrics& metrics) const;
-  /// Takes `map_file` if it is newer.
+  /// Takes `map_file` if it is newer, as soon as no node is too old for it.
   void reload_map_file();
+  /// The key that it signs the audit log with is now on disk.
+  void on_audit_key_kept();
   /// After an error, the old one stays.
   Status reload_node_token();
   node::Access& access() { return access_; }
@@ -70,6 +72,9 @@ class Service {
   [[nodiscard]] bool raises_wire(const network::Map& next) const;
   [[nodiscard]] bool must_hear_nodes_for(const network::Map& next) const;
   [[nodiscard]] Status check_wire_version(const network::Map& next) const;
+  void take_waiting_file();
+  /// No map may pass a handover that waits in `map_file`, since the nodes may have that already.
+  [[nodiscard]] Status check_waiting_file(const network::Map& next) const;
   Status keep(const node::SignedMap& map) const;
   /// Tries until it succeeds, since a full disk must not stop the start.
   void keep_current_map();
@@ -98,7 +103,10 @@ class Service {
   Waiters waiters_;
   Adviser adviser_;
   Timer keep_timer_;
-  Timer reload_timer_{loop_, [this] { reload_map_file(); }};
+  /// What `map_file` had, while some node may be too old for that.
+  network::MapPtr waiting_file_;
+  bool has_reported_waiting_file_ = false;
+  Timer reload_timer_{loop_, [this] { take_waiting_file(); }};
   const std::vector<crypto::Identity> no_keys_;
   node::CoordinatorClient::List peers_;
   std::list<node::LongPoll> peer_polls_;

@@ -1,38 +1,53 @@
-"""What a gateway keeps of the maps that it takes while another program holds its disk full."""
+"""What a role keeps of its maps and keys while another program holds its disk full."""
 
 import json
 import subprocess
 from contextlib import suppress
 from pathlib import Path
 
-from fixture import PROGRAM, MeshTest, eventually, is_running, parallel_paths
+from fixture import PROGRAM, MeshTest, eventually, is_running, parallel_paths, relaymesh
 from operator_tools import Operator, metric, reconfigure
 
 UNSHARE = ["unshare", "--mount", "--map-root-user"]
 
 
-class FullDiskTest(MeshTest):
-    def setUp(self) -> None:
+class OwnDisk(MeshTest):
+    def start_on_its_own_disk(self, name: str, role: str, first: str = "true") -> None:
+        """`first` is a command to run on that disk."""
         if subprocess.run([*UNSHARE, "true"], capture_output=True).returncode != 0:
             self.skipTest("it needs a mount namespace")
         self.lab = self.start(parallel_paths(3))
         self.operator = Operator(self.lab, self.folder())
-        node = self.lab.nodes()["a"]
-        self.lab.fault("kill", "a")
-        eventually(lambda: not is_running(node["pid"]), "the gateway ended")
-        on_its_own_disk = 'cd "$0" && mount -t tmpfs -o size=170m none "$0" && cp -a . "$0" && exec "$1" gateway "$2"'
+        node = self.lab.nodes()[name]
+        self.lab.fault("kill", name)
+        eventually(lambda: not is_running(node["pid"]), "it ended")
+        on_its_own_disk = 'cd "$0" && mount -t tmpfs -o size=170m none "$0" && cp -a . "$0" && cd "$0"'
         self.gateway = self.enterContext(subprocess.Popen(
-            [*UNSHARE, "sh", "-c", on_its_own_disk, node["data_dir"], PROGRAM, node["settings"]],
-            stderr=subprocess.DEVNULL))
+            [*UNSHARE, "sh", "-c", f'{on_its_own_disk} && {first} && exec "$@"', node["data_dir"], PROGRAM, role,
+             node["settings"]], stderr=subprocess.DEVNULL))
         self.addCleanup(self.gateway.kill)
         self.disk = Path(f"/proc/{self.gateway.pid}/root{node['data_dir']}")
 
         def answers() -> bool:
             with suppress(OSError):
-                return self.lab.gateway("a").request("GET", "/healthz").status == 200
+                return self.lab.gateway(name).request("GET", "/healthz").status == 200
             return False
 
-        eventually(answers, "the gateway answered")
+        eventually(answers, "it answered")
+
+
+class CoordinatorTest(OwnDisk):
+    def test_it_keeps_its_new_audit_key_once_there_is_room(self) -> None:
+        self.start_on_its_own_disk("coordinator", "coordinator", "rm -f audit.* && ! cat /dev/zero > filler")
+        (self.disk / "filler").unlink()
+        log = self.disk / "audit.log"
+        eventually(lambda: log.exists() and "take_map" in log.read_text(), "it signed a line")
+        self.assertIn(relaymesh("key", "show", self.disk / "audit.key").stdout.strip(), log.read_text())
+
+
+class FullDiskTest(OwnDisk):
+    def setUp(self) -> None:
+        self.start_on_its_own_disk("a", "gateway")
         self.publish()
 
     def fill(self) -> None:

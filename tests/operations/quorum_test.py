@@ -126,23 +126,40 @@ class QuorumTest(MeshTest):
         eventually(lambda: "do not speak" in log.read_text() or metric(coordinator, "map_version") > 1, "it decided")
         self.assertEqual(metric(coordinator, "map_version"), 1)
 
-    def test_a_restored_coordinator_takes_the_map_in_use_though_a_member_is_down(self) -> None:
+    def restore_coordinator(self, *down: str) -> None:
+        """From a backup of version 1, with version 2 as its `map_file`. That hands the map over."""
         self.lab.down()
         lab = self.lab = self.start(parallel_paths(3), "--members", 3)
         self.operator = Operator(lab, self.folder())
         data_dir = Path(lab.nodes()["coordinator"]["data_dir"])
         backup = (data_dir / "map").read_bytes()
-        self.operator.sign_options = ["--wire-version", "5"]
-        self.operator.sign()
-        shutil.copy(self.operator.map, self.draft)
+        self.first_keys = lab.dir / "operator.pub"
+        shutil.copy(lab.dir / "operator.key", self.desk / "a")
+        (self.desk / "first.map").write_bytes(backup)
+        self.sign("abc", "--hand-over-to", self.desk / "bcd", "--wire-version", 5)
         self.publish(2, away="etcd")
         pid = lab.nodes()["coordinator"]["pid"]
-        for name in ("a.3", "coordinator"):
+        for name in (*down, "coordinator"):
             lab.fault("kill", name)
         eventually(lambda: not is_running(pid), "it ended")
         (data_dir / "map").write_bytes(backup)
         reconfigure(lab, "coordinator", "../../map", str(self.operator.map))
-        eventually(lambda: metric(lab.gateway("coordinator"), "map_version") == 2, "it took the map in use")
+
+    def test_a_restored_coordinator_takes_the_map_in_use_though_a_member_is_down(self) -> None:
+        self.restore_coordinator("a.3")
+        eventually(lambda: metric(self.lab.gateway("coordinator"), "map_version") == 2, "it took the map in use")
+
+    def test_also_if_the_relays_come_late_and_the_retired_key_publishes_nothing_meanwhile(self) -> None:
+        relays = ("r1", "r2", "r3")
+        self.restore_coordinator("a.3", *relays)
+        relaymesh("map", "sign", self.operator.folder, "--previous", self.desk / "first.map", "--key", self.desk / "a",
+                  "-o", self.desk / "forged")
+        shutil.copy(self.desk / "forged", self.draft)
+        self.assertIn("older quorum", self.refusal())
+        eventually(lambda: "silent member" in Path(self.lab.nodes()["coordinator"]["log"]).read_text(), "it waited")
+        for name in relays:
+            self.lab.fault("start", name)
+        eventually(lambda: metric(self.lab.gateway("coordinator"), "map_version") == 2, "it took the map in use")
 
     def test_a_mesh_moves_to_a_quorum_and_replaces_a_key_with_no_visit(self) -> None:
         lab, first_map, receipt = self.lab, self.desk / "first.map", self.desk / "receipt"
