@@ -14,6 +14,8 @@ namespace {
 
 /// RSA of 2,048 bits or the like, and no SHA-1.
 constexpr int kLeastSecurityLevel = 2;
+/// OpenSSL rounds a key's strength, so that level alone takes some that are shorter.
+constexpr int kLeastRsaBits = 2048;
 
 std::string common_name(const X509* certificate) {
   const X509_NAME* subject = X509_get_subject_name(certificate);
@@ -56,6 +58,16 @@ bool has_revoked_link(X509_STORE_CTX* context, const RevocationLists& lists, Wal
   return false;
 }
 
+bool has_short_key(X509_STORE_CTX* context) {
+  const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(context);
+  for (int place = 0; place < sk_X509_num(chain); ++place) {
+    const EVP_PKEY* key = X509_get0_pubkey(sk_X509_value(chain, place));
+    const int kind = EVP_PKEY_get_base_id(key);
+    if ((kind == EVP_PKEY_RSA || kind == EVP_PKEY_RSA_PSS) && EVP_PKEY_get_bits(key) < kLeastRsaBits) return true;
+  }
+  return false;
+}
+
 Status verify(X509_STORE* store, const RevocationLists& lists, const std::vector<std::shared_ptr<X509>>& chain,
               WallTime now) {
   const auto free_stack = [](STACK_OF(X509) * stack) { sk_X509_free(stack); };
@@ -72,6 +84,7 @@ Status verify(X509_STORE* store, const RevocationLists& lists, const std::vector
     return X509_STORE_CTX_get_error(at) == X509_V_ERR_CERT_REVOKED ? 1 : passed;
   });
   if (X509_verify_cert(context.get()) == 1) {
+    if (has_short_key(context.get())) return fail("its key or an authority's is too weak: RSA needs 2,048 bits");
     if (!has_revoked_link(context.get(), lists, now)) return {};
     X509_STORE_CTX_set_error(context.get(), X509_V_ERR_CERT_REVOKED);
   }

@@ -15,7 +15,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from cryptography import x509
-from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.asymmetric import ec, rsa
 from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 
@@ -30,8 +30,9 @@ class Issued:
     """A certificate and its key, in one file. With no issuer it is an authority's."""
 
     def __init__(self, folder: Path, name: str, issuer: "Issued | None" = None, days: int = 9,
-                 issues: bool = False) -> None:
-        self.key = ec.generate_private_key(ec.SECP256R1())
+                 issues: bool = False, rsa_bits: int = 0) -> None:
+        self.key: rsa.RSAPrivateKey | ec.EllipticCurvePrivateKey = (
+            rsa.generate_private_key(65537, rsa_bits) if rsa_bits else ec.generate_private_key(ec.SECP256R1()))
         self.name = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, name)])
         self.serial = x509.random_serial_number()
         draft = x509.CertificateBuilder((issuer or self).name, self.name, self.key.public_key(), self.serial,
@@ -115,6 +116,8 @@ class CertificatesTest(MeshTest):
                                (self.issue("pay ments", days=-1), "401 .*has expired"),
                                (Issued(self.files, "pay ments", Issued(self.files, "authority")), "401 .*no authority"),
                                (Issued(self.files, "pay ments"), "401 .*no authority"),
+                               (Issued(self.files, "pay ments", self.authority, rsa_bits=2048), "200"),
+                               (Issued(self.files, "pay ments", self.authority, rsa_bits=2047), "401 .*too weak"),
                                (self.issue("pinned"), '401 .*no scope to "pinned"')):
             self.assertRegex(self.ask(self.connect(client)), answer)
         for guess in ("pay ments", "certificate-name:pay%20ments"):
