@@ -64,7 +64,9 @@ void FolderChoices::add_sending(const std::string& scope, bank::SendRule rule) {
   const size_t slash = scope.find('/');
   const size_t wildcard = scope.find_first_of("*?[");
   if (slash == std::string::npos) {
-    sending_.push_back(wildcard == std::string::npos ? Sending{scope, "", rule} : Sending{"", scope, rule});
+    const bool is_bare_word = wildcard == std::string::npos && !scope.empty();
+    sending_.push_back({"", scope, rule, is_bare_word});
+    if (is_bare_word) sending_.push_back({scope, "", rule});
   } else if (slash == 0 || wildcard < slash || slash != scope.rfind('/')) {
     throw CLI::ValidationError(scope, "give PEER, PATTERN or PEER/PATTERN");
   } else {
@@ -92,10 +94,11 @@ void FolderChoices::add_collecting(const std::string& value) {
   if (collecting_.emplace(peer, when).first->second != when) throw CLI::ValidationError(value, "choose only one");
 }
 
-bank::SendRule FolderChoices::send_rule(const PeerChannel& peer, const std::string& name) const {
+bank::SendRule FolderChoices::send_rule(const fs::path& root, const PeerChannel& peer, const std::string& name) const {
   const auto found = std::ranges::find_if(sending_, [&](const Sending& one) {
     return (one.peer.empty() || one.peer == peer.label() || one.peer == peer.peer) &&
-           (one.pattern.empty() || ::fnmatch(one.pattern.c_str(), name.c_str(), 0) == 0);
+           (one.pattern.empty() || ::fnmatch(one.pattern.c_str(), name.c_str(), 0) == 0) &&
+           (!one.may_be_peer || bank::is_absent(root / "sending" / name));
   });
   return found != sending_.end() ? found->rule : bank::SendRule();
 }
@@ -132,8 +135,9 @@ Result<bank::FolderRules> FolderChoices::rules_for(const fs::path& root) const {
   const auto keep_layout = [path, text = boost::json::serialize(layout), is_saved = false]() mutable {
     if (!is_saved || bank::is_absent(path)) is_saved = replace_file(path, as_bytes(text)).has_value();
   };
-  const auto sending = [this, upgraded_ns](const PeerChannel& peer) {
-    return bank::DropRules{[this, peer](const std::string& name) { return send_rule(peer, name); }, upgraded_ns};
+  const auto sending = [this, root, upgraded_ns](const PeerChannel& peer) {
+    return bank::DropRules{[this, root, peer](const std::string& name) { return send_rule(root, peer, name); },
+                           upgraded_ns};
   };
   return bank::FolderRules{sending, [this](const PeerChannel& peer) { return collect_rule(peer); }, keep_layout};
 }

@@ -20,12 +20,15 @@ class FolderChoices {
     std::string peer;
     std::string pattern;
     bank::SendRule rule;
+    /// The pattern is a bare word, so it does not count if a peer has that name.
+    bool may_be_peer = false;
   };
 
   void add_sending(const std::string& scope, bank::SendRule rule);
   void add_settling(const std::string& value);
   void add_collecting(const std::string& value);
-  [[nodiscard]] bank::SendRule send_rule(const PeerChannel& peer, const std::string& name) const;
+  [[nodiscard]] bank::SendRule send_rule(const std::filesystem::path& root, const PeerChannel& peer,
+                                         const std::string& name) const;
   [[nodiscard]] bank::Collected collect_rule(const PeerChannel& peer) const;
 
   /// The narrowest first, and of equals the safest.

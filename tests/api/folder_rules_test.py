@@ -32,6 +32,15 @@ class RulesTest(TwoBanks):
             path.unlink()
         eventually(lambda: self.a.session()["collected_through"] == 2, "both were collected")
 
+    def test_a_word_with_no_wildcard_may_name_a_file(self) -> None:
+        outbox = self.files / "bank-a/outbox/bank-b"
+        outbox.mkdir(parents=True)
+        for name in ("EOD.csv", "z"):
+            (outbox / name).write_text(name)
+        self.serve_folders(self.a, "--settle", "0.1", "--require-checksum=EOD.csv")
+        eventually(lambda: not (outbox / "z").exists(), "the other file was taken")
+        self.assertEqual(list(contents_of(outbox)), ["EOD.csv"])
+
     def test_no_file_comes_again_that_is_imported_while_the_cursor_is_lost_and_the_gateway_down(self) -> None:
         inbox, own = self.files / "bank-b/inbox/bank-a", self.files / "bank-b/.relaymesh"
         folders = self.serve_folders(self.b, "--collect", "removed")

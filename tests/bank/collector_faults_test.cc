@@ -186,6 +186,29 @@ TEST_F(CollectorFaults, NoFileComesAgainThatIsRemovedWhileANewCursorCatchesUp) {
   EXPECT_EQ(gateway_.collected, 1);
 }
 
+TEST_F(CollectorFaults, AnImportersLeftoverOfTheSameNumberHoldsUpNoCollection) {
+  when_ = Collected::kOnceDone;
+  gateway_.inbox = {{"a.gz", "one"}, {"b", "two"}};
+  ASSERT_EQ(run(), "");
+  write(inbox_ / "000000000001-a", "unpacked");
+  write(done_ / "000000000002-b", "two");
+  fs::rename(inbox_ / "000000000001-a.gz", done_ / "000000000001-a.gz");
+  ASSERT_TRUE(open()->look(0));
+  ASSERT_EQ(run(), "");
+  EXPECT_EQ(gateway_.collected, 1);
+}
+
+TEST_F(CollectorFaults, ButAStrayInDoneLeavesAFileInViewUnread) {
+  when_ = Collected::kOnceRemoved;
+  gateway_.inbox = {{"a", "one"}};
+  ASSERT_EQ(run(), "");
+  write(done_ / "000000000001-a.log", "begun");
+  EXPECT_THAT(open()->look(0)->absent, IsEmpty());
+  ASSERT_EQ(run(), "");
+  EXPECT_EQ(gateway_.collected, 0);
+  EXPECT_TRUE(fs::exists(done_ / "000000000001-a.log"));
+}
+
 class NewCursorWaits : public CollectorFaults {
  protected:
   /// Gives how many batches are collected in the end.

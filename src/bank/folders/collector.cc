@@ -25,13 +25,13 @@ std::span<const NumberedFile> files_of(uint64_t seq, const std::vector<NumberedF
 }
 
 /// Whether one of these files in `done` is the batch's. If none is, those of its number become `SEQ~NAME`, so that they
-/// no longer stand for it.
-Result<bool> sift_done(const Batch& batch, const std::vector<NumberedFile>& files) {
+/// no longer stand for it, unless the bank may still be at work on it.
+Result<bool> sift_done(const Batch& batch, const std::vector<NumberedFile>& files, bool is_in_view = false) {
   std::vector<const NumberedFile*> others;
   for (const NumberedFile& file : files_of(batch.seq, files)) {
     RM_ASSIGN(const Likeness likeness, compare(batch, file));
     if (likeness == Likeness::kSame) return true;
-    if (likeness == Likeness::kOther && file.separator == '-') others.push_back(&file);
+    if (likeness == Likeness::kOther && file.separator == '-' && !is_in_view) others.push_back(&file);
   }
   for (const NumberedFile* file : others)
     RM_TRY(move_file(file->path, free_path(file->path.parent_path(), numbered_name(batch.seq, file->name, '~'))));
@@ -343,6 +343,7 @@ Result<Inbox::Survey> Collector::look(std::time_t now) {
     if (request.name != kMarkDone) next.missing += request.number;
   }
   survey.absent &= next.unread;
+  survey.in_view &= next.unread;
   if (when_ == Collected::kOnceDone) RM_TRY(inbox_.tidy(next, reported_seq_, now));
   if (when_ == Collected::kOnceRemoved) next.tidied = next.done_through();
   // Or a loss of power could put a collected file back in view.
@@ -360,12 +361,13 @@ Status Collector::check_done(Inbox::Survey& survey, SeqSet& unread) {
     unread -= rest & SeqSet::interval_type::closed(0, page.collected_through);
     for (const Batch& batch : page.batches) {
       if (!icl::contains(rest, batch.seq)) continue;
-      const Result<bool> is_done = sift_done(batch, survey.done_files);
+      const bool is_in_view = icl::contains(survey.in_view, batch.seq);
+      const Result<bool> is_done = sift_done(batch, survey.done_files, is_in_view);
       if (!is_done) {
         if (survey.unchecked.empty()) survey.unchecked = is_done.error().message;
       } else if (*is_done) {
         unread -= batch.seq;
-      } else {
+      } else if (!is_in_view) {
         survey.absent += batch.seq;
       }
     }

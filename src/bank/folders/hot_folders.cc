@@ -190,10 +190,9 @@ class HotFolders {
     return [this, client, collector, peer, first_look = first_looks_[peer.label()],
             next_look = std::make_shared<Clock::time_point>()]() -> Status {
       if (first_look.valid()) first_look.wait();
-      if (const Clock::time_point began = Clock::now(); began >= *next_look) {
+      if (Clock::now() >= *next_look) {
         RM_ASSIGN(const Inbox::Survey survey, collector->look(std::time(nullptr)));
-        *next_look =
-            Clock::now() + std::max<Clock::duration>(kLookInterval, kLooksBetweenLooks * (Clock::now() - began));
+        *next_look = Clock::now() + std::max<Clock::duration>(kLookInterval, kLooksBetweenLooks * survey.listing_time);
         tally_inbox(peer, survey, name_files(*client, peer, survey.absent, kMostNamedFiles));
       }
       RM_ASSIGN(const auto files, collector->collect(kLookInterval));

@@ -1,5 +1,7 @@
 #include "bank/folders/inbox.h"
 
+#include <set>
+
 #include "bank/client/file_names.h"
 #include "bank/folders/sending_folder.h"
 
@@ -15,6 +17,13 @@ bool has_name(std::string_view file, const std::string& name) {
          (file.starts_with(name + '.') && file.find_first_not_of("0123456789", name.size() + 1) == std::string::npos);
 }
 
+bool has_namesake(const std::set<std::string>& names, const NumberedFile& file) {
+  const std::string name = file.path.filename();
+  // A slash follows a dot.
+  return std::any_of(names.lower_bound(name), names.lower_bound(name + '/'),
+                     [&](const std::string& other) { return has_name(other, name); });
+}
+
 }  // namespace
 
 Inbox Inbox::of_hot_folders(const fs::path& root, const PeerChannel& peer) {
@@ -23,21 +32,30 @@ Inbox Inbox::of_hot_folders(const fs::path& root, const PeerChannel& peer) {
 }
 
 Result<Inbox::Survey> Inbox::survey(const SeqSet& unread) const {
+  const auto began = std::chrono::steady_clock::now();
   Survey survey{.absent = unread};
   SeqSet staged;
+  std::set<std::string> names_in_view;
   // In the order in which files move, so that none slips between two listings.
   for (const auto& [folder, found] :
        {std::pair(own, &staged), {held(), &survey.held}, {view, &survey.in_view}, {done, &survey.done}}) {
-    if (survey.absent.empty() || is_absent(folder)) continue;
+    if (unread.empty() || is_absent(folder)) continue;
     RM_ASSIGN(const auto files, list_numbered(folder));
     if (folder == done) survey.done_files = files;
     for (const NumberedFile& file : files) {
+      if (folder == view) names_in_view.insert(file.path.filename());
       if ((file.separator != '-' && folder != view) || !icl::contains(survey.absent, file.number)) continue;
       if (survey.in_view.empty() && survey.held.empty() && folder != done) survey.oldest = file.path.filename();
       *found += file.number;
       survey.absent -= file.number;
     }
   }
+  // An importer may leave a file of the same number in view, such as one that it has unpacked.
+  for (const NumberedFile& file : survey.done_files) {
+    if (file.separator == '-' && icl::contains(survey.in_view, file.number) && !has_namesake(names_in_view, file))
+      survey.done += file.number;
+  }
+  survey.listing_time = std::chrono::ceil<Duration>(std::chrono::steady_clock::now() - began);
   return survey;
 }
 

@@ -16,7 +16,7 @@ struct Inbox {
   struct Survey {
     SeqSet in_view;
     SeqSet held;
-    /// By their numbers alone, among these files.
+    /// By their numbers alone, among these files. One may be in view too, under another name.
     SeqSet done;
     std::vector<NumberedFile> done_files;
     SeqSet absent;
@@ -24,6 +24,7 @@ struct Inbox {
     std::string oldest;
     /// Why the first file in `done` that could not be checked was not. It is neither collected nor absent.
     std::string unchecked;
+    Duration listing_time{};
   };
 
   static Inbox of_hot_folders(const std::filesystem::path& root, const PeerChannel& peer);
