@@ -15,7 +15,4 @@
   And that the allowance could follow what recoding saves, with each promise still at its worst cost. That gives 0.22 promises a generation on `ocean`, and loss makes 0.27.
 - **Cost:** An audit for each 150 ms to 5 s while promises keep coming. A relay that makes fewer than one for two generations is noticed a second or more later than before.
   Old gateways refuse advice with a new field, so the operator's choice takes the place of a number that they do not use.
-- **What is left:** These are still four rules, and not the one that we wanted. The relay that promises is left, but not named. On lossy links, a relay that
-  overstates its top-ups could keep a session on stripes. We have not tried that.
-
-An independent tester (a model) then found two cases that 0.4.0 has too, and that are still open: top-ups at an uplink that cannot be avoided, and a dead uplink at each bank. Neither is traced.
+- **What was left:** These were still four rules. [One price](stripes-whatever-they-cost.md) has since replaced them. The relay that promises is left, but not named.

@@ -1,6 +1,8 @@
 #include "planner/advice_codec.h"
 
+#include <algorithm>
 #include <limits>
+#include <utility>
 
 #include "base/codec_parts.h"
 #include "network/network_files.h"
@@ -10,31 +12,28 @@ namespace {
 
 constexpr uint8_t kVersion = 2;
 constexpr size_t kMaxPlansInAdvice = 16;
-/// In place of `optimum_link_bytes`, which no gateway uses. Those up to 0.4.0 would refuse a field of its own.
-constexpr double kStripesOnly = std::numeric_limits<double>::max();
+/// The operator's leave, in place of `optimum_link_bytes`, which no gateway uses. Those up to 0.4.0 would refuse a
+/// field of its own.
+constexpr double kMayRecode = std::numeric_limits<double>::max();
 
 enum class Content : uint8_t { kAdvice = 'A', kAllocation = 'L' };
 enum class VerdictTag : uint8_t { kAdvised, kSlowedByLink, kSlowedByNode, kRefused };
 
 uint32_t read_symbols(Reader& in) { return in.varint(kMaxSymbols); }
 
-void write_advice(Writer& out, const Advice& advice) {
+void write_advice(Writer& out, const Advice& advice, double link_bytes) {
   out.varint(index(advice.from)).varint(index(advice.to));
-  out.real(advice.reserved_mbps).real(advice.optimum_per_gb);
-  out.real(advice.may_recode ? advice.optimum_link_bytes : kStripesOnly);
+  out.real(advice.reserved_mbps).real(advice.optimum_per_gb).real(link_bytes);
   write_list(out, advice.plans, write_plan);
 }
 
 Advice read_advice(Reader& in) {
-  Advice advice{.from = read_node(in),
-                .to = read_node(in),
-                .reserved_mbps = read_amount(in),
-                .optimum_per_gb = read_amount(in),
-                .optimum_link_bytes = read_amount(in),
-                .plans = read_list(in, kMaxPlansInAdvice, read_plan)};
-  advice.may_recode = advice.optimum_link_bytes != kStripesOnly;
-  if (!advice.may_recode) advice.optimum_link_bytes = 0;
-  return advice;
+  return {.from = read_node(in),
+          .to = read_node(in),
+          .reserved_mbps = read_amount(in),
+          .optimum_per_gb = read_amount(in),
+          .optimum_link_bytes = read_amount(in),
+          .plans = read_list(in, kMaxPlansInAdvice, read_plan)};
 }
 
 using Unreserved = std::shared_ptr<const Load>;
@@ -72,7 +71,7 @@ void write_verdict(Writer& out, const Verdict& verdict) {
   } else {
     write_enum(out, VerdictTag::kAdvised);
   }
-  write_advice(out, *verdict.advice);
+  write_advice(out, *verdict.advice, verdict.advice->optimum_link_bytes);
 }
 
 Verdict read_verdict(Reader& in) {
@@ -133,7 +132,9 @@ Plan read_plan(Reader& in) {
 
 Bytes encode_advice(std::span<const Advice> advice) {
   Writer out = start(Content::kAdvice);
-  write_list(out, advice, write_advice);
+  write_list(out, advice, [](Writer& to, const Advice& each) {
+    write_advice(to, each, each.may_recode ? kMayRecode : each.optimum_link_bytes);
+  });
   write_unreserved(out, advice.empty() ? nullptr : advice.front().unreserved);
   return out.take();
 }
@@ -142,7 +143,14 @@ Result<std::vector<Advice>> decode_advice(ByteView bytes) {
   return decode(bytes, Content::kAdvice, [](Reader& in) {
     std::vector<Advice> all = read_list(in, network::kMaxSessions, read_advice);
     const Unreserved unreserved = read_unreserved(in);
-    for (Advice& advice : all) advice.unreserved = unreserved;
+    // A coordinator up to 0.4.0 gives its leave only by advising a recoded plan.
+    const bool has_recoded = std::ranges::any_of(all, [](const Advice& advice) {
+      return std::ranges::count(advice.plans, PlanKind::kRecoded, &Plan::kind) > 0;
+    });
+    for (Advice& advice : all) {
+      advice.unreserved = unreserved;
+      advice.may_recode = std::exchange(advice.optimum_link_bytes, 0) == kMayRecode || has_recoded;
+    }
     return all;
   });
 }

@@ -97,7 +97,7 @@ struct Advice {
   NodeId to{};
   double reserved_mbps = 0;
   double optimum_per_gb = 0;
-  double optimum_link_bytes = 0;
+  double optimum_link_bytes = 0;  ///< Gateways are not told.
   /// The plan for full-size generations, then any with fewer symbols, which suit smaller ones. The sender
   /// picks among them by their bills and their frames.
   std::vector<Plan> plans;

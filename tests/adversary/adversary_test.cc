@@ -13,14 +13,17 @@ namespace {
 constexpr NodeId kSender{0};
 constexpr NodeId kBad{1};
 constexpr NodeId kReceiver{2};
+/// It never runs. But only a mixer can owe a top-up, so a recoded plan gives the bad relay this second input.
+constexpr NodeId kIdle{3};
 constexpr uint8_t kSymbols = 4;
 constexpr int kRounds = 400;
 
 network::Network line() {
   using enum network::NodeKind;
-  return {{{"sender", kSite}, {"bad", kRelay}, {"receiver", kSite}},
-          {{kSender, kBad, 0, 100, 1}, {kBad, kReceiver, 0, 100, 1}},
-          {{kSender, kReceiver, 1}}};
+  return {
+      {{"sender", kSite}, {"bad", kRelay}, {"receiver", kSite}, {"idle", kRelay}},
+      {{kSender, kBad, 0, 100, 1}, {kBad, kReceiver, 0, 100, 1}, {kSender, kIdle, 0, 100, 1}, {kIdle, kBad, 0, 100, 1}},
+      {{kSender, kReceiver, 1}}};
 }
 
 /// What the two banks saw of some rounds, each of one generation, one message and one trace.
@@ -70,29 +73,33 @@ class Adversary : public ::testing::Test, private protocol::Site {
   /// A new plan each time, so that one bad tag does not hide the rest.
   void send_round() {
     Random& random = mesh_.time.random();
-    const wire::Plan plan{.nonce = random.array<16>(),
-                          .session_entry = network::session_entry(*mesh_.map(), mesh_.network().sessions().at(0)),
-                          .source_symbols = kSymbols,
-                          .recoded = recoded_,
-                          .vertices = {kSender, kBad, kReceiver},
-                          .edges = {{0, 1, kSymbols, 30}, {1, 2, kSymbols, 30}}};
+    wire::Plan plan{.nonce = random.array<16>(),
+                    .session_entry = network::session_entry(*mesh_.map(), mesh_.network().sessions().at(0)),
+                    .source_symbols = kSymbols,
+                    .recoded = recoded_,
+                    .vertices = {kSender, kBad, kReceiver},
+                    .edges = {{0, 1, kSymbols, 30}, {1, 2, kSymbols, 30}}};
+    const wire::Route route = plan.vertices;
+    if (recoded_) {
+      plan.vertices = {kSender, kIdle, kBad, kReceiver};
+      plan.edges = {{0, 2, kSymbols, 30}, {2, 3, kSymbols, 30}, {0, 1, 1, 30}, {1, 2, 1, 30}};
+    }
     const crypto::Digest hash = wire::hash_of(plan);
     protocol::Keyring& keyring = sender_.context.keyring;
     const std::vector<coding::Checker> checkers{
-        {coding::TagKey(protocol::tag_key(keyring.secrets(kBad)[0], hash, 1)), {1}},
-        {coding::TagKey(protocol::tag_key(keyring.secrets(kReceiver)[0], hash, 2)), {}}};
+        {coding::TagKey(protocol::tag_key(keyring.secrets(kBad)[0], hash, plan.edges[0].to)), {1}},
+        {coding::TagKey(protocol::tag_key(keyring.secrets(kReceiver)[0], hash, plan.edges[1].to)), {}}};
     const wire::GenerationHeader header{.number = 1, .geometry = {kSymbols, 1000}};
     plan_ = sender_.plans.install_own(plan);
     plan_->stations.front().emit(
         header, coding::encode(Buffer::copy_of(Bytes(kSymbols * 1000, 7)), header.geometry, wire::tagged_bytes(header),
-                               checkers, std::vector<coding::Output>{{kSymbols, {0, 1}}}, random));
-    sender_.courier.send(plan.vertices, Writer().fixed<uint64_t>(mesh_.time.now().time_since_epoch().count()).take());
-    sender_.tracer.start(
-        plan.vertices, {{100, 50}, {0, 1}, wire::id_of(hash), 1}, [this](const protocol::TraceResult& result) {
-          seen_.clean_traces += result.hops.size() == 3 && result.hops[1].input == wire::Input::kArrived &&
-                                result.hops[1].output_symbols == result.hops[2].input_symbols &&
-                                result.hops[2].input_marks == 0;
-        });
+                               checkers, std::vector<coding::Output>(recoded_ ? 2 : 1, {kSymbols, {0, 1}}), random));
+    sender_.courier.send(route, Writer().fixed<uint64_t>(mesh_.time.now().time_since_epoch().count()).take());
+    sender_.tracer.start(route, {{100, 50}, {0, 1}, wire::id_of(hash), 1}, [this](const protocol::TraceResult& result) {
+      seen_.clean_traces += result.hops.size() == 3 && result.hops[1].input == wire::Input::kArrived &&
+                            result.hops[1].output_symbols == result.hops[2].input_symbols &&
+                            result.hops[2].input_marks == 0;
+    });
   }
 
   void on_decodable(const protocol::PlanFacts&, const wire::GenerationHeader&, std::vector<coding::Symbols>) override {

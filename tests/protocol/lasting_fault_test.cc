@@ -92,6 +92,26 @@ TEST(LastingFault, ButNotIfItsAdviceSaysThatTheOperatorWantsStripes) {
   EXPECT_EQ(mesh.report().recoded_generations, 0U);
 }
 
+/// A coordinator up to 0.4.0 writes the same whatever its `recoding`.
+bool old_advice_allows_recoding(const std::vector<planner::Advice>& sessions) {
+  Writer out;
+  out.fixed(uint8_t{2}).fixed(uint8_t{'A'}).varint(sessions.size());
+  for (const planner::Advice& advice : sessions) {
+    out.varint(index(advice.from)).varint(index(advice.to)).real(advice.reserved_mbps);
+    out.real(advice.optimum_per_gb).real(advice.optimum_link_bytes).varint(advice.plans.size());
+    for (const planner::Plan& plan : advice.plans) planner::write_plan(out, plan);
+  }
+  return planner::decode_advice(out.varint(0).take()).value().front().may_recode;
+}
+
+TEST(LastingFault, NorIfACoordinatorThatIsNotUpgradedHasAdvisedOnlyStripes) {
+  const auto advice_on = [](const network::Network& network) {
+    return planner::refine(network, session_on(network, 2));
+  };
+  EXPECT_FALSE(old_advice_allows_recoding({advice_on(crossing(3, 3))}));
+  EXPECT_TRUE(old_advice_allows_recoding({advice_on(crossing(3, 3)), advice_on(crossing(3))}));
+}
+
 TEST(LastingFault, ASessionLeavesARelayThatKeepsPromisingTopUps) {
   const network::Network network = crossing(3);
   for (const char* relay : {"w0", "e0"}) {
@@ -106,14 +126,34 @@ TEST(LastingFault, NorDoesOneThatItCannotAvoidHoldItOnStripes) {
   const network::Network network = crossing(2);
   StreamMesh mesh(network, session_on(network, 1));
   mesh.misbehave(*network.find_node("ua0"), adversary::Misbehaviour::kTopUp);
-  const double share = share_of_optimum(mesh, {});
-  known_bug("too dear", [&] { EXPECT_LT(share, kPromised) << "too dear"; });
+  EXPECT_LT(share_of_optimum(mesh, {}), kPromised);
 }
 
 TEST(LastingFault, NorDoesADeadUplinkAtEachBank) {
   const network::Network network = crossing(3);
   StreamMesh mesh(network, session_on(network, 2));
   for (const char* uplink : {"ua0", "ub1"}) mesh.kill(*network.find_node(uplink));
+  EXPECT_LT(share_of_optimum(mesh, {}), kPromised);
+}
+
+TEST(LastingFault, NorDoTopUpsThatCostLessThanStripesWould) {
+  const network::Network network = crossing(3);
+  StreamMesh mesh(network, session_on(network, 2));
+  mesh.misbehave(*network.find_node("ub0"), adversary::Misbehaviour::kTopUp);
+  EXPECT_LT(share_of_optimum(mesh, {}), kPromised);
+}
+
+TEST(LastingFault, ADegradedSessionPaysForNoDetourToTheRelayThatHasFailed) {
+  const network::Network network = crossing(2, 2);
+  StreamMesh mesh(network, session_on(network, 1));
+  mesh.misbehave(*network.find_node("ub1"), adversary::Misbehaviour::kForge);
+  EXPECT_LT(share_of_optimum(mesh, {}), kPromised);
+}
+
+TEST(LastingFault, AnUplinkThatIsAlwaysLateCostsLittleThoughItCannotBeAvoided) {
+  const network::Network network = crossing(2);
+  StreamMesh mesh(network, session_on(network, 1));
+  mesh.misbehave(*network.find_node("ua0"), adversary::Misbehaviour::kDelay);
   const double share = share_of_optimum(mesh, {});
   known_bug("too dear", [&] { EXPECT_LT(share, kPromised) << "too dear"; });
 }

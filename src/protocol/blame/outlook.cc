@@ -143,15 +143,21 @@ bool Outlook::is_only_late(const planner::Plan& stripes) const {
 
 std::set<NodeId> Outlook::failures_within_surplus(const planner::Plan& stripes, const network::Session& session) const {
   const std::vector<NodeId> unit_of = planner::failure_unit_of(network(), session.unit);
+  const auto guilt = [&](NodeId end) {
+    return std::tuple(network().is_relay(end), doubts_.closed_relays.contains(end), health_.failing_neighbours(end));
+  };
   std::set<NodeId> relays;
   std::set<NodeId> units;
   for (const planner::Stripe& stripe : stripes.stripes) {
-    const auto link = std::ranges::adjacent_find(stripe.route, std::bind_front(&Outlook::is_closed, this));
-    if (link == stripe.route.end()) continue;
-    const NodeId relay = network().is_relay(link[1]) ? link[1] : link[0];
-    if (!network().is_relay(relay)) return {};
-    relays.insert(relay);
-    units.insert(unit_of[index(relay)]);
+    for (size_t hop = 1; hop < stripe.route.size(); ++hop) {
+      const NodeId from = stripe.route[hop - 1];
+      const NodeId to = stripe.route[hop];
+      if (!is_closed(from, to) || relays.contains(from) || relays.contains(to)) continue;
+      const NodeId relay = std::ranges::max(to, from, {}, guilt);
+      if (!network().is_relay(relay)) return {};
+      relays.insert(relay);
+      units.insert(unit_of[index(relay)]);
+    }
   }
   return units.size() <= session.z ? relays : std::set<NodeId>{};
 }

@@ -45,6 +45,19 @@ std::vector<uint16_t> tag_places(const std::vector<std::vector<uint16_t>>& reach
   return places;
 }
 
+/// The vertices that have several inputs, or follow one that has. No other can have sent a mix before all were in.
+std::vector<bool> may_owe_top_ups(const wire::Plan& plan, const std::vector<std::vector<uint16_t>>& reach) {
+  std::vector<bool> may_owe(plan.vertices.size());
+  if (!plan.recoded) return may_owe;
+  std::vector<size_t> inputs(plan.vertices.size());
+  for (const wire::Edge& edge : plan.edges) {
+    if (++inputs[edge.to] != 2) continue;
+    may_owe[edge.to] = true;
+    for (const uint16_t later : reach[edge.to]) may_owe[later] = true;
+  }
+  return may_owe;
+}
+
 size_t bytes_of_each(const coding::Symbols& symbols) {
   const coding::Geometry& geometry = symbols.geometry;
   return geometry.symbol_bytes + geometry.coefficient_bytes() + size_t{symbols.tags_per_symbol} * coding::kTagBytes;
@@ -62,6 +75,7 @@ Station::Station(Context& context, const PlanFacts& facts, const wire::Plan& pla
       bank_record_bytes_(context.record_bytes.obtain(facts.flow.from)),
       deadline_timer_(context.runtime, [this] { on_deadline(); }),
       tidy_timer_(context.runtime, [this] { tidy(); }) {
+  const std::vector<bool> may_owe = may_owe_top_ups(plan, reach);
   for (size_t number = 0; number < plan.edges.size(); ++number) {
     const wire::Edge& edge = plan.edges[number];
     const auto id = static_cast<uint16_t>(number);
@@ -69,6 +83,7 @@ Station::Station(Context& context, const PlanFacts& facts, const wire::Plan& pla
     const Flow flow = flow_on(context.network(), facts.flow, plan, edge);
     if (edge.to == vertex) {
       inlets_.push_back({id, plan.vertices[edge.from], edge.symbols, edge.wait_ms * 1ms, flow});
+      inlets_.back().may_owe = may_owe[edge.from];
       continue;
     }
     outlets_.push_back({id, plan.vertices[edge.to], flow});
@@ -168,7 +183,8 @@ void Station::accept(size_t inlet, Passage& passage, const wire::SymbolsFrame& f
   const bool has_left = passage.done && !outlets_.empty();
   const bool is_top_up = arrival.state != wire::Input::kMissing;
   arrival.top_ups += is_top_up ? 1 : 0;
-  arrival.owes_more = facts_.recoded && arrival.top_ups < facts_.source_symbols && (frame.marks & wire::kMarkMore) != 0;
+  arrival.owes_more =
+      inlets_[inlet].may_owe && arrival.top_ups < facts_.source_symbols && (frame.marks & wire::kMarkMore) != 0;
   if (!arrival.owes_more) inlets_[inlet].finished = std::max(inlets_[inlet].finished, passage.header.number + 1);
   if (!is_top_up) {
     arrival.state = passage.overdue || has_left ? wire::Input::kLate : wire::Input::kArrived;

@@ -91,6 +91,7 @@ class Station {
     uint32_t quota = 0;
     Duration wait{};
     Flow flow;
+    bool may_owe = false;      ///< Otherwise a promise of a top-up is false, and is not passed on.
     bool muted = false;        ///< Its last tag was bad.
     bool written_off = false;  ///< That was lately, so nothing waits for it.
     Instant deaf_until;

@@ -3,6 +3,7 @@
 #include "protocol/blame/standing.h"
 #include "protocol/sending/control_routes.h"
 #include "protocol/sending/plan_book.h"
+#include "protocol/sending/top_up_cost.h"
 #include "protocol/sending/top_up_guard.h"
 
 namespace relaymesh::protocol {
@@ -27,6 +28,7 @@ struct Outbound {
   ControlRoutes routes;
   BackOff full_surplus{10s, 10min};  ///< Keeps a standby session on its full plan after any trouble.
   TopUpGuard topped_up;
+  TopUpCost top_up_cost;
   SessionReport totals;
   Instant written;  ///< When the source last wrote.
   std::optional<Instant>

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "planner/certifier.h"
+#include "protocol/sending/top_up_cost.h"
 
 namespace relaymesh::protocol {
 namespace {
@@ -36,6 +37,9 @@ constexpr double kLikelySaving = 0.1;
 /// Only recoded traffic can show whether a link still brings top-ups, and each try costs a few generations' worth.
 constexpr Duration kFirstShun = 15s;
 constexpr Duration kLongestShun = 10min;
+constexpr double kNotableRise = 1.1;
+/// In units of the usual cost. One symbol brings all the top-ups, so mending uses the link only where it must.
+constexpr double kShunSurcharge = 4;
 
 bool is_stripes(const std::shared_ptr<Candidate>& candidate) {
   return candidate->plan.kind == planner::PlanKind::kStripes;
@@ -160,9 +164,22 @@ Status PlanBook::take_refined(const planner::Advice& refined) {
 }
 
 void PlanBook::shun(LinkEnds link, Instant now) {
-  if (!outlook_.network().find_link(link.from, link.to) || !shunned_.insert(link).second) return;
-  shunned_for_.try_emplace(link, kFirstShun, kLongestShun).first->second.start(now);
+  if (!outlook_.network().find_link(link.from, link.to) || shunned_.contains(link)) return;
+  std::erase_if(shuns_, [&](const auto& entry) {
+    return !shunned_.contains(entry.first) && now > entry.second.time.until() + kLongestShun;
+  });
+  shuns_.try_emplace(link, Shun{{kFirstShun, kLongestShun}, TopUpCost::kFearedShare}).first->second.time.start(now);
+  shunned_.insert(link);
   make_stale();
+}
+
+void PlanBook::note_top_ups(double share) {
+  for (const LinkEnds link : shunned_) {
+    double& known = shuns_.at(link).top_up_share;
+    if (share < kNotableRise * known) continue;
+    known = share;
+    make_stale();
+  }
 }
 
 std::vector<planner::Place> PlanBook::damage() const {
@@ -179,18 +196,18 @@ std::vector<planner::Place> PlanBook::damage() const {
 
 double PlanBook::cost_of_standing_in(const Candidate& candidate, size_t bytes) const {
   const Candidate& best = choose(kMaxGenerationBytes);
-  // A generation that is too small for one recoded plan would be for another.
-  if (best.plan.kind != candidate.plan.kind) return 0;
+  // A generation that is too small for one recoded plan would be for another, unless doubts have tipped it.
+  if (best.plan.kind != candidate.plan.kind && best.exposure <= candidate.exposure) return 0;
   if (!recoding_ || (advice_ && !advice_->may_recode) || (falls_short_ && unavoidable_.empty())) return 0;
-  const bool is_recoded = best.plan.kind == planner::PlanKind::kRecoded;
+  const bool is_recoded = candidate.plan.kind == planner::PlanKind::kRecoded;
   if (!advice_) return is_recoded ? 0 : kLikelySaving * candidate.tariff.dollars(bytes);
-  if (&best == preferred_.front().get() || exposure(advised_plan()) == 0.0) return 0;
+  if ((is_recoded && &best == preferred_.front().get()) || exposure(advised_plan()) == 0.0) return 0;
   return (is_recoded ? kLeftToWin : 1) *
          std::max(0.0, candidate.tariff.dollars(bytes) - preferred_.front()->tariff.dollars(bytes));
 }
 
 double PlanBook::stake_in_mending(const Candidate& picked, const Backlog& backlog) const {
-  const double dollars = backlog.may_recode ? cost_of_standing_in(picked, backlog.bytes) : 0;
+  const double dollars = cost_of_standing_in(picked, backlog.bytes);
   if (dollars == 0) return 0;
   const double worth_bytes = kMendingWorthBytes * std::pow(std::max(session_.z, 1U), 2);
   return (stand_in_dollars_ + dollars) / (link_price_per_gb_ * worth_bytes / 1e9);
@@ -283,17 +300,21 @@ planner::Conditions PlanBook::conditions() const {
     conditions.relay_surcharges.erase(relay);
   }
   for (const LinkEnds link : shunned_)
-    conditions.closed_links.insert(*outlook_.network().find_link(link.from, link.to));
+    conditions.link_surcharges[*outlook_.network().find_link(link.from, link.to)] += kShunSurcharge * usual_cost_;
   return conditions;
 }
 
 std::optional<double> PlanBook::exposure(const planner::Plan& plan) const {
-  const auto is_shunned = [&](const planner::PlanLink& link) { return shunned_.contains({link.from, link.to}); };
-  if (plan.kind == planner::PlanKind::kRecoded && std::ranges::any_of(plan.links, is_shunned)) return std::nullopt;
-  if (unavoidable_.empty()) return outlook_.exposure(plan);
+  if (unavoidable_.empty() && shunned_.empty()) return outlook_.exposure(plan);
   planner::Plan rest = plan;
   std::erase_if(rest.links, [&](const planner::PlanLink& link) { return is_unavoidable(link.from, link.to); });
-  return outlook_.exposure(rest);
+  const std::optional<double> doubts = outlook_.exposure(rest);
+  if (!doubts || plan.kind != planner::PlanKind::kRecoded) return doubts;
+  double share = 0;
+  for (const planner::PlanLink& link : plan.links) {
+    if (shunned_.contains({link.from, link.to})) share = std::max(share, shuns_.at({link.from, link.to}).top_up_share);
+  }
+  return *doubts + share * planner::cost_per_gb(outlook_.network(), plan) / usual_cost_;
 }
 
 void PlanBook::add_open(const Candidates& candidates, size_t most) {
@@ -408,12 +429,8 @@ void PlanBook::fall_short() {
   if (stripes) unavoidable_ = outlook_.failures_within_surplus(repair_->plan, session_);
   if (unavoidable_.empty()) return;
   repair_->exposure = exposure(repair_->plan).value_or(0);
-  const auto recoded = [](Candidates candidates) {
-    std::erase_if(candidates, is_stripes);
-    return candidates;
-  };
-  add_open(recoded(preferred_));
-  add_open(recoded(refined_), kMostRefinedInUse);
+  add_open(preferred_);
+  add_open(refined_, kMostRefinedInUse);
 }
 
 double PlanBook::price_of(const Candidate& candidate, size_t generation_bytes) const {
@@ -433,8 +450,10 @@ double PlanBook::price_with_frames(const Candidate& candidate, const Backlog& ba
   const double frames =
       link_price_per_gb_ * backlog.frame_worth_bytes / 1e9 * static_cast<double>(candidate.plan.links.size());
   const double install = candidate.live ? 0 : candidate.install_dollars + kInstallFrames * frames;
-  return static_cast<double>(generations) * (price_of(candidate, backlog.bytes / generations) + frames) +
-         install / backlog.uses;
+  const size_t bytes = backlog.bytes / generations;
+  const bool is_topped_up = backlog.top_up_share > 0 && candidate.plan.kind == planner::PlanKind::kRecoded;
+  const double top_ups = is_topped_up ? backlog.top_up_share * candidate.tariff.dollars(bytes) : 0;
+  return static_cast<double>(generations) * (price_of(candidate, bytes) + top_ups + frames) + install / backlog.uses;
 }
 
 Candidate* PlanBook::late_stripes(const Candidate& open, const Backlog& backlog) {
@@ -449,9 +468,8 @@ Candidate* PlanBook::late_stripes(const Candidate& open, const Backlog& backlog)
 Candidate& PlanBook::pick(const Backlog& backlog) {
   const bool is_long = static_cast<double>(backlog.bytes) * 8 > session_.mbps * 1e6 * to_seconds(kLongBacklog);
   wants_its_reserve_ = wants_its_reserve_ || (is_long && only_advice_has_room());
-  Candidate& best = **std::ranges::min_element(usable_, {}, [&](const auto& candidate) {
-    return std::pair(!backlog.may_recode && !is_stripes(candidate), price_with_frames(*candidate, backlog));
-  });
+  Candidate& best = **std::ranges::min_element(
+      usable_, {}, [&](const auto& candidate) { return price_with_frames(*candidate, backlog); });
   Candidate* late = late_stripes(best, backlog);
   return late != nullptr ? *late : best;
 }

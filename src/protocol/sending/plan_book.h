@@ -13,7 +13,7 @@ struct Backlog {
   size_t most_generation_bytes = kMaxGenerationBytes;
   /// How many such backlogs a plan that is not yet installed may expect to carry.
   double uses = 1;
-  bool may_recode = true;
+  double top_up_share = 0;  ///< What top-ups are likely to add to the bill of any recoded plan.
   double frame_worth_bytes = planner::kFrameWorthBytes;
 };
 
@@ -50,8 +50,10 @@ class PlanBook {
   /// These certify what they take, and change nothing if that fails.
   Status advise(const planner::Advice& advice);
   Status take_refined(const planner::Advice& refined);
-  /// Keeps recoded plans off the link for a while, since it brings top-ups. Stripes have none, and may still use it.
+  /// The link brings top-ups, so for a while they count in the price of each recoded plan that crosses it.
   void shun(LinkEnds link, Instant now);
+  /// Top-ups have lately added this share to the bill, which the links that are shunned answer for.
+  void note_top_ups(double share);
   /// The places that the session holds, and that failures have closed.
   [[nodiscard]] std::vector<planner::Place> damage() const;
   /// What stand-ins have cost over the advice, and would for this backlog, as a multiple of what mending's processor
@@ -61,8 +63,8 @@ class PlanBook {
   [[nodiscard]] const planner::Plan& advised_plan() const { return preferred_.front()->plan; }
   /// What to plan around, as far as this session heeds it.
   [[nodiscard]] planner::Conditions conditions() const;
-  /// As `Outlook::exposure`, but the failures that the session cannot avoid close no plan, and a shunned link closes a
-  /// recoded one.
+  /// As `Outlook::exposure`, but the failures that the session cannot avoid close no plan, and a shunned link adds to a
+  /// recoded one's.
   [[nodiscard]] std::optional<double> exposure(const planner::Plan& plan) const;
   /// The session at the rate that is reserved for it.
   [[nodiscard]] network::Session as_reserved() const;
@@ -123,6 +125,10 @@ class PlanBook {
 
  private:
   using Candidates = std::vector<std::shared_ptr<Candidate>>;
+  struct Shun {
+    BackOff time;
+    double top_up_share = 0;  ///< The most that was seen meanwhile.
+  };
 
   [[nodiscard]] std::shared_ptr<Candidate> held(const planner::Plan& plan) const;
   /// Certifies the plan, unless it is one that the book holds.
@@ -148,7 +154,7 @@ class PlanBook {
   /// Whether the repair has no room for the reserved rate, while the advised stripes that keep up still decode.
   [[nodiscard]] bool only_advice_has_room() const;
   void fall_short();
-  [[nodiscard]] bool may_return(LinkEnds shunned, Instant now) const { return !shunned_for_.at(shunned).is_on(now); }
+  [[nodiscard]] bool may_return(LinkEnds shunned, Instant now) const { return !shuns_.at(shunned).time.is_on(now); }
   [[nodiscard]] bool is_unavoidable(NodeId from, NodeId to) const {
     return unavoidable_.contains(from) || unavoidable_.contains(to);
   }
@@ -174,7 +180,7 @@ class PlanBook {
   std::shared_ptr<Candidate> standby_;
   Candidates usable_;
   LinkSet shunned_;
-  std::map<LinkEnds, BackOff> shunned_for_;  ///< Also those that are back.
+  std::map<LinkEnds, Shun> shuns_;  ///< Also those that are back.
 
   std::optional<uint64_t> reviewed_version_;
   uint64_t repair_version_ = 0;

@@ -6,8 +6,8 @@
 
 namespace relaymesh::protocol {
 
-/// Keeps a session on stripes while top-ups cost it more than a small share of its bill. Relays tell of those seconds
-/// later, so promises count too, if there are more than lost packets and bursts that meet would explain.
+/// Says when top-ups count in the price of a recoded plan: while they pass a small share of the bill. Relays tell of
+/// those seconds later, so promises count too, if there are more than lost packets and bursts that meet would explain.
 ///
 /// In a congested mesh every input is late, so mixers are told to wait that much longer. The generation is expected no
 /// later for it, or flow control would not see the congestion.

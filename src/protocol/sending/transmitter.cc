@@ -31,8 +31,6 @@ constexpr Duration kProbeAfter = 100ms;
 /// Nothing follows a generation until its time at the session's pace is over, so a slow session sends small ones.
 constexpr Duration kLongestSlot = 500ms;
 constexpr uint8_t kMostPatience = 32;
-/// What a congested gateway pays to spare its mixers. Headers, spills and resends need the rest of the promised 15%.
-constexpr double kMostForStripes = 1.05;
 
 /// The size of each of the fewest equal parts that are no larger than `most`.
 size_t even_part(uint64_t total, size_t most) {
@@ -226,7 +224,7 @@ std::optional<Hold> Transmitter::send_on(Candidate* spill) {
   const uint64_t total = lost > 0 ? lost : stream_.unsent_bytes() + stream_.following_bytes();
   const bool single_route = lost == 0 && session_.stands_by();
   const Backlog backlog{total, most_generation_bytes(),
-                        1 + static_cast<double>(session_.totals.generations) / kGenerationsPerUse, may_recode(),
+                        1 + static_cast<double>(session_.totals.generations) / kGenerationsPerUse, top_up_share(),
                         session_.services.frame_price.worth_bytes()};
   Candidate& usual = single_route ? book.standby() : lost > 0 ? book.plainest(total) : book.pick(backlog);
   Candidate* wide = lost > 0 && wants_wide_stripes(*stream_.first_lost()) ? wide_stripes_.find() : nullptr;
@@ -235,7 +233,10 @@ std::optional<Hold> Transmitter::send_on(Candidate* spill) {
   size_t bytes = even_part(total, most);
   rate_.set_rates({book.least_mbps(usual), usual.bottleneck_mbps});
   if (lost == 0) {
-    const double stake = single_route || spill != nullptr ? 0 : book.stake_in_mending(candidate, backlog);
+    const bool spares_mixers =
+        session_.services.health.is_congested() && usual.plan.kind == planner::PlanKind::kStripes;
+    const double stake =
+        single_route || spill != nullptr || spares_mixers ? 0 : book.stake_in_mending(candidate, backlog);
     if (stake > 0 && session_.services.mend(session_.peer, stake) && now < stream_.unsent_since() + kMostWaitForMending)
       return wait_until(now + kLookAgain, Hold::kNone);
     if (const Instant ripe = ripe_at(bytes, most); ripe > now) return wait_until(ripe, Hold::kNone);
@@ -262,7 +263,11 @@ std::optional<Hold> Transmitter::send_on(Candidate* spill) {
   if (spill == nullptr) rate_.on_sent(bytes, recovery_.round_trip(), now);
   spillway_.on_sent(candidate, usual, bytes);
   book.note_sent(usual, bytes);
-  if (plan->layout.plan.recoded) session_.topped_up.on_recoded_generation(candidate.tariff.dollars(bytes));
+  if (plan->layout.plan.recoded) {
+    const double dollars = candidate.tariff.dollars(bytes);
+    session_.topped_up.on_recoded_generation(dollars);
+    session_.top_up_cost.on_recoded_generation(dollars, now);
+  }
   if (lost == 0) session_.services.on_sent(bytes);
   return std::nullopt;
 }
@@ -287,13 +292,10 @@ size_t Transmitter::most_generation_bytes() const {
                           std::max(credit_bytes_ / 2, 2 * kMaxKeptBytes));
 }
 
-bool Transmitter::may_recode() const {
-  if (session_.topped_up.is_on(context_.now())) return false;
-  if (!session_.services.health.is_congested()) return true;
+double Transmitter::top_up_share() const {
+  if (session_.topped_up.is_on(context_.now())) return std::max(session_.top_up_cost.share(), TopUpCost::kFearedShare);
   // Mixers take processor time that is short, and miss their deadlines.
-  const auto dollars = [](const Candidate& candidate) { return candidate.tariff.dollars(kMaxGenerationBytes); };
-  return dollars(session_.book->plainest(kMaxGenerationBytes)) >
-         kMostForStripes * dollars(session_.book->choose(kMaxGenerationBytes));
+  return session_.services.health.is_congested() ? TopUpCost::kFearedShare : 0;
 }
 
 Duration Transmitter::longest_linger(size_t generation_bytes, size_t most_bytes) const {
@@ -462,7 +464,10 @@ void Transmitter::weigh_top_ups(uint64_t promised) {
   if (!session_.services.options.replanning) return;
   TopUpGuard& guard = session_.topped_up;
   guard.on_promises(promises, context_.now());
-  guard.on_top_ups(session_.services.meter.take_top_up_dollars(session_.peer), context_.now());
+  const double dollars = session_.services.meter.take_top_up_dollars(session_.peer);
+  guard.on_top_ups(dollars, context_.now());
+  session_.top_up_cost.on_top_ups(dollars);
+  session_.book->note_top_ups(session_.top_up_cost.share());
   if (const auto& arrived = stream_.newest_arrived(); arrived && promises > 0 && guard.wants_an_audit())
     plans_.trace_promises(arrived->first, arrived->second);
 }

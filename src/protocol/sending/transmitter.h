@@ -61,7 +61,7 @@ class Transmitter final : public SendChannel {
   [[nodiscard]] uint32_t lacking(const Flight& lost, size_t most_bytes) const;
   [[nodiscard]] bool wants_wide_stripes(const Flight& lost) const;
   [[nodiscard]] size_t most_generation_bytes() const;
-  [[nodiscard]] bool may_recode() const;
+  [[nodiscard]] double top_up_share() const;
   [[nodiscard]] Duration longest_linger(size_t generation_bytes, size_t most_bytes) const;
   [[nodiscard]] Instant ripe_at(size_t generation_bytes, size_t most_bytes) const;
   /// These three are for bytes that are sent for the first time.

@@ -1,0 +1,29 @@
+# A fault that could not be avoided held a session on stripes, whatever they cost
+
+- **Found by:** An independent tester (a model), on bills under lasting faults, for the first two rows. The project's own sweep of 700 random maps and faults on virtual time, for the others.
+- **How it showed, cause and fix:** Bills are in dollars over the optimum.
+
+| Fault | Bill | Cause | Fix |
+|---|---|---|---|
+| A sender's uplink keeps promising top-ups | 1.66 | Honest mixers passed the promise on, and paid a symbol on each cable to end it | A relay with no mixer at or before it cannot owe one, so the next ignores its promise |
+| With z = 2, each bank has a dead uplink | 1.31 | Both lay on one stripe, and only the first failure of each stripe counted as unavoidable. The second closed every recoded plan | All count. Of a link's ends, the one with more failures is taken |
+| A relay sets marks at random, or a receiver's uplink promises | 1.16 to 1.91 | Promises switched recoding off, and a link that brought them closed its plans, though the top-ups cost little | Top-ups are a price, at what they were measured to cost. Nothing but a failure closes a plan |
+| An uplink forges | 1.59 | A `degraded` session could keep its advised plan only if that was recoded. Its stripes went by a dear cable to reach the forger | Any plan may serve |
+
+- **Test:** The last five of `tests/protocol/lasting_fault_test.cc`.
+- **Wrong guess:** That a session which doubts had tipped onto stripes would be mended. It was not while its plan for full generations was still the recoded one. It is now.
+- **Cost:** Where stripes are dear, a session pays for top-ups until relays have told of them, which takes a second or more. One map of the 700, with a lagging uplink, went from 1.32 to 1.50 in its first 15 s.
+  A relay that overstates the top-ups on its own links raises that price too.
+
+## Still open
+
+In the sweep, every session that could avoid its bad relays billed under 1.12. Of those that could not, 13 passed 1.15.
+
+| Maps | Bill | Why |
+|---|---|---|
+| 7 | 1.2 to 1.55 | A sender's uplink is late for every deadline. Each mixer then sends twice, which costs about as much as stripes |
+| 4 | 1.17 to 1.96 | With two bad relays no plan avoids both, so the optimum is taken to be that with no fault. The session rightly pays to avoid one |
+| 2 | 1.16, 1.20 | An uplink fails now and then. Until enough of its links have failed at once, the other end of each may be at fault, and the session pays to go round it |
+
+For the first row, mixers could leave out what is late, but an honest relay that is late would then thin the surplus. Or they could wait for it, but one relay could then stall a session.
+Neither was built. `LastingFault.AnUplinkThatIsAlwaysLateCostsLittleThoughItCannotBeAvoided` is expected to fail.
