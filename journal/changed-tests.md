@@ -319,3 +319,9 @@ Independent testers (models) read the replaced tests. These check less than they
 | `history_takeovers` | [No majority returns before it has heard](bugs/history-heals-a-stale-majority.md) of the takeover |
 | `api_ordeal` | Its operator removes failed files, so it would not see one move to `sent` |
 | `NamesAFullQuotaBeforeAWriteNeedsRoom` | Any probe may name the quota, and not only the first |
+
+## Starved relays on virtual packets
+
+| Test | Change |
+|---|---|
+| `HonestRelays.ThatAreStarvedAreNeitherRefusedNorNamed` | The virtual link now bounds a turn's work, as the real one does. That alone makes it pass, so [two harsher cases](bugs/narrow-relays-are-refused-and-named.md) were added that fail without the fix |

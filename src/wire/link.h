@@ -56,6 +56,11 @@ struct LinkMeasures {
   uint64_t repair_ip_bytes = 0;
   /// Of the last frames that were sent, how much the neighbour's core has yet to take.
   uint64_t held_bytes = 0;
+  /// How much it has taken, on this connection.
+  uint64_t taken_bytes = 0;
+  /// How much has come from it with no hole, and how much more it is known to have sent.
+  uint64_t arrived_bytes = 0;
+  uint64_t awaited_bytes = 0;
 };
 
 enum class LinkLoss : uint8_t {

@@ -5,6 +5,8 @@
 namespace relaymesh::wire {
 namespace {
 
+constexpr uint64_t kCatchingUpTag = 2;
+
 void write_report(Writer& writer, const HopReport& report) {
   writer.varint(static_cast<uint8_t>(report.input)).fixed(report.input_symbols).fixed(report.input_marks);
   writer.varint(static_cast<uint8_t>(report.output)).fixed(report.output_symbols).fixed(report.output_marks);
@@ -24,6 +26,12 @@ HopReport read_report(Reader& reader) {
 }
 
 }  // namespace
+
+Layer layer_of(const HopReport& report, Bytes inner) {
+  Writer extensions;
+  if (report.next_is_catching_up) write_extension(extensions, kCatchingUpTag, [](Writer&) {});
+  return {report, {}, std::move(inner), extensions.take()};
+}
 
 Bytes encode(const TraceQuery& query) {
   Writer writer;
@@ -67,6 +75,10 @@ std::optional<Layer> parse_layer(ByteView bytes) {
   Reader reader(bytes);
   Layer layer{read_report(reader)};
   layer.extensions = read_kept_extensions(reader, kMaxLayerBytes);
+  Reader extensions(layer.extensions);
+  read_extensions(extensions, [&](uint64_t tag, Reader&) {
+    if (tag == kCatchingUpTag) layer.report.next_is_catching_up = true;
+  });
   layer.mac = reader.array<8>();
   layer.inner = to_bytes(reader.rest());
   return reader.ok() ? std::optional(std::move(layer)) : std::nullopt;

@@ -51,6 +51,8 @@ struct HopReport {
   bool output_waited = false;  ///< This hop raised the congestion mark itself.
   NextLink next = NextLink::kUp;
   uint32_t held_ms = 0;  ///< From the trace's arrival to this reply.
+  /// When the wait for an answer ended, the next link was working off a long backlog.
+  bool next_is_catching_up = false;
 };
 
 /// The MAC covers the trace's stamp, the report and `inner`, so a hop that alters later reports breaks the
@@ -61,6 +63,9 @@ struct Layer {
   Bytes inner;
   Bytes extensions;  ///< Of the report, as they came.
 };
+
+/// Without its MAC.
+Layer layer_of(const HopReport& report, Bytes inner);
 
 Bytes encode(const TraceQuery& query);
 Bytes encode(const Layer& layer);

@@ -87,8 +87,15 @@ class HonestRelays : public ::testing::Test {
     }
   }
 
+  size_t wrong_answers_if_starved(const std::array<const char*, 3>& tier, double cores) {
+    machine.cores = cores;
+    for (const char* relay : tier) mesh.process(id[relay]).move_to(machine);
+    const Answers answers(mesh, 1min);
+    return answers.refusals + answers.names;
+  }
+
   DrawnNetwork id{std::string(kThreeTiers) + " r1-r5 r1-r6 r2-r4 r2-r6 r3-r4 r3-r5"};
-  VirtualMachine machine{0.0005};
+  VirtualMachine machine;
   StreamMesh mesh{id.network(), id.session(), {}, 1, PacketFaults{}};
 };
 
@@ -99,18 +106,35 @@ TEST_F(HonestRelays, OnNarrowLinksBringNoRefusal) {
 
 TEST_F(HonestRelays, OnVeryNarrowLinksBringNoRefusal) {
   for (const char* relay : {"r4", "r5", "r6"}) narrow(relay, 0.0003);
-  known_bug("refusals", [&] { EXPECT_EQ(Answers(mesh, 20s).refusals, 0U); });
+  EXPECT_EQ(Answers(mesh, 1min).refusals, 0U);
 }
 
 TEST_F(HonestRelays, OnVeryNarrowLinksAreNotNamed) {
   narrow("r4", 0.0001);
-  known_bug("names", [&] { EXPECT_EQ(Answers(mesh, 30s).names, 0U); });
+  EXPECT_EQ(Answers(mesh, 1min).names, 0U);
 }
 
 TEST_F(HonestRelays, ThatAreStarvedAreNeitherRefusedNorNamed) {
-  for (const char* relay : {"r1", "r2", "r3"}) mesh.process(id[relay]).move_to(machine);
-  const Answers answers(mesh, 30s);
-  known_bug("refusals", [&] { EXPECT_EQ(answers.refusals + answers.names, 0U); });
+  EXPECT_EQ(wrong_answers_if_starved({"r1", "r2", "r3"}, 0.0005), 0U);
+}
+
+TEST_F(HonestRelays, NorIfTheSendersOwnAnswerNoTestAtAll) {
+  EXPECT_EQ(wrong_answers_if_starved({"r1", "r2", "r3"}, 0.0002), 0U);
+}
+
+TEST_F(HonestRelays, NorIfTheirNeighboursKeepReportingThem) {
+  EXPECT_EQ(wrong_answers_if_starved({"r7", "r8", "r9"}, 0.0002), 0U);
+}
+
+TEST_F(HonestRelays, NorIfTheyGetNothingDoneForTenSeconds) {
+  known_bug("wrong_answers", [&] { EXPECT_EQ(wrong_answers_if_starved({"r1", "r2", "r3"}, 0.00001), 0U); });
+}
+
+TEST_F(HonestRelays, ThatStopWithABacklogAreRefusedInTime) {
+  for (const char* relay : {"r4", "r5", "r6"}) narrow(relay, 0.0003);
+  ASSERT_EQ(Answers(mesh, 5s).refusals, 0U);
+  for (const char* relay : {"r4", "r5"}) mesh.process(id[relay]).pause();
+  EXPECT_GT(Answers(mesh, 13s).refusals, 0U);
 }
 
 }  // namespace

@@ -47,7 +47,9 @@ class VirtualNode::StreamSocket final : public Socket, public std::enable_shared
 
   void wake() override { wake_at(mesh_.time.now()); }
   [[nodiscard]] wire::LinkMeasures measures() const override {
-    return {.silent_for = unanswered_pings_ > 0 ? mesh_.time.now() - overdue_since_ : Duration{}};
+    return {.silent_for = unanswered_pings_ > 0 ? mesh_.time.now() - overdue_since_ : Duration{},
+            .held_bytes = unread_bytes_,
+            .taken_bytes = read_bytes_};
   }
 
   void lose_frames() override {
@@ -112,6 +114,7 @@ class VirtualNode::StreamSocket final : public Socket, public std::enable_shared
       const Buffer frame = std::move(frames_.front().second);
       frames_.pop_front();
       unread_bytes_ -= frame.size() + wire::kLinkOverheadBytes;
+      read_bytes_ += frame.size() + wire::kLinkOverheadBytes;
       deliver(frame);
     }
     if (!frames_.empty()) {
@@ -148,6 +151,7 @@ class VirtualNode::StreamSocket final : public Socket, public std::enable_shared
   Instant read_at_;
   size_t frames_in_turn_ = 0;
   size_t unread_bytes_ = 0;
+  uint64_t read_bytes_ = 0;
   bool wants_room_ = false;
   bool awaits_ack_ = false;
   bool wrote_since_ = false;

@@ -11,6 +11,8 @@ constexpr size_t kSocketBytes = 4 << 20;
 constexpr size_t kLargestChatterBytes = 200;
 constexpr Duration kLongestQueue = 100ms;
 constexpr Duration kLongestReordering = 5ms;
+/// As on the real link, which then acknowledges before it goes on.
+constexpr Duration kMostWorkInATurn = 500us;
 
 }  // namespace
 
@@ -63,14 +65,16 @@ class VirtualNode::PacketSocket final : public Socket, public std::enable_shared
     wake_id_ = 0;
     for (const auto& [arrived, datagram] : std::exchange(unread_, {})) connection_.receive(datagram.view(), arrived);
     unread_bytes_ = 0;
-    while (is_open() && connection_.has_frames()) hand_over(connection_.take_frame(), peer, owner_);
+    const Duration most_work = owner_.queued_work() + kMostWorkInATurn;
+    while (is_open() && connection_.has_frames() && owner_.queued_work() < most_work)
+      hand_over(connection_.take_frame(), peer, owner_);
     if (!is_open()) return;
     while (const std::optional<io::Datagrams> datagrams = connection_.poll(owner_.now())) transmit(*datagrams);
     const bool silent = connection_.silent(owner_.now());
     // A silent link dials, and so finds out if the other end has let it go.
     const bool abandoned = silent && !reader() && peer.running() && !mesh_.is_cut(owner_.id(), peer.id());
     if (connection_.ending() || abandoned) return owner_.drop_socket(peer.id());
-    wake_at(connection_.wake_at());
+    wake_at(connection_.has_frames() ? owner_.now() : connection_.wake_at());
     if (std::exchange(silent_, silent) != silent) owner_.listener_->on_link_silent(peer.id(), silent);
     if (is_open() && connection_.writable() && std::exchange(wants_room_, false))
       owner_.listener_->on_writable(peer.id());

@@ -45,6 +45,7 @@ class VirtualProcess : public Runtime {
   void move_to(VirtualMachine& machine, int threads = 1);
   /// Queues the handling of a frame of this size, or of a task. Returns the true time at which that is done.
   Instant work_on(size_t bytes);
+  [[nodiscard]] Duration queued_work() const { return std::max(busy_until_, time_.now()) - time_.now(); }
   /// It goes on to the next link once it has read this much from one. A turn takes as long on any machine.
   [[nodiscard]] size_t bytes_of_a_turn() const;
 

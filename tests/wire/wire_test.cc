@@ -224,6 +224,14 @@ TEST(Traces, ComeBackAsTheyWereAndAreRefusedWhenCutShort) {
   expect_exact(again(parse_layer), encode(layer), 5);
 }
 
+TEST(Traces, AReportSaysThatItsLinkIsCatchingUpInAnExtension) {
+  const Layer layer = layer_of({.held_ms = UINT32_MAX, .next_is_catching_up = true}, {});
+  EXPECT_EQ(layer.extensions, (Bytes{2, 0}));
+  EXPECT_LE(encode(layer).size(), kMaxLayerBytes);
+  EXPECT_TRUE(parse_layer(encode(layer)).value().report.next_is_catching_up);
+  EXPECT_TRUE(layer_of({}, {}).extensions.empty());
+}
+
 TEST(Traces, AReportKeepsItsMacThoughItHasAnExtensionThatIsSkipped) {
   Writer extensions;
   write_extension(extensions, 1, [](Writer&) {});

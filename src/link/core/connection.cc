@@ -379,7 +379,10 @@ wire::LinkMeasures Connection::measures(Instant now) const {
                               .silent_for = liveness_.silent_for(now),
                               .sent_ip_bytes = account_.sent_ip_bytes,
                               .repair_ip_bytes = account_.repair_ip_bytes,
-                              .held_bytes = out_.next() + out_.unsent_bytes() - taken()};
+                              .held_bytes = out_.next() + out_.unsent_bytes() - taken(),
+                              .taken_bytes = taken(),
+                              .arrived_bytes = in_.whole(),
+                              .awaited_bytes = in_.newest() - in_.whole()};
   if (round_trip_.measured()) measures.round_trip = round_trip_.smoothed();
   if (recent_fresh_bytes_ > 0) measures.loss = loss();
   return measures;

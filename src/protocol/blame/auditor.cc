@@ -163,6 +163,7 @@ void Auditor::weigh(const Inquiry& inquiry, const TraceResult& result) {
     // Only where the delay arose, or one relay could excuse every link behind it.
     if (verdict.lag > 0s) health_.answered_late(link, verdict.lag);
     if (verdict.fault == LinkFault::kSilent && verdict.congested) health_.backed_up(link);
+    if (verdict.fault == LinkFault::kSilent && verdict.is_catching_up) health_.catching_up(link);
     if (hop + 1 < result.hops.size()) health_.answered(link, inquiry.traced);
     if (verdict.carried) health_.pass(link, inquiry.sent);
     if (verdict.carried && hop > 0 && verdicts[hop - 1].carried) health_.crossed(link.from, inquiry.sent);

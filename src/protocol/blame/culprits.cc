@@ -133,7 +133,8 @@ std::set<NodeId> Suspects::named(const network::Map& map, const LinkRecords& rec
   const auto has_lasted = [&](LinkEnds link, const LinkRecord& record) {
     const bool may_be_slow =
         is_outage(record.fault()) && (is_congested || behind.contains(link.from) || behind.contains(link.to));
-    const Instant since = std::max(record.failing_since(), record.is_proved_wrong() ? Instant() : awake_since);
+    const Instant since =
+        std::max(record.failing_since(), record.is_proved_wrong() ? Instant() : std::max(awake_since, record.moved()));
     const Duration lasted = (record.is_reported() ? now : record.failed()) - since;
     return is_closed(link, record) && lasted >= (may_be_slow ? kLongestBacklog : kNameAfter);
   };
@@ -143,6 +144,10 @@ std::set<NodeId> Suspects::named(const network::Map& map, const LinkRecords& rec
       troubled_neighbours(map, records, [](LinkEnds, const LinkRecord& record) { return record.is_proved_wrong(); });
   for (const auto& [relay, when] : implicated_) {
     if (when.last - when.first >= kNameAfter && wronged.contains(relay)) relays.insert(relay);
+  }
+  // One that is working off a backlog is behind with its other links too, and with taking back its reports.
+  for (const auto& [link, record] : records) {
+    if (now < record.moved() + kLongestBacklog && !wronged.contains(link.to)) relays.erase(link.to);
   }
   std::erase_if(relays, [&](NodeId relay) { return map.enrolment(relay).draining && !wronged.contains(relay); });
   return relays;

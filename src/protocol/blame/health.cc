@@ -202,6 +202,10 @@ void Health::backed_up(LinkEnds link) {
   if (LinkRecord* record = record_of(link)) record->on_backlog(runtime_.now());
 }
 
+void Health::catching_up(LinkEnds link) {
+  if (LinkRecord* record = record_of(link); record != nullptr && record->on_catching_up(runtime_.now())) on_evidence();
+}
+
 void Health::on_report(NodeId reporter, NodeId neighbour, bool is_down) {
   for (const LinkEnds link : {LinkEnds{reporter, neighbour}, LinkEnds{neighbour, reporter}}) {
     // Its plans start here, and end at a peer.

@@ -29,6 +29,8 @@ class Health {
   void answered_late(LinkEnds link, Duration lag);
   /// No answer has crossed it, and its sending end says that symbols queue for it. That only puts off a name.
   void backed_up(LinkEnds link);
+  /// Or that its backlog moves. Its silence so far then proves nothing, and names no one.
+  void catching_up(LinkEnds link);
   void decoded_in_time() { congestion_.on_prompt_generation(); }
   /// A generation was decoded this much later than z relays could have made it.
   void decoded_late(Duration late_by);

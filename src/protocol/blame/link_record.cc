@@ -87,11 +87,20 @@ bool LinkRecord::on_failure(LinkFault fault, wire::NextLink seen, Instant sent, 
 bool LinkRecord::on_answer(Instant sent, Instant now) {
   if (now < sent + kLongestQueue) behind_until_ = {};
   if (!is_failing()) return false;
+  const bool was_proved = end_outage();
+  return (fails_tests_ && !wrong_ && seen_out_ && on_pass(sent, now)) || was_proved;
+}
+
+bool LinkRecord::on_catching_up(Instant now) {
+  on_backlog(now);
+  moved_ = now;
+  return end_outage();
+}
+
+bool LinkRecord::end_outage() {
   unanswered_since_.reset();
   down_.reset();
-  if (!fails_tests_ || wrong_) return false;
-  const bool was_proved = std::exchange(proved_, std::nullopt).has_value();
-  return (seen_out_ && on_pass(sent, now)) || was_proved;
+  return fails_tests_ && !wrong_ && std::exchange(proved_, std::nullopt).has_value();
 }
 
 bool LinkRecord::on_pass(Instant sent, Instant now) {

@@ -43,6 +43,8 @@ class LinkRecord {
   /// It withdraws a silence. Returns whether there was one.
   bool on_late_answer(Duration lag, Instant now);
   void on_backlog(Instant now) { backed_up_until_ = now + kLongestBacklog; }
+  /// Its sending end sees its backlog move. Returns whether that withdraws a proof.
+  bool on_catching_up(Instant now);
   /// Something has just come out of a backlog that it may be in. Tests wait behind the rest, and their answers as long
   /// again, so for that time a silence proves nothing. Returns whether one had.
   bool on_progress(Duration late_by, Instant now);
@@ -77,6 +79,8 @@ class LinkRecord {
   /// The worst since it began to fail. A forger spoils traces too, so its latest fault is most often a silence.
   [[nodiscard]] LinkFault gravest_fault() const { return is_proved_wrong() ? *wrong_ : fault(); }
   [[nodiscard]] Instant failing_since() const { return since_; }
+  /// When its backlog was last said to move.
+  [[nodiscard]] Instant moved() const { return moved_; }
   /// The last test that it failed.
   [[nodiscard]] Instant failed() const { return failed_; }
   [[nodiscard]] bool has_failed_twice() const { return has_failed_twice_; }
@@ -113,6 +117,8 @@ class LinkRecord {
   };
 
   void begin_failing(Instant since, Instant now);
+  /// Something has crossed it. Returns whether an outage had been proved.
+  bool end_outage();
   void put_on_probation(Duration first_time, Instant now);
 
   bool ends_at_a_bank_;
@@ -141,6 +147,7 @@ class LinkRecord {
   Instant answered_late_;
   Instant backed_up_until_;
   Instant behind_until_;
+  Instant moved_ = Instant::min();
   Duration lag_{};
 };
 

@@ -65,7 +65,8 @@ std::vector<Verdict> judge(std::span<const TracedLink> links, std::span<const wi
     if (i + 1 == hops.size()) {
       verdicts.push_back({.fault = hops[i].next == NextLink::kDown ? LinkFault::kDown : LinkFault::kSilent,
                           .seen = hops[i].next,
-                          .congested = has_queued(hops[i])});
+                          .congested = has_queued(hops[i]),
+                          .is_catching_up = hops[i].next_is_catching_up});
       break;
     }
     verdicts.push_back(judge_link(links[i], hops[i], hops[i + 1]));

@@ -32,6 +32,8 @@ struct Verdict {
   bool carried = false;
   /// The symbols wait or waited in the sending end's queue, which is usual for a while in any burst.
   bool congested = false;
+  /// No answer crossed it, and its sending end says that it is working off a long backlog.
+  bool is_catching_up = false;
   /// How much longer than it was allowed the answer took across it.
   Duration lag{};
   Promise promise = Promise::kUnknown;

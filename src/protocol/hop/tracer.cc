@@ -105,6 +105,8 @@ void Tracer::on_timeout(const Key& key) {
     if (!is_overdue && context_.now() < pending.gives_up) return pending.timer->set(pending.gives_up);
     if (is_overdue) pending.report.next = wire::NextLink::kOverdue;
   }
+  const NodeId next = pending.route[pending.place + 1];
+  pending.report.next_is_catching_up = backlogs_[next].sees_one_move(links_.measures(next), context_.now());
   forget(pending, pending.report.next != wire::NextLink::kDown);
   answer(key, pending, {});
 }
@@ -123,6 +125,7 @@ void Tracer::on_link_silent(NodeId neighbour, bool silent) {
 
 void Tracer::on_link_down(NodeId neighbour) {
   silent_.erase(neighbour);
+  backlogs_.erase(neighbour);
   for (auto& [key, pending] : pending_) {
     if (pending.route[pending.place + 1] != neighbour) continue;
     pending.report.next = wire::NextLink::kDown;
@@ -150,7 +153,7 @@ void Tracer::answer(const Key& key, Pending& pending, const Bytes& inner) {
 
   // Each hop allows for the layers that the hops before it will add, so no honest reply is ever too long.
   const size_t most_inner = (pending.route.size() - pending.place - 1) * wire::kMaxLayerBytes;
-  wire::Layer layer{pending.report, {}, inner.size() <= most_inner ? inner : Bytes{}};
+  wire::Layer layer = wire::layer_of(pending.report, inner.size() <= most_inner ? inner : Bytes{});
   layer.mac = context_.keyring.mac(key.first, wire::authenticated_bytes(key.second, layer));
   wire::Frame reply = wire::encode(wire::TraceReply{key.first, key.second, wire::encode(layer)});
   if (pending.place == 1) reply.member = pending.member;

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "protocol/hop/backlog_watch.h"
 #include "protocol/hop/courier.h"
 #include "protocol/hop/plan_table.h"
 
@@ -66,6 +67,7 @@ class Tracer {
   const PlanTable& plans_;
   const wire::Links& links_;
   std::set<NodeId> silent_;
+  std::map<NodeId, BacklogWatch> backlogs_;
   std::map<Key, Pending> pending_;
   std::unordered_map<NodeId, size_t> pending_by_origin_;
 };
