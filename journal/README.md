@@ -12,6 +12,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Fitting every check into 90 minutes on two cores](checks.md)
 - [Checking the tests that were replaced](changed-tests.md)
 - [The load under which tests run](ci-load.md)
+- [Running the threads under ThreadSanitizer](thread-sanitizer.md)
 - [What the fixes of 0.3.0 cost](cost-of-the-fixes.md)
 - [The history checker](history-checker.md)
 - [The simulator, and what it found](simulator.md)

@@ -1,0 +1,15 @@
+# Running the threads under ThreadSanitizer
+
+```sh
+CXX=clang++ CXXFLAGS=-fsanitize=thread LDFLAGS=-fsanitize=thread cmake -S . -B build-threads -G Ninja -DRELAYMESH_TESTS=ON
+```
+
+The small heap is left out of that build, since it would hide allocations. `TSAN_OPTIONS=log_path=PATH` catches the reports of every process.
+
+| Run once, on three cores | Reports |
+|---|---|
+| `links_test`, with its link threads, `http_test` and `io_test`: 231 tests | None |
+| `api_` `audit_log`, `batches`, `certificates`, `commands`, `folders`, `hsm`, `many`, `members`, `multipart`, `send_all`, `sending` and `uploads` | None |
+| `mesh_members`, `mesh_promises`, and `operations_` `group`, `ledger` and `map_changes` | None |
+
+A gateway lends a link only above 480 Mbit/s, so link threads probably ran only in `links_test`. The build is not part of `scripts/test`.
