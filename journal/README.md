@@ -145,28 +145,31 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 
 ## Bugs that are open, in whole or in part
 
+- [A fork that said `ends_if_sent_again` did not](bugs/repeat-refused-while-a-fork-awaits-bytes.md)
 - [A group whose disks all have 0 bytes left cannot collect to make room (open)](bugs/full-group-cannot-collect.md)
-- [Small batches filled every disk of a group (partly open)](bugs/small-batches-overfill-the-disks.md)
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
-- [`infeasible` came late, and batches crossed the broken cut](bugs/late-refusals.md)
+- [One bad bit in a page of names hid up to 128 sound batches](bugs/damaged-name-hides-sound-bytes.md)
 - [Open: a sender's old backup forks if its peer keeps no receipts](bugs/old-backup-forks-without-vault.md)
 - [Overload could raise the bill](bugs/overload-thins-and-names.md)
 - [Plans far above the optimum on tight maps](bugs/plan-far-above-optimum.md)
+- [Small batches filled every disk of a group (partly open)](bugs/small-batches-overfill-the-disks.md)
 - [The first start on a store of 0.2.0 failed on a full disk](bugs/upgrade-needs-free-disk.md)
-- [`bill` passes though the pages of a run that nobody witnessed are missing](bugs/bill-passes-unwitnessed-runs.md)
-- [Commands wait up to 37 s on a silent member (open)](bugs/commands-wait-on-a-silent-member.md)
-- [One bad bit in a page of names hid up to 128 sound batches](bugs/damaged-name-hides-sound-bytes.md)
-- [A fork that said `ends_if_sent_again` did not](bugs/repeat-refused-while-a-fork-awaits-bytes.md)
-- [A peer that was down was taken for a broken cut (open)](bugs/dead-peer-taken-for-a-broken-cut.md)
-- [`mesh_overload` can break promise 5 (open)](bugs/starved-mesh-passes-the-bill.md)
+- [`bill` passed though the pages of a run were missing](bugs/bill-passes-unwitnessed-runs.md)
+- [`infeasible` came late, and batches crossed the broken cut](bugs/late-refusals.md)
 
 ## Fixed bugs
 
-- [`422` went on after the relays were mended, while the peer was down](bugs/peer-down-keeps-422.md)
+- ["The group can lose any one site" was false](bugs/can-lose-a-site-is-false.md)
+- [A `PUT` with no length was an empty batch](bugs/put-with-no-length.md)
+- [A `chmod -R` after a `cp -a` reordered marked files](bugs/chmod-after-cp-a-reorders.md)
+- [A `chmod -R` beside a busy writer reordered marked files](bugs/chmod-job-reorders-marked-files.md)
+- [A `chmod` made a done file vanish, and it or a long name stopped an outbox](bugs/unchecked-file-taken-for-another.md)
+- [A `chmod` made an early marker count](bugs/chmod-revives-a-marker.md)
 - [A backlog larger than the free disk delivered nothing](bugs/backlog-wedges-collector.md)
 - [A backup of an earlier chain erased unread batches](bugs/old-backup-erases-batches.md)
 - [A bad bank's small frames took most of each turn of the loop](bugs/a-flood-took-most-of-each-turn.md)
 - [A bad relay and late honest ones cost a resend within z](bugs/resend-within-z.md)
+- [A bad sector with no batch in it stopped a start and `store salvage`](bugs/bad-sector-stops-a-start.md)
 - [A bank could forge its peer's side of the chain](bugs/bank-forges-chain.md)
 - [A batch in doubt was called stored](bugs/doubted-file-filed-as-sent.md)
 - [A batch larger than one member's whole disk got `429` for ever](bugs/small-member-gives-429.md)
@@ -178,18 +181,20 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A batch was pending after its receipt](bugs/pending-after-receipt.md)
 - [A busy link closed with no fault present](bugs/link-replaced-under-load.md)
 - [A carrier that took over a dead relay's id was still blamed for it](bugs/new-carrier-inherits-blame.md)
+- [A certificate with an RSA key of 2,047 bits got in](bugs/short-rsa-key-gets-in.md)
 - [A change of owner hid the batches of a removed session](bugs/failover-hides-removed-session.md)
 - [A checkpoint cut a restored receiver's own retention](bugs/checkpoint-cuts-own-retention.md)
-- [A `chmod -R` after a `cp -a` reordered marked files](bugs/chmod-after-cp-a-reorders.md)
-- [A `chmod -R` beside a busy writer reordered marked files](bugs/chmod-job-reorders-marked-files.md)
 - [A clean-up of old files let a second collector start](bugs/cleanup-unlocks-collector.md)
 - [A closed last page hid a later run from `bill`](bugs/closed-last-page-hides-a-later-run.md)
 - [A collection ahead of a refill counted for other batches](bugs/collection-ahead-of-another-chain.md)
+- [A coordinator that first started on a full disk never stored its audit key](bugs/audit-key-lost-on-a-full-disk.md)
+- [A coordinator's start took a map that some nodes were too old for](bugs/coordinator-start-skips-wire-guard.md)
 - [A copy of the outbox renewed a stale marker](bugs/copy-renews-marker.md)
 - [A copy that brought the marker first, and was cut short, had half its file delivered](bugs/cut-copy-passes-for-whole.md)
 - [A crash lost the payload of batches that had had their receipts for seconds](bugs/crash-loses-receipted-payload.md)
 - [A credit with a quantity of zero hid an overcharge](bugs/credit-with-zero-quantity.md)
 - [A cut download was saved and collected](bugs/receive-keeps-cut-download.md)
+- [A damaged copy replaced both sound ones](bugs/damaged-copy-replaces-sound-ones.md)
 - [A damaged page of names that the start met left a gateway dead, and ready](bugs/damaged-page-at-start-looks-ready.md)
 - [A damaged volume of the vault let a wiped sender deliver repeats twice](bugs/damaged-vault-doubles-repeats.md)
 - [A dead last member made `send` give up at once](bugs/dead-last-member-ends-send.md)
@@ -205,12 +210,15 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A displaced gateway confirmed a collection](bugs/displaced-confirms-collection.md)
 - [A drained relay that had stopped used up z](bugs/retired-relay-uses-up-z.md)
 - [A dropped file that the bank submitted again was held again after a restart](bugs/folders-hold-resubmitted.md)
+- [A fault that could not be avoided held a session on stripes, whatever they cost](bugs/stripes-whatever-they-cost.md)
 - [A feasible session got `422` as its peer came back](bugs/peer-return-gives-wrong-422.md)
+- [A file in doubt that was put back went to `failed` again](bugs/file-put-back-fails-again.md)
 - [A file that came unseen with an old marker overtook earlier files](bugs/old-marker-overtakes.md)
 - [A file that waited for an id's second firm went to the first, if the id returned to it](bugs/second-firms-file-goes-to-the-first.md)
 - [A file that was renamed over SFTP was never sent](bugs/sftp-rename-never-taken.md)
 - [A file that was replaced while it was taken was sent in part](bugs/replaced-file-sent-half-written.md)
 - [A file that was rewritten in `sending/` was sent with no word from its writer](bugs/file-written-after-it-was-taken.md)
+- [A file was put in doubt though its peer had run throughout](bugs/folders-forget-the-peers-epoch.md)
 - [A file was sent twice after a stop longer than ids are kept](bugs/folders-double-after-long-stop.md)
 - [A firewall on one member stopped every shard of which it was second holder](bugs/deaf-second-holder-stops-shard.md)
 - [A flag lost to its variable](bugs/flag-loses-to-variable.md)
@@ -230,17 +238,21 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A group whose disks were over half full never came back from a restart](bugs/half-full-group-never-returns.md)
 - [A group's long poll missed a peer that moved during it](bugs/group-poll-misses-batches.md)
 - [A group's owners each promised the same free space](bugs/owners-overfill-the-disks.md)
+- [A held certificate, and one under a revoked authority, got in](bugs/certificate-lists-of-renewed-and-middle-authorities.md)
 - [A held file that was moved in before a failed `rm -r` deleted, or before a restart, had the deleted files collected](bugs/held-file-moved-in-before-the-deleting.md)
 - [A held file was lost if an `rm -r` met it just after it was moved into the inbox](bugs/held-file-moved-in-and-deleted.md)
 - [A held file was lost if another machine moved it into the inbox just before an `rm -r`](bugs/held-file-moved-in-unseen.md)
 - [A journal could take frames from the blocks of an earlier one](bugs/journal-stale-blocks.md)
 - [A journal that a full disk left in one file stayed so](bugs/second-journal-never-returns.md)
+- [A kill on a full disk went back to a map in which a revoked key was valid](bugs/kill-on-a-full-disk-forgets-revocation.md)
 - [A kill or a full disk ate a file's marker](bugs/ready-marker-eaten.md)
+- [A kill stranded a file behind the folders' own empty checksum](bugs/kill-leaves-empty-checksum.md)
 - [A large backlog that was moved away came again when the empty inbox was tidied](bugs/backlog-tidy-doubles.md)
 - [A large batch started again at each restart](bugs/big-batch-starts-again.md)
 - [A large fork could be neither listed nor resolved](bugs/big-fork-cannot-be-resolved.md)
 - [A leading line break, or a whole URL, got `400`](bugs/leading-crlf-or-whole-url.md)
 - [A limit on threads aborted a gateway](bugs/thread-limit-aborts-gateway.md)
+- [A limited token saw other peers' files, and all metrics](bugs/limited-token-sees-too-much.md)
 - [A link crawled once its repairs were spent](bugs/link-crawls-without-repairs.md)
 - [A link stayed closed on the word of a process that was gone](bugs/report-outlives-its-process.md)
 - [A link that was cut one way counted as starved](bugs/one-way-cut-counts-as-starved.md)
@@ -252,8 +264,10 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A long refill dropped a restored receiver's own batches and names](bugs/long-refill-drops-old-batches.md)
 - [A long refill onto a full disk stopped every session's collections](bugs/long-refill-stops-full-store.md)
 - [A lookup by `?id=` denied a batch whose id has a space](bugs/lookup-misses-spaces.md)
+- [A lost cursor doubled files that the importer was removing](bugs/new-cursor-doubles-removed-files.md)
 - [A lost machine lost the unread files of its hot folders](bugs/collected-once-written.md)
 - [A map that replaced a relay billed that relay's last second at $0](bugs/replaced-relay-billed-at-zero.md)
+- [A map that was taken on a full disk never got its audit line](bugs/audit-log-misses-a-map.md)
 - [A marked file passed one that was renamed in before it](bugs/marked-file-passes-renamed.md)
 - [A member of 0.3.1 copied a new group's identity, and took it over](bugs/old-release-copies-the-identity.md)
 - [A member on an old map took a shard, and its whole group denied receipted batches](bugs/member-on-old-map-denies-batches.md)
@@ -264,16 +278,20 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A member that was paused for seconds usually got a whole new copy](bugs/short-pause-costs-whole-copy.md)
 - [A member that was ready again still answered `503 no_owner`](bugs/ready-member-has-no-owner.md)
 - [A member whose shard store was moved aside wrote an empty one over the sound copies](bugs/missing-shard-store-wipes-copies.md)
+- [A member's crash put an unsent file in `failed`](bugs/unheard-peer-fails-files.md)
 - [A missing `second-journal` passed `store check`, and was not logged](bugs/missing-second-journal-unseen.md)
 - [A mistaken founder replaced the records of members that ran 0.3.1](bugs/mistaken-founder-outranks-old-release.md)
 - [A moment without space or descriptors latched `disk_failed`, and a full disk stopped the start](bugs/shortage-latches-disk-failed.md)
 - [A move to even the load hid an absent sender's batches from `GET /v1/inbox`](bugs/planned-move-hides-absent-senders-batches.md)
 - [A name that the file system refused stopped the inbox](bugs/refused-name-stops-inbox.md)
+- [A new `send` refused a file that a fork had dropped before it began](bugs/new-send-refuses-an-old-drop.md)
 - [A new cursor had no chain, and skipped batches after a rollback](bugs/new-cursor-skips-batches.md)
 - [A new file hid a rollback from the hot folders](bugs/new-file-hides-rollback.md)
 - [A new file was filed as sent on an older file's receipt](bugs/old-receipt-for-new-file.md)
 - [A new firm under a departed bank's id read its old batches](bugs/reused-bank-id.md)
+- [A new format reached a member that could not read it](bugs/new-format-reaches-old-member.md)
 - [A new map made a group refuse batches to a peer that was down](bugs/handover-stops-spooling.md)
+- [A new map made infeasible sessions accept batches](bugs/new-map-forgets-a-broken-cut.md)
 - [A node never tried its coordinator's second address](bugs/http-tries-one-address.md)
 - [A node that held only its second listed key was cut off](bugs/second-listed-key-is-dead.md)
 - [A node that stopped while out of the map never started again, and SIGHUP killed one that was starting](bugs/node-added-back.md)
@@ -281,12 +299,17 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A node that woke from a pause closed its own links](bugs/paused-node-closes-its-links.md)
 - [A page of names that could not be read gave blank entries](bugs/unreadable-page-gives-blanks.md)
 - [A passing shortage of disk space gave `413`, which is final](bugs/passing-shortage-gives-413.md)
+- [A paused member made a long poll miss the others' batches](bugs/paused-member-deafens-a-poll.md)
+- [A paused or slow member stopped the owner's other uploads](bugs/forwarder-holds-the-turnstile.md)
+- [A peer forgot whom a takeover had left behind](bugs/new-key-lifts-the-fence.md)
+- [A peer gave receipts to members on 0.3.3 that were left behind](bugs/fence-passes-old-members.md)
 - [A peer that was down made `receive --all` crawl](bugs/down-peer-slows-receive-all.md)
+- [A peer that was down was taken for a broken cut](bugs/dead-peer-taken-for-a-broken-cut.md)
 - [A peer's old backup put files in `failed` that were then delivered](bugs/peers-restore-fails-delivered-files.md)
 - [A plain refusal became `504 in_doubt` while a group was founded](bugs/founding-doubts-a-refusal.md)
 - [A policy missed a relay whose region was spelt in another case](bugs/policy-misses-relay-by-case.md)
+- [A poll denied a channel that had left the map](bugs/poll-denies-a-channel-that-left.md)
 - [A process that had not heard of its clone denied a stored batch](bugs/clone-denies-batch.md)
-- [A `PUT` with no length was an empty batch](bugs/put-with-no-length.md)
 - [A reader that kept removing and making `inbox/PEER` got files twice](bugs/remade-inbox-doubles-files.md)
 - [A receiver gave a receipt for a batch that it knew it had lost](bugs/receipt-for-batch-known-lost.md)
 - [A receiver on a backup older than the sender's names stayed stopped](bugs/old-backup-sticks-hot-folders.md)
@@ -294,58 +317,79 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A receiver's limit on names made a wiped sender deliver a repeat twice](bugs/name-limit-doubles-batch.md)
 - [A refill and then a wipe revived a forgotten name](bugs/refill-redates-names.md)
 - [A refill filled the inbox with collected batches, and restarted their retention](bugs/refill-restarts-retention.md)
+- [A refill kept a shared file once for each peer](bugs/refill-multiplies-a-shared-file.md)
 - [A refill that ran out of disk kept that disk full until a restart](bugs/refill-fills-a-disk-for-good.md)
 - [A refilled receiver's receipts carried the day of the refill](bugs/refill-redates-receipts.md)
-- [A refused change of members was carried out by the next one](bugs/refused-change-happens-later.md)
 - [A refused `collected` still collected, and unread batches were deleted](bugs/refused-collection-deletes.md)
+- [A refused change of members was carried out by the next one](bugs/refused-change-happens-later.md)
 - [A relay that spoilt some answers put a refusal off](bugs/spoilt-answers-put-off-refusal.md)
 - [A relay that stopped beside dead neighbours hid a broken cut](bugs/stopped-relay-hides-the-cut.md)
 - [A relay with dead neighbours was closed, and a feasible session got `422`](bugs/refused-on-a-guess.md)
 - [A removal was taken though too few members answered, and stopped the shards that still served](bugs/removal-stops-shards.md)
-- [A repeated file let a later one overtake an earlier one](bugs/repeated-file-breaks-order.md)
 - [A repeated `send` failed at once after its gateway's restart](bugs/send-repeat-fails-after-restart.md)
+- [A repeated file let a later one overtake an earlier one](bugs/repeated-file-breaks-order.md)
+- [A repeated request got `207` with every part refused](bugs/every-part-refused-with-207.md)
+- [A replaced gateway said that there were no more receipts](bugs/replaced-gateway-denies-receipts.md)
 - [A replaced machine handed over collected files again](bugs/new-machine-doubles-files.md)
 - [A replaced machine that returned ignored the proof of its replacement](bugs/replaced-gateway-ignores-dismissal.md)
+- [A restart forgot a handover that neighbours had shown](bugs/restart-forgets-handover.md)
+- [A restart in a takeover set the best copy aside](bugs/restart-in-a-takeover.md)
 - [A restart went back to a map in which a revoked key was valid](bugs/restart-forgets-revocation.md)
 - [A restore or a revocation moved receipts out of their period](bugs/restored-sender-misdates-receipts.md)
+- [A restored coordinator stayed on its backup's map, where a retired key could publish](bugs/restored-coordinator-stays-behind.md)
 - [A restored gateway denied the sessions that its old map lacked](bugs/restored-map-denies-session.md)
 - [A restored gateway took a bank that had left, returned and rotated its key for another firm](bugs/returned-bank-is-a-stranger.md)
 - [A restored gateway trusted an old map that a session had left](bugs/old-map-denies-returned-session.md)
 - [A restored map refused a refill, and the session hung](bugs/old-map-refuses-checkpoint.md)
 - [A restored receiver answered a look-up with an id's older use](bugs/old-inbox-gives-older-use-of-id.md)
 - [A restored receiver said that a removed session had no batches](bugs/old-disk-hides-removed-session.md)
+- [A restored root sent a waiting file a second time](bugs/restored-root-sends-a-file-again.md)
 - [A restored sender answered for a name that had been used again](bugs/restored-gateway-refuses-delivered-batch.md)
 - [A restored sender booked its old batches as payload again](bugs/restore-doubles-payload.md)
 - [A restored sender refused a delivered batch as `session_closing`](bugs/closing-refuses-delivered-batch.md)
 - [A restored sender that had forked gave the receipt of an id's older use](bugs/forked-sender-gives-older-use-of-id.md)
 - [A restored sender took on its peer's shorter name retention](bugs/peer-setting-cuts-name-retention.md)
 - [A resumed or encoded upload got a receipt for other bytes](bugs/partial-put-is-delivered.md)
+- [A revocation never spread once a request for it was dropped](bugs/revocation-never-spreads.md)
+- [A revoked certificate got in](bugs/revoked-certificate-gets-in.md)
+- [A running client never showed its renewed certificate](bugs/renewed-certificate-never-shown.md)
 - [A salvaged batch with a file name could not be sent again](bugs/salvaged-named-batch-cannot-be-sent.md)
 - [A second map of one version repriced past traffic](bugs/twin-map-reprices-ledger.md)
 - [A second restore copied the first one's ledger](bugs/second-restore-copies-old-ledger.md)
+- [A second upgrade erased what 0.3.3 had logged meanwhile](bugs/second-upgrade-erases-audit-lines.md)
 - [A sender at its limit on names answered `429` for ever](bugs/names-never-forgotten.md)
 - [A sender that started while its receiver withheld receipts never caught up](bugs/withheld-receipts-stop-sender.md)
 - [A sender that started without a segment froze for every peer](bugs/lost-segment-freezes-gateway.md)
 - [A sender with a backlog accepted batches for a broken cut after one pause](bugs/busy-sender-accepts-after-a-pause.md)
 - [A sender with a backlog accepts batches for a broken cut after a second pause](bugs/busy-sender-accepts-after-a-second-pause.md)
 - [A sender with a lost disk fetched batches back across a broken cut](bugs/infeasible-session-fetches-batches.md)
+- [A sending rule for one file's name was ignored](bugs/rule-for-one-file-is-ignored.md)
 - [A session held its batches for good, and never refused](bugs/refusal-never-proved.md)
 - [A session that left the map hid and stranded its batches](bugs/removed-session-hides-batches.md)
 - [A session was refused because its cheapest copies formed a cycle](bugs/carrier-copies-cycle-refused.md)
+- [A shard on half full disks never returned after a power cut](bugs/half-full-disks-never-return.md)
 - [A shard that was handed on took its last second of payload out of the statement](bugs/handover-drops-payload.md)
 - [A short vault let go of names that the sender still needed](bugs/short-vault-drops-early-names.md)
 - [A short-lived clone left the original refused, and never `displaced`](bugs/clone-strands-original.md)
-- [A slow reader's download ended short](bugs/slow-download-is-cut.md)
+- [A shortage of descriptors in a repair passed for damage](bugs/shortage-spoils-a-repair.md)
+- [A shortage of descriptors was taken for damage](bugs/shortage-taken-for-damage.md)
 - [A slow `rm -r` of many files passed for a reader](bugs/slow-rm-passes-for-a-reader.md)
+- [A slow member's network cut off a multipart request again and again](bugs/slow-member-cuts-off-multipart.md)
+- [A slow reader's download ended short](bugs/slow-download-is-cut.md)
 - [A stale draft of a group took the place of a lone store](bugs/stale-draft-becomes-group.md)
 - [A start on a full disk without a segment ruined the journal](bugs/dropped-part-ruins-journal.md)
+- [A starved gateway answered `503` before it could learn that the mesh lagged](bugs/starved-gateway-gives-up-at-once.md)
+- [A starved mesh that lost nothing resent whole windows](bugs/starved-mesh-passes-the-bill.md)
+- [A stop during a call of the token crashed or hung](bugs/stop-during-a-token-call.md)
 - [A stop left a waiting submission out of the audit log](bugs/stop-drops-audit-lines.md)
 - [A stopped `receive` never printed files that it had saved](bugs/receive-never-prints-file.md)
 - [A store whose lost batches were fetched back was still called damaged](bugs/mended-store-still-called-damaged.md)
+- [A takeover ignored a member that was being removed](bugs/takeover-ignores-a-leaving-member.md)
 - [A thin generation in the hostile close at 6 Gbit/s](bugs/thin-at-the-close.md)
 - [A total of bytes that a spreadsheet had shortened was called false](bugs/shortened-total-of-bytes.md)
 - [A volume that came late, or was away, gave files the wrong bytes](bugs/late-mount.md)
 - [A volume that was away for a second stranded files](bugs/disk-hiccup-strands-files.md)
+- [A waiting `send --all` sent again what a fork had dropped](bugs/send-all-resends-a-dropped-batch.md)
 - [A waiting file was overtaken, if another program took its id](bugs/taken-id-breaks-order.md)
 - [A waiting file went to a newcomer once the folders' `keys` was tidied away](bugs/tidied-keys-let-a-file-go.md)
 - [A warning that tests did not bear out held every batch for 5 s](bugs/warning-holds-every-batch.md)
@@ -356,12 +400,14 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A wiped sender learned names that it had forgotten](bugs/wipe-revives-forgotten-names.md)
 - [A withdrawn token was still given batches](bugs/withdrawn-token-keeps-open-requests.md)
 - [A write to etcd was sent twice, and lost to itself](bugs/etcd-swap-loses-to-itself.md)
-- [`accepted_through` counted batches that were not yet synced](bugs/accepted-through-before-sync.md)
+- [After a blip, a member never again answered a large upload](bugs/uploads-hang-after-a-blip.md)
+- [After a crash at `fork resolve`, the audit log named dropped batches for good](bugs/audit-log-misses-a-renumbering.md)
 - [After a crash, hot folders held their own files as if a fork had dropped them](bugs/folders-fail-own-files.md)
 - [After a fork was resolved, a session reported two copies and had one](bugs/resolve-leaves-unsigned-collection.md)
 - [After a gateway's restore, `bill` failed with nothing missing, or passed with most of it missing](bugs/two-lost-disks-lower-bill.md)
 - [After a group's owner was paused, the dashboard counted its traffic again](bugs/dashboard-counts-a-members-past-again.md)
 - [After a long outage, `422` outlasted the repair by up to 4 s](bugs/long-outage-keeps-422.md)
+- [After a power loss, one flipped bit dropped a second's accepted batches](bugs/flipped-bit-after-a-power-loss.md)
 - [After a price change, the ledger's own figures were `price_too_high`](bugs/price-change-disputes-ledgers-figures.md)
 - [After a restore, lost days passed for days on which the gateway was stopped](bugs/restored-gateway-hides-lost-days.md)
 - [After a snapshot was restored, hot folders sent a file that `fork resolve` dropped](bugs/snapshot-vouches-for-a-dropped-file.md)
@@ -369,27 +415,32 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [After both disks rolled back, `collected` took any number](bugs/collected-takes-any-number.md)
 - [After recovery from a stolen key, honest traffic stayed on the thief's ledger page](bugs/recovery-map-on-the-thiefs-page.md)
 - [After the recovery from a stolen operator's key, a bank was another firm for good](bugs/operator-key-recovery-strands-bank.md)
-- [An archive that dates everything 1970 stranded files whose markers came first](bugs/undated-archive-strands-files.md)
-- [An empty `RELAYMESH_GATEWAY` meant the default gateway](bugs/empty-variable-means-default.md)
-- [An identical file under a used name was logged as sent](bugs/identical-file-logged-as-sent.md)
-- [An inbox that was full of names told its bank to collect](bugs/full-of-names-says-collect.md)
-- [An interrupted `rsync -aP` had half a file delivered](bugs/interrupted-rsync-sends-half-file.md)
-- [An interrupted `rsync -P` with no `-t` has half a file delivered](bugs/rsync-without-times-sends-half-file.md)
-- [An invoice at three times the price was `ok`, if the price had since risen](bugs/invoice-passes-at-later-price.md)
-- [An invoice lost charges, and its totals were counted as fees](bugs/invoice-rows-misread.md)
-- [An invoice passed though its total left out its own credit](bugs/total-leaves-out-a-credit.md)
-- [An old backup on a read-only disk answered look-ups by name](bugs/read-only-backup-answers-by-name.md)
-- [An open fork went on ageing](bugs/fork-ages-while-stopped.md)
-- [An owner on 0.3.3 took a named channel for the unnamed one](bugs/old-owner-ignored-the-channel.md)
-- [An owner that had lost a sender's relays kept its shard for good](bugs/cut-off-owner-waits-for-absent-sender.md)
-- [An owner that had lost its relays kept its shards](bugs/owner-keeps-shard-without-relays.md)
-- [An owner with no route to a peer kept the shard while a long upload lasted](bugs/owner-waits-for-upload.md)
 - [An `rm -r` that failed on a new file collected the unread files](bugs/failed-rm-collects-unread.md)
 - [An `rm -r` that is interrupted among the held files collects them](bugs/interrupted-rm-collects-held-files.md)
 - [An `rm -r` that lists the inbox between the moves of two held files collects the first](bugs/rm-lists-between-two-moves.md)
 - [An `rm -r` that paused after its listing, while a file came, collected the unread files](bugs/rm-that-pauses-after-its-listing.md)
 - [An `rm -r` that paused before the folder itself collected every unread file](bugs/rm-that-pauses-before-the-folder.md)
 - [An `rm -rf` of all the hot folders collected the held files](bugs/rm-rf-collects-held-files.md)
+- [An archive that dates everything 1970 stranded files whose markers came first](bugs/undated-archive-strands-files.md)
+- [An empty `RELAYMESH_GATEWAY` meant the default gateway](bugs/empty-variable-means-default.md)
+- [An empty part got a receipt for the next part's bytes](bugs/empty-part-swallows-the-next.md)
+- [An identical file under a used name was logged as sent](bugs/identical-file-logged-as-sent.md)
+- [An importer's leftover in the inbox stopped collection](bugs/leftover-stops-collection.md)
+- [An inbox that was full of names told its bank to collect](bugs/full-of-names-says-collect.md)
+- [An interrupted `rsync -P` with no `-t` has half a file delivered](bugs/rsync-without-times-sends-half-file.md)
+- [An interrupted `rsync -aP` had half a file delivered](bugs/interrupted-rsync-sends-half-file.md)
+- [An invoice at three times the price was `ok`, if the price had since risen](bugs/invoice-passes-at-later-price.md)
+- [An invoice lost charges, and its totals were counted as fees](bugs/invoice-rows-misread.md)
+- [An invoice passed though its total left out its own credit](bugs/total-leaves-out-a-credit.md)
+- [An old backup on a read-only disk answered look-ups by name](bugs/read-only-backup-answers-by-name.md)
+- [An old disk gave `accepted_through` for a channel that had left](bugs/old-disk-says-accepted-through.md)
+- [An open fork went on ageing](bugs/fork-ages-while-stopped.md)
+- [An owner on 0.3.3 took a named channel for the unnamed one](bugs/old-owner-ignored-the-channel.md)
+- [An owner that had lost a sender's relays kept its shard for good](bugs/cut-off-owner-waits-for-absent-sender.md)
+- [An owner that had lost its relays kept its shards](bugs/owner-keeps-shard-without-relays.md)
+- [An owner with no route to a peer kept the shard while a long upload lasted](bugs/owner-waits-for-upload.md)
+- [An unusable `node_token_file` raised no alarm](bugs/node-token-reload-unreported.md)
+- [An upgrade sent a half rewritten file](bugs/upgrade-sends-rewritten-file.md)
 - [An upgraded receiver forgot names before it had their receipts](bugs/upgraded-inbox-loses-receipts.md)
 - [An upload that fitted the disk got `429`](bugs/streamed-upload-counts-twice.md)
 - [An upload that was cut short was filed as refused for good](bugs/cut-upload-filed-as-failed.md)
@@ -397,43 +448,31 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Another group's entry in etcd stopped a group for good](bugs/another-groups-entry-in-etcd.md)
 - [Another session's policy kept a feasible session at `422`](bugs/other-policy-keeps-422.md)
 - [Any `200` passed for a receipt](bugs/any-200-is-a-receipt.md)
-- [`api_folders` read a report too early](bugs/folders-test-reads-report-early.md)
 - [Arguments were not taken as typed](bugs/arguments-not-as-typed.md)
-- [At a group, one peer's batches hid another's from `GET /v1/inbox`](bugs/group-poll-hides-a-peer.md)
 - [At a group, `wait` started again with each owner](bugs/wait-starts-again-at-handover.md)
+- [At a group, one peer's batches hid another's from `GET /v1/inbox`](bugs/group-poll-hides-a-peer.md)
 - [At the receiver, `trace` missed a file's name once its bytes had expired](bugs/trace-misses-namesakes.md)
 - [Backlogs that met at one member starved its other peers](bugs/moved-shards-starve-a-peer.md)
 - [Batches waited out a back-off after the cut was repaired](bugs/back-offs-outlast-repair.md)
 - [Batches were accepted long after the cut had broken](bugs/accepted-across-a-broken-cut.md)
+- [Batches with receipts were lost if the peer was wiped just after a takeover](bugs/leftovers-go-with-a-wiped-peer.md)
 - [Behind a proxy, `send` called a delivered batch refused](bugs/send-says-refused-after-502.md)
-- [`bill` called an idle member's short last run missing](bugs/idle-members-last-run-called-missing.md)
-- [`bill` called an idle member's short, clean run missing](bugs/idle-members-run-called-missing.md)
-- [`bill` did not notice that a member's pages were all missing](bugs/bill-misses-a-member.md)
-- [`bill` forgot a member's missing run once it returned with an empty disk](bugs/members-run-forgotten-on-an-empty-disk.md)
 - [Bugs of sessions and links that the work on 0.3.0 had already fixed](bugs/older-session-bugs.md)
-- [`chmod -R` made a stale marker vouch for a half-written file](bugs/chmod-revives-stale-marker.md)
-- [`chmod` or a hard link changed the order of files](bugs/chmod-reorders-outbox.md)
-- [`chown -R` reordered marked files](bugs/chown-reorders-marked-files.md)
 - [Commands exited with 0 when their output was lost](bugs/stdout-write-errors.md)
-- [`cp -a` into the outbox made a moved file overtake](bugs/cp-a-reorders-moved-files.md)
+- [Commands took their list of peers from a member that was cut off](bugs/clients-stay-with-a-cut-off-member.md)
+- [Commands waited up to 37 s on a silent member](bugs/commands-wait-on-a-silent-member.md)
 - [Damage near a segment's end reached every copy after a restart of all](bugs/settled-tail-spreads-damage.md)
+- [Damage replaced the only sound bytes](bugs/damage-replaces-sound-bytes.md)
 - [Damage to the journal's last block passed for a torn write](bugs/journal-tail-damage-unseen.md)
 - [Dead relays that were neighbours gave neither delivery nor `422`](bugs/dead-neighbours-hide-the-cut.md)
+- [Does a takeover lose what a survivor holds?](bugs/takeover-passes-over-a-later-stamp.md)
 - [Draining slowed sessions that the draining relay would have carried](bugs/drain-slows-sessions-that-share.md)
 - [Each restart of a full member made the bank answer `429` for 7 s](bugs/full-member-restart-stops-bank.md)
-- [`ends_by_itself` was false in the very state that it names](bugs/ends-by-itself-was-false.md)
 - [Failures on another session's routes closed an honest relay, and gave `422`](bugs/honest-relay-closed-gives-422.md)
 - [Files came twice if the cursor was removed during an outage](bugs/cursor-forgotten-in-outage.md)
 - [Folders from a backup older than retention never got another batch](bugs/restored-folders-stick-at-410.md)
-- [`fork list` denied a fork after a restart](bugs/fork-denied-after-restart.md)
-- [`fork resolve --drop-all=false` dropped every batch in doubt](bugs/false-flag-drops-all.md)
-- [`fork resolve` said "no fork to resolve" after it had resolved the fork](bugs/resolve-says-refused-after-it-resolved.md)
 - [Frequent restarts stopped the retention clock](bugs/restarts-stop-retention-clock.md)
-- [`GET /v1/inbox` listed collected batches as uncollected](bugs/inbox-news-lists-collected-batches.md)
-- [`GET /v1/inbox` said "no batches" from a disk that had not caught up](bugs/all-inbox-says-nothing.md)
 - [Going back to 0.2.0 stranded files in `sending/`](bugs/way-back-strands-files.md)
-- [`group add` stopped at an empty member](bugs/group-add-stops-at-an-empty-member.md)
-- [`group add` succeeded at a member with an earlier group's disk](bugs/group-add-at-a-stranger-succeeds.md)
 - [Held files that the bank had removed were held again](bugs/held-files-held-again.md)
 - [Held files that were deleted at once came back for ever](bugs/held-files-came-back-for-ever.md)
 - [Honest invoices for a group's quiet links were disputed](bugs/group-keepalives-dispute-invoice.md)
@@ -446,16 +485,23 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [In a fork, `trace` denied every batch](bugs/trace-denies-forked-batches.md)
 - [In a group of four, one member's stop filled the other three disks](bugs/stand-in-overfills-its-disk.md)
 - [In a lab, `bill` called every stopped gateway's run missing](bugs/lab-hides-a-gateways-start.md)
-- [`incidents` pinned old evidence on the carrier that has the relay's id now](bugs/incidents-blame-the-later-carrier.md)
 - [Just after a start, batches were accepted for an old broken cut](bugs/accepted-just-after-a-start.md)
+- [Later files passed one in doubt, which stayed failed though it was delivered](bugs/files-pass-one-in-doubt.md)
 - [Long polls stayed after their clients had gone](bugs/abandoned-polls.md)
+- [Lost names made a takeover give up a whole copy](bugs/lost-names-condemn-a-copy.md)
+- [Making a member a witness stopped shards](bugs/witness-change-stops-shards.md)
 - [Many names froze a gateway, and under a cap on memory it could not start again](bugs/many-names.md)
 - [Maps, bills and receipts were written open to all, whatever the umask](bugs/outputs-ignore-umask.md)
+- [Members kept a token that etcd would never take](bugs/etcd-token-is-kept.md)
+- [Members that were left behind could neither deliver nor take over](bugs/fenced-site-cannot-take-over.md)
+- [Mending still destroyed the last sound bytes, in two ways](bugs/mending-destroys-the-last-sound-bytes.md)
 - [Mounted keys were refused, a command as PID 1 ignored SIGTERM, the example missed IPv6, and health checks were warnings](bugs/hosts-as-people-run-them.md)
 - [Moving a held file into the inbox after a failed `rm -r` had the deleted files collected](bugs/held-file-moved-in-after-failed-rm.md)
 - [New hot folders keep the key in an old `map_file`, and hold every file for the real peer](bugs/new-folders-keep-an-old-maps-key.md)
 - [No refusal came when the peer was heard only against one-way links](bugs/refusal-missing-behind-one-way-links.md)
+- [No revocation spread over the links in a very large map](bugs/large-map-spreads-no-revocation.md)
 - [Nodes stayed cut off from the coordinator after its certificate was renewed](bugs/renewed-certificate.md)
+- [Nothing read an idle copy](bugs/idle-copies-rot-unseen.md)
 - [On a tight disk, a shard's third copy never gave back collected batches](bugs/nudges-hold-back-removals.md)
 - [On slow links a live bank showed as `peer_down`](bugs/slow-links-show-peer-down.md)
 - [One bad bit on one member destroyed all three copies](bugs/damage-spreads-to-all-copies.md)
@@ -463,23 +509,29 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [One damaged volume of old receipts stopped `group create`](bugs/damaged-volume-blocks-founding.md)
 - [One damaged volume of old receipts stopped the whole gateway](bugs/damaged-volume-stops-gateway.md)
 - [One dead carrier and a restart stopped a session](bugs/one-dead-carrier-stops-session.md)
+- [One fault held a session on dear stripes](bugs/faults-put-sessions-on-stripes.md)
 - [One file that could not be moved or read stopped all sending to its peer](bugs/stuck-file-blocks-outbox.md)
+- [One flipped bit in the kept map undid a handover](bugs/damaged-kept-map.md)
+- [One flipped bit made a takeover give up a whole copy](bugs/one-bit-condemns-a-copy.md)
 - [One large batch to a stuck peer starved every other](bugs/one-batch-starves-peers.md)
 - [One member's hung disk stopped shards that the others owned](bugs/hung-second-holder-chosen-again.md)
 - [One member's hung or full disk stopped its group](bugs/one-bad-disk-stops-group.md)
+- [One peer that was down stopped `send --all` for the others](bugs/collected-shared-copies-block-peers.md)
 - [One peer's unusable folder stopped every later peer](bugs/one-peers-folder-stops-others.md)
+- [One retired key took the map back from the quorum](bugs/retired-key-takes-the-map.md)
 - [One rotten batch stopped a refill, and the advice then lost the sound ones](bugs/collected-damage-blocks-refill.md)
 - [One session's policy kept a restarted uplink closed for the others](bugs/policy-keeps-uplink-closed.md)
+- [One start with a wrong key broke the audit log for good](bugs/wrong-key-breaks-audit-log.md)
 - [One waiting file with a Latin-1 name stopped the hot folders' reports](bugs/latin1-name-blinds-status.md)
 - [Ordinary titles and totals were refused, and a misspelt carrier was accused of everything](bugs/invoice-forms.md)
 - [Over a slow link, each file was uploaded 14 to 28 times](bugs/slow-link-repeats-uploads.md)
 - [Read files came again if their emptied folder was tidied away](bugs/tidy-doubles-read-files.md)
-- [`receive --all --follow` said nothing after a rollback](bugs/all-follow-misses-fork.md)
-- [`receive --follow` ended when its gateway restarted](bugs/follow-dies-with-gateway.md)
 - [Relays that spoil some answers could put off a refusal for ever](bugs/flippers-put-off-the-refusal.md)
 - [Relays that were only starved were named](bugs/starved-relays-named.md)
+- [Relays that were working off a backlog brought a `422`](bugs/moving-backlog-brings-a-refusal.md)
 - [Removing a member made `bill` fail for that day](bugs/removed-member-fails-bill.md)
 - [Renewing the token ended `receive --follow`](bugs/renewal-ends-a-waiting-command.md)
+- [Requests for a dead peer delayed other peers' uploads](bugs/dead-peer-holds-the-turnstile.md)
 - [Resending a name that was twice in doubt marked unread batches as collected](bugs/resend-twin-collects-unread.md)
 - [Resolving a damaged vault's fork let repeats be delivered twice](bugs/resolved-vault-fork-doubles.md)
 - [Resolving a fork dropped batches that the operator had named](bugs/fork-drops-batch-named-for-resending.md)
@@ -489,31 +541,26 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Rows that a sort had put above the header vanished](bugs/rows-above-header.md)
 - [Salvage of a follower left out confirmed batches, and exited with 0](bugs/salvage-of-follower-omits-batches.md)
 - [Salvage stopped at a peer whose name has a slash](bugs/salvage-stops-at-slash-in-peer.md)
-- [`send --after` let a file pass, if a pending repeat came before it](bugs/pending-repeat-displaces-after.md)
-- [`send --wait 0` failed for a stored batch of a session that had left the map](bugs/send-with-no-wait-misses-a-removed-sessions-receipt.md)
-- [`send` called a batch in doubt stored if it could not ask about forks](bugs/send-ignores-failed-fork-query.md)
-- [`send` delivered a mix of a file that was being written](bugs/send-mixes-a-changing-file.md)
-- [`send` refused the batch whose bytes would end a fork](bugs/send-refuses-to-mend-fork.md)
-- [`send` said "was refused" of a file that a paused member then delivered](bugs/send-says-refused-after-silent-member.md)
 - [Sessions on standby are slowed, and unequally, where all would fit](bugs/standby-sessions-slowed-where-both-fit.md)
 - [Sessions paid for full copies whenever a relay was late](bugs/bystanders-bill-under-load.md)
+- [Silent uploads held up a new owner's others](bugs/silent-uploads-hold-up-a-new-owner.md)
 - [Slow uploads held up other peers](bugs/slow-uploads.md)
 - [Small batches to a stuck peer took nearly the whole disk](bugs/small-batches-starve-peers.md)
 - [Soon after one member's restart, the owner's failure costs a whole copy](bugs/failover-waits-for-whole-copy.md)
 - [Stalls of 2 s gave `422` if they recurred after just over 1 s](bugs/recurring-stalls-refuse.md)
 - [Starved relays in series give `422`, though no stall lasts 2.5 s](bugs/starved-relays-in-series.md)
-- [`status` said that compression would have saved 130%](bugs/compression-saves-over-everything.md)
-- [`store check` and `store salvage` did not read a member's folder](bugs/store-check-refuses-member.md)
-- [`store check` listed nothing once a segment was short or missing](bugs/store-check-stops-at-segment.md)
+- [Status raised a false alarm about etcd, and missed a true one](bugs/etcd-alarm-is-wrong.md)
 - [Subtotals in more forms were disputed, or hid an overcharge](bugs/subtotals-in-more-forms.md)
-- [`tar` stranded marked files](bugs/tar-strands-marked-files.md)
 - [The bystander test failed when the bad bank's own sessions were slow to start](bugs/bystander-test-counts-the-bad-banks-retries.md)
 - [The collector took its own look at a file for the bank's, and unread files were lost with their folder](bugs/own-read-loses-unread.md)
 - [The coordinator's memory grew for hours](bugs/coordinator-memory-grows.md)
 - [The dashboard counted a session's past dollars again when it returned to the map](bugs/returned-session-counts-its-past-again.md)
+- [The dashboard said "No billed traffic" of billed traffic](bugs/dashboard-denies-billed-traffic.md)
+- [The dashboard said "on course" and "up" of a group that had stopped](bugs/dashboard-misses-a-stopped-group.md)
 - [The dashboard said "on course" while a session refused every batch](bugs/dashboard-on-course-with-full-spool.md)
 - [The etcd test failed whenever a sync took over 200 ms](bugs/etcd-test-fails-on-a-slow-disk.md)
 - [The folders of an earlier group took over a new one](bugs/earlier-group-takes-over.md)
+- [The history of takeovers failed now and then with `never_stale`](bugs/history-heals-a-stale-majority.md)
 - [The hot folders overwrote a signed receipt](bugs/folders-overwrite-receipts.md)
 - [The hot folders sent again a batch that the operator had dropped](bugs/folders-resend-dropped.md)
 - [The key of a bank that had left could not be revoked](bugs/departed-key-cannot-be-revoked.md)
@@ -521,11 +568,13 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [The lab called batches lost that it had only not read](bugs/lab-calls-unread-batches-lost.md)
 - [The lab reported a broken policy for a route that a liar chose](bugs/lab-blames-a-liars-route.md)
 - [The ledger counted late symbols twice](bugs/top-ups-counted-twice.md)
+- [The leftovers of two takeovers were shuffled together](bugs/leftovers-interleave.md)
 - [The loss of one unused link moved a shard whose peer was down](bugs/lost-relay-moves-a-spooling-shard.md)
 - [The manual and two tests counted one of the journal's two files](bugs/manual-counts-one-journal.md)
 - [The manual's key rotation cut off an owner that got the second map late](bugs/rotation-cuts-off-late-owner.md)
 - [The manual's restore failed on a new machine](bugs/restore-fails-on-a-new-machine.md)
 - [The manual's rotation of the operator's key made the ledger unverified](bugs/rotation-unverifies-the-ledger.md)
+- [The manual's steps for lost operator keys failed](bugs/start-over-steps-fail.md)
 - [The old map's advice stalled a session, or billed 63 times the optimum](bugs/old-advice-outlives-map.md)
 - [The queue before a slow relay overflowed](bugs/slow-route-found-too-late.md)
 - [The route check began again as it ended, so a batch got no answer](bugs/route-check-begins-again.md)
@@ -537,108 +586,77 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [The upgrade held files that 0.2.0 had never sent](bugs/upgrade-holds-unsent-files.md)
 - [Tidying a hot folder away stopped sending](bugs/removed-folder-stops-sending.md)
 - [Tidying the empty `inbox/PEER` away threw away each download](bugs/tidy-starves-inbox.md)
-- [`trace` showed the peer's file in place of one in doubt](bugs/trace-hides-fork-behind-namesake.md)
-- [`trace` showed yesterday's file with no warning while the hot folders were dead](bugs/trace-hides-stopped-folders.md)
-- [`trace` showed yesterday's file, with no word of what held up today's](bugs/trace-shows-yesterdays-file.md)
+- [Two `key new` at once lost a key that was printed](bugs/concurrent-key-new.md)
 - [Two banks with small disks waited for each other for ever](bugs/disk-room-deadlock.md)
 - [Two changes of owner after a quiet day made a shard "damaged" on every member](bugs/reused-segment-number.md)
 - [Two dead relays gave neither delivery nor a refusal](bugs/live-route-never-tried.md)
-- [Two `key new` at once lost a key that was printed](bugs/concurrent-key-new.md)
+- [Two imports at once left a key on a token unreadable](bugs/two-imports-at-once.md)
 - [Two late answers by chance named an honest relay](bugs/chance-silences-name-a-relay.md)
+- [Two mistakes about witnesses in a takeover](bugs/takeover-and-witnesses.md)
 - [Two peers' batches of one name in one folder: one was lost](bugs/two-peers-one-folder.md)
 - [Two restarts left a shard unserved when the disks were over half full](bugs/two-restarts-wedge-half-full-group.md)
-- [A starved gateway answered `503` before it could learn that the mesh lagged](bugs/starved-gateway-gives-up-at-once.md)
+- [Under `--settle`, a growing file was sent in pieces](bugs/slow-look-cuts-settling.md)
+- [Upgraded gateways recoded though an old coordinator had `recoding = false`](bugs/recoding-against-an-old-coordinator.md)
 - [Uploads that waited for one session's tests held up those to other peers](bugs/lobby-holds-up-other-peers.md)
 - [What an earlier group left in etcd misled a new one](bugs/earlier-group-in-etcd.md)
 - [While etcd hung, a planned move left a shard with no owner](bugs/hung-etcd-strands-planned-move.md)
+- [With 39 busy sessions that count carriers, batches crossed a broken cut](bugs/many-carrier-sessions-refuse-late.md)
 - [With `--settle` on FUSE, a live writer's half file was sent](bugs/settle-on-fuse-takes-live-file.md)
 - [With `--settle`, a periodic `chmod -R` stopped an outbox](bugs/chmod-job-stops-settling.md)
-- [With 39 busy sessions that count carriers, batches crossed a broken cut](bugs/many-carrier-sessions-refuse-late.md)
+- [With a lost cursor, files that were being imported came again](bugs/lost-cursor-doubles-imports.md)
+- [With a lost cursor, one unreadable file in `done` stopped its inbox](bugs/unreadable-file-stops-a-new-cursor.md)
 - [With large packets dropped, a session kept accepting batches and delivered none](bugs/large-packets-dropped.md)
 - [With no birth times, a removed inbox passed for an emptied one](bugs/inbox-without-birth-time.md)
 - [With no fault, a standby session resent and paid the full surplus for 10 s](bugs/standby-leaves-a-sound-route.md)
+- [`/onward` refused sound batches before a damaged one](bugs/onward-refuses-sound-batches.md)
+- [`422` went on after the relays were mended, while the peer was down](bugs/peer-down-keeps-422.md)
+- [`GET /v1/inbox` listed collected batches as uncollected](bugs/inbox-news-lists-collected-batches.md)
+- [`GET /v1/inbox` said "no batches" from a disk that had not caught up](bugs/all-inbox-says-nothing.md)
 - [`X.TMP` and `day.ready` were never sent, with no word](bugs/upper-case-tmp-never-sent.md)
-- [A damaged copy replaced both sound ones](bugs/damaged-copy-replaces-sound-ones.md)
-- [Does a takeover lose what a survivor holds?](bugs/takeover-passes-over-a-later-stamp.md)
-- [A map that was taken on a full disk never got its audit line](bugs/audit-log-misses-a-map.md)
-- [After a crash at `fork resolve`, the audit log named dropped batches for good](bugs/audit-log-misses-a-renumbering.md)
+- [`accepted_through` counted batches that were not yet synced](bugs/accepted-through-before-sync.md)
+- [`api_folders` read a report too early](bugs/folders-test-reads-report-early.md)
 - [`audit verify` called sound logs tampered with](bugs/audit-verify-blames-sound-logs.md)
 - [`audit verify` passed a rewritten log, and a line before the first](bugs/audit-verify-passes-forgeries.md)
-- [A bad sector with no batch in it stopped a start and `store salvage`](bugs/bad-sector-stops-a-start.md)
-- ["The group can lose any one site" was false](bugs/can-lose-a-site-is-false.md)
-- [A held certificate, and one under a revoked authority, got in](bugs/certificate-lists-of-renewed-and-middle-authorities.md)
-- [A `chmod` made an early marker count](bugs/chmod-revives-a-marker.md)
-- [One peer that was down stopped `send --all` for the others](bugs/collected-shared-copies-block-peers.md)
-- [A coordinator's start took a map that some nodes were too old for](bugs/coordinator-start-skips-wire-guard.md)
-- [Damage replaced the only sound bytes](bugs/damage-replaces-sound-bytes.md)
-- [One flipped bit in the kept map undid a handover](bugs/damaged-kept-map.md)
-- [The dashboard said "No billed traffic" of billed traffic](bugs/dashboard-denies-billed-traffic.md)
-- [The dashboard said "on course" and "up" of a group that had stopped](bugs/dashboard-misses-a-stopped-group.md)
-- [Requests for a dead peer delayed other peers' uploads](bugs/dead-peer-holds-the-turnstile.md)
-- [An empty part got a receipt for the next part's bytes](bugs/empty-part-swallows-the-next.md)
-- [Status raised a false alarm about etcd, and missed a true one](bugs/etcd-alarm-is-wrong.md)
-- [Members kept a token that etcd would never take](bugs/etcd-token-is-kept.md)
-- [A repeated request got `207` with every part refused](bugs/every-part-refused-with-207.md)
-- [One fault held a session on dear stripes](bugs/faults-put-sessions-on-stripes.md)
-- [A peer gave receipts to members on 0.3.3 that were left behind](bugs/fence-passes-old-members.md)
-- [Members that were left behind could neither deliver nor take over](bugs/fenced-site-cannot-take-over.md)
-- [Later files passed one in doubt, which stayed failed though it was delivered](bugs/files-pass-one-in-doubt.md)
-- [After a power loss, one flipped bit dropped a second's accepted batches](bugs/flipped-bit-after-a-power-loss.md)
-- [A file was put in doubt though its peer had run throughout](bugs/folders-forget-the-peers-epoch.md)
-- [A paused or slow member stopped the owner's other uploads](bugs/forwarder-holds-the-turnstile.md)
+- [`bill` called an idle member's short last run missing](bugs/idle-members-last-run-called-missing.md)
+- [`bill` called an idle member's short, clean run missing](bugs/idle-members-run-called-missing.md)
+- [`bill` did not notice that a member's pages were all missing](bugs/bill-misses-a-member.md)
+- [`bill` forgot a member's missing run once it returned with an empty disk](bugs/members-run-forgotten-on-an-empty-disk.md)
+- [`chmod -R` made a stale marker vouch for a half-written file](bugs/chmod-revives-stale-marker.md)
+- [`chmod` or a hard link changed the order of files](bugs/chmod-reorders-outbox.md)
+- [`chown -R` reordered marked files](bugs/chown-reorders-marked-files.md)
+- [`cp -a` into the outbox made a moved file overtake](bugs/cp-a-reorders-moved-files.md)
+- [`ends_by_itself` was false in the very state that it names](bugs/ends-by-itself-was-false.md)
+- [`fork list` denied a fork after a restart](bugs/fork-denied-after-restart.md)
+- [`fork resolve --drop-all=false` dropped every batch in doubt](bugs/false-flag-drops-all.md)
+- [`fork resolve` said "no fork to resolve" after it had resolved the fork](bugs/resolve-says-refused-after-it-resolved.md)
+- [`group add` stopped at an empty member](bugs/group-add-stops-at-an-empty-member.md)
+- [`group add` succeeded at a member with an earlier group's disk](bugs/group-add-at-a-stranger-succeeds.md)
 - [`group create` refused look-ups and polls](bugs/group-create-refuses-lookups.md)
 - [`group create` stopped the spooling for a peer that was down](bugs/group-create-stops-spooling.md)
-- [A shard on half full disks never returned after a power cut](bugs/half-full-disks-never-return.md)
-- [The history of takeovers failed now and then with `never_stale`](bugs/history-heals-a-stale-majority.md)
-- [Nothing read an idle copy](bugs/idle-copies-rot-unseen.md)
-- [A kill stranded a file behind the folders' own empty checksum](bugs/kill-leaves-empty-checksum.md)
-- [A kill on a full disk went back to a map in which a revoked key was valid](bugs/kill-on-a-full-disk-forgets-revocation.md)
-- [The leftovers of two takeovers were shuffled together](bugs/leftovers-interleave.md)
-- [A limited token saw other peers' files, and all metrics](bugs/limited-token-sees-too-much.md)
-- [With a lost cursor, files that were being imported came again](bugs/lost-cursor-doubles-imports.md)
-- [`map keys`, `fetch` and `compare` each left something out](bugs/map-commands-miss-keys-and-changes.md)
-- [Relays that were working off a backlog brought a `422`](bugs/moving-backlog-brings-a-refusal.md)
-- [A lost cursor doubled files that the importer was removing](bugs/new-cursor-doubles-removed-files.md)
-- [A new format reached a member that could not read it](bugs/new-format-reaches-old-member.md)
-- [A new map made infeasible sessions accept batches](bugs/new-map-forgets-a-broken-cut.md)
-- [A new `send` refused a file that a fork had dropped before it began](bugs/new-send-refuses-an-old-drop.md)
-- [An unusable `node_token_file` raised no alarm](bugs/node-token-reload-unreported.md)
-- [An old disk gave `accepted_through` for a channel that had left](bugs/old-disk-says-accepted-through.md)
-- [One flipped bit made a takeover give up a whole copy](bugs/one-bit-condemns-a-copy.md)
-- [`/onward` refused sound batches before a damaged one](bugs/onward-refuses-sound-batches.md)
-- [A paused member made a long poll miss the others' batches](bugs/paused-member-deafens-a-poll.md)
-- [`status PEER` left out that peer's vanished files](bugs/peers-status-hides-its-vanished-files.md)
-- [A poll denied a channel that had left the map](bugs/poll-denies-a-channel-that-left.md)
-- [A refill kept a shared file once for each peer](bugs/refill-multiplies-a-shared-file.md)
-- [A replaced gateway said that there were no more receipts](bugs/replaced-gateway-denies-receipts.md)
-- [A restart forgot a handover that neighbours had shown](bugs/restart-forgets-handover.md)
-- [A restart in a takeover set the best copy aside](bugs/restart-in-a-takeover.md)
-- [A restored root sent a waiting file a second time (a limit)](bugs/restored-root-sends-a-file-again.md)
-- [One retired key took the map back from the quorum](bugs/retired-key-takes-the-map.md)
-- [A revocation never spread once a request for it was dropped](bugs/revocation-never-spreads.md)
-- [A revoked certificate got in](bugs/revoked-certificate-gets-in.md)
-- [A second upgrade erased what 0.3.3 had logged meanwhile](bugs/second-upgrade-erases-audit-lines.md)
-- [`send --all` at a restored gateway left out a peer, and succeeded](bugs/send-all-leaves-out-a-peer.md)
-- [`send --all --no-wait` waited for a map, and did not say so](bugs/send-all-no-wait-waits-for-a-map.md)
-- [A waiting `send --all` sent again what a fork had dropped](bugs/send-all-resends-a-dropped-batch.md)
-- [`send` tried again an upload that a fork had dropped](bugs/send-repeats-a-dropped-upload.md)
-- [`send` delivered half a file that it could have known of](bugs/send-takes-unchecked-for-checked.md)
-- [`send --to` refused a token for just those peers](bugs/send-to-refuses-a-limited-token.md)
-- [A shortage of descriptors was taken for damage](bugs/shortage-taken-for-damage.md)
-- [Silent uploads held up a new owner's others](bugs/silent-uploads-hold-up-a-new-owner.md)
-- [Under `--settle`, a growing file was sent in pieces](bugs/slow-look-cuts-settling.md)
-- [A slow member's network cut off a multipart request again and again](bugs/slow-member-cuts-off-multipart.md)
-- [The manual's steps for lost operator keys failed](bugs/start-over-steps-fail.md)
-- [A stop during a call of the token crashed or hung](bugs/stop-during-a-token-call.md)
-- [Two mistakes about witnesses in a takeover](bugs/takeover-and-witnesses.md)
-- [A takeover ignored a member that was being removed](bugs/takeover-ignores-a-leaving-member.md)
+- [`incidents` pinned old evidence on the carrier that has the relay's id now](bugs/incidents-blame-the-later-carrier.md)
 - [`key import` took a cut TLS key, and an unwrapped key could be dumped](bugs/token-takes-a-cut-key.md)
-- [Two imports at once left a key on a token unreadable](bugs/two-imports-at-once.md)
-- [A `chmod` made a done file vanish, and it or a long name stopped an outbox](bugs/unchecked-file-taken-for-another.md)
-- [A member's crash put an unsent file in `failed`](bugs/unheard-peer-fails-files.md)
-- [With a lost cursor, one unreadable file in `done` stopped its inbox](bugs/unreadable-file-stops-a-new-cursor.md)
-- [An upgrade sent a half rewritten file](bugs/upgrade-sends-rewritten-file.md)
-- [After a blip, a member never again answered a large upload](bugs/uploads-hang-after-a-blip.md)
-- [Making a member a witness stopped shards](bugs/witness-change-stops-shards.md)
-- [One start with a wrong key broke the audit log for good](bugs/wrong-key-breaks-audit-log.md)
-- [Mending still destroyed the last sound bytes, in two ways](bugs/mending-destroys-the-last-sound-bytes.md)
+- [`map keys`, `fetch` and `compare` each left something out](bugs/map-commands-miss-keys-and-changes.md)
+- [`receive --all --follow` said nothing after a rollback](bugs/all-follow-misses-fork.md)
+- [`receive --all` failed with many inboxes](bugs/receive-all-fails-at-a-hub.md)
+- [`receive --follow` ended when its gateway restarted](bugs/follow-dies-with-gateway.md)
+- [`send --after` let a file pass, if a pending repeat came before it](bugs/pending-repeat-displaces-after.md)
+- [`send --all --no-wait` waited for a map, and did not say so](bugs/send-all-no-wait-waits-for-a-map.md)
+- [`send --all` at a restored gateway left out a peer, and succeeded](bugs/send-all-leaves-out-a-peer.md)
+- [`send --all` sent a file again before a restored gateway had heard its peer](bugs/send-all-outruns-the-peers-word.md)
+- [`send --to` refused a token for just those peers](bugs/send-to-refuses-a-limited-token.md)
+- [`send --wait 0` failed for a stored batch of a session that had left the map](bugs/send-with-no-wait-misses-a-removed-sessions-receipt.md)
+- [`send` called a batch in doubt stored if it could not ask about forks](bugs/send-ignores-failed-fork-query.md)
+- [`send` delivered a mix of a file that was being written](bugs/send-mixes-a-changing-file.md)
+- [`send` delivered half a file beside `NAME.SHA256`](bugs/send-misses-a-checksum-in-capitals.md)
+- [`send` delivered half a file that it could have known of](bugs/send-takes-unchecked-for-checked.md)
+- [`send` refused the batch whose bytes would end a fork](bugs/send-refuses-to-mend-fork.md)
+- [`send` said "was refused" of a file that a paused member then delivered](bugs/send-says-refused-after-silent-member.md)
+- [`send` tried again an upload that a fork had dropped](bugs/send-repeats-a-dropped-upload.md)
+- [`status PEER` left out that peer's vanished files](bugs/peers-status-hides-its-vanished-files.md)
+- [`status` said that compression would have saved 130%](bugs/compression-saves-over-everything.md)
+- [`store check` and `store salvage` did not read a member's folder](bugs/store-check-refuses-member.md)
+- [`store check` listed nothing once a segment was short or missing](bugs/store-check-stops-at-segment.md)
+- [`tar` stranded marked files](bugs/tar-strands-marked-files.md)
+- [`trace` showed the peer's file in place of one in doubt](bugs/trace-hides-fork-behind-namesake.md)
+- [`trace` showed yesterday's file with no warning while the hot folders were dead](bugs/trace-hides-stopped-folders.md)
+- [`trace` showed yesterday's file, with no word of what held up today's](bugs/trace-shows-yesterdays-file.md)
