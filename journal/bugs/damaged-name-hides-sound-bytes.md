@@ -7,4 +7,4 @@
 - **Failed first:** writing each slice twice. It broke two tests of room, one of them for the promised largest batch on a small disk.
 - **Tests:** `Damage.SoundBatchesAreSalvagedWhicheverOtherFileOrPageOfNamesIsDamaged` and `Parity.*`. The tests of what a gateway does with unreadable names now damage more than a row.
 - **Cost:** at most an eighth more disk for archived names, and 1% in a full slice.
-- **Left:** wider damage, a lost file of names, and slices that earlier releases wrote.
+- **Later:** wider damage and a lost file of names got [a second copy](lost-names-hide-sound-bytes.md).

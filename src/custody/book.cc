@@ -196,6 +196,7 @@ void Book::truncate(const Checkpoint& last) {
   if (beyond != collections_.end()) {
     beyond->seq = last.seq;
     collections_.erase(history_.size() == 0 ? beyond : beyond + 1, collections_.end());
+    history_.drop_duplicates(0, last.seq);
   }
   recount();
 }
@@ -212,11 +213,13 @@ void Book::drop_heads(size_t count) {
 
 void Book::archive(Draft draft) {
   const size_t heads = draft.heads;
+  if (draft.slice.last <= collected()) draft.slice.duplicate.reset();
   write_slice(changes_, history_.archive(std::move(draft)), heads, std::nullopt);
 }
 
 void Book::collect(uint64_t through, Duration at) {
   if (through <= collected()) return;
+  history_.drop_duplicates(collected(), through);
   const Sums sums = history_.sums(collected(), through);
   retained_.set(retained_.amount() + sums.held_bytes);
   retained_disk_bytes_ += sums.disk_bytes;

@@ -8,6 +8,7 @@ namespace {
 
 constexpr uint64_t kAppendNameTag = 1;
 constexpr uint64_t kCheckpointTag = 1;
+constexpr uint64_t kDuplicateTag = 2;
 constexpr uint64_t kForksTag = 1;
 constexpr uint64_t kEraTag = 1;
 constexpr uint64_t kMembersKeysTag = 2;
@@ -43,6 +44,10 @@ void Book::write_slice(Writer& writer, const Slice& slice, size_t heads, const s
     fields.varint(slice.last).varint(heads).varint(slice.bytes).varint(slice.summary_bytes);
     write_extents(fields.fixed(slice.summary_checksum), slice.payload->extents());
     if (end) write_checkpoint_extension(fields, *end);
+    if (!slice.duplicate) return;
+    write_extension(fields, kDuplicateTag, [&extents = slice.duplicate->extents()](Writer& value) {
+      write_extents(value.varint((extents.size() - 1) * store::kChunkBytes + extents.back().size), extents);
+    });
   });
 }
 
@@ -196,7 +201,11 @@ void Book::replay_slice(RecordReader& record) {
   slice.summary_bytes = reader.varint(slice.bytes);
   slice.summary_checksum = reader.fixed<uint64_t>();
   slice.payload = hold(read_extents(reader, slice.bytes), segments());
-  const Checkpoint end = read_checkpoint_extension(record).value_or(Checkpoint{});
+  Checkpoint end;
+  record.read_extensions([&](uint64_t tag, Reader& value) {
+    if (tag == kCheckpointTag) end = read_checkpoint(value);
+    if (tag == kDuplicateTag) slice.duplicate = hold(read_extents(value, value.varint(UINT32_MAX)), segments());
+  });
   reader.require(reader.ok() && slice.bytes > 0 && history_.replay_slice(std::move(slice), heads, end));
 }
 

@@ -14,9 +14,11 @@ namespace relaymesh::store {
 inline constexpr size_t kChunkBytes = 256 * 1024;
 inline constexpr uint32_t kMaxSegmentBytes = 64 * 1024 * 1024;
 /// How many segments may be filled side by side.
-inline constexpr size_t kLanes = 4;
-/// For what outlasts batches' bytes and is read in small parts, so that it fills few segments. The others take batches.
-inline constexpr size_t kLastingLane = kLanes - 1;
+inline constexpr size_t kLanes = 5;
+/// For what outlasts batches' bytes and is read in small parts, so that it fills few segments. Lower ones take batches.
+inline constexpr size_t kLastingLane = kLanes - 2;
+/// For second copies of that, which must not share its files.
+inline constexpr size_t kDuplicatesLane = kLanes - 1;
 
 /// One chunk's bytes, in order.
 using Pieces = std::vector<Buffer>;

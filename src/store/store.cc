@@ -128,12 +128,12 @@ void Store::put(Payload& payload, Pieces chunk, uint64_t checksum) {
   enqueue(index, extent, std::move(chunk));
 }
 
-PayloadPtr Store::put_lasting(const Buffer& bytes) {
+PayloadPtr Store::put_whole(size_t lane, const Buffer& bytes) {
   const std::shared_ptr<Payload> payload = new_payload();
   for (size_t at = 0; at < bytes.size(); at += kChunkBytes) {
     const Buffer chunk = bytes.slice(at, std::min(kChunkBytes, bytes.size() - at));
-    payload->add(segments_->place(kLastingLane, chunk.size(), checksum(chunk.view()), std::nullopt));
-    enqueue(kLastingLane, payload->extents().back(), {chunk});
+    payload->add(segments_->place(lane, chunk.size(), checksum(chunk.view()), std::nullopt));
+    enqueue(lane, payload->extents().back(), {chunk});
   }
   return payload;
 }
@@ -148,7 +148,7 @@ void Store::enqueue(size_t index, const Extent& extent, Pieces chunk) {
     spares_.pop_back();
   }
   Lane& lane = lanes_.at(index);
-  lane.add({extent, std::move(chunk), spare, index == kLastingLane});
+  lane.add({extent, std::move(chunk), spare, index >= kLastingLane});
   if (!lane.writing() && lane.queued_bytes() >= kLeastWriteBytes) step_timer_.set_within(0us);
 }
 

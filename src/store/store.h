@@ -40,7 +40,9 @@ class Store {
   [[nodiscard]] std::shared_ptr<Payload> new_payload() const { return std::make_shared<Payload>(segments_); }
   void put(Payload& payload, Pieces chunk, uint64_t checksum);
   /// For bytes that will stay long, and be read through the page cache.
-  PayloadPtr put_lasting(const Buffer& bytes);
+  PayloadPtr put_lasting(const Buffer& bytes) { return put_whole(kLastingLane, bytes); }
+  /// The same, in other files.
+  PayloadPtr put_duplicate(const Buffer& bytes) { return put_whole(kDuplicatesLane, bytes); }
   /// Runs once every chunk and change so far is synced, or the store has failed. Tasks run in order. With
   /// `patience`, it waits up to that long to share a commit that something else asks for.
   void when_durable(Task task, Duration patience = {});
@@ -102,6 +104,7 @@ class Store {
         std::shared_ptr<uint64_t> recent_bytes);
 
   void fail(const Error& error);
+  PayloadPtr put_whole(size_t lane, const Buffer& bytes);
   void enqueue(size_t lane, const Extent& extent, Pieces chunk);
   void step();
   [[nodiscard]] Instant commit_due() const { return std::max(next_group_, commit_wanted_); }

@@ -35,6 +35,17 @@ class Damage : public ::testing::Test, public TwoBanks {
     segment[at] ^= 1;
   }
 
+  static std::set<std::string> files_with(store::PayloadPtr custody::Slice::*part, SimulatedDisk& disk) {
+    std::set<std::string> files;
+    const auto books = custody::Books::load_journal(*disk.mount(), std::make_shared<store::Segments>()).value();
+    for (const custody::Book& book : books->all()) {
+      for (const custody::Slice& slice : book.chain().slices()) {
+        if (slice.*part) files.insert(store::segment_name((slice.*part)->extents().front().segment));
+      }
+    }
+    return files;
+  }
+
   /// More than a row of a small slice.
   static void damage_beyond_parity(Bytes& segment, size_t at) {
     for (size_t byte = at; byte < at + 520; ++byte) segment.at(byte) ^= 1;
@@ -457,27 +468,29 @@ TEST_F(Damage, SoundBatchesAreSalvagedWhicheverOtherFileOrPageOfNamesIsDamaged) 
   };
   const SimulatedDisk::Image sound = alpha.disk.snapshot();
   EXPECT_EQ(count_saved(sound), 29);
-  size_t files_of_names = 0;
+  const std::set<std::string> files_of_names = files_with(&custody::Slice::payload, alpha.disk);
+  const std::set<std::string> duplicates = files_with(&custody::Slice::duplicate, alpha.disk);
   size_t losses = 0;
   for (const auto& [name, bytes] : sound) {
     SimulatedDisk::Image image = sound;
     image.erase(name);
     const size_t saved = count_saved(image);
     losses += 29 - saved;
+    if (!files_of_names.contains(name)) continue;
     const size_t at = as_text(bytes).find("batch-");
-    if (!store::segment_number(name) || at == std::string_view::npos) continue;
-    ++files_of_names;
     image = sound;
+    damage_beyond_parity(image[name], at);
+    EXPECT_EQ(count_saved(image), 29) << name;
+    for (const std::string& duplicate : duplicates) image.erase(duplicate);
+    EXPECT_THAT(count_saved(image), ::testing::AllOf(::testing::Gt(29 - 10), ::testing::Lt(29))) << name;
+    image[name] = bytes;
     image[name][at] ^= 1;
     EXPECT_EQ(count_saved(image), 29) << name;
     EXPECT_FALSE(custody::verify_store(*alpha.disk.mount()));
-    image = sound;
-    damage_beyond_parity(image[name], at);
-    EXPECT_THAT(count_saved(image), ::testing::AllOf(::testing::Gt(saved), ::testing::Lt(29))) << name;
   }
-  EXPECT_EQ(files_of_names, 3);
-  // Each is lost with the file of its bytes, and with that of its name if that is archived.
-  EXPECT_EQ(losses, 29 + 29 - kRecentNames);
+  EXPECT_EQ(files_of_names.size(), 3);
+  // Each is lost with the file of its bytes, and with no other.
+  EXPECT_EQ(losses, 29);
 }
 
 TEST_F(Damage, AndSoAreThoseWhoseWholeFileOfNamesIsLost) {
@@ -485,14 +498,23 @@ TEST_F(Damage, AndSoAreThoseWhoseWholeFileOfNamesIsLost) {
   time.run_for(5s);
   kill(alpha);
   SimulatedDisk::Image image = alpha.disk.snapshot();
-  const auto has_names = [](const auto& file) {
-    return store::segment_number(file.first) && as_text(file.second).find("batch-") != std::string_view::npos;
-  };
-  ASSERT_EQ(std::erase_if(image, has_names), 1);
+  const std::set<std::string> names = files_with(&custody::Slice::payload, alpha.disk);
+  ASSERT_EQ(std::erase_if(image, [&](const auto& file) { return names.contains(file.first); }), 1);
   alpha.disk.restore(image);
   SimulatedDisk folder;
   ASSERT_TRUE(custody::salvage(*alpha.disk.mount(), *folder.mount(), [](const custody::Salvaged&) {}));
-  known_bug("not found", [&] { EXPECT_EQ(folder.snapshot().size(), 30) << "sound bytes were not found"; });
+  EXPECT_EQ(folder.snapshot().size(), 30);
+}
+
+TEST_F(Damage, NamesAreKeptTwiceOnlyUntilTheyAreCollected) {
+  put_all(numbered("batch-", 30));
+  time.run_for(5s);
+  ASSERT_TRUE(collect(30));
+  time.run_for(1min);
+  for (Bank* bank : {&alpha, &beta}) {
+    kill(*bank);
+    EXPECT_THAT(files_with(&custody::Slice::duplicate, bank->disk), ElementsAre());
+  }
 }
 
 TEST_F(Damage, ToAPageOfNamesCostsNothingUntilItIsNeededThoughALostSegmentHasItRead) {

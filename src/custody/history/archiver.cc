@@ -34,14 +34,14 @@ void Archiver::tend_books() {
     const uint64_t through = book->last_archivable(first + wanted);
     // One whose bytes are being fetched back waits until a whole slice has them.
     if (through < first + wanted) continue;
-    return start(book->chain(), through, [book](Draft draft) { book->archive(std::move(draft)); });
+    return start(book->chain(), book->collected(), through, [book](Draft draft) { book->archive(std::move(draft)); });
   }
 }
 
 void Archiver::tend(History& history, uint64_t through) {
   through = std::min(through, history.last());
   if (!may_start() || through < history.archived() + slice_entries()) return;
-  start(history, through, [&history](Draft draft) { history.archive(std::move(draft)); });
+  start(history, through, through, [&history](Draft draft) { history.archive(std::move(draft)); });
 }
 
 bool Archiver::is_behind(const History& history, uint64_t through) const {
@@ -53,10 +53,14 @@ bool Archiver::is_behind(const Book& book) const {
          recent_names(book) > context_.options.recent_names + kMostSlicesBehind * slice_entries();
 }
 
-void Archiver::start(const History& history, uint64_t through, std::function<void(Draft)> archive) {
+void Archiver::start(const History& history, uint64_t collected, uint64_t through, std::function<void(Draft)> archive) {
   store::Store& store = *context_.store;
   Draft& draft = draft_.emplace(history.draft(through, page_entries()));
   draft.slice.payload = store.put_lasting(draft.bytes);
+  if (collected < draft.slice.last && !context_.options.commons) {
+    const Bytes duplicate = history.duplicate(std::max(collected, history.archived()), draft.slice.last);
+    draft.slice.duplicate = store.put_duplicate(Buffer::copy_of(duplicate));
+  }
 
   const auto files = std::make_shared<std::map<uint64_t, store::FilePtr>>();
   for (const store::Extent& extent : draft.slice.payload->extents()) (*files)[extent.segment];

@@ -24,7 +24,7 @@ class Archiver {
  private:
   [[nodiscard]] bool may_start() const;
   [[nodiscard]] size_t page_entries() const;
-  void start(const History& history, uint64_t through, std::function<void(Draft)> archive);
+  void start(const History& history, uint64_t collected, uint64_t through, std::function<void(Draft)> archive);
   void finish();
 
   Context& context_;

@@ -276,6 +276,11 @@ const Slice& History::archive(Draft draft) {
   return slice;
 }
 
+void History::drop_duplicates(uint64_t after, uint64_t through) {
+  auto slice = std::ranges::upper_bound(slices_, after, {}, &Slice::last);
+  for (; slice != slices_.end() && slice->last <= through; ++slice) slice->duplicate.reset();
+}
+
 bool History::replay_slice(Slice slice, size_t heads, const Checkpoint& end) {
   if (slice.last <= archived() || heads > heads_.size() || (slice.last > last() && recent_.size() > 0)) return false;
   if (slice.last <= last()) {

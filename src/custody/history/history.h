@@ -80,6 +80,12 @@ class History {
   [[nodiscard]] Draft draft(uint64_t through, size_t page_entries) const {
     return draft_slice(recent_, heads_, through, page_entries);
   }
+  /// Of entries that are not archived.
+  [[nodiscard]] Bytes duplicate(uint64_t after, uint64_t through) const {
+    return draft_duplicate(recent_, after, through);
+  }
+  /// Of the slices that end in (after, through].
+  void drop_duplicates(uint64_t after, uint64_t through);
   /// A draft is good while this lasts.
   [[nodiscard]] const Lifetime& drafts() const { return drafts_; }
   void drop_drafts() { drafts_.renew(); }

@@ -56,16 +56,26 @@ PageSummary read_summary(Reader& reader) {
   return page;
 }
 
+void write_entry(Writer& writer, const Entry& entry) {
+  write_without_name(writer, entry.label);
+  write_payload(writer.text(entry.label.name), entry.payload);
+}
+
+/// Adds it to the chain with no bytes, and returns where those lie.
+std::optional<Extents> read_entry(Reader& reader, Chain& chain) {
+  Label label = read_without_name(reader);
+  label.name = reader.text(kMaxIdBytes);
+  return read_payload(reader, chain.append(std::move(label)).label.bytes);
+}
+
 std::optional<Page> parse_page(ByteView bytes, const PageInfo& info, uint64_t expired,
                                const std::shared_ptr<store::Segments>& segments) {
   Reader reader(bytes);
   Page page{Chain(read_checkpoint(reader))};
   for (size_t i = 0; i < info.entries && reader.ok(); ++i) {
-    Label label = read_without_name(reader);
-    label.name = reader.text(kMaxIdBytes);
-    const std::optional<Extents> extents = read_payload(reader, label.bytes);
+    const std::optional<Extents> extents = read_entry(reader, page.chain);
     if (extents) add_ranges(page.ranges, *extents);
-    Entry& entry = page.chain.append(std::move(label));
+    Entry& entry = page.chain.at(page.chain.last());
     if (info.holds && page.chain.last() > expired) entry.payload = hold(extents, segments);
   }
   page.heads = read_list(reader, reader.remaining(), [](Reader& in) {
@@ -107,8 +117,7 @@ Draft draft_slice(const Chain& chain, const std::deque<SignedHead>& heads, uint6
     for (; seq < through && page.keys.size() < page_entries; ++seq) {
       const auto& [label, link, payload] = chain.at(seq + 1);
       if (payload && sums.held_bytes > 0 && sums.held_bytes + label.bytes > kMostPageHeldBytes) break;
-      write_without_name(pages, label);
-      write_payload(pages.text(label.name), payload);
+      write_entry(pages, chain.at(seq + 1));
       page.keys.push_back(IdIndex::key_of(label.id));
       sums.bytes += label.bytes;
       if (!payload) continue;
@@ -151,6 +160,24 @@ std::optional<std::vector<PageSummary>> parse_summary(ByteView summary) {
   }
   if (!reader.ok()) return std::nullopt;
   return pages;
+}
+
+Bytes draft_duplicate(const Chain& chain, uint64_t after, uint64_t through) {
+  Writer writer;
+  write(writer, chain.checkpoint(after));
+  for (uint64_t seq = after + 1; seq <= through; ++seq) write_entry(writer, chain.at(seq));
+  return writer.take();
+}
+
+std::optional<Chain> parse_duplicate(ByteView bytes, const std::shared_ptr<store::Segments>& segments) {
+  Reader reader(bytes);
+  Chain chain(read_checkpoint(reader));
+  while (reader.ok() && reader.remaining() > 0) {
+    const std::optional<Extents> extents = read_entry(reader, chain);
+    chain.at(chain.last()).payload = hold(extents, segments);
+  }
+  if (!reader.ok()) return std::nullopt;
+  return chain;
 }
 
 store::DiskStatus Shelf::open_files(Slice& slice,

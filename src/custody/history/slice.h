@@ -35,6 +35,9 @@ struct Slice {
   store::PayloadPtr payload;
   /// For each chunk, and open, so that a read cannot meet a shortage.
   std::vector<store::FilePtr> files;
+  /// Its uncollected entries once more, in another file, so that their bytes can be found without it. Null once they
+  /// are collected, and in a group, whose members each have the slice.
+  store::PayloadPtr duplicate;
 };
 
 /// A part of a slice as it lies on the disk. It may cross threads.
@@ -96,6 +99,9 @@ struct Draft {
 /// Of the chain's oldest entries, up to `through` and as many as a slice takes. It leaves the last head over them.
 Draft draft_slice(const Chain& chain, const std::deque<SignedHead>& heads, uint64_t through, size_t page_entries);
 std::optional<std::vector<PageSummary>> parse_summary(ByteView summary);
+/// Of the entries in (after, through].
+Bytes draft_duplicate(const Chain& chain, uint64_t after, uint64_t through);
+std::optional<Chain> parse_duplicate(ByteView bytes, const std::shared_ptr<store::Segments>& segments);
 
 /// Reads slices for all the histories of one store. A read blocks, as a rule on the page cache.
 class Shelf {

@@ -1,6 +1,7 @@
 #include "custody/recovery/salvage.h"
 
 #include "custody/books.h"
+#include "custody/history/vault_keeper.h"
 
 namespace relaymesh::custody {
 namespace {
@@ -30,21 +31,31 @@ class Salvager {
  private:
   Status take_slice(Slice slice) {
     const auto pages = book_.chain().shelf().open_pages(from_, slice);
-    if (!pages) return skip_through(slice.last, pages.error());
+    if (!pages) return take_duplicate(slice, slice.last, pages.error());
     for (const PageSummary& page : *pages)
       RM_TRY(take_page(page.info, std::min(page.info.after + page.info.entries, slice.last)));
-    return skip_through(slice.last, {"their names make no sense"});
+    return take_duplicate(slice, slice.last, {"their names make no sense"});
   }
 
   Status take_page(const PageInfo& info, uint64_t through) {
     if (through <= done_ || info.after > done_) return {};
     const auto page = book_.chain().shelf().page(info, done_);
-    if (!page) return skip_through(through, page.error());
+    if (!page) return take_duplicate(*info.slice, through, page.error());
     while (done_ < through) RM_TRY(take_next((*page)->chain.at(done_ + 1)));
     return {};
   }
 
-  Status skip_through(uint64_t seq, const Error& cause) {
+  std::optional<Chain> read_duplicate(const Slice& slice) {
+    if (!slice.duplicate) return std::nullopt;
+    const store::DiskResult<Bytes> bytes = read_chunks(from_, slice.duplicate->extents());
+    return bytes ? parse_duplicate(*bytes, book_.chain().shelf().segments()) : std::nullopt;
+  }
+
+  /// For the entries through `seq`, which the slice itself could not give.
+  Status take_duplicate(const Slice& slice, uint64_t seq, const Error& cause) {
+    if (const std::optional<Chain> entries = seq > done_ ? read_duplicate(slice) : std::nullopt) {
+      while (done_ < seq && entries->has(done_ + 1)) RM_TRY(take_next(entries->at(done_ + 1)));
+    }
     if (seq > done_) report_({book_.side(), book_.key().with, done_ + 1, seq, {}, tl::unexpected(cause)});
     done_ = std::max(done_, seq);
     return {};
