@@ -24,5 +24,4 @@ The `410` now names the three ways in which bytes go, since a book does not reco
 
 **Tests.** `Remnant.*`, `OldDisk.ARestoredReceiverKeepsCollectedBatchesForItsOwnRetention` and `Vault.ASendersVolumesJoinAnOldInboxToItsChainUnlessOneIsDamaged`.
 
-**Still open.** `Remnant.NorABatchOfAChainThatWasLeft` shows the other chain's batch. Once the sender has neither names nor vault, nothing that it stores tells the two histories apart, and refusing in both is the loss above.
-Not tried: a sender could keep the last number of each of its epochs for good, and vouch for a remnant by that. It needs a new record and message, and a wiped sender could vouch for none.
+**Later.** The sender now [tells a chain that was left](remnant-of-a-left-chain.md).

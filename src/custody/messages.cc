@@ -19,6 +19,7 @@ enum PositionTag : uint8_t { kForksTag = 1 };
 enum NamesQuestionTag : uint8_t { kWantsHeadsTag = 1 };
 enum NamesAnswerTag : uint8_t { kCollectionsTag = 1, kFollowsDamageTag = 2, kHeadsTag = 3 };
 enum BatchTag : uint8_t { kNameTag = 1, kFirstChunkTag = 2 };
+enum CheckpointTag : uint8_t { kLeavesChainTag = 1 };
 
 constexpr Duration kMostAge = 1000 * 366 * 24h;
 constexpr uint64_t kMaxChunks = kMaxBatchBytes / store::kChunkBytes;
@@ -148,6 +149,14 @@ Record read_fields(Reader& reader, uint64_t kind, std::string_view previous_id, 
     default:
       return OldHeadRecord{read_signed(reader), read_signed(reader)};
   }
+}
+
+Bytes extensions_of(const auto& /*record*/) { return {}; }
+
+Bytes extensions_of(const CheckpointRecord& skip) {
+  Writer writer;
+  if (skip.leaves_chain) write_extension(writer, kLeavesChainTag, [](Writer&) {});
+  return writer.take();
 }
 
 Bytes extensions_of(const BatchRecord& batch) {
@@ -309,8 +318,7 @@ std::optional<NamesAnswer> decode_names_answer(ByteView bytes) {
 }
 
 void RecordCodec::write(Writer& writer, const Record& record) {
-  const auto* batch = std::get_if<BatchRecord>(&record);
-  const Bytes extensions = batch != nullptr ? extensions_of(*batch) : Bytes();
+  const Bytes extensions = std::visit([](const auto& one) { return extensions_of(one); }, record);
   // A stream has no end to mark that of the extensions, so they get a length, which few records need.
   writer.varint(2 * record.index() + (extensions.empty() ? 0 : 1));
   std::visit(Overloaded{[&](const BatchRecord& next) {
@@ -340,7 +348,10 @@ Record RecordCodec::read(Reader& reader) const {
   Record record = read_fields(reader, kind_and_flag / 2, id_, epoch_);
   if (kind_and_flag % 2 == 0) return record;
   Reader extensions(reader.blob(kMaxRecordBytes));
-  read_extensions(extensions, [batch = std::get_if<BatchRecord>(&record)](uint64_t tag, Reader& value) {
+  read_extensions(extensions, [&record](uint64_t tag, Reader& value) {
+    auto* const batch = std::get_if<BatchRecord>(&record);
+    auto* const skip = std::get_if<CheckpointRecord>(&record);
+    if (skip != nullptr && tag == kLeavesChainTag) skip->leaves_chain = true;
     if (batch != nullptr && tag == kNameTag) batch->name = read_name(value);
     if (batch != nullptr && tag == kFirstChunkTag) batch->first_chunk = value.varint(kMaxChunks);
   });

@@ -189,6 +189,8 @@ struct CollectedRecord {
 /// Skips what the sender has forgotten.
 struct CheckpointRecord {
   Checkpoint checkpoint;
+  /// The receiver's batches are of a chain that both banks lost, and their numbers were given again.
+  bool leaves_chain = false;
 };
 struct NameRecord {
   Label label;

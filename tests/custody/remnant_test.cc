@@ -3,7 +3,6 @@
 #include "custody/exporting.h"
 #include "custody/recovery/store_check.h"
 #include "custody/two_banks.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -121,6 +120,34 @@ TEST_F(Remnant, ALongOneOutlastsPowerCutsWhileItIsMade) {
   EXPECT_THAT(inbox(), IsEmpty());
 }
 
+TEST_F(Remnant, OutlastsTheSendersRestartsAndItsLostDisk) {
+  deliver_and_collect({"a"});
+  const SimulatedDisk::Image backup = beta.disk.snapshot();
+  for (const bool is_wiped : {false, true, false}) {
+    restart(alpha, is_wiped ? SimulatedDisk::Image() : alpha.disk.snapshot());
+    connect();
+    deliver_and_collect(numbered(std::to_string(beta->inbox_stats(kAlpha).last_seq), 2));
+  }
+  restart(beta, backup);
+  connect(10s);
+  ASSERT_THAT(put("new"), HasReceipt(8));
+  EXPECT_THAT(inbox(), ElementsAre("a", "new"));
+}
+
+TEST_F(Remnant, HasNoBatchOfARunThatBothDisksLost) {
+  deliver_and_collect({"left"});
+  const SimulatedDisk::Image forked = beta.disk.snapshot();
+  restart(alpha, {});
+  restart(beta, {});
+  connect();
+  deliver_and_collect(numbered("present", 4));
+  for (int start = 0; start < 2; ++start) restart(alpha);
+  restart(beta, forked);
+  connect(10s);
+  ASSERT_THAT(put("new"), HasReceipt(5));
+  EXPECT_THAT(inbox(), ElementsAre("new"));
+}
+
 TEST_F(Remnant, NorABatchOfAChainThatWasLeft) {
   deliver_and_collect({"a"});
   const std::array before{alpha.disk.snapshot(), beta.disk.snapshot()};
@@ -133,7 +160,7 @@ TEST_F(Remnant, NorABatchOfAChainThatWasLeft) {
   restart(beta, forked);
   connect(10s);
   ASSERT_THAT(put("new"), HasReceipt(6));
-  known_bug("the other chain", [&] { EXPECT_THAT(inbox(), Not(::testing::Contains("left"))) << "the other chain"; });
+  EXPECT_THAT(inbox(), Not(::testing::Contains("left")));
 }
 
 }  // namespace

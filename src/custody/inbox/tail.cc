@@ -21,7 +21,7 @@ Tail::Tail(Context& context, InboxBook& book, Notary& notary, Task on_uncrowded)
 
 void Tail::shed_history() {
   if (context_.failed()) return;
-  if (book_.expired() < book_.collected()) {
+  if (book_.expired() < book_.collected() && !(refill_ && refill_->leaves_chain)) {
     const Remnants remnants(*context_.books, book_);
     const auto is_behind = [this](const Book* remnant) { return archiver_.is_behind(*remnant); };
     if (std::ranges::any_of(remnants.all(), is_behind) || remnants.take_oldest()) step_timer_.set_after(1ms);
@@ -35,7 +35,7 @@ Status Tail::take(Arrival arrival) {
       Overloaded{[&](BatchRecord& batch) { return take_batch(std::move(batch), arrival); },
                  [&](SentRecord& sent) { return take_sent(sent); },
                  [&](CollectedRecord& collected) { return take_collected(collected); },
-                 [&](CheckpointRecord& skip) { return take_checkpoint(skip.checkpoint); },
+                 [&](CheckpointRecord& skip) { return take_checkpoint(skip); },
                  [&](NameRecord& name) { return take_name(std::move(name.label)); },
                  [&](OldHeadRecord& head) { return take_old_head(head); },
                  [](ReturnedRecord&) -> Status { return fail("a returned batch is no part of this chain"); }},
@@ -79,7 +79,8 @@ Status Tail::take_collected(const CollectedRecord& record) {
   return {};
 }
 
-Status Tail::take_checkpoint(const Checkpoint& checkpoint) {
+Status Tail::take_checkpoint(const CheckpointRecord& record) {
+  const Checkpoint& checkpoint = record.checkpoint;
   if (!refill_ || refill_->names.last() != book_.last() || checkpoint.seq <= book_.last() ||
       checkpoint.seq > refill_->goal.seq) {
     return fail("a checkpoint came that no signed collection covers");
@@ -87,6 +88,7 @@ Status Tail::take_checkpoint(const Checkpoint& checkpoint) {
   // Nothing shows that the checkpoint follows from these batches, so the collection does not vouch for them.
   if (book_.collected() < book_.last()) return fail("a checkpoint would skip batches that are not collected");
   refill_->names = History(context_.books->shelf(), checkpoint);
+  refill_->leaves_chain = record.leaves_chain;
   shed_history();
   return {};
 }

@@ -51,6 +51,8 @@ class Tail {
     /// Once they have, and are being copied into the book.
     std::optional<Signed> sent;
     bool lacks_room = false;
+    /// As in `CheckpointRecord`.
+    bool leaves_chain = false;
   };
 
   Status check_sent(const Head& head, const Signed& sent) const;
@@ -63,7 +65,7 @@ class Tail {
   Status take_batch(BatchRecord batch, Arrival& arrival);
   Status take_sent(const SentRecord& record);
   Status take_collected(const CollectedRecord& record);
-  Status take_checkpoint(const Checkpoint& checkpoint);
+  Status take_checkpoint(const CheckpointRecord& record);
   Status take_name(Label label);
   Status take_old_head(const OldHeadRecord& record);
   /// For a refill that will replace the book's history.

@@ -296,7 +296,10 @@ void Sender::start_stream() {
   take_progress();
   --link_->open_positions;
   // Only now, since what the receiver already has belongs to the earlier epoch's tally.
-  if (book_.epoch() != notary_.epoch()) book_.set_epoch(notary_.epoch(), 0);
+  if (book_.epoch() != notary_.epoch()) {
+    const SigningTime now = std::chrono::floor<SigningTime::duration>(context_.runtime.wall_time());
+    book_.begin_epoch({notary_.epoch(), now, link_->offered_before});
+  }
   list_missing();
   tell_dates();
   tell_position();

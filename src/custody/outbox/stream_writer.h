@@ -118,6 +118,8 @@ class StreamWriter {
     bool is_looking = false;
   };
   std::unique_ptr<Bridge> bridge_;
+  /// As in `CheckpointRecord`.
+  bool leaves_chain_ = false;
   HeadAnswer::Part part_;
   uint64_t most_run_weight_;
   uint64_t run_weight_ = 0;
