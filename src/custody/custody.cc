@@ -407,7 +407,7 @@ class GatewayCustody : public Custody {
     const network::Session* session = session_of(side, id);
     Book& own = book(side, id);
     own.on_dropping(std::bind_front(&VaultKeeper::keep, vault_keeper(side, id)));
-    if (session != nullptr || own.last() > 0) {
+    if (session != nullptr || own.last() > 0 || (side == Side::kInbox && inbox(id).receiver().may_lack_batches())) {
       std::vector<NodeId>& peers = side == Side::kOutbox ? outbox_peers_ : inbox_peers_;
       if (peers.empty() || peers.back() != id.peer) peers.push_back(id.peer);
       if (!id.name.empty()) named_channels_[{id.peer, side}].push_back(id.name);

@@ -3,6 +3,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "base/channel_id.h"
 #include "base/result.h"
@@ -51,6 +52,8 @@ struct Options {
   /// It makes text several times cheaper to carry, but a batch's size on the wire then hints at its content. Turn
   /// it on if no batch mixes outsiders' text with secrets. See journal/compression.md.
   bool compression = false;
+  /// The peers whose sessions may leave the map with no `InboxStats::left_in_doubt`.
+  std::vector<std::string> settled_peers;
   /// Null for a store that is alone. All that share one are on one thread, and have the same options.
   std::shared_ptr<Commons> commons;
   /// A lone gateway has none, and relays keep it from running beside a group.
@@ -237,6 +240,8 @@ struct Cursor {
 
 struct InboxStats {
   bool catching_up = true;
+  /// The session left the map before this disk, which may be an old one, was compared with its sender's.
+  bool left_in_doubt = false;
   /// Another process may then have later batches.
   bool isolated = false;
   bool forked = false;

@@ -33,6 +33,7 @@ custody::Options read_batch_options(node::SettingsFile& file) {
   options.spool_bytes = count("batches.max_spool_bytes", options.spool_bytes, kMinStoreBytes, kMaxStoreBytes);
   options.inbox_bytes = count("batches.max_inbox_bytes", options.inbox_bytes, kMinStoreBytes, kMaxStoreBytes);
   options.max_names = count("batches.max_names", options.max_names, 1, kMaxNames);
+  options.settled_peers = file.texts("batches.settled_peers");
   options.compression = file.flag("batches.compression", options.compression);
   return options;
 }

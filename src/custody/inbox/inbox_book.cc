@@ -6,6 +6,7 @@ namespace relaymesh::custody {
 namespace {
 
 constexpr uint64_t kAheadChainTag = 1;
+constexpr uint64_t kOpenTag = 1;
 
 }  // namespace
 
@@ -15,7 +16,11 @@ void InboxBook::restore_head(const SignedHead& head) {
 }
 
 void InboxBook::keep_names_longer(Duration by) {
-  if (std::exchange(names_longer_, by) != by) write_seq(changes(), RecordKind::kNamesLonger, by.count());
+  if (std::exchange(names_longer_, by) != by) write_terms(changes());
+}
+
+void InboxBook::set_open(bool is_open) {
+  if (std::exchange(is_open_, is_open) != is_open) write_terms(changes());
 }
 
 void InboxBook::set_collected_ahead(uint64_t through, const Cursor& chain) {
@@ -70,10 +75,17 @@ bool InboxBook::note_losses(const store::Segments& segments) {
 }
 
 void InboxBook::write_side(Writer& writer) const {
-  if (names_longer_ > Duration()) write_seq(writer, RecordKind::kNamesLonger, names_longer_.count());
+  if (names_longer_ > Duration() || is_open_) write_terms(writer);
   if (!senders_dates_.empty()) write_senders_dates(writer);
   if (collected_ahead_ > 0) write_ahead(writer);
   if (part_) write_part(writer, 0);
+}
+
+void InboxBook::write_terms(Writer& writer) const {
+  write_own(writer, RecordKind::kNamesLonger, [&](Writer& fields) {
+    fields.varint(names_longer_.count());
+    if (is_open_) write_extension(fields, kOpenTag, [](Writer& value) { value.varint(1); });
+  });
 }
 
 void InboxBook::write_ahead(Writer& writer) const {
@@ -130,7 +142,8 @@ void InboxBook::replay(RecordKind kind, RecordReader& record) {
       return set_collected_ahead(through, chain);
     }
     case RecordKind::kNamesLonger:
-      return keep_names_longer(Duration(reader.varint(kMaxSeq)));
+      keep_names_longer(Duration(reader.varint(kMaxSeq)));
+      return set_open(record.read_count(kOpenTag) == 1);
     case RecordKind::kSendersDates:
       return set_senders_dates(read_list(reader, reader.remaining(), [](Reader& in) {
         return Collection{in.varint(kMaxSeq), read_clock(in)};

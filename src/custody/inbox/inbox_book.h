@@ -26,12 +26,15 @@ class InboxBook final : public Book {
   /// A place at or after those, in the chain that they belong to.
   [[nodiscard]] const Cursor& ahead_chain() const { return ahead_chain_; }
   [[nodiscard]] Duration names_longer() const override { return names_longer_; }
+  /// Whether the sender could still add to it when this was stored, so that a later disk may have had more.
+  [[nodiscard]] bool is_open() const { return is_open_; }
   /// When the sender says that it heard of collections. They are only told back to it, and age nothing here.
   [[nodiscard]] const std::vector<Collection>& senders_dates() const { return senders_dates_; }
 
   /// It takes the place of those that a refill had to sign before it came.
   void restore_head(const SignedHead& head);
   void keep_names_longer(Duration by);
+  void set_open(bool is_open);
   void set_collected_ahead(uint64_t through, const Cursor& chain = {});
   void set_senders_dates(std::vector<Collection> dates);
   /// If there is a part already, this is a longer one of the same batch.
@@ -46,6 +49,7 @@ class InboxBook final : public Book {
 
  private:
   void write_side(Writer& writer) const override;
+  void write_terms(Writer& writer) const;
   void write_ahead(Writer& writer) const;
   void write_senders_dates(Writer& writer) const;
   void write_part(Writer& writer, size_t first_chunk) const;
@@ -56,6 +60,7 @@ class InboxBook final : public Book {
   uint64_t collected_ahead_ = 0;
   Cursor ahead_chain_;
   Duration names_longer_{};
+  bool is_open_ = false;
   std::vector<Collection> senders_dates_;
 };
 

@@ -69,6 +69,7 @@ void Receiver::on_data(Buffer bytes) {
 
 void Receiver::set_standing(Standing standing) {
   standing_ = standing;
+  note_whether_open();
   if (standing == Standing::kStranger) abort(stranger_cause(book_.peer()));
   if (signing_key_ != notary_.public_key()) {
     signing_key_ = notary_.public_key();
@@ -289,7 +290,19 @@ bool Receiver::is_stopped() const {
 
 void Receiver::notice_change() {
   has_all_ |= position_ && !position_->forked && durable_ >= position_->last;
+  note_whether_open();
   on_change_();
+}
+
+void Receiver::note_whether_open() {
+  // A group's members can tell an old disk among themselves.
+  if (context_.options.commons) return;
+  if (has_left_the_map()) return book_.set_open(may_lack_batches());
+  if (position_ || book_.last() > 0) book_.set_open(true);
+}
+
+bool Receiver::may_lack_batches() const {
+  return book_.is_open() && !caught_up() && std::ranges::count(context_.options.settled_peers, book_.peer()) == 0;
 }
 
 void Receiver::on_question(ByteView bytes, std::function<void(Bytes)> answer) {
@@ -409,6 +422,7 @@ InboxStats Receiver::stats() const {
   if (standing_ == Standing::kStranger) stats.problem = stranger_cause(book_.peer());
   if (standing_ == Standing::kRemoved && stats.catching_up) {
     stats.problem = "the session has left the map, so this gateway cannot learn whether its disk has all that was sent";
+    stats.left_in_doubt = may_lack_batches();
   }
   if (const std::optional<uint64_t> lost = book_.first_unreadable()) {
     stats.problem = fmt::format(

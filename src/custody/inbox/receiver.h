@@ -46,6 +46,8 @@ class Receiver : public protocol::StreamSink {
   /// Whether waiting would teach it nothing, so that the bank must be given what is here.
   [[nodiscard]] bool is_stopped() const;
   [[nodiscard]] bool has_left_the_map() const { return standing_ == Standing::kRemoved; }
+  /// Whether a later disk than this one may have had more, and neither the sender nor the staff have said otherwise.
+  [[nodiscard]] bool may_lack_batches() const;
   [[nodiscard]] const Notary& notary() const { return notary_; }
   [[nodiscard]] InboxStats stats() const;
 
@@ -87,6 +89,7 @@ class Receiver : public protocol::StreamSink {
   void challenge();
   void take_echo(const Echo& echo);
   void notice_change();
+  void note_whether_open();
 
   Context& context_;
   InboxBook& book_;

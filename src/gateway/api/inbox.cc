@@ -43,10 +43,19 @@ custody::Outcome<Positions> parse_positions(const Call& call) {
   return positions;
 }
 
+custody::Refusal left_in_doubt(const PeerChannel& from) {
+  return {Code::kCatchingUp,
+          fmt::format("the session from {} left the map before this gateway could learn whether its disk has all that "
+                      "was sent. Ask the operator to bring the session back, or compare receipts with that bank and "
+                      "then list {} in batches.settled_peers",
+                      from.label(), from.peer)};
+}
+
 /// It is refused if there are none, and an inbox cannot be sure of that.
-custody::Outcome<std::vector<InboxReport::Batch>> new_batches(const Gateway& gateway,
+custody::Outcome<std::vector<InboxReport::Batch>> new_batches(const Call& call,
                                                               const std::vector<ChannelId>& inboxes,
                                                               const Positions& positions) {
+  const Gateway& gateway = call.gateway();
   std::vector<InboxReport::Batch> batches;
   std::optional<custody::Refusal> doubt;
   // A group's answer is gathered from its members, and judged there.
@@ -57,8 +66,10 @@ custody::Outcome<std::vector<InboxReport::Batch>> new_batches(const Gateway& gat
     const uint64_t after = positions.contains(from) ? positions.at(from) : inbox.collected_seq;
     // No batch can have such a number.
     if (after >= custody::kMaxSeq) continue;
-    // The doubt about a session that has left the map never ends, so it refuses only those who ask about that bank.
-    if (inbox.last_seq <= after && !gateway.receives_from(from) && !positions.contains(from)) continue;
+    if (inbox.last_seq <= after && !gateway.receives_from(from) && !positions.contains(from)) {
+      if (inbox.left_in_doubt && !call.accepts_stale()) doubt = left_in_doubt(gateway.names_of(from));
+      continue;
+    }
     // An old disk, or a machine that has been replaced, has batches as uncollected that the bank has dealt with.
     const auto list = [&](const custody::Cursor&) { return custody.list(from, after); };
     auto listed = positions.contains(from) ? list({}) : custody.collection(from).and_then(list);
@@ -78,7 +89,7 @@ custody::Outcome<std::vector<InboxReport::Batch>> new_batches(const Gateway& gat
 void poll_all(const Call& call, const Positions& positions, const custody::Deadline& deadline) {
   if (call.gateway().transport() == nullptr) return call.refuse_as_displaced();
   const std::vector<ChannelId> inboxes = inboxes_of(call);
-  auto batches = new_batches(call.gateway(), inboxes, positions);
+  auto batches = new_batches(call, inboxes, positions);
   custody::Waiters& waiters = call.api().inbox_polls;
   if ((!batches || batches->empty()) && waiters.may_wait(deadline)) {
     return waiters.add(0, deadline, [=] { poll_all(call, positions, deadline); });
