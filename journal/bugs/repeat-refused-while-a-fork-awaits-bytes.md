@@ -5,4 +5,4 @@
 - **Cause:** a repeat of a pending batch got the session's refusal, even when it had just supplied its own bytes.
 - **Fix:** in such a fork the batch is still pending, so its repeat gets `202` once its bytes are durable.
 - **Test:** `RottenSpool.NoRepeatIsRefusedWhileALaterBatchHasYetToBeSentAgain`.
-- **Left:** batches that are damaged in place are found one at a time, and a repeat of the later ones is thrown away unread. Another independent tester (a model) showed that.
+- **Later:** [batches that are damaged in place](damage-found-one-at-a-time.md).

@@ -671,7 +671,8 @@ TEST_P(RottenSpool, OneRepeatOfEachMendsSeveralThatAreDamagedInPlace) {
     time.run_for(5s);
     connect();
   }
-  known_bug("forked again", [&] { EXPECT_FALSE(fork().ends_if_sent_again) << "it forked again at the next"; });
+  EXPECT_FALSE(fork().ends_if_sent_again);
+  EXPECT_EQ(inbox(), ids);
 }
 
 TEST_P(RottenSpool, NoBatchGoesOnUnaskedWithoutTheOneThatItMayHaveNamedInAfter) {

@@ -287,7 +287,7 @@ void Sender::start_stream() {
   const StreamWriter::Start start{head, book_.collected() > link_->progress.mark.seq && has_mark()};
   StreamWriter& writer =
       link_->writer.emplace(context_, book_, link_->channel, start, stats_, std::bind_front(&Sender::sign, this),
-                            [this](const std::string& cause) { abort(cause); });
+                            [this](const std::string& cause) { damage_search_.start(); abort(cause); });
   enter(Phase::kStreaming);
   if (head.head.seq > 0 && !(head.sent && notary_.is_current(Claim::kSent, head.head, *head.sent))) writer.sign_again();
   writer.allow(durable_);

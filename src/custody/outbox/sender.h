@@ -1,6 +1,7 @@
 #pragma once
 
 #include "custody/history/forgotten_names.h"
+#include "custody/outbox/damage_search.h"
 #include "custody/outbox/stream_writer.h"
 #include "custody/recovery/fetcher.h"
 #include "custody/recovery/reconciliation.h"
@@ -179,6 +180,7 @@ class Sender : public protocol::StreamSource {
   mutable bool fork_is_stale_ = false;
   /// The book's `expired` as it was listed. Collected copies may give way to other sessions' batches.
   mutable uint64_t fork_expired_ = 0;
+  DamageSearch damage_search_{context_, book_, [this] { fork_is_stale_ = true; }};
   uint64_t durable_;
   Tide tide_{durable_};
   uint64_t receipted_;
