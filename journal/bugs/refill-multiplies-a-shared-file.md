@@ -6,4 +6,4 @@
 - **Fix:** Before it fetches a batch, and again before it keeps one, an outbox looks for another that has the same channel, id and hash, and shares its chunks.
 - **Test:** `SharedRefill.KeepsThemOnce`.
 - **Cost:** Two look-ups in every outbox for each fetched batch of 16 KiB or more. Peers that answer at once may each still send the file.
-- **Left:** A group that has lost every copy does not share, since a member on 0.3.3 could not read the record.
+- **Later:** A group shares too, unless a member runs 0.3.3, which could not read the record. The test is `SharedBytes.AGroupsRefillKeepsThemOnceToo`.

@@ -1,6 +1,6 @@
 #include "custody/recovery/export.h"
 #include "custody/two_banks.h"
-#include "support/known_bug.h"
+#include "store/segments.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -169,7 +169,22 @@ TEST_F(SharedBytes, AGroupsRefillKeepsThemOnceToo) {
   connect();
   meet_gamma();
   ASSERT_EQ(alpha->outbox_stats(kGamma).batches_to_fetch, 0);
-  known_bug("for each peer", [&] { EXPECT_EQ(spooled_bytes(), 20'000) << "once for each peer"; });
+  EXPECT_EQ(spooled_bytes(), 20'000);
+}
+
+TEST_F(SharedBytes, DamagedOnesAreNotShared) {
+  ASSERT_THAT(put_sized("report", kBytes), HasReceipt(1));
+  alpha.disk.flip_a_bit(store::segment_name(1), kBytes / 2);
+  EXPECT_THAT(share("report"), IsRefused(kExpired));
+  EXPECT_EQ(alpha->outbox_stats(kGamma).last_seq, 0);
+}
+
+TEST_F(SharedBytes, TheyDoNotTakeAPeerThatIsDownPastItsShare) {
+  ASSERT_THAT(put_sized("first", 450'000), HasReceipt(1));
+  ASSERT_THAT(share("first", 450'000), IsNotYet());
+  ASSERT_TRUE(collect(1));
+  ASSERT_THAT(put_sized("second", 400'000), HasReceipt(2));
+  EXPECT_THAT(share("second", 400'000), IsRefused(kSpoolFull));
 }
 
 }  // namespace

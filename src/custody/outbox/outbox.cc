@@ -62,6 +62,11 @@ class Outbox::Incoming : public Upload {
       return outbox.sender_.refresh(lifetime_.guard([this, bytes, ready] { write(bytes, ready); }));
     }
     if (!fits) return ready(fits);
+    if (sharing_key && !std::exchange(has_read_shared_, true)) {
+      return check_bytes(*outbox.context_.store, intake.payload(), lifetime_.guard([this, bytes, ready](bool is_sound) {
+        is_sound ? write(bytes, ready) : ready(refuse(Code::kExpired, "the spooled bytes are damaged. Upload them"));
+      }));
+    }
     if (!intake.promise().obtain()) {
       if (intake.promise().is_denied()) return ready(refuse_disk_full());
       return void(
@@ -113,6 +118,7 @@ class Outbox::Incoming : public Upload {
     if (outbox.context_.failed()) return outbox.context_.refuse_failed();
     RM_TRY(outbox.check_size(submission.id, bytes));
     if (!intake.payload()) return {};
+    if (sharing_key && !may_share(outbox.context_, outbox.book_, bytes)) return refuse_spool_full(outbox.book_.label());
     if (sharing_key) return check_fits_disk(bytes, outbox.sender_.largest_batch(), outbox.book_.peer());
     if (bytes > room.amount()) return outbox.reserve(*this, bytes);
     if (!make_headroom(outbox.context_)) return refuse_disk_full();
@@ -121,6 +127,7 @@ class Outbox::Incoming : public Upload {
 
   Reply<void> ready_;
   bool has_asked_peer_ = false;
+  bool has_read_shared_ = false;
   bool awaits_store_ = false;
   Lifetime lifetime_;
 };

@@ -17,8 +17,7 @@ constexpr uint64_t kMostRecallBatches = 100'000;
 }  // namespace
 
 std::optional<Twin> find_twin(Context& context, const OutboxBook& book, uint64_t seq) {
-  // Another member may run 0.3.3, which cannot read that bytes are shared.
-  if (context.commons->ask_for_room) return std::nullopt;
+  if (context.options.has_outdated_reader()) return std::nullopt;
   const EntryPtr entry = book.chain().at(seq).value_or(nullptr);
   // Bytes that this outbox cannot read may be the very ones that another has.
   if (!entry || entry->payload || entry->label.bytes < kLeastSharedBytes) return std::nullopt;

@@ -158,6 +158,14 @@ Lack make_room(Context& context, Book& book, uint64_t bytes, uint64_t counted) {
   }
 }
 
+bool may_share(const Context& context, const Book& book, uint64_t bytes) {
+  const uint64_t own = book.bytes().used() - book.retained_bytes().used() + bytes;
+  const uint64_t total = std::max(own, book.bytes().total() - book.retained_bytes().total());
+  const uint64_t limit = context.options.spool_bytes;
+  return (Share::leaves_a_fifth(own, total, 0, limit) || is_within_own_part(context, Side::kOutbox, own, limit)) &&
+         Share::leaves_a_fifth(own, total, 0, spool_capacity(context, capacity(context)));
+}
+
 bool make_headroom(Context& context) {
   return expire_own_copies_until(context, [&] { return !context.store->is_full(); });
 }

@@ -12,6 +12,9 @@ enum class Lack { kNothing, kDisk, kShare };
 /// and lets go of nothing.
 Lack make_room(Context& context, Book& book, uint64_t bytes, uint64_t counted = 0);
 
+/// Whether the session's share has room for bytes that another outbox already holds.
+bool may_share(const Context& context, const Book& book, uint64_t bytes);
+
 /// For batches that were given room, which other programs may have taken since. Returns whether they may go on.
 bool make_headroom(Context& context);
 
