@@ -20,6 +20,8 @@ enum NamesQuestionTag : uint8_t { kWantsHeadsTag = 1 };
 enum NamesAnswerTag : uint8_t { kCollectionsTag = 1, kFollowsDamageTag = 2, kHeadsTag = 3 };
 enum BatchTag : uint8_t { kNameTag = 1, kFirstChunkTag = 2 };
 enum CheckpointTag : uint8_t { kLeavesChainTag = 1 };
+enum RecallTag : uint8_t { kAnyChannelTag = 1 };
+enum ReturnedTag : uint8_t { kChannelTag = 1 };
 
 constexpr Duration kMostAge = 1000 * 366 * 24h;
 constexpr uint64_t kMaxChunks = kMaxBatchBytes / store::kChunkBytes;
@@ -159,6 +161,12 @@ Bytes extensions_of(const CheckpointRecord& skip) {
   return writer.take();
 }
 
+Bytes extensions_of(const ReturnedRecord& returned) {
+  Writer writer;
+  if (!returned.channel.empty()) write_extension(writer, kChannelTag, [&](Writer& value) { value.text(returned.channel); });
+  return writer.take();
+}
+
 Bytes extensions_of(const BatchRecord& batch) {
   if (batch.name.empty() && batch.first_chunk == 0) return {};
   Writer writer;
@@ -231,7 +239,7 @@ Bytes encode(const Question& question) {
                         },
                         [&](const BytesQuestion& bytes) { writer.varint(bytes.seq).varint(bytes.piece); },
                         [&](const SmallBatchesQuestion& small) { writer.varint(small.first).varint(small.count); },
-                        [&](const Recall& recall) { writer.varint(recall.first).varint(recall.last); },
+                        [&](const Recall& recall) { writer.varint(recall.first).varint(recall.last); if (recall.in_any_channel) write_extension(writer, kAnyChannelTag, [](Writer&) {}); },
                         [&](const Echo& echo) { writer.varint(echo.challenge); },
                         [&](const Dates& dates) { write_dates(writer, dates); }},
              question);
@@ -250,6 +258,8 @@ std::optional<Question> decode_question(ByteView bytes) {
     if (position != nullptr && tag == kForksTag) position->forks = value.varint(kMaxSeq);
     auto* names = std::get_if<NamesQuestion>(&question);
     if (names != nullptr && tag == kWantsHeadsTag) names->wants_heads = true;
+    auto* recall = std::get_if<Recall>(&question);
+    if (recall != nullptr && tag == kAnyChannelTag) recall->in_any_channel = true;
   });
   return if_finished(reader, question);
 }
@@ -351,6 +361,8 @@ Record RecordCodec::read(Reader& reader) const {
   read_extensions(extensions, [&record](uint64_t tag, Reader& value) {
     auto* const batch = std::get_if<BatchRecord>(&record);
     auto* const skip = std::get_if<CheckpointRecord>(&record);
+    auto* const returned = std::get_if<ReturnedRecord>(&record);
+    if (returned != nullptr && tag == kChannelTag) returned->channel = value.text(kMaxChannelNameBytes);
     if (skip != nullptr && tag == kLeavesChainTag) skip->leaves_chain = true;
     if (batch != nullptr && tag == kNameTag) batch->name = read_name(value);
     if (batch != nullptr && tag == kFirstChunkTag) batch->first_chunk = value.varint(kMaxChunks);

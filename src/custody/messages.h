@@ -136,6 +136,8 @@ struct SmallBatchesQuestion {
 struct Recall {
   uint64_t first = 0;
   uint64_t last = 0;
+  /// The sender reads `ReturnedRecord::channel`.
+  bool in_any_channel = false;
 };
 
 /// Shows the receiver that this channel was still the sender's after its challenge. It follows a Position's answer, and
@@ -199,6 +201,8 @@ struct NameRecord {
 struct ReturnedRecord {
   uint64_t seq = 0;
   uint64_t bytes = 0;
+  /// Empty if that has the name of the stream's own.
+  std::string channel;
 };
 
 /// Both banks' signatures of all so far, from before the receiver lost them. They keep its receipts' times true.

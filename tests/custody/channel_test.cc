@@ -1,5 +1,4 @@
 #include "custody/two_banks.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -233,7 +232,7 @@ TEST_F(Channels, OneThatOnlyOneDirectionHasIsFetchedBackOnTheStream) {
   back.window_bytes = 2'000'000;
   connect(1min);
   ASSERT_EQ(alpha->disk_stats().spool_bytes.used, 10'000'000);
-  known_bug("as answers", [&] { EXPECT_GT(back.stream_bytes, 1'000'000) << "they all came as answers"; });
+  EXPECT_GT(back.stream_bytes, 1'000'000) << "they all came as answers";
 }
 
 }  // namespace

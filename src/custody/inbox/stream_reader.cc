@@ -13,6 +13,12 @@ constexpr size_t kChunksBetweenSaves = 8 * 1024 * 1024 / store::kChunkBytes;
 /// A run may overshoot the inbox's limits by this part of them.
 constexpr uint64_t kRunsInInbox = 16;
 
+/// Null if none waits for it.
+Fetcher* fetcher_of(const Context& context, const Book& book, const ReturnedRecord& returned) {
+  const auto way = context.ways_back.find({book.peer(), returned.channel.empty() ? book.channel() : returned.channel});
+  return way != context.ways_back.end() ? way->second.fetcher : nullptr;
+}
+
 }  // namespace
 
 StreamReader::StreamReader(Context& context, InboxBook& book, Tail& tail, protocol::ReceiveChannel& channel,
@@ -125,7 +131,7 @@ bool StreamReader::begin_batch(const BatchRecord& batch, Pending& pending) {
 }
 
 void StreamReader::begin_returned(const ReturnedRecord& returned, Pending& pending) {
-  if (Fetcher* fetcher = context_.ways_back[book_.key().with].fetcher) pending.spool_room = fetcher->admit(returned);
+  if (Fetcher* fetcher = fetcher_of(context_, book_, returned)) pending.spool_room = fetcher->admit(returned);
   batch_bytes_left_ = batch_bytes_ = returned.bytes;
   pending.intake = std::make_unique<Intake>(context_, pending.spool_room != nullptr, [this] { advance(); });
   if (pending.spool_room) pending.intake->expect(returned.bytes);
@@ -211,7 +217,7 @@ void StreamReader::deliver_whole() {
       whole.arrival.payload = whole.intake->payload();
     }
     if (const auto* returned = std::get_if<ReturnedRecord>(&whole.arrival.record)) {
-      Fetcher* fetcher = whole.spool_room ? context_.ways_back[book_.key().with].fetcher : nullptr;
+      Fetcher* fetcher = whole.spool_room ? fetcher_of(context_, book_, *returned) : nullptr;
       if (fetcher != nullptr)
         fetcher->take(returned->seq, whole.arrival.sha256, whole.arrival.payload, whole.spool_room);
       continue;

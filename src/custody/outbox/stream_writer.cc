@@ -113,9 +113,17 @@ bool StreamWriter::has_more() const {
 }
 
 void StreamWriter::look_for_recalled() {
-  if (recalled_ || way_back_.answerer == nullptr) return;
-  recalled_ = way_back_.answerer->take_recalled(recalled_seq_);
-  if (recalled_) recalled_seq_ = recalled_->record.seq;
+  const auto& ways = context_.ways_back;
+  for (auto way = ways.lower_bound(book_.peer()); !recalled_ && way != ways.end() && way->first.peer == book_.peer(); ++way) {
+    Answerer* const answerer = way->second.answerer;
+    if (answerer == nullptr || !answerer->has_recall() || answerer->returner() != this) continue;
+    const std::string& channel = way->first.channel;
+    uint64_t& taken = recalled_seqs_.try_emplace(channel, kMaxSeq + 1).first->second;
+    recalled_ = answerer->take_recalled(taken);
+    if (!recalled_) continue;
+    taken = recalled_->record.seq;
+    if (channel != book_.channel()) recalled_->record.channel = channel;
+  }
 }
 
 bool StreamWriter::awaits_vault() const {

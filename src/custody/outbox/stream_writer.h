@@ -129,8 +129,8 @@ class StreamWriter {
   WayBack& way_back_;
   /// The next to send back. Returned batches take turns with runs.
   std::optional<Answerer::Returned> recalled_;
-  /// The last that was taken.
-  uint64_t recalled_seq_ = kMaxSeq + 1;
+  /// The last that was taken, by channel.
+  std::map<std::string, uint64_t> recalled_seqs_;
   bool is_returning_ = false;
   /// Null between batches.
   store::PayloadPtr payload_;

@@ -101,7 +101,12 @@ void Answerer::ask(const Wanted& wanted, std::function<void(Bytes)> answer) {
 
 void Answerer::take_recall(const Recall& recall) {
   recall_ = recall;
-  if (StreamWriter* writer = context_.ways_back[book_.key().with].writer) writer->pump();
+  if (StreamWriter* writer = returner()) writer->pump();
+}
+
+StreamWriter* Answerer::returner() const {
+  StreamWriter* const namesake = context_.ways_back[book_.key().with].writer;
+  return namesake == nullptr && recall_.in_any_channel ? context_.ways_back[book_.peer()].writer : namesake;
 }
 
 std::optional<Answerer::Returned> Answerer::take_recalled(uint64_t seq) {

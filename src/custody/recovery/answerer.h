@@ -18,6 +18,9 @@ class Answerer {
   /// A question that finds too many waiting is dropped. Its asker repeats it.
   void ask(const Wanted& wanted, std::function<void(Bytes)> answer);
   void take_recall(const Recall& recall);
+  [[nodiscard]] bool has_recall() const { return recall_.last > 0; }
+  /// The one that is to send them back, or null.
+  [[nodiscard]] StreamWriter* returner() const;
   /// Drops every question.
   void clear();
 

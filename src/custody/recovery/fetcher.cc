@@ -53,7 +53,7 @@ void Fetcher::recall() {
   const uint64_t asked = cursor_.seq - (pieces_left_ * kFetchBytes > kLeastRecallBytes ? 1 : 0);
   const uint64_t floor = std::max({asked, book_.collected(), book_.chain().archived()});
   while (latest_ > floor && !book_.lacks_bytes(latest_)) --latest_;
-  Recall wanted{.first = latest_ + 1, .last = latest_};
+  Recall wanted{.first = latest_ + 1, .last = latest_, .in_any_channel = !book_.channel().empty()};
   uint64_t bytes = 0;
   while (wanted.first - 1 > floor && book_.lacks_bytes(wanted.first - 1) && bytes < kMostRecallBytes &&
          wanted.last + 1 - wanted.first < kMostRecallBatches) {
