@@ -158,6 +158,10 @@ class GatewayCustody : public Custody {
     return outbox(to).begin_shared(std::move(submission), other != outboxes_.end() ? &other->second : nullptr);
   }
 
+  std::shared_ptr<void> expect_unnamed(const ChannelId& to) override {
+    return outboxes_.contains(to) ? outbox(to).expect_unnamed() : nullptr;
+  }
+
   void submit(std::unique_ptr<Upload> upload, const Wait& wait, ReceiptReply reply) override {
     Outbox::submit(std::move(upload), wait.from(context_.runtime.now()), std::move(reply));
   }

@@ -126,6 +126,8 @@ class Custody {
   /// The same with no bytes to write. It shares those of a batch to another peer that has its id, SHA-256 and channel,
   /// and is refused as expired if this store has none.
   virtual Outcome<std::unique_ptr<Upload>> begin_shared(const ChannelId& to, Submission submission) = 0;
+  /// While the result lasts, batches are on their way whose ids have yet to be read. Any may be another's `after`.
+  virtual std::shared_ptr<void> expect_unnamed(const ChannelId& to) = 0;
   /// Numbers and syncs the batch, then waits up to `wait` for its receipt. It waits a second for the batch
   /// named by `after`, and up to `wait` while that one is being uploaded.
   virtual void submit(std::unique_ptr<Upload> upload, const Wait& wait, ReceiptReply reply) = 0;

@@ -283,6 +283,14 @@ Outcome<std::unique_ptr<Upload>> Outbox::begin_shared(Submission submission, Out
   return upload;
 }
 
+std::shared_ptr<void> Outbox::expect_unnamed() {
+  return {nullptr, lifetime_.guard([this, place = unnamed_since_.insert(context_.runtime.now())](void*) {
+            unnamed_since_.erase(place);
+            has_named_some_ = !awaiting_predecessor_.empty();
+            if (has_named_some_) arrival_timer_.set_within(0us);
+          })};
+}
+
 Outbox::Incoming& Outbox::take_over(std::unique_ptr<Upload> upload) {
   auto& incoming = static_cast<Incoming&>(*upload);
   incoming.outbox.submitted_.emplace(&incoming, std::move(upload));
@@ -340,7 +348,8 @@ void Outbox::place(Incoming& incoming) {
   const bool waits = lacks_predecessor(incoming.submission);
   if (waits && after && !turning_away_) {
     Instant patience = incoming.submitted_at + kLeastPredecessorWait;
-    if (arriving_.contains(*after)) patience = std::max(patience, incoming.deadline);
+    const bool may_be_unnamed = !unnamed_since_.empty() && *unnamed_since_.begin() <= patience;
+    if (arriving_.contains(*after) || may_be_unnamed) patience = std::max(patience, incoming.deadline);
     if (awaiting_predecessor_.may_wait(patience)) {
       return awaiting_predecessor_.add(key_of(*after), patience, [this, &incoming] { place(incoming); });
     }
@@ -416,6 +425,7 @@ void Outbox::note_arrival(std::string_view id) {
 }
 
 void Outbox::wake_successors() {
+  if (std::exchange(has_named_some_, false)) awaiting_predecessor_.wake();
   while (!arrived_keys_.empty()) {
     for (const uint64_t key : std::exchange(arrived_keys_, {})) awaiting_predecessor_.wake(key, key);
   }

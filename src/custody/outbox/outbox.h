@@ -24,6 +24,7 @@ class Outbox {
   [[nodiscard]] std::optional<uint64_t> find_to_share(const Submission& submission) const;
   /// `other` is null, or has such a batch.
   Outcome<std::unique_ptr<Upload>> begin_shared(Submission submission, Outbox* other);
+  std::shared_ptr<void> expect_unnamed();
   /// The upload is one that some outbox began.
   static void submit(std::unique_ptr<Upload> upload, const Deadline& deadline, ReceiptReply reply);
   static void submit_all(std::vector<std::unique_ptr<Upload>> uploads, const Deadline& deadline, VerdictsReply reply);
@@ -88,8 +89,12 @@ class Outbox {
   Timer arrival_timer_;
   /// How many uploads of each name are under way, submitted or not.
   boost::unordered_flat_map<std::string, size_t, std::hash<std::string>> arriving_;
+  /// When each of the uploads began whose names are not yet known.
+  std::multiset<Instant> unnamed_since_;
+  bool has_named_some_ = false;
   boost::unordered_flat_map<const Incoming*, std::unique_ptr<Upload>> submitted_;
   Sender sender_;
+  Lifetime lifetime_;
 };
 
 }  // namespace relaymesh::custody

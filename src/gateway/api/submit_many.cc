@@ -164,6 +164,7 @@ class Arrivals : public Transfer, public std::enable_shared_from_this<Arrivals> 
   }
 
   void on_read(const custody::Outcome<void>& read) {
+    unnamed_.reset();
     if (!read) return call_.refuse(read.error());
     const auto is_known = [this](const std::string& id) { return custody().knows(to_, id); };
     if (std::ranges::all_of(std::span(report_->ids).first(whole_uploads_), is_known))
@@ -214,6 +215,7 @@ class Arrivals : public Transfer, public std::enable_shared_from_this<Arrivals> 
   size_t whole_uploads_ = 0;
   /// Of the batch after those.
   std::optional<custody::Refusal> refusal_;
+  std::shared_ptr<void> unnamed_ = custody().expect_unnamed(to_);
   BodyReader reader_;
   Lifetime lifetime_;
 };
