@@ -10,7 +10,7 @@ DiskStatus Lane::Write::run(Disk& disk) {
     const Extent& first = next->extent;
     if (first.offset == 0) RM_TRY(begin_segment(disk, *next));
     std::vector<ByteView> parts;
-    const uint32_t start = first.offset / kPageBytes * kPageBytes;
+    const uint32_t start = next->cached ? first.offset : first.offset / kPageBytes * kPageBytes;
     for (uint32_t end = start; next != chunks_.end() && next->extent.segment == first.segment; ++next) {
       if (next->extent.offset > end) parts.push_back(ByteView(kZeroPage).first(next->extent.offset - end));
       for (const Buffer& piece : next->pieces) parts.push_back(piece.view());

@@ -267,7 +267,8 @@ bool Store::group_awaits(size_t lane) const {
 }
 
 std::shared_ptr<Lane::Write> Store::begin_write(size_t lane) {
-  segments_->align(lane);
+  // A page that is written again may be torn, which only a second copy can afford.
+  if (lane != kDuplicatesLane) segments_->align(lane);
   return lanes_.at(lane).begin_write();
 }
 
