@@ -5,4 +5,5 @@
 - **Cause:** after each file's last frame, the reader searched 8 MiB of a segment for a trailer. A read error there counted as the journal's.
 - **Fix:** [frames name no trailer](flipped-bit-after-a-power-loss.md), so reading the journal reads no segment.
 - **Test:** `Commits.TheJournalIsReadThoughNoSegmentCanBe`.
-- **Left:** the first start on a store of 0.4.0 still searches, and stops at a bad sector, since a confirmed commit may lie in it.
+- **Later:** a store of 0.4.0 must still be searched. `store salvage` now saves all that its journal has, and then says that the end is hidden. The test is `LostJournalEnds.WhatTheJournalHasIsReadThoughItsSegmentCannotBe`.
+  Its first start still stops, and advises that command: a batch with a `202` may lie in the sector, and later ones must not pass it.

@@ -40,6 +40,7 @@ Result<std::unique_ptr<Books>> Books::load_journal(store::Disk& disk, const std:
   books->was_torn_ = journal.torn;
   books->unproven_chunks_ = journal.unproven_chunks;
   books->journal_damage_ = journal.damage;
+  books->hidden_end_ = journal.hidden_end;
   for (const Buffer& group : journal.groups) {
     Reader reader(group.view());
     while (reader.remaining() > 0) {
@@ -65,6 +66,8 @@ Result<std::unique_ptr<Books>> Books::load_journal(store::Disk& disk, const std:
 Result<std::unique_ptr<Books>> Books::load(store::Disk& disk, const std::shared_ptr<store::Segments>& segments,
                                            std::shared_ptr<BothTotals> totals) {
   RM_ASSIGN(std::unique_ptr<Books> books, load_journal(disk, segments, std::move(totals)));
+  if (const std::optional<Error>& hidden = books->hidden_end_)
+    return fail("{}. {}", hidden->message, store::kDamageAdvice);
   const auto failure = std::make_shared<std::optional<Error>>();
   books->shelf_.on_failure([failure](const Error& error) { *failure = error; });
   for (Book& book : books->books_) {

@@ -31,6 +31,8 @@ class Books : public store::Journaled {
   [[nodiscard]] bool was_torn() const { return was_torn_; }
   /// What was wrong with one of the journal's files, which the other made good.
   [[nodiscard]] const std::optional<Error>& journal_damage() const { return journal_damage_; }
+  /// As in `store::JournalContents`. `load` refuses such a store.
+  [[nodiscard]] const std::optional<Error>& hidden_end() const { return hidden_end_; }
 
   /// Blocks. Surveys the segments, and has each book note what it has lost.
   Status survey(store::Disk& disk);
@@ -72,6 +74,7 @@ class Books : public store::Journaled {
   bool was_torn_ = false;
   Extents unproven_chunks_;
   std::optional<Error> journal_damage_;
+  std::optional<Error> hidden_end_;
   std::optional<Error> loss_;
   Duration clock_{};
   Duration clock_at_start_{};

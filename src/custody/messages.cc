@@ -163,7 +163,8 @@ Bytes extensions_of(const CheckpointRecord& skip) {
 
 Bytes extensions_of(const ReturnedRecord& returned) {
   Writer writer;
-  if (!returned.channel.empty()) write_extension(writer, kChannelTag, [&](Writer& value) { value.text(returned.channel); });
+  if (!returned.channel.empty())
+    write_extension(writer, kChannelTag, [&](Writer& value) { value.text(returned.channel); });
   return writer.take();
 }
 
@@ -239,7 +240,10 @@ Bytes encode(const Question& question) {
                         },
                         [&](const BytesQuestion& bytes) { writer.varint(bytes.seq).varint(bytes.piece); },
                         [&](const SmallBatchesQuestion& small) { writer.varint(small.first).varint(small.count); },
-                        [&](const Recall& recall) { writer.varint(recall.first).varint(recall.last); if (recall.in_any_channel) write_extension(writer, kAnyChannelTag, [](Writer&) {}); },
+                        [&](const Recall& recall) {
+                          writer.varint(recall.first).varint(recall.last);
+                          if (recall.in_any_channel) write_extension(writer, kAnyChannelTag, [](Writer&) {});
+                        },
                         [&](const Echo& echo) { writer.varint(echo.challenge); },
                         [&](const Dates& dates) { write_dates(writer, dates); }},
              question);

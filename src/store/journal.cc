@@ -80,7 +80,7 @@ Status read_frames(Disk& disk, const Buffer& file, const Lengths& lengths, Journ
     std::optional<Frame> frame = frame_at(file, offset, offset, contents);
     std::optional<Trailer> trailer;
     if (!frame && offset >= lengths.settled && std::ranges::count(names, segment_name(trail.segment)) > 0) {
-      RM_ASSIGN(trailer, find_trailer(disk, trail, contents.salt + offset));
+      RM_ASSIGN(trailer, find_trailer(disk, trail, contents.salt + offset, contents.hidden_end));
       if (trailer) frame = frame_at(trailer->frame, 0, offset, contents);
     }
     if (!frame) break;

@@ -38,6 +38,8 @@ struct JournalContents {
   bool has_twin = false;
   /// Why the other file could not be read, if it should have been.
   std::optional<Error> damage;
+  /// Why the trail could not be searched to its end, where later groups may have been confirmed.
+  std::optional<Error> hidden_end;
 };
 
 /// Fails if each file is damaged, of an unknown version, or missing from a directory that has had a journal.

@@ -40,10 +40,13 @@ DiskResult<std::optional<Footer>> find_footer(File& file, uint64_t after, uint64
 
 }  // namespace
 
-DiskResult<std::optional<Trailer>> find_trailer(Disk& disk, const Place& after, uint64_t key) {
+DiskResult<std::optional<Trailer>> find_trailer(Disk& disk, const Place& after, uint64_t key,
+                                                std::optional<Error>& unread) {
   const std::string name = segment_name(after.segment);
   RM_ASSIGN(const FilePtr file, disk.open_to_read(name));
-  RM_ASSIGN(const std::optional<Footer> footer, find_footer(*file, after.offset, key));
+  const DiskResult<std::optional<Footer>> found = find_footer(*file, after.offset, key);
+  if (!found) unread = found.error();
+  const std::optional<Footer> footer = found.value_or(std::nullopt);
   if (!footer) return std::nullopt;
   const uint64_t bytes = footer->frame_bytes + footer->chunks * kListedChunkBytes;
   if (bytes + kFooterBytes > footer->end) return std::nullopt;

@@ -17,7 +17,9 @@ struct Trailer {
 };
 
 /// Blocks. Nothing if no whole one with this key follows the place. It fails at one that is damaged and not the last.
-DiskResult<std::optional<Trailer>> find_trailer(Disk& disk, const Place& after, uint64_t key);
+/// A search that meets a bad sector finds nothing, and says so in `unread`.
+DiskResult<std::optional<Trailer>> find_trailer(Disk& disk, const Place& after, uint64_t key,
+                                                std::optional<Error>& unread);
 /// Blocks. Whether all its chunks are whole.
 DiskResult<bool> has_chunks(Disk& disk, const Trailer& trailer);
 /// Blocks. They may be in the kernel's memory only, after a kill or a failed sync, so it writes them again.

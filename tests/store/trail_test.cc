@@ -4,7 +4,6 @@
 #include "base/files.h"
 #include "store/checksum.h"
 #include "store/store.h"
-#include "support/known_bug.h"
 #include "support/simulated_disk.h"
 #include "support/virtual_time.h"
 
@@ -203,7 +202,10 @@ TEST_F(LostJournalEnds, DamageToAnEarlierChunkIsNotTakenForATornWrite) {
 TEST_F(LostJournalEnds, WhatTheJournalHasIsReadThoughItsSegmentCannotBe) {
   ASSERT_EQ(groups(), 3);
   disk.fail_reads(segment_name(1));
-  known_bug("nothing is read", [&] { EXPECT_TRUE(read_journal(*disk.mount())) << "nothing is read"; });
+  const Result<JournalContents> contents = read_journal(*disk.mount());
+  ASSERT_TRUE(contents);
+  EXPECT_EQ(contents->groups.size(), 2);
+  EXPECT_TRUE(contents->hidden_end);
 }
 
 TEST_F(LostJournalEnds, AJournalThatIsReusedGetsThemBack) {

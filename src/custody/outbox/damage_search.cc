@@ -20,7 +20,7 @@ void check_from(store::Store& store, const store::PayloadPtr& payload, size_t fi
     return {};
   };
   store.run_read(job, [&store, payload, is_sound, done, next = first + extents.size()](bool) {
-    *is_sound && next < payload->extents().size() ? check_from(store, payload, next, done) : done(*is_sound);
+    *is_sound&& next < payload->extents().size() ? check_from(store, payload, next, done) : done(*is_sound);
   });
 }
 

@@ -152,7 +152,8 @@ void OutboxBook::write_epoch(Writer& writer, bool with_starts) const {
   if (!epoch_) return;
   write_own(writer, RecordKind::kEpoch, [&](Writer& fields) {
     write_extension(fields.raw(epoch_.value_or(Epoch{})), kTallyTag, [&](Writer& value) { value.varint(tally_); });
-    if (with_starts) write_extension(fields, kStartsTag, [&](Writer& value) { write_list(value, epoch_starts_.all(), write_start); });
+    if (with_starts)
+      write_extension(fields, kStartsTag, [&](Writer& value) { write_list(value, epoch_starts_.all(), write_start); });
   });
 }
 

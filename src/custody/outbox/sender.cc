@@ -285,9 +285,11 @@ void Sender::start_stream() {
     learned_through_ = std::max(learned_through_, head.head.seq);
   if (head.sent) link_->sent.emplace_back(head.head.seq, *head.sent);
   const StreamWriter::Start start{head, book_.collected() > link_->progress.mark.seq && has_mark()};
-  StreamWriter& writer =
-      link_->writer.emplace(context_, book_, link_->channel, start, stats_, std::bind_front(&Sender::sign, this),
-                            [this](const std::string& cause) { damage_search_.start(); abort(cause); });
+  StreamWriter& writer = link_->writer.emplace(context_, book_, link_->channel, start, stats_,
+                                               std::bind_front(&Sender::sign, this), [this](const std::string& cause) {
+                                                 damage_search_.start();
+                                                 abort(cause);
+                                               });
   enter(Phase::kStreaming);
   if (head.head.seq > 0 && !(head.sent && notary_.is_current(Claim::kSent, head.head, *head.sent))) writer.sign_again();
   writer.allow(durable_);

@@ -114,7 +114,8 @@ bool StreamWriter::has_more() const {
 
 void StreamWriter::look_for_recalled() {
   const auto& ways = context_.ways_back;
-  for (auto way = ways.lower_bound(book_.peer()); !recalled_ && way != ways.end() && way->first.peer == book_.peer(); ++way) {
+  for (auto way = ways.lower_bound(book_.peer()); !recalled_ && way != ways.end() && way->first.peer == book_.peer();
+       ++way) {
     Answerer* const answerer = way->second.answerer;
     if (answerer == nullptr || !answerer->has_recall() || answerer->returner() != this) continue;
     const std::string& channel = way->first.channel;

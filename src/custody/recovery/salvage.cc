@@ -101,6 +101,8 @@ Status salvage(store::Disk& from, store::Disk& folder, const std::function<void(
   if (books->owner().empty()) return fail("there is no {}. Name a gateway's data directory", from.path_of("journal"));
   for (const Book& book : books->all()) RM_TRY(Salvager(from, folder, book, report).run());
   RM_TRY(folder.sync_names());
+  if (const std::optional<Error>& hidden = books->hidden_end())
+    return fail("batches from the last moments before a power loss may be missing: {}", hidden->message);
   return {};
 }
 

@@ -52,8 +52,7 @@ custody::Refusal left_in_doubt(const PeerChannel& from) {
 }
 
 /// It is refused if there are none, and an inbox cannot be sure of that.
-custody::Outcome<std::vector<InboxReport::Batch>> new_batches(const Call& call,
-                                                              const std::vector<ChannelId>& inboxes,
+custody::Outcome<std::vector<InboxReport::Batch>> new_batches(const Call& call, const std::vector<ChannelId>& inboxes,
                                                               const Positions& positions) {
   const Gateway& gateway = call.gateway();
   std::vector<InboxReport::Batch> batches;
