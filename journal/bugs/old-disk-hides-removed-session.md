@@ -13,3 +13,10 @@
 - **Nor would a record help** that the gateway saw the session go while it had caught up. The session may have returned and left again since the backup, and a backup from before the session began knows nothing of it.
   A map does not tell its past, so every gateway that had missed two maps would have to refuse.
 - **Test:** `test_an_old_disk_does_not_deny_the_batches_of_a_session_that_has_left_the_map`.
+
+## The poll that names no bank
+
+- **Fix:** a lone gateway's inbox is stored as open until it sees its session leave while it has caught up. If it is still open with no session, an empty poll gets `503`. So a plain restart after a removal refuses nothing, which is what undid the first attempt, and nor does a session that left under an earlier release.
+- **Cost:** a sound gateway that was down for the removal, or restarted while that bank was already dead, refuses too. The map's operator knows nothing of the bank's backups, so the word that ends it is the bank's own: `batches.settled_peers`.
+- **Tests:** `test_nor_by_an_old_disks_poll_that_names_no_bank` and `test_but_a_disk_that_saw_the_channel_leave_has_no_doubt_after_a_restart`. The earlier test now expects its empty answer only after that setting.
+- **Left:** a backup from while the session was out of the map, before it began or returned. Like an empty disk, it has nothing to doubt.

@@ -125,7 +125,7 @@ class Bank:
         self._lab.fault("start", self.name)
         eventually(self.is_up, f"{self.name} answered")
 
-    def add_settings(self, table: str, **settings: int | str) -> None:
+    def add_settings(self, table: str, **settings: int | str | list[str]) -> None:
         lines = "".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items())
         self.settings_file.write_text(self.settings_file.read_text().replace(f"[{table}]\n", f"[{table}]\n{lines}"))
 

@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 import contract
 from banks import Bank, Transfer, TwoBanks, contents_of
 from fixture import eventually, parallel_paths
-from known_bug import known_bug
 from operator_tools import Operator
 
 OPERATIONS = {item[method]["operationId"]: (method.upper(), path)
@@ -160,13 +159,23 @@ class GuardsTest(TwoBanks):
         self.a.start()
         eventually(lambda: self.a.curl("GET", "/v1/inbox/nobody").outcome == "404 unknown_peer", "it had the map")
 
-    @known_bug("the poll is empty")
     def test_nor_by_an_old_disks_poll_that_names_no_bank(self) -> None:
         self.lose_the_second_batch_and_the_channel()
         chain = self.a.curl("GET", "/v1/inbox/b/1?channel=cards").headers["chain"]
         mark = json.dumps({"through": 1, "chain": chain})
         self.assertEqual(self.a.curl("POST", "/v1/inbox/b/collected?channel=cards", "-d", mark).status, 204)
-        self.assertNotEqual(self.a.curl("GET", "/v1/inbox?channel=cards").json.get("batches"), [], "the poll is empty")
+        for channel in ("cards", "*"):
+            self.assertEqual(self.a.curl("GET", f"/v1/inbox?channel={channel}").outcome, "503 catching_up")
+
+    def test_but_a_disk_that_saw_the_channel_leave_has_no_doubt_after_a_restart(self) -> None:
+        self.start_banks()
+        self.exchange("first")
+        self.a.command("receive", "--all", self.files / "all")
+        self.remove_channel()
+        self.a.command("send", "b", __file__)  # Its commit covers what the new map changed.
+        self.a.kill()
+        self.a.start()
+        eventually(lambda: self.a.curl("GET", "/v1/inbox?channel=*").status == 200, "it was sure")
 
     def test_nor_by_an_old_disk_once_the_channel_has_left_the_map(self) -> None:
         self.lose_the_second_batch_and_the_channel()
