@@ -37,7 +37,7 @@ Result<HttpHeaders> parse_fields(std::string_view lines, std::string_view bounda
     if (line.starts_with(boundary)) return fail("a part's headers are not followed by an empty line");
     const size_t colon = line.find(':');
     const std::string_view name = line.substr(0, colon);
-    const auto is_control = [](unsigned char c) { return c < ' ' || c == 0x7f; };
+    const auto is_control = [](unsigned char c) { return (c < ' ' && c != '\t') || c == 0x7f; };
     const auto is_visible = [](unsigned char c) { return c > ' ' && c < 0x7f; };
     if (colon == std::string_view::npos || name.empty() || !std::ranges::all_of(name, is_visible) ||
         std::ranges::any_of(trimmed(line.substr(colon + 1)), is_control)) {

@@ -7,6 +7,7 @@ import random
 import socket
 import sys
 import unittest
+from concurrent.futures import ThreadPoolExecutor, wait
 from email.message import EmailMessage
 from typing import Any
 from urllib.parse import unquote, urlsplit
@@ -174,6 +175,35 @@ class ManyTest(TwoBanks):
                            f"Content-Type: multipart/mixed; boundary=frontier\r\n"
                            f"Content-Length: {length}\r\n\r\n".encode())
         return connection
+
+    def test_after_waits_for_a_batch_of_an_unfinished_request(self) -> None:
+        body = multipart([("Batch-Id: first", b"1")])
+        with self.begin_post(len(body)) as slow, ThreadPoolExecutor(1) as pool:
+            slow.sendall(body[:-1])
+            second = pool.submit(self.a.put, "second", b"2", "-H", "After: first")
+            self.assertFalse(wait([second], timeout=2).done)
+            slow.sendall(body[-1:])
+            self.assertEqual(second.result().json["seq"], 2)
+        self.assertEqual(self.a.post(multipart([("Batch-Id: third", b"3")]), "-H", "After: none").status, 412)
+
+    def test_a_part_may_have_tabs_and_call_its_bytes_8bit(self) -> None:
+        head = 'Content-Disposition: form-data;\tfilename="pay"\r\nContent-Transfer-Encoding: 8bit'
+        self.assertEqual(self.a.post(multipart([(head, b"\xff")])).status, 200)
+        self.assertEqual(self.sent_ids(), ["pay"])
+
+    def test_the_first_batch_checks_the_previous_chain_too(self) -> None:
+        self.send("first", b"1")
+        start = self.b.curl("GET", "/v1/inbox/bank-a/collected").json["chain"]
+        for chain, outcome in ((start, "200"), ("0" * 64, "200"), ("1" * 64, "409 forked")):
+            self.assertEqual(self.b.read(1, "-H", f"Previous-Chain: {chain}").outcome, outcome)
+
+    def test_no_collected_copy_gives_way_to_a_batch_that_cannot_be_sent(self) -> None:
+        self.a.restart_with(max_spool_bytes=1_000_000)
+        eventually(lambda: self.a.put("kept", bytes(600_000)).status == 200, "it was delivered")
+        self.assertEqual(self.b.collect(1).status, 204)
+        eventually(lambda: self.a.curl("GET", "/v1/outbox/bank-b").json["collected_through"] == 1, "it had heard")
+        self.assertEqual(self.a.put("refused", bytes(600_000), "-H", "Peer-Keys: 00").outcome, "409 session_closing")
+        self.assertEqual(self.a.session()["stored_bytes"], 600_000)
 
     def test_silent_clients_hold_up_no_other_and_lose_nothing(self) -> None:
         contents = [random.Random(number).randbytes(3 * MIB) for number in range(10)]

@@ -109,7 +109,8 @@ Read<EntryPtr> Inbox::from_remnant(uint64_t seq, const std::optional<crypto::Dig
 void Inbox::read(uint64_t seq, std::optional<crypto::Digest> previous_chain, const Deadline& deadline,
                  Reply<std::unique_ptr<Download>> reply) {
   if (seq == 0) return reply(refuse(Code::kInvalid, "sequence numbers start at 1"));
-  if (previous_chain && seq > 1) {
+  // A reader that has seen no chain may give zeros.
+  if (previous_chain && (seq > 1 || *previous_chain != crypto::Digest{})) {
     if (seq - 1 > receiver_.durable()) receiver_.note_cursor({seq - 1, *previous_chain});
     const Outcome<void> same = check_previous(seq - 1, *previous_chain);
     reader_forked_at_ = same ? std::nullopt : std::optional(receiver_.stats().collected_seq);

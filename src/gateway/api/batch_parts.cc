@@ -34,7 +34,8 @@ std::optional<std::string> id_of(const io::HttpHeaders& headers) {
   // The parser stops without a word at what it cannot read, so what it has read must add up to the whole.
   const std::string_view parameters = disposition.substr(std::min(disposition.find(';'), disposition.size()));
   const auto letters_in = [](std::string_view text) {
-    return std::ranges::count_if(text, [](char c) { return c != ' ' && c != ';' && c != '=' && c != '"'; });
+    return std::ranges::count_if(text,
+                                 [](char c) { return std::string_view(" \t;=\"").find(c) == std::string_view::npos; });
   };
   auto unread = letters_in(parameters);
   for (const auto& [name, value] : boost::beast::http::param_list(parameters)) {

@@ -14,6 +14,12 @@ struct Rule {
   /// A value that changes nothing.
   std::string_view harmless;
   std::string_view advice;
+
+  [[nodiscard]] bool allows(std::string_view value) const {
+    // RFC 2045 has three words for bytes that are not encoded.
+    if (harmless == "binary" && (iequals(value, "7bit") || iequals(value, "8bit"))) return true;
+    return !harmless.empty() && iequals(value, harmless);
+  }
 };
 
 constexpr std::string_view kWhole = "a batch is sent whole, in one request, so send it again from its start";
@@ -57,7 +63,7 @@ Status check_header(const io::HttpRequest& request, const Honoured& honoured, st
     return {};
   }
   const auto* rule = std::ranges::find_if(kRules, is_named, &Rule::header);
-  if (rule != kRules.end() && (rule->harmless.empty() || !iequals(value, rule->harmless))) {
+  if (rule != kRules.end() && !rule->allows(value)) {
     return fail("the header {} is refused: {}", name, rule->advice);
   }
   if (has_body(request) && !honoured.digests && io::names_digest(name)) {

@@ -68,10 +68,10 @@ void submit_once_sure(const Call& call, const ChannelId& to, const std::string& 
 }
 
 custody::Outcome<std::unique_ptr<custody::Upload>> begin_upload(const Call& call, const ChannelId& to,
-                                                                custody::Submission submission) {
+                                                                custody::Submission submission, bool takes_room) {
   const std::optional<std::string_view> body = call.request().parameter("body");
   if (!body) {
-    submission.bytes = call.request().content_length;
+    if (takes_room) submission.bytes = call.request().content_length;
     return call.gateway().custody(to).begin_upload(to, std::move(submission));
   }
   if (body != "spooled" || !submission.sha256 || call.request().content_length != 0)
@@ -127,10 +127,12 @@ void put_batch(const Call& call, const ChannelId& to, const std::string& id) {
   if (!submission) return call.refuse(submission.error());
   submission->id = id;
 
-  auto upload = begin_upload(call, to, std::move(*submission));
-  if (!upload) return refuse_batch(call, to, id, upload.error());
   const Intake intake = call.gateway().intake(to.peer);
-  if (refuse_if_unsendable(call, to, id, intake == Intake::kChecking ? Intake::kWaiting : intake)) return;
+  const auto obstacle = find_obstacle(call, to, id, intake == Intake::kChecking ? Intake::kWaiting : intake);
+  // The outbox's refusals come first, but no collected copy must give way to a batch that cannot be sent.
+  auto upload = begin_upload(call, to, std::move(*submission), !obstacle);
+  if (!upload) return refuse_batch(call, to, id, upload.error());
+  if (obstacle) return call.refuse(*obstacle);
   if (call.request().content_length && !call.request().headers.find("Content-Length")) {
     return call.refuse_as_invalid("no batch came with this request: give a Content-Length, even of 0, or send chunks");
   }
