@@ -20,11 +20,12 @@ struct ThreeMembers final : Members {
   [[nodiscard]] Instant patient_until() const override { return {}; }
   [[nodiscard]] NodeId bank() const override { return {}; }
   [[nodiscard]] const network::Network& network() const override { return map; }
-  [[nodiscard]] bool knows_all_sessions() const override { return false; }
+  [[nodiscard]] bool knows_all_sessions() const override { return third_is_late_by.has_value(); }
 
   void send_to(group::MemberId member, const Admitted& request) override {
-    if (member == 3) return unread.push_back(request);
-    const Instant wait_ends = runtime.now() + parse_wait(request.exchange->request(), 0s).value();
+    if (member == 3 && !third_is_late_by) return unread.push_back(request);
+    const Instant wait_ends = runtime.now() + parse_wait(request.exchange->request(), 0s).value() +
+                              (member == 3 ? third_is_late_by.value_or(0s) : 0s);
     const bool has_news = member == 1 && stored_at <= wait_ends;
     InboxReport report;
     if (has_news) report.batches.push_back({.from = "a", .info = {.seq = 1, .id = "payments"}});
@@ -35,26 +36,39 @@ struct ThreeMembers final : Members {
 
   Runtime& runtime;
   Instant stored_at;
+  /// If it is set, the third is only slow.
+  std::optional<Duration> third_is_late_by;
   network::Network map;
   std::vector<Admitted> unread;
 };
 
+io::HttpResponse poll_all(testing::VirtualTime& time, const std::shared_ptr<Members>& members, const char* wait) {
+  const auto answer = std::make_shared<std::optional<io::HttpResponse>>();
+  const Lifetime lifetime;
+  io::HttpRequest poll{.method = "GET", .path = {"v1", "inbox"}};
+  poll.query["wait"] = wait;
+  const auto take = [answer](const io::HttpResponse& head, const auto& /*body*/) { *answer = head; };
+  const auto exchange = std::make_shared<io::RelayedExchange>(time, poll, io::RelayedExchange::Client{nullptr, take});
+  gather(time, members, lifetime, {exchange, std::make_shared<node::Admission>()});
+  time.run_until([&] { return answer->has_value(); }, 1min);
+  return answer->value_or(io::HttpResponse{.status = 0});
+}
+
+TEST(Gathering, ASlowMemberDoesNotEndAShortPollWithWhatTheOthersHadAtItsStart) {
+  testing::VirtualTime time(1);
+  const auto members = std::make_shared<ThreeMembers>(time, time.now() + 100ms);
+  members->third_is_late_by = 400ms;
+  EXPECT_NE(poll_all(time, members, "0.3").body_text().find("payments"), std::string::npos);
+}
+
 TEST(Gathering, APausedMemberDoesNotDeafenALongPoll) {
   for (Duration quiet = 0s; quiet < 5s; quiet += 10ms) {
     SCOPED_TRACE(fmt::format("the batch comes after {} ms", to_ms(quiet)));
-    std::optional<io::HttpResponse> answer;
     testing::VirtualTime time(1);
     const auto members = std::make_shared<ThreeMembers>(time, time.now() + quiet);
-    const Lifetime lifetime;
-    io::HttpRequest poll{.method = "GET", .path = {"v1", "inbox"}};
-    poll.query["wait"] = "20";
-    const auto take = [&](const io::HttpResponse& head, const auto& /*body*/) { answer = head; };
-    const auto exchange = std::make_shared<io::RelayedExchange>(time, poll, io::RelayedExchange::Client{nullptr, take});
-    gather(time, members, lifetime, {exchange, std::make_shared<node::Admission>()});
-
-    ASSERT_TRUE(time.run_until([&] { return answer.has_value(); }, 1min));
-    ASSERT_EQ(answer->status, 200);
-    ASSERT_NE(answer->body_text().find("payments"), std::string::npos);
+    const io::HttpResponse answer = poll_all(time, members, "20");
+    ASSERT_EQ(answer.status, 200);
+    ASSERT_NE(answer.body_text().find("payments"), std::string::npos);
     ASSERT_LE(to_ms(time.now() - members->stored_at), 405);
   }
 }

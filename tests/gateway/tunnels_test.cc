@@ -60,6 +60,24 @@ TEST(Tunnels, CarryAnAnswerThatIsLargerThanAnyMessage) {
   EXPECT_TRUE(std::ranges::equal(flatten(pieces).view(), list.view()));
 }
 
+TEST(Tunnels, TellTheOwnerThatAnUploadsClientHasGoneAndStillBringItsAnswer) {
+  testing::VirtualTime time(1);
+  End asked(time, 1, nullptr);
+  End owner(time, 2, [](const Admitted& request) {
+    request.exchange->on_gone([request] { request.exchange->respond({.status = 202}); });
+  });
+  asked.other = &owner;
+  owner.other = &asked;
+  int status = 0;
+  const auto take = [&](const io::HttpResponse& head, const auto& /*body*/) { status = head.status; };
+  const auto exchange = std::make_shared<io::RelayedExchange>(time, io::HttpRequest{.method = "PUT"},
+                                                              io::RelayedExchange::Client{nullptr, take});
+  asked.tunnels.forward(2, {exchange, std::make_shared<node::Admission>()});
+  exchange->leave();
+  time.run_for(1s);
+  EXPECT_EQ(status, 202);
+}
+
 /// A member forwards uploads whose bodies it has whole.
 struct Forwarding {
   Forwarding() {

@@ -86,6 +86,8 @@ void take_folder_report(const Call& request) {
 }
 
 void get_peers(const Call& call) {
+  if (const Group* group = call.gateway().group(); group != nullptr && !group->hears_majority())
+    return call.exchange().respond(no_owner());
   call.answer_for(call.gateway().stores().served(), peers_report(call.gateway()).view());
 }
 

@@ -35,6 +35,7 @@ custody::Outcome<Positions> parse_positions(const Call& call) {
     const PeerChannel named = network.find_node(label) ? PeerChannel(label, wanted == kEveryChannel ? "" : wanted)
                                                        : PeerChannel::from_label(label);
     const auto peer = network.find_node(named.peer);
+    if (colon != std::string::npos && !peer && call.gateway().awaits_map()) return tl::unexpected(old_map_refusal());
     if (colon == std::string::npos || !peer) {
       return custody::refuse(Code::kInvalid, "after must be PEER:SEQ,PEER:SEQ and so on, with banks that the map has");
     }
@@ -85,6 +86,21 @@ custody::Outcome<std::vector<InboxReport::Batch>> new_batches(const Call& call, 
   return batches;
 }
 
+/// A store begins no channel while a member runs a release that has none, so those have no batches.
+void add_unopened_channels(const Call& call, InboxReport& report) {
+  const Gateway& gateway = call.gateway();
+  if (channel_of(call.request()) != kEveryChannel || gateway.group() == nullptr ||
+      !gateway.group()->member().has_outdated_member())
+    return;
+  for (const network::Session& session : gateway.map().network.sessions()) {
+    if (session.to != gateway.self() || !gateway.stores().serves(session.from)) continue;
+    for (const std::string& name : session.channels) {
+      std::string label = gateway.names_of({session.from, name}).label();
+      if (std::ranges::count(report.peers, label) == 0) report.peers.push_back(std::move(label));
+    }
+  }
+}
+
 void poll_all(const Call& call, const Positions& positions, const custody::Deadline& deadline) {
   if (call.gateway().transport() == nullptr) return call.refuse_as_displaced();
   const std::vector<ChannelId> inboxes = inboxes_of(call);
@@ -106,6 +122,7 @@ void poll_all(const Call& call, const Positions& positions, const custody::Deadl
     const bool is_left_out = positions.contains(from) && positions.at(from) >= custody::kMaxSeq;
     if (report.batches.empty() && !is_left_out) denied.push_back(session_from(from));
   }
+  add_unopened_channels(call, report);
   call.once_confirmed(denied, [call, answer = report.view(), shards = call.gateway().stores().served()] {
     call.answer_for(shards, answer);
   });

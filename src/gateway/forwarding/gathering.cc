@@ -93,6 +93,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     refusal_.reset();
     was_lone_ = members_->is_lone();
     unanswered_ = members.size();
+    is_last_round_ = poll_ends_ && runtime_.now() + wait_of_round(*poll_ends_) + kPollGrace >= *poll_ends_;
     if (poll_ends_ && !was_lone_) after(wait_of_round(*poll_ends_) + kRoundGrace, &Gathering::end_round, round_);
     for (const group::MemberId member : members) {
       if (!finished_) ask(member);
@@ -186,7 +187,8 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     const Instant now = runtime_.now();
     const bool is_sure = has_every_sender() && covers_every_bank() && members_->knows_all_sessions();
     if (is_sure && is_unknown_channel()) return finish(io::HttpResponse::error(404, "unknown_channel", kNoSuchInbox));
-    if (now < poll_ends) return after(is_sure || is_first_round() ? kPollGrace : kRetryInterval, &Gathering::ask_all);
+    if (now < poll_ends || (is_sure && !is_last_round_))
+      return after(is_sure || is_first_round() ? kPollGrace : kRetryInterval, &Gathering::ask_all);
     if (is_sure) return finish_with_sum();
     if (now < members_->patient_until() && (!refusal_ || refusal_->status == 503))
       return after(kRetryInterval, &Gathering::ask_all);
@@ -251,6 +253,8 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   std::vector<std::weak_ptr<io::RelayedExchange>> asked_;
   uint64_t round_ = 0;
   bool is_patient_ = true;
+  /// The members were asked to wait until the poll ends. A slow one may make an earlier round end after that.
+  bool is_last_round_ = false;
   size_t unanswered_ = 0;
   std::optional<Report> sum_;
   Shards covered_;

@@ -19,7 +19,7 @@ BOOST_DESCRIBE_STRUCT(Count, (), (id, sent))
 
 /// Each kind uses the fields that it needs. A number that may be missing is zero if it is, and otherwise one more.
 struct Tunnels::Message {
-  enum class Kind : uint8_t { kRequest = 1, kWantPart, kPart, kAnswer, kWantPiece, kPiece, kClosed, kPulse };
+  enum class Kind : uint8_t { kRequest = 1, kWantPart, kPart, kAnswer, kWantPiece, kPiece, kClosed, kPulse, kLeft };
 
   Kind kind{};
   uint64_t id = 0;
@@ -180,8 +180,10 @@ void Tunnels::forward(group::MemberId to, const Admitted& request) {
     const auto found = tunnels_.find(key);
     if (found != tunnels_.end() && found->second.request.exchange) close(key, true);
   }));
-  // The outcome of any other belongs in the audit log.
-  if (asked.method == "GET") request.exchange->on_gone(lifetime_.guard([this, key] { close(key, true); }));
+  request.exchange->on_gone(lifetime_.guard([this, key, is_read = asked.method == "GET"] {
+    // The outcome of any other belongs in the audit log.
+    is_read ? close(key, true) : send(key, {.kind = Kind::kLeft});
+  }));
   send(key, {.kind = Kind::kRequest,
              .text = asked.method,
              .path = asked.path,
@@ -222,6 +224,8 @@ void Tunnels::on_message(group::MemberId from, const Buffer& bytes) {
     end_read(tunnel);
   } else if (message->kind == Kind::kAnswer && tunnel.request.exchange) {
     take_answer(key, tunnel, *message);
+  } else if (message->kind == Kind::kLeft) {
+    if (const auto served = tunnel.served.lock()) served->leave();
   } else if (message->kind == Kind::kWantPiece) {
     give_piece(key, tunnel);
   } else if (message->kind == Kind::kPiece && tunnel.awaits_piece) {
