@@ -203,7 +203,7 @@ class ManyTest(TwoBanks):
         self.assertEqual(self.b.collect(1).status, 204)
         eventually(lambda: self.a.curl("GET", "/v1/outbox/bank-b").json["collected_through"] == 1, "it had heard")
         self.assertEqual(self.a.put("refused", bytes(600_000), "-H", "Peer-Keys: 00").outcome, "409 session_closing")
-        self.assertEqual(self.a.session()["stored_bytes"], 600_000)
+        self.assertEqual(self.a.session()["spool_bytes"], 600_000)
 
     def test_silent_clients_hold_up_no_other_and_lose_nothing(self) -> None:
         contents = [random.Random(number).randbytes(3 * MIB) for number in range(10)]

@@ -1,5 +1,6 @@
 """A lone gateway becomes a group while it serves. No client here repeats a request, so one refusal fails a test."""
 
+import http.client
 import itertools
 import random
 import re
@@ -11,6 +12,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from fixture import PATIENCE_S, PROGRAM, Api, eventually, relaymesh
 from group_site import GroupSite
@@ -141,6 +143,16 @@ class FoundingTest(GroupSite):
                 self.stopping.set()
         for one in asking:
             one.result()
+
+    def test_a_long_poll_from_before_does_not_hold_it_up(self) -> None:
+        self.settings.write_text(self.with_group)
+        poll = http.client.HTTPConnection(urlsplit(self.api.url).netloc, timeout=PATIENCE_S)
+        self.addCleanup(poll.close)
+        token = (self.home / "token").read_text().strip()
+        poll.request("GET", "/v1/receipts/b?wait=3600", headers={"Authorization": f"Bearer {token}"})
+        self.assertIn("holds the new group", self.create().stdout)
+        self.api.send("b", "later", b"1")
+        self.assertIn(b"later", poll.getresponse().read())
 
     def test_a_batch_that_waits_in_vain_for_its_predecessor_is_refused_and_not_in_doubt(self) -> None:
         statuses: list[int] = []

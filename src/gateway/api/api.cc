@@ -86,8 +86,6 @@ void take_folder_report(const Call& request) {
 }
 
 void get_peers(const Call& call) {
-  if (const Group* group = call.gateway().group(); group != nullptr && !group->hears_majority())
-    return call.exchange().respond(no_owner());
   call.answer_for(call.gateway().stores().served(), peers_report(call.gateway()).view());
 }
 
@@ -238,6 +236,11 @@ bool is_catching_up(const Gateway& gateway, const io::HttpRequest& request, Node
          (uses(Subject::kInbox) && gateway.receives_from(channel) && custody.inbox_stats(channel).catching_up);
 }
 
+/// `group create` waits for the requests that have no router to repeat them, and could not wait for this one.
+bool is_long_poll(const io::HttpRequest& request) {
+  return request.method == "GET" && parse_wait(request, 0s).value_or(0s) > kDefaultPutWait;
+}
+
 void refuse_unrouted(const Call& call) {
   std::string allowed;
   for (const Route& route : routes()) {
@@ -272,6 +275,7 @@ Api::Api(Gateway& gateway, const node::ApiSettings& settings)
   gateway.on_stored = lifetime_.guard([this] { state_.inbox_polls.wake(); });
   gateway.on_checked = lifetime_.guard([this](NodeId to) { state_.lobby.wake(to); });
   if (gateway.group() == nullptr) return;
+  routes_all_ = true;
   start_router();
   join_group();
 }
@@ -293,7 +297,11 @@ void Api::start_router() {
 }
 
 Founding::Requests Api::requests() {
-  return {.keep = [this] { start_router(); },
+  return {.keep =
+              [this] {
+                routes_all_ = true;
+                start_router();
+              },
           .can_all_be_repeated = [this] { return unrouted_.use_count() == 1 && router_->can_repeat_all(); },
           .has_downloads = [this] { return state_.transfers.leases() > 0; },
           .withdraw = [this] { router_->withdraw(); },
@@ -329,7 +337,8 @@ void Api::dispatch(const io::HttpExchangePtr& exchange, const std::shared_ptr<no
       !within)
     return call.refuse(403, "forbidden", within.error().message);
   if (request.path[1] == "group") return route->handler(call);
-  if (!router_) return route->handler({state_, exchange, holding(admission, unrouted_)});
+  if (!routes_all_ && !is_long_poll(request)) return route->handler({state_, exchange, holding(admission, unrouted_)});
+  start_router();
   if (!peer_named(request))
     return gather(state_.gateway.runtime(), members_of(state_.gateway, *router_), lifetime_, {exchange, admission});
   const std::optional<NodeId> peer = peer_of(state_.gateway, request);

@@ -46,6 +46,8 @@ class Api {
   ApiState state_;
   /// A lone gateway has none until it begins to found a group.
   std::unique_ptr<Router> router_;
+  /// Until a group is begun, only long polls need the router.
+  bool routes_all_ = false;
   /// Shared by each request that is being served with no router.
   std::shared_ptr<char> unrouted_ = std::make_shared<char>();
   Lifetime lifetime_;
