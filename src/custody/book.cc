@@ -58,6 +58,7 @@ void Book::copy_marks(const Book& other) {
   if (const SignedHead* head = other.newest_head()) add_head(*head);
   for (const Collection& collection : other.collections_) collect(collection.seq, collection.at);
   expire(other.expired());
+  has_missed_fork_ = other.has_missed_fork_;
   set_forked(other.forked_, other.forks_);
 }
 
@@ -242,6 +243,7 @@ void Book::thin_collections(Duration now) {
 }
 
 void Book::set_forked(bool forked, uint64_t forks) {
+  has_missed_fork_ = has_missed_fork_ && forked;
   if (forked_ == forked && forks_ >= forks) return;
   forked_ = forked;
   forks_ = std::clamp(forks, forks_, kMaxSeq);

@@ -74,6 +74,8 @@ class Book {
   [[nodiscard]] bool forked() const { return forked_; }
   /// Rises with each fork. Both banks keep it, so that it outlives the disk that knows what was dropped.
   [[nodiscard]] uint64_t forks() const { return forks_; }
+  /// This disk is older than a fork, which may have dropped its pending batches.
+  [[nodiscard]] bool has_missed_fork() const { return has_missed_fork_; }
 
   /// Whether the batch is not collected, and its bytes are not here or cannot be read. It is not archived from then on.
   [[nodiscard]] bool lacks_bytes(uint64_t seq) const;
@@ -111,6 +113,8 @@ class Book {
   virtual void collect(uint64_t through, Duration at);
   /// The count never falls.
   void set_forked(bool forked, uint64_t forks);
+  /// It is stored with the fork that follows, and ends with that.
+  void note_missed_fork() { has_missed_fork_ = true; }
 
   /// Lets go of the bytes, and then the names, of what was collected by these times. Returns whether more is due.
   bool age(Duration bytes_collected_by, Duration names_collected_by);
@@ -198,6 +202,7 @@ class Book {
   std::set<uint64_t> unreadable_;
   bool names_held_ = false;
   bool forked_ = false;
+  bool has_missed_fork_ = false;
   uint64_t forks_ = 0;
   Vault vault_{number_, changes_};
   std::function<void(uint64_t, uint64_t)> on_dropping_;

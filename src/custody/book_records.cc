@@ -10,6 +10,7 @@ constexpr uint64_t kAppendNameTag = 1;
 constexpr uint64_t kCheckpointTag = 1;
 constexpr uint64_t kDuplicateTag = 2;
 constexpr uint64_t kForksTag = 1;
+constexpr uint64_t kMissedForkTag = 2;
 constexpr uint64_t kEraTag = 1;
 constexpr uint64_t kMembersKeysTag = 2;
 
@@ -86,6 +87,7 @@ void Book::write_collection(Writer& writer, const Collection& collection) const 
 void Book::write_forked(Writer& writer) const {
   write_own(writer, RecordKind::kForked, [&](Writer& fields) {
     write_extension(fields.varint(forked_ ? 1 : 0), kForksTag, [&](Writer& value) { value.varint(forks_); });
+    if (forked_ && has_missed_fork_) write_extension(fields, kMissedForkTag, [](Writer&) {});
   });
 }
 
@@ -137,7 +139,12 @@ void Book::replay(RecordKind kind, RecordReader& record) {
       return drop_heads(reader.varint(history_.recent_heads().size()));
     case RecordKind::kForked: {
       const bool forked = reader.varint(1) == 1;
-      return set_forked(forked, record.read_count(kForksTag));
+      uint64_t forks = 0;
+      record.read_extensions([&](uint64_t tag, Reader& value) {
+        if (tag == kForksTag) forks = value.varint();
+        if (tag == kMissedForkTag) note_missed_fork();
+      });
+      return set_forked(forked, forks);
     }
     case RecordKind::kSlice:
       return replay_slice(record);

@@ -637,6 +637,44 @@ TEST_P(RottenSpool, APendingBatchKeepsItsPlaceUntilTheBankSendsItAgain) {
   EXPECT_EQ(inbox(), ids);
 }
 
+TEST_P(RottenSpool, ABackupFromBeforeTheForkSendsNothingUnaskedThatItDropped) {
+  for (const bool has_gone_on : {false, true}) {
+    restart(alpha, {});
+    restart(beta, {});
+    connect();
+    channel.reset();
+    for (const char* id : {"a", "b"}) ASSERT_THAT(put(id, 0s), IsNotYet());
+    const SimulatedDisk::Image backup = alpha.disk.snapshot();
+    meet_damage_in("a");
+    ASSERT_TRUE(resolve({}));
+    std::vector<std::string> expected = numbered("instead", has_gone_on ? 1 : 0);
+    put_all(expected);
+    restart(alpha, backup);
+    for (int start = 0; start < 2; ++start) {
+      restart(alpha);
+      connect();
+      ASSERT_EQ(inbox(), expected);
+      EXPECT_EQ(fork().in_doubt.size(), 2);
+    }
+    ASSERT_TRUE(resolve({"b"}));
+    restart(alpha);
+    connect();
+    expected.emplace_back("b");
+    EXPECT_EQ(inbox(), expected);
+  }
+}
+
+TEST_P(RottenSpool, ButItDoesNotForkIfAllWereDelivered) {
+  channel.reset();
+  ASSERT_THAT(put("a", 0s), IsNotYet());
+  const SimulatedDisk::Image backup = alpha.disk.snapshot();
+  meet_damage_in("a");
+  put_all({"a", "b"});
+  restart(alpha, backup);
+  connect();
+  EXPECT_THAT(put("c"), HasReceipt(3));
+}
+
 TEST_P(RottenSpool, NoRepeatIsRefusedWhileALaterBatchHasYetToBeSentAgain) {
   restart(alpha);
   connect();

@@ -32,7 +32,7 @@ RefillObstacle refill_obstacle(const Comparison& chains) {
 
 bool can_stream(const Comparison& chains) {
   return chains.kinship && !chains.kinship->differs && may_be_prefix(chains) &&
-         refill_obstacle(chains) == RefillObstacle::kNone && !chains.ours.lacks_bytes;
+         refill_obstacle(chains) == RefillObstacle::kNone && !chains.ours.lacks_bytes && !chains.ours.may_have_dropped;
 }
 
 StepFromHead step_from_head(const Comparison& chains) {

@@ -149,10 +149,11 @@ Read<void> Reconciliation::sort(uint64_t their_mark, const Kinship& kinship) {
     const bool can_resend = entry.payload && !ours_.lacks_bytes(seq) && !named;
     follows_a_lost_one = follows_a_lost_one || (!can_resend && !named);
     // With no agreement, it may be among the batches whose names the receiver has forgotten.
-    leftovers_.push_back({.seq = seq,
-                          .entry = entry,
-                          .in_doubt = diverged_ || !agreed_ || !can_resend || follows_a_lost_one,
-                          .can_resend = can_resend});
+    leftovers_.push_back(
+        {.seq = seq,
+         .entry = entry,
+         .in_doubt = diverged_ || !agreed_ || !can_resend || follows_a_lost_one || ours_.has_missed_fork(),
+         .can_resend = can_resend});
   }
   return {};
 }
@@ -178,6 +179,9 @@ std::optional<Fork> Reconciliation::fork() const {
   } else if (unproven_) {
     fork.reason =
         "batches uncollected here are older than the receiver's oldest name, and its vault does not show them";
+  } else if (agreed_ && ours_.has_missed_fork()) {
+    fork.reason =
+        "this disk is from before an earlier fork, in which the batches that are pending here may have been dropped";
   } else if (agreed_ && ours_.next_without_bytes(*agreed_)) {
     fork.reason = "the bytes of a batch that is pending here cannot be read, or are gone. Send it again";
     fork.ends_if_sent_again = true;

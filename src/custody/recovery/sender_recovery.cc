@@ -73,7 +73,8 @@ Comparison Sender::comparison() const {
                    .receipted = book_.receipted(),
                    .last = book_.last(),
                    .can_restore_mark = head.seq < book_.collected() && has_mark(),
-                   .lacks_bytes = book_.next_without_bytes(head.seq).has_value()},
+                   .lacks_bytes = book_.next_without_bytes(head.seq).has_value(),
+                   .may_have_dropped = book_.has_missed_fork() && book_.last() > std::max(head.seq, book_.receipted())},
           .theirs = {.last = head.seq,
                      .collected = link_->progress.mark.seq,
                      .is_empty = head == context_.books->start_of(book_.key()).head(),
@@ -90,6 +91,8 @@ void Sender::compare() {
   const Head& head = link_->head.head;
   std::optional<Signed>& sent = link_->head.sent;
   if (sent && !notary_.is_genuine(Claim::kSent, head, *sent)) sent.reset();
+  // 0.3.3 does not keep the count.
+  if (link_->heard_forks > book_.forks() && !context_.options.has_outdated_reader()) book_.note_missed_fork();
   link_->kinship = evident_kinship(comparison());
   follow_comparison();
 }
@@ -295,7 +298,10 @@ void Sender::stop_at(Fork fork) {
   fork_is_stale_ = false;
   fork_expired_ = book_.expired();
   commit();
-  tell_position();
+  // After a crash, a count that only the receiver had would pass for a missed fork.
+  context_.store->when_durable(link_->lifetime.guard([this] {
+    if (!context_.failed() && !is_in(Phase::kAborted)) tell_position();
+  }));
   on_news_(kMaxSeq);
 }
 
