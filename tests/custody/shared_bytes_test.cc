@@ -179,6 +179,19 @@ TEST_F(SharedBytes, DamagedOnesAreNotShared) {
   EXPECT_EQ(alpha->outbox_stats(kGamma).last_seq, 0);
 }
 
+TEST_F(SharedBytes, NorDoesARefillTakeThem) {
+  ASSERT_THAT(put_sized("report", 20'000), HasReceipt(1));
+  SimulatedDisk::Image backup = alpha.disk.snapshot();
+  backup.at(store::segment_name(1)).at(10'000) ^= 1;
+  ASSERT_THAT(share("report", 20'000), IsNotYet());
+  meet_gamma();
+  restart(alpha, backup);
+  meet_gamma();
+  restart(gamma, {});
+  meet_gamma();
+  EXPECT_TRUE(read_at_gamma() == content("report", 20'000));
+}
+
 TEST_F(SharedBytes, TheyDoNotTakeAPeerThatIsDownPastItsShare) {
   ASSERT_THAT(put_sized("first", 450'000), HasReceipt(1));
   ASSERT_THAT(share("first", 450'000), IsNotYet());

@@ -30,6 +30,11 @@ void check_bytes(store::Store& store, const store::PayloadPtr& payload, const st
   check_from(store, payload, 0, done);
 }
 
+void check_bytes_once_synced(store::Store& store, const store::PayloadPtr& payload,
+                             const std::function<void(bool)>& done) {
+  store.when_durable([&store, payload, done] { check_bytes(store, payload, done); });
+}
+
 void DamageSearch::start() {
   const std::optional<uint64_t> first = book_.first_unreadable();
   if (!first) return;

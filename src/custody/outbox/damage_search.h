@@ -6,6 +6,9 @@ namespace relaymesh::custody {
 
 /// Reads a synced payload off the loop, and tells whether all of it is sound. Damage does not fail the store.
 void check_bytes(store::Store& store, const store::PayloadPtr& payload, const std::function<void(bool)>& done);
+/// The same for one that may not be synced yet.
+void check_bytes_once_synced(store::Store& store, const store::PayloadPtr& payload,
+                             const std::function<void(bool)>& done);
 
 /// Once one of an outbox's batches is unreadable, looks for later pending ones that are, so that one fork asks for all.
 class DamageSearch {

@@ -370,19 +370,26 @@ void Sender::supply(uint64_t seq, store::PayloadPtr payload, std::shared_ptr<Res
   context_.store->when_durable(numbering_.guard([this, seq, payload = std::move(payload), room = std::move(room)] {
     if (context_.failed() || !book_.lacks_bytes(seq)) return;
     const std::optional<Twin> twin = find_twin(context_, book_, seq);
-    // The twin's bytes may not be synced yet.
-    if (twin && !std::ranges::equal(twin->payload->extents(), payload->extents()))
-      return supply(seq, twin->payload, room);
-    book_.attach(seq, payload);
-    if (twin) {
-      const uint64_t key = twin->book->sharing_key(twin->seq).value_or(context_.runtime.random().next());
-      twin->book->share(twin->seq, key, twin->bytes);
-      book_.share(seq, key, twin->bytes);
-    }
-    fork_is_stale_ = true;
-    cross_off(seq, seq);
-    if (is_in(Phase::kDeciding) && link_->theirs && can_stream(comparison())) start_stream();
+    if (!twin || std::ranges::equal(twin->payload->extents(), payload->extents())) return attach(seq, payload);
+    const auto choose = [this, seq, payload, room, theirs = twin->payload](bool is_sound) {
+      attach(seq, is_sound ? theirs : payload);
+    };
+    check_bytes_once_synced(*context_.store, twin->payload, numbering_.guard(choose));
   }));
+}
+
+void Sender::attach(uint64_t seq, const store::PayloadPtr& payload) {
+  if (context_.failed() || !book_.lacks_bytes(seq)) return;
+  const std::optional<Twin> twin = find_twin(context_, book_, seq);
+  book_.attach(seq, payload);
+  if (twin && std::ranges::equal(twin->payload->extents(), payload->extents())) {
+    const uint64_t key = twin->book->sharing_key(twin->seq).value_or(context_.runtime.random().next());
+    twin->book->share(twin->seq, key, twin->bytes);
+    book_.share(seq, key, twin->bytes);
+  }
+  fork_is_stale_ = true;
+  cross_off(seq, seq);
+  if (is_in(Phase::kDeciding) && link_->theirs && can_stream(comparison())) start_stream();
 }
 
 void Sender::list_missing() {

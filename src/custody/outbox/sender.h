@@ -119,6 +119,8 @@ class Sender : public protocol::StreamSource {
   void tell(const Question& news, uint64_t forks = 0);
   /// No fork is resolved before the receiver has heard of it, so that it can vouch for there having been none.
   void note_heard_forks(uint64_t forks);
+  /// They are synced and sound.
+  void attach(uint64_t seq, const store::PayloadPtr& payload);
   void list_missing();
   void cross_off(uint64_t first, uint64_t last);
   /// A count of zero tells the operator that two copies exist again, so it falls only once its cause is synced.

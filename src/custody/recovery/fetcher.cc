@@ -1,5 +1,6 @@
 #include "custody/recovery/fetcher.h"
 
+#include "custody/outbox/damage_search.h"
 #include "custody/room/room.h"
 
 namespace relaymesh::custody {
@@ -96,14 +97,14 @@ std::shared_ptr<Reservation> Fetcher::reserve(const Entry& entry) {
 }
 
 bool Fetcher::ask_next() {
+  if (is_reading_twin_) return false;
   if (pieces_left_ > 0) return ask_piece();
   const std::optional<uint64_t> first = book_.next_without_bytes(cursor_.seq);
   asked_all_ = !first;
   if (!first) return false;
-  if (const std::optional<Twin> twin = find_twin(context_, book_, *first)) {
-    cursor_ = {.seq = *first};
-    supply_(*first, twin->payload, nullptr);
-    return true;
+  if (const std::optional<Twin> twin = *first != without_twin_ ? find_twin(context_, book_, *first) : std::nullopt) {
+    try_twin(*first, *twin);
+    return false;
   }
   if (const EntryPtr entry = lacking(*first); entry && bytes_in_answer(entry->label.bytes) > kFetchBytes) {
     room_ = reserve(*entry);
@@ -128,6 +129,23 @@ bool Fetcher::ask_next() {
     for (Piece* piece : pieces) fill(*piece, reader.blob(kFetchBytes));
   });
   return true;
+}
+
+void Fetcher::try_twin(uint64_t seq, const Twin& twin) {
+  is_reading_twin_ = true;
+  const auto go_on = [this, seq, payload = twin.payload](bool is_sound) {
+    is_reading_twin_ = false;
+    if (is_sound) {
+      supply_(seq, payload, nullptr);
+    } else {
+      without_twin_ = seq;
+      cursor_ = {.seq = seq - 1};
+      latest_ = std::max(latest_, seq);
+    }
+    advance();
+  };
+  cursor_ = {.seq = seq};
+  check_bytes_once_synced(*context_.store, twin.payload, lifetime_.guard(go_on));
 }
 
 bool Fetcher::ask_piece() {

@@ -52,6 +52,8 @@ class Fetcher {
   /// Each returns whether it asked.
   bool ask_next();
   bool ask_piece();
+  /// Takes its bytes if they are sound, and otherwise goes on to ask.
+  void try_twin(uint64_t seq, const Twin& twin);
   /// Null if the batch does not fit now.
   std::shared_ptr<Reservation> reserve(const Entry& entry);
   /// Null unless its bytes are wanted, and its name can be read.
@@ -80,6 +82,9 @@ class Fetcher {
   uint64_t pieces_left_ = 0;
   std::shared_ptr<Reservation> room_;
   bool asked_all_ = false;
+  bool is_reading_twin_ = false;
+  /// The last batch whose twin was damaged.
+  uint64_t without_twin_ = 0;
 
   std::optional<Intake> intake_;
   /// The last that the intake was given.
