@@ -38,6 +38,14 @@ class MembersTest(MeshTest):
         owner = members[self.shard(members[0])["owner"] - 1]
         return owner, [member for member in members if member is not owner]
 
+    def test_a_member_that_may_lack_the_newest_map_denies_no_bank(self) -> None:
+        asked, poll = self.a[0], "/v1/inbox?after=newcomer:0"
+        eventually(lambda: asked.curl("GET", poll).status == 400, "it was sure of its map")
+        for other in self.a[1:]:
+            other.kill()
+        eventually(lambda: not asked.curl("GET", "/v1/peers").json["complete"], "it had missed the others")
+        self.assertEqual([asked.curl("GET", target).status for target in (poll, "/v1/archive")], [503, 503])
+
     def test_trace_warns_of_a_waiting_file_that_the_folders_reported_to_another_member(self) -> None:
         _, (asked, _) = self.owner_and_others(self.a)
         self.assertEqual(asked.put("EOD.csv", b"yesterday").status, 200)

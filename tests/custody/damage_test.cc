@@ -669,7 +669,7 @@ TEST_P(RottenSpool, ButItDoesNotForkIfAllWereDelivered) {
   ASSERT_THAT(put("a", 0s), IsNotYet());
   const SimulatedDisk::Image backup = alpha.disk.snapshot();
   meet_damage_in("a");
-  put_all({"a", "b"});
+  for (const char* id : {"a", "b"}) put_all({id});
   restart(alpha, backup);
   connect();
   EXPECT_THAT(put("c"), HasReceipt(3));

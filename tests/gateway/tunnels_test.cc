@@ -157,9 +157,10 @@ TEST(Tunnels, PassNoRequestForANamedChannelToAMemberThatKnowsNone) {
   });
   asked.other = &owner;
   owner.other = &asked;
-  const auto answer_to = [&](const char* method, const char* channel) {
-    io::HttpRequest request{.method = method, .path = {"v1", "inbox", "b", "collected"}};
-    if (channel != nullptr) request.query["channel"] = channel;
+  std::vector<std::string> path{"v1", "inbox", "b", "collected"};
+  const auto answer_to = [&](const char* method, const char* value, const char* parameter = "channel") {
+    io::HttpRequest request{.method = method, .path = path};
+    if (value != nullptr) request.query[parameter] = value;
     io::HttpResponse answer;
     const auto take = [&](io::HttpResponse head, const auto& /*body*/) { answer = std::move(head); };
     const auto exchange =
@@ -175,8 +176,11 @@ TEST(Tunnels, PassNoRequestForANamedChannelToAMemberThatKnowsNone) {
     EXPECT_EQ(refusal.status, 404);
     EXPECT_TRUE(refusal.body_text().starts_with(R"({"error":"unknown_channel")")) << refusal.body_text();
   }
+  EXPECT_EQ(answer_to("POST", "*").status, 404);
+  EXPECT_EQ(answer_to("PUT", "spooled", "body").status, 410);
   EXPECT_EQ(served, 0);
   EXPECT_EQ(answer_to("GET", nullptr).status, 204);
+  path.resize(2);
   EXPECT_EQ(answer_to("GET", "*").status, 204);
   owner.is_outdated = false;
   EXPECT_EQ(answer_to("GET", "cards").status, 204);

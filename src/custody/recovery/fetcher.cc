@@ -140,7 +140,6 @@ void Fetcher::try_twin(uint64_t seq, const Twin& twin) {
     } else {
       without_twin_ = seq;
       cursor_ = {.seq = seq - 1};
-      latest_ = std::max(latest_, seq);
     }
     advance();
   };

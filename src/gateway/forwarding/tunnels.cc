@@ -85,6 +85,18 @@ group::Parcel encode(const Tunnels::Message& message) {
   return {group::kApiChannel, group::encode_pieces(kApiMessage, message)};
 }
 
+/// 0.3.3 would ignore these parameters, and so take the request for another.
+std::optional<io::HttpResponse> refusal_for_outdated(group::MemberId member, const io::HttpRequest& request) {
+  const auto refusal = [member](int status, std::string_view code, std::string_view lack) {
+    return io::HttpResponse::error(status, code, fmt::format("member {} runs a release that {}", member, lack));
+  };
+  const std::optional<std::string_view> channel = request.parameter("channel");
+  if (channel && (channel != "*" || request.path.size() > 2))
+    return refusal(404, "unknown_channel", "has no channels: upgrade it");
+  if (request.parameter("body")) return refusal(410, "expired", "shares no bytes. Upload them");
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::shared_ptr<node::Admission> holding(std::shared_ptr<node::Admission> admission, std::shared_ptr<char> token) {
@@ -168,11 +180,8 @@ void Tunnels::pulse() {
 
 void Tunnels::forward(group::MemberId to, const Admitted& request) {
   const io::HttpRequest& asked = request.exchange->request();
-  // It would take the request for one about the unnamed channel.
-  if (asked.parameter("channel").value_or("*") != "*" && is_outdated_(to)) {
-    return request.exchange->respond(io::HttpResponse::error(
-        404, "unknown_channel", fmt::format("member {} runs a release that has no channels: upgrade it", to)));
-  }
+  if (auto refusal = is_outdated_(to) ? refusal_for_outdated(to, asked) : std::nullopt)
+    return request.exchange->respond(std::move(*refusal));
   const Key key(to, next_id_++);
   open(key).request = request;
   request.exchange->on_answer(lifetime_.guard([this, key](int) {
