@@ -41,6 +41,23 @@ TEST(DeadPeer, BringsNoRefusalThoughItsLastAnswersAreHeldUp) {
   }
 }
 
+TEST(DeadPeer, IsSentNoBatchUntilItReturns) {
+  const DrawnNetwork& id = drawn();
+  for (const bool is_killed : {true, false}) {
+    StreamMesh mesh(id.network(), id.session(), {}, 1, PacketFaults{});
+    trickle(mesh, 1s);
+    is_killed ? mesh.kill(id["b"]) : mesh.receiver().node.pause();
+    mesh.mesh.time.run_for(12s);
+    ASSERT_EQ(mesh.report().state, protocol::SessionState::kPeerDown);
+    const uint64_t generations = mesh.report().generations;
+    mesh.offer(1'000'000);
+    mesh.mesh.time.run_for(15s);
+    EXPECT_EQ(mesh.report().generations, generations);
+    is_killed ? mesh.start(id["b"]) : mesh.receiver().node.resume();
+    EXPECT_TRUE(mesh.drain(2s));
+  }
+}
+
 TEST(DeadPeer, IsToldInTimeFromALiveOneWhoseLinksAreRefused) {
   const DrawnNetwork& id = drawn();
   for (const auto& relays : {std::array{"r4", "r5"}, {"r4", "r6"}, {"r5", "r6"}}) {

@@ -45,7 +45,7 @@ Sender::Sender(Services& services, PlanningTurns& turns, const network::Session&
   session_.on_write = [this] { check_if_stale(); };
   session_.holds_batches = [this] {
     return session_.standing.holds_batches || awaits_first_verdict() || session_.awaits_check() ||
-           warning_.holds(session_);
+           warning_.holds(session_) || caller_.presence() == Presence::kDown;
   };
   route_check_.on_ended = [this] {
     session_.services.on_checked(session_.peer);
