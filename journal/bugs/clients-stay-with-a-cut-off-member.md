@@ -5,3 +5,4 @@
 - **Cause:** that member answers `200` with `complete: false`, and any `200` kept a client with it.
 - **Fix:** `Client::list_peers` asks the other members too. While no list is complete, `receive --all` polls every channel.
 - **Tests:** `test_a_member_that_may_lack_peers_is_passed_over`, and the one after it.
+- **A regression of the first form,** found by an independent tester (a model): with no complete list, a paused member held `send --to` for 10 s. It now gets one short turn (`test_a_silent_member_is_not_waited_for_twice_for_a_better_list`).

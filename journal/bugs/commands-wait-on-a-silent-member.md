@@ -7,4 +7,6 @@
   If no other answers, the silent one gets a second turn with the old patience, so a slow line fails nothing.
 - **Not taken:** 1.5 s for each request, and polls of 2 s. That repeats slow requests such as `fork resolve` at another member, and ends `receive --wait` early.
 - **Tests:** `test_a_command_soon_turns_from_a_silent_first_member`, and the last two of `LostAnswersTest`.
-- **Cost:** with a list of members, each waiting poll has a second connection.
+- **A regression of the first form,** found by an independent tester (a model): each idle poll of the hot folders made a new TLS connection, which took 2.8 cores for 39 peers.
+  The probe's connection is now kept, and a poll of under 1.5 s is probed only when it is overdue (`test_a_short_poll_brings_no_probe`).
+- **Cost:** with a list of members, a long poll has a second connection.

@@ -67,17 +67,21 @@ Result<io::HttpResponse> Members::call_in_turn(const Request& request) {
   Result<io::HttpResponse> response;
   // One that showed no life may only be slow, so it gets a second turn, with no probe, if no other answers.
   std::vector<bool> was_silent(members_.size());
-  for (size_t turn = 0; turn < 2 * members_.size(); ++turn, current_ = (current_ + 1) % members_.size()) {
+  for (size_t turn = 0, first = current_; turn < 2 * members_.size(); ++turn) {
+    const size_t place = (first + turn) % members_.size();
+    Member& member = members_[place];
     const bool is_second = turn >= members_.size();
-    if (is_second && !was_silent[current_]) continue;
-    Member& member = members_[current_];
-    std::optional<io::BlockingHttpClient> prober;
+    if ((is_second && !was_silent[place]) || (is_answered(response) && Clock::now() < member.shunned_until)) continue;
+    // A short poll's own answer shows life soon enough.
+    const auto overdue =
+        Clock::now() + (request.wait < kLongestSilence ? request.wait + io::HttpCall::kStillness / 2 : 0s);
     Result<io::HttpResponse> answer = call_one(member, request, request.wait, kMemberPatience, [&] {
-      if (is_second || shows_life(prober, member.options, longest_silence(request) - io::HttpCall::kStillness))
-        return true;
-      was_silent[current_] = true;
-      return false;
+      if (is_second || Clock::now() < overdue) return true;
+      was_silent[place] =
+          !shows_life(member.prober, member.options, longest_silence(request) - io::HttpCall::kStillness);
+      return !was_silent[place];
     });
+    if (is_answered(answer)) current_ = place;
     // A dead member must not hide that another has said to wait.
     if (turn == 0 || !response || is_answered(answer) || (answer && !is_answered(response)))
       response = std::move(answer);

@@ -37,6 +37,7 @@ class Members {
     std::string number;  ///< Empty until it has told it.
     /// It has failed, and may be silent, so it is tried only in its turn.
     Clock::time_point shunned_until;
+    std::optional<io::BlockingHttpClient> prober;
   };
 
   Result<io::HttpResponse> call_in_turn(const Request& request);
