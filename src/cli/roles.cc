@@ -8,6 +8,7 @@
 #include "gateway/settings.h"
 #include "node/check.h"
 #include "node/map_files.h"
+#include "node/membership.h"
 #include "relay/role.h"
 #include "relay/settings.h"
 
@@ -55,10 +56,13 @@ void add_role(CLI::App& app, const std::string& name, const std::string& descrip
     if (only_check->count() > 0) {
       return check(*settings).map([&](const std::string& map) { fmt::print("{} is sound. {}\n", *settings, map); });
     }
-    io::EventLoop loop;
-    // A SIGHUP that comes during start-up then waits for the role's own task, and does not kill the process.
-    loop.on_signals({SIGHUP}, [] {});
-    return run(loop, *settings);
+    for (bool runs = true; runs; runs = node::take_request_to_restart()) {
+      io::EventLoop loop;
+      // A SIGHUP that comes during start-up then waits for the role's own task, and does not kill the process.
+      loop.on_signals({SIGHUP}, [] {});
+      RM_TRY(run(loop, *settings));
+    }
+    return {};
   });
 }
 

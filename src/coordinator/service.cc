@@ -37,6 +37,7 @@ Service::Service(io::EventLoop& loop, Settings settings, node::SignedMap map, no
       waiters_(loop),
       adviser_(loop, settings_.planning, [this] { waiters_.wake(); }),
       keep_timer_(loop, [this] { keep_current_map(); }) {
+  access_.set_node_token(settings_.node_token);
   keep_current_map();
   if (!map.map->salted_planning_digest) {
     io::log_warning("map_has_no_views", {{"advice", "every node gets the whole map until you sign the next version"}});
@@ -173,12 +174,15 @@ Status Service::check_waiting_file(const network::Map& next) const {
 }
 
 Status Service::reload_node_token() {
+  access_.set_node_token(settings_.node_token);
   if (settings_.node_token_file.empty()) return {};
   RM_ASSIGN(const std::string token, node::read_token_file(settings_.node_token_file));
-  if (token == node::read_token_file(settings_.api.token_file).value_or(settings_.api.token)) {
+  if (access_.is_operators_token(token) ||
+      token == node::read_token_file(settings_.api.token_file).value_or(settings_.api.token)) {
     return fail("the node token, which every carrier holds, must differ from the operator's");
   }
   settings_.node_token = token;
+  access_.set_node_token(token);
   return {};
 }
 

@@ -27,6 +27,11 @@ const Token* claimed_token(std::span<const Token> tokens, const io::HttpRequest&
                                                          : find_token(tokens, request.bearer());
 }
 
+bool is_whole_token(std::span<const Token> tokens, std::string_view text) {
+  const Token* token = find_token(tokens, text);
+  return token != nullptr && token->name == kWholeTokensName;
+}
+
 std::string_view outcome_of(int status) {
   if (status == io::HttpExchange::kNoAnswer || status == 504 || status == 507) return "in_doubt";
   return status < 400 ? "done" : "refused";
@@ -47,7 +52,12 @@ Access::Access(Runtime& runtime, ApiSettings settings, std::vector<std::string_v
 
 Status Access::reload() {
   former_tokens_ = tokens_;
-  Status tokens = load_tokens(settings_, scopes_).map([this](std::vector<Token> read) { tokens_ = std::move(read); });
+  Status tokens = load_tokens(settings_, scopes_).and_then([this](std::vector<Token> read) -> Status {
+    if (is_whole_token(read, node_token_) || is_whole_token(read, former_node_token_))
+      return fail("the operator's token must differ from the node token, which every carrier holds");
+    tokens_ = std::move(read);
+    return {};
+  });
   if (!settings_.client_ca_file.empty()) {
     RM_ASSIGN(authorities_, io::ClientAuthorities::load(settings_.client_ca_file, settings_.client_crl_file));
   }
@@ -74,9 +84,15 @@ Result<const Token*> Access::identify(const io::HttpRequest& request) const {
   return fail("the token is wrong or missing: send this server's own, as `Authorization: Bearer TOKEN`");
 }
 
+bool Access::is_operators_token(std::string_view text) const { return is_whole_token(tokens_, text); }
+
 bool Access::was_withdrawn(const io::HttpRequest& request) const {
   const Token* former = claimed_token(former_tokens_, request);
-  if (former == nullptr) return false;
+  if (former == nullptr) {
+    // A node's request to a coordinator needs none of those tokens.
+    if (request.certificate && !check_certificate(request)) return true;
+    return former_node_token_ != node_token_ && request.bears(former_node_token_) && !identify(request);
+  }
   const Token* token = identify(request).value_or(nullptr);
   if (token == nullptr || (token->reach && (!former->reach || *former->reach != *token->reach))) return true;
   return std::ranges::any_of(former->scopes, [&](std::string_view scope) { return !token->opens(scope); });

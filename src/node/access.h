@@ -48,6 +48,9 @@ class Access {
   [[nodiscard]] Status check_certificate(const io::HttpRequest& request) const;
   /// Reads the tokens and the clients' authorities again. After an error in one, its predecessor stays.
   Status reload();
+  /// For a coordinator, before each reload. Every carrier holds it, so neither it nor the last becomes the operator's.
+  void set_node_token(std::string token) { former_node_token_ = std::exchange(node_token_, std::move(token)); }
+  [[nodiscard]] bool is_operators_token(std::string_view text) const;
   /// The last reload took its token or certificate away, or some of what that opened.
   [[nodiscard]] bool was_withdrawn(const io::HttpRequest& request) const;
 
@@ -74,6 +77,8 @@ class Access {
   std::vector<std::string_view> scopes_;
   std::vector<Token> tokens_;
   std::vector<Token> former_tokens_;
+  std::string node_token_;
+  std::string former_node_token_;
   std::optional<io::ClientAuthorities> authorities_;
   AuditLog audit_;
   /// Those that may change something, with when each was admitted.

@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 
+#include <atomic>
 #include <list>
 #include <utility>
 
@@ -23,6 +24,8 @@ using Keys = std::vector<crypto::Identity>;
 
 /// Time for a new map to be written, and for the old one to be let go.
 constexpr Duration kMapSettlesAfter = 2s;
+
+std::atomic<bool> wants_restart = false;
 
 /// A view with no links would stop the node, so a coordinator may give one only if the operator has withdrawn its keys.
 Result<SignedMap> accept_from_coordinator(const NodeSettings& settings, const Keys& keys, const KnownMaps& held,
@@ -96,7 +99,8 @@ network::Credentials credentials_for(const network::Map& map, NodeId self, const
 class Member final : public Membership {
  public:
   Member(io::EventLoop& loop, NodeSettings settings, const SignedMap& first, NodeId self, Keys keys)
-      : settings_(std::move(settings)),
+      : loop_(loop),
+        settings_(std::move(settings)),
         keys_(std::move(keys)),
         credentials_{self},
         writer_(loop, SpareFiles(settings_.data_dir)),
@@ -124,6 +128,7 @@ class Member final : public Membership {
   [[nodiscard]] const Buffer& signed_view() const override { return signed_view_; }
   [[nodiscard]] uint64_t keys_version() const override { return keys_version_; }
   [[nodiscard]] const network::Credentials& credentials() const override { return credentials_; }
+  [[nodiscard]] std::span<const crypto::Identity> held_keys() const override { return keys_; }
   [[nodiscard]] const CoordinatorClient::List& coordinators() const override { return coordinators_; }
   void on_change(std::function<void()> listener) override { listeners_.push_back(std::move(listener)); }
 
@@ -217,26 +222,36 @@ class Member final : public Membership {
   }
 
   void take(const SignedMap& next) {
+    if (is_restarting_) return;
+    io::log_info("map_changed", {{"version", next.map->version}});
+    if (next.map->enrolments.size() < view_->enrolments.size()) return restart_on(next);
     keep(next);
-    io::log_info("map_changed", {{"version", view_->version}});
     read_keys();
     announce();
     ask_afresh();
   }
 
-  /// Only this node's view goes to its disk.
+  void restart_on(const SignedMap& next) {
+    store(*next.map, network::MapViews(next.map, next.bytes).joined(credentials_.self));
+    io::log_warning("restarting", {{"reason", "the new map lacks nodes that the last one had"}});
+    wants_restart = is_restarting_ = true;
+    loop_.stop();
+  }
+
   void keep(const SignedMap& map) {
     view_ = map.map;
     const network::MapViews views(map.map, map.bytes);
-    const Buffer view = views.joined(credentials_.self);
-    if (const auto seen = more_keys_seen(settings_, *view_)) writer_.write(seen_keys_path(settings_), *seen);
+    signed_view_ = views.joined(credentials_.self);
+    own_keys_ = views.joined(network::kOutsider);
+    store(*view_, signed_view_);
+  }
+
+  /// Only this node's view goes to its disk.
+  void store(const network::Map& map, const Buffer& view) {
+    if (const auto seen = more_keys_seen(settings_, map)) writer_.write(seen_keys_path(settings_), *seen);
     writer_.write(kept_map_path(settings_), view);
     writer_.write(map_copy_path(settings_), view);
-    if (!view_->network.is_relay(credentials_.self)) {
-      writer_.write(archived_map_path(settings_, view_->version), view);
-    }
-    signed_view_ = view;
-    own_keys_ = views.joined(network::kOutsider);
+    if (!map.network.is_relay(credentials_.self)) writer_.write(archived_map_path(settings_, map.version), view);
   }
 
   /// So that no coordinator answers with the map that has just come from another, or to keys that are gone.
@@ -316,6 +331,8 @@ class Member final : public Membership {
                                        {"advice", "send the operator this public key"}});
   }
 
+  io::EventLoop& loop_;
+  bool is_restarting_ = false;
   NodeSettings settings_;
   network::MapPtr view_;  ///< As it was signed.
   network::MapPtr map_;
@@ -338,6 +355,8 @@ class Member final : public Membership {
 };
 
 }  // namespace
+
+bool take_request_to_restart() { return wants_restart.exchange(false); }
 
 Result<std::unique_ptr<Membership>> Membership::open(io::EventLoop& loop, const NodeSettings& settings,
                                                      network::NodeKind kind) {

@@ -27,6 +27,8 @@ class Membership {
   [[nodiscard]] virtual const Buffer& signed_view() const = 0;
   /// Only the keys that the map lists, since a withdrawn one may be in a neighbour's hands. If it lists none, one key.
   [[nodiscard]] virtual const network::Credentials& credentials() const = 0;
+  /// All that its key file has.
+  [[nodiscard]] virtual std::span<const crypto::Identity> held_keys() const = 0;
   [[nodiscard]] virtual const CoordinatorClient::List& coordinators() const = 0;
   virtual void write_metrics(io::Metrics& metrics) const = 0;
 
@@ -42,5 +44,9 @@ class Membership {
   /// Reads the key files and `map_file` again, for SIGHUP. The keys are also read with every new map.
   virtual void reload() = 0;
 };
+
+/// Whether a membership has stopped its loop since the last call, so that its role starts again on the map that it has
+/// kept. It does that for a map with fewer nodes, as one that undoes a thief's, since a running role holds their ids.
+bool take_request_to_restart();
 
 }  // namespace relaymesh::node

@@ -133,7 +133,8 @@ Result<std::vector<Token>> load_tokens(const ApiSettings& settings, std::span<co
     }
   }
   std::vector<Token> tokens;
-  if (!whole.empty()) tokens.push_back({"default", {std::string(kAllScopes)}, crypto::sha256(as_bytes(whole))});
+  if (!whole.empty())
+    tokens.push_back({std::string(kWholeTokensName), {std::string(kAllScopes)}, crypto::sha256(as_bytes(whole))});
   if (!settings.tokens_file.empty()) RM_TRY(add_named_tokens(settings, scopes, tokens));
   return tokens;
 }

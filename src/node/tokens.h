@@ -19,6 +19,9 @@ struct Reach {
   bool operator==(const Reach&) const = default;
 };
 
+/// That of `api.token` or `api.token_file`.
+inline constexpr std::string_view kWholeTokensName = "default";
+
 /// One way in: a secret, or a client's certificate.
 struct Token {
   enum class Kind : uint8_t { kSecret, kCertificateName, kCertificate };

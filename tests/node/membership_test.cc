@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "network/signed_map.h"
+#include "node/audit/map_lines.h"
 #include "node/key_file.h"
 #include "node/map_files.h"
 #include "support/enrolled_network.h"
@@ -32,6 +33,15 @@ struct MembershipTest : ::testing::Test, testing::EnrolledNetwork {
   NodeSettings settings = settings_of(kOak);
   std::unique_ptr<Membership> member;
 };
+
+TEST_F(MembershipTest, ItsAuditLogOwnsWhatAKeySignedThatAnOldMapLacks) {
+  std::vector<crypto::Identity> keys = read_private_keys(settings.key_file).value();
+  keys.push_back(stranger);
+  ASSERT_TRUE(write_private_keys(settings.key_file, keys));
+  hand_over(map(1));
+  restart();
+  EXPECT_TRUE(audit_author(*member).has_had(stranger.public_key()));
+}
 
 TEST_F(MembershipTest, ARestartRefusesWhateverAReloadDoes) {
   Map named = map(2);

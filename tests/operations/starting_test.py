@@ -1,6 +1,7 @@
 """How roles start: checked first, under a signal, out of the map, and with only their part of it."""
 
 import os
+import re
 import shutil
 import signal
 import socket
@@ -9,7 +10,7 @@ import subprocess
 from contextlib import suppress
 from pathlib import Path
 
-from fixture import PROGRAM, MeshTest, eventually, parallel_paths, relaymesh
+from fixture import PROGRAM, Api, MeshTest, eventually, is_running, parallel_paths, relaymesh
 from operator_tools import Operator, free_port, metric, reconfigure
 
 
@@ -207,6 +208,69 @@ class StartingTest(MeshTest):
         token.write_text("two words")
         os.kill(self.lab.nodes()["coordinator"]["pid"], signal.SIGHUP)
         eventually(lambda: metric(self.lab.gateway("coordinator"), "credentials_reload_failed") == 1, "it said so")
+
+    def test_the_node_token_never_becomes_the_operators_and_its_withdrawal_ends_polls(self) -> None:
+        coordinator = Api(self.operator.url, "o" * 24)
+        nodes, own = (self.file_of("coordinator", name) for name in ("node.token", "own.token"))
+        nodes.write_text("n" * 24)
+        own.write_text(coordinator.token)
+        settings = self.file_of("coordinator")
+        settings.write_text(settings.read_text().replace("[api]\n", '[api]\ntoken_file = "own.token"\n'))
+        reconfigure(self.lab, "coordinator", "", 'node_token_file = "node.token"\n')
+        reconfigure(self.lab, "r1", "[coordinator]\n", f'[coordinator]\ntoken = "{"n" * 24}"\n')
+        eventually(lambda: metric(self.lab.gateway("r1"), "coordinator_reachable") == 1, "r1 was answered")
+        log = Path(self.lab.nodes()["coordinator"]["log"])
+
+        own.write_text("n" * 24)
+        os.kill(self.lab.nodes()["coordinator"]["pid"], signal.SIGHUP)
+        eventually(lambda: "must differ" in log.read_text(), "it refused")
+        self.assertEqual(Api(coordinator.url, "n" * 24).request("GET", "/v1/overview").status, 401)
+        self.assertEqual(coordinator.request("GET", "/v1/overview").status, 200)
+
+        own.write_text(coordinator.token)
+        nodes.write_text("m" * 24)
+        os.kill(self.lab.nodes()["coordinator"]["pid"], signal.SIGHUP)
+        eventually(lambda: "credentials_reloaded" in log.read_text(), "it reloaded")
+        self.operator.sign()
+        relaymesh("map", "publish", self.operator.map, "--coordinator", self.operator.url, "--token-file", own)
+        eventually(lambda: metric(self.lab.gateway("r1"), "coordinator_reachable") == 0, "r1 was turned away")
+        self.assertEqual(metric(self.lab.gateway("r1"), "map_version"), 1)
+
+    def test_nodes_go_on_and_log_it_when_a_thiefs_map_that_added_a_bank_is_undone(self) -> None:
+        nodes, operator = self.lab.nodes(), self.operator
+        processes = {}
+        for name in nodes.keys() - {"coordinator"}:
+            self.lab.fault("kill", name)
+            eventually(lambda: not is_running(nodes[name]["pid"]), "it ended")
+            words = [PROGRAM, "gateway" if name in "ab" else "relay", self.file_of(name)]
+            processes[name] = self.enterContext(subprocess.Popen(list(map(str, words)), stderr=subprocess.DEVNULL))
+            self.addCleanup(processes[name].kill)
+
+        def have_taken(signer: str, version: int) -> bool:
+            self.assertEqual({process.poll() for process in processes.values()}, {None})
+            line = re.compile(f'"take_map".*"through":{version}.*{signer.strip()}')
+            return all(line.search(self.file_of(name, "data/audit.log").read_text()) for name in "ab")
+
+        keys, thief = self.lab.dir / "operator.pub", Operator(self.lab, self.folder())
+        thief.network.nodes.append(("c", "site", "", "c", 100_000))
+        for relay in ("r1", "r2", "r3"):
+            thief.network.connect("c", relay)
+            eventually(lambda: self.is_linked(relay), "it was linked")
+        thief.network.sessions += [("a", "c", 1, 1), ("c", "a", 1, 1)]
+        thief.enrolments["c"] = {"id": "c", "address": f"127.0.0.1:{free_port()}",
+                                 "public_keys": relaymesh("key", "new", thief.folder / "c").stdout.strip()}
+        thief.publish()
+        eventually(lambda: have_taken(keys.read_text(), 2), "they logged the thief's map")
+
+        new_key = relaymesh("key", "new", operator.folder / "new").stdout
+        operator.sign(operator.folder / "new")
+        keys.write_text(new_key)
+        for process in processes.values():
+            process.send_signal(signal.SIGHUP)
+        relaymesh("map", "publish", operator.map, "--coordinator", operator.url)
+        eventually(lambda: have_taken(new_key, 2), "they logged the operator's map")
+        eventually(lambda: self.lab.gateway("a").put("b", "after", b"1").status == 200, "a batch got its receipt")
+        self.assertTrue(have_taken(new_key, 2))
 
     def test_a_new_wire_version_waits_for_every_node(self) -> None:
         words = ("--previous", self.operator.map, "--key", self.lab.dir / "operator.key", "-o", self.operator.map)

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/codec.h"
 #include "base/files.h"
 #include "network/signed_map.h"
 #include "node/map_files.h"
@@ -12,6 +13,9 @@ namespace {
 constexpr std::string_view kPath = "/v1/map";
 constexpr uint64_t kMostMissedMaps = 100;
 
+/// The map that undoes a thief's may have the same version.
+uint64_t fingerprint_of(const network::Map& map) { return Reader(map.root).fixed<uint64_t>(); }
+
 }  // namespace
 
 AuditAuthor audit_author(const Membership& membership) {
@@ -19,6 +23,11 @@ AuditAuthor audit_author(const Membership& membership) {
   const network::Enrolment& enrolment = membership.map()->enrolment(credentials.self);
   AuditAuthor author{membership.settings().name, credentials.current(*membership.map()), enrolment.keys};
   std::ranges::copy(enrolment.former_keys, std::back_inserter(author.other_keys));
+  // An old map lacks the later ones.
+  for (const crypto::Identity& key : membership.held_keys()) {
+    if (enrolment.standing(key.public_key()) == network::KeyStanding::kUnknown)
+      author.other_keys.push_back(key.public_key());
+  }
   author.is_known = enrolment.standing(author.key.public_key()) != network::KeyStanding::kUnknown;
   return author;
 }
@@ -29,9 +38,11 @@ MapAudit::MapAudit(AuditLog& log, const MapSettings& settings) : log_(log), sett
 
 void MapAudit::take(const network::Map& map) {
   const bool is_start = !std::exchange(has_started_, true);
-  const uint64_t logged =
-      lines_.empty() ? log_.mark(kPath).value_or(AuditMark{map.version - 1}).through : lines_.back().version;
-  if (logged == map.version) return;
+  const auto [logged, fingerprint] = lines_.empty() ? log_.mark(kPath).value_or(AuditMark{map.version - 1})
+                                                    : AuditMark{lines_.back().version, lines_.back().fingerprint};
+  if (logged == map.version && fingerprint == fingerprint_of(map)) return;
+  // 0.4.0 kept none.
+  if (logged == map.version && fingerprint == 0 && is_start) return log_.set_mark(kPath, {logged, fingerprint_of(map)});
   for (uint64_t back = logged < map.version ? std::min(map.version - logged - 1, kMostMissedMaps) : 0; back > 0;
        --back) {
     const auto missed = read_file(archived_map_path(settings_, map.version - back), network::kMaxSignedMapBytes)
@@ -48,17 +59,21 @@ void MapAudit::note(const network::Map& map) {
   signers.reserve(map.approvals.size());
   for (const network::Approval& approval : map.approvals) signers.push_back('"' + to_hex(approval.key) + '"');
   if (lines_.size() > kMostMissedMaps) lines_.pop_front();
-  lines_.push_back(
-      {map.version, fmt::format(R"(,"root":"{}","signers":[{}])", to_hex(map.root), fmt::join(signers, ","))});
+  lines_.push_back({map.version,
+                    fmt::format(R"(,"root":"{}","signers":[{}])", to_hex(map.root), fmt::join(signers, ",")),
+                    fingerprint_of(map)});
 }
 
 void MapAudit::add_missing() {
-  const uint64_t logged = log_.mark(kPath).value_or(AuditMark()).through;
-  const auto last = std::ranges::find(lines_.rbegin(), lines_.rend(), logged, &Line::version);
+  const auto last =
+      std::ranges::find(lines_.rbegin(), lines_.rend(), log_.mark(kPath).value_or(AuditMark()), [](const Line& line) {
+        return AuditMark{line.version, line.fingerprint};
+      });
   for (auto line = last.base(); line != lines_.end(); ++line)
     log_.add({.action = line->members.empty() ? "skip" : "take_map",
               .path = kPath,
               .through = line->version,
+              .fingerprint = line->fingerprint,
               .more = line->members});
 }
 

@@ -22,6 +22,7 @@ class MapAudit {
     uint64_t version = 0;
     /// None for a version that an earlier run may have taken, and did not keep.
     std::string members;
+    uint64_t fingerprint = 0;
   };
 
   void note(const network::Map& map);
