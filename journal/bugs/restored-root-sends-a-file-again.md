@@ -3,7 +3,9 @@
 - **Found by:** an independent tester (a model), on the hot folders and `send`.
 - **Showed:** a root was backed up with an untried file in `sending`, and restored after the gateway had forgotten that id.
 - **Cause:** the disks are then exactly those of a file that was never sent, and the folders took it for one.
-- **Fix:** a file that this run did not take itself is in doubt, if the gateway has forgotten any id that came after the folders' position.
+- **Fix:** a file that this run did not take itself is in doubt, if it may have waited for as long as ids are kept, and the gateway has forgotten one that came after the folders' position.
 - **Test:** `SendingFaults.AFileThatAnOldBackupHasAsUntriedIsHeldIfItsIdMayBeForgotten`.
 - **Wrong guess:** it was first called a limit. That holds only for a file in `outbox`, which is the bank's own use of an id after its retention.
-- **Cost:** an unsent file is held if it waits through a restart, and only other programs have sent on its channel for as long as ids are kept.
+- **First try:** it ignored the file's age, so a restart failed a new file at a bank that also uses `send`. Another independent tester (a model) found that. `ButNotOneThatIsYoungerThanTheIdsThatOtherProgramsHaveUsed` tests it.
+- **Cost:** an outbox's page now gives `name_retention_seconds`. An unsent file is held if it waits for that long, through a restart, while other programs send on its channel.
+- **Left:** a backup that 0.4.0 made has no note of its files' age.

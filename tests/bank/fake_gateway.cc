@@ -94,7 +94,8 @@ io::HttpResponse FakeGateway::find(const json::array& ids) const {
                       {"batches", batches},
                       {"accepted_through", outbox.size()},
                       {"collected_through", forgotten},
-                      {"forgotten_through", forgotten}});
+                      {"forgotten_through", forgotten},
+                      {"name_retention_seconds", name_retention_seconds}});
 }
 
 crypto::Digest FakeGateway::sent_chain(uint64_t seq) const {

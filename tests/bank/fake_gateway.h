@@ -34,6 +34,7 @@ class FakeGateway {
   std::vector<Batch> outbox;
   size_t receipted = 0;
   size_t forgotten = 0;
+  uint64_t name_retention_seconds = 604800;
   /// By id, for submissions.
   std::map<std::string, Refusal> refusals;
   /// The only one that the map knows, if a test sets it. No earlier firm is remembered, as on an empty disk.

@@ -729,6 +729,7 @@ TEST_F(SendingFaults, AFileThatAnOldBackupHasAsUntriedIsHeldIfItsIdMayBeForgotte
   fs::copy(root_.path(), backup.path(), fs::copy_options::recursive);
   ASSERT_TRUE(step());
   gateway_.forgotten = 2;
+  gateway_.name_retention_seconds = 0;
   fs::remove_all(root_.path());
   fs::copy(backup.path(), root_.path(), fs::copy_options::recursive);
   restart();
@@ -739,6 +740,16 @@ TEST_F(SendingFaults, AFileThatAnOldBackupHasAsUntriedIsHeldIfItsIdMayBeForgotte
   write_checksum(at("outbox/peer/b"), "b");
   ASSERT_TRUE(step());
   EXPECT_EQ(gateway_.outbox.size(), 3);
+}
+
+TEST_F(SendingFaults, ButNotOneThatIsYoungerThanTheIdsThatOtherProgramsHaveUsed) {
+  gateway_.outbox = {{"last month's", ""}, {"today's", ""}};
+  gateway_.forgotten = 1;
+  drop("a", "a");
+  ASSERT_TRUE(folder_->take_files({}));
+  restart();
+  ASSERT_TRUE(step());
+  EXPECT_THAT(in("sent"), ElementsAre(Key("a")));
 }
 
 TEST_F(AnswerLost, AFileInDoubtGetsItsOwnNameBack) {

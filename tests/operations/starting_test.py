@@ -238,6 +238,7 @@ class StartingTest(MeshTest):
 
     def test_nodes_go_on_and_log_it_when_a_thiefs_map_that_added_a_bank_is_undone(self) -> None:
         nodes, operator = self.lab.nodes(), self.operator
+        operator.publish()  # It names the mesh.
         processes = {}
         for name in nodes.keys() - {"coordinator"}:
             self.lab.fault("kill", name)
@@ -246,9 +247,9 @@ class StartingTest(MeshTest):
             processes[name] = self.enterContext(subprocess.Popen(list(map(str, words)), stderr=subprocess.DEVNULL))
             self.addCleanup(processes[name].kill)
 
-        def have_taken(signer: str, version: int) -> bool:
+        def have_taken(signer: str) -> bool:
             self.assertEqual({process.poll() for process in processes.values()}, {None})
-            line = re.compile(f'"take_map".*"through":{version}.*{signer.strip()}')
+            line = re.compile(f'"take_map".*"through":3.*{signer.strip()}')
             return all(line.search(self.file_of(name, "data/audit.log").read_text()) for name in "ab")
 
         keys, thief = self.lab.dir / "operator.pub", Operator(self.lab, self.folder())
@@ -260,7 +261,7 @@ class StartingTest(MeshTest):
         thief.enrolments["c"] = {"id": "c", "address": f"127.0.0.1:{free_port()}",
                                  "public_keys": relaymesh("key", "new", thief.folder / "c").stdout.strip()}
         thief.publish()
-        eventually(lambda: have_taken(keys.read_text(), 2), "they logged the thief's map")
+        eventually(lambda: have_taken(keys.read_text()), "they logged the thief's map")
 
         new_key = relaymesh("key", "new", operator.folder / "new").stdout
         operator.sign(operator.folder / "new")
@@ -268,9 +269,9 @@ class StartingTest(MeshTest):
         for process in processes.values():
             process.send_signal(signal.SIGHUP)
         relaymesh("map", "publish", operator.map, "--coordinator", operator.url)
-        eventually(lambda: have_taken(new_key, 2), "they logged the operator's map")
+        eventually(lambda: have_taken(new_key), "they logged the operator's map")
         eventually(lambda: self.lab.gateway("a").put("b", "after", b"1").status == 200, "a batch got its receipt")
-        self.assertTrue(have_taken(new_key, 2))
+        self.assertTrue(have_taken(new_key))
 
     def test_a_new_wire_version_waits_for_every_node(self) -> None:
         words = ("--previous", self.operator.map, "--key", self.lab.dir / "operator.key", "-o", self.operator.map)

@@ -38,6 +38,11 @@ std::map<std::string, const Batch*> by_id(const Page& page) {
   return batches;
 }
 
+bool may_outlive_its_id(const Parcel& file, const Page& page) {
+  return file.found_since != 0 &&
+         std::cmp_less_equal(file.found_since + page.name_retention_seconds, std::time(nullptr));
+}
+
 uint64_t last_tried(const Position& position) {
   return std::max({position.tried, position.doubted, position.undecided, position.inherited});
 }
@@ -118,7 +123,7 @@ Position Dispatcher::position_for(const Group& group, const Page& page) const {
   // What is known of a file's earlier tries must not count against it once the bank has put it back.
   const bool starts_again = is_put_back(*group.front());
   const auto needs_position = [&](const Parcel& file) {
-    if (file.was_found && page.forgotten_through > position_.after) return true;
+    if (may_outlive_its_id(file, page) && page.forgotten_through > position_.after) return true;
     return file.separator != kNoIdYet && (!starts_again || file.number <= last_tried(position_));
   };
   Position position = std::ranges::any_of(queue_, needs_position)
@@ -165,7 +170,7 @@ Status Dispatcher::send_group(size_t first) {
       RM_TRY(set_aside(parcel, verdict));
       continue;
     }
-    parcel.was_found = false;
+    parcel.found_since = 0;
     // The position starts again once the files before it are filed.
     if (first + i > 0 && unsent.empty() && is_put_back(parcel)) break;
     if (!in_doubt_.empty() && in_doubt_.front().number < parcel.number) {
@@ -200,7 +205,7 @@ Dispatcher::Verdict Dispatcher::judge(const Parcel& parcel, const Page& page, co
         "the outbox again"};
   }
   const bool may_have_gone =
-      lacks_witness || is_among(position_.tried) || (parcel.was_found && !has_bytes_of(parcel, twin));
+      lacks_witness || is_among(position_.tried) || (may_outlive_its_id(parcel, page) && !has_bytes_of(parcel, twin));
   if (may_have_gone && page.forgotten_through > position_.after)
     return in_doubt("it may have been sent already: it was on its way for longer than the gateway remembers ids");
   if (is_among(position_.doubted)) {

@@ -16,8 +16,9 @@ struct Parcel : NumberedFile {
   Content content;
   /// Since it was taken, as through another link.
   bool is_rewritten = false;
-  /// This run did not take it, and has yet to judge it. So it may be from a backup, and have been sent since.
-  bool was_found = false;
+  /// The earliest Unix time at which an earlier run may have taken it, until this one has judged it. Such a file may be
+  /// from a backup, and have been sent since. Otherwise zero.
+  uint64_t found_since = 0;
   bool is_accepted = false;
   bool had_bad_request = false;
 };

@@ -96,6 +96,8 @@ Status SendingFolder::take_group(std::span<const std::string> names) {
   RM_TRY(sync_files(paths));
 
   std::unique_lock lock(mutex_);
+  if (std::exchange(is_sending_empty_, false))
+    std::ignore = write_text(busy_note(), std::to_string(std::time(nullptr)));
   const size_t before = taken_.size();
   Status taken;
   for (size_t i = 0; taken && i < names.size(); ++i) taken = take(names[i]);
@@ -142,6 +144,7 @@ Result<std::vector<NumberedFile>> SendingFolder::list_sending() {
   RM_TRY(clear_checksums(files));
   RM_TRY(review_places(files));
   identity_ = identity;
+  is_sending_empty_ = files.empty();
   return files;
 }
 
@@ -202,7 +205,7 @@ Result<std::vector<Parcel>> SendingFolder::update(std::vector<Parcel>& queue) {
       queue.push_back(std::move(*known));
     } else if (std::error_code gone; fs::is_regular_file(fs::symlink_status(file.path, gone)) || gone) {
       Parcel& parcel = queue.emplace_back(Parcel{std::move(file)});
-      parcel.was_found = !taken.contains(parcel.number);
+      if (!taken.contains(parcel.number)) parcel.found_since = count_at(parse_json(text_of(busy_note())), "");
       parcel.content = taken[parcel.number];
     }
   }

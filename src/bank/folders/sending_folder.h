@@ -68,6 +68,8 @@ class SendingFolder {
   [[nodiscard]] Result<std::filesystem::path> write_reason(const std::string& name, std::string_view why) const;
   [[nodiscard]] std::filesystem::path reason_of(const std::string& name) const;
   [[nodiscard]] std::filesystem::path private_folder() const { return root_ / kPrivateFolder / "to" / peer_; }
+  /// Has the Unix time at which `sending/PEER` was last empty.
+  [[nodiscard]] std::filesystem::path busy_note() const { return private_folder() / "busy-since"; }
   [[nodiscard]] std::filesystem::path checksum_of(const NumberedFile& file) const;
 
   std::filesystem::path root_;
@@ -83,6 +85,7 @@ class SendingFolder {
   std::map<uint64_t, Content> taken_;
   std::vector<Parcel> in_doubt_;
   uint64_t last_number_ = 0;
+  bool is_sending_empty_ = false;
   /// Of `sending/PEER` when it was last listed. Empty if a move has failed since.
   std::string identity_;
 };
