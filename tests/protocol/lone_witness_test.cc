@@ -52,6 +52,40 @@ TEST(LoneWitness, WhoseLinkWasClosedAlreadyStillGetsBatchesSpooled) {
   }
 }
 
+/// Takes a relay's place, and passes on all but the banks' messages.
+class Censor final : private wire::Links {
+ public:
+  Censor(StreamMesh& mesh, NodeId id)
+      : node_((mesh.kill(id), mesh.mesh.spawn(id))),
+        core_(protocol::Relay::create(node_, *this, mesh.mesh.map(), mesh.mesh.credentials(id))) {
+    node_.start(*core_);
+  }
+  ~Censor() override { node_.kill(true); }
+
+ private:
+  bool writable(NodeId to) override { return node_.writable(to); }
+  void close(NodeId to, std::string_view reason) override { node_.close(to, reason); }
+  void send(NodeId to, wire::Frame frame) override {
+    const auto parsed = wire::parse_frame(wire::join(frame)).value();
+    const auto* envelope = std::get_if<wire::Envelope>(&parsed);
+    if (envelope == nullptr || envelope->cargo != wire::Cargo::kMessage) node_.send(to, std::move(frame));
+  }
+
+  VirtualNode& node_;
+  std::unique_ptr<protocol::Relay> core_;
+};
+
+TEST(LoneWitness, IsNotBelievedOfAPeerThatAnswersTraces) {
+  const DrawnNetwork id("a-r1 a-r2 a-r3 r1-b r2-b r3-b", 100, 5);
+  StreamMesh mesh(id.network(), id.session(), {}, 1, PacketFaults{});
+  const Censor censor(mesh, id["r3"]);
+  trickle(mesh, 3s);
+  cut(mesh, id["r1"], id["b"]);
+  mesh.kill(id["r2"]);
+  trickle(mesh, 3s);
+  EXPECT_FALSE(mesh.mesh.time.run_until([&] { return mesh.intake() == Intake::kOpen; }, 6s));
+}
+
 /// It takes its word back a round trip before the peer is heard.
 TEST(LoneWitness, CausesNoRefusalAsThePeerReturns) {
   for (Duration down = 2s; down < 8s; down += 350ms) {

@@ -234,6 +234,11 @@ Instant Health::last_heard(NodeId bank) const {
   return found == banks_.end() ? Instant::min() : found->second.heard;
 }
 
+Instant Health::last_alive(NodeId bank) const {
+  const auto found = banks_.find(bank);
+  return found == banks_.end() ? Instant::min() : found->second.asked;
+}
+
 void Health::heard_from(NodeId bank, Instant asked) {
   if (has_been_absent(bank, runtime_.now())) banks_[bank].returned = runtime_.now();
   banks_[bank].heard = runtime_.now();

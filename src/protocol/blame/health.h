@@ -48,6 +48,8 @@ class Health {
   /// answer to a poll, and still let traces through.
   [[nodiscard]] bool has_been_absent(NodeId bank, Instant since) const;
   [[nodiscard]] Instant last_heard(NodeId bank) const;
+  /// When the newest trace left that it has answered.
+  [[nodiscard]] Instant last_alive(NodeId bank) const;
   /// The bank itself was down.
   void excuse_links_to(NodeId bank);
   /// Those of its relays that say that it has gone, and have said so since then.

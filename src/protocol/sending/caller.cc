@@ -143,6 +143,11 @@ Caller::Presence Caller::judge_silence() const {
   // The lag may have come to light since the tries were timed.
   const Duration silence = context_.now() - first_try_ - 2 * services_.health.lag();
   if (tries_ < kLeastUnansweredTries || silence < kLeastSilence) return Presence::kHeard;
+  if (silence >= kLongestStall) return Presence::kDown;
+  const Presence unproved = silence >= kUnheardAfter ? Presence::kUnheard : Presence::kHeard;
+  // No relay's word counts against the peer's own answer to a trace.
+  const Duration absence = silence - (std::max(services_.health.last_alive(peer_), first_try_) - first_try_);
+  if (absence < kLeastSilence) return unproved;
   const size_t witnesses = services_.health.witnesses_of_absence(peer_).size();
   const network::Network& network = context_.network();
   // A gateway that hangs may go on acknowledging datagrams.
@@ -152,10 +157,9 @@ Caller::Presence Caller::judge_silence() const {
            (record->failed() >= first_try_ || record->is_seen_out(first_try_));
   });
   const uint32_t z = network.find_session(context_.self(), peer_)->z;
-  if (witnesses > z || (ignored > z && silence >= kUnheardAfter) || silence >= kLongestStall) return Presence::kDown;
+  if (witnesses > z || (ignored > z && absence >= kUnheardAfter)) return Presence::kDown;
   const Instant lately = std::min(last_try_, context_.now() - kLeastSilence);
-  if (!services_.health.witnesses_of_absence(peer_, lately).empty()) return Presence::kMissed;
-  return silence >= kUnheardAfter ? Presence::kUnheard : Presence::kHeard;
+  return services_.health.witnesses_of_absence(peer_, lately).empty() ? unproved : Presence::kMissed;
 }
 
 void Caller::ask_witnesses() {
