@@ -325,3 +325,9 @@ Independent testers (models) read the replaced tests. These check less than they
 | Test | Change |
 |---|---|
 | `HonestRelays.ThatAreStarvedAreNeitherRefusedNorNamed` | The virtual link now bounds a turn's work, as the real one does. That alone makes it pass, so [two harsher cases](bugs/narrow-relays-are-refused-and-named.md) were added that fail without the fix |
+
+## Banks that hurry
+
+| Test | Change |
+|---|---|
+| The simulator's `progress` | From 20 s into the calm, banks already read and collect without dawdling. They now [repeat a refused batch sooner](not-known-yet.md#what-was-left) too. The limits of 30 and 60 s stay |

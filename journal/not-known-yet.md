@@ -153,3 +153,13 @@ So that test's one seed has little margin. Sparing also a link whose sender tell
 | 100 real maps before the last fix, 20 at once on six busy cores | None |
 | 100 after it | No wrong `202` or late `422`. On map 74035 a right `422` came 9.9 s after a relay was cut off. That relay had been accused just before, so I infer that it was silent already |
 | 20,000 simulator seeds from 750001 | No wrong `202` or `422`. In 751329 and 754665 the backlog went to an unheard peer while new batches got `503`. In 768061 a tiny spool was still draining after the 60 s. The last two fail without the fixes too |
+
+## What was left
+
+| Report | What we found |
+|---|---|
+| Seed 768061, a tiny spool | On 0.4.0 it never stopped: it delivered about two batches a second throughout. A bank had a long chain of batches, each with `after`, and repeated each refused one on its own timer of up to 1.5 s. So each waited for its predecessor's next try. With 0.1 s from when the banks hurry, the same run recovers in 35 s. The simulator now does that |
+| A gateway that keeps being paused never gives `422` | We tried letting only pauses of over 1 s void the rounds. With pauses of 0.7 s it then refused rightly, and went on for up to 1.4 s after the repair, though virtual links dial at once. That only moves the line to 1 s, and to where a `422` could outlast a repair by more than the promised 2 s. A gateway cannot know what happened while it stood, so it keeps the `503` |
+| Failed relays that answer every 10 s bring no `422` | Honest starved ones send the same, and must bring none |
+| A `422` after 9.9 s of an outage | Not reproduced. In 16 virtual runs a relay stalled, dropped, delayed or flipped, and was then cut off. None was refused in under 10 s |
+| One delaying carrier held a batch for 7.6 s on links of 300 ms | Not reproduced. Of 4,000 batches after idle times on virtual time, none waited over 1.92 s to be accepted, on a round trip of 1.8 s. We did not try real processes |

@@ -53,6 +53,25 @@ TEST_F(ThreeRoutes, AreRefusedInTheEndThoughTheGatewayKeepsBeingPaused) {
   known_bug("has_refused", [&] { EXPECT_TRUE(has_refused); });
 }
 
+TEST_F(ThreeRoutes, AreAcceptedAgainInTimeByAGatewayThatSeldomRuns) {
+  for (const char* relay : {"r1", "r2"}) mesh.kill(id[relay]);
+  trickle(mesh, 3s);
+  mesh.sender().node.pause();
+  for (const char* relay : {"r1", "r2"}) mesh.start(id[relay]);
+  for (int turns = 0; turns < 2; ++turns) {
+    mesh.sender().node.pause();
+    run_for(1600ms);
+    mesh.sender().node.resume();
+    run_for(1ms);
+  }
+  known_bug("kChecking", [&] { EXPECT_NE(mesh.intake(), Intake::kChecking); });
+}
+
+TEST_F(ThreeRoutes, AreRefusedThoughThePeersOwnRelaysAllDrop) {
+  for (const char* relay : {"r4", "r5", "r6"}) mesh.misbehave(id[relay], adversary::Misbehaviour::kDrop);
+  known_bug("seconds_until", [&] { EXPECT_LE(seconds_until(Intake::kRefusing), 13); });
+}
+
 TEST_F(ThreeRoutes, AreInDoubtInTimeAfterALag) {
   break_cut_after_a_lag();
   known_bug("seconds_until", [&] { EXPECT_LE(seconds_until(Intake::kChecking), 3); });

@@ -53,10 +53,7 @@ TEST(Overload, ResendsNothingWithinZ) {
   known_bug("resent_generations", [] { EXPECT_EQ(simulate(100000103, false).totals.resent_generations, 0U); });
 }
 
-TEST(TinySpool, DrainsOnceTheFaultsHaveEnded) {
-  known_bug(
-      "has stopped with", [] { expect_to_pass("progress", {768061}); }, kRare);
-}
+TEST(TinySpool, DrainsOnceTheFaultsHaveEnded) { expect_to_pass("progress", {768061}); }
 
 TEST(Overload, LeavesEachSessionItsReservedRate) {
   known_bug(
