@@ -2,6 +2,7 @@
 
 #include "io/acceptor.h"
 #include "io/log.h"
+#include "node/hsm/token_keys.h"
 
 namespace relaymesh::gateway {
 namespace {
@@ -56,12 +57,18 @@ Status Founding::begin(const std::vector<group::Listing>& listings) {
   last_pass_took_ = Duration::max();
   ready_since_.reset();
   io::log_info("group_founding", {{"member", int{settings_.member}}});
-  offload([etcd = settings_.etcd] { return node::check_etcd_is_fresh(etcd); },
-          [this](const Status& is_fresh) {
-            if (!is_fresh) return end(is_fresh);
-            requests_.keep();
-            gateway_.lone_custody().hold_space(lifetime_.guard([this] { make_pass(); }));
-          });
+  const auto etcd = std::make_shared<node::EtcdSettings>(settings_.etcd);
+  const auto check = [etcd]() -> Status {
+    // Here, so that the loop never waits for a token.
+    RM_ASSIGN(etcd->key_text, node::unwrap_if_uri(etcd->key_file));
+    return node::check_etcd_is_fresh(*etcd);
+  };
+  offload(check, [this, etcd](const Status& is_fresh) {
+    if (!is_fresh) return end(is_fresh);
+    settings_.etcd = *etcd;
+    requests_.keep();
+    gateway_.lone_custody().hold_space(lifetime_.guard([this] { make_pass(); }));
+  });
   return {};
 }
 

@@ -54,6 +54,13 @@ class HsmTest(MeshTest):
                                  check=True, capture_output=True, text=True).stdout
         self.assertEqual(objects.count("always sensitive, never extractable, local"), 2, objects)
 
+    def test_a_key_that_wants_its_pin_for_each_use_signs_a_map(self) -> None:
+        subprocess.run(["pkcs11-tool", "--module", MODULE, "--token-label", "bank", "--pin", "4711pin", "--keypairgen",
+                        "--key-type", "EC:edwards25519", "--label", "signer", "--always-auth"],
+                       check=True, capture_output=True)
+        folder = Operator(self.start(parallel_paths(3)), self.folder()).folder
+        relaymesh("map", "sign", folder, "--key", self.uri("signer"), "-o", self.files / "map")
+
     def test_a_pin_is_asked_for_only_at_a_terminal_and_is_not_shown(self) -> None:
         words = [str(PROGRAM), "key", "new", "pkcs11:token=bank;object=signer"]
         self.assertIn(b"needs a PIN", subprocess.run(words, start_new_session=True, capture_output=True).stderr)

@@ -10,6 +10,8 @@
 #include <cstdio>
 #include <cstring>
 
+#include "bank/power_cuts.h"
+
 namespace {
 
 std::atomic<bool> is_poor = false;
@@ -52,7 +54,8 @@ int name_to_handle_at(int folder, const char* path, file_handle* handle, int* mo
 
 int renameat2(int from_folder, const char* from, int to_folder, const char* to, unsigned flags) noexcept {
   if (is_poor && std::strchr(to, ':') != nullptr) return refuse(ENOENT);
-  return static_cast<int>(::syscall(SYS_renameat2, from_folder, from, to_folder, to, flags));
+  return relaymesh::bank::PowerCuts::around(
+      [&] { return ::syscall(SYS_renameat2, from_folder, from, to_folder, to, flags); });
 }
 
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

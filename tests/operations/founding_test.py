@@ -2,6 +2,7 @@
 
 import http.client
 import itertools
+import os
 import random
 import re
 import shutil
@@ -12,6 +13,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
+from unittest.mock import patch
 from urllib.parse import urlsplit
 
 from fixture import PATIENCE_S, PROGRAM, Api, eventually, relaymesh
@@ -280,6 +282,26 @@ class FoundingTest(GroupSite):
         self.settings.write_text(re.sub(r"(?m)^map_file.*", f"map_file = '{operator.map}'", alone))
         self.start_first()
         self.assertEqual(self.api.send("b", "second", b"2")["seq"], 2)
+
+    def test_the_token_is_not_needed_once_the_gateway_has_begun_to_change(self) -> None:
+        files = self.folder()
+        (files / "conf").write_text(f"directories.tokendir = {self.folder()}\n")
+        self.enterContext(patch.dict(os.environ, SOFTHSM2_CONF=str(files / "conf")))
+        subprocess.run(["softhsm2-util", "--init-token", "--free", "--label", "bank", "--pin", "4711", "--so-pin",
+                        "officer"], check=True, capture_output=True)
+        pin, key = files / "pin", self.home / "etcd.key"
+        uri = f"pkcs11:token=bank;object=etcd?pin-source={pin}"
+        pin.write_text("4711")
+        subprocess.run([PROGRAM, "key", "import", uri], input=key.read_bytes(), check=True, capture_output=True)
+        self.gateway.terminate()
+        self.gateway.wait()
+        self.start_first()
+        self.settings.write_text(self.with_group.replace(str(key), uri))
+        # Any login but the first then hangs.
+        pin.unlink()
+        os.mkfifo(pin)
+        self.spawn(shutil.which("sh"), "-c", 'echo 4711 > "$0"', pin)
+        self.assertEqual(self.create().returncode, 0)
 
     def test_a_kill_at_any_step_loses_no_batch(self) -> None:
         self.lab.fault("kill", "b")

@@ -272,6 +272,7 @@ class StartingTest(MeshTest):
         eventually(lambda: have_taken(new_key), "they logged the operator's map")
         eventually(lambda: self.lab.gateway("a").put("b", "after", b"1").status == 200, "a batch got its receipt")
         self.assertTrue(have_taken(new_key))
+        self.assertRegex(self.file_of("a", "data/audit.log").read_text(), '"start".*"map_version":3')
 
     def test_a_new_wire_version_waits_for_every_node(self) -> None:
         words = ("--previous", self.operator.map, "--key", self.lab.dir / "operator.key", "-o", self.operator.map)

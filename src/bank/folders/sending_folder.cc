@@ -19,6 +19,8 @@ namespace json = boost::json;
 constexpr size_t kFilesInGroup = 512;
 /// Between the number and the name of a taken file's checksum.
 constexpr char kChecksum = '#';
+/// The same in an empty note, which says that the file was about to go to `failed`.
+constexpr char kFailing = '!';
 constexpr size_t kMostSmallFileBytes = 1024 * 1024;
 
 /// Empty if it cannot be read.
@@ -149,11 +151,15 @@ Result<std::vector<NumberedFile>> SendingFolder::list_sending() {
 }
 
 Status SendingFolder::clear_checksums(const std::vector<NumberedFile>& files) const {
-  for (const NumberedFile& checksum : list_numbered(private_folder()).value_or(std::vector<NumberedFile>())) {
+  const auto notes = list_numbered(private_folder()).value_or(std::vector<NumberedFile>());
+  for (const NumberedFile& checksum : notes) {
     if (std::ranges::binary_search(files, checksum.number, {}, &NumberedFile::number)) continue;
     const fs::path untaken = outbox_.path() / checksum.name;
-    if (checksum.separator != kChecksum) {
-      // An earlier release's note.
+    const auto says_it_failed = [&](const NumberedFile& note) {
+      return note.number == checksum.number && note.separator == kFailing;
+    };
+    if (checksum.separator != kChecksum || std::ranges::any_of(notes, says_it_failed)) {
+      // An earlier release's note, or a run ended just after the file's move to `failed`.
     } else if (may_have_hash(untaken, noted_hash(checksum.path, checksum.name).value_or(""))) {
       // A run ended between the moves of the two. Under the other rules it may be these folders' own, and is not
       // needed.
@@ -322,9 +328,14 @@ Status SendingFolder::give_up_place(const Parcel& file) {
 }
 
 Status SendingFolder::move_to_failed(const NumberedFile& file, const fs::path& kept, std::string_view why) const {
-  RM_TRY(move_file(file.path, kept));
-  io::log_error("file_failed", {{"peer", peer_}, {"file", file.name}, {"reason", why}});
-  return remove_file(checksum_of(file));
+  const fs::path note = private_folder() / numbered_name(file.number, "failing", kFailing);
+  std::ignore = open_to_write(note);
+  Status moved = move_file(file.path, kept).and_then([&] {
+    io::log_error("file_failed", {{"peer", peer_}, {"file", file.name}, {"reason", why}});
+    return remove_file(checksum_of(file));
+  });
+  std::ignore = remove_file(note);
+  return moved;
 }
 
 fs::path SendingFolder::reason_of(const std::string& name) const { return folder("reasons") / (name + ".txt"); }

@@ -71,7 +71,8 @@ Result<std::unique_ptr<EtcdEndpoint>> EtcdEndpoint::create(io::EventLoop& loop, 
                                                            const std::string& url, Duration patience) {
   if (!settings.user.empty()) RM_TRY(read_password(settings.password_file));
   std::unique_ptr<EtcdEndpoint> endpoint(new EtcdEndpoint(loop, settings, url, patience));
-  RM_ASSIGN(const std::string key_text, unwrap_if_uri(settings.key_file));
+  RM_ASSIGN(const std::string key_text,
+            settings.key_text.empty() ? unwrap_if_uri(settings.key_file) : settings.key_text);
   RM_ASSIGN(endpoint->client_, io::HttpClient::create(loop, {.url = url,
                                                              .ca_file = settings.ca_file,
                                                              .certificate_file = settings.certificate_file,

@@ -18,6 +18,8 @@ struct EtcdSettings {
   std::filesystem::path key_file;
   std::string user;  ///< Empty unless etcd has users and roles.
   std::filesystem::path password_file;
+  /// If `key_file` names a token, and the key has been unwrapped already.
+  std::string key_text;
 };
 
 /// The `[group]` table of a gateway.

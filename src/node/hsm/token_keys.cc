@@ -150,6 +150,7 @@ Result<crypto::Signer> open_signing_key(const std::string& uri) {
   return crypto::Signer(public_key, [session, key = *key](ByteView bytes) -> Result<crypto::Signature> {
     CK_MECHANISM mechanism{CKM_EDDSA};
     RM_TRY(session->call("sign", &Functions::C_SignInit, &mechanism, key));
+    RM_TRY(session->authorise(key));
     crypto::Signature signature{};
     CK_ULONG size = signature.size();
     RM_TRY(session->call("sign", &Functions::C_Sign, const_cast<uint8_t*>(bytes.data()), bytes.size(), signature.data(),

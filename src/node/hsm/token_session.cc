@@ -54,6 +54,7 @@ std::vector<CK_ATTRIBUTE> Attributes::list() {
 TokenSession::TokenSession() : turn_(logins()) {}
 
 TokenSession::~TokenSession() {
+  OPENSSL_cleanse(pin_.data(), pin_.size());
   if (session_ != CK_INVALID_HANDLE) module_->C_CloseSession(session_);
 }
 
@@ -139,8 +140,15 @@ Status TokenSession::log_in(CK_FLAGS flags, Prompting prompting) {
     return fail("one more wrong PIN would lock {}: log in to it once by hand", name());
   const CK_RV result =
       module_->C_Login(session_, CKU_USER, reinterpret_cast<CK_UTF8CHAR*>(pin.text.data()), pin.text.size());
+  pin_ = pin.text;
   OPENSSL_cleanse(pin.text.data(), pin.text.size());
   return result == CKR_USER_ALREADY_LOGGED_IN ? Status() : check("log in", result);
+}
+
+Status TokenSession::authorise(CK_OBJECT_HANDLE key) const {
+  if (attribute(key, CKA_ALWAYS_AUTHENTICATE).value_or(Bytes()) != Bytes{CK_TRUE}) return {};
+  auto* pin = pin_.empty() ? nullptr : reinterpret_cast<CK_UTF8CHAR*>(const_cast<char*>(pin_.data()));
+  return call("log in", &CK_FUNCTION_LIST::C_Login, CKU_CONTEXT_SPECIFIC, pin, pin_.size());
 }
 
 Status TokenSession::check(std::string_view doing, CK_RV result) const {

@@ -39,6 +39,8 @@ class TokenSession {
   [[nodiscard]] Attributes named(CK_OBJECT_CLASS kind) const;
   [[nodiscard]] Result<std::vector<CK_OBJECT_HANDLE>> find(CK_OBJECT_CLASS kind) const;
   [[nodiscard]] Result<Bytes> attribute(CK_OBJECT_HANDLE object, CK_ATTRIBUTE_TYPE type) const;
+  /// Comes between the start of an operation and its data, since a key may want the PIN for each use.
+  [[nodiscard]] Status authorise(CK_OBJECT_HANDLE key) const;
   /// "the token T", for a message.
   [[nodiscard]] std::string name() const { return fmt::format("the token {:?}", label_); }
 
@@ -64,6 +66,8 @@ class TokenSession {
   CK_SLOT_ID slot_ = 0;
   CK_SESSION_HANDLE session_ = CK_INVALID_HANDLE;
   std::string label_;
+  /// Empty if the token has its own keypad.
+  std::string pin_;
 };
 
 }  // namespace relaymesh::node

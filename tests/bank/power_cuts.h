@@ -1,0 +1,57 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "base/descriptor.h"
+
+namespace relaymesh::bank {
+
+/// While one lasts, it works out what a loss of power could leave of a folder, at each rename, removal and sync of this
+/// process. As on a journalling file system, changes to names reach the disk in order, and a folder's sync brings those
+/// up to its own last. A file has only the bytes that were synced.
+class PowerCuts {
+ public:
+  struct Outcome {
+    /// By their paths below the root.
+    std::map<std::filesystem::path, std::string> files;
+    /// What the rest of the world had by then, by the caller's count.
+    uint64_t progress = 0;
+
+    auto operator<=>(const Outcome&) const = default;
+    /// The folders stay as they are.
+    void restore(const std::filesystem::path& root) const;
+  };
+
+  /// All that the root has now counts as synced.
+  PowerCuts(std::filesystem::path root, std::function<uint64_t()> progress);
+  PowerCuts(const PowerCuts&) = delete;
+  PowerCuts& operator=(const PowerCuts&) = delete;
+  ~PowerCuts();
+
+  /// Ends the watch.
+  std::set<Outcome> finish();
+  /// Makes a system call, which syncs that descriptor if there is one.
+  static int around(const std::function<long()>& call, int synced = -1);
+
+ private:
+  using Names = std::map<std::filesystem::path, ino_t>;
+
+  void note_names();
+  void note_sync(int descriptor);
+
+  std::filesystem::path root_;
+  std::function<uint64_t()> progress_;
+  std::mutex mutex_;
+  /// The disk has one of these.
+  std::vector<Names> versions_;
+  std::map<ino_t, std::string> synced_;
+  /// So that no inode is used twice.
+  std::map<ino_t, Descriptor> held_;
+  std::set<Outcome> outcomes_;
+};
+
+}  // namespace relaymesh::bank

@@ -1,0 +1,89 @@
+#include <atomic>
+
+#include "bank/dispatcher_fixture.h"
+#include "bank/folders/collector.h"
+#include "bank/power_cuts.h"
+
+namespace relaymesh::bank {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::IsEmpty;
+using ::testing::PrintToString;
+using ::testing::SizeIs;
+
+class PowerLoss : public DispatcherTest {
+ protected:
+  /// `progress` is read on the gateway's thread, as it answers.
+  std::set<PowerCuts::Outcome> outcomes_of(const std::function<void()>& work,
+                                           const std::function<uint64_t()>& progress) {
+    progress_ = progress();
+    gateway_.tamper = [this, progress](const io::HttpRequest&, io::HttpResponse&) { progress_ = progress(); };
+    PowerCuts cuts(root_.path(), [this] { return progress_.load(); });
+    work();
+    return cuts.finish();
+  }
+
+  std::atomic<uint64_t> progress_;
+};
+
+TEST_F(PowerLoss, EachFileIsSentWholeOnceAndInOrder) {
+  gateway_.outbox = {{"duplicate", "same"}, {"daily", "yesterday's"}};
+  gateway_.receipted = 99;
+  const Contents files{{"a", "one"}, {"daily", "today's"}, {"z", "last"}};
+  for (const auto& [name, text] : files) drop(name, text);
+  drop("duplicate", "same");
+  const auto outcomes = outcomes_of([&] { EXPECT_TRUE(step()); }, [&] { return gateway_.outbox.size(); });
+  const std::vector<FakeGateway::Batch> all = gateway_.outbox;
+  ASSERT_THAT(all, SizeIs(5));
+  EXPECT_GT(outcomes.size(), 20);
+  for (const PowerCuts::Outcome& outcome : outcomes) {
+    SCOPED_TRACE(PrintToString(std::pair(outcome.progress, outcome.files)));
+    outcome.restore(root_.path());
+    gateway_.outbox.resize(outcome.progress);
+    restart();
+    ASSERT_TRUE(step());
+    ASSERT_EQ(gateway_.outbox, all);
+    ASSERT_EQ(in("sent"), files);
+    ASSERT_THAT(in("receipts"), SizeIs(files.size()));
+    ASSERT_EQ(in("failed"), (Contents{{"duplicate", "same"}}));
+    for (const auto& [name, text] : in("reasons"))
+      ASSERT_TRUE(name == "duplicate.txt" || name.ends_with(".draft")) << text;
+    ASSERT_THAT(in("outbox"), IsEmpty());
+  }
+}
+
+TEST_F(PowerLoss, EachBatchIsShownWholeAndOnce) {
+  gateway_.inbox = {{"a", "one"}, {"b", "two"}, {"c", "three"}};
+  const Contents all{{"000000000001-a", "one"}, {"000000000002-b", "two"}, {"000000000003-c", "three"}};
+  for (const Collected when : {Collected::kOnceDone, Collected::kOnceRemoved}) {
+    const Inbox inbox = Inbox::of_hot_folders(root_.path(), "peer");
+    const fs::path imported = when == Collected::kOnceDone ? inbox.done : root_.path() / "imported";
+    fs::create_directories(imported);
+    const auto import_all = [&] {
+      Collector collector = Collector::open(client_, "peer", inbox, when).value();
+      for (size_t round = 0; round <= all.size(); ++round) {
+        ASSERT_TRUE(collector.look(0) && collector.collect(0s));
+        const auto shown = list_numbered(inbox.view).value();
+        ASSERT_TRUE(shown.empty() || move_file(shown[0].path, imported / shown[0].path.filename())) << "it came twice";
+      }
+    };
+    PowerCuts::Outcome().restore(root_.path());
+    gateway_.collected = 0;
+    const auto outcomes = outcomes_of(import_all, [&] { return gateway_.collected; });
+    EXPECT_GT(outcomes.size(), 20);
+    for (const PowerCuts::Outcome& outcome : outcomes) {
+      SCOPED_TRACE(PrintToString(std::pair(outcome.progress, outcome.files)));
+      outcome.restore(root_.path());
+      gateway_.collected = outcome.progress;
+      ASSERT_GE(contents_of(imported).size(), gateway_.collected);
+      import_all();
+      ASSERT_EQ(contents_of(imported), all);
+      ASSERT_THAT(contents_of(inbox.view), IsEmpty());
+      ASSERT_EQ(gateway_.collected, all.size());
+    }
+  }
+}
+
+}  // namespace
+}  // namespace relaymesh::bank
