@@ -53,7 +53,7 @@ void Service::on_listening() {
 Status Service::follow_peers() {
   RM_ASSIGN(peers_, node::CoordinatorClient::create(loop_, settings_.peers, no_keys_));
   const auto take = [this](Buffer bytes) {
-    return publish(std::move(bytes)).map_error([](auto why) { return why.second; });
+    return publish(std::move(bytes), true).map_error([](auto why) { return why.second; });
   };
   for (const auto& peer : peers_) {
     peer_polls_.emplace_back(
@@ -151,7 +151,9 @@ void Service::reload_map_file() {
     waiting_file_ = file->map;
     return reload_timer_.set_within(0s);
   }
-  std::ignore = publish(file->bytes);
+  if (const auto published = publish(file->bytes); published || published.error().first != 507) return;
+  waiting_file_ = file->map;
+  reload_timer_.set_after(kListenFor);
 }
 
 void Service::take_waiting_file() {
@@ -163,12 +165,15 @@ void Service::take_waiting_file() {
     io::log_warning("map_refused", {{"reason", spoken.error().message}});
 }
 
-Status Service::check_waiting_file(const network::Map& next) const {
+Status Service::check_waiting_file(const network::Map& next, bool is_peers) const {
   if (!waiting_file_) return {};
   const Result<node::SignedMap> file = node::newer_map_file(settings_, {shelf_.map()});
-  if (!file || !file->map || network::check_keeps_handovers(*file->map, next)) return {};
+  if (!file || !file->map || network::check_fits_shown_keys(*file->map, next)) return {};
+  // The mesh has gone another way.
+  if (is_peers && next.root != file->map->root && is_in_use(next)) return {};
   return fail(
-      "the map is signed by an older quorum: version {} in `map_file` hands the map to other keys, and waits for the "
+      "the map is signed by an older quorum than version {} in `map_file`, or does not lead to it. That one waits for "
+      "the "
       "nodes. If no node has that version, you may put the map in use back in its place",
       file->map->version);
 }
@@ -232,16 +237,19 @@ void Service::answer_put(const io::HttpExchangePtr& exchange, const Buffer& sign
 }
 
 bool Service::raises_wire(const network::Map& next) const {
-  if (network::wire_version_needed(next) <= network::wire_version_needed(map())) return false;
+  return network::wire_version_needed(next) > network::wire_version_needed(map()) && !is_in_use(next);
+}
+
+bool Service::is_in_use(const network::Map& next) const {
   size_t enrolled = 0;
   size_t using_it = 0;
   for (size_t place = 0; place < map().enrolments.size(); ++place) {
     if (map().enrolments[place].keys.empty()) continue;
     ++enrolled;
     const WatchedNode* node = board_.last_heard(static_cast<NodeId>(place));
-    if (node != nullptr && node->status.map_version >= next.version) ++using_it;
+    if (node != nullptr && node->status.map_root == next.root) ++using_it;
   }
-  return 2 * using_it <= enrolled;
+  return 2 * using_it > enrolled;
 }
 
 bool Service::must_hear_nodes_for(const network::Map& next) const {
@@ -294,13 +302,14 @@ void Service::keep_current_map() {
   keep_timer_.set_after(1s);
 }
 
-tl::expected<void, std::pair<int, Error>> Service::publish(Buffer signed_map) {
+tl::expected<void, std::pair<int, Error>> Service::publish(Buffer signed_map, bool is_peers) {
   if (std::ranges::equal(signed_map.view(), shelf_.bytes().view())) return {};
   Result<node::SignedMap> next = node::accept_map(settings_, shelf_.map(), std::move(signed_map));
-  for (const auto check : {&Service::check_waiting_file, &Service::check_wire_version}) {
-    if (const Status passed = next ? (this->*check)(*next->map) : Status(); !passed)
-      next = tl::unexpected(passed.error());
-  }
+  next = next.and_then([&](const node::SignedMap& accepted) -> Result<node::SignedMap> {
+    RM_TRY(check_waiting_file(*accepted.map, is_peers));
+    RM_TRY(check_wire_version(*accepted.map));
+    return accepted;
+  });
   if (const Status kept = next.and_then([this](const node::SignedMap& map) { return keep(map); }); !kept) {
     io::log_warning("map_refused", {{"reason", kept.error().message}});
     return tl::unexpected(std::pair(next ? 507 : 422, kept.error()));

@@ -70,16 +70,18 @@ class Service {
   void answer_put(const io::HttpExchangePtr& exchange, const Buffer& signed_map);
   /// Not if most nodes have it already, as when the coordinator was restored.
   [[nodiscard]] bool raises_wire(const network::Map& next) const;
+  /// By most nodes, on their own word.
+  [[nodiscard]] bool is_in_use(const network::Map& next) const;
   [[nodiscard]] bool must_hear_nodes_for(const network::Map& next) const;
   [[nodiscard]] Status check_wire_version(const network::Map& next) const;
   void take_waiting_file();
   /// No map may pass a handover that waits in `map_file`, since the nodes may have that already.
-  [[nodiscard]] Status check_waiting_file(const network::Map& next) const;
+  [[nodiscard]] Status check_waiting_file(const network::Map& next, bool is_peers) const;
   Status keep(const node::SignedMap& map) const;
   /// Tries until it succeeds, since a full disk must not stop the start.
   void keep_current_map();
   /// Leaves the error with the HTTP status that suits it.
-  tl::expected<void, std::pair<int, Error>> publish(Buffer signed_map);
+  tl::expected<void, std::pair<int, Error>> publish(Buffer signed_map, bool is_peers = false);
   void wait(const Call& call, Waiters::Answer answer);
   [[nodiscard]] const network::Map& map() const { return *shelf_.map(); }
   [[nodiscard]] Overview overview() const;

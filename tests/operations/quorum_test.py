@@ -126,6 +126,42 @@ class QuorumTest(MeshTest):
         eventually(lambda: "do not speak" in log.read_text() or metric(coordinator, "map_version") > 1, "it decided")
         self.assertEqual(metric(coordinator, "map_version"), 1)
 
+    def test_nodes_on_another_map_of_its_version_do_not_speak_for_a_waiting_one(self) -> None:
+        node, coordinator = self.lab.nodes()["coordinator"], self.lab.gateway("coordinator")
+        kept, log, first = Path(node["data_dir"], "map"), Path(node["log"]), self.operator.map.read_bytes()
+        self.sign("a", "--wire-version", 1000)
+        self.operator.publish()
+        self.lab.fault("kill", "coordinator")
+        eventually(lambda: not is_running(node["pid"]), "it ended")
+        kept.write_bytes(first)
+        reconfigure(self.lab, "coordinator", "../../map", str(self.draft))
+        eventually(lambda: "do not speak" in log.read_text() or metric(coordinator, "map_version") > 1, "it decided")
+        self.assertEqual(metric(coordinator, "map_version"), 1)
+
+    def test_no_earlier_version_unseats_a_waiting_handover(self) -> None:
+        first = self.operator.map.read_bytes()
+        self.operator.sign()
+        self.sign("abc", "--hand-over-to", self.desk / "bcd", "--wire-version", 1000)
+        reconfigure(self.lab, "coordinator", "../../map", str(self.draft.rename(self.desk / "waiting.map")))
+        self.operator.map.write_bytes(first)
+        self.operator.network = parallel_paths(5)
+        key = relaymesh("key", "new", self.desk / "r5").stdout.strip()
+        self.operator.enrolments["r5"] = {"id": "r5", "address": "127.0.0.1:1", "public_keys": key, "state": "active"}
+        self.operator.sign()
+        shutil.copy(self.operator.map, self.draft)
+        self.assertIn("does not lead to it", self.refusal())
+
+    def test_a_map_file_that_could_not_be_kept_is_tried_again(self) -> None:
+        reconfigure(self.lab, "coordinator", "../../map", str(self.operator.map))
+        node = self.lab.nodes()["coordinator"]
+        obstacle = Path(node["data_dir"], "maps/2.map")
+        obstacle.mkdir()
+        self.operator.sign()
+        os.kill(node["pid"], signal.SIGHUP)
+        eventually(lambda: "map_refused" in Path(node["log"]).read_text(), "it failed")
+        obstacle.rmdir()
+        eventually(lambda: metric(self.lab.gateway("coordinator"), "map_version") == 2, "it took the map")
+
     def restore_coordinator(self, *down: str) -> None:
         """From a backup of version 1, with version 2 as its `map_file`. That hands the map over."""
         self.lab.down()
