@@ -209,6 +209,21 @@ TEST_F(CollectorFaults, ButAStrayInDoneLeavesAFileInViewUnread) {
   EXPECT_TRUE(fs::exists(done_ / "000000000001-a.log"));
 }
 
+TEST_F(CollectorFaults, TheRestBetweenLooksOwesNothingToTheGateway) {
+  when_ = Collected::kOnceDone;
+  gateway_.inbox = {{"a", "one"}};
+  ASSERT_EQ(run(), "");
+  fs::rename(inbox_, done_);
+  std::optional<std::chrono::steady_clock::time_point> asked;
+  gateway_.tamper = [&](const io::HttpRequest&, io::HttpResponse&) {
+    asked = asked.value_or(std::chrono::steady_clock::now());
+    std::this_thread::sleep_for(100ms);
+  };
+  const auto began = std::chrono::steady_clock::now();
+  const Duration counted = open()->look(0)->listing_time;
+  EXPECT_LT(counted, asked.value_or(began) - began);
+}
+
 class NewCursorWaits : public CollectorFaults {
  protected:
   /// Gives how many batches are collected in the end.
