@@ -94,6 +94,10 @@ class GatewayCustody : public Custody {
 
   [[nodiscard]] std::vector<NodeId> outbox_peers() const override { return outbox_peers_; }
   [[nodiscard]] std::vector<NodeId> inbox_peers() const override { return inbox_peers_; }
+  [[nodiscard]] bool has_new_formats() const override {
+    return context_.books->shared_bytes().has_had_any() ||
+           std::ranges::any_of(context_.books->all(), [](const Book& book) { return !book.channel().empty(); });
+  }
   [[nodiscard]] std::vector<std::string> named_channels(NodeId peer, Side side) const override {
     const auto found = named_channels_.find({peer, side});
     return found != named_channels_.end() ? found->second : std::vector<std::string>();

@@ -106,6 +106,8 @@ class Custody {
   [[nodiscard]] virtual std::vector<NodeId> inbox_peers() const = 0;
   /// Likewise the named channels of one session.
   [[nodiscard]] virtual std::vector<std::string> named_channels(NodeId peer, Side side) const = 0;
+  /// Its journal may have records that 0.3.3 cannot read.
+  [[nodiscard]] virtual bool has_new_formats() const = 0;
 
   /// The calls below wait for the disk if they need an archived name. This reads those off the loop first, and runs
   /// `then`: at once if there are none.

@@ -94,6 +94,9 @@ class Group final : private group::Host {
   [[nodiscard]] Bytes briefing(group::ShardId shard) const override;
   [[nodiscard]] bool has_cut_off_peer(group::ShardId shard) const override;
   [[nodiscard]] bool is_fenced() const override;
+  [[nodiscard]] bool has_new_formats(group::ShardId shard) const override {
+    return shards_[shard].custody->has_new_formats();
+  }
   [[nodiscard]] uint64_t batch_bytes(group::ShardId shard) const override {
     return shards_[shard].custody->batch_bytes();
   }

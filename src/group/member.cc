@@ -324,12 +324,19 @@ class MemberCore final : public Member {
     context_.host.on_event("member_call_failed", std::nullopt, stranger_problem(member));
   }
 
+  /// It runs 0.3.3 and has yet to join, and would count as a copy of a store that it cannot open. It is not told that
+  /// it is heard, so it never catches up (rule 5).
+  [[nodiscard]] bool keeps_out(const Heartbeat& said) const {
+    return context_.book.pledges.has_seen_new_formats && !said.knows_sites && said.shards.front().record.term == Term{};
+  }
+
   /// One that would ignore the sites is not heard, so it never catches up.
   void note_release_of(MemberId member, const Heartbeat& said) {
     if (said.knows_sites) return void(outdated_.erase(member));
-    if (!outdated_.insert(member).second || !directory().has_sites()) return;
+    if (!outdated_.insert(member).second || !(directory().has_sites() || keeps_out(said))) return;
+    const char* lack = directory().has_sites() ? "knows no sites" : "cannot read this group's stores";
     context_.host.on_event("member_call_failed", std::nullopt,
-                           fmt::format("member {} runs a release that knows no sites. Upgrade it", member));
+                           fmt::format("member {} runs a release that {}. Upgrade it", member, lack));
   }
 
   void log_sites() {
@@ -361,7 +368,10 @@ class MemberCore final : public Member {
   void tick() {
     for (auto& [member, other] : context_.others) other.longest_gap -= other.longest_gap / kGapFading;
     tick_timer_.set_after(kHeartbeatInterval);
-    watch_.set_linked(state_ != State::kTakingPart || !is_outreached());
+    // Once it has handed its shards on, it cannot see whether they would still be cut off.
+    misses_a_relay_ =
+        lacks_anothers_relay() && ((misses_a_relay_ && context_.health.goes_last) || owns_a_cut_off_peer());
+    watch_.set_linked(state_ != State::kTakingPart || !(is_outreached() || misses_a_relay_));
     watch_.set_batch_bytes(batch_bytes());
     if (context_.now() < newcomer_until_ && steward_.is_too_small(disk_->size_bytes())) watch_.count_as_full();
     note_health(watch_.health(state_ == State::kTakingPart ? slowness_.judge(watch_.oldest_job()) : Slowness::kNone));
@@ -378,6 +388,22 @@ class MemberCore final : public Member {
     return std::ranges::any_of(context_.others, [&](const auto& other) {
       return context_.is_staying(other.first) && other.second.said.reach > relays;
     });
+  }
+
+  /// Of one that reaches no fewer.
+  [[nodiscard]] bool lacks_anothers_relay() const {
+    return std::ranges::any_of(context_.others, [&](const auto& other) {
+      const Heartbeat& said = other.second.said;
+      return context_.is_staying(other.first) && said.reach >= reach_ && said.contacts &&
+             !std::ranges::includes(said.contacts->silent_relays, silent_relays_);
+    });
+  }
+
+  [[nodiscard]] bool owns_a_cut_off_peer() const {
+    for (ShardId shard = 0; shard < kShards; ++shard) {
+      if (shards_[shard]->serves_in_touch() && context_.host.has_cut_off_peer(shard)) return true;
+    }
+    return false;
   }
 
   [[nodiscard]] std::optional<HealthWatch::Batches> batch_bytes() const {
@@ -425,7 +451,8 @@ class MemberCore final : public Member {
     heartbeat.is_fenced = context_.host.is_fenced();
     heartbeat.has_leftovers = context_.host.has_leftovers();
     for (const auto& [member, other] : context_.others) {
-      if (context_.heard(member) != nullptr) heartbeat.heard.push_back({member, other.said.boot});
+      if (context_.heard(member) != nullptr && !keeps_out(other.said))
+        heartbeat.heard.push_back({member, other.said.boot});
     }
     heartbeat.shards = stances();
     heartbeat.balance = balancer_.balance();
@@ -543,6 +570,7 @@ class MemberCore final : public Member {
   Instant unsettled_;
   uint64_t reach_ = 0;
   std::vector<NodeId> silent_relays_;
+  bool misses_a_relay_ = false;  ///< That another member reaches, and that a session may need.
   uint64_t map_version_ = 0;
   std::array<double, kShards> weights_{};
   Placement placement_;

@@ -99,6 +99,8 @@ class Host {
   [[nodiscard]] virtual bool has_cut_off_peer(ShardId shard) const = 0;
   /// A peer of one of the open stores refuses it, since it has heard of a later takeover.
   [[nodiscard]] virtual bool is_fenced() const = 0;
+  /// The open store has records that 0.3.3 cannot read.
+  [[nodiscard]] virtual bool has_new_formats(ShardId shard) const = 0;
   /// Of the batches in the open store, which will give their space back in time.
   [[nodiscard]] virtual uint64_t batch_bytes(ShardId shard) const = 0;
   /// Of all the open stores.

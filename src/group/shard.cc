@@ -105,6 +105,11 @@ void Shard::tick() {
   if (claim_) claim_->tick();
   if (tenure_) tenure_->tick();
   replica_.tick();
+  if (bool& has_seen = context_.book.pledges.has_seen_new_formats;
+      !has_seen && tenure_ && tenure_->is_open() && context_.host.has_new_formats(id_)) {
+    has_seen = true;
+    context_.book.save();
+  }
   // An owner that serves without this member stops feeding it, and knows of no copy to release until one is whole.
   const Stance* owners = stance_of(pledge().record.owner);
   const bool is_spared = owners != nullptr && owners->is_serving && !is_held() && context_.stands_aside(context_.self);

@@ -107,6 +107,7 @@ class Shard final : private Claim::Claimant {
   Members former_donors_;  ///< Since its copy was last sound.
   std::vector<MemberId> order_;
   Members stand_ins_;  ///< Followers that are wanted only while another ails or is absent.
+  Members too_slow_;   ///< They were given up as second holder for a stall, and have been slow ever since.
   uint64_t last_batch_bytes_ = 0;
   Term served_;     ///< The last term that this member won.
   Term own_stamp_;  ///< The last that it stamped its own copy with, on disk.

@@ -18,6 +18,8 @@ constexpr Duration kLongestSuspension = 2s;
 /// A member that is alive and applies nothing for this long is passed over.
 constexpr Duration kLongestStall = 3s;
 constexpr int kSavesPerAdoption = 8;
+constexpr Duration kQuickSave = 250ms;
+constexpr int kSlowerBy = 4;
 constexpr Duration kLeastChoicePause = 1s;
 constexpr Duration kMostChoicePause = 10min;
 constexpr Duration kLongestDeferral = 60s;
@@ -31,6 +33,11 @@ void Shard::arrange(const std::vector<MemberId>& order) {
   std::stable_partition(order_.begin(), order_.end(),
                         [&](MemberId member) { return !context_.health_of(member).goes_last; });
   context_.sites.interleave(order_);
+  for (const MemberId member : Members(too_slow_)) {
+    // No member counts as slow while many are.
+    const Duration quick = std::max(kQuickSave, kSlowerBy * context_.save_time_of(context_.self));
+    if (!context_.is_slow(member) && context_.save_time_of(member) < quick) too_slow_.erase(member);
+  }
   stand_ins_.clear();
   const std::span wanted = context_.sites.copy_keepers(order_);
   for (size_t rank = kCopies - 1; rank < wanted.size(); ++rank) {
@@ -185,6 +192,7 @@ void Shard::review_feeds() {
     if (member == tenure_->second() && context_.takes_part(member) && best_ready(pledge().record.roster) == member &&
         (tenure_->is_serving() || !context_.stands_aside(member)))
       continue;
+    if (member == tenure_->second() && context_.takes_part(member)) too_slow_.insert(member);
     // Its place is not known now, but its copy may well count.
     Holding theirs = context_.others.at(member).said.shards[id_].holding;
     theirs.is_live = false;
@@ -222,7 +230,8 @@ bool Shard::has_wanted_copies() const {
 }
 
 bool Shard::is_fed_in_another_site(MemberId member) const {
-  const Feed* feed = context_.works_in_another_site(member) ? tenure_->feed_of(member) : nullptr;
+  const Feed* feed =
+      context_.works_in_another_site(member) && !too_slow_.contains(member) ? tenure_->feed_of(member) : nullptr;
   if (feed == nullptr || feed->awaits_adoption() || feed->stalled_for() >= kLongestStall + context_.slack) return false;
   // One that lags is waited for, unless its site has yet to catch up.
   return feed->is_ready() || context_.sites.spans(pledge().record);
@@ -233,7 +242,7 @@ MemberId Shard::best_ready(const Members& roster) const {
   const auto across = std::ranges::find_if(order_, is_across);
   const auto best = std::ranges::find_if(order_, [&](MemberId member) {
     const Feed* feed = tenure_->feed_of(member);
-    return roster.contains(member) && feed != nullptr && feed->is_ready() &&
+    return roster.contains(member) && !too_slow_.contains(member) && feed != nullptr && feed->is_ready() &&
            feed->stalled_for() < kLongestStall + context_.slack && context_.is_prompt(member) &&
            (across == order_.end() || is_across(member));
   });
@@ -334,7 +343,7 @@ Result<Record> Shard::propose(const Term& term, const std::map<MemberId, Holding
     const bool reads_little =
         is_quick || (context_.is_staying(member) && !holding_of(member).counts_for(pledge().record));
     const bool is_across = context_.works_in_another_site(member);
-    return std::tuple(holding().is_damaged && is_quick && !holding_of(member).is_damaged,
+    return std::tuple(holding().is_damaged && is_quick && !holding_of(member).is_damaged, !too_slow_.contains(member),
                       feed != nullptr ? is_fed_in_another_site(member) : is_across && is_quick,
                       !context_.health_of(member).is_stalled, is_quick, is_across, has_room, !context_.is_slow(member),
                       context_.is_prompt(member), reads_little, votes.contains(member),
@@ -394,7 +403,9 @@ void Shard::on_won() {
   context_.host.on_event("term_begun", id_,
                          fmt::format("term {}, second holder {}", served_.number, tenure_->second()));
   if (const Status opened = tenure_->serve(); !opened) {
-    gives_way() && !tenure_->disk_has_failed() ? resign() : context_.on_failure(opened.error());
+    if (tenure_->was_short()) yielded_ = context_.now();
+    (gives_way() || tenure_->was_short()) && !tenure_->disk_has_failed() ? resign()
+                                                                         : context_.on_failure(opened.error());
   }
   context_.on_news();
 }

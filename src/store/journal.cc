@@ -24,6 +24,11 @@ constexpr uint32_t kTrailVersion = 4;
 constexpr size_t kLengthsOffset = kMagic.size() + sizeof(uint32_t) + sizeof(uint64_t);
 constexpr size_t kLengthBytes = 2 * sizeof(uint64_t);
 
+/// The bits of a salt from here up count the journals of one store, where `Journal::create` chose it.
+constexpr int kGenerationShift = 40;
+/// Until 0.4.0 those bits were a checksum too, so only a near generation says anything.
+constexpr uint64_t kMostGenerationsBack = 4096;
+
 constexpr size_t header_bytes(uint32_t version) {
   return kLengthsOffset + (version == kTrailVersion ? 2 : 1) * kLengthBytes;
 }
@@ -181,6 +186,24 @@ Result<JournalContents> read_journal(Disk& disk) {
   return contents;
 }
 
+std::optional<JournalTip> read_journal_tip(Disk& disk) {
+  const Buffer header = disk.read_once(kNames[0], 0, header_bytes(kSaltedVersion)).value_or(Buffer());
+  Reader reader(header.view());
+  if (as_text(reader.raw(kMagic.size())) != kMagic || reader.fixed<uint32_t>() < kSaltedVersion) return std::nullopt;
+  return JournalTip{reader.fixed<uint64_t>(), read_length(reader)};
+}
+
+bool has_gone_back_from(Disk& disk, const JournalTip& tip) {
+  const std::optional<JournalTip> header = read_journal_tip(disk);
+  if (header && header->salt == tip.salt && header->bytes >= tip.bytes) return false;
+  const Result<JournalContents> contents = read_journal(disk);
+  if (!contents || contents->version < kSaltedVersion) return false;
+  if (contents->salt == tip.salt) return contents->sound_bytes < tip.bytes;
+  const uint64_t back =
+      ((tip.salt >> kGenerationShift) - (contents->salt >> kGenerationShift)) & (UINT64_MAX >> kGenerationShift);
+  return back > 0 && back <= kMostGenerationsBack;
+}
+
 Journal::Journal(const JournalContents& contents)
     : version_(contents.version),
       end_(contents.sound_bytes),
@@ -200,7 +223,10 @@ DiskStatus Journal::open_files(Disk& disk, size_t count) {
 }
 
 DiskResult<Journal> Journal::create(Disk& disk, ByteView snapshot, WallTime now) {
-  return create(disk, {kSaltedVersion, checksum(snapshot, now.time_since_epoch().count())}, snapshot);
+  uint64_t salt = checksum(snapshot, now.time_since_epoch().count());
+  if (const std::optional<JournalTip> last = read_journal_tip(disk))
+    salt += ((last->salt >> kGenerationShift) + 1 - (salt >> kGenerationShift)) << kGenerationShift;
+  return create(disk, {kSaltedVersion, salt}, snapshot);
 }
 
 DiskResult<Journal> Journal::create_newest(Disk& disk, ByteView snapshot, uint64_t salt) {

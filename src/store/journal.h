@@ -45,6 +45,17 @@ struct JournalContents {
 /// Fails if each file is damaged, of an unknown version, or missing from a directory that has had a journal.
 Result<JournalContents> read_journal(Disk& disk);
 
+/// How far a journal was durable at some time, by its header. The latest group may be left out.
+struct JournalTip {
+  uint64_t salt = 0;
+  uint64_t bytes = 0;
+};
+
+/// Nothing if it cannot be read. A store may be writing.
+std::optional<JournalTip> read_journal_tip(Disk& disk);
+/// Whether the directory has an earlier state of that journal, or one of those that `Journal::create` replaced with it.
+bool has_gone_back_from(Disk& disk, const JournalTip& tip);
+
 /// One thread at a time. After a failure that is not a shortage, it must not be used again.
 class Journal {
  public:

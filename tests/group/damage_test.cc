@@ -202,6 +202,39 @@ TEST_F(DamagedCopies, AreNotSeenInAShortageOfDescriptors) {
   EXPECT_EQ(group.register_values, before);
 }
 
+/// The parameter is how many entries it lacks. With many, it has been replaced since.
+class OldJournal : public DamagedCopy {};
+
+TEST_P(OldJournal, OfTheOwnerIsNotTakenAtTheWordOfItsPosition) {
+  const SimulatedDisk::Image old = group.disk(owner).snapshot();
+  const size_t entries = std::stoul(GetParam());
+  for (size_t i = 0; i < entries; ++i) {
+    group.append(owner, kShard);
+    group.time.run_for(100ms);
+  }
+  for (const MemberId id : all) group.kill(id);
+  SimulatedDisk::Image mixed = group.disk(owner).snapshot();
+  for (const auto& [name, bytes] : old) {
+    if (name.starts_with(group::key_of(kShard)) && name.ends_with("journal")) mixed[name] = bytes;
+  }
+  group.disk(owner).restore(mixed);
+  restart(all);
+  for (const MemberId id : all) group.append(id, kShard);
+  group.time.run_for(1s);
+  EXPECT_EQ(group.confirmed(kShard), 6 + entries);
+}
+
+INSTANTIATE_TEST_SUITE_P(By, OldJournal, ::testing::Values("1", "25"));
+
+TEST_F(DamagedCopies, AreNotSeenIfAShardMovesToAMemberWithNoDescriptors) {
+  group.disk(second).set_has_descriptors(false);
+  group.kill(owner);
+  group.time.run_for(3s);
+  group.disk(second).set_has_descriptors(true);
+  group.start(owner);
+  settle();
+}
+
 class SoundFollower : public DamagedCopy {};
 
 TEST_P(SoundFollower, KeepsAFileThatTheSecondHolderHasLost) {

@@ -36,6 +36,27 @@ TEST(Stalls, NoneIfAMemberRestartsWhileASiteIsLost) {
   EXPECT_NE(group.member(3)->report().waits_for, "");
 }
 
+TEST(Stalls, NoneForGoodIfASiteIsLeftWithOneVerySlowDisk) {
+  VirtualGroup group(layout("ababw"), 1);
+  settle(group, {1, 2, 3, 4, 5});
+  group.set_disk_delay(2, 2s, 2s);
+  group.run_traffic(10s);
+  group.kill(4);
+  group.run_traffic(30s);
+  for (int look = 0; look < 5; ++look) EXPECT_TRUE(confirms_within(group, 3s)) << look;
+}
+
+TEST(Stalls, NorIfAllItsDisksAreVerySlow) {
+  VirtualGroup group(layout("ababw"), 2);
+  settle(group, {1, 2, 3, 4, 5});
+  for (const MemberId id : {2, 4}) {
+    group.set_disk_delay(id, 1100ms, 1100ms);
+    group.run_traffic(3s);
+  }
+  group.run_traffic(5s);
+  EXPECT_TRUE(confirms_within(group, 30s));
+}
+
 TEST(Stalls, NoneOverTwoSecondsIfTheOwnersDiskHangs) {
   VirtualGroup group(3, 1);
   settle(group);
@@ -71,18 +92,33 @@ TEST(Stalls, NoneWhileAnotherMemberHasTheRelaysThatTheOwnerLacks) {
   for (const MemberId id : {1, 2, 3}) group.member(id)->set_silent_relays({static_cast<NodeId>(id)});
   group.peers_are_cut_off = true;
   const auto has_moved = [&] { return group.member(3)->owner(0) != 1; };
-  known_bug("no other tries", [&] { EXPECT_TRUE(group.time.run_until(has_moved, 20s)) << "no other tries"; });
+  ASSERT_TRUE(group.time.run_until(has_moved, 20s));
+  group.peers_are_cut_off = false;
+  group.time.run_for(10s);
+  // If no member can carry it, the moves end too.
+  group.peers_are_cut_off = true;
+  group.time.run_for(20s);
+  const VirtualGroup::RegisterValues before = group.register_values;
+  EXPECT_TRUE(confirms_within(group, 10s));
+  EXPECT_EQ(group.register_values, before);
 }
 
-TEST(Stalls, NoOutdatedMemberJoinsAGroupThatMayUseNewFormats) {
+TEST(Stalls, NoOutdatedMemberJoinsAGroupThatHasUsedNewFormats) {
   VirtualGroup group(3, 1);
+  group.uses_new_formats = true;
   settle(group);
   ASSERT_FALSE(group.member(1)->has_outdated_member());
   group.kill(3);
   group.disk(3).restore({});
   group.outdated = {3};
   group.start(3);
-  known_bug("it joins", [&] { EXPECT_FALSE(group.run_until_whole({1, 2, 3}, 10s)) << "it joins"; });
+  EXPECT_FALSE(group.run_until_whole({1, 2, 3}, 10s));
+  for (const MemberId id : {1, 2}) group.kill(id, true);
+  for (const MemberId id : {1, 2}) group.start(id);
+  EXPECT_TRUE(confirms_within(group, 5s));
+  EXPECT_NE(group.member(3)->report().waits_for, "");
+  group.outdated = {};
+  EXPECT_TRUE(group.run_until_whole({1, 2, 3}));
 }
 
 TEST(Stalls, NoShardStaysAtTwoCopiesBehindASlowFollower) {

@@ -137,6 +137,7 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
   [[nodiscard]] bool is_busy(ShardId /*shard*/) const override { return group_.hosts_are_busy; }
   [[nodiscard]] Bytes briefing(ShardId shard) const override { return briefings.at(shard); }
   [[nodiscard]] bool has_cut_off_peer(ShardId /*shard*/) const override { return group_.peers_are_cut_off; }
+  [[nodiscard]] bool has_new_formats(ShardId shard) const override { return shard == 0 && group_.uses_new_formats; }
   [[nodiscard]] bool is_fenced() const override { return group_.fenced.contains(id_); }
   [[nodiscard]] uint64_t batch_bytes(ShardId shard) const override { return shard == 0 ? group_.backlog_bytes : 0; }
   [[nodiscard]] store::RoomUse room_use() const override { return group_.room_uses[id_]; }
@@ -267,9 +268,11 @@ void VirtualGroup::set_disk_hangs(MemberId id, bool hangs) {
   if (running_.contains(id)) running_.at(id)->set_disk_hangs(hangs);
 }
 
-void VirtualGroup::set_disk_delay(MemberId id, Duration delay) {
+void VirtualGroup::set_disk_delay(MemberId id, Duration delay, Duration least) {
   note("FAULT {}'s disk takes up to {} ms", id, delay / 1ms);
-  if (running_.contains(id)) running_.at(id)->disk_delay = delay;
+  if (!running_.contains(id)) return;
+  running_.at(id)->disk_delay = delay;
+  running_.at(id)->least_disk_delay = least;
 }
 
 void VirtualGroup::cut(MemberId from, MemberId to, bool is_cut) {

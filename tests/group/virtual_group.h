@@ -37,7 +37,7 @@ class VirtualGroup {
   void set_paused(group::MemberId id, bool is_paused);
   void set_disk_hangs(group::MemberId id, bool hangs);
   /// The longest that each of its disk jobs waits, until it restarts.
-  void set_disk_delay(group::MemberId id, Duration delay);
+  void set_disk_delay(group::MemberId id, Duration delay, Duration least = {});
   void cut(group::MemberId from, group::MemberId to, bool is_cut);
   /// From the other members both ways, and from the register.
   void isolate(group::MemberId id, bool is_cut);
@@ -92,6 +92,7 @@ class VirtualGroup {
   group::Members lack_a_register_node;
   bool hosts_are_busy = false;
   bool peers_are_cut_off = false;
+  bool uses_new_formats = false;  ///< In the first shard.
   /// The peers refuse these members.
   group::Members fenced;
   /// What the first shard's store says that it holds.

@@ -45,10 +45,12 @@ void VirtualProcess::cancel(TimerId id) {
 void VirtualProcess::offload(Work kind, Task job, Task done) {
   if (kind == Work::kDisk && disk_hangs_) return void(hung_jobs_.emplace_back(std::move(job), std::move(done)));
   const Duration most = kind == Work::kDisk ? disk_delay : kind == Work::kCompute ? 300us : 20ms;
-  schedule(now() + Duration(random_.below(most.count())), [this, job = std::move(job), done = std::move(done)] {
-    job();
-    schedule(now() + Duration(random_.below(200)), done);
-  });
+  const Duration least = kind == Work::kDisk ? least_disk_delay : Duration();
+  schedule(now() + std::max(least, Duration(random_.below(most.count()))),
+           [this, job = std::move(job), done = std::move(done)] {
+             job();
+             schedule(now() + Duration(random_.below(200)), done);
+           });
 }
 
 void VirtualProcess::set_disk_hangs(bool hangs) {

@@ -55,6 +55,7 @@ class VirtualProcess : public Runtime {
   Duration clock_creep{};
   /// The longest that a disk job waits to start.
   Duration disk_delay = 2ms;
+  Duration least_disk_delay{};
 
  protected:
   /// Drops every task, and takes no more.

@@ -15,12 +15,14 @@ struct Extensions<Pledges> {
   static constexpr uint64_t kCopiesEra = 3;
   static constexpr uint64_t kSurvivedEra = 4;
   static constexpr uint64_t kInventory = 5;
+  static constexpr uint64_t kNewFormats = 6;
 
   static void write(Writer& out, const Pledges& pledges) {
     Extensions<Directory>::write(out, pledges.directory);
     if (pledges.copies_era > 0) put_extension(out, kCopiesEra, pledges.copies_era);
     if (pledges.survived_era > 0) put_extension(out, kSurvivedEra, pledges.survived_era);
     put_inventory(out, kInventory, pledges.inventory);
+    if (pledges.has_seen_new_formats) put_extension(out, kNewFormats, true);
   }
   static void read(Reader& in, Pledges& pledges) {
     read_extensions(in, [&](uint64_t tag, Reader& value) {
@@ -28,6 +30,7 @@ struct Extensions<Pledges> {
       if (tag == kCopiesEra) get_extension(value, pledges.copies_era);
       if (tag == kSurvivedEra) get_extension(value, pledges.survived_era);
       if (tag == kInventory) pledges.inventory = get_inventory(value);
+      if (tag == kNewFormats) get_extension(value, pledges.has_seen_new_formats);
     });
   }
 };

@@ -23,6 +23,8 @@ struct Pledges {
   uint64_t survived_era = 0;
   /// The last that it made. The other survivors may have acted on it, so a restart must not change it.
   std::optional<Inventory> inventory;
+  /// It has owned a store that 0.3.3 could not open.
+  bool has_seen_new_formats = false;
 
   [[nodiscard]] uint64_t inventory_era() const { return inventory && inventory->remarks ? inventory->remarks->era : 0; }
   /// It has never caught up, or has lost its disk since.

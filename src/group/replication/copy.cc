@@ -5,6 +5,8 @@
 #include "base/codec.h"
 #include "group/replication/borrowed.h"
 #include "group/replication/folder.h"
+#include "store/checksum.h"
+#include "store/journal.h"
 
 namespace relaymesh::group {
 namespace {
@@ -15,6 +17,7 @@ const std::string kStorePrefix = "store.";
 const std::string kMarkName = "position";
 /// The position and its complement, in one of two sectors by turns, so that a write that fails leaves the one before.
 constexpr size_t kMarkBytes = 16;
+constexpr size_t kWitnessBytes = 24;
 constexpr size_t kMarkSpacing = 4096;
 constexpr size_t kMostOpenFiles = 8;
 /// A follower syncs its files once there are more than these, so that it can become a holder quickly.
@@ -31,6 +34,22 @@ std::array<std::optional<Position>, 2> read_marks(store::Disk& disk, const std::
     if (const auto position = in.fixed<Position>(); in.fixed<Position>() == ~position) marks[slot] = position;
   }
   return marks;
+}
+
+/// Follows a position. 0.4.0 would leave it behind a later one.
+Bytes witness_of(Position position, const store::JournalTip& tip) {
+  Writer out;
+  out.fixed(tip.salt).fixed(tip.bytes);
+  return out.fixed(store::checksum(out.view(), position)).take();
+}
+
+/// The journal is older than it was at that position, as after a restore of some files.
+bool belies(store::Disk& disk, const std::string& prefix, size_t slot, Position position, store::Disk& store) {
+  const Buffer bytes =
+      disk.read_once(prefix + kMarkName, slot * kMarkSpacing + kMarkBytes, kWitnessBytes).value_or(Buffer());
+  Reader in(bytes.view());
+  const store::JournalTip tip{in.fixed<uint64_t>(), in.fixed<uint64_t>()};
+  return std::ranges::equal(bytes.view(), witness_of(position, tip)) && store::has_gone_back_from(store, tip);
 }
 
 }  // namespace
@@ -88,14 +107,20 @@ class Copy::Files {
     return parts.size();
   }
 
-  DiskStatus mark(Position position) {
+  DiskStatus mark(Position position) { return mark(position, store::read_journal_tip(*store)); }
+
+  DiskStatus mark(Position position, const std::optional<store::JournalTip>& tip) {
     if (!mark_) {
       RM_ASSIGN(mark_, all.open(kMarkName));
     }
     // So that no power loss leaves a position with no files, which would pass for a store that was removed.
-    if (!has_synced_a_name_) RM_TRY(all.sync_names());
+    // Nor one that vouches for a journal whose name was not yet synced.
+    if (!has_synced_a_name_ || (tip && tip->salt != named_salt_)) RM_TRY(all.sync_names());
     has_synced_a_name_ = position > 0;
-    RM_TRY(mark_->write(next_mark * kMarkSpacing, std::array{Writer().fixed(position).fixed(~position).view()}));
+    if (tip) named_salt_ = tip->salt;
+    Writer out;
+    out.fixed(position).fixed(~position).raw(tip ? witness_of(position, *tip) : Bytes(kWitnessBytes));
+    RM_TRY(mark_->write(next_mark * kMarkSpacing, std::array{out.view()}));
     RM_TRY(mark_->sync());
     next_mark = 1 - next_mark;
     return {};
@@ -133,8 +158,8 @@ class Copy::Files {
       if (names.erase(name) == 0) unlisted_.insert(name);
     }
     for (const std::string& name : names) RM_TRY(store->create(name));
-    RM_TRY(mark(position));
-    return mark(position);
+    RM_TRY(mark(position, std::nullopt));
+    return mark(position, std::nullopt);
   }
 
   store::DiskResult<Difference> compare(const Comparison& comparison) {
@@ -180,6 +205,7 @@ class Copy::Files {
   std::set<std::string> unlisted_;
   store::FilePtr mark_;
   bool has_synced_a_name_ = false;
+  uint64_t named_salt_ = 0;
 };
 
 std::string Copy::prefix(ShardId shard, uint64_t id) { return fmt::format("shard-{:02}-{:016x}.", shard, id); }
@@ -217,8 +243,13 @@ std::unique_ptr<Copy> Copy::find(Context& context, ShardId shard, uint64_t id) {
   const auto marks = read_marks(*context.disk, prefix(shard, id));
   const std::optional<Position> latest = std::ranges::max(marks);
   if (!latest || has_lost_its_store(context.disk, shard, id)) return nullptr;
-  std::unique_ptr<Copy> copy(new Copy(context, shard, id, *latest));
-  copy->files_->next_mark = latest == marks[0] ? 1 : 0;
+  const size_t slot = latest == marks[0] ? 0 : 1;
+  // It then yields to the other holder's, and is still better than none.
+  const bool has_gone_back = belies(*context.disk, prefix(shard, id), slot, *latest, *folder(context.disk, shard, id));
+  if (has_gone_back)
+    context.post([&host = context.host, shard] { host.on_event("copy_failed", shard, "its journal has gone back"); });
+  std::unique_ptr<Copy> copy(new Copy(context, shard, id, has_gone_back ? 0 : *latest));
+  copy->files_->next_mark = 1 - slot;
   copy->files_->has_mark = true;
   copy->found_settled = read_settled(copy->files_->all, *copy->files_->store);
   copy->is_own_work_ = context.has_just_founded;

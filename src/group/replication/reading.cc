@@ -1,38 +1,11 @@
 #include "group/replication/reading.h"
 
-#include <atomic>
-
-#include "group/replication/folder.h"
+#include "group/replication/shortage_watch.h"
 
 namespace relaymesh::group {
 namespace {
 
 constexpr Duration kRetryInterval = 1s;
-
-/// A store's readers pass on only the text of an error.
-class ShortageWatch final : public Folder {
- public:
-  explicit ShortageWatch(store::DiskPtr disk) : Folder(std::move(disk), "") {}
-
-  store::DiskResult<std::vector<std::string>> list() override { return heed(Folder::list()); }
-  store::DiskResult<store::FilePtr> open(const std::string& name) override { return heed(Folder::open(name)); }
-  store::DiskResult<store::FilePtr> open_to_read(const std::string& name) override {
-    return heed(Folder::open_to_read(name));
-  }
-  store::DiskResult<Buffer> read_once(const std::string& name, uint64_t offset, size_t size) override {
-    return heed(Folder::read_once(name, offset, size));
-  }
-  [[nodiscard]] bool has_met_one() const { return has_met_one_; }
-
- private:
-  template <typename T>
-  store::DiskResult<T> heed(store::DiskResult<T> result) {
-    if (!result && result.error().is_shortage) has_met_one_ = true;
-    return result;
-  }
-
-  std::atomic<bool> has_met_one_ = false;
-};
 
 }  // namespace
 
@@ -42,7 +15,7 @@ void read_despite_shortages(Context& context, const store::DiskPtr& store,
   const Task again = context.guard([=, &context] { read_despite_shortages(context, store, read, done); });
   const Task later =
       context.guard([again, &context] { context.runtime.schedule(context.now() + kRetryInterval, again); });
-  read(watch, [=](const Status& sound) { sound || !watch->has_met_one() ? done(sound) : later(); });
+  read(watch, [=](const Status& sound) { sound || watch->shortages() == 0 ? done(sound) : later(); });
 }
 
 void verify_despite_shortages(Context& context, ShardId shard, const store::DiskPtr& store,

@@ -24,7 +24,7 @@ Result<std::unique_ptr<Tenure>> Tenure::begin(Context& context, ShardId shard, C
     self->advance();
   });
   // The copy is finished, for its stamp, before the store opens.
-  RM_ASSIGN(tenure->recorder_, Recorder::create_on(copy.folder(), copy.log.tip(), copy.is_own_work(),
+  RM_ASSIGN(tenure->recorder_, Recorder::create_on(tenure->watch_, copy.log.tip(), copy.is_own_work(),
                                                    [&host = context.host, ship] { host.post(ship); }));
   store::SegmentLengths closed;
   for (const auto& [name, file] : tenure->recorder_->contents().files) {
@@ -54,8 +54,10 @@ Status Tenure::serve() {
   is_serving_ = true;
   if (state_ == State::kUnopened) {
     if (copy_.is_damaged) copy_.briefing.clear();
-    RM_TRY(context_.host.open(topic_.shard, *this, recorder_, copy_.briefing).or_else([this](const Error& error) {
-      copy_.note_damage(topic_.shard, error);
+    const uint64_t shortages = watch_->shortages();
+    RM_TRY(context_.host.open(topic_.shard, *this, recorder_, copy_.briefing).or_else([&](const Error& error) {
+      was_short_ = watch_->shortages() > shortages;
+      if (!was_short_) copy_.note_damage(topic_.shard, error);
     }));
     state_ = State::kOpening;
     gather();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "group/replication/feed.h"
+#include "group/replication/shortage_watch.h"
 
 namespace relaymesh::group {
 
@@ -18,6 +19,8 @@ class Tenure final : public Runtime {
   void suspend() { is_serving_ = false; }
   /// The term's record is chosen. Opens the store if it is not open. One that does not open counts as damaged.
   Status serve();
+  /// That failed after a shortage, which says nothing of the copy.
+  [[nodiscard]] bool was_short() const { return was_short_; }
   /// Closes the store. The jobs that are under way end, and the feeds ship what they did.
   void close();
 
@@ -79,6 +82,8 @@ class Tenure final : public Runtime {
 
   Context& context_;
   Copy& copy_;
+  std::shared_ptr<ShortageWatch> watch_ = std::make_shared<ShortageWatch>(copy_.folder());
+  bool was_short_ = false;
   std::shared_ptr<Recorder> recorder_;
   Task on_change_;
   Topic topic_;

@@ -1,0 +1,13 @@
+# A site that had only very slow disks stopped the group for good
+
+**Found by** the history checker, with `--mixed` and seed 4613.
+
+**Seen.** One member's syncs took 770 ms, and the other member of its site was cut off. No shard had an owner for the 120 s that the run waited.
+
+**Cause.** A second holder that applies nothing for 3 s is given up. Taking a stamp took longer than that. The next claim chose the same member, since it was in another site and had a live copy.
+
+**Fix.** A member that was given up for a stall comes last, for as long as it is slow. The site then counts as lost, as the manual says.
+
+**Tests.** `Stalls.NoneForGoodIfASiteIsLeftWithOneVerySlowDisk`, and `NorIfAllItsDisksAreVerySlow`, where neither counts as impaired.
+
+**Cost.** Such a site has followers only, until a disk there is quick again.
