@@ -227,9 +227,12 @@ TEST_P(OldJournal, OfTheOwnerIsNotTakenAtTheWordOfItsPosition) {
 INSTANTIATE_TEST_SUITE_P(By, OldJournal, ::testing::Values("1", "25"));
 
 TEST_F(DamagedCopies, AreNotSeenIfAShardMovesToAMemberWithNoDescriptors) {
-  group.disk(second).set_has_descriptors(false);
+  group.on_sent = [&](MemberId to, const group::Message& message) {
+    if (to == second && std::holds_alternative<group::Noted>(message)) group.disk(second).set_has_descriptors(false);
+  };
   group.kill(owner);
   group.time.run_for(3s);
+  group.on_sent = nullptr;
   group.disk(second).set_has_descriptors(true);
   group.start(owner);
   settle();
@@ -266,6 +269,20 @@ TEST_P(SoundFollower, IsAskedAgainIfItWasSilentInARepair) {
   group.set_paused(follower, false);
   group.time.run_for(1min);
   EXPECT_TRUE(is_sound(follower)) << "the sound copy is gone";
+}
+
+TEST_P(SoundFollower, KeepsBytesThatRotAtBothHoldersJustAfterTheOwnerHasReadThem) {
+  group.opens_despite_rot = true;
+  group.kill(follower);
+  group.start(follower);
+  bool has_rotted = false;
+  group.on_verified = [&](MemberId id, group::ShardId shard) {
+    if (id != owner || shard != kShard || std::exchange(has_rotted, true)) return;
+    for (const MemberId holder : {owner, second}) damage(holder);
+  };
+  group.time.run_for(1min);
+  ASSERT_TRUE(has_rotted);
+  expect_three_sound_copies();
 }
 
 INSTANTIATE_TEST_SUITE_P(In, SoundFollower, ::testing::Values("entries-0"));

@@ -150,7 +150,10 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
     const auto verified = std::make_shared<Status>();
     offload(
         Work::kDisk, [=] { *verified = Ledger::read(*disk).map([](const auto&) {}); },
-        [=, this] { done(group_.no_copy_verifies ? fail("it is damaged") : *verified); });
+        [=, this] {
+          if (group_.on_verified) group_.on_verified(id_, shard);
+          done(group_.no_copy_verifies ? fail("it is damaged") : *verified);
+        });
   }
   void scrub(ShardId shard, store::DiskPtr disk, std::function<void(Status)> done) override {
     post([=, this] { done(has_ledger(shard) ? Ledger::read(*disk).map([](const auto&) {}) : Status()); });

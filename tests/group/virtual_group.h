@@ -124,6 +124,7 @@ class VirtualGroup {
   /// By the last verification that left anything out.
   store::SegmentLengths last_unread;
   std::set<uint64_t> leftovers;
+  std::function<void(group::MemberId, group::ShardId)> on_verified;
   Task before_first_search_for_flaws;
   /// How often a store has given up bytes.
   size_t flaws_dropped = 0;

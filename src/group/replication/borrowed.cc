@@ -41,7 +41,6 @@ DiskStatus Borrowed::make_way_for(const Operation& operation) {
 
 store::DiskResult<Difference> Borrowed::compare(const Comparison& comparison) {
   Folder store(disk_, prefix_);
-  if (!names_.contains(comparison.name)) return clear_what_differs(store, comparison);
   RM_ASSIGN(store::FilePtr file, store.open(comparison.name));
   RM_ASSIGN(const uint64_t size, file->size());
   const bool differs =

@@ -18,9 +18,10 @@ class Borrowed {
   /// The file starts empty if the lender has none, or the disk makes no links.
   store::DiskStatus borrow(const std::string& lenders_prefix, const std::string& name);
   [[nodiscard]] bool is_empty() const { return names_.empty(); }
+  [[nodiscard]] bool has(const std::string& name) const { return names_.contains(name); }
   /// Before the operation is made.
   store::DiskStatus make_way_for(const Operation& operation);
-  /// As `clear_what_differs`. A borrowed file that differs anywhere is given back, and lacked whole.
+  /// For a borrowed file. One that differs anywhere is given back, and lacked whole.
   store::DiskResult<Difference> compare(const Comparison& comparison);
   /// The old copy counts no more.
   void keep_all() { names_.clear(); }

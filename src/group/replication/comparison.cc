@@ -4,11 +4,11 @@ namespace relaymesh::group {
 namespace {
 
 store::DiskStatus clear(store::File& file, uint64_t offset, size_t size) {
-  if (size == 0) return {};
-  // Some file systems cannot make holes.
-  RM_TRY(file.write(offset, std::array{ByteView(Bytes(size))}));
   file.discard(offset, size);
-  return {};
+  // Some file systems cannot make holes.
+  const Bytes zeros(size);
+  if (Bytes left(size); file.read(offset, left) && left == zeros) return {};
+  return file.write(offset, std::array{ByteView(zeros)});
 }
 
 }  // namespace
@@ -21,13 +21,14 @@ Comparison comparison_of(const Operation& write, bool ends_file) {
   return comparison;
 }
 
-store::DiskResult<Difference> clear_what_differs(store::Disk& disk, const Comparison& comparison) {
+store::DiskResult<Difference> StaleParts::compare(store::Disk& disk, const Comparison& comparison) {
   RM_ASSIGN(const store::FilePtr file, disk.open(comparison.name));
   RM_ASSIGN(const uint64_t file_bytes, file->size());
   const uint64_t end = comparison.offset + comparison.bytes;
   if (comparison.ends_file && file_bytes > end) {
     RM_ASSIGN(const store::FilePtr emptied, disk.create(comparison.name));
     RM_TRY(emptied->sync());
+    parts_.erase(comparison.name);
     return Difference{.lacks_whole_file = true};
   }
   Difference difference;
@@ -38,7 +39,7 @@ store::DiskResult<Difference> clear_what_differs(store::Disk& disk, const Compar
     const Buffer own = present == size ? disk.read_once(comparison.name, offset, size).value_or(Buffer()) : Buffer();
     if (own.empty() || crypto::sha256(own.view()) != comparison.digests[part]) {
       difference.parts |= uint64_t{1} << part;
-      RM_TRY(clear(*file, offset, present));
+      if (present > 0) parts_[comparison.name][offset] = present;
     } else if (size < kPartBytes) {
       // A short read goes through the cache, which after a failed sync may show what the disk lacks.
       RM_TRY(file->write(offset, std::array{own.view()}));
@@ -46,6 +47,29 @@ store::DiskResult<Difference> clear_what_differs(store::Disk& disk, const Compar
   }
   if (comparison.ends_file) RM_TRY(file->sync());
   return difference;
+}
+
+store::DiskStatus StaleParts::clear_in(store::Disk& disk, const std::string& name) {
+  const auto found = parts_.find(name);
+  if (found == parts_.end()) return {};
+  RM_ASSIGN(const store::FilePtr file, disk.open(name));
+  for (const auto& [offset, size] : found->second) RM_TRY(clear(*file, offset, size));
+  RM_TRY(file->sync());
+  parts_.erase(found);
+  return {};
+}
+
+store::DiskStatus StaleParts::clear_all(store::Disk& disk) {
+  while (!parts_.empty()) RM_TRY(clear_in(disk, parts_.begin()->first));
+  return {};
+}
+
+store::DiskStatus StaleParts::make_way_for(store::Disk& disk, const Operation& operation) {
+  using enum Operation::Kind;
+  if (operation.kind == kCreate || operation.kind == kRemove) parts_.erase(operation.name);
+  if (operation.kind != kRename) return {};
+  parts_.erase(operation.new_name);
+  return clear_in(disk, operation.name);
 }
 
 }  // namespace relaymesh::group

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "crypto/hash.h"
 #include "group/replication/log.h"
 #include "store/disk.h"
@@ -31,8 +33,22 @@ struct Difference {
 
 Comparison comparison_of(const Operation& write, bool ends_file);
 
-/// Blocks. Leaves the file as a new copy's would be if it had been sent just the parts that agree: the others become
-/// holes, and a file that is too long is emptied. At its end the file is synced.
-store::DiskResult<Difference> clear_what_differs(store::Disk& disk, const Comparison& comparison);
+/// The parts of a copy that differ from the owner's. They may be the only sound bytes, so they stay until the owner has
+/// found its own sound once more. Every call blocks.
+class StaleParts {
+ public:
+  /// A file that is too long is emptied at once. At its end the file is synced.
+  store::DiskResult<Difference> compare(store::Disk& disk, const Comparison& comparison);
+  /// Makes them holes, as in a new copy that was sent just the parts that agree.
+  store::DiskStatus clear_all(store::Disk& disk);
+  /// Before the operation is made, since it may take a file's name.
+  store::DiskStatus make_way_for(store::Disk& disk, const Operation& operation);
+
+ private:
+  store::DiskStatus clear_in(store::Disk& disk, const std::string& name);
+
+  /// The size of each, by its file and offset.
+  std::map<std::string, std::map<uint64_t, size_t>> parts_;
+};
 
 }  // namespace relaymesh::group

@@ -88,6 +88,7 @@ class Copy::Files {
   /// Makes the first, and with it the writes that follow on from it. Returns how many that is.
   store::DiskResult<size_t> make_some(std::span<const Operation> operations) {
     const Operation& first = operations.front();
+    RM_TRY(stale.make_way_for(*store, first));
     if (!borrowed.is_empty()) {
       open_.clear();
       RM_TRY(borrowed.make_way_for(first));
@@ -152,6 +153,7 @@ class Copy::Files {
   DiskStatus start_again(std::set<std::string> names, Position position) {
     open_.clear();
     unlisted_.clear();
+    stale = {};
     RM_TRY(forget_settled(all));
     RM_ASSIGN(const std::vector<std::string> present, store->list());
     for (const std::string& name : present) {
@@ -165,7 +167,7 @@ class Copy::Files {
   store::DiskResult<Difference> compare(const Comparison& comparison) {
     open_.clear();
     RM_TRY(remove_unlisted());
-    return borrowed.compare(comparison);
+    return borrowed.has(comparison.name) ? borrowed.compare(comparison) : stale.compare(*store, comparison);
   }
 
   DiskStatus erase() {
@@ -178,6 +180,7 @@ class Copy::Files {
   const store::DiskPtr store;
   const std::string store_prefix;
   Borrowed borrowed;
+  StaleParts stale;
   bool has_mark = false;
   size_t next_mark = 0;
 
@@ -284,6 +287,7 @@ void Copy::track(const Operation& operation) {
 }
 
 void Copy::apply(std::vector<Operation> operations, std::vector<Operation> filling, Task done) {
+  if (!filling.empty()) clear_stale_parts();
   const bool marks = is_sealed_ && std::ranges::any_of(operations, &Operation::marks);
   for (const Operation& operation : operations) {
     log.append(operation);
@@ -395,6 +399,7 @@ void Copy::keep_what_is_borrowed() {
 }
 
 void Copy::compare(Comparison comparison, std::function<void(Difference)> done) {
+  has_compared_ = true;
   const auto found = std::make_shared<Difference>();
   add_job(
       [found, files = files_, comparison = std::move(comparison)]() -> DiskStatus {
@@ -402,6 +407,11 @@ void Copy::compare(Comparison comparison, std::function<void(Difference)> done) 
         return {};
       },
       [found, done = std::move(done)] { done(*found); });
+}
+
+void Copy::clear_stale_parts() {
+  if (std::exchange(has_compared_, false))
+    add_job([files = files_] { return files->stale.clear_all(*files->store); }, [] {});
 }
 
 void Copy::finish(bool is_open, Task done) {

@@ -57,6 +57,8 @@ class Copy {
   /// Once the old one is no longer the member's, on disk.
   void keep_what_is_borrowed();
   void compare(Comparison comparison, std::function<void(Difference)> done);
+  /// Those that differed. A filling or an adoption shows that the owner vouches for its own.
+  void clear_stale_parts();
   /// `done` comes once the copy is fit to be stamped. Unless a store has it open, all of it is synced by then.
   void finish(bool is_open, Task done);
   /// For a follower in that term, several times a second. Now and then it syncs the segments, and notes how far.
@@ -104,6 +106,7 @@ class Copy {
     Position position = 0;
     Instant at;
   } noted_;
+  bool has_compared_ = false;  ///< Since its last filling.
   bool is_sealed_ = false;
   bool is_own_work_ = true;
 };

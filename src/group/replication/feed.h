@@ -39,6 +39,10 @@ class Feed {
   [[nodiscard]] bool awaits_adoption() const { return awaits_adoption_; }
   /// The member has yet to say what need not be compared.
   [[nodiscard]] bool awaits_settled() const { return awaits_settled_; }
+  /// True once, when a mending has found which parts differ.
+  bool has_just_compared() {
+    return applied_.is_mending && fill_.has_only_parts_left() && !std::exchange(has_compared_, true);
+  }
   [[nodiscard]] const store::SegmentLengths& skipped() const { return fill_.skipped(); }
   /// The copy is whole, and no further behind than its window.
   [[nodiscard]] bool is_ready() const;
@@ -83,6 +87,7 @@ class Feed {
   std::shared_ptr<Reading> reading_;  ///< Until its place among the operations comes.
   DiskQueue reads_;
   bool awaits_adoption_;
+  bool has_compared_ = false;
   bool awaits_settled_;
   /// The stamp that the copy was last told to take, which is none for a follower's.
   std::optional<Term> stamp_;

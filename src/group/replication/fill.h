@@ -30,6 +30,7 @@ class Fill {
   [[nodiscard]] std::optional<Read> next() const;
   /// That read has been made. A comparison goes in the shipment with this serial, unless the file has been removed.
   void on_read(const Read& read, const Recorder::Part& part, uint64_t serial);
+  [[nodiscard]] bool has_only_parts_left() const { return uncompared_.empty() && asked_.empty() && !unsent_.empty(); }
   [[nodiscard]] bool is_done() const { return uncompared_.empty() && asked_.empty() && unsent_.empty(); }
 
  private:

@@ -110,6 +110,7 @@ void Replica::adopt(Adoption adoption, const Term& term, Task done) {
     done();
   });
   Copy& target = inflow_->fresh ? *inflow_->fresh : *copy_;
+  target.clear_stale_parts();
   target.finish(false, inflow_->lifetime.guard([this, term, stamp, saved] {
     if (term != pledge().promise) return end_feed();
     switch_to(inflow_->fresh ? std::move(inflow_->fresh) : std::move(copy_), stamp, saved);

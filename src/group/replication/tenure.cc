@@ -138,6 +138,8 @@ void Tenure::advance() {
   // A follower is never ahead of the second holder, which can then bring it up from its log if it takes over.
   const Position followed = second != nullptr ? second->applied().position : second_ == 0 ? copy_.log.tip() : 0;
   for (auto& [member, feed] : feeds_) {
+    // A part may differ because it has rotted here since it was verified.
+    if (feed.has_just_compared()) has_opened() ? verify() : verify(feed.skipped());
     const Position end = member == second_ ? copy_.log.tip() : followed;
     const Adoption as_follower = is_serving_ ? Adoption::kAsFollower : Adoption::kNone;
     const bool is_in_doubt = feed.awaits_adoption() && (verifications_ > 0 || (copy_.is_damaged && !spreads_damage_));
