@@ -226,18 +226,6 @@ TEST_P(OldJournal, OfTheOwnerIsNotTakenAtTheWordOfItsPosition) {
 
 INSTANTIATE_TEST_SUITE_P(By, OldJournal, ::testing::Values("1", "25"));
 
-TEST_F(DamagedCopies, AreNotSeenIfAShardMovesToAMemberWithNoDescriptors) {
-  group.on_sent = [&](MemberId to, const group::Message& message) {
-    if (to == second && std::holds_alternative<group::Noted>(message)) group.disk(second).set_has_descriptors(false);
-  };
-  group.kill(owner);
-  group.time.run_for(3s);
-  group.on_sent = nullptr;
-  group.disk(second).set_has_descriptors(true);
-  group.start(owner);
-  settle();
-}
-
 class SoundFollower : public DamagedCopy {};
 
 TEST_P(SoundFollower, KeepsAFileThatTheSecondHolderHasLost) {

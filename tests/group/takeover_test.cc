@@ -308,6 +308,18 @@ TEST_P(Takeover, OneMemberGoesOnWithWhateverItsDiskHas) {
   expect_all_to_return();
 }
 
+TEST_P(Takeover, EvenIfItHasNoDescriptorsAsItsStoresOpen) {
+  lose({1, 2, 4, 5});
+  group.may_be_damaged = true;
+  group.before_next_opening = [&] {
+    group.disk(3).set_has_descriptors(false);
+    group.time.schedule(group.time.now() + 200ms, [&] { group.disk(3).set_has_descriptors(true); });
+  };
+  ASSERT_EQ(group.refusal_of_takeover(3, {1, 2, 4, 5}, false), "");
+  EXPECT_TRUE(confirms_at({3}));
+  expect_all_to_return();
+}
+
 /// Its stamp is on its disk before the term serves, but a majority may note the record without it.
 TEST(Heir, IsTheHolderOfATermWhoseRecordNoSurvivorHas) {
   const group::Directory directory{layout("ababw"), 100};

@@ -117,6 +117,7 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
   [[nodiscard]] bool has_ledger(ShardId shard) const { return shard != 0 || !group_.open_first_store; }
 
   Status open(ShardId shard, Runtime& runtime, store::DiskPtr disk, ByteView briefing) override {
+    if (const Task task = std::exchange(group_.before_next_opening, nullptr)) task();
     briefings[shard] = to_bytes(briefing);
     store_disks[shard] = disk;
     if (!has_ledger(shard)) {

@@ -125,6 +125,7 @@ class VirtualGroup {
   store::SegmentLengths last_unread;
   std::set<uint64_t> leftovers;
   std::function<void(group::MemberId, group::ShardId)> on_verified;
+  Task before_next_opening;
   Task before_first_search_for_flaws;
   /// How often a store has given up bytes.
   size_t flaws_dropped = 0;
