@@ -27,3 +27,15 @@ In the sweep, every session that could avoid its bad relays billed under 1.12. O
 
 For the first row, mixers could leave out what is late, but an honest relay that is late would then thin the surplus. Or they could wait for it, but one relay could then stall a session.
 Neither was built. `LastingFault.AnUplinkThatIsAlwaysLateCostsLittleThoughItCannotBeAvoided` is expected to fail.
+
+## On real processes
+
+`lab run` judged 100 random crossings, each with one or two lasting faults. 80 had z of 1 or 2 and faults within it, and 76 of those passed. 20 had z = 0, and 19 passed.
+
+| Faults | Bytes, dollars | Likely cause, from the reports alone |
+|---|---|---|
+| z = 2, and two bad relays among four uplinks or cables (three maps) | 1.15 to 1.35, 1.14 to 1.39 | The second row above. The lab holds the session to the optimum with no fault, though one of the two can be avoided |
+| z = 2, `top-up` and `replay` among three uplinks | 1.05, 1.18 | The third row |
+| z = 0, `replay` at one of two uplinks | 1.16, 1.16 | 28 resends. One bad relay is beyond that z, and this one passes half its tests |
+
+The first and last rows may also explain two bills that a tester had seen once each: 1.18 at z = 2 with a kill and a one-way cut, and 1.17 at z = 0 with `replay`. All 20 maps with a kill and a cut passed here.

@@ -170,12 +170,21 @@ TEST(SteadyBill, IsNearTheOptimumForSparseSmallBatches) {
   known_bug("share", [&] { EXPECT_LE(share, 1.15); });
 }
 
-TEST(SteadyBill, IsNearTheOptimumWhileABacklogDrains) {
+double share_for_a_backlog(double width, uint64_t bytes, Duration longer = {}) {
   const DrawnNetwork id("a-r1 a-r2 a-r3 r1-b r2-b r3-b", 20);
   StreamMesh mesh(id.network(), id.session());
   // Other sessions' backlogs take the rest, which leaves this one far more than it has reserved.
-  mesh.mesh.set_width(id["r1"], id["b"], 0.2);
-  const double share = share_of_optimum(mesh, [&] { mesh.offer(30'000'000); });
+  mesh.mesh.set_width(id["r1"], id["b"], width);
+  return share_of_optimum(mesh, [&] {
+    mesh.offer(bytes);
+    mesh.drain(longer);
+  });
+}
+
+TEST(SteadyBill, IsNearTheOptimumForAShortBacklog) { EXPECT_LE(share_for_a_backlog(0.2, 30'000'000), 1.15); }
+
+TEST(SteadyBill, IsNearTheOptimumWhileABacklogDrains) {
+  const double share = share_for_a_backlog(0.1, 120'000'000, 5min);
   known_bug("share", [&] { EXPECT_LE(share, 1.15); });
 }
 

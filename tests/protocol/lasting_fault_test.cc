@@ -12,15 +12,15 @@ namespace {
 
 constexpr double kPromised = 1.15;
 
-/// Each bank has a few cheap uplinks, and six dear cables lie between those. So may some cheap routes.
-network::Network crossing(int uplinks, int cheap_routes = 0) {
+/// Each bank has a few cheap uplinks, and dear cables lie between those. So may some cheap routes.
+network::Network crossing(int uplinks, int cheap_routes = 0, int cables = 6) {
   std::string drawing;
   for (int up = 0; up < uplinks; ++up) {
     drawing += fmt::format(" a-ua{0} b-ub{0}", up);
-    for (int cable = 0; cable < 6; ++cable) drawing += fmt::format(" ua{0}-w{1} ub{0}-e{1}", up, cable);
+    for (int cable = 0; cable < cables; ++cable) drawing += fmt::format(" ua{0}-w{1} ub{0}-e{1}", up, cable);
     if (up < cheap_routes) drawing += fmt::format(" ua{0}-cheap{0} cheap{0}-ub{0}", up);
   }
-  for (int cable = 0; cable < 6; ++cable) drawing += fmt::format(" w{0}-e{0}$", cable);
+  for (int cable = 0; cable < cables; ++cable) drawing += fmt::format(" w{0}-e{0}$", cable);
   const network::Network drawn = DrawnNetwork(drawing).network();
   std::vector<network::Link> links = drawn.links();
   for (network::Link& link : links) {
@@ -156,6 +156,29 @@ TEST(LastingFault, AnUplinkThatIsAlwaysLateCostsLittleThoughItCannotBeAvoided) {
   mesh.misbehave(*network.find_node("ua0"), adversary::Misbehaviour::kDelay);
   const double share = share_of_optimum(mesh, {});
   known_bug("too dear", [&] { EXPECT_LT(share, kPromised) << "too dear"; });
+}
+
+TEST(EndedFault, TopUpsAreSoonForgotten) {
+  const network::Network network = crossing(2, 0, 3);
+  const NodeId bad = *network.find_node("w0");
+  StreamMesh mesh(network, session_on(network, 1));
+  mesh.misbehave(bad, adversary::Misbehaviour::kTopUp);
+  EXPECT_LT(share_of_optimum(mesh, {bad}, 25s), kPromised);
+  mesh.misbehave(bad, std::nullopt);
+  EXPECT_LT(share_of_optimum(mesh, {}), kPromised);
+}
+
+TEST(EndedFault, SoAreManyRestarts) {
+  const network::Network network = crossing(2, 0, 3);
+  const NodeId relay = *network.find_node("w0");
+  StreamMesh mesh(network, session_on(network, 1));
+  for (int restart = 0; restart < 10; ++restart) {
+    mesh.kill(relay);
+    mesh.run_traffic(1500ms, 10);
+    mesh.start(relay);
+    mesh.run_traffic(1500ms, 10);
+  }
+  EXPECT_LT(share_of_optimum(mesh, {}), kPromised);
 }
 
 }  // namespace

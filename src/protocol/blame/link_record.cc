@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kProbationAfterOutage = 500ms;
 constexpr Duration kProbation = 2s;
 constexpr Duration kLongestProbation = 60s;
+/// For a link that was only out or slow. The surplus covers that, and the bill must be steady 5 s after a fault.
+constexpr Duration kLongestMildProbation = 4s;
 /// Longer than any message that a bank sent before it went down is likely to be on its way.
 constexpr Duration kProofOfLife = 300ms;
 /// Once a bank is back, its links that were down may each wait out a dial's back-off.
@@ -51,8 +53,9 @@ void LinkRecord::begin_failing(Instant since, Instant now) {
   ++strikes_;
 }
 
-void LinkRecord::put_on_probation(Duration first_time, Instant now) {
-  probation_until_ = now + doubled(first_time, std::max(strikes_, 1U) - 1, kLongestProbation);
+void LinkRecord::put_on_probation(Duration first_time, bool is_grave, Instant now) {
+  probation_until_ =
+      now + doubled(first_time, std::max(strikes_, 1U) - 1, is_grave ? kLongestProbation : kLongestMildProbation);
 }
 
 bool LinkRecord::on_failure(LinkFault fault, wire::NextLink seen, Instant sent, Instant now) {
@@ -112,7 +115,7 @@ bool LinkRecord::on_pass(Instant sent, Instant now) {
   // An end that has restarted may never take its report back.
   if (sent > reported_) reported_by_from_ = reported_by_to_ = false;
   if (before == LinkState::kClosed && !is_failing())
-    put_on_probation(was_wrong ? kProbation : kProbationAfterOutage, now);
+    put_on_probation(was_wrong ? kProbation : kProbationAfterOutage, was_wrong || is_too_narrow(), now);
   return before != state(now) || is_reported();
 }
 
@@ -139,7 +142,7 @@ bool LinkRecord::on_slowness(bool overflows, Instant now) {
   if (now - slowed_ < kSlowLeastGap) return overflows;
   if (now - std::exchange(slowed_, now) > kSlowMostGap) return false;
   ++strikes_;
-  put_on_probation(kProbation, now);
+  put_on_probation(kProbation, is_too_narrow(), now);
   return true;
 }
 
@@ -150,7 +153,7 @@ void LinkRecord::on_report(bool by_sending_end, bool is_down, Instant now) {
     reported_ = now;
   }
   (by_sending_end ? reported_by_from_ : reported_by_to_) = is_down;
-  if (was_closed && !is_failing()) put_on_probation(kProbationAfterOutage, now);
+  if (was_closed && !is_failing()) put_on_probation(kProbationAfterOutage, is_too_narrow(), now);
 }
 
 bool LinkRecord::on_bank_heard(Instant asked, Instant now) {

@@ -119,7 +119,7 @@ class LinkRecord {
   void begin_failing(Instant since, Instant now);
   /// Something has crossed it. Returns whether an outage had been proved.
   bool end_outage();
-  void put_on_probation(Duration first_time, Instant now);
+  void put_on_probation(Duration first_time, bool is_grave, Instant now);
 
   bool ends_at_a_bank_;
   bool fails_tests_ = false;

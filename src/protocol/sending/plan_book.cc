@@ -182,6 +182,10 @@ void PlanBook::note_top_ups(double share) {
   }
 }
 
+void PlanBook::try_shunned(bool on_trial) {
+  if (std::exchange(tries_shunned_, on_trial) != on_trial && !shunned_.empty()) make_stale();
+}
+
 std::vector<planner::Place> PlanBook::damage() const {
   const planner::Conditions& doubts = outlook_.doubts();
   std::vector<planner::Place> places(doubts.closed_relays.begin(), doubts.closed_relays.end());
@@ -309,7 +313,7 @@ std::optional<double> PlanBook::exposure(const planner::Plan& plan) const {
   planner::Plan rest = plan;
   std::erase_if(rest.links, [&](const planner::PlanLink& link) { return is_unavoidable(link.from, link.to); });
   const std::optional<double> doubts = outlook_.exposure(rest);
-  if (!doubts || plan.kind != planner::PlanKind::kRecoded) return doubts;
+  if (!doubts || tries_shunned_ || plan.kind != planner::PlanKind::kRecoded) return doubts;
   double share = 0;
   for (const planner::PlanLink& link : plan.links) {
     if (shunned_.contains({link.from, link.to})) share = std::max(share, shuns_.at({link.from, link.to}).top_up_share);

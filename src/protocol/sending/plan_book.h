@@ -54,6 +54,8 @@ class PlanBook {
   void shun(LinkEnds link, Instant now);
   /// Top-ups have lately added this share to the bill, which the links that are shunned answer for.
   void note_top_ups(double share);
+  /// While on trial, shunned links cost no more. One promise ends that, with no new audit.
+  void try_shunned(bool on_trial);
   /// The places that the session holds, and that failures have closed.
   [[nodiscard]] std::vector<planner::Place> damage() const;
   /// What stand-ins have cost over the advice, and would for this backlog, as a multiple of what mending's processor
@@ -180,6 +182,7 @@ class PlanBook {
   std::shared_ptr<Candidate> standby_;
   Candidates usable_;
   LinkSet shunned_;
+  bool tries_shunned_ = false;
   std::map<LinkEnds, Shun> shuns_;  ///< Also those that are back.
 
   std::optional<uint64_t> reviewed_version_;

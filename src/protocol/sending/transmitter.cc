@@ -165,6 +165,7 @@ void Transmitter::on_plan_lost() {
 }
 
 void Transmitter::pump() {
+  session_.book->try_shunned(may_top_ups_have_ended());
   review_();
   // An answer that is overdue shows a queue sooner than one that has come, and a swamped receiver sends none.
   const Flight* oldest = stream_.oldest_unanswered();
@@ -292,8 +293,13 @@ size_t Transmitter::most_generation_bytes() const {
                           std::max(credit_bytes_ / 2, 2 * kMaxKeptBytes));
 }
 
+bool Transmitter::may_top_ups_have_ended() const {
+  return session_.top_up_cost.may_have_ended(session_.totals.generations, context_.now());
+}
+
 double Transmitter::top_up_share() const {
-  if (session_.topped_up.is_on(context_.now())) return std::max(session_.top_up_cost.share(), TopUpCost::kFearedShare);
+  if (session_.topped_up.is_on(context_.now()) && !may_top_ups_have_ended())
+    return std::max(session_.top_up_cost.share(), TopUpCost::kFearedShare);
   // Mixers take processor time that is short, and miss their deadlines.
   return session_.services.health.is_congested() ? TopUpCost::kFearedShare : 0;
 }
@@ -462,6 +468,7 @@ void Transmitter::weigh_top_ups(uint64_t promised) {
   const uint64_t promises = promised - std::min(std::exchange(top_ups_, promised), promised);
   if (promises > 0) session_.services.meter.on_promises(session_.peer, promises);
   if (!session_.services.options.replanning) return;
+  if (promises > 0) session_.top_up_cost.on_promises(session_.totals.generations, context_.now());
   TopUpGuard& guard = session_.topped_up;
   guard.on_promises(promises, context_.now());
   const double dollars = session_.services.meter.take_top_up_dollars(session_.peer);

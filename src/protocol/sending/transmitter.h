@@ -61,6 +61,7 @@ class Transmitter final : public SendChannel {
   [[nodiscard]] uint32_t lacking(const Flight& lost, size_t most_bytes) const;
   [[nodiscard]] bool wants_wide_stripes(const Flight& lost) const;
   [[nodiscard]] size_t most_generation_bytes() const;
+  [[nodiscard]] bool may_top_ups_have_ended() const;
   [[nodiscard]] double top_up_share() const;
   [[nodiscard]] Duration longest_linger(size_t generation_bytes, size_t most_bytes) const;
   [[nodiscard]] Instant ripe_at(size_t generation_bytes, size_t most_bytes) const;
