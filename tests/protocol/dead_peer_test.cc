@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/blame/link_record.h"
 #include "protocol/drawn_network.h"
 
 namespace relaymesh::testing {
@@ -66,6 +67,18 @@ TEST(DeadPeer, IsToldInTimeFromALiveOneWhoseLinksAreRefused) {
     for (const char* relay : relays) mesh.mesh.reject(id[relay], id["b"]);
     EXPECT_TRUE(refuses_within(mesh, 2500ms));
   }
+}
+
+TEST(DeadPeer, AlsoIfOnlySomeDialsAreRefusedAndTheRestGoUnanswered) {
+  protocol::LinkRecord link(true);
+  const Instant start = Instant() + 1h;
+  for (int test = 0; test < 8; ++test) {
+    const Instant sent = start + test * 300ms;
+    link.on_bank_heard(sent, sent + 5ms);
+    link.on_failure(test % 2 == 0 ? protocol::LinkFault::kDown : protocol::LinkFault::kSilent, wire::NextLink::kSilent,
+                    sent, sent + 10ms);
+  }
+  EXPECT_TRUE(link.proved());
 }
 
 }  // namespace

@@ -63,7 +63,7 @@ bool LinkRecord::on_failure(LinkFault fault, wire::NextLink seen, Instant sent, 
   begin_failing(sent, now);
   since_ = std::min(since_, sent);
   if (!is_outage(fault)) awaits_bank_since_.reset();
-  if (!fails_tests_ || fault != LinkFault::kDown) down_.reset();
+  if (!fails_tests_ || !is_outage(fault)) down_.reset();
   if (ends_at_a_bank_ && fault == LinkFault::kDown && !down_) down_ = Down{now};
   if (!fails_tests_) {
     wrong_.reset();
@@ -80,7 +80,7 @@ bool LinkRecord::on_failure(LinkFault fault, wire::NextLink seen, Instant sent, 
   tested_ = sent;
   const Instant moment = fault == LinkFault::kDown ? sent - kTimeToDial : sent;
   const bool is_hard =
-      down_ ? down_->bank_alive && moment >= *down_->bank_alive + kReturnTime : fault != LinkFault::kSilent;
+      fault != LinkFault::kSilent && (!down_ || (down_->bank_alive && moment >= *down_->bank_alive + kReturnTime));
   const bool may_be_stall = !is_hard && sent < *unanswered_since_ + kLongestStall;
   const bool may_be_bank = is_outage(fault) && (awaits_bank_since_ || moment < excused_until_);
   if (!may_be_stall && !may_be_bank && !is_behind(sent)) proved_ = moment;
