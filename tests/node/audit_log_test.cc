@@ -284,6 +284,15 @@ TEST_F(AuditLogTest, AnUpgradeAdoptsTheLinesBeforeSuchAChain) {
   EXPECT_THAT(check().faults, ElementsAre(HasSubstr(".log.2:1: "), HasSubstr(".log:1: ")));
 }
 
+TEST_F(AuditLogTest, AnAdoptedFileThatIsEmptiedIsFound) {
+  std::ofstream(rotated_path(settings.file, 1)) << "{\"action\":\"submit\"}\n";
+  restart();
+  write(1);
+  EXPECT_THAT(check().faults, IsEmpty());
+  fs::resize_file(rotated_path(settings.file, 1), 0);
+  known_bug("the emptied file passes", [&] { EXPECT_EQ(check().faults.size(), 1) << "the emptied file passes"; });
+}
+
 TEST_F(AuditLogTest, WhatAnEarlierReleaseAddedToTheChainIsSetAside) {
   const std::string old = R"({"action":"publish"})";
   restart();

@@ -6,6 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from fixture import PROGRAM, MeshTest, eventually, is_running, parallel_paths, relaymesh
+from known_bug import known_bug
 from operator_tools import Operator, metric, reconfigure
 
 UNSHARE = ["unshare", "--mount", "--map-root-user"]
@@ -43,6 +44,19 @@ class CoordinatorTest(OwnDisk):
         log = self.disk / "audit.log"
         eventually(lambda: log.exists() and "take_map" in log.read_text(), "it signed a line")
         self.assertIn(relaymesh("key", "show", self.disk / "audit.key").stdout.strip(), log.read_text())
+
+    @known_bug("no signed line", by_chance=True)
+    def test_a_publish_just_as_there_is_room_gets_a_signed_line(self) -> None:
+        self.start_on_its_own_disk("coordinator", "coordinator", "rm -f audit.* && ! cat /dev/zero > filler")
+        (self.disk / "filler").unlink()
+        self.operator.publish()
+        log, unsigned = self.disk / "audit.log", self.disk / "audit.log.unsigned"
+
+        def has_it(file: Path) -> bool:
+            return file.exists() and '"action":"publish"' in file.read_text()
+
+        eventually(lambda: has_it(log) or has_it(unsigned), "it was logged")
+        self.assertTrue(has_it(log), "the publish has no signed line")
 
 
 class FullDiskTest(OwnDisk):

@@ -190,9 +190,18 @@ class LedgerTest(MeshTest):
         eventually(lambda: "Missing: a: " in complaints(), "the bill lacked that run")
 
     def test_a_bill_lacks_an_idle_day_that_a_restored_backup_passes_over(self) -> None:
-        lab = self.start(parallel_paths(3))
+        self.check_lost_idle_day(only_sends=False)
+
+    @known_bug("nothing names the lost day", by_chance=True)  # The peer notes a batch that is sent again.
+    def test_also_if_that_bank_only_sends(self) -> None:
+        self.check_lost_idle_day(only_sends=True)
+
+    def check_lost_idle_day(self, only_sends: bool) -> None:
+        network = parallel_paths(3)
+        network.sessions = [session for session in network.sessions if session[0] == "a" or not only_sends]
+        lab = self.start(network)
         nodes = lab.nodes()
-        await_posting(lab, ["a", "b"])
+        await_saving(lab, "a", "b")
         lost, next_day = (yesterday() + datetime.timedelta(days=days) for days in (2, 3))
 
         def run(name: str, day: datetime.date) -> "subprocess.Popen[bytes]":
@@ -224,8 +233,15 @@ class LedgerTest(MeshTest):
         self.assertNotIn("Missing: a: ", complaints())
         shutil.rmtree(ledger)
         shutil.copytree(backup, ledger)
-        for name in "ab":
-            run(name, lost)
+        sender, peer = (run(name, lost) for name in "ab")
+        if only_sends:
+            eventually(lambda: pages_of_a(lost) and metric(lab.gateway("a"), "outbox_catching_up") == 0, "they met")
+            peer.terminate()
+            peer.wait()
+            # So that it cannot post the lost page again.
+            sender.kill()
+            sender.wait()
+            self.assertIn(f"Missing: a: it has no page for {lost}", complaints(), "nothing names the lost day")
         eventually(lambda: f"Missing: a: it has no page for {lost}" in complaints(), "the bill lacked it", pause_s=1)
 
     def test_a_batch_that_was_pending_in_a_snapshot_is_payload_once(self) -> None:
