@@ -13,4 +13,6 @@
 - **What we turned down:** Denying after a timeout, since silence is the very case of the bug. A lease, which would delay every restart. Asking the relays, which may lie.
   Asking for every client: the hot folders poll each second and look up each file's id before they send it, so they would have paid for idle traffic, and stopped spooling
   while the peer is down. They send `Cache-Control: max-stale`, since they act on no denial but by asking or sending again.
-- **What is left:** A `202` may call a batch pending that the clone has delivered. Refusing that would end spooling for a peer that is down, and its only advice is to ask again.
+- **What is left:** A `202` may call a batch pending that the clone has delivered. Its only advice is to ask again. `UnheardClone.DoesNotCallPendingWhatTheOtherHasDelivered` shows it.
+- **Tried:** asking the peer before every `202` but a batch's first. That test then passes, and `Briefed.AnOutboxGoesOnSpooling` fails: while a peer is down, a repeat or a question about an accepted batch waits 5 s and gets `503`, where `202` is promised.
+  Nor would it end the bug, since the clone may have delivered a batch that is new here. A peer that is down and one that talks to a clone send this process the same nothing, so only a gateway that never spools for a silent peer is free of it. It was undone.

@@ -19,4 +19,5 @@
 - **Fix:** a lone gateway's inbox is stored as open until it sees its session leave while it has caught up. If it is still open with no session, an empty poll gets `503`. So a plain restart after a removal refuses nothing, which is what undid the first attempt, and nor does a session that left under an earlier release.
 - **Cost:** a sound gateway that was down for the removal, or restarted while that bank was already dead, refuses too. The map's operator knows nothing of the bank's backups, so the word that ends it is the bank's own: `batches.settled_peers`.
 - **Tests:** `test_nor_by_an_old_disks_poll_that_names_no_bank` and `test_but_a_disk_that_saw_the_channel_leave_has_no_doubt_after_a_restart`. The earlier test now expects its empty answer only after that setting.
-- **Left:** a backup from while the session was out of the map, before it began or returned. Like an empty disk, it has nothing to doubt.
+- **Left:** a backup from while the session was out of the map, before it began or returned. Like an empty disk, it has nothing to doubt, and a map does not tell its past. `test_nor_by_one_that_does_not_name_it` shows that.
+- **The same elsewhere:** an independent tester (a model), on client histories, found that such a disk also ignored the bank in `after`. That gets `503` now, as the manual says, and so does a bank that never sent to this one. The test is `test_nor_by_a_poll_that_names_a_channel_of_which_the_disk_knows_nothing`.

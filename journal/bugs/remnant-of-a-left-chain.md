@@ -7,4 +7,4 @@
 - **Not chosen:** keeping only what the sender can vouch for. A sender that was ever wiped can vouch for nothing earlier, so a plain restore would have cost the receiver its retention.
 - **Tests:** `Remnant.NorABatchOfAChainThatWasLeft` and `HasNoBatchOfARunThatBothDisksLost`. `OutlastsTheSendersRestartsAndItsLostDisk` guards the other side.
 - **Cost:** up to 9 kB of journal for each outbox. That backup's collected copies from before the fork go too. Earlier releases skip both extensions, and behave as before.
-- **Left:** a sender that loses its disk once more, after the fork, has no record of it, and nor has the backup.
+- **Left:** a sender that loses its disk once more, after the fork, has no record of it, and nor has the backup. `Remnant.NorIfTheSenderHasLostItsDiskOnceMore` shows it. Both disks then look as they do in `OutlastsTheSendersRestartsAndItsLostDisk`, where the copies are promised.

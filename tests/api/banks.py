@@ -3,6 +3,7 @@
 import hashlib
 import json
 import os
+import re
 import shutil
 import subprocess
 import tempfile
@@ -167,6 +168,15 @@ class TwoBanks(MeshTest):
         change(operator)
         operator.sign()
         relaymesh("map", "publish", operator.map, "--coordinator", operator.url)
+
+    def start_clone(self) -> None:
+        clone = self.a.settings_file.parent.with_name("clone")
+        shutil.copytree(self.a.settings_file.parent, clone)
+        settings = clone / self.a.settings_file.name
+        with_own_api = re.sub(r'listen = ".*"', 'listen = "127.0.0.1:0"', settings.read_text())
+        settings.write_text(f'listen = "127.0.0.1:0"\n{with_own_api}')
+        process = self.enterContext(subprocess.Popen([PROGRAM, "gateway", settings], stderr=subprocess.DEVNULL))
+        self.addCleanup(process.terminate)
 
     def serve_folders(self, bank: Bank, *options: str) -> "subprocess.Popen[bytes]":
         return self.spawn(bank, "folders", self.files / bank.name, *options)

@@ -2,10 +2,7 @@
 
 import http.client
 import random
-import re
-import shutil
 import socket
-import subprocess
 import sys
 import time
 import unittest
@@ -13,7 +10,7 @@ from urllib.parse import urlsplit
 
 import contract
 from banks import TwoBanks, multipart
-from fixture import PATIENCE_S, PROGRAM, eventually
+from fixture import PATIENCE_S, eventually
 from operator_tools import Operator
 
 LARGE = bytes(3_000_000)
@@ -299,15 +296,6 @@ class ErrorsTest(TwoBanks):
         self.await_session()
         self.send("new", b"5")
         self.assertEqual([self.b.read(seq).body for seq in range(1, 5)], [b"1", b"4", b"2", b"5"])
-
-    def start_clone(self) -> None:
-        clone = self.a.settings_file.parent.with_name("clone")
-        shutil.copytree(self.a.settings_file.parent, clone)
-        settings = clone / self.a.settings_file.name
-        with_own_api = re.sub(r'listen = ".*"', 'listen = "127.0.0.1:0"', settings.read_text())
-        settings.write_text(f'listen = "127.0.0.1:0"\n{with_own_api}')
-        process = self.enterContext(subprocess.Popen([PROGRAM, "gateway", settings], stderr=subprocess.DEVNULL))
-        self.addCleanup(process.terminate)
 
     def test_a_displaced_gateway_stops_and_reports(self) -> None:
         self.send("x", b"1")

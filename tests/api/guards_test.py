@@ -1,12 +1,14 @@
 """Every operation of docs/openapi.json meets each guard, so that a new one cannot forget it."""
 
 import json
+import shutil
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 
 import contract
 from banks import Bank, Transfer, TwoBanks, contents_of
 from fixture import eventually, parallel_paths
+from known_bug import known_bug
 from operator_tools import Operator
 
 OPERATIONS = {item[method]["operationId"]: (method.upper(), path)
@@ -147,6 +149,24 @@ class GuardsTest(TwoBanks):
             self.assertEqual(self.denials(), dict.fromkeys(DENIALS, "503 catching_up"))
         self.assertEqual(len(page.result().json["batches"]), 1)
         self.assertNotIn("accepted_through", page.result().json)
+
+    def lose_a_channels_whole_life(self) -> None:
+        self.start_banks()
+        self.exchange("first")
+        self.remove_channel()
+        self.a.kill()
+        shutil.rmtree(self.a.data_dir / "store")
+        self.a.start()
+        eventually(lambda: self.a.curl("GET", "/v1/inbox").status == 200, "it had caught up")
+
+    def test_nor_by_a_poll_that_names_a_channel_of_which_the_disk_knows_nothing(self) -> None:
+        self.lose_a_channels_whole_life()
+        self.assertEqual(self.a.curl("GET", "/v1/inbox?channel=*&after=b@cards:0").outcome, "503 catching_up")
+
+    @known_bug("the poll is empty")
+    def test_nor_by_one_that_does_not_name_it(self) -> None:
+        self.lose_a_channels_whole_life()
+        self.assertNotEqual(self.a.curl("GET", "/v1/inbox?channel=*").json.get("batches"), [], "the poll is empty")
 
     def lose_the_second_batch_and_the_channel(self) -> None:
         self.start_banks()

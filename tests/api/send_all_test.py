@@ -1,9 +1,11 @@
 """A clearing house sends one report to every member."""
 
+import hashlib
 import json
 import os
 import subprocess
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 
 from banks import Bank, TwoBanks
 from fixture import PATIENCE_S, eventually, parallel_paths
@@ -29,6 +31,20 @@ class SendAllTest(TwoBanks):
                 network.connect(member, relay)
         self.lab = self.start(network, *options)
         self.a = Bank(self.lab, house, "b")
+
+    def test_a_shared_batch_is_not_called_empty_by_a_gateway_that_stops(self) -> None:
+        body = REPORT[:100_000]
+        self.start_banks()
+        eventually(lambda: self.a.put("first", b"1").status == 200, "it had heard b")
+        eventually(lambda: Bank(self.lab, "a", "c").put("report", body).status == 200, "c had the report")
+        self.lab.fault("kill", "b")
+        with ThreadPoolExecutor(1) as pool:
+            shared = pool.submit(self.a.curl, "PUT", "/v1/outbox/b/report?body=spooled", "-H", "Content-Length: 0",
+                                 "-H", f"Batch-Sha256: {hashlib.sha256(body).hexdigest()}")
+            eventually(lambda: self.a.curl("GET", "/v1/outbox/b/report", "-H", "Cache-Control: max-stale").status
+                       == 202, "it was accepted")
+            self.start_clone()
+        self.assertEqual((shared.result().status, shared.result().json.get("bytes", len(body))), (202, len(body)))
 
     def test_it_is_stored_once_and_a_peer_that_is_down_or_infeasible_holds_up_no_other(self) -> None:
         self.start_banks(z_to_e=3)

@@ -10,7 +10,6 @@
 #include "custody/two_banks.h"
 #include "store/journal.h"
 #include "store/segments.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {

@@ -3,6 +3,7 @@
 #include "custody/exporting.h"
 #include "custody/recovery/store_check.h"
 #include "custody/two_banks.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -28,6 +29,17 @@ class Remnant : public ::testing::Test, public TwoBanks {
     put_all(ids);
     ASSERT_TRUE(collect(beta->inbox_stats(kAlpha).last_seq));
     time.run_for(1min);
+  }
+
+  /// Returns the receiver's backup of it.
+  SimulatedDisk::Image leave_a_chain() {
+    deliver_and_collect({"left"});
+    SimulatedDisk::Image backup = beta.disk.snapshot();
+    restart(alpha, {});
+    restart(beta, {});
+    connect();
+    deliver_and_collect(numbered("present", 4));
+    return backup;
   }
 
   /// Loses three batches with the receiver's disk.
@@ -135,17 +147,23 @@ TEST_F(Remnant, OutlastsTheSendersRestartsAndItsLostDisk) {
 }
 
 TEST_F(Remnant, HasNoBatchOfARunThatBothDisksLost) {
-  deliver_and_collect({"left"});
-  const SimulatedDisk::Image forked = beta.disk.snapshot();
-  restart(alpha, {});
-  restart(beta, {});
-  connect();
-  deliver_and_collect(numbered("present", 4));
+  const SimulatedDisk::Image forked = leave_a_chain();
   for (int start = 0; start < 2; ++start) restart(alpha);
   restart(beta, forked);
   connect(10s);
   ASSERT_THAT(put("new"), HasReceipt(5));
   EXPECT_THAT(inbox(), ElementsAre("new"));
+}
+
+TEST_F(Remnant, NorIfTheSenderHasLostItsDiskOnceMore) {
+  const SimulatedDisk::Image forked = leave_a_chain();
+  restart(alpha, {});
+  connect();
+  deliver_and_collect({"later"});
+  restart(beta, forked);
+  connect(10s);
+  ASSERT_THAT(put("new"), HasReceipt(6));
+  known_bug("the other chain", [&] { EXPECT_THAT(inbox(), ElementsAre("new")) << "the other chain"; });
 }
 
 TEST_F(Remnant, NorABatchOfAChainThatWasLeft) {

@@ -160,6 +160,7 @@ TEST(Tunnels, PassNoRequestForANamedChannelToAMemberThatKnowsNone) {
   std::vector<std::string> path{"v1", "inbox", "b", "collected"};
   const auto answer_to = [&](const char* method, const char* value, const char* parameter = "channel") {
     io::HttpRequest request{.method = method, .path = path};
+    request.headers.add("Batch-Sha256", "00");
     if (value != nullptr) request.query[parameter] = value;
     io::HttpResponse answer;
     const auto take = [&](io::HttpResponse head, const auto& /*body*/) { answer = std::move(head); };

@@ -52,12 +52,27 @@ custody::Refusal left_in_doubt(const PeerChannel& from) {
                       from.label(), from.peer)};
 }
 
+/// A disk from before an inbox began knows nothing of it, once its session has left the map.
+std::optional<custody::Refusal> doubt_of_unknown(const Call& call, const std::vector<ChannelId>& inboxes,
+                                                 const Positions& positions) {
+  const std::string wanted = channel_of(call.request());
+  for (const auto& [from, after] : positions) {
+    const bool is_asked_for = after < custody::kMaxSeq && (wanted == kEveryChannel || wanted == from.name);
+    if (!is_asked_for || std::ranges::count(inboxes, from) > 0) continue;
+    return custody::Refusal{Code::kCatchingUp, fmt::format("the map has no session from {}, so this gateway cannot "
+                                                           "learn whether it ever had batches. Take it out of after",
+                                                           call.gateway().names_of(from).label())};
+  }
+  return std::nullopt;
+}
+
 /// It is refused if there are none, and an inbox cannot be sure of that.
 custody::Outcome<std::vector<InboxReport::Batch>> new_batches(const Call& call, const std::vector<ChannelId>& inboxes,
                                                               const Positions& positions) {
   const Gateway& gateway = call.gateway();
   std::vector<InboxReport::Batch> batches;
   std::optional<custody::Refusal> doubt;
+  if (gateway.group() == nullptr && !call.accepts_stale()) doubt = doubt_of_unknown(call, inboxes, positions);
   // A group's answer is gathered from its members, and judged there.
   if (gateway.group() == nullptr && !gateway.knows_all_sessions()) doubt = old_map_refusal();
   for (const ChannelId& from : inboxes) {
@@ -86,21 +101,6 @@ custody::Outcome<std::vector<InboxReport::Batch>> new_batches(const Call& call, 
   return batches;
 }
 
-/// A store begins no channel while a member runs a release that has none, so those have no batches.
-void add_unopened_channels(const Call& call, InboxReport& report) {
-  const Gateway& gateway = call.gateway();
-  if (channel_of(call.request()) != kEveryChannel || gateway.group() == nullptr ||
-      !gateway.group()->member().has_outdated_member())
-    return;
-  for (const network::Session& session : gateway.map().network.sessions()) {
-    if (session.to != gateway.self() || !gateway.stores().serves(session.from)) continue;
-    for (const std::string& name : session.channels) {
-      std::string label = gateway.names_of({session.from, name}).label();
-      if (std::ranges::count(report.peers, label) == 0) report.peers.push_back(std::move(label));
-    }
-  }
-}
-
 void poll_all(const Call& call, const Positions& positions, const custody::Deadline& deadline) {
   if (call.gateway().transport() == nullptr) return call.refuse_as_displaced();
   const std::vector<ChannelId> inboxes = inboxes_of(call);
@@ -122,7 +122,6 @@ void poll_all(const Call& call, const Positions& positions, const custody::Deadl
     const bool is_left_out = positions.contains(from) && positions.at(from) >= custody::kMaxSeq;
     if (report.batches.empty() && !is_left_out) denied.push_back(session_from(from));
   }
-  add_unopened_channels(call, report);
   call.once_confirmed(denied, [call, answer = report.view(), shards = call.gateway().stores().served()] {
     call.answer_for(shards, answer);
   });

@@ -35,7 +35,8 @@ void answer_with_receipt(const Call& call, const ChannelId& to, const std::strin
              call.request().method == "PUT" && stated) {
     // A gateway that is no longer sure of its chain tells no number, only what the request stated and it has checked.
     if (const auto& sha256 = stated->sha256()) body["sha256"] = to_hex(*sha256);
-    if (const auto& bytes = call.request().content_length) body["bytes"] = *bytes;
+    if (const auto& bytes = call.request().content_length; bytes && !call.request().parameter("body"))
+      body["bytes"] = *bytes;
   }
   describe_session(call, to, body);
   call.answer(202, std::move(body));

@@ -93,8 +93,10 @@ std::optional<io::HttpResponse> refusal_for_outdated(group::MemberId member, con
   const std::optional<std::string_view> channel = request.parameter("channel");
   if (channel && (channel != "*" || request.path.size() > 2))
     return refusal(404, "unknown_channel", "has no channels: upgrade it");
-  if (request.parameter("body")) return refusal(410, "expired", "shares no bytes. Upload them");
-  return std::nullopt;
+  const std::optional<std::string_view> body = request.parameter("body");
+  if (!body) return std::nullopt;
+  const bool is_sound = body == "spooled" && request.headers.find("Batch-Sha256");
+  return refusal(is_sound ? 410 : 400, is_sound ? "expired" : "bad_request", "shares no bytes. Upload them");
 }
 
 }  // namespace
