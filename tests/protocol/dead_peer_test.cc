@@ -72,7 +72,7 @@ TEST(DeadPeer, IsToldInTimeFromALiveOneWhoseLinksAreRefused) {
 TEST(DeadPeer, AlsoIfOnlySomeDialsAreRefusedAndTheRestGoUnanswered) {
   protocol::LinkRecord link(true);
   const Instant start = Instant() + 1h;
-  for (int test = 0; test < 8; ++test) {
+  for (int test = 0; test < 9; ++test) {
     const Instant sent = start + test * 300ms;
     link.on_bank_heard(sent, sent + 5ms);
     link.on_failure(test % 2 == 0 ? protocol::LinkFault::kDown : protocol::LinkFault::kSilent, wire::NextLink::kSilent,
