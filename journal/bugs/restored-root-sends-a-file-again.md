@@ -8,4 +8,4 @@
 - **Wrong guess:** it was first called a limit. That holds only for a file in `outbox`, which is the bank's own use of an id after its retention.
 - **First try:** it ignored the file's age, so a restart failed a new file at a bank that also uses `send`. Another independent tester (a model) found that. `ButNotOneThatIsYoungerThanTheIdsThatOtherProgramsHaveUsed` tests it.
 - **Cost:** an outbox's page now gives `name_retention_seconds`. An unsent file is held if it waits for that long, through a restart, while other programs send on its channel.
-- **Left:** a backup that 0.4.0 made has no note of its files' age.
+- **Folders of 0.4.0** have no note of their files' age, so a file's own date stands in (`SoIsAnOldOneInABackupOfFoldersThatNotedNoTime`). A restore must keep that date.

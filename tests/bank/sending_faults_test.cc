@@ -742,6 +742,20 @@ TEST_F(SendingFaults, AFileThatAnOldBackupHasAsUntriedIsHeldIfItsIdMayBeForgotte
   EXPECT_EQ(gateway_.outbox.size(), 3);
 }
 
+TEST_F(SendingFaults, SoIsAnOldOneInABackupOfFoldersThatNotedNoTime) {
+  gateway_.outbox = {{"a", "a"}};
+  gateway_.forgotten = 1;
+  drop("a", "a");
+  ASSERT_TRUE(folder_->take_files({}));
+  for (const fs::directory_entry& file : fs::directory_iterator(at("sending/peer")))
+    fs::last_write_time(file, file.last_write_time() - std::chrono::days(30));
+  ASSERT_TRUE(fs::remove(root_.path() / kPrivateFolder / "to/peer/busy-since"));
+  restart();
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox.size(), 1);
+  EXPECT_THAT(in("reasons")["a.txt"], HasSubstr("may have been sent already"));
+}
+
 TEST_F(SendingFaults, ButNotOneThatIsYoungerThanTheIdsThatOtherProgramsHaveUsed) {
   gateway_.outbox = {{"last month's", ""}, {"today's", ""}};
   gateway_.forgotten = 1;

@@ -55,6 +55,12 @@ bool is_same_batch(const fs::path& filed, const json::value& receipt) {
          text_at(other, "/sha256") == text_at(receipt, "/sha256");
 }
 
+/// As a Unix time. Folders of 0.4.0 left no note, but no file is taken before it is written.
+uint64_t earliest_taking(const fs::path& file, const fs::path& note) {
+  if (const uint64_t noted = count_at(parse_json(text_of(note)), ""); noted != 0) return noted;
+  return std::max<int64_t>(0, stamp_of(file).value_or(FileStamp()).written_ns / 1'000'000'000);
+}
+
 }  // namespace
 
 Result<std::unique_ptr<SendingFolder>> SendingFolder::open(fs::path root, std::string peer, DropRules rules) {
@@ -211,7 +217,7 @@ Result<std::vector<Parcel>> SendingFolder::update(std::vector<Parcel>& queue) {
       queue.push_back(std::move(*known));
     } else if (std::error_code gone; fs::is_regular_file(fs::symlink_status(file.path, gone)) || gone) {
       Parcel& parcel = queue.emplace_back(Parcel{std::move(file)});
-      if (!taken.contains(parcel.number)) parcel.found_since = count_at(parse_json(text_of(busy_note())), "");
+      if (!taken.contains(parcel.number)) parcel.found_since = earliest_taking(parcel.path, busy_note());
       parcel.content = taken[parcel.number];
     }
   }
