@@ -146,6 +146,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 ## Bugs that are open, in whole or in part
 
 - [A fork that said `ends_if_sent_again` did not](bugs/repeat-refused-while-a-fork-awaits-bytes.md)
+- [A generation is thin when a starved bank's shard changes its owner (open)](bugs/thin-when-a-starved-owner-changes.md)
 - [A group whose disks all have 0 bytes left cannot collect to make room (open)](bugs/full-group-cannot-collect.md)
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
 - [One bad bit in a page of names hid up to 128 sound batches](bugs/damaged-name-hides-sound-bytes.md)
@@ -238,6 +239,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A group whose disks were over half full never came back from a restart](bugs/half-full-group-never-returns.md)
 - [A group's long poll missed a peer that moved during it](bugs/group-poll-misses-batches.md)
 - [A group's owners each promised the same free space](bugs/owners-overfill-the-disks.md)
+- [A group's poll was empty, though a batch came during its wait](bugs/short-group-poll-misses-a-batch.md)
 - [A held certificate, and one under a revoked authority, got in](bugs/certificate-lists-of-renewed-and-middle-authorities.md)
 - [A held file that was moved in before a failed `rm -r` deleted, or before a restart, had the deleted files collected](bugs/held-file-moved-in-before-the-deleting.md)
 - [A held file was lost if an `rm -r` met it just after it was moved into the inbox](bugs/held-file-moved-in-and-deleted.md)
@@ -261,10 +263,12 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A log's reader that stalled froze a node, and one that ended killed it](bugs/log-reader-stops-node.md)
 - [A long list of a fork, asked for at another member, aborted the owner](bugs/long-fork-list-aborts-owner.md)
 - [A long name in another script lost its extension](bugs/long-name-loses-extension.md)
+- [A long poll held up `group create`](bugs/long-poll-blocks-group-create.md)
 - [A long refill dropped a restored receiver's own batches and names](bugs/long-refill-drops-old-batches.md)
 - [A long refill onto a full disk stopped every session's collections](bugs/long-refill-stops-full-store.md)
 - [A lookup by `?id=` denied a batch whose id has a space](bugs/lookup-misses-spaces.md)
 - [A lost cursor doubled files that the importer was removing](bugs/new-cursor-doubles-removed-files.md)
+- [A lost file of names hid every sound batch that it listed](bugs/lost-names-hide-sound-bytes.md)
 - [A lost machine lost the unread files of its hot folders](bugs/collected-once-written.md)
 - [A map that replaced a relay billed that relay's last second at $0](bugs/replaced-relay-billed-at-zero.md)
 - [A map that was taken on a full disk never got its audit line](bugs/audit-log-misses-a-map.md)
@@ -274,6 +278,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A member that could not reach the others never answered](bugs/unheard-member-never-answers.md)
 - [A member that lacked a relay accepted batches that the map could not protect](bugs/member-accepts-against-the-map.md)
 - [A member that reached no relay kept its shards](bugs/member-without-wan.md)
+- [A member that restarts while a site is lost waits for it](bugs/restart-while-a-site-is-lost.md)
 - [A member that was listed but did not run made `bill` fail for good](bugs/idle-member-fails-bill.md)
 - [A member that was paused for seconds usually got a whole new copy](bugs/short-pause-costs-whole-copy.md)
 - [A member that was ready again still answered `503 no_owner`](bugs/ready-member-has-no-owner.md)
@@ -319,9 +324,11 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A refill filled the inbox with collected batches, and restarted their retention](bugs/refill-restarts-retention.md)
 - [A refill kept a shared file once for each peer](bugs/refill-multiplies-a-shared-file.md)
 - [A refill that ran out of disk kept that disk full until a restart](bugs/refill-fills-a-disk-for-good.md)
+- [A refill took another peer's damaged copy, and fetched nothing](bugs/refill-takes-a-damaged-twin.md)
 - [A refilled receiver's receipts carried the day of the refill](bugs/refill-redates-receipts.md)
 - [A refused `collected` still collected, and unread batches were deleted](bugs/refused-collection-deletes.md)
 - [A refused change of members was carried out by the next one](bugs/refused-change-happens-later.md)
+- [A refused reload gave the node token the operator's scopes](bugs/node-token-becomes-the-operators.md)
 - [A relay that spoilt some answers put a refusal off](bugs/spoilt-answers-put-off-refusal.md)
 - [A relay that stopped beside dead neighbours hid a broken cut](bugs/stopped-relay-hides-the-cut.md)
 - [A relay with dead neighbours was closed, and a feasible session got `422`](bugs/refused-on-a-guess.md)
@@ -343,9 +350,11 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A restored map refused a refill, and the session hung](bugs/old-map-refuses-checkpoint.md)
 - [A restored receiver answered a look-up with an id's older use](bugs/old-inbox-gives-older-use-of-id.md)
 - [A restored receiver said that a removed session had no batches](bugs/old-disk-hides-removed-session.md)
+- [A restored receiver served another chain's batches under their old numbers](bugs/remnant-of-a-left-chain.md)
 - [A restored root sent a waiting file a second time](bugs/restored-root-sends-a-file-again.md)
 - [A restored sender answered for a name that had been used again](bugs/restored-gateway-refuses-delivered-batch.md)
 - [A restored sender booked its old batches as payload again](bugs/restore-doubles-payload.md)
+- [A restored sender delivered the payments that `fork resolve` had dropped](bugs/restore-sends-what-a-fork-dropped.md)
 - [A restored sender refused a delivered batch as `session_closing`](bugs/closing-refuses-delivered-batch.md)
 - [A restored sender that had forked gave the receipt of an id's older use](bugs/forked-sender-gives-older-use-of-id.md)
 - [A restored sender took on its peer's shorter name retention](bugs/peer-setting-cuts-name-retention.md)
@@ -365,6 +374,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A sender with a lost disk fetched batches back across a broken cut](bugs/infeasible-session-fetches-batches.md)
 - [A sending rule for one file's name was ignored](bugs/rule-for-one-file-is-ignored.md)
 - [A session held its batches for good, and never refused](bugs/refusal-never-proved.md)
+- [A session paid for a fault long after it had ended](bugs/stripes-outlast-their-fault.md)
 - [A session that left the map hid and stranded its batches](bugs/removed-session-hides-batches.md)
 - [A session was refused because its cheapest copies formed a cycle](bugs/carrier-copies-cycle-refused.md)
 - [A shard on half full disks never returned after a power cut](bugs/half-full-disks-never-return.md)
@@ -373,11 +383,13 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A short-lived clone left the original refused, and never `displaced`](bugs/clone-strands-original.md)
 - [A shortage of descriptors in a repair passed for damage](bugs/shortage-spoils-a-repair.md)
 - [A shortage of descriptors was taken for damage](bugs/shortage-taken-for-damage.md)
+- [A site that had only very slow disks stopped the group for good](bugs/slow-site-stops-a-group.md)
 - [A slow `rm -r` of many files passed for a reader](bugs/slow-rm-passes-for-a-reader.md)
 - [A slow member's network cut off a multipart request again and again](bugs/slow-member-cuts-off-multipart.md)
 - [A slow reader's download ended short](bugs/slow-download-is-cut.md)
 - [A stale draft of a group took the place of a lone store](bugs/stale-draft-becomes-group.md)
 - [A start on a full disk without a segment ruined the journal](bugs/dropped-part-ruins-journal.md)
+- [A start on an old map broke the audit log's chain](bugs/old-map-breaks-audit-chain.md)
 - [A starved gateway answered `503` before it could learn that the mesh lagged](bugs/starved-gateway-gives-up-at-once.md)
 - [A starved mesh that lost nothing resent whole windows](bugs/starved-mesh-passes-the-bill.md)
 - [A stop during a call of the token crashed or hung](bugs/stop-during-a-token-call.md)
@@ -389,6 +401,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A total of bytes that a spreadsheet had shortened was called false](bugs/shortened-total-of-bytes.md)
 - [A volume that came late, or was away, gave files the wrong bytes](bugs/late-mount.md)
 - [A volume that was away for a second stranded files](bugs/disk-hiccup-strands-files.md)
+- [A waiting `map_file` was taken too soon, unseated, or forgotten](bugs/waiting-map-file-goes-astray.md)
 - [A waiting `send --all` sent again what a fork had dropped](bugs/send-all-resends-a-dropped-batch.md)
 - [A waiting file was overtaken, if another program took its id](bugs/taken-id-breaks-order.md)
 - [A waiting file went to a newcomer once the folders' `keys` was tidied away](bugs/tidied-keys-let-a-file-go.md)
@@ -398,10 +411,13 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A whole copy filled in the store's holes, and so did not fit](bugs/whole-copy-fills-in-holes.md)
 - [A wiped sender dropped names that had fitted its limit](bugs/wipe-forgets-names-that-fit.md)
 - [A wiped sender learned names that it had forgotten](bugs/wipe-revives-forgotten-names.md)
+- [A wiped sender's channel came back at 3 MB/s, beside an idle stream](bugs/one-way-channel-comes-back-slowly.md)
 - [A withdrawn token was still given batches](bugs/withdrawn-token-keeps-open-requests.md)
+- [A withdrawn token's waiting upload was delivered, through another member](bugs/owner-never-hears-that-a-client-left.md)
 - [A write to etcd was sent twice, and lost to itself](bugs/etcd-swap-loses-to-itself.md)
 - [After a blip, a member never again answered a large upload](bugs/uploads-hang-after-a-blip.md)
 - [After a crash at `fork resolve`, the audit log named dropped batches for good](bugs/audit-log-misses-a-renumbering.md)
+- [After a crash, a failed file was reported as withdrawn](bugs/failed-file-called-withdrawn.md)
 - [After a crash, hot folders held their own files as if a fork had dropped them](bugs/folders-fail-own-files.md)
 - [After a fork was resolved, a session reported two copies and had one](bugs/resolve-leaves-unsigned-collection.md)
 - [After a gateway's restore, `bill` failed with nothing missing, or passed with most of it missing](bugs/two-lost-disks-lower-bill.md)
@@ -438,6 +454,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [An owner on 0.3.3 took a named channel for the unnamed one](bugs/old-owner-ignored-the-channel.md)
 - [An owner that had lost a sender's relays kept its shard for good](bugs/cut-off-owner-waits-for-absent-sender.md)
 - [An owner that had lost its relays kept its shards](bugs/owner-keeps-shard-without-relays.md)
+- [An owner whose journal alone went back replaced two sound copies](bugs/old-journal-under-a-new-position.md)
 - [An owner with no route to a peer kept the shard while a long upload lasted](bugs/owner-waits-for-upload.md)
 - [An unusable `node_token_file` raised no alarm](bugs/node-token-reload-unreported.md)
 - [An upgrade sent a half rewritten file](bugs/upgrade-sends-rewritten-file.md)
@@ -454,7 +471,9 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [At the receiver, `trace` missed a file's name once its bytes had expired](bugs/trace-misses-namesakes.md)
 - [Backlogs that met at one member starved its other peers](bugs/moved-shards-starve-a-peer.md)
 - [Batches waited out a back-off after the cut was repaired](bugs/back-offs-outlast-repair.md)
+- [Batches were accepted across a broken cut, for a peer that still answered traces](bugs/peer-that-answers-traces-is-taken-for-gone.md)
 - [Batches were accepted long after the cut had broken](bugs/accepted-across-a-broken-cut.md)
+- [Batches were sent to a peer that was known to be down](bugs/batches-sent-to-a-peer-that-is-down.md)
 - [Batches with receipts were lost if the peer was wiped just after a takeover](bugs/leftovers-go-with-a-wiped-peer.md)
 - [Behind a proxy, `send` called a delivered batch refused](bugs/send-says-refused-after-502.md)
 - [Bugs of sessions and links that the work on 0.3.0 had already fixed](bugs/older-session-bugs.md)
@@ -468,6 +487,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Does a takeover lose what a survivor holds?](bugs/takeover-passes-over-a-later-stamp.md)
 - [Draining slowed sessions that the draining relay would have carried](bugs/drain-slows-sessions-that-share.md)
 - [Each restart of a full member made the bank answer `429` for 7 s](bugs/full-member-restart-stops-bank.md)
+- [Each run of `send` mended only one damaged batch](bugs/damage-found-one-at-a-time.md)
 - [Failures on another session's routes closed an honest relay, and gave `422`](bugs/honest-relay-closed-gives-422.md)
 - [Files came twice if the cursor was removed during an outage](bugs/cursor-forgotten-in-outage.md)
 - [Folders from a backup older than retention never got another batch](bugs/restored-folders-stick-at-410.md)
@@ -477,6 +497,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Held files that were deleted at once came back for ever](bugs/held-files-came-back-for-ever.md)
 - [Honest invoices for a group's quiet links were disputed](bugs/group-keepalives-dispute-invoice.md)
 - [Honest relays that were starved gave wrong `422`s](bugs/starved-relays-refuse-batches.md)
+- [Honest relays that were very narrow or starved brought a `422`, and were named](bugs/narrow-relays-are-refused-and-named.md)
 - [Honest relays' top-ups were in no ledger](bugs/top-ups-missing-from-ledger.md)
 - [Honest subtotals and credits were disputed](bugs/subtotals-and-credits-disputed.md)
 - [Honest totals were billed again, and bare figures were left out](bugs/invoice-totals-billed-again.md)
@@ -514,6 +535,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [One flipped bit in the kept map undid a handover](bugs/damaged-kept-map.md)
 - [One flipped bit made a takeover give up a whole copy](bugs/one-bit-condemns-a-copy.md)
 - [One large batch to a stuck peer starved every other](bugs/one-batch-starves-peers.md)
+- [One member on an old map or release spoiled the group's answers](bugs/stale-members-spoil-answers.md)
 - [One member's hung disk stopped shards that the others owned](bugs/hung-second-holder-chosen-again.md)
 - [One member's hung or full disk stopped its group](bugs/one-bad-disk-stops-group.md)
 - [One peer that was down stopped `send --all` for the others](bugs/collected-shared-copies-block-peers.md)
@@ -521,6 +543,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [One retired key took the map back from the quorum](bugs/retired-key-takes-the-map.md)
 - [One rotten batch stopped a refill, and the advice then lost the sound ones](bugs/collected-damage-blocks-refill.md)
 - [One session's policy kept a restarted uplink closed for the others](bugs/policy-keeps-uplink-closed.md)
+- [One slow answer stopped the hot folders' collection for ten times as long](bugs/slow-answer-delays-collection.md)
 - [One start with a wrong key broke the audit log for good](bugs/wrong-key-breaks-audit-log.md)
 - [One waiting file with a Latin-1 name stopped the hot folders' reports](bugs/latin1-name-blinds-status.md)
 - [Ordinary titles and totals were refused, and a misspelt carrier was accused of everything](bugs/invoice-forms.md)
@@ -537,6 +560,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Resolving a fork dropped batches that the operator had named](bugs/fork-drops-batch-named-for-resending.md)
 - [Resolving rewound a sound sender to its peer's old backup](bugs/resolve-rewinds-sound-sender.md)
 - [Retired relays were named as suspects, and accused their honest neighbour](bugs/retired-relays-are-named.md)
+- [Rot during a mending replaced the last sound bytes](bugs/rot-during-a-mending.md)
 - [Routes that share carriers hid a broken cut](bugs/overlapping-carriers-hide-the-cut.md)
 - [Rows that a sort had put above the header vanished](bugs/rows-above-header.md)
 - [Salvage of a follower left out confirmed batches, and exited with 0](bugs/salvage-of-follower-omits-batches.md)
@@ -584,18 +608,22 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [The upgrade from 0.2.0 can hold files that were never sent](bugs/folders-hold-unsent-files.md)
 - [The upgrade guessed which of the keys that 0.2.0 had withdrawn were stolen](bugs/upgrade-misjudges-old-keys.md)
 - [The upgrade held files that 0.2.0 had never sent](bugs/upgrade-holds-unsent-files.md)
+- [Three requests that were judged wrongly](bugs/small-api-leads.md)
+- [Three ways in which a group stayed weak](bugs/three-stalls-of-a-group.md)
 - [Tidying a hot folder away stopped sending](bugs/removed-folder-stops-sending.md)
 - [Tidying the empty `inbox/PEER` away threw away each download](bugs/tidy-starves-inbox.md)
 - [Two `key new` at once lost a key that was printed](bugs/concurrent-key-new.md)
 - [Two banks with small disks waited for each other for ever](bugs/disk-room-deadlock.md)
 - [Two changes of owner after a quiet day made a shard "damaged" on every member](bugs/reused-segment-number.md)
 - [Two dead relays gave neither delivery nor a refusal](bugs/live-route-never-tried.md)
+- [Two faults with keys on a token](bugs/token-leads.md)
 - [Two imports at once left a key on a token unreadable](bugs/two-imports-at-once.md)
 - [Two late answers by chance named an honest relay](bugs/chance-silences-name-a-relay.md)
 - [Two mistakes about witnesses in a takeover](bugs/takeover-and-witnesses.md)
 - [Two peers' batches of one name in one folder: one was lost](bugs/two-peers-one-folder.md)
 - [Two restarts left a shard unserved when the disks were over half full](bugs/two-restarts-wedge-half-full-group.md)
 - [Under `--settle`, a growing file was sent in pieces](bugs/slow-look-cuts-settling.md)
+- [Undoing a thief's map crashed every node, and left no audit line](bugs/undoing-a-thiefs-map-crashes-nodes.md)
 - [Upgraded gateways recoded though an old coordinator had `recoding = false`](bugs/recoding-against-an-old-coordinator.md)
 - [Uploads that waited for one session's tests held up those to other peers](bugs/lobby-holds-up-other-peers.md)
 - [What an earlier group left in etcd misled a new one](bugs/earlier-group-in-etcd.md)
@@ -610,6 +638,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [With no fault, a standby session resent and paid the full surplus for 10 s](bugs/standby-leaves-a-sound-route.md)
 - [`/onward` refused sound batches before a damaged one](bugs/onward-refuses-sound-batches.md)
 - [`422` went on after the relays were mended, while the peer was down](bugs/peer-down-keeps-422.md)
+- [`After` got `412` while its predecessor was being uploaded](bugs/after-misses-a-multipart-upload.md)
 - [`GET /v1/inbox` listed collected batches as uncollected](bugs/inbox-news-lists-collected-batches.md)
 - [`GET /v1/inbox` said "no batches" from a disk that had not caught up](bugs/all-inbox-says-nothing.md)
 - [`X.TMP` and `day.ready` were never sent, with no word](bugs/upper-case-tmp-never-sent.md)
@@ -621,6 +650,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`bill` called an idle member's short, clean run missing](bugs/idle-members-run-called-missing.md)
 - [`bill` did not notice that a member's pages were all missing](bugs/bill-misses-a-member.md)
 - [`bill` forgot a member's missing run once it returned with an empty disk](bugs/members-run-forgotten-on-an-empty-disk.md)
+- [`body=spooled` shared damaged bytes, and passed its session's share](bugs/spooled-body-goes-unchecked.md)
 - [`chmod -R` made a stale marker vouch for a half-written file](bugs/chmod-revives-stale-marker.md)
 - [`chmod` or a hard link changed the order of files](bugs/chmod-reorders-outbox.md)
 - [`chown -R` reordered marked files](bugs/chown-reorders-marked-files.md)

@@ -319,15 +319,12 @@ Independent testers (models) read the replaced tests. These check less than they
 | `history_takeovers` | [No majority returns before it has heard](bugs/history-heals-a-stale-majority.md) of the takeover |
 | `api_ordeal` | Its operator removes failed files, so it would not see one move to `sent` |
 | `NamesAFullQuotaBeforeAWriteNeedsRoom` | Any probe may name the quota, and not only the first |
+| `test_an_old_disk_does_not_deny…` | It expects its empty answer only after `batches.settled_peers` |
+| `SoundBatchesAreSalvaged…` | One lower bound is a fixed 19. The rest is stricter |
+| The history's changes of members | A group with sites may be lopsided between `group add` and `group remove` |
 
 ## Starved relays on virtual packets
 
 | Test | Change |
 |---|---|
 | `HonestRelays.ThatAreStarvedAreNeitherRefusedNorNamed` | The virtual link now bounds a turn's work, as the real one does. That alone makes it pass, so [two harsher cases](bugs/narrow-relays-are-refused-and-named.md) were added that fail without the fix |
-
-## Banks that hurry
-
-| Test | Change |
-|---|---|
-| The simulator's `progress` | From 20 s into the calm, banks already read and collect without dawdling. They now [repeat a refused batch sooner](not-known-yet.md#what-was-left) too. The limits of 30 and 60 s stay |
