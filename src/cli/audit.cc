@@ -73,7 +73,8 @@ Result<std::vector<node::AuditCheck::File>> open_files(const Options& options) {
   }
   std::vector<node::AuditCheck::File> files;
   for (const fs::path& path : paths) {
-    files.push_back({path.string(), std::make_unique<std::ifstream>(path, std::ios::binary), !kept.contains(path)});
+    files.push_back({path.string(), std::make_unique<std::ifstream>(path, std::ios::binary), !kept.contains(path),
+                     path == fs::weakly_canonical(options.files.front(), error)});
     if (!*files.back().lines) return cannot("read", path);
   }
   return files;

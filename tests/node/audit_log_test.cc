@@ -51,7 +51,8 @@ struct AuditLogTest : ::testing::Test {
       check.heads.push_back(AuditHead::read(path).value());
     for (size_t age = 0; age < 20; ++age) {
       const fs::path path = rotated_path(settings.file, age);
-      if (fs::exists(path)) check.files.push_back({path.filename(), std::make_unique<std::ifstream>(path)});
+      if (fs::exists(path))
+        check.files.push_back({path.filename(), std::make_unique<std::ifstream>(path), false, age == 0});
     }
     return check_audit_log(std::move(check));
   }
@@ -284,13 +285,16 @@ TEST_F(AuditLogTest, AnUpgradeAdoptsTheLinesBeforeSuchAChain) {
   EXPECT_THAT(check().faults, ElementsAre(HasSubstr(".log.2:1: "), HasSubstr(".log:1: ")));
 }
 
-TEST_F(AuditLogTest, AnAdoptedFileThatIsEmptiedIsFound) {
+TEST_F(AuditLogTest, AnAdoptedFileThatIsDoubledOrEmptiedIsFound) {
   std::ofstream(rotated_path(settings.file, 1)) << "{\"action\":\"submit\"}\n";
   restart();
   write(1);
   EXPECT_THAT(check().faults, IsEmpty());
+  fs::copy(rotated_path(settings.file, 1), rotated_path(settings.file, 2));
+  EXPECT_EQ(check().faults.size(), 1) << "the doubled file passes";
+  fs::remove(rotated_path(settings.file, 2));
   fs::resize_file(rotated_path(settings.file, 1), 0);
-  known_bug("the emptied file passes", [&] { EXPECT_EQ(check().faults.size(), 1) << "the emptied file passes"; });
+  EXPECT_EQ(check().faults.size(), 1) << "the emptied file passes";
 }
 
 TEST_F(AuditLogTest, WhatAnEarlierReleaseAddedToTheChainIsSetAside) {

@@ -5,6 +5,8 @@
 #include <boost/json.hpp>
 #include <charconv>
 #include <fstream>
+#include <iterator>
+#include <sstream>
 
 #include "base/codec.h"
 #include "base/files.h"
@@ -109,9 +111,12 @@ bool ChainedLine::follows(const AuditPlace& before) const {
   return place.line == before.line + 1 && place.chain == chain_on(before.chain, covered);
 }
 
-bool ChainedLine::disowns(const crypto::Digest& earlier_file) const {
+std::optional<std::multiset<std::string>> ChainedLine::adopted() const {
   const size_t field = covered.rfind(kAdoptsField);
-  return field != std::string_view::npos && covered.find(to_hex(earlier_file), field) == std::string_view::npos;
+  if (field == std::string_view::npos) return std::nullopt;
+  const std::string_view rest = covered.substr(field + kAdoptsField.size());
+  std::istringstream chains{std::string(rest.substr(0, rest.find('"')))};
+  return std::multiset<std::string>(std::istream_iterator<std::string>(chains), {});
 }
 
 bool ChainedLine::is_signed_for(std::string_view author) const {

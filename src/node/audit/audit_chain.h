@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <map>
+#include <set>
 
 #include "crypto/identity.h"
 
@@ -53,8 +54,8 @@ struct ChainedLine {
   static std::optional<ChainedLine> parse(std::string_view text);
 
   [[nodiscard]] bool follows(const AuditPlace& before) const;
-  /// False for a line that adopts nothing.
-  [[nodiscard]] bool disowns(const crypto::Digest& earlier_file) const;
+  /// The chains of the earlier files, in hexadecimal. Nothing if the line does not speak of those.
+  [[nodiscard]] std::optional<std::multiset<std::string>> adopted() const;
   [[nodiscard]] bool is_signed_for(std::string_view author) const;
 
   AuditPlace place;

@@ -47,6 +47,7 @@ class Checker {
       line ? take(*line) : take_stray(text, file);
     }
     if (file.lines->bad()) fault(file.name, "it cannot be read");
+    if (number == 0 && !file.is_current && !file.is_from_elsewhere) emptied_file_ = file.name;
   }
 
   AuditReport finish() {
@@ -132,11 +133,14 @@ class Checker {
   }
 
   void check_adoption(const ChainedLine& line) {
-    std::erase_if(earlier_files_, [&](const EarlierFile& file) {
-      if (!line.disowns(file.chain)) return false;
+    std::optional<std::multiset<std::string>> unseen = line.adopted();
+    if (!unseen) return;
+    std::erase_if(earlier_files_, [&, &chains = *unseen](const EarlierFile& file) {
+      if (chains.extract(to_hex(file.chain))) return false;
       fault(file.where, "of this file's lines in the form of 0.3.3, one was changed, added or removed");
       return true;
     });
+    if (!unseen->empty() && !emptied_file_.empty()) fault(std::exchange(emptied_file_, ""), "its lines were removed");
   }
 
   void check_next(const ChainedLine& line, uint64_t strays) {
@@ -171,6 +175,7 @@ class Checker {
   /// Whoever has the key can say that any lines were rotated away, so each head's own line must be seen.
   uint64_t earliest_head_ = UINT64_MAX;
   std::vector<EarlierFile> earlier_files_;
+  std::string emptied_file_;
   AuditPlace place_;
   std::pair<std::string_view, uint64_t> where_;
   /// Lines with no chain since the last that has one.

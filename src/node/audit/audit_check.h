@@ -11,6 +11,8 @@ struct AuditCheck {
     std::unique_ptr<std::istream> lines;
     /// It may have left the log's folder before the chain began, so line 1 need not know it.
     bool is_from_elsewhere = false;
+    /// The one that is being written, which alone may rightly be empty.
+    bool is_current = false;
   };
 
   std::vector<File> files;
