@@ -148,13 +148,14 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A fork that said `ends_if_sent_again` did not](bugs/repeat-refused-while-a-fork-awaits-bytes.md)
 - [A generation is thin when a starved bank's shard changes its owner (open)](bugs/thin-when-a-starved-owner-changes.md)
 - [A group whose disks all have 0 bytes left cannot collect to make room (open)](bugs/full-group-cannot-collect.md)
+- [A lost file of names hid every sound batch that it listed (partly open)](bugs/lost-names-hide-sound-bytes.md)
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
-- [One bad bit in a page of names hid up to 128 sound batches](bugs/damaged-name-hides-sound-bytes.md)
 - [Open: a sender's old backup forks if its peer keeps no receipts](bugs/old-backup-forks-without-vault.md)
 - [Overload could raise the bill](bugs/overload-thins-and-names.md)
 - [Plans far above the optimum on tight maps](bugs/plan-far-above-optimum.md)
 - [Small batches filled every disk of a group (partly open)](bugs/small-batches-overfill-the-disks.md)
 - [The first start on a store of 0.2.0 failed on a full disk](bugs/upgrade-needs-free-disk.md)
+- [Upgrading a group from 0.3.3 stops its spooling for a peer that is down (open)](bugs/upgrade-stops-spooling.md)
 - [`bill` passed though the pages of a run were missing](bugs/bill-passes-unwitnessed-runs.md)
 - [`infeasible` came late, and batches crossed the broken cut](bugs/late-refusals.md)
 
@@ -268,7 +269,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A long refill onto a full disk stopped every session's collections](bugs/long-refill-stops-full-store.md)
 - [A lookup by `?id=` denied a batch whose id has a space](bugs/lookup-misses-spaces.md)
 - [A lost cursor doubled files that the importer was removing](bugs/new-cursor-doubles-removed-files.md)
-- [A lost file of names hid every sound batch that it listed](bugs/lost-names-hide-sound-bytes.md)
 - [A lost machine lost the unread files of its hot folders](bugs/collected-once-written.md)
 - [A map that replaced a relay billed that relay's last second at $0](bugs/replaced-relay-billed-at-zero.md)
 - [A map that was taken on a full disk never got its audit line](bugs/audit-log-misses-a-map.md)
@@ -525,6 +525,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Nothing read an idle copy](bugs/idle-copies-rot-unseen.md)
 - [On a tight disk, a shard's third copy never gave back collected batches](bugs/nudges-hold-back-removals.md)
 - [On slow links a live bank showed as `peer_down`](bugs/slow-links-show-peer-down.md)
+- [One bad bit in a page of names hid up to 128 sound batches](bugs/damaged-name-hides-sound-bytes.md)
 - [One bad bit on one member destroyed all three copies](bugs/damage-spreads-to-all-copies.md)
 - [One bad byte sent every later file to `failed/`, and they were then delivered](bugs/mended-fork-fails-files.md)
 - [One damaged volume of old receipts stopped `group create`](bugs/damaged-volume-blocks-founding.md)

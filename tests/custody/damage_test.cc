@@ -10,6 +10,7 @@
 #include "custody/two_banks.h"
 #include "store/journal.h"
 #include "store/segments.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -503,6 +504,21 @@ TEST_F(Damage, AndSoAreThoseWhoseWholeFileOfNamesIsLost) {
   SimulatedDisk folder;
   ASSERT_TRUE(custody::salvage(*alpha.disk.mount(), *folder.mount(), [](const custody::Salvaged&) {}));
   EXPECT_EQ(folder.snapshot().size(), 30);
+}
+
+TEST_F(Damage, EvenIfTheyWereArchivedOnlyOnceAsByAnEarlierRelease) {
+  put_all(numbered("batch-", 30));
+  time.run_for(5s);
+  kill(alpha);
+  SimulatedDisk::Image image = alpha.disk.snapshot();
+  for (const auto part : {&custody::Slice::payload, &custody::Slice::duplicate}) {
+    for (const std::string& file : files_with(part, alpha.disk)) image.erase(file);
+  }
+  alpha.disk.restore(image);
+  SimulatedDisk folder;
+  ASSERT_TRUE(custody::salvage(*alpha.disk.mount(), *folder.mount(), [](const custody::Salvaged&) {}));
+  known_bug("sound bytes were not found",
+            [&] { EXPECT_EQ(folder.snapshot().size(), 30) << "sound bytes were not found"; });
 }
 
 TEST_F(Damage, NamesAreKeptTwiceOnlyUntilTheyAreCollected) {
