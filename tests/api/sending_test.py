@@ -556,6 +556,13 @@ class LostAnswersTest(unittest.TestCase):
         others = f",http://127.0.0.1:{down.getsockname()[1]},{serve(self, RefusingGateway)}"
         self.assertIn("a was refused", self.send(Ownerless, "a", others))
 
+    def test_members_that_have_all_just_failed_are_asked_again(self) -> None:
+        class Returning(RefusingGateway):
+            def do_GET(self) -> None:
+                self.close_connection = True
+
+        self.assertIn("a was refused: refused", self.send(Returning, "a", f",{serve(self, Returning)}"))
+
     def test_a_slow_request_stays_with_a_member_that_shows_life(self) -> None:
         probes = threading.Semaphore(0)
         uploads = []

@@ -64,7 +64,7 @@ Result<io::HttpResponse> Members::call(const Request& request) {
 
 Result<io::HttpResponse> Members::call_in_turn(const Request& request) {
   if (members_.size() == 1) return call_one(members_[0], request, request.wait, std::nullopt);
-  Result<io::HttpResponse> response;
+  Result<io::HttpResponse> response = fail("no member was asked");
   // One that showed no life may only be slow, so it gets a second turn, with no probe, if no other answers.
   std::vector<bool> was_silent(members_.size());
   for (size_t turn = 0, first = current_; turn < 2 * members_.size(); ++turn) {
@@ -83,8 +83,7 @@ Result<io::HttpResponse> Members::call_in_turn(const Request& request) {
     });
     if (is_answered(answer)) current_ = place;
     // A dead member must not hide that another has said to wait.
-    if (turn == 0 || !response || is_answered(answer) || (answer && !is_answered(response)))
-      response = std::move(answer);
+    if (!response || is_answered(answer) || (answer && !is_answered(response))) response = std::move(answer);
     if (is_answered(response) && request.is_enough(*response)) break;
   }
   return response;
