@@ -59,6 +59,10 @@ class HsmTest(MeshTest):
                         "--key-type", "EC:edwards25519", "--label", "signer", "--always-auth"],
                        check=True, capture_output=True)
         folder = Operator(self.start(parallel_paths(3)), self.folder()).folder
+        # SoftHSM leaks the name of the curve that pkcs11-tool gives it. It is unloaded before it could be named.
+        (self.files / "leaks").write_text("leak:ASN1_item_d2i_ex\n")
+        options = f"suppressions={self.files / 'leaks'}:fast_unwind_on_malloc=0"
+        self.enterContext(patch.dict(os.environ, LSAN_OPTIONS=options))
         relaymesh("map", "sign", folder, "--key", self.uri("signer"), "-o", self.files / "map")
 
     def test_a_pin_is_asked_for_only_at_a_terminal_and_is_not_shown(self) -> None:
