@@ -150,11 +150,13 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A group whose disks all have 0 bytes left cannot collect to make room (open)](bugs/full-group-cannot-collect.md)
 - [A lost file of names hid every sound batch that it listed (partly open)](bugs/lost-names-hide-sound-bytes.md)
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
+- [A site that had only very slow disks stopped the group for good (partly open)](bugs/slow-site-stops-a-group.md)
 - [Open: a sender's old backup forks if its peer keeps no receipts](bugs/old-backup-forks-without-vault.md)
 - [Overload could raise the bill](bugs/overload-thins-and-names.md)
 - [Plans far above the optimum on tight maps](bugs/plan-far-above-optimum.md)
 - [Small batches filled every disk of a group (partly open)](bugs/small-batches-overfill-the-disks.md)
 - [The first start on a store of 0.2.0 failed on a full disk](bugs/upgrade-needs-free-disk.md)
+- [Three ways in which a group stayed weak (partly open)](bugs/three-stalls-of-a-group.md)
 - [Upgrading a group from 0.3.3 stops its spooling for a peer that is down (open)](bugs/upgrade-stops-spooling.md)
 - [`bill` passed though the pages of a run were missing](bugs/bill-passes-unwitnessed-runs.md)
 - [`infeasible` came late, and batches crossed the broken cut](bugs/late-refusals.md)
@@ -383,7 +385,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A short-lived clone left the original refused, and never `displaced`](bugs/clone-strands-original.md)
 - [A shortage of descriptors in a repair passed for damage](bugs/shortage-spoils-a-repair.md)
 - [A shortage of descriptors was taken for damage](bugs/shortage-taken-for-damage.md)
-- [A site that had only very slow disks stopped the group for good](bugs/slow-site-stops-a-group.md)
 - [A slow `rm -r` of many files passed for a reader](bugs/slow-rm-passes-for-a-reader.md)
 - [A slow member's network cut off a multipart request again and again](bugs/slow-member-cuts-off-multipart.md)
 - [A slow reader's download ended short](bugs/slow-download-is-cut.md)
@@ -610,7 +611,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [The upgrade guessed which of the keys that 0.2.0 had withdrawn were stolen](bugs/upgrade-misjudges-old-keys.md)
 - [The upgrade held files that 0.2.0 had never sent](bugs/upgrade-holds-unsent-files.md)
 - [Three requests that were judged wrongly](bugs/small-api-leads.md)
-- [Three ways in which a group stayed weak](bugs/three-stalls-of-a-group.md)
 - [Tidying a hot folder away stopped sending](bugs/removed-folder-stops-sending.md)
 - [Tidying the empty `inbox/PEER` away threw away each download](bugs/tidy-starves-inbox.md)
 - [Two `key new` at once lost a key that was printed](bugs/concurrent-key-new.md)

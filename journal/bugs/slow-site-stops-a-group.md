@@ -1,4 +1,4 @@
-# A site that had only very slow disks stopped the group for good
+# A site that had only very slow disks stopped the group for good (partly open)
 
 **Found by** the history checker, with `--mixed` and seed 4613.
 
@@ -11,3 +11,6 @@
 **Tests.** `Stalls.NoneForGoodIfASiteIsLeftWithOneVerySlowDisk`, and `NorIfAllItsDisksAreVerySlow`, where neither counts as impaired.
 
 **Cost.** Such a site has followers only, until a disk there is quick again.
+
+**What an independent tester (a model) then found.** Such a member could not replace a second holder that hung, which was a regression. It now may (`Stalls.NorIfTheOtherSiteThenHasADiskThatHangs`).
+On real processes, a site whose syncs all take 1 s still stopped a shard for over 36 s, as it moved to a slow member. That is open.

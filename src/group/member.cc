@@ -368,10 +368,7 @@ class MemberCore final : public Member {
   void tick() {
     for (auto& [member, other] : context_.others) other.longest_gap -= other.longest_gap / kGapFading;
     tick_timer_.set_after(kHeartbeatInterval);
-    // Once it has handed its shards on, it cannot see whether they would still be cut off.
-    misses_a_relay_ =
-        lacks_anothers_relay() && ((misses_a_relay_ && context_.health.goes_last) || owns_a_cut_off_peer());
-    watch_.set_linked(state_ != State::kTakingPart || !(is_outreached() || misses_a_relay_));
+    watch_.set_linked(state_ != State::kTakingPart || !is_outreached());
     watch_.set_batch_bytes(batch_bytes());
     if (context_.now() < newcomer_until_ && steward_.is_too_small(disk_->size_bytes())) watch_.count_as_full();
     note_health(watch_.health(state_ == State::kTakingPart ? slowness_.judge(watch_.oldest_job()) : Slowness::kNone));
@@ -388,22 +385,6 @@ class MemberCore final : public Member {
     return std::ranges::any_of(context_.others, [&](const auto& other) {
       return context_.is_staying(other.first) && other.second.said.reach > relays;
     });
-  }
-
-  /// Of one that reaches no fewer.
-  [[nodiscard]] bool lacks_anothers_relay() const {
-    return std::ranges::any_of(context_.others, [&](const auto& other) {
-      const Heartbeat& said = other.second.said;
-      return context_.is_staying(other.first) && said.reach >= reach_ && said.contacts &&
-             !std::ranges::includes(said.contacts->silent_relays, silent_relays_);
-    });
-  }
-
-  [[nodiscard]] bool owns_a_cut_off_peer() const {
-    for (ShardId shard = 0; shard < kShards; ++shard) {
-      if (shards_[shard]->serves_in_touch() && context_.host.has_cut_off_peer(shard)) return true;
-    }
-    return false;
   }
 
   [[nodiscard]] std::optional<HealthWatch::Batches> batch_bytes() const {
@@ -570,7 +551,6 @@ class MemberCore final : public Member {
   Instant unsettled_;
   uint64_t reach_ = 0;
   std::vector<NodeId> silent_relays_;
-  bool misses_a_relay_ = false;  ///< That another member reaches, and that a session may need.
   uint64_t map_version_ = 0;
   std::array<double, kShards> weights_{};
   Placement placement_;

@@ -240,12 +240,18 @@ bool Shard::is_fed_in_another_site(MemberId member) const {
 MemberId Shard::best_ready(const Members& roster) const {
   const auto is_across = [&](MemberId member) { return roster.contains(member) && is_fed_in_another_site(member); };
   const auto across = std::ranges::find_if(order_, is_across);
-  const auto best = std::ranges::find_if(order_, [&](MemberId member) {
+  const auto is_moving = [&](MemberId member) {
     const Feed* feed = tenure_->feed_of(member);
-    return roster.contains(member) && !too_slow_.contains(member) && feed != nullptr && feed->is_ready() &&
-           feed->stalled_for() < kLongestStall + context_.slack && context_.is_prompt(member) &&
-           (across == order_.end() || is_across(member));
-  });
+    return feed != nullptr && feed->stalled_for() < kLongestStall + context_.slack;
+  };
+  const auto is_fit = [&](MemberId member) {
+    return roster.contains(member) && is_moving(member) && tenure_->feed_of(member)->is_ready() &&
+           context_.is_prompt(member) && (across == order_.end() || is_across(member));
+  };
+  auto best =
+      std::ranges::find_if(order_, [&](MemberId member) { return is_fit(member) && !too_slow_.contains(member); });
+  // A slow one is better than one that has stopped.
+  if (best == order_.end() && !is_moving(tenure_->second())) best = std::ranges::find_if(order_, is_fit);
   if (best != order_.end()) return *best;
   return across == order_.end() || is_across(tenure_->second()) ? tenure_->second() : *across;
 }

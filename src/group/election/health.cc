@@ -24,7 +24,7 @@ std::string describe(const Health& health) {
   if (health.is_stalled) return "its disk does not answer";
   if (health.slowness == Slowness::kDisk) return "its disk has been far slower than the others'";
   if (health.slowness == Slowness::kNetwork) return "its network has been too slow for the copies";
-  return health.goes_last ? "it reaches fewer relays than another member, or not the same" : "";
+  return health.goes_last ? "it reaches fewer relays than another member" : "";
 }
 
 HealthWatch::HealthWatch(Runtime& runtime, store::DiskPtr disk, bool was_full)
