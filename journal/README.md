@@ -150,6 +150,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A group whose disks all have 0 bytes left cannot collect to make room (open)](bugs/full-group-cannot-collect.md)
 - [A lost file of names hid every sound batch that it listed (partly open)](bugs/lost-names-hide-sound-bytes.md)
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
+- [A restored sender delivered the payments that `fork resolve` had dropped (partly open)](bugs/restore-sends-what-a-fork-dropped.md)
 - [A site that had only very slow disks stopped the group for good (partly open)](bugs/slow-site-stops-a-group.md)
 - [Open: a sender's old backup forks if its peer keeps no receipts](bugs/old-backup-forks-without-vault.md)
 - [Overload could raise the bill](bugs/overload-thins-and-names.md)
@@ -356,7 +357,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A restored root sent a waiting file a second time](bugs/restored-root-sends-a-file-again.md)
 - [A restored sender answered for a name that had been used again](bugs/restored-gateway-refuses-delivered-batch.md)
 - [A restored sender booked its old batches as payload again](bugs/restore-doubles-payload.md)
-- [A restored sender delivered the payments that `fork resolve` had dropped](bugs/restore-sends-what-a-fork-dropped.md)
 - [A restored sender refused a delivered batch as `session_closing`](bugs/closing-refuses-delivered-batch.md)
 - [A restored sender that had forked gave the receipt of an id's older use](bugs/forked-sender-gives-older-use-of-id.md)
 - [A restored sender took on its peer's shorter name retention](bugs/peer-setting-cuts-name-retention.md)

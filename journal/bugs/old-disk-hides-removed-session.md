@@ -21,3 +21,4 @@
 - **Tests:** `test_nor_by_an_old_disks_poll_that_names_no_bank` and `test_but_a_disk_that_saw_the_channel_leave_has_no_doubt_after_a_restart`. The earlier test now expects its empty answer only after that setting.
 - **Left:** a backup from while the session was out of the map, before it began or returned. Like an empty disk, it has nothing to doubt, and a map does not tell its past. `test_nor_by_one_that_does_not_name_it` shows that.
 - **The same elsewhere:** an independent tester (a model), on client histories, found that such a disk also ignored the bank in `after`. That gets `503` now, as the manual says, and so does a bank that never sent to this one. The test is `test_nor_by_a_poll_that_names_a_channel_of_which_the_disk_knows_nothing`.
+- **Open:** that cost is a stall after an ordinary fault, as another tester showed with an unused channel. A peer that still has some session could be asked. That is untried, and `test_a_sound_disk_that_was_stopped_as_a_session_left_needs_no_setting` is expected to fail.

@@ -10,6 +10,7 @@ import unittest
 
 from banks import TwoBanks, contents_of, drop_file, mark_done
 from fixture import PATIENCE_S, PROGRAM, eventually
+from known_bug import known_bug
 
 
 class CollectingTest(TwoBanks):
@@ -90,6 +91,23 @@ class CollectingTest(TwoBanks):
         eventually(lambda: self.b.curl("GET", "/v1/inbox").status == 200, "it was sure of the map's sessions")
         self.assertEqual(self.b.curl("GET", "/v1/inbox").json, {"batches": [], "peers": [], "unconfirmed": ["bank-a"]})
         self.b.command("receive", "--all", self.files / "incoming")
+
+    @known_bug("a sound disk was doubted")
+    def test_a_sound_disk_that_was_stopped_as_a_session_left_needs_no_setting(self) -> None:
+        self.send("early", b"1")
+        self.assertEqual(self.b.collect(1).status, 204)
+        self.b.kill()
+        self.change_map(lambda operator: setattr(operator.network, "sessions", [("bank-b", "bank-a", 1, 1)]))
+        self.await_session("removed")
+        self.b.start()
+
+        def has_decided() -> bool:
+            news = self.b.curl("GET", "/v1/inbox")
+            return news.status == 200 or "settled_peers" in news.json["message"]
+
+        eventually(lambda: self.b.curl("GET", "/v1/inbox/nobody").outcome == "404 unknown_peer", "it had the map")
+        eventually(has_decided, "it decided")
+        self.assertEqual(self.b.curl("GET", "/v1/inbox").status, 200, "a sound disk was doubted")
 
     def test_every_path_is_printed_once_though_the_output_fails_or_stalls_and_the_run_is_stopped(self) -> None:
         names = [f"{number:03}{'x' * 200}" for number in range(60)]

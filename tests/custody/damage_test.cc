@@ -679,6 +679,18 @@ TEST_P(RottenSpool, ABackupFromBeforeTheForkSendsNothingUnaskedThatItDropped) {
   }
 }
 
+TEST_P(RottenSpool, NorDoesASnapshotFromWhileTheForkWasOpen) {
+  channel.reset();
+  for (const char* id : {"a", "b"}) ASSERT_THAT(put(id, 0s), IsNotYet());
+  meet_damage_in("a");
+  const SimulatedDisk::Image snapshot = alpha.disk.snapshot();
+  ASSERT_TRUE(resolve({}));
+  put_all({"a"});
+  restart(alpha, snapshot);
+  connect();
+  known_bug("a dropped batch arrived", [&] { EXPECT_THAT(inbox(), ElementsAre("a")) << "a dropped batch arrived"; });
+}
+
 TEST_P(RottenSpool, ButItDoesNotForkIfAllWereDelivered) {
   channel.reset();
   ASSERT_THAT(put("a", 0s), IsNotYet());
