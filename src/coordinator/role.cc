@@ -16,22 +16,17 @@ constexpr int kMostKeptBytes = 256 * 1024;
 constexpr int kLargestHeapBlockBytes = 8 * 1024 * 1024;
 constexpr Duration kTrimEvery = 1min;
 
-std::filesystem::path audit_key_path(const Settings& settings) { return settings.data_dir / "audit.key"; }
-
-bool keep_audit_key(const Settings& settings, const crypto::Identity& key) {
-  const Status kept = node::write_private_keys(audit_key_path(settings), {&key, 1});
-  if (!kept) io::log_error("write_failed", {{"reason", kept.error().message}});
-  return kept.has_value();
-}
-
 Result<node::AuditAuthor> audit_author(const Settings& settings) {
-  const std::filesystem::path own_file = audit_key_path(settings);
+  const std::filesystem::path own_file = settings.data_dir / "audit.key";
   const std::filesystem::path file = settings.key_file.empty() ? own_file : settings.key_file;
   if (std::error_code error; settings.key_file.empty() && !std::filesystem::exists(file, error)) {
     Random random = Random::from_system();
     const crypto::Identity key = crypto::Identity::generate(random);
+    const Status kept = node::write_private_keys(file, {&key, 1});
+    if (kept) return node::AuditAuthor{.key = key};
     // A full disk must not keep the map from the nodes.
-    return node::AuditAuthor{.key = key, .is_known = keep_audit_key(settings, key)};
+    io::log_error("write_failed", {{"reason", kept.error().message}});
+    return node::AuditAuthor{.key = key, .unwritten_key_file = file};
   }
   RM_ASSIGN(const std::vector<crypto::Identity> keys, node::read_private_keys(file));
   node::AuditAuthor author{.key = keys.back()};
@@ -66,10 +61,7 @@ Status run(io::EventLoop& loop, const std::filesystem::path& settings_file) {
   RM_ASSIGN(node::AuditAuthor author, audit_author(settings));
   std::optional<node::SignedMap> kept = map_to_wait_on(settings, *map.map);
   if (kept) map = std::move(*kept);
-  Service service(loop, settings, std::move(map), author);
-  Timer keep_key(loop,
-                 [&] { keep_audit_key(settings, author.key) ? service.on_audit_key_kept() : keep_key.set_after(1s); });
-  if (!author.is_known) keep_key.set_after(1s);
+  Service service(loop, settings, std::move(map), std::move(author));
   RM_TRY(service.follow_peers());
   RM_ASSIGN(const auto server,
             node::ApiServer::listen(loop, service.access(),

@@ -135,11 +135,6 @@ void Service::write_metrics(io::Metrics& metrics) const {
                   refused_reports_);
 }
 
-void Service::on_audit_key_kept() {
-  author_.is_known = true;
-  access_.audit().set_author(author_, map().version);
-}
-
 void Service::reload_map_file() {
   waiting_file_ = nullptr;
   has_reported_waiting_file_ = false;

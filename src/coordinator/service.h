@@ -27,8 +27,6 @@ class Service {
   void write_metrics(io::Metrics& metrics) const;
   /// Takes `map_file` if it is newer, as soon as no node is too old for it.
   void reload_map_file();
-  /// The key that it signs the audit log with is now on disk.
-  void on_audit_key_kept();
   /// After an error, the old one stays.
   Status reload_node_token();
   node::Access& access() { return access_; }

@@ -6,7 +6,6 @@ from contextlib import suppress
 from pathlib import Path
 
 from fixture import PROGRAM, MeshTest, eventually, is_running, parallel_paths, relaymesh
-from known_bug import known_bug
 from operator_tools import Operator, metric, reconfigure
 
 UNSHARE = ["unshare", "--mount", "--map-root-user"]
@@ -45,7 +44,6 @@ class CoordinatorTest(OwnDisk):
         eventually(lambda: log.exists() and "take_map" in log.read_text(), "it signed a line")
         self.assertIn(relaymesh("key", "show", self.disk / "audit.key").stdout.strip(), log.read_text())
 
-    @known_bug("no signed line", by_chance=True)
     def test_a_publish_just_as_there_is_room_gets_a_signed_line(self) -> None:
         self.start_on_its_own_disk("coordinator", "coordinator", "rm -f audit.* && ! cat /dev/zero > filler")
         (self.disk / "filler").unlink()

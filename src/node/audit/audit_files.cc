@@ -9,6 +9,7 @@
 #include "base/descriptor.h"
 #include "base/files.h"
 #include "io/log.h"
+#include "node/key_file.h"
 
 namespace relaymesh::node {
 namespace {
@@ -156,8 +157,16 @@ std::optional<uint64_t> AuditFiles::read_on(const AuditAuthor& author) {
   return sound_bytes;
 }
 
+Status AuditFiles::keep_key(const AuditAuthor& author) {
+  if (has_kept_key_ || author.unwritten_key_file.empty()) return {};
+  RM_TRY(write_private_keys(author.unwritten_key_file, {&author.key, 1}));
+  has_kept_key_ = true;
+  return {};
+}
+
 Status AuditFiles::append(std::span<const AuditEntry> entries, const AuditAuthor& author) {
   if (!author.is_known) return append_unsigned(settings_.file, unchained_lines(entries));
+  RM_TRY(keep_key(author));
   RM_TRY(cut_unsigned_end());
   if (!head_.has_adopted && earlier_files_.empty()) earlier_files_ = chains_of_files(settings_.file);
   // So that signed lines with no head are never the work of a crash.
@@ -217,6 +226,7 @@ Status AuditFiles::write_latest_head(const AuditAuthor& author) const {
 
 Status AuditFiles::sync(const AuditAuthor& author) {
   if (!author.is_known) return {};
+  RM_TRY(keep_key(author));
   const Descriptor file(::open(settings_.file.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   if (file.valid() ? ::fdatasync(file.get()) != 0 && errno != EINVAL : errno != ENOENT)
     return cannot("sync", settings_.file);

@@ -22,6 +22,8 @@ struct AuditAuthor {
   std::vector<crypto::PublicKey> other_keys;
   /// If not, no reader would take its word, so its lines are kept beside the log and move no mark.
   bool is_known = true;
+  /// If not empty, a new key could not be stored there. Nothing is signed until it has been.
+  std::filesystem::path unwritten_key_file;
 
   [[nodiscard]] bool has_had(const crypto::PublicKey& signer) const;
 };
@@ -56,6 +58,7 @@ class AuditFiles {
   std::optional<uint64_t> read_on(const AuditAuthor& author);
   /// No line is added until this has succeeded.
   Status cut_unsigned_end();
+  Status keep_key(const AuditAuthor& author);
   [[nodiscard]] std::string first_opening(const std::string& opening, bool opens_file) const;
   void note_new_file();
   Status rotate(const AuditAuthor& author);
@@ -67,6 +70,7 @@ class AuditFiles {
   std::optional<uint64_t> cut_at_;
   std::vector<crypto::Digest> earlier_files_;
   bool has_synced_head_ = false;
+  bool has_kept_key_ = false;
   bool lost_its_head_ = false;
 };
 
