@@ -9,4 +9,3 @@
 - **What is left:** A lost day on which no peer heard the gateway, and a cut-off member that alone served no peer. The other pages are then the very ones of a gateway or member that was stopped,
   for which `bill` must name no gap. Only relays know of such a run, and one bad relay must not fail a bill.
   `BillTest.LacksALostDayOnWhichNoPeerHadItsBatches` and `LacksThePageOfAMemberThatWasCutOffAllDay` are expected to fail.
-- **Still open, with a fix to try:** Another independent tester (a model) showed that only a peer that sends to the bank witnesses it when idle. A receiver could note the traces that it answers, if no relay can replay them. `test_also_if_that_bank_only_sends` is expected to fail.

@@ -84,7 +84,7 @@ inline bool is_near_midnight(WallTime time) { return day_of(time - 5min) != day_
 
 /// When others were last found at work, so that a page shows to be missing though none follows it.
 struct LastHeard {
-  /// Those that sent or stored batches, or answered a trace, by a clock that agreed with this one.
+  /// Those that sent or stored batches, or asked or answered, by a clock that agreed with this one.
   std::map<NodeId, WallTime> peers;
   std::map<uint32_t, WallTime> members;
   /// The `run_started` of the lone gateways among them that sent or stored batches.

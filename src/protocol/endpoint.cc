@@ -122,7 +122,8 @@ class EndpointCore final : public Endpoint, private Site {
   }
   [[nodiscard]] std::vector<InboundReport> inbound() const override {
     std::vector<InboundReport> reports;
-    for (const auto& [peer, receiver] : receivers_) reports.push_back(receiver->report());
+    for (const auto& [peer, receiver] : receivers_)
+      reports.emplace_back(receiver->report()).peer_heard = exchange_.courier.last_heard(peer);
     return reports;
   }
   [[nodiscard]] HealthReport health() const override { return health_.report(); }

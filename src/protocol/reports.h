@@ -103,6 +103,7 @@ struct InboundReport {
   uint64_t generations = 0;
   uint64_t undecodable = 0;
   Aborts aborts;
+  std::optional<Instant> peer_heard;  ///< Shows that it runs, though the session is idle.
   std::chrono::seconds peer_clock_ahead{};
   WallTime peer_started;  ///< By its own clock. Zero before a handshake, and for a group.
 };

@@ -192,7 +192,6 @@ class LedgerTest(MeshTest):
     def test_a_bill_lacks_an_idle_day_that_a_restored_backup_passes_over(self) -> None:
         self.check_lost_idle_day(only_sends=False)
 
-    @known_bug("nothing names the lost day", by_chance=True)  # The peer notes a batch that is sent again.
     def test_also_if_that_bank_only_sends(self) -> None:
         self.check_lost_idle_day(only_sends=True)
 

@@ -95,6 +95,16 @@ TEST_F(Replay, AMessageThatWasHeldBackForMinutesIsRefused) {
   EXPECT_THAT(play(held), IsEmpty());
 }
 
+TEST_F(Replay, NorDoesOneMakeAStoppedBankSeemToRun) {
+  const auto held = play(record_message(sender));
+  mesh.time.run_for(2 * wire::kStampLifetime);
+  HandNode restarted(mesh, kReceiver);
+  restarted.hear(kHonest, held.at(0));
+  EXPECT_FALSE(restarted.exchange.courier.last_heard(kSender));
+  restarted.hear(kHonest, play(record_message(sender)).at(0));
+  EXPECT_EQ(restarted.exchange.courier.last_heard(kSender), mesh.time.now());
+}
+
 TEST_F(Replay, NoNumberOfPlansFlushesTheMemoryOfAnother) {
   const auto victim = record_plan(bystander);
   ASSERT_THAT(symbols_in(play(victim)), SizeIs(1));

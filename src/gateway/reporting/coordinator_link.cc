@@ -84,6 +84,7 @@ class Link final : public CoordinatorLink {
     uint64_t stored = 0;
     uint64_t sent = 0;
     uint64_t answered = 0;
+    bool has_asked = false;
     WallTime started;
     bool is_out_of_time = false;
   };
@@ -114,9 +115,10 @@ class Link final : public CoordinatorLink {
     count_timer_.set_after(kCountEvery);
   }
 
-  /// Those that have stored, sent or answered more since the last call. A time by this clock says nothing of one that
-  /// is out.
+  /// Those that have stored, sent, asked or answered more since the last call. A time by this clock says nothing of one
+  /// that is out.
   GatewayLedger::HeardPeers peers_at_work() {
+    const Instant since = std::exchange(progress_at_, runtime_.now());
     std::map<NodeId, Progress> progress;
     const auto add = [&](NodeId peer, const auto& session) -> Progress& {
       Progress& sum = progress[peer];
@@ -129,12 +131,16 @@ class Link final : public CoordinatorLink {
       sum.stored = session.delivered_bytes;
       sum.answered = session.answered_traces;
     }
-    for (const auto& session : endpoint_.inbound()) add(session.from, session).sent = session.generations;
+    for (const auto& session : endpoint_.inbound()) {
+      Progress& sum = add(session.from, session);
+      sum.sent = session.generations;
+      sum.has_asked = session.peer_heard >= since;
+    }
     GatewayLedger::HeardPeers peers;
     for (const auto& [peer, now] : progress) {
       if (now.is_out_of_time) continue;
       const Progress& before = progress_[peer];
-      if (now.answered > before.answered) peers[peer] = {};
+      if (now.answered > before.answered || now.has_asked) peers[peer] = {};
       if (now.stored > before.stored || now.sent > before.sent) peers[peer] = {now.started, now.sent > before.sent};
     }
     progress_ = std::move(progress);
@@ -208,6 +214,7 @@ class Link final : public CoordinatorLink {
   /// These two are by peer, at the last count.
   std::map<ChannelId, uint64_t> acknowledged_;
   std::map<NodeId, Progress> progress_;
+  Instant progress_at_;
   BacklogAges ages_;
   std::multimap<NodeId, SignedAccusation> accusations_;
   /// When each relay passed to another carrier.

@@ -22,7 +22,7 @@ class GatewayLedger {
   };
 
   struct HeardPeer {
-    /// Zero if it only answered, since a short run that is idle leaves no page.
+    /// Zero if it only asked or answered, since a short run that is idle leaves no page.
     WallTime started;
     bool has_sent = false;
   };

@@ -27,17 +27,23 @@ class Courier {
   /// Passes on an admitted envelope that has further to go.
   void forward(wire::Envelope envelope);
 
+  /// When this bank last had an envelope from that one whose date agreed with its clock. So no replay of an old one
+  /// counts, though a restart here has forgotten it.
+  [[nodiscard]] std::optional<Instant> last_heard(NodeId from) const;
+
   /// Sees the route of each envelope that starts here. It must send none itself.
   std::function<void(const wire::Route&)> on_sent;
 
  private:
   [[nodiscard]] bool is_plain(const wire::Route& route) const;
   [[nodiscard]] Ends owner_of(const wire::Envelope& envelope) const;
+  [[nodiscard]] bool is_timely_word_of_a_peer(const wire::Envelope& envelope) const;
   void pass_on(const wire::Envelope& envelope);
   std::optional<Drop> fault_in(NodeId neighbour, const wire::Envelope& envelope, size_t bytes);
 
   Context& context_;
   uint64_t sent_ = 0;
+  std::unordered_map<NodeId, Instant> last_heard_;
   Buckets<std::pair<NodeId, NodeId>, SplitBudget> budgets_;  ///< By origin and neighbour.
 };
 
