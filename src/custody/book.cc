@@ -242,11 +242,12 @@ void Book::thin_collections(Duration now) {
   collections_ = std::move(kept);
 }
 
-void Book::set_forked(bool forked, uint64_t forks) {
+void Book::set_forked(bool forked, ForkCount forks) {
   has_missed_fork_ = has_missed_fork_ && forked;
-  if (forked_ == forked && forks_ >= forks) return;
+  forks = forks_.joined({std::min(forks.steps, kMaxSeq), std::min(forks.resolved_at, kMaxSeq)});
+  if (forked_ == forked && forks_ == forks) return;
   forked_ = forked;
-  forks_ = std::clamp(forks, forks_, kMaxSeq);
+  forks_ = forks;
   write_forked(changes_);
 }
 

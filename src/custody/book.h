@@ -5,6 +5,7 @@
 
 #include "base/time.h"
 #include "custody/firm.h"
+#include "custody/fork_count.h"
 #include "custody/history/history.h"
 #include "custody/history/vault.h"
 #include "custody/room/quota.h"
@@ -72,9 +73,8 @@ class Book {
 
   /// Retention waits for as long as the session is forked.
   [[nodiscard]] bool forked() const { return forked_; }
-  /// Rises with each fork. Both banks keep it, so that it outlives the disk that knows what was dropped.
-  [[nodiscard]] uint64_t forks() const { return forks_; }
-  /// This disk is older than a fork, which may have dropped its pending batches.
+  [[nodiscard]] const ForkCount& forks() const { return forks_; }
+  /// This disk is older than the resolution of a fork, which may have dropped its batches.
   [[nodiscard]] bool has_missed_fork() const { return has_missed_fork_; }
 
   /// Whether the batch is not collected, and its bytes are not here or cannot be read. It is not archived from then on.
@@ -112,7 +112,7 @@ class Book {
   /// Earlier batches count as collected by then too.
   virtual void collect(uint64_t through, Duration at);
   /// The count never falls.
-  void set_forked(bool forked, uint64_t forks);
+  void set_forked(bool forked, ForkCount forks);
   /// It is stored with the fork that follows, and ends with that.
   void note_missed_fork() { has_missed_fork_ = true; }
 
@@ -203,7 +203,7 @@ class Book {
   bool names_held_ = false;
   bool forked_ = false;
   bool has_missed_fork_ = false;
-  uint64_t forks_ = 0;
+  ForkCount forks_;
   Vault vault_{number_, changes_};
   std::function<void(uint64_t, uint64_t)> on_dropping_;
 };

@@ -11,6 +11,7 @@ constexpr uint64_t kCheckpointTag = 1;
 constexpr uint64_t kDuplicateTag = 2;
 constexpr uint64_t kForksTag = 1;
 constexpr uint64_t kMissedForkTag = 2;
+constexpr uint64_t kResolvedAtTag = 3;
 constexpr uint64_t kEraTag = 1;
 constexpr uint64_t kMembersKeysTag = 2;
 
@@ -86,8 +87,9 @@ void Book::write_collection(Writer& writer, const Collection& collection) const 
 
 void Book::write_forked(Writer& writer) const {
   write_own(writer, RecordKind::kForked, [&](Writer& fields) {
-    write_extension(fields.varint(forked_ ? 1 : 0), kForksTag, [&](Writer& value) { value.varint(forks_); });
+    write_extension(fields.varint(forked_ ? 1 : 0), kForksTag, [&](Writer& value) { value.varint(forks_.steps); });
     if (forked_ && has_missed_fork_) write_extension(fields, kMissedForkTag, [](Writer&) {});
+    write_extension(fields, kResolvedAtTag, [&](Writer& value) { value.varint(forks_.resolved_at); });
   });
 }
 
@@ -117,7 +119,7 @@ void Book::write_snapshot(Writer& writer) const {
   write_history(writer);
   for (const Collection& collection : collections_) write_collection(writer, collection);
   write_seq(writer, RecordKind::kExpire, expired());
-  if (forked_ || forks_ > 0) write_forked(writer);
+  if (forked_ || forks_.steps > 0) write_forked(writer);
   write_side(writer);
   vault_.write_snapshot(writer);
 }
@@ -139,10 +141,11 @@ void Book::replay(RecordKind kind, RecordReader& record) {
       return drop_heads(reader.varint(history_.recent_heads().size()));
     case RecordKind::kForked: {
       const bool forked = reader.varint(1) == 1;
-      uint64_t forks = 0;
+      ForkCount forks;
       record.read_extensions([&](uint64_t tag, Reader& value) {
-        if (tag == kForksTag) forks = value.varint();
+        if (tag == kForksTag) forks = ForkCount::resolving(value.varint());
         if (tag == kMissedForkTag) note_missed_fork();
+        if (tag == kResolvedAtTag) forks.resolved_at = value.varint(forks.steps);
       });
       return set_forked(forked, forks);
     }

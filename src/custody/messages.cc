@@ -13,9 +13,16 @@ namespace {
 constexpr uint8_t kVersion = 2;
 
 enum ProgressTag : uint8_t { kMarkTag = 1, kLargestBatchTag = 2, kFullTag = 3, kCursorTag = 4, kChallengeTag = 5 };
-enum HeadAnswerTag : uint8_t { kSentTag = 1, kPartTag = 2, kAheadTag = 3, kHeardForksTag = 4, kReceiversEraTag = 5 };
+enum HeadAnswerTag : uint8_t {
+  kSentTag = 1,
+  kPartTag = 2,
+  kAheadTag = 3,
+  kHeardForksTag = 4,
+  kReceiversEraTag = 5,
+  kHeardResolvedAtTag = 6
+};
 enum HeadQuestionTag : uint8_t { kSendersEraTag = 1, kHeardEraTag = 2 };
-enum PositionTag : uint8_t { kForksTag = 1 };
+enum PositionTag : uint8_t { kForksTag = 1, kResolvedAtTag = 2 };
 enum NamesQuestionTag : uint8_t { kWantsHeadsTag = 1 };
 enum NamesAnswerTag : uint8_t { kCollectionsTag = 1, kFollowsDamageTag = 2, kHeadsTag = 3 };
 enum BatchTag : uint8_t { kNameTag = 1, kFirstChunkTag = 2 };
@@ -30,6 +37,10 @@ template <typename T>
 std::optional<T> if_finished(const Reader& reader, T value) {
   if (!reader.finished()) return std::nullopt;
   return value;
+}
+
+void write_count(Writer& writer, uint8_t tag, uint64_t count) {
+  write_extension(writer, tag, [&](Writer& value) { value.varint(count); });
 }
 
 void write_era(Writer& writer, uint8_t tag, const std::optional<Era>& era) {
@@ -231,8 +242,9 @@ Bytes encode(const Question& question) {
                           writer.varint(position.offered).raw(position.link).varint(position.has_ahead ? 1 : 0);
                           writer.varint(position.forked ? 1 : 0).varint(position.collected).varint(position.awaited);
                           writer.varint(position.read.seq).raw(position.read.link);
-                          if (position.forks > 0)
-                            write_extension(writer, kForksTag, [&](Writer& value) { value.varint(position.forks); });
+                          if (position.forks.steps == 0) return;
+                          write_count(writer, kForksTag, position.forks.steps);
+                          write_count(writer, kResolvedAtTag, position.forks.resolved_at);
                         },
                         [&](const NamesQuestion& names) {
                           writer.varint(names.after).varint(names.through).varint(names.within.count());
@@ -259,7 +271,8 @@ std::optional<Question> decode_question(ByteView bytes) {
     if (head != nullptr && tag == kSendersEraTag) head->era = read_era(value);
     if (head != nullptr && tag == kHeardEraTag) head->receivers_era = value.varint();
     auto* position = std::get_if<Position>(&question);
-    if (position != nullptr && tag == kForksTag) position->forks = value.varint(kMaxSeq);
+    if (position != nullptr && tag == kForksTag) position->forks = ForkCount::resolving(value.varint(kMaxSeq));
+    if (position != nullptr && tag == kResolvedAtTag) position->forks.resolved_at = value.varint(position->forks.steps);
     auto* names = std::get_if<NamesQuestion>(&question);
     if (names != nullptr && tag == kWantsHeadsTag) names->wants_heads = true;
     auto* recall = std::get_if<Recall>(&question);
@@ -279,8 +292,9 @@ Bytes encode(const HeadAnswer& answer) {
   if (answer.ahead.seq > 0) {
     write_extension(writer, kAheadTag, [&](Writer& value) { value.varint(answer.ahead.seq).raw(answer.ahead.link); });
   }
-  if (answer.forks) write_extension(writer, kHeardForksTag, [&](Writer& value) { value.varint(*answer.forks); });
+  if (answer.forks) write_count(writer, kHeardForksTag, answer.forks->steps);
   write_era(writer, kReceiversEraTag, answer.era);
+  if (answer.forks && answer.forks->steps > 0) write_count(writer, kHeardResolvedAtTag, answer.forks->resolved_at);
   return writer.take();
 }
 
@@ -296,7 +310,8 @@ std::optional<HeadAnswer> decode_head_answer(ByteView bytes) {
   read_extensions(reader, [&](uint64_t tag, Reader& value) {
     if (tag == kSentTag) answer.sent = read_signed(value);
     if (tag == kPartTag) answer.part = {value.array<sizeof(LinkCheck)>(), value.varint(kMaxChunks)};
-    if (tag == kHeardForksTag) answer.forks = value.varint(kMaxSeq);
+    if (tag == kHeardForksTag) answer.forks = ForkCount::resolving(value.varint(kMaxSeq));
+    if (tag == kHeardResolvedAtTag && answer.forks) answer.forks->resolved_at = value.varint(answer.forks->steps);
     if (tag == kReceiversEraTag) answer.era = read_era(value);
     if (tag == kAheadTag) answer.ahead = {value.varint(kMaxSeq), value.array<32>()};
   });

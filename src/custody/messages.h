@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "custody/fork_count.h"
 #include "custody/history/chain.h"
 
 // All that the two sides of a session say to each other, inside the transport's seal. docs/storage.md gives the
@@ -56,7 +57,7 @@ struct HeadAnswer {
   /// A place in the chain whose batches its bank has collected, or may collect, before they come again.
   Cursor ahead;
   /// The most that any position has stated. Up to 0.3.3, a receiver keeps no count.
-  std::optional<uint64_t> forks;
+  std::optional<ForkCount> forks;
   std::optional<Era> era;
 };
 
@@ -81,8 +82,8 @@ struct Position {
   uint64_t awaited = 0;
   /// The cursor of the receiver's status, if it is on this chain. Otherwise zero.
   Cursor read;
-  /// As the sender's book counts them.
-  uint64_t forks = 0;
+  /// As the sender has synced it.
+  ForkCount forks;
 
   [[nodiscard]] Cursor furthest() const { return {std::max(receipted, offered), link}; }
 };

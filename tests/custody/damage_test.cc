@@ -594,6 +594,15 @@ class RottenSpool : public Damage, public ::testing::WithParamInterface<uint64_t
     EXPECT_FALSE(alpha->disk_stats().failure);
   }
 
+  /// Of the pending batches "a" and "b". Returns the disk from before.
+  SimulatedDisk::Image spool_and_meet_damage_in(const std::string& id) {
+    channel.reset();
+    for (const char* pending : {"a", "b"}) EXPECT_THAT(put(pending, 0s), IsNotYet());
+    SimulatedDisk::Image sound = alpha.disk.snapshot();
+    meet_damage_in(id);
+    return sound;
+  }
+
   void send_all_and_lose_the_inbox() {
     restart(alpha);
     connect();
@@ -688,7 +697,78 @@ TEST_P(RottenSpool, NorDoesASnapshotFromWhileTheForkWasOpen) {
   put_all({"a"});
   restart(alpha, snapshot);
   connect();
-  known_bug("a dropped batch arrived", [&] { EXPECT_THAT(inbox(), ElementsAre("a")) << "a dropped batch arrived"; });
+  EXPECT_THAT(inbox(), ElementsAre("a")) << "a dropped batch arrived";
+}
+
+TEST_P(RottenSpool, NorIfBothGatewaysFailAsSoonAsItIsResolved) {
+  spool_and_meet_damage_in("a");
+  const SimulatedDisk::Image snapshot = alpha.disk.snapshot();
+  ASSERT_TRUE(resolve({}));
+  beta.disk.lose_power();
+  restart(beta);
+  restart(alpha, snapshot);
+  connect();
+  EXPECT_THAT(put("a"), IsRefused(Code::kForked));
+  EXPECT_THAT(inbox(), ElementsAre());
+}
+
+TEST_P(RottenSpool, NorDoesASnapshotFromWhileItWasBeingResolved) {
+  spool_and_meet_damage_in("a");
+  SimulatedDisk::Image snapshot;
+  time.schedule(time.now() + FakeChannel::kDelay, [&] { snapshot = alpha.disk.snapshot(); });
+  ASSERT_TRUE(resolve({}));
+  put_all({"a"});
+  restart(alpha, snapshot);
+  connect();
+  EXPECT_THAT(inbox(), ElementsAre("a"));
+  EXPECT_EQ(fork().in_doubt.size(), 1);
+}
+
+TEST_P(RottenSpool, NorIsADroppedBatchSentForHavingHadAReceipt) {
+  send_all_and_lose_the_inbox();
+  const SimulatedDisk::Image backup = alpha.disk.snapshot();
+  meet_damage_in("a1");
+  ASSERT_TRUE(resolve({}));
+  restart(alpha, backup);
+  connect();
+  EXPECT_THAT(inbox(), ElementsAre());
+  EXPECT_THAT(fork().reason, HasSubstr("may have been dropped"));
+}
+
+TEST_P(RottenSpool, AResolutionThatIsCutShortAtAnyMomentIsWholeOrLeavesTheForkAsItWas) {
+  std::set<bool> outcomes;
+  for (Duration lasts = 0ms; lasts < 6 * FakeChannel::kDelay; lasts += 2ms) {
+    restart(alpha, {});
+    restart(beta, {});
+    connect();
+    spool_and_meet_damage_in("a");
+    alpha->resolve(kBeta, {}, [](const custody::Outcome<void>&) {});
+    time.run_for(lasts);
+    alpha.disk.lose_power();
+    restart(alpha);
+    connect();
+    connect();
+    const bool is_resolved = !alpha->knows(kBeta, "b");
+    outcomes.insert(is_resolved);
+    EXPECT_TRUE(is_resolved ? !alpha->fork(kBeta) : fork().ends_if_sent_again);
+  }
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
+TEST_P(RottenSpool, OneThatThePeerDoesNotHearIsRefused) {
+  spool_and_meet_damage_in("a");
+  channel->loses_questions = true;
+  EXPECT_THAT(resolve({}), IsRefused(Code::kCatchingUp));
+  connect();
+  EXPECT_THAT(put("a"), HasReceipt(1));
+  EXPECT_THAT(receipt("b"), HasReceipt(2));
+}
+
+TEST_P(RottenSpool, ASoundBackupEndsAForkThatNobodyHasResolved) {
+  restart(alpha, spool_and_meet_damage_in("a"));
+  restart(beta);
+  connect();
+  EXPECT_THAT(inbox(), ElementsAre("a", "b"));
 }
 
 TEST_P(RottenSpool, ButItDoesNotForkIfAllWereDelivered) {

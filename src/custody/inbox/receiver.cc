@@ -311,8 +311,9 @@ void Receiver::on_question(ByteView bytes, std::function<void(Bytes)> answer) {
   if (!question) return abort("a question came that this release cannot read");
   std::visit(Overloaded{[&](const HeadQuestion& head) { take_head_question(head, std::move(answer)); },
                         [&](const Position& position) {
-                          answer({});
+                          if (!position.forked) answer({});
                           take_position(position);
+                          if (position.forked) answer_once_synced(std::move(answer));
                         },
                         [&](const Recall& recall) {
                           answer({});
@@ -328,6 +329,12 @@ void Receiver::on_question(ByteView bytes, std::function<void(Bytes)> answer) {
                         },
                         [&](const auto& wanted) { answerer_.ask(wanted, std::move(answer)); }},
              *question);
+}
+
+void Receiver::answer_once_synced(std::function<void(Bytes)> answer) {
+  context_.store->when_durable(link_->lifetime.guard([this, answer = std::move(answer)] {
+    if (!context_.failed() && !link_->aborted) answer({});
+  }));
 }
 
 void Receiver::take_head_question(const HeadQuestion& head, std::function<void(Bytes)> answer) {
@@ -399,7 +406,7 @@ void Receiver::take_position(const Position& position) {
   went_back_ |= position.receipted > link_->last_at_open;
   // Another process with this key has stored them meanwhile.
   if (lacks_receipted()) has_all_ = false;
-  if (book_.forked() != position.forked || book_.forks() < position.forks) commit_timer_.set_within(0us);
+  if (book_.forked() != position.forked || book_.forks() != position.forks) commit_timer_.set_within(0us);
   book_.set_forked(position.forked, position.forks);
   if (book_.collected_ahead() > 0 && !position.forked) {
     const Cursor furthest = position.furthest();

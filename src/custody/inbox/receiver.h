@@ -82,6 +82,8 @@ class Receiver : public protocol::StreamSink {
   /// For as long as the vault would not.
   void keep_names_for_sender(Duration wanted);
   void take_dates(Dates dates);
+  /// The sender may drop batches on that answer, so no crash here may take the count of forks back.
+  void answer_once_synced(std::function<void(Bytes)> answer);
   void answer_heads();
   void take_head_question(const HeadQuestion& head, std::function<void(Bytes)> answer);
   [[nodiscard]] Read<HeadAnswer> head_answer();

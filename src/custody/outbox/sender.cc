@@ -35,7 +35,7 @@ void Sender::on_open(protocol::SendChannel& channel) {
     book_.set_firm(*firm);
     link_->head = head;
     enter(Phase::kComparing);
-    note_heard_forks(head.forks.value_or(0));
+    note_heard_forks(head.forks.value_or(ForkCount{}).steps);
     offer(head.progress);
     if (!link_->early_status.empty()) on_status(std::exchange(link_->early_status, {}));
     if (!is_in(Phase::kAborted)) compare();
@@ -275,7 +275,7 @@ Signed Sender::sign(const Head& head) {
 
 void Sender::start_stream() {
   fork_.reset();
-  book_.set_forked(false, link_->heard_forks);
+  book_.set_forked(false, link_->head.forks.value_or(ForkCount{}));
   stats_.problem.clear();
   if (link_->theirs) note_old_heads(*link_->theirs);
   link_->theirs.reset();
@@ -327,25 +327,38 @@ void Sender::tell_position() {
                           .collected = has_mark() ? book_.collected() : 0,
                           .awaited = fork_ && awaits_old_batches() ? link_->head.head.seq : 0,
                           .read = link_->read,
-                          .forks = book_.forks()};
-  tell(position, position.forks);
+                          .forks = synced_forks_};
+  tell(position, position.forks.steps);
 }
 
-void Sender::tell(const Question& news, uint64_t forks) {
+void Sender::tell(const Question& news, uint64_t fork_steps) {
   ++link_->open_positions;
-  link_->channel.ask(encode(news), 0, [this, forks](ByteView) {
+  link_->channel.ask(encode(news), 0, [this, fork_steps](ByteView) {
     --link_->open_positions;
-    if (forks > link_->heard_forks) note_heard_forks(forks);
+    if (fork_steps > link_->heard_forks) note_heard_forks(fork_steps);
     take_progress();
   });
 }
 
-void Sender::note_heard_forks(uint64_t forks) {
-  link_->heard_forks = forks;
-  stats_.peer_epoch = link_->head.forks ? fmt::format("{}-{}", to_hex(link_->head.epoch), forks) : "";
-  if (is_in(Phase::kSurveying)) return;
-  if (auto waiting = std::exchange(link_->resolution, std::nullopt))
-    resolve(std::move(waiting->resend), std::move(waiting->reply));
+void Sender::note_heard_forks(uint64_t steps) {
+  link_->heard_forks = steps;
+  show_peer_epoch();
+  resolve_if_heard();
+}
+
+void Sender::show_peer_epoch() {
+  // A step that is on its way there must not change it again, after clients have gone on.
+  const uint64_t steps = std::max(link_->heard_forks, book_.forks().resolved_at);
+  stats_.peer_epoch = link_->head.forks ? fmt::format("{}-{}", to_hex(link_->head.epoch), steps) : "";
+}
+
+void Sender::publish_forks() {
+  context_.store->when_durable([this, forks = book_.forks()] {
+    if (context_.failed()) return;
+    synced_forks_ = forks;
+    // A channel that is still comparing has no position yet.
+    if (is_streaming() || (link_ && link_->has_forked && !is_in(Phase::kAborted))) tell_position();
+  });
 }
 
 void Sender::tell_dates() {
@@ -415,8 +428,9 @@ void Sender::report_missing() {
 }
 
 void Sender::commit(Duration patience) {
-  context_.store->when_durable(numbering_.guard([this, seq = book_.last(), receipted = book_.receipted()] {
+  const auto synced = [this, seq = book_.last(), receipted = book_.receipted(), forks = book_.forks()] {
     if (context_.failed()) return;
+    synced_forks_ = forks;
     if (std::exchange(durable_, seq) != seq) send_timer_.set_within(0us);
     const bool has_receipts = std::exchange(receipted_, receipted) < receipted;
     // An old disk has as pending what may have had its receipt since, until it holds the receiver's head.
@@ -428,8 +442,8 @@ void Sender::commit(Duration patience) {
       return on_news_(kMaxSeq);
     }
     if (has_receipts) on_news_(receipted);
-  }),
-                               patience);
+  };
+  context_.store->when_durable(numbering_.guard(synced), patience);
 }
 
 void Sender::send() {

@@ -116,9 +116,11 @@ class Sender : public protocol::StreamSource {
   void tell_position();
   void tell_dates();
   /// Echoes and cursors wait for its answer, which also keeps the open questions few.
-  void tell(const Question& news, uint64_t forks = 0);
-  /// No fork is resolved before the receiver has heard of it, so that it can vouch for there having been none.
-  void note_heard_forks(uint64_t forks);
+  void tell(const Question& news, uint64_t fork_steps = 0);
+  void note_heard_forks(uint64_t steps);
+  void show_peer_epoch();
+  /// Syncs the count, and then tells it. After a crash, a step that only the receiver had would pass for a missed one.
+  void publish_forks();
   /// They are synced and sound.
   void attach(uint64_t seq, const store::PayloadPtr& payload);
   void list_missing();
@@ -160,6 +162,9 @@ class Sender : public protocol::StreamSource {
   void stop_after_survey(Fork fork, bool hides_names);
   void stop_at(Fork fork);
   [[nodiscard]] Read<Fork> fork_of_unsigned_head() const;
+  /// Nothing is dropped before the receiver has heard of that, so that it can warn an older disk of this sender's.
+  void announce_resolution();
+  void resolve_if_heard();
   void finish_resolution(Reconciliation& reconciliation);
   void adopt(const Reconciliation& reconciliation, const std::set<std::string>& resend);
 
@@ -175,6 +180,7 @@ class Sender : public protocol::StreamSource {
 
   bool caught_up_ = false;
   uint64_t withheld_through_ = 0;
+  ForkCount synced_forks_ = book_.forks();
   /// The uncollected batches that only the receiver holds.
   std::set<uint64_t> missing_;
   mutable std::optional<Fork> fork_;
@@ -218,6 +224,8 @@ class Sender : public protocol::StreamSource {
     /// This bank's signatures that the receiver has not yet answered with its own, by rising number.
     std::deque<std::pair<uint64_t, Signed>> sent;
     uint64_t round = 0;
+    bool has_forked = false;
+    /// The steps of the count that the receiver has.
     uint64_t heard_forks = 0;
     uint64_t offered_before = 0;
     /// As far as the receiving bank has shown that it read.
@@ -242,7 +250,7 @@ class Sender : public protocol::StreamSource {
     bool asked_for_old_heads = false;
     /// Those that the book lacks, up to where the stream begins. They go in just before the receiver's newest.
     std::vector<SignedHead> old_heads;
-    /// Waits for the survey of a chain that this bank never signed.
+    /// Waits for the receiver to hear of it, and for the survey of a chain that this bank never signed.
     std::optional<Resolution> resolution;
     std::optional<StreamWriter> writer;
     std::optional<Fetcher> fetcher;

@@ -30,7 +30,7 @@ struct Comparison {
     bool can_restore_mark = false;
     /// Of a batch after the receiver's head.
     bool lacks_bytes = false;
-    /// A pending one of those may have been dropped since this disk was written.
+    /// One of those may have been dropped since this disk was written.
     bool may_have_dropped = false;
   };
   struct Theirs {

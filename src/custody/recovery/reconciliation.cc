@@ -172,16 +172,15 @@ std::optional<Fork> Reconciliation::fork() const {
   }
   fork.ends_by_itself = !diverged_ && fork.in_doubt.empty();
   if (fork.ends_by_itself) return hides_names_ ? std::optional(fork) : std::nullopt;
-  if (diverged_ && agreed_ == theirs_.last()) {
+  if (agreed_ && ours_.has_missed_fork() && (!diverged_ || agreed_ == theirs_.last())) {
+    fork.reason = "this disk is from before an earlier fork was resolved, in which these batches may have been dropped";
+  } else if (diverged_ && agreed_ == theirs_.last()) {
     fork.reason = "the receiver has lost batches that have receipts, and their bytes are not here either";
   } else if (diverged_) {
     fork.reason = "the receiver's chain contradicts receipts that this gateway holds";
   } else if (unproven_) {
     fork.reason =
         "batches uncollected here are older than the receiver's oldest name, and its vault does not show them";
-  } else if (agreed_ && ours_.has_missed_fork()) {
-    fork.reason =
-        "this disk is from before an earlier fork, in which the batches that are pending here may have been dropped";
   } else if (agreed_ && ours_.next_without_bytes(*agreed_)) {
     fork.reason = "the bytes of a batch that is pending here cannot be read, or are gone. Send it again";
     fork.ends_if_sent_again = true;

@@ -70,6 +70,7 @@ class Reconciliation {
   [[nodiscard]] bool hides_names() const { return hides_names_; }
   /// For a chain that this bank did not sign: none of the batches that it lacks is sent again unasked.
   void doubt_all();
+  [[nodiscard]] bool has_doubts() const { return std::ranges::any_of(leftovers_, &Leftover::in_doubt); }
   /// Nothing if the outbox can follow the receiver now, with no decision by an operator.
   [[nodiscard]] std::optional<Fork> fork() const;
 

@@ -74,7 +74,7 @@ Comparison Sender::comparison() const {
                    .last = book_.last(),
                    .can_restore_mark = head.seq < book_.collected() && has_mark(),
                    .lacks_bytes = book_.next_without_bytes(head.seq).has_value(),
-                   .may_have_dropped = book_.has_missed_fork() && book_.last() > std::max(head.seq, book_.receipted())},
+                   .may_have_dropped = book_.has_missed_fork() && book_.last() > std::max(head.seq, book_.collected())},
           .theirs = {.last = head.seq,
                      .collected = link_->progress.mark.seq,
                      .is_empty = head == context_.books->start_of(book_.key()).head(),
@@ -91,8 +91,9 @@ void Sender::compare() {
   const Head& head = link_->head.head;
   std::optional<Signed>& sent = link_->head.sent;
   if (sent && !notary_.is_genuine(Claim::kSent, head, *sent)) sent.reset();
+  const bool missed_one = link_->head.forks.value_or(ForkCount{}).resolved_at > book_.forks().steps;
   // 0.3.3 does not keep the count.
-  if (link_->heard_forks > book_.forks() && !context_.options.has_outdated_reader()) book_.note_missed_fork();
+  if (missed_one && !context_.options.has_outdated_reader()) book_.note_missed_fork();
   link_->kinship = evident_kinship(comparison());
   follow_comparison();
 }
@@ -215,7 +216,7 @@ void Sender::reconcile(History theirs, bool is_whole) {
   const Findings findings{.is_whole = is_whole,
                           .doubts_receipts = reconciliation.doubts_receipts(),
                           .is_fork = fork.has_value(),
-                          .is_resolved = link_->resolution && link_->heard_forks >= book_.forks()};
+                          .is_resolved = link_->resolution && link_->heard_forks >= book_.forks().steps};
   switch (step_from_survey(comparison(), findings)) {
     case StepFromSurvey::kResolve:
       return finish_resolution(reconciliation);
@@ -293,15 +294,15 @@ void Sender::stop_at(Fork fork) {
   if (!fork_ || fork_->reason != fork.reason) {
     context_.on_event({Event::Level::kError, "session_forked", book_.label(), fork.reason});
   }
-  book_.set_forked(true, std::max(book_.forks(), link_->heard_forks) + (fork_ ? 0 : 1));
+  ForkCount forks = book_.forks().joined(link_->head.forks.value_or(ForkCount{}));
+  if (!fork_) ++forks.steps;
+  book_.set_forked(true, forks);
+  link_->has_forked = true;
   fork_ = std::move(fork);
   fork_is_stale_ = false;
   fork_expired_ = book_.expired();
   commit();
-  // After a crash, a count that only the receiver had would pass for a missed fork.
-  context_.store->when_durable(link_->lifetime.guard([this] {
-    if (!context_.failed() && !is_in(Phase::kAborted)) tell_position();
-  }));
+  publish_forks();
   on_news_(kMaxSeq);
 }
 
@@ -334,12 +335,30 @@ void Sender::resolve(std::set<std::string> resend, Reply<void> reply) {
   if (awaits_old_batches()) return reply(refuse(Code::kForked, "there is nothing to resolve: {}", listed->reason));
   if (const Outcome<void> writable = context_.check_disk(); !writable) return reply(writable);
   if (const Outcome<void> valid = check_resend(*listed, resend); !valid) return reply(valid);
-  const bool is_heard = link_->heard_forks >= book_.forks();
-  if (!is_heard || !link_->theirs) {
-    link_->resolution = {std::move(resend), std::move(reply)};
-    if (is_heard) survey(0);
-    return;
-  }
+  link_->resolution = {std::move(resend), std::move(reply)};
+  announce_resolution();
+}
+
+void Sender::announce_resolution() {
+  book_.set_forked(true, ForkCount::resolving(book_.forks().steps + 1));
+  publish_forks();
+  const auto give_up = [this, steps = book_.forks().steps] {
+    if (book_.forks().steps != steps || link_->heard_forks >= steps) return;
+    if (const std::optional<Resolution> unheard = std::exchange(link_->resolution, std::nullopt))
+      unheard->reply(refuse(Code::kCatchingUp, "the fork cannot be resolved while {} does not answer", book_.peer()));
+  };
+  context_.runtime.schedule(context_.runtime.now() + kConfirmationPatience, link_->lifetime.guard(give_up));
+  // A count that a receiver has driven to its limit rises no more.
+  resolve_if_heard();
+}
+
+void Sender::resolve_if_heard() {
+  if (!link_->resolution || link_->heard_forks < book_.forks().steps || is_in(Phase::kSurveying)) return;
+  const std::optional<Fork> listed = fork();
+  if (listed && !link_->theirs) return survey(0);
+  auto [resend, reply] = std::exchange(link_->resolution, std::nullopt).value_or(Resolution{});
+  if (!listed) return reply(refuse(Code::kInvalid, "the session to {} has no fork to resolve", book_.label()));
+  if (const Outcome<void> valid = check_resend(*listed, resend); !valid) return reply(valid);
   const Read<Reconciliation> reconciliation = compare_with(*link_->theirs);
   if (!reconciliation) return reply(tl::unexpected(reconciliation.error()));
   if (reconciliation->hides_names()) return reply(refuse_hidden());
@@ -383,6 +402,12 @@ void Sender::adopt(const Reconciliation& reconciliation, const std::set<std::str
   ++adoptions_;
   notary_.renew_epoch();
   previous_epoch_.reset();
+  if (reconciliation.has_doubts()) {
+    // A copy of the disk may have been taken since the announcement.
+    book_.set_forked(false, ForkCount::resolving(book_.forks().steps + 1));
+    show_peer_epoch();
+    publish_forks();
+  }
   start_stream();
   // So that nothing looks through names alone for bytes to let go of.
   if (book_.retained_bytes().used() == 0) book_.expire(std::min(book_.collected(), book_.chain().archived()));
