@@ -151,6 +151,7 @@ Read<void> Book::detach(uint64_t seq) {
 }
 
 bool Book::note_losses(const store::Segments& segments) {
+  history_.drop_lost_duplicates(segments);
   bool has_losses = false;
   const auto is_lost = [&](const store::PayloadPtr& payload) {
     const bool lost = payload && segments.has_lost(payload->extents());

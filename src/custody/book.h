@@ -109,6 +109,8 @@ class Book {
   virtual void truncate(const Checkpoint& last);
   virtual void add_head(const SignedHead& head);
   void archive(Draft draft);
+  /// As `History::duplicate_next`. Only a snapshot stores that.
+  void duplicate_next_slice(store::Store& store) { history_.duplicate_next(collected(), store); }
   /// Earlier batches count as collected by then too.
   virtual void collect(uint64_t through, Duration at);
   /// The count never falls.

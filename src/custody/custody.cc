@@ -1,6 +1,7 @@
 #include "custody/custody.h"
 
 #include "custody/history/archiver.h"
+#include "custody/history/duplicator.h"
 #include "custody/history/vault_keeper.h"
 #include "custody/inbox/inbox.h"
 #include "custody/outbox/outbox.h"
@@ -112,7 +113,7 @@ class GatewayCustody : public Custody {
     };
     if (lookup.sent && outboxes_.contains(peer)) locate(outboxes_.at(peer).book().chain());
     if (lookup.received && inboxes_.contains(peer)) locate(inboxes_.at(peer).book().chain());
-    read_ahead(std::move(stretches), then);
+    read_ahead(context_.runtime, std::move(stretches), lifetime_.guard(std::move(then)));
   }
 
   void confirm(const ChannelId& peer, Side side, Reply<void> reply) override {
@@ -478,20 +479,7 @@ class GatewayCustody : public Custody {
       for (Book& book : context_.books->all()) book.vault().expire(now - context_.options.receipt_retention);
     };
     is_ageing_ = true;
-    read_ahead(std::move(stretches), finish);
-  }
-
-  /// Brings them into the page cache off the loop.
-  void read_ahead(std::vector<Stretch> stretches, const Task& then) {
-    if (stretches.empty()) return then();
-    const auto read = [stretches = std::move(stretches)] {
-      for (const Stretch& stretch : stretches) {
-        Bytes bytes(stretch.size);
-        // The read that counts will report a fault.
-        std::ignore = stretch.file->read(stretch.offset, bytes);
-      }
-    };
-    context_.runtime.offload(Work::kDisk, read, lifetime_.guard(then));
+    read_ahead(context_.runtime, std::move(stretches), lifetime_.guard(finish));
   }
 
   void tick() {
@@ -501,6 +489,7 @@ class GatewayCustody : public Custody {
     if (context_.options.commons) retained_bytes_ = limit_retention(context_);
     context_.oversized_bytes = 0;
     archiver_.tend_books();
+    duplicator_.tend();
     context_.lasting_bytes = context_.books->lasting_bytes();
     holds_space_ ? context_.store->when_durable([] {}) : context_.store->tidy();
     for (auto& [to, outbox] : outboxes_) outbox.sender().tick();
@@ -518,6 +507,7 @@ class GatewayCustody : public Custody {
   std::function<void(NodeId)> on_stored_ = [](NodeId) {};
   uint64_t retained_bytes_ = 0;
   Archiver archiver_;
+  Duplicator duplicator_{context_};
   Timer age_timer_;
   Timer grant_timer_;
   Timer tick_timer_;

@@ -170,6 +170,11 @@ void Store::when_durable(Task task, Duration patience) {
   if (!group_ || failure_) step_timer_.set_by(commit_due());
 }
 
+void Store::take_snapshot_soon() {
+  is_snapshot_asked_for_ = true;
+  when_durable([] {});
+}
+
 bool Store::crowded() const {
   if (failure_) return false;
   return lanes_.at(lane_for_chunk()).queued_bytes() >= kFullLaneBytes ||
@@ -237,7 +242,9 @@ void Store::step() {
 
 bool Store::wants_snapshot() const {
   if (journal_->is_of_older_version()) return true;
-  if (!journal_->has_twin() && unclaimed_bytes() > kLeastJournalWasteBytes + 2 * journal_bytes_) return true;
+  if ((is_snapshot_asked_for_ || !journal_->has_twin()) &&
+      unclaimed_bytes() > kLeastJournalWasteBytes + 2 * journal_bytes_)
+    return true;
   if (journal_bytes_ <= kLeastJournalWasteBytes || unclaimed_bytes() <= journal_bytes_) return false;
   const uint64_t rough_bytes = state_.rough_snapshot_bytes();
   // The rough size leaves out the extents of large batches, so the last snapshot's true size counts too, unless most
@@ -257,6 +264,7 @@ void Store::close_group() {
     rough_snapshot_bytes_ = state_.rough_snapshot_bytes();
     group.records = state_.snapshot();
     group.is_snapshot = true;
+    is_snapshot_asked_for_ = false;
   }
   if (!group.records.empty()) ++commits_;
   group_ = std::move(group);

@@ -47,6 +47,9 @@ class Store {
   /// `patience`, it waits up to that long to share a commit that something else asks for.
   void when_durable(Task task, Duration patience = {});
 
+  /// For changes that have no records. It waits until the disk has room.
+  void take_snapshot_soon();
+
   /// Whoever puts chunks waits while too many are unwritten, or space that was let go of must first come back.
   [[nodiscard]] bool crowded() const;
   void when_uncrowded(Task task) { uncrowded_tasks_.push_back(std::move(task)); }
@@ -167,6 +170,7 @@ class Store {
   uint64_t rough_snapshot_bytes_ = 0;
   uint64_t free_bytes_ = 0;
   uint64_t commits_ = 0;
+  bool is_snapshot_asked_for_ = false;
   bool tidying_ = false;
   uint64_t bytes_being_removed_ = 0;
   Instant holes_due_;

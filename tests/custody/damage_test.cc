@@ -10,7 +10,6 @@
 #include "custody/two_banks.h"
 #include "store/journal.h"
 #include "store/segments.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -44,6 +43,30 @@ class Damage : public ::testing::Test, public TwoBanks {
       }
     }
     return files;
+  }
+
+  /// As a group's member does too.
+  void archive_only_once(const std::vector<std::string>& ids) {
+    alpha.options.commons = custody::make_commons({});
+    restart(alpha);
+    connect();
+    put_all(ids);
+    time.run_for(5s);
+    kill(alpha);
+    alpha.options.commons.reset();
+    EXPECT_THAT(files_with(&custody::Slice::duplicate, alpha.disk), ElementsAre());
+  }
+
+  size_t count_salvaged_without_the_file_of_names() {
+    alpha.disk.lose_power();
+    kill(alpha);
+    SimulatedDisk::Image image = alpha.disk.snapshot();
+    const std::set<std::string> names = files_with(&custody::Slice::payload, alpha.disk);
+    EXPECT_EQ(std::erase_if(image, [&](const auto& file) { return names.contains(file.first); }), 1);
+    alpha.disk.restore(image);
+    SimulatedDisk folder;
+    EXPECT_TRUE(custody::salvage(*alpha.disk.mount(), *folder.mount(), [](const custody::Salvaged&) {}));
+    return folder.snapshot().size();
   }
 
   /// More than a row of a small slice.
@@ -496,29 +519,35 @@ TEST_F(Damage, SoundBatchesAreSalvagedWhicheverOtherFileOrPageOfNamesIsDamaged) 
 TEST_F(Damage, AndSoAreThoseWhoseWholeFileOfNamesIsLost) {
   put_all(numbered("batch-", 30));
   time.run_for(5s);
-  kill(alpha);
-  SimulatedDisk::Image image = alpha.disk.snapshot();
-  const std::set<std::string> names = files_with(&custody::Slice::payload, alpha.disk);
-  ASSERT_EQ(std::erase_if(image, [&](const auto& file) { return names.contains(file.first); }), 1);
-  alpha.disk.restore(image);
-  SimulatedDisk folder;
-  ASSERT_TRUE(custody::salvage(*alpha.disk.mount(), *folder.mount(), [](const custody::Salvaged&) {}));
-  EXPECT_EQ(folder.snapshot().size(), 30);
+  EXPECT_EQ(count_salvaged_without_the_file_of_names(), 30);
 }
 
 TEST_F(Damage, EvenIfTheyWereArchivedOnlyOnceAsByAnEarlierRelease) {
+  archive_only_once(numbered("batch-", 30));
+  restart(alpha);
+  time.run_for(2s);
+  EXPECT_EQ(count_salvaged_without_the_file_of_names(), 30);
+}
+
+TEST_F(Damage, OrIfTheirSecondCopyWasLostEarlier) {
   put_all(numbered("batch-", 30));
   time.run_for(5s);
   kill(alpha);
   SimulatedDisk::Image image = alpha.disk.snapshot();
-  for (const auto part : {&custody::Slice::payload, &custody::Slice::duplicate}) {
-    for (const std::string& file : files_with(part, alpha.disk)) image.erase(file);
-  }
-  alpha.disk.restore(image);
-  SimulatedDisk folder;
-  ASSERT_TRUE(custody::salvage(*alpha.disk.mount(), *folder.mount(), [](const custody::Salvaged&) {}));
-  known_bug("sound bytes were not found",
-            [&] { EXPECT_EQ(folder.snapshot().size(), 30) << "sound bytes were not found"; });
+  for (const std::string& file : files_with(&custody::Slice::duplicate, alpha.disk)) image.erase(file);
+  restart(alpha, image);
+  time.run_for(2s);
+  EXPECT_EQ(count_salvaged_without_the_file_of_names(), 30);
+}
+
+TEST_F(Damage, ThatIsMetInCopyingOldNamesStopsNothing) {
+  archive_only_once(numbered("batch-", 30));
+  SimulatedDisk::Image image = alpha.disk.snapshot();
+  Bytes& names = image.at(*files_with(&custody::Slice::payload, alpha.disk).begin());
+  damage_beyond_parity(names, as_text(names).find("batch-9"));
+  restart(alpha, image);
+  connect(5s);
+  EXPECT_THAT(put("new"), HasReceipt(31));
 }
 
 TEST_F(Damage, NamesAreKeptTwiceOnlyUntilTheyAreCollected) {

@@ -281,6 +281,38 @@ void History::drop_duplicates(uint64_t after, uint64_t through) {
   for (; slice != slices_.end() && slice->last <= through; ++slice) slice->duplicate.reset();
 }
 
+void History::drop_lost_duplicates(const store::Segments& segments) {
+  for (Slice& slice : slices_) {
+    if (slice.duplicate && segments.has_lost(slice.duplicate->extents())) slice.duplicate.reset();
+  }
+}
+
+const Slice* History::next_to_duplicate(uint64_t collected) const {
+  const auto found = std::find_if(std::ranges::upper_bound(slices_, collected, {}, &Slice::last), slices_.end(),
+                                  [](const Slice& slice) { return !slice.duplicate && !slice.is_damaged; });
+  return found != slices_.end() ? &*found : nullptr;
+}
+
+void History::duplicate_next(uint64_t collected, store::Store& store) {
+  const Slice* next = next_to_duplicate(collected);
+  if (next == nullptr) return;
+  const auto slice = std::ranges::lower_bound(slices_, next->last, {}, &Slice::last);
+  const uint64_t after = slice == slices_.begin() ? collected : std::max(collected, std::prev(slice)->last);
+  Shelf unheeded(shelf_->segments());
+  Chain entries(Checkpoint{.seq = after});
+  for (auto info = page_at(after + 1); entries.last() < slice->last; ++info) {
+    const Read<std::shared_ptr<Page>> page = unheeded.page(*info, expired_);
+    slice->is_damaged = !page;
+    if (!page) return;
+    if (entries.last() == after) entries = Chain((*page)->chain.checkpoint(after));
+    while (entries.last() < info->last()) {
+      const Entry& entry = (*page)->chain.at(entries.last() + 1);
+      entries.append(entry.label).payload = entry.payload;
+    }
+  }
+  slice->duplicate = store.put_duplicate(Buffer::copy_of(draft_duplicate(entries, after, slice->last)));
+}
+
 bool History::replay_slice(Slice slice, size_t heads, const Checkpoint& end) {
   if (slice.last <= archived() || heads > heads_.size() || (slice.last > last() && recent_.size() > 0)) return false;
   if (slice.last <= last()) {

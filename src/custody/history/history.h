@@ -4,6 +4,7 @@
 
 #include "base/runtime.h"
 #include "custody/history/slice.h"
+#include "store/store.h"
 
 namespace relaymesh::custody {
 
@@ -86,6 +87,11 @@ class History {
   }
   /// Of the slices that end in (after, through].
   void drop_duplicates(uint64_t after, uint64_t through);
+  void drop_lost_duplicates(const store::Segments& segments);
+  /// The first that has later entries than these, and could have a duplicate but has none. Null if there is none.
+  [[nodiscard]] const Slice* next_to_duplicate(uint64_t collected) const;
+  /// Damage that this meets does not fail the store, since nobody has needed those names yet.
+  void duplicate_next(uint64_t collected, store::Store& store);
   /// A draft is good while this lasts.
   [[nodiscard]] const Lifetime& drafts() const { return drafts_; }
   void drop_drafts() { drafts_.renew(); }

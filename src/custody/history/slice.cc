@@ -218,6 +218,18 @@ std::vector<Stretch> stretches_of(const Slice& slice, uint32_t offset, uint32_t 
   return stretches;
 }
 
+void read_ahead(Runtime& runtime, std::vector<Stretch> stretches, Task then) {
+  if (stretches.empty()) return then();
+  const auto read = [stretches = std::move(stretches)] {
+    for (const Stretch& stretch : stretches) {
+      Bytes bytes(stretch.size);
+      // The read that counts will report a fault.
+      std::ignore = stretch.file->read(stretch.offset, bytes);
+    }
+  };
+  runtime.offload(Work::kDisk, read, std::move(then));
+}
+
 Result<Bytes> Shelf::read(const Slice& slice, uint32_t offset, uint32_t size, uint64_t checksum) {
   Bytes bytes(std::min(size, slice.bytes));
   const Status read = read_into(bytes, slice, offset);

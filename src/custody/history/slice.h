@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/runtime.h"
 #include "custody/history/chain.h"
 #include "custody/history/id_index.h"
 #include "custody/history/records.h"
@@ -38,6 +39,8 @@ struct Slice {
   /// Its uncollected entries once more, in another file, so that their bytes can be found without it. Null once they
   /// are collected, and in a group, whose members each have the slice.
   store::PayloadPtr duplicate;
+  /// No duplicate could be made of it. This is not stored.
+  bool is_damaged = false;
 };
 
 /// A part of a slice as it lies on the disk. It may cross threads.
@@ -48,6 +51,8 @@ struct Stretch {
 };
 /// Nothing if the bytes are not all within the slice.
 std::vector<Stretch> stretches_of(const Slice& slice, uint32_t offset, uint32_t size);
+/// Brings them into the page cache off the loop. With none, the task runs at once.
+void read_ahead(Runtime& runtime, std::vector<Stretch> stretches, Task then);
 
 struct Sums {
   uint64_t bytes = 0;
