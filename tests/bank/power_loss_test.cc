@@ -85,5 +85,35 @@ TEST_F(PowerLoss, EachBatchIsShownWholeAndOnce) {
   }
 }
 
+TEST_F(PowerLoss, OnlyTheLastPathIsAnnouncedAgainAndWithAWarning) {
+  gateway_.inbox = {{"a", "one"}, {"b", "two"}, {"c", "three"}};
+  std::vector<std::string> announced;
+  const auto receive = [&] {
+    const auto announce = [&](const fs::path& file, const std::function<Status()>& record) {
+      announced.push_back(file.filename());
+      return record();
+    };
+    const Inbox inbox{root_.path() / "incoming", root_.path() / "incoming" / ".own"};
+    fs::create_directories(inbox.own);
+    EXPECT_TRUE(Collector::open(client_, "peer", inbox, Collected::kOnceSaved, announce).value().collect(0s));
+  };
+  PowerCuts cuts(root_.path(), [&] { return announced.size(); });
+  receive();
+  const std::vector<std::string> all = announced;
+  ASSERT_THAT(all, SizeIs(3));
+  for (const PowerCuts::Outcome& outcome : cuts.finish()) {
+    SCOPED_TRACE(PrintToString(std::pair(outcome.progress, outcome.files)));
+    outcome.restore(root_.path());
+    gateway_.collected = 0;
+    announced.clear();
+    receive();
+    ASSERT_THAT(outcome.progress + announced.size(), ::testing::AnyOf(3, 4));
+    ASSERT_THAT(announced, ::testing::ElementsAreArray(std::span(all).last(announced.size())));
+    if (outcome.progress + announced.size() == 3) continue;
+    // Its stand-in brings the warning.
+    ASSERT_TRUE(outcome.files.contains("incoming/.own/" + announced.front().replace(12, 1, "=")));
+  }
+}
+
 }  // namespace
 }  // namespace relaymesh::bank

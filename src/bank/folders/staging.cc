@@ -133,7 +133,11 @@ Result<NumberedFile> Staging::move_into_view(const NumberedFile& file, bool shar
 
 Status Staging::announce(const NumberedFile& stand_in, std::vector<fs::path>& shown) const {
   const fs::path& path = shown.emplace_back(inbox_.view / numbered_name(stand_in.number, stand_in.name));
-  return announce_ ? announce_(path, [&] { return remove_file(stand_in.path); }) : Status();
+  if (!announce_) return {};
+  // Or a loss of power could stage it again, with all before it, and they would be announced as new.
+  RM_TRY(sync_folder(inbox_.view));
+  RM_TRY(sync_folder(inbox_.own));
+  return announce_(path, [&] { return remove_file(stand_in.path); });
 }
 
 }  // namespace relaymesh::bank
