@@ -108,6 +108,24 @@ TEST_F(ShaperTest, ANodeThatReadsLateSeesWhenItsDatagramsReallyCame) {
   EXPECT_EQ(got[0].stamp - start, 100us + 10ms);
 }
 
+TEST_F(ShaperTest, MembersShareALinkByWhenTheySentAndNotByWhenTheyWereRead) {
+  constexpr size_t kTrains = 300;
+  time.run_for(1s);
+  // Each takes two fifths of the link.
+  const auto read_a_member = [&] {
+    got.clear();
+    for (Duration sent{}; sent < kTrains * 1ms; sent += 1ms)
+      shaper(relay_id(1)).receive(kA, {Bytes(4 * kDatagramBytes), kDatagramBytes, start + sent}, accept);
+  };
+  read_a_member();
+  read_a_member();
+  ASSERT_EQ(got.size(), 4 * kTrains);
+  for (size_t i = 0; i < got.size(); ++i) EXPECT_LE(got[i].stamp - start, i / 4 * 1ms + 11ms);
+  read_a_member();
+  // The fifth that is left, and its last 25 ms, which the queue holds.
+  EXPECT_NEAR(got.size(), 2 * kTrains + 100, 10);
+}
+
 TEST_F(ShaperTest, BillsALargeDatagramAsThePacketsThatItStandsFor) {
   constexpr size_t kPayloadBytes = 1472 - io::kPacketOverheadBytes;
   send(10, 1, 1472);

@@ -53,7 +53,9 @@ Shaper::Shaper(Runtime& runtime, const Board& board, const network::Network& net
     const auto outgoing = network.link_between(self, neighbour);
     const auto incoming = network.link_between(neighbour, self);
     if (!outgoing || !incoming) continue;
-    paths_.obtain(neighbour, Path{neighbour, board.node(neighbour), board.link(*outgoing), board.link(*incoming)});
+    const LinkSlot& in = board.link(*incoming);
+    paths_.obtain(neighbour, Path{neighbour, board.node(neighbour), board.link(*outgoing), in,
+                                  Line(in.real, !network.is_relay(neighbour))});
   }
 }
 
@@ -66,7 +68,7 @@ Shaper::Shaper(Runtime& thread, const Shaper& original)
       uplink_(original.uplink_) {
   for (const NodeId id : original.paths_.nodes()) {
     const Path& path = *original.paths_.find(id);
-    paths_.obtain(id, Path{id, path.neighbour, path.outgoing, path.incoming});
+    paths_.obtain(id, Path{id, path.neighbour, path.outgoing, path.incoming, Line(path.incoming.real)});
   }
 }
 

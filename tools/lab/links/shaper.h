@@ -55,7 +55,7 @@ class Shaper final : public io::DatagramShaper, public adversary::Underlay {
     const NodeSlot& neighbour;
     LinkSlot& outgoing;
     const LinkSlot& incoming;
-    Line line_in{incoming.real};
+    Line line_in;
     BadLink bad_link;
     bool reading_stalled = false;
     bool writing_stalled = false;
