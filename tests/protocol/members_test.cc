@@ -165,6 +165,42 @@ TEST_F(Members, ASenderShakesHandsAsSoonAsTheNewOwnerWakesIt) {
   EXPECT_GT(third.streams[kMoved].received, 0U);
 }
 
+TEST_F(Members, ARelayThatHearsLateOfTheNewOwnerLosesNoneOfTheSurplus) {
+  std::map<std::pair<wire::PlanId, uint64_t>, int> stripes;
+  const auto count = [&](const auto& frame) { ++stripes[{frame.plan, frame.generation.number}]; };
+  MemberProcess& next = processes.emplace_back(mesh, kGroup, 4);
+  const auto relay = [&](int place) -> MemberProcess& { return *std::next(processes.begin(), 5 + place); };
+  for (const int place : {0, 1}) next.connect(relay(place));
+  mesh.time.run_for(500ms);
+  for (const MemberProcess* member : {&first, &next}) member->endpoint->observe(count);
+  run_for(100ms);
+  first.endpoint->set_peers({});
+  run_for(100ms);
+  next.endpoint->set_peers({{kMoved, 2}});
+  run_for(300ms);
+  next.connect(relay(2));
+  run_for(100ms);
+  mesh.time.run_for(1s);
+  for (const MemberProcess* member : {&first, &next}) member->endpoint->observe({});
+  EXPECT_GT(next.streams[kMoved].received, 0U);
+  EXPECT_THAT(stripes, ::testing::Each(::testing::Pair(::testing::_, 3)));
+}
+
+TEST_F(Members, SymbolsThatNoMemberComesToClaimAreNotKeptForEver) {
+  const auto dropped = [&] { return std::next(processes.begin(), 5)->relay->counters().dropped_frames.at("link_down"); };
+  first.endpoint->set_peers({});
+  run_for(100ms);
+  moved.kill();
+  mesh.time.run_for(32s);
+  ASSERT_GT(dropped(), 0U);
+  int frames = 0;
+  third.endpoint->observe([&](const auto&) { ++frames; });
+  third.endpoint->set_peers({{kMoved, 2}});
+  mesh.time.run_for(1s);
+  third.endpoint->observe({});
+  EXPECT_EQ(frames, 0);
+}
+
 TEST_F(Members, AnOwnerThatWasOutbidByMistakeComesBackAsANewIncarnation) {
   third.endpoint->set_peers({{kMoved, 2}});
   time_to_serve(third);

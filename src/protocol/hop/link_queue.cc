@@ -14,14 +14,10 @@ constexpr double kRationBurstBytes = 256 << 10;
 constexpr double kExcessShare = 0.05;
 /// Sessions that declare next to nothing still burst at a useful rate. Those of one bank share this.
 constexpr double kLeastShareOfLink = 0.04;
-/// The memory that the smallest frame takes in a queue.
-constexpr size_t kLeastFootprintBytes = 256;
 /// A frame that waited this long asks its sender to slow down.
 constexpr Duration kCongestedAfter = 40ms;
 /// How many flows with nothing queued a busy link remembers.
 constexpr size_t kMostIdleFlows = 1024;
-
-size_t footprint(const wire::Frame& frame) { return std::max(frame.size(), kLeastFootprintBytes); }
 
 }  // namespace
 

@@ -10,6 +10,9 @@
 
 namespace relaymesh::protocol {
 
+/// The memory that a frame takes while it waits.
+inline size_t footprint(const wire::Frame& frame) { return std::max<size_t>(frame.size(), 256); }
+
 /// What became of one symbols frame. The queue keeps it current.
 struct Delivery {
   wire::Output state = wire::Output::kQueued;

@@ -1,5 +1,7 @@
 #include "protocol/hop/link_queues.h"
 
+#include "wire/limits.h"
+
 namespace relaymesh::protocol {
 
 LinkQueues::LinkQueues(Runtime& runtime, wire::Links& links, Tally& tally)
@@ -57,9 +59,11 @@ void LinkQueues::send_to_each_member(NodeId neighbour, const wire::Frame& frame)
   for (const auto& [number, member] : link->members) member.queue->send_control(frame, {neighbour, neighbour});
 }
 
-std::shared_ptr<const Delivery> LinkQueues::send_symbols(NodeId neighbour, const Flow& flow, wire::Frame frame) {
+std::shared_ptr<const Delivery> LinkQueues::send_symbols(NodeId neighbour, const Flow& flow, wire::Frame frame,
+                                                         wire::PlanId plan_id, const wire::Frame& plan) {
   if (LinkQueue* queue = queue_for(neighbour, flow.from)) return queue->send_symbols(flow, std::move(frame));
-  tally_.drop(Drop::kLinkDown);
+  const auto held = unclaimed_.find({flow.from, neighbour});
+  held != unclaimed_.end() ? held->second.hold(flow, std::move(frame), plan_id, plan) : tally_.drop(Drop::kLinkDown);
   return std::make_shared<Delivery>(Delivery{wire::Output::kDown});
 }
 
@@ -94,7 +98,21 @@ void LinkQueues::on_member(NodeId neighbour, wire::Member member, wire::MemberLi
 void LinkQueues::on_claims(NodeId neighbour, wire::Claims claims) {
   Link* link = up_.find(neighbour);
   if (link == nullptr || !link->members.contains(claims.member)) return tally_.drop(Drop::kUnasked);
-  link->members[claims.member].terms = std::move(claims.terms);
+  Member& member = link->members[claims.member];
+  for (const auto& [peer, term] : std::exchange(member.terms, std::move(claims.terms))) {
+    if (queue_for(neighbour, peer) != nullptr) continue;
+    unclaimed_.try_emplace({peer, neighbour}, tally_, runtime_.now());
+    unclaimed_timer_.set_within(wire::kLongestLateness);
+  }
+  for (const auto& [peer, term] : member.terms) {
+    if (auto held = unclaimed_.extract({peer, neighbour})) held.mapped().pass_to(*member.queue, held.key());
+  }
+}
+
+void LinkQueues::forget_unclaimed() {
+  std::erase_if(unclaimed_,
+                [&](const auto& entry) { return runtime_.now() - entry.second.since() >= wire::kLongestLateness; });
+  for (const auto& [ends, held] : unclaimed_) unclaimed_timer_.set_by(held.since() + wire::kLongestLateness + 1s);
 }
 
 void LinkQueues::on_writable(NodeId neighbour) {

@@ -2,14 +2,15 @@
 
 #include <boost/container/flat_map.hpp>
 
-#include "protocol/hop/link_queue.h"
+#include "protocol/hop/unclaimed.h"
 
 namespace relaymesh::protocol {
 
 /// The bounded queues in front of a node's links. A neighbour that stops reading holds up only its own.
 ///
 /// A bank of several members is still one neighbour, with a connection and a queue for each. What comes from a peer
-/// goes to the connected member that claims that peer under the highest term, and is dropped if none does.
+/// goes to the connected member that claims that peer under the highest term. If none does, it is dropped, but for
+/// symbols that come between one owner and the next.
 class LinkQueues {
  public:
   LinkQueues(Runtime& runtime, wire::Links& links, Tally& tally);
@@ -17,7 +18,8 @@ class LinkQueues {
   /// A frame that names a member goes to that one.
   void send_control(NodeId neighbour, wire::Frame frame, Ends owner = {});
   void send_to_each_member(NodeId neighbour, const wire::Frame& frame);
-  std::shared_ptr<const Delivery> send_symbols(NodeId neighbour, const Flow& flow, wire::Frame frame);
+  std::shared_ptr<const Delivery> send_symbols(NodeId neighbour, const Flow& flow, wire::Frame frame,
+                                               wire::PlanId plan_id = {}, const wire::Frame& plan = {});
 
   /// Whether no symbols are queued, and none has left for this long.
   [[nodiscard]] bool have_been_idle_for(Duration time) const;
@@ -47,6 +49,7 @@ class LinkQueues {
   };
 
   void connect(NodeId neighbour, Link& link, wire::Member member);
+  void forget_unclaimed();
   [[nodiscard]] LinkQueue* queue_for(NodeId neighbour, NodeId from, wire::Member member = 0) const;
 
   Runtime& runtime_;
@@ -54,6 +57,8 @@ class LinkQueues {
   Tally& tally_;
   NodeTable<Link> up_;
   uint64_t connections_ = 0;
+  std::map<Ends, Unclaimed> unclaimed_;  ///< By the peer and the neighbour.
+  Timer unclaimed_timer_{runtime_, [this] { forget_unclaimed(); }};
 };
 
 }  // namespace relaymesh::protocol

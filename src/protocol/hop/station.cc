@@ -399,7 +399,8 @@ void Station::send(Passage& passage, std::span<coding::Symbols> outputs) {
     wire::Frame frame =
         wire::encode(wire::SymbolsFrame{marks, facts_.id, outlet.edge, passage.header, std::move(outputs[i])});
     const size_t bytes = frame.size();
-    auto delivery = context_.queues.send_symbols(outlet.neighbour, outlet.flow, std::move(frame));
+    auto delivery =
+        context_.queues.send_symbols(outlet.neighbour, outlet.flow, std::move(frame), facts_.id, facts_.frame);
     if (!is_top_up) {
       const auto planned = static_cast<uint8_t>(std::min(outputs_[i].count, facts_.source_symbols));
       passage.departures.push_back({std::move(delivery), symbols, static_cast<uint8_t>(planned - symbols)});
