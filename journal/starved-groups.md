@@ -27,7 +27,7 @@ The last row shows that false deaths are the whole fault: with none, the groups 
 ## Why none was taken
 
 Only patience by the accused's record gains much. But a member that is late at the close's peak and is then cut off would be missed for 8 s, where the promise is 2. And one starved machine would keep its shards from two sound ones.
-That is the likelier case in a bank, whose members share no cores. A design that serves both must learn that a move did not help: be patient for a shard only once its next owner has stalled too. That was not built.
+That is the likelier case in a bank, whose members share no cores. A design that serves both must learn that a move did not help: be patient for a shard only once its next owner has stalled too. It [has been built since](bugs/starved-members-are-taken-for-dead.md), and that work found that most "stalls" were the accuser's own.
 
 The one that gained was these lines:
 

@@ -10,6 +10,7 @@
 #include "group/election/lag.h"
 #include "group/election/placement.h"
 #include "group/election/slowness.h"
+#include "group/election/stalls.h"
 #include "group/election/takeover.h"
 #include "group/room/gauge.h"
 #include "group/scrubber.h"
@@ -424,6 +425,7 @@ class MemberCore final : public Member {
     heartbeat.free_bytes = disk_->last_free_bytes();
     heartbeat.save_time = context_.book.save_time();
     heartbeat.clogged = slowness_.clogged();
+    heartbeat.stall = stalls_.own();
     heartbeat.reach = reach_;
     heartbeat.map_version = map_version_;
     heartbeat.promised_bytes = steward_.news().use.unwritten;
@@ -457,11 +459,13 @@ class MemberCore final : public Member {
     // More slack must not bring back one that was taken for dead.
     for (auto& [member, other] : context_.others) other.is_given_up = context_.heard(member) == nullptr;
     // What this process did not hear while it was paused is nobody's silence.
-    if (const Duration paused = now - std::exchange(context_.as_of, now) - kHeartbeatInterval; paused > 0s) {
+    const Duration paused = now - std::exchange(context_.as_of, now) - kHeartbeatInterval;
+    if (paused > 0s) {
       for (auto& [member, other] : context_.others) other.heard = std::min(now, other.heard + paused);
       lag_.note(paused, now);
     }
-    context_.slack = lag_.slack(now);
+    stalls_.note_own(paused, now);
+    context_.slack = std::max(lag_.slack(now), stalls_.slack(stalling(), now));
     keep_connections();
     if (state_ == State::kCatchingUp) try_to_catch_up();
     if (state_ == State::kEnteringEra) waits_for_ = succession_->advance();
@@ -477,6 +481,17 @@ class MemberCore final : public Member {
     if (drained_ && (context_.now() > drained_->first || std::ranges::none_of(shards_, &Shard::is_held))) {
       context_.post(std::exchange(drained_, std::nullopt)->second);
     }
+  }
+
+  /// A witness owns nothing, so its stalls say nothing of a move.
+  [[nodiscard]] std::map<MemberId, Duration> stalling() const {
+    std::map<MemberId, Duration> stalls;
+    for (const MemberId member : context_.listed) {
+      if (!context_.takes_part(member) || context_.sites.is_witness(member)) continue;
+      const Duration stall = member == context_.self ? stalls_.own() : context_.heard(member)->stall;
+      if (stall > 0s) stalls[member] = stall;
+    }
+    return stalls;
   }
 
   /// Every owner counts the others' shards too, since all would begin their copies at once.
@@ -556,6 +571,7 @@ class MemberCore final : public Member {
   Placement placement_;
   Balancer balancer_;
   Lag lag_;
+  Stalls stalls_;
   std::vector<Listing> reachable_;
   Members strangers_;
   Members outdated_;  ///< As in `Census`.

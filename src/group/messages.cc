@@ -53,6 +53,7 @@ struct Extensions<Heartbeat> {
   static constexpr uint64_t kBalance = 9;
   static constexpr uint64_t kContacts = 10;
   static constexpr uint64_t kFenced = 11;
+  static constexpr uint64_t kStall = 20;
 
   static void write(Writer& out, const Heartbeat& heartbeat) {
     write_extension(out, kPromised, [&](Writer& value) { value.varint(heartbeat.promised_bytes); });
@@ -70,6 +71,7 @@ struct Extensions<Heartbeat> {
     if (heartbeat.balance) put_extension(out, kBalance, *heartbeat.balance);
     if (heartbeat.contacts) put_extension(out, kContacts, *heartbeat.contacts);
     if (heartbeat.is_fenced) put_extension(out, kFenced, true);
+    if (heartbeat.stall > 0s) write_extension(out, kStall, [&](Writer& value) { value.varint(heartbeat.stall / 1ms); });
   }
   static void read(Reader& in, Heartbeat& heartbeat) {
     read_extensions(in, [&](uint64_t tag, Reader& value) {
@@ -84,6 +86,7 @@ struct Extensions<Heartbeat> {
       if (tag == kBalance) get_extension(value, heartbeat.balance.emplace());
       if (tag == kContacts) get_extension(value, heartbeat.contacts.emplace());
       if (tag == kFenced) get_extension(value, heartbeat.is_fenced);
+      if (tag == kStall) heartbeat.stall = static_cast<int64_t>(std::min<uint64_t>(value.varint(), UINT32_MAX)) * 1ms;
       if (tag != kPace) return;
       heartbeat.health.slowness = static_cast<Slowness>(value.varint());
       heartbeat.save_time = static_cast<int64_t>(value.varint()) * 1ms;

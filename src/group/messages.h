@@ -143,6 +143,7 @@ struct Heartbeat {
   std::optional<Balance> balance;
   std::optional<Contacts> contacts;  ///< A member of 0.4.0 leaves it out.
   bool is_fenced = false;            ///< As `Host::is_fenced`.
+  Duration stall{};                  ///< As `Stalls::own`.
 };
 
 /// Every other message is about one term of one shard.

@@ -154,7 +154,7 @@ struct EventLoop::State {
 
   void serve_urgent() {
     for (size_t i = 0; i < urgent.size(); ++i) {
-      if (urgent[i] != nullptr) serve(*urgent[i], EPOLLIN);
+      if (urgent[i] != nullptr) serve(*urgent[i], EPOLLIN | EPOLLOUT);
     }
   }
 

@@ -61,7 +61,7 @@ class Watch {
   enum class Urgency : uint8_t {
     /// It takes its turn with the others.
     kUsual,
-    /// It is read in every turn, however many others are ready. So it may be called when there is nothing to read.
+    /// It is served in every turn, however many others are ready. So it may be called when it is not ready.
     kEveryTurn,
   };
 

@@ -75,6 +75,7 @@ void SocketStream::on_dial_ended() {
     return;
   }
   connected_ = true;
+  if (options_.urgency != Watch::Urgency::kUsual) watch(socket_);
   flush();
   notify_if_writable();
 }
@@ -85,8 +86,14 @@ void SocketStream::report_dial_error() {
   }));
 }
 
+void SocketStream::watch(const Descriptor& socket) {
+  watch_.emplace(
+      loop_, socket.get(), [this](bool readable, bool writable) { on_ready(readable, writable); },
+      connected_ ? options_.urgency : Watch::Urgency::kUsual);
+}
+
 void SocketStream::adopt(Descriptor socket) {
-  watch_.emplace(loop_, socket.get(), [this](bool readable, bool writable) { on_ready(readable, writable); });
+  watch(socket);
   socket_ = std::move(socket);
   set_option(socket_, IPPROTO_TCP, TCP_NODELAY, 1);
   if (options_.most_unsent_bytes > 0) set_option(socket_, IPPROTO_TCP, TCP_NOTSENT_LOWAT, options_.most_unsent_bytes);

@@ -14,6 +14,7 @@ struct SocketOptions {
   Duration unacknowledged_for{};
   /// The kernel takes no more while this many bytes have yet to leave it. Zero is no limit but its buffer.
   int most_unsent_bytes = 0;
+  Watch::Urgency urgency = Watch::Urgency::kUsual;  ///< Once it is connected.
 };
 
 /// A TCP connection.
@@ -39,6 +40,7 @@ class SocketStream final : public Stream {
   void dial_next();
   void on_dial_ended();
   void adopt(Descriptor socket);
+  void watch(const Descriptor& socket);
   void on_ready(bool readable, bool writable);
   void flush();
   void forget_sent(size_t bytes);

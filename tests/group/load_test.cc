@@ -3,7 +3,6 @@
 
 #include "group/election/balance.h"
 #include "group/virtual_group.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -98,9 +97,29 @@ TEST(Starved, AShardThatStallsEachOwnerIsNotPassedRound) {
   };
   for (int round = 0; round < 3; ++round) stall_the_owner();
   const group::Members owners{stall_the_owner(), stall_the_owner(), stall_the_owner()};
-  known_bug("it is passed round", [&] { EXPECT_EQ(owners.size(), 1U) << "it is passed round"; });
+  EXPECT_EQ(owners.size(), 1U) << "it is passed round";
+  group.run_traffic(1800ms);
+  const MemberId owner = *owners.begin();
+  group.isolate(owner, true);
+  group.run_traffic(1s);
+  EXPECT_FALSE(group.member(owner % 3 + 1)->report().members[owner - 1].answers) << "2 s after the last stall";
+  group.isolate(owner, false);
   EXPECT_TRUE(group.run_until_whole({1, 2, 3}));
   EXPECT_EQ(group.violation, std::nullopt);
+}
+
+TEST(Starved, AMemberThatAloneKeepsStallingLosesItsShards) {
+  VirtualGroup group(3, 1);
+  ASSERT_TRUE(group.run_until_whole({1, 2, 3}));
+  group.time.run_for(5s);
+  const MemberId owner = group.member(1)->report().shards[0].record.owner;
+  for (const Duration stall : {300ms, 300ms, 300ms, 1200ms}) {
+    group.set_paused(owner, false);
+    group.run_traffic(200ms);
+    group.set_paused(owner, true);
+    group.time.run_for(stall);
+  }
+  EXPECT_NE(group.member(owner % 3 + 1)->report().shards[0].record.owner, owner);
 }
 
 TEST(Starved, AMemberThatWasPausedTwiceAndIsWellMissesAnotherAsSoonAsAny) {

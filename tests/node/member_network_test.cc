@@ -1,6 +1,10 @@
 #include "group/network/member_network.h"
 
 #include <gmock/gmock.h>
+#include <sys/eventfd.h>
+
+#include <list>
+#include <thread>
 
 #include "group/network/member_connection.h"
 #include "io/acceptor.h"
@@ -92,6 +96,26 @@ TEST_F(MemberNetworkTest, AShortMessageOvertakesAnotherChannelsBulk) {
   ASSERT_TRUE(io::run_until(loop, [&] { return sizes.size() == kBulkMessages + 1; }));
   EXPECT_LT(std::ranges::find(sizes, 1U) - sizes.begin(), kBulkMessages / 2);
   EXPECT_TRUE(io::run_until(loop, [&] { return one->network->wait_to_send(2) == 0s; }));
+}
+
+/// Timers run in each turn, and would take the sender for dead.
+TEST_F(MemberNetworkTest, HearsAMemberWithinAFewTurnsHoweverManyRequestsAreReady) {
+  one->network->set_members({{2, two->network->address()}});
+  ASSERT_TRUE(connects(*one, 2, *two));
+  constexpr int kRequests = 60;
+  int served = 0;
+  std::list<Descriptor> sockets;
+  std::list<io::Watch> requests;
+  // Each takes a whole turn, as on a machine that is short of processors.
+  const auto serve = [&](bool, bool) {
+    if (!two->heard.empty()) return loop.stop();
+    if (served++ == 0) one->network->send(2, parcel_of({7}));
+    std::this_thread::sleep_for(11ms);
+  };
+  for (int request = 0; request < kRequests; ++request)
+    requests.emplace_back(loop, sockets.emplace_back(eventfd(1, EFD_CLOEXEC)).get(), serve).want(true, false);
+  loop.run();
+  EXPECT_LT(served, kRequests / 2);
 }
 
 TEST_F(MemberNetworkTest, TellsOfAHangUpAndCallsAMemberThatReturns) {

@@ -187,7 +187,9 @@ TEST_F(Members, ARelayThatHearsLateOfTheNewOwnerLosesNoneOfTheSurplus) {
 }
 
 TEST_F(Members, SymbolsThatNoMemberComesToClaimAreNotKeptForEver) {
-  const auto dropped = [&] { return std::next(processes.begin(), 5)->relay->counters().dropped_frames.at("link_down"); };
+  const auto dropped = [&] {
+    return std::next(processes.begin(), 5)->relay->counters().dropped_frames.at("link_down");
+  };
   first.endpoint->set_peers({});
   run_for(100ms);
   moved.kill();

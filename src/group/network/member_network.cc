@@ -15,8 +15,10 @@ using group::MemberId;
 constexpr std::string_view kGreeting = "relaymesh members 1";
 constexpr Duration kLeastPause = 20ms;
 constexpr Duration kMostPause = 250ms;
-/// After a partition heals, a new connection is quicker than the old one's back-off.
-constexpr io::SocketOptions kSocketOptions{.unacknowledged_for = 3s, .most_unsent_bytes = 256 * 1024};
+/// After a partition heals, a new connection is quicker than the old one's back-off. Timers judge a member's silence in
+/// every turn of the loop, so its heartbeats must not wait for many turns behind the bank's requests.
+constexpr io::SocketOptions kSocketOptions{
+    .unacknowledged_for = 3s, .most_unsent_bytes = 256 * 1024, .urgency = io::Watch::Urgency::kEveryTurn};
 constexpr size_t kMostStrangers = 2 * size_t{group::kMaxMembers};
 
 BankKeys keys_of(const Membership& membership) {
