@@ -159,7 +159,7 @@ So that test's one seed has little margin. Sparing also a link whose sender tell
 | Report | What we found |
 |---|---|
 | Seed 768061, a tiny spool | On 0.4.0 it never stopped: it delivered about two batches a second throughout. A bank had a long chain of batches, each with `after`, and repeated each refused one on its own timer of up to 1.5 s. So each waited for its predecessor's next try. With 0.1 s from when the banks hurry, the same run recovers in 35 s. The simulator keeps the 1.5 s, since less would ease `progress` for every seed. That seed now passes by the luck of its timing |
-| A gateway that keeps being paused never gives `422` | We tried letting only pauses of over 1 s void the rounds. With pauses of 0.7 s it then refused rightly, and went on for up to 1.4 s after the repair, though virtual links dial at once. That only moves the line to 1 s, and to where a `422` could outlast a repair by more than the promised 2 s. A gateway cannot know what happened while it stood, so it keeps the `503` |
+| A gateway that keeps being paused never gives `422` | We tried letting only pauses of over 1 s void the rounds. With pauses of 0.7 s it then refused rightly, and went on for up to 1.4 s after the repair, though virtual links dial at once. That only moves the line to 1 s, and to where a `422` could outlast a repair by more than the promised 2 s. A gateway cannot know what happened while it stood, so it kept the `503`. [A later fix](bugs/paused-gateway-never-refuses.md) dates each proof |
 | Failed relays that answer every 10 s bring no `422` | Honest starved ones send the same, and must bring none |
-| A `422` after 9.9 s of an outage | Not reproduced. In 16 virtual runs a relay stalled, dropped, delayed or flipped, and was then cut off. None was refused in under 10 s |
+| A `422` after 9.9 s of an outage | Not reproduced. In 16 virtual runs a relay stalled, dropped, delayed or flipped, and was then cut off. None was refused in under 10 s. [Later runs found it](bugs/forgery-counts-as-silence.md) |
 | One delaying carrier held a batch for 7.6 s on links of 300 ms | Not reproduced. Of 4,000 batches after idle times on virtual time, none waited over 1.92 s to be accepted, on a round trip of 1.8 s. We did not try real processes |

@@ -14,4 +14,4 @@ The same 800 mixes now have 34 looks with a late `202` of this kind, where they 
 If the peer's own relays let no answer through, and say that it gives none, the sender has the same history as when the peer hangs. Batches for such a peer must be spooled. They are not sent.
 `ThreeRoutes.AreRefusedThoughThePeersOwnRelaysAllDrop` shows it. A peer that answers traces and no poll for 10 s is also `peer_down`, as a gateway that has stopped serving must be.
 
-Two other mixes at z = 0 accepted a batch 3.4 and 3.6 s after the break, where 3 s are promised. We did not trace those.
+Two other mixes at z = 0 accepted a batch 3.4 and 3.6 s after the break, where 3 s are promised. [That has its own cause](flippers-get-batches-accepted.md).

@@ -7,4 +7,4 @@
 - **Test.** `HardTimes.NorAfterTheSecondOfTwoSuchPauses`, with runs of 1 ms to 0.7 s. `StarvedSender.GetsItsBacklogAcross` guards the backlog.
 - **Cost.** A starved gateway with a backlog takes no new batch until a check ends within one of its turns, as an idle one already did.
 
-**Closed** by [the third answer](../not-known-yet.md). A gateway that is never awake for long enough to prove the cut answers `503`: `HardTimes.NorIfThePausesBeganBeforeTheCutBroke`.
+**Closed** by [the third answer](../not-known-yet.md). A gateway that is never awake for long enough to prove the cut answers `503`, [for 20 s](paused-gateway-never-refuses.md): `HardTimes.NorIfThePausesBeganBeforeTheCutBroke`.

@@ -172,7 +172,7 @@ class EndpointCore final : public Endpoint, private Site {
 
   [[nodiscard]] SessionState state_without_sender(NodeId to) const {
     const auto earlier = to_start_again_.find(to);
-    const bool refused = earlier != to_start_again_.end() && earlier->second.rounds.has_failed(health_.awake_since());
+    const bool refused = earlier != to_start_again_.end() && earlier->second.refuses(health_, context_.now());
     return unstarted_.contains(to) && !refused ? SessionState::kDegraded : SessionState::kInfeasible;
   }
 

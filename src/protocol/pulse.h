@@ -21,6 +21,13 @@ class Pulse {
     return timer_.armed() && is_overdue() ? runtime_.now() + kTimeToCatchUp : awake_since_;
   }
 
+  /// A trace that left then has been answered.
+  void on_answer(Instant sent) {
+    if (!timer_.armed() || !is_overdue()) answered_ = std::max(answered_, sent);
+  }
+  /// When the newest left that was answered before the last pause. The process was dialling and reading until then.
+  [[nodiscard]] Instant in_touch_until() const { return timer_.armed() && is_overdue() ? answered_ : in_touch_until_; }
+
  private:
   static constexpr Duration kInterval = 100ms;
   static constexpr Duration kLeastPause = 400ms;
@@ -33,13 +40,18 @@ class Pulse {
     timer_.set_after(kInterval);
   }
   void on_timer() {
-    if (is_overdue()) awake_since_ = runtime_.now() + kTimeToCatchUp;
+    if (is_overdue()) {
+      awake_since_ = runtime_.now() + kTimeToCatchUp;
+      in_touch_until_ = answered_;
+    }
     beat();
   }
 
   Runtime& runtime_;
   Instant beaten_;
   Instant awake_since_;
+  Instant answered_;
+  Instant in_touch_until_;
   Timer timer_;
 };
 

@@ -216,13 +216,18 @@ TEST(HardTimes, APauseOfTheSenderDoesNotJoinTwoStallsIntoOneProof) {
   }
 }
 
-/// It never runs for long enough to tell a dead relay from one that has yet to be dialled.
-void expect_doubt_through_pauses(StreamMesh& mesh) {
+/// It never runs for a whole round, so it is in doubt for 20 s, and then refuses in each of its turns.
+void expect_doubt_through_pauses(StreamMesh& mesh, Instant broken) {
+  const auto check = [&](Intake least_in_the_end) {
+    const Duration since = mesh.mesh.time.now() - broken;
+    EXPECT_GE(mesh.intake(), since < 25s ? Intake::kChecking : least_in_the_end) << since / 1ms;
+    EXPECT_LE(mesh.intake(), since < 20s ? Intake::kChecking : Intake::kRefusing) << since / 1ms;
+  };
   for (int pauses = 0; pauses < 40; ++pauses) {
     pause_sender(mesh);
-    ASSERT_EQ(mesh.intake(), Intake::kChecking) << pauses;
+    check(Intake::kChecking);
     mesh.mesh.time.run_for(100ms);
-    ASSERT_EQ(mesh.intake(), Intake::kChecking) << pauses;
+    check(Intake::kRefusing);
   }
   EXPECT_LE(ms_until(mesh, Intake::kRefusing), 1000);
 }
@@ -231,8 +236,9 @@ TEST(HardTimes, NorWhileTheSenderKeepsBeingPaused) {
   const DrawnNetwork id("a-r1 a-r2 a-r3 r1-b r2-b r3-b");
   StreamMesh mesh(id.network(), id.session());
   for (const char* relay : {"r1", "r2"}) mesh.kill(id[relay]);
+  const Instant broken = mesh.mesh.time.now();
   trickle(mesh, 4s);
-  expect_doubt_through_pauses(mesh);
+  expect_doubt_through_pauses(mesh, broken);
 }
 
 TEST(HardTimes, NorIfThePausesBeganBeforeTheCutBroke) {
@@ -240,11 +246,12 @@ TEST(HardTimes, NorIfThePausesBeganBeforeTheCutBroke) {
   StreamMesh mesh(id.network(), id.session());
   trickle(mesh, 1s);
   for (const char* relay : {"r1", "r2"}) mesh.kill(id[relay]);
+  const Instant broken = mesh.mesh.time.now();
   for (int pauses = 0; pauses < 2; ++pauses) {
     pause_sender(mesh);
     mesh.mesh.time.run_for(100ms);
   }
-  expect_doubt_through_pauses(mesh);
+  expect_doubt_through_pauses(mesh, broken);
 }
 
 TEST(HardTimes, NorAfterThePauseOfASenderWithABacklog) {

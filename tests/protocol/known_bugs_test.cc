@@ -40,19 +40,6 @@ class ThreeRoutes : public ::testing::Test {
   StreamMesh mesh{id.network(), id.session(), {}, 1, PacketFaults{}};
 };
 
-TEST_F(ThreeRoutes, AreRefusedInTheEndThoughTheGatewayKeepsBeingPaused) {
-  for (const char* relay : {"r1", "r2"}) mesh.kill(id[relay]);
-  bool has_refused = false;
-  for (int pauses = 0; pauses < 75; ++pauses) {
-    mesh.sender().node.pause();
-    run_for(700ms);
-    mesh.sender().node.resume();
-    run_for(100ms);
-    has_refused = has_refused || mesh.intake() == Intake::kRefusing;
-  }
-  known_bug("has_refused", [&] { EXPECT_TRUE(has_refused); });
-}
-
 TEST_F(ThreeRoutes, AreAcceptedAgainInTimeByAGatewayThatSeldomRuns) {
   for (const char* relay : {"r1", "r2"}) mesh.kill(id[relay]);
   trickle(mesh, 3s);
@@ -80,13 +67,6 @@ TEST_F(ThreeRoutes, AreInDoubtInTimeAfterALag) {
 TEST_F(ThreeRoutes, AreRefusedInTimeAfterALag) {
   break_cut_after_a_lag();
   known_bug("seconds_until", [&] { EXPECT_LE(seconds_until(Intake::kRefusing), 13); });
-}
-
-TEST_F(ThreeRoutes, KeepOneStateThoughALinkIsVeryNarrow) {
-  mesh.kill(id["r3"]);
-  mesh.mesh.set_width(id["r1"], id["r4"], 0.003);
-  mesh.run_traffic(30s, 4);
-  known_bug("states", [&] { EXPECT_LE(mesh.sender().states.size(), 4U); });
 }
 
 TEST_F(ThreeRoutes, CarryTheWholeSurplusOfAStarvedGateway) {

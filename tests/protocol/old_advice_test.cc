@@ -52,5 +52,21 @@ TEST_F(OldAdvice, IsKeptAtItsNewPriceIfAllPricesMoveTogether) {
   EXPECT_NEAR(mesh.report().optimum_per_gb, 0.08, 1e-6);
 }
 
+/// The cheapest route is longer than a plan may be, so the gateway's own search finds none.
+TEST(AdviceAlone, GivesAPlanFromTheMomentOfANewMap) {
+  std::string drawing = "a-x1 x1-b a-y1 y1-b a-r0";
+  for (size_t relay = 0; relay < planner::kMaxPlanRelays; ++relay) drawing += fmt::format(" r{}-r{}", relay, relay + 1);
+  const DrawnNetwork id(drawing + fmt::format(" r{}-b", planner::kMaxPlanRelays));
+  StreamMesh mesh(id.network(), id.session());
+  mesh.publish([](network::Map& map) {
+    std::vector<network::Link> links = map.network.links();
+    for (network::Link& link : std::span(links).subspan(8)) link.price_per_gb = 1e-9;
+    map.network = {map.network.nodes(), links, map.network.sessions()};
+  });
+  EXPECT_TRUE(mesh.plan_uses(id["x1"]));
+  trickle(mesh, 1s);
+  EXPECT_TRUE(mesh.drain());
+}
+
 }  // namespace
 }  // namespace relaymesh::testing

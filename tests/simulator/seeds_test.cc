@@ -38,10 +38,7 @@ TEST(Overload, NorWhileHonestRelaysAreFarBehind) {
   known_bug("while it checks its routes", run, kRare);
 }
 
-TEST(UnheardPeer, IsSentNothingWhileNewBatchesAreTurnedAway) {
-  const auto run = [] { expect_to_pass("restraint", {751329, 754665}); };
-  known_bug("sent data while the cut was in doubt", run, kRare);
-}
+TEST(UnheardPeer, IsSentNothingWhileNewBatchesAreTurnedAway) { expect_to_pass("restraint", {751329, 754665}); }
 
 TEST(Overload, StallsNoSessionWithinZ) {
   known_bug("has delivered nothing", [] {

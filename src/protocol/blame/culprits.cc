@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kNameAfter = 2500ms;
 /// Links fail together if each was tested within this.
 constexpr Duration kTogether = 700ms;
+/// Twice as long as a link waits for a silent neighbour.
+constexpr Duration kLongestExcuse = 1min;
 
 /// What the links that count say against one relay.
 struct Charge {
@@ -146,8 +148,14 @@ std::set<NodeId> Suspects::named(const network::Map& map, const LinkRecords& rec
     if (when.last - when.first >= kNameAfter && wronged.contains(relay)) relays.insert(relay);
   }
   // One that is working off a backlog is behind with its other links too, and with taking back its reports.
+  // But that is one neighbour's word, which does not stand for ever against more than z others.
+  auto long_out = charges(map, records, [&](LinkEnds link, const LinkRecord& record) {
+    return has_lasted(link, record) && (record.fails_tests() || record.is_seen_out()) &&
+           now >= std::max({record.failing_since(), awake_since, record.moved()}) + kLongestExcuse;
+  });
   for (const auto& [link, record] : records) {
-    if (now < record.moved() + kLongestBacklog && !wronged.contains(link.to)) relays.erase(link.to);
+    const bool is_excused = now < record.moved() + kLongestBacklog && long_out[link.to].unanswered.size() <= z;
+    if (is_excused && !wronged.contains(link.to)) relays.erase(link.to);
   }
   std::erase_if(relays, [&](NodeId relay) { return map.enrolment(relay).draining && !wronged.contains(relay); });
   return relays;

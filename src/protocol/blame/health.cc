@@ -114,6 +114,7 @@ bool Health::fail(LinkEnds link, LinkFault fault, Instant sent, wire::NextLink s
   if (record == nullptr) return false;
   const bool repeats = record->fails_tests() && record->fault() == fault && sent >= record->failing_since();
   if (!record->on_failure(fault, seen, sent, runtime_.now())) return false;
+  if (!is_outage(fault)) spoilt_ = runtime_.now();
   // A bank that acknowledges on this link, and has answered the same question by another, is not the one at fault.
   const auto bank = banks_.find(link.to);
   if (fault == LinkFault::kSilent && seen == wire::NextLink::kUp && bank != banks_.end() &&
@@ -126,6 +127,7 @@ bool Health::fail(LinkEnds link, LinkFault fault, Instant sent, wire::NextLink s
 }
 
 void Health::answered(LinkEnds link, Instant sent) {
+  pulse_.on_answer(sent);
   const auto found = records_.find(link);
   if (found == records_.end()) return;
   if (found->second.is_failing()) expiry_timer_.set_within(kTidyAfter);
@@ -305,6 +307,14 @@ Findings Health::proved() const {
   Findings findings;
   for (const auto& [link, failed] : tested()) {
     if (const std::optional<Instant> moment = records_.at(link).proved()) findings[link] = *moment;
+  }
+  return findings;
+}
+
+Findings Health::proved_despite_pauses() const {
+  Findings findings = proved();
+  for (auto& [link, moment] : findings) {
+    if (link.from == keyring_.self() && moment < awake_since()) moment = std::min(moment, pulse_.in_touch_until());
   }
   return findings;
 }

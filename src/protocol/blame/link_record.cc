@@ -70,7 +70,8 @@ bool LinkRecord::on_failure(LinkFault fault, wire::NextLink seen, Instant sent, 
     unanswered_since_ = proved_ = std::nullopt;
   }
   if (!is_outage(fault) && wrong_ != LinkFault::kCorrupt) wrong_ = fault;
-  if (!unanswered_since_ || sent > failed_ + kMostTestGap) unanswered_since_ = now;
+  if (sent > failed_ + kMostTestGap) unanswered_since_.reset();
+  if (is_outage(fault) && !unanswered_since_) unanswered_since_ = now;
   seen_out_ = fault == LinkFault::kDown || seen == wire::NextLink::kSilent;
   unacknowledged_tests_ = seen == wire::NextLink::kUp && fault != LinkFault::kDown ? 0 : unacknowledged_tests() + 1;
   failed_ = sent;

@@ -40,4 +40,17 @@ class Rounds {
   std::optional<Instant> failed_;  ///< When the one that failed began.
 };
 
+/// For a gateway that is never awake for a whole round. No pause voids this one, so it takes far longer, and its
+/// failure stands only while the newest findings are fresh.
+class LongRound {
+ public:
+  void advance(const Findings& findings, const BreaksCut& breaks_cut, Instant now);
+
+  [[nodiscard]] bool has_failed(Instant now) const { return now < failed_until_; }
+
+ private:
+  std::map<LinkEnds, Instant> found_;  ///< Since when each has been among the findings.
+  Instant failed_until_ = Instant::min();
+};
+
 }  // namespace relaymesh::protocol

@@ -288,7 +288,9 @@ Standing assess(const planner::PricedGraph& whole, const Situation& situation, c
   const Findings proved = health.proved();
   standing.rounds = before.rounds;
   standing.rounds.advance(proved, breaks_cut, health.awake_since(), now);
-  if (standing.rounds.has_failed(health.awake_since())) standing.state = SessionState::kInfeasible;
+  standing.long_round = before.long_round;
+  standing.long_round.advance(health.proved_despite_pauses(), breaks_cut, now);
+  if (standing.refuses(health, now)) standing.state = SessionState::kInfeasible;
   // Reports may point to links that no test can reach. The proof must come from those that tests have reached.
   const LinkSet sure = failed_since(proved, Instant::min());
   standing.to_bear_out = borne_out.failures.closed_links;

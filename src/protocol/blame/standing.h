@@ -32,6 +32,11 @@ struct Standing {
   bool outlasts_queues = false;
   /// Of the links that are proved not to be merely slow. The session is infeasible once one has failed.
   Rounds rounds;
+  LongRound long_round;
+
+  [[nodiscard]] bool refuses(const Health& health, Instant now) const {
+    return rounds.has_failed(health.awake_since()) || long_round.has_failed(now);
+  }
 };
 
 struct Situation {

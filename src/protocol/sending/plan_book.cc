@@ -127,6 +127,7 @@ Status PlanBook::advise(const planner::Advice& advice) {
   if (candidates.empty() || (!map_is_feasible_ && std::ranges::none_of(candidates, meets_the_cut_condition))) return {};
   map_is_feasible_ = true;
   preferred_ = std::move(candidates);
+  if (usable_.empty()) std::ranges::copy_if(preferred_, std::back_inserter(usable_), meets_the_cut_condition);
   for (const auto& candidate : preferred_) candidate->has_room.reset();
   refined_.clear();
   reviewed_version_.reset();

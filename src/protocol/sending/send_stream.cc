@@ -126,6 +126,14 @@ std::optional<Arrival> SendStream::acknowledge(const wire::Ack& ack, Instant now
   return newest;
 }
 
+std::optional<Instant> SendStream::fruitless_since() const {
+  std::optional<Instant> since;
+  if (const Flight* first = first_flight())
+    since = first->sendings > 1 ? first->first_sent : std::max(first->first_sent, first->moved_up);
+  if (const Flight* lost = first_lost()) since = std::min(since.value_or(Instant::max()), lost->first_sent);
+  return since;
+}
+
 void SendStream::on_undecodable(wire::PlanId plan, uint64_t generation) {
   for (auto& [offset, flight] : flights_)
     flight.is_undecodable |= flight.plan == plan && flight.generation == generation;

@@ -124,6 +124,9 @@ class SendStream {
     return first != nullptr && first->first_sent >= newest_arrival_sent_ ? first : nullptr;
   }
 
+  /// Since when the oldest part has been out, not counting its time in a queue that moved.
+  [[nodiscard]] std::optional<Instant> fruitless_since() const;
+
   /// Whether something that was sent after this flight has arrived.
   [[nodiscard]] bool is_overtaken(const Flight& flight) const { return flight.sent < newest_arrival_sent_; }
 

@@ -16,6 +16,8 @@ constexpr Duration kFollowUpFor = 1500ms;
 constexpr Duration kWordInterval = 320ms;
 /// A test may meet an attacker that is just leaving, or a relay that stalls for a moment. The next ones show that.
 constexpr Duration kPassingDoubt = 500ms;
+/// No batch may be accepted 3 s after a cut breaks, and the first to meet the break may leave some time after it.
+constexpr Duration kLongFruitless = 2400ms;
 /// A session with traffic looks at the time this often, and takes a much longer gap for a pause of its gateway.
 constexpr Duration kLookEvery = 500ms;
 constexpr Duration kLongPause = 2s;
@@ -39,13 +41,14 @@ Sender::Sender(Services& services, PlanningTurns& turns, const network::Session&
       review_timer_(context_.runtime, [this] { review(learned_); }),
       word_timer_(context_.runtime, [this] { turns_.run_or_wait(word_timer_, haste(), [this] { seek_word(); }); }),
       survey_timer_(context_.runtime,
-                    [this] { turns_.run_or_wait(survey_timer_, Haste::kIdle, [this] { on_survey_timer(); }); }) {
+                    [this] { turns_.run_or_wait(survey_timer_, Haste::kIdle, [this] { on_survey_timer(); }); }),
+      state_timer_(context_.runtime, [this] { announce_state(); }) {
   session_.standing = std::move(standing);
   session_.written = checked_ = context_.now() - kBusyFor;
   session_.on_write = [this] { check_if_stale(); };
   session_.holds_batches = [this] {
     return session_.standing.holds_batches || awaits_first_verdict() || session_.awaits_check() ||
-           warning_.holds(session_) || caller_.presence() == Presence::kDown;
+           warning_.holds(session_) || caller_.presence() == Presence::kDown || is_out_of_reach();
   };
   route_check_.on_ended = [this] {
     session_.services.on_checked(session_.peer);
@@ -246,6 +249,14 @@ void Sender::set_standing(Standing standing) {
     route_check_.on_doubt_ended();
   }
   has_been_within_surplus_ = has_been_within_surplus_ || !standing.exceeded_since;
+  if (session_.standing.holds_batches || standing.holds_batches) held_ = context_.now();
+  if (since && session_.services.health.last_heard(session_.peer) > *since + kPassingDoubt) heard_in_doubt_ = held_;
+  std::vector<LinkEnds> lacked;
+  for (const LinkId id : standing.to_restore.closed_links)
+    lacked.push_back({context_.network().link(id).from, context_.network().link(id).to});
+  if (!lacked.empty()) relapses_.on_shortfall(std::move(lacked), context_.now());
+  if (standing.state == SessionState::kProtected) relapses_.on_recovery(context_.now());
+  if (relapses_.expects_one(context_.now())) state_timer_.set(relapses_.until());
   session_.standing = std::move(standing);
 }
 
@@ -296,7 +307,8 @@ bool Sender::check_while_idle() {
 
 bool Sender::check_ahead(Duration soon) {
   const Duration round_trip = session_.routes.round_trip();
-  if (round_trip < kFar || !transmitter_ || state() != SessionState::kProtected || awaits_its_turn()) return false;
+  if (round_trip < kFar || !transmitter_ || momentary_state() != SessionState::kProtected || awaits_its_turn())
+    return false;
   const Instant heard = session_.routes.heard_by(book().session().z + 1);
   const Instant shown = heard > resumed_ + kLookEvery ? heard - round_trip : Instant::min();
   if (!route_check_.lapses_by(context_.now() + round_trip + soon, shown)) return false;
@@ -327,7 +339,7 @@ void Sender::check_if_stale() {
 }
 
 bool Sender::refuses() const {
-  return !book().map_is_feasible() || session_.standing.rounds.has_failed(session_.services.health.awake_since());
+  return !book().map_is_feasible() || session_.standing.refuses(session_.services.health, context_.now());
 }
 
 bool Sender::is_out_of_reach() const {
@@ -346,13 +358,26 @@ bool Sender::awaits_first_verdict() const {
   return !has_been_within_surplus_ && (book().has_yet_to_weigh_failures() || route_check_.awaits_tests());
 }
 
+bool Sender::may_still_be_cut_off() const {
+  return caller_.presence() == Presence::kMissed && session_.standing.exceeded_since &&
+         context_.now() < heard_in_doubt_ + kLongestStall;
+}
+
+bool Sender::may_all_be_spoilt() const {
+  const Instant now = context_.now();
+  const std::optional<Instant> since = transmitter_->fruitless_since();
+  return since && now >= *since + kLongFruitless && now < session_.services.health.last_spoilt() + kLongFruitless &&
+         now < std::max(*since, held_) + kLongestStall;
+}
+
 Intake Sender::intake() {
   if (refuses()) return Intake::kRefusing;
   if (session_.standing.in_doubt_since || is_out_of_reach() || awaits_first_verdict())
     return is_checking_routes() ? Intake::kChecking : Intake::kWaiting;
+  if (may_still_be_cut_off()) return Intake::kWaiting;
   if (!transmitter_ || caller_.misses_peer()) return Intake::kOpen;
   check_if_stale();
-  if (route_check_.is_awaited()) return Intake::kWaiting;
+  if (route_check_.is_awaited() || may_all_be_spoilt()) return Intake::kWaiting;
   if (!route_check_.gave_up_too_soon()) return Intake::kOpen;
   // Either the peer answers, or it comes to be missed.
   caller_.poll();
@@ -376,20 +401,30 @@ void Sender::seek_word() {
   const bool unsure = book().falls_short() || session_.services.health.wants_word_from(session_.peer);
   if (!unsure || caller_.misses_peer()) return;
   caller_.poll();
-  if (session_.standing.exceeded_since && session_.services.health.wants_answer_from(session_.peer))
+  // Only answers by its other links show a gateway that keeps being paused that it could have heard the failed ones.
+  const std::optional<Instant>& doubted = session_.standing.in_doubt_since;
+  const bool is_kept_in_doubt =
+      doubted && context_.now() > *doubted + kLongestStall && context_.now() < session_.services.health.awake_since();
+  if (is_kept_in_doubt ||
+      (session_.standing.exceeded_since && session_.services.health.wants_answer_from(session_.peer)))
     session_.services.auditor.trace_routes(session_.peer, session_.routes.usual(), true);
   word_timer_.set_after(kWordInterval);
 }
 
 void Sender::announce_state() {
   reviewed_ = context_.now();
-  const SessionState now = state();
-  if (std::exchange(announced_, now) == now) return;
-  session_.services.owner.on_session_state(session_.peer, now);
-  if (transmitter_) transmitter_->start_afresh();
+  if (const SessionState now = state(); std::exchange(announced_, now) != now)
+    session_.services.owner.on_session_state(session_.peer, now);
+  if (const SessionState now = momentary_state(); std::exchange(momentary_, now) != now && transmitter_)
+    transmitter_->start_afresh();
 }
 
 SessionState Sender::state() const {
+  const SessionState state = momentary_state();
+  return state == SessionState::kProtected && relapses_.expects_one(context_.now()) ? SessionState::kDegraded : state;
+}
+
+SessionState Sender::momentary_state() const {
   if (refuses()) return SessionState::kInfeasible;
   const bool is_protected = session_.standing.state == SessionState::kProtected;
   // A cut that is in doubt explains why the peer does not answer.
@@ -415,6 +450,9 @@ void Sender::on_ack(const wire::Ack& ack) {
 }
 
 void Sender::on_presence() {
+  // It may be heard over links that carry nothing the other way.
+  if (std::exchange(missed_peer_, caller_.misses_peer()) && caller_.presence() == Presence::kHeard && transmitter_)
+    route_check_.on_doubt_ended();
   announce_state();
   if (!book().falls_short()) return;
   assessed_version_ = 0;
@@ -453,6 +491,7 @@ void Sender::describe_cut(SessionReport& report) const {
     const LinkRecord* record = session_.services.health.find({link.from, link.to});
     if (record != nullptr && record->is_overflowing(context_.now())) report.cut_links.push_back({link.from, link.to});
   }
+  if (report.cut_links.empty() && report.state != momentary_state()) report.cut_links = relapses_.links();
   report.cut_has_failed = book().falls_short() || !report.cut_links.empty();
   if (report.cut_has_failed && report.state == SessionState::kProtected) report.state = SessionState::kDegraded;
 }

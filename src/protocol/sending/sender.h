@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/sending/cut_warning.h"
+#include "protocol/sending/relapses.h"
 #include "protocol/sending/route_check.h"
 #include "protocol/sending/transmitter.h"
 
@@ -68,13 +69,19 @@ class Sender final : private Caller::Listener {
   }
   [[nodiscard]] bool has_more_to_send() const { return transmitter_ && transmitter_->has_more_to_send(); }
   [[nodiscard]] Hold held_by() const;
-  /// A refusal does not outlast a pause of the gateway, in which the failures may have ended.
+  /// As `state`, but also `kProtected` between relapses.
+  [[nodiscard]] SessionState momentary_state() const;
   [[nodiscard]] bool refuses() const;
   /// The peer is unheard, tests on the way to it fail, and no relay says that it has gone.
   [[nodiscard]] bool is_out_of_reach() const;
   [[nodiscard]] bool is_checking_routes() const;
   /// It began among failures, and has yet to learn whether they break its cut.
   [[nodiscard]] bool awaits_first_verdict() const;
+  /// One relay says that the peer has gone, but it was heard across the same broken cut a moment ago.
+  [[nodiscard]] bool may_still_be_cut_off() const;
+  /// Nothing has arrived for long, and symbols are being spoilt. Such a relay lets some checks and tests pass by
+  /// chance.
+  [[nodiscard]] bool may_all_be_spoilt() const;
   void set_standing(Standing standing);
   void describe_cut(SessionReport& report) const;
   void find_lost_relays();
@@ -104,15 +111,20 @@ class Sender final : private Caller::Listener {
   std::optional<Transmitter> transmitter_;
   RouteCheck route_check_;
   CutWarning warning_;
+  Relapses relapses_;
+  SessionState momentary_ = SessionState::kProtected;
   SessionState announced_ = SessionState::kProtected;
   uint64_t assessed_version_ = 0;
   Instant reviewed_;
   Instant checked_;
   Instant surveyed_;
   Instant looked_;
-  Instant resumed_;  ///< From the last pause, or idle time.
+  Instant heard_in_doubt_ = Instant::min();  ///< The last moment of a doubt in which the peer was heard.
+  Instant held_;                             ///< When its standing last held batches.
+  Instant resumed_;                          ///< From the last pause, or idle time.
   /// The ends of the links that must be restored, to which there is no other way.
   std::set<NodeId> lost_relays_;
+  bool missed_peer_ = false;
   bool is_carried_over_ = false;
   bool has_been_within_surplus_ = false;
   Stage stage_ = Stage::kPlans;  ///< Where the next review starts.
@@ -121,6 +133,7 @@ class Sender final : private Caller::Listener {
   Timer review_timer_;
   Timer word_timer_;
   Timer survey_timer_;
+  Timer state_timer_;
   Lifetime searching_;
 };
 
