@@ -6,6 +6,7 @@
 #include "base/node_table.h"
 #include "io/acceptor.h"
 #include "io/log.h"
+#include "io/name_lookup.h"
 #include "io/time_slice.h"
 #include "link/neighbour.h"
 #include "wire/messages.h"
@@ -19,6 +20,18 @@ constexpr Duration kBlockedAfter = 5s;
 constexpr Duration kCheckEvery = 1s;
 constexpr Duration kRefusalMemory = 10min;
 
+Result<std::shared_ptr<UdpSocket>> listen_on(const std::string& address, const std::vector<SocketAddress>& candidates,
+                                             bool offload) {
+  Result<std::shared_ptr<UdpSocket>> socket;
+  for (const SocketAddress& local : candidates) {
+    socket = UdpSocket::listen(local, offload);
+    if (socket || socket.error().message == std::strerror(EADDRINUSE)) break;
+  }
+  if (socket) return socket;
+  return fail("cannot listen on {}: {}. Check that the address is this machine's, and that the UDP port is free",
+              address, socket.error().message);
+}
+
 /// `0.0.0.0` means every address, so it takes IPv6 too unless the map's address for the node is one of IPv4.
 Result<std::shared_ptr<UdpSocket>> open_listening(const LinkOptions& options, const std::string& in_map) {
   const std::string& chosen = options.listen.empty() ? in_map : options.listen;
@@ -30,14 +43,7 @@ Result<std::shared_ptr<UdpSocket>> open_listening(const LinkOptions& options, co
     RM_ASSIGN(const auto any, resolve("[::]:0", Lookup::kNumericOnly));
     candidates.insert(candidates.begin(), any.front().with_port(candidates.front().port()));
   }
-  Result<std::shared_ptr<UdpSocket>> socket;
-  for (const SocketAddress& local : candidates) {
-    socket = UdpSocket::listen(local, options.offload);
-    if (socket || socket.error().message == std::strerror(EADDRINUSE)) break;
-  }
-  if (socket) return socket;
-  return fail("cannot listen on {}: {}. Check that the address is this machine's, and that the UDP port is free",
-              address, socket.error().message);
+  return listen_on(address, candidates, options.offload);
 }
 
 class NodeLinks final : public UdpLinks {
@@ -50,7 +56,8 @@ class NodeLinks final : public UdpLinks {
                  .incarnation = static_cast<uint64_t>(wire::draw_incarnation(started_, loop.random())),
                  .listening = std::move(listening),
                  .on_stranger = [this](const Arrival& arrival, const Flow& flow) { on_stranger(arrival, flow); }},
-        check_(loop, [this] { check_blocked(); }) {
+        check_(loop, [this] { check_blocked(); }),
+        listen_again_(loop, [this] { follow_own_address(); }) {
     commons_.threads.resize(commons_.options.threads);
   }
 
@@ -71,7 +78,7 @@ class NodeLinks final : public UdpLinks {
   void set_map(network::MapPtr map, network::Credentials credentials) override {
     const std::string old_address = own_address();
     commons_.keyring = protocol::Keyring(std::move(map), std::move(credentials));
-    if (own_address() != old_address && !own_address().empty() && commons_.options.member == 0) follow_own_address();
+    if (own_address() != old_address && commons_.options.member == 0) follow_own_address();
     if (commons_.listener != nullptr) follow_map();
   }
 
@@ -140,27 +147,56 @@ class NodeLinks final : public UdpLinks {
 
   /// Links that are up keep their own sockets.
   void follow_own_address() {
+    listen_again_.cancel();
+    own_lookup_.reset();
+    if (own_address().empty()) return;
     if (!commons_.options.listen.empty()) {
       log_warning("listen_unchanged", {{"listen", commons_.options.listen},
                                        {"address", own_address()},
                                        {"reason", "the map gives this node a new address: check that it leads here"}});
       return;
     }
-    auto socket = open_listening(commons_.options, own_address());
-    if (!socket) return log_error("listen_failed", {{"reason", socket.error().message}});
+    if (const auto numeric = resolve(own_address(), Lookup::kNumericOnly)) return move_to(socket_for(*numeric));
+    own_lookup_.emplace(commons_.loop, own_address(), [this](const auto& found) {
+      move_to(found ? socket_for(*found) : tl::unexpected(found.error()));
+    });
+  }
+
+  /// No new socket can take a port that links still use.
+  Result<std::shared_ptr<UdpSocket>> socket_for(const std::vector<SocketAddress>& candidates) {
+    std::erase_if(listened_, [this](const auto& old) { return old.expired() || old.lock() == commons_.listening; });
+    listened_.push_back(commons_.listening);
+    for (const auto& old : listened_) {
+      auto socket = old.lock();
+      if (socket && std::ranges::count(candidates, socket->flow().local) > 0) return socket;
+    }
+    return listen_on(own_address(), candidates, commons_.options.offload);
+  }
+
+  void move_to(Result<std::shared_ptr<UdpSocket>> socket) {
+    if (!socket) {
+      const std::string& reason = socket.error().message;
+      if (std::exchange(listen_failure_, reason) != reason) log_error("listen_failed", {{"reason", reason}});
+      return listen_again_.set_after(kCheckEvery);
+    }
+    listen_failure_.clear();
     watch_.reset();
     commons_.listening = std::move(*socket);
+    choose_home();
     if (commons_.listener != nullptr) watch_listening();
     log_info("listening", {{"address", own_address()}});
   }
 
-  void follow_map() {
-    const network::Map& map = commons_.map();
+  void choose_home() {
     const SocketAddress& local = commons_.listening->flow().local;
     const auto in_map = resolve(own_address(), Lookup::kNumericOnly);
     commons_.home = !local.is_wildcard() ? local : in_map ? std::optional(in_map->front()) : std::nullopt;
     if (commons_.options.member != 0) commons_.home.reset();
+  }
 
+  void follow_map() {
+    const network::Map& map = commons_.map();
+    choose_home();
     std::vector<NodeId> wanted = map.network.neighbours(commons_.self());
     std::erase_if(wanted, [&](NodeId id) {
       return map.enrolment(id).keys.empty() || map.enrolment(commons_.self()).keys.empty();
@@ -226,7 +262,11 @@ class NodeLinks final : public UdpLinks {
   std::set<std::string> refusals_;
   Instant forget_refusals_at_;
   bool logged_blocked_ = false;
+  std::vector<std::weak_ptr<UdpSocket>> listened_;
+  std::optional<NameLookup> own_lookup_;
+  std::string listen_failure_;
   Timer check_;
+  Timer listen_again_;
 };
 
 }  // namespace

@@ -137,6 +137,7 @@ Result<std::shared_ptr<UdpSocket>> UdpSocket::accept(const Flow& flow) const {
   set_option(made->socket_, SOL_SOCKET, SO_REUSEPORT, 1);
   if (bind(made->socket_.get(), flow.local.get(), flow.local.size) != 0) return system_error();
   RM_TRY(made->connect(flow.peer));
+  made->listening_ = shared_from_this();
   return made;
 }
 

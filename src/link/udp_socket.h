@@ -17,7 +17,7 @@ struct Flow {
 
 /// A node's listening socket, or one that is connected to one neighbour. Each of those has a buffer of its own and
 /// hears only its own ICMP, so no neighbour or stranger can crowd out another. Any thread may send or read.
-class UdpSocket {
+class UdpSocket : public std::enable_shared_from_this<UdpSocket> {
  public:
   /// What each socket asks for, both ways. The kernel doubles it, and packaging/sysctl.conf allows it.
   static constexpr int kWantedBufferBytes = 4 << 20;
@@ -36,7 +36,7 @@ class UdpSocket {
   /// From a new port, on the host of `from` if there is one.
   static Result<std::shared_ptr<UdpSocket>> dial(const SocketAddress& peer, const std::optional<SocketAddress>& from,
                                                  bool offload);
-  /// Takes a flow over from this listening socket.
+  /// Takes a flow over from this listening socket, which then stays open for as long.
   Result<std::shared_ptr<UdpSocket>> accept(const Flow& flow) const;
 
   UdpSocket(Descriptor socket, bool offload);
@@ -73,6 +73,7 @@ class UdpSocket {
   [[nodiscard]] int send_once(ByteView bytes, size_t each);
   void note_error(int error, size_t datagrams);
 
+  std::shared_ptr<const UdpSocket> listening_;
   Descriptor socket_;
   Flow flow_;
   bool offload_;

@@ -190,6 +190,33 @@ TEST(Paths, ANodeListensOnTheNewPortThatAMapGivesIt) {
   EXPECT_TRUE(mesh.until([&] { return a->up[kB]; }));
 }
 
+TEST(Paths, AndOnTheOldOneAgainThoughALinkStillUsesIt) {
+  LinkMesh mesh(2);
+  const auto b = mesh.start(kB);
+  auto a = mesh.start(kA, {}, "127.0.0.1:0");
+  ASSERT_TRUE(mesh.until([&] { return a->up[kB] && b->up[kA]; }));
+  const ReservedPort port;
+  for (const std::string& address : {port.address(), mesh.ports[index(kB)].address()}) {
+    mesh.map.enrolments[index(kB)].address = address;
+    mesh.publish(*b, kB);
+  }
+  a.reset();
+  a = mesh.start(kA, {}, "127.0.0.1:0");
+  EXPECT_TRUE(mesh.until([&] { return a->up[kB]; }));
+}
+
+TEST(Paths, AndOnOneThatWasTakenOnceItIsFree) {
+  LinkMesh mesh(2);
+  const auto b = mesh.start(kB);
+  const ReservedPort port;
+  auto holder = UdpSocket::listen(resolve(port.address(), Lookup::kNumericOnly)->front(), false).value();
+  mesh.map.enrolments[index(kB)].address = port.address();
+  mesh.publish(*b, kB);
+  holder.reset();
+  const auto a = mesh.start(kA, {}, "127.0.0.1:0");
+  EXPECT_TRUE(mesh.until([&] { return a->up[kB]; }));
+}
+
 TEST(Paths, ASecondNodeCannotShareThePort) {
   LinkMesh mesh(2);
   const auto a = mesh.start(kA);
