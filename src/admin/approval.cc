@@ -36,8 +36,8 @@ Status Signatory::check_vouched_for(const Map& previous) const {
   if (trusted || own.is_met_by(previous.approvals)) return {};
   for (const network::Handover& handover : previous.lineage.handovers) {
     const auto ballot = network::Ballot::of(previous.mesh, handover.version, handover.root, previous.lineage);
-    if (own.is_met_by(handover.approvals) && ballot.is_signed_by_all(handover.approvals) &&
-        network::check_authority(previous, {handover.quorum})) {
+    if (!operator_keys.outdate(handover) && own.is_met_by(handover.approvals) &&
+        ballot.is_signed_by_all(handover.approvals) && network::check_authority(previous, {handover.quorum})) {
       return {};
     }
   }

@@ -83,7 +83,7 @@ Status show_keys(const Options& options) {
   RM_ASSIGN(const auto operator_keys, node::read_operator_keys(options.operator_key_file));
   RM_ASSIGN(const Bytes bytes, read_file(options.map_file, network::kMaxSignedMapBytes));
   RM_ASSIGN(const network::Map map, network::verify_map(bytes, operator_keys));
-  RM_TRY(network::check_authority(map, {operator_keys.present}));
+  RM_TRY(network::check_authority(map, operator_keys.for_new_maps()));
   fmt::print("{}", node::to_text(network::keys_for_earlier_maps(map)));
   return {};
 }

@@ -61,16 +61,17 @@ Status check_last_quorums(const Map& map) {
   return check_met(handovers.back().quorum, "the new quorum", map);
 }
 
-bool has_handed_over(const Quorum& trusted, const Map& map) {
+bool has_handed_over(const OperatorKeys& trusted, const Map& map) {
   for (size_t place = map.lineage.handovers.size(); place-- > 0;) {
-    if (trusted.covers(map.lineage.quorum(place))) return is_agreed(map, place);
+    if (trusted.present.covers(map.lineage.quorum(place)))
+      return !trusted.outdate(map.lineage.handovers[place]) && is_agreed(map, place);
   }
   return false;
 }
 
 /// Whether the keys that `next` was verified with no longer lead to `held`.
 bool has_lost_trust(const Map& held, const Map& next) {
-  return !next.operator_keys.present.keys.empty() && !check_authority(held, {next.operator_keys.present});
+  return !next.operator_keys.present.keys.empty() && !check_authority(held, next.operator_keys.for_new_maps());
 }
 
 Status check_same_mesh(const Map& current, const Map& next) {
@@ -112,7 +113,7 @@ Status check_authority(const Map& map, const OperatorKeys& trusted) {
   const bool is_of_its_time = std::ranges::any_of(trusted.former, [&](const OperatorKeys::Former& former) {
     return map.version <= former.last_version && former.quorum.is_met_by(map.approvals);
   });
-  if (!is_of_its_time && !has_handed_over(trusted.present, map))
+  if (!is_of_its_time && !has_handed_over(trusted, map))
     RM_TRY(check_met(trusted.present, "the operator's quorum", map, trusted));
   // Last, so that a stranger's long lineage costs little.
   return check_handovers(map);

@@ -15,7 +15,8 @@ Status check_has_not_signed(const Map& map, const crypto::PublicKey& key);
 /// Whether the quorums that the map itself names have signed it, and each of its handovers. It passes if it names none.
 Status check_own_quorums(const Map& map);
 
-/// That, and also that `trusted` signed it, or that its handovers lead on from a quorum which `trusted` covers.
+/// That, and also that `trusted` signed it, or that its handovers lead on from a quorum which `trusted` covers, by one
+/// that `trusted` does not outdate.
 Status check_authority(const Map& map, const OperatorKeys& trusted);
 
 /// The reader's keys, and those that this verified map says signed before it. For reading earlier maps.

@@ -36,6 +36,19 @@ bool Quorum::covers(const Quorum& other) const {
   return other.threshold >= threshold && std::ranges::all_of(other.keys, [this](const auto& key) { return has(key); });
 }
 
+OperatorKeys OperatorKeys::for_new_maps() const {
+  OperatorKeys keys = *this;
+  for (Former& one : keys.former) one.quorum.threshold = one.quorum.keys.size() + 1;
+  return keys;
+}
+
+bool OperatorKeys::outdate(const Handover& handover) const {
+  return std::ranges::any_of(former, [&](const Former& one) {
+    return handover.version <= one.last_version &&
+           std::ranges::any_of(handover.quorum.keys, [&](const auto& key) { return one.quorum.has(key); });
+  });
+}
+
 OperatorKeys Lineage::as_keys() const {
   OperatorKeys keys{quorum(handovers.size())};
   for (size_t made = handovers.size(); made-- > 0;) keys.former.push_back({handovers[made].version - 1, quorum(made)});

@@ -57,6 +57,11 @@ struct OperatorKeys {
   std::vector<Former> former;
 
   static OperatorKeys only(const crypto::PublicKey& key) { return {{{key}}}; }
+
+  /// With former quorums that nothing meets. They still say who has been replaced.
+  [[nodiscard]] OperatorKeys for_new_maps() const;
+  /// Whether it handed the map to a quorum that has been replaced since. It then vouches for nothing.
+  [[nodiscard]] bool outdate(const Handover& handover) const;
 };
 
 /// Every handover of a mesh. Each map carries them all, so a reader can start from the keys of any time.

@@ -74,9 +74,7 @@ bool is_superseded(const MapSettings& settings, const network::Map& file, const 
 
 /// A role takes no map on the word of a former quorum.
 Result<network::OperatorKeys> present_keys(const MapSettings& settings) {
-  RM_ASSIGN(network::OperatorKeys keys, read_operator_keys(settings.operator_key_file));
-  keys.former.clear();
-  return keys;
+  return read_operator_keys(settings.operator_key_file).map(&network::OperatorKeys::for_new_maps);
 }
 
 }  // namespace

@@ -219,6 +219,26 @@ TEST_F(QuorumTest, ARetiredKeyCannotHandTheMapBackToItself) {
   EXPECT_EQ(offer(forged), 2);
 }
 
+TEST_F(QuorumTest, ThePresentFileStopsAReplacedKeyThoughItCoversTheFounders) {
+  const Bytes with_deputy = signed_by(after(v1, quorum("ab", 1)), "a");
+  const Bytes replaced = signed_by(after(with_deputy, quorum("ad", 1), 5), "a");
+  const OperatorKeys present = keys_for_earlier_maps(verify_map(replaced, first).value());
+  std::ignore = write("operator.pub", node::to_text(present));
+  const auto role_takes = [&](const Bytes& map) { return node::accept_map(settings, nullptr, Buffer::copy_of(map)); };
+  const Bytes in_its_time = signed_by(after(with_deputy), "b");
+  const Bytes handed_on = signed_by(after(with_deputy, quorum("x", 1)), "bx");
+  for (const Bytes& late : {signed_by(after(with_deputy, {}, 5), "b"), signed_by(after(handed_on, {}, 9), "x")}) {
+    EXPECT_FALSE(verify_map(late, present));
+    EXPECT_FALSE(role_takes(late));
+    EXPECT_FALSE((admin::Signatory{first.present, present}.check_vouched_for(inspect_map(late).value())));
+  }
+  EXPECT_TRUE(verify_map(in_its_time, present));
+  EXPECT_FALSE(role_takes(in_its_time));
+  const Bytes brought_back = signed_by(after(signed_by(after(replaced, quorum("b", 1)), "db")), "b");
+  EXPECT_TRUE(verify_map(brought_back, present));
+  EXPECT_TRUE(role_takes(brought_back));
+}
+
 /// Random chains of maps, judged by a model that knows only who really signed what.
 struct QuorumModelTest : QuorumTest {
   struct People {
