@@ -17,6 +17,8 @@ using std::chrono::days;
 
 /// How far past the period to look for the page that follows its last.
 constexpr days kLookAhead{100};
+/// How many versions in a row may have been skipped, or lost, between two maps that are kept.
+constexpr int kMostAbsentVersions = 100;
 /// No count is believed that would keep a link busy for a whole day at twice its capacity, or at this.
 constexpr double kLeastCapacityMbps = 1e4;
 
@@ -67,6 +69,22 @@ void widen(std::optional<Period>& period, Period more) {
   period = period ? Period{std::min(period->first, more.first), std::max(period->last, more.last)} : more;
 }
 
+/// The day on which a version between the two took the bank's last key, if one did.
+Day revoked_between(const network::Map& earlier, const network::Map* later, NodeId bank) {
+  if (later == nullptr || !later->enrolment(bank).keys.empty() || later->enrolment(bank).revocations.empty())
+    return Day::max();
+  const network::Revocation last =
+      std::ranges::max(later->enrolment(bank).revocations, {}, &network::Revocation::map_version);
+  const bool is_between = earlier.version < last.map_version && last.map_version < later->version;
+  return is_between && last.time != WallTime() ? node::day_of(last.time) : Day::max();
+}
+
+/// No set stands for every version.
+bool has_one_between(const std::set<uint64_t>* versions, const network::Map& earlier, const network::Map& later) {
+  if (versions == nullptr) return earlier.version + 1 < later.version;
+  return versions->upper_bound(earlier.version) != versions->lower_bound(later.version);
+}
+
 }  // namespace
 
 struct Ledger::Reading {
@@ -74,6 +92,7 @@ struct Ledger::Reading {
   Day today;
   std::map<NodeId, BankPages> banks;
   std::set<Day> days_with_pages;
+  std::set<uint64_t> versions_in_use;
   Findings findings;
 };
 
@@ -102,33 +121,44 @@ Result<const network::Map*> Ledger::map_of(uint64_t version) {
   return (maps_[version] = is_it ? std::make_shared<network::Map>(std::move(*old)) : nullptr).get();
 }
 
-// For each node, from the first to the last day of the period on which a map gave it a key and a session. The oldest
-// map that was kept stands for those before it.
-Result<std::vector<std::optional<Period>>> Ledger::days_in_session(Period period) {
+Result<const network::Map*> Ledger::map_beside(const network::Map& one, int step) {
+  uint64_t version = one.version;
+  for (int absent = 0; absent <= kMostAbsentVersions; ++absent) {
+    RM_ASSIGN(const network::Map* found, map_of(version += step));
+    if (found != nullptr || version == 0) return found;
+  }
+  return nullptr;
+}
+
+// For each node, from the first to the last day of the period on which a map gave it a key and a session. A map that
+// was kept stands for the lost ones before it. A version that is absent and was not in use was never published.
+Result<std::vector<std::optional<Period>>> Ledger::days_in_session(Period period, const std::set<uint64_t>* in_use) {
   std::vector<std::optional<Period>> spans(map().network.nodes().size());
-  Day until = Day::max();
+  const network::Map* later = nullptr;
   for (const network::Map* current = &map(); current != nullptr;) {
     Day since = node::day_of(current->signed_at);
     const network::Map* earlier = nullptr;
+    bool follows_lost_ones = false;
     if (since >= period.first || current->signed_at == WallTime()) {
-      RM_ASSIGN(earlier, map_of(current->version - 1));
-      if (earlier == nullptr && current->version > 1) since = period.first;
+      RM_ASSIGN(earlier, map_beside(*current, -1));
+      follows_lost_ones = earlier == nullptr ? current->version > 1 : has_one_between(in_use, *earlier, *current);
+      if (follows_lost_ones) since = earlier == nullptr ? period.first : node::day_of(earlier->signed_at);
     }
+    const Day until = later != nullptr ? node::day_of(later->signed_at) : Day::max();
     const Period in_force{std::max(since, period.first), std::min(until, period.last)};
     for (const network::Session& session : current->network.sessions()) {
       for (const NodeId bank : {session.from, session.to}) {
-        if (in_force.first <= in_force.last && !current->enrolment(bank).keys.empty())
-          widen(spans[index(bank)], in_force);
+        const Period enrolled{in_force.first, std::min(in_force.last, revoked_between(*current, later, bank))};
+        if (enrolled.first <= enrolled.last && !current->enrolment(bank).keys.empty())
+          widen(spans[index(bank)], enrolled);
         // A revoked key posts nothing, so its pages stay lost with the maps that accepted it.
         for (const network::Revocation& revocation : current->enrolment(bank).revocations) {
           const Period accepted{in_force.first, std::min(node::day_of(revocation.time), in_force.last)};
-          if (earlier == nullptr && current->version > 1 && accepted.first <= accepted.last)
-            widen(spans[index(bank)], accepted);
+          if (follows_lost_ones && accepted.first <= accepted.last) widen(spans[index(bank)], accepted);
         }
       }
     }
-    until = since;
-    current = earlier;
+    later = std::exchange(current, earlier);
   }
   return spans;
 }
@@ -192,7 +222,8 @@ Status Ledger::read_bank(NodeId bank, Reading& reading, const Take& take) {
       seen.marks.push_back({day, checked.page.place});
       reading.days_with_pages.insert(day);
       if (!checked.verified) widen(unverified, {day, day});
-      RM_ASSIGN(const network::Map* next, map_of(checked.map != nullptr ? checked.map->version + 1 : 0));
+      reading.versions_in_use.insert(checked.page.map_version);
+      RM_ASSIGN(const network::Map* next, checked.map != nullptr ? map_beside(*checked.map, 1) : nullptr);
       if (next != nullptr && next->signed_at != WallTime() && node::day_of(next->signed_at) + days(1) < day)
         widen(outdated, {day, day});
       note_peers(bank, checked.page, reading.banks);
@@ -238,15 +269,19 @@ Status Ledger::read_bank(NodeId bank, Reading& reading, const Take& take) {
 Result<Findings> Ledger::read(Period period, WallTime now, const Take& take) {
   const Day today = node::day_of(now);
   Reading reading{{period.first, std::min(period.last, today + node::kNewestPage)}, today};
-  RM_ASSIGN(const auto spans, days_in_session({period.first, std::min(period.last, today)}));
+  const Period past{period.first, std::min(period.last, today)};
+  // Only the pages tell which absent maps were in use, so they are read as if all had been.
+  RM_ASSIGN(auto spans, days_in_session(past, nullptr));
   for (size_t place = 0; place < spans.size(); ++place) {
     const auto bank = static_cast<NodeId>(place);
     if (map().network.is_relay(bank)) continue;
     reading.banks[bank].in_session = spans[place];
     RM_TRY(read_bank(bank, reading, take));
   }
-  for (const auto& [bank, pages] : reading.banks) {
-    if (map().network.is_relay(bank)) continue;
+  RM_ASSIGN(spans, days_in_session(past, &reading.versions_in_use));
+  for (auto& [bank, pages] : reading.banks) {
+    if (!map().network.has(bank) || map().network.is_relay(bank)) continue;
+    pages.in_session = spans[index(bank)];
     const Findings gaps = find_gaps(pages, reading.period, now, reading.days_with_pages);
     const std::string& name = map().network.node(bank).name;
     for (const std::string& lack : gaps.lacks) reading.findings.lacks.push_back(fmt::format("{}: {}", name, lack));

@@ -42,7 +42,9 @@ class Ledger {
   Ledger(Get get, network::Map newest);
 
   Result<const network::Map*> map_of(uint64_t version);
-  Result<std::vector<std::optional<Period>>> days_in_session(Period period);
+  /// The nearest that was kept, in the direction of `step`.
+  Result<const network::Map*> map_beside(const network::Map& one, int step);
+  Result<std::vector<std::optional<Period>>> days_in_session(Period period, const std::set<uint64_t>* in_use);
   Result<std::vector<CheckedPage>> pages_of(NodeId bank, node::Day day, std::vector<std::string>& faults);
   [[nodiscard]] Result<CheckedPage> open_page(NodeId bank, node::Day day, ByteView signed_page) const;
   Status read_bank(NodeId bank, Reading& reading, const Take& take);

@@ -95,6 +95,15 @@ TEST_F(BillTest, NotesABankThatKeepsToAnOldMapsPrices) {
   }
 }
 
+TEST_F(BillTest, AlsoIfTheVersionBetweenWasNeverPublished) {
+  post(kEast, page());
+  network::Map dearer = map(3, 0.5);
+  dearer.signed_at = day - days(2);
+  publish(dearer);
+  east();
+  EXPECT_THAT(findings.notes, ::testing::Contains(HasSubstr("east: pages of 2027-01-31 have the prices of a map")));
+}
+
 TEST_F(BillTest, CountsAFormerKeysPagesButNoForgedOrRepeatedOnes) {
   post(kEast, page(), &stranger);
   EXPECT_EQ(east().sent.bytes, 0);
@@ -139,6 +148,23 @@ TEST_F(BillTest, LacksABankWithNoPageUnlessItHadNoSession) {
   first.enrolments[0] = {};
   publish(first);
   EXPECT_THAT(lacks(), IsEmpty());
+}
+
+TEST_F(BillTest, LacksNoDayBeforeABankJoinedUnlessALostMapWasInUse) {
+  network::Map first = map(1);
+  first.signed_at = day - days(90);
+  first.enrolments[0] = {};
+  publish(first);
+  network::Map joined = map(3);
+  joined.signed_at = day + days(1);
+  publish(joined);
+  EXPECT_THAT(lacks(), IsEmpty());
+
+  node::LedgerPage under_a_lost_map = page();
+  ++under_a_lost_map.id;
+  under_a_lost_map.map_version = 2;
+  post(kWest, under_a_lost_map);
+  EXPECT_THAT(lacks(), ::testing::Contains("east: it has no page for 2027-01-28 to 2027-01-31"));
 }
 
 TEST_F(BillTest, LacksARevokedBanksDaysThoughTheMapsThatHadItsKeyAreLost) {
