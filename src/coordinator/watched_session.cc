@@ -27,11 +27,8 @@ Costs& Costs::operator+=(const Costs& other) {
 }
 
 WatchedSession::WatchedSession(node::SessionStatus status, Instant now, bool from_its_start, const Prices& prices)
-    : status_(std::move(status)),
-      heard_(now),
-      last_progress_(now),
-      oldest_pending_since_(now - status_.oldest_pending),
-      seen_moving_(!has_backlog()) {
+    : status_(std::move(status)), heard_(now), last_progress_(now), seen_moving_(!has_backlog()) {
+  follow_ages();
   if (from_its_start) spend(static_cast<double>(status_.delivered_bytes) / 1e9, status_.dollars, 0, prices);
 }
 
@@ -63,11 +60,20 @@ void WatchedSession::follow(node::SessionStatus status, const SessionTotals& ear
     last_progress_ = now;
     seen_moving_ = true;
   }
-  // A restarted gateway does not know how long its batches have waited.
-  const bool same_oldest = was.pending_batches > 0 && is.pending_batches > 0 && !got_receipts;
-  oldest_pending_since_ = std::min(now - status.oldest_pending, same_oldest ? oldest_pending_since_ : now);
   status_ = std::move(status);
   heard_ = now;
+  follow_ages();
+}
+
+void WatchedSession::follow_ages() {
+  if (status_.pending.empty() && has_backlog())
+    status_.pending = {{"", status_.backlog.receipted_seq, status_.backlog.pending_batches, status_.oldest_pending}};
+  auto before = std::exchange(ages_, {});
+  oldest_pending_since_ = heard_;
+  for (const node::PendingBatches& pending : status_.pending) {
+    ages_.insert(before.extract(pending.channel));
+    oldest_pending_since_ = std::min(oldest_pending_since_, ages_[pending.channel].look(pending, heard_));
+  }
 }
 
 double WatchedSession::count_progress(double delivered, double acknowledged) {

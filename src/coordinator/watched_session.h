@@ -1,6 +1,6 @@
 #pragma once
 
-#include "node/status.h"
+#include "node/backlog_age.h"
 
 namespace relaymesh::coordinator {
 
@@ -61,12 +61,15 @@ class WatchedSession {
  private:
   /// Returns the bytes that moved, each counted once, whether the transport or a receipt tells of it first.
   double count_progress(double delivered, double acknowledged);
+  /// A gateway that has restarted, or a new owner, does not know how long its batches have waited.
+  void follow_ages();
   void spend(double gb, double dollars, double seconds, const Prices& prices);
 
   node::SessionStatus status_;
   Instant heard_;
   Instant last_progress_;
   Instant oldest_pending_since_;
+  std::map<std::string, node::BacklogAge> ages_;  ///< By channel.
   bool seen_moving_;
   /// Delivered less acknowledged, in this backlog: the part of a large batch that has already crossed.
   double ahead_of_receipts_ = 0;

@@ -1,5 +1,6 @@
 #include "node/status.h"
 
+#include "base/channel_id.h"
 #include "base/codec_parts.h"
 #include "base/extensions.h"
 #include "group/types.h"
@@ -17,7 +18,7 @@ constexpr double kMaxAmount = 1e15;
 constexpr uint64_t kMaxSpan = uint64_t{1} << 52;
 constexpr int64_t kMaxClockLead = int64_t{1} << 40;
 
-enum SessionTag : uint8_t { kSpoolIsFull = 1 };
+enum SessionTag : uint8_t { kSpoolIsFull = 1, kPending };
 enum StatusTag : uint8_t { kAnsweringMembers = 1 };
 
 /// Each item goes inside a length, so that it can grow.
@@ -61,6 +62,14 @@ void write_suspect(Writer& out, const protocol::Suspect& suspect) {
   write_list(out.varint(index(suspect.relay)), suspect.evidence, write_evidence);
 }
 
+void write_pending(Writer& out, const PendingBatches& pending) {
+  write_span(out.text(pending.channel).varint(pending.receipted_seq).varint(pending.count), pending.oldest);
+}
+
+PendingBatches read_pending(Reader& in) {
+  return {read_text(in, kMaxChannelNameBytes), in.varint(INT64_MAX), in.varint(INT64_MAX), read_span(in)};
+}
+
 void write_session(Writer& out, const SessionStatus& session) {
   const Backlog& backlog = session.backlog;
   out.varint(index(backlog.to)).varint(backlog.pending_batches).varint(backlog.pending_bytes);
@@ -75,6 +84,8 @@ void write_session(Writer& out, const SessionStatus& session) {
   planner::write_plan(write_problem(out, session.last_abort), session.plan);
   out.varint(session.delivered_bytes).varint(session.resent_generations).real(session.dollars);
   if (session.spool_is_full) write_extension(out, kSpoolIsFull, [](Writer&) {});
+  if (!session.pending.empty())
+    write_extension(out, kPending, [&](Writer& to) { write_list(to, session.pending, write_pending); });
 }
 
 void write_inbox(Writer& out, const Inbox& inbox) {
@@ -148,7 +159,10 @@ struct StatusReader {
         .delivered_bytes = in.varint(),
         .resent_generations = in.varint(),
         .dollars = read_bounded(in)};
-    read_extensions(in, [&](uint64_t tag, Reader&) { status.spool_is_full |= tag == kSpoolIsFull; });
+    read_extensions(in, [&](uint64_t tag, Reader& value) {
+      status.spool_is_full |= tag == kSpoolIsFull;
+      if (tag == kPending) status.pending = read_list(value, kMostReportedChannels, read_pending);
+    });
     return status;
   }
 

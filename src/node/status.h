@@ -40,6 +40,17 @@ struct Inbox {
   bool reader_forked = false;  ///< As in `custody::InboxStats`.
 };
 
+/// Of one session. Those that have left the map may have backlogs too.
+inline constexpr size_t kMostReportedChannels = 256;
+
+/// One channel's part of a backlog.
+struct PendingBatches {
+  std::string channel;
+  uint64_t receipted_seq = 0;
+  uint64_t count = 0;
+  Duration oldest{};  ///< For how long it has waited at least.
+};
+
 struct SessionStatus {
   Backlog backlog;
   Duration oldest_pending{};  ///< For how long it has waited, or since the gateway started.
@@ -57,7 +68,8 @@ struct SessionStatus {
   uint64_t delivered_bytes = 0;  ///< Of the stream, that the other gateway has acknowledged.
   uint64_t resent_generations = 0;
   double dollars = 0;
-  bool spool_is_full = false;  ///< It has just refused a batch for want of room, and taken none since.
+  bool spool_is_full = false;           ///< It has just refused a batch for want of room, and taken none since.
+  std::vector<PendingBatches> pending;  ///< For each channel that has any. 0.4.0 gives none.
 };
 
 /// One end's word on the link to a neighbour.

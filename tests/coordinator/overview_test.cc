@@ -174,8 +174,34 @@ TEST_F(OverviewTest, ADeadlineStaysMissedUntilItsBacklogClears) {
   run(2s, 100);
   EXPECT_EQ(look(24h - 12s).outlook, Outlook::kMissed);
   session.backlog = {kWest, 1, 100, 1'000'000};
+  session.backlog.receipted_seq = 1;
   run(2s, 100);
   EXPECT_EQ(look(24h - 14s).outlook, Outlook::kOnCourse);
+}
+
+TEST_F(OverviewTest, AlsoOnceARestartedGatewayHasSomeOfItsReceipts) {
+  run(2s);
+  session.backlog = {.to = kWest, .pending_batches = 3, .pending_bytes = 300};
+  run(20s, 100);
+  session.oldest_pending = 0s;
+  session.backlog = {.to = kWest, .pending_batches = 2, .pending_bytes = 200, .receipted_seq = 2};
+  run(2s, 100);
+  EXPECT_EQ(look(24h - 12s).outlook, Outlook::kMissed);
+  session.backlog = {.to = kWest, .pending_batches = 1, .pending_bytes = 100, .receipted_seq = 3};
+  run(2s, 100);
+  EXPECT_EQ(look(24h - 14s).outlook, Outlook::kOnCourse);
+}
+
+TEST_F(OverviewTest, AndNoOtherChannelsReceiptsStandInForThem) {
+  run(2s);
+  session.backlog = {.to = kWest, .pending_batches = 1, .pending_bytes = 100};
+  session.pending = {{"bulk", 0, 1}};
+  run(20s, 100);
+  session.oldest_pending = 0s;
+  session.backlog = {.to = kWest, .pending_batches = 2, .pending_bytes = 200, .receipted_seq = 9};
+  session.pending = {{"", 9, 1}, {"bulk", 0, 1}};
+  run(2s, 100);
+  EXPECT_EQ(look(24h - 12s).outlook, Outlook::kMissed);
 }
 
 TEST_F(OverviewTest, ANewCoordinatorClaimsNoMovementAndNoOldCostsThatItHasNotSeen) {

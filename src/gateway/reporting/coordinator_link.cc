@@ -1,9 +1,9 @@
 #include "gateway/reporting/coordinator_link.h"
 
 #include "gateway/reporting/advice_keeper.h"
-#include "gateway/reporting/backlog_ages.h"
 #include "gateway/reporting/holdings.h"
 #include "ledger/keeping/gateway_ledger.h"
+#include "node/backlog_age.h"
 #include "node/long_poll.h"
 #include "node/reporter.h"
 
@@ -99,7 +99,7 @@ class Link final : public CoordinatorLink {
     std::map<ChannelId, GatewayLedger::Payload> payload;
     std::map<ChannelId, uint64_t> acknowledged;
     for (const Backlog& backlog : facts_.backlogs()) {
-      ages_.look(backlog, runtime_.now());
+      look_at(backlog);
       ledger_.note_lost_disk(backlog.lost_disk_ran_at);
       const ChannelId to(backlog.to, backlog.channel);
       const uint64_t before = acknowledged_[to];
@@ -184,14 +184,22 @@ class Link final : public CoordinatorLink {
     }
   }
 
+  PendingBatches look_at(const Backlog& backlog) {
+    PendingBatches pending{backlog.channel, backlog.receipted_seq, backlog.pending_batches};
+    const Instant now = runtime_.now();
+    pending.oldest = now - ages_[{backlog.to, backlog.channel}].look(pending, now);
+    return pending;
+  }
+
   void describe(NodeStatus& status) {
     std::map<NodeId, SessionStatus> sessions;
     for (const Backlog& backlog : facts_.backlogs()) {
-      ages_.look(backlog, runtime_.now());
+      PendingBatches pending = look_at(backlog);
       SessionStatus& session = sessions.try_emplace(backlog.to, SessionStatus{{backlog.to}}).first->second;
       add(session.backlog, backlog);
-      session.oldest_pending =
-          std::max(session.oldest_pending, ages_.oldest({backlog.to, backlog.channel}, runtime_.now()));
+      session.oldest_pending = std::max(session.oldest_pending, pending.oldest);
+      if (pending.count > 0 && session.pending.size() < kMostReportedChannels)
+        session.pending.push_back(std::move(pending));
     }
     for (protocol::SessionReport& session : endpoint_.sessions()) {
       SessionStatus& entry = sessions.try_emplace(session.to, SessionStatus{{session.to}}).first->second;
@@ -215,7 +223,7 @@ class Link final : public CoordinatorLink {
   std::map<ChannelId, uint64_t> acknowledged_;
   std::map<NodeId, Progress> progress_;
   Instant progress_at_;
-  BacklogAges ages_;
+  std::map<ChannelId, BacklogAge> ages_;
   std::multimap<NodeId, SignedAccusation> accusations_;
   /// When each relay passed to another carrier.
   std::map<NodeId, Instant> changed_hands_;
