@@ -6,6 +6,8 @@
 #include <charconv>
 #include <cmath>
 
+#include "network/spaces.h"
+
 namespace relaymesh::network {
 namespace {
 
@@ -79,8 +81,7 @@ bool reads_two_ways(std::string_view number) {
 }
 
 std::optional<Figure> parse_figure(std::string_view text) {
-  std::string plain(text);
-  for (const char* space : {"\u00a0", "\u202f", "\u2009"}) boost::replace_all(plain, space, " ");
+  std::string plain = with_plain_spaces(text);
   boost::replace_all(plain, "\u2019", "'");
   boost::replace_all(plain, "\u2212", "-");
   text = plain;

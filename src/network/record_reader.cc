@@ -1,23 +1,14 @@
 #include "network/record_reader.h"
 
+#include <boost/algorithm/string/trim.hpp>
+
 #include "base/check.h"
+#include "network/spaces.h"
 
 namespace relaymesh::network {
 namespace {
 
 constexpr size_t kMaxCellsInRow = 16'384;
-
-std::string_view trimmed(std::string_view text) {
-  constexpr std::string_view kNoBreakSpace = "\xc2\xa0";
-  for (size_t before = 0; before != text.size();) {
-    before = text.size();
-    text.remove_prefix(std::min(text.find_first_not_of(" \t"), text.size()));
-    text = text.substr(0, text.find_last_not_of(" \t") + 1);
-    if (text.starts_with(kNoBreakSpace)) text.remove_prefix(kNoBreakSpace.size());
-    if (text.ends_with(kNoBreakSpace)) text.remove_suffix(kNoBreakSpace.size());
-  }
-  return text;
-}
 
 }  // namespace
 
@@ -67,7 +58,8 @@ void RecordReader::on_cell(void* bytes, size_t size, void* self) {
   if (reader.cells_.size() == kMaxCellsInRow) {
     reader.fault_ = "the row has more than 16,384 cells";
   } else {
-    reader.cells_.emplace_back(trimmed({static_cast<const char*>(bytes), size}));
+    std::string& cell = reader.cells_.emplace_back(with_plain_spaces({static_cast<const char*>(bytes), size}));
+    boost::trim_if(cell, [](char c) { return c == ' ' || c == '\t'; });
   }
 }
 

@@ -22,6 +22,11 @@ Result<Items> read(std::string_view text) {
   return items;
 }
 
+TEST(Table, ReadsPastedSpacesAsTheyLook) {
+  for (const std::string_view name : {"Big\u00a0Oak", "Big\u202fOak\u2003", "\u200bBig\u3000Oa\ufeffk"})
+    EXPECT_EQ(read(fmt::format("name,price_per_gb\n{},1\n", name)).value(), (Items{{"Big Oak", 1}}));
+}
+
 TEST(Table, ReadsAFileHoweverItWasSaved) {
   for (const std::string_view text : {
            "name,price_per_gb\noak,0.5\nelm,1.125\n",
