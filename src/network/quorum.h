@@ -58,7 +58,8 @@ struct OperatorKeys {
 
   static OperatorKeys only(const crypto::PublicKey& key) { return {{{key}}}; }
 
-  /// With former quorums that nothing meets. They still say who has been replaced.
+  /// A role takes no map on the word of a former quorum, so here nothing meets those. They still say who has been
+  /// replaced.
   [[nodiscard]] OperatorKeys for_new_maps() const;
   /// Whether it handed the map to a quorum that has been replaced since. It then vouches for nothing.
   [[nodiscard]] bool outdate(const Handover& handover) const;

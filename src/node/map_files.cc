@@ -24,7 +24,7 @@ network::Quorum keys_seen(const MapSettings& settings) {
 
 /// Only a key that is new here may undo a thief's map. With any other, an old map could be played again.
 bool takes_over(const MapSettings& settings, const network::Map& current, const network::Map& next) {
-  if (!network::is_disowned(current, next.operator_keys)) return false;
+  if (!network::is_disowned(current, next.operator_keys.for_new_maps())) return false;
   const network::Quorum seen = keys_seen(settings);
   return seen.threshold == 1 && seen.count(next.approvals) == 0 &&
          current.operator_keys.present.count(next.approvals) == 0;
@@ -32,7 +32,7 @@ bool takes_over(const MapSettings& settings, const network::Map& current, const 
 
 Status check_follows(const MapSettings& settings, const network::Map& current, const network::Map& next) {
   const bool widens = current.view_of == network::kOutsider && next.view_of != network::kOutsider;
-  const bool has_gained_signatures = !network::check_authority(current, next.operator_keys);
+  const bool has_gained_signatures = !network::check_authority(current, next.operator_keys.for_new_maps());
   if (next.root == current.root && (widens || has_gained_signatures))
     return network::check_keeps_handovers(current, next);
   return takes_over(settings, current, next) ? network::check_takeover(current, next)
@@ -70,11 +70,6 @@ Result<SignedMap> read_map(const MapSettings& settings, const std::filesystem::p
 bool is_superseded(const MapSettings& settings, const network::Map& file, const network::Map& current) {
   return file.version < current.version && (file.mesh.empty() || file.mesh == current.mesh) &&
          !takes_over(settings, current, file);
-}
-
-/// A role takes no map on the word of a former quorum.
-Result<network::OperatorKeys> present_keys(const MapSettings& settings) {
-  return read_operator_keys(settings.operator_key_file).map(&network::OperatorKeys::for_new_maps);
 }
 
 }  // namespace
@@ -115,8 +110,9 @@ Result<SignedMap> accept_map(const MapSettings& settings, const network::MapPtr&
 
 Result<SignedMap> accept_map(const MapSettings& settings, const KnownMaps& known, Buffer bytes,
                              std::string_view holder) {
-  RM_ASSIGN(const auto operator_keys, present_keys(settings));
-  RM_ASSIGN(network::Map map, network::verify_map(bytes.view(), operator_keys));
+  RM_ASSIGN(const auto operator_keys, read_operator_keys(settings.operator_key_file));
+  RM_ASSIGN(network::Map map, network::verify_map(bytes.view(), operator_keys.for_new_maps()));
+  map.operator_keys = operator_keys;
   RM_TRY(check_holder(map, holder));
   if (!holder.empty() && map.wire_version != 0 &&
       (map.wire_version < wire::kOldestVersion || map.wire_version > wire::kVersion)) {
@@ -190,8 +186,8 @@ Result<NodeId> find_self(const network::Map& map, std::string_view name, network
 
 std::string map_question(const MapSettings& settings, const network::MapPtr& held) {
   // A stolen key may have signed a version that the operator's will never pass.
-  const auto keys = present_keys(settings);
-  if (!held || (keys && !network::check_authority(*held, *keys))) return "/v1/map?after=0";
+  const auto keys = read_operator_keys(settings.operator_key_file);
+  if (!held || (keys && !network::check_authority(*held, keys->for_new_maps()))) return "/v1/map?after=0";
   return fmt::format("/v1/map?after={}&root={}{}", held->version, to_hex(held->root),
                      held->view_of == network::kOutsider ? "&outsider=1" : "");
 }

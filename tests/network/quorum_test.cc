@@ -239,6 +239,13 @@ TEST_F(QuorumTest, ThePresentFileStopsAReplacedKeyThoughItCoversTheFounders) {
   EXPECT_TRUE(role_takes(brought_back));
 }
 
+TEST_F(QuorumTest, ARoleCanCheckTheMapsFromBeforeAStartOverAndTakesNone) {
+  std::ignore = write("operator.pub", node::to_text(OperatorKeys{quorum("x", 1), {{1, first.present}}}));
+  const MapPtr held = node::accept_map(settings, nullptr, Buffer::copy_of(signed_by(map(2), "x"))).value().map;
+  EXPECT_TRUE(verify_map(v1, keys_for_earlier_maps(*held)));
+  EXPECT_FALSE(node::accept_map(settings, nullptr, Buffer::copy_of(v1)));
+}
+
 /// Random chains of maps, judged by a model that knows only who really signed what.
 struct QuorumModelTest : QuorumTest {
   struct People {

@@ -141,7 +141,7 @@ TEST_F(AuditLogTest, KeepingFewerFilesLeavesNoGap) {
     write(8);
     EXPECT_THAT(check().faults, IsEmpty());
   }
-  EXPECT_TRUE(fs::exists(settings.file.string() + ".surplus.4")) << "those beyond the new limit were deleted";
+  EXPECT_TRUE(fs::exists(settings.file.string() + ".surplus.5")) << "those beyond the new limit were deleted";
 }
 
 TEST_F(AuditLogTest, ARotationThatStopsHalfWayLeavesNoGap) {

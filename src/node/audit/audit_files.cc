@@ -241,7 +241,9 @@ Status AuditFiles::rotate(const AuditAuthor& author) {
   RM_TRY(sync(author));
   // A rotation that was cut short has left a free name, and goes on from there.
   const size_t free_age = first_free_age(settings_.file);
-  for (size_t age = free_age - 1; age > settings_.old_files; --age) RM_TRY(set_file_aside(settings_.file, age));
+  const bool was_lowered = free_age - 1 > settings_.old_files;
+  for (size_t age = free_age - 1; was_lowered && age >= settings_.old_files; --age)
+    RM_TRY(set_file_aside(settings_.file, age));
   for (size_t age = std::min(free_age, settings_.old_files); age > 0; --age) {
     const auto younger = rotated_path(settings_.file, age - 1);
     if (::rename(younger.c_str(), rotated_path(settings_.file, age).c_str()) != 0 && errno != ENOENT)

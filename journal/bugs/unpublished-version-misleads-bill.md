@@ -1,0 +1,8 @@
+# A version that was never published misled `bill`
+
+- **Found by:** An independent tester (a model), on maps, keys and bills.
+- **How it showed:** No note for a bank on an old map's prices, and a gap for days long before a bank had joined.
+- **Cause:** It took versions to be consecutive, and each absent one for lost.
+- **Fix:** It looks for the nearest map that was kept, over up to 100 versions. An absent one counts as lost only if a page names it.
+- **Test:** `BillTest.AlsoIfTheVersionBetweenWasNeverPublished` and `LacksNoDayBeforeABankJoinedUnlessALostMapWasInUse`.
+- **A wrong guess:** That the earlier map then stands until the later. An older test showed that a revocation in between must end its bank's days.
