@@ -66,7 +66,13 @@ Result<IncidentExport::Earlier*> IncidentExport::earlier(uint64_t version) {
 Status IncidentExport::add_day(ByteView accusations) {
   for (Reader in(accusations); !in.finished();) {
     const ByteView bytes = in.blob(in.remaining());
-    RM_ASSIGN(const node::Incident incident, node::open_incident(bytes, *map_));
+    if (!in.ok()) return fail("the coordinator's list of accusations is cut short");
+    const Result<node::Incident> opened = node::open_incident(bytes, *map_);
+    if (!opened) {
+      ++left_out_[opened.error().message];
+      continue;
+    }
+    const node::Incident& incident = *opened;
     Earlier* then = nullptr;
     if (incident.accusation.map_version != map_->version) {
       RM_ASSIGN(then, earlier(incident.accusation.map_version));

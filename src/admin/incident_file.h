@@ -31,6 +31,8 @@ class IncidentExport {
   [[nodiscard]] size_t size() const { return accusations_.size(); }
   /// How many come without the map of their time, and so name no carrier.
   [[nodiscard]] size_t unattributed() const { return unattributed_; }
+  /// How many the newest map does not vouch for, by the reason.
+  [[nodiscard]] const std::map<std::string, size_t>& left_out() const { return left_out_; }
   [[nodiscard]] Bytes file() const;
 
  private:
@@ -54,6 +56,7 @@ class IncidentExport {
   std::map<uint64_t, Earlier> earlier_;
   std::vector<Bytes> accusations_;
   size_t unattributed_ = 0;
+  std::map<std::string, size_t> left_out_;
 };
 
 /// Checks every signature, and gives a CSV row for each link in each accusation.

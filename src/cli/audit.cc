@@ -6,9 +6,11 @@
 
 #include "base/files.h"
 #include "cli/commands.h"
+#include "network/authority.h"
 #include "network/signed_map.h"
 #include "node/audit/audit_check.h"
 #include "node/key_file.h"
+#include "node/map_files.h"
 #include "node/operator_keys_file.h"
 
 namespace relaymesh::cli {
@@ -96,10 +98,16 @@ Result<network::Map> read_map(const Options& options) {
     return fail("give --operator-key for a node's log, or --key for a coordinator's");
   }
   RM_ASSIGN(const auto operator_keys, node::read_operator_keys(options.operator_key_file));
-  const fs::path path =
-      options.map_file.empty() ? fs::path(options.files.front()).replace_filename("map") : fs::path(options.map_file);
-  RM_ASSIGN(const Bytes bytes, read_file(path, network::kMaxSignedMapBytes));
-  return network::verify_map(bytes, operator_keys);
+  const auto read = [&](const fs::path& path) -> Result<network::Map> {
+    RM_ASSIGN(const Bytes bytes, read_file(path, network::kMaxSignedMapBytes));
+    return network::verify_map(bytes, operator_keys);
+  };
+  if (!options.map_file.empty()) return read(options.map_file);
+  const node::MapSettings role{.data_dir = fs::path(options.files.front()).parent_path()};
+  RM_ASSIGN(network::Map map, read(node::kept_map_path(role)));
+  Result<network::Map> later_keys = read(node::kept_keys_path(role));
+  if (later_keys && network::check_succession(map, *later_keys)) return later_keys;
+  return map;
 }
 
 Result<std::string> look(const Options& options, const network::Map& map) {

@@ -34,6 +34,8 @@ Status export_incidents(Options& options) {
   }
   RM_TRY(incidents.check_carrier());
   RM_TRY(replace_file(options.file, incidents.file()));
+  for (const auto& [reason, count] : incidents.left_out())
+    fmt::print(stderr, "Note: {} left out, since {}.\n", count, reason);
   if (incidents.unattributed() > 0) {
     fmt::print(stderr, "Note: no carrier is named for {} of them, since the map of that time cannot be shown.\n",
                incidents.unattributed());

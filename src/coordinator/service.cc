@@ -135,6 +135,14 @@ void Service::write_metrics(io::Metrics& metrics) const {
                   refused_reports_);
 }
 
+void Service::set_audit_author(node::AuditAuthor author) {
+  if (author.key.public_key() == author_.key.public_key()) return;
+  author_ = std::move(author);
+  access_.audit().set_author(author_, map().version);
+  access_.audit().add({.action = "take_key"});
+  access_.audit().sync_soon();
+}
+
 void Service::reload_map_file() {
   waiting_file_ = nullptr;
   has_reported_waiting_file_ = false;
@@ -241,8 +249,8 @@ bool Service::is_in_use(const network::Map& next) const {
   for (size_t place = 0; place < map().enrolments.size(); ++place) {
     if (map().enrolments[place].keys.empty()) continue;
     ++enrolled;
-    const WatchedNode* node = board_.last_heard(static_cast<NodeId>(place));
-    if (node != nullptr && node->status.map_root == next.root) ++using_it;
+    const auto root = roots_in_use_.find(static_cast<NodeId>(place));
+    if (root != roots_in_use_.end() && root->second == next.root) ++using_it;
   }
   return 2 * using_it > enrolled;
 }

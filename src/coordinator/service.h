@@ -27,6 +27,8 @@ class Service {
   void write_metrics(io::Metrics& metrics) const;
   /// Takes `map_file` if it is newer, as soon as no node is too old for it.
   void reload_map_file();
+  /// A new key signs a line and both heads at once, so that the old one may be forgotten.
+  void set_audit_author(node::AuditAuthor author);
   /// After an error, the old one stays.
   Status reload_node_token();
   node::Access& access() { return access_; }
@@ -99,6 +101,8 @@ class Service {
   std::shared_ptr<char> billing_ = std::make_shared<char>();
   std::shared_ptr<LedgerStore> ledger_;
   StatusBoard board_;
+  /// Also from statuses that the board cannot take, since they name nodes of a later map.
+  std::map<NodeId, crypto::Digest> roots_in_use_;
   IncidentLog incidents_;
   Waiters waiters_;
   Adviser adviser_;

@@ -82,6 +82,7 @@ void Service::read_report(const Call& call, node::ReportKind kind, TakeReport ta
 void Service::post_status(const Call& call) {
   read_report(call, node::ReportKind::kStatus,
               [this, exchange = call.exchange](const node::Report& report, const Buffer&) -> Status {
+                roots_in_use_[report.bank] = node::map_root_of_status(report.body);
                 RM_ASSIGN(node::NodeStatus status, node::decode_status(report.body, map().network));
                 incidents_.take(report.bank, std::exchange(status.accusations, {}), map(), board_);
                 board_.take(report.bank, map().network.is_relay(report.bank), std::move(status), loop_.now(),

@@ -28,7 +28,7 @@ Costs& Costs::operator+=(const Costs& other) {
 
 WatchedSession::WatchedSession(node::SessionStatus status, Instant now, bool from_its_start, const Prices& prices)
     : status_(std::move(status)), heard_(now), last_progress_(now), seen_moving_(!has_backlog()) {
-  follow_ages();
+  follow_channels();
   if (from_its_start) spend(static_cast<double>(status_.delivered_bytes) / 1e9, status_.dollars, 0, prices);
 }
 
@@ -62,17 +62,21 @@ void WatchedSession::follow(node::SessionStatus status, const SessionTotals& ear
   }
   status_ = std::move(status);
   heard_ = now;
-  follow_ages();
+  follow_channels();
 }
 
-void WatchedSession::follow_ages() {
+void WatchedSession::follow_channels() {
   if (status_.pending.empty() && has_backlog())
     status_.pending = {{"", status_.backlog.receipted_seq, status_.backlog.pending_batches, status_.oldest_pending}};
-  auto before = std::exchange(ages_, {});
-  oldest_pending_since_ = heard_;
+  auto before = std::exchange(channels_, {});
+  oldest_pending_since_ = held_since_ = heard_;
   for (const node::PendingBatches& pending : status_.pending) {
-    ages_.insert(before.extract(pending.channel));
-    oldest_pending_since_ = std::min(oldest_pending_since_, ages_[pending.channel].look(pending, heard_));
+    channels_.insert(before.extract(pending.channel));
+    Channel& channel = channels_.try_emplace(pending.channel, Channel{.held_since = heard_}).first->second;
+    oldest_pending_since_ = std::min(oldest_pending_since_, channel.age.look(pending, heard_));
+    if (std::exchange(channel.receipted_seq, pending.receipted_seq) != pending.receipted_seq || !pending.is_held)
+      channel.held_since = heard_;
+    held_since_ = std::min(held_since_, channel.held_since);
   }
 }
 

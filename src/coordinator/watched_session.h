@@ -47,8 +47,8 @@ class WatchedSession {
   [[nodiscard]] const node::SessionStatus& status() const { return status_; }
   [[nodiscard]] Instant heard() const { return heard_; }
   [[nodiscard]] bool has_backlog() const { return status_.backlog.pending_batches > 0; }
-  /// For how long, up to its last report, it has had something to move and has not.
-  [[nodiscard]] Duration stalled_for() const { return heard_ - last_progress_; }
+  /// For how long, up to its last report, it or one of its channels has had something to move and has not.
+  [[nodiscard]] Duration stalled_for() const { return heard_ - std::min(last_progress_, held_since_); }
   /// False for a backlog that was there at first sight, until some of it moves.
   [[nodiscard]] bool seen_moving() const { return seen_moving_; }
   [[nodiscard]] Instant oldest_pending_since() const { return oldest_pending_since_; }
@@ -59,17 +59,24 @@ class WatchedSession {
   [[nodiscard]] Costs costs(Instant now, const Prices& prices) const;
 
  private:
+  struct Channel {
+    node::BacklogAge age;
+    uint64_t receipted_seq = 0;
+    Instant held_since;  ///< With no receipt.
+  };
+
   /// Returns the bytes that moved, each counted once, whether the transport or a receipt tells of it first.
   double count_progress(double delivered, double acknowledged);
   /// A gateway that has restarted, or a new owner, does not know how long its batches have waited.
-  void follow_ages();
+  void follow_channels();
   void spend(double gb, double dollars, double seconds, const Prices& prices);
 
   node::SessionStatus status_;
   Instant heard_;
   Instant last_progress_;
   Instant oldest_pending_since_;
-  std::map<std::string, node::BacklogAge> ages_;  ///< By channel.
+  Instant held_since_;
+  std::map<std::string, Channel> channels_;
   bool seen_moving_;
   /// Delivered less acknowledged, in this backlog: the part of a large batch that has already crossed.
   double ahead_of_receipts_ = 0;

@@ -328,6 +328,11 @@ std::vector<node::Backlog> Gateway::backlogs() const {
   std::vector<node::Backlog> all;
   for (const custody::Custody* custody : stores_.all())
     std::ranges::move(node::backlogs_of(*custody), std::back_inserter(all));
+  for (node::Backlog& one : all) {
+    if (one.pending_batches == 0 || sends_to({one.to, one.channel})) continue;
+    one.is_held = true;
+    one.problem = "batches wait for it to return to the map";
+  }
   return all;
 }
 

@@ -20,6 +20,7 @@ constexpr int64_t kMaxClockLead = int64_t{1} << 40;
 
 enum SessionTag : uint8_t { kSpoolIsFull = 1, kPending };
 enum StatusTag : uint8_t { kAnsweringMembers = 1 };
+enum AccusationTag : uint8_t { kNames = 1 };
 
 /// Each item goes inside a length, so that it can grow.
 template <typename Item>
@@ -62,12 +63,24 @@ void write_suspect(Writer& out, const protocol::Suspect& suspect) {
   write_list(out.varint(index(suspect.relay)), suspect.evidence, write_evidence);
 }
 
+/// Once a thief's map is undone, other nodes may get the places that it added.
+uint64_t fingerprint_of_names(const protocol::Suspect& suspect, const network::Network& network) {
+  Writer names;
+  names.text(network.node(suspect.relay).name);
+  for (const protocol::LinkEvidence& link : suspect.evidence)
+    names.text(network.node(link.from).name).text(network.node(link.to).name);
+  const crypto::Digest digest = crypto::sha256(names.view());
+  return Reader(digest).fixed<uint64_t>();
+}
+
 void write_pending(Writer& out, const PendingBatches& pending) {
   write_span(out.text(pending.channel).varint(pending.receipted_seq).varint(pending.count), pending.oldest);
+  write_flag(out, pending.is_held);
 }
 
 PendingBatches read_pending(Reader& in) {
-  return {read_text(in, kMaxChannelNameBytes), in.varint(INT64_MAX), in.varint(INT64_MAX), read_span(in)};
+  return {read_text(in, kMaxChannelNameBytes), in.varint(INT64_MAX), in.varint(INT64_MAX), read_span(in),
+          read_flag(in)};
 }
 
 void write_session(Writer& out, const SessionStatus& session) {
@@ -107,6 +120,14 @@ uint32_t read_member(Reader& in) { return static_cast<uint32_t>(in.varint(group:
 GroupStatus read_group(Reader& in) {
   const auto shards = [&] { return static_cast<uint32_t>(in.varint(group::kShards)); };
   return {read_member(in), read_list(in, group::kMaxMembers, read_member), shards(), shards()};
+}
+
+NodeStatus read_opening(Reader& in) {
+  return {.program_version = read_text(in, kMaxVersionBytes),
+          .newest_wire_version = static_cast<uint32_t>(in.varint(UINT32_MAX)),
+          .uptime = read_span(in),
+          .map_version = in.varint(),
+          .map_root = in.array<32>()};
 }
 
 /// Reads the parts of a status, whose nodes must all be in the network. The plans are left to the certifier.
@@ -202,21 +223,17 @@ Bytes encode(const NodeStatus& status) {
 Result<NodeStatus> decode_status(ByteView bytes, const network::Network& network) {
   Reader in(bytes);
   const StatusReader read{network};
-  NodeStatus status{.program_version = read_text(in, kMaxVersionBytes),
-                    .newest_wire_version = static_cast<uint32_t>(in.varint(UINT32_MAX)),
-                    .uptime = read_span(in),
-                    .map_version = in.varint(),
-                    .map_root = in.array<32>(),
-                    .links = read.records(in, &StatusReader::link),
-                    .problem = read_text(in),
-                    .stores_nothing = read_flag(in),
-                    .advice_tag = in.fixed<uint64_t>(),
-                    .group = read_group(in),
-                    .sessions = read.records(in, &StatusReader::session),
-                    .inboxes = read.records(in, &StatusReader::inbox),
-                    .health = {read.evidence(in), read.records(in, &StatusReader::suspect)},
-                    .accusations = read_list(in, kMostAccusationsOfRelay * network.nodes().size(),
-                                             [](Reader& from) { return to_bytes(from.blob(kMaxAccusationBytes)); })};
+  NodeStatus status = read_opening(in);
+  status.links = read.records(in, &StatusReader::link);
+  status.problem = read_text(in);
+  status.stores_nothing = read_flag(in);
+  status.advice_tag = in.fixed<uint64_t>();
+  status.group = read_group(in);
+  status.sessions = read.records(in, &StatusReader::session);
+  status.inboxes = read.records(in, &StatusReader::inbox);
+  status.health = {read.evidence(in), read.records(in, &StatusReader::suspect)};
+  status.accusations = read_list(in, kMostAccusationsOfRelay * network.nodes().size(),
+                                 [](Reader& from) { return to_bytes(from.blob(kMaxAccusationBytes)); });
   read_extensions(in, [&](uint64_t tag, Reader& value) {
     if (tag != kAnsweringMembers) return;
     status.group.caught_up_members = static_cast<uint32_t>(value.varint(group::kMaxMembers));
@@ -226,18 +243,28 @@ Result<NodeStatus> decode_status(ByteView bytes, const network::Network& network
   return status;
 }
 
-Bytes encode(const Accusation& accusation) {
+crypto::Digest map_root_of_status(ByteView bytes) {
+  Reader in(bytes);
+  return read_opening(in).map_root;
+}
+
+Bytes encode(const Accusation& accusation, const network::Network& network) {
   Writer out;
   network::write_seconds(out, accusation.time);
   write_suspect(out.varint(accusation.map_version), accusation.suspect);
+  write_extension(out, kNames, [&](Writer& to) { to.fixed(fingerprint_of_names(accusation.suspect, network)); });
   return out.take();
 }
 
 Result<Accusation> decode_accusation(ByteView bytes, const network::Network& network) {
   Reader in(bytes);
   Accusation accusation{network::read_seconds(in), in.varint(), StatusReader{network}.suspect(in)};
-  skip_extensions(in);
-  if (!in.ok()) return fail("the accusation is malformed, or names a node that the map lacks");
+  std::optional<uint64_t> names;
+  read_extensions(in, [&](uint64_t tag, Reader& value) {
+    if (tag == kNames) names = value.fixed<uint64_t>();
+  });
+  if (!in.ok() || (names && names != fingerprint_of_names(accusation.suspect, network)))
+    return fail("the accusation is malformed, or names a node that the map lacks");
   return accusation;
 }
 

@@ -28,6 +28,8 @@ struct Backlog {
   custody::Tally tally;
   /// A report has the sum of a session's channels.
   std::string channel;
+  /// Something of this channel's own stops it, so the session's other traffic is no progress for it.
+  bool is_held = false;
 };
 
 /// The same for an incoming one.
@@ -48,7 +50,8 @@ struct PendingBatches {
   std::string channel;
   uint64_t receipted_seq = 0;
   uint64_t count = 0;
-  Duration oldest{};  ///< For how long it has waited at least.
+  Duration oldest{};     ///< For how long it has waited at least.
+  bool is_held = false;  ///< As in `Backlog`.
 };
 
 struct SessionStatus {
@@ -119,6 +122,8 @@ struct NodeStatus {
 Bytes encode(const NodeStatus& status);
 /// Refuses a status that names a node outside the network.
 Result<NodeStatus> decode_status(ByteView bytes, const network::Network& network);
+/// Needs no map.
+crypto::Digest map_root_of_status(ByteView bytes);
 
 /// A bank's word against a relay, which says nothing of the bank's traffic, so that the carrier may see it.
 struct Accusation {
@@ -127,7 +132,7 @@ struct Accusation {
   protocol::Suspect suspect;
 };
 
-Bytes encode(const Accusation& accusation);
+Bytes encode(const Accusation& accusation, const network::Network& network);
 Result<Accusation> decode_accusation(ByteView bytes, const network::Network& network);
 
 }  // namespace relaymesh::node

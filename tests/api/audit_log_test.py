@@ -10,7 +10,7 @@ from typing import Any
 
 from banks import Bank, multipart
 from fixture import MeshTest, eventually, is_running, parallel_paths, relaymesh
-from operator_tools import Operator
+from operator_tools import Operator, metric, reconfigure
 
 
 def lines_of(bank: Bank, action: str) -> list[Any]:
@@ -162,6 +162,38 @@ class AuditLogTest(MeshTest):
         coordinator.start()
         eventually(lambda: len(lines_of(coordinator, "start")) == 2, "it went on under a key of its own")
         self.assertRegex(self.verdict(coordinator, "--key", key, "--key", second), "^0 Valid: lines 1 to")
+
+    def test_a_coordinators_key_is_rotated_by_a_signal(self) -> None:
+        self.lab = self.start(parallel_paths(3))
+        coordinator = Bank(self.lab, "coordinator", "")
+        key_file = coordinator.settings_file.with_name("own.key")
+        keys = [relaymesh("key", *words).stdout.strip()
+                for words in (("show", coordinator.data_dir / "audit.key"), ("new", key_file))]
+        self.stop(coordinator, signal.SIGTERM)
+        reconfigure(self.lab, "coordinator", "data_dir", 'key_file = "own.key"\ndata_dir')
+        keys.append(relaymesh("key", "new", key_file).stdout.strip())
+        os.kill(self.lab.nodes()["coordinator"]["pid"], signal.SIGHUP)
+        eventually(lambda: keys[-1] in (coordinator.data_dir / "audit.synced").read_text(), "the new key signed")
+        relaymesh("key", "forget", key_file, keys[1])
+        self.stop(coordinator, signal.SIGTERM)
+        coordinator.start()
+        eventually(lambda: len(lines_of(coordinator, "start")) == 3, "it went on without the old key")
+        self.assertRegex(self.verdict(coordinator, *(f"--key={key}" for key in keys)), "^0 Valid: lines 1 to")
+
+    def test_a_key_that_came_over_the_links_is_vouched_for(self) -> None:
+        self.lab = self.start(parallel_paths(3))
+        a, operator = Bank(self.lab, "a", "b"), Operator(self.lab, self.folder())
+        self.lab.fault("kill", "coordinator")
+        old = operator.enrolments["a"]["public_keys"]
+        new = relaymesh("key", "new", a.settings_file.with_name("key")).stdout.strip()
+        for version, keys in ((2, f"{old} {new}"), (3, new)):
+            operator.enrolments["a"]["public_keys"] = keys
+            operator.sign()
+            reconfigure(self.lab, "r1", "map_file", f'map_file = "{operator.map}" #')
+            eventually(lambda: metric(self.lab.gateway("a"), "map_keys_version") == version, "a took the keys")
+        sent = self.post(a, "late", 1)
+        eventually(lambda: sent[-1] in accepted(a), "the log went on")
+        self.assertRegex(self.verdict(a), "^0 Valid: lines 1 to")
 
     def test_a_new_owner_logs_what_the_old_one_did_not(self) -> None:
         self.lab = self.start(parallel_paths(3), "--members", 3)

@@ -73,6 +73,21 @@ TEST_F(IncidentsTest, AFailureThatBeganBeforeIsNotSignedAgainstTheNextCarrier) {
   EXPECT_THAT(text("/v1/nodes/oak-1"), HasSubstr(history + R"(,"banks":["east"],"faults":["silent"])"));
 }
 
+TEST_F(IncidentsTest, NoRelayAnswersForAThiefsThatHadItsPlace) {
+  const std::filesystem::path day = list_files(settings.data_dir / "incidents", ".incidents")->front();
+  const Bytes accusations = Writer().blob(from_hex(as_text(read_file(day, 1 << 20).value()).substr(1)).value()).take();
+  network::Map undone = map(3);
+  std::vector<network::Node> nodes = undone.network.nodes();
+  nodes[index(kOak)].name = "honest";
+  undone.network = network::Network(nodes, undone.network.links(), undone.network.sessions());
+  auto incidents = admin::IncidentExport::start(Buffer::copy_of(network::sign_map(undone, operator_key)),
+                                                network::OperatorKeys::only(operator_key.public_key()), {},
+                                                [](uint64_t) { return std::optional<Buffer>(); })
+                       .value();
+  EXPECT_TRUE(incidents.add_day(accusations));
+  EXPECT_EQ(incidents.size(), 0);
+}
+
 TEST_F(IncidentsTest, NoCarrierIsNamedWithoutTheMapOfThatTime) {
   std::filesystem::remove(node::archived_map_path(settings, 1));
   EXPECT_THAT(evidence("elm"), HasSubstr(",oak-1,,east,"));

@@ -5,6 +5,7 @@
 #include "coordinator/causes.h"
 #include "coordinator/views.h"
 #include "support/enrolled_network.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::coordinator {
 namespace {
@@ -202,6 +203,28 @@ TEST_F(OverviewTest, AndNoOtherChannelsReceiptsStandInForThem) {
   session.pending = {{"", 9, 1}, {"bulk", 0, 1}};
   run(2s, 100);
   EXPECT_EQ(look(24h - 12s).outlook, Outlook::kMissed);
+}
+
+TEST_F(OverviewTest, NorDoesARestartOfBothClearIt) {
+  run(2s);
+  session.backlog = {.to = kWest, .pending_batches = 1, .pending_bytes = 10'000};
+  run(20s, 100);
+  ASSERT_EQ(look(24h - 10s).outlook, Outlook::kMissed);
+  session.oldest_pending = 0s;
+  board = StatusBoard(now);
+  run(4s, 100);
+  known_bug("its age is lost", [&] { EXPECT_EQ(look(24h - 14s).outlook, Outlook::kMissed) << "its age is lost"; });
+}
+
+TEST_F(OverviewTest, AChannelThatMovesHidesNoneThatIsHeld) {
+  run(2s);
+  session.backlog = {.to = kWest, .pending_batches = 2, .pending_bytes = 200};
+  session.pending = {{"", 0, 1}, {.channel = "cards", .count = 1, .is_held = true}};
+  run(14s, 100);
+  EXPECT_EQ(look().outlook, Outlook::kBlocked);
+  ++session.pending.back().receipted_seq;
+  run(2s, 100);
+  EXPECT_EQ(look().outlook, Outlook::kOnCourse);
 }
 
 TEST_F(OverviewTest, ANewCoordinatorClaimsNoMovementAndNoOldCostsThatItHasNotSeen) {

@@ -135,12 +135,15 @@ class Operator:
         with open(folder / "enrolments.csv", newline="") as file:
             self.enrolments = {row["id"]: row for row in csv.DictReader(file)}
 
-    def sign(self, key: Path | None = None, check: bool = True) -> subprocess.CompletedProcess[str]:
+    def write(self) -> None:
         self.network.write(self.folder)
         with open(self.folder / "enrolments.csv", "w", newline="") as file:
             table = csv.DictWriter(file, ["id", "address", "public_keys", "state", "revoked_keys"])
             table.writeheader()
             table.writerows(self.enrolments.values())
+
+    def sign(self, key: Path | None = None, check: bool = True) -> subprocess.CompletedProcess[str]:
+        self.write()
         words = ("map", "sign", self.folder, "--previous", self.map, "--key", key or self.lab.dir / "operator.key")
         return relaymesh(*words, *self.sign_options, "--operator-key", self.lab.dir / "operator.pub", "-o", self.map,
                          check=check)

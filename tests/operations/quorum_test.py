@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 from fixture import PROGRAM, MeshTest, eventually, is_running, parallel_paths, relaymesh
-from operator_tools import Operator, Traffic, export_bundle, metric, reconfigure
+from operator_tools import Operator, Traffic, export_bundle, free_port, metric, reconfigure
 
 Done = subprocess.CompletedProcess[str]
 
@@ -28,7 +28,7 @@ class QuorumTest(MeshTest):
 
     def sign(self, names: str, *words: object) -> None:
         self.draft.unlink(missing_ok=True)
-        self.operator.network.write(self.operator.folder)
+        self.operator.write()
         relaymesh("map", "sign", self.operator.folder, "--previous", self.operator.map, "--key", self.desk / names[0],
                   "--operator-key", self.first_keys, "-o", self.draft, *words)
         for name in names[1:]:
@@ -162,7 +162,7 @@ class QuorumTest(MeshTest):
         obstacle.rmdir()
         eventually(lambda: metric(self.lab.gateway("coordinator"), "map_version") == 2, "it took the map")
 
-    def restore_coordinator(self, *down: str) -> None:
+    def restore_coordinator(self, *down: str, newcomer: str = "") -> None:
         """From a backup of version 1, with version 2 as its `map_file`. That hands the map over."""
         self.lab.down()
         lab = self.lab = self.start(parallel_paths(3), "--members", 3)
@@ -172,6 +172,13 @@ class QuorumTest(MeshTest):
         self.first_keys = lab.dir / "operator.pub"
         shutil.copy(lab.dir / "operator.key", self.desk / "a")
         (self.desk / "first.map").write_bytes(backup)
+        if newcomer:
+            self.operator.network.nodes.append((newcomer, "site", "", newcomer, 100_000))
+            self.operator.enrolments[newcomer] = {
+                "id": newcomer, "address": f"127.0.0.1:{free_port()}", "state": "active",
+                "public_keys": relaymesh("key", "new", self.desk / newcomer).stdout.strip()}
+            for relay in ("r1", "r2", "r3"):
+                self.operator.network.connect(newcomer, relay, 0.01, 1000, 1)
         self.sign("abc", "--hand-over-to", self.desk / "bcd", "--wire-version", 5)
         self.publish(2, away="etcd")
         pid = lab.nodes()["coordinator"]["pid"]
@@ -183,6 +190,10 @@ class QuorumTest(MeshTest):
 
     def test_a_restored_coordinator_takes_the_map_in_use_though_a_member_is_down(self) -> None:
         self.restore_coordinator("a.3")
+        eventually(lambda: metric(self.lab.gateway("coordinator"), "map_version") == 2, "it took the map in use")
+
+    def test_also_if_that_map_adds_a_bank(self) -> None:
+        self.restore_coordinator("a.3", newcomer="late")
         eventually(lambda: metric(self.lab.gateway("coordinator"), "map_version") == 2, "it took the map in use")
 
     def test_also_if_the_relays_come_late_and_the_retired_key_publishes_nothing_meanwhile(self) -> None:

@@ -177,7 +177,7 @@ class Link final : public CoordinatorLink {
       });
       if (suspect.evidence.empty() || !is_new(suspect.evidence.front())) continue;
       suspect.evidence.resize(std::min(suspect.evidence.size(), kMostAccusedLinks));
-      const Bytes body = encode(Accusation{runtime_.wall_time(), map.version, suspect});
+      const Bytes body = encode(Accusation{runtime_.wall_time(), map.version, suspect}, map.network);
       SignedAccusation made{now, {}, sign_report(ReportKind::kAccusation, body, own.self, own.current(map))};
       for (const protocol::LinkEvidence& link : suspect.evidence) made.faults.insert(link.fault);
       accusations_.emplace(suspect.relay, std::move(made));
@@ -185,7 +185,7 @@ class Link final : public CoordinatorLink {
   }
 
   PendingBatches look_at(const Backlog& backlog) {
-    PendingBatches pending{backlog.channel, backlog.receipted_seq, backlog.pending_batches};
+    PendingBatches pending{backlog.channel, backlog.receipted_seq, backlog.pending_batches, {}, backlog.is_held};
     const Instant now = runtime_.now();
     pending.oldest = now - ages_[{backlog.to, backlog.channel}].look(pending, now);
     return pending;

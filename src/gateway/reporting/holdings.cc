@@ -34,18 +34,19 @@ void add(Backlog& session, const Backlog& channel) {
 }
 
 Backlog backlog_of(const custody::Custody& custody, const ChannelId& to) {
-  custody::OutboxStats outbox = custody.outbox_stats(to);
+  const custody::OutboxStats outbox = custody.outbox_stats(to);
   return {.to = to.peer,
           .pending_batches = outbox.last_seq - std::min(outbox.last_seq, outbox.receipted_seq),
           .pending_bytes = outbox.pending_bytes,
           .acknowledged_bytes = outbox.receipted_bytes,
           .forked = outbox.forked,
           .receipted_seq = outbox.receipted_seq,
-          .problem = std::move(outbox.problem),
+          .problem = outbox.problem,
           .lost_disk_ran_at = outbox.lost_disk_ran_at,
           .inherited = outbox.inherited,
           .tally = outbox.tally,
-          .channel = to.name};
+          .channel = to.name,
+          .is_held = outbox.peer_full || !outbox.problem.empty()};
 }
 
 std::vector<Backlog> backlogs_of(const custody::Custody& custody) {

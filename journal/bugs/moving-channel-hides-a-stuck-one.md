@@ -1,0 +1,7 @@
+# One moving channel hid a stuck one from the dashboard
+
+- **Found by:** An independent tester (a model), on maps, keys and bills.
+- **How it showed:** "Yes, on course", while 12 MB waited for a full inbox, or for a channel that had left the map.
+- **Cause:** Any channel's progress counted for the session's whole backlog.
+- **Fix:** A status says which channels something of their own holds. Such a one has only its own receipts for progress. A channel that merely waits its turn behind a large batch is not stuck.
+- **Test:** `OverviewTest.AChannelThatMovesHidesNoneThatIsHeld`. It needs the new field, so only the tester's script was seen to fail.
