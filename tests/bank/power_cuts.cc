@@ -31,11 +31,14 @@ std::vector<fs::path> files_below(const fs::path& root) {
 
 void PowerCuts::Outcome::restore(const fs::path& root) const {
   for (const fs::path& path : files_below(root)) fs::remove(path);
-  for (const auto& [path, text] : files) std::ofstream(root / path) << text;
+  for (const auto& [path, text] : files) {
+    if (!links.contains(path)) std::ofstream(root / path) << text;
+  }
+  for (const auto& [path, first] : links) fs::create_hard_link(root / first, root / path);
 }
 
-PowerCuts::PowerCuts(fs::path root, std::function<uint64_t()> progress)
-    : root_(std::move(root)), progress_(std::move(progress)) {
+PowerCuts::PowerCuts(fs::path root, std::function<uint64_t()> progress, Disk disk)
+    : root_(std::move(root)), progress_(std::move(progress)), disk_(disk) {
   note_names();
   outcomes_.clear();
   for (const auto& [path, inode] : versions_.back()) synced_[inode] = text_of(root_ / path);
@@ -68,10 +71,15 @@ void PowerCuts::note_names() {
     names[path.lexically_relative(root_)] = status.st_ino;
     held_.try_emplace(status.st_ino, std::move(file));
   }
-  if (versions_.empty() || versions_.back() != names) versions_.push_back(std::move(names));
+  present_ = std::move(names);
+  if (versions_.empty() || (disk_ == Disk::kInOrder && versions_.back() != present_)) versions_.push_back(present_);
   for (const Names& version : versions_) {
     Outcome outcome{.progress = progress_()};
-    for (const auto& [path, inode] : version) outcome.files[path] = synced_[inode];
+    std::map<ino_t, fs::path> firsts;
+    for (const auto& [path, inode] : version) {
+      outcome.files[path] = synced_[inode];
+      if (!firsts.emplace(inode, path).second) outcome.links[path] = firsts[inode];
+    }
     outcomes_.insert(std::move(outcome));
   }
 }
@@ -88,6 +96,10 @@ void PowerCuts::note_sync(int descriptor) {
     std::erase_if(names, [&](const auto& name) { return !fs::equivalent((root_ / name.first).parent_path(), path); });
     return names;
   };
+  if (disk_ == Disk::kByFolder) {
+    for (const auto& [name, inode] : own_part(versions_.back())) versions_.back().erase(name);
+    return versions_.back().merge(own_part(present_));
+  }
   auto oldest = std::prev(versions_.end());
   while (oldest != versions_.begin() && own_part(*std::prev(oldest)) == own_part(*oldest)) --oldest;
   versions_.erase(versions_.begin(), oldest);

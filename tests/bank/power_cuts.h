@@ -11,15 +11,24 @@
 namespace relaymesh::bank {
 
 /// While one lasts, it works out what a loss of power could leave of a folder, at each rename, removal and sync of this
-/// process. As on a journalling file system, changes to names reach the disk in order, and a folder's sync brings those
-/// up to its own last. A file has only the bytes that were synced.
+/// process. A file has only the bytes that were synced.
 class PowerCuts {
  public:
+  /// How changes to names reach the disk.
+  enum class Disk : uint8_t {
+    /// As on a journalling file system. A folder's sync brings all changes up to its own last.
+    kInOrder,
+    /// As on btrfs. A folder's sync brings its own alone, so a file that was moved may have both names, or neither.
+    kByFolder,
+  };
+
   struct Outcome {
     /// By their paths below the root.
     std::map<std::filesystem::path, std::string> files;
     /// What the rest of the world had by then, by the caller's count.
     uint64_t progress = 0;
+    /// For each further name of a file, its first.
+    std::map<std::filesystem::path, std::filesystem::path> links;
 
     auto operator<=>(const Outcome&) const = default;
     /// The folders stay as they are.
@@ -27,7 +36,7 @@ class PowerCuts {
   };
 
   /// All that the root has now counts as synced.
-  PowerCuts(std::filesystem::path root, std::function<uint64_t()> progress);
+  PowerCuts(std::filesystem::path root, std::function<uint64_t()> progress, Disk disk = Disk::kInOrder);
   PowerCuts(const PowerCuts&) = delete;
   PowerCuts& operator=(const PowerCuts&) = delete;
   ~PowerCuts();
@@ -45,7 +54,9 @@ class PowerCuts {
 
   std::filesystem::path root_;
   std::function<uint64_t()> progress_;
+  Disk disk_;
   std::mutex mutex_;
+  Names present_;
   /// The disk has one of these.
   std::vector<Names> versions_;
   std::map<ino_t, std::string> synced_;

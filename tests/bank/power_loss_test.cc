@@ -19,11 +19,13 @@ class PowerLoss : public DispatcherTest {
                                            const std::function<uint64_t()>& progress) {
     progress_ = progress();
     gateway_.tamper = [this, progress](const io::HttpRequest&, io::HttpResponse&) { progress_ = progress(); };
-    PowerCuts cuts(root_.path(), [this] { return progress_.load(); });
+    PowerCuts cuts(
+        root_.path(), [this] { return progress_.load(); }, disk_);
     work();
     return cuts.finish();
   }
 
+  PowerCuts::Disk disk_ = PowerCuts::Disk::kInOrder;
   std::atomic<uint64_t> progress_;
 };
 
@@ -83,6 +85,44 @@ TEST_F(PowerLoss, EachBatchIsShownWholeAndOnce) {
       ASSERT_EQ(gateway_.collected, all.size());
     }
   }
+}
+
+TEST_F(PowerLoss, AlsoWhereEachFolderReachesTheDiskAlone) {
+  gateway_.inbox = {{"a", "one"}, {"b", "two"}};
+  const Inbox inbox = Inbox::of_hot_folders(root_.path(), "peer");
+  const auto import_all = [&] {
+    Collector collector = Collector::open(client_, "peer", inbox, Collected::kOnceDone).value();
+    for (int round = 0; round < 3; ++round) {
+      ASSERT_TRUE(collector.look(0) && collector.collect(0s));
+      const auto shown = list_numbered(inbox.view).value();
+      ASSERT_TRUE(shown.empty() || move_file(shown[0].path, inbox.done / shown[0].path.filename())) << "it came twice";
+    }
+  };
+  disk_ = PowerCuts::Disk::kByFolder;
+  for (const PowerCuts::Outcome& outcome : outcomes_of(import_all, [&] { return gateway_.collected; })) {
+    SCOPED_TRACE(PrintToString(std::pair(outcome.progress, outcome.files)));
+    outcome.restore(root_.path());
+    gateway_.collected = outcome.progress;
+    const auto in_view = list_numbered(inbox.view).value();
+    for (const NumberedFile& file : in_view) ASSERT_GT(file.number, gateway_.collected);
+    import_all();
+    ASSERT_EQ(contents_of(inbox.done), (Contents{{"000000000001-a", "one"}, {"000000000002-b", "two"}}));
+  }
+}
+
+TEST_F(PowerLoss, AndThereASentFileIsInNoOtherFolder) {
+  gateway_.receipted = 99;
+  drop("a", "one");
+  uint64_t is_sent = 0;
+  PowerCuts cuts(
+      root_.path(), [&] { return is_sent; }, PowerCuts::Disk::kByFolder);
+  is_sent = step() ? 1 : 0;
+  const std::set<PowerCuts::Outcome> outcomes = cuts.finish();
+  std::ranges::max(outcomes, {}, &PowerCuts::Outcome::progress).restore(root_.path());
+  restart();
+  ASSERT_TRUE(step());
+  EXPECT_EQ(in("sent"), (Contents{{"a", "one"}}));
+  for (const char* folder : {"outbox", "failed", "reasons"}) EXPECT_THAT(in(folder), IsEmpty()) << folder;
 }
 
 TEST_F(PowerLoss, OnlyTheLastPathIsAnnouncedAgainAndWithAWarning) {

@@ -49,6 +49,14 @@ bool may_have_hash(const fs::path& file, const std::string& hash) {
   return hash.empty() || !content || hash == to_hex(content->sha256);
 }
 
+/// Some file systems store a move only with both its folders, of which the new one comes first.
+Status sync_folders(std::initializer_list<fs::path> folders) {
+  for (const fs::path& folder : folders) {
+    if (Status synced = sync_folder(folder); !synced && !is_absent(folder)) return synced;
+  }
+  return {};
+}
+
 bool is_same_batch(const fs::path& filed, const json::value& receipt) {
   const json::value other = parse_json(text_of(filed));
   return text_at(other, "/chain") == text_at(receipt, "/chain") &&
@@ -114,7 +122,7 @@ Status SendingFolder::take_group(std::span<const std::string> names) {
   if (taken_.size() == before) return taken;
   taken_changed_.notify_one();
   lock.unlock();
-  RM_TRY(sync_folder(folder("sending")));
+  RM_TRY(sync_folders({private_folder(), folder("sending"), outbox_.path()}));
   return taken;
 }
 
@@ -284,6 +292,7 @@ Result<bool> SendingFolder::file_as_sent(std::span<const Parcel> files, std::spa
     if (is_absent(files[i].path)) return false;
     RM_TRY(move_to_sent(files[i], count_at(receipts[i].body, "/seq")));
   }
+  RM_TRY(sync_folders({private_folder(), folder("sent"), folder("sending"), folder("failed")}));
   return true;
 }
 
@@ -336,12 +345,13 @@ Status SendingFolder::give_up_place(const Parcel& file) {
 Status SendingFolder::move_to_failed(const NumberedFile& file, const fs::path& kept, std::string_view why) const {
   const fs::path note = private_folder() / numbered_name(file.number, "failing", kFailing);
   std::ignore = open_to_write(note);
-  Status moved = move_file(file.path, kept).and_then([&] {
+  const Status moved = move_file(file.path, kept).and_then([&] {
     io::log_error("file_failed", {{"peer", peer_}, {"file", file.name}, {"reason", why}});
     return remove_file(checksum_of(file));
   });
   std::ignore = remove_file(note);
-  return moved;
+  RM_TRY(moved);
+  return sync_folders({private_folder(), folder("failed"), file.path.parent_path()});
 }
 
 fs::path SendingFolder::reason_of(const std::string& name) const { return folder("reasons") / (name + ".txt"); }

@@ -77,6 +77,21 @@ Status Staging::discard(const Cursor& cursor) const {
   return {};
 }
 
+void Staging::mend_half_moves() const {
+  for (const auto& [from, to] :
+       {std::pair(inbox_.own, inbox_.done), {inbox_.own, inbox_.view}, {inbox_.view, inbox_.done}}) {
+    if (to.empty()) continue;
+    for (const NumberedFile& file : list_numbered(from).value_or(std::vector<NumberedFile>())) {
+      const fs::path moved = to / file.path.filename();
+      std::error_code unknown;
+      if (!stamp_of(moved) || fs::hard_link_count(moved, unknown) < 2 || !fs::equivalent(file.path, moved, unknown))
+        continue;
+      // No file is announced until its move is whole on the disk, so that one is undone.
+      std::ignore = remove_file(announce_ && to == inbox_.view ? moved : file.path);
+    }
+  }
+}
+
 Status Staging::show(std::vector<fs::path>& shown, SeqSet& unshown) const {
   RM_ASSIGN(const auto files, list_numbered(inbox_.own));
   if (files.empty()) return {};
