@@ -1,4 +1,4 @@
-# A restored receiver said that a removed session had no batches
+# A restored receiver said that a removed session had no batches (partly open)
 
 - **Found by:** an independent tester (a model), on client histories under faults.
 - **Showed:** a batch had its receipt, its session left the map, and the receiver was restored from before it. `GET /v1/inbox` gave an empty list, while `GET /v1/inbox/PEER` gave `503`.
@@ -17,8 +17,16 @@
 ## The poll that names no bank
 
 - **Fix:** a lone gateway's inbox is stored as open until it sees its session leave while it has caught up. If it is still open with no session, an empty poll gets `503`. So a plain restart after a removal refuses nothing, which is what undid the first attempt, and nor does a session that left under an earlier release.
-- **Cost:** a sound gateway that was down for the removal, or restarted while that bank was already dead, refuses too. The map's operator knows nothing of the bank's backups, so the word that ends it is the bank's own: `batches.settled_peers`.
+- **Cost:** a sound gateway that was down for the removal, or restarted while that bank was already dead, refuses too, until the sender or [the staff](../settled-peers.md) end the doubt.
 - **Tests:** `test_nor_by_an_old_disks_poll_that_names_no_bank` and `test_but_a_disk_that_saw_the_channel_leave_has_no_doubt_after_a_restart`. The earlier test now expects its empty answer only after that setting.
-- **Left:** a backup from while the session was out of the map, before it began or returned. Like an empty disk, it has nothing to doubt, and a map does not tell its past. `test_nor_by_one_that_does_not_name_it` shows that.
 - **The same elsewhere:** an independent tester (a model), on client histories, found that such a disk also ignored the bank in `after`. That gets `503` now, as the manual says, and so does a bank that never sent to this one. The test is `test_nor_by_a_poll_that_names_a_channel_of_which_the_disk_knows_nothing`.
-- **Open:** that cost is a stall after an ordinary fault, as another tester showed with an unused channel. A peer that still has some session could be asked. That is untried, and `test_a_sound_disk_that_was_stopped_as_a_session_left_needs_no_setting` is expected to fail.
+
+## Asking the sender
+
+- **Found by:** another independent tester (a model), who met that cost with an unused channel. And a disk from before a channel began had nothing to doubt.
+- **Fix:** a sender lists its channels that have uncollected receipts, in each position and, if asked, in a head answer of the opposite session. Any such word since the start will do, whatever map the sender has, since the doubt is only about what came before the start.
+  It ends the doubt, for good, or raises one about a channel that the disk does not know. A bank that only receives can end one and raise none, or it could hold up polls that never wait for it.
+- **Tests:** `test_a_sound_disk_that_was_stopped_as_a_session_left_needs_no_setting`, `test_nor_by_one_that_does_not_name_it` and `Channels.TheSenderSaysWhichDisksLackBatchesOfOneThatHasLeft`.
+  The first judged the first answer after the map, which comes before any handshake. It now judges the first after the handshake. Its old form is kept for the case below.
+- **Cost:** a few bytes in each handshake. A sender never hears of collections after a channel has left. So if the receiver later loses its disk, its polls wait for the staff though the bank has had those batches.
+- **Open:** with no session left between the two, nobody can be asked, and the proof above stands. `test_nor_if_that_was_its_last_session_with_the_bank` and `test_a_disk_from_before_a_whole_session_does_not_deny_its_batches` are expected to fail.

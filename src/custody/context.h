@@ -71,6 +71,9 @@ struct Context {
   Instant epoch;
   std::function<void(const Event&)> on_event = [](const Event&) {};
   std::map<PeerChannel, WayBack> ways_back;
+  /// By peer, as it has said since the start. The listener is told of its first word.
+  std::map<std::string, Uncollected> uncollected;
+  std::function<void(const std::string& peer)> on_uncollected = [](const std::string&) {};
   bool displaced = false;
   std::function<bool()> is_isolated = [] { return false; };
   /// Whether the map has a session to this bank, or other stores may have.

@@ -5,6 +5,7 @@
 #include "custody/history/vault_keeper.h"
 #include "custody/inbox/inbox.h"
 #include "custody/outbox/outbox.h"
+#include "custody/recovery/uncollected.h"
 #include "custody/room/room.h"
 #include "protocol/lanes/demultiplexer.h"
 #include "protocol/lanes/multiplexer.h"
@@ -41,6 +42,7 @@ class GatewayCustody : public Custody {
     if (context_.commons->ask_for_room) context_.grant.limit = 0;
     context_.lasting_bytes = context_.books->lasting_bytes();
     context_.books->shelf().on_failure([this](const Error& error) { context_.store->fail_to_read(error); });
+    context_.on_uncollected = std::bind_front(&GatewayCustody::review_doubts, this);
     open_sessions();
     tick_timer_.set_after(kTickInterval);
     return {};
@@ -95,6 +97,20 @@ class GatewayCustody : public Custody {
 
   [[nodiscard]] std::vector<NodeId> outbox_peers() const override { return outbox_peers_; }
   [[nodiscard]] std::vector<NodeId> inbox_peers() const override { return inbox_peers_; }
+  [[nodiscard]] std::vector<ChannelId> inboxes_left_in_doubt() const override {
+    std::vector<ChannelId> doubted;
+    for (const auto& [from, inbox] : inboxes_) {
+      if (inbox.receiver().has_left_the_map() && inbox.receiver().may_lack_batches()) doubted.push_back(from);
+    }
+    for (const auto& [name, channels] : context_.uncollected) {
+      const std::optional<NodeId> peer = channels.empty() ? std::nullopt : context_.map->network.find_node(name);
+      if (!peer || is_settled_by_staff(context_, name)) continue;
+      for (const auto& [channel, seq] : channels) {
+        if (!inboxes_.contains({*peer, channel})) doubted.emplace_back(*peer, channel);
+      }
+    }
+    return doubted;
+  }
   [[nodiscard]] bool has_new_formats() const override {
     return context_.books->shared_bytes().has_had_any() ||
            std::ranges::any_of(context_.books->all(), [](const Book& book) { return !book.channel().empty(); });
@@ -429,6 +445,16 @@ class GatewayCustody : public Custody {
     firm->learn_fence(known.fence);
     own.set_firm(*firm);
     return session == nullptr ? Standing::kRemoved : session->closing ? Standing::kClosing : Standing::kOpen;
+  }
+
+  void review_doubts(const std::string& name) {
+    const std::optional<NodeId> peer = context_.map->network.find_node(name);
+    if (!peer) return;
+    for (auto next = inboxes_.lower_bound(*peer); next != inboxes_.end() && next->first.peer == *peer; ++next) {
+      if (!next->second.receiver().has_left_the_map()) continue;
+      next->second.receiver().note_whether_open();
+      on_stored_(*peer);
+    }
   }
 
   void report_damage() {

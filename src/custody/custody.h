@@ -106,6 +106,9 @@ class Custody {
   [[nodiscard]] virtual std::vector<NodeId> inbox_peers() const = 0;
   /// Likewise the named channels of one session.
   [[nodiscard]] virtual std::vector<std::string> named_channels(NodeId peer, Side side) const = 0;
+  /// A lone gateway's inboxes that have left the map, and in which its disk may lack a batch that has a receipt. An old
+  /// disk may know nothing else of one.
+  [[nodiscard]] virtual std::vector<ChannelId> inboxes_left_in_doubt() const = 0;
   /// Its journal may have records that 0.3.3 cannot read.
   [[nodiscard]] virtual bool has_new_formats() const = 0;
 

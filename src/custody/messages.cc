@@ -19,10 +19,11 @@ enum HeadAnswerTag : uint8_t {
   kAheadTag = 3,
   kHeardForksTag = 4,
   kReceiversEraTag = 5,
-  kHeardResolvedAtTag = 6
+  kHeardResolvedAtTag = 6,
+  kOppositeUncollectedTag = 7
 };
-enum HeadQuestionTag : uint8_t { kSendersEraTag = 1, kHeardEraTag = 2 };
-enum PositionTag : uint8_t { kForksTag = 1, kResolvedAtTag = 2 };
+enum HeadQuestionTag : uint8_t { kSendersEraTag = 1, kHeardEraTag = 2, kWantsUncollectedTag = 3 };
+enum PositionTag : uint8_t { kForksTag = 1, kResolvedAtTag = 2, kUncollectedTag = 3 };
 enum NamesQuestionTag : uint8_t { kWantsHeadsTag = 1 };
 enum NamesAnswerTag : uint8_t { kCollectionsTag = 1, kFollowsDamageTag = 2, kHeadsTag = 3 };
 enum BatchTag : uint8_t { kNameTag = 1, kFirstChunkTag = 2 };
@@ -41,6 +42,24 @@ std::optional<T> if_finished(const Reader& reader, T value) {
 
 void write_count(Writer& writer, uint8_t tag, uint64_t count) {
   write_extension(writer, tag, [&](Writer& value) { value.varint(count); });
+}
+
+void write_uncollected(Writer& writer, uint8_t tag, const std::optional<Uncollected>& uncollected) {
+  if (!uncollected) return;
+  write_extension(writer, tag, [&channels = *uncollected](Writer& value) {
+    value.varint(channels.size());
+    for (const auto& [name, seq] : channels) value.text(name).varint(seq);
+  });
+}
+
+Uncollected read_uncollected(Reader& reader) {
+  Uncollected channels;
+  for (size_t left = reader.count(kMostUncollectedChannels); left > 0; --left) {
+    const std::string name(reader.text(kMaxChannelNameBytes));
+    reader.require(name.empty() || is_channel_name(name));
+    channels[name] = reader.varint(kMaxSeq);
+  }
+  return channels;
 }
 
 void write_era(Writer& writer, uint8_t tag, const std::optional<Era>& era) {
@@ -236,15 +255,18 @@ Bytes encode(const Question& question) {
                           if (head.receivers_era > 0)
                             write_extension(writer, kHeardEraTag,
                                             [&](Writer& value) { value.varint(head.receivers_era); });
+                          if (head.wants_uncollected) write_extension(writer, kWantsUncollectedTag, [](Writer&) {});
                         },
                         [&](const Position& position) {
                           writer.varint(position.round).varint(position.last).varint(position.receipted);
                           writer.varint(position.offered).raw(position.link).varint(position.has_ahead ? 1 : 0);
                           writer.varint(position.forked ? 1 : 0).varint(position.collected).varint(position.awaited);
                           writer.varint(position.read.seq).raw(position.read.link);
-                          if (position.forks.steps == 0) return;
-                          write_count(writer, kForksTag, position.forks.steps);
-                          write_count(writer, kResolvedAtTag, position.forks.resolved_at);
+                          if (position.forks.steps > 0) {
+                            write_count(writer, kForksTag, position.forks.steps);
+                            write_count(writer, kResolvedAtTag, position.forks.resolved_at);
+                          }
+                          write_uncollected(writer, kUncollectedTag, position.uncollected);
                         },
                         [&](const NamesQuestion& names) {
                           writer.varint(names.after).varint(names.through).varint(names.within.count());
@@ -270,9 +292,11 @@ std::optional<Question> decode_question(ByteView bytes) {
     auto* head = std::get_if<HeadQuestion>(&question);
     if (head != nullptr && tag == kSendersEraTag) head->era = read_era(value);
     if (head != nullptr && tag == kHeardEraTag) head->receivers_era = value.varint();
+    if (head != nullptr && tag == kWantsUncollectedTag) head->wants_uncollected = true;
     auto* position = std::get_if<Position>(&question);
     if (position != nullptr && tag == kForksTag) position->forks = ForkCount::resolving(value.varint(kMaxSeq));
     if (position != nullptr && tag == kResolvedAtTag) position->forks.resolved_at = value.varint(position->forks.steps);
+    if (position != nullptr && tag == kUncollectedTag) position->uncollected = read_uncollected(value);
     auto* names = std::get_if<NamesQuestion>(&question);
     if (names != nullptr && tag == kWantsHeadsTag) names->wants_heads = true;
     auto* recall = std::get_if<Recall>(&question);
@@ -295,6 +319,7 @@ Bytes encode(const HeadAnswer& answer) {
   if (answer.forks) write_count(writer, kHeardForksTag, answer.forks->steps);
   write_era(writer, kReceiversEraTag, answer.era);
   if (answer.forks && answer.forks->steps > 0) write_count(writer, kHeardResolvedAtTag, answer.forks->resolved_at);
+  write_uncollected(writer, kOppositeUncollectedTag, answer.uncollected);
   return writer.take();
 }
 
@@ -312,6 +337,7 @@ std::optional<HeadAnswer> decode_head_answer(ByteView bytes) {
     if (tag == kPartTag) answer.part = {value.array<sizeof(LinkCheck)>(), value.varint(kMaxChunks)};
     if (tag == kHeardForksTag) answer.forks = ForkCount::resolving(value.varint(kMaxSeq));
     if (tag == kHeardResolvedAtTag && answer.forks) answer.forks->resolved_at = value.varint(answer.forks->steps);
+    if (tag == kOppositeUncollectedTag) answer.uncollected = read_uncollected(value);
     if (tag == kReceiversEraTag) answer.era = read_era(value);
     if (tag == kAheadTag) answer.ahead = {value.varint(kMaxSeq), value.array<32>()};
   });

@@ -38,6 +38,7 @@ struct HeadQuestion {
   std::optional<Era> era;
   /// Of the last takeover there that the sender has heard of.
   uint64_t receivers_era = 0;
+  bool wants_uncollected = false;
 };
 struct HeadAnswer {
   /// What the receiver holds of the batch after its head.
@@ -59,9 +60,12 @@ struct HeadAnswer {
   /// The most that any position has stated. Up to 0.3.3, a receiver keeps no count.
   std::optional<ForkCount> forks;
   std::optional<Era> era;
+  /// Of the opposite direction.
+  std::optional<Uncollected> uncollected;
 };
 
 inline constexpr size_t kMostHeadAnswerBytes = 1024;
+inline constexpr size_t kMostUncollectedBytes = kMostUncollectedChannels * (kMaxChannelNameBytes + 11);
 
 /// Tells the receiver how far it must come before it may say "nothing newer". Answered with no bytes.
 struct Position {
@@ -84,6 +88,7 @@ struct Position {
   Cursor read;
   /// As the sender has synced it.
   ForkCount forks;
+  std::optional<Uncollected> uncollected;
 
   [[nodiscard]] Cursor furthest() const { return {std::max(receipted, offered), link}; }
 };

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -52,7 +53,7 @@ struct Options {
   /// It makes text several times cheaper to carry, but a batch's size on the wire then hints at its content. Turn
   /// it on if no batch mixes outsiders' text with secrets. See journal/compression.md.
   bool compression = false;
-  /// The peers whose sessions may leave the map with no `InboxStats::left_in_doubt`.
+  /// The peers whose sessions may leave the map and not be among `Custody::inboxes_left_in_doubt`.
   std::vector<std::string> settled_peers;
   /// Null for a store that is alone. All that share one are on one thread, and have the same options.
   std::shared_ptr<Commons> commons;
@@ -238,10 +239,12 @@ struct Cursor {
   bool operator==(const Cursor&) const = default;
 };
 
+/// A sender's last number with a receipt, for each of its channels to one peer in which that is not yet collected.
+using Uncollected = std::map<std::string, uint64_t>;
+inline constexpr size_t kMostUncollectedChannels = 64;
+
 struct InboxStats {
   bool catching_up = true;
-  /// The session left the map before this disk, which may be an old one, was compared with its sender's.
-  bool left_in_doubt = false;
   /// Another process may then have later batches.
   bool isolated = false;
   bool forked = false;

@@ -92,22 +92,41 @@ class CollectingTest(TwoBanks):
         self.assertEqual(self.b.curl("GET", "/v1/inbox").json, {"batches": [], "peers": [], "unconfirmed": ["bank-a"]})
         self.b.command("receive", "--all", self.files / "incoming")
 
-    @known_bug("a sound disk was doubted")
-    def test_a_sound_disk_that_was_stopped_as_a_session_left_needs_no_setting(self) -> None:
+    def stop_a_sound_receiver_while_the_map_keeps_only(self, *sessions: tuple[str, str, int, int]) -> None:
         self.send("early", b"1")
         self.assertEqual(self.b.collect(1).status, 204)
         self.b.kill()
-        self.change_map(lambda operator: setattr(operator.network, "sessions", [("bank-b", "bank-a", 1, 1)]))
+        self.change_map(lambda operator: setattr(operator.network, "sessions", list(sessions)))
         self.await_session("removed")
         self.b.start()
+        eventually(lambda: self.b.curl("GET", "/v1/inbox/nobody").outcome == "404 unknown_peer", "it had the map")
+
+    def test_a_sound_disk_that_was_stopped_as_a_session_left_needs_no_setting(self) -> None:
+        self.stop_a_sound_receiver_while_the_map_keeps_only(("bank-b", "bank-a", 1, 1))
+        eventually(lambda: not self.b.session()["catching_up"], "it had met the bank")
+        self.assertEqual(self.b.curl("GET", "/v1/inbox").status, 200, "a sound disk was doubted")
+
+    @known_bug("a sound disk was doubted")
+    def test_nor_if_that_was_its_last_session_with_the_bank(self) -> None:
+        self.stop_a_sound_receiver_while_the_map_keeps_only()
 
         def has_decided() -> bool:
             news = self.b.curl("GET", "/v1/inbox")
             return news.status == 200 or "settled_peers" in news.json["message"]
 
-        eventually(lambda: self.b.curl("GET", "/v1/inbox/nobody").outcome == "404 unknown_peer", "it had the map")
         eventually(has_decided, "it decided")
         self.assertEqual(self.b.curl("GET", "/v1/inbox").status, 200, "a sound disk was doubted")
+
+    @known_bug("the poll is empty")
+    def test_a_disk_from_before_a_whole_session_does_not_deny_its_batches(self) -> None:
+        self.send("lost", b"1")
+        self.change_map(lambda operator: setattr(operator.network, "sessions", []))
+        self.await_session("removed")
+        self.b.kill()
+        shutil.rmtree(self.b.data_dir / "store")
+        self.b.start()
+        eventually(lambda: self.b.curl("GET", "/v1/inbox/nobody").outcome == "404 unknown_peer", "it had the map")
+        self.assertNotEqual(self.b.curl("GET", "/v1/inbox").json.get("batches"), [], "the poll is empty")
 
     def test_every_path_is_printed_once_though_the_output_fails_or_stalls_and_the_run_is_stopped(self) -> None:
         names = [f"{number:03}{'x' * 200}" for number in range(60)]

@@ -8,7 +8,6 @@ from concurrent.futures import ThreadPoolExecutor
 import contract
 from banks import Bank, Transfer, TwoBanks, contents_of
 from fixture import eventually, parallel_paths
-from known_bug import known_bug
 from operator_tools import Operator
 
 OPERATIONS = {item[method]["operationId"]: (method.upper(), path)
@@ -163,7 +162,6 @@ class GuardsTest(TwoBanks):
         self.lose_a_channels_whole_life()
         self.assertEqual(self.a.curl("GET", "/v1/inbox?channel=*&after=b@cards:0").outcome, "503 catching_up")
 
-    @known_bug("the poll is empty")
     def test_nor_by_one_that_does_not_name_it(self) -> None:
         self.lose_a_channels_whole_life()
         self.assertNotEqual(self.a.curl("GET", "/v1/inbox?channel=*").json.get("batches"), [], "the poll is empty")
@@ -194,6 +192,17 @@ class GuardsTest(TwoBanks):
         self.remove_channel()
         self.a.command("send", "b", __file__)  # Its commit covers what the new map changed.
         self.a.kill()
+        self.a.start()
+        eventually(lambda: self.a.curl("GET", "/v1/inbox?channel=*").status == 200, "it was sure")
+
+    def test_nor_has_a_sound_disk_that_was_stopped_as_it_left(self) -> None:
+        self.start_banks()
+        self.exchange("first")
+        self.a.command("receive", "--all", self.files / "all")
+        self.a.back_up("whole")
+        self.remove_channel()
+        self.a.kill()
+        self.a.restore("whole")
         self.a.start()
         eventually(lambda: self.a.curl("GET", "/v1/inbox?channel=*").status == 200, "it was sure")
 

@@ -36,6 +36,28 @@ TEST_F(Channels, EachHasItsOwnIdsNumbersAndCollectionAcrossRestarts) {
   EXPECT_EQ(alpha->outbox_stats({kBeta, "cards"}).collected_seq, 2);
 }
 
+TEST_F(Channels, TheSenderSaysWhichDisksLackBatchesOfOneThatHasLeft) {
+  const SimulatedDisk::Image from_before = beta.disk.snapshot();
+  set_channels({"cards"});
+  in("cards").put_all({"a"});
+  const SimulatedDisk::Image old = beta.disk.snapshot();
+  put_all({"b"});
+  kill(beta);
+  const SimulatedDisk::Image sound = beta.disk.snapshot();
+  set_channels({});
+  for (const SimulatedDisk::Image& image : {from_before, old}) {
+    restart(beta, image);
+    connect();
+    EXPECT_THAT(beta->inboxes_left_in_doubt(), ElementsAre(ChannelId(kAlpha, "cards")));
+  }
+  restart(beta, sound);
+  EXPECT_EQ(beta->inboxes_left_in_doubt().size(), 1);
+  connect();
+  EXPECT_THAT(beta->inboxes_left_in_doubt(), ElementsAre());
+  restart(beta);
+  EXPECT_THAT(beta->inboxes_left_in_doubt(), ElementsAre());
+}
+
 TEST_F(Channels, NoneBeginsWhileAnOutdatedMemberMayReadTheStoreAndNoneEndsForOne) {
   const auto is_outdated = std::make_shared<bool>(true);
   alpha.options.has_outdated_reader = beta.options.has_outdated_reader = [is_outdated] { return *is_outdated; };

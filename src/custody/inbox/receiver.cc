@@ -1,6 +1,7 @@
 #include "custody/inbox/receiver.h"
 
 #include "base/overloaded.h"
+#include "custody/recovery/uncollected.h"
 #include "custody/room/room.h"
 
 namespace relaymesh::custody {
@@ -302,7 +303,10 @@ void Receiver::note_whether_open() {
 }
 
 bool Receiver::may_lack_batches() const {
-  return book_.is_open() && !caught_up() && std::ranges::count(context_.options.settled_peers, book_.peer()) == 0;
+  if (caught_up() || is_settled_by_staff(context_, book_.peer())) return false;
+  const auto told = context_.uncollected.find(book_.peer());
+  if (told == context_.uncollected.end()) return book_.is_open();
+  return told->second.contains(book_.channel()) && told->second.at(book_.channel()) > durable_;
 }
 
 void Receiver::on_question(ByteView bytes, std::function<void(Bytes)> answer) {
@@ -347,7 +351,11 @@ void Receiver::take_head_question(const HeadQuestion& head, std::function<void(B
   is_fenced_ = own && own->number < head.receivers_era;
   keep_names_for_sender(head.names_kept_for);
   if (link_->head_questions.size() >= kMostHeadQuestions) return;
-  link_->head_questions.push_back(std::move(answer));
+  link_->head_questions.emplace_back(
+      [this, wants_more = head.wants_uncollected, answer = std::move(answer)](HeadAnswer given) {
+        if (wants_more) given.uncollected = uncollected_to_tell(context_, book_);
+        answer(encode(given));
+      });
   if (!link_->answering_heads) answer_heads();
 }
 
@@ -374,9 +382,8 @@ void Receiver::answer_heads() {
     if (can_sign()) {
       const Read<HeadAnswer> head = head_answer();
       if (!head) return;
-      const Bytes answer = encode(*head);
       auto& questions = link_->head_questions;
-      for (const auto& give : std::span(questions).first(count)) give(answer);
+      for (const auto& give : std::span(questions).first(count)) give(*head);
       questions.erase(questions.begin(), questions.begin() + count);
     }
     answer_heads();
@@ -413,6 +420,7 @@ void Receiver::take_position(const Position& position) {
     book_.set_collected_ahead(position.has_ahead ? std::min(book_.collected_ahead(), furthest.seq) : 0, furthest);
     commit_timer_.set_within(0us);
   }
+  note_uncollected(context_, book_, position.uncollected);
   notice_change();
 }
 
@@ -429,7 +437,6 @@ InboxStats Receiver::stats() const {
   if (standing_ == Standing::kStranger) stats.problem = stranger_cause(book_.peer());
   if (standing_ == Standing::kRemoved && stats.catching_up) {
     stats.problem = "the session has left the map, so this gateway cannot learn whether its disk has all that was sent";
-    stats.left_in_doubt = may_lack_batches();
   }
   if (const std::optional<uint64_t> lost = book_.first_unreadable()) {
     stats.problem = fmt::format(

@@ -57,6 +57,8 @@ class Receiver : public protocol::StreamSink {
   void note_cursor(const Cursor& cursor);
   /// As `Custody::confirm`.
   void confirm(Reply<void> reply);
+  /// Stores whether `may_lack_batches` should hold after a restart.
+  void note_whether_open();
   void retry_if_full();
   void tick();
 
@@ -91,7 +93,6 @@ class Receiver : public protocol::StreamSink {
   void challenge();
   void take_echo(const Echo& echo);
   void notice_change();
-  void note_whether_open();
 
   Context& context_;
   InboxBook& book_;
@@ -137,7 +138,7 @@ class Receiver : public protocol::StreamSink {
     Tail tail;
     StreamReader reader;
     uint64_t position_round = 0;
-    std::vector<std::function<void(Bytes)>> head_questions;
+    std::vector<std::function<void(HeadAnswer)>> head_questions;
     /// How many more urgent statuses should carry the mark, since any one may be skipped.
     int mark_repeats = 0;
     bool answering_heads = false;

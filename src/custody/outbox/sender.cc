@@ -1,5 +1,7 @@
 #include "custody/outbox/sender.h"
 
+#include "custody/recovery/uncollected.h"
+
 namespace relaymesh::custody {
 namespace {
 
@@ -33,6 +35,7 @@ void Sender::on_open(protocol::SendChannel& channel) {
     const std::optional<Firm> firm = book_.firm().follow(head.era, link_->channel.receivers_key());
     if (!firm) return abort(fenced_cause(book_.peer()));
     book_.set_firm(*firm);
+    note_uncollected(context_, book_, head.uncollected);
     link_->head = head;
     enter(Phase::kComparing);
     note_heard_forks(head.forks.value_or(ForkCount{}).steps);
@@ -121,12 +124,14 @@ void Sender::take_as_settled(const LargestBatch& largest) {
 }
 
 void Sender::ask_head(std::function<void(const HeadAnswer&)> answered) {
-  link_->channel.ask(encode(HeadQuestion{context_.options.names_kept_for(), context_.options.era, book_.firm().era}),
-                     kMostHeadAnswerBytes, [this, answered = std::move(answered)](ByteView answer) {
-                       if (is_in(Phase::kAborted)) return;
-                       const std::optional<HeadAnswer> head = decode_head_answer(answer);
-                       head ? answered(*head) : abort("the receiver gave a head that this release cannot read");
-                     });
+  const HeadQuestion question{context_.options.names_kept_for(), context_.options.era, book_.firm().era,
+                              is_in(Phase::kAskingHead) && wants_uncollected(context_, book_)};
+  const size_t answer_bytes = kMostHeadAnswerBytes + (question.wants_uncollected ? kMostUncollectedBytes : 0);
+  link_->channel.ask(encode(question), answer_bytes, [this, answered = std::move(answered)](ByteView answer) {
+    if (is_in(Phase::kAborted)) return;
+    const std::optional<HeadAnswer> head = decode_head_answer(answer);
+    head ? answered(*head) : abort("the receiver gave a head that this release cannot read");
+  });
 }
 
 bool Sender::may_have_news() const {
@@ -327,7 +332,8 @@ void Sender::tell_position() {
                           .collected = has_mark() ? book_.collected() : 0,
                           .awaited = fork_ && awaits_old_batches() ? link_->head.head.seq : 0,
                           .read = link_->read,
-                          .forks = synced_forks_};
+                          .forks = synced_forks_,
+                          .uncollected = uncollected_to_tell(context_, book_)};
   tell(position, position.forks.steps);
 }
 

@@ -44,12 +44,21 @@ custody::Outcome<Positions> parse_positions(const Call& call) {
   return positions;
 }
 
-custody::Refusal left_in_doubt(const PeerChannel& from) {
-  return {Code::kCatchingUp,
-          fmt::format("the session from {} left the map before this gateway could learn whether its disk has all that "
-                      "was sent. Ask the operator to bring the session back, or compare receipts with that bank and "
-                      "then list {} in batches.settled_peers",
-                      from.label(), from.peer)};
+/// For a lone gateway.
+std::optional<custody::Refusal> doubt_of_departed(const Call& call, const Positions& positions) {
+  const Gateway& gateway = call.gateway();
+  const std::string wanted = channel_of(call.request());
+  for (const ChannelId& from : gateway.lone_custody().inboxes_left_in_doubt()) {
+    const bool is_left_out = positions.contains(from) && positions.at(from) >= custody::kMaxSeq;
+    if (is_left_out || (wanted != kEveryChannel && wanted != from.name)) continue;
+    return custody::Refusal{
+        Code::kCatchingUp,
+        fmt::format("the session from {0} has left the map, and {1} has not said that this disk has all that it sent. "
+                    "If this lasts, ask the operator to bring the session back, or compare receipts with that bank "
+                    "and then list {1} in batches.settled_peers",
+                    gateway.names_of(from).label(), gateway.name_of(from.peer))};
+  }
+  return std::nullopt;
 }
 
 /// A disk from before an inbox began knows nothing of it, once its session has left the map.
@@ -72,7 +81,10 @@ custody::Outcome<std::vector<InboxReport::Batch>> new_batches(const Call& call, 
   const Gateway& gateway = call.gateway();
   std::vector<InboxReport::Batch> batches;
   std::optional<custody::Refusal> doubt;
-  if (gateway.group() == nullptr && !call.accepts_stale()) doubt = doubt_of_unknown(call, inboxes, positions);
+  if (gateway.group() == nullptr && !call.accepts_stale()) {
+    if (gateway.is_lone()) doubt = doubt_of_departed(call, positions);
+    if (!doubt) doubt = doubt_of_unknown(call, inboxes, positions);
+  }
   // A group's answer is gathered from its members, and judged there.
   if (gateway.group() == nullptr && !gateway.knows_all_sessions()) doubt = old_map_refusal();
   for (const ChannelId& from : inboxes) {
@@ -81,10 +93,7 @@ custody::Outcome<std::vector<InboxReport::Batch>> new_batches(const Call& call, 
     const uint64_t after = positions.contains(from) ? positions.at(from) : inbox.collected_seq;
     // No batch can have such a number.
     if (after >= custody::kMaxSeq) continue;
-    if (inbox.last_seq <= after && !gateway.receives_from(from) && !positions.contains(from)) {
-      if (inbox.left_in_doubt && !call.accepts_stale()) doubt = left_in_doubt(gateway.names_of(from));
-      continue;
-    }
+    if (inbox.last_seq <= after && !gateway.receives_from(from) && !positions.contains(from)) continue;
     // An old disk, or a machine that has been replaced, has batches as uncollected that the bank has dealt with.
     const auto list = [&](const custody::Cursor&) { return custody.list(from, after); };
     auto listed = positions.contains(from) ? list({}) : custody.collection(from).and_then(list);

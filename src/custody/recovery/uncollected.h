@@ -1,0 +1,20 @@
+#pragma once
+
+#include "custody/context.h"
+
+// A channel that has left the map has no handshake in which to compare chains. So its sender says on the sessions that
+// remain how far each channel's receipts go, and a lone receiver judges its disk by that.
+
+namespace relaymesh::custody {
+
+/// For this book's channel to tell its peer. Nothing for a named channel, or if the list would be too long.
+std::optional<Uncollected> uncollected_to_tell(const Context& context, const Book& book);
+/// Whether a head question on this outbox should ask for the peer's list.
+bool wants_uncollected(const Context& context, const Book& book);
+/// What came on this book's channel.
+void note_uncollected(Context& context, const Book& book, std::optional<Uncollected> told);
+
+/// Whether the bank's staff have ended all doubt about that peer's departed channels.
+bool is_settled_by_staff(const Context& context, const std::string& peer);
+
+}  // namespace relaymesh::custody
