@@ -64,7 +64,7 @@ class DirectChannel : public protocol::SendChannel, public protocol::ReceiveChan
     if (room() == 0) later([this] { source_.on_room(); });
     unconsumed_bytes_ -= bytes;
   }
-  void set_status(Bytes status, bool /*urgent*/) override {
+  void set_status(Bytes status, protocol::Urgency /*urgency*/) override {
     later([this, status] { source_.on_status(status); });
   }
 

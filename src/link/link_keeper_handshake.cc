@@ -121,6 +121,7 @@ Handshake LinkKeeper::greet(const Handshake& heard, Step step, const crypto::Eph
                   .window_bytes = terms().own_window_bytes,
                   .buffer_bytes = commons_.statistics.receive_buffer_bytes};
   own.succession = sign_succession(heard.standing);
+  own.is_terse = true;
   return own;
 }
 
@@ -263,6 +264,7 @@ void LinkKeeper::open_link(std::unique_ptr<Path> path, const Handshake& theirs, 
   dialler_.stop();
   LinkTerms agreed_terms = terms();
   agreed_terms.peer_is_behind_nat = theirs.is_behind_nat;
+  agreed_terms.is_terse = theirs.is_terse;
   agreed_terms.mtu = path->mtu();
   agreed_terms.ip_udp_bytes = path->socket().ip_udp_bytes();
   agreed_terms.peer_window_bytes = std::min(agreed_terms.peer_window_bytes, theirs.greeting.window_bytes);

@@ -7,7 +7,7 @@ namespace relaymesh::planner {
 /// A relay's processor time follows the frames that it handles, and hardly their size. So each link that a generation
 /// crosses is weighed as this many more bytes on an average link of the session.
 inline constexpr double kFrameWorthBytes = 4000;
-/// Where all generations are small the bill comes first. This is about what a frame's processor time costs to rent.
+/// For plans of small generations, where the bill comes first. It is about what a frame's processor time costs to rent.
 inline constexpr double kLeastFrameWorthBytes = 150;
 
 /// Dollars a GB, averaged over the bytes that the plan sends.

@@ -76,6 +76,13 @@ class StreamSource {
   virtual void on_status(ByteView status) = 0;
 };
 
+/// How a status goes to the sender.
+enum class Urgency : uint8_t {
+  kRoutine,  ///< Within some seconds. The sender asks for it itself, 10 s after its last traffic.
+  kUnasked,  ///< Within some seconds, and by every route.
+  kUrgent,   ///< At once.
+};
+
 class ReceiveChannel {
  public:
   virtual ~ReceiveChannel() = default;
@@ -86,8 +93,8 @@ class ReceiveChannel {
   virtual void consumed(size_t bytes) = 0;
   /// The rest will not be consumed until something outside has changed, such as a bank's collecting.
   virtual void stall() {}
-  /// Replaces the status that acknowledgements carry, and sends one. If not `urgent`, it may wait some seconds.
-  virtual void set_status(Bytes status, bool urgent) = 0;
+  /// Replaces the status that acknowledgements carry, and sends one.
+  virtual void set_status(Bytes status, Urgency urgency) = 0;
   /// No more data or questions come. The sender is told the cause, and aborts too. `on_close` follows once it has.
   virtual void abort(std::string_view cause) = 0;
 };

@@ -65,10 +65,10 @@ void FakeChannel::consumed(size_t bytes) {
   });
 }
 
-void FakeChannel::set_status(Bytes status, bool urgent) {
+void FakeChannel::set_status(Bytes status, protocol::Urgency urgency) {
   RM_CHECK(status.size() <= protocol::kMaxStatusBytes);
   status_ = std::move(status);
-  status_timer_.set_within(urgent ? kDelay : 1s);
+  status_timer_.set_within(urgency == protocol::Urgency::kUrgent ? kDelay : 1s);
 }
 
 }  // namespace relaymesh::testing

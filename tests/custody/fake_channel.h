@@ -23,7 +23,7 @@ class FakeChannel : public protocol::SendChannel, public protocol::ReceiveChanne
   void ask(Bytes question, size_t most_bytes, std::function<void(ByteView)> answered) override;
   void await_status(bool waiting) override { awaits_status = waiting; }
   void consumed(size_t bytes) override;
-  void set_status(Bytes status, bool urgent) override;
+  void set_status(Bytes status, protocol::Urgency urgency) override;
   void abort(std::string_view cause) override { aborted = cause; }
 
   struct {

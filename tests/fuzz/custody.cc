@@ -66,7 +66,7 @@ class ScriptedChannel final : protocol::SendChannel, protocol::ReceiveChannel {
   void write(Buffer bytes, uint64_t /*following*/) override {
     held_.push_back({copy_of(bytes.view()), [this](ByteView data) { sink_.on_data(Buffer::copy_of(data)); }});
   }
-  void set_status(Bytes status, bool /*urgent*/) override {
+  void set_status(Bytes status, protocol::Urgency /*urgency*/) override {
     held_.push_back({std::move(status), [this](ByteView data) { source_.on_status(data); }});
   }
   void ask(Bytes question, size_t /*answer_bytes*/, std::function<void(ByteView)> answered) override {

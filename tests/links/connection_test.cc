@@ -521,7 +521,7 @@ TEST(Connection, TwoCopiesOfOneEndShareNoKeyStream) {
   for (const uint8_t copy : {0, 1}) {
     TwoEnds link;
     link.run(1s);
-    Bytes frame(1000);
+    Bytes frame(1000, 0xff);
     frame.back() = copy;
     link.end(0).send({frame});
     sealed[copy] = to_bytes(link.end(0).poll(link.now).value_or(Datagrams{}).bytes.view());

@@ -14,10 +14,11 @@ LinkTerms terms_of(double mbps, Duration latency) {
 
 }  // namespace
 
-TwoEnds::TwoEnds(double rented_mbps, Duration latency)
+TwoEnds::TwoEnds(double rented_mbps, Duration latency, bool is_terse)
     : terms_(terms_of(rented_mbps, latency)),
       accounts_{LinkAccount(terms_), LinkAccount(terms_)},
       pool_(noise(wire::kMaxFrameBytes + 1000, 1)) {
+  terms_.is_terse = is_terse;
   for (size_t i = 0; i < 2; ++i) {
     terms_.leads = i == 0;
     ends_[i] = std::make_unique<Connection>(terms_, kKeys[i], kKeys[1 - i], accounts_[i], now);
@@ -41,6 +42,10 @@ void TwoEnds::inject(size_t to, ByteView datagram) {
 void TwoEnds::take_frames(size_t to) {
   while (end(to).has_frames() && takes_at_ <= now) {
     const Buffer frame = end(to).take_frame();
+    if (to == 0 && returned) {
+      returned->push_back(to_bytes(frame.view()));
+      continue;
+    }
     if (taken_mbps) takes_at_ = std::max(takes_at_, now - 1ms) + from_seconds(frame.size() * 8 / (*taken_mbps * 1e6));
     ASSERT_TRUE(to == 1 && !expected_.empty());
     ASSERT_EQ(as_text(frame.view()) == as_text(expected_.front().view()), true) << "frame " << arrived_frames;

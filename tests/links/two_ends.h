@@ -37,7 +37,7 @@ class TwoEnds {
  public:
   static constexpr crypto::Key kKeys[2] = {{1}, {2}};
 
-  explicit TwoEnds(double rented_mbps = 1000, Duration latency = 20ms);
+  explicit TwoEnds(double rented_mbps = 1000, Duration latency = 20ms, bool is_terse = true);
 
   /// Offers frames at this rate, as far as the link takes them, and checks each that arrives.
   void run(Duration time, double mbps = 0, size_t frame_bytes = 50'000);
@@ -67,6 +67,7 @@ class TwoEnds {
   uint64_t modelled_bytes = 0;  ///< What wire::ip_bytes says of them.
   uint64_t arrived_frames = 0;
   uint64_t arrived_bytes = 0;
+  std::optional<std::vector<Bytes>> returned;  ///< The frames that end 0 has had, if it may have any.
 
   /// As an earlier connection of the link may have.
   void spend_all_repairs() { accounts_[0].repairs.spend({}, accounts_[0].repairs.level({})); }

@@ -9,7 +9,7 @@ namespace {
 
 struct Transport : ReceiveChannel {
   void consumed(size_t bytes) override { consumed_bytes += bytes; }
-  void set_status(Bytes status, bool /*urgent*/) override { EXPECT_LE(status.size(), kMaxStatusBytes); }
+  void set_status(Bytes status, protocol::Urgency /*urgency*/) override { EXPECT_LE(status.size(), kMaxStatusBytes); }
   void abort(std::string_view /*cause*/) override { is_aborted = true; }
 
   size_t consumed_bytes = 0;

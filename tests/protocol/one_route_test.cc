@@ -51,6 +51,20 @@ TEST_F(OneRoute, ServesBatchesThatWaitForCompanyToo) {
   EXPECT_EQ(copies.size(), 1U);
 }
 
+TEST_F(OneRoute, ServesNewsOfACollectionOnlyWhileTheSenderWouldSoonAskForIt) {
+  const auto routes_for = [this](protocol::Urgency urgency, Duration after_traffic) {
+    send(5, 100'000, 900ms);
+    net.mesh.time.run_for(after_traffic);
+    copies.clear();
+    net.receive_channel()->set_status(Bytes(140), urgency);
+    net.mesh.time.run_for(5s);
+    return copies.size();
+  };
+  EXPECT_EQ(routes_for(protocol::Urgency::kRoutine, 1s), 1U);
+  EXPECT_EQ(routes_for(protocol::Urgency::kRoutine, 10s), 2U);
+  EXPECT_EQ(routes_for(protocol::Urgency::kUnasked, 1s), 2U);
+}
+
 TEST_F(OneRoute, IsLeftBeforeTheSenderAsksIfItsRelayDropsSymbolsToo) {
   send(5, 100'000, 500ms);
   send(1, 100'000, 500ms);

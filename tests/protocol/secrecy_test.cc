@@ -113,7 +113,7 @@ TEST_P(Secrecy, NorDoesAQuestionAnAnswerOrAStatus) {
   mesh.channel()->ask(secret, secret.size(), [&](ByteView answer) { echoed = to_bytes(answer); });
   ASSERT_TRUE(mesh.mesh.time.run_until([&] { return echoed == secret; }, 5s));
   const uint64_t sent_bytes = mesh.receiver().node.sent_bytes;
-  mesh.receive_channel()->set_status(secret, true);
+  mesh.receive_channel()->set_status(secret, protocol::Urgency::kUrgent);
   mesh.mesh.time.run_for(1s);
   EXPECT_GT(mesh.receiver().node.sent_bytes, sent_bytes + secret.size());
   expect_nothing_learned();

@@ -79,7 +79,8 @@ class VirtualLab::Stream : public protocol::StreamSource, public protocol::Strea
     while (arrived_ < batches_.size() && batches_[arrived_].second <= delivered_) ++arrived_;
     if (arrived_ == before) return;
     lab_.mesh_.time.schedule(lab_.mesh_.time.now() + kSync, [this, count = arrived_] {
-      if (receiving_ != nullptr) receiving_->set_status(Writer().varint(count).raw(Bytes(kReceiptBytes)).take(), true);
+      if (receiving_ != nullptr)
+        receiving_->set_status(Writer().varint(count).raw(Bytes(kReceiptBytes)).take(), protocol::Urgency::kUrgent);
     });
   }
 

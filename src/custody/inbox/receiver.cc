@@ -7,6 +7,8 @@
 namespace relaymesh::custody {
 namespace {
 
+using protocol::Urgency;
+
 /// Bounds the work on signatures that one sender can cause.
 constexpr Duration kLeastSettleInterval = 2ms;
 constexpr size_t kMostHeadQuestions = 16;
@@ -77,7 +79,7 @@ void Receiver::set_standing(Standing standing) {
     // The sender must hold a collection under the new key before the old one is revoked.
     other_keys_through_ = book_.last();
     progress_.reset();
-    status_timer_.set_within(0us);
+    owe_status(Urgency::kUnasked);
   }
   on_change_();
 }
@@ -85,7 +87,7 @@ void Receiver::set_standing(Standing standing) {
 void Receiver::note_cursor(const Cursor& cursor) {
   if (!full() || has_all_ || was_released(cursor)) return;
   cursor_ = cursor;
-  send_status_urgently();
+  owe_status(Urgency::kUrgent);
 }
 
 void Receiver::confirm(Reply<void> reply) {
@@ -104,7 +106,7 @@ void Receiver::confirm(Reply<void> reply) {
 void Receiver::challenge() {
   if (awaiting_echo_.empty() || echoed_ < challenges_) return;
   ++challenges_;
-  send_status_urgently();
+  owe_status(Urgency::kUrgent);
 }
 
 void Receiver::take_echo(const Echo& echo) {
@@ -114,8 +116,8 @@ void Receiver::take_echo(const Echo& echo) {
   challenge();
 }
 
-void Receiver::send_status_urgently() {
-  status_is_urgent_ = true;
+void Receiver::owe_status(Urgency urgency) {
+  status_urgency_ = std::max(status_urgency_, urgency);
   status_timer_.set_within(0us);
 }
 
@@ -127,18 +129,18 @@ void Receiver::tick() {
   if (book_.part() && !link_ && context_.runtime.now() > last_data_at_ + kPartLife) book_.drop_part();
   retry_if_full();
   // A status may be lost.
-  if (!awaiting_echo_.empty()) send_status_urgently();
+  if (!awaiting_echo_.empty()) owe_status(Urgency::kUrgent);
   if (was_full_ != full()) {
     was_full_ = full();
     using enum Event::Level;
     context_.on_event({was_full_ ? kWarning : kInfo, was_full_ ? "inbox_full" : "inbox_has_room", book_.label(),
                        was_full_ ? stats().problem : ""});
-    status_timer_.set_within(0us);
+    owe_status(Urgency::kUnasked);
     on_change_();
   }
   // The sender refuses what could never fit here, so it must learn when much less does.
   if (progress_ && largest_batch(context_, Side::kInbox).now < progress_->largest_batch.now / 16 * 15) {
-    status_timer_.set_within(0us);
+    owe_status(Urgency::kUnasked);
   }
 }
 
@@ -213,10 +215,10 @@ void Receiver::sync(Duration patience) {
 
 void Receiver::publish(uint64_t seq, uint64_t collected) {
   if (seq <= durable_ && collected <= durable_collected_) return;
-  status_is_urgent_ |= seq > durable_ || (progress_ && progress_->withholds_receipts());
+  const bool is_awaited = seq > durable_ || (progress_ && progress_->withholds_receipts());
   durable_ = seq;
   durable_collected_ = collected;
-  status_timer_.set_within(0us);
+  owe_status(is_awaited ? Urgency::kUrgent : Urgency::kRoutine);
   notice_change();
 }
 
@@ -253,8 +255,8 @@ void Receiver::send_status() {
   Read<Progress> status = progress();
   if (!status) return;
   if (link_->mark_repeats == 0) status->mark = {};
-  if (link_->mark_repeats > 0 && status_is_urgent_) --link_->mark_repeats;
-  link_->channel.set_status(encode(*status, link_->epoch), std::exchange(status_is_urgent_, false));
+  if (link_->mark_repeats > 0 && status_urgency_ == Urgency::kUrgent) --link_->mark_repeats;
+  link_->channel.set_status(encode(*status, link_->epoch), std::exchange(status_urgency_, Urgency::kRoutine));
 }
 
 bool Receiver::caught_up() const {

@@ -80,7 +80,7 @@ class Receiver : public protocol::StreamSink {
   [[nodiscard]] bool can_sign() const { return durable_collected_ >= book_.chain().base().seq; }
   Read<Progress> progress();
   void send_status();
-  void send_status_urgently();
+  void owe_status(protocol::Urgency urgency);
   /// For as long as the vault would not.
   void keep_names_for_sender(Duration wanted);
   void take_dates(Dates dates);
@@ -152,7 +152,7 @@ class Receiver : public protocol::StreamSink {
   Timer commit_timer_;
   Instant settled_at_;
   Timer status_timer_;
-  bool status_is_urgent_ = false;
+  protocol::Urgency status_urgency_ = protocol::Urgency::kRoutine;
 };
 
 }  // namespace relaymesh::custody

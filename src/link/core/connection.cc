@@ -67,7 +67,7 @@ Connection::Connection(const LinkTerms& terms, const crypto::Key& sending, const
       account_(account),
       sealer_(sending),
       opener_(receiving),
-      in_(terms.own_window_bytes),
+      in_(terms.own_window_bytes, wire::kMaxFrameBytes + (terms.is_terse ? RecentHeads::kMostAddedBytes : 0)),
       round_trip_(terms.round_trip),
       rate_(kPaceShare * bytes_per_second(terms.mbps)),
       pacer_(rate_.rate(), terms.buffer_bytes),
@@ -135,6 +135,7 @@ void Connection::send(wire::Frame frame) {
       out_.frames() > (terms_.peer_window_bytes + kMostBytesPastRoom) / kFrameRecordBytes) {
     return end("it stopped reading");
   }
+  if (terms_.is_terse) heads_out_.abridge(frame);
   out_.push(std::move(frame));
 }
 
@@ -269,7 +270,7 @@ void Connection::seal_control(ByteView text, MutableBytes datagram) {
   sealer_.seal({kControlPacket, controls_sent_++}, {&text, 1}, datagram);
 }
 
-Datagrams Connection::make_control(Instant now, Control control) {
+Bytes Connection::report(Instant now, Control control) {
   // Each size is reported twice, in case one report is lost.
   control.largest = std::max(std::exchange(largest_reported_, largest_received_), largest_received_);
   largest_received_ = 0;
@@ -291,7 +292,11 @@ Datagrams Connection::make_control(Instant now, Control control) {
     liveness_.on_ping(patience(), now);
     if (liveness_.silent_for(now) > patience() + kLongestOverflow) meter_.discard_count();
   }
-  const Bytes text = with_acknowledgement(std::move(control)).encode();
+  return with_acknowledgement(std::move(control)).encode();
+}
+
+Datagrams Connection::make_control(Instant now, Control control) {
+  const Bytes text = report(now, std::move(control));
   Datagrams made = Datagrams::one(Buffer::allocate(text.size() + kPacketOverheadBytes));
   seal_control(text, made.bytes.writable());
   account_.controls.spend(now, static_cast<double>(count_sent(made, now)));
@@ -328,13 +333,15 @@ Datagrams Connection::make_repair(const SendWindow::Repair& repair, const Buffer
 Datagrams Connection::make_fresh(const Buffer& room, Instant now) {
   Range range{out_.next(), out_.next() + sendable_bytes()};
   const uint8_t prompt = prompt_flag(now);
-  Datagrams made = make_train(range, prompt, mtu_.in_doubt(), room, now);
+  const bool is_light = terms_.is_terse && prompt == 0 && !mtu_.in_doubt();
+  Datagrams made = is_light && may_piggyback(now) ? make_piggyback(range, now)
+                                                  : make_train(range, prompt, mtu_.in_doubt(), room, now);
   count_sent(made, now);
   out_.note_sent({range, now, sent_bytes_});
   liveness_.expect(now + patience() + (prompt != 0 ? kPromptTick : longest_ack_delay(now)));
 
   // Both ends are awake for the data, so an acknowledgement that goes with it wakes neither.
-  if (ack_at_ != Instant::max() && now - control_sent_ >= kBriskTick) ack_at_ = std::min(ack_at_, now);
+  if (!is_light && ack_at_ != Instant::max() && now - control_sent_ >= kBriskTick) ack_at_ = std::min(ack_at_, now);
 
   const auto bytes = static_cast<double>(range.size());
   // Even if its savings are full, a flight that is lost whole needs what it has earned.

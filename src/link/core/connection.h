@@ -8,6 +8,7 @@
 #include "link/core/path_mtu.h"
 #include "link/core/rate_control.h"
 #include "link/core/receive_window.h"
+#include "link/core/recent_heads.h"
 #include "link/core/send_window.h"
 
 namespace relaymesh::io {
@@ -31,6 +32,8 @@ struct LinkTerms {
   /// This end must know within a second or two that an idle link has gone.
   bool is_watchful = false;
   bool peer_is_behind_nat = false;
+  /// Frames are abridged, and acknowledgements ride with data. It is the same at both ends.
+  bool is_terse = false;
 
   /// Enough to go on sending at this rate while a datagram is lost three times.
   static uint64_t window_for(double mbps, Duration round_trip);
@@ -130,6 +133,10 @@ class Connection {
   bool open(PacketHead head, ByteView datagram, MutableBytes out);
   bool receive_data(PacketHead head, ByteView datagram, Arrival& followers);
   bool receive_control(PacketHead head, ByteView datagram, Instant arrived);
+  bool receive_piggyback(PacketHead head, ByteView datagram, Instant arrived);
+  /// These take what has been opened and counted.
+  bool take_data(uint8_t flags, Range range, const Buffer& bytes, Instant arrived);
+  bool take_control(uint64_t number, ByteView text, uint32_t received_before, Instant arrived);
   void on_acknowledgement(const Control& control, Instant arrived);
   /// Follows a change in what the other end lacks.
   void reserve_repairs(uint64_t asked_before, Instant now);
@@ -140,10 +147,16 @@ class Connection {
   void check_progress(Instant now);
   [[nodiscard]] Control with_acknowledgement(Control control) const;
   void seal_control(ByteView text, MutableBytes datagram);
+  /// Adds all that there is to report, which then counts as sent.
+  Bytes report(Instant now, Control control);
   Datagrams make_control(Instant now, Control control);
   Datagrams make_probe(PathMtu::Probe probe, Instant now);
   Datagrams make_repair(const SendWindow::Repair& repair, const Buffer& room, Instant now);
   Datagrams make_fresh(const Buffer& room, Instant now);
+  /// Whether a lazy acknowledgement has waited long enough to be worth its bytes.
+  [[nodiscard]] bool may_piggyback(Instant now) const;
+  /// One datagram. It shortens the range to what that holds.
+  Datagrams make_piggyback(Range& range, Instant now);
   /// Seals as much of the range as may leave together, and shortens it to that. A cautious train is one small
   /// datagram, in case it was their size that lost others, or their leaving together.
   Datagrams make_train(Range& range, uint8_t kind, bool cautious, const Buffer& room, Instant now);
@@ -158,6 +171,7 @@ class Connection {
   [[nodiscard]] Instant control_at() const;
   [[nodiscard]] Instant path_clears_at() const;
   [[nodiscard]] Duration patience() const;
+  [[nodiscard]] Duration ack_tick(Instant now) const;
   [[nodiscard]] Duration longest_ack_delay(Instant now) const;
   /// How far the other node has worked through the stream.
   [[nodiscard]] uint64_t taken() const { return out_.whole() - peer_backlog_bytes_; }
@@ -179,6 +193,8 @@ class Connection {
   PacketCipher opener_;
   SendWindow out_;
   ReceiveWindow in_;
+  RecentHeads heads_out_;
+  RecentHeads heads_in_;
   RoundTrip round_trip_;
   PathMeter meter_;
   RateControl rate_;

@@ -26,12 +26,17 @@ bool Connection::receive_from(Arrival& train) {
   const ByteView datagram = train.take_first();
   const std::optional<PacketHead> head = read_packet_head(datagram, in_.whole(), next_control_);
   if (!head || ending_) return false;
+  if (head->kind == kPiggybackPacket) return receive_piggyback(*head, datagram, train.time);
   return head->is_data() ? receive_data(*head, datagram, train) : receive_control(*head, datagram, train.time);
 }
 
 Buffer Connection::take_frame() {
   Buffer frame = in_.take_frame();
   if (in_.malformed()) end("a frame is empty or too long", true);
+  if (terms_.is_terse && !frame.empty()) {
+    frame = ending_ && ending_->malformed ? Buffer() : heads_in_.restore(frame);
+    if (frame.empty()) end("a frame is wrongly abridged", true);
+  }
   // The sender may be waiting for this room.
   if (in_.backlog_bytes() + terms_.buffer_bytes / 8 < reported_backlog_bytes_) ack_at_ = {};
   return frame;
@@ -63,9 +68,15 @@ bool Connection::receive_data(PacketHead head, ByteView datagram, Arrival& follo
   range.end += more * payload;
 
   received_bytes_ += (1 + more) * (datagram.size() + terms_.ip_udp_bytes);
+  return take_data(head.kind, range, bytes, arrived);
+}
+
+Duration Connection::ack_tick(Instant now) const { return now < acks_brisk_until_ ? kBriskTick : kLazyTick; }
+
+bool Connection::take_data(uint8_t flags, Range range, const Buffer& bytes, Instant arrived) {
   data_arrived_ = arrived;
   liveness_.on_heard(arrived);
-  const bool is_repair = (head.kind & kRepairFlag) != 0;
+  const bool is_repair = (flags & kRepairFlag) != 0;
   const bool is_newest = range.end > in_.newest();
   if (is_newest) newest_arrived_ = is_repair ? std::nullopt : std::optional(arrived);
   const uint64_t whole_before = in_.whole();
@@ -73,9 +84,9 @@ bool Connection::receive_data(PacketHead head, ByteView datagram, Arrival& follo
   account_.controls.earn(kControlShare * static_cast<double>(in_.whole() - whole_before));
   if (in_.malformed()) end("a frame is empty or too long", true);
 
-  const Duration tick = arrived < acks_brisk_until_ ? kBriskTick : kLazyTick;
-  ack_at_ = std::min(ack_at_, (head.kind & kPromptFlag) != 0 ? next_tick(arrived, kPromptTick, terms_.phase)
-                                                             : next_tick(arrived, tick, terms_.phase) + tick);
+  const Duration tick = ack_tick(arrived);
+  ack_at_ = std::min(ack_at_, (flags & kPromptFlag) != 0 ? next_tick(arrived, kPromptTick, terms_.phase)
+                                                         : next_tick(arrived, tick, terms_.phase) + tick);
   // The sender stops at half of the buffer.
   if (received_bytes_ - acknowledged_bytes_ > terms_.buffer_bytes / 8) ack_at_ = std::min(ack_at_, arrived);
   return is_newest;
@@ -86,14 +97,17 @@ bool Connection::receive_control(PacketHead head, ByteView datagram, Instant arr
   if (head.number < next_control_) return false;
   Buffer bytes = Buffer::allocate(datagram.size() - kPacketOverheadBytes);
   if (!open(head, datagram, bytes.writable()) || controls_heard_.level(arrived) < 1) return false;
-  controls_heard_.spend(arrived, 1);
-  next_control_ = head.number + 1;
   const uint32_t received_before =
       std::exchange(received_bytes_, received_bytes_ + datagram.size() + terms_.ip_udp_bytes);
   largest_received_ = std::max(largest_received_, datagram.size());
   liveness_.on_heard(arrived);
+  return take_control(head.number, bytes.view(), received_before, arrived);
+}
 
-  const std::optional<Control> control = Control::decode(bytes.view());
+bool Connection::take_control(uint64_t number, ByteView text, uint32_t received_before, Instant arrived) {
+  controls_heard_.spend(arrived, 1);
+  next_control_ = number + 1;
+  const std::optional<Control> control = Control::decode(text);
   if (!control || control->newest > out_.next()) {
     end(control ? "it acknowledges what was never sent" : "an acknowledgement is malformed", true);
     return false;
@@ -103,7 +117,7 @@ bool Connection::receive_control(PacketHead head, ByteView datagram, Instant arr
   if (control->ping) {
     if (*control->ping > in_.newest()) newest_arrived_.reset();
     in_.expect(*control->ping, arrived);
-    owed_answer_ = {head.number, arrived, received_before};
+    owed_answer_ = {number, arrived, received_before};
     ack_at_ = std::min(ack_at_, arrived);
   }
   on_acknowledgement(*control, arrived);

@@ -2,8 +2,6 @@
 
 #include <utility>
 
-#include "wire/link.h"
-
 namespace relaymesh::io {
 namespace {
 
@@ -55,7 +53,7 @@ std::optional<size_t> FrameCutter::add_length_byte(uint8_t byte) {
   length_ |= static_cast<size_t>(byte & 0x7f) << length_bits_;
   length_bits_ += 7;
   const bool whole = byte < 0x80;
-  malformed_ = whole ? length_ == 0 || length_ > wire::kMaxFrameBytes : wire::kMaxFrameBytes >> length_bits_ == 0;
+  malformed_ = whole ? length_ == 0 || length_ > most_frame_bytes_ : most_frame_bytes_ >> length_bits_ == 0;
   if (!whole || malformed_) return std::nullopt;
   length_bits_ = 0;
   return std::exchange(length_, 0);

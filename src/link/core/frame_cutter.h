@@ -13,6 +13,8 @@ class FrameCutter {
   /// Whether a frame may keep the bytes that it came in alive. If so, they are most of their allocation.
   enum class Sharing : uint8_t { kAllowed, kNever };
 
+  explicit FrameCutter(size_t most_frame_bytes) : most_frame_bytes_(most_frame_bytes) {}
+
   /// Where the rest of the frame that has begun belongs.
   [[nodiscard]] MutableBytes room() { return frame_.writable().subspan(filled_); }
   /// So much of that room has been filled.
@@ -32,6 +34,7 @@ class FrameCutter {
   std::optional<size_t> add_length_byte(uint8_t byte);
   void finish(Buffer frame);
 
+  size_t most_frame_bytes_;
   size_t length_ = 0;
   int length_bits_ = 0;
   Buffer frame_;

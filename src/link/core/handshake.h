@@ -69,6 +69,8 @@ struct Handshake {
   std::optional<crypto::ShortMac> seen_at;
   /// In a hello: that was not the dialler's own.
   bool is_behind_nat = false;
+  /// In a hello and a welcome. The link is terse if both say so, which releases up to 0.4.0 do not.
+  bool is_terse = false;
 
   [[nodiscard]] bool greets() const { return step == Step::kHello || step == Step::kWelcome; }
   [[nodiscard]] bool is_signed() const { return greets() || step == Step::kRenewal; }

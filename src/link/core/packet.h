@@ -26,6 +26,8 @@ inline constexpr size_t kMostHolesInASmallAck = 20;
 inline constexpr uint8_t kKindBits = 7;
 inline constexpr uint8_t kControlPacket = 1;
 inline constexpr uint8_t kHandshakePacket = 3;
+/// New data that follows an acknowledgement, which so needs no headers of its own.
+inline constexpr uint8_t kPiggybackPacket = 5;
 inline constexpr uint8_t kRepairFlag = 2;
 /// The sender has more to send, and wants acknowledgements often.
 inline constexpr uint8_t kPromptFlag = 4;
@@ -35,7 +37,7 @@ struct PacketHead {
   /// For data, the place of its first byte in the stream. Control packets are counted.
   uint64_t number = 0;
 
-  [[nodiscard]] bool is_data() const { return (kind & 1) == 0; }
+  [[nodiscard]] bool is_data() const { return (kind & 1) == 0 || kind == kPiggybackPacket; }
 };
 
 /// A header has only the low 29 bits of its number, so this takes the number nearest to the one that is expected.

@@ -5,6 +5,7 @@
 #include "link/core/frame_cutter.h"
 #include "link/core/packet.h"
 #include "link/core/round_trip.h"
+#include "wire/link.h"
 
 namespace relaymesh::io {
 
@@ -12,7 +13,8 @@ namespace relaymesh::io {
 /// memory is bounded by a multiple of `window_bytes`, whatever the sender does.
 class ReceiveWindow {
  public:
-  explicit ReceiveWindow(uint64_t window_bytes) : window_bytes_(window_bytes) {}
+  explicit ReceiveWindow(uint64_t window_bytes, size_t most_frame_bytes = wire::kMaxFrameBytes)
+      : window_bytes_(window_bytes), cutter_(most_frame_bytes) {}
 
   [[nodiscard]] uint64_t whole() const { return holes_.empty() ? newest_ : holes_.begin()->first; }
   [[nodiscard]] uint64_t newest() const { return newest_; }

@@ -46,10 +46,10 @@ class Demultiplexer::ReceiveLane final : public ReceiveChannel {
     if (more > 0) stream_.transport.consumed(more);
     if (news_.state == LaneNews::State::kOpen) change(LaneNews::State::kStalled);
   }
-  void set_status(Bytes status, bool urgent) override {
+  void set_status(Bytes status, Urgency urgency) override {
     if (has_ended()) return;
     news_.bytes = status;
-    stream_.is_shared ? change(news_.state, urgent) : stream_.transport.set_status(std::move(status), urgent);
+    stream_.is_shared ? change(news_.state, urgency) : stream_.transport.set_status(std::move(status), urgency);
   }
   void abort(std::string_view cause) override {
     if (!stream_.is_shared) return stream_.transport.abort(cause);
@@ -82,11 +82,11 @@ class Demultiplexer::ReceiveLane final : public ReceiveChannel {
   void close_and_release() {
     if (const size_t dropped = close(); dropped > 0) stream_.transport.consumed(dropped);
   }
-  void change(LaneNews::State state, bool urgent = true) {
+  void change(LaneNews::State state, Urgency urgency = Urgency::kUrgent) {
     news_.state = state;
     news_.stamp = ++stream_.stamp;
     changed_at_ = owner_.runtime_.now();
-    owner_.announce(urgent);
+    owner_.announce(urgency);
   }
 
  private:
@@ -247,7 +247,7 @@ std::vector<const Demultiplexer::ReceiveLane*> Demultiplexer::lanes_changed_afte
   return lanes;
 }
 
-void Demultiplexer::announce(bool urgent) {
+void Demultiplexer::announce(Urgency urgency) {
   constexpr size_t kMostNumbersBytes = 24;
   Bulletin bulletin{.through = stream_->stamp};
   size_t bytes = kMostNumbersBytes;
@@ -259,7 +259,7 @@ void Demultiplexer::announce(bool urgent) {
     }
     bulletin.lanes.push_back(lane->news());
   }
-  stream_->transport.set_status(encode(bulletin), urgent);
+  stream_->transport.set_status(encode(bulletin), urgency);
 }
 
 }  // namespace relaymesh::protocol

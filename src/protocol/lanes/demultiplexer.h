@@ -49,7 +49,7 @@ class Demultiplexer final : public StreamSink {
   /// Null if it has ended, or never opened.
   [[nodiscard]] ReceiveLane* find_open(Lane number) const;
   void take_question(const LaneQuestion& question, const std::function<void(Bytes)>& answer);
-  void announce(bool urgent);
+  void announce(Urgency urgency);
   /// The newest first.
   [[nodiscard]] std::vector<const ReceiveLane*> lanes_changed_after(uint64_t stamp) const;
   void close_aborted();

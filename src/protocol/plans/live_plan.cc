@@ -20,8 +20,9 @@ constexpr double kLeastGenerationBytes = 4 << 10;
 constexpr size_t kSealingBytes = 64;
 /// Generations that a plan carries before its nodes are watched. Most of those of a hub's many small peers carry
 /// only a few.
-constexpr size_t kMostUnwatched = 4;
-constexpr size_t kStrangersForEachUnwatched = 64;
+constexpr size_t kMostUnwatched = 16;
+constexpr size_t kUnwatchedInAStep = 4;
+constexpr size_t kStrangersInAStep = 64;
 
 }  // namespace
 
@@ -103,7 +104,7 @@ LivePlan::LivePlan(Exchange& exchange, const network::Session& session, const pl
     for (const NodeId node : std::span(layout.plan.vertices).subspan(1))
       watches_.push_back(news.watch(node, session.z, session.unit, session.policy));
   };
-  watched_from_ = std::min(context.keyring.strangers() / kStrangersForEachUnwatched, kMostUnwatched);
+  watched_from_ = std::min(context.keyring.strangers() / kStrangersInAStep * kUnwatchedInAStep, kMostUnwatched);
   if (watched_from_ == 0) std::exchange(watch_, {})();
 }
 

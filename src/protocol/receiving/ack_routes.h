@@ -22,6 +22,8 @@ class AckRoutes {
   [[nodiscard]] std::span<const wire::Route> all() const { return routes_; }
   /// For an acknowledgement that the sender awaits. Null if it must take all.
   [[nodiscard]] const wire::Route* one() const;
+  /// So lately that the sender will soon ask what has become of it.
+  [[nodiscard]] bool has_just_had_traffic() const { return context_.now() < decodable_ + 4s; }
   /// Until when it is worth waiting for the last stripe, which would allow that.
   [[nodiscard]] Instant hopes_until() const;
 

@@ -255,12 +255,14 @@ void Receiver::consumed(size_t bytes) {
   acknowledge_within(stream_->consumed - stream_->consumed_told >= kAckEveryBytes ? 0ms : kAckDelay);
 }
 
-void Receiver::set_status(Bytes status, bool urgent) {
+void Receiver::set_status(Bytes status, Urgency urgency) {
   RM_CHECK(status.size() <= kMaxStatusBytes);
   stream_->status = std::move(status);
   stream_->status_is_news = true;
-  stream_->ack_is_awaited = stream_->ack_is_awaited || urgent;
-  acknowledge_within(urgent ? 0ms : kLazyStatusDelay);
+  const bool follows_traffic = urgency == Urgency::kRoutine && stream_->ack_routes.has_just_had_traffic();
+  stream_->ack_is_awaited = stream_->ack_is_awaited || urgency == Urgency::kUrgent || follows_traffic;
+  stream_->owes_every_route = stream_->owes_every_route || urgency == Urgency::kUnasked;
+  acknowledge_within(urgency == Urgency::kUrgent ? 0ms : kLazyStatusDelay);
 }
 
 void Receiver::abort(std::string_view cause) {
@@ -293,7 +295,8 @@ wire::Ack Receiver::make_ack(bool with_status) {
 }
 
 void Receiver::on_ack_timer() {
-  const bool is_routine = stream_->ack_is_awaited && !stream_->aborted && !stream_->cut_off;
+  const bool is_routine =
+      stream_->ack_is_awaited && !stream_->owes_every_route && !stream_->aborted && !stream_->cut_off;
   const Instant hopes_until = stream_->ack_routes.hopes_until();
   stream_->awaits_whole = is_routine && hopes_until > context_.now() && !stream_->awaits_whole;
   if (stream_->awaits_whole) return ack_timer_.set(hopes_until);
@@ -313,7 +316,7 @@ void Receiver::acknowledge(std::span<const wire::Route> routes, bool alone) {
   stream_->troubles.clear();
   // Or a relay could pass only those with no status, which keep the sender from polling.
   stream_->status_is_news = stream_->status_is_news && alone;
-  stream_->ack_is_awaited = false;
+  stream_->ack_is_awaited = stream_->owes_every_route = false;
   stream_->consumed_told = stream_->consumed;
 }
 

@@ -43,7 +43,7 @@ class Receiver final : public ReceiveChannel {
     return stream_ ? std::optional(stream_->epoch.peer().key) : std::nullopt;
   }
   void consumed(size_t bytes) override;
-  void set_status(Bytes status, bool urgent) override;
+  void set_status(Bytes status, Urgency urgency) override;
   void abort(std::string_view cause) override;
 
  private:
@@ -68,8 +68,9 @@ class Receiver final : public ReceiveChannel {
     std::vector<wire::Trouble> troubles;
     std::optional<Bytes> status;
     bool status_is_news = false;
-    bool ack_is_awaited = false;  ///< The next tells what the sender would poll for.
-    bool awaits_whole = false;    ///< One is due, and waits for a last stripe.
+    bool ack_is_awaited = false;    ///< The next tells what the sender would poll for.
+    bool owes_every_route = false;  ///< The next tells what it would not.
+    bool awaits_whole = false;      ///< One is due, and waits for a last stripe.
     AckRoutes ack_routes;
     uint64_t routes_nonce = 0;
     Lifetime lifetime;

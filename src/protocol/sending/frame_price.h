@@ -16,7 +16,7 @@ class FramePrice {
   void on_generation(size_t bytes) { generations_.add(bytes); }
 
   [[nodiscard]] double worth_bytes() const {
-    return std::clamp(kShare * generations_.bytes, planner::kLeastFrameWorthBytes, planner::kFrameWorthBytes);
+    return std::clamp(kShare * (generations_.bytes - kBytesWithNoMargin), 0.0, planner::kFrameWorthBytes);
   }
   /// Whether there are no large batches, beside which the fixed costs of the small ones would not show.
   [[nodiscard]] bool is_all_small() const { return batches_.count >= kFewestToJudge && batches_.bytes < kSmallBytes; }
@@ -25,6 +25,8 @@ class FramePrice {
   static constexpr double kSmallBytes = 48'000;
   static constexpr double kFewestToJudge = 8;
   static constexpr double kShare = 0.01;
+  /// The fixed costs of smaller generations take all that the bill may exceed the optimum by.
+  static constexpr double kBytesWithNoMargin = 15'000;
   static constexpr double kMemory = 256;
 
   struct Mean {

@@ -28,7 +28,8 @@ class Linger {
  private:
   Duration phase_;
   Instant last_batch_;
-  Duration gap_{};  ///< Smoothed.
+  Instant checked_;  ///< The last batch that had to wait for a check.
+  Duration gap_{};   ///< Smoothed.
   int64_t gaps_ = 0;
   bool has_overlapped_ = false;
   /// The batches that should have come late in a wait, since one last did.

@@ -45,6 +45,12 @@ bool is_stripes(const std::shared_ptr<Candidate>& candidate) {
   return candidate->plan.kind == planner::PlanKind::kStripes;
 }
 
+/// How many backlogs a plan that is not yet installed may expect to carry. Advice outlasts what stands in for it.
+double likely_uses(const Backlog& backlog, bool is_advised) {
+  const auto so_far = static_cast<double>(backlog.generations_so_far);
+  return is_advised ? 2 + so_far / 4 : 1 + so_far / 16;
+}
+
 }  // namespace
 
 PlanBook::PlanBook(Outlook& outlook, const network::Session& session, bool recoding)
@@ -458,7 +464,8 @@ double PlanBook::price_with_frames(const Candidate& candidate, const Backlog& ba
   const size_t bytes = backlog.bytes / generations;
   const bool is_topped_up = backlog.top_up_share > 0 && candidate.plan.kind == planner::PlanKind::kRecoded;
   const double top_ups = is_topped_up ? backlog.top_up_share * candidate.tariff.dollars(bytes) : 0;
-  return static_cast<double>(generations) * (price_of(candidate, bytes) + top_ups + frames) + install / backlog.uses;
+  return static_cast<double>(generations) * (price_of(candidate, bytes) + top_ups + frames) +
+         install / likely_uses(backlog, is_reserved(candidate));
 }
 
 Candidate* PlanBook::late_stripes(const Candidate& open, const Backlog& backlog) {

@@ -11,8 +11,7 @@ namespace relaymesh::protocol {
 struct Backlog {
   uint64_t bytes = 0;
   size_t most_generation_bytes = kMaxGenerationBytes;
-  /// How many such backlogs a plan that is not yet installed may expect to carry.
-  double uses = 1;
+  uint64_t generations_so_far = 0;
   double top_up_share = 0;  ///< What top-ups are likely to add to the bill of any recoded plan.
   double frame_worth_bytes = planner::kFrameWorthBytes;
 };

@@ -19,8 +19,6 @@ constexpr Duration kLateAfter = 100ms;
 constexpr Duration kWindowSlack = 400ms;
 /// The frames of a generation cost the mesh as much processor time as this many bytes do.
 constexpr uint64_t kGenerationLoadBytes = 128 << 10;
-/// A session is expected to use a new plan once for this many generations that it has sent so far.
-constexpr double kGenerationsPerUse = 16;
 /// Each new nonce costs every relay a signature check, so a plan must be this old.
 constexpr Duration kRenewAfterLoss = 1s;
 constexpr Duration kRenewAfterTrouble = 30s;
@@ -224,8 +222,7 @@ std::optional<Hold> Transmitter::send_on(Candidate* spill) {
   const size_t lost = stream_.lost_bytes();
   const uint64_t total = lost > 0 ? lost : stream_.unsent_bytes() + stream_.following_bytes();
   const bool single_route = lost == 0 && session_.stands_by();
-  const Backlog backlog{total, most_generation_bytes(),
-                        1 + static_cast<double>(session_.totals.generations) / kGenerationsPerUse, top_up_share(),
+  const Backlog backlog{total, most_generation_bytes(), session_.totals.generations, top_up_share(),
                         session_.services.frame_price.worth_bytes()};
   Candidate& usual = single_route ? book.standby() : lost > 0 ? book.plainest(total) : book.pick(backlog);
   Candidate* wide = lost > 0 && wants_wide_stripes(*stream_.first_lost()) ? wide_stripes_.find() : nullptr;

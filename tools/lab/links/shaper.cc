@@ -151,7 +151,7 @@ void Shaper::receive(NodeId neighbour, const io::Arrival& arrival, const Accept&
   if (self_.cut) return;
   release();
   const uint8_t kind = arrival.bytes.front() & io::kKindBits;
-  if (kind % 2 == 0) path->streams = kind == io::kPromptFlag;
+  if (io::PacketHead{kind}.is_data()) path->streams = kind == io::kPromptFlag;
 
   // The latest departure may be that of a later datagram, which makes this one late but never early.
   const Instant first = path->incoming.first_unread_departure;
