@@ -22,6 +22,27 @@ constexpr int kMostAbsentVersions = 100;
 /// No count is believed that would keep a link busy for a whole day at twice its capacity, or at this.
 constexpr double kLeastCapacityMbps = 1e4;
 
+void add(node::ByteCounts& sum, const node::ByteCounts& more) {
+  sum = {sum.bytes + more.bytes, sum.rejected_bytes + more.rejected_bytes, sum.ip_bytes + more.ip_bytes};
+}
+
+/// For a page of a map that is not known, such as a thief's. Returns the bytes on links that nothing can name.
+uint64_t forget_strangers(node::LedgerPage& page, const network::Network& network) {
+  uint64_t left_out = 0;
+  for (const auto& [link, counts] : std::exchange(page.lines, {})) {
+    if (!network.has(std::max(link.from, link.to))) {
+      left_out += counts.bytes;
+      continue;
+    }
+    node::BilledLink known = link;
+    if (known.peer && !network.has(*known.peer)) known.peer.reset();
+    add(page.lines[known], counts);
+  }
+  page.payload_bytes.erase(page.payload_bytes.lower_bound(static_cast<NodeId>(network.nodes().size())),
+                           page.payload_bytes.end());
+  return left_out;
+}
+
 /// Gives each line the terms of the map. Returns the reason if the page cannot be true.
 Status reprice(node::LedgerPage& page, const network::Network& newest, const network::Map* map) {
   const network::Network& network = map != nullptr ? map->network : newest;
@@ -43,7 +64,7 @@ Status reprice(node::LedgerPage& page, const network::Network& newest, const net
         counts.rejected_bytes > counts.bytes) {
       return fail("it counts more than {}>{} could carry", network.node(link.from).name, network.node(link.to).name);
     }
-    sum = {sum.bytes + counts.bytes, sum.rejected_bytes + counts.rejected_bytes, sum.ip_bytes + counts.ip_bytes};
+    add(sum, counts);
   }
   if (!page.payload_bytes.empty() && !network.has(page.payload_bytes.rbegin()->first)) {
     return fail("it names a node that is not in the map");
@@ -193,6 +214,10 @@ Result<std::vector<CheckedPage>> Ledger::pages_of(NodeId bank, Day day, std::vec
       // A coordinator that lost the page's map may have taken another of that version.
       if (checked->map != nullptr && checked->page.map_root.value_or(checked->map->root) != checked->map->root)
         checked->map = nullptr;
+      const bool is_of_another_map = checked->map == nullptr && checked->page.map_root;
+      if (const uint64_t bytes = is_of_another_map ? forget_strangers(checked->page, map().network) : 0; bytes > 0)
+        faults.push_back(
+            fmt::format("{} bytes of {} are left out, since they crossed nodes that the map lacks", bytes, when));
       sound = reprice(checked->page, map().network, checked->map);
     }
     if (sound) {

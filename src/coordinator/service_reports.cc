@@ -38,6 +38,8 @@ Status check_page(const node::LedgerPage& page, const network::Map& map, node::D
   if (!node::is_plausible(page.day, today)) {
     return fail("the page is for {}, and today is {}; check the clocks", node::to_text(page.day), node::to_text(today));
   }
+  // Another map's nodes may never come, as a thief's do not.
+  if (page.map_root.value_or(map.root) != map.root) return {};
   NodeId highest = page.payload_bytes.empty() ? NodeId{} : page.payload_bytes.rbegin()->first;
   for (const auto& [link, counts] : page.lines) {
     highest = std::max({highest, link.from, link.to, link.peer.value_or(NodeId{})});

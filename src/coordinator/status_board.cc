@@ -4,6 +4,8 @@
 
 #include "node/reporter.h"
 
+#include "network/authority.h"
+
 namespace relaymesh::coordinator {
 namespace {
 
@@ -180,8 +182,8 @@ void StatusBoard::on_map_changed(const network::Map& before, const network::Map&
     const bool was_out = place >= before.enrolments.size() || before.enrolments[place].has_left();
     if (was_out && !after.enrolments[place].has_left()) newcomers_[static_cast<NodeId>(place)].reset();
   }
-  // The map that follows one signed with a stolen key may have fewer nodes than the statuses name.
-  if (after.enrolments.size() < before.enrolments.size()) nodes_.clear();
+  // The map that follows one signed with a stolen key may lack nodes that the statuses name.
+  if (!network::keeps_places(before, after)) nodes_.clear();
 }
 
 const WatchedNode* StatusBoard::last_heard(NodeId node) const {

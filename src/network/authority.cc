@@ -79,16 +79,18 @@ Status check_same_mesh(const Map& current, const Map& next) {
   return fail("the map is of the mesh '{}', and this is '{}'", next.mesh, current.mesh);
 }
 
-Status check_keeps_places(const Map& current, const Map& next, size_t places) {
+/// The nodes of `current` from the first whose place `next` lacks, or gives to another.
+std::span<const Node> unseated(const Map& current, const Map& next) {
   const std::vector<Node>& before = current.network.nodes();
-  const std::vector<Node>& after = next.network.nodes();
-  for (size_t id = 0; id < places; ++id) {
-    if (id >= after.size() || after[id].name != before[id].name || after[id].kind != before[id].kind) {
-      return fail("map version {} does not keep {} in its place; sign it with --previous set to version {}",
-                  next.version, before[id].name, current.version);
-    }
-  }
-  return {};
+  const auto is_same = [](const Node& one, const Node& other) {
+    return one.name == other.name && one.kind == other.kind;
+  };
+  return {std::ranges::mismatch(before, next.network.nodes(), is_same).in1, before.end()};
+}
+
+Status fail_to_keep(const Node& node, const Map& next, std::string_view previous) {
+  return fail("map version {} does not keep {} in its place; sign it with --previous set to {}", next.version,
+              node.name, previous);
 }
 
 }  // namespace
@@ -166,8 +168,11 @@ Status check_succession(const Map& current, const Map& next) {
     return fail("the map is stale: its version is {}, and version {} is in use", next.version, current.version);
   }
   RM_TRY(check_keeps_handovers(current, next));
-  return check_keeps_places(current, next, current.network.nodes().size());
+  if (keeps_places(current, next)) return {};
+  return fail_to_keep(unseated(current, next).front(), next, fmt::format("version {}", current.version));
 }
+
+bool keeps_places(const Map& current, const Map& next) { return unseated(current, next).empty(); }
 
 Status check_fits_shown_keys(const Map& shown, const Map& next) {
   RM_TRY(check_keeps_handovers(shown, next));
@@ -178,7 +183,11 @@ Status check_fits_shown_keys(const Map& shown, const Map& next) {
 
 Status check_takeover(const Map& disowned, const Map& next) {
   RM_TRY(check_same_mesh(disowned, next));
-  return check_keeps_places(disowned, next, std::min(disowned.network.nodes().size(), next.network.nodes().size()));
+  for (const Node& node : unseated(disowned, next)) {
+    if (next.network.find_node(node.name))
+      return fail_to_keep(unseated(disowned, next).front(), next, "your own last map");
+  }
+  return {};
 }
 
 }  // namespace relaymesh::network

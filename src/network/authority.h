@@ -32,6 +32,9 @@ Status check_keeps_handovers(const Map& current, const Map& next);
 /// node.
 Status check_succession(const Map& current, const Map& next);
 
+/// Only a map that undoes a thief's may fail to.
+bool keeps_places(const Map& current, const Map& next);
+
 /// Refuses a map that would undo the keys of `shown`, a root that is later than the reader's own map.
 Status check_fits_shown_keys(const Map& shown, const Map& next);
 

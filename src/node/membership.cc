@@ -17,6 +17,8 @@
 #include "node/map_files.h"
 #include "node/operator_keys_file.h"
 
+#include "network/authority.h"
+
 namespace relaymesh::node {
 namespace {
 
@@ -80,7 +82,7 @@ Result<SignedMap> first_map(const NodeSettings& settings, const Keys& keys) {
 Result<SignedMap> accept_keys(const NodeSettings& settings, const KnownMaps& known, Buffer bytes) {
   const network::MapPtr& view = known.current;
   RM_ASSIGN(SignedMap later, accept_map(settings, known, std::move(bytes), settings.name));
-  if (later.map->version <= view->version || later.map->enrolments.size() < view->enrolments.size())
+  if (later.map->version <= view->version || !network::keeps_places(*view, *later.map))
     return fail("version {} of the map does not follow version {}", later.map->version, view->version);
   later.bytes = network::MapViews(later.map, later.bytes).joined(network::kOutsider);
   return later;
@@ -224,7 +226,7 @@ class Member final : public Membership {
   void take(const SignedMap& next) {
     if (is_restarting_) return;
     io::log_info("map_changed", {{"version", next.map->version}});
-    if (next.map->enrolments.size() < view_->enrolments.size()) return restart_on(next);
+    if (!network::keeps_places(*view_, *next.map)) return restart_on(next);
     keep(next);
     read_keys();
     announce();

@@ -82,6 +82,18 @@ TEST_F(BillTest, TakesPricesAndCarriersFromThePagesOwnMap) {
   }
 }
 
+TEST_F(BillTest, CountsWhatItCanOfAPageUnderAThiefsMap) {
+  node::LedgerPage counts = page();
+  counts.map_root = crypto::Digest{1};
+  const auto added = static_cast<NodeId>(map(1).network.nodes().size());
+  counts.lines[{kEast, kOak, 0.01, "oak", added}] = {kGb};
+  counts.lines[{kEast, added, 0.01, "thief"}] = {7};
+  counts.payload_bytes[added] = 1;
+  post(kEast, counts);
+  EXPECT_EQ(east().unverified.bytes, 61 * kGb);
+  EXPECT_THAT(findings.lacks, ElementsAre(HasSubstr("7 bytes of 2027-01-31 are left out")));
+}
+
 TEST_F(BillTest, NotesABankThatKeepsToAnOldMapsPrices) {
   post(kEast, page());
   network::Map dearer = map(2, 0.5);

@@ -246,6 +246,19 @@ TEST_F(QuorumTest, ARoleCanCheckTheMapsFromBeforeAStartOverAndTakesNone) {
   EXPECT_FALSE(node::accept_map(settings, nullptr, Buffer::copy_of(v1)));
 }
 
+TEST_F(QuorumTest, UndoingAThiefsMapMovesNoNode) {
+  const auto with = [&](const std::vector<Node>& nodes) {
+    Map undone = map(2);
+    undone.network = Network(nodes, undone.network.links(), undone.network.sessions());
+    return check_takeover(map(2), undone);
+  };
+  std::vector<Node> nodes = map(2).network.nodes();
+  nodes.back().name = "newcomer";
+  EXPECT_TRUE(with(nodes));
+  std::swap(nodes[index(kEast)], nodes[index(kWest)]);
+  EXPECT_THAT(fault_of(with(nodes)), HasSubstr("in its place"));
+}
+
 /// Random chains of maps, judged by a model that knows only who really signed what.
 struct QuorumModelTest : QuorumTest {
   struct People {

@@ -237,6 +237,20 @@ class StartingTest(MeshTest):
         self.assertEqual(metric(self.lab.gateway("r1"), "map_version"), 1)
 
     def test_nodes_go_on_and_log_it_when_a_thiefs_map_that_added_a_bank_is_undone(self) -> None:
+        self.undo_a_thiefs_map()
+
+    def test_also_if_another_bank_gets_that_place(self) -> None:
+        self.undo_a_thiefs_map(newcomer="d")
+
+    def add_bank(self, operator: Operator, name: str) -> None:
+        operator.network.nodes.append((name, "site", "", name, 100_000))
+        for relay in ("r1", "r2", "r3"):
+            operator.network.connect(name, relay)
+        operator.network.sessions += [("a", name, 1, 1), (name, "a", 1, 1)]
+        operator.enrolments[name] = {"id": name, "address": f"127.0.0.1:{free_port()}",
+                                     "public_keys": relaymesh("key", "new", operator.folder / name).stdout.strip()}
+
+    def undo_a_thiefs_map(self, newcomer: str = "") -> None:
         nodes, operator = self.lab.nodes(), self.operator
         operator.publish()  # It names the mesh.
         processes = {}
@@ -253,17 +267,15 @@ class StartingTest(MeshTest):
             return all(line.search(self.file_of(name, "data/audit.log").read_text()) for name in "ab")
 
         keys, thief = self.lab.dir / "operator.pub", Operator(self.lab, self.folder())
-        thief.network.nodes.append(("c", "site", "", "c", 100_000))
         for relay in ("r1", "r2", "r3"):
-            thief.network.connect("c", relay)
             eventually(lambda: self.is_linked(relay), "it was linked")
-        thief.network.sessions += [("a", "c", 1, 1), ("c", "a", 1, 1)]
-        thief.enrolments["c"] = {"id": "c", "address": f"127.0.0.1:{free_port()}",
-                                 "public_keys": relaymesh("key", "new", thief.folder / "c").stdout.strip()}
+        self.add_bank(thief, "c")
         thief.publish()
         eventually(lambda: have_taken(keys.read_text()), "they logged the thief's map")
 
         new_key = relaymesh("key", "new", operator.folder / "new").stdout
+        if newcomer:
+            self.add_bank(operator, newcomer)
         operator.sign(operator.folder / "new")
         keys.write_text(new_key)
         for process in processes.values():

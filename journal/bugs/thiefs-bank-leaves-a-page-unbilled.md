@@ -1,0 +1,8 @@
+# Honest traffic under a thief's map could not be billed
+
+- **Found by:** An independent tester (a model), on the undoing of a thief's map.
+- **How it showed:** `bill` had 27 kB of 63 MB, and exited with 1. The gateway posted its page every 2 s.
+- **Cause:** The page named the thief's bank, and both the coordinator and `bill` refused all of it.
+- **Fix:** The coordinator keeps a page of another map. `bill` counts it as unverified, and names the bytes that crossed nodes which the map lacks.
+- **Test:** `BillTest.CountsWhatItCanOfAPageUnderAThiefsMap`.
+- **The tester's script still fails,** since it wants status 0. The bill now has the 63 MB, but lacks 8 kB of probes toward the thief's bank, and says so.
