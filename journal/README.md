@@ -106,6 +106,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Names on disk](names-on-disk.md)
 - [Where old receipts are kept](receipt-vault.md)
 - [Room on a small disk](room.md)
+- [Why `batches.settled_peers` exists](settled-peers.md)
 
 ### A bank's tools
 
@@ -145,17 +146,24 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 
 ## Bugs that are open, in whole or in part
 
-- [A fork that said `ends_if_sent_again` did not](bugs/repeat-refused-while-a-fork-awaits-bytes.md)
-- [A generation is thin when a starved bank's shard changes its owner (open)](bugs/thin-when-a-starved-owner-changes.md)
+- [A fault that could not be avoided held a session on stripes, whatever they cost](bugs/stripes-whatever-they-cost.md)
+- [A gateway that kept being paused never refused a broken cut](bugs/paused-gateway-never-refuses.md)
 - [A group whose disks all have 0 bytes left cannot collect to make room (open)](bugs/full-group-cannot-collect.md)
-- [A lost file of names hid every sound batch that it listed (partly open)](bugs/lost-names-hide-sound-bytes.md)
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
-- [A restored sender delivered the payments that `fork resolve` had dropped (partly open)](bugs/restore-sends-what-a-fork-dropped.md)
+- [A member that restarts while a site is lost waits for it](bugs/restart-while-a-site-is-lost.md)
+- [A process that had not heard of its clone denied a stored batch](bugs/clone-denies-batch.md)
+- [A restored receiver said that a removed session had no batches (partly open)](bugs/old-disk-hides-removed-session.md)
+- [A restored receiver served another chain's batches under their old numbers](bugs/remnant-of-a-left-chain.md)
+- [A sender's restart turned a missed deadline into "on course" (partly open)](bugs/restart-clears-a-missed-deadline.md)
+- [A session paid for a fault long after it had ended](bugs/stripes-outlast-their-fault.md)
 - [A site that had only very slow disks stopped the group for good (partly open)](bugs/slow-site-stops-a-group.md)
+- [A starved mesh that lost nothing resent whole windows](bugs/starved-mesh-passes-the-bill.md)
+- [Batches were accepted across a broken cut, for a peer that still answered traces](bugs/peer-that-answers-traces-is-taken-for-gone.md)
+- [Honest relays that were very narrow or starved brought a `422`, and were named](bugs/narrow-relays-are-refused-and-named.md)
+- [One relay's false word of a backlog kept a dead neighbour from being named](bugs/false-backlog-hides-a-dead-relay.md)
 - [Open: a sender's old backup forks if its peer keeps no receipts](bugs/old-backup-forks-without-vault.md)
-- [Overload could raise the bill](bugs/overload-thins-and-names.md)
-- [Plans far above the optimum on tight maps](bugs/plan-far-above-optimum.md)
 - [Small batches filled every disk of a group (partly open)](bugs/small-batches-overfill-the-disks.md)
+- [Sparse small batches billed 1.18 of the optimum with no fault (partly open)](bugs/sparse-batches-pass-the-bill.md)
 - [The first start on a store of 0.2.0 failed on a full disk](bugs/upgrade-needs-free-disk.md)
 - [Three ways in which a group stayed weak (partly open)](bugs/three-stalls-of-a-group.md)
 - [Upgrading a group from 0.3.3 stops its spooling for a peer that is down (open)](bugs/upgrade-stops-spooling.md)
@@ -165,12 +173,14 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 ## Fixed bugs
 
 - ["The group can lose any one site" was false](bugs/can-lose-a-site-is-false.md)
+- [A `422` came before a silence had lasted 10 s](bugs/forgery-counts-as-silence.md)
 - [A `PUT` with no length was an empty batch](bugs/put-with-no-length.md)
 - [A `chmod -R` after a `cp -a` reordered marked files](bugs/chmod-after-cp-a-reorders.md)
 - [A `chmod -R` beside a busy writer reordered marked files](bugs/chmod-job-reorders-marked-files.md)
 - [A `chmod` made a done file vanish, and it or a long name stopped an outbox](bugs/unchecked-file-taken-for-another.md)
 - [A `chmod` made an early marker count](bugs/chmod-revives-a-marker.md)
 - [A backlog larger than the free disk delivered nothing](bugs/backlog-wedges-collector.md)
+- [A backlog was sent while new batches got `503 checking_routes`](bugs/backlog-goes-to-an-unheard-peer.md)
 - [A backup of an earlier chain erased unread batches](bugs/old-backup-erases-batches.md)
 - [A bad bank's small frames took most of each turn of the loop](bugs/a-flood-took-most-of-each-turn.md)
 - [A bad relay and late honest ones cost a resend within z](bugs/resend-within-z.md)
@@ -215,7 +225,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A displaced gateway confirmed a collection](bugs/displaced-confirms-collection.md)
 - [A drained relay that had stopped used up z](bugs/retired-relay-uses-up-z.md)
 - [A dropped file that the bank submitted again was held again after a restart](bugs/folders-hold-resubmitted.md)
-- [A fault that could not be avoided held a session on stripes, whatever they cost](bugs/stripes-whatever-they-cost.md)
 - [A feasible session got `422` as its peer came back](bugs/peer-return-gives-wrong-422.md)
 - [A file in doubt that was put back went to `failed` again](bugs/file-put-back-fails-again.md)
 - [A file that came unseen with an old marker overtook earlier files](bugs/old-marker-overtakes.md)
@@ -227,6 +236,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A file was sent twice after a stop longer than ids are kept](bugs/folders-double-after-long-stop.md)
 - [A firewall on one member stopped every shard of which it was second holder](bugs/deaf-second-holder-stops-shard.md)
 - [A flag lost to its variable](bugs/flag-loses-to-variable.md)
+- [A fork that said `ends_if_sent_again` did not](bugs/repeat-refused-while-a-fork-awaits-bytes.md)
 - [A forward step of a node's clock slowed its links to a crawl](bugs/clock-step-collapses-links.md)
 - [A founder that went back to before its group served alone, and ousted the group](bugs/founder-restored-serves-alone.md)
 - [A full inbox deadlocked with its collector after a kill](bugs/collector-never-reports-after-kill.md)
@@ -237,6 +247,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A gateway that stalled for over 10 s lost what its links held](bugs/stalled-gateway-loses-symbols.md)
 - [A gateway that was paused twice accepted batches for a broken cut](bugs/second-pause-accepts-for-a-broken-cut.md)
 - [A gateway that was restored from a backup made `bill` fail for that period for ever](bugs/restore-fails-bill-for-good.md)
+- [A generation was thin when a starved bank's shard changed its owner](bugs/thin-when-a-starved-owner-changes.md)
 - [A group answered `429` for a minute after a member's disk had room again](bugs/group-stale-free-space.md)
 - [A group filled room that had yet to come back](bugs/large-batch-outruns-returning-room.md)
 - [A group let go of collected batches though no batch needed the room](bugs/group-retention-ends-early.md)
@@ -272,6 +283,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A long refill onto a full disk stopped every session's collections](bugs/long-refill-stops-full-store.md)
 - [A lookup by `?id=` denied a batch whose id has a space](bugs/lookup-misses-spaces.md)
 - [A lost cursor doubled files that the importer was removing](bugs/new-cursor-doubles-removed-files.md)
+- [A lost file of names hid every sound batch that it listed](bugs/lost-names-hide-sound-bytes.md)
 - [A lost machine lost the unread files of its hot folders](bugs/collected-once-written.md)
 - [A map that replaced a relay billed that relay's last second at $0](bugs/replaced-relay-billed-at-zero.md)
 - [A map that was taken on a full disk never got its audit line](bugs/audit-log-misses-a-map.md)
@@ -281,7 +293,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A member that could not reach the others never answered](bugs/unheard-member-never-answers.md)
 - [A member that lacked a relay accepted batches that the map could not protect](bugs/member-accepts-against-the-map.md)
 - [A member that reached no relay kept its shards](bugs/member-without-wan.md)
-- [A member that restarts while a site is lost waits for it](bugs/restart-while-a-site-is-lost.md)
 - [A member that was listed but did not run made `bill` fail for good](bugs/idle-member-fails-bill.md)
 - [A member that was paused for seconds usually got a whole new copy](bugs/short-pause-costs-whole-copy.md)
 - [A member that was ready again still answered `503 no_owner`](bugs/ready-member-has-no-owner.md)
@@ -300,8 +311,12 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A new format reached a member that could not read it](bugs/new-format-reaches-old-member.md)
 - [A new map made a group refuse batches to a peer that was down](bugs/handover-stops-spooling.md)
 - [A new map made infeasible sessions accept batches](bugs/new-map-forgets-a-broken-cut.md)
+- [A new map that only the old advice fitted could crash a gateway](bugs/map-that-only-advice-fits-crashes.md)
+- [A no-break space in `nodes.csv` defeated `avoid` and `unit=carrier`](bugs/no-break-space-defeats-policies.md)
+- [A node never listened again after a change of its port was undone](bugs/undone-port-change-never-listens.md)
 - [A node never tried its coordinator's second address](bugs/http-tries-one-address.md)
 - [A node that held only its second listed key was cut off](bugs/second-listed-key-is-dead.md)
+- [A node that missed the undoing of a thief's map stayed on it](bugs/node-stays-on-a-thiefs-map.md)
 - [A node that stopped while out of the map never started again, and SIGHUP killed one that was starting](bugs/node-added-back.md)
 - [A node that was down for the end of its rotation stayed out while there was no coordinator](bugs/missed-rotation-keeps-a-node-out.md)
 - [A node that woke from a pause closed its own links](bugs/paused-node-closes-its-links.md)
@@ -317,7 +332,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A plain refusal became `504 in_doubt` while a group was founded](bugs/founding-doubts-a-refusal.md)
 - [A policy missed a relay whose region was spelt in another case](bugs/policy-misses-relay-by-case.md)
 - [A poll denied a channel that had left the map](bugs/poll-denies-a-channel-that-left.md)
-- [A process that had not heard of its clone denied a stored batch](bugs/clone-denies-batch.md)
 - [A reader that kept removing and making `inbox/PEER` got files twice](bugs/remade-inbox-doubles-files.md)
 - [A receiver gave a receipt for a batch that it knew it had lost](bugs/receipt-for-batch-known-lost.md)
 - [A receiver on a backup older than the sender's names stayed stopped](bugs/old-backup-sticks-hot-folders.md)
@@ -342,21 +356,22 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A replaced gateway said that there were no more receipts](bugs/replaced-gateway-denies-receipts.md)
 - [A replaced machine handed over collected files again](bugs/new-machine-doubles-files.md)
 - [A replaced machine that returned ignored the proof of its replacement](bugs/replaced-gateway-ignores-dismissal.md)
+- [A replaced signer's map passed with the present `operator.pub`](bugs/replaced-signer-passes-the-present-file.md)
 - [A restart forgot a handover that neighbours had shown](bugs/restart-forgets-handover.md)
 - [A restart in a takeover set the best copy aside](bugs/restart-in-a-takeover.md)
 - [A restart went back to a map in which a revoked key was valid](bugs/restart-forgets-revocation.md)
 - [A restore or a revocation moved receipts out of their period](bugs/restored-sender-misdates-receipts.md)
+- [A restored coordinator refused the map that every node ran](bugs/restored-coordinator-cannot-read-later-statuses.md)
 - [A restored coordinator stayed on its backup's map, where a retired key could publish](bugs/restored-coordinator-stays-behind.md)
 - [A restored gateway denied the sessions that its old map lacked](bugs/restored-map-denies-session.md)
 - [A restored gateway took a bank that had left, returned and rotated its key for another firm](bugs/returned-bank-is-a-stranger.md)
 - [A restored gateway trusted an old map that a session had left](bugs/old-map-denies-returned-session.md)
 - [A restored map refused a refill, and the session hung](bugs/old-map-refuses-checkpoint.md)
 - [A restored receiver answered a look-up with an id's older use](bugs/old-inbox-gives-older-use-of-id.md)
-- [A restored receiver said that a removed session had no batches](bugs/old-disk-hides-removed-session.md)
-- [A restored receiver served another chain's batches under their old numbers](bugs/remnant-of-a-left-chain.md)
 - [A restored root sent a waiting file a second time](bugs/restored-root-sends-a-file-again.md)
 - [A restored sender answered for a name that had been used again](bugs/restored-gateway-refuses-delivered-batch.md)
 - [A restored sender booked its old batches as payload again](bugs/restore-doubles-payload.md)
+- [A restored sender delivered the payments that `fork resolve` had dropped](bugs/restore-sends-what-a-fork-dropped.md)
 - [A restored sender refused a delivered batch as `session_closing`](bugs/closing-refuses-delivered-batch.md)
 - [A restored sender that had forked gave the receipt of an id's older use](bugs/forked-sender-gives-older-use-of-id.md)
 - [A restored sender took on its peer's shorter name retention](bugs/peer-setting-cuts-name-retention.md)
@@ -376,7 +391,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A sender with a lost disk fetched batches back across a broken cut](bugs/infeasible-session-fetches-batches.md)
 - [A sending rule for one file's name was ignored](bugs/rule-for-one-file-is-ignored.md)
 - [A session held its batches for good, and never refused](bugs/refusal-never-proved.md)
-- [A session paid for a fault long after it had ended](bugs/stripes-outlast-their-fault.md)
 - [A session that left the map hid and stranded its batches](bugs/removed-session-hides-batches.md)
 - [A session was refused because its cheapest copies formed a cycle](bugs/carrier-copies-cycle-refused.md)
 - [A shard on half full disks never returned after a power cut](bugs/half-full-disks-never-return.md)
@@ -392,7 +406,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A start on a full disk without a segment ruined the journal](bugs/dropped-part-ruins-journal.md)
 - [A start on an old map broke the audit log's chain](bugs/old-map-breaks-audit-chain.md)
 - [A starved gateway answered `503` before it could learn that the mesh lagged](bugs/starved-gateway-gives-up-at-once.md)
-- [A starved mesh that lost nothing resent whole windows](bugs/starved-mesh-passes-the-bill.md)
 - [A stop during a call of the token crashed or hung](bugs/stop-during-a-token-call.md)
 - [A stop left a waiting submission out of the audit log](bugs/stop-drops-audit-lines.md)
 - [A stopped `receive` never printed files that it had saved](bugs/receive-never-prints-file.md)
@@ -400,6 +413,8 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A takeover ignored a member that was being removed](bugs/takeover-ignores-a-leaving-member.md)
 - [A thin generation in the hostile close at 6 Gbit/s](bugs/thin-at-the-close.md)
 - [A total of bytes that a spreadsheet had shortened was called false](bugs/shortened-total-of-bytes.md)
+- [A version that was never published misled `bill`](bugs/unpublished-version-misleads-bill.md)
+- [A very narrow link made a session's state flap](bugs/narrow-link-flaps-the-state.md)
 - [A volume that came late, or was away, gave files the wrong bytes](bugs/late-mount.md)
 - [A volume that was away for a second stranded files](bugs/disk-hiccup-strands-files.md)
 - [A waiting `map_file` was taken too soon, unseated, or forgotten](bugs/waiting-map-file-goes-astray.md)
@@ -424,10 +439,12 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [After a gateway's restore, `bill` failed with nothing missing, or passed with most of it missing](bugs/two-lost-disks-lower-bill.md)
 - [After a group's owner was paused, the dashboard counted its traffic again](bugs/dashboard-counts-a-members-past-again.md)
 - [After a long outage, `422` outlasted the repair by up to 4 s](bugs/long-outage-keeps-422.md)
+- [After a power loss, `receive` printed hundreds of paths again with no warning](bugs/receive-reprints-after-a-power-loss.md)
 - [After a power loss, one flipped bit dropped a second's accepted batches](bugs/flipped-bit-after-a-power-loss.md)
 - [After a price change, the ledger's own figures were `price_too_high`](bugs/price-change-disputes-ledgers-figures.md)
 - [After a restore, lost days passed for days on which the gateway was stopped](bugs/restored-gateway-hides-lost-days.md)
 - [After a snapshot was restored, hot folders sent a file that `fork resolve` dropped](bugs/snapshot-vouches-for-a-dropped-file.md)
+- [After a start over, a coordinator fetched no earlier map from its peer](bugs/no-backfill-after-a-start-over.md)
 - [After an outage, a session with uneven routes crawled for 10 s](bugs/uneven-routes-crawl.md)
 - [After both disks rolled back, `collected` took any number](bugs/collected-takes-any-number.md)
 - [After recovery from a stolen key, honest traffic stayed on the thief's ledger page](bugs/recovery-map-on-the-thiefs-page.md)
@@ -472,12 +489,12 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [At the receiver, `trace` missed a file's name once its bytes had expired](bugs/trace-misses-namesakes.md)
 - [Backlogs that met at one member starved its other peers](bugs/moved-shards-starve-a-peer.md)
 - [Batches waited out a back-off after the cut was repaired](bugs/back-offs-outlast-repair.md)
-- [Batches were accepted across a broken cut, for a peer that still answered traces](bugs/peer-that-answers-traces-is-taken-for-gone.md)
 - [Batches were accepted long after the cut had broken](bugs/accepted-across-a-broken-cut.md)
 - [Batches were sent to a peer that was known to be down](bugs/batches-sent-to-a-peer-that-is-down.md)
 - [Batches with receipts were lost if the peer was wiped just after a takeover](bugs/leftovers-go-with-a-wiped-peer.md)
 - [Behind a proxy, `send` called a delivered batch refused](bugs/send-says-refused-after-502.md)
 - [Bugs of sessions and links that the work on 0.3.0 had already fixed](bugs/older-session-bugs.md)
+- [Busy members took each other for dead](bugs/starved-members-are-taken-for-dead.md)
 - [Commands exited with 0 when their output was lost](bugs/stdout-write-errors.md)
 - [Commands took their list of peers from a member that was cut off](bugs/clients-stay-with-a-cut-off-member.md)
 - [Commands waited up to 37 s on a silent member](bugs/commands-wait-on-a-silent-member.md)
@@ -489,6 +506,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Draining slowed sessions that the draining relay would have carried](bugs/drain-slows-sessions-that-share.md)
 - [Each restart of a full member made the bank answer `429` for 7 s](bugs/full-member-restart-stops-bank.md)
 - [Each run of `send` mended only one damaged batch](bugs/damage-found-one-at-a-time.md)
+- [Evidence against a thief's relay stopped `incidents export`, and then framed another](bugs/thiefs-relay-frames-a-later-one.md)
 - [Failures on another session's routes closed an honest relay, and gave `422`](bugs/honest-relay-closed-gives-422.md)
 - [Files came twice if the cursor was removed during an outage](bugs/cursor-forgotten-in-outage.md)
 - [Folders from a backup older than retention never got another batch](bugs/restored-folders-stick-at-410.md)
@@ -498,10 +516,10 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Held files that were deleted at once came back for ever](bugs/held-files-came-back-for-ever.md)
 - [Honest invoices for a group's quiet links were disputed](bugs/group-keepalives-dispute-invoice.md)
 - [Honest relays that were starved gave wrong `422`s](bugs/starved-relays-refuse-batches.md)
-- [Honest relays that were very narrow or starved brought a `422`, and were named](bugs/narrow-relays-are-refused-and-named.md)
 - [Honest relays' top-ups were in no ledger](bugs/top-ups-missing-from-ledger.md)
 - [Honest subtotals and credits were disputed](bugs/subtotals-and-credits-disputed.md)
 - [Honest totals were billed again, and bare figures were left out](bugs/invoice-totals-billed-again.md)
+- [Honest traffic under a thief's map could not be billed](bugs/thiefs-bank-leaves-a-page-unbilled.md)
 - [Hot folders sent a departed bank's waiting file to another firm that got its id](bugs/waiting-files-go-to-a-newcomer.md)
 - [Hot folders with no copy of a peer's keys send a waiting file to a newcomer](bugs/folders-without-keys-trust-a-newcomer.md)
 - [In a fork, `trace` denied every batch](bugs/trace-denies-forked-batches.md)
@@ -511,12 +529,14 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Later files passed one in doubt, which stayed failed though it was delivered](bugs/files-pass-one-in-doubt.md)
 - [Long polls stayed after their clients had gone](bugs/abandoned-polls.md)
 - [Lost names made a takeover give up a whole copy](bugs/lost-names-condemn-a-copy.md)
+- [Lowering `api.old_audit_files` deleted the file between those set aside and the log](bugs/lowered-limit-leaves-a-hole-in-the-log.md)
 - [Making a member a witness stopped shards](bugs/witness-change-stops-shards.md)
 - [Many names froze a gateway, and under a cap on memory it could not start again](bugs/many-names.md)
 - [Maps, bills and receipts were written open to all, whatever the umask](bugs/outputs-ignore-umask.md)
 - [Members kept a token that etcd would never take](bugs/etcd-token-is-kept.md)
 - [Members that were left behind could neither deliver nor take over](bugs/fenced-site-cannot-take-over.md)
 - [Mending still destroyed the last sound bytes, in two ways](bugs/mending-destroys-the-last-sound-bytes.md)
+- [Mixes of flippers and one-way cuts got batches accepted across a broken cut](bugs/flippers-get-batches-accepted.md)
 - [Mounted keys were refused, a command as PID 1 ignored SIGTERM, the example missed IPv6, and health checks were warnings](bugs/hosts-as-people-run-them.md)
 - [Moving a held file into the inbox after a failed `rm -r` had the deleted files collected](bugs/held-file-moved-in-after-failed-rm.md)
 - [New hot folders keep the key in an old `map_file`, and hold every file for the real peer](bugs/new-folders-keep-an-old-maps-key.md)
@@ -525,6 +545,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Nodes stayed cut off from the coordinator after its certificate was renewed](bugs/renewed-certificate.md)
 - [Nothing read an idle copy](bugs/idle-copies-rot-unseen.md)
 - [On a tight disk, a shard's third copy never gave back collected batches](bugs/nudges-hold-back-removals.md)
+- [On btrfs, a power loss put collected files back in the inbox](bugs/moves-half-stored-on-btrfs.md)
 - [On slow links a live bank showed as `peer_down`](bugs/slow-links-show-peer-down.md)
 - [One bad bit in a page of names hid up to 128 sound batches](bugs/damaged-name-hides-sound-bytes.md)
 - [One bad bit on one member destroyed all three copies](bugs/damage-spreads-to-all-copies.md)
@@ -540,6 +561,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [One member on an old map or release spoiled the group's answers](bugs/stale-members-spoil-answers.md)
 - [One member's hung disk stopped shards that the others owned](bugs/hung-second-holder-chosen-again.md)
 - [One member's hung or full disk stopped its group](bugs/one-bad-disk-stops-group.md)
+- [One moving channel hid a stuck one from the dashboard](bugs/moving-channel-hides-a-stuck-one.md)
 - [One peer that was down stopped `send --all` for the others](bugs/collected-shared-copies-block-peers.md)
 - [One peer's unusable folder stopped every later peer](bugs/one-peers-folder-stops-others.md)
 - [One retired key took the map back from the quorum](bugs/retired-key-takes-the-map.md)
@@ -550,6 +572,8 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [One waiting file with a Latin-1 name stopped the hot folders' reports](bugs/latin1-name-blinds-status.md)
 - [Ordinary titles and totals were refused, and a misspelt carrier was accused of everything](bugs/invoice-forms.md)
 - [Over a slow link, each file was uploaded 14 to 28 times](bugs/slow-link-repeats-uploads.md)
+- [Overload could raise the bill](bugs/overload-thins-and-names.md)
+- [Plans far above the optimum on tight maps](bugs/plan-far-above-optimum.md)
 - [Read files came again if their emptied folder was tidied away](bugs/tidy-doubles-read-files.md)
 - [Relays that spoil some answers could put off a refusal for ever](bugs/flippers-put-off-the-refusal.md)
 - [Relays that were only starved were named](bugs/starved-relays-named.md)
@@ -563,6 +587,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Resolving rewound a sound sender to its peer's old backup](bugs/resolve-rewinds-sound-sender.md)
 - [Retired relays were named as suspects, and accused their honest neighbour](bugs/retired-relays-are-named.md)
 - [Rot during a mending replaced the last sound bytes](bugs/rot-during-a-mending.md)
+- [Rotating a coordinator's `key_file` broke its audit log](bugs/coordinators-key-rotation-breaks-its-log.md)
 - [Routes that share carriers hid a broken cut](bugs/overlapping-carriers-hide-the-cut.md)
 - [Rows that a sort had put above the header vanished](bugs/rows-above-header.md)
 - [Salvage of a follower left out confirmed batches, and exited with 0](bugs/salvage-of-follower-omits-batches.md)
@@ -592,6 +617,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [The key of a bank that had left could not be revoked](bugs/departed-key-cannot-be-revoked.md)
 - [The lab called a surplus thin that a later attacker had thinned](bugs/thin-after-a-later-fault.md)
 - [The lab called batches lost that it had only not read](bugs/lab-calls-unread-batches-lost.md)
+- [The lab made a bank's uplinks lossy when it had members](bugs/lab-plays-members-links-out-of-order.md)
 - [The lab reported a broken policy for a route that a liar chose](bugs/lab-blames-a-liars-route.md)
 - [The ledger counted late symbols twice](bugs/top-ups-counted-twice.md)
 - [The leftovers of two takeovers were shuffled together](bugs/leftovers-interleave.md)
@@ -646,11 +672,13 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`accepted_through` counted batches that were not yet synced](bugs/accepted-through-before-sync.md)
 - [`api_folders` read a report too early](bugs/folders-test-reads-report-early.md)
 - [`audit verify` called sound logs tampered with](bugs/audit-verify-blames-sound-logs.md)
+- [`audit verify` failed a sound log after a rotation that came over the links](bugs/audit-verify-ignores-later-keys.md)
 - [`audit verify` passed a rewritten log, and a line before the first](bugs/audit-verify-passes-forgeries.md)
 - [`bill` called an idle member's short last run missing](bugs/idle-members-last-run-called-missing.md)
 - [`bill` called an idle member's short, clean run missing](bugs/idle-members-run-called-missing.md)
 - [`bill` did not notice that a member's pages were all missing](bugs/bill-misses-a-member.md)
 - [`bill` forgot a member's missing run once it returned with an empty disk](bugs/members-run-forgotten-on-an-empty-disk.md)
+- [`bill` passed over a lost idle day of a bank that only sends](bugs/bank-that-only-sends-has-no-witness.md)
 - [`body=spooled` shared damaged bytes, and passed its session's share](bugs/spooled-body-goes-unchecked.md)
 - [`chmod -R` made a stale marker vouch for a half-written file](bugs/chmod-revives-stale-marker.md)
 - [`chmod` or a hard link changed the order of files](bugs/chmod-reorders-outbox.md)
