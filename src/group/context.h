@@ -73,11 +73,17 @@ class Context {
   [[nodiscard]] Health health_of(MemberId member) const {
     return member == self ? health : heard(member) != nullptr ? heard(member)->health : Health{};
   }
-  [[nodiscard]] bool is_slow(MemberId member) const { return health_of(member).slowness != Slowness::kNone; }
+  [[nodiscard]] bool is_slow(MemberId member) const {
+    return health_of(member).slowness != Slowness::kNone || faltering.contains(member);
+  }
+  [[nodiscard]] bool goes_last(MemberId member) const { return health_of(member).goes_last || is_slow(member); }
+  /// As `PledgeBook::save_time`, or nothing for one that is not heard.
+  [[nodiscard]] Duration last_save_of(MemberId member) const {
+    return member == self ? book.save_time() : heard(member) != nullptr ? heard(member)->save_time : Duration();
+  }
   /// What to allow for each write of its pledges. Nothing for a disk that does not answer.
   [[nodiscard]] Duration save_time_of(MemberId member) const {
-    if (!takes_part(member) || health_of(member).has_bad_disk()) return {};
-    return member == self ? book.save_time() : heard(member)->save_time;
+    return takes_part(member) && !health_of(member).has_bad_disk() ? last_save_of(member) : Duration();
   }
   /// It takes part, and is neither removed nor about to stop.
   [[nodiscard]] bool is_willing(MemberId member) const {
@@ -137,6 +143,7 @@ class Context {
   bool has_just_founded = false;
   bool is_draining = false;
   Health health;
+  Members faltering;  ///< As `SlownessWatch::faltering`, at the last heartbeat.
   /// It is unlinked, and by so much that its sessions are hardly of use. One relay's doing is no reason to hurry.
   bool is_stranded = false;
   uint64_t terms_begun = 0;

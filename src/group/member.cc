@@ -373,6 +373,8 @@ class MemberCore final : public Member {
     watch_.set_batch_bytes(batch_bytes());
     if (context_.now() < newcomer_until_ && steward_.is_too_small(disk_->size_bytes())) watch_.count_as_full();
     note_health(watch_.health(state_ == State::kTakingPart ? slowness_.judge(watch_.oldest_job()) : Slowness::kNone));
+    if (const Members faltering = slowness_.faltering(); std::exchange(context_.faltering, faltering) != faltering)
+      unsettled_ = context_.now();
     context_.is_stranded = context_.health.goes_last && another_reaches_over(2 * reach_);
     if (state_ == State::kTakingPart) {
       for (const auto& shard : shards_) shard->tick();

@@ -84,6 +84,8 @@ class Shard final : private Claim::Claimant {
   /// The second holder is first in the order, or is the way to one in this site who is.
   [[nodiscard]] bool second_leads_to_first() const;
   [[nodiscard]] bool should_take_over() const;
+  /// By their last writes of the pledges.
+  [[nodiscard]] bool is_far_slower(MemberId member, MemberId other) const;
   /// Another member's claim is under way. It ends by itself, while two that overtake each other might never.
   [[nodiscard]] bool has_rival() const;
   /// Those who should have a copy each have one that is ready.
@@ -107,7 +109,7 @@ class Shard final : private Claim::Claimant {
   Members former_donors_;  ///< Since its copy was last sound.
   std::vector<MemberId> order_;
   Members stand_ins_;  ///< Followers that are wanted only while another ails or is absent.
-  Members too_slow_;   ///< They were given up as second holder for a stall, and have been slow ever since.
+  Members too_slow_;   ///< They stalled as second holder, or would have, and have been slow ever since.
   uint64_t last_batch_bytes_ = 0;
   Term served_;     ///< The last term that this member won.
   Term own_stamp_;  ///< The last that it stamped its own copy with, on disk.

@@ -2,6 +2,7 @@
 #include <utility>
 
 #include "group/election/placement.h"
+#include "group/election/slowness.h"
 #include "group/shard.h"
 
 namespace relaymesh::group {
@@ -18,8 +19,11 @@ constexpr Duration kLongestSuspension = 2s;
 /// A member that is alive and applies nothing for this long is passed over.
 constexpr Duration kLongestStall = 3s;
 constexpr int kSavesPerAdoption = 8;
+/// One step of a commit can take a second holder as long as two writes of its pledges.
+constexpr Duration kLongestSave = kLongestStall / 2;
+/// A far slower holder leaves the other the time to give it a new stamp twice.
+constexpr int kSavesOfPrecedence = 2 * kSavesPerAdoption;
 constexpr Duration kQuickSave = 250ms;
-constexpr int kSlowerBy = 4;
 constexpr Duration kLeastChoicePause = 1s;
 constexpr Duration kMostChoicePause = 10min;
 constexpr Duration kLongestDeferral = 60s;
@@ -30,13 +34,16 @@ constexpr Duration kLongestLevellingStall = 1s;
 void Shard::arrange(const std::vector<MemberId>& order) {
   order_ = order;
   std::erase_if(order_, [&](MemberId member) { return !context_.is_staying(member); });
-  std::stable_partition(order_.begin(), order_.end(),
-                        [&](MemberId member) { return !context_.health_of(member).goes_last; });
+  std::stable_partition(order_.begin(), order_.end(), [&](MemberId member) { return !context_.goes_last(member); });
   context_.sites.interleave(order_);
-  for (const MemberId member : Members(too_slow_)) {
-    // No member counts as slow while many are.
-    const Duration quick = std::max(kQuickSave, kSlowerBy * context_.save_time_of(context_.self));
-    if (!context_.is_slow(member) && context_.save_time_of(member) < quick) too_slow_.erase(member);
+  // No member counts as slow while many are.
+  const Duration quick = std::max(kQuickSave, kSlowerBy * context_.last_save_of(context_.self));
+  for (const auto& [member, other] : context_.others) {
+    const Duration save = context_.last_save_of(member);
+    if (!context_.is_slow(member) && save < quick) too_slow_.erase(member);
+    // The shard would wait for its stamp, only to give it up.
+    const bool is_second = tenure_ && tenure_->second() == member && tenure_->second_is_stamped();
+    if (!is_second && save >= quick && save > kLongestSave + context_.slack) too_slow_.insert(member);
   }
   stand_ins_.clear();
   const std::span wanted = context_.sites.copy_keepers(order_);
@@ -70,7 +77,7 @@ void Shard::review(bool is_calm) {
   const auto takes_part = [&](MemberId voter) { return context_.takes_part(voter); };
   const bool has_quorum = is_majority(pledge().record.roster, takes_part);
   // An owner ends no term that none could follow. No calm comes while a member is absent.
-  if (tenure_ && tenure_->is_serving() && has_quorum) review_term(is_calm || context_.health.goes_last);
+  if (tenure_ && tenure_->is_serving() && has_quorum) review_term(is_calm || context_.goes_last(context_.self));
   if (tenure_ && !tenure_->is_serving() && !claim_ && now - last_served_ > kLongestSuspension + context_.slack)
     resign();
 
@@ -163,9 +170,15 @@ bool Shard::should_take_over() const {
     return !theirs->holding.is_live && std::pair(own.place.position, context_.self == record.owner) >
                                            std::pair(theirs->holding.place.position, other == record.owner);
   }
-  return !theirs->holding.is_live || theirs->has_yielded ||
-         context_.now() - last_served_ > kPrecedence + context_.slack ||
-         (record.owner == context_.self && context_.is_staying(context_.self));
+  if (!theirs->holding.is_live || theirs->has_yielded || is_far_slower(other, context_.self)) return true;
+  const Duration overdue = context_.now() - last_served_ - kPrecedence - context_.slack;
+  // The other would wait for as long as this claim took.
+  if (is_far_slower(context_.self, other)) return overdue > kSavesOfPrecedence * context_.last_save_of(context_.self);
+  return overdue > 0s || (record.owner == context_.self && context_.is_staying(context_.self));
+}
+
+bool Shard::is_far_slower(MemberId member, MemberId other) const {
+  return context_.last_save_of(member) > std::max(kFalteringSave, kSlowerBy * context_.last_save_of(other));
 }
 
 bool Shard::awaits_feed(MemberId member) const {
@@ -184,9 +197,13 @@ bool Shard::is_due_in_another_site() const {
 
 void Shard::review_feeds() {
   for (const MemberId member : tenure_->fed()) {
-    // Nothing waits for a follower, so a slow disk is given the time that it needs to adopt its copy.
-    const Duration grace = member == tenure_->second() ? Duration() : kSavesPerAdoption * context_.save_time_of(member);
-    if (context_.takes_part(member) && tenure_->feed_of(member)->stalled_for() < kLongestStall + context_.slack + grace)
+    // A slow disk is given the time that it needs to adopt its copy, unless the shard waits for one that is too slow.
+    const Duration save = context_.save_time_of(member);
+    const bool holds_up = member == tenure_->second() && (tenure_->second_is_stamped() || save > kLongestSave);
+    const Duration grace = holds_up ? Duration() : kSavesPerAdoption * save;
+    const bool will_stall = holds_up && !tenure_->second_is_stamped() && too_slow_.contains(member);
+    if (context_.takes_part(member) && !will_stall &&
+        tenure_->feed_of(member)->stalled_for() < kLongestStall + context_.slack + grace)
       continue;
     // While it is the only one to be had, a slow second holder is better than none.
     if (member == tenure_->second() && context_.takes_part(member) && best_ready(pledge().record.roster) == member &&
@@ -294,10 +311,15 @@ void Shard::review_term(bool is_calm) {
   const bool second_will_do = context_.is_staying(second) && context_.is_prompt(second) &&
                               tenure_->feed_of(second)->stalled_for() < kLongestStall + context_.slack;
   const bool regains_site = !context_.sites.spans(pledge().record) && is_fed_in_another_site(best);
+  const bool is_outpaced = context_.is_slow(context_.self) && !context_.goes_last(second);
+  const bool may_choose = is_calm && context_.now() >= next_choice_ && !is_outpaced && !context_.is_slow(best);
+  // Of two disks that turn slow together, one is named first.
+  const bool is_quicker =
+      context_.is_slow(second) && (context_.health_of(second).slowness == Slowness::kNetwork ||
+                                   context_.last_save_of(second) > kSlowerBy * context_.last_save_of(best));
   // The term after a change of roster ends the wait for the former one.
   if (next_roster() != pledge().record.roster || pledge().record.former != pledge().record.roster ||
-      (best != second &&
-       ((is_calm && context_.now() >= next_choice_) || !second_will_do || context_.is_slow(second) || regains_site))) {
+      (best != second && (may_choose || !second_will_do || is_quicker || regains_site))) {
     return tenure_->suspend();
   }
   // It can give way only to a holder.
@@ -305,8 +327,9 @@ void Shard::review_term(bool is_calm) {
   if (!second_will_do || !tenure_->is_open() || !tenure_->feed_of(second)->is_ready()) return;
   // The next owner would find no second holder.
   if (context_.sites.is_witness(context_.self) && order_.size() < 2) return;
-  const bool second_is_better = (is_calm && second_leads_to_first()) ||
-                                (context_.is_slow(context_.self) && !context_.health_of(second).goes_last);
+  // A more even load is not worth two claims on a slow disk.
+  const bool is_detour = context_.is_slow(second) && !context_.goes_last(context_.self);
+  const bool second_is_better = (is_calm && second_leads_to_first() && !is_detour) || is_outpaced;
   if (context_.is_staying(context_.self) && !second_is_better) return due_since_.reset();
   const bool is_stranded = context_.is_stranded || (context_.health.goes_last && context_.host.has_cut_off_peer(id_));
   due_since_ = due_since_.value_or(context_.now());

@@ -76,8 +76,55 @@ TEST(Stalls, NoneOverTwoSecondsIfTheOwnersDiskHangs) {
   VirtualGroup group(3, 1);
   settle(group);
   group.set_disk_hangs(1, true);
-  known_bug("too late", [&] { EXPECT_TRUE(confirms_within(group, 2s)) << "too late"; });
+  EXPECT_TRUE(confirms_within(group, 2s));
   EXPECT_TRUE(confirms_within(group, 10s));
+}
+
+TEST(Stalls, NorIfEitherHoldersDiskHangsOrTurnsSlow) {
+  for (const auto& [sites, all] : {std::pair{"---", group::Members{1, 2, 3}}, {"ababw", {1, 2, 3, 4, 5}}}) {
+    for (const MemberId holder : {1, 2}) {
+      for (const bool hangs : {true, false}) {
+        VirtualGroup group(layout(sites), 1);
+        settle(group, all);
+        group.longest_gap = {};
+        hangs ? group.set_disk_hangs(holder, true) : group.set_disk_delay(holder, 2s, 2s);
+        group.run_traffic(8s);
+        EXPECT_TRUE(confirms_within(group, 1s));
+        EXPECT_LT(to_seconds(group.longest_gap[0]), 1.7) << sites << ' ' << int{holder} << ' ' << hangs;
+      }
+    }
+  }
+}
+
+TEST(Stalls, NothingMovesIfEveryDiskHaltsForAMoment) {
+  VirtualGroup group(layout("ababw"), 1);
+  settle(group, {1, 2, 3, 4, 5});
+  const VirtualGroup::RegisterValues before = group.register_values;
+  for (const Duration halt : {600ms, 1100ms, 1300ms, 2000ms, 2700ms}) {
+    for (const bool hangs : {true, false}) {
+      for (const MemberId id : {1, 2, 3, 4, 5}) group.set_disk_hangs(id, hangs);
+      group.run_traffic(hangs ? halt : 3s);
+    }
+    EXPECT_EQ(group.register_values, before) << to_seconds(halt);
+  }
+}
+
+TEST(Stalls, NoneForLongIfEveryDiskOfASiteTurnsSlowAtOnce) {
+  for (const MemberId first : {1, 2}) {
+    VirtualGroup group(layout("ababw"), 1);
+    settle(group, {1, 2, 3, 4, 5});
+    group.longest_gap = {};
+    for (const MemberId id : {first, static_cast<MemberId>(first + 2)}) group.set_disk_delay(id, 3200ms, 3200ms);
+    group.run_traffic(30s);
+    const group::GroupReport report = group.member(5)->report();
+    for (const group::ShardReport& shard : report.shards) {
+      EXPECT_TRUE(shard.is_served);
+      EXPECT_NE(shard.record.owner % 2, first % 2);
+    }
+    for (const group::MemberReport& member : report.members)
+      EXPECT_EQ(member.problem.empty(), member.is_witness || member.member % 2 != first % 2) << int{member.member};
+    EXPECT_LT(to_seconds(std::ranges::max(group.longest_gap)), 5) << int{first};
+  }
 }
 
 TEST(Stalls, NoneOverTwoSecondsIfTheOwnerLosesItsLinks) {
@@ -97,7 +144,7 @@ TEST(Stalls, NoneOverTwoSecondsIfTheRegisterHangsForAMomentAsASiteIsLost) {
   group.register_is_down = true;
   group.time.schedule(group.time.now() + 700ms, [&] { group.register_is_down = false; });
   for (const MemberId id : {1, 3}) group.set_paused(id, true);
-  known_bug("too late", [&] { EXPECT_TRUE(confirms_within(group, 2s)) << "too late"; });
+  EXPECT_TRUE(confirms_within(group, 2s));
   EXPECT_TRUE(confirms_within(group, 2s));
 }
 

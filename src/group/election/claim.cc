@@ -23,6 +23,7 @@ struct Extensions<Entry> {
 namespace {
 
 constexpr Duration kLongestPhase = 1500ms;
+constexpr Duration kCallAgainAfter = 400ms;
 constexpr Duration kWaitForLastVotes = 150ms;
 constexpr Duration kWaitForAnotherSite = 1s;
 
@@ -40,9 +41,17 @@ Claim::Claim(Context& context, ShardId shard, Claimant& claimant, uint64_t least
       key_(key_of(shard)),
       is_planned_(is_planned),
       entered_(context.now()) {
-  context.shared.get(key_, lifetime_.guard([this, least](const Result<Register::Value>& found) {
-    if (heed(found.map([](const auto&) {}))) take_number(found.value_or(std::nullopt), least);
-  }));
+  call_register([this, least] {
+    context_.shared.get(key_, calls_.guard([this, least](const Result<Register::Value>& found) {
+      if (heed(found.map([](const auto&) {}))) take_number(found.value_or(std::nullopt), least);
+    }));
+  });
+}
+
+void Claim::call_register(Task call) {
+  unanswered_ = std::move(call);
+  called_ = context_.now();
+  unanswered_();
 }
 
 void Claim::enter(Phase phase) {
@@ -52,7 +61,8 @@ void Claim::enter(Phase phase) {
 
 bool Claim::heed(const Status& from_register) {
   skips_register_ = !from_register;
-  awaits_register_ = false;
+  unanswered_ = nullptr;
+  calls_.renew();
   enter(phase_);
   // The register's own patience has no slack.
   if (from_register || is_planned_ || !context_.needs_register() || context_.slack > 0s) return true;
@@ -84,15 +94,14 @@ void Claim::take_number(Register::Value found, uint64_t least) {
 void Claim::swap_entry(Entry entry, Task done) {
   if (skips_register_) return context_.post(lifetime_.guard(std::move(done)));
   entry.identity = identity_in_register(context_.book.pledges.directory);
-  Bytes value = encode_fields(entry);
-  awaits_register_ = true;
-  context_.shared.swap(key_, in_register_, value,
-                       lifetime_.guard([this, value, done = std::move(done)](const Result<bool>& swapped) {
-                         if (!heed(swapped.map([](bool) {}))) return;
-                         if (!swapped.value_or(true)) return claimant_.on_lost("another member is claiming it");
-                         in_register_ = value;
-                         done();
-                       }));
+  const Bytes value = encode_fields(entry);
+  const auto on_answer = [this, value, done = std::move(done)](const Result<bool>& swapped) {
+    if (!heed(swapped.map([](bool) {}))) return;
+    if (!swapped.value_or(true)) return claimant_.on_lost("another member is claiming it");
+    in_register_ = value;
+    done();
+  };
+  call_register([=, this] { context_.shared.swap(key_, in_register_, value, calls_.guard(on_answer)); });
 }
 
 void Claim::ask_the_rest() {
@@ -141,6 +150,7 @@ bool Claim::awaits_another_site() const {
   for (const MemberId member : claimant_.pledge().record.roster) {
     if (!context_.works_in_another_site(member)) continue;
     if (votes_.contains(member) && votes_.at(member).is_live) return false;
+    if (context_.is_slow(member) && context_.last_save_of(member) > kWaitForAnotherSite) continue;
     awaits = awaits || (!votes_.contains(member) && context_.heard(member)->shards[topic_.shard].holding.is_live);
   }
   return awaits;
@@ -180,7 +190,9 @@ Duration Claim::patience() const {
 }
 
 void Claim::tick() {
-  if (awaits_register_) return;
+  // etcd drops what it is asked while it has no leader.
+  if (unanswered_ && context_.now() - called_ > kCallAgainAfter + context_.slack) call_register(unanswered_);
+  if (unanswered_) return;
   // A whole store may take long to copy. The shard watches that feed.
   if (!is_copying() && context_.now() - entered_ > patience()) return claimant_.on_lost("too few members answered");
   ask_the_rest();

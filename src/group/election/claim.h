@@ -51,12 +51,14 @@ class Claim {
   enum class Phase : uint8_t { kNumbering, kCanvassing, kCopying, kRecording, kAnnouncing };
 
   void enter(Phase phase);
+  /// The call may be made several times, and its first outcome counts.
+  void call_register(Task call);
   void take_number(Register::Value found, uint64_t least);
   void swap_entry(Entry entry, Task done);
   bool heed(const Status& from_register);
   void ask_the_rest();
   void count_votes();
-  /// A member there has a live copy, and none such has voted.
+  /// A member there has a live copy and a disk that could vote in time, and none such has voted.
   [[nodiscard]] bool awaits_another_site() const;
   void count_notes();
   /// For one phase.
@@ -68,14 +70,15 @@ class Claim {
   std::string key_;
   bool is_planned_;
   bool skips_register_ = false;
-  /// The register ends each call in its own time.
-  bool awaits_register_ = true;
+  Task unanswered_;  ///< A call to the register, which ends each in its own time.
+  Instant called_;
   Phase phase_ = Phase::kNumbering;
   Instant entered_;
   Register::Value in_register_;
   std::map<MemberId, Holding> votes_;
   Record record_;
   Members noted_;
+  Lifetime calls_;
   Lifetime lifetime_;
 };
 

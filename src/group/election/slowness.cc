@@ -12,7 +12,6 @@ constexpr int kProbationGrowth = 8;
 constexpr Duration kForgivenAfter = 1h;
 
 constexpr Duration kSlowSave = 250ms;
-constexpr int kSlowerBy = 4;
 constexpr Duration kProbePause = 500ms;
 /// A disk that hangs while it is idle, as a witness's is, would otherwise show that only once a site was lost.
 constexpr Duration kLongestIdleWithSites = 2s;
@@ -42,20 +41,41 @@ Slowness SlownessWatch::judge(Duration oldest_job) {
   return disk_.stands() ? Slowness::kDisk : has_slow_network() ? Slowness::kNetwork : Slowness::kNone;
 }
 
+/// It is compared with the slowest sound disk, since a busy shard loads several alike, and idle ones must not make
+/// those look slow. Another site has such a disk too, so those of its own site, which may share its fault, are left
+/// out.
+bool SlownessWatch::is_outpaced(MemberId member, Duration least) const {
+  const Duration own = context_.last_save_of(member);
+  if (own <= least) return false;
+  const auto is_sound = [&](MemberId other) {
+    const Health health = context_.health_of(other);
+    return other != member && (other == context_.self || context_.heard(other) != nullptr) &&
+           health.slowness != Slowness::kDisk && !health.is_full;
+  };
+  const bool has_another_site = std::ranges::any_of(context_.listed, [&](MemberId other) {
+    return is_sound(other) && context_.sites.are_apart(member, other) && context_.is_staying(other);
+  });
+  std::optional<Duration> slowest;
+  for (const MemberId other : context_.listed) {
+    if (is_sound(other) && (!has_another_site || context_.sites.are_apart(member, other)))
+      slowest = std::max(slowest, std::optional(context_.last_save_of(other)));
+  }
+  return slowest && own > kSlowerBy * *slowest;
+}
+
+Members SlownessWatch::faltering() const {
+  Members members;
+  for (const MemberId member : context_.listed) {
+    if (is_outpaced(member, kFalteringSave + context_.slack)) members.insert(member);
+  }
+  return members;
+}
+
 /// The members' jobs differ, and a follower's do not sync. So while any disk is in doubt, all time the same work.
 void SlownessWatch::watch_disk(Duration oldest_job) {
-  const Duration own = context_.book.save_time();
-  Duration longest = std::max(own, oldest_job);
-  // Of the sound ones. A busy shard loads three disks alike, and idle ones must not make those look slow.
-  std::optional<Duration> slowest_other;
-  for (const MemberId member : context_.listed) {
-    const Heartbeat* said = context_.heard(member);
-    if (said == nullptr) continue;
-    longest = std::max(longest, said->save_time);
-    if (said->health.slowness != Slowness::kDisk && !said->health.is_full)
-      slowest_other = std::max(slowest_other, std::optional(said->save_time));
-  }
-  disk_.note(own > kSlowSave && slowest_other && own > kSlowerBy * *slowest_other, context_.now());
+  Duration longest = std::max(context_.book.save_time(), oldest_job);
+  for (const MemberId member : context_.listed) longest = std::max(longest, context_.last_save_of(member));
+  disk_.note(is_outpaced(context_.self, kSlowSave), context_.now());
 
   if (!context_.book.is_idle()) last_saving_ = context_.now();
   const Duration idle = context_.now() - last_saving_;

@@ -4,6 +4,10 @@
 
 namespace relaymesh::group {
 
+inline constexpr int kSlowerBy = 4;
+/// By then the others have begun the same write of their pledges, and would have shown that theirs is slow too.
+inline constexpr Duration kFalteringSave = 750ms;
+
 /// A fault that counts once it has lasted. It counts for a while after it has ended too, since relief from its load
 /// may be all that ended it, and for longer with each relapse.
 class Complaint {
@@ -27,8 +31,12 @@ class SlownessWatch {
   Slowness judge(Duration oldest_job);
   /// The members whose connection cannot carry what this one sends them.
   [[nodiscard]] Members clogged() const;
+  /// The members whose disk may have just begun to hang. That cannot wait for a complaint, and is not reported.
+  [[nodiscard]] Members faltering() const;
 
  private:
+  /// Its last write of the pledges took longer than `least`, and far longer than those that it can be compared with.
+  [[nodiscard]] bool is_outpaced(MemberId member, Duration least) const;
   void watch_disk(Duration oldest_job);
   void watch_connections();
   [[nodiscard]] bool has_slow_network() const;
