@@ -34,6 +34,10 @@ void print_members(const json::value& group) {
       }));
     };
     std::string state = member.at("has_caught_up").as_bool() ? "up" : "catching up";
+    // Earlier releases leave it out.
+    if (const json::value* failed = member.as_object().if_contains("has_failed");
+        failed != nullptr && failed->as_bool())
+      state = "failed";
     if (!member.at("answers").as_bool()) state = "does not answer";
     const std::string address = text(member, "address");
     rows.push_back({std::to_string(number(member, "member")), address.empty() ? "being removed" : address, state,

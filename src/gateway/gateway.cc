@@ -291,8 +291,8 @@ protocol::Intake Gateway::intake(NodeId to) {
   transport()->endpoint->start_now(to);
   const protocol::Intake intake = transport()->endpoint->intake(to);
   // The bank may well have the routes that this member lacks, and the shard is about to move.
-  const bool may_be_ours_alone =
-      intake == kRefusing && group() != nullptr && group()->member().is_outreached() && session(to).cut_has_failed;
+  const bool may_be_ours_alone = intake == kRefusing && group() != nullptr &&
+                                 group()->member().is_outreached(group::shard_of(to)) && session(to).cut_has_failed;
   return may_be_ours_alone ? kChecking : intake;
 }
 

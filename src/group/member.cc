@@ -6,6 +6,7 @@
 #include "group/election/balance.h"
 #include "group/election/catch_up.h"
 #include "group/election/change.h"
+#include "group/election/dead_ends.h"
 #include "group/election/health.h"
 #include "group/election/lag.h"
 #include "group/election/placement.h"
@@ -118,10 +119,7 @@ class MemberCore final : public Member {
 
   void set_reach(uint64_t relays) override { reach_ = relays; }
 
-  void set_silent_relays(std::vector<NodeId> relays) override {
-    silent_relays_ = std::move(relays);
-    std::ranges::sort(silent_relays_);
-  }
+  void set_silent_relays(std::vector<NodeId> relays) override { dead_ends_.set_silent_relays(std::move(relays)); }
 
   void ask_for_room() override { context_.on_news(); }
 
@@ -170,8 +168,8 @@ class MemberCore final : public Member {
     shards_[shard]->confirm_owner(std::move(done));
   }
 
-  [[nodiscard]] bool is_outreached() const override {
-    return !context_.sites.is_witness(context_.self) && another_reaches_over(reach_);
+  [[nodiscard]] bool is_outreached(ShardId shard) const override {
+    return reaches_fewer() || dead_ends_.has_another_to_try(shard);
   }
 
   [[nodiscard]] bool is_outdated(MemberId member) const override { return outdated_.contains(member); }
@@ -212,7 +210,8 @@ class MemberCore final : public Member {
                       is_self ? state_ == State::kTakingPart : context_.takes_part(listing.member),
                       said != nullptr && said->map_version < map_version_, is_self ? boot_ : heard_boot,
                       describe(context_.health_of(listing.member)), listing.site, listing.is_witness,
-                      is_self ? context_.host.has_leftovers() : said != nullptr && said->has_leftovers});
+                      is_self ? context_.host.has_leftovers() : said != nullptr && said->has_leftovers,
+                      context_.health_of(listing.member).has_failed});
     }
     for (ShardId shard = 0; shard < kShards; ++shard) {
       report.shards[shard] = shards_[shard]->report();
@@ -369,7 +368,7 @@ class MemberCore final : public Member {
   void tick() {
     for (auto& [member, other] : context_.others) other.longest_gap -= other.longest_gap / kGapFading;
     tick_timer_.set_after(kHeartbeatInterval);
-    watch_.set_linked(state_ != State::kTakingPart || !is_outreached());
+    watch_.set_linked(state_ != State::kTakingPart || !reaches_fewer());
     watch_.set_batch_bytes(batch_bytes());
     if (context_.now() < newcomer_until_ && steward_.is_too_small(disk_->size_bytes())) watch_.count_as_full();
     note_health(watch_.health(state_ == State::kTakingPart ? slowness_.judge(watch_.oldest_job()) : Slowness::kNone));
@@ -378,10 +377,15 @@ class MemberCore final : public Member {
     context_.is_stranded = context_.health.goes_last && another_reaches_over(2 * reach_);
     if (state_ == State::kTakingPart) {
       for (const auto& shard : shards_) shard->tick();
+      for (ShardId shard = 0; shard < kShards; ++shard) dead_ends_.tick(shard, shards_[shard]->owner());
       if (directory().has_sites()) log_sites();
       balancer_.tick(context_, stances(), placement_, is_calm());
     }
     review_and_tell();
+  }
+
+  [[nodiscard]] bool reaches_fewer() const {
+    return !context_.sites.is_witness(context_.self) && another_reaches_over(reach_);
   }
 
   [[nodiscard]] bool another_reaches_over(uint64_t relays) const {
@@ -392,10 +396,14 @@ class MemberCore final : public Member {
 
   [[nodiscard]] std::optional<HealthWatch::Batches> batch_bytes() const {
     HealthWatch::Batches sum;
-    for (const auto& shard : shards_) {
-      const std::optional<uint64_t> bytes = shard->batch_bytes();
+    for (ShardId shard = 0; shard < kShards; ++shard) {
+      const std::optional<uint64_t> bytes = shards_[shard]->batch_bytes();
       if (!bytes) return std::nullopt;
-      (shard->stance().holding.exists ? sum.held : sum.lacked) += *bytes;
+      if (shards_[shard]->stance().holding.exists) {
+        sum.held += *bytes;
+      } else if (std::ranges::count(context_.sites.copy_keepers(placement_[shard]), context_.self) > 0) {
+        sum.lacked += *bytes;
+      }
     }
     return sum;
   }
@@ -412,7 +420,8 @@ class MemberCore final : public Member {
     return stances;
   }
 
-  void note_health(const Health& health) {
+  void note_health(Health health) {
+    health.has_failed = state_ == State::kFailed;
     const Health before = std::exchange(context_.health, health);
     if (before == health) return;
     // A fault that they all share reaches the members one after another, and should move nothing.
@@ -442,7 +451,11 @@ class MemberCore final : public Member {
     heartbeat.shards = stances();
     heartbeat.balance = balancer_.balance();
     const Register::Condition shared = context_.shared.condition();
-    heartbeat.contacts = {shared.problem.empty(), shared.is_whole, silent_relays_};
+    heartbeat.contacts = {shared.problem.empty(), shared.is_whole, dead_ends_.silent_relays()};
+    heartbeat.dead_ends = dead_ends_.shards();
+    for (const auto& shard : shards_) {
+      if (const Vow* vow = shard->vow()) heartbeat.vows.push_back(*vow);
+    }
     return heartbeat;
   }
 
@@ -499,7 +512,7 @@ class MemberCore final : public Member {
   /// Every owner counts the others' shards too, since all would begin their copies at once.
   void arrange_shards() {
     for (ShardId shard = 0; shard < kShards; ++shard)
-      shards_[shard]->arrange(balancer_.order_of(shard, placement_, context_));
+      shards_[shard]->arrange(balancer_.order_of(shard, placement_, context_), dead_ends_.passed_over(shard));
     for (auto& [member, other] : context_.others) {
       uint64_t lacked = 0;
       for (const auto& shard : shards_) lacked += shard->bytes_lacked_by(member);
@@ -534,6 +547,9 @@ class MemberCore final : public Member {
     state_ = State::kSavingWhatItHeard;
     context_.book.save(saving_.guard([this] {
       take_part();
+      // The owners begin its copies as soon as they hear of that.
+      watch_.set_batch_bytes(batch_bytes());
+      note_health(watch_.health(Slowness::kNone));
       adopt(rejoined(directory(), context_.self));
       context_.host.on_caught_up();
       context_.on_news();
@@ -567,7 +583,7 @@ class MemberCore final : public Member {
   std::string waits_for_ = "word from the other members";
   Instant unsettled_;
   uint64_t reach_ = 0;
-  std::vector<NodeId> silent_relays_;
+  DeadEnds dead_ends_{context_};
   uint64_t map_version_ = 0;
   std::array<double, kShards> weights_{};
   Placement placement_;

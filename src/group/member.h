@@ -25,6 +25,7 @@ struct MemberReport {
   std::string site;
   bool is_witness = false;
   bool has_leftovers = false;  ///< It answers, and keeps batches from before a takeover for the staff.
+  bool has_failed = false;     ///< It answers, and takes no part until it is restarted.
 };
 
 /// One that is catching up still counts as lost (rule 13).
@@ -80,7 +81,7 @@ class Member {
   virtual void set_weights(const std::array<double, kShards>& weights) = 0;
   /// How many of the bank's relays answer it. Once another member has had more for a while, it owns no shard.
   virtual void set_reach(uint64_t relays) = 0;
-  /// Which of them do not. It only tells the others.
+  /// Which of them do not. A shard with a session that is cut off tries the members that have one of those.
   virtual void set_silent_relays(std::vector<NodeId> relays) = 0;
   /// A batch has begun to wait for a grant.
   virtual void ask_for_room() = 0;
@@ -107,8 +108,8 @@ class Member {
   /// after that moment (rule 2). It waits out a change of the second holder. `false` means that it is not the owner.
   virtual void confirm_owner(ShardId shard, std::function<void(bool)> done) = 0;
 
-  /// Another member that could own its shards reaches more relays just now.
-  [[nodiscard]] virtual bool is_outreached() const = 0;
+  /// Another member that could own the shard reaches more relays just now, or others that have yet to be tried.
+  [[nodiscard]] virtual bool is_outreached(ShardId shard) const = 0;
   /// That member, which is heard, runs 0.3.3.
   [[nodiscard]] virtual bool is_outdated(MemberId member) const = 0;
   /// A listed member ran 0.3.3 when it was last heard, so no store may take a format that is later than that. One that

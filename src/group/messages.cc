@@ -15,6 +15,7 @@ BOOST_DESCRIBE_STRUCT(Stance, (),
                        batch_bytes))
 BOOST_DESCRIBE_STRUCT(Balance, (), (version, members, owners))
 BOOST_DESCRIBE_STRUCT(Contacts, (), (can_use_register, register_is_whole, silent_relays))
+BOOST_DESCRIBE_STRUCT(Vow, (), (shard, term, sureties, others_sureties))
 BOOST_DESCRIBE_STRUCT(Allowance, (), (to, limit, heard_round))
 BOOST_DESCRIBE_STRUCT(RoomNews, (), (use, yields, round, allowances, yield, most_retained))
 BOOST_DESCRIBE_STRUCT(Health, (), (is_full, is_stalled, goes_last))
@@ -54,6 +55,9 @@ struct Extensions<Heartbeat> {
   static constexpr uint64_t kContacts = 10;
   static constexpr uint64_t kFenced = 11;
   static constexpr uint64_t kStall = 20;
+  static constexpr uint64_t kVows = 12;
+  static constexpr uint64_t kDeadEnds = 13;
+  static constexpr uint64_t kFailed = 14;
 
   static void write(Writer& out, const Heartbeat& heartbeat) {
     write_extension(out, kPromised, [&](Writer& value) { value.varint(heartbeat.promised_bytes); });
@@ -72,6 +76,9 @@ struct Extensions<Heartbeat> {
     if (heartbeat.contacts) put_extension(out, kContacts, *heartbeat.contacts);
     if (heartbeat.is_fenced) put_extension(out, kFenced, true);
     if (heartbeat.stall > 0s) write_extension(out, kStall, [&](Writer& value) { value.varint(heartbeat.stall / 1ms); });
+    if (!heartbeat.vows.empty()) put_extension(out, kVows, heartbeat.vows);
+    if (!heartbeat.dead_ends.empty()) put_extension(out, kDeadEnds, heartbeat.dead_ends);
+    if (heartbeat.health.has_failed) put_extension(out, kFailed, true);
   }
   static void read(Reader& in, Heartbeat& heartbeat) {
     read_extensions(in, [&](uint64_t tag, Reader& value) {
@@ -87,6 +94,9 @@ struct Extensions<Heartbeat> {
       if (tag == kContacts) get_extension(value, heartbeat.contacts.emplace());
       if (tag == kFenced) get_extension(value, heartbeat.is_fenced);
       if (tag == kStall) heartbeat.stall = static_cast<int64_t>(std::min<uint64_t>(value.varint(), UINT32_MAX)) * 1ms;
+      if (tag == kVows) get_extension(value, heartbeat.vows);
+      if (tag == kDeadEnds) get_extension(value, heartbeat.dead_ends);
+      if (tag == kFailed) get_extension(value, heartbeat.health.has_failed);
       if (tag != kPace) return;
       heartbeat.health.slowness = static_cast<Slowness>(value.varint());
       heartbeat.save_time = static_cast<int64_t>(value.varint()) * 1ms;

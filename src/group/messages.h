@@ -77,6 +77,7 @@ struct Health {
   /// In every shard's order. It is slow, or for a while has reached fewer of the bank's relays than another member.
   bool goes_last = false;
   Slowness slowness = Slowness::kNone;  ///< An extension of the heartbeat.
+  bool has_failed = false;  ///< Another. Its disk has given an error, so it takes no part until it restarts.
 
   [[nodiscard]] bool has_bad_disk() const { return is_full || is_stalled; }
   bool operator==(const Health&) const = default;
@@ -118,6 +119,14 @@ struct Contacts {
   std::vector<NodeId> silent_relays;  ///< Sorted.
 };
 
+/// A holder's word that it will not follow a record without the vote of one of its sureties (rule 17).
+struct Vow {
+  ShardId shard = 0;
+  Term term;
+  Members sureties;
+  Members others_sureties;  ///< Of the other holder's vow, once it has heard that.
+};
+
 struct Heartbeat {
   static constexpr uint8_t kKind = 1;
   uint64_t boot = 0;
@@ -144,6 +153,8 @@ struct Heartbeat {
   std::optional<Contacts> contacts;  ///< A member of 0.4.0 leaves it out.
   bool is_fenced = false;            ///< As `Host::is_fenced`.
   Duration stall{};                  ///< As `Stalls::own`.
+  std::vector<Vow> vows;
+  std::vector<ShardId> dead_ends;  ///< As `DeadEnds::shards`.
 };
 
 /// Every other message is about one term of one shard.

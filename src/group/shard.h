@@ -1,6 +1,7 @@
 #pragma once
 
 #include "group/election/claim.h"
+#include "group/election/vows.h"
 #include "group/member.h"
 #include "group/replication/repair.h"
 #include "group/replication/replica.h"
@@ -20,8 +21,8 @@ class Shard final : private Claim::Claimant {
   void learn(const Record& record) override;
   /// Repeats what may have been lost.
   void tick();
-  /// Before each review. `order` is the members' order for this shard.
-  void arrange(const std::vector<MemberId>& order);
+  /// Before each review. `order` is the members' order for this shard, and the rest is as in `DeadEnds`.
+  void arrange(const std::vector<MemberId>& order, const Members& passed_over);
   /// Only in a calm is a shard moved to even the load.
   void review(bool is_calm);
   /// Until the next `review` or message.
@@ -35,6 +36,7 @@ class Shard final : private Claim::Claimant {
 
   void confirm_owner(std::function<void(bool)> done);
   [[nodiscard]] Stance stance() const;
+  [[nodiscard]] const Vow* vow() const override { return vows_.vow_for(pledge().record); }
   [[nodiscard]] std::optional<MemberId> owner() const;
   [[nodiscard]] bool serves_in_touch() const {
     return tenure_ && tenure_->is_open() && tenure_->is_serving() && context_.is_prompt(tenure_->second());
@@ -107,7 +109,9 @@ class Shard final : private Claim::Claimant {
   std::unique_ptr<Repair> repair_;
   Members donors_;         ///< For the repair that is due, or under way.
   Members former_donors_;  ///< Since its copy was last sound.
+  VowKeeper vows_;
   std::vector<MemberId> order_;
+  bool is_passed_over_ = false;
   Members stand_ins_;  ///< Followers that are wanted only while another ails or is absent.
   Members too_slow_;   ///< They stalled as second holder, or would have, and have been slow ever since.
   uint64_t last_batch_bytes_ = 0;

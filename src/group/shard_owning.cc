@@ -31,9 +31,12 @@ constexpr Duration kLongestLevellingStall = 1s;
 
 }  // namespace
 
-void Shard::arrange(const std::vector<MemberId>& order) {
+void Shard::arrange(const std::vector<MemberId>& order, const Members& passed_over) {
   order_ = order;
+  is_passed_over_ = passed_over.contains(context_.self);
   std::erase_if(order_, [&](MemberId member) { return !context_.is_staying(member); });
+  if (!passed_over.empty())
+    std::ranges::stable_partition(order_, [&](MemberId member) { return !passed_over.contains(member); });
   std::stable_partition(order_.begin(), order_.end(), [&](MemberId member) { return !context_.goes_last(member); });
   context_.sites.interleave(order_);
   // No member counts as slow while many are.
@@ -75,9 +78,11 @@ void Shard::review(bool is_calm) {
   if (tenure_) tenure_->let_damage_spread(holding().is_damaged && has_the_last_copy());
   if (tenure_) review_feeds();
   const auto takes_part = [&](MemberId voter) { return context_.takes_part(voter); };
-  const bool has_quorum = is_majority(pledge().record.roster, takes_part);
+  const bool has_quorum = is_majority(pledge().record.roster, takes_part) &&
+                          (keeps(vow(), takes_part) || context_.is_gone(pledge().record.other_holder(context_.self)));
   // An owner ends no term that none could follow. No calm comes while a member is absent.
-  if (tenure_ && tenure_->is_serving() && has_quorum) review_term(is_calm || context_.goes_last(context_.self));
+  if (tenure_ && tenure_->is_serving() && has_quorum)
+    review_term(is_calm || context_.goes_last(context_.self) || is_passed_over_);
   if (tenure_ && !tenure_->is_serving() && !claim_ && now - last_served_ > kLongestSuspension + context_.slack)
     resign();
 

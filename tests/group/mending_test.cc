@@ -6,6 +6,7 @@
 #include "group/replication/borrowed.h"
 #include "group/replication/copy.h"
 #include "group/virtual_group.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -129,6 +130,17 @@ TEST_F(WithoutAFollower, NoDiskNeedsRoomForTwoCopiesAfterAPowerCut) {
       3s));
   EXPECT_LT(most_used, 25U << 20);
   EXPECT_TRUE(copy_on(1) == copy_on(2));
+}
+
+TEST_F(WithoutAFollower, NorIfItHasNoHardLinks) {
+  for (const MemberId id : kAll) group.kill(id, true);
+  for (const MemberId id : kAll) group.disk(id).set_has_links(false);
+  for (const MemberId id : {1, 2}) group.disk(id).set_capacity(group.disk(id).used_bytes() * 3 / 2);
+  for (const MemberId id : kAll) group.start(id);
+  const auto is_served = [&] { return group.member(1)->owner(0).has_value(); };
+  known_bug("no room", [&] { EXPECT_TRUE(group.time.run_until(is_served, 5s)) << "no room"; });
+  for (const MemberId id : {1, 2}) group.disk(id).set_capacity(uint64_t{1} << 40);
+  EXPECT_TRUE(group.time.run_until(is_served, 10s));
 }
 
 TEST_F(WithoutAFollower, AHoldersCopyStaysAsItIsUntilTheNewOneIsAdopted) {

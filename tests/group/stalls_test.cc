@@ -32,8 +32,8 @@ TEST(Stalls, NoneIfAMemberRestartsWhileASiteIsLost) {
   ASSERT_TRUE(confirms_within(group, 2s));
   group.kill(3);
   group.start(3);
-  known_bug("it stops", [&] { EXPECT_TRUE(confirms_within(group, 10s)) << "it stops"; });
-  EXPECT_NE(group.member(3)->report().waits_for, "");
+  EXPECT_TRUE(confirms_within(group, 10s));
+  EXPECT_EQ(group.member(3)->report().waits_for, "");
 }
 
 TEST(Stalls, NoneForGoodIfASiteIsLeftWithOneVerySlowDisk) {
@@ -154,7 +154,7 @@ TEST(Stalls, NoneWhileAnotherMemberHasTheRelaysThatTheOwnerLacks) {
   for (const MemberId id : {1, 2, 3}) group.member(id)->set_silent_relays({static_cast<NodeId>(id)});
   group.peers_are_cut_off = true;
   const auto has_moved = [&] { return group.member(3)->owner(0) != 1; };
-  known_bug("no other tries", [&] { EXPECT_TRUE(group.time.run_until(has_moved, 20s)) << "no other tries"; });
+  EXPECT_TRUE(group.time.run_until(has_moved, 20s));
 }
 
 TEST(Stalls, NoOutdatedMemberJoinsAGroupThatHasUsedNewFormats) {
@@ -185,6 +185,48 @@ TEST(Stalls, NoShardStaysAtTwoCopiesBehindASlowFollower) {
     group.run_traffic(100ms);
   }
   known_bug("left behind", [&] { EXPECT_EQ(group.member(1)->report().shards[0].copies, 3U) << "left behind"; });
+}
+
+TEST(Stalls, AFourthMemberTakesTheCopyOfASlowFollower) {
+  VirtualGroup group(4, 1);
+  settle(group, {1, 2, 3, 4});
+  const auto has_copy = [&](MemberId id) {
+    return std::ranges::any_of(group.disk(id).snapshot(),
+                               [](const auto& file) { return file.first.starts_with(group::key_of(0)); });
+  };
+  ASSERT_FALSE(has_copy(4));
+  group.port_mbps[3] = 10;
+  const Bytes bulk(500'000, 1);
+  for (int step = 0; step < 150; ++step) {
+    ASSERT_TRUE(group.disk_of_store(1, 0)->create("bulk").value()->write(0, std::array{ByteView(bulk)}));
+    group.run_traffic(100ms);
+  }
+  EXPECT_TRUE(has_copy(4));
+  EXPECT_EQ(group.member(1)->report().shards[0].copies, 3U);
+}
+
+TEST(Stalls, NoneOverTwoSecondsIfAHolderFailsWhileTheFollowerHasABacklog) {
+  VirtualGroup group(3, 1);
+  settle(group);
+  group.port_mbps[3] = 100;
+  const Bytes bulk(32 << 20, 1);
+  ASSERT_TRUE(group.disk_of_store(1, 0)->create("bulk").value()->write(0, std::array{ByteView(bulk)}));
+  ASSERT_TRUE(confirms_within(group, 200ms));
+  group.kill(2);
+  known_bug("too late", [&] { EXPECT_TRUE(confirms_within(group, 2s)) << "too late"; });
+  EXPECT_TRUE(confirms_within(group, 3s));
+}
+
+/// Without a briefing, a store answers `catching_up` until it has compared chains with the peer.
+TEST(Stalls, NoneForAPeerThatIsDownAsAnOutdatedOwnerIsUpgraded) {
+  VirtualGroup group(3, 1);
+  settle(group);
+  group.outdated = {1};
+  group.briefing(1, 0) = {7};
+  group.member(1)->drain([] {});
+  ASSERT_TRUE(confirms_within(group, 1s));
+  const MemberId owner = group.member(3)->owner(0).value();
+  known_bug("not briefed", [&] { EXPECT_EQ(group.briefing(owner, 0), Bytes{7}) << "not briefed"; });
 }
 
 }  // namespace

@@ -136,8 +136,12 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
     if (has_ledger(shard)) group_.on_shown(id_, shard, ledgers_.at(shard)->entries(), 0);
   }
   [[nodiscard]] bool is_busy(ShardId /*shard*/) const override { return group_.hosts_are_busy; }
-  [[nodiscard]] Bytes briefing(ShardId shard) const override { return briefings.at(shard); }
-  [[nodiscard]] bool has_cut_off_peer(ShardId /*shard*/) const override { return group_.peers_are_cut_off; }
+  [[nodiscard]] Bytes briefing(ShardId shard) const override {
+    return group_.outdated.contains(id_) ? Bytes() : briefings.at(shard);
+  }
+  [[nodiscard]] bool has_cut_off_peer(ShardId shard) const override {
+    return group_.peers_are_cut_off || (shard == 0 && group_.cut_off_in_first_shard.contains(id_));
+  }
   [[nodiscard]] bool has_new_formats(ShardId shard) const override { return shard == 0 && group_.uses_new_formats; }
   [[nodiscard]] bool is_fenced() const override { return group_.fenced.contains(id_); }
   [[nodiscard]] uint64_t batch_bytes(ShardId shard) const override { return shard == 0 ? group_.backlog_bytes : 0; }

@@ -92,7 +92,8 @@ class VirtualGroup {
   group::Members lack_a_register_node;
   bool hosts_are_busy = false;
   bool peers_are_cut_off = false;
-  bool uses_new_formats = false;  ///< In the first shard.
+  group::Members cut_off_in_first_shard;  ///< A peer is, while one of these owns it.
+  bool uses_new_formats = false;          ///< In the first shard.
   /// The peers refuse these members.
   group::Members fenced;
   /// What the first shard's store says that it holds.
@@ -119,7 +120,7 @@ class VirtualGroup {
   std::function<void(group::MemberId to, const group::Message&)> on_sent;
   /// Told of the owner, at each confirmation.
   std::function<void(group::MemberId, group::ShardId)> on_confirmed;
-  /// Their heartbeats end as those of 0.3.3 do.
+  /// Their heartbeats end as those of 0.3.3 do, and they give no briefing.
   group::Members outdated;
   /// By the last verification that left anything out.
   store::SegmentLengths last_unread;

@@ -95,6 +95,7 @@ struct SimulatedDisk::State {
   uint64_t others_bytes = 0;
   bool has_descriptors = true;
   bool is_read_only = false;
+  bool has_links = true;
   uint64_t syncs = 0;
 };
 
@@ -213,6 +214,7 @@ class Mount : public store::Disk {
 
   DiskStatus link(const std::string& from, const std::string& to) override {
     RM_TRY(check_exists(from));
+    if (!state_->has_links) return tl::unexpected(store::DiskError{{"cannot link: Operation not permitted"}});
     state_->names.at(from)->was_linked = true;
     change_names([to, inode = state_->names.at(from)](Names& names) { names[to] = inode; });
     return {};
@@ -303,6 +305,7 @@ void SimulatedDisk::ignore_syncs(bool ignore) { state_->ignore_syncs = ignore; }
 void SimulatedDisk::set_capacity(uint64_t bytes) { state_->capacity = bytes; }
 void SimulatedDisk::set_others_bytes(uint64_t bytes) { state_->others_bytes = bytes; }
 void SimulatedDisk::set_has_descriptors(bool has) { state_->has_descriptors = has; }
+void SimulatedDisk::set_has_links(bool has) { state_->has_links = has; }
 void SimulatedDisk::set_read_only(bool is) { state_->is_read_only = is; }
 void SimulatedDisk::fail_reads(const std::string& name) { state_->names.at(name)->is_unreadable = true; }
 void SimulatedDisk::flip_a_bit(const std::string& name, size_t offset) {

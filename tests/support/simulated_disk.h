@@ -38,6 +38,8 @@ class SimulatedDisk {
   void set_has_descriptors(bool has);
   /// While it is, no file can be made, written or opened for writing.
   void set_read_only(bool is);
+  /// Hard ones, which FAT lacks.
+  void set_has_links(bool has);
   /// Every sector of the file is bad from now on.
   void fail_reads(const std::string& name);
   /// In place, as rot does.

@@ -65,6 +65,7 @@ json::array members_view(const std::vector<group::MemberReport>& reports) {
                        {"witness", member.is_witness},
                        {"answers", member.answers},
                        {"has_caught_up", member.has_caught_up},
+                       {"has_failed", member.has_failed},
                        {"problem", member.problem},
                        {"has_leftovers", member.has_leftovers}});
   }

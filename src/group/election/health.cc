@@ -1,5 +1,7 @@
 #include "group/election/health.h"
 
+#include <utility>
+
 namespace relaymesh::group {
 namespace {
 
@@ -20,6 +22,7 @@ constexpr Duration kLongestTimeCramped = 5s;
 }  // namespace
 
 std::string describe(const Health& health) {
+  if (health.has_failed) return "its disk has failed, and it needs a restart";
   if (health.is_full) return "its disk is full";
   if (health.is_stalled) return "its disk does not answer";
   if (health.slowness == Slowness::kDisk) return "its disk has been far slower than the others'";
@@ -33,12 +36,20 @@ HealthWatch::HealthWatch(Runtime& runtime, store::DiskPtr disk, bool was_full)
       is_full_(was_full),
       space_timer_(runtime, [this] { measure_space(); }) {
   const uint64_t free_bytes = disk_->free_bytes().value_or(0);
-  if (was_full) judge_space(free_bytes);
+  if (was_full) judge_space(free_at_start_.emplace(free_bytes));
   space_timer_.set_after(kSpaceInterval);
 }
 
 void HealthWatch::set_linked(bool is_linked) {
   unlinked_since_ = is_linked ? std::nullopt : std::optional(unlinked_since_.value_or(now()));
+}
+
+void HealthWatch::set_batch_bytes(std::optional<Batches> bytes) {
+  batch_bytes_ = bytes;
+  if (!bytes) return;
+  lacked_bytes_ = bytes->lacked;
+  if (const auto free_bytes = std::exchange(free_at_start_, std::nullopt))
+    is_full_ |= *free_bytes < kFullUntilBytes + lacked_bytes_;
 }
 
 void HealthWatch::count_as_full() {
@@ -68,7 +79,7 @@ void HealthWatch::judge_space(uint64_t free_bytes) {
       free_bytes < kTakenBelowBytes || (batch_bytes_ && free_bytes + batch_bytes_->held < kCrampedBelowBytes);
   cramped_since_ = is_cramped ? std::optional(cramped_since_.value_or(now())) : std::nullopt;
   // The room that it made by giving up its copies would only go to them again.
-  const bool stays_full = is_full_ && free_bytes < kFullUntilBytes + batch_bytes_.value_or(Batches{}).lacked;
+  const bool stays_full = is_full_ && free_bytes < kFullUntilBytes + lacked_bytes_;
   is_full_ =
       free_bytes < kFullBelowBytes || stays_full || (cramped_since_ && now() - *cramped_since_ >= kLongestTimeCramped);
 }

@@ -20,13 +20,13 @@ class HealthWatch final : public Runtime {
   HealthWatch(Runtime& runtime, store::DiskPtr disk, bool was_full);
 
   void set_linked(bool is_linked);
-  /// The bytes in the shards that this member has copies of, and in the others.
+  /// The bytes in the shards that this member has copies of, and in the others that it should have.
   struct Batches {
     uint64_t held = 0;
     uint64_t lacked = 0;
   };
   /// If they are known.
-  void set_batch_bytes(std::optional<Batches> bytes) { batch_bytes_ = bytes; }
+  void set_batch_bytes(std::optional<Batches> bytes);
   [[nodiscard]] Health health(Slowness slowness) const;
   /// The age of the oldest disk job under way.
   [[nodiscard]] Duration oldest_job() const { return jobs_->empty() ? Duration() : now() - *jobs_->begin(); }
@@ -51,6 +51,9 @@ class HealthWatch final : public Runtime {
   Instant full_until_;
   bool is_full_ = false;
   std::optional<Batches> batch_bytes_;
+  uint64_t lacked_bytes_ = 0;  ///< When they were last known.
+  /// Of a disk that was full, until it has heard what it lacks.
+  std::optional<uint64_t> free_at_start_;
   std::optional<Instant> cramped_since_;
   std::optional<Instant> unlinked_since_;
   Timer space_timer_;

@@ -1,0 +1,76 @@
+// Members reach equally many relays, but not the same. All times are virtual.
+
+#include <gtest/gtest.h>
+
+#include "group/virtual_group.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using group::MemberId;
+
+/// The parameter is the layout. Each member lacks a relay of its own, and only the first shard's sessions mind.
+class UnequalRelays : public ::testing::TestWithParam<const char*> {
+ protected:
+  void SetUp() override {
+    for (const group::Listing& listed : layout(GetParam())) all.insert(listed.member);
+    ASSERT_TRUE(group.run_until_whole(all));
+    group.time.run_for(5s);
+    for (const MemberId id : all) group.member(id)->set_silent_relays({static_cast<NodeId>(id)});
+  }
+  void TearDown() override { EXPECT_EQ(group.violation, std::nullopt); }
+
+  void let_only_carry(MemberId carrier) {
+    group.cut_off_in_first_shard = all;
+    group.cut_off_in_first_shard.erase(carrier);
+  }
+  bool moves_to(MemberId id, Duration limit) {
+    return group.time.run_until([&] { return group.member(1)->owner(0) == id; }, limit);
+  }
+  bool rests_for(Duration span) {
+    const VirtualGroup::RegisterValues before = group.register_values;
+    group.time.run_for(span);
+    return group.register_values == before;
+  }
+
+  group::Members all;
+  VirtualGroup group{layout(GetParam()), 1};
+};
+
+TEST_P(UnequalRelays, OnlyThatShardMovesAndStaysWithTheMemberThatCanCarryIt) {
+  const Bytes other_shard = group.register_values.at(group::key_of(3));
+  let_only_carry(3);
+  EXPECT_TRUE(group.member(1)->is_outreached(0));
+  ASSERT_TRUE(moves_to(3, 12s));
+  group.time.run_for(3s);
+  EXPECT_TRUE(rests_for(40s));
+  EXPECT_EQ(group.member(1)->owner(0), 3);
+  EXPECT_EQ(group.register_values.at(group::key_of(3)), other_shard);
+
+  let_only_carry(1);
+  group.member(1)->set_silent_relays({});
+  EXPECT_TRUE(moves_to(1, 5s));
+}
+
+TEST_P(UnequalRelays, IfNoneCanTheSessionIsRefusedAndTheyTryAgainLater) {
+  let_only_carry(0);
+  group.time.run_for(18s);
+  EXPECT_FALSE(group.member(group.member(1)->owner(0).value())->is_outreached(0));
+  EXPECT_TRUE(rests_for(15s));
+  let_only_carry(3);
+  EXPECT_TRUE(moves_to(3, 30s));
+}
+
+TEST_P(UnequalRelays, AnOwnerThatThenLosesEveryRelayKeepsNoShard) {
+  let_only_carry(0);
+  group.time.run_for(18s);
+  const MemberId owner = group.member(1)->owner(0).value();
+  group.member(owner)->set_reach(0);
+  group.time.run_for(6s);
+  for (group::ShardId shard = 0; shard < group::kShards; ++shard) EXPECT_NE(group.member(1)->owner(shard), owner);
+}
+
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutSites, UnequalRelays, ::testing::Values("---", "ababw"));
+
+}  // namespace
+}  // namespace relaymesh::testing
