@@ -232,7 +232,7 @@ void Shard::review_feeds() {
                                         !context_.sites.are_apart(context_.self, member) || is_due_in_another_site());
     if (may_fill || tenure_->can_continue(theirs)) tenure_->feed(member, theirs);
   }
-  const bool has_enough = has_wanted_copies();
+  const bool has_enough = order_.size() >= kCopies && has_wanted_copies();
   for (const auto& [member, acquaintance] : context_.others) {
     if (member == tenure_->second() || std::ranges::count(wanted, member) > 0 || stance_of(member) == nullptr) continue;
     // The store takes no more than the least of its copies has room for.
@@ -245,10 +245,10 @@ void Shard::review_feeds() {
 }
 
 bool Shard::has_wanted_copies() const {
-  return order_.size() >= kCopies && std::ranges::all_of(context_.sites.copy_keepers(order_), [&](MemberId member) {
-           const Feed* feed = tenure_->feed_of(member);
-           return member == context_.self || (feed != nullptr && feed->is_ready());
-         });
+  return std::ranges::all_of(context_.sites.copy_keepers(order_), [&](MemberId member) {
+    const Feed* feed = tenure_->feed_of(member);
+    return member == context_.self || (feed != nullptr && feed->is_ready());
+  });
 }
 
 bool Shard::is_fed_in_another_site(MemberId member) const {
@@ -294,7 +294,7 @@ Members Shard::next_roster() const {
   for (const MemberId member : pledge().record.roster) {
     if (roster.size() <= kCopies || context_.listed.contains(member) || pledge().record.is_held_by(member)) continue;
     // Until another has taken its place, its copy may be the only one that could take a holder's at once.
-    if (tenure_->feed_of(member) != nullptr && order_.size() >= kCopies && !has_wanted_copies()) continue;
+    if (tenure_->feed_of(member) != nullptr && !has_wanted_copies()) continue;
     Members rest = roster;
     rest.erase(member);
     if (is_majority(rest, [&](MemberId voter) { return context_.takes_part(voter); })) return rest;

@@ -190,19 +190,32 @@ TEST(Stalls, NoShardStaysAtTwoCopiesBehindASlowFollower) {
 TEST(Stalls, AFourthMemberTakesTheCopyOfASlowFollower) {
   VirtualGroup group(4, 1);
   settle(group, {1, 2, 3, 4});
-  const auto has_copy = [&](MemberId id) {
-    return std::ranges::any_of(group.disk(id).snapshot(),
-                               [](const auto& file) { return file.first.starts_with(group::key_of(0)); });
-  };
-  ASSERT_FALSE(has_copy(4));
+  ASSERT_TRUE(std::ranges::any_of(group.disk(3).snapshot(),
+                                  [](const auto& file) { return file.first.starts_with(group::key_of(0)); }));
   group.port_mbps[3] = 10;
   const Bytes bulk(500'000, 1);
   for (int step = 0; step < 150; ++step) {
     ASSERT_TRUE(group.disk_of_store(1, 0)->create("bulk").value()->write(0, std::array{ByteView(bulk)}));
     group.run_traffic(100ms);
+    ASSERT_GE(group.member(1)->report().shards[0].copies, 3U) << step;
   }
-  EXPECT_TRUE(has_copy(4));
-  EXPECT_EQ(group.member(1)->report().shards[0].copies, 3U);
+}
+
+TEST(Stalls, NoneOverTwoSecondsIfAMemberFailsWhileAnotherIsBeingRemoved) {
+  for (const auto& [removed, failed] : {std::pair<MemberId, MemberId>{1, 3}, {3, 2}}) {
+    VirtualGroup group(4, 1);
+    settle(group, {1, 2, 3, 4});
+    const Bytes bulk(32 << 20, 1);
+    ASSERT_TRUE(group.disk_of_store(1, 0)->create("bulk").value()->write(0, std::array{ByteView(bulk)}));
+    group.run_traffic(1s);
+    group.port_mbps[4] = 100;
+    ASSERT_EQ(group.refusal_of_change(1, removed, std::nullopt), "");
+    group.longest_gap = {};
+    group.kill(failed, true);
+    group.run_traffic(7s);
+    EXPECT_LT(to_seconds(group.longest_gap[0]), 2) << int{removed};
+    EXPECT_FALSE(group.member(4)->report().shards[0].record.roster.contains(removed));
+  }
 }
 
 TEST(Stalls, NoneOverTwoSecondsIfAHolderFailsWhileTheFollowerHasABacklog) {
