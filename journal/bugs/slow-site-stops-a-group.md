@@ -1,16 +1,20 @@
-# A site that had only very slow disks stopped the group for good (partly open)
+# A site that had only very slow disks stopped the group
 
-**Found by** the history checker, with `--mixed` and seed 4613.
+**Found by** the history checker, with `--mixed` and seed 4613. An independent tester (a model) then showed that the first fix was not enough.
 
-**Seen.** One member's syncs took 770 ms, and the other member of its site was cut off. No shard had an owner for the 120 s that the run waited.
+**Seen.** One member's syncs took 770 ms, and the other member of its site was cut off. No shard had an owner for the 120 s that the run waited. With every sync of a site at 1 s, a shard stopped for 36 s, and in two later runs for 23 s and 57 s.
 
-**Cause.** A second holder that applies nothing for 3 s is given up. Taking a stamp took longer than that. The next claim chose the same member, since it was in another site and had a live copy.
+| Cause | Fix |
+|---|---|
+| A second holder that applies nothing for 3 s is given up. The next claim chose it again, since it was in another site | It comes last while it is slow. It may still replace one that hangs |
+| A disk was compared with the slowest of all the others, so two that turned slow together hid each other, and kept their shards | It is compared with those of the other sites |
+| The owner then tried the other slow member, and gave that up too | One whose pledges take over 1.5 s to write is not tried. One that is quicker is given the time that its stamp needs |
+| That failure closed the store, and the slow holder claimed it. Its claim took ten syncs, behind those of 23 other shards, and the quick holder waited for it | A far slower holder leaves the claim to the other |
+| A shard went through a slow holder to even the load, or swapped one slow second holder for another | Neither is done |
 
-**Fix.** A member that was given up for a stall comes last, for as long as it is slow. The site then counts as lost, as the manual says.
+**Tests.** `Stalls.NoneForLongIfEveryDiskOfASiteTurnsSlowAtOnce`, `NoneForGoodIfASiteIsLeftWithOneVerySlowDisk`, `NorIfAllItsDisksAreVerySlow` and `NorIfTheOtherSiteThenHasADiskThatHangs`.
+On real processes with syncs of 1 s, the longest wait for a `202` is now 2.3 s if the owner's site is slow, and 7.3 s if the other is. The next ones take 0.1 s.
 
-**Tests.** `Stalls.NoneForGoodIfASiteIsLeftWithOneVerySlowDisk`, and `NorIfAllItsDisksAreVerySlow`, where neither counts as impaired.
+**Rejected.** Taking any slow site for lost. With syncs of 0.5 s each `202` takes 3.5 s, but both sites have the batch, as is promised.
 
-**Cost.** Such a site has followers only, until a disk there is quick again.
-
-**What an independent tester (a model) then found.** Such a member could not replace a second holder that hung, which was a regression. It now may (`Stalls.NorIfTheOtherSiteThenHasADiskThatHangs`).
-On real processes, a site whose syncs all take 1 s still stopped a shard for over 36 s, as it moved to a slow member. That is open.
+**Cost.** A site that is too slow has followers only, until a disk there is quick again. A site whose disks are always four times as slow as the other's, and over 250 ms, owns nothing.

@@ -36,7 +36,7 @@ void Shard::arrange(const std::vector<MemberId>& order, const Members& passed_ov
   is_passed_over_ = passed_over.contains(context_.self);
   std::erase_if(order_, [&](MemberId member) { return !context_.is_staying(member); });
   if (!passed_over.empty())
-    std::ranges::stable_partition(order_, [&](MemberId member) { return !passed_over.contains(member); });
+    std::stable_partition(order_.begin(), order_.end(), [&](MemberId member) { return !passed_over.contains(member); });
   std::stable_partition(order_.begin(), order_.end(), [&](MemberId member) { return !context_.goes_last(member); });
   context_.sites.interleave(order_);
   // No member counts as slow while many are.

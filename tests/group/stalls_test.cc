@@ -96,6 +96,15 @@ TEST(Stalls, NorIfEitherHoldersDiskHangsOrTurnsSlow) {
   }
 }
 
+TEST(Stalls, NoneOverTwoSecondsIfTheOwnersDiskHangsUnderALargeUpload) {
+  VirtualGroup group(3, 1);
+  settle(group);
+  group.hosts_are_busy = true;
+  group.set_disk_hangs(1, true);
+  known_bug("too late", [&] { EXPECT_TRUE(confirms_within(group, 2s)) << "too late"; });
+  EXPECT_TRUE(confirms_within(group, 2s));
+}
+
 TEST(Stalls, NothingMovesIfEveryDiskHaltsForAMoment) {
   VirtualGroup group(layout("ababw"), 1);
   settle(group, {1, 2, 3, 4, 5});
@@ -146,6 +155,17 @@ TEST(Stalls, NoneOverTwoSecondsIfTheRegisterHangsForAMomentAsASiteIsLost) {
   for (const MemberId id : {1, 3}) group.set_paused(id, true);
   EXPECT_TRUE(confirms_within(group, 2s));
   EXPECT_TRUE(confirms_within(group, 2s));
+}
+
+TEST(Stalls, NoneOverTwoSecondsIfTheRegisterIsSlowToElectAsASiteIsLost) {
+  VirtualGroup group(layout("ababw"), 1);
+  settle(group, {1, 2, 3, 4, 5});
+  group.register_patience = 1500ms;
+  group.register_is_down = true;
+  group.time.schedule(group.time.now() + 2s, [&] { group.register_is_down = false; });
+  for (const MemberId id : {1, 3}) group.set_paused(id, true);
+  known_bug("too late", [&] { EXPECT_TRUE(confirms_within(group, 2s)) << "too late"; });
+  EXPECT_TRUE(confirms_within(group, 1s));
 }
 
 TEST(Stalls, NoneWhileAnotherMemberHasTheRelaysThatTheOwnerLacks) {

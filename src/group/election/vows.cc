@@ -40,7 +40,7 @@ bool vows_rule_out_later_terms(const Context& context, const Pledges& pledges, c
     for (const MemberId holder : {record.owner, record.second}) {
       if (holder == context.self) continue;
       const Vow* vow = remembers(holder) ? vow_in(context.others.at(holder).said, shard, record) : nullptr;
-      if (vow == nullptr) return false;
+      if (vow == nullptr || !vow->sureties.contains(context.self)) return false;
       const Members& sureties = vow->others_sureties;
       if (record.is_held_by(context.self) && (sureties.empty() || !std::ranges::all_of(sureties, remembers)))
         return false;
