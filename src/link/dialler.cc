@@ -11,8 +11,8 @@ constexpr Duration kStepLimit = 2s;
 constexpr Duration kFirstBackoff = 25ms;
 /// However long the neighbour has been gone: it may be unable to dial, and a session may be refused for want of it.
 constexpr Duration kLongestBackoff = 800ms;
-/// After these, every other round of attempts lets the kernel choose the source address.
-constexpr uint32_t kFailuresFromHome = 8;
+/// After these, every third round of attempts leaves from the other source address.
+constexpr uint32_t kFailuresFromOneSource = 8;
 
 }  // namespace
 
@@ -43,7 +43,8 @@ void Dialler::start_afresh() {
   stop();
   lookup_.reset();
   addresses_.clear();
-  failures_ = turn_ = 0;
+  failures_ = turn_ = unheard_ = 0;
+  answered_at_home_.reset();
   start_after_backoff();
 }
 
@@ -77,6 +78,7 @@ void Dialler::on_timer() {
     attempt_.reset();
     ++turn_;
     ++failures_;
+    ++unheard_;
     timer_.set_after(0s);
   }
 }
@@ -91,11 +93,21 @@ void Dialler::look_up() {
   });
 }
 
+/// A neighbour's firewall may take only the address that the map has for this node. A second line's carrier may pass
+/// only the one that the kernel would choose.
+bool Dialler::is_turn_of_home() const {
+  if (!answered_at_home_ && unheard_ > 0) {
+    // This order has no period, so each source meets each of the secrets.
+    return std::popcount(unheard_ / addresses_.size()) % 2 == 0;
+  }
+  const bool tries_the_other = dialling_ && failures_ >= kFailuresFromOneSource && turn_ / addresses_.size() % 3 == 0;
+  return answered_at_home_.value_or(true) != tries_the_other;
+}
+
 Result<std::shared_ptr<UdpSocket>> Dialler::open_socket() const {
   if (addresses_.empty()) return relaymesh::fail("its address is not known");
   const SocketAddress& peer = addresses_[turn_ % addresses_.size()];
-  // A neighbour's firewall may take only the address that the map has for this node.
-  if (commons_.home && (failures_ < kFailuresFromHome || turn_ / addresses_.size() % 3 != 0)) {
+  if (commons_.home && is_turn_of_home()) {
     if (auto socket = UdpSocket::dial(peer, commons_.home, commons_.options.offload)) return socket;
   }
   return UdpSocket::dial(peer, std::nullopt, commons_.options.offload);
@@ -127,6 +139,7 @@ void Dialler::presume_unanswered() {
 
 void Dialler::send_hello(const Handshake& hello, const crypto::Ephemeral& ephemeral, Duration delay) {
   if (!attempt_) return;
+  answered_at_home_ = !commons_.home || attempt_->path->socket().flow().local.same_host(*commons_.home);
   attempt_->said = hello;
   attempt_->ephemeral = ephemeral;
   attempt_->gives_up = commons_.loop.now() + delay + kStepLimit;
@@ -148,6 +161,7 @@ void Dialler::check_socket() {
     commons_.heard = commons_.loop.now();
     fail("nothing listens on its UDP port");
   } else if (error != 0) {
+    ++unheard_;
     fail(error == EPERM ? "this host's firewall blocks UDP to it" : std::strerror(error));
   }
 }

@@ -62,6 +62,7 @@ class Dialler {
   [[nodiscard]] Result<std::shared_ptr<UdpSocket>> open_socket() const;
 
  private:
+  [[nodiscard]] bool is_turn_of_home() const;
   void on_timer();
   void begin_attempt();
   void send();
@@ -75,7 +76,10 @@ class Dialler {
   bool enabled_ = false;
   bool dialling_ = false;
   uint32_t failures_ = 0;
-  uint32_t turn_ = 0;  ///< Chooses the address and the secret, and moves on only after a failure.
+  uint32_t turn_ = 0;     ///< Chooses the address and the secret, and moves on only after a failure.
+  uint32_t unheard_ = 0;  ///< Attempts that were neither answered nor refused.
+  /// Whether the last attempt that was answered left from this node's address in the map.
+  std::optional<bool> answered_at_home_;
   Instant resting_until_;
   std::optional<Instant> waiting_since_;
   Timer timer_;

@@ -217,6 +217,24 @@ TEST(Paths, AndOnOneThatWasTakenOnceItIsFree) {
   EXPECT_TRUE(mesh.until([&] { return a->up[kB]; }));
 }
 
+/// As when the neighbour is behind a second line, whose carrier passes only that line's own address.
+TEST(Paths, ADialThatTheMapsAddressLeavesUnansweredComesFromAnotherAtOnce) {
+  LinkMesh mesh(2);
+  const auto wall = UdpSocket::listen(address_of("127.0.0.1:0"), false).value();
+  mesh.map.enrolments[index(kB)].address = wall->flow().local.text();
+  const auto a = mesh.start(kA, {}, "127.0.0.2:0");
+  std::vector<SocketAddress> callers;
+  ASSERT_TRUE(mesh.until([&] {
+    wall->read([&] { return mesh.loop.now(); },
+               [&](const Arrival&, const Flow& flow) {
+                 if (std::ranges::count(callers, flow.peer) == 0) callers.push_back(flow.peer);
+               });
+    return callers.size() >= 2;
+  }));
+  EXPECT_TRUE(callers[0].same_host(address_of("127.0.0.2:0")));
+  EXPECT_TRUE(callers[1].same_host(address_of("127.0.0.1:0")));
+}
+
 TEST(Paths, ASecondNodeCannotShareThePort) {
   LinkMesh mesh(2);
   const auto a = mesh.start(kA);
