@@ -74,6 +74,14 @@ Cause cut_cause(const Gateway& gateway, const protocol::SessionReport& report) {
       std::move(step)};
 }
 
+std::optional<Cause> lapse_cause(const Gateway& gateway, NodeId peer) {
+  if (!gateway.map().entries.has_lapsed(gateway.self(), peer)) return std::nullopt;
+  return Cause{"catching_up",
+               fmt::format("map {} has ended the session to {} or given it new terms, and this gateway has only map {}",
+                           gateway.membership().keys_version(), gateway.name_of(peer), gateway.map().version),
+               "restore its way to the coordinator"};
+}
+
 std::optional<Cause> outbound_cause(const Gateway& gateway, const protocol::SessionReport& report,
                                     const std::string& channel) {
   const ChannelId to(report.to, channel);
@@ -90,6 +98,7 @@ std::optional<Cause> outbound_cause(const Gateway& gateway, const protocol::Sess
     return Cause{"removed", channel.empty() ? "the session has left the map" : "the channel has left the map",
                  "ask the operator to restore it, and its batches are then delivered"};
   }
+  if (auto cause = lapse_cause(gateway, report.to)) return cause;
   if (report.state == SessionState::kInfeasible || report.checking_routes) return cut_cause(gateway, report);
   if (report.state == SessionState::kPeerDown) {
     return Cause{"peer_down", fmt::format("the gateway of {} does not answer", peer), "ask that bank to start it"};
@@ -145,6 +154,7 @@ std::string_view standing_refusal(const Gateway& gateway, const protocol::Sessio
   if (!gateway.sends_to(to)) return channel.empty() ? "unknown_peer" : "unknown_channel";
   if (outbox.forked) return "forked";
   if (gateway.is_closing(report.to) && !outbox.catching_up) return "session_closing";
+  if (lapse_cause(gateway, report.to)) return "catching_up";
   if (report.state == SessionState::kInfeasible) return "infeasible";
   if (report.checking_routes) return "checking_routes";
   return outbox.catching_up ? "catching_up" : "";

@@ -21,6 +21,8 @@ std::optional<Cause> outbound_cause(const Gateway& gateway, const protocol::Sess
 std::optional<Cause> inbound_cause(const Gateway& gateway, const protocol::InboundReport& report,
                                    const std::string& channel);
 Cause cut_cause(const Gateway& gateway, const protocol::SessionReport& report);
+/// If a later map, whose view this gateway lacks, no longer takes the session's terms.
+std::optional<Cause> lapse_cause(const Gateway& gateway, NodeId peer);
 
 /// The error code that a new batch would get, whatever its size. Empty if it would be taken.
 std::string_view standing_refusal(const Gateway& gateway, const protocol::SessionReport& report,

@@ -63,6 +63,12 @@ struct SessionEntries {
   std::map<std::pair<NodeId, NodeId>, Bytes> by_session;
   /// Sorted. Those of all the mesh's sessions, and those that this version replaced.
   std::vector<Digest> accepted;
+  /// Sorted. The sessions of `by_session` whose entries are not accepted by a later map, whose keys the node uses.
+  std::vector<std::pair<NodeId, NodeId>> lapsed;
+
+  [[nodiscard]] bool has_lapsed(NodeId from, NodeId to) const {
+    return std::ranges::binary_search(lapsed, std::pair(from, to));
+  }
 };
 
 /// What the operator signs. A node that leaves keeps its place, with no links, so ids stay stable.

@@ -87,6 +87,15 @@ SessionEntries inherit_entries(const Map& previous, const Network& next) {
   return entries;
 }
 
+SessionEntries with_later_entries(const SessionEntries& own, const SessionEntries& later) {
+  SessionEntries entries{own.by_session};
+  std::ranges::set_union(own.accepted, later.accepted, std::back_inserter(entries.accepted));
+  for (const auto& [ends, entry] : own.by_session) {
+    if (!std::ranges::binary_search(later.accepted, digest_of(entry))) entries.lapsed.push_back(ends);
+  }
+  return entries;
+}
+
 bool entries_match_sessions(const Map& map) {
   return std::ranges::all_of(map.network.sessions(), [&](const Session& session) {
     const Bytes entry = session_entry(map, session);

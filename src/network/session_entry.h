@@ -20,6 +20,9 @@ std::optional<Session> check_session_entry(const Map& map, ByteView entry);
 /// What `next` inherits: the entries whose terms are unchanged, and for one more version those that it replaces.
 SessionEntries inherit_entries(const Map& previous, const Network& next);
 
+/// A view's entries, for a node that also knows the root of a later map.
+SessionEntries with_later_entries(const SessionEntries& own, const SessionEntries& later);
+
 /// The map's entries, with a new one for each session that has none.
 Result<SessionEntries> sign_entries(const Map& map, const crypto::Signer& signer);
 

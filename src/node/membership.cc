@@ -8,6 +8,7 @@
 
 #include "base/files.h"
 #include "io/log.h"
+#include "network/session_entry.h"
 #include "network/view_delta.h"
 #include "node/background_writer.h"
 #include "node/hsm/token_keys.h"
@@ -299,9 +300,7 @@ class Member final : public Membership {
     if (!later) return;
     auto composed = std::make_shared<network::Map>(*view_);
     std::copy_n(later->map->enrolments.begin(), composed->enrolments.size(), composed->enrolments.begin());
-    composed->entries.accepted.clear();
-    std::ranges::set_union(view_->entries.accepted, later->map->entries.accepted,
-                           std::back_inserter(composed->entries.accepted));
+    composed->entries = network::with_later_entries(view_->entries, later->map->entries);
     composed->later_quorum = network::quorum_in_force(*later->map);
     map_ = std::move(composed);
     later_map_ = later->map;

@@ -112,6 +112,26 @@ class LyingCoordinatorTest(MeshTest):
             self.assertEqual(metric(receiver, "neighbours"), 3)
             self.assertIn("map_behind", Path(lab.nodes()["b"]["log"]).read_text())
 
+    def test_cannot_get_batches_accepted_on_terms_that_relays_no_longer_take(self) -> None:
+        lab = self.start(parallel_paths(3))
+        operator = Operator(lab, self.folder())
+        lab.fault("kill", "a")
+        operator.network.sessions = [("a", "b", 2, 1)]
+        for _ in range(2):
+            operator.sign()
+            relaymesh("map", "publish", operator.map, "--coordinator", operator.url)
+        eventually(lambda: metric(lab.gateway("r1"), "map_version") == 3, "a relay took the map")
+        lab.fault("kill", "coordinator")
+        lab.fault("start", "a")
+        sender = lab.gateway("a")
+        eventually(lambda: "new terms" in str(sender.session("b")["problem"]), "it says why it is stuck")
+        self.assertEqual([sender.session("b")[key] for key in ("state", "refusing")], ["degraded", "catching_up"])
+        refused = sender.request("PUT", "/v1/outbox/b/stale?wait=0", b"hello")
+        self.assertEqual((refused.status, refused.json()["error"]), (503, "catching_up"))
+        lab.fault("start", "coordinator")
+        eventually(lambda: metric(sender, "map_version") == 3, "it got its view")
+        sender.send("b", "stale", b"hello")
+
     def test_cannot_keep_a_revocation_from_a_node_once_any_other_has_it(self) -> None:
         lab = self.start(parallel_paths(4))
         operator = Operator(lab, self.folder())

@@ -60,6 +60,8 @@ std::optional<Rejection> find_obstacle(const Call& call, const ChannelId& to, st
                     "hot folders' files to that firm",
                     gateway.name_of(to.peer))};
   }
+  if (const auto lapse = lapse_cause(gateway, to.peer); lapse && !gateway.custody(to).knows(to, id))
+    return Rejection{503, "catching_up", lapse->text()};
   const bool is_infeasible = intake == Intake::kRefusing;
   if ((!is_infeasible && intake != Intake::kChecking) || gateway.custody(to).knows(to, id)) return std::nullopt;
   const protocol::SessionReport report = gateway.session(to.peer);

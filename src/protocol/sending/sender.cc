@@ -48,7 +48,7 @@ Sender::Sender(Services& services, PlanningTurns& turns, const network::Session&
   session_.on_write = [this] { check_if_stale(); };
   session_.holds_batches = [this] {
     return session_.standing.holds_batches || awaits_first_verdict() || session_.awaits_check() ||
-           warning_.holds(session_) || caller_.presence() == Presence::kDown || is_out_of_reach();
+           warning_.holds(session_) || caller_.presence() == Presence::kDown || is_out_of_reach() || has_lapsed();
   };
   route_check_.on_ended = [this] {
     session_.services.on_checked(session_.peer);
@@ -426,7 +426,7 @@ SessionState Sender::state() const {
 
 SessionState Sender::momentary_state() const {
   if (refuses()) return SessionState::kInfeasible;
-  const bool is_protected = session_.standing.state == SessionState::kProtected;
+  const bool is_protected = session_.standing.state == SessionState::kProtected && !has_lapsed();
   // A cut that is in doubt explains why the peer does not answer.
   if (session_.standing.in_doubt_since || (is_protected && caller_.is_aborted())) return SessionState::kDegraded;
   if (caller_.presence() == Presence::kDown) return SessionState::kPeerDown;

@@ -72,6 +72,10 @@ class Sender final : private Caller::Listener {
   /// As `state`, but also `kProtected` between relapses.
   [[nodiscard]] SessionState momentary_state() const;
   [[nodiscard]] bool refuses() const;
+  /// Relays that have the newest map refuse its plans.
+  [[nodiscard]] bool has_lapsed() const {
+    return context_.keyring.map()->entries.has_lapsed(context_.self(), session_.peer);
+  }
   /// The peer is unheard, tests on the way to it fail, and no relay says that it has gone.
   [[nodiscard]] bool is_out_of_reach() const;
   [[nodiscard]] bool is_checking_routes() const;

@@ -1,0 +1,8 @@
+# A gateway whose plans every relay refused said `protected`, and accepted batches
+
+- **Found by:** an independent tester (a model), on the transport.
+- **Showed:** a sender lost only the coordinator, and missed two maps, of which the first changed its session's rate. Nothing was delivered from then on, yet batches got `202` and status showed no problem.
+- **Cause:** relays take a replaced entry for one version. Probes and polls need none, so every test passed. The gateway had the newer root, and never looked for its own entries in it.
+- **Fix:** it does. Such a session is `degraded`, says why, holds its batches, and answers new ones with `503 catching_up`.
+- **Test:** `test_cannot_get_batches_accepted_on_terms_that_relays_no_longer_take`.
+- **Cost:** it also stops if all its relays have only the root too, and would still take the old entry. It learns of the root about 4 s after its neighbours have the map.
