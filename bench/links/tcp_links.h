@@ -45,7 +45,7 @@ class TcpLinks final : public wire::Links, private io::StreamListener {
   std::unique_ptr<io::Acceptor> acceptor_;
   std::optional<io::SocketStream> in_;
   std::optional<io::SocketStream> out_;
-  io::FrameCutter cutter_;
+  io::FrameCutter cutter_{wire::kMaxFrameBytes};
 };
 
 }  // namespace relaymesh::bench
