@@ -5,3 +5,5 @@
 - **Cause:** Such spaces were trimmed from a cell's ends, but not read as spaces inside it.
 - **Fix:** Every cell is read as it looks, with one function that figures use too.
 - **Test:** `Table.ReadsPastedSpacesAsTheyLook`.
+- **A second tester (a model)** did the same with two spaces, soft hyphens and marks of direction, which now go too. The fix also split the bill of a carrier whose name it changed, so `bill` reads the names in old maps alike.
+  One of its 19 inputs is still signed: two tags with only a space of no width between them look like one, and are read so.

@@ -6,3 +6,4 @@
 - **Fix:** A handover vouches for nothing if the file says that its heirs were replaced since. `countersign` keeps to that too.
 - **Test:** `QuorumTest.ThePresentFileStopsAReplacedKeyThoughItCoversTheFounders`. The seeded model had missed it, since its readers have no former quorums.
 - **A rule that was not taken:** To disregard every handover up to the highest `until`. A generous one, written by hand, would have locked the nodes out of the next true handover.
+- **A second tester (a model)** showed that a node which had missed the handover no longer started on its own map. A former quorum now counts for that one: `QuorumTest.ANodeThatMissedAHandoverStartsOnItsOwnMapWithThePresentFile`.

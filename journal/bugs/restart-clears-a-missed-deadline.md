@@ -7,3 +7,4 @@
 - **Test:** `OverviewTest.AlsoOnceARestartedGatewayHasSomeOfItsReceipts` and `AndNoOtherChannelsReceiptsStandInForThem`. In `ADeadlineStaysMissedUntilItsBacklogClears`, the receipt now raises `receipted_seq`, as a real one does.
 - **Cost:** About 12 bytes of a status for each channel with a backlog, which 0.4.0 skips.
 - **Still open:** If the coordinator has restarted too, nobody knows the age. The store would have to keep when it accepted each batch. `OverviewTest.NorDoesARestartOfBothClearIt` is expected to fail.
+- **A second tester (a model)** lost the dates of the last 2 s, since a status dated only the first batch. It now gives the newest marks too: `OverviewTest.BatchesFromBetweenTwoReportsKeepTheGatewaysDates`. A sender of 0.4.0 gives no channel's numbers, so its upgrade still loses a named channel's age.

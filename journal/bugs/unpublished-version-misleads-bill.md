@@ -6,3 +6,4 @@
 - **Fix:** It looks for the nearest map that was kept, over up to 100 versions. An absent one counts as lost only if a page names it.
 - **Test:** `BillTest.AlsoIfTheVersionBetweenWasNeverPublished` and `LacksNoDayBeforeABankJoinedUnlessALostMapWasInUse`.
 - **A wrong guess:** That the earlier map then stands until the later. An older test showed that a revocation in between must end its bank's days.
+- **A second tester (a model)** showed that this fix named a false gap for a bank that had left in a lost map. The earlier map now ends where a page first names a lost one: `BillTest.NorAnyAfterItLeftInALostMap`.

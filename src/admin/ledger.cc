@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "http/http.h"
 #include "network/signed_map.h"
+#include "network/spaces.h"
 #include "node/messages.h"
 #include "planner/billing.h"
 
@@ -55,6 +56,8 @@ Status reprice(node::LedgerPage& page, const network::Network& newest, const net
     const network::Link link = id ? network.link(*id) : network::Link{claimed.from, claimed.to};
     node::BilledLink terms = claimed;
     if (map != nullptr) terms = {link.from, link.to, link.price_per_gb, carrier_of(network, link), claimed.peer};
+    // An earlier release signed names as they were pasted.
+    terms.carrier = network::with_plain_spaces(terms.carrier);
     const double most_bytes = 2 * std::max(link.capacity_mbps, kLeastCapacityMbps) * planner::kGbPerHourPerMbps * 24e9;
     node::ByteCounts& sum = lines[terms];
     const auto too_many = [&](uint64_t before, uint64_t more) {
@@ -100,10 +103,15 @@ Day revoked_between(const network::Map& earlier, const network::Map* later, Node
   return is_between && last.time != WallTime() ? node::day_of(last.time) : Day::max();
 }
 
-/// No set stands for every version.
-bool has_one_between(const std::set<uint64_t>* versions, const network::Map& earlier, const network::Map& later) {
-  if (versions == nullptr) return earlier.version + 1 < later.version;
-  return versions->upper_bound(earlier.version) != versions->lower_bound(later.version);
+/// The first day of a page that names a version between the two. Before the pages are read, any may.
+std::optional<Day> first_use_between(const Ledger::FirstUses* uses, const network::Map& earlier,
+                                     const network::Map& later) {
+  if (uses == nullptr) return earlier.version + 1 < later.version ? std::optional(Day::max()) : std::nullopt;
+  std::optional<Day> first;
+  for (const auto& [version, day] : *uses) {
+    if (earlier.version < version && version < later.version) first = std::min(day, first.value_or(day));
+  }
+  return first;
 }
 
 }  // namespace
@@ -113,7 +121,7 @@ struct Ledger::Reading {
   Day today;
   std::map<NodeId, BankPages> banks;
   std::set<Day> days_with_pages;
-  std::set<uint64_t> versions_in_use;
+  FirstUses first_uses;
   Findings findings;
 };
 
@@ -153,7 +161,7 @@ Result<const network::Map*> Ledger::map_beside(const network::Map& one, int step
 
 // For each node, from the first to the last day of the period on which a map gave it a key and a session. A map that
 // was kept stands for the lost ones before it. A version that is absent and was not in use was never published.
-Result<std::vector<std::optional<Period>>> Ledger::days_in_session(Period period, const std::set<uint64_t>* in_use) {
+Result<std::vector<std::optional<Period>>> Ledger::days_in_session(Period period, const FirstUses* uses) {
   std::vector<std::optional<Period>> spans(map().network.nodes().size());
   const network::Map* later = nullptr;
   for (const network::Map* current = &map(); current != nullptr;) {
@@ -162,10 +170,14 @@ Result<std::vector<std::optional<Period>>> Ledger::days_in_session(Period period
     bool follows_lost_ones = false;
     if (since >= period.first || current->signed_at == WallTime()) {
       RM_ASSIGN(earlier, map_beside(*current, -1));
-      follows_lost_ones = earlier == nullptr ? current->version > 1 : has_one_between(in_use, *earlier, *current);
+      follows_lost_ones =
+          earlier == nullptr ? current->version > 1 : first_use_between(uses, *earlier, *current).has_value();
       if (follows_lost_ones) since = earlier == nullptr ? period.first : node::day_of(earlier->signed_at);
     }
-    const Day until = later != nullptr ? node::day_of(later->signed_at) : Day::max();
+    Day until = Day::max();
+    if (later != nullptr)
+      until =
+          std::min(node::day_of(later->signed_at), first_use_between(uses, *current, *later).value_or(until) - days(1));
     const Period in_force{std::max(since, period.first), std::min(until, period.last)};
     for (const network::Session& session : current->network.sessions()) {
       for (const NodeId bank : {session.from, session.to}) {
@@ -247,7 +259,8 @@ Status Ledger::read_bank(NodeId bank, Reading& reading, const Take& take) {
       seen.marks.push_back({day, checked.page.place});
       reading.days_with_pages.insert(day);
       if (!checked.verified) widen(unverified, {day, day});
-      reading.versions_in_use.insert(checked.page.map_version);
+      Day& first_use = reading.first_uses.try_emplace(checked.page.map_version, day).first->second;
+      first_use = std::min(first_use, day);
       RM_ASSIGN(const network::Map* next, checked.map != nullptr ? map_beside(*checked.map, 1) : nullptr);
       if (next != nullptr && next->signed_at != WallTime() && node::day_of(next->signed_at) + days(1) < day)
         widen(outdated, {day, day});
@@ -303,7 +316,7 @@ Result<Findings> Ledger::read(Period period, WallTime now, const Take& take) {
     reading.banks[bank].in_session = spans[place];
     RM_TRY(read_bank(bank, reading, take));
   }
-  RM_ASSIGN(spans, days_in_session(past, &reading.versions_in_use));
+  RM_ASSIGN(spans, days_in_session(past, &reading.first_uses));
   for (auto& [bank, pages] : reading.banks) {
     if (!map().network.has(bank) || map().network.is_relay(bank)) continue;
     pages.in_session = spans[index(bank)];

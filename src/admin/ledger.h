@@ -26,6 +26,7 @@ class Ledger {
   /// refused this request.
   using Get = std::function<Result<Result<Buffer>>(const std::string& target)>;
   using Take = std::function<void(const CheckedPage&)>;
+  using FirstUses = std::map<uint64_t, node::Day>;  ///< By version of the map.
 
   static Result<Ledger> open(Get get, const network::OperatorKeys& operator_keys);
 
@@ -44,7 +45,7 @@ class Ledger {
   Result<const network::Map*> map_of(uint64_t version);
   /// The nearest that was kept, in the direction of `step`.
   Result<const network::Map*> map_beside(const network::Map& one, int step);
-  Result<std::vector<std::optional<Period>>> days_in_session(Period period, const std::set<uint64_t>* in_use);
+  Result<std::vector<std::optional<Period>>> days_in_session(Period period, const FirstUses* uses);
   Result<std::vector<CheckedPage>> pages_of(NodeId bank, node::Day day, std::vector<std::string>& faults);
   [[nodiscard]] Result<CheckedPage> open_page(NodeId bank, node::Day day, ByteView signed_page) const;
   Status read_bank(NodeId bank, Reading& reading, const Take& take);

@@ -45,7 +45,11 @@ void WatchedSession::follow(node::SessionStatus status, const SessionTotals& ear
   const double acknowledged = growth(earlier.acknowledged_bytes, is.acknowledged_bytes);
   spend(delivered / 1e9, growth(earlier.dollars, status.dollars), seconds, prices);
 
-  if (restarted) ahead_of_receipts_ = 0;
+  if (restarted) {
+    ahead_of_receipts_ = 0;
+    for (const node::PendingBatches& pending : status_.pending)
+      channels_[pending.channel].was_held_at_restart |= pending.is_held;
+  }
   const double moved = count_progress(stores_nothing ? 0 : delivered, acknowledged);
   bytes_per_second_ = std::lerp(moved / seconds, bytes_per_second_, std::exp(-seconds / kRateMemorySeconds));
   // Only between two reports of a backlog was the session surely busy throughout.
@@ -67,15 +71,17 @@ void WatchedSession::follow(node::SessionStatus status, const SessionTotals& ear
 
 void WatchedSession::follow_channels() {
   if (status_.pending.empty() && has_backlog())
-    status_.pending = {{"", status_.backlog.receipted_seq, status_.backlog.pending_batches, status_.oldest_pending}};
+    status_.pending = {
+        {"", status_.backlog.receipted_seq, status_.backlog.pending_batches, {{.length = status_.oldest_pending}}}};
   auto before = std::exchange(channels_, {});
   oldest_pending_since_ = held_since_ = heard_;
   for (const node::PendingBatches& pending : status_.pending) {
     channels_.insert(before.extract(pending.channel));
     Channel& channel = channels_.try_emplace(pending.channel, Channel{.held_since = heard_}).first->second;
     oldest_pending_since_ = std::min(oldest_pending_since_, channel.age.look(pending, heard_));
-    if (std::exchange(channel.receipted_seq, pending.receipted_seq) != pending.receipted_seq || !pending.is_held)
-      channel.held_since = heard_;
+    const bool got_receipts = std::exchange(channel.receipted_seq, pending.receipted_seq) != pending.receipted_seq;
+    if (got_receipts) channel.was_held_at_restart = false;
+    if (got_receipts || (!pending.is_held && !channel.was_held_at_restart)) channel.held_since = heard_;
     held_since_ = std::min(held_since_, channel.held_since);
   }
 }

@@ -18,17 +18,26 @@ class BacklogAge {
     const uint64_t last_seq = pending.receipted_seq + pending.count;
     while (!marks_.empty() && marks_.front().last_seq < first_seq) marks_.pop_front();
     end_at(last_seq, now);
-    if (const Instant told = now - pending.oldest; told < marks_.front().seen) {
-      if (marks_.front().last_seq > first_seq) marks_.push_front({told, first_seq});
-      marks_.front().seen = told;
-    }
+    for (const PendingBatches::Wait& wait : pending.waits)
+      date_back({now - wait.length, std::clamp(wait.last_seq, first_seq, std::max(first_seq, last_seq))});
     return marks_.front().seen;
+  }
+
+  /// What to tell another that looks less often.
+  [[nodiscard]] std::vector<PendingBatches::Wait> waits(Instant now) const {
+    std::vector<PendingBatches::Wait> told;
+    for (size_t place = 0; place < marks_.size(); ++place) {
+      if (place == 0 || place + kMostReportedWaits > marks_.size())
+        told.push_back({marks_[place].last_seq, now - marks_[place].seen});
+    }
+    return told;
   }
 
  private:
   /// A backlog that grows for days is marked ever more coarsely.
   static constexpr size_t kFineMarks = 256;
   static constexpr Duration kCoarseStep = 30s;
+  static constexpr size_t kMostToldMarks = 16 * kFineMarks;
 
   struct Mark {
     Instant seen;
@@ -44,6 +53,13 @@ class BacklogAge {
     } else {
       marks_.push_back({now, last_seq});
     }
+  }
+
+  void date_back(Mark told) {
+    const auto covering = std::ranges::lower_bound(marks_, told.last_seq, {}, &Mark::last_seq);
+    if (covering == marks_.end() || covering->seen <= told.seen || marks_.size() >= kMostToldMarks) return;
+    std::erase_if(marks_, [&](const Mark& mark) { return mark.last_seq <= told.last_seq && mark.seen >= told.seen; });
+    marks_.insert(std::ranges::lower_bound(marks_, told.last_seq, {}, &Mark::last_seq), told);
   }
 
   std::deque<Mark> marks_;

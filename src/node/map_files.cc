@@ -61,9 +61,29 @@ auto in_file(const std::filesystem::path& path) {
   return [path](const Error& error) { return Error{fmt::format("{}: {}", path.string(), error.message)}; };
 }
 
-Result<SignedMap> read_map(const MapSettings& settings, const std::filesystem::path& path, std::string_view holder) {
+/// A former quorum's word is enough for a map that the role has already taken.
+enum class Source : uint8_t { kOffered, kKept };
+
+Result<SignedMap> open_map(const MapSettings& settings, const KnownMaps& known, Buffer bytes, std::string_view holder,
+                           Source source) {
+  RM_ASSIGN(const auto operator_keys, read_operator_keys(settings.operator_key_file));
+  RM_ASSIGN(network::Map map,
+            network::verify_map(bytes.view(), source == Source::kKept ? operator_keys : operator_keys.for_new_maps()));
+  map.operator_keys = operator_keys;
+  RM_TRY(check_holder(map, holder));
+  if (!holder.empty() && map.wire_version != 0 &&
+      (map.wire_version < wire::kOldestVersion || map.wire_version > wire::kVersion)) {
+    return fail("map version {} turns on version {} of the wire, and this program speaks {} to {}; upgrade it",
+                map.version, map.wire_version, wire::kOldestVersion, wire::kVersion);
+  }
+  RM_TRY(check_agrees(settings, known, map));
+  return SignedMap{std::make_shared<const network::Map>(std::move(map)), std::move(bytes)};
+}
+
+Result<SignedMap> read_map(const MapSettings& settings, const std::filesystem::path& path, std::string_view holder,
+                           Source source = Source::kOffered) {
   RM_ASSIGN(const Bytes bytes, read_file(path, network::kMaxSignedMapBytes));
-  return accept_map(settings, nullptr, Buffer::copy_of(bytes), holder).map_error(in_file(path));
+  return open_map(settings, {}, Buffer::copy_of(bytes), holder, source).map_error(in_file(path));
 }
 
 /// Whether `file` is simply behind, as it is once a later map has come from the coordinator.
@@ -110,17 +130,7 @@ Result<SignedMap> accept_map(const MapSettings& settings, const network::MapPtr&
 
 Result<SignedMap> accept_map(const MapSettings& settings, const KnownMaps& known, Buffer bytes,
                              std::string_view holder) {
-  RM_ASSIGN(const auto operator_keys, read_operator_keys(settings.operator_key_file));
-  RM_ASSIGN(network::Map map, network::verify_map(bytes.view(), operator_keys.for_new_maps()));
-  map.operator_keys = operator_keys;
-  RM_TRY(check_holder(map, holder));
-  if (!holder.empty() && map.wire_version != 0 &&
-      (map.wire_version < wire::kOldestVersion || map.wire_version > wire::kVersion)) {
-    return fail("map version {} turns on version {} of the wire, and this program speaks {} to {}; upgrade it",
-                map.version, map.wire_version, wire::kOldestVersion, wire::kVersion);
-  }
-  RM_TRY(check_agrees(settings, known, map));
-  return SignedMap{std::make_shared<const network::Map>(std::move(map)), std::move(bytes)};
+  return open_map(settings, known, std::move(bytes), holder, Source::kOffered);
 }
 
 Result<SignedMap> newer_map_file(const MapSettings& settings, const KnownMaps& known, std::string_view holder) {
@@ -140,11 +150,11 @@ Result<SignedMap> load_map(const MapSettings& settings, std::string_view holder)
                     {{"reason", kept_map_path(settings).string() + " is damaged, so its copy is used"}});
   const bool has_kept = std::filesystem::exists(kept_path, error);
   if (settings.map_file.empty()) {
-    if (has_kept) return read_map(settings, kept_path, holder);
+    if (has_kept) return read_map(settings, kept_path, holder, Source::kKept);
     return fail("there is no map yet; set `map_file` to one that the operator has signed");
   }
   Result<SignedMap> file = read_map(settings, settings.map_file, holder);
-  Result<SignedMap> kept = read_map(settings, kept_path, holder);
+  Result<SignedMap> kept = read_map(settings, kept_path, holder, Source::kKept);
   if (file) {
     if (kept && is_superseded(settings, *file->map, *kept->map)) return kept;
     const KnownMaps known = inspect_kept_maps(settings);

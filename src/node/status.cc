@@ -74,13 +74,16 @@ uint64_t fingerprint_of_names(const protocol::Suspect& suspect, const network::N
 }
 
 void write_pending(Writer& out, const PendingBatches& pending) {
-  write_span(out.text(pending.channel).varint(pending.receipted_seq).varint(pending.count), pending.oldest);
+  write_list(out.text(pending.channel).varint(pending.receipted_seq).varint(pending.count), pending.waits,
+             [](Writer& to, const PendingBatches::Wait& wait) { write_span(to.varint(wait.last_seq), wait.length); });
   write_flag(out, pending.is_held);
 }
 
+PendingBatches::Wait read_wait(Reader& in) { return {in.varint(), read_span(in)}; }
+
 PendingBatches read_pending(Reader& in) {
-  return {read_text(in, kMaxChannelNameBytes), in.varint(INT64_MAX), in.varint(INT64_MAX), read_span(in),
-          read_flag(in)};
+  return {read_text(in, kMaxChannelNameBytes), in.varint(INT64_MAX), in.varint(INT64_MAX),
+          read_list(in, kMostReportedWaits, read_wait), read_flag(in)};
 }
 
 void write_session(Writer& out, const SessionStatus& session) {

@@ -44,14 +44,22 @@ struct Inbox {
 
 /// Of one session. Those that have left the map may have backlogs too.
 inline constexpr size_t kMostReportedChannels = 256;
+/// Of one channel: the longest, and those that may have begun since the last report.
+inline constexpr size_t kMostReportedWaits = 6;
 
 /// One channel's part of a backlog.
 struct PendingBatches {
+  /// All up to that number have waited at least so long.
+  struct Wait {
+    uint64_t last_seq = 0;
+    Duration length{};
+  };
+
   std::string channel;
   uint64_t receipted_seq = 0;
   uint64_t count = 0;
-  Duration oldest{};     ///< For how long it has waited at least.
-  bool is_held = false;  ///< As in `Backlog`.
+  std::vector<Wait> waits;  ///< The longest first.
+  bool is_held = false;     ///< As in `Backlog`.
 };
 
 struct SessionStatus {

@@ -179,6 +179,18 @@ TEST_F(BillTest, LacksNoDayBeforeABankJoinedUnlessALostMapWasInUse) {
   EXPECT_THAT(lacks(), ::testing::Contains("east: it has no page for 2027-01-28 to 2027-01-31"));
 }
 
+TEST_F(BillTest, NorAnyAfterItLeftInALostMap) {
+  network::Map later = map(3);
+  later.signed_at = day + days(1);
+  later.enrolments[0] = {};
+  publish(later);
+  node::LedgerPage under_a_lost_map = page();
+  under_a_lost_map.day = day - days(2);
+  under_a_lost_map.map_version = 2;
+  post(kWest, under_a_lost_map);
+  EXPECT_THAT(lacks(), ::testing::Contains("east: it has no page for 2027-01-28"));
+}
+
 TEST_F(BillTest, LacksARevokedBanksDaysThoughTheMapsThatHadItsKeyAreLost) {
   network::Map later = map(5);
   later.signed_at = day;

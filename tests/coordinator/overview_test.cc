@@ -227,6 +227,27 @@ TEST_F(OverviewTest, AChannelThatMovesHidesNoneThatIsHeld) {
   EXPECT_EQ(look().outlook, Outlook::kOnCourse);
 }
 
+TEST_F(OverviewTest, NorWhileARestartedGatewayHasYetToLearnThat) {
+  run(20s);
+  session.backlog = {.to = kWest, .pending_batches = 1, .pending_bytes = 100};
+  session.pending = {{.channel = "cards", .count = 1, .is_held = true}};
+  WatchedSession watched(session, now, false, {});
+  session.pending.back().is_held = false;
+  for (const Duration after : {2s, 12s}) {
+    ++session.delivered_bytes;
+    watched.follow(session, {}, now + after, after == 2s, false, {});
+  }
+  EXPECT_EQ(watched.stalled_for(), 12s);
+}
+
+TEST_F(OverviewTest, BatchesFromBetweenTwoReportsKeepTheGatewaysDates) {
+  session.pending = {{"", 0, 9, {{3, 1900ms}, {6, 900ms}, {9, 0ms}}}};
+  WatchedSession watched(session, now, false, {});
+  session.pending = {{"", 4, 5, {{9, 0ms}}}};
+  watched.follow(session, {}, now + 5s, true, false, {});
+  EXPECT_EQ(watched.oldest_pending_since(), now - 900ms);
+}
+
 TEST_F(OverviewTest, ANewCoordinatorClaimsNoMovementAndNoOldCostsThatItHasNotSeen) {
   run(20s, 1'000'000);
   session.backlog = {kWest, 1, 100};

@@ -259,6 +259,16 @@ TEST_F(QuorumTest, UndoingAThiefsMapMovesNoNode) {
   EXPECT_THAT(fault_of(with(nodes)), HasSubstr("in its place"));
 }
 
+TEST_F(QuorumTest, ANodeThatMissedAHandoverStartsOnItsOwnMapWithThePresentFile) {
+  trust(first.present);
+  start(v3);
+  std::ignore = write("operator.pub", node::to_text(keys_for_earlier_maps(verify_map(v6, first).value())));
+  start(v3);
+  ASSERT_TRUE(member);
+  EXPECT_EQ(offer(v4), 3);
+  EXPECT_EQ(offer(v6), 6);
+}
+
 /// Random chains of maps, judged by a model that knows only who really signed what.
 struct QuorumModelTest : QuorumTest {
   struct People {

@@ -23,7 +23,8 @@ Result<Items> read(std::string_view text) {
 }
 
 TEST(Table, ReadsPastedSpacesAsTheyLook) {
-  for (const std::string_view name : {"Big\u00a0Oak", "Big\u202fOak\u2003", "\u200bBig\u3000Oa\ufeffk"})
+  for (const std::string_view name :
+       {"Big\u00a0Oak", "Big\u202fOak\u2003", "\u200bBig\u3000Oa\ufeffk", "Big \u00a0O\u00adak\u200e"})
     EXPECT_EQ(read(fmt::format("name,price_per_gb\n{},1\n", name)).value(), (Items{{"Big Oak", 1}}));
 }
 

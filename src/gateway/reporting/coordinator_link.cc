@@ -187,7 +187,9 @@ class Link final : public CoordinatorLink {
   PendingBatches look_at(const Backlog& backlog) {
     PendingBatches pending{backlog.channel, backlog.receipted_seq, backlog.pending_batches, {}, backlog.is_held};
     const Instant now = runtime_.now();
-    pending.oldest = now - ages_[{backlog.to, backlog.channel}].look(pending, now);
+    BacklogAge& age = ages_[{backlog.to, backlog.channel}];
+    age.look(pending, now);
+    pending.waits = age.waits(now);
     return pending;
   }
 
@@ -197,9 +199,9 @@ class Link final : public CoordinatorLink {
       PendingBatches pending = look_at(backlog);
       SessionStatus& session = sessions.try_emplace(backlog.to, SessionStatus{{backlog.to}}).first->second;
       add(session.backlog, backlog);
-      session.oldest_pending = std::max(session.oldest_pending, pending.oldest);
-      if (pending.count > 0 && session.pending.size() < kMostReportedChannels)
-        session.pending.push_back(std::move(pending));
+      if (pending.count == 0) continue;
+      session.oldest_pending = std::max(session.oldest_pending, pending.waits.front().length);
+      if (session.pending.size() < kMostReportedChannels) session.pending.push_back(std::move(pending));
     }
     for (protocol::SessionReport& session : endpoint_.sessions()) {
       SessionStatus& entry = sessions.try_emplace(session.to, SessionStatus{{session.to}}).first->second;
