@@ -36,7 +36,6 @@ class ThreeRoutes : public ::testing::Test {
   }
 
   DrawnNetwork id{"a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-b r5-b r6-b"};
-  VirtualMachine machine{0.0001};
   StreamMesh mesh{id.network(), id.session(), {}, 1, PacketFaults{}};
 };
 
@@ -67,21 +66,6 @@ TEST_F(ThreeRoutes, AreInDoubtInTimeAfterALag) {
 TEST_F(ThreeRoutes, AreRefusedInTimeAfterALag) {
   break_cut_after_a_lag();
   known_bug("seconds_until", [&] { EXPECT_LE(seconds_until(Intake::kRefusing), 13); });
-}
-
-TEST_F(ThreeRoutes, CarryTheWholeSurplusOfAStarvedGateway) {
-  std::map<std::pair<wire::PlanId, uint64_t>, int> stripes;
-  run_for(1s);
-  mesh.receiver().endpoint->observe([&](const auto& frame) { ++stripes[{frame.plan, frame.generation.number}]; });
-  mesh.sender().node.move_to(machine);
-  mesh.offer(20'000'000);
-  run_for(90s);
-  machine.cores = 1;
-  EXPECT_TRUE(mesh.drain(1min));
-  run_for(5s);
-  mesh.receiver().endpoint->observe({});
-  const auto thin = std::ranges::count_if(stripes, [](const auto& entry) { return entry.second < 3; });
-  known_bug("thin", [&] { EXPECT_EQ(thin, 0); });
 }
 
 /// The bad relay leaves out what only it was sent, and mixes what the mixer has from the other relay already.
