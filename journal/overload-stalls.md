@@ -54,3 +54,23 @@ Each mechanism was switched off in a scratch build, for the protocol's tests.
 | Searching on another thread | The tests pass, but virtual time cannot show what it saves a busy loop |
 
 So all stay.
+
+## A second attempt
+
+Of 3,000 new seeds, 82 stalled, four carried too little, and one fell behind its reserve. None gave a `422`, named an honest relay or lost a connection.
+About a tenth of the stalls were holds for a cut that only seemed broken, and three were waits for the gateway's other sessions. Nearly all the rest waited for generations in flight.
+
+| 2,000 seeds | Stalls over 0.5 s | Over 1 s | Over 2 s | Carried too little |
+|---|---|---|---|---|
+| As it was | 787 | 233 | 51 | 2 |
+| [A late answer ends every silence that it crosses](bugs/answered-silence-still-counts.md) | 796 | 232 | 48 | 2 |
+| [Small generations at a slow pace](bugs/slow-pace-stalls-a-small-session.md) | 717 | 216 | 50 | 2 |
+| Both, and a session with nothing in flight waits only 0.5 s for the others | 725 | 211 | 46 | 2 |
+| All three, and a least window of 128 KiB | 728 | 215 | 45 | 2 |
+
+The first, in a narrower form, and the second were kept, as each removes a plain mistake. The others gain no more than chance would, and the third would let every session of a hub past its throttle.
+
+- **Behind the reserve.** In seed 100202563, z relays fail for good. After 5 s the session gives up its reserved plan for one with a whole surplus, and the links that are left have no room for that at its rate.
+  There it cannot have both. In 100050284 the session keeps its plan on the two routes that are left, and its window is often shut.
+- **Too little carried.** In seed 100200856, sessions keep returning to a relay that carries a twelfth of what the map says, and the queues that they leave there hold their windows.
+- **A route that sheds** (`SlowestRoute.LosesNoSymbolsThoughTheSessionCannotAvoidIt`). A queue that gets more than it passes must shed, unless the session slows. A liar looks the same, and it is promised that z of those cannot hold a session under its reserve. So no fix keeps both.

@@ -165,6 +165,21 @@ TEST(SlowestRoute, ASessionThatIsHeldToASmallReserveStillDeliversOften) {
   EXPECT_GE(8e-6 * static_cast<double>(mesh.delivered_bytes - before), 9 * session.mbps);
 }
 
+TEST(SlowestRoute, SoDoesOneWithATinyReserve) {
+  const network::Session session{kSender, kReceiver, 0.2, 1};
+  StreamMesh mesh(network_of(session, {20, 20, 20}, 150), session);
+  mesh.mesh.on_arrival = [](NodeId /*from*/, Buffer frame) {
+    if (wire::summarise(frame.view())) frame.writable()[1] |= wire::kMarkCongested;
+  };
+  mesh.offer(1'000'000'000);
+  mesh.mesh.time.run_for(20s);
+  mesh.longest_stall = {};
+  const uint64_t before = mesh.delivered_bytes;
+  mesh.mesh.time.run_for(20s);
+  EXPECT_LT(mesh.longest_stall / 1ms, 1000);
+  EXPECT_GE(8e-6 * static_cast<double>(mesh.delivered_bytes - before), 18 * session.mbps);
+}
+
 TEST(LongLink, WhatItReleasesAfterARepairIsHeldAtTheReceiver) {
   const network::Session session{kSender, kReceiver, 1500, 1};
   StreamMesh mesh(network_of(session, {kRentedMbps, kRentedMbps, kRentedMbps}, 150), session);

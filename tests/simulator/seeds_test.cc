@@ -33,6 +33,8 @@ TEST(Overload, RefusesNoBatchWithinZ) {
   expect_to_pass("blame", {100060379, 100060954});
 }
 
+TEST(Overload, NorForASilenceThatAnAnswerHasDisproved) { expect_to_pass("blame", {100101109}); }
+
 TEST(Overload, NorWhileHonestRelaysAreFarBehind) {
   const auto run = [] { expect_to_pass("blame", {100060379, 100060954, 100070169}, /*counts_delays=*/false); };
   known_bug("while it checks its routes", run, kRare);
@@ -54,12 +56,20 @@ TEST(TinySpool, DrainsOnceTheFaultsHaveEnded) { expect_to_pass("progress", {7680
 
 TEST(Overload, LeavesEachSessionItsReservedRate) {
   known_bug(
-      "behind its reserved", [] { expect_to_pass("reserve", {100050284}); }, kRare);
+      "behind its reserved",
+      [] {
+        expect_to_pass("reserve", {100050284, 100202563});
+      },
+      kRare);
 }
 
 TEST(Overload, CarriesMostOfWhatTheMeshCould) {
   known_bug(
-      "the mesh carried", [] { expect_to_pass("throughput", {100050574}); }, kRare);
+      "the mesh carried",
+      [] {
+        expect_to_pass("throughput", {100050574, 100200652, 100200856});
+      },
+      kRare);
 }
 
 TEST(Overload, EndsNoConnection) {

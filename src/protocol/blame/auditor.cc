@@ -164,7 +164,9 @@ void Auditor::weigh(const Inquiry& inquiry, const TraceResult& result) {
     if (verdict.lag > 0s) health_.answered_late(link, verdict.lag);
     if (verdict.fault == LinkFault::kSilent && verdict.congested) health_.backed_up(link);
     if (verdict.fault == LinkFault::kSilent && verdict.is_catching_up) health_.catching_up(link);
-    if (hop + 1 < result.hops.size()) health_.answered(link, inquiry.traced);
+    const bool lagged_beyond =
+        result.late && std::ranges::any_of(std::span(verdicts).subspan(hop + 1), [](auto& on) { return on.lag > 0s; });
+    if (hop + 1 < result.hops.size()) health_.answered(link, inquiry.traced, lagged_beyond);
     if (verdict.carried) health_.pass(link, inquiry.sent);
     if (verdict.carried && hop > 0 && verdicts[hop - 1].carried) health_.crossed(link.from, inquiry.sent);
     if (verdict.fault == LinkFault::kSlow) {

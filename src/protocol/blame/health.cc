@@ -126,12 +126,14 @@ bool Health::fail(LinkEnds link, LinkFault fault, Instant sent, wire::NextLink s
   return true;
 }
 
-void Health::answered(LinkEnds link, Instant sent) {
+void Health::answered(LinkEnds link, Instant sent, bool lagged_beyond) {
   pulse_.on_answer(sent);
   const auto found = records_.find(link);
   if (found == records_.end()) return;
   if (found->second.is_failing()) expiry_timer_.set_within(kTidyAfter);
-  if (found->second.on_answer(sent, runtime_.now())) on_change();
+  const bool has_changed = found->second.on_answer(sent, runtime_.now());
+  const bool was_blameless = lagged_beyond && found->second.unacknowledged_tests() == 0;
+  if ((was_blameless && found->second.withdraw_silence()) || has_changed) on_change();
 }
 
 void Health::decoded_late(Duration late_by) {

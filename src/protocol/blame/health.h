@@ -19,7 +19,8 @@ class Health {
 
   /// `sent` is when the traffic that shows it left. Returns whether that is the newest evidence on the link.
   bool fail(LinkEnds link, LinkFault fault, Instant sent, wire::NextLink seen = wire::NextLink::kUp);
-  void answered(LinkEnds link, Instant sent);
+  /// With `lagged_beyond`, the answer came after its hop had given up, and a later link had delayed it.
+  void answered(LinkEnds link, Instant sent, bool lagged_beyond = false);
   void pass(LinkEnds link, Instant sent);
   /// A generation went into the relay and out again whole.
   void crossed(NodeId relay, Instant sent);

@@ -130,6 +130,10 @@ bool LinkRecord::on_late_answer(Duration lag, Instant now) {
   on_progress(lag, now);
   lag_ = std::min(lag, 2 * kMostLag);
   answered_late_ = now;
+  return withdraw_silence();
+}
+
+bool LinkRecord::withdraw_silence() {
   if (!fails_tests_ || fault_ != LinkFault::kSilent) return false;
   fails_tests_ = false;
   if (!is_reported()) --strikes_;

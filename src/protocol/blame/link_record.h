@@ -42,6 +42,7 @@ class LinkRecord {
   bool on_pass(Instant sent, Instant now);
   /// It withdraws a silence. Returns whether there was one.
   bool on_late_answer(Duration lag, Instant now);
+  bool withdraw_silence();
   void on_backlog(Instant now) { backed_up_until_ = now + kLongestBacklog; }
   /// Its sending end sees its backlog move. Returns whether that withdraws a proof.
   bool on_catching_up(Instant now);

@@ -28,6 +28,7 @@ constexpr uint32_t kMostHurriedSendings = 2;
 constexpr Duration kProbeAfter = 100ms;
 /// Nothing follows a generation until its time at the session's pace is over, so a slow session sends small ones.
 constexpr Duration kLongestSlot = 500ms;
+constexpr size_t kLeastSlotBytes = 8 << 10;
 constexpr uint8_t kMostPatience = 32;
 
 /// The size of each of the fewest equal parts that are no larger than `most`.
@@ -284,7 +285,7 @@ bool Transmitter::wants_wide_stripes(const Flight& lost) const {
 size_t Transmitter::most_generation_bytes() const {
   const double throttled =
       std::clamp<double>(throttle_.bytes(context_.now()), 4 * kGenerationLoadBytes, kMaxGenerationBytes);
-  const double paced = std::max<double>(rate_.bytes_in(kLongestSlot), kGenerationLoadBytes);
+  const double paced = std::max<double>(rate_.bytes_in(kLongestSlot), kLeastSlotBytes);
   // A hub gives little credit until it has seen a backlog.
   return std::min<size_t>(static_cast<size_t>(std::min(throttled, paced)),
                           std::max(credit_bytes_ / 2, 2 * kMaxKeptBytes));
