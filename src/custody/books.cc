@@ -5,6 +5,7 @@
 namespace relaymesh::custody {
 namespace {
 
+constexpr uint64_t kNamesKeptTag = 1;
 constexpr size_t kMaxBankNameBytes = 1024;
 constexpr Duration kClockInterval = 1min;
 constexpr int kPartOfRunAtRisk = 4;
@@ -27,8 +28,12 @@ void write_open(Writer& writer, const Book& book) {
                [&](Writer& fields) { fields.varint(static_cast<uint8_t>(book.side())).text(book.peer()); });
 }
 
-void write_clock(Writer& writer, Duration clock) {
-  write_record(writer, RecordKind::kClock, [&](Writer& fields) { fields.varint(clock.count()); });
+void write_clock(Writer& writer, Duration clock, std::optional<Duration> names_kept_for) {
+  write_record(writer, RecordKind::kClock, [&](Writer& fields) {
+    fields.varint(clock.count());
+    if (names_kept_for)
+      write_extension(fields, kNamesKeptTag, [span = *names_kept_for](Writer& value) { value.varint(span.count()); });
+  });
 }
 
 }  // namespace
@@ -105,6 +110,9 @@ void Books::replay(RecordKind kind, RecordReader record) {
     owner_ = reader.text(kMaxBankNameBytes);
   } else if (kind == RecordKind::kClock) {
     clock_ = Duration(reader.varint(kMaxSeq));
+    record.read_extensions([&](uint64_t tag, Reader& value) {
+      if (tag == kNamesKeptTag) names_kept_for_ = Duration(value.varint(kMaxSeq));
+    });
   } else if (kind == RecordKind::kOpen) {
     const auto side = static_cast<Side>(reader.varint(1));
     book({side, std::string(reader.text(kMaxBankNameBytes))});
@@ -123,6 +131,19 @@ void Books::replay(RecordKind kind, RecordReader record) {
 const Book* Books::find(const BookKey& key) const {
   const auto found = by_key_.find(key);
   return found != by_key_.end() ? found->second : nullptr;
+}
+
+std::vector<const Book*> Books::session_of(const Book& book) const {
+  std::vector<const Book*> books;
+  for (auto next = by_key_.lower_bound({book.side(), book.peer()}); next != by_key_.end(); ++next) {
+    if (next->first.side != book.side() || next->first.with.peer != book.peer()) break;
+    if (!next->second->is_remnant()) books.push_back(next->second);
+  }
+  return books;
+}
+
+Duration Books::names_kept_for(Duration now, Duration setting) const {
+  return std::min(setting, names_kept_for_.value_or(setting) + std::max(now - clock_, Duration()));
 }
 
 Checkpoint Books::start_of(const BookKey& key) const {
@@ -154,9 +175,10 @@ bool Books::age(Duration now, Duration retention, Duration name_retention) {
   const Duration interval = has_collected
                                 ? std::clamp<Duration>((now - clock_at_start_) / kPartOfRunAtRisk, 1s, kClockInterval)
                                 : kClockInterval;
-  if (now >= clock_ + interval) {
+  if (now >= clock_ + interval || name_retention < names_kept_for_) {
+    names_kept_for_ = names_kept_for(now, name_retention);
     clock_ = now;
-    write_clock(changes_, now);
+    write_clock(changes_, now, names_kept_for_);
   }
   return std::ranges::any_of(books_, [&](Book& book) { return book.age(now - retention, now - name_retention); });
 }
@@ -164,7 +186,7 @@ bool Books::age(Duration now, Duration retention, Duration name_retention) {
 Bytes Books::snapshot() const {
   Writer writer;
   write_record(writer, RecordKind::kOwner, [&](Writer& fields) { fields.text(owner_); });
-  write_clock(writer, clock_);
+  write_clock(writer, clock_, names_kept_for_);
   for (const Book& book : books_) {
     write_open(writer, book);
     book.write_snapshot(writer);

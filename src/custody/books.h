@@ -57,7 +57,14 @@ class Books : public store::Journaled {
   /// How long gateways have run on this store, as far as it has been noted. Retention counts in this time, so
   /// no step of a clock can shorten it.
   [[nodiscard]] Duration clock() const { return clock_; }
-  void set_clock(Duration clock) { clock_ = clock; }
+  /// For how long after its collection every name has been kept, given the present setting, which may have been raised.
+  [[nodiscard]] Duration names_kept_for(Duration now, Duration setting) const;
+  void copy_clock(const Books& other) {
+    clock_ = other.clock_;
+    names_kept_for_ = other.names_kept_for_;
+  }
+  /// The books of all channels of this one's session, itself included.
+  [[nodiscard]] std::vector<const Book*> session_of(const Book& book) const;
   /// Notes the time, and lets go of what has been kept long enough. Returns whether more is due at once.
   bool age(Duration now, Duration retention, Duration name_retention);
 
@@ -77,6 +84,8 @@ class Books : public store::Journaled {
   std::optional<Error> hidden_end_;
   std::optional<Error> loss_;
   Duration clock_{};
+  /// As of `clock_`. Nothing in a new store, or an earlier release's.
+  std::optional<Duration> names_kept_for_;
   Duration clock_at_start_{};
   Writer changes_;
   std::shared_ptr<BothTotals> totals_;

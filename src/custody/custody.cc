@@ -554,6 +554,15 @@ store::RoomUse room_use(const Commons& commons) {
   return use;
 }
 
+std::optional<std::string> revocation_cause(const network::Map& map, NodeId self, NodeId peer) {
+  for (const NodeId bank : {self, peer}) {
+    if (!map.enrolment(bank).keys.empty() || map.enrolment(bank).has_left()) continue;
+    return fmt::format("the map has revoked {}, which has no session until the operator enrols a new key for it",
+                       map.network.node(bank).name);
+  }
+  return std::nullopt;
+}
+
 std::shared_ptr<Commons> make_commons(Task ask_for_room) {
   return std::make_shared<Commons>(Commons{.ask_for_room = std::move(ask_for_room)});
 }

@@ -192,4 +192,7 @@ class Custody {
 
 store::RoomUse room_use(const Commons& commons);
 
+/// Why the map has no session between the two, if that is because one of them is revoked.
+std::optional<std::string> revocation_cause(const network::Map& map, NodeId self, NodeId peer);
+
 }  // namespace relaymesh::custody

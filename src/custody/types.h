@@ -190,6 +190,8 @@ struct OutboxStats {
   std::string previous_epoch;
   /// The same as `epoch` for batches that are dropped, but it outlives this disk. Empty if the peer gives none.
   std::string peer_epoch;
+  /// No name that was collected less long ago is forgotten.
+  Duration names_kept_for{};
   /// Whether the receiver says that it has no room for the next batch.
   bool peer_full = false;
   /// The map gives the id of the firm that this outbox was for to another.

@@ -130,6 +130,7 @@ Result<std::vector<Leftover>> list_leftovers(const fs::path& data_dir) {
 Status remove_leftover(const Leftover& leftover) try {
   const fs::path folder = leftover.file.parent_path();
   fs::remove(leftover.file);
+  RM_TRY(sync_folder(folder));
   for (const fs::directory_entry& entry : fs::directory_iterator(folder)) {
     if (entry.path().filename() != kIndex) return {};
   }

@@ -178,6 +178,7 @@ void CurlTransfer::fetch_piece() {
 void CurlTransfer::take_header(std::string_view line) {
   last_moved_ = runtime_.now();
   if (line.starts_with("HTTP/")) response_ = {};
+  has_whole_head_ = !line.starts_with("HTTP/") && (has_whole_head_ || line == "\r\n" || line == "\n");
   if (const size_t colon = line.find(':'); colon != std::string_view::npos) {
     response_.headers.add(std::string(line.substr(0, colon)), boost::trim_copy(std::string(line.substr(colon + 1))));
     return;
@@ -220,6 +221,7 @@ void CurlTransfer::check_stillness() {
 
 Result<HttpResponse> CurlTransfer::outcome(CURLcode code) {
   if (error_) return tl::unexpected(*error_);
+  if (code == CURLE_OK && !has_whole_head_) return fail("the answer ended inside its headers");
   if (code == CURLE_OK) {
     response_.body = Buffer::copy_of(gathered_);
     return std::move(response_);

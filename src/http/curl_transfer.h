@@ -48,6 +48,7 @@ class CurlTransfer {
   bool paused_ = false;
 
   HttpResponse response_;
+  bool has_whole_head_ = false;
   Bytes gathered_;
 
   std::unique_ptr<curl_slist, decltype(&curl_slist_free_all)> headers_{nullptr, curl_slist_free_all};

@@ -2,10 +2,13 @@
 
 import fcntl
 import http.client
+import http.server
+import json
 import os
 import shutil
 import signal
 import subprocess
+import threading
 import unittest
 
 from banks import TwoBanks, contents_of, drop_file, mark_done
@@ -127,6 +130,33 @@ class CollectingTest(TwoBanks):
         self.b.start()
         eventually(lambda: self.b.curl("GET", "/v1/inbox/nobody").outcome == "404 unknown_peer", "it had the map")
         self.assertNotEqual(self.b.curl("GET", "/v1/inbox").json.get("batches"), [], "the poll is empty")
+
+    def test_a_gateway_that_saw_an_unused_session_leave_answers_a_poll_that_names_it(self) -> None:
+        poll = "/v1/inbox?after=bank-a:0"
+        eventually(lambda: self.b.curl("GET", poll).status == 200, "it had caught up")
+        self.change_map(lambda operator: setattr(operator.network, "sessions", []))
+        eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a").outcome == "404 unknown_peer", "it had the map")
+        self.assertEqual(self.b.curl("GET", poll).status, 200)
+
+    def test_following_outlasts_an_answer_that_is_cut_inside_its_headers(self) -> None:
+        reads: list[str] = []
+
+        class Gateway(http.server.BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                self.wfile.write(b"HTTP/1.1 200 OK\r\nConnection: close\r\n")
+                if "wait=" in self.path:
+                    reads.append(self.path)
+                else:
+                    page = {"batches": [], "collected_through": 0, "through": 0, "chain": "0" * 64}
+                    self.wfile.write(b"\r\n" + json.dumps(page).encode())
+
+        server = self.enterContext(http.server.HTTPServer(("127.0.0.1", 0), Gateway))
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        self.b.environment["RELAYMESH_GATEWAY"] = f"http://127.0.0.1:{server.server_port}"
+        process = self.spawn(self.b, "receive", "bank-a", self.files / "incoming", "--follow")
+        eventually(lambda: len(reads) > 2 or process.poll() is not None, "it asked again or gave up")
+        self.assertIsNone(process.poll())
 
     def test_every_path_is_printed_once_though_the_output_fails_or_stalls_and_the_run_is_stopped(self) -> None:
         names = [f"{number:03}{'x' * 200}" for number in range(60)]

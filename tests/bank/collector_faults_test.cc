@@ -139,6 +139,17 @@ TEST_F(CollectorFaults, AFileThatWasShownAndNotAnnouncedIsAnnouncedByTheNextRunA
   EXPECT_EQ(gateway_.collected, 3);
 }
 
+TEST_F(CollectorFaults, WhatAnEarlierRunSavedIsCollectedBeforeALongPoll) {
+  gateway_.inbox = {{"a", "one"}};
+  ASSERT_EQ(run(), "");
+  gateway_.collected = 0;
+  // The next batch has room only then.
+  gateway_.tamper = [this](const io::HttpRequest&, io::HttpResponse&) {
+    if (gateway_.collected == 1) gateway_.inbox = {{"a", "one"}, {"b", "two"}};
+  };
+  EXPECT_EQ(open()->collect(10ms).value().size(), 1);
+}
+
 TEST_F(CollectorFaults, NoFileIsAnnouncedTwiceThoughARunEndsJustAfterItsWord) {
   const auto announce_and_end = [this](const fs::path& file, const std::function<Status()>& /*record*/) -> Status {
     announced_.push_back(file.filename());

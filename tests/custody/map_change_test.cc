@@ -44,6 +44,15 @@ class MapChange : public ::testing::Test, public TwoBanks {
   }
 };
 
+TEST_F(MapChange, ARevokedBankIsToldThatCause) {
+  set_sessions({});
+  change_map([](network::Map& next) {
+    network::Enrolment& own = next.enrolments[index(kAlpha)];
+    own.former_keys = std::exchange(own.keys, {});
+  });
+  EXPECT_THAT(put("a").error().message, ::testing::HasSubstr("revoked alpha"));
+}
+
 TEST_F(MapChange, ARemovedSessionKeepsItsBatchesInSightAndDeliversThemWhenItReturns) {
   set_sessions({});
   restart(alpha);

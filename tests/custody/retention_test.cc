@@ -19,6 +19,18 @@ class Retention : public ::testing::Test, public TwoBanks {
   }
 };
 
+TEST_F(Retention, OneThatIsRaisedClaimsNoNameThatHasAlreadyGone) {
+  put_all({"a", "b"});
+  ASSERT_TRUE(collect(2));
+  time.run_for(110s);
+  ASSERT_FALSE(alpha->knows(kBeta, "a"));
+  EXPECT_EQ(alpha->outbox_stats(kBeta).names_kept_for, 100s);
+  for (int start = 0; start < 2; ++start) use({.retention = 10s, .name_retention = 1000s});
+  EXPECT_LT(alpha->outbox_stats(kBeta).names_kept_for, 110s);
+  time.run_for(1000s);
+  EXPECT_EQ(alpha->outbox_stats(kBeta).names_kept_for, 1000s);
+}
+
 TEST_F(Retention, BytesGoOnlyAfterCollectionAndNamesLater) {
   EXPECT_THAT(put_sized("a", 2'000'000), HasReceipt(1));
   put_all({"b"});

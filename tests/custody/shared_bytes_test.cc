@@ -69,6 +69,37 @@ TEST_F(SharedBytes, TheyCountOnceAndStayUntilTheLastPeerHasCollected) {
   EXPECT_THAT(share("report"), HasReceipt(1));
 }
 
+TEST_F(SharedBytes, TheyStillCountOnceAfterARenumbering) {
+  const SimulatedDisk::Image empty = alpha.disk.snapshot();
+  channel.reset();
+  ASSERT_THAT(put_sized("report", kBytes, 0s), IsNotYet());
+  ASSERT_THAT(share("report"), IsNotYet());
+  const SimulatedDisk::Image with_report = alpha.disk.snapshot();
+  restart(alpha, empty);
+  connect();
+  put_all({"other"});
+  restart(alpha, with_report);
+  connect();
+  ASSERT_THAT(receipt("report"), HasReceipt(2));
+  restart(alpha);
+  EXPECT_EQ(spooled_bytes(), kBytes + 100);
+}
+
+TEST_F(SharedBytes, TheChannelsToAPeerThatIsDownLeaveRoomForEachOtherAndForTheRest) {
+  const std::vector<std::string> names{"a", "b", "c"};
+  set_sessions({{.from = kAlpha, .to = kBeta, .channels = names}, {.from = kAlpha, .to = kGamma}});
+  connect();
+  channel.reset();
+  for (const std::string& name : names) {
+    in_channel = name;
+    int count = 0;
+    while (put_sized(std::to_string(count), 5000, 0s)) ++count;
+    EXPECT_GT(count, 0) << name;
+  }
+  EXPECT_LE(spooled_bytes(), 900'000);
+  EXPECT_TRUE(alpha->begin_upload(kGamma, {.id = "report", .bytes = 75'000}));
+}
+
 TEST_F(SharedBytes, ThereAreNoneWhileAnOutdatedMemberMayReadTheStore) {
   const auto is_outdated = std::make_shared<bool>(true);
   alpha.options.has_outdated_reader = [is_outdated] { return *is_outdated; };

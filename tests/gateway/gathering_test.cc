@@ -23,6 +23,10 @@ struct ThreeMembers final : Members {
   [[nodiscard]] bool knows_all_sessions() const override { return third_is_late_by.has_value(); }
 
   void send_to(group::MemberId member, const Admitted& request) override {
+    if (request.exchange->request().path[1] == "sessions") {
+      const SessionsReport report{.sessions = {SessionsReport::session({{"to", "served"}, {"z", 1}})}};
+      return request.exchange->respond(io::HttpResponse::json(200, boost::json::serialize(report.view())));
+    }
     if (member == 3 && !third_is_late_by) return unread.push_back(request);
     const Instant wait_ends = runtime.now() + parse_wait(request.exchange->request(), 0s).value() +
                               (member == 3 ? third_is_late_by.value_or(0s) : 0s);
@@ -42,16 +46,32 @@ struct ThreeMembers final : Members {
   std::vector<Admitted> unread;
 };
 
-io::HttpResponse poll_all(testing::VirtualTime& time, const std::shared_ptr<Members>& members, const char* wait) {
+io::HttpResponse ask(testing::VirtualTime& time, const std::shared_ptr<Members>& members,
+                     const io::HttpRequest& request) {
   const auto answer = std::make_shared<std::optional<io::HttpResponse>>();
   const Lifetime lifetime;
-  io::HttpRequest poll{.method = "GET", .path = {"v1", "inbox"}};
-  poll.query["wait"] = wait;
   const auto take = [answer](const io::HttpResponse& head, const auto& /*body*/) { *answer = head; };
-  const auto exchange = std::make_shared<io::RelayedExchange>(time, poll, io::RelayedExchange::Client{nullptr, take});
+  const auto exchange =
+      std::make_shared<io::RelayedExchange>(time, request, io::RelayedExchange::Client{nullptr, take});
   gather(time, members, lifetime, {exchange, std::make_shared<node::Admission>()});
   time.run_until([&] { return answer->has_value(); }, 1min);
   return answer->value_or(io::HttpResponse{.status = 0});
+}
+
+io::HttpResponse poll_all(testing::VirtualTime& time, const std::shared_ptr<Members>& members, const char* wait) {
+  io::HttpRequest poll{.method = "GET", .path = {"v1", "inbox"}};
+  poll.query["wait"] = wait;
+  return ask(time, members, poll);
+}
+
+TEST(Gathering, AListOfSessionsNamesThoseThatNoMemberReports) {
+  testing::VirtualTime time(1);
+  const auto members = std::make_shared<ThreeMembers>(time, time.now());
+  const auto site = network::NodeKind::kSite;
+  members->map = network::Network({{"self", site}, {"served", site}, {"orphan", site}}, {},
+                                  {{.from = NodeId{0}, .to = NodeId{1}}, {.from = NodeId{0}, .to = NodeId{2}}});
+  const io::HttpResponse answer = ask(time, members, {.method = "GET", .path = {"v1", "sessions"}});
+  EXPECT_NE(answer.body_text().find("the sessions with orphan,"), std::string::npos) << answer.body_text();
 }
 
 TEST(Gathering, ASlowMemberDoesNotEndAShortPollWithWhatTheOthersHadAtItsStart) {

@@ -1,11 +1,25 @@
 #include "gateway/leftovers.h"
 
 #include <gmock/gmock.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <boost/algorithm/string/replace.hpp>
 
 #include "base/files.h"
 #include "support/scratch_folder.h"
+
+namespace {
+thread_local std::vector<std::filesystem::path>* synced_paths = nullptr;
+}  // namespace
+
+// It takes the place of the C library's.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+int fsync(int file) {
+  if (synced_paths != nullptr)
+    synced_paths->push_back(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", file)));
+  return static_cast<int>(::syscall(SYS_fsync, file));
+}
 
 namespace relaymesh::gateway {
 namespace {
@@ -34,6 +48,19 @@ TEST_F(Leftovers, AreKeptOnceAndExactlyUntilEachIsRemoved) {
     ASSERT_TRUE(remove_leftover(one));
   }
   EXPECT_FALSE(has_leftovers(home));
+}
+
+TEST_F(Leftovers, EachRemovalIsSynced) {
+  ASSERT_TRUE(keep(true));
+  const std::vector<Leftover> all = list_leftovers(home).value();
+  for (const Leftover& one : all) {
+    const fs::path folder = fs::canonical(one.file.parent_path());
+    std::vector<fs::path> synced;
+    synced_paths = &synced;
+    EXPECT_TRUE(remove_leftover(one));
+    synced_paths = nullptr;
+    EXPECT_THAT(synced, ::testing::Contains(folder));
+  }
 }
 
 TEST_F(Leftovers, OfAnEarlierTakeoverComeFirstWhateverTheirNumbers) {

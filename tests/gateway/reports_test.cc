@@ -26,6 +26,13 @@ TEST(Reports, WhatOnlyThePeersOwnerKnowsIsKeptWhoeverAnswersFirst) {
   EXPECT_EQ(sum.view(), owners.view());
 }
 
+TEST(Reports, AndSoIsASessionThatTheFirstMembersOlderMapLacks) {
+  PeersReport sum{"alpha", {{.name = "bravo", .inbound = true}}};
+  const PeersReport newer{"alpha", {{.name = "bravo", .outbound = true, .inbound = true}}, true};
+  sum.add(as_received("peers", newer));
+  EXPECT_EQ(sum.view(), newer.view());
+}
+
 TEST(Reports, AnyMembersDiskTroubleShowsAndSessionsAreInOrder) {
   const auto to = [](const char* peer) { return SessionsReport::session({{"to", peer}, {"z", 1}}); };
   SessionsReport sum{.gateway = "alpha", .problems = {"one"}, .sessions = {to("delta")}};

@@ -62,6 +62,8 @@ Result<std::vector<fs::path>> Collector::collect(Duration wait, const Progress& 
 
     // The gateway may have come back from a backup with these folders, and know no better than they do.
     if (when_ != Collected::kOnceSaved && !heard_mark_) RM_TRY(gateways_mark());
+    // What an earlier run saved must not fill the inbox for as long as this one waits.
+    if (wait > 0s && cursor_.done_through() > reported_seq_) std::ignore = report_collected();
     Group group{.next = cursor_};
     const Result<Answer> answer = fetch(wait, progress, most_files, group);
     RM_ASSIGN(const bool is_other_folder, keep_lock());

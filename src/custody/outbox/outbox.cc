@@ -172,6 +172,10 @@ Outcome<void> Outbox::check_open() const {
       RM_TRY(context_.check_in_touch());
       return custody::deny(Code::kClosing, "the session to {} is closing, and takes no new batch", book_.label());
     case Standing::kRemoved:
+      if (const std::optional<NodeId> peer = context_.map->network.find_node(book_.peer())) {
+        if (const auto cause = revocation_cause(*context_.map, context_.credentials.self, *peer))
+          return custody::deny(book_.channel().empty() ? Code::kUnknownPeer : Code::kUnknownChannel, "{}", *cause);
+      }
       if (!book_.channel().empty()) {
         return custody::deny(Code::kUnknownChannel,
                              "the map no longer has the channel {} to {}: ask the operator for it", book_.channel(),

@@ -16,6 +16,11 @@ EpochStart read_start(Reader& reader) {
   return {reader.array<sizeof(Epoch)>(), SigningTime(SigningTime::duration(reader.varint())), reader.varint(kMaxSeq)};
 }
 
+std::optional<std::pair<uint64_t, uint32_t>> place_of(const Entry& entry) {
+  if (!entry.payload || entry.payload->extents().empty()) return std::nullopt;
+  return std::pair(entry.payload->extents().front().segment, entry.payload->extents().front().offset);
+}
+
 }  // namespace
 
 void OutboxBook::set_epoch(const Epoch& epoch, uint64_t tally) {
@@ -66,6 +71,24 @@ void OutboxBook::share(uint64_t seq, uint64_t key, uint64_t bytes) {
   const auto [place, is_new] = shared_.try_emplace(seq, shared_bytes_, key, bytes);
   if (seq <= collected()) place->second.collect();
   if (is_new) write_shared(changes(), seq);
+}
+
+Read<OutboxBook::KeysByPlace> OutboxBook::sharing_keys_after(uint64_t seq) const {
+  KeysByPlace keys;
+  for (auto next = shared_.upper_bound(seq); next != shared_.end(); ++next) {
+    if (!chain().has(next->first)) continue;
+    RM_ASSIGN(const EntryPtr entry, chain().at(next->first));
+    if (const auto place = place_of(*entry)) keys[*place] = next->second.key();
+  }
+  return keys;
+}
+
+void OutboxBook::share_again(const KeysByPlace& keys) {
+  for (uint64_t seq = chain().archived() + 1; seq <= last() && !keys.empty(); ++seq) {
+    const Entry& entry = chain().recent(seq);
+    if (const auto place = place_of(entry); place && keys.contains(*place))
+      share(seq, keys.at(*place), entry.label.bytes);
+  }
 }
 
 void OutboxBook::attach(uint64_t seq, store::PayloadPtr payload) {

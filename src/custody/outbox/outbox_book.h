@@ -29,6 +29,11 @@ class OutboxBook final : public Book {
   [[nodiscard]] store::PayloadPtr bytes_to_share(uint64_t seq, const std::optional<crypto::Digest>& sha256) const;
 
   /// For a batch that has its bytes.
+  /// The keys of shared bytes by where those begin, so that their batches can have them again under other numbers.
+  using KeysByPlace = std::map<std::pair<uint64_t, uint32_t>, uint64_t>;
+  [[nodiscard]] Read<KeysByPlace> sharing_keys_after(uint64_t seq) const;
+  /// For the batches that are not archived.
+  void share_again(const KeysByPlace& keys);
   void share(uint64_t seq, uint64_t key, uint64_t bytes);
   void set_epoch(const Epoch& epoch, uint64_t tally);
   void begin_epoch(const EpochStart& start);

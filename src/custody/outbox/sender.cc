@@ -487,6 +487,7 @@ OutboxStats Sender::stats() const {
   stats.receipted_seq = receipted_;
   stats.collected_seq = std::min(book_.collected(), receipted_);
   stats.forgotten_seq = forgotten();
+  stats.names_kept_for = context_.books->names_kept_for(context_.clock(), context_.options.names_kept_for());
   stats.epoch = to_hex(notary_.epoch());
   if (previous_epoch_) stats.previous_epoch = to_hex(*previous_epoch_);
   stats.peer_full = link_ && link_->progress.full && book_.receipted() < book_.last();

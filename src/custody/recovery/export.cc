@@ -106,7 +106,7 @@ class Export::Target {
     };
     if (!std::exchange(is_sound_, false) || !std::ranges::all_of(books, goes_on)) RM_TRY(start_afresh());
     books_->set_owner(source.owner());
-    books_->set_clock(source.clock());
+    books_->copy_clock(source);
     for (const Book* book : books) {
       const auto prepare = books_->find(book->key()) == nullptr ? begin_book : revisit_entries;
       Book& copy = books_->book(book->key());

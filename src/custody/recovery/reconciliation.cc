@@ -200,6 +200,7 @@ Read<uint64_t> Reconciliation::adopt(OutboxBook& ours, const store::Store& store
   const uint64_t kept_after = std::max(theirs_.archived(), ours.chain().base().seq);
   RM_ASSIGN(const auto entries, replaces() ? ours.chain().entries(kept_after, agreed) : theirs_.entries(agreed, last));
   RM_ASSIGN(const Checkpoint joint, replaces() ? Checkpoint{} : ours.chain().checkpoint(agreed));
+  RM_ASSIGN(const auto sharing_keys, ours.sharing_keys_after(replaces() ? std::min(kept_after, agreed) : agreed));
 
   std::vector<Entry> renumbered;
   const uint64_t furthest = std::max(ours.last(), theirs_.last());
@@ -226,6 +227,7 @@ Read<uint64_t> Reconciliation::adopt(OutboxBook& ours, const store::Store& store
     ours.replace(std::move(theirs_));
   }
   for (Entry& entry : renumbered) ours.append(std::move(entry.label), std::move(entry.payload));
+  ours.share_again(sharing_keys);
   return agreed;
 }
 

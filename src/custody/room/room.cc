@@ -81,6 +81,16 @@ bool is_within_own_part(const Context& context, Side side, uint64_t amount, uint
   return context.commons->ask_for_room && amount <= limit / 5 / std::max<uint64_t>(sessions_on(context, side), 1);
 }
 
+/// What the other channels of its session hold uncollected, if there is another peer to leave room for.
+uint64_t held_by_other_channels(const Context& context, const Book& book) {
+  const std::vector<const Book*> channels = context.books->session_of(book);
+  if (channels.size() >= sessions_on(context, book.side())) return 0;
+  uint64_t bytes = 0;
+  for (const Book* other : channels)
+    bytes += other != &book ? other->bytes().used() - other->retained_bytes().used() : 0;
+  return bytes;
+}
+
 Lack find_lack(const Context& context, const Book& book, uint64_t bytes, uint64_t counted, bool without_retained) {
   const auto held = [&](uint64_t all, uint64_t retained) { return all - counted - (without_retained ? retained : 0); };
   const auto padding = [&](uint64_t all, uint64_t retained) { return all - (without_retained ? retained : 0); };
@@ -96,8 +106,10 @@ Lack find_lack(const Context& context, const Book& book, uint64_t bytes, uint64_
   if (is_inbox && used == 0) return bytes <= disk / 5 * 4 ? Lack::kNothing : Lack::kShare;
 
   const bool may_take_all = used == 0 && !spool_is_shared(context);
+  // Half of what those had to leave, or channels that fill in turn would leave the other peers nothing.
+  const uint64_t kept_for_other_peers = held_by_other_channels(context, book) / 8;
   const auto fits = [&](uint64_t own, uint64_t all, uint64_t limit) {
-    return may_take_all ? all + bytes <= limit : Share::leaves_a_fifth(own, all, bytes, limit);
+    return may_take_all ? all + bytes <= limit : Share::leaves_a_fifth(own, all + kept_for_other_peers, bytes, limit);
   };
   const uint64_t on_disk = used + padding(book.padding().used(), book.retained_padding().used());
   const uint64_t limit = is_inbox ? context.options.inbox_bytes : context.options.spool_bytes;

@@ -38,7 +38,9 @@ std::optional<NodeId> find_peer(const Call& call, std::string_view name, Directi
     return peer;
   const auto [from, to] = direction == Direction::kInbound ? std::pair<std::string_view, std::string_view>(name, self)
                                                            : std::pair<std::string_view, std::string_view>(self, name);
-  deny_peer(call, fmt::format("the map has no session from {} to {}: ask the operator for one", from, to));
+  deny_peer(call,
+            custody::revocation_cause(gateway.map(), gateway.self(), *peer)
+                .value_or(fmt::format("the map has no session from {} to {}: ask the operator for one", from, to)));
   return std::nullopt;
 }
 

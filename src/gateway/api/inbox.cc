@@ -68,6 +68,8 @@ std::optional<custody::Refusal> doubt_of_unknown(const Call& call, const std::ve
   for (const auto& [from, after] : positions) {
     const bool is_asked_for = after < custody::kMaxSeq && (wanted == kEveryChannel || wanted == from.name);
     if (!is_asked_for || std::ranges::count(inboxes, from) > 0) continue;
+    // This run has compared it with its sender, and then seen it leave.
+    if (!call.gateway().custody(from).inbox_stats(from).catching_up) continue;
     return custody::Refusal{Code::kCatchingUp, fmt::format("the map has no session from {}, so this gateway cannot "
                                                            "learn whether it ever had batches. Take it out of after",
                                                            call.gateway().names_of(from).label())};
@@ -81,8 +83,8 @@ custody::Outcome<std::vector<InboxReport::Batch>> new_batches(const Call& call, 
   const Gateway& gateway = call.gateway();
   std::vector<InboxReport::Batch> batches;
   std::optional<custody::Refusal> doubt;
-  if (gateway.group() == nullptr && !call.accepts_stale()) {
-    if (gateway.is_lone()) doubt = doubt_of_departed(call, positions);
+  if (gateway.is_lone() && !call.accepts_stale()) {
+    doubt = doubt_of_departed(call, positions);
     if (!doubt) doubt = doubt_of_unknown(call, inboxes, positions);
   }
   // A group's answer is gathered from its members, and judged there.

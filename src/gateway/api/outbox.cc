@@ -99,7 +99,7 @@ json::object page_view(const Call& call, const ChannelId& to, const std::vector<
                                            {"accepted_through", outbox.last_seq},
                                            {"collected_through", outbox.collected_seq},
                                            {"forgotten_through", outbox.forgotten_seq}});
-  view["name_retention_seconds"] = call.gateway().settings().batches.names_kept_for() / 1s;
+  view["name_retention_seconds"] = outbox.names_kept_for / 1s;
   // A session that has left the map is listed from a disk that may be an old one, with nobody to ask.
   if ((outbox.catching_up || outbox.forked) && !call.accepts_stale()) view.erase("accepted_through");
   return view;

@@ -112,6 +112,8 @@ void PeersReport::add(PeersReport other) {
   for (Peer& peer : peers) {
     const auto same = theirs.find(peer.key());
     if (same == theirs.end()) continue;
+    // One of the two may have missed a map.
+    peer.outbound |= same->second->outbound;
     // Every member lists the map's peers, but only the owner's store knows these.
     peer.inbound |= same->second->inbound;
     peer.another_firm |= same->second->another_firm;

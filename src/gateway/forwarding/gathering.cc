@@ -1,6 +1,9 @@
 #include "gateway/forwarding/gathering.h"
 
+#include <fmt/ranges.h>
+
 #include <boost/json/serialize.hpp>
+#include <set>
 
 #include "gateway/api/call.h"
 #include "gateway/api/reports.h"
@@ -202,25 +205,36 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     if (poll_ends_ && !has_news()) return conclude_empty_poll(*poll_ends_);
     const auto* sessions = sum<SessionsReport>();
     const bool is_whole =
-        sessions != nullptr ? has_every_session(*sessions) : poll_ends_ || !sum_ || covers_every_bank();
+        sessions != nullptr ? unreported_peers(*sessions).empty() : poll_ends_ || !sum_ || covers_every_bank();
     if (!is_whole && runtime_.now() < deadline_) return after(kRetryInterval, &Gathering::ask_all);
     finish_with_sum();
   }
 
   void finish_with_sum() {
     if (!sum_) return finish(no_owner());
+    if (auto* sessions = std::get_if<SessionsReport>(&*sum_)) name_unreported_peers(*sessions);
     const boost::json::object view = std::visit([](const auto& sum) { return sum.view(); }, *sum_);
     finish(io::HttpResponse::json(200, boost::json::serialize(view) + "\n"));
   }
 
-  [[nodiscard]] bool has_every_session(const SessionsReport& report) const {
+  [[nodiscard]] std::set<std::string> unreported_peers(const SessionsReport& report) const {
     const auto has = [this](const std::vector<SessionsReport::Row>& rows, NodeId peer) {
       return std::ranges::any_of(rows, [&](const auto& row) { return row.names.front() == name_of(peer); });
     };
-    return std::ranges::all_of(members_->network().sessions(), [&](const network::Session& session) {
-      return (session.from != members_->bank() || has(report.sessions, session.to)) &&
-             (session.to != members_->bank() || has(report.inbound, session.from));
-    });
+    std::set<std::string> peers;
+    for (const network::Session& session : members_->network().sessions()) {
+      if (session.from == members_->bank() && !has(report.sessions, session.to)) peers.insert(name_of(session.to));
+      if (session.to == members_->bank() && !has(report.inbound, session.from)) peers.insert(name_of(session.from));
+    }
+    return peers;
+  }
+
+  void name_unreported_peers(SessionsReport& report) const {
+    if (const std::set<std::string> peers = unreported_peers(report); !peers.empty()) {
+      report.problems.push_back(fmt::format(
+          "this list lacks the sessions with {}, for which no member has answered: see `relaymesh group status`",
+          fmt::join(peers, ", ")));
+    }
   }
 
   void after(Duration delay, auto step, auto... arguments) {

@@ -1,0 +1,8 @@
+# The channels to a peer that was down left the other peers almost no room
+
+- **Found by:** an independent tester (a model), by reading the store.
+- **Showed:** each took four fifths of what was left, so three left 0.8% of the spool.
+- **Cause:** a channel left room only for its own size.
+- **Fix:** an eighth of what its session's other channels hold counts against it too. So however many fill, about a tenth is left, in the spool, the inbox and the disk.
+- **Test:** `SharedBytes.TheChannelsToAPeerThatIsDownLeaveRoomForEachOtherAndForTheRest`.
+- **Cost:** beside a full channel, a second gets 8% of the spool in place of 16%. Holding the whole session to four fifths would leave it nothing. The limit on names, and bytes that are shared with another peer, keep the old rule.
