@@ -6,4 +6,4 @@
 - **Fix:** it tries the other source after one unanswered attempt, and keeps to the one that was answered.
 - **Test:** `Paths.ADialThatTheMapsAddressLeavesUnansweredComesFromAnotherAtOnce`.
 - **Cost:** such a gateway still needs 2 s after a start. A link to a neighbour that was silent at the first dial may come from the kernel's choice of address.
-  If that neighbour takes only the map's, its first link can take 4 s longer.
+  If that neighbour takes only the map's, its first link can take 2 s longer.

@@ -42,9 +42,11 @@ void Dialler::start_after_backoff() {
 void Dialler::start_afresh() {
   stop();
   lookup_.reset();
-  addresses_.clear();
   failures_ = turn_ = unheard_ = 0;
-  answered_at_home_.reset();
+  if (looked_up_ != commons_.map().enrolment(neighbour_).address) {
+    addresses_.clear();
+    answered_at_home_.reset();
+  }
   start_after_backoff();
 }
 
@@ -68,6 +70,7 @@ void Dialler::on_timer() {
     if (addresses_.empty() || turn_ % addresses_.size() == 0) look_up();
     if (!addresses_.empty()) begin_attempt();
   } else if (commons_.loop.now() < attempt_->gives_up) {
+    if (!attempt_->ephemeral) take_next_secret();
     send();
   } else {
     owner_.on_dial_failed(
@@ -83,9 +86,17 @@ void Dialler::on_timer() {
   }
 }
 
+void Dialler::take_next_secret() {
+  const std::vector<crypto::Key>& secrets = commons_.keyring.secrets(neighbour_);
+  const size_t place = std::ranges::find(secrets, attempt_->secret) - secrets.begin();
+  if (!secrets.empty()) attempt_->secret = secrets[(place + 1) % secrets.size()];
+}
+
 void Dialler::look_up() {
   if (lookup_ || !enabled_) return;
-  lookup_.emplace(commons_.loop, commons_.map().enrolment(neighbour_).address, [this](auto found) {
+  const std::string& name = commons_.map().enrolment(neighbour_).address;
+  lookup_.emplace(commons_.loop, name, [this, name](auto found) {
+    if (found) looked_up_ = name;
     lookup_.reset();
     const bool was_waiting = dialling_ && !attempt_ && !timer_.armed();
     if (found) addresses_ = std::move(*found);
@@ -96,10 +107,7 @@ void Dialler::look_up() {
 /// A neighbour's firewall may take only the address that the map has for this node. A second line's carrier may pass
 /// only the one that the kernel would choose.
 bool Dialler::is_turn_of_home() const {
-  if (!answered_at_home_ && unheard_ > 0) {
-    // This order has no period, so each source meets each of the secrets.
-    return std::popcount(unheard_ / addresses_.size()) % 2 == 0;
-  }
+  if (!answered_at_home_ && unheard_ > 0) return unheard_ / addresses_.size() % 2 == 0;
   const bool tries_the_other = dialling_ && failures_ >= kFailuresFromOneSource && turn_ / addresses_.size() % 3 == 0;
   return answered_at_home_.value_or(true) != tries_the_other;
 }

@@ -65,12 +65,15 @@ class Dialler {
   [[nodiscard]] bool is_turn_of_home() const;
   void on_timer();
   void begin_attempt();
+  /// A neighbour with several keys may be using any one.
+  void take_next_secret();
   void send();
 
   LinkCommons& commons_;
   NodeId neighbour_;
   Owner& owner_;
   std::optional<NameLookup> lookup_;
+  std::string looked_up_;  ///< The name that these are of.
   std::vector<SocketAddress> addresses_;
   std::optional<Attempt> attempt_;
   bool enabled_ = false;

@@ -51,6 +51,7 @@ void LinkKeeper::on_handshake(ByteView datagram, const Flow& flow) {
   if (attempt == nullptr || attempt->said.nonce != said->nonce) return;
   if (said->step == Step::kChallenge) {
     if (attempt->ephemeral) return;
+    attempt->secret = *secret;
     link_ && said->link == peer_.nonce ? keep_link(*attempt) : on_challenge(*said, *attempt);
   } else if (said->step == Step::kWelcome) {
     on_welcome(*said, *attempt);

@@ -4,6 +4,8 @@
 #include <gtest/gtest.h>
 #include <netdb.h>
 
+#include <atomic>
+
 #include "http/http_client.h"
 #include "http/http_server.h"
 #include "io/acceptor.h"
@@ -15,6 +17,7 @@ namespace {
 
 constexpr std::string_view kName = "twice.invalid";
 constexpr const char* kDeadHost = "127.0.0.2";
+std::atomic<bool> resolver_is_down = false;
 
 }  // namespace
 
@@ -24,6 +27,7 @@ extern "C" int getaddrinfo(const char* host, const char* port, const addrinfo* h
   const auto real = reinterpret_cast<decltype(&getaddrinfo)>(dlsym(RTLD_NEXT, "getaddrinfo"));
   if (host == nullptr || host != kName || (hints->ai_flags & AI_NUMERICHOST) != 0)
     return real(host, port, hints, found);
+  if (resolver_is_down) return EAI_AGAIN;
   const int error = real(kDeadHost, port, hints, found);
   return error != 0 ? error : real("127.0.0.1", port, hints, &(*found)->ai_next);
 }
@@ -46,6 +50,23 @@ TEST(ANamesSecondAddress, TakesALinkWhenTheFirstIsSilent) {
   ASSERT_TRUE(mesh.until([&] { return a->up[kB] && b->up[kA]; }));
   char byte = 0;
   EXPECT_EQ(recv(silent->descriptor().get(), &byte, 1, MSG_DONTWAIT), 1) << "the first was never tried";
+}
+
+TEST(ANamesSecondAddress, IsKeptThroughANewMapWhileTheResolverIsDown) {
+  LinkMesh mesh(2);
+  auto b = mesh.start(kB);
+  const std::string address = mesh.map.enrolment(kB).address;
+  mesh.map.enrolments[index(kB)].address = with_host(kName, address);
+  const auto a = mesh.start(kA, {}, "127.0.0.1:0");
+  ASSERT_TRUE(mesh.until([&] { return a->up[kB] && b->up[kA]; }));
+  b.reset();
+  a->links->close(kB, "for the test");
+  ASSERT_TRUE(mesh.until([&] { return !a->up[kB]; }));
+  resolver_is_down = true;
+  mesh.publish(*a, kA);
+  b = mesh.start(kB, {}, address);
+  EXPECT_TRUE(mesh.until([&] { return a->up[kB]; }));
+  resolver_is_down = false;
 }
 
 TEST(ANamesSecondAddress, TakesAStreamWhenTheFirstRefuses) {

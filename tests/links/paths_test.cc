@@ -235,6 +235,21 @@ TEST(Paths, ADialThatTheMapsAddressLeavesUnansweredComesFromAnotherAtOnce) {
   EXPECT_TRUE(callers[1].same_host(address_of("127.0.0.1:0")));
 }
 
+TEST(Paths, OneAttemptKnocksForEachOfTheNeighboursKeys) {
+  LinkMesh mesh(2);
+  const auto wall = UdpSocket::listen(address_of("127.0.0.1:0"), false).value();
+  Random random = Random::from_seed(9);
+  mesh.map.enrolments[index(kB)].address = wall->flow().local.text();
+  mesh.map.enrolments[index(kB)].keys.push_back(crypto::Identity::generate(random).public_key());
+  const auto a = mesh.start(kA);
+  std::map<uint16_t, std::set<std::string>> knocks;
+  EXPECT_TRUE(mesh.until([&] {
+    wall->read([&] { return mesh.loop.now(); },
+               [&](const Arrival& knock, const Flow& flow) { knocks[flow.peer.port()].emplace(as_text(knock.bytes)); });
+    return std::ranges::any_of(knocks, [](const auto& attempt) { return attempt.second.size() == 2; });
+  }));
+}
+
 TEST(Paths, ASecondNodeCannotShareThePort) {
   LinkMesh mesh(2);
   const auto a = mesh.start(kA);
