@@ -292,6 +292,7 @@ class EndpointCore final : public Endpoint, private Site {
 
   void on_failure(LinkEnds link, NodeId peer) {
     tester_.on_failure(link, peer);
+    key_finder_.doubt(link.to);
     if (Sender* sender = find(senders_, peer); sender != nullptr && health_.is_new_outage(link)) sender->survey();
   }
 

@@ -25,6 +25,11 @@ void KeyFinder::on_new_map() {
   due_.clear();
 }
 
+void KeyFinder::doubt(NodeId node) {
+  const auto search = searches_.find(node);
+  if (search != searches_.end()) search->second.next = std::min(search->second.next, context_.now() + kAskAgainAfter);
+}
+
 void KeyFinder::on_sent(const wire::Route& route) {
   for (auto node = route.begin() + 1; node != route.end(); ++node) {
     if (!context_.network().has(*node) || context_.keyring.map()->enrolment(*node).keys.size() < 2) continue;

@@ -15,6 +15,8 @@ class KeyFinder {
   ~KeyFinder() { exchange_.courier.on_sent = {}; }
 
   void on_new_map();
+  /// A link into it has failed, so its last answer may no longer hold.
+  void doubt(NodeId node);
 
  private:
   struct Search {

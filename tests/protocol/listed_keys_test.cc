@@ -51,6 +51,18 @@ TEST_P(ListedKeys, EitherOneServes) {
   expect_no_trouble();
 }
 
+TEST_P(ListedKeys, ARelaysOtherKeyIsFoundWithinTwoSeconds) {
+  for (auto& [node, key] : spares) {
+    if (!mesh.mesh.network().is_relay(node)) continue;
+    mesh.kill(node);
+    mesh.mesh.set_keys(node, {key});
+    mesh.start(node);
+  }
+  trickle(mesh, 2s);
+  EXPECT_EQ(mesh.intake(), protocol::Intake::kOpen);
+  EXPECT_THAT(mesh.sender().endpoint->health().failing_links, ::testing::IsEmpty());
+}
+
 TEST_P(ListedKeys, ALaterMapDoesNotMakeANodeAStrangerAgain) {
   move_to_other_machines();
   mesh.sender().states.clear();
