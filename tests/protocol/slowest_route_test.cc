@@ -180,6 +180,27 @@ TEST(SlowestRoute, SoDoesOneWithATinyReserve) {
   EXPECT_GE(8e-6 * static_cast<double>(mesh.delivered_bytes - before), 18 * session.mbps);
 }
 
+/// For two minutes, on a busy link that was rented at 10 Mbit/s.
+bool stays_connected_at(double kbps) {
+  const network::Session session{kSender, kReceiver, 2, 1};
+  StreamMesh mesh(network_of(session, {10, 10, 10}), session, {}, 1, PacketFaults{});
+  mesh.mesh.set_width(kSender, kRelays[0], kbps / 10'000);
+  mesh.offer(5'000'000);
+  for (Duration passed{}; passed < 2min; passed += 10ms) {
+    mesh.mesh.time.run_for(10ms);
+    if (!std::ranges::all_of(mesh.sender().endpoint->counters().links, &protocol::LinkCounters::up)) return false;
+  }
+  return true;
+}
+
+TEST(SlowestRoute, KeepsItsConnectionThoughItCarriesTensOfKilobits) {
+  for (const double kbps : {50, 30, 20, 15}) EXPECT_TRUE(stays_connected_at(kbps)) << kbps;
+}
+
+TEST(SlowestRoute, EvenIfItCarriesFewer) {
+  known_bug("stays_connected_at", [] { EXPECT_TRUE(stays_connected_at(10) && stays_connected_at(5)); });
+}
+
 TEST(LongLink, WhatItReleasesAfterARepairIsHeldAtTheReceiver) {
   const network::Session session{kSender, kReceiver, 1500, 1};
   StreamMesh mesh(network_of(session, {kRentedMbps, kRentedMbps, kRentedMbps}, 150), session);

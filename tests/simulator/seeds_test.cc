@@ -72,14 +72,7 @@ TEST(Overload, CarriesMostOfWhatTheMeshCould) {
       kRare);
 }
 
-TEST(Overload, EndsNoConnection) {
-  known_bug(
-      "through load alone",
-      [] {
-        expect_to_pass("carriage", {100050201, 100050526});
-      },
-      kRare);
-}
+TEST(Overload, EndsNoConnection) { expect_to_pass("carriage", {100050201, 100050526}); }
 
 }  // namespace
 }  // namespace relaymesh::simulator

@@ -12,7 +12,7 @@ constexpr double kBeta = 0.7;
 constexpr double kCubic = 0.4 * kSegmentBytes;
 constexpr double kRenoGrowth = 3 * (1 - kBeta) / (1 + kBeta) * kSegmentBytes;
 
-constexpr double kLeastRate = 32e3;
+constexpr double kLeastRate = 4e3;
 /// In an outage a link sends enough to see the end of it in a tenth of a second, for as long as it can repair that.
 constexpr double kOutageRate = 400e3;
 /// Added to each round trip, or on a short path the pacer's own bursts would swing the rate.
