@@ -12,3 +12,4 @@
   disk never had the first, and with no vault the receiver has neither: a checkpoint holds only eight links. Keeping each link is a vault by another name.
   Going on unchecked is the erasure again. A mark of descent in the epoch would not do, since two restores of one backup would share it. What is left
   is for a receiver to keep the last head of each of the sender's epochs, with a new record and a new question.
+- **Weighed, and not built:** a position already names the sender's last link at each start, which is that of a backup taken while it was stopped. A receiver could keep those links, and answer the present question from them. It would have to keep one for every start, and would still fork for a snapshot.

@@ -67,6 +67,13 @@ class Receiver {
     return receive_from(peer, options_.folder, wait);
   }
 
+  /// A channel that has left the map is not listed if this disk has nothing in it, though the disk may be an old one.
+  Status check_unlisted_channels() {
+    if (!options_.all || options_.channel || has_named_channels_) return {};
+    const Result<boost::json::value> news = client_.get("/v1/inbox?channel=*", "/batches");
+    return !news && client_.gateway_catches_up() ? tl::unexpected(news.error()) : Status();
+  }
+
   /// The faults that hold up single peers.
   std::map<PeerChannel, std::string> faults;
 
@@ -224,6 +231,7 @@ Status receive(ReceiveOptions options) {
     if (count == 0 && (received > 0 || Clock::now() >= deadline)) break;
   }
   if (!receiver.faults.empty()) return fail("there may be more from {}", receiver.faults.begin()->first.label());
+  RM_TRY(receiver.check_unlisted_channels());
   if (received == 0) fmt::print(stderr, "nothing new from {}\n", options.all ? "any peer" : options.peer);
   return {};
 }

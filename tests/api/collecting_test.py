@@ -14,6 +14,7 @@ import unittest
 from banks import TwoBanks, contents_of, drop_file, mark_done
 from fixture import PATIENCE_S, PROGRAM, eventually
 from known_bug import known_bug
+from operator_tools import Operator
 
 
 class CollectingTest(TwoBanks):
@@ -130,6 +131,26 @@ class CollectingTest(TwoBanks):
         self.b.start()
         eventually(lambda: self.b.curl("GET", "/v1/inbox/nobody").outcome == "404 unknown_peer", "it had the map")
         self.assertNotEqual(self.b.curl("GET", "/v1/inbox").json.get("batches"), [], "the poll is empty")
+
+    def test_word_of_a_batch_in_an_unknown_channel_ends_no_doubt(self) -> None:
+        self.send("early", b"1")
+        self.assertEqual(self.b.collect(1).status, 204)
+        self.b.back_up("old")
+
+        def add_channel(operator: Operator) -> None:
+            operator.network.set_channels("cards")
+
+        self.change_map(add_channel)
+        eventually(lambda: self.a.curl("PUT", "/v1/outbox/bank-b/late?channel=cards", "-T", __file__).status == 200,
+                   "it had a receipt")
+        self.change_map(lambda operator: setattr(operator.network, "sessions", [("bank-b", "bank-a", 1, 1)]))
+        self.await_session("removed")
+        self.b.kill()
+        self.b.restore("old")
+        self.b.start()
+        eventually(lambda: self.b.curl("GET", "/v1/inbox/nobody").outcome == "404 unknown_peer", "it had the map")
+        eventually(lambda: not self.b.session()["catching_up"], "it had met the bank")
+        self.assertEqual(self.b.curl("GET", "/v1/inbox?channel=*").outcome, "503 catching_up")
 
     def test_a_gateway_that_saw_an_unused_session_leave_answers_a_poll_that_names_it(self) -> None:
         poll = "/v1/inbox?after=bank-a:0"

@@ -165,6 +165,7 @@ class GuardsTest(TwoBanks):
     def test_nor_by_one_that_does_not_name_it(self) -> None:
         self.lose_a_channels_whole_life()
         self.assertNotEqual(self.a.curl("GET", "/v1/inbox?channel=*").json.get("batches"), [], "the poll is empty")
+        self.assertIn("left the map", self.a.command("receive", "--all", self.files / "all", status=1))
 
     def lose_the_second_batch_and_the_channel(self) -> None:
         self.start_banks()

@@ -150,6 +150,17 @@ TEST_F(CollectorFaults, WhatAnEarlierRunSavedIsCollectedBeforeALongPoll) {
   EXPECT_EQ(open()->collect(10ms).value().size(), 1);
 }
 
+TEST_F(CollectorFaults, AHalfStoredMoveDoublesNoFileThatTheImporterTakesFirst) {
+  gateway_.inbox = {{"a", "one"}, {"b", "two"}};
+  ASSERT_EQ(run(), "");
+  for (const std::string& name : announced_) fs::create_hard_link(inbox_ / name, private_ / name);
+  fs::rename(inbox_ / "000000000001-a", scratch_.path() / "imported");
+  fs::remove(inbox_ / "000000000002-b");
+  ASSERT_EQ(run(), "");
+  EXPECT_FALSE(fs::exists(inbox_ / "000000000001-a"));
+  known_bug("came twice", [&] { EXPECT_FALSE(fs::exists(inbox_ / "000000000002-b")) << "the deleted one came twice"; });
+}
+
 TEST_F(CollectorFaults, NoFileIsAnnouncedTwiceThoughARunEndsJustAfterItsWord) {
   const auto announce_and_end = [this](const fs::path& file, const std::function<Status()>& /*record*/) -> Status {
     announced_.push_back(file.filename());

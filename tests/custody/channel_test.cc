@@ -1,4 +1,5 @@
 #include "custody/two_banks.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -56,6 +57,17 @@ TEST_F(Channels, TheSenderSaysWhichDisksLackBatchesOfOneThatHasLeft) {
   EXPECT_THAT(beta->inboxes_left_in_doubt(), ElementsAre());
   restart(beta);
   EXPECT_THAT(beta->inboxes_left_in_doubt(), ElementsAre());
+}
+
+TEST_F(Channels, ANewDiskLacksNothingThatWasCollectedAfterItsChannelLeft) {
+  set_channels({"cards"});
+  in("cards").put_all({"a"});
+  set_channels({});
+  ASSERT_TRUE(collect(1));
+  connect(1min);
+  restart(beta, {});
+  connect();
+  known_bug("in doubt", [&] { EXPECT_TRUE(beta->inboxes_left_in_doubt().empty()) << "it is in doubt"; });
 }
 
 TEST_F(Channels, NoneBeginsWhileAnOutdatedMemberMayReadTheStoreAndNoneEndsForOne) {

@@ -21,10 +21,12 @@ void note_uncollected(Context& context, const Book& book, std::optional<Uncollec
   if (book.side() == Side::kOutbox) {
     if (!wants_uncollected(context, book)) return;
     // A bank that only receives may end a doubt, but must not hold up this one's polls by raising one.
-    std::erase_if(*told, [&](const auto& channel) {
-      const Book* inbox = context.books->find({Side::kInbox, {book.peer(), channel.first}});
-      return inbox == nullptr || !static_cast<const InboxBook*>(inbox)->is_open();
-    });
+    const auto raises_doubt = [&](const auto& channel) {
+      const auto* inbox =
+          static_cast<const InboxBook*>(context.books->find({Side::kInbox, {book.peer(), channel.first}}));
+      return inbox == nullptr || (!inbox->is_open() && inbox->last() < channel.second);
+    };
+    if (std::ranges::any_of(*told, raises_doubt)) return;
   }
   const auto [known, is_new] = context.uncollected.try_emplace(book.peer());
   known->second = std::move(*told);
