@@ -74,3 +74,8 @@ The first, in a narrower form, and the second were kept, as each removes a plain
   There it cannot have both. In 100050284 the session keeps its plan on the two routes that are left, and its window is often shut.
 - **Too little carried.** In seed 100200856, sessions keep returning to a relay that carries a twelfth of what the map says, and the queues that they leave there hold their windows.
 - **A route that sheds** (`SlowestRoute.LosesNoSymbolsThoughTheSessionCannotAvoidIt`). A queue that gets more than it passes must shed, unless the session slows. A liar looks the same, and it is promised that z of those cannot hold a session under its reserve. So no fix keeps both.
+
+After both fixes, 4,000 more seeds passed `blame` and `carriage`. `blame` excuses no `422` and no name for a late relay. It allows a `503` only while more than z relays are faulty or 1.5 s behind, as the promise does.
+The lab cannot measure that, so it calls every such `503` wrong, and is stricter than the promise.
+
+Eight runs of `small-hostile` at 2.5 Gbit/s on two cores, with lone gateways, and three at 1.2 Gbit/s with `--members 3`, all passed with no thin generation and no wrong refusal. So they do not explain [the two that were once thin](hedges-and-lag.md) on a whole machine.

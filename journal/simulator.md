@@ -89,7 +89,7 @@ random basis, so that any of its symbols are as independent as they can be.
 | One code (5510705) | 0.1 | 2 |
 
 `attacks_bench` then resent none of 3,425 on seeds 5 to 7. What is left is two mixers that cannot see each other's weights, as in
-seed 14936. Only a second spare symbol, at 1/k of the bill, would make that rarer, and it is already far inside one in 1,000.
+seed 14936. Only a second spare symbol, at 1/k of the bill, would make that rarer, and it is already far inside one in 1,000. `Coding.TwoMixersAlwaysFillACutBetweenThem` shows it, and is expected to fail.
 
 So a checker that allows no resend must fail a few of any 100,000 seeds. It now excuses one generation in a run if the wiretap
 proves it chance. My first proof asked only that every honest link had delivered in time, and a planted bug that sent two symbols too

@@ -12,3 +12,4 @@
 - **Tests:** `MemberNetworkTest.HearsAMemberWithinAFewTurnsHoweverManyRequestsAreReady`, and `Starved.AShardThatStallsEachOwnerIsNotPassedRound`, which now also cuts the owner off 2 s later. `Starved.AMemberThatAloneKeepsStallingLosesItsShards` keeps the right move.
 - **Cost:** A busy member serves its group before its bank's requests. A starved machine keeps its shards for up to a minute after another has stalled too.
 - **What is left:** That `wan` still closed 10 to 35 stores in four runs, where several delays of under 150 ms added up. Each run was done in 25 to 37 s, with nothing thin.
+- **Still open:** While members keep running late, a true failure is missed for far over 2 s. `Starved.MembersThatKeepRunningLateStillMissAnotherWithinTwoSeconds` is expected to fail. A sound member's silence is then just as long, and [with fixed limits](../sites.md#starved-members) banks deposed their own owners.

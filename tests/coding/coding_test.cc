@@ -7,6 +7,7 @@
 #include "coding/fill_in.h"
 #include "coding/recoder.h"
 #include "field/kernels.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::coding {
 namespace {
@@ -69,6 +70,15 @@ class Coding : public testing::TestWithParam<bool> {
   std::vector<Checker> checkers_;
   Buffer source_;
 };
+
+/// As on a cut from which z relays have taken all that was spare.
+TEST_P(Coding, TwoMixersAlwaysFillACutBetweenThem) {
+  const std::vector<Symbols> whole{strip_own_tag(send({2, 1}, {2})[0])};
+  const auto mix = [&] { return recode(whole, std::vector<Output>{{1, {0}}}, random_)[0]; };
+  bool fell_short = false;
+  for (int left = 1'000'000; left > 0 && !fell_short; --left) fell_short = rank(std::vector{mix(), mix()}) < 2;
+  known_bug("fell_short", [&] { EXPECT_FALSE(fell_short); });
+}
 
 TEST_P(Coding, TagsSurviveRecodingAtEveryLength) {
   for (uint32_t bytes = 1; bytes <= 300; ++bytes) carry_through_the_mixer({1 + bytes % 13, bytes});

@@ -3,6 +3,7 @@
 
 #include "group/election/balance.h"
 #include "group/virtual_group.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -120,6 +121,21 @@ TEST(Starved, AMemberThatAloneKeepsStallingLosesItsShards) {
     group.time.run_for(stall);
   }
   EXPECT_NE(group.member(owner % 3 + 1)->report().shards[0].record.owner, owner);
+}
+
+TEST(Starved, MembersThatKeepRunningLateStillMissAnotherWithinTwoSeconds) {
+  VirtualGroup group(3, 1);
+  ASSERT_TRUE(group.run_until_whole({1, 2, 3}));
+  const auto starve_for_a_second = [&] {
+    for (const MemberId id : {1, 2, 3}) group.set_paused(id, true);
+    group.time.run_for(900ms);
+    for (const MemberId id : {1, 2, 3}) group.set_paused(id, false);
+    group.run_traffic(100ms);
+  };
+  for (int second = 0; second < 5; ++second) starve_for_a_second();
+  group.isolate(1, true);
+  for (int second = 0; second < 2; ++second) starve_for_a_second();
+  known_bug("answers", [&] { EXPECT_FALSE(group.member(2)->report().members.front().answers); });
 }
 
 TEST(Starved, AMemberThatWasPausedTwiceAndIsWellMissesAnotherAsSoonAsAny) {
