@@ -112,6 +112,14 @@ bool Dialler::is_turn_of_home() const {
   return answered_at_home_.value_or(true) != tries_the_other;
 }
 
+/// While it tries the less likely source, a repair may go unseen.
+Duration Dialler::time_to_knock() const {
+  const network::Network& network = commons_.map().network;
+  const auto link = network.link_between(commons_.self(), neighbour_);
+  if (!link || !commons_.home || is_turn_of_home() == answered_at_home_.value_or(true)) return kStepLimit;
+  return std::min(kStepLimit, kStepLimit / 2 + from_seconds(2e-3 * network.link(*link).latency_ms));
+}
+
 Result<std::shared_ptr<UdpSocket>> Dialler::open_socket() const {
   if (addresses_.empty()) return relaymesh::fail("its address is not known");
   const SocketAddress& peer = addresses_[turn_ % addresses_.size()];
@@ -134,7 +142,7 @@ void Dialler::begin_attempt() {
                               .to = neighbour_,
                               .member = commons_.options.member,
                               .nonce = std::bit_cast<uint64_t>(nonce)},
-                     .gives_up = commons_.loop.now() + kStepLimit};
+                     .gives_up = commons_.loop.now() + time_to_knock()};
   if (!waiting_since_) waiting_since_ = commons_.loop.now();
   send();
 }

@@ -63,6 +63,7 @@ class Dialler {
 
  private:
   [[nodiscard]] bool is_turn_of_home() const;
+  [[nodiscard]] Duration time_to_knock() const;
   void on_timer();
   void begin_attempt();
   /// A neighbour with several keys may be using any one.

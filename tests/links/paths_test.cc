@@ -235,6 +235,26 @@ TEST(Paths, ADialThatTheMapsAddressLeavesUnansweredComesFromAnotherAtOnce) {
   EXPECT_TRUE(callers[1].same_host(address_of("127.0.0.1:0")));
 }
 
+/// The neighbour may take only the map's, and its line may come back at any moment.
+TEST(Paths, ButForOnlyASecond) {
+  LinkMesh mesh(2);
+  const auto wall = UdpSocket::listen(address_of("127.0.0.1:0"), false).value();
+  mesh.map.enrolments[index(kB)].address = wall->flow().local.text();
+  const auto a = mesh.start(kA, {}, "127.0.0.2:0");
+  int knocks_from_the_other = 0;
+  bool is_back = false;
+  ASSERT_TRUE(mesh.until([&] {
+    wall->read([&] { return mesh.loop.now(); },
+               [&](const Arrival&, const Flow& flow) {
+                 const bool is_home = flow.peer.same_host(address_of("127.0.0.2:0"));
+                 is_back = is_back || (is_home && knocks_from_the_other > 0);
+                 knocks_from_the_other += is_home || is_back ? 0 : 1;
+               });
+    return is_back;
+  }));
+  EXPECT_LE(knocks_from_the_other, 7) << "at five a second";
+}
+
 TEST(Paths, OneAttemptKnocksForEachOfTheNeighboursKeys) {
   LinkMesh mesh(2);
   const auto wall = UdpSocket::listen(address_of("127.0.0.1:0"), false).value();
