@@ -21,6 +21,7 @@ Two cases were left in which batches were held, but had been accepted: see [the 
 proof takes about 2 s. So a state that is right within 3 s needs a trace of every idle session each second, at a cost that grows with the
 peers and not with the payload.
 With 40 peers that is 20 times the checks of today, in a mesh that may carry nothing. Keepalives often enough to stand in for them would be seven times as many, on each of the 5,000 links of `close`, and would miss a relay that drops. Neither was built.
+We tried checking every idle session each 2 s. That passes the test, and takes an idle hub of 299 peers from 2.4 to 36.7 GB a day on virtual time. Sparse sessions would pay for it out of the promised 15%, so it was not kept.
 
 **Relays that acknowledge and drop** (`HardTimes.NorDoRelaysThatAcknowledgeAndDrop`, expected to fail) are refused after 4.8 s. A bad relay can act just as
 an honest one does whose link is repairing a backlog, which [has taken 3.5 s](../proving-a-cut.md). Until that time is up, the sender sees

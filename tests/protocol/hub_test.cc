@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/silence.h"
+#include "support/known_bug.h"
 #include "support/virtual_mesh.h"
 
 namespace relaymesh::testing {
@@ -84,12 +85,14 @@ class Hub : public ::testing::Test {
   void kill(NodeId id) { nodes_.extract(id).mapped()->kill(); }
 
   protocol::Endpoint& hub() { return *banks[kHub].endpoint; }
+  VirtualNode& hub_process() { return *nodes_.at(kHub); }
   Instant hub_now() { return nodes_.at(kHub)->now(); }
   size_t connected_sessions() {
     return std::ranges::count(hub().sessions(), true, &SessionReport::connected) +
            std::ranges::count(hub().inbound(), true, &protocol::InboundReport::connected);
   }
 
+  VirtualMachine slow_machine{0.02};
   VirtualMesh mesh{star()};
   std::map<NodeId, Bank> banks;
 
@@ -107,6 +110,14 @@ TEST_F(Hub, ReturnsWithinThreeSecondsAndSoonerForTheBusy) {
   EXPECT_FALSE(hub().session(peer(kPeers - 2)).connected);
   mesh.time.run_for(2400ms);
   EXPECT_EQ(connected_sessions(), 2 * kPeers);
+}
+
+/// With 5% of a core it is back in 3 s, so 2% would do in 8 s, but for the peers' traces.
+TEST_F(Hub, ThatIsShortOfAProcessorReturnsAsFastAsItCanShakeHands) {
+  start(kHub);
+  hub_process().move_to(slow_machine);
+  mesh.time.run_for(8s);
+  known_bug("connected_sessions", [&] { EXPECT_EQ(connected_sessions(), 2 * kPeers); });
 }
 
 TEST_F(Hub, DoesNotClaimToBeCallingUntilItHasALink) {

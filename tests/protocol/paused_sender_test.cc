@@ -12,7 +12,10 @@ using protocol::Intake;
 
 class PausedSender : public ::testing::Test {
  protected:
-  PausedSender() { trickle(mesh, 1s); }
+  explicit PausedSender(double latency_ms = 1)
+      : id("a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-b r5-b r6-b", 1000, latency_ms) {
+    trickle(mesh, 1s);
+  }
 
   void pause_for(Duration time) {
     mesh.sender().node.pause();
@@ -32,7 +35,7 @@ class PausedSender : public ::testing::Test {
     for (const char* relay : relays) mesh.kill(id[relay]);
   }
 
-  DrawnNetwork id{"a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-b r5-b r6-b"};
+  DrawnNetwork id;
   StreamMesh mesh{id.network(), id.session(), {}, 1, PacketFaults{}};
 };
 
@@ -54,6 +57,21 @@ TEST_F(PausedSender, OrIfFurtherOnesAreDeadHoweverLongThePauses) {
 TEST_F(PausedSender, RefusesForItsOwnRelaysThoughThePausesAreLong) {
   kill({"r1", "r2"});
   known_bug("refuses_within_a_minute", [&] { EXPECT_TRUE(refuses_within_a_minute(3s)); });
+}
+
+TEST_F(PausedSender, OrThoughAllOfThemAreDead) {
+  kill({"r1", "r2", "r3"});
+  known_bug("refuses_within_a_minute", [&] { EXPECT_TRUE(refuses_within_a_minute(700ms)); });
+}
+
+class PausedFarSender : public PausedSender {
+ protected:
+  PausedFarSender() : PausedSender(80) {}
+};
+
+TEST_F(PausedFarSender, RefusesThoughATurnIsShorterThanARoundTrip) {
+  kill({"r1", "r2"});
+  known_bug("refuses_within_a_minute", [&] { EXPECT_TRUE(refuses_within_a_minute(700ms)); });
 }
 
 TEST_F(PausedSender, RefusesNothingOnceTheCutWasMendedInALongPause) {
