@@ -26,7 +26,16 @@ In the sweep, every session that could avoid its bad relays billed under 1.12. O
 | 2 | 1.16, 1.20 | An uplink fails now and then. Until enough of its links have failed at once, the other end of each may be at fault, and the session pays to go round it |
 
 For the first row, mixers could leave out what is late, but an honest relay that is late would then thin the surplus. Or they could wait for it, but one relay could then stall a session.
-Neither was built. `LastingFault.AnUplinkThatIsAlwaysLateCostsLittleThoughItCannotBeAvoided` is expected to fail.
+A bounded wait was tried: up to 320 ms more, on plans that cross a link that brings top-ups. Four such maps of 200 went from 1.22, 1.47, 1.32 and 1.48 to 1.21, 1.43, 1.28 and 1.49, and a relay can always be later still. It was not kept.
+Having both uplinks send a mixer the same combinations would leave nothing to top up. But a promise can be ended only by a symbol, so that needs a new frame that every relay of the plan reads.
+`LastingFault.AnUplinkThatIsAlwaysLateCostsLittleThoughItCannotBeAvoided` is expected to fail.
+
+The second row was [the judge's mistake](lab-counts-on-an-avoidable-relay.md).
+
+For the third, only a mild surcharge for slow links and old failures left the one such map of those 200 at 1.23 or 1.26. What is dear is the closed links, which change faster than mended plans come, and a closure is not a price that can be lowered.
+`LastingFault.SoDoUplinksThatFailNowAndThen` is expected to fail.
+
+Links that lag by 100 to 800 ms billed over 1.15 in 2 of 36 runs on virtual time, at 1.20. With only the mild surcharge for slow links and that wait, it was 4 of 36. `SteadyBill.IsNearTheOptimumThoughLinksLag` is expected to fail.
 
 ## On real processes
 

@@ -9,6 +9,8 @@ namespace relaymesh::planner {
 namespace {
 
 constexpr size_t kFrameHeadBytes = 27;
+/// As a multiple of the optimum's. Headers, tags and messages need the rest of the promised 15%.
+constexpr double kFreeLinkBytes = 1.04;
 
 /// For each node of an acyclic plan, the nodes that it reaches, itself included.
 class Reach {
@@ -42,6 +44,10 @@ class Reach {
 
 double mean_link_price(const network::Network& network, const Plan& plan) {
   return cost_per_gb(network, plan) / link_bytes(plan);
+}
+
+double weight_of_bytes(double link_bytes, double optimum_link_bytes) {
+  return std::max(1.0, link_bytes / (kFreeLinkBytes * optimum_link_bytes));
 }
 
 Tariff::Tariff(const network::Network& network, const Plan& plan)

@@ -13,6 +13,10 @@ inline constexpr double kLeastFrameWorthBytes = 150;
 /// Dollars a GB, averaged over the bytes that the plan sends.
 double mean_link_price(const network::Network& network, const Plan& plan);
 
+/// The bill is promised in bytes as well as dollars, and a plan of fewer links can take far more bytes for about the
+/// same money. So its price is multiplied by this, which is 1 unless its link bytes are well over the optimum's.
+double weight_of_bytes(double link_bytes, double optimum_link_bytes);
+
 /// What a plan costs for one generation of any size, in IP bytes, with the coefficients and tags on each link.
 class Tariff {
  public:

@@ -83,10 +83,14 @@ std::set<uint32_t> promising_counts(const recoding::Rounding& rounding, size_t l
 /// `candidates` starts with the stripes. Gives the winner of each use, those that bill least at full size first, and
 /// the stripes.
 std::vector<Plan> winners(const network::Network& network, const std::vector<Plan>& candidates,
-                          std::span<const Shape> shapes) {
+                          std::span<const Shape> shapes, double optimum_link_bytes) {
   std::vector<Tariff> tariffs;
   tariffs.reserve(candidates.size());
-  for (const Plan& plan : candidates) tariffs.emplace_back(network, plan);
+  std::vector<double> weights;
+  for (const Plan& plan : candidates) {
+    tariffs.emplace_back(network, plan);
+    weights.push_back(weight_of_bytes(link_bytes(plan), optimum_link_bytes));
+  }
   const double link_price = mean_link_price(network, candidates.front()) / 1e9;
   std::vector<size_t> kept;
   for (const Shape& shape : shapes) {
@@ -95,7 +99,8 @@ std::vector<Plan> winners(const network::Network& network, const std::vector<Pla
       const auto price = [&](size_t plan) {
         const bool is_kept = plan == 0 || std::ranges::count(kept, plan) > 0;
         const double frames = link_price * use.frame_worth_bytes * static_cast<double>(candidates[plan].links.size());
-        return (tariffs[plan].dollars(use.generation_bytes) + frames) * (is_kept ? kWorthAnotherPlan : 1);
+        return (weights[plan] * tariffs[plan].dollars(use.generation_bytes) + frames) *
+               (is_kept ? kWorthAnotherPlan : 1);
       };
       for (size_t plan = 1; plan < candidates.size(); ++plan) {
         if (price(plan) < price(best)) best = plan;
@@ -118,17 +123,30 @@ double per_gb_of(const network::Network& network, const recoding::Shares& shares
   return per_gb;
 }
 
+double link_bytes_of(const recoding::Shares& shares) {
+  return std::accumulate(shares.amounts.begin(), shares.amounts.end(), 0.0);
+}
+
 /// The stripes, and then a few roundings in each shape.
 std::vector<Plan> roundings(const recoding::Terrain& terrain, const recoding::Shares& optimum, const Plan& stripes,
                             std::span<const Shape> shapes, recoding::Accuracy accuracy = {}) {
   std::vector<Plan> candidates{stripes};
-  recoding::Shares shares = optimum;
-  for (const Shape& shape : shapes) {
-    const double frame_share = shape.front().frame_worth_bytes / static_cast<double>(shape.front().generation_bytes);
-    shares = on_fewer_links(terrain, shares, frame_share / link_bytes(stripes), accuracy);
+  const auto round = [&](const recoding::Shares& shares, const Shape& shape) {
     recoding::Rounding rounding(terrain, shares);
     for (uint32_t count : promising_counts(rounding, shares.links.size(), shape)) {
       if (std::optional<Plan> plan = rounding.plan(count)) candidates.push_back(std::move(*plan));
+    }
+  };
+  recoding::Shares shares = optimum;
+  recoding::Shares light = optimum;
+  for (const Shape& shape : shapes) {
+    const double frame_share = shape.front().frame_worth_bytes / static_cast<double>(shape.front().generation_bytes);
+    shares = on_fewer_links(terrain, shares, frame_share / link_bytes(stripes), accuracy);
+    round(shares, shape);
+    if (weight_of_bytes(link_bytes_of(shares), link_bytes_of(optimum)) > 1) {
+      round(light, shape);
+    } else {
+      light = shares;
     }
   }
   return candidates;
@@ -139,14 +157,14 @@ std::vector<Plan> whole_plans(const recoding::Terrain& terrain, const recoding::
                               std::span<const Shape> shapes) {
   const network::Network& network = terrain.network();
   std::vector<Plan> candidates = roundings(terrain, optimum, stripes, shapes);
-  std::vector<Plan> plans = winners(network, candidates, shapes);
+  std::vector<Plan> plans = winners(network, candidates, shapes, link_bytes_of(optimum));
   if (cost_per_gb(network, plans.front()) <= kMostOverOptimum * per_gb_of(network, optimum)) return plans;
   // Where room is short, whether a count rounds well depends on what fits, which no guess foresees.
   recoding::Rounding rounding(terrain, optimum);
   for (uint32_t count = kFewestSourceSymbols; count <= kMaxRecodedSymbols && !terrain.stopped(); ++count) {
     if (std::optional<Plan> plan = rounding.plan(count)) candidates.push_back(std::move(*plan));
   }
-  return winners(network, candidates, shapes);
+  return winners(network, candidates, shapes, link_bytes_of(optimum));
 }
 
 /// Sets the trail of `refined`.
@@ -222,8 +240,7 @@ Refinement refine_within(const network::Network& network, const network::Session
     for (const Place place : {Place(optimum.links[i]), Place(link.from)})
       load[place] += optimum.amounts[i] * session.mbps;
   }
-  lower_optimum(advice, per_gb_of(network, optimum),
-                std::accumulate(optimum.amounts.begin(), optimum.amounts.end(), 0.0), std::move(load));
+  lower_optimum(advice, per_gb_of(network, optimum), link_bytes_of(optimum), std::move(load));
 
   advice.plans = std::move(finding->plans);
   drop_unsound(network, session, room, advice.plans);
@@ -247,7 +264,8 @@ std::vector<Plan> mend(const network::Network& network, const network::Session& 
       find_optimum(terrain, *stripes, effort, new_hints(terrain, *stripes, recoding::shares_of(network, broken).links));
   if (!optimum) return {};
   const auto shapes = std::span(kShapes).first(kMendedShapes);
-  std::vector<Plan> plans = winners(network, roundings(terrain, *optimum, *stripes, shapes, kMendingAccuracy), shapes);
+  std::vector<Plan> plans = winners(network, roundings(terrain, *optimum, *stripes, shapes, kMendingAccuracy), shapes,
+                                    link_bytes_of(*optimum));
   plans.pop_back();
   drop_unsound(network, session, room, plans);
   return plans;

@@ -6,7 +6,6 @@
 #include "planner/allocation.h"
 #include "protocol/drawn_network.h"
 #include "protocol/hand_mesh.h"
-#include "protocol/small_mesh.h"
 #include "support/known_bug.h"
 
 namespace relaymesh::testing {
@@ -112,44 +111,6 @@ TEST(StandbySessions, OnThreeUplinksGetAllThatFits) {
   const planner::Allocation allocation = planner::allocate({id.network().nodes(), id.network().links(), sessions}, {});
   for (const planner::Verdict& verdict : allocation.verdicts) reserved_mbps += verdict.advice.value().reserved_mbps;
   known_bug("reserved_mbps", [&] { EXPECT_GT(reserved_mbps, 2 * 74); });
-}
-
-double share_of_optimum(StreamMesh& mesh, const Task& send) {
-  const uint64_t before = mesh.delivered_bytes;
-  mesh.dollars = 0;
-  send();
-  EXPECT_TRUE(mesh.drain(1min));
-  return mesh.dollars / static_cast<double>(mesh.delivered_bytes - before) * 1e9 / mesh.report().optimum_per_gb;
-}
-
-TEST(SteadyBill, IsNearTheOptimumForSparseSmallBatches) {
-  StreamMesh mesh(small_network(), small_session(1));
-  trickle(mesh, 5s);
-  const double share = share_of_optimum(mesh, [&] {
-    for (int batch = 0; batch < 30; ++batch) {
-      mesh.offer(2000);
-      mesh.mesh.time.run_for(1s);
-    }
-  });
-  known_bug("share", [&] { EXPECT_LE(share, 1.15); });
-}
-
-double share_for_a_backlog(double width, uint64_t bytes, Duration longer = {}) {
-  const DrawnNetwork id("a-r1 a-r2 a-r3 r1-b r2-b r3-b", 20);
-  StreamMesh mesh(id.network(), id.session());
-  // Other sessions' backlogs take the rest, which leaves this one far more than it has reserved.
-  mesh.mesh.set_width(id["r1"], id["b"], width);
-  return share_of_optimum(mesh, [&] {
-    mesh.offer(bytes);
-    mesh.drain(longer);
-  });
-}
-
-TEST(SteadyBill, IsNearTheOptimumForAShortBacklog) { EXPECT_LE(share_for_a_backlog(0.2, 30'000'000), 1.15); }
-
-TEST(SteadyBill, IsNearTheOptimumWhileABacklogDrains) {
-  const double share = share_for_a_backlog(0.1, 120'000'000, 5min);
-  known_bug("share", [&] { EXPECT_LE(share, 1.15); });
 }
 
 }  // namespace

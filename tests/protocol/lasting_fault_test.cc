@@ -52,6 +52,21 @@ double share_of_optimum(StreamMesh& mesh, const std::set<NodeId>& without, Durat
   return per_gb / planner::refine(mesh.mesh.network(), mesh.session, {without}).optimum_per_gb;
 }
 
+TEST(LinkBytes, StayNearTheOptimumsThoughFewerLinksWouldCostAsFewDollars) {
+  constexpr double kWithPacketHeaders = 1.03;
+  for (const auto& [uplinks, has_fault] : {std::pair{4, false}, {5, false}, {5, true}}) {
+    const network::Network network = crossing(uplinks, 0, 2 * uplinks);
+    StreamMesh mesh(network, session_on(network, 1));
+    const std::set dead = has_fault ? std::set{*network.find_node("e0")} : std::set<NodeId>{};
+    for (const NodeId relay : dead) mesh.kill(relay);
+    EXPECT_LT(share_of_optimum(mesh, dead), kPromised);
+    const double link_bytes = static_cast<double>(mesh.billed_bytes) / static_cast<double>(mesh.offered_bytes);
+    EXPECT_LT(link_bytes * kWithPacketHeaders / planner::refine(network, mesh.session, {dead}).optimum_link_bytes,
+              kPromised)
+        << uplinks << has_fault;
+  }
+}
+
 TEST(LastingFault, ADegradedSessionKeepsItsRecodedPlan) {
   const network::Network network = crossing(2);
   for (const char* uplink : {"ua0", "ub0"}) {
@@ -158,6 +173,20 @@ TEST(LastingFault, AnUplinkThatIsAlwaysLateCostsLittleThoughItCannotBeAvoided) {
   known_bug("too dear", [&] { EXPECT_LT(share, kPromised) << "too dear"; });
 }
 
+TEST(LastingFault, SoDoUplinksThatFailNowAndThen) {
+  const network::Network network = crossing(4, 0, 8);
+  const NodeId liar = *network.find_node("ua2");
+  double worst = 0;
+  for (uint64_t seed = 1; seed <= 3 && worst < kPromised; ++seed) {
+    StreamMesh mesh(network, session_on(network, 2), {}, seed);
+    mesh.misbehave(liar, adversary::Misbehaviour::kLie);
+    mesh.misbehave(*network.find_node("ua3"), adversary::Misbehaviour::kStall);
+    worst = std::max(worst, share_of_optimum(mesh, {liar}));
+  }
+  known_bug(
+      "too dear", [&] { EXPECT_LT(worst, kPromised) << "too dear"; }, KnownBug::kByChance);
+}
+
 TEST(EndedFault, TopUpsAreSoonForgotten) {
   const network::Network network = crossing(2, 0, 3);
   const NodeId bad = *network.find_node("w0");
@@ -165,6 +194,20 @@ TEST(EndedFault, TopUpsAreSoonForgotten) {
   mesh.misbehave(bad, adversary::Misbehaviour::kTopUp);
   EXPECT_LT(share_of_optimum(mesh, {bad}, 25s), kPromised);
   mesh.misbehave(bad, std::nullopt);
+  EXPECT_LT(share_of_optimum(mesh, {}), kPromised);
+}
+
+TEST(EndedFault, SoAreSpoiltSymbols) {
+  const network::Network network = crossing(2, 0, 3);
+  const NodeId relay = *network.find_node("w0");
+  StreamMesh mesh(network, session_on(network, 1));
+  for (int spell = 0; spell < 6; ++spell) {
+    mesh.misbehave(relay, adversary::Misbehaviour::kFlip);
+    for (int wait = 0; wait < 70 && mesh.sender().endpoint->health().failing_links.empty(); ++wait)
+      mesh.run_traffic(1s, 10);
+    mesh.misbehave(relay, std::nullopt);
+    if (spell < 5) mesh.run_traffic(2s, 10);
+  }
   EXPECT_LT(share_of_optimum(mesh, {}), kPromised);
 }
 

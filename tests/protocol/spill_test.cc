@@ -57,6 +57,28 @@ class Bursting {
   StreamMesh mesh;
 };
 
+TEST(Spilling, AddsFewBytesThoughALongerWayIsHardlyDearer) {
+  const network::Network direct = network_of(0);
+  std::vector<network::Node> nodes = direct.nodes();
+  std::vector<network::Link> links;
+  for (network::Link link : direct.links()) {
+    for (int hop = 0; hop < 2 && link.from >= kFirstDearRelay; ++hop) {
+      const auto next = static_cast<NodeId>(nodes.size());
+      const std::string name = "hop" + std::to_string(nodes.size());
+      nodes.push_back({name, network::NodeKind::kRelay, name, "", 10'000});
+      links.push_back({link.from, next, 0.0001, link.capacity_mbps, 1});
+      link.from = next;
+    }
+    links.push_back(link);
+  }
+  StreamMesh mesh({nodes, links, {kSession}}, kSession);
+  const planner::Advice advice = planner::allocate(network_of(100), {.threads = 1}).verdicts.at(0).advice.value();
+  ASSERT_TRUE(mesh.sender().endpoint->advise(advice));
+  mesh.offer(100'000'000);
+  ASSERT_TRUE(mesh.drain(30s));
+  EXPECT_LT(static_cast<double>(mesh.billed_bytes) / 100e6 / advice.optimum_link_bytes, 1.06);
+}
+
 TEST(Spilling, ShortensABurstAndLeavesSteadyTrafficOnTheCheapLinks) {
   Bursting thrifty(0.1, 0);
   Bursting spilling(0.1, 0.02);

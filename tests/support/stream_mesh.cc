@@ -68,6 +68,7 @@ void StreamMesh::meter(const VirtualNode& from, NodeId to, const wire::Frame& fr
       std::exchange(relay->second.unplanned_bytes, from.unplanned_bytes) != from.unplanned_bytes)
     return;
   const network::Link& link = mesh.network().link(*mesh.network().link_between(from.id(), to));
+  billed_bytes += frame.size() + wire::kLinkOverheadBytes;
   dollars += link.price_per_gb * static_cast<double>(frame.size() + wire::kLinkOverheadBytes) / 1e9;
 }
 

@@ -110,6 +110,7 @@ class StreamMesh {
   Duration longest_stall{};
   /// Of every frame that a plan or a gateway asked for.
   double dollars = 0;
+  uint64_t billed_bytes = 0;
 
  private:
   struct RunningRelay {

@@ -20,9 +20,18 @@ constexpr double kLinkSurcharge = 0.1;
 constexpr double kMostLinkSurcharge = 0.3;
 constexpr double kRelaySurcharge = 0.03;
 constexpr double kMostRelaySurcharge = 0.5;
+/// Where the trouble has been over for some seconds. A detour may then cost a few percent at most.
+constexpr double kMildLinkSurcharge = 0.01;
+constexpr double kMildRelaySurcharge = 0.02;
 /// A link that would shed surplus is worth almost any detour. A liar gains nothing by it that dropping would not give
 /// it.
 constexpr double kNarrowLinkSurcharge = 20;
+
+double surcharge_of(const LinkRecord& record, Instant now) {
+  if (!record.is_grave(now)) return kMildLinkSurcharge;
+  return record.is_too_narrow() ? kNarrowLinkSurcharge
+                                : std::min(kLinkSurcharge * record.strikes(), kMostLinkSurcharge);
+}
 
 auto links_into(auto& records, NodeId node) {
   return boost::make_iterator_range(records.lower_bound({NodeId{0}, node}),
@@ -349,36 +358,43 @@ void Health::expire() {
   const Instant now = runtime_.now();
   boost::remove_erase_if(records_, [&](const auto& entry) { return entry.second.is_forgotten(now); });
   size_t in_doubt = 0;
+  size_t grave = 0;
   bool any_fails = false;
   for (const auto& [link, record] : records_) {
     expiry_timer_.set_by(record.next_change(now));
     in_doubt += record.state(now) >= LinkState::kClosed ? 1 : 0;
+    grave += record.state(now) >= LinkState::kClosed && record.is_grave(now) ? 1 : 0;
     any_fails = any_fails || record.is_failing();
   }
   pulse_.set_running(any_fails);
-  if (!digest_.stale && in_doubt != digest_.conditions.link_surcharges.size()) on_change();
+  if (!digest_.stale && (in_doubt != digest_.conditions.link_surcharges.size() || grave != digest_.grave_links))
+    on_change();
 }
 
 const Health::Digest& Health::digest() const {
   if (!std::exchange(digest_.stale, false)) return digest_;
-  const LinkFilter weighs = [now = runtime_.now()](LinkEnds, const LinkRecord& record) {
+  const Instant now = runtime_.now();
+  size_t grave_links = 0;
+  const LinkFilter weighs = [now](LinkEnds, const LinkRecord& record) {
     return record.state(now) >= LinkState::kClosed;
   };
   Neighbours troubles = troubled_neighbours(*keyring_.map(), records_, weighs);
   planner::Conditions conditions = closures(weighs);
   for (const auto& [link, record] : records_) {
     if (!weighs(link, record)) continue;
-    conditions.link_surcharges[*keyring_.network().find_link(link.from, link.to)] =
-        record.is_too_narrow() ? kNarrowLinkSurcharge : std::min(kLinkSurcharge * record.strikes(), kMostLinkSurcharge);
+    conditions.link_surcharges[*keyring_.network().find_link(link.from, link.to)] = surcharge_of(record, now);
+    grave_links += record.is_grave(now) ? 1 : 0;
     // The end that has more trouble elsewhere costs more too.
     for (const auto& [end, other] : {std::pair(link.from, link.to), std::pair(link.to, link.from)}) {
       if (troubles[end].empty() || troubles[end].size() < troubles[other].size()) continue;
       double& surcharge = conditions.relay_surcharges[end];
-      surcharge = std::min(surcharge + kRelaySurcharge * record.strikes(), kMostRelaySurcharge);
+      surcharge = record.is_grave(now) ? std::min(surcharge + kRelaySurcharge * record.strikes(), kMostRelaySurcharge)
+                                       : std::max(surcharge, kMildRelaySurcharge);
     }
   }
   conditions.closed_relays.insert(draining_.begin(), draining_.end());
   if (conditions != digest_.conditions) digest_ = {std::move(conditions), digest_.version + 1, false};
+  digest_.grave_links = grave_links;
   return digest_;
 }
 

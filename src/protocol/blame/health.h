@@ -114,6 +114,7 @@ class Health {
     planner::Conditions conditions;
     uint64_t version = 1;
     bool stale = true;
+    size_t grave_links = 0;
   };
 
   struct Presence {

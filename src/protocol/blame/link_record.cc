@@ -53,9 +53,10 @@ void LinkRecord::begin_failing(Instant since, Instant now) {
   ++strikes_;
 }
 
-void LinkRecord::put_on_probation(Duration first_time, bool is_grave, Instant now) {
+void LinkRecord::put_on_probation(Duration first_time, bool may_be_long, Instant now) {
   probation_until_ =
-      now + doubled(first_time, std::max(strikes_, 1U) - 1, is_grave ? kLongestProbation : kLongestMildProbation);
+      now + doubled(first_time, std::max(strikes_, 1U) - 1, may_be_long ? kLongestProbation : kLongestMildProbation);
+  grave_until_ = std::min(probation_until_, now + kLongestMildProbation);
 }
 
 bool LinkRecord::on_failure(LinkFault fault, wire::NextLink seen, Instant sent, Instant now) {
@@ -180,12 +181,13 @@ void LinkRecord::excuse(Instant now) {
   if (is_proved_wrong() || (fails_tests_ && unacknowledged_tests_ == 0)) return;
   fails_tests_ = false;
   strikes_ = 0;
-  probation_until_ = {};
+  probation_until_ = grave_until_ = {};
   since_ = tested_ = now;
   awaits_bank_since_ = now;
 }
 
 Instant LinkRecord::next_change(Instant now) const {
+  if (grave_until_ > now) return grave_until_;
   if (probation_until_ > now) return probation_until_;
   return (is_failing() ? now : std::max({probation_until_, slowed_, tested_, answered_late_})) + kLongestProbation / 2;
 }

@@ -93,6 +93,8 @@ class LinkRecord {
   [[nodiscard]] bool is_too_narrow() const { return overflows_ >= 2; }
   /// And it still does.
   [[nodiscard]] bool is_overflowing(Instant now) const;
+  /// Whether it is worth a dear detour. The surplus covers a return of any older trouble.
+  [[nodiscard]] bool is_grave(Instant now) const { return is_failing() || is_too_narrow() || now < grave_until_; }
   [[nodiscard]] uint32_t strikes() const { return strikes_; }
   /// How late it is answering, up to a cap. Zero soon after its last late answer.
   [[nodiscard]] Duration lag(Instant now) const;
@@ -120,7 +122,7 @@ class LinkRecord {
   void begin_failing(Instant since, Instant now);
   /// Something has crossed it. Returns whether an outage had been proved.
   bool end_outage();
-  void put_on_probation(Duration first_time, bool is_grave, Instant now);
+  void put_on_probation(Duration first_time, bool may_be_long, Instant now);
 
   bool ends_at_a_bank_;
   bool fails_tests_ = false;
@@ -143,6 +145,7 @@ class LinkRecord {
   Instant tested_;  ///< The newest evidence, either way.
   Instant failed_;
   Instant probation_until_;
+  Instant grave_until_;
   Instant slowed_;
   Instant overflowed_;
   Instant answered_late_;

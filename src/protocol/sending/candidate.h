@@ -12,6 +12,7 @@ struct Candidate {
   planner::Plan plan;
   planner::Tariff tariff;
   double full_size_dollars = tariff.dollars(kMaxGenerationBytes);
+  double link_bytes = planner::link_bytes(plan);
   double bottleneck_mbps;
   size_t most_bytes;  ///< In one generation.
   /// What sending the plan over each of its links costs, near enough.

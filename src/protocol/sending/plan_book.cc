@@ -38,6 +38,10 @@ constexpr double kLikelySaving = 0.1;
 constexpr Duration kFirstShun = 15s;
 constexpr Duration kLongestShun = 10min;
 constexpr double kNotableRise = 1.1;
+/// Rounding can make a plan like the optimum this much dearer than the cheapest.
+constexpr double kAsCheap = 1.04;
+/// In a smaller generation, the headers on further links take about as many bytes as those links would save.
+constexpr size_t kLeastWeighedBytes = 15'000;
 /// In units of the usual cost. One symbol brings all the top-ups, so mending uses the link only where it must.
 constexpr double kShunSurcharge = 4;
 
@@ -455,6 +459,16 @@ Candidate& PlanBook::choose(size_t generation_bytes) const {
                                     [&](const auto& candidate) { return price_of(*candidate, generation_bytes); });
 }
 
+double PlanBook::fewest_link_bytes() const {
+  const Candidate& cheapest = choose(kMaxGenerationBytes);
+  double fewest = cheapest.link_bytes;
+  for (const auto& other : usable_) {
+    if (price_of(*other, kMaxGenerationBytes) < kAsCheap * price_of(cheapest, kMaxGenerationBytes))
+      fewest = std::min(fewest, other->link_bytes);
+  }
+  return std::max(fewest, advice_ ? advice_->optimum_link_bytes : 0);
+}
+
 double PlanBook::price_with_frames(const Candidate& candidate, const Backlog& backlog) const {
   const size_t most = std::min(candidate.most_bytes, backlog.most_generation_bytes);
   const uint64_t generations = std::max<uint64_t>(1, (backlog.bytes + most - 1) / most);
@@ -464,7 +478,9 @@ double PlanBook::price_with_frames(const Candidate& candidate, const Backlog& ba
   const size_t bytes = backlog.bytes / generations;
   const bool is_topped_up = backlog.top_up_share > 0 && candidate.plan.kind == planner::PlanKind::kRecoded;
   const double top_ups = is_topped_up ? backlog.top_up_share * candidate.tariff.dollars(bytes) : 0;
-  return static_cast<double>(generations) * (price_of(candidate, bytes) + top_ups + frames) +
+  const double weight =
+      bytes < kLeastWeighedBytes ? 1 : planner::weight_of_bytes(candidate.link_bytes, fewest_link_bytes());
+  return static_cast<double>(generations) * (weight * price_of(candidate, bytes) + top_ups + frames) +
          install / likely_uses(backlog, is_reserved(candidate));
 }
 

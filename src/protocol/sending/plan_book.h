@@ -137,6 +137,8 @@ class PlanBook {
   [[nodiscard]] std::shared_ptr<Candidate> own_candidate(planner::Plan stripes) const;
   [[nodiscard]] Result<Candidates> certified(const planner::Advice& advice) const;
   [[nodiscard]] double price_of(const Candidate& candidate, size_t generation_bytes) const;
+  /// A guess at the optimum's, which failures change.
+  [[nodiscard]] double fewest_link_bytes() const;
   [[nodiscard]] double price_with_frames(const Candidate& candidate, const Backlog& backlog) const;
   /// The session's own stripes, if only lateness has closed them and going round it would cost more. Every node of a
   /// starved mesh is late in turn, and the surplus is there to cover one.

@@ -14,6 +14,9 @@ constexpr double kPaceShare = 0.9;
 constexpr double kLeastRoom = 0.25;
 constexpr Duration kLeastPlanningGap = 1s;
 
+/// The bill is promised in bytes too, and a longer way may be no dearer.
+double premium_in_bytes(const Candidate& spill, const Candidate& own) { return spill.link_bytes / own.link_bytes - 1; }
+
 }  // namespace
 
 Candidate* Spillway::beside(Duration wait, bool is_queueing) {
@@ -31,8 +34,9 @@ Candidate* Spillway::beside(Duration wait, bool is_queueing) {
     turns_.run([this] { make(); });
   // Links that are mostly unreserved queue in a rush on one bank, whose own links every plan must cross.
   if (!stripes_ || (is_queueing && !has_full_links_)) return nullptr;
-  const double premium =
-      stripes_->full_size_dollars / std::max(book.choose(kMaxGenerationBytes).full_size_dollars, 1e-12) - 1;
+  const Candidate& own = book.choose(kMaxGenerationBytes);
+  const double premium = std::max(stripes_->full_size_dollars / std::max(own.full_size_dollars, 1e-12) - 1,
+                                  premium_in_bytes(*stripes_, own));
   return services.spill.pays_for(wait, premium) ? &*stripes_ : nullptr;
 }
 
@@ -72,7 +76,7 @@ void Spillway::on_sent(const Candidate& used, const Candidate& usual, size_t byt
   const double dollars = usual.tariff.dollars(bytes);
   allowance.earn(dollars, bytes);
   if (!stripes_ || &used != &*stripes_) return;
-  allowance.spend(used.tariff.dollars(bytes) - dollars);
+  allowance.spend(std::max(used.tariff.dollars(bytes) - dollars, premium_in_bytes(used, usual) * dollars));
   next_sending_ = session_.context.now() + from_seconds(static_cast<double>(bytes) * 8 / (mbps_ * 1e6));
 }
 

@@ -1,0 +1,15 @@
+# Steady traffic took 1.2 of the optimum's bytes, though its dollars held
+
+- **Found by:** An independent tester (a model), on the transport.
+- **How it showed:** With four uplinks, eight dear cables and batches of 500 kB, `lab run` gave 1.18 in IP bytes and 1.04 in dollars, with no fault.
+- **Cause:** Promise 5 is in both, and every choice weighed only dollars and frames. A plan that leaves out some uplinks has fewer frames, costs 1% more, and puts up to 17% more bytes on cheap links.
+- **Fix:** The planner, mending and the sender multiply a plan's price by how far its link bytes are over 1.04 of the optimum's. Where dropping links passes that, the shape before it is rounded too.
+- **The same mistake elsewhere:** A spill paid only its extra dollars out of the allowance. On longer routes at the same price, a backlog spilled without end, and took 1.59 of the optimum's bytes.
+  It now pays the larger of its two premiums.
+- **Test:** `LinkBytes.StayNearTheOptimumsThoughFewerLinksWouldCostAsFewDollars` and `Spilling.AddsFewBytesThoughALongerWayIsHardlyDearer`.
+- **Cost:** More frames on such maps, and a longer wait for a backlog whose spill would take many more bytes.
+
+One run of `tight` in five had been just over 1.15 in bytes and not in dollars, while some sessions had a backlog. Both causes fit that, but neither was traced in such a run.
+
+At first the sender weighed generations of any size. That changed the plans of seed 11515 in `RandomAnswers.AreRightAndInTimeWhenRelaysFail`, which then gave one `202` 3.6 s after its cut broke. That answer was not traced.
+Generations of under 15 kB are now left out, since their headers undo the saving.
