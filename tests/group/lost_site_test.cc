@@ -133,5 +133,29 @@ TEST_F(LostSite, BothHoldersMayRestartTogether) {
   EXPECT_THAT(group.member(3)->report().waits_for, HasSubstr("word from member 2 and 4"));
 }
 
+/// Disks and lines are slow, and the second may come before the group is whole again.
+TEST(LostSites, ComeBackWholeAfterTwoTakeoversOnStarvedMachines) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    VirtualGroup group(layout("ababw"), seed);
+    ASSERT_TRUE(group.run_until_whole(kAll));
+    Random& random = group.time.random();
+    group.most_delay = 1ms * (1 + random.below(40));
+    for (int takeover = 0; takeover < 2; ++takeover) {
+      const MemberId asked = 1 + random.below(2);
+      const group::Members lost = asked == 1 ? group::Members{2, 4, 5} : group::Members{1, 3, 5};
+      const bool are_killed = random.below(2) == 0;
+      for (const MemberId id : kAll) group.set_disk_delay(id, 1ms * (1 + random.below(200)));
+      for (const MemberId id : lost) are_killed ? group.kill(id, true) : group.isolate(id, true);
+      group.run_traffic(1500ms);
+      ASSERT_EQ(group.refusal_of_takeover(asked, lost, false), "");
+      group.run_traffic(1ms * random.below(3000));
+      for (const MemberId id : lost) are_killed ? group.start(id) : group.isolate(id, false);
+      group.run_traffic(1ms * random.below(2500));
+    }
+    EXPECT_TRUE(group.run_until_whole(kAll)) << seed;
+    EXPECT_EQ(group.violation, std::nullopt);
+  }
+}
+
 }  // namespace
 }  // namespace relaymesh::testing

@@ -41,5 +41,23 @@ TEST(OutdatedMember, HoldsNewFormatsBackEvenWhileItIsAway) {
   EXPECT_TRUE(group.time.run_until([&] { return !group.member(1)->has_outdated_member(); }, 1s));
 }
 
+/// A group can go back until it has used something new, so such a member is let in.
+TEST(OutdatedMember, ThatJoinsEmptyHoldsThemBackBeforeItGetsAnyCopy) {
+  VirtualGroup group(3, 1);
+  ASSERT_TRUE(group.run_until_whole({1, 2, 3}));
+  ASSERT_FALSE(group.member(1)->has_outdated_member());
+  group.kill(3);
+  group.run_traffic(1s);
+  group.disk(3).restore({});
+  group.outdated = {3};
+  group.on_sent = [&](group::MemberId to, const group::Message& message) {
+    if (to != 3 || !std::holds_alternative<group::Shipment>(message)) return;
+    for (const group::MemberId id : {1, 2}) ASSERT_TRUE(group.member(id)->has_outdated_member());
+  };
+  group.start(3);
+  EXPECT_TRUE(group.run_until_whole({1, 2, 3}));
+  group.on_sent = nullptr;
+}
+
 }  // namespace
 }  // namespace relaymesh::testing

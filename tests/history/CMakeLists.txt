@@ -24,6 +24,12 @@ if(RELAYMESH_SANITIZE)
   return()
 endif()
 
+# This one holds each single failure to the promised 2 s, so it shares no processor and no disk.
+add_history_test(history_failovers $<TARGET_FILE:relaymesh> --members 3 --seconds 0
+                 --only kill stop pause cut wipe rollback etcd-kill)
+set_tests_properties(history_failovers PROPERTIES RUN_SERIAL TRUE)
+set_property(TEST history_failovers APPEND PROPERTY ENVIRONMENT TMPDIR=/dev/shm)
+
 add_history_test(history_channels $<TARGET_FILE:relaymesh> --channels pay --seconds 0 --resume-seconds 60)
 add_history_test(history_group_channels $<TARGET_FILE:relaymesh> ${group} --channels pay --only kill wipe rollback)
 

@@ -94,5 +94,5 @@ class ChangingGroupFaults(GroupFaults):
                 time.sleep(self._chance.uniform(0, 0.5))
                 with self._failed(self._chance.choice(OUTAGES), self._chance.choice(troubled).name):
                     time.sleep(self._chance.uniform(0, 1.5))
-            self._phases.until(lambda: all(map(lists_just_them, members)) and is_whole(members, is_lopsided=True),
+            self._phases.until(lambda: all(map(lists_just_them, members)) and is_whole(members, verb == "add"),
                                f"the group was whole after `group {verb}` of {member.name}")

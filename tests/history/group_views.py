@@ -22,6 +22,9 @@ def has_caught_up(view: Any) -> bool:
 
 
 def is_whole(members: list[Process], is_lopsided: bool = False) -> bool:
-    return all(has_caught_up(view) and (is_lopsided or not view.get("site_problem"))
+    def has_sound_sites(view: Any) -> bool:
+        return not view.get("site_problem") or (is_lopsided and "half of the members" in view["site_problem"])
+
+    return all(has_caught_up(view) and has_sound_sites(view)
                and all(one["served"] and one["copies"] >= one.get("wanted_copies", COPIES) for one in view["shards"])
                for view in map(view_of, members))

@@ -46,14 +46,21 @@ class MixedFaults(TakeoverFaults, ChangingGroupFaults):
     def _flip_bits(self, member: Process, other: Process) -> None:
         """Only where the other has the same bytes, since a session stops for a batch that has no sound copy at all."""
         with self._recorded("rot", member.name):
+            flipped = 0
             for segment in sorted(self._data_dir(member.name).rglob("shard-*.store.data-*")):
                 for twin in self._data_dir(other.name).rglob(re.sub(r"-\w+\.store", "-*.store", segment.name)):
                     with suppress(FileNotFoundError):
-                        self._flip_in(segment, twin.read_bytes())
+                        flipped += self._flip_in(segment, twin.read_bytes())
+            assert flipped, f"{member.name} has no segment to damage"
 
-    def _flip_in(self, segment: Path, twin: bytes) -> None:
+    def _flip_in(self, segment: Path, twin: bytes) -> int:
         with open(segment, "r+b") as file:
             own = file.read()
-            for at in self._chance.sample(range(len(own)), min(len(own), BITS_IN_EACH_SEGMENT)):
-                if own[at:at + COMPARED_BYTES] == twin[at:at + COMPARED_BYTES]:
-                    os.pwrite(file.fileno(), bytes([own[at] ^ 1]), at)
+            shared = [page for page in range(0, len(own), COMPARED_BYTES)
+                      if own[page:page + COMPARED_BYTES] == twin[page:page + COMPARED_BYTES]]
+            # Space that was given back reads as zeros, and nothing would notice its damage.
+            pages = [page for page in shared if own[page:page + COMPARED_BYTES].strip(b"\0")] or shared
+            for page in self._chance.choices(pages, k=BITS_IN_EACH_SEGMENT) if pages else ():
+                at = self._chance.randrange(page, min(len(own), page + COMPARED_BYTES))
+                os.pwrite(file.fileno(), bytes([own[at] ^ 1]), at)
+        return BITS_IN_EACH_SEGMENT if pages else 0

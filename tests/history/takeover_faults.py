@@ -47,7 +47,6 @@ class TakeoverFaults(SiteFaults):
         survivors, other, witness = self._sites(holders)
         with ExitStack() as lost:
             lost.enter_context(self._failed("kill", witness.name))
-            lost.enter_context(self._until_rejoined(other, survivors[0]))
             action = self._chance.choice(("kill", "pause", "cut", "wipe", "rollback"))
             lost.enter_context(self._site_failed(action, holders, other[0]))
             lost.enter_context(self._failed("kill", ETCD))
@@ -72,8 +71,11 @@ class TakeoverFaults(SiteFaults):
                         no_peer.enter_context(self._failed("cut", member.name))
                     unsent = last.enter_context(clients.unattended(other[0]))
                     lost.enter_context(self._failed("cut", witness.name))
-                    lost.enter_context(self._until_rejoined(other, survivors[0]))
-                    lost.enter_context(self._site_failed(self._chance.choice(("kill", "cut")), holders, other[0]))
+                    action = self._chance.choice(("kill", "cut"))
+                    # Members that restart must hear the survivors before they serve, so those return all at once.
+                    if action == "cut":
+                        lost.enter_context(self._until_rejoined(other, survivors[0]))
+                    lost.enter_context(self._site_failed(action, holders, other[0]))
                 self._take_over(holders, survivors)
                 clients.deliver_through(survivors[0])
             self._await_three_copies(f"a takeover at {holders.bank}")
