@@ -321,7 +321,9 @@ Independent testers (models) read the replaced tests. These check less than they
 | `NamesAFullQuotaBeforeAWriteNeedsRoom` | Any probe may name the quota, and not only the first |
 | `test_an_old_disk_does_not_deny…` | It expects its empty answer only after `batches.settled_peers` |
 | `SoundBatchesAreSalvaged…` | One lower bound is a fixed 19. The rest is stricter |
-| The history's changes of members | A group with sites may be lopsided between `group add` and `group remove` |
+| The history's changes of members | After `group add`, a site may have half of the members, as it then must. Any other `site_problem` was excused too, and no longer is |
+| The history's rot | It flips bits only where the other survivor has the same bytes. It could flip none, and now flips three in each such segment, or fails |
+| `NoOutdatedMemberJoinsAGroupThatHasUsedNewFormats` | It kept 0.3.3 out of any upgraded group, which would break the promise that one can go back. `ThatJoinsEmptyHoldsThemBackBeforeItGetsAnyCopy` now covers the group that has used nothing new |
 
 ## Starved relays on virtual packets
 

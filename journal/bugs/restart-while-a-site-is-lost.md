@@ -24,3 +24,5 @@ A restarted member that hears all of those, and finds no later promise, knows th
 
 **Still open.** Both holders restart together, or one restarts in the middle of a claim (`LostSite.BothHoldersMayRestartTogether`). Waiting is then the only safe answer.
 In the first, nobody remembers a vow, and one on disk could have gone back with it: that is `no-ask_vow` again. In the second the claim has its vote, and may have gone on with the lost site (`no-none_later`).
+
+Nor is a vow made while two sites that hold batches are left (`LostSites.AMemberMayRestartWhileOneOfThreeThatHoldBatchesIsLost`). Their terms go on when the third returns, so the vow would outlast the loss, and a holder's sureties may then all be in the next site to fail. A fix would end those terms, and have status wait for that. It was not tried.

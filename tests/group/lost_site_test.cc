@@ -133,6 +133,17 @@ TEST_F(LostSite, BothHoldersMayRestartTogether) {
   EXPECT_THAT(group.member(3)->report().waits_for, HasSubstr("word from member 2 and 4"));
 }
 
+TEST(LostSites, AMemberMayRestartWhileOneOfThreeThatHoldBatchesIsLost) {
+  VirtualGroup group(layout("ababc"), 1);
+  ASSERT_TRUE(group.run_until_whole(kAll));
+  for (const MemberId id : {2, 4}) group.kill(id, true);
+  group.time.run_for(2s);
+  group.kill(3);
+  group.start(3);
+  group.time.run_for(5s);
+  known_bug("word from member 2 and 4", [&] { EXPECT_EQ(group.member(3)->report().waits_for, ""); });
+}
+
 /// Disks and lines are slow, and the second may come before the group is whole again.
 TEST(LostSites, ComeBackWholeAfterTwoTakeoversOnStarvedMachines) {
   for (uint64_t seed = 1; seed <= 4; ++seed) {
