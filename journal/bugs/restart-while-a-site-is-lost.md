@@ -20,7 +20,7 @@ A restarted member that hears all of those, and finds no later promise, knows th
 - Taking the lost site off the roster. It costs four more terms for each shard. And a site whose disks all go back to such a time would be a majority by itself.
 - The model lets any member claim. With two lost disks it then found a claim that only the witness knew of, and forgot. The product lets only a holder claim, and that search says so (`by_holder`).
 
-**Cost.** If the other holder and the witness both fail while the site is lost, its return is not enough. The shard waits for one of them, for that holder's removal, or for a takeover, and status says so.
+**Cost.** If the other holder and the witness both fail while the site is lost, its return is not enough. The shard waits for one of them, or for a takeover, and status says so.
 
 **Still open.** Both holders restart together, or one restarts in the middle of a claim (`LostSite.BothHoldersMayRestartTogether`). Waiting is then the only safe answer.
 In the first, nobody remembers a vow, and one on disk could have gone back with it: that is `no-ask_vow` again. In the second the claim has its vote, and may have gone on with the lost site (`no-none_later`).

@@ -15,7 +15,6 @@ BOOST_DESCRIBE_STRUCT(Stance, (),
                        batch_bytes))
 BOOST_DESCRIBE_STRUCT(Balance, (), (version, members, owners))
 BOOST_DESCRIBE_STRUCT(Contacts, (), (can_use_register, register_is_whole, silent_relays))
-BOOST_DESCRIBE_STRUCT(Vow, (), (shard, term, sureties, others_sureties))
 BOOST_DESCRIBE_STRUCT(Allowance, (), (to, limit, heard_round))
 BOOST_DESCRIBE_STRUCT(RoomNews, (), (use, yields, round, allowances, yield, most_retained))
 BOOST_DESCRIBE_STRUCT(Health, (), (is_full, is_stalled, goes_last))

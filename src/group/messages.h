@@ -124,6 +124,7 @@ struct Vow {
   ShardId shard = 0;
   Term term;
   Members sureties;
+  bool is_live = false;     ///< This process made it, and has it on disk. Any other only binds the holder.
   Members others_sureties;  ///< Of the other holder's vow, once it has heard that.
 };
 

@@ -195,9 +195,10 @@ ShardReport Shard::report() const {
     has_a_copy = true;
     if (theirs->holding.is_damaged) continue;
     const Vow* made = holder == context_.self ? vow() : vow_in(*context_.heard(holder), id_, record);
-    if (made != nullptr && !keeps(made, takes_part) && !context_.is_gone(record.other_holder(holder))) {
+    if (made != nullptr && !keeps(made, takes_part)) {
       return {record, false, 0,
-              fmt::format("it waits for one that ran while a site was lost: start member {}",
+              fmt::format("it waits for one that ran while a site was lost: start member {}, or stop them and run "
+                          "`relaymesh group take-over`",
                           fmt::join(made->sureties, " or "))};
     }
     if (theirs->is_copying) return {record, false, 0, fmt::format("member {} is making a second copy", holder)};

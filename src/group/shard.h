@@ -109,7 +109,7 @@ class Shard final : private Claim::Claimant {
   std::unique_ptr<Repair> repair_;
   Members donors_;         ///< For the repair that is due, or under way.
   Members former_donors_;  ///< Since its copy was last sound.
-  VowKeeper vows_;
+  VowKeeper vows_{context_.book.pledges, id_};
   std::vector<MemberId> order_;
   bool is_passed_over_ = false;
   Members stand_ins_;  ///< Followers that are wanted only while another ails or is absent.

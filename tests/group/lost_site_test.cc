@@ -118,11 +118,22 @@ TEST_F(LostSite, UnlessTheStaffTakeOver) {
   EXPECT_TRUE(serves_after(5s));
 }
 
-TEST_F(LostSite, OrRemoveTheOtherHolder) {
-  for (const MemberId id : {1, 5}) group.kill(id);
-  cut(kAll, kAll, false);
+/// They may still run, and would vouch for its vow to a later disk of that member.
+TEST_F(LostSite, TheRemovalOfItsSuretiesFreesNoHolderEvenAfterARestart) {
+  cut({1, 5}, {3}, true);
+  cut({2, 4}, {3}, false);
+  group.run_traffic(2s);
+  for (const MemberId id : {1, 5}) {
+    ASSERT_EQ(group.refusal_of_change(2, id, std::nullopt), "");
+    EXPECT_FALSE(serves_after(3s));
+  }
+  group.kill(3, true);
+  group.start(3);
   EXPECT_FALSE(serves_after(3s));
-  EXPECT_EQ(group.refusal_of_change(2, 1, std::nullopt), "");
+  EXPECT_EQ(group.member(3)->report().waits_for, "");
+  EXPECT_THAT(group.member(2)->report().shards[0].problem, HasSubstr("take-over"));
+  for (const MemberId id : {1, 5}) group.kill(id);
+  EXPECT_EQ(group.refusal_of_takeover(2, {}), "");
   EXPECT_TRUE(serves_after(5s));
 }
 

@@ -124,7 +124,7 @@ void Claim::count_votes() {
   const Record last = claimant_.pledge().record;
   const MemberId other = last.other_holder(context_.self);
   const auto has_voted = [&](MemberId member) { return votes_.contains(member); };
-  if (!is_majority(last.roster, has_voted) || !(keeps(claimant_.vow(), has_voted) || context_.is_gone(other))) return;
+  if (!is_majority(last.roster, has_voted) || !keeps(claimant_.vow(), has_voted)) return;
   // A heartbeat's word on a copy is too old to go on from, so one that is left out would be made afresh.
   const auto is_due = [&](MemberId member) {
     return !votes_.contains(member) && context_.takes_part(member) && context_.is_prompt(member);

@@ -37,8 +37,8 @@ bool can_change_owner(const Directory& directory, const Census& census, ShardId 
     if (!takes_part(holder)) return false;
     const Holding& holding = census.present.at(holder).shards[shard].holding;
     const MemberId other = record.other_holder(holder);
-    const bool may_alone = holding.is_live && keeps(vow_in(census.present.at(holder), shard, record), takes_part);
-    return holding.counts_for(record) && (may_alone || takes_part(other) || !directory.members().contains(other));
+    if (!keeps(vow_in(census.present.at(holder), shard, record), takes_part)) return false;
+    return holding.counts_for(record) && (holding.is_live || takes_part(other) || !directory.members().contains(other));
   };
   const Sites sites(directory);
   const auto can_hold = [&](MemberId member) { return takes_part(member) && !sites.is_witness(member); };

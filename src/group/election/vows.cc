@@ -2,9 +2,15 @@
 
 namespace relaymesh::group {
 
-void VowKeeper::review(const Context& context, ShardId shard, const Holding& holding, bool has_served) {
+VowKeeper::VowKeeper(const Pledges& pledges, ShardId shard) {
+  if (const auto vow = std::ranges::find(pledges.vows, shard, &Vow::shard); vow != pledges.vows.end()) vow_ = *vow;
+}
+
+void VowKeeper::review(Context& context, ShardId shard, const Holding& holding, bool has_served) {
   const Pledge& pledge = context.book.pledges.shards[shard];
   const Record& record = pledge.record;
+  std::erase_if(context.book.pledges.vows,
+                [&](const Vow& vow) { return vow.shard == shard && vow.term < record.term; });
   const MemberId other = record.other_holder(context.self);
   if (!record.is_held_by(context.self) || !context.takes_part(other)) return;
   if (vow_for(record) == nullptr) {
@@ -21,8 +27,11 @@ void VowKeeper::review(const Context& context, ShardId shard, const Holding& hol
     // It must still be able to follow the other holder's failure.
     if (!has_lost_a_site || sureties.size() < 2) return;
     vow_ = {shard, record.term, std::move(sureties)};
+    context.book.pledges.vows.push_back(*vow_);
+    context.book.save([this, term = record.term] { vow_->is_live |= vow_->term == term; });
   }
-  if (const Vow* theirs = vow_in(*context.heard(other), shard, record)) vow_->others_sureties = theirs->sureties;
+  const Vow* theirs = vow_in(*context.heard(other), shard, record);
+  if (theirs != nullptr && theirs->is_live) vow_->others_sureties = theirs->sureties;
 }
 
 const Vow* vow_in(const Heartbeat& said, ShardId shard, const Record& record) {
@@ -40,7 +49,7 @@ bool vows_rule_out_later_terms(const Context& context, const Pledges& pledges, c
     for (const MemberId holder : {record.owner, record.second}) {
       if (holder == context.self) continue;
       const Vow* vow = remembers(holder) ? vow_in(context.others.at(holder).said, shard, record) : nullptr;
-      if (vow == nullptr || !vow->sureties.contains(context.self)) return false;
+      if (vow == nullptr || !vow->is_live || !vow->sureties.contains(context.self)) return false;
       const Members& sureties = vow->others_sureties;
       if (record.is_held_by(context.self) && (sureties.empty() || !std::ranges::all_of(sureties, remembers)))
         return false;

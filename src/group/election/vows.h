@@ -6,11 +6,14 @@
 
 namespace relaymesh::group {
 
-/// One process's vow as a holder of one shard. It is never on disk, since a disk may go back.
+/// One member's vow as a holder of one shard. It binds later processes too, but those prove nothing to others, since a
+/// disk may go back.
 class VowKeeper {
  public:
+  VowKeeper(const Pledges& pledges, ShardId shard);
+
   /// With each heartbeat. `has_served` is about the pledge's record.
-  void review(const Context& context, ShardId shard, const Holding& holding, bool has_served);
+  void review(Context& context, ShardId shard, const Holding& holding, bool has_served);
   /// Null if it has made none for that record.
   [[nodiscard]] const Vow* vow_for(const Record& record) const {
     return vow_ && vow_->term == record.term ? &*vow_ : nullptr;
