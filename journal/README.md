@@ -11,6 +11,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [The baseline](baseline.md)
 - [Fitting every check into 90 minutes on two cores](checks.md)
 - [Checking the tests that were replaced](changed-tests.md)
+- [What became of the loosened tests](loosened-tests.md)
 - [The load under which tests run](ci-load.md)
 - [Running the threads under ThreadSanitizer](thread-sanitizer.md)
 - [What the fixes of 0.3.0 cost](cost-of-the-fixes.md)
@@ -147,25 +148,29 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 ## Bugs that are open, in whole or in part
 
 - [A fault that could not be avoided held a session on stripes, whatever they cost](bugs/stripes-whatever-they-cost.md)
+- [A follower that stays too slow leaves its shard with two copies (open)](bugs/slow-follower-leaves-two-copies.md)
 - [A gateway that kept being paused never refused a broken cut](bugs/paused-gateway-never-refuses.md)
+- [A gateway that stands still for 30 s loses the surplus that its links held (open)](bugs/closed-links-lose-a-gateways-surplus.md)
 - [A group whose disks all have 0 bytes left cannot collect to make room (open)](bugs/full-group-cannot-collect.md)
+- [A link that was far narrower than rented lost its connection (partly open)](bugs/narrow-path-loses-its-connection.md)
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
-- [A member that restarts while a site is lost waits for it](bugs/restart-while-a-site-is-lost.md)
+- [A member that restarted while a site was lost waited for it (partly open)](bugs/restart-while-a-site-is-lost.md)
 - [A process that had not heard of its clone denied a stored batch](bugs/clone-denies-batch.md)
 - [A restored receiver said that a removed session had no batches (partly open)](bugs/old-disk-hides-removed-session.md)
 - [A restored receiver served another chain's batches under their old numbers](bugs/remnant-of-a-left-chain.md)
 - [A sender's restart turned a missed deadline into "on course" (partly open)](bugs/restart-clears-a-missed-deadline.md)
 - [A session paid for a fault long after it had ended](bugs/stripes-outlast-their-fault.md)
-- [A site that had only very slow disks stopped the group for good (partly open)](bugs/slow-site-stops-a-group.md)
+- [A shard on half full disks never returned after a power cut (partly open)](bugs/half-full-disks-never-return.md)
 - [A starved mesh that lost nothing resent whole windows](bugs/starved-mesh-passes-the-bill.md)
 - [Batches were accepted across a broken cut, for a peer that still answered traces](bugs/peer-that-answers-traces-is-taken-for-gone.md)
 - [Honest relays that were very narrow or starved brought a `422`, and were named](bugs/narrow-relays-are-refused-and-named.md)
 - [One relay's false word of a backlog kept a dead neighbour from being named](bugs/false-backlog-hides-a-dead-relay.md)
 - [Open: a sender's old backup forks if its peer keeps no receipts](bugs/old-backup-forks-without-vault.md)
+- [Receipts took over the promised 2 s to resume (partly open)](bugs/receipts-resume-late.md)
 - [Small batches filled every disk of a group (partly open)](bugs/small-batches-overfill-the-disks.md)
 - [Sparse small batches billed 1.18 of the optimum with no fault (partly open)](bugs/sparse-batches-pass-the-bill.md)
 - [The first start on a store of 0.2.0 failed on a full disk](bugs/upgrade-needs-free-disk.md)
-- [Three ways in which a group stayed weak (partly open)](bugs/three-stalls-of-a-group.md)
+- [Three forks come though the receiver's disk is sound (open)](bugs/forks-with-one-sound-disk.md)
 - [Upgrading a group from 0.3.3 stops its spooling for a peer that is down (open)](bugs/upgrade-stops-spooling.md)
 - [`bill` passed though the pages of a run were missing](bugs/bill-passes-unwitnessed-runs.md)
 - [`infeasible` came late, and batches crossed the broken cut](bugs/late-refusals.md)
@@ -247,6 +252,8 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A gateway that stalled for over 10 s lost what its links held](bugs/stalled-gateway-loses-symbols.md)
 - [A gateway that was paused twice accepted batches for a broken cut](bugs/second-pause-accepts-for-a-broken-cut.md)
 - [A gateway that was restored from a backup made `bill` fail for that period for ever](bugs/restore-fails-bill-for-good.md)
+- [A gateway whose plans every relay refused said `protected`, and accepted batches](bugs/lapsed-terms-say-protected.md)
+- [A gateway with two lines took 18 s to dial over the second, and answered `422`](bugs/two-lines-bring-a-refusal.md)
 - [A generation was thin when a starved bank's shard changed its owner](bugs/thin-when-a-starved-owner-changes.md)
 - [A group answered `429` for a minute after a member's disk had room again](bugs/group-stale-free-space.md)
 - [A group filled room that had yet to come back](bugs/large-batch-outruns-returning-room.md)
@@ -309,6 +316,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A new file was filed as sent on an older file's receipt](bugs/old-receipt-for-new-file.md)
 - [A new firm under a departed bank's id read its old batches](bugs/reused-bank-id.md)
 - [A new format reached a member that could not read it](bugs/new-format-reaches-old-member.md)
+- [A new map during a resolver's outage kept a link down](bugs/new-map-forgets-resolved-addresses.md)
 - [A new map made a group refuse batches to a peer that was down](bugs/handover-stops-spooling.md)
 - [A new map made infeasible sessions accept batches](bugs/new-map-forgets-a-broken-cut.md)
 - [A new map that only the old advice fitted could crash a gateway](bugs/map-that-only-advice-fits-crashes.md)
@@ -332,6 +340,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A plain refusal became `504 in_doubt` while a group was founded](bugs/founding-doubts-a-refusal.md)
 - [A policy missed a relay whose region was spelt in another case](bugs/policy-misses-relay-by-case.md)
 - [A poll denied a channel that had left the map](bugs/poll-denies-a-channel-that-left.md)
+- [A power cut undid `leftovers drop`](bugs/dropped-leftover-returns.md)
 - [A reader that kept removing and making `inbox/PEER` got files twice](bugs/remade-inbox-doubles-files.md)
 - [A receiver gave a receipt for a batch that it knew it had lost](bugs/receipt-for-batch-known-lost.md)
 - [A receiver on a backup older than the sender's names stayed stopped](bugs/old-backup-sticks-hot-folders.md)
@@ -393,12 +402,14 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A session held its batches for good, and never refused](bugs/refusal-never-proved.md)
 - [A session that left the map hid and stranded its batches](bugs/removed-session-hides-batches.md)
 - [A session was refused because its cheapest copies formed a cycle](bugs/carrier-copies-cycle-refused.md)
-- [A shard on half full disks never returned after a power cut](bugs/half-full-disks-never-return.md)
+- [A session with a tiny reserve delivered only every few seconds](bugs/slow-pace-stalls-a-small-session.md)
 - [A shard that was handed on took its last second of payload out of the statement](bugs/handover-drops-payload.md)
 - [A short vault let go of names that the sender still needed](bugs/short-vault-drops-early-names.md)
 - [A short-lived clone left the original refused, and never `displaced`](bugs/clone-strands-original.md)
 - [A shortage of descriptors in a repair passed for damage](bugs/shortage-spoils-a-repair.md)
 - [A shortage of descriptors was taken for damage](bugs/shortage-taken-for-damage.md)
+- [A silence still counted after its test had been answered](bugs/answered-silence-still-counts.md)
+- [A site that had only very slow disks stopped the group](bugs/slow-site-stops-a-group.md)
 - [A slow `rm -r` of many files passed for a reader](bugs/slow-rm-passes-for-a-reader.md)
 - [A slow member's network cut off a multipart request again and again](bugs/slow-member-cuts-off-multipart.md)
 - [A slow reader's download ended short](bugs/slow-download-is-cut.md)
@@ -442,6 +453,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [After a power loss, `receive` printed hundreds of paths again with no warning](bugs/receive-reprints-after-a-power-loss.md)
 - [After a power loss, one flipped bit dropped a second's accepted batches](bugs/flipped-bit-after-a-power-loss.md)
 - [After a price change, the ledger's own figures were `price_too_high`](bugs/price-change-disputes-ledgers-figures.md)
+- [After a renumbering, a file for several peers counted twice in the spool](bugs/renumbering-counts-shared-bytes-twice.md)
 - [After a restore, lost days passed for days on which the gateway was stopped](bugs/restored-gateway-hides-lost-days.md)
 - [After a snapshot was restored, hot folders sent a file that `fork resolve` dropped](bugs/snapshot-vouches-for-a-dropped-file.md)
 - [After a start over, a coordinator fetched no earlier map from its peer](bugs/no-backfill-after-a-start-over.md)
@@ -469,6 +481,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [An old backup on a read-only disk answered look-ups by name](bugs/read-only-backup-answers-by-name.md)
 - [An old disk gave `accepted_through` for a channel that had left](bugs/old-disk-says-accepted-through.md)
 - [An open fork went on ageing](bugs/fork-ages-while-stopped.md)
+- [An owner kept a session that only another member could carry](bugs/owner-lacks-the-right-relays.md)
 - [An owner on 0.3.3 took a named channel for the unnamed one](bugs/old-owner-ignored-the-channel.md)
 - [An owner that had lost a sender's relays kept its shard for good](bugs/cut-off-owner-waits-for-absent-sender.md)
 - [An owner that had lost its relays kept its shards](bugs/owner-keeps-shard-without-relays.md)
@@ -509,8 +522,10 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Evidence against a thief's relay stopped `incidents export`, and then framed another](bugs/thiefs-relay-frames-a-later-one.md)
 - [Failures on another session's routes closed an honest relay, and gave `422`](bugs/honest-relay-closed-gives-422.md)
 - [Files came twice if the cursor was removed during an outage](bugs/cursor-forgotten-in-outage.md)
+- [Five small faults of the API and `receive`](bugs/more-api-leads.md)
 - [Folders from a backup older than retention never got another batch](bugs/restored-folders-stick-at-410.md)
 - [Frequent restarts stopped the retention clock](bugs/restarts-stop-retention-clock.md)
+- [Full and failed members misjudged or misnamed themselves](bugs/full-and-failed-members.md)
 - [Going back to 0.2.0 stranded files in `sending/`](bugs/way-back-strands-files.md)
 - [Held files that the bank had removed were held again](bugs/held-files-held-again.md)
 - [Held files that were deleted at once came back for ever](bugs/held-files-came-back-for-ever.md)
@@ -576,6 +591,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Plans far above the optimum on tight maps](bugs/plan-far-above-optimum.md)
 - [Read files came again if their emptied folder was tidied away](bugs/tidy-doubles-read-files.md)
 - [Relays that spoil some answers could put off a refusal for ever](bugs/flippers-put-off-the-refusal.md)
+- [Relays that started with no network in a key rotation kept batches refused for 2.9 s](bugs/dials-try-keys-slowly.md)
 - [Relays that were only starved were named](bugs/starved-relays-named.md)
 - [Relays that were working off a backlog brought a `422`](bugs/moving-backlog-brings-a-refusal.md)
 - [Removing a member made `bill` fail for that day](bugs/removed-member-fails-bill.md)
@@ -585,6 +601,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Resolving a damaged vault's fork let repeats be delivered twice](bugs/resolved-vault-fork-doubles.md)
 - [Resolving a fork dropped batches that the operator had named](bugs/fork-drops-batch-named-for-resending.md)
 - [Resolving rewound a sound sender to its peer's old backup](bugs/resolve-rewinds-sound-sender.md)
+- [Restored hot folders sent a file again, once the retention of ids was raised](bugs/raised-retention-doubles-a-restored-file.md)
 - [Retired relays were named as suspects, and accused their honest neighbour](bugs/retired-relays-are-named.md)
 - [Rot during a mending replaced the last sound bytes](bugs/rot-during-a-mending.md)
 - [Rotating a coordinator's `key_file` broke its audit log](bugs/coordinators-key-rotation-breaks-its-log.md)
@@ -603,6 +620,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Status raised a false alarm about etcd, and missed a true one](bugs/etcd-alarm-is-wrong.md)
 - [Subtotals in more forms were disputed, or hid an overcharge](bugs/subtotals-in-more-forms.md)
 - [The bystander test failed when the bad bank's own sessions were slow to start](bugs/bystander-test-counts-the-bad-banks-retries.md)
+- [The channels to a peer that was down left the other peers almost no room](bugs/channels-starve-other-peers.md)
 - [The collector took its own look at a file for the bank's, and unread files were lost with their folder](bugs/own-read-loses-unread.md)
 - [The coordinator's memory grew for hours](bugs/coordinator-memory-grows.md)
 - [The dashboard counted a session's past dollars again when it returned to the map](bugs/returned-session-counts-its-past-again.md)
@@ -637,6 +655,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [The upgrade guessed which of the keys that 0.2.0 had withdrawn were stolen](bugs/upgrade-misjudges-old-keys.md)
 - [The upgrade held files that 0.2.0 had never sent](bugs/upgrade-holds-unsent-files.md)
 - [Three requests that were judged wrongly](bugs/small-api-leads.md)
+- [Three ways in which a group stayed weak](bugs/three-stalls-of-a-group.md)
 - [Tidying a hot folder away stopped sending](bugs/removed-folder-stops-sending.md)
 - [Tidying the empty `inbox/PEER` away threw away each download](bugs/tidy-starves-inbox.md)
 - [Two `key new` at once lost a key that was printed](bugs/concurrent-key-new.md)
@@ -701,6 +720,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`send --after` let a file pass, if a pending repeat came before it](bugs/pending-repeat-displaces-after.md)
 - [`send --all --no-wait` waited for a map, and did not say so](bugs/send-all-no-wait-waits-for-a-map.md)
 - [`send --all` at a restored gateway left out a peer, and succeeded](bugs/send-all-leaves-out-a-peer.md)
+- [`send --all` left out a peer, at a member that had missed a map](bugs/old-map-hides-an-outbound-peer.md)
 - [`send --all` sent a file again before a restored gateway had heard its peer](bugs/send-all-outruns-the-peers-word.md)
 - [`send --to` refused a token for just those peers](bugs/send-to-refuses-a-limited-token.md)
 - [`send --wait 0` failed for a stored batch of a session that had left the map](bugs/send-with-no-wait-misses-a-removed-sessions-receipt.md)
