@@ -149,21 +149,26 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 
 - [A fault that could not be avoided held a session on stripes, whatever they cost](bugs/stripes-whatever-they-cost.md)
 - [A follower that stays too slow leaves its shard with two copies (open)](bugs/slow-follower-leaves-two-copies.md)
-- [A gateway that kept being paused never refused a broken cut](bugs/paused-gateway-never-refuses.md)
+- [A gateway that kept being paused never refused a broken cut (partly open)](bugs/paused-gateway-never-refuses.md)
 - [A gateway that stands still for 30 s loses the surplus that its links held (open)](bugs/closed-links-lose-a-gateways-surplus.md)
 - [A group whose disks all have 0 bytes left cannot collect to make room (open)](bugs/full-group-cannot-collect.md)
+- [A hub that is short of a processor is slow to return (open)](bugs/peers-traces-swamp-a-returning-hub.md)
 - [A link that was far narrower than rented lost its connection (partly open)](bugs/narrow-path-loses-its-connection.md)
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
 - [A member that restarted while a site was lost waited for it (partly open)](bugs/restart-while-a-site-is-lost.md)
 - [A process that had not heard of its clone denied a stored batch](bugs/clone-denies-batch.md)
+- [A relay can use up the surplus unseen, with valid combinations (open)](bugs/repeated-combinations-go-unseen.md)
 - [A restored receiver said that a removed session had no batches (partly open)](bugs/old-disk-hides-removed-session.md)
 - [A restored receiver served another chain's batches under their old numbers](bugs/remnant-of-a-left-chain.md)
 - [A sender's restart turned a missed deadline into "on course" (partly open)](bugs/restart-clears-a-missed-deadline.md)
-- [A session paid for a fault long after it had ended](bugs/stripes-outlast-their-fault.md)
+- [A session paid for a fault long after it had ended (partly open)](bugs/stripes-outlast-their-fault.md)
 - [A shard on half full disks never returned after a power cut (partly open)](bugs/half-full-disks-never-return.md)
 - [A starved mesh that lost nothing resent whole windows](bugs/starved-mesh-passes-the-bill.md)
+- [Answers come late after a lag, or from a gateway that seldom runs (open)](bugs/answers-come-late-after-a-lag.md)
 - [Batches were accepted across a broken cut, for a peer that still answered traces](bugs/peer-that-answers-traces-is-taken-for-gone.md)
+- [Busy members took each other for dead](bugs/starved-members-are-taken-for-dead.md)
 - [Honest relays that were very narrow or starved brought a `422`, and were named](bugs/narrow-relays-are-refused-and-named.md)
+- [On btrfs, a power loss put collected files back in the inbox (partly open)](bugs/moves-half-stored-on-btrfs.md)
 - [One relay's false word of a backlog kept a dead neighbour from being named](bugs/false-backlog-hides-a-dead-relay.md)
 - [Open: a sender's old backup forks if its peer keeps no receipts](bugs/old-backup-forks-without-vault.md)
 - [Receipts took over the promised 2 s to resume (partly open)](bugs/receipts-resume-late.md)
@@ -359,6 +364,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A relay that stopped beside dead neighbours hid a broken cut](bugs/stopped-relay-hides-the-cut.md)
 - [A relay with dead neighbours was closed, and a feasible session got `422`](bugs/refused-on-a-guess.md)
 - [A removal was taken though too few members answered, and stopped the shards that still served](bugs/removal-stops-shards.md)
+- [A removed holder's word let an empty disk revive an old term](bugs/removed-holder-revives-a-term.md)
 - [A repeated `send` failed at once after its gateway's restart](bugs/send-repeat-fails-after-restart.md)
 - [A repeated file let a later one overtake an earlier one](bugs/repeated-file-breaks-order.md)
 - [A repeated request got `207` with every part refused](bugs/every-part-refused-with-207.md)
@@ -507,7 +513,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Batches with receipts were lost if the peer was wiped just after a takeover](bugs/leftovers-go-with-a-wiped-peer.md)
 - [Behind a proxy, `send` called a delivered batch refused](bugs/send-says-refused-after-502.md)
 - [Bugs of sessions and links that the work on 0.3.0 had already fixed](bugs/older-session-bugs.md)
-- [Busy members took each other for dead](bugs/starved-members-are-taken-for-dead.md)
 - [Commands exited with 0 when their output was lost](bugs/stdout-write-errors.md)
 - [Commands took their list of peers from a member that was cut off](bugs/clients-stay-with-a-cut-off-member.md)
 - [Commands waited up to 37 s on a silent member](bugs/commands-wait-on-a-silent-member.md)
@@ -560,7 +565,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Nodes stayed cut off from the coordinator after its certificate was renewed](bugs/renewed-certificate.md)
 - [Nothing read an idle copy](bugs/idle-copies-rot-unseen.md)
 - [On a tight disk, a shard's third copy never gave back collected batches](bugs/nudges-hold-back-removals.md)
-- [On btrfs, a power loss put collected files back in the inbox](bugs/moves-half-stored-on-btrfs.md)
 - [On slow links a live bank showed as `peer_down`](bugs/slow-links-show-peer-down.md)
 - [One bad bit in a page of names hid up to 128 sound batches](bugs/damaged-name-hides-sound-bytes.md)
 - [One bad bit on one member destroyed all three copies](bugs/damage-spreads-to-all-copies.md)
@@ -618,6 +622,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Stalls of 2 s gave `422` if they recurred after just over 1 s](bugs/recurring-stalls-refuse.md)
 - [Starved relays in series give `422`, though no stall lasts 2.5 s](bugs/starved-relays-in-series.md)
 - [Status raised a false alarm about etcd, and missed a true one](bugs/etcd-alarm-is-wrong.md)
+- [Steady traffic took 1.2 of the optimum's bytes, though its dollars held](bugs/bytes-pass-the-bill.md)
 - [Subtotals in more forms were disputed, or hid an overcharge](bugs/subtotals-in-more-forms.md)
 - [The bystander test failed when the bad bank's own sessions were slow to start](bugs/bystander-test-counts-the-bad-banks-retries.md)
 - [The channels to a peer that was down left the other peers almost no room](bugs/channels-starve-other-peers.md)
@@ -635,6 +640,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [The key of a bank that had left could not be revoked](bugs/departed-key-cannot-be-revoked.md)
 - [The lab called a surplus thin that a later attacker had thinned](bugs/thin-after-a-later-fault.md)
 - [The lab called batches lost that it had only not read](bugs/lab-calls-unread-batches-lost.md)
+- [The lab held a session to an optimum that used a bad relay which it could avoid](bugs/lab-counts-on-an-avoidable-relay.md)
 - [The lab made a bank's uplinks lossy when it had members](bugs/lab-plays-members-links-out-of-order.md)
 - [The lab reported a broken policy for a route that a liar chose](bugs/lab-blames-a-liars-route.md)
 - [The ledger counted late symbols twice](bugs/top-ups-counted-twice.md)
@@ -666,6 +672,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Two imports at once left a key on a token unreadable](bugs/two-imports-at-once.md)
 - [Two late answers by chance named an honest relay](bugs/chance-silences-name-a-relay.md)
 - [Two mistakes about witnesses in a takeover](bugs/takeover-and-witnesses.md)
+- [Two pauses of a group that were seen once, and did not repeat](bugs/two-unexplained-pauses-of-a-group.md)
 - [Two peers' batches of one name in one folder: one was lost](bugs/two-peers-one-folder.md)
 - [Two restarts left a shard unserved when the disks were over half full](bugs/two-restarts-wedge-half-full-group.md)
 - [Under `--settle`, a growing file was sent in pieces](bugs/slow-look-cuts-settling.md)
