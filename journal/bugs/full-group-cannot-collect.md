@@ -10,3 +10,4 @@
 - **Test:** `FullDisks.AndSoCanAGroupWithNoByteLeft` is expected to fail. It runs a real inbox in a group, on simulated disks that another program fills. The collection succeeds once there is room again, and in three controls: a lone gateway, one full member, and 4 KiB left at the second holder alone.
   A simulated disk lacks the 60 MiB that a gateway holds aside, so it stands for one where those are gone too. The test has no batch under way, and no restart.
 - **Cost:** None.
+- **A lone gateway** shares one cause: with a batch's write under way and the 60 MiB gone, its commits wait behind that write until it has space or is restarted. `DiskFailure.NorNeedItBeRestartedForThatIfAWriteWasUnderWay` is expected to fail.

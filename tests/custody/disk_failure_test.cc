@@ -1,6 +1,7 @@
 #include "custody/recovery/store_check.h"
 #include "custody/two_banks.h"
 #include "store/segments.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -244,6 +245,17 @@ TEST_F(DiskFailure, AGatewayStartsOnAFullDiskAndItsBankCanMakeRoom) {
   beta.disk.lose_power();
   restart(beta);
   EXPECT_EQ(beta->inbox_stats(kAlpha).collected_seq, 1);
+}
+
+/// A simulated disk holds nothing aside, like one whose 60 MiB another program has taken too.
+TEST_F(DiskFailure, NorNeedItBeRestartedForThatIfAWriteWasUnderWay) {
+  put_all({"a"});
+  beta.disk.set_capacity(beta.disk.used_bytes());
+  ASSERT_THAT(put_sized("b", 100'000, 5s), IsNotYet());
+  const custody::Outcome<void> collected = collect(1);
+  known_bug("No space", [&] { EXPECT_TRUE(collected) << collected.error().message; });
+  restart(beta);
+  EXPECT_TRUE(collect(1));
 }
 
 TEST_F(DiskFailure, ALongRefillWaitsForRoomAndDoesNotStopTheStore) {
