@@ -30,6 +30,8 @@
 
 ## Still open
 
+The small hub went from 1.181 to 1.154 over a whole run of 30 s, first plans included. With [bytes weighed](bytes-pass-the-bill.md) and [the links' savings capped](ledger-overcounts-terse-links.md), it is 1.160. So it still breaks the promise.
+
 A session that sends nothing but one batch of 2 kB a second bills 1.19, before packets' headers: `SteadyBill.IsNearTheOptimumForSparseSmallBatches`. No wait of 600 ms finds it company.
 Each of its stripes has about 1,000 bytes. A packet's headers and its acknowledgement add 97 on each link, the sender's signature and the seal 47, and a signed receipt at least 50. That is 1.19 with no header of a frame at all.
 So only a longer wait could keep the promise there, and the wait is promised too.

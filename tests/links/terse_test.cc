@@ -14,8 +14,8 @@ Bytes small_frame(Random& random, uint8_t count) {
   return Writer().raw(route.array<26>()).fixed(count).raw(random.array<100>()).take();
 }
 
-/// Each end sends about ten a second. Gives the IP bytes for each frame of end 1.
-double exchange_small_frames(TwoEnds& link) {
+/// Each end sends half of them. Gives the IP bytes for each frame of end 1.
+double exchange_small_frames(TwoEnds& link, uint64_t most_gap_ms = 100) {
   std::vector<Bytes> sent;
   link.returned.emplace();
   while (sent.size() < 2000) {
@@ -24,7 +24,7 @@ double exchange_small_frames(TwoEnds& link) {
     } else {
       link.end(1).send({sent.emplace_back(small_frame(link.random, sent.size()))});
     }
-    link.run(1ms * link.random.below(100));
+    link.run(1ms * link.random.below(most_gap_ms));
   }
   link.run(3s);
   EXPECT_TRUE(link.drain());
@@ -32,9 +32,11 @@ double exchange_small_frames(TwoEnds& link) {
   return static_cast<double>(link.ways[1].ip_bytes) / static_cast<double>(sent.size());
 }
 
-TEST(TerseLink, BillsLessForASmallFrameAndItsAcknowledgementThanForTheFramesOwnPacket) {
-  TwoEnds link;
-  EXPECT_LT(exchange_small_frames(link), 127 + 40);
+TEST(TerseLink, BillsWhatTheLedgerCountsForSmallFrames) {
+  for (const uint64_t most_gap_ms : {20, 100, 200}) {
+    TwoEnds link(1000, 20ms, true);
+    EXPECT_NEAR(exchange_small_frames(link, most_gap_ms) / wire::ip_bytes(127), 1, 0.02) << most_gap_ms;
+  }
 }
 
 TEST(TerseLink, IsPlainWithANeighbourThatIsNotUpgraded) {
@@ -43,12 +45,12 @@ TEST(TerseLink, IsPlainWithANeighbourThatIsNotUpgraded) {
     EXPECT_NE(datagram.front() & kKindBits, kPiggybackPacket);
     return true;
   };
-  EXPECT_GT(exchange_small_frames(link), 127 + 40);
+  EXPECT_GT(exchange_small_frames(link), 1.05 * wire::ip_bytes(127));
 }
 
 TEST(TerseLink, LosesNothingEitherWayThroughLossDuplicatesAndReordering) {
   for (const double loss : {0.002, 0.05}) {
-    TwoEnds link;
+    TwoEnds link(1000, 20ms, true);
     for (Way& way : link.ways) way = {.loss = loss, .duplicates = 0.1, .reordered = 0.1, .late = 150ms};
     exchange_small_frames(link);
     EXPECT_EQ(link.end(1).share_of_rented_rate(), 1);

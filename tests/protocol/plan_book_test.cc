@@ -20,7 +20,7 @@ class Book : public ::testing::Test {
   Book() { book.review(node.now()); }
 
   Candidate& send(size_t bytes) {
-    Candidate& candidate = book.pick({.bytes = bytes, .generations_so_far = 1584});
+    Candidate& candidate = book.pick({.bytes = bytes, .generations_so_far = 392});
     book.note_sent(candidate, bytes);
     return candidate;
   }

@@ -135,7 +135,9 @@ void Connection::send(wire::Frame frame) {
       out_.frames() > (terms_.peer_window_bytes + kMostBytesPastRoom) / kFrameRecordBytes) {
     return end("it stopped reading");
   }
-  if (terms_.is_terse) heads_out_.abridge(frame);
+  const bool saves = thrift_.may_save(out_.unsent_bytes());
+  thrift_.on_frame_sent(frame.size());
+  if (terms_.is_terse) heads_out_.abridge(frame, saves);
   out_.push(std::move(frame));
 }
 
@@ -333,7 +335,7 @@ Datagrams Connection::make_repair(const SendWindow::Repair& repair, const Buffer
 Datagrams Connection::make_fresh(const Buffer& room, Instant now) {
   Range range{out_.next(), out_.next() + sendable_bytes()};
   const uint8_t prompt = prompt_flag(now);
-  const bool is_light = terms_.is_terse && prompt == 0 && !mtu_.in_doubt();
+  const bool is_light = terms_.is_terse && prompt == 0 && !mtu_.in_doubt() && thrift_.may_save(out_.unsent_bytes());
   Datagrams made = is_light && may_piggyback(now) ? make_piggyback(range, now)
                                                   : make_train(range, prompt, mtu_.in_doubt(), room, now);
   count_sent(made, now);
@@ -377,6 +379,7 @@ size_t Connection::count_sent(const Datagrams& datagrams, Instant now) {
   }
   pacer_.spend(now, static_cast<double>(bytes));
   sent_bytes_ += bytes;
+  thrift_.on_ip_bytes(bytes, out_.unsent_bytes() > bytes);
   account_.sent_ip_bytes += bytes;
   return bytes;
 }

@@ -10,6 +10,7 @@
 #include "link/core/receive_window.h"
 #include "link/core/recent_heads.h"
 #include "link/core/send_window.h"
+#include "link/core/thrift.h"
 
 namespace relaymesh::io {
 
@@ -195,6 +196,7 @@ class Connection {
   ReceiveWindow in_;
   RecentHeads heads_out_;
   RecentHeads heads_in_;
+  Thrift thrift_;
   RoundTrip round_trip_;
   PathMeter meter_;
   RateControl rate_;

@@ -36,6 +36,7 @@ Buffer Connection::take_frame() {
   if (terms_.is_terse && !frame.empty()) {
     frame = ending_ && ending_->malformed ? Buffer() : heads_in_.restore(frame);
     if (frame.empty()) end("a frame is wrongly abridged", true);
+    thrift_.on_frame_taken();
   }
   // The sender may be waiting for this room.
   if (in_.backlog_bytes() + terms_.buffer_bytes / 8 < reported_backlog_bytes_) ack_at_ = {};

@@ -71,11 +71,11 @@ uint8_t RecentHeads::slot_most_like(const Head& head) const {
   return static_cast<uint8_t>(best);
 }
 
-void RecentHeads::abridge(wire::Frame& frame) {
+void RecentHeads::abridge(wire::Frame& frame, bool saves) {
   if (frame.size() > kLongestRememberedBytes) return void(frame.head.insert(frame.head.begin(), kMostAddedBytes, 0));
   const Head head = head_of(frame.head, frame.body.view());
   const uint8_t slot = slot_most_like(head);
-  const size_t covered = std::min(frame.head.size(), head.size());
+  const size_t covered = saves ? std::min(frame.head.size(), head.size()) : 0;
   const Bytes masks = masks_of(ByteView(head).first(covered), head_in(slot));
   Writer out;
   out.fixed(slot).raw(masks);

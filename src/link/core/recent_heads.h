@@ -15,7 +15,8 @@ class RecentHeads {
   /// What a frame grows by if it repeats nothing.
   static constexpr size_t kMostAddedBytes = 2;
 
-  void abridge(wire::Frame& frame);
+  /// Unless it `saves`, it leaves nothing out.
+  void abridge(wire::Frame& frame, bool saves = true);
   /// Takes any bytes. Empty if they are malformed.
   Buffer restore(const Buffer& abridged);
 
