@@ -5,4 +5,5 @@
 - **Cause:** Any channel's progress counted for the session's whole backlog.
 - **Fix:** A status says which channels something of their own holds. Such a one has only its own receipts for progress. A channel that merely waits its turn behind a large batch is not stuck.
 - **Test:** `OverviewTest.AChannelThatMovesHidesNoneThatIsHeld`. It needs the new field, so only the tester's script was seen to fail.
-- **A second tester (a model)** hid it again for 20 s by a restart. A channel that was held then stays so until its next receipt, at worst while one large batch crosses: `OverviewTest.NorWhileARestartedGatewayHasYetToLearnThat`.
+- **A second tester (a model)** hid it again for 20 s by a restart. A channel that was held then is presumed so until its next receipt: `OverviewTest.NorWhileARestartedGatewayHasYetToLearnThat`.
+- **Another tester (a model)** then saw "blocked" for all of a large batch that moved. The presumption now ends after 20 s, for which it may still err on the safe side.

@@ -7,3 +7,4 @@
 - **Test:** `QuorumTest.ThePresentFileStopsAReplacedKeyThoughItCoversTheFounders`. The seeded model had missed it, since its readers have no former quorums.
 - **A rule that was not taken:** To disregard every handover up to the highest `until`. A generous one, written by hand, would have locked the nodes out of the next true handover.
 - **A second tester (a model)** showed that a node which had missed the handover no longer started on its own map. A former quorum now counts for that one: `QuorumTest.ANodeThatMissedAHandoverStartsOnItsOwnMapWithThePresentFile`.
+- **Another tester (a model)** found two holes in that. `keys.map` was still dropped, with its revocations. And the present keys counted as seen, so they could not undo a thief's map. The next two tests there show both.

@@ -6,3 +6,4 @@
 - **Fix:** The coordinator keeps a page of another map. `bill` counts it as unverified, and names the bytes that crossed nodes which the map lacks.
 - **Test:** `BillTest.CountsWhatItCanOfAPageUnderAThiefsMap`.
 - **The tester's script still fails,** since it wants status 0. The bill now has the 63 MB, but lacks 8 kB of probes toward the thief's bank, and says so.
+- **Another tester (a model)** showed that a bank which gets the thief's place gets those unverified bytes too, and a gap for the thief's own pages. That is open, since a page names only places. One could also carry a fingerprint of the names, as an accusation does. `BillTest.AndGivesNoneOfItToTheBankThatHasThatPlaceNow` is expected to fail.

@@ -7,3 +7,4 @@
 - **Test:** `BillTest.AlsoIfTheVersionBetweenWasNeverPublished` and `LacksNoDayBeforeABankJoinedUnlessALostMapWasInUse`.
 - **A wrong guess:** That the earlier map then stands until the later. An older test showed that a revocation in between must end its bank's days.
 - **A second tester (a model)** showed that this fix named a false gap for a bank that had left in a lost map. The earlier map now ends where a page first names a lost one: `BillTest.NorAnyAfterItLeftInALostMap`.
+- **Another tester (a model)** showed the opposite, which is still open: banks that left only after the lost map, and had no other peer, are not missed. Without that map the two look the same. `BillTest.LacksABankThatLeftOnlyAfterALostMap` is expected to fail.

@@ -39,10 +39,12 @@ Charge& Charge::operator+=(const Charge& other) {
 }
 
 std::optional<BillKey> Bill::key_of(const CheckedPage& checked, const node::BilledLink& link) const {
-  if (carrier_ && link.carrier != *carrier_) return std::nullopt;
+  // An earlier release signed names as they were pasted.
+  const std::string carrier = network::with_plain_spaces(link.carrier);
+  if (carrier_ && carrier != *carrier_) return std::nullopt;
   const auto name = [&](bool shown, NodeId node) { return shown ? map_.network.node(node).name : ""; };
   return BillKey{grouping_.day ? node::to_text(checked.page.day) : "",
-                 grouping_.carrier ? link.carrier : "",
+                 grouping_.carrier ? carrier : "",
                  name(grouping_.link, link.from),
                  name(grouping_.link, link.to),
                  name(grouping_.bank, checked.bank),
@@ -75,7 +77,7 @@ const std::optional<planner::Plan>& Bill::three_copies(const network::Map& map, 
 
 Status Bill::check_carrier() const {
   std::set<std::string> carriers;
-  for (const network::Node& node : map_.network.nodes()) carriers.insert(node.carrier);
+  for (const network::Node& node : map_.network.nodes()) carriers.insert(network::with_plain_spaces(node.carrier));
   if (!carrier_ || !rows_.empty() || carriers.contains(*carrier_)) return {};
   carriers.erase("");
   return fail("there is no carrier '{}'; the map has {:.500}", *carrier_, fmt::format("{}", fmt::join(carriers, ", ")));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "admin/ledger.h"
+#include "network/spaces.h"
 #include "planner/baselines.h"
 
 namespace relaymesh::admin {
@@ -58,7 +59,9 @@ class Bill {
  public:
   /// With a `carrier`, only that carrier's links count. The newest map and those of the pages outlive the bill.
   Bill(const network::Map& map, Grouping grouping, std::optional<std::string> carrier)
-      : map_(map), grouping_(grouping), carrier_(std::move(carrier)) {}
+      : map_(map), grouping_(grouping), carrier_(std::move(carrier)) {
+    if (carrier_) carrier_ = network::with_plain_spaces(*carrier_);
+  }
 
   void add(const CheckedPage& checked);
   /// Only a statement needs this.

@@ -8,7 +8,7 @@ std::string commits_csv(const network::Network& network, const Bill& by_carrier,
   network::TableWriter table(
       {"carrier", "commit_dollars", "used_dollars", "forecast_dollars", "unused_commit_dollars", "payable_dollars"});
   for (const network::Contract& contract : network.contracts()) {
-    const auto row = by_carrier.rows().find({.carrier = contract.carrier});
+    const auto row = by_carrier.rows().find({.carrier = network::with_plain_spaces(contract.carrier)});
     const double used = row != by_carrier.rows().end() ? row->second.on_the_wire.dollars : 0;
     const double forecast = month_so_far > 0 ? used / month_so_far : 0;
     const double commit = contract.commit_dollars_per_month;

@@ -6,7 +6,6 @@
 #include "base/codec.h"
 #include "http/http.h"
 #include "network/signed_map.h"
-#include "network/spaces.h"
 #include "node/messages.h"
 #include "planner/billing.h"
 
@@ -56,8 +55,6 @@ Status reprice(node::LedgerPage& page, const network::Network& newest, const net
     const network::Link link = id ? network.link(*id) : network::Link{claimed.from, claimed.to};
     node::BilledLink terms = claimed;
     if (map != nullptr) terms = {link.from, link.to, link.price_per_gb, carrier_of(network, link), claimed.peer};
-    // An earlier release signed names as they were pasted.
-    terms.carrier = network::with_plain_spaces(terms.carrier);
     const double most_bytes = 2 * std::max(link.capacity_mbps, kLeastCapacityMbps) * planner::kGbPerHourPerMbps * 24e9;
     node::ByteCounts& sum = lines[terms];
     const auto too_many = [&](uint64_t before, uint64_t more) {

@@ -9,6 +9,7 @@ namespace {
 constexpr double kRateMemorySeconds = 4;
 constexpr double kPaceMemorySeconds = 10;
 constexpr double kLeastBusySeconds = 1;
+constexpr Duration kLearningOfAHoldTakes = 20s;
 
 double share_kept(double seconds) { return std::exp(-seconds / to_seconds(WatchedSession::kCostMemory)); }
 
@@ -47,8 +48,9 @@ void WatchedSession::follow(node::SessionStatus status, const SessionTotals& ear
 
   if (restarted) {
     ahead_of_receipts_ = 0;
-    for (const node::PendingBatches& pending : status_.pending)
-      channels_[pending.channel].was_held_at_restart |= pending.is_held;
+    for (const node::PendingBatches& pending : status_.pending) {
+      if (pending.is_held) channels_[pending.channel].presumed_held_until = now + kLearningOfAHoldTakes;
+    }
   }
   const double moved = count_progress(stores_nothing ? 0 : delivered, acknowledged);
   bytes_per_second_ = std::lerp(moved / seconds, bytes_per_second_, std::exp(-seconds / kRateMemorySeconds));
@@ -80,8 +82,8 @@ void WatchedSession::follow_channels() {
     Channel& channel = channels_.try_emplace(pending.channel, Channel{.held_since = heard_}).first->second;
     oldest_pending_since_ = std::min(oldest_pending_since_, channel.age.look(pending, heard_));
     const bool got_receipts = std::exchange(channel.receipted_seq, pending.receipted_seq) != pending.receipted_seq;
-    if (got_receipts) channel.was_held_at_restart = false;
-    if (got_receipts || (!pending.is_held && !channel.was_held_at_restart)) channel.held_since = heard_;
+    if (got_receipts) channel.presumed_held_until = {};
+    if (got_receipts || (!pending.is_held && heard_ >= channel.presumed_held_until)) channel.held_since = heard_;
     held_since_ = std::min(held_since_, channel.held_since);
   }
 }

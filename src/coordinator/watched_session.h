@@ -63,8 +63,8 @@ class WatchedSession {
     node::BacklogAge age;
     uint64_t receipted_seq = 0;
     Instant held_since;  ///< With no receipt.
-    /// The new process takes some time to learn that.
-    bool was_held_at_restart = false;
+    /// A new process takes some time to learn that it is held.
+    Instant presumed_held_until;
   };
 
   /// Returns the bytes that moved, each counted once, whether the transport or a receipt tells of it first.

@@ -61,7 +61,6 @@ auto in_file(const std::filesystem::path& path) {
   return [path](const Error& error) { return Error{fmt::format("{}: {}", path.string(), error.message)}; };
 }
 
-/// A former quorum's word is enough for a map that the role has already taken.
 enum class Source : uint8_t { kOffered, kKept };
 
 Result<SignedMap> open_map(const MapSettings& settings, const KnownMaps& known, Buffer bytes, std::string_view holder,
@@ -70,6 +69,11 @@ Result<SignedMap> open_map(const MapSettings& settings, const KnownMaps& known, 
   RM_ASSIGN(network::Map map,
             network::verify_map(bytes.view(), source == Source::kKept ? operator_keys : operator_keys.for_new_maps()));
   map.operator_keys = operator_keys;
+  if (source == Source::kKept && !network::check_authority(map, operator_keys.for_new_maps())) {
+    // As when it was taken, or the present keys would count as seen, and could not undo a thief's map.
+    const auto vouches = [&](const auto& former) { return former.quorum.is_met_by(map.approvals); };
+    map.operator_keys = {std::ranges::find_if(operator_keys.former, vouches)->quorum};
+  }
   RM_TRY(check_holder(map, holder));
   if (!holder.empty() && map.wire_version != 0 &&
       (map.wire_version < wire::kOldestVersion || map.wire_version > wire::kVersion)) {
@@ -131,6 +135,11 @@ Result<SignedMap> accept_map(const MapSettings& settings, const network::MapPtr&
 Result<SignedMap> accept_map(const MapSettings& settings, const KnownMaps& known, Buffer bytes,
                              std::string_view holder) {
   return open_map(settings, known, std::move(bytes), holder, Source::kOffered);
+}
+
+Result<SignedMap> accept_kept_map(const MapSettings& settings, const KnownMaps& known, Buffer bytes,
+                                  std::string_view holder) {
+  return open_map(settings, known, std::move(bytes), holder, Source::kKept);
 }
 
 Result<SignedMap> newer_map_file(const MapSettings& settings, const KnownMaps& known, std::string_view holder) {

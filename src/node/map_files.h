@@ -47,6 +47,9 @@ Result<SignedMap> accept_map(const MapSettings& settings, const network::MapPtr&
                              std::string_view holder = {});
 Result<SignedMap> accept_map(const MapSettings& settings, const KnownMaps& known, Buffer bytes,
                              std::string_view holder);
+/// For one that the role has taken before, so that a former quorum's word is enough.
+Result<SignedMap> accept_kept_map(const MapSettings& settings, const KnownMaps& known, Buffer bytes,
+                                  std::string_view holder);
 
 /// `map_file`, if it may follow. A null map if there is no such setting, or the file is older or the same.
 Result<SignedMap> newer_map_file(const MapSettings& settings, const KnownMaps& known, std::string_view holder = {});

@@ -80,13 +80,16 @@ Result<SignedMap> first_map(const NodeSettings& settings, const Keys& keys) {
 }
 
 /// Keys from a map that is later than the current one, and could follow it.
-Result<SignedMap> accept_keys(const NodeSettings& settings, const KnownMaps& known, Buffer bytes) {
-  const network::MapPtr& view = known.current;
-  RM_ASSIGN(SignedMap later, accept_map(settings, known, std::move(bytes), settings.name));
+Result<SignedMap> later_keys_of(const network::MapPtr& view, Result<SignedMap> accepted) {
+  RM_ASSIGN(SignedMap later, std::move(accepted));
   if (later.map->version <= view->version || !network::keeps_places(*view, *later.map))
     return fail("version {} of the map does not follow version {}", later.map->version, view->version);
   later.bytes = network::MapViews(later.map, later.bytes).joined(network::kOutsider);
   return later;
+}
+
+Result<SignedMap> accept_keys(const NodeSettings& settings, const KnownMaps& known, Buffer bytes) {
+  return later_keys_of(known.current, accept_map(settings, known, std::move(bytes), settings.name));
 }
 
 network::Credentials credentials_for(const network::Map& map, NodeId self, const Keys& keys) {
@@ -291,7 +294,7 @@ class Member final : public Membership {
     keys_version_ = view_->version;
     const SignedMap before{std::exchange(later_map_, nullptr), std::exchange(later_keys_, {})};
     if (before.bytes.empty()) return;
-    Result<SignedMap> later = accept_keys(settings_, {view_}, before.bytes);
+    Result<SignedMap> later = later_keys_of(view_, accept_kept_map(settings_, {view_}, before.bytes, settings_.name));
     // A file that cannot be read withdraws nobody.
     if (before.map && before.map->version > view_->version && !read_operator_keys(settings_.operator_key_file) &&
         before.map->enrolments.size() >= view_->enrolments.size()) {

@@ -94,6 +94,37 @@ TEST_F(BillTest, CountsWhatItCanOfAPageUnderAThiefsMap) {
   EXPECT_THAT(findings.lacks, ElementsAre(HasSubstr("7 bytes of 2027-01-31 are left out")));
 }
 
+TEST_F(BillTest, AndGivesNoneOfItToTheBankThatHasThatPlaceNow) {
+  node::LedgerPage counts = page();
+  counts.map_root = crypto::Digest{1};
+  counts.lines = {{{kEast, kOak, 0.01, "oak", kWest}, {kGb}}};
+  post(kEast, counts);
+  const std::string csv = bill({.bank = true, .peer = true})->csv();
+  known_bug("east,west,", [&] { EXPECT_THAT(csv, ::testing::Not(HasSubstr("east,west,"))); });
+}
+
+TEST_F(BillTest, ACarrierThatWasSignedAsPastedIsFoundByEitherSpelling) {
+  network::Map pasted = map(1);
+  std::vector<network::Node> nodes = pasted.network.nodes();
+  nodes[index(kOak)].carrier = "Big\u00a0Oak";
+  pasted.network = network::Network(nodes, pasted.network.links(), pasted.network.sessions());
+  publish(pasted);
+  for (const char* name : {"Big\u00a0Oak", "Big Oak"})
+    EXPECT_THAT(bill({.carrier = true}, name)->csv(), HasSubstr("Big Oak,50000000000,"));
+}
+
+TEST_F(BillTest, LacksABankThatLeftOnlyAfterALostMap) {
+  network::Map later = map(3);
+  later.signed_at = day + days(1);
+  later.enrolments[0] = {};
+  publish(later);
+  node::LedgerPage under_a_lost_map = page();
+  under_a_lost_map.day = period.first;
+  under_a_lost_map.map_version = 2;
+  post(kWest, under_a_lost_map);
+  known_bug("no gap", [&] { EXPECT_THAT(lacks(), ::testing::Contains(HasSubstr("east: "))) << "no gap"; });
+}
+
 TEST_F(BillTest, NotesABankThatKeepsToAnOldMapsPrices) {
   post(kEast, page());
   network::Map dearer = map(2, 0.5);

@@ -238,6 +238,8 @@ TEST_F(OverviewTest, NorWhileARestartedGatewayHasYetToLearnThat) {
     watched.follow(session, {}, now + after, after == 2s, false, {});
   }
   EXPECT_EQ(watched.stalled_for(), 12s);
+  watched.follow(session, {}, now + 22s, false, false, {});
+  EXPECT_EQ(watched.stalled_for(), 0s);
 }
 
 TEST_F(OverviewTest, BatchesFromBetweenTwoReportsKeepTheGatewaysDates) {

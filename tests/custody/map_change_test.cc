@@ -1,4 +1,5 @@
 #include "custody/two_banks.h"
+#include "gateway/stores.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -132,6 +133,14 @@ TEST_F(MapChange, ABankThatReturnedAndRotatedUnseenIsTheSameFirm) {
   restart(beta);
   connect(10s);
   EXPECT_THAT(receipt("pending"), HasReceipt(2));
+}
+
+TEST_F(MapChange, AShardListsNoPeerWhoseNameHasGoneToAnothersPlace) {
+  gateway::Stores stores;
+  stores.set(group::shard_of(kAlpha), alpha.custody.get());
+  EXPECT_THAT(stores.outbox_peers(), IsEmpty());
+  stores.add_whole(*alpha.custody);
+  EXPECT_THAT(stores.outbox_peers(), ElementsAre(kBeta));
 }
 
 TEST_F(MapChange, ABankIsTheSameFirmAfterTheOperatorHasUndoneAThiefsMap) {

@@ -269,6 +269,26 @@ TEST_F(QuorumTest, ANodeThatMissedAHandoverStartsOnItsOwnMapWithThePresentFile) 
   EXPECT_EQ(offer(v6), 6);
 }
 
+TEST_F(QuorumTest, AndKeepsTheKeysThatItWasShown) {
+  trust(first.present);
+  start(v2);
+  member->take_keys(kEast, views(v3).joined(kOutsider));
+  std::ignore = write("operator.pub", node::to_text(keys_for_earlier_maps(verify_map(v6, first).value())));
+  start(v2);
+  ASSERT_TRUE(member);
+  EXPECT_EQ(member->keys_version(), 3);
+}
+
+TEST_F(QuorumTest, AndStillLetsANewKeyUndoAThiefsMap) {
+  trust(first.present);
+  const Bytes thiefs = signed_by(map(5), "a");
+  start(thiefs);
+  std::ignore = write("operator.pub", node::to_text(OperatorKeys{quorum("x", 1), {{5, first.present}}}));
+  start(thiefs);
+  ASSERT_TRUE(member);
+  EXPECT_EQ(offer(signed_by(map(2), "x")), 2);
+}
+
 /// Random chains of maps, judged by a model that knows only who really signed what.
 struct QuorumModelTest : QuorumTest {
   struct People {

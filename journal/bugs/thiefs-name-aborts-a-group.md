@@ -1,0 +1,7 @@
+# A group aborted once a name from a thief's map was enrolled in another place
+
+- **Found by:** An independent tester (a model), on the undoing of a thief's map.
+- **How it showed:** Two members of three failed `serves(peer)`, at every start.
+- **Cause:** Books go by name, and shards by place. The old shard listed its book under the new place, which another member served.
+- **Fix:** A shard lists only its own peers. The book of the thief's bank stays on disk, unlisted.
+- **Test:** `MapChange.AShardListsNoPeerWhoseNameHasGoneToAnothersPlace`.
