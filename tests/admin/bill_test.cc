@@ -110,7 +110,7 @@ TEST_F(BillTest, ACarrierThatWasSignedAsPastedIsFoundByEitherSpelling) {
   pasted.network = network::Network(nodes, pasted.network.links(), pasted.network.sessions());
   publish(pasted);
   for (const char* name : {"Big\u00a0Oak", "Big Oak"})
-    EXPECT_THAT(bill({.carrier = true}, name)->csv(), HasSubstr("Big Oak,50000000000,"));
+    EXPECT_THAT(bill({.carrier = true}, name)->csv(), HasSubstr("\"Big Oak\",50000000000,"));
 }
 
 TEST_F(BillTest, LacksABankThatLeftOnlyAfterALostMap) {

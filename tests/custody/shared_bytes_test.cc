@@ -1,6 +1,7 @@
 #include "custody/recovery/export.h"
 #include "custody/two_banks.h"
 #include "store/segments.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -98,6 +99,7 @@ TEST_F(SharedBytes, TheChannelsToAPeerThatIsDownLeaveRoomForEachOtherAndForTheRe
   }
   EXPECT_LE(spooled_bytes(), 900'000);
   EXPECT_TRUE(alpha->begin_upload(kGamma, {.id = "report", .bytes = 75'000}));
+  known_bug("four fifths", [&] { EXPECT_LE(spooled_bytes(), 800'000) << "one session has over four fifths"; });
 }
 
 TEST_F(SharedBytes, ThereAreNoneWhileAnOutdatedMemberMayReadTheStore) {
