@@ -19,8 +19,6 @@ constexpr Duration kLongestSuspension = 2s;
 /// A member that is alive and applies nothing for this long is passed over.
 constexpr Duration kLongestStall = 3s;
 constexpr int kSavesPerAdoption = 8;
-/// One step of a commit can take a second holder as long as two writes of its pledges.
-constexpr Duration kLongestSave = kLongestStall / 2;
 /// A far slower holder leaves the other the time to give it a new stamp twice.
 constexpr int kSavesOfPrecedence = 2 * kSavesPerAdoption;
 constexpr Duration kQuickSave = 250ms;

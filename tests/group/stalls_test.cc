@@ -136,6 +136,38 @@ TEST(Stalls, NoneForLongIfEveryDiskOfASiteTurnsSlowAtOnce) {
   }
 }
 
+/// A second holder there would be as slow, so a move would gain nothing.
+TEST(Stalls, NothingMovesIfASiteIsSlowButCanStillConfirm) {
+  VirtualGroup group(layout("ababw"), 1);
+  settle(group, {1, 2, 3, 4, 5});
+  const VirtualGroup::RegisterValues before = group.register_values;
+  for (const MemberId id : {2, 4}) group.set_disk_delay(id, 1200ms, 1200ms);
+  group.run_traffic(15s);
+  EXPECT_TRUE(group.register_values == before);
+}
+
+TEST(Stalls, NoneForLongIfBothOtherMembersDisksAreVerySlow) {
+  VirtualGroup group(3, 1);
+  settle(group);
+  for (const MemberId id : {2, 3}) group.set_disk_delay(id, 2700ms, 2700ms);
+  group.run_traffic(30s);
+  known_bug("it stops", [&] { EXPECT_TRUE(confirms_within(group, 15s)) << "it stops"; });
+}
+
+TEST(Stalls, NoCopyCountsOnAMemberThatIsNoLongerListed) {
+  VirtualGroup group(4, 1);
+  settle(group, {1, 2, 3, 4});
+  group.kill(4);
+  group.run_traffic(2s);
+  ASSERT_EQ(group.refusal_of_change(1, 3, std::nullopt), "");
+  group.run_traffic(5s);
+  const group::GroupReport report = group.member(1)->report();
+  known_bug("it counts", [&] {
+    EXPECT_LE(report.shards[0].copies, std::ranges::count_if(report.members, &group::MemberReport::answers))
+        << "it counts";
+  });
+}
+
 TEST(Stalls, NoneOverTwoSecondsIfTheOwnerLosesItsLinks) {
   VirtualGroup group(3, 1);
   settle(group);

@@ -52,12 +52,14 @@ bool SlownessWatch::is_outpaced(MemberId member, Duration least) const {
     return other != member && (other == context_.self || context_.heard(other) != nullptr) &&
            health.slowness != Slowness::kDisk && !health.is_full;
   };
-  const bool has_another_site = std::ranges::any_of(context_.listed, [&](MemberId other) {
-    return is_sound(other) && context_.sites.are_apart(member, other) && context_.is_staying(other);
-  });
+  // A site that is less slow still has the second holders, so a move would gain nothing.
+  const bool leaves_site_out =
+      own > kLongestSave && std::ranges::any_of(context_.listed, [&](MemberId other) {
+        return is_sound(other) && context_.sites.are_apart(member, other) && context_.is_staying(other);
+      });
   std::optional<Duration> slowest;
   for (const MemberId other : context_.listed) {
-    if (is_sound(other) && (!has_another_site || context_.sites.are_apart(member, other)))
+    if (is_sound(other) && (!leaves_site_out || context_.sites.are_apart(member, other)))
       slowest = std::max(slowest, std::optional(context_.last_save_of(other)));
   }
   return slowest && own > kSlowerBy * *slowest;
