@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "protocol/drawn_network.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -246,6 +247,18 @@ TEST(RandomAnswers, AreRightAndInTimeWhenRelaysFail) {
 
 TEST(RandomAnswers, RefuseNothingWhenThePeerDiesBesideZRelays) {
   for (const uint64_t seed : seeds_or({36, 131, 199})) Trial(seed).end_with_a_dead_peer();
+}
+
+TEST(RareAnswers, AreRefusalsInTimeForDroppersAfterALag) {
+  const auto run = [] {
+    for (const uint64_t seed : {63025, 64890}) Trial(seed).end_with_failed_relays();
+  };
+  known_bug("a late 422", run, KnownBug::kByChance);
+}
+
+TEST(RareAnswers, AreNoRefusalWhenThePeerDiesBesideADropperAfterALag) {
+  const auto run = [] { Trial(63471).end_with_a_dead_peer(); };
+  known_bug("a wrong refusal", run, KnownBug::kByChance);
 }
 
 }  // namespace
