@@ -48,3 +48,11 @@ Links that lag by 100 to 800 ms billed over 1.15 in 2 of 36 runs on virtual time
 | z = 0, `replay` at one of two uplinks | 1.16, 1.16 | 28 resends. One bad relay is beyond that z, and this one passes half its tests |
 
 The first and last rows may also explain two bills that a tester had seen once each: 1.18 at z = 2 with a kill and a one-way cut, and 1.17 at z = 0 with `replay`. All 20 maps with a kill and a cut passed here.
+
+After the judge was corrected, 97 of 100 new crossings passed, all with faults within z. 31 of them could not avoid every fault, and the three that failed were among those, with z = 2 and three uplinks.
+
+| Faults | Bytes, dollars |
+|---|---|
+| `stall` at a sender's uplink, and `lie` at a receiver's | 1.14, 1.21 |
+| `delay` at a sender's uplink, and `replay` at a receiver's | 1.20, 1.49 |
+| `delay` at a sender's uplink, and a dead cable | 1.11, 1.21 |
