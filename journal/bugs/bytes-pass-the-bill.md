@@ -1,4 +1,4 @@
-# Steady traffic took 1.2 of the optimum's bytes, though its dollars held
+# Steady traffic took 1.2 of the optimum's bytes, though its dollars held (partly open)
 
 - **Found by:** An independent tester (a model), on the transport.
 - **How it showed:** With four uplinks, eight dear cables and batches of 500 kB, `lab run` gave 1.18 in IP bytes and 1.04 in dollars, with no fault.
@@ -13,3 +13,9 @@ One run of `tight` in five had been just over 1.15 in bytes and not in dollars, 
 
 At first the sender weighed generations of any size. That changed the plans of seed 11515 in `RandomAnswers.AreRightAndInTimeWhenRelaysFail`, which then gave one `202` 3.6 s after its cut broke. That answer was not traced.
 Generations of under 15 kB are now left out, since their headers undo the saving.
+
+## Still open
+
+With three uplinks, six cables and one link cut, a second tester (a model) measured 1.17 to 1.18 in bytes, and 1.04 in dollars. Before this fix and that for sparse batches it was 1.14 to 1.15, so this case is worse.
+The likely cause is that a mended plan is weighed against its own rough optimum, which the surcharge on the cut link's ends may already have pushed off an uplink. That was not traced, and no fix was tried.
+`LinkBytes.AndThoughOneLinkIsCut` is expected to fail.

@@ -11,6 +11,7 @@ namespace relaymesh::testing {
 namespace {
 
 constexpr double kPromised = 1.15;
+constexpr double kWithPacketHeaders = 1.03;
 
 /// Each bank has a few cheap uplinks, and dear cables lie between those. So may some cheap routes.
 network::Network crossing(int uplinks, int cheap_routes = 0, int cables = 6) {
@@ -53,7 +54,6 @@ double share_of_optimum(StreamMesh& mesh, const std::set<NodeId>& without, Durat
 }
 
 TEST(LinkBytes, StayNearTheOptimumsThoughFewerLinksWouldCostAsFewDollars) {
-  constexpr double kWithPacketHeaders = 1.03;
   for (const auto& [uplinks, has_fault] : {std::pair{4, false}, {5, false}, {5, true}}) {
     const network::Network network = crossing(uplinks, 0, 2 * uplinks);
     StreamMesh mesh(network, session_on(network, 1));
@@ -65,6 +65,23 @@ TEST(LinkBytes, StayNearTheOptimumsThoughFewerLinksWouldCostAsFewDollars) {
               kPromised)
         << uplinks << has_fault;
   }
+}
+
+TEST(LinkBytes, AndThoughOneLinkIsCut) {
+  const network::Network network = crossing(3);
+  const NodeId uplink = *network.find_node("ua0");
+  const NodeId cable = *network.find_node("w3");
+  StreamMesh mesh(network, session_on(network, 1));
+  mesh.mesh.cut(uplink, cable);
+  share_of_optimum(mesh, {}, 1s);
+  const uint64_t before = mesh.offered_bytes;
+  mesh.billed_bytes = 0;
+  share_of_optimum(mesh, {});
+  const planner::Conditions cut{{}, {*network.find_link(uplink, cable), *network.find_link(cable, uplink)}};
+  const double share = kWithPacketHeaders * static_cast<double>(mesh.billed_bytes) /
+                       static_cast<double>(mesh.offered_bytes - before) /
+                       planner::refine(network, mesh.session, cut).optimum_link_bytes;
+  known_bug("too dear", [&] { EXPECT_LT(share, kPromised) << "too dear"; });
 }
 
 TEST(LastingFault, ADegradedSessionKeepsItsRecodedPlan) {
