@@ -6,4 +6,4 @@
 - **Fix:** A status says which channels something of their own holds. Such a one has only its own receipts for progress. A channel that merely waits its turn behind a large batch is not stuck.
 - **Test:** `OverviewTest.AChannelThatMovesHidesNoneThatIsHeld`. It needs the new field, so only the tester's script was seen to fail.
 - **A second tester (a model)** hid it again for 20 s by a restart. A channel that was held then is presumed so until its next receipt: `OverviewTest.NorWhileARestartedGatewayHasYetToLearnThat`.
-- **Another tester (a model)** then saw "blocked" for all of a large batch that moved. The presumption now ends after 20 s, for which it may still err on the safe side.
+- **Another tester (a model)** then saw "blocked" for all of a large batch that moved. The presumption now ends after 20 s, for which it may still err on the safe side. So that tester's script, which allows 8 s, still fails.

@@ -2,6 +2,7 @@
 
 #include "base/codec_parts.h"
 #include "network/signed_map.h"
+#include "network/spaces.h"
 #include "network/table.h"
 #include "node/report_names.h"
 
@@ -63,6 +64,10 @@ Result<IncidentExport::Earlier*> IncidentExport::earlier(uint64_t version) {
   return &found;
 }
 
+bool IncidentExport::wants(std::string_view carrier) const {
+  return !carrier_ || network::with_plain_spaces(carrier) == network::with_plain_spaces(*carrier_);
+}
+
 Status IncidentExport::add_day(ByteView accusations) {
   for (Reader in(accusations); !in.finished();) {
     const ByteView bytes = in.blob(in.remaining());
@@ -78,9 +83,7 @@ Status IncidentExport::add_day(ByteView accusations) {
       RM_ASSIGN(then, earlier(incident.accusation.map_version));
     }
     const std::string* known = carrier_in(then != nullptr ? then->map.get() : map_.get(), incident);
-    if (carrier_ &&
-        *carrier_ != (known != nullptr ? *known : map_->network.node(incident.accusation.suspect.relay).carrier))
-      continue;
+    if (!wants(known != nullptr ? *known : map_->network.node(incident.accusation.suspect.relay).carrier)) continue;
     accusations_.push_back(to_bytes(bytes));
     if (then == nullptr) continue;
     then->is_needed = true;
@@ -92,7 +95,7 @@ Status IncidentExport::add_day(ByteView accusations) {
 Status IncidentExport::check_carrier() const {
   if (!carrier_) return {};
   const auto has_it = [&](const network::MapPtr& map) {
-    return map && std::ranges::count(map->network.nodes(), *carrier_, &network::Node::carrier) > 0;
+    return map && std::ranges::any_of(map->network.nodes(), [this](const auto& node) { return wants(node.carrier); });
   };
   if (has_it(map_) || std::ranges::any_of(earlier_, [&](const auto& old) { return has_it(old.second.map); })) return {};
   return fail("the map has no carrier spelt '{}'", *carrier_);

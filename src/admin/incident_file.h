@@ -47,6 +47,7 @@ class IncidentExport {
   IncidentExport() = default;
 
   Result<Earlier*> earlier(uint64_t version);
+  [[nodiscard]] bool wants(std::string_view carrier) const;
 
   network::MapPtr map_;
   Buffer view_;

@@ -103,7 +103,7 @@ class GatewayCustody : public Custody {
       if (inbox.receiver().has_left_the_map() && inbox.receiver().may_lack_batches()) doubted.push_back(from);
     }
     for (const auto& [name, channels] : context_.uncollected) {
-      const std::optional<NodeId> peer = channels.empty() ? std::nullopt : context_.map->network.find_node(name);
+      const std::optional<NodeId> peer = channels.empty() ? std::nullopt : find_peer(name);
       if (!peer || is_settled_by_staff(context_, name)) continue;
       for (const auto& [channel, seq] : channels) {
         if (!inboxes_.contains({*peer, channel})) doubted.emplace_back(*peer, channel);
@@ -354,6 +354,11 @@ class GatewayCustody : public Custody {
 
   void open_channel(Side side, const ChannelId& id) { side == Side::kOutbox ? void(outbox(id)) : void(inbox(id)); }
 
+  [[nodiscard]] std::optional<NodeId> find_peer(std::string_view name) const {
+    const std::optional<NodeId> peer = context_.map->network.find_node(name);
+    return peer && context_.options.serves(*peer) ? peer : std::nullopt;
+  }
+
   /// Every channel in the map has its side here, and so has one that has left the map but not the books.
   void open_sessions() {
     const network::Network& network = context_.map->network;
@@ -366,7 +371,7 @@ class GatewayCustody : public Custody {
       for (const std::string& name : session.channels) open_channel(side, {peer, name});
     }
     for (const Book& book : context_.books->all()) {
-      if (const auto peer = network.find_node(book.peer())) open_channel(book.side(), {*peer, book.channel()});
+      if (const auto peer = find_peer(book.peer())) open_channel(book.side(), {*peer, book.channel()});
     }
     context_.receives =
         context_.options.commons || std::ranges::count(network.sessions(), self(), &network::Session::to) > 0;

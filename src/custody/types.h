@@ -62,6 +62,9 @@ struct Options {
   /// Whether a member on 0.3.3 may have to open the store. It then begins no channel and shares no bytes. Call
   /// `set_map` once that ends.
   std::function<bool()> has_outdated_reader = [] { return false; };
+  /// Whether that place is this store's to serve. Books go by name, and a name from a thief's map may return in another
+  /// shard's place.
+  std::function<bool(NodeId)> serves = [](NodeId) { return true; };
 
   [[nodiscard]] Duration names_kept_for() const { return std::max(retention, name_retention); }
 };

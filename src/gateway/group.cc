@@ -159,6 +159,7 @@ Status Group::check_ready() const {
 Status Group::open(group::ShardId shard, Runtime& runtime, store::DiskPtr disk, ByteView briefing) {
   const custody::Briefing first_briefing = std::exchange(shards_[shard].first_briefing, {});
   options_.era = {group::era_at_peers(member_->directory()), member_->directory().era > 0};
+  options_.serves = [shard](NodeId peer) { return group::shard_of(peer) == shard; };
   RM_ASSIGN(shards_[shard].custody,
             custody::Custody::open(runtime, std::move(disk), map_for(shard), membership_.credentials(), options_));
   shards_[shard].custody->take_briefing(briefing.empty() ? first_briefing : custody::decode_briefing(briefing));

@@ -29,11 +29,7 @@ std::vector<custody::Custody*> Stores::all() const {
 
 std::vector<NodeId> Stores::peers(std::vector<NodeId> (custody::Custody::*list)() const) const {
   std::vector<NodeId> peers;
-  for (const custody::Custody* custody : all()) {
-    // Books go by name, and a name from a thief's map may return in another shard's place.
-    std::ranges::copy_if((custody->*list)(), std::back_inserter(peers),
-                         [&](NodeId peer) { return by_shard_[group::shard_of(peer)] == custody; });
-  }
+  for (const custody::Custody* custody : all()) std::ranges::copy((custody->*list)(), std::back_inserter(peers));
   std::ranges::sort(peers);
   return peers;
 }

@@ -26,11 +26,12 @@ std::string with_plain_spaces(std::string_view text) {
     const auto* start = at;
     const utf::code_point point = utf::utf_traits<char>::decode(at, text.end());
     if (is_space(point)) {
-      if (!plain.ends_with(' ')) plain += ' ';
+      if (!plain.empty() && !plain.ends_with(' ')) plain += ' ';
     } else if (!is_unseen(point)) {
       plain.append(start, at);
     }
   }
+  if (plain.ends_with(' ')) plain.pop_back();
   return plain;
 }
 

@@ -72,7 +72,7 @@ Result<SignedMap> open_map(const MapSettings& settings, const KnownMaps& known, 
   if (source == Source::kKept && !network::check_authority(map, operator_keys.for_new_maps())) {
     // As when it was taken, or the present keys would count as seen, and could not undo a thief's map.
     const auto vouches = [&](const auto& former) { return former.quorum.is_met_by(map.approvals); };
-    map.operator_keys = {std::ranges::find_if(operator_keys.former, vouches)->quorum};
+    map.operator_keys.present = std::ranges::find_if(operator_keys.former, vouches)->quorum;
   }
   RM_TRY(check_holder(map, holder));
   if (!holder.empty() && map.wire_version != 0 &&

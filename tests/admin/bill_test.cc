@@ -106,7 +106,7 @@ TEST_F(BillTest, AndGivesNoneOfItToTheBankThatHasThatPlaceNow) {
 TEST_F(BillTest, ACarrierThatWasSignedAsPastedIsFoundByEitherSpelling) {
   network::Map pasted = map(1);
   std::vector<network::Node> nodes = pasted.network.nodes();
-  nodes[index(kOak)].carrier = "Big\u00a0Oak";
+  nodes[index(kOak)].carrier = "Big\u00a0Oak\u202f";
   pasted.network = network::Network(nodes, pasted.network.links(), pasted.network.sessions());
   publish(pasted);
   for (const char* name : {"Big\u00a0Oak", "Big Oak"})

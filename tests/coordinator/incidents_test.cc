@@ -54,6 +54,7 @@ struct IncidentsTest : CoordinatorTest {
 TEST_F(IncidentsTest, EvidenceStaysWithTheCarrierOfItsTime) {
   EXPECT_THAT(evidence("oak"), HasSubstr(",oak-1,oak,east,"));
   EXPECT_THAT(evidence("elm"), AllOf(HasSubstr("carrier"), Not(HasSubstr("oak-1"))));
+  EXPECT_EQ(evidence("oak\u202f"), evidence("oak"));
   EXPECT_EQ(evidence("Oak"), "refused");
 }
 

@@ -1,5 +1,4 @@
 #include "custody/two_banks.h"
-#include "gateway/stores.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -136,11 +135,12 @@ TEST_F(MapChange, ABankThatReturnedAndRotatedUnseenIsTheSameFirm) {
 }
 
 TEST_F(MapChange, AShardListsNoPeerWhoseNameHasGoneToAnothersPlace) {
-  gateway::Stores stores;
-  stores.set(group::shard_of(kAlpha), alpha.custody.get());
-  EXPECT_THAT(stores.outbox_peers(), IsEmpty());
-  stores.add_whole(*alpha.custody);
-  EXPECT_THAT(stores.outbox_peers(), ElementsAre(kBeta));
+  set_sessions({});
+  restart(alpha);
+  EXPECT_THAT(alpha->outbox_peers(), ElementsAre(kBeta));
+  alpha.options.serves = [](NodeId peer) { return peer != kBeta; };
+  restart(alpha);
+  EXPECT_THAT(alpha->outbox_peers(), IsEmpty());
 }
 
 TEST_F(MapChange, ABankIsTheSameFirmAfterTheOperatorHasUndoneAThiefsMap) {

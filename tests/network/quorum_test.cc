@@ -265,6 +265,7 @@ TEST_F(QuorumTest, ANodeThatMissedAHandoverStartsOnItsOwnMapWithThePresentFile) 
   std::ignore = write("operator.pub", node::to_text(keys_for_earlier_maps(verify_map(v6, first).value())));
   start(v3);
   ASSERT_TRUE(member);
+  EXPECT_TRUE(verify_map(v1, member->map()->operator_keys));
   EXPECT_EQ(offer(v4), 3);
   EXPECT_EQ(offer(v6), 6);
 }
