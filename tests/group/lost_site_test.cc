@@ -137,6 +137,15 @@ TEST_F(LostSite, TheRemovalOfItsSuretiesFreesNoHolderEvenAfterARestart) {
   EXPECT_TRUE(serves_after(5s));
 }
 
+TEST_F(LostSite, NoEarlierReleaseOpensAHoldersDiskUntilTheSiteIsBack) {
+  const auto pledges = [&] { return std::string(as_text(group.disk(3).snapshot().at("group"))); };
+  EXPECT_TRUE(pledges().starts_with("relaymesh group 3\n"));
+  cut(kAll, kAll, false);
+  ASSERT_TRUE(group.run_until_whole(kAll));
+  group.run_traffic(300ms);
+  EXPECT_TRUE(pledges().starts_with("relaymesh group 2\n"));
+}
+
 TEST_F(LostSite, BothHoldersMayRestartTogether) {
   for (const MemberId id : {1, 3}) group.kill(id, true);
   for (const MemberId id : {1, 3}) group.start(id);

@@ -43,6 +43,8 @@ namespace {
 constexpr std::string_view kMagic = "relaymesh group 1\n";
 /// So that a release which would ignore the sites, or a takeover, does not start.
 constexpr std::string_view kMagicWithSites = "relaymesh group 2\n";
+/// Nor one that would break a vow.
+constexpr std::string_view kMagicWithVows = "relaymesh group 3\n";
 
 }  // namespace
 
@@ -52,7 +54,7 @@ Result<Pledges> read_pledges(store::Disk& disk) {
   RM_ASSIGN(const Buffer bytes, disk.read_once(kPledgesName, 0, size));
   Reader in(bytes.view());
   const std::string_view magic = as_text(in.raw(kMagic.size()));
-  const bool has_magic = magic == kMagic || magic == kMagicWithSites;
+  const bool has_magic = magic == kMagic || magic == kMagicWithSites || magic == kMagicWithVows;
   const crypto::Digest digest = in.array<32>();
   const Buffer fields = bytes.slice(size - in.remaining());
   auto pledges = has_magic && digest == crypto::sha256(fields.view()) ? decode_fields<Pledges>(fields) : std::nullopt;
@@ -66,7 +68,8 @@ store::DiskStatus write_pledges(store::Disk& disk, const Pledges& pledges) {
   const Bytes fields = encode_fields(pledges);
   const crypto::Digest digest = crypto::sha256(fields);
   RM_ASSIGN(const store::FilePtr file, disk.create(draft));
-  const std::string_view magic = pledges.directory.has_sites() || pledges.directory.era > 0 ? kMagicWithSites : kMagic;
+  std::string_view magic = pledges.directory.has_sites() || pledges.directory.era > 0 ? kMagicWithSites : kMagic;
+  if (!pledges.vows.empty()) magic = kMagicWithVows;
   RM_TRY(file->write(0, std::array{as_bytes(magic), ByteView(digest), ByteView(fields)}));
   RM_TRY(file->sync());
   RM_TRY(disk.rename(draft, kPledgesName));

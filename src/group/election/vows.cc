@@ -9,8 +9,8 @@ VowKeeper::VowKeeper(const Pledges& pledges, ShardId shard) {
 void VowKeeper::review(Context& context, ShardId shard, const Holding& holding, bool has_served) {
   const Pledge& pledge = context.book.pledges.shards[shard];
   const Record& record = pledge.record;
-  std::erase_if(context.book.pledges.vows,
-                [&](const Vow& vow) { return vow.shard == shard && vow.term < record.term; });
+  const auto has_ended = [&](const Vow& vow) { return vow.shard == shard && vow.term < record.term; };
+  if (std::erase_if(context.book.pledges.vows, has_ended) > 0) context.book.save();
   const MemberId other = record.other_holder(context.self);
   if (!record.is_held_by(context.self) || !context.takes_part(other)) return;
   if (vow_for(record) == nullptr) {
