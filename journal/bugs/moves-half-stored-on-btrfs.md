@@ -11,6 +11,5 @@
 ## An importer that starts first
 
 - **Found by:** another independent tester (a model). The importer had moved the second name elsewhere, so the staged file was shown as new.
-- **Fix:** a staged file with a second name that cannot be found is held. Deleting it would lose it if that name were a backup's.
-- **Cost:** the staff must look at it, and the hot folders collect nothing past it until then.
-- **Open:** an importer that deletes the file leaves no trace, and the disk is then the same as if it had never been shown. `CollectorFaults.AHalfStoredMoveDoublesNoFileThatTheImporterTakesFirst` has both cases, and the second is expected to fail. Syncing the whole volume in place of each folder is untried.
+- **A fix that was undone:** a staged file with a second name that could not be found was held. A third tester stopped `receive` and made a backup by hard links, and 298 files that nobody had had were then hidden and collected. That needs no fault, so it was worse. `CollectorFaults.ABackupByHardLinksHidesNoStagedFile` guards it.
+- **Open:** whether the importer moves the file or deletes it, the disk is then the same as if it had never been shown. `CollectorFaults.AHalfStoredMoveDoublesNoFileThatTheImporterTakesFirst` is expected to fail. Untried: syncing the whole volume in place of each folder, and holding such a file only in a later boot.

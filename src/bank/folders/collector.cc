@@ -109,7 +109,7 @@ Status Collector::prepare(std::vector<fs::path>& shown) {
     has_failed_to_save_ = false;
   }
   if (!knows_cursor_) {
-    RM_TRY(staging_.mend_half_moves());
+    staging_.mend_half_moves();
     RM_ASSIGN(cursor_, starting_cursor());
     knows_cursor_ = true;
   }

@@ -77,7 +77,7 @@ Status Staging::discard(const Cursor& cursor) const {
   return {};
 }
 
-Status Staging::mend_half_moves() const {
+void Staging::mend_half_moves() const {
   for (const auto& [from, to] :
        {std::pair(inbox_.own, inbox_.done), {inbox_.own, inbox_.view}, {inbox_.view, inbox_.done}}) {
     if (to.empty()) continue;
@@ -90,19 +90,6 @@ Status Staging::mend_half_moves() const {
       std::ignore = remove_file(announce_ && to == inbox_.view ? moved : file.path);
     }
   }
-  for (const NumberedFile& file : list_numbered(inbox_.own).value_or(std::vector<NumberedFile>())) {
-    std::error_code unknown;
-    if (file.separator != kWhole || fs::hard_link_count(file.path, unknown) < 2 || unknown) continue;
-    // Its other name may also be a backup's, so it is not deleted.
-    const fs::path held = free_path(inbox_.held(), file.path.filename());
-    RM_TRY(make_folder(inbox_.held()));
-    RM_TRY(move_file(file.path, held));
-    io::log_error("file_held",
-                  {{"file", held.string()},
-                   {"reason", "it has a second name, so the bank probably took it just after a loss of power"},
-                   {"action", "import it only if the bank has not had it, and move it out of that folder"}});
-  }
-  return {};
 }
 
 Status Staging::show(std::vector<fs::path>& shown, SeqSet& unshown) const {

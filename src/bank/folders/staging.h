@@ -25,9 +25,8 @@ class Staging {
   [[nodiscard]] Result<bool> has_twin(const Batch& batch, const std::filesystem::path& staged) const;
   /// Removes the drafts, and the files that the cursor has yet to pass.
   Status discard(const Cursor& cursor) const;
-  /// A loss of power can leave a file that was being moved with both its names, as on btrfs. This takes one away, or
-  /// holds the file if the other is not found.
-  Status mend_half_moves() const;
+  /// A loss of power can leave a file that was being moved with both its names, as on btrfs. This takes one away.
+  void mend_half_moves() const;
   /// Shows and announces every staged file, in order. Adds the new files to `shown`, and takes from `unshown`.
   Status show(std::vector<std::filesystem::path>& shown, SeqSet& unshown) const;
 
