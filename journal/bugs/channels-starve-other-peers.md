@@ -6,3 +6,5 @@
 - **Fix:** an eighth of what its session's other channels hold counts against it too. So however many fill, about a tenth is left, in the spool, the inbox and the disk.
 - **Test:** `SharedBytes.TheChannelsToAPeerThatIsDownLeaveRoomForEachOtherAndForTheRest`.
 - **Cost:** beside a full channel, a second gets 8% of the spool in place of 16%. Holding the whole session to four fifths would leave it nothing. The limit on names, and bytes that are shared with another peer, keep the old rule.
+- **Another tester (a model)** showed that this kept the other peers' part even once they had taken it, so an empty channel got `429`. What they hold now counts: `SharedBytes.AnEmptyChannelHasRoomBesideAFullOneThoughAnotherPeerHasTakenItsPart`.
+- **Still open:** the session takes nine tenths, where four fifths were promised. The end of `SharedBytes.TheChannelsToAPeerThatIsDownLeaveRoomForEachOtherAndForTheRest` is expected to fail.

@@ -102,6 +102,16 @@ TEST_F(SharedBytes, TheChannelsToAPeerThatIsDownLeaveRoomForEachOtherAndForTheRe
   known_bug("four fifths", [&] { EXPECT_LE(spooled_bytes(), 800'000) << "one session has over four fifths"; });
 }
 
+TEST_F(SharedBytes, AnEmptyChannelHasRoomBesideAFullOneThoughAnotherPeerHasTakenItsPart) {
+  set_sessions({{.from = kAlpha, .to = kBeta, .channels = {"urgent"}}, {.from = kAlpha, .to = kGamma}});
+  connect();
+  ASSERT_THAT(put_sized("bulk", 790'000), HasReceipt(1));
+  const auto to_gamma = alpha->begin_upload(kGamma, {.id = "report", .bytes = 120'000});
+  ASSERT_TRUE(to_gamma);
+  in_channel = "urgent";
+  EXPECT_TRUE(put_sized("payment", 1, 0s));
+}
+
 TEST_F(SharedBytes, ThereAreNoneWhileAnOutdatedMemberMayReadTheStore) {
   const auto is_outdated = std::make_shared<bool>(true);
   alpha.options.has_outdated_reader = [is_outdated] { return *is_outdated; };

@@ -106,9 +106,12 @@ Lack find_lack(const Context& context, const Book& book, uint64_t bytes, uint64_
   if (is_inbox && used == 0) return bytes <= disk / 5 * 4 ? Lack::kNothing : Lack::kShare;
 
   const bool may_take_all = used == 0 && !spool_is_shared(context);
-  // Half of what those had to leave, or channels that fill in turn would leave the other peers nothing.
-  const uint64_t kept_for_other_peers = held_by_other_channels(context, book) / 8;
+  const uint64_t in_other_channels = held_by_other_channels(context, book);
   const auto fits = [&](uint64_t own, uint64_t all, uint64_t limit) {
+    // Half of what those had to leave, or channels that fill in turn would leave the other peers nothing.
+    const uint64_t part_of_other_peers = in_other_channels / 8;
+    const uint64_t taken_by_them = all - std::min(all, own + in_other_channels);
+    const uint64_t kept_for_other_peers = part_of_other_peers - std::min(part_of_other_peers, taken_by_them);
     return may_take_all ? all + bytes <= limit : Share::leaves_a_fifth(own, all + kept_for_other_peers, bytes, limit);
   };
   const uint64_t on_disk = used + padding(book.padding().used(), book.retained_padding().used());
