@@ -68,10 +68,13 @@ class Receiver {
   }
 
   /// A channel that has left the map is not listed if this disk has nothing in it, though the disk may be an old one.
-  Status check_unlisted_channels() {
-    if (!options_.all || options_.channel || has_named_channels_) return {};
+  /// And one may have begun since the last list. Says whether there is more, which `receive` then takes.
+  Result<bool> check_unlisted_channels() {
+    if (!options_.all || options_.channel || has_named_channels_) return false;
     const Result<boost::json::value> news = client_.get("/v1/inbox?channel=*", "/batches");
-    return !news && client_.gateway_catches_up() ? tl::unexpected(news.error()) : Status();
+    if (!news && client_.gateway_catches_up()) return tl::unexpected(news.error());
+    has_named_channels_ = news && !bank::list_at(*news, "/batches").empty();
+    return has_named_channels_;
   }
 
   /// The faults that hold up single peers.
@@ -228,10 +231,11 @@ Status receive(ReceiveOptions options) {
     const auto left = received > 0 ? 0s : std::chrono::duration_cast<Duration>(deadline - Clock::now());
     RM_ASSIGN(const size_t count, receiver.receive(std::clamp<Duration>(left, 0s, kLongestPoll)));
     received += count;
-    if (count == 0 && (received > 0 || Clock::now() >= deadline)) break;
+    if (count > 0 || (received == 0 && Clock::now() < deadline)) continue;
+    if (!receiver.faults.empty()) return fail("there may be more from {}", receiver.faults.begin()->first.label());
+    RM_ASSIGN(const bool has_more, receiver.check_unlisted_channels());
+    if (!has_more) break;
   }
-  if (!receiver.faults.empty()) return fail("there may be more from {}", receiver.faults.begin()->first.label());
-  RM_TRY(receiver.check_unlisted_channels());
   if (received == 0) fmt::print(stderr, "nothing new from {}\n", options.all ? "any peer" : options.peer);
   return {};
 }

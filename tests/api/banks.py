@@ -181,9 +181,10 @@ class TwoBanks(MeshTest):
     def serve_folders(self, bank: Bank, *options: str) -> "subprocess.Popen[bytes]":
         return self.spawn(bank, "folders", self.files / bank.name, *options)
 
-    def spawn(self, bank: Bank, *words: str | Path, stderr: int = subprocess.DEVNULL) -> "subprocess.Popen[bytes]":
+    def spawn(self, bank: Bank, *words: str | Path, stdout: int = subprocess.DEVNULL,
+              stderr: int = subprocess.DEVNULL) -> "subprocess.Popen[bytes]":
         process = self.enterContext(subprocess.Popen([PROGRAM, *words], env=bank.environment,
-                                                     stdout=subprocess.DEVNULL, stderr=stderr))
+                                                     stdout=stdout, stderr=stderr))
         self.addCleanup(process.kill)
         return process
 

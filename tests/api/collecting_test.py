@@ -132,17 +132,19 @@ class CollectingTest(TwoBanks):
         eventually(lambda: self.b.curl("GET", "/v1/inbox/nobody").outcome == "404 unknown_peer", "it had the map")
         self.assertNotEqual(self.b.curl("GET", "/v1/inbox").json.get("batches"), [], "the poll is empty")
 
-    def test_word_of_a_batch_in_an_unknown_channel_ends_no_doubt(self) -> None:
-        self.send("early", b"1")
-        self.assertEqual(self.b.collect(1).status, 204)
-        self.b.back_up("old")
-
+    def send_in_a_new_channel(self, name: str) -> None:
         def add_channel(operator: Operator) -> None:
             operator.network.set_channels("cards")
 
         self.change_map(add_channel)
-        eventually(lambda: self.a.curl("PUT", "/v1/outbox/bank-b/late?channel=cards", "-T", __file__).status == 200,
+        eventually(lambda: self.a.curl("PUT", f"/v1/outbox/bank-b/{name}?channel=cards", "-T", __file__).status == 200,
                    "it had a receipt")
+
+    def test_word_of_a_batch_in_an_unknown_channel_ends_no_doubt(self) -> None:
+        self.send("early", b"1")
+        self.assertEqual(self.b.collect(1).status, 204)
+        self.b.back_up("old")
+        self.send_in_a_new_channel("late")
         self.change_map(lambda operator: setattr(operator.network, "sessions", [("bank-b", "bank-a", 1, 1)]))
         self.await_session("removed")
         self.b.kill()
@@ -151,6 +153,20 @@ class CollectingTest(TwoBanks):
         eventually(lambda: self.b.curl("GET", "/v1/inbox/nobody").outcome == "404 unknown_peer", "it had the map")
         eventually(lambda: not self.b.session()["catching_up"], "it had met the bank")
         self.assertEqual(self.b.curl("GET", "/v1/inbox?channel=*").outcome, "503 catching_up")
+
+    def test_receiving_from_all_takes_in_a_first_channel_that_begins_meanwhile(self) -> None:
+        self.send("early", b"1")
+        folder = self.files / "all"
+        reading, writing = os.pipe()
+        output = self.enterContext(open(reading, "rb"))
+        # A full pipe holds the command at its first path, when it has listed the channels.
+        os.write(writing, b"\n" * fcntl.fcntl(writing, fcntl.F_GETPIPE_SZ))
+        process = self.spawn(self.b, "receive", "--all", folder, stdout=writing)
+        os.close(writing)
+        eventually((folder / "bank-a" / "000000000001-early").exists, "it had saved the first")
+        self.send_in_a_new_channel("late")
+        self.assertIn(b"bank-a@cards/000000000001-late", output.read().strip())
+        self.assertEqual(process.wait(PATIENCE_S), 0)
 
     def test_a_gateway_that_saw_an_unused_session_leave_answers_a_poll_that_names_it(self) -> None:
         poll = "/v1/inbox?after=bank-a:0"

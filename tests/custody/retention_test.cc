@@ -1,11 +1,33 @@
+#include "custody/books.h"
 #include "custody/room/quota.h"
 #include "custody/two_banks.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
 
 using ::testing::ElementsAre;
 using Code = custody::Refusal::Code;
+
+/// The same books as 0.4.0 stores them: its record of the clock has only the time.
+class EarlierBooks : public store::Journaled {
+ public:
+  explicit EarlierBooks(custody::Books& books) {
+    Writer clock;
+    custody::write_record(clock, custody::RecordKind::kClock,
+                          [&](Writer& fields) { fields.varint(books.clock().count()); });
+    books.copy_clock(custody::Books(std::make_shared<store::Segments>(), std::make_shared<custody::BothTotals>()));
+    records_ = books.snapshot();
+    for (const auto byte : std::move(clock).take()) records_.push_back(byte);
+  }
+
+  Bytes take_changes() override { return {}; }
+  [[nodiscard]] Bytes snapshot() const override { return records_; }
+  [[nodiscard]] uint64_t rough_snapshot_bytes() const override { return records_.size(); }
+
+ private:
+  Bytes records_;
+};
 
 class Retention : public ::testing::Test, public TwoBanks {
  protected:
@@ -29,6 +51,25 @@ TEST_F(Retention, OneThatIsRaisedClaimsNoNameThatHasAlreadyGone) {
   EXPECT_LT(alpha->outbox_stats(kBeta).names_kept_for, 110s);
   time.run_for(1000s);
   EXPECT_EQ(alpha->outbox_stats(kBeta).names_kept_for, 1000s);
+}
+
+TEST_F(Retention, NorIfItIsRaisedWithTheUpgrade) {
+  put_all({"a", "b"});
+  ASSERT_TRUE(collect(2));
+  time.run_for(110s);
+  kill(alpha);
+  {
+    const store::DiskPtr disk = alpha.disk.mount();
+    const auto segments = std::make_shared<store::Segments>();
+    const auto books = custody::Books::load(*disk, segments).value();
+    ASSERT_TRUE(books->survey(*disk));
+    EarlierBooks earlier(*books);
+    ASSERT_TRUE(store::Store::open(time, disk, segments, earlier, [] {}));
+  }
+  use({.retention = 10s, .name_retention = 1000s});
+  ASSERT_FALSE(alpha->knows(kBeta, "a"));
+  known_bug("it claims",
+            [&] { EXPECT_LT(alpha->outbox_stats(kBeta).names_kept_for / 1s, 110) << "it claims the name"; });
 }
 
 TEST_F(Retention, BytesGoOnlyAfterCollectionAndNamesLater) {

@@ -4,6 +4,8 @@
 
 #include <boost/json/serialize.hpp>
 
+#include "support/known_bug.h"
+
 namespace relaymesh::gateway {
 namespace {
 
@@ -31,6 +33,13 @@ TEST(Reports, AndSoIsASessionThatTheFirstMembersOlderMapLacks) {
   const PeersReport newer{"alpha", {{.name = "bravo", .outbound = true, .inbound = true}}, true};
   sum.add(as_received("peers", newer));
   EXPECT_EQ(sum.view(), newer.view());
+}
+
+TEST(Reports, ButNotOneThatOnlyAnotherMembersOlderMapHas) {
+  PeersReport sum{"alpha", {{.name = "bravo", .inbound = true}}, true};
+  const PeersReport older{"alpha", {{.name = "bravo", .outbound = true, .inbound = true}}};
+  sum.add(as_received("peers", older));
+  known_bug("still listed", [&] { EXPECT_FALSE(sum.peers.at(0).outbound) << "it is still listed"; });
 }
 
 TEST(Reports, AnyMembersDiskTroubleShowsAndSessionsAreInOrder) {
