@@ -43,10 +43,8 @@ void Dialler::start_afresh() {
   stop();
   lookup_.reset();
   failures_ = turn_ = unheard_ = 0;
-  if (looked_up_ != commons_.map().enrolment(neighbour_).address) {
-    addresses_.clear();
-    answered_at_home_.reset();
-  }
+  if (looked_up_ != commons_.map().enrolment(neighbour_).address) addresses_.clear();
+  answered_at_home_.reset();
   start_after_backoff();
 }
 

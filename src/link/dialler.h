@@ -38,7 +38,7 @@ class Dialler {
   /// These do nothing if it is disabled, or dialling already.
   void start();
   void start_after_backoff();
-  /// Forgets its failures and what it has looked up.
+  /// Forgets its failures, which source was answered, and the addresses of a name that is no longer the neighbour's.
   void start_afresh();
   /// Refreshes the neighbour's addresses.
   void look_up();

@@ -2,12 +2,58 @@
 
 #include <gtest/gtest.h>
 
+#include "links/link_mesh.h"
+#include "support/known_bug.h"
+
 namespace relaymesh::io {
 namespace {
 
 /// A session must accept batches within 2 s of a repair, and a bank may be the only end that can dial.
 TEST(Dialler, TriesWithinASecondHoweverLongTheOutage) {
   for (uint32_t failures = 0; failures < 200'000; ++failures) ASSERT_LT(dial_backoff(failures), 1s) << failures;
+}
+
+/// Lets the link come up, and then ends it and node B.
+bool link_and_part(LinkMesh& mesh, TestNode& a, std::unique_ptr<TestNode> b) {
+  if (!mesh.until([&] { return a.up[kB] && b->up[kA]; })) return false;
+  b.reset();
+  a.links->close(kB, "for the test");
+  return mesh.until([&] { return !a.up[kB]; });
+}
+
+/// Where the next attempts on B's port come from. It answers none.
+std::vector<SocketAddress> next_callers(LinkMesh& mesh, size_t count) {
+  const auto wall = UdpSocket::listen(address_of(mesh.map.enrolment(kB).address), false).value();
+  std::vector<SocketAddress> callers;
+  EXPECT_TRUE(mesh.until([&] {
+    wall->read([&] { return mesh.loop.now(); },
+               [&](const Arrival&, const Flow& flow) {
+                 if (std::ranges::count(callers, flow.peer) == 0) callers.push_back(flow.peer);
+               });
+    return callers.size() >= count;
+  }));
+  return callers;
+}
+
+TEST(Dialler, LeavesFromTheAddressThatANewMapGivesThoughAnotherWasLastAnswered) {
+  LinkMesh mesh(2);
+  auto b = mesh.start(kB);
+  // It cannot bind this one, so the kernel chooses. Only its own map has it.
+  mesh.map.enrolments[index(kA)].address = "192.0.2.1:7400";
+  const auto a = mesh.start(kA, {}, "0.0.0.0:0");
+  ASSERT_TRUE(link_and_part(mesh, *a, std::move(b)));
+  mesh.map.enrolments[index(kA)].address = "127.0.0.2:7400";
+  mesh.publish(*a, kA);
+  EXPECT_TRUE(next_callers(mesh, 1).at(0).same_host(address_of("127.0.0.2:0")));
+}
+
+TEST(Dialler, TriesTheOtherSourceAtOnceWhenTheOneThatWorkedFallsSilent) {
+  LinkMesh mesh(2);
+  auto b = mesh.start(kB);
+  const auto a = mesh.start(kA, {}, "127.0.0.2:0");
+  ASSERT_TRUE(link_and_part(mesh, *a, std::move(b)));
+  const SocketAddress second_caller = next_callers(mesh, 2).at(1);
+  known_bug("second_caller", [&] { EXPECT_TRUE(second_caller.same_host(address_of("127.0.0.1:0"))); });
 }
 
 }  // namespace
