@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "links/two_ends.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::io {
 namespace {
@@ -48,6 +49,28 @@ TEST(Congestion, NorOnALineThatIsKnownToBeNarrow) {
   link.ways[0].latency = 80ms;
   link.run(5s, 1e5);
   EXPECT_GT(link.carried_mbps(10s), 32);
+}
+
+/// What the worst of six links of 200 Mbit/s carries of 2. Chance decides which of them slow down.
+double least_carried_mbps(double loss, Duration jitter) {
+  double least = 2;
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    TwoEnds link(200, 20ms);
+    link.random = Random::from_seed(seed);
+    link.run(1s);
+    link.ways.fill({.latency = 20ms, .mbps = 200, .loss = loss, .jitter = jitter});
+    least = std::min(least, link.carried_mbps(70s, 2));
+  }
+  return least;
+}
+
+TEST(Congestion, ALinkKeepsUpThroughHighRandomLossOrJitter) {
+  EXPECT_GT(least_carried_mbps(0.08, 0ms), 1.8);
+  EXPECT_GT(least_carried_mbps(0, 20ms), 1.8);
+}
+
+TEST(Congestion, AndThroughBothTogether) {
+  known_bug("least_carried_mbps", [] { EXPECT_GT(least_carried_mbps(0.08, 20ms), 1.8); });
 }
 
 TEST(Congestion, DatagramsThatTakeASlowerPathAreNotLost) {
