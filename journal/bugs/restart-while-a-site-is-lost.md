@@ -1,28 +1,28 @@
-# A member that restarted while a site was lost waited for it (partly open)
+# A member that restarts while a site is lost waits for it (open)
 
-**Found by** reading the rules. With two members and a witness left, any restart of a holder stopped the group until the site returned or the staff took over.
+**Found by** reading the rules. With two members and a witness left, the group stops until the site returns or the staff take over. The test is `Stalls.NoneIfAMemberRestartsWhileASiteIsLost`, which is expected to fail.
 
-**Why it waited.** Members 1 and 3 are one site, 2 and 4 the other, and 5 is the witness. To members 1, 3 and 5, these looked the same:
+**Why it waits.** Members 1 and 3 are one site, 2 and 4 the other, and 5 is the witness. To members 1, 3 and 5, these look the same:
 
 1. Members 2 and 4 are dead, and 3 has restarted on its own disk.
 2. Members 1 and 5 were cut off for a while. Members 2, 3 and 4 went on, and confirmed batches. Member 3 then restarted on an old disk, and etcd went back too.
 
-Both are within what a group must survive. The model, started in the second, denies a batch 16 steps after member 3 stops waiting (`left no-ask_vow`).
+Both are within what a group must survive, and in the second any new term loses batches. `LostSite.AMemberThatHasGoneOnWithItWaitsForItOnAnOldDisk` checks that it waits.
 
-**Fix.** Rule 17 makes the second history impossible. While a site is lost, each holder vows to follow that term only with the vote of a member that is left, and the other holder keeps the vow in memory.
-A restarted member that hears all of those, and finds no later promise, knows that no later term exists. A release that makes no vow is waited for as before.
+**Tried, and undone.** A rule was added to make the second history impossible. While a site was lost, each holder *vowed* to follow that term only with the vote of a *surety*, a member that was left.
+A restarted member that heard all of those, and found no later promise, took part. The model held, but had no removals, takeovers or old releases in those searches.
+Two independent testers (models) then found five faults on real processes:
 
-**Tests.** `Stalls.NoneIfAMemberRestartsWhileASiteIsLost`, `LostSite.*`, and the model's searches with `vows`. On real processes each of the three was killed, stopped and wiped in turn, and a receipt came within 0.6 s of each start.
-`Takeover.ItFreesAMemberThatRestartedWhileASiteWasLost` relied on the bug to have a member to free. It now restarts both holders, and checks the same.
+| Find | Cause |
+|---|---|
+| [A `202` was lost](removed-holder-revives-a-term.md) after a holder was removed and ran on | Its removal freed the other holder from its vow, and no surety heard of that |
+| Once that was mended, a `202` was lost through a holder that went back to 0.4.0. A takeover from a cut-off minority gave the same stale answers, with the batch as a leftover | 0.4.0 skipped the stored vow, and a takeover freed the holder from it. Those that were cut off still vouched for it |
+| With three sites that hold batches, a restarted member still waited | No vow was made while two of them were left |
+| One graceful restart stopped the group, if syncs took 30 ms | The member began to hand on its shards, and ended in the middle of a claim |
+| A restart as soon as every shard was served left the witness waiting | A term served before its vows were made |
 
-**Wrong guesses.**
+**Why it was undone.** The bug is a stall. The rule lost receipts and gave wrong answers where the code before it held, and often did not end the stall. Each mend closed one way out of a vow, but a takeover must stay one.
+It also brought a stall of its own: if a holder and the witness failed while the site was lost, its return was not enough.
+The rule's code, model and tests are gone. No release had it, so no disk has a vow.
 
-- Taking the lost site off the roster. It costs four more terms for each shard. And a site whose disks all go back to such a time would be a majority by itself.
-- The model lets any member claim. With two lost disks it then found a claim that only the witness knew of, and forgot. The product lets only a holder claim, and that search says so (`by_holder`).
-
-**Cost.** If the other holder and the witness both fail while the site is lost, its return is not enough. The shard waits for one of them, or for a takeover, and status says so.
-
-**Still open.** Both holders restart together, or one restarts in the middle of a claim (`LostSite.BothHoldersMayRestartTogether`). Waiting is then the only safe answer.
-In the first, nobody remembers a vow, and one on disk could have gone back with it: that is `no-ask_vow` again. In the second the claim has its vote, and may have gone on with the lost site (`no-none_later`).
-
-Nor is a vow made while two sites that hold batches are left (`LostSites.AMemberMayRestartWhileOneOfThreeThatHoldBatchesIsLost`). Their terms go on when the third returns, so the vow would outlast the loss, and a holder's sureties may then all be in the next site to fail. A fix would end those terms, and have status wait for that. It was not tried.
+**Also considered.** Taking the lost site off the roster. It costs four more terms for each shard. And a site whose disks all go back to such a time would be a majority by itself.

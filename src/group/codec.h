@@ -22,7 +22,6 @@ BOOST_DESCRIBE_STRUCT(Directory, (), (listings))
 BOOST_DESCRIBE_STRUCT(Place, (), (tenure, position))
 BOOST_DESCRIBE_STRUCT(Holding, (), (exists, is_live, stamp, place, is_damaged))
 BOOST_DESCRIBE_STRUCT(Inventory, (), (copies_era, records, holdings))
-BOOST_DESCRIBE_STRUCT(Vow, (), (shard, term, sureties, is_live, others_sureties))
 BOOST_DESCRIBE_STRUCT(Remarks, (), (era, last_era, has_sound_records))
 
 template <typename T>

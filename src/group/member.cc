@@ -453,9 +453,6 @@ class MemberCore final : public Member {
     const Register::Condition shared = context_.shared.condition();
     heartbeat.contacts = {shared.problem.empty(), shared.is_whole, dead_ends_.silent_relays()};
     heartbeat.dead_ends = dead_ends_.shards();
-    for (const auto& shard : shards_) {
-      if (const Vow* vow = shard->vow()) heartbeat.vows.push_back(*vow);
-    }
     return heartbeat;
   }
 

@@ -54,7 +54,6 @@ struct Extensions<Heartbeat> {
   static constexpr uint64_t kContacts = 10;
   static constexpr uint64_t kFenced = 11;
   static constexpr uint64_t kStall = 20;
-  static constexpr uint64_t kVows = 12;
   static constexpr uint64_t kDeadEnds = 13;
   static constexpr uint64_t kFailed = 14;
 
@@ -75,7 +74,6 @@ struct Extensions<Heartbeat> {
     if (heartbeat.contacts) put_extension(out, kContacts, *heartbeat.contacts);
     if (heartbeat.is_fenced) put_extension(out, kFenced, true);
     if (heartbeat.stall > 0s) write_extension(out, kStall, [&](Writer& value) { value.varint(heartbeat.stall / 1ms); });
-    if (!heartbeat.vows.empty()) put_extension(out, kVows, heartbeat.vows);
     if (!heartbeat.dead_ends.empty()) put_extension(out, kDeadEnds, heartbeat.dead_ends);
     if (heartbeat.health.has_failed) put_extension(out, kFailed, true);
   }
@@ -93,7 +91,6 @@ struct Extensions<Heartbeat> {
       if (tag == kContacts) get_extension(value, heartbeat.contacts.emplace());
       if (tag == kFenced) get_extension(value, heartbeat.is_fenced);
       if (tag == kStall) heartbeat.stall = static_cast<int64_t>(std::min<uint64_t>(value.varint(), UINT32_MAX)) * 1ms;
-      if (tag == kVows) get_extension(value, heartbeat.vows);
       if (tag == kDeadEnds) get_extension(value, heartbeat.dead_ends);
       if (tag == kFailed) get_extension(value, heartbeat.health.has_failed);
       if (tag != kPace) return;

@@ -119,15 +119,6 @@ struct Contacts {
   std::vector<NodeId> silent_relays;  ///< Sorted.
 };
 
-/// A holder's word that it will not follow a record without the vote of one of its sureties (rule 17).
-struct Vow {
-  ShardId shard = 0;
-  Term term;
-  Members sureties;
-  bool is_live = false;     ///< This process made it, and has it on disk. Any other only binds the holder.
-  Members others_sureties;  ///< Of the other holder's vow, once it has heard that.
-};
-
 struct Heartbeat {
   static constexpr uint8_t kKind = 1;
   uint64_t boot = 0;
@@ -154,8 +145,7 @@ struct Heartbeat {
   std::optional<Contacts> contacts;  ///< A member of 0.4.0 leaves it out.
   bool is_fenced = false;            ///< As `Host::is_fenced`.
   Duration stall{};                  ///< As `Stalls::own`.
-  std::vector<Vow> vows;
-  std::vector<ShardId> dead_ends;  ///< As `DeadEnds::shards`.
+  std::vector<ShardId> dead_ends;    ///< As `DeadEnds::shards`.
 };
 
 /// Every other message is about one term of one shard.

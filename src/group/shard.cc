@@ -110,10 +110,8 @@ void Shard::tick() {
     has_seen = true;
     context_.book.save();
   }
-  const Stance* owners = stance_of(pledge().record.owner);
-  const bool is_served_there = owners != nullptr && owners->is_serving && owners->record == pledge().record;
-  vows_.review(context_, id_, holding(), record_is_chosen() || is_served_there);
   // An owner that serves without this member stops feeding it, and knows of no copy to release until one is whole.
+  const Stance* owners = stance_of(pledge().record.owner);
   const bool is_spared = owners != nullptr && owners->is_serving && !is_held() && context_.stands_aside(context_.self);
   if (is_spared && context_.health.is_full && replica_.is_being_filled()) replica_.end_feed();
 }
@@ -194,13 +192,6 @@ ShardReport Shard::report() const {
     if (theirs == nullptr || !theirs->holding.counts_for(record)) continue;
     has_a_copy = true;
     if (theirs->holding.is_damaged) continue;
-    const Vow* made = holder == context_.self ? vow() : vow_in(*context_.heard(holder), id_, record);
-    if (made != nullptr && !keeps(made, takes_part)) {
-      return {record, false, 0,
-              fmt::format("it waits for one that ran while a site was lost: start member {}, or stop them and run "
-                          "`relaymesh group take-over`",
-                          fmt::join(made->sureties, " or "))};
-    }
     if (theirs->is_copying) return {record, false, 0, fmt::format("member {} is making a second copy", holder)};
     if (theirs->holding.is_live) return {record, false, 0, holder == context_.self ? problem_ : "a new term is due"};
   }

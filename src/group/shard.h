@@ -1,7 +1,6 @@
 #pragma once
 
 #include "group/election/claim.h"
-#include "group/election/vows.h"
 #include "group/member.h"
 #include "group/replication/repair.h"
 #include "group/replication/replica.h"
@@ -36,7 +35,6 @@ class Shard final : private Claim::Claimant {
 
   void confirm_owner(std::function<void(bool)> done);
   [[nodiscard]] Stance stance() const;
-  [[nodiscard]] const Vow* vow() const override { return vows_.vow_for(pledge().record); }
   [[nodiscard]] std::optional<MemberId> owner() const;
   [[nodiscard]] bool serves_in_touch() const {
     return tenure_ && tenure_->is_open() && tenure_->is_serving() && context_.is_prompt(tenure_->second());
@@ -109,7 +107,6 @@ class Shard final : private Claim::Claimant {
   std::unique_ptr<Repair> repair_;
   Members donors_;         ///< For the repair that is due, or under way.
   Members former_donors_;  ///< Since its copy was last sound.
-  VowKeeper vows_{context_.book.pledges, id_};
   std::vector<MemberId> order_;
   bool is_passed_over_ = false;
   Members stand_ins_;  ///< Followers that are wanted only while another ails or is absent.

@@ -76,7 +76,7 @@ void Shard::review(bool is_calm) {
   if (tenure_) tenure_->let_damage_spread(holding().is_damaged && has_the_last_copy());
   if (tenure_) review_feeds();
   const auto takes_part = [&](MemberId voter) { return context_.takes_part(voter); };
-  const bool has_quorum = is_majority(pledge().record.roster, takes_part) && keeps(vow(), takes_part);
+  const bool has_quorum = is_majority(pledge().record.roster, takes_part);
   // An owner ends no term that none could follow. No calm comes while a member is absent.
   if (tenure_ && tenure_->is_serving() && has_quorum)
     review_term(is_calm || context_.goes_last(context_.self) || is_passed_over_);

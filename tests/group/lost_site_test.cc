@@ -60,31 +60,7 @@ class LostSite : public ::testing::Test {
   SimulatedDisk::Image backup;
 };
 
-TEST_F(LostSite, TheOthersMayRestartOneAtATime) {
-  for (const bool is_planned : {false, true}) {
-    for (const MemberId id : {1, 5, 3}) {
-      if (is_planned) group.member(id)->drain([] {});
-      if (is_planned) group.run_traffic(3s);
-      group.kill(id, !is_planned);
-      group.run_traffic(3s);
-      group.start(id);
-      ASSERT_TRUE(serves_after(2s)) << int{id} << ' ' << is_planned;
-      EXPECT_EQ(group.member(id)->report().waits_for, "");
-    }
-  }
-}
-
-TEST_F(LostSite, EvenOnAnOldOrEmptyDisk) {
-  for (const SimulatedDisk::Image& image : {backup, SimulatedDisk::Image()}) {
-    group.kill(3);
-    group.disk(3).restore(image);
-    group.register_values.clear();
-    group.start(3);
-    ASSERT_TRUE(serves_after(2s));
-  }
-}
-
-TEST_F(LostSite, ButNotOneThatHasGoneOnWithThatSiteMeanwhile) {
+TEST_F(LostSite, AMemberThatHasGoneOnWithItWaitsForItOnAnOldDisk) {
   // The witness votes, and hears no more.
   group.on_sent = [&](MemberId to, const group::Message& message) {
     if (to == 3 && std::holds_alternative<group::Vote>(message)) group.cut(3, 5, true);
@@ -94,74 +70,6 @@ TEST_F(LostSite, ButNotOneThatHasGoneOnWithThatSiteMeanwhile) {
   group.run_traffic(5s);
   group.on_sent = nullptr;
   expect_member_3_to_wait_on_its_old_disk();
-}
-
-TEST_F(LostSite, NoHolderGoesOnWithThatSiteUnseen) {
-  cut({1, 5}, {3}, true);
-  cut({2, 4}, {3}, false);
-  EXPECT_FALSE(serves_after(5s));
-  EXPECT_THAT(group.member(2)->report().shards[0].problem, HasSubstr("start member 1 or 5"));
-  group.kill(3);
-  group.disk(3).restore(backup);
-  group.register_values.clear();
-  cut({1, 5}, {3}, false);
-  cut({2, 4}, {3}, true);
-  group.start(3);
-  EXPECT_TRUE(serves_after(3s));
-}
-
-TEST_F(LostSite, UnlessTheStaffTakeOver) {
-  for (const MemberId id : {1, 5}) group.kill(id);
-  cut(kAll, kAll, false);
-  EXPECT_FALSE(serves_after(3s));
-  EXPECT_EQ(group.refusal_of_takeover(2, {1, 5}), "");
-  EXPECT_TRUE(serves_after(5s));
-}
-
-/// They may still run, and would vouch for its vow to a later disk of that member.
-TEST_F(LostSite, TheRemovalOfItsSuretiesFreesNoHolderEvenAfterARestart) {
-  cut({1, 5}, {3}, true);
-  cut({2, 4}, {3}, false);
-  group.run_traffic(2s);
-  for (const MemberId id : {1, 5}) {
-    ASSERT_EQ(group.refusal_of_change(2, id, std::nullopt), "");
-    EXPECT_FALSE(serves_after(3s));
-  }
-  group.kill(3, true);
-  group.start(3);
-  EXPECT_FALSE(serves_after(3s));
-  EXPECT_EQ(group.member(3)->report().waits_for, "");
-  EXPECT_THAT(group.member(2)->report().shards[0].problem, HasSubstr("take-over"));
-  for (const MemberId id : {1, 5}) group.kill(id);
-  EXPECT_EQ(group.refusal_of_takeover(2, {}), "");
-  EXPECT_TRUE(serves_after(5s));
-}
-
-TEST_F(LostSite, NoEarlierReleaseOpensAHoldersDiskUntilTheSiteIsBack) {
-  const auto pledges = [&] { return std::string(as_text(group.disk(3).snapshot().at("group"))); };
-  EXPECT_TRUE(pledges().starts_with("relaymesh group 3\n"));
-  cut(kAll, kAll, false);
-  ASSERT_TRUE(group.run_until_whole(kAll));
-  group.run_traffic(300ms);
-  EXPECT_TRUE(pledges().starts_with("relaymesh group 2\n"));
-}
-
-TEST_F(LostSite, BothHoldersMayRestartTogether) {
-  for (const MemberId id : {1, 3}) group.kill(id, true);
-  for (const MemberId id : {1, 3}) group.start(id);
-  known_bug("it stops", [&] { EXPECT_TRUE(serves_after(10s)) << "it stops"; });
-  EXPECT_THAT(group.member(3)->report().waits_for, HasSubstr("word from member 2 and 4"));
-}
-
-TEST(LostSites, AMemberMayRestartWhileOneOfThreeThatHoldBatchesIsLost) {
-  VirtualGroup group(layout("ababc"), 1);
-  ASSERT_TRUE(group.run_until_whole(kAll));
-  for (const MemberId id : {2, 4}) group.kill(id, true);
-  group.time.run_for(2s);
-  group.kill(3);
-  group.start(3);
-  group.time.run_for(5s);
-  known_bug("word from member 2 and 4", [&] { EXPECT_EQ(group.member(3)->report().waits_for, ""); });
 }
 
 /// Disks and lines are slow, and the second may come before the group is whole again.

@@ -121,7 +121,7 @@ TEST_P(Takeover, SoDoesOneThatHasLostPowerToo) {
 TEST_P(Takeover, ItFreesAMemberThatRestartedWhileASiteWasLost) {
   for (const MemberId id : {2, 4}) group.kill(id, true);
   ASSERT_TRUE(confirms_at(kSurvivors));
-  restart(kSurvivors);
+  restart({1});
   ASSERT_EQ(group.refusal_of_takeover(5, {2, 4}), "");
   EXPECT_TRUE(confirms_at(kSurvivors));
   expect_all_to_return();

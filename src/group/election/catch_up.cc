@@ -2,8 +2,6 @@
 
 #include <fmt/ranges.h>
 
-#include "group/election/vows.h"
-
 namespace relaymesh::group {
 
 Status catch_up(Context& context, uint64_t boot) {
@@ -42,8 +40,7 @@ Status catch_up(Context& context, uint64_t boot) {
     empty.insert(member);
     awaited.erase(member);
   }
-  if (!awaited.empty() && !vows_rule_out_later_terms(context, merged, told))
-    return fail("word from member {}", fmt::join(awaited, " and "));
+  if (!awaited.empty()) return fail("word from member {}", fmt::join(awaited, " and "));
   // One that is still joining has promised nothing that counts.
   for (const MemberId member : Members(empty)) {
     if (!voters.contains(member)) empty.erase(member);

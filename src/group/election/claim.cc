@@ -1,7 +1,6 @@
 #include "group/election/claim.h"
 
 #include "group/codec.h"
-#include "group/election/vows.h"
 
 namespace relaymesh::group {
 
@@ -122,9 +121,7 @@ void Claim::on_vote(MemberId from, const Vote& vote) {
 
 void Claim::count_votes() {
   const Record last = claimant_.pledge().record;
-  const MemberId other = last.other_holder(context_.self);
-  const auto has_voted = [&](MemberId member) { return votes_.contains(member); };
-  if (!is_majority(last.roster, has_voted) || !keeps(claimant_.vow(), has_voted)) return;
+  if (!is_majority(last.roster, [&](MemberId member) { return votes_.contains(member); })) return;
   // A heartbeat's word on a copy is too old to go on from, so one that is left out would be made afresh.
   const auto is_due = [&](MemberId member) {
     return !votes_.contains(member) && context_.takes_part(member) && context_.is_prompt(member);
@@ -133,6 +130,7 @@ void Claim::count_votes() {
   if (context_.now() - entered_ < kWaitForAnotherSite && awaits_another_site()) return;
   const Holding own = claimant_.holding();
   if (!claimant_.may_follow_record()) return claimant_.on_lost("its copy is out of date");
+  const MemberId other = last.other_holder(context_.self);
   if (!own.is_live && other != 0 && !context_.is_gone(other)) {
     // This disk may be an old one.
     if (!votes_.contains(other)) return;

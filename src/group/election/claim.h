@@ -23,8 +23,6 @@ class Claim {
     [[nodiscard]] virtual Holding holding() const = 0;
     /// It is a holder in the latest record, and its copy counts.
     [[nodiscard]] virtual bool may_follow_record() const = 0;
-    /// For the latest record, or null.
-    [[nodiscard]] virtual const Vow* vow() const = 0;
     /// Takes a later record.
     virtual void learn(const Record& record) = 0;
     /// The votes are in, and its own copy will do. Returns the new record, whose holders then take their copies.

@@ -16,7 +16,6 @@ struct Extensions<Pledges> {
   static constexpr uint64_t kSurvivedEra = 4;
   static constexpr uint64_t kInventory = 5;
   static constexpr uint64_t kNewFormats = 6;
-  static constexpr uint64_t kVows = 7;
 
   static void write(Writer& out, const Pledges& pledges) {
     Extensions<Directory>::write(out, pledges.directory);
@@ -24,7 +23,6 @@ struct Extensions<Pledges> {
     if (pledges.survived_era > 0) put_extension(out, kSurvivedEra, pledges.survived_era);
     put_inventory(out, kInventory, pledges.inventory);
     if (pledges.has_seen_new_formats) put_extension(out, kNewFormats, true);
-    if (!pledges.vows.empty()) put_extension(out, kVows, pledges.vows);
   }
   static void read(Reader& in, Pledges& pledges) {
     read_extensions(in, [&](uint64_t tag, Reader& value) {
@@ -33,7 +31,6 @@ struct Extensions<Pledges> {
       if (tag == kSurvivedEra) get_extension(value, pledges.survived_era);
       if (tag == kInventory) pledges.inventory = get_inventory(value);
       if (tag == kNewFormats) get_extension(value, pledges.has_seen_new_formats);
-      if (tag == kVows) get_extension(value, pledges.vows);
     });
   }
 };
@@ -43,8 +40,6 @@ namespace {
 constexpr std::string_view kMagic = "relaymesh group 1\n";
 /// So that a release which would ignore the sites, or a takeover, does not start.
 constexpr std::string_view kMagicWithSites = "relaymesh group 2\n";
-/// Nor one that would break a vow.
-constexpr std::string_view kMagicWithVows = "relaymesh group 3\n";
 
 }  // namespace
 
@@ -54,7 +49,7 @@ Result<Pledges> read_pledges(store::Disk& disk) {
   RM_ASSIGN(const Buffer bytes, disk.read_once(kPledgesName, 0, size));
   Reader in(bytes.view());
   const std::string_view magic = as_text(in.raw(kMagic.size()));
-  const bool has_magic = magic == kMagic || magic == kMagicWithSites || magic == kMagicWithVows;
+  const bool has_magic = magic == kMagic || magic == kMagicWithSites;
   const crypto::Digest digest = in.array<32>();
   const Buffer fields = bytes.slice(size - in.remaining());
   auto pledges = has_magic && digest == crypto::sha256(fields.view()) ? decode_fields<Pledges>(fields) : std::nullopt;
@@ -68,8 +63,7 @@ store::DiskStatus write_pledges(store::Disk& disk, const Pledges& pledges) {
   const Bytes fields = encode_fields(pledges);
   const crypto::Digest digest = crypto::sha256(fields);
   RM_ASSIGN(const store::FilePtr file, disk.create(draft));
-  std::string_view magic = pledges.directory.has_sites() || pledges.directory.era > 0 ? kMagicWithSites : kMagic;
-  if (!pledges.vows.empty()) magic = kMagicWithVows;
+  const std::string_view magic = pledges.directory.has_sites() || pledges.directory.era > 0 ? kMagicWithSites : kMagic;
   RM_TRY(file->write(0, std::array{as_bytes(magic), ByteView(digest), ByteView(fields)}));
   RM_TRY(file->sync());
   RM_TRY(disk.rename(draft, kPledgesName));

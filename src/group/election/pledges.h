@@ -25,7 +25,6 @@ struct Pledges {
   std::optional<Inventory> inventory;
   /// It has owned a store that 0.3.3 could not open.
   bool has_seen_new_formats = false;
-  std::vector<Vow> vows;  ///< None is live.
 
   [[nodiscard]] uint64_t inventory_era() const { return inventory && inventory->remarks ? inventory->remarks->era : 0; }
   /// It has never caught up, or has lost its disk since.

@@ -4,7 +4,6 @@
 
 #include "group/election/fitness.h"
 #include "group/election/sites.h"
-#include "group/election/vows.h"
 
 namespace relaymesh::group {
 namespace {
@@ -37,7 +36,6 @@ bool can_change_owner(const Directory& directory, const Census& census, ShardId 
     if (!takes_part(holder)) return false;
     const Holding& holding = census.present.at(holder).shards[shard].holding;
     const MemberId other = record.other_holder(holder);
-    if (!keeps(vow_in(census.present.at(holder), shard, record), takes_part)) return false;
     return holding.counts_for(record) && (holding.is_live || takes_part(other) || !directory.members().contains(other));
   };
   const Sites sites(directory);
