@@ -149,6 +149,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 
 - [A fault that could not be avoided held a session on stripes, whatever they cost](bugs/stripes-whatever-they-cost.md)
 - [A follower that stays too slow leaves its shard with two copies (open)](bugs/slow-follower-leaves-two-copies.md)
+- [A gateway dials from a dead source address for 18 s (partly open)](bugs/dials-keep-a-dead-source.md)
 - [A gateway that kept being paused never refused a broken cut (partly open)](bugs/paused-gateway-never-refuses.md)
 - [A gateway that stands still for 30 s loses the surplus that its links held (open)](bugs/closed-links-lose-a-gateways-surplus.md)
 - [A group whose disks all have 0 bytes left cannot collect to make room (open)](bugs/full-group-cannot-collect.md)
@@ -164,21 +165,30 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A session paid for a fault long after it had ended (partly open)](bugs/stripes-outlast-their-fault.md)
 - [A shard on half full disks never returned after a power cut (partly open)](bugs/half-full-disks-never-return.md)
 - [A starved mesh that lost nothing resent whole windows](bugs/starved-mesh-passes-the-bill.md)
+- [A version that was never published misled `bill`](bugs/unpublished-version-misleads-bill.md)
 - [Answers come late after a lag, or from a gateway that seldom runs (open)](bugs/answers-come-late-after-a-lag.md)
 - [Batches were accepted across a broken cut, for a peer that still answered traces](bugs/peer-that-answers-traces-is-taken-for-gone.md)
 - [Busy members took each other for dead](bugs/starved-members-are-taken-for-dead.md)
 - [Honest relays that were very narrow or starved brought a `422`, and were named](bugs/narrow-relays-are-refused-and-named.md)
+- [Honest traffic under a thief's map could not be billed](bugs/thiefs-bank-leaves-a-page-unbilled.md)
 - [On btrfs, a power loss put collected files back in the inbox (partly open)](bugs/moves-half-stored-on-btrfs.md)
 - [One relay's false word of a backlog kept a dead neighbour from being named](bugs/false-backlog-hides-a-dead-relay.md)
 - [Open: a sender's old backup forks if its peer keeps no receipts](bugs/old-backup-forks-without-vault.md)
+- [Random loss together with jitter slows a link of 200 Mbit/s to 0.2 (open)](bugs/loss-with-jitter-collapses-a-link.md)
 - [Receipts took over the promised 2 s to resume (partly open)](bugs/receipts-resume-late.md)
+- [Restored hot folders sent a file again, once the retention of ids was raised (partly open)](bugs/raised-retention-doubles-a-restored-file.md)
 - [Small batches filled every disk of a group (partly open)](bugs/small-batches-overfill-the-disks.md)
 - [Sparse small batches billed 1.18 of the optimum with no fault (partly open)](bugs/sparse-batches-pass-the-bill.md)
+- [Status counts a copy on a removed member that it no longer lists (open)](bugs/unlisted-members-copy-counts.md)
+- [Steady traffic took 1.2 of the optimum's bytes, though its dollars held (partly open)](bugs/bytes-pass-the-bill.md)
+- [The channels to a peer that was down left the other peers almost no room](bugs/channels-starve-other-peers.md)
 - [The first start on a store of 0.2.0 failed on a full disk](bugs/upgrade-needs-free-disk.md)
 - [Three forks come though the receiver's disk is sound (open)](bugs/forks-with-one-sound-disk.md)
+- [Two very slow disks of three stop the sound member's shards (open)](bugs/two-slow-disks-stop-a-shard.md)
 - [Upgrading a group from 0.3.3 stops its spooling for a peer that is down (open)](bugs/upgrade-stops-spooling.md)
 - [`bill` passed though the pages of a run were missing](bugs/bill-passes-unwitnessed-runs.md)
 - [`infeasible` came late, and batches crossed the broken cut](bugs/late-refusals.md)
+- [`send --all` left out a peer, at a member that had missed a map (partly open)](bugs/old-map-hides-an-outbound-peer.md)
 
 ## Fixed bugs
 
@@ -260,6 +270,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A gateway whose plans every relay refused said `protected`, and accepted batches](bugs/lapsed-terms-say-protected.md)
 - [A gateway with two lines took 18 s to dial over the second, and answered `422`](bugs/two-lines-bring-a-refusal.md)
 - [A generation was thin when a starved bank's shard changed its owner](bugs/thin-when-a-starved-owner-changes.md)
+- [A group aborted once a name from a thief's map was enrolled in another place](bugs/thiefs-name-aborts-a-group.md)
 - [A group answered `429` for a minute after a member's disk had room again](bugs/group-stale-free-space.md)
 - [A group filled room that had yet to come back](bugs/large-batch-outruns-returning-room.md)
 - [A group let go of collected batches though no batch needed the room](bugs/group-retention-ends-early.md)
@@ -430,7 +441,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A takeover ignored a member that was being removed](bugs/takeover-ignores-a-leaving-member.md)
 - [A thin generation in the hostile close at 6 Gbit/s](bugs/thin-at-the-close.md)
 - [A total of bytes that a spreadsheet had shortened was called false](bugs/shortened-total-of-bytes.md)
-- [A version that was never published misled `bill`](bugs/unpublished-version-misleads-bill.md)
 - [A very narrow link made a session's state flap](bugs/narrow-link-flaps-the-state.md)
 - [A volume that came late, or was away, gave files the wrong bytes](bugs/late-mount.md)
 - [A volume that was away for a second stranded files](bugs/disk-hiccup-strands-files.md)
@@ -539,7 +549,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Honest relays' top-ups were in no ledger](bugs/top-ups-missing-from-ledger.md)
 - [Honest subtotals and credits were disputed](bugs/subtotals-and-credits-disputed.md)
 - [Honest totals were billed again, and bare figures were left out](bugs/invoice-totals-billed-again.md)
-- [Honest traffic under a thief's map could not be billed](bugs/thiefs-bank-leaves-a-page-unbilled.md)
 - [Hot folders sent a departed bank's waiting file to another firm that got its id](bugs/waiting-files-go-to-a-newcomer.md)
 - [Hot folders with no copy of a peer's keys send a waiting file to a newcomer](bugs/folders-without-keys-trust-a-newcomer.md)
 - [In a fork, `trace` denied every batch](bugs/trace-denies-forked-batches.md)
@@ -605,7 +614,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Resolving a damaged vault's fork let repeats be delivered twice](bugs/resolved-vault-fork-doubles.md)
 - [Resolving a fork dropped batches that the operator had named](bugs/fork-drops-batch-named-for-resending.md)
 - [Resolving rewound a sound sender to its peer's old backup](bugs/resolve-rewinds-sound-sender.md)
-- [Restored hot folders sent a file again, once the retention of ids was raised](bugs/raised-retention-doubles-a-restored-file.md)
 - [Retired relays were named as suspects, and accused their honest neighbour](bugs/retired-relays-are-named.md)
 - [Rot during a mending replaced the last sound bytes](bugs/rot-during-a-mending.md)
 - [Rotating a coordinator's `key_file` broke its audit log](bugs/coordinators-key-rotation-breaks-its-log.md)
@@ -622,10 +630,8 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Stalls of 2 s gave `422` if they recurred after just over 1 s](bugs/recurring-stalls-refuse.md)
 - [Starved relays in series give `422`, though no stall lasts 2.5 s](bugs/starved-relays-in-series.md)
 - [Status raised a false alarm about etcd, and missed a true one](bugs/etcd-alarm-is-wrong.md)
-- [Steady traffic took 1.2 of the optimum's bytes, though its dollars held](bugs/bytes-pass-the-bill.md)
 - [Subtotals in more forms were disputed, or hid an overcharge](bugs/subtotals-in-more-forms.md)
 - [The bystander test failed when the bad bank's own sessions were slow to start](bugs/bystander-test-counts-the-bad-banks-retries.md)
-- [The channels to a peer that was down left the other peers almost no room](bugs/channels-starve-other-peers.md)
 - [The collector took its own look at a file for the bank's, and unread files were lost with their folder](bugs/own-read-loses-unread.md)
 - [The coordinator's memory grew for hours](bugs/coordinator-memory-grows.md)
 - [The dashboard counted a session's past dollars again when it returned to the map](bugs/returned-session-counts-its-past-again.md)
@@ -643,6 +649,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [The lab held a session to an optimum that used a bad relay which it could avoid](bugs/lab-counts-on-an-avoidable-relay.md)
 - [The lab made a bank's uplinks lossy when it had members](bugs/lab-plays-members-links-out-of-order.md)
 - [The lab reported a broken policy for a route that a liar chose](bugs/lab-blames-a-liars-route.md)
+- [The ledger counted bytes that terse links no longer sent](bugs/ledger-overcounts-terse-links.md)
 - [The ledger counted late symbols twice](bugs/top-ups-counted-twice.md)
 - [The leftovers of two takeovers were shuffled together](bugs/leftovers-interleave.md)
 - [The loss of one unused link moved a shard whose peer was down](bugs/lost-relay-moves-a-spooling-shard.md)
@@ -722,12 +729,12 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`key import` took a cut TLS key, and an unwrapped key could be dumped](bugs/token-takes-a-cut-key.md)
 - [`map keys`, `fetch` and `compare` each left something out](bugs/map-commands-miss-keys-and-changes.md)
 - [`receive --all --follow` said nothing after a rollback](bugs/all-follow-misses-fork.md)
+- [`receive --all --wait` said "nothing new" though a new channel had a batch](bugs/receive-all-misses-a-first-channel.md)
 - [`receive --all` failed with many inboxes](bugs/receive-all-fails-at-a-hub.md)
 - [`receive --follow` ended when its gateway restarted](bugs/follow-dies-with-gateway.md)
 - [`send --after` let a file pass, if a pending repeat came before it](bugs/pending-repeat-displaces-after.md)
 - [`send --all --no-wait` waited for a map, and did not say so](bugs/send-all-no-wait-waits-for-a-map.md)
 - [`send --all` at a restored gateway left out a peer, and succeeded](bugs/send-all-leaves-out-a-peer.md)
-- [`send --all` left out a peer, at a member that had missed a map](bugs/old-map-hides-an-outbound-peer.md)
 - [`send --all` sent a file again before a restored gateway had heard its peer](bugs/send-all-outruns-the-peers-word.md)
 - [`send --to` refused a token for just those peers](bugs/send-to-refuses-a-limited-token.md)
 - [`send --wait 0` failed for a stored batch of a session that had left the map](bugs/send-with-no-wait-misses-a-removed-sessions-receipt.md)
