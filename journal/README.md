@@ -156,7 +156,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A hub that is short of a processor is slow to return (open)](bugs/peers-traces-swamp-a-returning-hub.md)
 - [A link that was far narrower than rented lost its connection (partly open)](bugs/narrow-path-loses-its-connection.md)
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
-- [A member that restarted while a site was lost waited for it (partly open)](bugs/restart-while-a-site-is-lost.md)
+- [A member that restarts while a site is lost waits for it (open)](bugs/restart-while-a-site-is-lost.md)
 - [A process that had not heard of its clone denied a stored batch](bugs/clone-denies-batch.md)
 - [A relay can use up the surplus unseen, with valid combinations (open)](bugs/repeated-combinations-go-unseen.md)
 - [A restored receiver said that a removed session had no batches (partly open)](bugs/old-disk-hides-removed-session.md)
