@@ -1,4 +1,4 @@
-# Restored hot folders sent a file again, once the retention of ids was raised (partly open)
+# Restored hot folders sent a file again, once the retention of ids was raised
 
 - **Found by:** an independent tester (a model), on earlier fixes.
 - **Showed:** a backup had a file in `sending`. It was delivered and forgotten, `name_retention_seconds` was raised, and the restored folders sent it again.
@@ -6,5 +6,11 @@
 - **Fix:** the store records, with its clock, for how long it has really kept every name. After a raise that grows only as the gateway runs, and the API gives it in place of the setting.
 - **Test:** `Retention.OneThatIsRaisedClaimsNoNameThatHasAlreadyGone`. It reads a new field, so only the tester's case on real processes was seen to fail.
 - **Cost:** a few bytes in each record of the clock.
-- **Open:** a raise shortly before or with the upgrade from 0.4.0 has left no record, so `Books::names_kept_for` claims the whole new setting. The next tester (a model) raised it with the upgrade, and the peer got the file twice in both runs.
-  `Retention.NorIfItIsRaisedWithTheUpgrade` is expected to fail. No fix was tried. Such a store could claim only the age of the oldest name that it still has.
+
+## A raise with the upgrade
+
+- **Found by:** the next tester (a model), who raised it with the upgrade from 0.4.0. The peer got the file twice in both runs.
+- **Cause:** that release left no record, so the store claimed the whole new setting.
+- **Fix:** such a store claims what it can show. Names go in the order of their collection, so an outbox has kept all since the oldest collection that it still has. One that has forgotten nothing sets no bound.
+- **Test:** `Retention.NorIfItIsRaisedWithTheUpgrade`.
+- **Cost:** the claim is the least of all outboxes, so it may start near zero though the setting never changed. A file that was in `sending` at the upgrade, for a peer whose last files' ids are forgotten, is then held in doubt.

@@ -36,6 +36,17 @@ void write_clock(Writer& writer, Duration clock, std::optional<Duration> names_k
   });
 }
 
+/// A time by which every name that an outbox has forgotten was collected. Nothing if none has gone.
+std::optional<Duration> forgotten_were_collected_by(const Books& books) {
+  std::optional<Duration> latest;
+  for (const Book& book : books.all()) {
+    if (book.side() != Side::kOutbox || book.chain().base().seq == 0) continue;
+    const std::optional next = book.collections().empty() ? books.clock() : book.collections().front().at;
+    latest = std::max(latest, next);
+  }
+  return latest;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Books>> Books::load_journal(store::Disk& disk, const std::shared_ptr<store::Segments>& segments,
@@ -80,6 +91,9 @@ Result<std::unique_ptr<Books>> Books::load(store::Disk& disk, const std::shared_
     books->clock_ = std::max(books->clock_, book.last_collected_at());
   }
   books->clock_at_start_ = books->clock_;
+  // An earlier release did not record its retention, which may have been shorter than the present one.
+  if (const auto collected_by = forgotten_were_collected_by(*books); collected_by && !books->names_kept_for_)
+    books->names_kept_for_ = books->clock_ - *collected_by;
   if (const std::optional<Error>& error = *failure) return fail("{}. {}", error->message, store::kDamageAdvice);
   return books;
 }

@@ -84,7 +84,7 @@ class Books : public store::Journaled {
   std::optional<Error> hidden_end_;
   std::optional<Error> loss_;
   Duration clock_{};
-  /// As of `clock_`. Nothing in a new store, or an earlier release's.
+  /// As of `clock_`. Nothing in a new store, or an earlier release's that has forgotten no name.
   std::optional<Duration> names_kept_for_;
   Duration clock_at_start_{};
   Writer changes_;

@@ -1,7 +1,6 @@
 #include "custody/books.h"
 #include "custody/room/quota.h"
 #include "custody/two_banks.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -68,8 +67,10 @@ TEST_F(Retention, NorIfItIsRaisedWithTheUpgrade) {
   }
   use({.retention = 10s, .name_retention = 1000s});
   ASSERT_FALSE(alpha->knows(kBeta, "a"));
-  known_bug("it claims",
-            [&] { EXPECT_LT(alpha->outbox_stats(kBeta).names_kept_for / 1s, 110) << "it claims the name"; });
+  EXPECT_LT(alpha->outbox_stats(kBeta).names_kept_for / 1s, 110);
+  EXPECT_GT(alpha->outbox_stats(kBeta).names_kept_for / 1s, 75);
+  time.run_for(1000s);
+  EXPECT_EQ(alpha->outbox_stats(kBeta).names_kept_for, 1000s);
 }
 
 TEST_F(Retention, BytesGoOnlyAfterCollectionAndNamesLater) {
