@@ -4,8 +4,6 @@
 
 #include <boost/json/serialize.hpp>
 
-#include "support/known_bug.h"
-
 namespace relaymesh::gateway {
 namespace {
 
@@ -29,17 +27,24 @@ TEST(Reports, WhatOnlyThePeersOwnerKnowsIsKeptWhoeverAnswersFirst) {
 }
 
 TEST(Reports, AndSoIsASessionThatTheFirstMembersOlderMapLacks) {
-  PeersReport sum{"alpha", {{.name = "bravo", .inbound = true}}};
-  const PeersReport newer{"alpha", {{.name = "bravo", .outbound = true, .inbound = true}}, true};
-  sum.add(as_received("peers", newer));
-  EXPECT_EQ(sum.view(), newer.view());
+  // A member of an earlier release gives no version.
+  for (const auto& [first, second] : {std::pair<uint64_t, uint64_t>(1, 2), {0, 2}, {1, 0}, {0, 0}}) {
+    PeersReport sum{"alpha", {{.name = "bravo", .inbound = true}}, false, first};
+    PeersReport newer{"alpha", {{.name = "bravo", .outbound = true, .inbound = true}}, true, second};
+    sum.add(as_received("peers", newer));
+    if (first == 0) newer.map_version = 0;
+    EXPECT_EQ(sum.view(), newer.view());
+  }
 }
 
 TEST(Reports, ButNotOneThatOnlyAnotherMembersOlderMapHas) {
-  PeersReport sum{"alpha", {{.name = "bravo", .inbound = true}}, true};
-  const PeersReport older{"alpha", {{.name = "bravo", .outbound = true, .inbound = true}}};
-  sum.add(as_received("peers", older));
-  known_bug("still listed", [&] { EXPECT_FALSE(sum.peers.at(0).outbound) << "it is still listed"; });
+  const PeersReport::Peer both_ways{.name = "bravo", .outbound = true, .inbound = true, .outbound_channels = {"pay"}};
+  const PeersReport older{"alpha", {both_ways, {.name = "delta", .outbound = true}}, false, 1};
+  const PeersReport newer{"alpha", {{.name = "bravo", .inbound = true}}, true, 2};
+  for (auto [sum, other] : {std::pair(newer, older), {older, newer}}) {
+    sum.add(as_received("peers", other));
+    EXPECT_EQ(sum.view(), newer.view());
+  }
 }
 
 TEST(Reports, AnyMembersDiskTroubleShowsAndSessionsAreInOrder) {

@@ -91,7 +91,8 @@ PeersReport PeersReport::read(const json::value& view) {
                 field_if_any<Names>(item, "outbound_channels"),
                 field_if_any<Names>(item, "inbound_channels")};
   };
-  return {field<std::string>(view, "gateway"), read_list(view, "peers", peer), field_if_any<bool>(view, "complete")};
+  return {field<std::string>(view, "gateway"), read_list(view, "peers", peer), field_if_any<bool>(view, "complete"),
+          field_if_any<uint64_t>(view, "map_version")};
 }
 
 json::object PeersReport::view() const {
@@ -103,16 +104,25 @@ json::object PeersReport::view() const {
     if (!item.inbound_channels.empty()) view["inbound_channels"] = list_view(item.inbound_channels);
     return view;
   };
-  return {{"gateway", gateway}, {"peers", list_view(peers, peer)}, {"complete", complete}};
+  json::object view{{"gateway", gateway}, {"peers", list_view(peers, peer)}, {"complete", complete}};
+  if (map_version > 0) view["map_version"] = map_version;
+  return view;
 }
 
 void PeersReport::add(PeersReport other) {
+  const bool are_dated = map_version > 0 && other.map_version > 0;
+  if (are_dated && map_version != other.map_version) {
+    for (Peer& outdated : map_version < other.map_version ? peers : other.peers) {
+      outdated.outbound = false;
+      outdated.outbound_channels.clear();
+    }
+  }
+  map_version = are_dated ? std::max(map_version, other.map_version) : 0;
   std::map<std::string, const Peer*> theirs;
   for (const Peer& peer : other.peers) theirs[peer.key()] = &peer;
   for (Peer& peer : peers) {
     const auto same = theirs.find(peer.key());
     if (same == theirs.end()) continue;
-    // One of the two may have missed a map.
     peer.outbound |= same->second->outbound;
     // Every member lists the map's peers, but only the owner's store knows these.
     peer.inbound |= same->second->inbound;
@@ -121,6 +131,7 @@ void PeersReport::add(PeersReport other) {
     add_missing(peer.inbound_channels, same->second->inbound_channels);
   }
   add_missing(peers, std::move(other.peers), &Peer::key);
+  std::erase_if(peers, [](const Peer& peer) { return !peer.outbound && !peer.inbound; });
   complete |= other.complete;
 }
 

@@ -49,6 +49,8 @@ struct PeersReport {
   std::vector<Peer> peers;
   /// Unless a later map may have more sessions.
   bool complete = false;
+  /// Zero if a member of an earlier release, which does not say, has a part in it.
+  uint64_t map_version = 0;
 
   static PeersReport read(const boost::json::value& view);
   [[nodiscard]] boost::json::object view() const;

@@ -166,7 +166,9 @@ SessionsReport sessions_report(const ApiState& api, std::optional<NodeId> peer) 
 }
 
 PeersReport peers_report(const Gateway& gateway) {
-  PeersReport report{.gateway = gateway.name_of(gateway.self()), .complete = !gateway.awaits_map()};
+  PeersReport report{.gateway = gateway.name_of(gateway.self()),
+                     .complete = !gateway.awaits_map(),
+                     .map_version = gateway.map().version};
   const std::vector<NodeId> uncollected = gateway.inbound_peers();
   for (size_t i = 0; i < gateway.map().network.nodes().size(); ++i) {
     const auto peer = static_cast<NodeId>(i);
