@@ -28,8 +28,7 @@
   It ends the doubt, for good, or raises one about a channel that the disk does not know. A bank that only receives can end one and raise none, or it could hold up polls that never wait for it.
 - **Tests:** `test_a_sound_disk_that_was_stopped_as_a_session_left_needs_no_setting`, `test_nor_by_one_that_does_not_name_it` and `Channels.TheSenderSaysWhichDisksLackBatchesOfOneThatHasLeft`.
   The first judged the first answer after the map, which comes before any handshake. It now judges the first after the handshake. Its old form is kept for the case below.
-- **Cost:** a few bytes in each handshake. A sender never hears of collections after a channel has left. So if the receiver later loses its disk, its polls wait for the staff though the bank has had those batches.
-  That is open, and `Channels.ANewDiskLacksNothingThatWasCollectedAfterItsChannelLeft` is expected to fail. Carrying the signed collection on the remaining session is untried.
+- **Cost:** a few bytes in each handshake. It also brought [a false doubt](departed-channel-is-never-collected.md) about batches that were collected after their channel had left.
 - **Two regressions,** found by the next tester. Unknown channels were struck from a list that came on the opposite session, and the rest then ended a doubt. Such a list now counts for nothing (`test_word_of_a_batch_in_an_unknown_channel_ends_no_doubt`).
   And `receive --all` asked about named channels only if one was listed. It now does before it ends (`test_nor_by_one_that_does_not_name_it`).
 - **Open:** with no session left between the two, nobody can be asked, and the proof above stands. `test_nor_if_that_was_its_last_session_with_the_bank` and `test_a_disk_from_before_a_whole_session_does_not_deny_its_batches` are expected to fail.

@@ -12,7 +12,14 @@ namespace {
 /// Of everything here. It stands in each question and in the answer that opens a channel.
 constexpr uint8_t kVersion = 2;
 
-enum ProgressTag : uint8_t { kMarkTag = 1, kLargestBatchTag = 2, kFullTag = 3, kCursorTag = 4, kChallengeTag = 5 };
+enum ProgressTag : uint8_t {
+  kMarkTag = 1,
+  kLargestBatchTag = 2,
+  kFullTag = 3,
+  kCursorTag = 4,
+  kChallengeTag = 5,
+  kDepartedMarkTag = 6
+};
 enum HeadAnswerTag : uint8_t {
   kSentTag = 1,
   kPartTag = 2,
@@ -22,7 +29,7 @@ enum HeadAnswerTag : uint8_t {
   kHeardResolvedAtTag = 6,
   kOppositeUncollectedTag = 7
 };
-enum HeadQuestionTag : uint8_t { kSendersEraTag = 1, kHeardEraTag = 2, kWantsUncollectedTag = 3 };
+enum HeadQuestionTag : uint8_t { kSendersEraTag = 1, kHeardEraTag = 2, kWantsUncollectedTag = 3, kDepartedTag = 4 };
 enum PositionTag : uint8_t { kForksTag = 1, kResolvedAtTag = 2, kUncollectedTag = 3 };
 enum NamesQuestionTag : uint8_t { kWantsHeadsTag = 1 };
 enum NamesAnswerTag : uint8_t { kCollectionsTag = 1, kFollowsDamageTag = 2, kHeadsTag = 3 };
@@ -230,6 +237,11 @@ Bytes encode(const Progress& progress, const Epoch& usual) {
   }
   if (progress.challenge > 0)
     write_extension(writer, kChallengeTag, [&](Writer& value) { value.varint(progress.challenge); });
+  if (const Mark& mark = progress.departed_mark; mark.seq > 0) {
+    write_extension(writer, kDepartedMarkTag, [&](Writer& value) {
+      write(value.text(progress.departed_channel).varint(mark.seq), mark.collected, usual);
+    });
+  }
   return writer.take();
 }
 
@@ -242,6 +254,10 @@ std::optional<Progress> decode_progress(ByteView bytes, const Epoch& usual) {
     if (tag == kFullTag) progress.full = true;
     if (tag == kChallengeTag) progress.challenge = value.varint();
     if (tag == kCursorTag) progress.cursor = {value.varint(kMaxSeq), value.array<32>()};
+    if (tag == kDepartedMarkTag) {
+      progress.departed_channel = value.text(kMaxChannelNameBytes);
+      progress.departed_mark = {value.varint(kMaxSeq), read_signed(value, usual)};
+    }
   });
   return if_finished(reader, progress);
 }
@@ -256,6 +272,7 @@ Bytes encode(const Question& question) {
                             write_extension(writer, kHeardEraTag,
                                             [&](Writer& value) { value.varint(head.receivers_era); });
                           if (head.wants_uncollected) write_extension(writer, kWantsUncollectedTag, [](Writer&) {});
+                          if (!head.departed.empty()) write_uncollected(writer, kDepartedTag, head.departed);
                         },
                         [&](const Position& position) {
                           writer.varint(position.round).varint(position.last).varint(position.receipted);
@@ -293,6 +310,7 @@ std::optional<Question> decode_question(ByteView bytes) {
     if (head != nullptr && tag == kSendersEraTag) head->era = read_era(value);
     if (head != nullptr && tag == kHeardEraTag) head->receivers_era = value.varint();
     if (head != nullptr && tag == kWantsUncollectedTag) head->wants_uncollected = true;
+    if (head != nullptr && tag == kDepartedTag) head->departed = read_uncollected(value);
     auto* position = std::get_if<Position>(&question);
     if (position != nullptr && tag == kForksTag) position->forks = ForkCount::resolving(value.varint(kMaxSeq));
     if (position != nullptr && tag == kResolvedAtTag) position->forks.resolved_at = value.varint(position->forks.steps);

@@ -21,6 +21,9 @@ struct Progress {
   Cursor cursor;
   /// Each new number asks for an Echo.
   uint64_t challenge = 0;
+  /// One of the head question's `departed` that is now collected.
+  std::string departed_channel;
+  Mark departed_mark;
 
   /// As a receiver does that knows it has lost the bytes of an uncollected batch.
   [[nodiscard]] bool withholds_receipts() const { return stored == Signed{}; }
@@ -39,6 +42,8 @@ struct HeadQuestion {
   /// Of the last takeover there that the sender has heard of.
   uint64_t receivers_era = 0;
   bool wants_uncollected = false;
+  /// Channels that have left the map, and so have no status of their own to bring their marks.
+  Uncollected departed;
 };
 struct HeadAnswer {
   /// What the receiver holds of the batch after its head.

@@ -121,6 +121,22 @@ class CollectingTest(TwoBanks):
         eventually(has_decided, "it decided")
         self.assertEqual(self.b.curl("GET", "/v1/inbox").status, 200, "a sound disk was doubted")
 
+    @known_bug("it waits for a collected batch")
+    def test_nor_does_an_old_disk_whose_lost_batch_was_collected_after_its_session_left(self) -> None:
+        self.send("early", b"1")
+        self.assertEqual(self.b.collect(1).status, 204)
+        self.b.back_up("old")
+        self.send("late", b"2")
+        self.change_map(lambda operator: setattr(operator.network, "sessions", [("bank-b", "bank-a", 1, 1)]))
+        self.await_session("removed")
+        self.assertEqual(self.b.collect(2).status, 204)
+        self.b.kill()
+        self.b.restore("old")
+        self.b.start()
+        eventually(lambda: self.b.curl("GET", "/v1/inbox/nobody").outcome == "404 unknown_peer", "it had the map")
+        eventually(lambda: not self.b.session()["catching_up"], "it had met the bank")
+        self.assertEqual(self.b.curl("GET", "/v1/inbox").status, 200, "it waits for a collected batch")
+
     @known_bug("the poll is empty")
     def test_a_disk_from_before_a_whole_session_does_not_deny_its_batches(self) -> None:
         self.send("lost", b"1")

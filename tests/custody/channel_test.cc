@@ -1,5 +1,4 @@
 #include "custody/two_banks.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -67,7 +66,28 @@ TEST_F(Channels, ANewDiskLacksNothingThatWasCollectedAfterItsChannelLeft) {
   connect(1min);
   restart(beta, {});
   connect();
-  known_bug("in doubt", [&] { EXPECT_TRUE(beta->inboxes_left_in_doubt().empty()) << "it is in doubt"; });
+  EXPECT_TRUE(beta->inboxes_left_in_doubt().empty());
+}
+
+TEST_F(Channels, TheSenderHearsOfThoseThatLeftOnlyOnceAllIsCollected) {
+  const std::vector<std::string> names{"cards", "fx", "pay"};
+  const auto collected = [&](const char* name) { return alpha->outbox_stats({kBeta, name}).collected_seq; };
+  set_channels(names);
+  for (const std::string& name : names) in(name).put_all({"a", "b"});
+  set_channels({});
+  ASSERT_TRUE(in("cards").collect(1));
+  ASSERT_TRUE(in("fx").collect(2));
+  ASSERT_TRUE(in("pay").collect(2));
+  time.run_for(10s);
+  restart(alpha);
+  EXPECT_THAT((std::array{collected("cards"), collected("fx"), collected("pay")}), ElementsAre(0, 2, 2));
+  restart(beta, {});
+  connect();
+  EXPECT_THAT(beta->inboxes_left_in_doubt(), ElementsAre(ChannelId(kAlpha, "cards")));
+  set_channels(names);
+  for (const std::string& name : names) EXPECT_THAT(in(name).put("c"), HasReceipt(3));
+  EXPECT_THAT(in("cards").inbox(), ElementsAre("a", "b", "c"));
+  EXPECT_THAT(in("pay").inbox(), ElementsAre("c"));
 }
 
 TEST_F(Channels, NoneBeginsWhileAnOutdatedMemberMayReadTheStoreAndNoneEndsForOne) {

@@ -128,6 +128,7 @@ void Receiver::retry_if_full() {
 void Receiver::tick() {
   if (book_.part() && !link_ && context_.runtime.now() > last_data_at_ + kPartLife) book_.drop_part();
   retry_if_full();
+  if (link_) mark_departed();
   // A status may be lost.
   if (!awaiting_echo_.empty()) owe_status(Urgency::kUrgent);
   if (was_full_ != full()) {
@@ -247,7 +248,26 @@ Read<Progress> Receiver::progress() {
   next.full = full();
   next.challenge = echoed_ < challenges_ ? challenges_ : 0;
   next.cursor = cursor_.seq > durable_ ? cursor_ : Cursor{};
+  std::tie(next.departed_channel, next.departed_mark) = link_->departed_mark;
   return progress_.emplace(next);
+}
+
+Mark Receiver::mark_at(uint64_t seq) {
+  if (seq > durable_collected_ || !book_.chain().has(seq) || book_.forked()) return {};
+  const Read<Head> head = book_.chain().head(seq);
+  return head ? Mark{seq, notary_.sign(Claim::kCollected, *head)} : Mark{};
+}
+
+void Receiver::mark_departed() {
+  auto& [marked, mark] = link_->departed_mark;
+  if (link_->departed.contains(marked) && link_->departed.at(marked) == mark.seq) return;
+  link_->departed_mark = {};
+  for (const auto& [channel, seq] : link_->departed) {
+    mark = context_.departed_mark({book_.peer(), channel}, seq);
+    if (mark.seq == 0) continue;
+    marked = channel;
+    return owe_status(Urgency::kUnasked);
+  }
 }
 
 void Receiver::send_status() {
@@ -352,6 +372,7 @@ void Receiver::take_head_question(const HeadQuestion& head, std::function<void(B
   const std::optional<Era>& own = context_.options.era;
   is_fenced_ = own && own->number < head.receivers_era;
   keep_names_for_sender(head.names_kept_for);
+  link_->departed = head.departed;
   if (link_->head_questions.size() >= kMostHeadQuestions) return;
   link_->head_questions.emplace_back(
       [this, wants_more = head.wants_uncollected, answer = std::move(answer)](HeadAnswer given) {

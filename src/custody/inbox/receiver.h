@@ -48,6 +48,8 @@ class Receiver : public protocol::StreamSink {
   [[nodiscard]] bool has_left_the_map() const { return standing_ == Standing::kRemoved; }
   /// Whether a later disk than this one may have had more, and neither the sender nor the staff have said otherwise.
   [[nodiscard]] bool may_lack_batches() const;
+  /// No word unless the collection of that batch is synced.
+  [[nodiscard]] Mark mark_at(uint64_t seq);
   [[nodiscard]] const Notary& notary() const { return notary_; }
   [[nodiscard]] InboxStats stats() const;
 
@@ -79,6 +81,8 @@ class Receiver : public protocol::StreamSink {
   /// False while the book has skipped or forgotten past what is synced. A commit will follow.
   [[nodiscard]] bool can_sign() const { return durable_collected_ >= book_.chain().base().seq; }
   Read<Progress> progress();
+  /// Takes up one of the link's `departed` that is collected, unless the sender has yet to take the last.
+  void mark_departed();
   void send_status();
   void owe_status(protocol::Urgency urgency);
   /// For as long as the vault would not.
@@ -141,6 +145,9 @@ class Receiver : public protocol::StreamSink {
     std::vector<std::function<void(HeadAnswer)>> head_questions;
     /// How many more urgent statuses should carry the mark, since any one may be skipped.
     int mark_repeats = 0;
+    /// As the last head question had it, and the one of them that statuses carry.
+    Uncollected departed;
+    std::pair<std::string, Mark> departed_mark;
     bool answering_heads = false;
     bool has_dates = false;
     bool aborted = false;

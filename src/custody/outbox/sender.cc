@@ -124,8 +124,9 @@ void Sender::take_as_settled(const LargestBatch& largest) {
 }
 
 void Sender::ask_head(std::function<void(const HeadAnswer&)> answered) {
+  link_->departed = departed_channels(context_, book_);
   const HeadQuestion question{context_.options.names_kept_for(), context_.options.era, book_.firm().era,
-                              is_in(Phase::kAskingHead) && wants_uncollected(context_, book_)};
+                              is_in(Phase::kAskingHead) && wants_uncollected(context_, book_), link_->departed};
   const size_t answer_bytes = kMostHeadAnswerBytes + (question.wants_uncollected ? kMostUncollectedBytes : 0);
   link_->channel.ask(encode(question), answer_bytes, [this, answered = std::move(answered)](ByteView answer) {
     if (is_in(Phase::kAborted)) return;
@@ -181,6 +182,9 @@ void Sender::poll() {
 
 void Sender::offer(const Progress& progress) {
   Progress& newest = link_->progress;
+  if (const Mark& mark = progress.departed_mark;
+      mark.seq > 0 && std::exchange(link_->checked.departed_mark, mark) != mark)
+    context_.on_departed_mark({book_.peer(), progress.departed_channel}, mark);
   if (progress.seq > newest.seq || progress.mark.seq > newest.mark.seq || !link_->writer) {
     link_->poll_interval = kFirstPollInterval;
     link_->next_poll = context_.runtime.now() + kFirstPollInterval;
@@ -268,9 +272,17 @@ void Sender::take_mark(const Mark& mark) {
   if (!is_genuine(mark)) return;
   // Its record comes before any that lets go of bytes or names, so a disk never lacks both.
   book_.set_mark(mark);
-  for (const auto& [seq, at] : std::exchange(link_->their_collections, {})) book_.collect(std::min(seq, mark.seq), at);
+  if (link_) {
+    for (const auto& [seq, at] : std::exchange(link_->their_collections, {}))
+      book_.collect(std::min(seq, mark.seq), at);
+  }
   book_.collect(mark.seq, context_.clock());
   cross_off(0, mark.seq);
+}
+
+void Sender::take_departed_mark(const Mark& mark) {
+  if (standing_ != Standing::kRemoved || link_ || book_.forked() || mark.seq != book_.receipted()) return;
+  if (mark.seq > book_.collected()) take_mark(mark);
 }
 
 Signed Sender::sign(const Head& head) {
@@ -467,6 +479,7 @@ void Sender::tick() {
     link_->fetcher->advance();
     link_->fetcher->recall();
   }
+  if (is_streaming() && !link_->polling && link_->departed != departed_channels(context_, book_)) poll();
   const bool awaits_collection =
       link_->writer ? book_.collected() < book_.receipted() || link_->progress.withholds_receipts() : forked();
   if (!awaits_collection || link_->polling || context_.runtime.now() < link_->next_poll) return;

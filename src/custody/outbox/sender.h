@@ -71,6 +71,8 @@ class Sender : public protocol::StreamSource {
   void refresh(Task task);
   /// As `Custody::confirm`.
   void confirm(Reply<void> reply);
+  /// It came on the session's unnamed channel, and counts only while this one is out of the map.
+  void take_departed_mark(const Mark& mark);
   void tick();
 
  private:
@@ -254,6 +256,8 @@ class Sender : public protocol::StreamSource {
     std::optional<Resolution> resolution;
     std::optional<StreamWriter> writer;
     std::optional<Fetcher> fetcher;
+    /// As the last head question had it.
+    Uncollected departed;
     bool polling = false;
     bool poll_is_overdue = false;
     Instant next_poll;

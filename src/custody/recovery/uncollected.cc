@@ -12,6 +12,20 @@ std::optional<Uncollected> uncollected_to_tell(const Context& context, const Boo
   return uncollected.size() <= kMostUncollectedChannels ? std::optional(uncollected) : std::nullopt;
 }
 
+Uncollected departed_channels(const Context& context, const Book& book) {
+  Uncollected departed;
+  if (!book.channel().empty()) return departed;
+  const network::Network& network = context.map->network;
+  for (const Book* other : context.books->session_of(book)) {
+    if (other == &book || other->forked() || other->receipted() <= other->collected()) continue;
+    const std::optional<NodeId> peer = network.find_node(book.peer());
+    const network::Session* session = peer ? network.find_session(context.credentials.self, *peer) : nullptr;
+    if (session != nullptr && !session->has_channel(other->channel()) && departed.size() < kMostUncollectedChannels)
+      departed[other->channel()] = other->receipted();
+  }
+  return departed;
+}
+
 bool wants_uncollected(const Context& context, const Book& book) {
   return !context.options.commons && book.channel().empty() && !context.uncollected.contains(book.peer());
 }

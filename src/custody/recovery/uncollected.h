@@ -9,6 +9,8 @@ namespace relaymesh::custody {
 
 /// For this book's channel to tell its peer. Nothing for a named channel, or if the list would be too long.
 std::optional<Uncollected> uncollected_to_tell(const Context& context, const Book& book);
+/// The named channels of this outbox's session that have left the map. None for a named channel.
+Uncollected departed_channels(const Context& context, const Book& book);
 /// Whether a head question on this outbox should ask for the peer's list.
 bool wants_uncollected(const Context& context, const Book& book);
 /// What came on this book's channel.
