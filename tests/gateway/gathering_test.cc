@@ -21,6 +21,7 @@ struct ThreeMembers final : Members {
   [[nodiscard]] NodeId bank() const override { return {}; }
   [[nodiscard]] const network::Network& network() const override { return map; }
   [[nodiscard]] bool knows_all_sessions() const override { return third_is_late_by.has_value(); }
+  [[nodiscard]] bool has_outdated_member() const override { return one_is_outdated; }
 
   void send_to(group::MemberId member, const Admitted& request) override {
     if (request.exchange->request().path[1] == "sessions") {
@@ -31,7 +32,7 @@ struct ThreeMembers final : Members {
     const Instant wait_ends = runtime.now() + parse_wait(request.exchange->request(), 0s).value() +
                               (member == 3 ? third_is_late_by.value_or(0s) : 0s);
     const bool has_news = member == 1 && stored_at <= wait_ends;
-    InboxReport report;
+    InboxReport report = quiet;
     if (has_news) report.batches.push_back({.from = "a", .info = {.seq = 1, .id = "payments"}});
     runtime.schedule(has_news ? std::max(stored_at, runtime.now()) : wait_ends, [request, report] {
       request.exchange->respond(io::HttpResponse::json(200, boost::json::serialize(report.view())));
@@ -42,6 +43,8 @@ struct ThreeMembers final : Members {
   Instant stored_at;
   /// If it is set, the third is only slow.
   std::optional<Duration> third_is_late_by;
+  bool one_is_outdated = false;
+  InboxReport quiet;
   network::Network map;
   std::vector<Admitted> unread;
 };
@@ -72,6 +75,25 @@ TEST(Gathering, AListOfSessionsNamesThoseThatNoMemberReports) {
                                   {{.from = NodeId{0}, .to = NodeId{1}}, {.from = NodeId{0}, .to = NodeId{2}}});
   const io::HttpResponse answer = ask(time, members, {.method = "GET", .path = {"v1", "sessions"}});
   EXPECT_NE(answer.body_text().find("the sessions with orphan,"), std::string::npos) << answer.body_text();
+}
+
+TEST(Gathering, APollOfAllChannelsDoesNotWaitForOneThatAnOutdatedMemberHoldsBack) {
+  testing::VirtualTime time(1);
+  const auto members = std::make_shared<ThreeMembers>(time, time.now() + 1h);
+  const auto site = network::NodeKind::kSite;
+  members->map =
+      network::Network({{"self", site}, {"a", site}}, {}, {{.from = NodeId{1}, .to = NodeId{0}, .channels = {"pay"}}});
+  members->third_is_late_by = 0s;
+  members->quiet.peers = {"a"};
+  io::HttpRequest poll{.method = "GET", .path = {"v1", "inbox"}};
+  poll.query["channel"] = "*";
+  EXPECT_EQ(ask(time, members, poll).status, 503);
+  members->one_is_outdated = true;
+  EXPECT_EQ(ask(time, members, poll).status, 200);
+  members->quiet.unconfirmed = {"a@pay"};
+  EXPECT_EQ(ask(time, members, poll).status, 503);
+  members->quiet = {};
+  EXPECT_EQ(ask(time, members, poll).status, 503);
 }
 
 TEST(Gathering, ASlowMemberDoesNotEndAShortPollWithWhatTheOthersHadAtItsStart) {
