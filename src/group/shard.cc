@@ -141,7 +141,11 @@ Stance Shard::stance() const {
   stance.batch_bytes = stance.is_open ? context_.host.batch_bytes(id_) : 0;
   stance.is_serving = tenure_->is_serving();
   stance.copies = 1;
-  for (const MemberId member : tenure_->fed()) stance.copies += tenure_->feed_of(member)->is_ready() ? 1 : 0;
+  for (const MemberId member : tenure_->fed()) {
+    // A removed member may be stopped as soon as it has no vote.
+    const bool stays = context_.listed.contains(member) || pledge().record.roster.contains(member);
+    stance.copies += stays && tenure_->feed_of(member)->is_ready() ? 1 : 0;
+  }
   return stance;
 }
 

@@ -162,10 +162,10 @@ TEST(Stalls, NoCopyCountsOnAMemberThatIsNoLongerListed) {
   ASSERT_EQ(group.refusal_of_change(1, 3, std::nullopt), "");
   group.run_traffic(5s);
   const group::GroupReport report = group.member(1)->report();
-  known_bug("it counts", [&] {
-    EXPECT_LE(report.shards[0].copies, std::ranges::count_if(report.members, &group::MemberReport::answers))
-        << "it counts";
-  });
+  for (const group::ShardReport& shard : report.shards)
+    EXPECT_EQ(shard.copies, std::ranges::count_if(report.members, &group::MemberReport::answers));
+  group.start(4);
+  EXPECT_TRUE(group.run_until_whole({1, 2, 4}));
 }
 
 TEST(Stalls, NoneOverTwoSecondsIfTheOwnerLosesItsLinks) {
