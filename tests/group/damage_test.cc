@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "group/virtual_group.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -115,6 +116,17 @@ TEST_P(DamagedCopy, WaitsForTheOtherHolderAndSaysSo) {
   group.start(second);
   settle();
   expect_three_sound_copies();
+}
+
+TEST_P(DamagedCopy, IsHandedToASoundFollowerThoughTheOtherHolderIsAway) {
+  damage(owner);
+  group.kill(follower);
+  group.start(follower);
+  ASSERT_TRUE(group.time.run_until([&] { return group.member(follower)->report().waits_for.empty(); }, 1s));
+  group.kill(second);
+  group.time.run_for(10s);
+  ASSERT_TRUE(is_sound(follower));
+  known_bug("it waits", [&] { EXPECT_TRUE(group.member(follower)->report().shards[kShard].is_served) << "it waits"; });
 }
 
 TEST_P(DamagedCopy, IsServedOnceTheOtherHolderIsRemoved) {
