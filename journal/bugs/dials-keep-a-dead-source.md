@@ -1,4 +1,4 @@
-# A gateway dials from a dead source address for 18 s (partly open)
+# A gateway dials from a dead source address for 18 s
 
 - **Found by:** an independent tester (a model), on networks.
 - **Showed:** a bank that only dials out was last answered at its kernel's source address. That line ended, and a new map gave it a working address. Batches got `422` for 17.9 s more.
@@ -7,10 +7,14 @@
 - **Test:** `Dialler.LeavesFromTheAddressThatANewMapGivesThoughAnotherWasLastAnswered`.
 - **Cost:** after a new map, a link that is down and needs the kernel's source spends 2 s on the map's address.
 
-## Still open
+## With no new map
 
-- **Showed:** with no new map, the map's address dies and the kernel's route moves to a second one. Batches get `503`, and then `422` from 11 s until 15 to 19 s.
-- **Cause:** once a source has been answered, `Dialler::is_turn_of_home` tries the other only after eight failures of 2 s.
-- **Weighed, and not built:** taking turns from the first failure. In every short outage, a node would then spend a third of its time on a source that may never work, and see the repair up to 1 s later.
-  [Such turns have broken the 2 s promise before](two-lines-bring-a-refusal.md). Dialling from both sources at once has no such cost, but the handshake keeps one attempt at a time.
-- **Test:** `Dialler.TriesTheOtherSourceAtOnceWhenTheOneThatWorkedFallsSilent`, expected to fail.
+- **Showed:** the map's address dies and the kernel's route moves to a second one. Batches got `503`, and then `422` from 11 s until 15 to 19 s.
+- **Cause:** once a source had been answered, `Dialler::is_turn_of_home` tried the other only after eight failures of 2 s.
+- **Fix:** each knock is repeated from the other source, by a *scout* that never goes on to a hello. If the scout is answered and the attempt's next knock is not, a new attempt leaves from the scout's source.
+  So the handshake still has one attempt at a time, and an older neighbour sees only one more caller.
+- **Tests:** `Dialler.TriesTheOtherSourceAtOnceWhenTheOneThatWorkedFallsSilent` and `TwoSources.*`. On real processes in network namespaces, batches with `wait=1` were turned away from 1.3 s to 19.2 s. Now none is, nor when the first address returns and the second dies.
+- **Cost:** a node with two sources sends ten knocks a second to a neighbour that it has lost, and not five. One with a single source opens and closes a socket at each knock to find that out.
+  If loss takes several knocks in a row and spares the scout's, a link that was silent is made anew, and loses what it held.
+- **Tried first:** a scout that began with the second knock, and two more knocks before the change. One batch still got `503`.
+- **Weighed, and not built:** taking turns from the first failure. A node would see the end of a short outage up to 1 s later, and [such turns have broken the 2 s promise before](two-lines-bring-a-refusal.md).

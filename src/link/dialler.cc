@@ -68,8 +68,7 @@ void Dialler::on_timer() {
     if (addresses_.empty() || turn_ % addresses_.size() == 0) look_up();
     if (!addresses_.empty()) begin_attempt();
   } else if (commons_.loop.now() < attempt_->gives_up) {
-    if (!attempt_->ephemeral) take_next_secret();
-    send();
+    attempt_->ephemeral ? send() : knock_again();
   } else {
     owner_.on_dial_failed(
         attempt_->ephemeral
@@ -82,6 +81,39 @@ void Dialler::on_timer() {
     ++unheard_;
     timer_.set_after(0s);
   }
+}
+
+void Dialler::knock_again() {
+  const std::optional<Instant> answered = attempt_->scout ? attempt_->scout->answered : std::nullopt;
+  // A link from the other source is a new one, which loses what is in flight. So one more knock must fail first.
+  if (answered && !attempt_->link_found && commons_.loop.now() >= *answered + kResendAfter) {
+    answered_at_home_ = !is_at_home(attempt_->path->socket());
+    failures_ = 0;
+    return begin_attempt();
+  }
+  take_next_secret();
+  send();
+}
+
+void Dialler::send_scout(Attempt& attempt) {
+  if (!answered_at_home_ || !commons_.home || attempt.ephemeral || attempt.link_found) return;
+  if (!attempt.scout) {
+    const UdpSocket& own = attempt.path->socket();
+    auto other =
+        UdpSocket::dial(own.flow().peer, is_at_home(own) ? std::nullopt : commons_.home, commons_.options.offload);
+    if (!other || is_at_home(**other) == is_at_home(own)) return;
+    attempt.scout = Scout{std::make_unique<Path>(commons_, neighbour_, std::move(*other), owner_), ~attempt.said.nonce};
+  }
+  Handshake knock = attempt.said;
+  knock.nonce = attempt.scout->nonce;
+  send_on(*attempt.scout->path, knock.encode(attempt.secret));
+}
+
+void Dialler::note_challenge(uint64_t nonce) {
+  if (!attempt_ || !attempt_->scout || attempt_->scout->nonce != nonce || attempt_->scout->answered) return;
+  const Instant now = commons_.loop.now();
+  attempt_->scout->answered = now;
+  attempt_->gives_up = std::max(attempt_->gives_up, now + 3 * kResendAfter);
 }
 
 void Dialler::take_next_secret() {
@@ -116,6 +148,10 @@ Duration Dialler::time_to_knock() const {
   const auto link = network.link_between(commons_.self(), neighbour_);
   if (!link || !commons_.home || is_turn_of_home() == answered_at_home_.value_or(true)) return kStepLimit;
   return std::min(kStepLimit, kStepLimit / 2 + from_seconds(2e-3 * network.link(*link).latency_ms));
+}
+
+bool Dialler::is_at_home(const UdpSocket& socket) const {
+  return !commons_.home || socket.flow().local.same_host(*commons_.home);
 }
 
 Result<std::shared_ptr<UdpSocket>> Dialler::open_socket() const {
@@ -153,7 +189,7 @@ void Dialler::presume_unanswered() {
 
 void Dialler::send_hello(const Handshake& hello, const crypto::Ephemeral& ephemeral, Duration delay) {
   if (!attempt_) return;
-  answered_at_home_ = !commons_.home || attempt_->path->socket().flow().local.same_host(*commons_.home);
+  answered_at_home_ = is_at_home(attempt_->path->socket());
   attempt_->said = hello;
   attempt_->ephemeral = ephemeral;
   attempt_->gives_up = commons_.loop.now() + delay + kStepLimit;
@@ -162,11 +198,15 @@ void Dialler::send_hello(const Handshake& hello, const crypto::Ephemeral& epheme
 
 void Dialler::send() {
   if (!attempt_) return;
-  const Datagrams datagram = attempt_->said.encode(attempt_->secret);
-  owner_.on_dial_sent(datagram.bytes.size() + attempt_->path->socket().ip_udp_bytes());
-  attempt_->path->send(datagram);
+  send_on(*attempt_->path, attempt_->said.encode(attempt_->secret));
+  send_scout(*attempt_);
   timer_.set_after(kResendAfter);
   check_socket();
+}
+
+void Dialler::send_on(Path& path, const Datagrams& datagram) {
+  owner_.on_dial_sent(datagram.bytes.size() + path.socket().ip_udp_bytes());
+  path.send(datagram);
 }
 
 void Dialler::check_socket() {

@@ -20,6 +20,13 @@ class Dialler {
     virtual void on_dial_sent(size_t ip_bytes) = 0;
   };
 
+  /// Repeats each knock from this node's other source address, only to learn whether that one works.
+  struct Scout {
+    std::unique_ptr<Path> path;
+    uint64_t nonce = 0;
+    std::optional<Instant> answered;
+  };
+
   struct Attempt {
     std::unique_ptr<Path> path;
     crypto::Key secret{};
@@ -29,6 +36,7 @@ class Dialler {
     Instant gives_up;
     /// When a challenge first showed that the neighbour still has this end's link.
     std::optional<Instant> link_found;
+    std::optional<Scout> scout;
   };
 
   Dialler(LinkCommons& commons, NodeId neighbour, Owner& owner);
@@ -54,6 +62,8 @@ class Dialler {
   [[nodiscard]] Attempt* attempt() { return attempt_ ? &*attempt_ : nullptr; }
   /// Goes on with a hello, at once or after `delay`.
   void send_hello(const Handshake& hello, const crypto::Ephemeral& ephemeral, Duration delay);
+  /// It may be for the scout.
+  void note_challenge(uint64_t nonce);
   /// Ends the attempt if its socket has trouble.
   void check_socket();
   void fail(std::string_view reason);
@@ -64,11 +74,15 @@ class Dialler {
  private:
   [[nodiscard]] bool is_turn_of_home() const;
   [[nodiscard]] Duration time_to_knock() const;
+  [[nodiscard]] bool is_at_home(const UdpSocket& socket) const;
   void on_timer();
+  void knock_again();
+  void send_scout(Attempt& attempt);
   void begin_attempt();
   /// A neighbour with several keys may be using any one.
   void take_next_secret();
   void send();
+  void send_on(Path& path, const Datagrams& datagram);
 
   LinkCommons& commons_;
   NodeId neighbour_;

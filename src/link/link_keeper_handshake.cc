@@ -47,6 +47,7 @@ void LinkKeeper::on_handshake(ByteView datagram, const Flow& flow) {
   if (said->step == Step::kRenew) return on_renew(*said, *secret);
   if (said->step == Step::kRenewal) return on_renewal(*said);
 
+  if (said->step == Step::kChallenge) dialler_.note_challenge(said->nonce);
   Dialler::Attempt* attempt = dialler_.attempt();
   if (attempt == nullptr || attempt->said.nonce != said->nonce) return;
   if (said->step == Step::kChallenge) {

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "links/link_mesh.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::io {
 namespace {
@@ -53,7 +52,55 @@ TEST(Dialler, TriesTheOtherSourceAtOnceWhenTheOneThatWorkedFallsSilent) {
   const auto a = mesh.start(kA, {}, "127.0.0.2:0");
   ASSERT_TRUE(link_and_part(mesh, *a, std::move(b)));
   const SocketAddress second_caller = next_callers(mesh, 2).at(1);
-  known_bug("second_caller", [&] { EXPECT_TRUE(second_caller.same_host(address_of("127.0.0.1:0"))); });
+  EXPECT_TRUE(second_caller.same_host(address_of("127.0.0.1:0")));
+}
+
+/// Node A only dials out, and its link leaves from its address in the map.
+class TwoSources : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(mesh.until([&] { return a->up[kB] && b->up[kA]; }));
+  }
+
+  /// Loses all that A sends, until it has knocked from both sources. Returns the delivery of a knock from each.
+  std::vector<Task> hold_knocks() {
+    std::vector<Task> knocks;
+    std::set<uint64_t> nonces;
+    a->underlay.intercept = [&](NodeId, const Datagrams& sent, const DatagramShaper::Deliver& deliver) {
+      const std::optional<Handshake> said = Handshake::decode(sent.bytes.view());
+      if (said && said->step == Handshake::Step::kKnock && nonces.insert(said->nonce).second) {
+        knocks.emplace_back([=] { deliver(sent); });
+        if (knocks.size() == 1) first_nonce = said->nonce;
+      }
+    };
+    a->links->send(kB, {Bytes(100, 7)});
+    EXPECT_TRUE(mesh.until([&] { return knocks.size() >= 2; }));
+    a->underlay.intercept = nullptr;
+    return knocks;
+  }
+
+  LinkMesh mesh{2};
+  std::unique_ptr<TestNode> b = mesh.start(kB);
+  std::unique_ptr<TestNode> a = mesh.start(kA, {}, "127.0.0.2:0");
+  uint64_t first_nonce = 0;
+};
+
+TEST_F(TwoSources, ALinkIsMadeAnewFromTheOtherIfOnlyThatIsAnswered) {
+  hold_knocks().at(1)();
+  a->underlay.intercept = [&](NodeId, const Datagrams& sent, const DatagramShaper::Deliver& deliver) {
+    const std::optional<Handshake> said = Handshake::decode(sent.bytes.view());
+    if (said && said->nonce != first_nonce) deliver(sent);
+  };
+  ASSERT_TRUE(mesh.until([&] { return !b->losses.empty(); }));
+  EXPECT_TRUE(b->up[kA]) << "it was replaced, and did not time out";
+}
+
+TEST_F(TwoSources, ButKeepsWhatItHoldsIfBothAre) {
+  const std::vector<Task> knocks = hold_knocks();
+  knocks.at(1)();
+  knocks.at(0)();
+  ASSERT_TRUE(mesh.until([&] { return b->frames.size() == 1 && !a->silent[kB]; }));
+  EXPECT_TRUE(a->losses.empty());
 }
 
 }  // namespace
