@@ -8,6 +8,7 @@
 #include <random>
 #include <thread>
 
+#include "bank/btrfs.h"
 #include "bank/client/file_names.h"
 #include "bank/fake_gateway.h"
 #include "bank/folder_contents.h"
@@ -151,16 +152,35 @@ TEST_F(CollectorFaults, WhatAnEarlierRunSavedIsCollectedBeforeALongPoll) {
 }
 
 TEST_F(CollectorFaults, AHalfStoredMoveDoublesNoFileThatTheImporterTakesFirst) {
+  const Btrfs btrfs;
   gateway_.inbox = {{"a", "one"}, {"b", "two"}};
   ASSERT_EQ(run(), "");
   for (const std::string& name : announced_) fs::create_hard_link(inbox_ / name, private_ / name);
+  Btrfs::reboot();
   fs::rename(inbox_ / "000000000001-a", scratch_.path() / "imported");
   fs::remove(inbox_ / "000000000002-b");
+  gateway_.inbox.push_back({"c", "three"});
+  EXPECT_THAT(run(), HasSubstr("000000000001-a and those through 000000000002-b"));
+  EXPECT_THAT(contents_of(inbox_), IsEmpty());
+  for (const std::string& name : announced_) EXPECT_TRUE(fs::remove(private_ / name));
   ASSERT_EQ(run(), "");
-  known_bug("came twice", [&] {
-    EXPECT_FALSE(fs::exists(inbox_ / "000000000001-a")) << "the moved one came twice";
-    EXPECT_FALSE(fs::exists(inbox_ / "000000000002-b")) << "the deleted one came twice";
-  });
+  EXPECT_EQ(contents_of(inbox_), (Contents{{"000000000003-c", "three"}}));
+}
+
+TEST_F(CollectorFaults, ButARebootHoldsNoneThatWasNotTakenEvenAfterABackupByHardLinks) {
+  const Btrfs btrfs;
+  gateway_.inbox = {{"a", "one"}, {"b", "two"}};
+  ASSERT_EQ(run(), "");
+  const Contents all = contents_of(inbox_);
+  for (const bool is_backed_up : {false, true}) {
+    fs::create_hard_link(inbox_ / "000000000001-a", private_ / "000000000001-a");
+    fs::rename(inbox_ / "000000000002-b", private_ / "000000000002-b");
+    Btrfs::reboot();
+    if (is_backed_up)
+      fs::copy(root_, scratch_.path() / "backup", fs::copy_options::recursive | fs::copy_options::create_hard_links);
+    ASSERT_EQ(run(), "");
+    EXPECT_EQ(contents_of(inbox_), all);
+  }
 }
 
 TEST_F(CollectorFaults, ABackupByHardLinksHidesNoStagedFile) {

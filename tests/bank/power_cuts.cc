@@ -63,6 +63,7 @@ int PowerCuts::around(const std::function<long()>& call, int synced) {
 }
 
 void PowerCuts::note_names() {
+  const uint64_t progress = progress_();
   Names names;
   for (const fs::path& path : files_below(root_)) {
     Descriptor file(::open(path.c_str(), O_PATH | O_CLOEXEC));
@@ -74,7 +75,7 @@ void PowerCuts::note_names() {
   present_ = std::move(names);
   if (versions_.empty() || (disk_ == Disk::kInOrder && versions_.back() != present_)) versions_.push_back(present_);
   for (const Names& version : versions_) {
-    Outcome outcome{.progress = progress_()};
+    Outcome outcome{.progress = progress};
     std::map<ino_t, fs::path> firsts;
     for (const auto& [path, inode] : version) {
       outcome.files[path] = synced_[inode];
@@ -96,8 +97,13 @@ void PowerCuts::note_sync(int descriptor) {
     std::erase_if(names, [&](const auto& name) { return !fs::equivalent((root_ / name.first).parent_path(), path); });
     return names;
   };
-  if (disk_ == Disk::kByFolder) {
-    for (const auto& [name, inode] : own_part(versions_.back())) versions_.back().erase(name);
+  if (disk_ != Disk::kInOrder) {
+    for (const auto& [name, inode] : own_part(versions_.back())) {
+      versions_.back().erase(name);
+      for (const auto& now : present_) {
+        if (disk_ == Disk::kBtrfs && now.second == inode) versions_.back()[now.first] = inode;
+      }
+    }
     return versions_.back().merge(own_part(present_));
   }
   auto oldest = std::prev(versions_.end());

@@ -18,8 +18,10 @@ class PowerCuts {
   enum class Disk : uint8_t {
     /// As on a journalling file system. A folder's sync brings all changes up to its own last.
     kInOrder,
-    /// As on btrfs. A folder's sync brings its own alone, so a file that was moved may have both names, or neither.
+    /// A folder's sync brings its own alone, so a file that was moved may have both names, or neither.
     kByFolder,
+    /// The same, but it also brings the new names of the files that have left it. That is btrfs at its worst.
+    kBtrfs,
   };
 
   struct Outcome {
@@ -55,7 +57,8 @@ class PowerCuts {
   std::filesystem::path root_;
   std::function<uint64_t()> progress_;
   Disk disk_;
-  std::mutex mutex_;
+  /// `progress_` may itself remove and sync.
+  std::recursive_mutex mutex_;
   Names present_;
   /// The disk has one of these.
   std::vector<Names> versions_;

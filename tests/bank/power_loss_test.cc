@@ -1,8 +1,13 @@
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <atomic>
 
+#include "bank/btrfs.h"
 #include "bank/dispatcher_fixture.h"
 #include "bank/folders/collector.h"
 #include "bank/power_cuts.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::bank {
 namespace {
@@ -123,6 +128,55 @@ TEST_F(PowerLoss, AndThereASentFileIsInNoOtherFolder) {
   ASSERT_TRUE(step());
   EXPECT_EQ(in("sent"), (Contents{{"a", "one"}}));
   for (const char* folder : {"outbox", "failed", "reasons"}) EXPECT_THAT(in(folder), IsEmpty()) << folder;
+}
+
+TEST_F(PowerLoss, OnBtrfsAnImporterThatStartsFirstGetsNoFileTwiceAndNoneThatWasCollected) {
+  const Btrfs btrfs;
+  gateway_.inbox = {{"a", "one"}, {"b", "two"}};
+  const Inbox inbox = Inbox::of_hot_folders(root_.path(), "peer");
+  std::vector<uint64_t> imported;
+  const auto import_all = [&] {
+    Collector collector = Collector::open(client_, "peer", inbox, Collected::kOnceRemoved).value();
+    for (int round = 0; round < 3; ++round) {
+      for (const NumberedFile& file : list_numbered(inbox.view).value_or(std::vector<NumberedFile>())) {
+        ASSERT_GT(file.number, imported.empty() ? gateway_.collected : imported.back()) << "it came twice";
+        imported.push_back(file.number);
+        ASSERT_TRUE(remove_file(file.path));
+      }
+      ASSERT_TRUE(collector.look(0) && collector.collect(0s));
+    }
+  };
+  disk_ = PowerCuts::Disk::kBtrfs;
+  for (const PowerCuts::Outcome& outcome : outcomes_of(import_all, [&] { return gateway_.collected; })) {
+    SCOPED_TRACE(PrintToString(std::pair(outcome.progress, outcome.files)));
+    outcome.restore(root_.path());
+    gateway_.collected = outcome.progress;
+    imported.clear();
+    import_all();
+    ASSERT_EQ(gateway_.collected, 2);
+  }
+}
+
+TEST_F(PowerLoss, NoFileComesAgainWhoseRemovalWasSyncedBeforeItsMove) {
+  gateway_.inbox = {{"a", "one"}};
+  const Inbox inbox = Inbox::of_hot_folders(root_.path(), "peer");
+  const fs::path file = inbox.view / "000000000001-a";
+  const auto collect = [&] { return Collector::open(client_, "peer", inbox, Collected::kOnceRemoved)->collect(0s); };
+  const Btrfs btrfs;
+  uint64_t imported = 0;
+  const auto import_at_once = [&] {
+    if (::unlinkat(AT_FDCWD, file.c_str(), 0) == 0 && sync_folder(inbox.view)) ++imported;
+    return imported;
+  };
+  PowerCuts cuts(root_.path(), import_at_once, PowerCuts::Disk::kBtrfs);
+  EXPECT_TRUE(collect());
+  EXPECT_EQ(imported, 1);
+  const bool came_again = std::ranges::any_of(cuts.finish(), [&](const PowerCuts::Outcome& outcome) {
+    outcome.restore(root_.path());
+    Btrfs::reboot();
+    return outcome.progress > 0 && collect() && fs::exists(file);
+  });
+  known_bug("came twice", [&] { EXPECT_FALSE(came_again) << "it came twice"; });
 }
 
 TEST_F(PowerLoss, OnlyTheLastPathIsAnnouncedAgainAndWithAWarning) {

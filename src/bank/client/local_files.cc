@@ -226,4 +226,16 @@ Status sync_files(const std::vector<fs::path>& paths) {
   return {};
 }
 
+Status sync_moves(const fs::path& from, const fs::path& to) {
+  // Where each folder reaches the disk alone, the old one first would leave the files with no name.
+  const auto [first, second] = is_on_btrfs(from) ? std::pair(from, to) : std::pair(to, from);
+  RM_TRY(sync_folder(first));
+  return sync_folder(second);
+}
+
+bool is_on_btrfs(const fs::path& path) {
+  struct statfs system {};
+  return ::statfs(path.c_str(), &system) == 0 && static_cast<uint32_t>(system.f_type) == BTRFS_SUPER_MAGIC;
+}
+
 }  // namespace relaymesh::bank

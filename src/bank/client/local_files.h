@@ -91,5 +91,10 @@ Status move_file(const std::filesystem::path& from, const std::filesystem::path&
 
 /// Makes the files' bytes durable, side by side, so that they share the disk's flushes. One that is gone is left out.
 Status sync_files(const std::vector<std::filesystem::path>& paths);
+/// Makes the moves from one folder to another durable.
+Status sync_moves(const std::filesystem::path& from, const std::filesystem::path& to);
+/// There, a sync of the folder that a file has left stores its whole move. One of the other may store only the new
+/// name.
+bool is_on_btrfs(const std::filesystem::path& path);
 
 }  // namespace relaymesh::bank

@@ -109,7 +109,7 @@ Status Collector::prepare(std::vector<fs::path>& shown) {
     has_failed_to_save_ = false;
   }
   if (!knows_cursor_) {
-    staging_.mend_half_moves();
+    RM_TRY(staging_.mend_half_moves());
     RM_ASSIGN(cursor_, starting_cursor());
     knows_cursor_ = true;
   }
@@ -350,8 +350,11 @@ Result<Inbox::Survey> Collector::look(std::time_t now) {
   if (when_ == Collected::kOnceDone) RM_TRY(inbox_.tidy(next, reported_seq_, now));
   if (when_ == Collected::kOnceRemoved) next.tidied = next.done_through();
   // Or a loss of power could put a collected file back in view.
-  if (!survey.done.empty()) RM_TRY(sync_folder(inbox_.done));
-  if (next.unread != cursor_.unread) RM_TRY(sync_folder(inbox_.view));
+  if (!survey.done.empty()) {
+    RM_TRY(sync_moves(inbox_.view, inbox_.done));
+  } else if (next.unread != cursor_.unread) {
+    RM_TRY(sync_folder(inbox_.view));
+  }
   if (next != cursor_) RM_TRY(commit({std::move(next)}));
   for (const NumberedFile& request : requests) RM_TRY(remove_file(request.path));
   return survey;

@@ -37,6 +37,14 @@ Result<Descriptor> await_turn(const fs::path& folder) {
   return turn;
 }
 
+/// On the clock that dates files.
+int64_t boot_time_ns() {
+  const auto now = std::chrono::system_clock::now().time_since_epoch();
+  timespec up{};
+  ::clock_gettime(CLOCK_BOOTTIME, &up);
+  return (now - up.tv_sec * 1s - up.tv_nsec * 1ns) / 1ns;
+}
+
 }  // namespace
 
 std::function<fs::path(uint64_t)> Staging::drafts() const {
@@ -77,7 +85,8 @@ Status Staging::discard(const Cursor& cursor) const {
   return {};
 }
 
-void Staging::mend_half_moves() const {
+Status Staging::mend_half_moves() const {
+  SeqSet undone;
   for (const auto& [from, to] :
        {std::pair(inbox_.own, inbox_.done), {inbox_.own, inbox_.view}, {inbox_.view, inbox_.done}}) {
     if (to.empty()) continue;
@@ -87,9 +96,33 @@ void Staging::mend_half_moves() const {
       if (!stamp_of(moved) || fs::hard_link_count(moved, unknown) < 2 || !fs::equivalent(file.path, moved, unknown))
         continue;
       // No file is announced until its move is whole on the disk, so that one is undone.
-      std::ignore = remove_file(announce_ && to == inbox_.view ? moved : file.path);
+      const bool undoes = announce_ && to == inbox_.view;
+      if (::unlink((undoes ? moved : file.path).c_str()) == 0 && undoes) undone += file.number;
     }
   }
+  return is_on_btrfs(inbox_.own) ? check_untaken(undone) : Status();
+}
+
+Status Staging::check_untaken(const SeqSet& undone) const {
+  const int64_t booted_ns = boot_time_ns();
+  const auto is_as_at_boot = [&](const fs::path& path) {
+    return stamp_of(path).value_or(FileStamp()).changed_ns < booted_ns;
+  };
+  // A backup by hard links, a restore or a `chmod -R` changes the cursor too.
+  if (!is_as_at_boot(inbox_.cursor())) return {};
+  const std::optional<Cursor> cursor = load_cursor(inbox_.cursor()).value_or(std::nullopt);
+  if (!cursor) return {};
+  RM_ASSIGN(auto files, list_numbered(inbox_.own));
+  std::erase_if(files, [&](const NumberedFile& file) {
+    return file.separator != kWhole || cursor->wants(file.number) || boost::icl::contains(undone, file.number) ||
+           is_as_at_boot(file.path);
+  });
+  if (files.empty()) return {};
+  return fail(
+      "the bank may have had {}{} already, as power was lost during its move to {}. Later files wait: import any that "
+      "it lacks, and remove each from that first folder",
+      files.front().path.string(),
+      files.size() > 1 ? " and those through " + files.back().path.filename().string() : "", inbox_.view.string());
 }
 
 Status Staging::show(std::vector<fs::path>& shown, SeqSet& unshown) const {
@@ -118,8 +151,7 @@ Status Staging::show(std::vector<fs::path>& shown, SeqSet& unshown) const {
     unshown -= file.number;
     RM_TRY(announce(stand_in, shown));
   }
-  RM_TRY(sync_folder(inbox_.view));
-  return sync_folder(inbox_.own);
+  return sync_moves(inbox_.own, inbox_.view);
 }
 
 bool Staging::is_shared() const {
@@ -150,8 +182,7 @@ Status Staging::announce(const NumberedFile& stand_in, std::vector<fs::path>& sh
   const fs::path& path = shown.emplace_back(inbox_.view / numbered_name(stand_in.number, stand_in.name));
   if (!announce_) return {};
   // Or a loss of power could stage it again, with all before it, and they would be announced as new.
-  RM_TRY(sync_folder(inbox_.view));
-  RM_TRY(sync_folder(inbox_.own));
+  RM_TRY(sync_moves(inbox_.own, inbox_.view));
   return announce_(path, [&] { return remove_file(stand_in.path); });
 }
 

@@ -26,11 +26,14 @@ class Staging {
   /// Removes the drafts, and the files that the cursor has yet to pass.
   Status discard(const Cursor& cursor) const;
   /// A loss of power can leave a file that was being moved with both its names, as on btrfs. This takes one away.
-  void mend_half_moves() const;
+  /// It fails for as long as a staged file's other name seems to have been taken by the bank.
+  Status mend_half_moves() const;
   /// Shows and announces every staged file, in order. Adds the new files to `shown`, and takes from `unshown`.
   Status show(std::vector<std::filesystem::path>& shown, SeqSet& unshown) const;
 
  private:
+  /// To move or remove one of a file's names changes the file. Nothing else should have, since the machine started.
+  Status check_untaken(const SeqSet& undone) const;
   /// Whether another peer's batches come into the same folder.
   [[nodiscard]] bool is_shared() const;
   /// Gives the file's stand-in.
