@@ -72,7 +72,8 @@ class Receiver {
   Result<bool> check_unlisted_channels() {
     if (!options_.all || options_.channel || has_named_channels_) return false;
     const Result<boost::json::value> news = client_.get("/v1/inbox?channel=*", "/batches");
-    if (!news && client_.gateway_catches_up()) return tl::unexpected(news.error());
+    // A gateway of 0.3.3 refuses the parameter, and has no channels.
+    if (!news && !client_.was_turned_down()) return tl::unexpected(news.error());
     has_named_channels_ = news && !bank::list_at(*news, "/batches").empty();
     return has_named_channels_;
   }

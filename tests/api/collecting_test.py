@@ -211,6 +211,23 @@ class CollectingTest(TwoBanks):
         eventually(lambda: len(reads) > 2 or process.poll() is not None, "it asked again or gave up")
         self.assertIsNone(process.poll())
 
+    def test_receiving_from_all_fails_if_its_last_check_gets_no_answer(self) -> None:
+        class Gateway(http.server.BaseHTTPRequestHandler):
+            def do_GET(self) -> None:
+                own = status if "channel=" in self.path else 200
+                if own:
+                    body = json.dumps({"batches": [], "peers": []}) if own == 200 else json.dumps({"error": error})
+                    self.wfile.write(f"HTTP/1.1 {own} X\r\nConnection: close\r\n\r\n{body}".encode())
+
+        server = self.enterContext(http.server.HTTPServer(("127.0.0.1", 0), Gateway))
+        threading.Thread(target=server.serve_forever).start()
+        self.addCleanup(server.shutdown)
+        self.b.environment["RELAYMESH_GATEWAY"] = f"http://127.0.0.1:{server.server_port}"
+        for status, error in ((503, "no_owner"), (507, "disk_failed"), (0, "no answer")):
+            self.assertIn(error, self.b.command("receive", "--all", self.files / "all", status=1))
+        status, error = 400, "invalid"
+        self.b.command("receive", "--all", self.files / "all")
+
     def test_every_path_is_printed_once_though_the_output_fails_or_stalls_and_the_run_is_stopped(self) -> None:
         names = [f"{number:03}{'x' * 200}" for number in range(60)]
         for name in names:

@@ -261,6 +261,7 @@ Result<Answer> Client::offer(const std::string& target, const json::value& body,
 Result<Answer> Client::answer_from(const Result<io::HttpResponse>& response) {
   gateway_is_away_ = true;
   gateway_catches_up_ = false;
+  was_turned_down_ = is_turned_down(response);
   if (!response) return fail("no answer from the gateway at {}", response.error().message);
   Answer answer{response->status, parse_json(response->body_text())};
   // A proxy then answers in its place.

@@ -84,6 +84,8 @@ class Client {
   [[nodiscard]] bool gateway_is_away() const { return gateway_is_away_; }
   /// Whether that was its own word: it has yet to compare chains with the peer.
   [[nodiscard]] bool gateway_catches_up() const { return gateway_is_away_ && gateway_catches_up_; }
+  /// Whether the last request was of a kind that this gateway, or this token, does not allow.
+  [[nodiscard]] bool was_turned_down() const { return was_turned_down_; }
 
  private:
   explicit Client(Members members) : members_(std::move(members)) {}
@@ -94,6 +96,7 @@ class Client {
   Members members_;
   bool gateway_is_away_ = false;
   bool gateway_catches_up_ = false;
+  bool was_turned_down_ = false;
   bool accepts_stale_ = false;
 };
 
