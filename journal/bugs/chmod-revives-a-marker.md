@@ -9,4 +9,13 @@
 - **A second form:** another tester dated the marker ahead, and a `chmod` still revived it. To ignore such a date stopped markers from a fast clock for good, and was undone.
   Now a verdict stands until the marker or the file is written. At first sight, a marker that was born before its file counts only if a plain `touch` was its last change.
   Tests: `NorDoesAStaleMarkerThatIsDatedAhead` and the three after it.
-- **Left, with no fix possible:** no look comes between the write and the `chmod`, and the file was written over in place or has no time of birth. All six times are then those of a whole file whose marker a fast clock touched.
+- **A third form:** the file was written over in place, and no look came before the `chmod`. A whole file whose old marker a fast clock touched has the same times, so both now wait for a `touch`.
+  Tests: `AMarkerThatIsDatedAheadSaysNothingOfARewriteThatNoLookSaw` and the one after it.
+
+## Still open
+
+Nothing shows that the file was written after its marker was made if the file system keeps no time of birth, if the file is dated ahead too, or if both get the `chmod` once the marker's date has passed.
+The times are then those of every whole file that is copied or moved in with a fast clock's dates.
+
+- **Tried, and failed:** holding all of those too. It passed the test below, but no file of such a writer went unaided: `ButAFileAndMarkerThatAreMovedInWithAFastClocksDatesGo` failed. A checksum tells the two apart, under any rule.
+- **Test:** `DropFolderTest.NoUnseenRewriteGoesWhereNoBirthIsKept` is expected to fail.

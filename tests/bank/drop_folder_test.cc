@@ -291,6 +291,32 @@ TEST_F(DropFolderTest, AMarkerThatIsDatedAheadSaysNothingOfARewriteThatNoLookSaw
   write("daily", "half");
   await_tick();
   fs::permissions(outbox_ / "daily.ready", fs::perms::all);
+  EXPECT_THAT(taken(by_marker_), IsEmpty()) << "half a file went";
+  EXPECT_THAT(taken(by_marker_), IsEmpty());
+  // As a `touch` from a machine whose clock is fast.
+  fs::last_write_time(outbox_ / "daily.ready", fs::file_time_type::clock::now() + 1h);
+  EXPECT_THAT(taken(by_marker_), ElementsAre("daily"));
+}
+
+TEST_F(DropFolderTest, ButAFileAndMarkerThatAreMovedInWithAFastClocksDatesGo) {
+  for (const char* name : {"daily.tmp", "daily.ready.tmp"}) {
+    write(name);
+    fs::last_write_time(outbox_ / name, fs::file_time_type::clock::now() + 1h);
+  }
+  await_tick();
+  for (const std::string name : {"daily", "daily.ready"}) fs::rename(outbox_ / (name + ".tmp"), outbox_ / name);
+  EXPECT_THAT(taken(by_marker_), ElementsAre("daily"));
+}
+
+TEST_F(DropFolderTest, NoUnseenRewriteGoesWhereNoBirthIsKept) {
+  const PoorFileSystem poor;
+  write("daily");
+  write("daily.ready");
+  fs::last_write_time(outbox_ / "daily.ready", fs::file_time_type::clock::now() + 1h);
+  await_tick();
+  write("daily", "half");
+  await_tick();
+  fs::permissions(outbox_ / "daily.ready", fs::perms::all);
   known_bug("half a file", [&] { EXPECT_THAT(taken(by_marker_), IsEmpty()) << "half a file went"; });
 }
 

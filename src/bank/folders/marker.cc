@@ -15,6 +15,12 @@ int64_t born_ns(const std::filesystem::path& path) {
   return (facts.stx_mask & STATX_BTIME) != 0 ? facts.stx_btime.tv_sec * (1s / 1ns) + facts.stx_btime.tv_nsec : 0;
 }
 
+/// Of a file that is dated after its marker's birth. Otherwise the two look like copies with a fast clock's dates.
+bool may_be_rewritten(const FileStamp& file, const FileStamp& marker) {
+  return file.written_ns == file.changed_ns ||
+         (file.written_ns < file.changed_ns && marker.written_ns > marker.changed_ns);
+}
+
 }  // namespace
 
 Result<bool> Marker::follows(const std::filesystem::path& file, const FileStamp& stamp) {
@@ -28,8 +34,11 @@ Result<bool> Marker::follows(const std::filesystem::path& file, const FileStamp&
     const int64_t made_ns = born_ns(path);
     if (std::min(marker.changed_ns, std::max(made_ns, marker.written_ns)) < written_ns) return false;
     if (made_ns >= written_ns || marker.written_ns == marker.changed_ns) return true;
-    // One that is older than its file was left by another.
-    if (!before) return made_ns >= born_ns(file);
+    if (!before) {
+      // One that is older than its file was left by another.
+      if (made_ns < born_ns(file)) return false;
+      return made_ns == 0 || !may_be_rewritten(stamp, marker);
+    }
     const bool is_same_file = before->file.has_same_writes(stamp);
     // A copy that keeps its original's date gets that last.
     if (stamp.written_ns < before->file.written_ns && marker == before->marker) return true;
