@@ -17,5 +17,6 @@ Independent testers (models) saw or read these. Each was reproduced before it wa
 | A `PUT` that waits as its session forks gets `202` with no `seq` | No bug. The batch was accepted, so a refusal would be false, and a resolution may renumber it. The answer says `forked`, and `openapi.json` says that the number is then left out |
 | A removed channel's bytes stay in its sender's spool | True, and meant. Only the receiver's signed collection frees them, which comes if the channel returns. Collect before a channel is removed |
 | A group keeps a submission whose client has gone | The router passes that on now |
+| A notice that is written on a full disk stays empty | Fixed: each look writes it again. `SendingFaults.ANoticeThatAFullDiskLeftEmptyIsWrittenAgain` |
 | `?channel=*` gets `503` beside a member on 0.3.3 | Seen once more, with a `map_file`. It takes a map with channels before every member is upgraded, which a coordinator refuses. Not reproduced |
 | A full disk at the first start on a trail of 0.4.0. Clones with channels | Not tried |

@@ -259,6 +259,15 @@ TEST_F(SendingFaults, NorIsOneFiledTwiceAfterAKill) {
   EXPECT_EQ(in("receipts").size(), 1);
 }
 
+TEST_F(SendingFaults, ANoticeThatAFullDiskLeftEmptyIsWrittenAgain) {
+  const fs::path folder = root_.path() / "notices";
+  Notices notices(folder);
+  notices.post(Notices::Stage::kOutbox, {{"pay", "why"}});
+  fs::resize_file(folder / "pay.waiting.txt", 0);
+  notices.post(Notices::Stage::kOutbox, {{"pay", "why"}});
+  EXPECT_EQ(contents_of(folder), (Contents{{"pay.waiting.txt", "why\n"}}));
+}
+
 TEST_F(SendingFaults, NoReasonIsOverwrittenOrTakenForANotice) {
   for (const char* code : {"too_large", "bad_request"}) {
     gateway_.refusals["a"] = gateway_.refusals["b.waiting"] = {400, code};
