@@ -1,9 +1,9 @@
-# The lab held a session to an optimum that used a bad relay which it could avoid
+# A session that cannot avoid all its bad relays pays to avoid some (open)
 
-- **Found by:** 100 random maps under lasting faults, of which three billed up to 1.39.
-- **How it showed:** With z = 2 and two bad relays among four, no plan avoids both. The session avoided one, and the lab compared its bill with the optimum of all four.
-- **Cause:** The judge, and not the product. The promise is against the optimum of the relays that still work. Where those are too few, the judge took back every failed relay, and not only those that are needed.
-  The session could match that only by leaning on both bad relays. It would then survive no further failure, where it now survives one.
-- **Fix:** The judge takes back as few as the session needs, and uses the cheapest of those optima. If more than z failures are in its way, or it needs them all, it has the optimum with no fault, as before.
-- **Test:** `ReportTest.OneThatCanAvoidEitherOfTwoIsHeldToTheCheaperWay`. It plants two dear bills, and both must fail: 1.16 of that optimum, and the plan that avoids the cheaper bad relay.
-- **Cost:** The limit is still 1.15, but in this one case it is of a higher optimum. Each such choice takes one more allocation after the run.
+- **Found by:** 100 random maps under lasting faults, of which three billed up to 1.49.
+- **How it showed:** With z = 2 and two bad relays among four, no plan avoids both. The session avoids one, and sends three full copies, where the whole map's optimum is two.
+- **Cause:** A degraded session keeps the whole z on the relays that it uses. It could match the optimum only by leaning on both bad relays, and would then survive no further failure, where it now survives one.
+- **What failed:** We took it for the judge's fault, since the working relays alone have no optimum, and had the lab compare with the cheapest optimum that takes back as few bad relays as the session needs.
+  An independent tester (a model) showed that this blesses whatever the session picks: the bill was that of 0.4.0, and only the limit had risen, from 2.3 paths to 3.45. The earlier judge is back.
+- **Fix:** None. No change to the session was tried. Counting the known bad relays among its z would need plans, certificates and the judge of thin generations to agree on a lower z.
+- **Test:** `LastingFault.TwoBadRelaysOfFourCostLittleMoreThanNone`, expected to fail.

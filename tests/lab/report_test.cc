@@ -403,26 +403,6 @@ TEST_F(ReportTest, ASessionThatCannotDoWithoutTheFailedRelaysKeepsItsOptimum) {
   EXPECT_NEAR(report().steady.under_lasting_faults.dollars_of_optimum(), 1.05, 1e-9);
 }
 
-TEST_F(ReportTest, OneThatCanAvoidEitherOfTwoIsHeldToTheCheaperWay) {
-  std::vector<network::Node> nodes = three_paths().nodes();
-  std::vector<network::Link> links = three_paths().links();
-  nodes.push_back({"r4", network::NodeKind::kRelay, "fir", "sea", 1000});
-  links.insert(links.end(), {{kA, relay_id(4), 0.02, 80, 10}, {relay_id(4), kB, 0.02, 80, 10}});
-  workload.network = {nodes, links, {{kA, kB, 1, 2}}};
-  record.optima = {{true, 0.05, 4}};
-  for (const size_t relay : {1, 4})
-    record.spells.push_back({false, static_cast<uint32_t>(relay_id(relay)), "lie", false, -6000});
-  const auto has_too_dear = Contains(HasSubstr("promise 5 broke under lasting faults"));
-  // Three copies cost 0.06 without the dear relay, and 0.08 without the other.
-  bill_each_batch({2.28, 2.28, 2.28});
-  EXPECT_NEAR(report().steady.under_lasting_faults.dollars_of_optimum(), 1.14, 1e-6);
-  EXPECT_THAT(report().failures, ::testing::Not(has_too_dear));
-  for (const double share : {2.32, 0.08 / 0.03}) {
-    bill_each_batch({share, share, share});
-    EXPECT_THAT(report().failures, has_too_dear);
-  }
-}
-
 TEST_F(ReportTest, UnderChurnEachMomentsOptimumIsWeightedByItsTraffic) {
   double_batches({1});
   kill(1, 4000, 6000);

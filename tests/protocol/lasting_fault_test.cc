@@ -182,6 +182,14 @@ TEST(LastingFault, ADegradedSessionPaysForNoDetourToTheRelayThatHasFailed) {
   EXPECT_LT(share_of_optimum(mesh, {}), kPromised);
 }
 
+TEST(LastingFault, TwoBadRelaysOfFourCostLittleMoreThanNone) {
+  const network::Network network = DrawnNetwork("a-r1 r1-b a-r2 r2-b a-r3 r3-b a-r4 r4-b").network();
+  StreamMesh mesh(network, session_on(network, 2));
+  for (const char* relay : {"r1", "r2"}) mesh.misbehave(*network.find_node(relay), adversary::Misbehaviour::kReplay);
+  const double share = share_of_optimum(mesh, {});
+  known_bug("too dear", [&] { EXPECT_LT(share, kPromised) << "too dear"; });
+}
+
 TEST(LastingFault, AnUplinkThatIsAlwaysLateCostsLittleThoughItCannotBeAvoided) {
   const network::Network network = crossing(2);
   StreamMesh mesh(network, session_on(network, 1));
