@@ -16,12 +16,20 @@ struct Proposal {
   double headroom = 0;
 };
 
+bool drains(const PricedGraph& graph, const Plan& plan) {
+  return crosses(plan, {graph.draining().begin(), graph.draining().end()});
+}
+
+/// An unusual count of symbols may come nearer to the share's price, or fit without the draining relays.
 tl::expected<Plan, Refusal> stripes_near(double per_gb, const PricedGraph& graph, const Session& session,
                                          const Room& room) {
   auto usual = plan_stripes(graph, session, room);
-  if (!usual || cost_per_gb(graph.network(), *usual) <= kMostOverShare * per_gb) return usual;
+  const auto burden = [&](const Plan& plan) {
+    return std::pair(drains(graph, plan), cost_per_gb(graph.network(), plan));
+  };
+  if (!usual || burden(*usual) <= std::pair(false, kMostOverShare * per_gb)) return usual;
   auto closest = closest_stripes(graph, session, room);
-  return closest && cost_per_gb(graph.network(), *closest) < cost_per_gb(graph.network(), *usual) ? closest : usual;
+  return closest && burden(*closest) < burden(*usual) ? closest : usual;
 }
 
 /// A standby route needs the whole rate on each of its links, so a session may not fit in the many parts that its share
@@ -90,7 +98,7 @@ std::vector<PacedPlan> whole_shares(const PricedGraph& graph, std::span<const De
     const Session session = at_rate(demands[at].session, shares[at].mbps);
     for (const double headroom : {kHeadroom, 0.0}) {
       auto plan = stripes_near(shares[at].cost_per_gb, graph, session, reservations.room_for(at, headroom));
-      if (plan) return {{std::move(*plan), session.mbps}, headroom};
+      if (plan && (headroom == 0 || !drains(graph, *plan))) return {{std::move(*plan), session.mbps}, headroom};
     }
     const Room room = reservations.room_for(at, 0);
     const auto speed = [&](const Plan& plan) { return fastest_within(graph.network(), room, session, plan).mbps; };
