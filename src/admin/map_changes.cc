@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "network/signed_map.h"
-#include "planner/allocation.h"
 #include "planner/billing.h"
+#include "planner/by_name.h"
 
 namespace relaymesh::admin {
 namespace {
@@ -191,7 +191,7 @@ void compare_contracts(ChangeList& changes, const Network& before, const Network
 
 planner::Allocation allocate(const Map& map, bool recoding) {
   if (map.network.sessions().empty()) return {};
-  return planner::allocate(map.network, {.recoding = recoding, .conditions = planner::conditions_of(map)});
+  return planner::allocate_by_name(map.network, {.recoding = recoding, .conditions = planner::conditions_of(map)});
 }
 
 Forecast forecast(const Network& network, const planner::Allocation& allocation) {
@@ -281,7 +281,7 @@ Effect forecast_effect(const Map& before, const Map& after, bool recoding) {
     }
     if (!is.advice && (was == nullptr || was->advice)) {
       effect.newly_infeasible.push_back(explain(after.network, session, is.advice.error()));
-    } else if (is.slowed_by && (was == nullptr || !was->slowed_by)) {
+    } else if (is.slowed_by && (was == nullptr || planner::is_newly_slowed(*was, is))) {
       effect.newly_slowed.push_back(fmt::format("{} gets {:.4g} of its {} Mbit/s", pair_name(after.network, session),
                                                 is.advice->reserved_mbps, session.mbps));
     }

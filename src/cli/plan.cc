@@ -27,18 +27,15 @@ Status write_drawing(const network::Network& network, const planner::Finding& fi
   return replace_file(file, as_bytes(svg));
 }
 
-/// With its links in a signed map's order, so that ties between routes fall as they do on the running mesh.
 Result<network::Network> load(const std::string& folder, planner::Conditions& conditions) {
-  RM_ASSIGN(const network::Network read, network::load_network(folder));
+  RM_ASSIGN(network::Network read, network::load_network(folder));
   RM_ASSIGN(const std::vector<network::NodeState> states, network::load_states(folder, read));
   for (size_t place = 0; place < states.size(); ++place) {
     const auto node = static_cast<NodeId>(place);
     if (states[place] == network::NodeState::kRevoked && read.is_relay(node)) conditions.closed_relays.insert(node);
     if (states[place] == network::NodeState::kDraining) conditions.draining_relays.insert(node);
   }
-  std::vector<network::Link> links = read.links();
-  std::ranges::sort(links, {}, [](const network::Link& link) { return std::pair(link.from, link.to); });
-  return network::Network(read.nodes(), std::move(links), read.sessions(), read.contracts());
+  return read;
 }
 
 /// Gives the seconds that the pages cover: up to now, from the first of the days that has any.

@@ -7,6 +7,7 @@
 #include "network/signed_map.h"
 #include "node/messages.h"
 #include "planner/baselines.h"
+#include "planner/by_name.h"
 
 namespace relaymesh::coordinator {
 namespace {
@@ -55,12 +56,12 @@ void allocate(const PlanningSettings& settings, const network::Map& map, const s
     publish(make_tier(settings, map, {stripes}, false));
     if (settings.recoding) trails = find_trails(settings);
   };
-  PricedAllocation priced{planner::allocate(map.network, {.recoding = settings.recoding,
-                                                          .threads = settings.threads,
-                                                          .conditions = conditions,
-                                                          .on_stripes = on_stripes,
-                                                          .stop = stop,
-                                                          .trails = &trails}),
+  PricedAllocation priced{planner::allocate_by_name(map.network, {.recoding = settings.recoding,
+                                                                  .threads = settings.threads,
+                                                                  .conditions = conditions,
+                                                                  .on_stripes = on_stripes,
+                                                                  .stop = stop,
+                                                                  .trails = &trails}),
                           three_copies.get()};
   if (stop.stop_requested()) return;
   const Status cached = cache(settings, map, priced).and_then([&] {

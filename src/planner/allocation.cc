@@ -333,23 +333,10 @@ Allocation allocate(const network::Network& network, const AllocationOptions& op
   return allocation;
 }
 
-std::optional<FirstSlowing> first_slowing(const network::Network& network, const AllocationOptions& options,
-                                          const Allocation& allocation) {
-  // No session outgrows its sender.
-  double most = std::numeric_limits<double>::infinity();
-  std::vector<Demand> demands;
-  for (size_t at = 0; at < allocation.verdicts.size(); ++at) {
-    const Session& session = network.sessions()[at];
-    if (!allocation.verdicts[at].advice || session.mbps == 0) continue;
-    demands.push_back({session, allocation.verdicts[at].advice->plans.back()});
-    double uplinks = 0;
-    for (const LinkId link : network.links_from(session.from)) uplinks += network.link(link).capacity_mbps;
-    most = std::min(most, 1.01 * std::min(uplinks, network.node(session.from).capacity_mbps) / session.mbps);
-  }
-  if (demands.empty()) return std::nullopt;
-  for (Demand& demand : demands) demand.session.mbps *= most;
-  const auto level = first_level(network, options.conditions, demands, options.threads);
-  return level ? std::optional(FirstSlowing{level->first * most, level->second}) : std::nullopt;
+bool is_newly_slowed(const Verdict& before, const Verdict& after) {
+  constexpr double kRounding = 0.99;
+  return after.slowed_by &&
+         (!before.slowed_by || after.advice->reserved_mbps < kRounding * before.advice->reserved_mbps);
 }
 
 }  // namespace relaymesh::planner

@@ -55,15 +55,8 @@ struct AllocationOptions {
 /// threads.
 Allocation allocate(const network::Network& network, const AllocationOptions& options = {});
 
-struct FirstSlowing {
-  double scale = 0;  ///< Of every declared rate.
-  std::optional<Place> place;
-};
-
-/// How far the feasible sessions can grow together on stripes, in fractions of a symbol. Nothing if they have no rate,
-/// or the search gives up.
-std::optional<FirstSlowing> first_slowing(const network::Network& network, const AllocationOptions& options,
-                                          const Allocation& allocation);
+/// Whether a change slows a session that had its whole rate, or takes more from one that was slowed.
+bool is_newly_slowed(const Verdict& before, const Verdict& after);
 
 /// The draining relays that the session cannot do without.
 std::vector<NodeId> draining_in_use(const Conditions& conditions, const Verdict& verdict);

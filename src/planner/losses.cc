@@ -4,6 +4,7 @@
 
 #include "network/letter_case.h"
 #include "network/network_files.h"
+#include "planner/by_name.h"
 #include "planner/parallel.h"
 #include "planner/thinnest_cut.h"
 
@@ -66,7 +67,7 @@ std::vector<Loss> each_loss(const Network& network, const AllocationOptions& opt
     AllocationOptions without{
         .alone = options.alone, .recoding = false, .threads = 1, .conditions = options.conditions};
     without.conditions.closed_relays.insert(groups.at(loss.name).begin(), groups.at(loss.name).end());
-    const Allocation after = allocate(network, without);
+    const Allocation after = allocate_by_name(network, without);
     loss.stripes_per_gb = after.stripes_per_gb;
     for (size_t at = 0; at < after.verdicts.size(); ++at) {
       const Verdict& before = allocation.verdicts[at];
@@ -74,7 +75,7 @@ std::vector<Loss> each_loss(const Network& network, const AllocationOptions& opt
       if (stalls(network, network.sessions()[at], before.advice->plans.front(), without.conditions))
         loss.stalled.push_back(at);
       if (!after.verdicts[at].advice) loss.infeasible.push_back(at);
-      if (after.verdicts[at].slowed_by && !before.slowed_by) loss.slowed.push_back(at);
+      if (is_newly_slowed(before, after.verdicts[at])) loss.slowed.push_back(at);
     }
   });
   return losses;

@@ -18,7 +18,7 @@ bool stalls(const network::Network& network, const network::Session& session, co
 struct Loss {
   std::string name;
   std::vector<size_t> stalled;
-  /// These are after re-planning on stripes, and leave out sessions that were slowed already.
+  /// These are after re-planning on stripes.
   std::vector<size_t> infeasible;
   std::vector<size_t> slowed;
   double stripes_per_gb = 0;

@@ -1,6 +1,7 @@
 #include "planner/study.h"
 
 #include "planner/billing.h"
+#include "planner/by_name.h"
 #include "planner/lower_bound.h"
 #include "planner/parallel.h"
 
@@ -154,7 +155,7 @@ Result<Study> study(const Network& network, const Question& question) {
   }
 
   const Network planned(network.nodes(), network.links(), sessions, network.contracts());
-  Allocation allocation = allocate(planned, options);
+  Allocation allocation = allocate_by_name(planned, options);
   Study study{Usage(network)};
   answer_for_all(planned, options, allocation, question, study);
   for (Loss& loss : study.losses) {
@@ -173,7 +174,7 @@ Result<Study> study(const Network& network, const Question& question) {
 
   if (question.z || question.unit || !question.without.empty()) {
     const Allocation before =
-        allocate(Network(network.nodes(), network.links(), selection.planned, network.contracts()), as_it_is);
+        allocate_by_name(Network(network.nodes(), network.links(), selection.planned, network.contracts()), as_it_is);
     for (size_t at = 0; at < study.findings.size(); ++at) {
       Finding& finding = study.findings[at];
       const Verdict& was = before.verdicts[selection.reported[at]];

@@ -3,6 +3,7 @@
 #include "base/result.h"
 #include "planner/allocation.h"
 #include "planner/baselines.h"
+#include "planner/growth.h"
 #include "planner/losses.h"
 #include "planner/suggest.h"
 #include "planner/usage.h"

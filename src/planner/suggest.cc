@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "planner/billing.h"
+#include "planner/by_name.h"
 #include "planner/lower_bound.h"
 #include "planner/parallel.h"
 #include "planner/refine.h"
@@ -255,7 +256,7 @@ Suggestions suggest(const Network& network, const AllocationOptions& options, co
   if (options.recoding) picked = Picker(network, options, candidates_of(picked), &allocation).pick(most);
   if (picked.empty()) return {{}, optimum_per_gb(allocation)};
   const Network rented = with_links(network, candidates_of(picked));
-  const Allocation after = allocate(rented, options);
+  const Allocation after = allocate_by_name(rented, options);
 
   double saved = 0;
   double mbps = 0;

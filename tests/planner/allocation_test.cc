@@ -5,6 +5,7 @@
 #include "network/network_files.h"
 #include "planner/advice_codec.h"
 #include "planner/brute_force.h"
+#include "planner/by_name.h"
 #include "planner/losses.h"
 #include "planner/refine.h"
 #include "planner/sharing/filling.h"
@@ -160,6 +161,27 @@ TEST(Allocation, SearchesAgainOnlyWhatAChangeTouchesAndEndsAsIfAfresh) {
   }
   EXPECT_GT(searched, 20);
   EXPECT_GT(retraced, searched / 2);
+}
+
+/// Each node takes the name of the next.
+Network renamed(const Network& network) {
+  std::vector<network::Node> nodes = network.nodes();
+  for (size_t at = 1; at < nodes.size(); ++at) std::swap(nodes[at - 1].name, nodes[at].name);
+  return {nodes, network.links(), network.sessions()};
+}
+
+TEST(Allocation, ByNameIsSoundInTheNetworksOwnPlacesWhateverTheTrailsKnew) {
+  for (uint64_t seed = 0; seed < 12; ++seed) {
+    SCOPED_TRACE(seed);
+    Trails trails;
+    std::ignore = allocate_by_name(busy_network(seed), {.threads = 1, .trails = &trails});
+    const Network network = renamed(busy_network(seed));
+    const auto on_stripes = [&](const Allocation& stripes) { expect_sound(network, stripes); };
+    const Allocation allocation =
+        allocate_by_name(network, {.threads = 1, .on_stripes = on_stripes, .trails = &trails});
+    expect_sound(network, allocation);
+    EXPECT_EQ(encode_allocation(allocation), encode_allocation(allocate_by_name(network, {.threads = 1})));
+  }
 }
 
 TEST(Allocation, GivesNothingOnceItIsStopped) {

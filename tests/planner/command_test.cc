@@ -168,10 +168,44 @@ TEST_F(SharedUplinks, ADrainingOneIsUsedRatherThanSlowTheSessions) {
   EXPECT_THAT(plan({}), Not(HasSubstr("still needs")));
 }
 
+TEST_F(SharedUplinks, ButNotToKeepHeadroomOrAUsualCountOfSymbols) {
+  std::ofstream(folder_.path() / "enrolments.csv") << "id,address,public_keys,state\nr4,,,draining\n";
+  sessions(5, 10, "full");
+  for (const auto& [to_b, to_c] : {std::pair(94, 201), {78, 220}}) {
+    std::ofstream(folder_.path() / "sessions.csv") << fmt::format("from,to,mbps,z\na,b,{},1\na,c,{},1\n", to_b, to_c);
+    EXPECT_EQ(json::parse(plan({"--json"})).at_pointer("/totals/slowed"), 0);
+    EXPECT_THAT(plan({}), Not(HasSubstr("still needs"))) << to_b;
+  }
+}
+
 TEST_F(SharedUplinks, SessionsOnStandbyAreNotSlowedWhereBothFit) {
   for (const auto& [uplinks, mbps] : {std::pair(4, 90), {4, 70}, {4, 100}, {5, 95}, {3, 60}}) {
     for (const json::value& session : sessions(uplinks, mbps, "standby")) EXPECT_EQ(mbps_of(session), mbps) << uplinks;
   }
+}
+
+TEST_F(SharedUplinks, OnStandbyTheyGrowOnlyAsFarAsOneRouteCarries) {
+  sessions(8, 50, "standby");
+  EXPECT_NEAR(json::parse(plan({"--json", "--scale", "1"})).at_pointer("/first_slowing/scale").as_double(), 2, 0.1);
+}
+
+TEST_F(SharedUplinks, ALossThatSlowsThemFurtherIsListed) {
+  std::ofstream(folder_.path() / "enrolments.csv") << "id,address,public_keys,state\nr3,,,revoked\n";
+  for (const json::value& session : sessions(4, 80, "full")) EXPECT_EQ(mbps_of(session), 80);
+  std::ofstream(folder_.path() / "sessions.csv") << "from,to,mbps,z\na,b,155,0\na,c,155,0\n";
+  const json::value answer = json::parse(plan({"--json", "--each", "carrier"}));
+  EXPECT_EQ(answer.at_pointer("/totals/slowed"), 2);
+  EXPECT_EQ(answer.at_pointer("/losses/0/slowed").as_array().size(), 2U);
+  EXPECT_EQ(answer.at_pointer("/losses/3/slowed"), json::array());
+}
+
+TEST_F(PlanCommand, BreaksTiesAlikeInAnyOrderOfTheNodes) {
+  std::ofstream(folder_.path() / "sessions.csv") << "from,to,mbps,z\neast,west,10,0\n";
+  const json::value first = json::parse(plan({"--json"}));
+  std::ofstream(folder_.path() / "nodes.csv")
+      << "id,kind,carrier,region,capacity_mbps\noak-2,relay,oak,,1000\nwest,site,,,1000\nisle,site,,,1000\n"
+         "<b>&elm,relay,elm,,1000\noak-1,relay,oak,,1000\neast,site,,,1000\n";
+  EXPECT_EQ(json::parse(plan({"--json"})).at_pointer("/sessions/0/links"), first.at_pointer("/sessions/0/links"));
 }
 
 TEST_F(PlanCommand, LosesEachCarrierInTurn) {
