@@ -632,6 +632,22 @@ class RottenSpool : public Damage, public ::testing::WithParamInterface<uint64_t
     return sound;
   }
 
+  /// The old disk has "pay" pending in a short segment. An empty one has delivered these meanwhile.
+  void return_to_a_short_segment_after(const std::vector<std::string>& delivered) {
+    put_all({"first"});
+    channel.reset();
+    ASSERT_THAT(put("pay", 0s), IsNotYet());
+    time.run_for(5s);
+    SimulatedDisk::Image old = alpha.disk.snapshot();
+    const auto [segment, at] = find_batch(old, "pay");
+    segment.resize(at);
+    restart(alpha, {});
+    connect();
+    put_all(delivered);
+    restart(alpha, old);
+    connect();
+  }
+
   void send_all_and_lose_the_inbox() {
     restart(alpha);
     connect();
@@ -827,6 +843,48 @@ TEST_P(RottenSpool, NoRepeatIsRefusedWhileALaterBatchHasYetToBeSentAgain) {
   EXPECT_THAT(put("new"), IsRefused(Code::kForked));
   EXPECT_THAT(put("a20"), HasReceipt(20));
   EXPECT_EQ(inbox(), ids);
+}
+
+TEST_P(RottenSpool, LostBytesAreFetchedBackThoughTheirBatchGotAnotherNumber) {
+  return_to_a_short_segment_after({"other", "pay"});
+  ASSERT_EQ(alpha->outbox_stats(kBeta).batches_to_fetch, 0);
+  restart(beta, {});
+  connect();
+  EXPECT_THAT(inbox(), ElementsAre("first", "other", "pay"));
+}
+
+TEST_P(RottenSpool, SendingItAgainEndsTheForkThoughThePeerHasGoneOn) {
+  return_to_a_short_segment_after({"other"});
+  ASSERT_TRUE(fork().ends_if_sent_again);
+  EXPECT_THAT(put("pay"), HasReceipt(3));
+  EXPECT_THAT(inbox(), ElementsAre("first", "other", "pay"));
+}
+
+TEST_P(RottenSpool, AForkThatNeedsLostBytesTooDoesNotSayThatItEndsByItself) {
+  alpha.options = {.retention = 1s, .name_retention = 2s};
+  restart(alpha);
+  connect();
+  put_all({"old"});
+  const SimulatedDisk::Image backup = beta.disk.snapshot();
+  put_all({"p", "q"});
+  ASSERT_TRUE(collect(3));
+  put_all({"pay"});
+  time.run_for(1min);
+  SimulatedDisk::Image image = alpha.disk.snapshot();
+  const auto [segment, at] = find_batch(image, "pay");
+  segment.resize(at);
+  restart(alpha, image);
+  restart(beta, backup);
+  connect();
+  EXPECT_FALSE(fork().ends_by_itself);
+  EXPECT_THAT(fork().reason, HasSubstr("through 1"));
+  ASSERT_TRUE(collect(1));
+  time.run_for(1min);
+  EXPECT_THAT(fork().reason, ::testing::Not(HasSubstr("through 1")));
+  ASSERT_EQ(fork().in_doubt.size(), 1);
+  EXPECT_THAT(put("pay"), HasReceipt(4));
+  time.run_for(5s);
+  EXPECT_THAT(inbox(), ElementsAre("old", "pay"));
 }
 
 TEST_P(RottenSpool, OneRepeatOfEachMendsSeveralThatAreDamagedInPlace) {

@@ -199,7 +199,10 @@ void Sender::offer(const Progress& progress) {
     largest_batch_ = progress.largest_batch;
     context_.commons->peers_disks.note(book_.peer(), largest_batch_);
   }
-  if (fork_ && link_->round > 0 && is_in(Phase::kDeciding) && can_stream(comparison())) return start_stream();
+  if (fork_ && link_->round > 0 && is_in(Phase::kDeciding)) {
+    if (can_stream(comparison())) return start_stream();
+    if (link_->forked_for_old_batches && !awaits_old_batches()) link_->survey_again_at = context_.clock();
+  }
   take_progress();
 }
 
@@ -420,7 +423,12 @@ void Sender::attach(uint64_t seq, const store::PayloadPtr& payload) {
   }
   fork_is_stale_ = true;
   cross_off(seq, seq);
-  if (is_in(Phase::kDeciding) && link_->theirs && can_stream(comparison())) start_stream();
+  if (!is_in(Phase::kDeciding) || !link_->theirs) return;
+  if (can_stream(comparison())) return start_stream();
+  // The receiver has gone on without these batches, so they need new numbers.
+  const auto is_lacking = [this](const Doubt& doubt) { return book_.lacks_bytes(doubt.batch.seq); };
+  if (fork_ && fork_->ends_if_sent_again && std::none_of(fork_->in_doubt.rbegin(), fork_->in_doubt.rend(), is_lacking))
+    reconcile(std::move(*link_->theirs), true);
 }
 
 void Sender::list_missing() {

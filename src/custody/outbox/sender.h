@@ -227,6 +227,7 @@ class Sender : public protocol::StreamSource {
     std::deque<std::pair<uint64_t, Signed>> sent;
     uint64_t round = 0;
     bool has_forked = false;
+    bool forked_for_old_batches = false;
     /// The steps of the count that the receiver has.
     uint64_t heard_forks = 0;
     uint64_t offered_before = 0;

@@ -28,6 +28,13 @@ Read<std::optional<uint64_t>> last_agreement(const History& a, const History& b)
   return agreed;
 }
 
+/// Null if they cannot be read. A rewritten book forgets which those were, and would not fetch them back.
+store::PayloadPtr sound_bytes(const Book& book, uint64_t seq, const Entry& entry) {
+  const bool is_lost =
+      !entry.payload || book.lacks_bytes(seq) || book.chain().shelf().segments()->has_lost(entry.payload->extents());
+  return is_lost ? nullptr : entry.payload;
+}
+
 void drop_unsigned_heads(NamesAnswer& page, const Notary& notary) {
   Chain chain(page.start);
   std::erase_if(page.heads, [&](const SignedHead& head) {
@@ -143,7 +150,7 @@ Read<void> Reconciliation::sort(uint64_t their_mark, const Kinship& kinship) {
     if (named <= agreed_) named.reset();
     RM_ASSIGN(const EntryPtr namesake, named ? theirs_.at(*named) : nullptr);
     if (namesake && namesake->label == entry.label) {
-      delivered_[*named] = entry.payload;
+      delivered_[*named] = sound_bytes(ours_, seq, entry);
       continue;
     }
     const bool can_resend = entry.payload && !ours_.lacks_bytes(seq) && !named;
@@ -222,7 +229,8 @@ Read<uint64_t> Reconciliation::adopt(OutboxBook& ours, const store::Store& store
   } else {
     for (uint64_t seq = theirs_.archived() + 1; seq <= last; ++seq) {
       const bool is_ours = seq > kept_after && seq <= agreed;
-      theirs_.attach(seq, is_ours ? entries[seq - kept_after - 1].payload : bytes_of(seq, theirs_.recent(seq).label));
+      theirs_.attach(seq, is_ours ? sound_bytes(ours, seq, entries[seq - kept_after - 1])
+                                  : bytes_of(seq, theirs_.recent(seq).label));
     }
     ours.replace(std::move(theirs_));
   }

@@ -23,17 +23,29 @@ Outcome<void> check_resend(const Fork& fork, std::set<std::string> resend) {
   return refuse(Code::kInvalid, "{:?} is not a batch in doubt that can be sent again", *resend.begin());
 }
 
-void explain(RefillObstacle obstacle, uint64_t their_last, Fork& fork) {
+bool awaits_only_old_batches(const Comparison& chains) {
+  return refill_obstacle(chains) == RefillObstacle::kOldBatches && !chains.ours.lacks_bytes &&
+         !chains.ours.may_have_dropped;
+}
+
+void explain(const Comparison& chains, Fork& fork) {
+  const RefillObstacle obstacle = refill_obstacle(chains);
   if (obstacle == RefillObstacle::kNoMark) {
     fork.reason =
         "the receiver has lost batches that were collected, and its signature of that is missing or under a "
         "revoked key";
-  } else if (obstacle == RefillObstacle::kOldBatches) {
+  } else if (awaits_only_old_batches(chains)) {
     fork.ends_by_itself = true;
     fork.reason = fmt::format(
         "the receiver's disk is older than the names kept here, and holds uncollected batches. The session goes on by "
         "itself once the receiving bank has collected through {}",
-        their_last);
+        chains.theirs.last);
+  } else if (obstacle == RefillObstacle::kOldBatches) {
+    fork.reason = fmt::format(
+        "the receiver's disk is older than the names kept here, so its bank must first collect through {}. Also, {}",
+        chains.theirs.last,
+        chains.ours.may_have_dropped ? "this disk is from before an earlier fork was resolved"
+                                     : "the bytes of a batch that it lacks are not here either");
   }
 }
 
@@ -290,7 +302,8 @@ void Sender::shed_and_reconcile(bool is_whole) {
 }
 
 void Sender::stop_at(Fork fork) {
-  explain(refill_obstacle(comparison()), link_->head.head.seq, fork);
+  explain(comparison(), fork);
+  link_->forked_for_old_batches = awaits_old_batches();
   if (!fork_ || fork_->reason != fork.reason) {
     context_.on_event({Event::Level::kError, "session_forked", book_.label(), fork.reason});
   }
@@ -308,7 +321,7 @@ void Sender::stop_at(Fork fork) {
 
 std::optional<Fork> Sender::fork(uint64_t after, size_t most) const {
   if (!fork_) return std::nullopt;
-  if (link_ && link_->kinship && awaits_old_batches())
+  if (link_ && link_->kinship && awaits_only_old_batches(comparison()))
     return Fork{.reason = fork_->reason, .receiver_seq = fork_->receiver_seq, .ends_by_itself = true};
   if (link_ && link_->theirs && (fork_is_stale_ || fork_expired_ != book_.expired())) {
     fork_is_stale_ = false;
