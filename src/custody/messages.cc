@@ -27,10 +27,11 @@ enum HeadAnswerTag : uint8_t {
   kHeardForksTag = 4,
   kReceiversEraTag = 5,
   kHeardResolvedAtTag = 6,
-  kOppositeUncollectedTag = 7
+  kOppositeUncollectedTag = 7,
+  kOppositeCollectedTag = 8
 };
 enum HeadQuestionTag : uint8_t { kSendersEraTag = 1, kHeardEraTag = 2, kWantsUncollectedTag = 3, kDepartedTag = 4 };
-enum PositionTag : uint8_t { kForksTag = 1, kResolvedAtTag = 2, kUncollectedTag = 3 };
+enum PositionTag : uint8_t { kForksTag = 1, kResolvedAtTag = 2, kUncollectedTag = 3, kCollectedTag = 4 };
 enum NamesQuestionTag : uint8_t { kWantsHeadsTag = 1 };
 enum NamesAnswerTag : uint8_t { kCollectionsTag = 1, kFollowsDamageTag = 2, kHeadsTag = 3 };
 enum BatchTag : uint8_t { kNameTag = 1, kFirstChunkTag = 2 };
@@ -51,7 +52,7 @@ void write_count(Writer& writer, uint8_t tag, uint64_t count) {
   write_extension(writer, tag, [&](Writer& value) { value.varint(count); });
 }
 
-void write_uncollected(Writer& writer, uint8_t tag, const std::optional<Uncollected>& uncollected) {
+void write_by_channel(Writer& writer, uint8_t tag, const std::optional<Uncollected>& uncollected) {
   if (!uncollected) return;
   write_extension(writer, tag, [&channels = *uncollected](Writer& value) {
     value.varint(channels.size());
@@ -59,7 +60,7 @@ void write_uncollected(Writer& writer, uint8_t tag, const std::optional<Uncollec
   });
 }
 
-Uncollected read_uncollected(Reader& reader) {
+Uncollected read_by_channel(Reader& reader) {
   Uncollected channels;
   for (size_t left = reader.count(kMostUncollectedChannels); left > 0; --left) {
     const std::string name(reader.text(kMaxChannelNameBytes));
@@ -272,7 +273,7 @@ Bytes encode(const Question& question) {
                             write_extension(writer, kHeardEraTag,
                                             [&](Writer& value) { value.varint(head.receivers_era); });
                           if (head.wants_uncollected) write_extension(writer, kWantsUncollectedTag, [](Writer&) {});
-                          if (!head.departed.empty()) write_uncollected(writer, kDepartedTag, head.departed);
+                          if (!head.departed.empty()) write_by_channel(writer, kDepartedTag, head.departed);
                         },
                         [&](const Position& position) {
                           writer.varint(position.round).varint(position.last).varint(position.receipted);
@@ -283,7 +284,9 @@ Bytes encode(const Question& question) {
                             write_count(writer, kForksTag, position.forks.steps);
                             write_count(writer, kResolvedAtTag, position.forks.resolved_at);
                           }
-                          write_uncollected(writer, kUncollectedTag, position.uncollected);
+                          write_by_channel(writer, kUncollectedTag, position.uncollected);
+                          if (!position.collected_through.empty())
+                            write_by_channel(writer, kCollectedTag, position.collected_through);
                         },
                         [&](const NamesQuestion& names) {
                           writer.varint(names.after).varint(names.through).varint(names.within.count());
@@ -310,11 +313,12 @@ std::optional<Question> decode_question(ByteView bytes) {
     if (head != nullptr && tag == kSendersEraTag) head->era = read_era(value);
     if (head != nullptr && tag == kHeardEraTag) head->receivers_era = value.varint();
     if (head != nullptr && tag == kWantsUncollectedTag) head->wants_uncollected = true;
-    if (head != nullptr && tag == kDepartedTag) head->departed = read_uncollected(value);
+    if (head != nullptr && tag == kDepartedTag) head->departed = read_by_channel(value);
     auto* position = std::get_if<Position>(&question);
     if (position != nullptr && tag == kForksTag) position->forks = ForkCount::resolving(value.varint(kMaxSeq));
     if (position != nullptr && tag == kResolvedAtTag) position->forks.resolved_at = value.varint(position->forks.steps);
-    if (position != nullptr && tag == kUncollectedTag) position->uncollected = read_uncollected(value);
+    if (position != nullptr && tag == kUncollectedTag) position->uncollected = read_by_channel(value);
+    if (position != nullptr && tag == kCollectedTag) position->collected_through = read_by_channel(value);
     auto* names = std::get_if<NamesQuestion>(&question);
     if (names != nullptr && tag == kWantsHeadsTag) names->wants_heads = true;
     auto* recall = std::get_if<Recall>(&question);
@@ -337,7 +341,8 @@ Bytes encode(const HeadAnswer& answer) {
   if (answer.forks) write_count(writer, kHeardForksTag, answer.forks->steps);
   write_era(writer, kReceiversEraTag, answer.era);
   if (answer.forks && answer.forks->steps > 0) write_count(writer, kHeardResolvedAtTag, answer.forks->resolved_at);
-  write_uncollected(writer, kOppositeUncollectedTag, answer.uncollected);
+  write_by_channel(writer, kOppositeUncollectedTag, answer.uncollected);
+  if (!answer.collected_through.empty()) write_by_channel(writer, kOppositeCollectedTag, answer.collected_through);
   return writer.take();
 }
 
@@ -355,7 +360,8 @@ std::optional<HeadAnswer> decode_head_answer(ByteView bytes) {
     if (tag == kPartTag) answer.part = {value.array<sizeof(LinkCheck)>(), value.varint(kMaxChunks)};
     if (tag == kHeardForksTag) answer.forks = ForkCount::resolving(value.varint(kMaxSeq));
     if (tag == kHeardResolvedAtTag && answer.forks) answer.forks->resolved_at = value.varint(answer.forks->steps);
-    if (tag == kOppositeUncollectedTag) answer.uncollected = read_uncollected(value);
+    if (tag == kOppositeUncollectedTag) answer.uncollected = read_by_channel(value);
+    if (tag == kOppositeCollectedTag) answer.collected_through = read_by_channel(value);
     if (tag == kReceiversEraTag) answer.era = read_era(value);
     if (tag == kAheadTag) answer.ahead = {value.varint(kMaxSeq), value.array<32>()};
   });

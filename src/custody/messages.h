@@ -65,8 +65,9 @@ struct HeadAnswer {
   /// The most that any position has stated. Up to 0.3.3, a receiver keeps no count.
   std::optional<ForkCount> forks;
   std::optional<Era> era;
-  /// Of the opposite direction.
+  /// Both are of the opposite direction.
   std::optional<Uncollected> uncollected;
+  CollectedThrough collected_through;
 };
 
 inline constexpr size_t kMostHeadAnswerBytes = 1024;
@@ -94,6 +95,7 @@ struct Position {
   /// As the sender has synced it.
   ForkCount forks;
   std::optional<Uncollected> uncollected;
+  CollectedThrough collected_through;
 
   [[nodiscard]] Cursor furthest() const { return {std::max(receipted, offered), link}; }
 };

@@ -246,6 +246,8 @@ struct Cursor {
 
 /// A sender's last number with a receipt, for each of its channels to one peer in which that is not yet collected.
 using Uncollected = std::map<std::string, uint64_t>;
+/// Likewise the last that it knows to be collected, for each channel that has one.
+using CollectedThrough = std::map<std::string, uint64_t>;
 inline constexpr size_t kMostUncollectedChannels = 64;
 
 struct InboxStats {

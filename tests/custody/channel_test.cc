@@ -1,4 +1,5 @@
 #include "custody/two_banks.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -88,6 +89,44 @@ TEST_F(Channels, TheSenderHearsOfThoseThatLeftOnlyOnceAllIsCollected) {
   for (const std::string& name : names) EXPECT_THAT(in(name).put("c"), HasReceipt(3));
   EXPECT_THAT(in("cards").inbox(), ElementsAre("a", "b", "c"));
   EXPECT_THAT(in("pay").inbox(), ElementsAre("c"));
+}
+
+TEST_F(Channels, AnOldDiskLearnsWhatWasCollectedInOneThatHasSinceLeft) {
+  const ChannelId cards(kAlpha, "cards");
+  set_channels({"cards"});
+  in("cards").put_all({"a", "b"});
+  const SimulatedDisk::Image old = beta.disk.snapshot();
+  ASSERT_TRUE(collect(1));
+  time.run_for(20s);
+  set_channels({});
+  restart(beta);
+  connect();
+  EXPECT_TRUE(beta->collection(cards));
+  EXPECT_EQ(beta->inbox_stats(cards).awaited_seq, 0);
+
+  restart(beta, old);
+  EXPECT_THAT(beta->collection(cards), IsRefused(kCatchingUp));
+  connect();
+  EXPECT_TRUE(beta->collection(cards));
+  EXPECT_EQ(beta->inbox_stats(cards).awaited_seq, 1);
+  ASSERT_TRUE(collect(1));
+  EXPECT_TRUE(beta->collection(cards));
+  EXPECT_EQ(beta->inbox_stats(cards).awaited_seq, 0);
+
+  set_sessions({});
+  restart(beta);
+  EXPECT_TRUE(beta->collection(cards));
+}
+
+TEST_F(Channels, EvenIfNoSessionIsLeft) {
+  put_all({"a"});
+  const SimulatedDisk::Image old = beta.disk.snapshot();
+  ASSERT_TRUE(collect(1));
+  time.run_for(20s);
+  set_sessions({});
+  restart(beta, old);
+  const bool is_offered = beta->collection(kAlpha) && beta->inbox_stats(kAlpha).awaited_seq == 0;
+  known_bug("it comes again", [&] { EXPECT_FALSE(is_offered) << "it comes again"; });
 }
 
 TEST_F(Channels, NoneBeginsWhileAnOutdatedMemberMayReadTheStoreAndNoneEndsForOne) {

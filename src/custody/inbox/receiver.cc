@@ -292,8 +292,15 @@ bool Receiver::knows_collection() const {
   return durable_collected_ >= std::max(position_->collected, durable_collected_ahead_);
 }
 
+std::optional<uint64_t> Receiver::missed_collection() const {
+  if (!has_left_the_map() || durable_collected_ >= durable_ || (position_ && knows_collection())) return 0;
+  const std::optional<uint64_t> told = told_collection(context_, book_);
+  if (!told) return std::nullopt;
+  return *told > durable_collected_ ? std::min(*told, durable_) : 0;
+}
+
 std::optional<uint64_t> Receiver::settled_collection() const {
-  if (context_.displaced || !can_sign()) return std::nullopt;
+  if (context_.displaced || !can_sign() || !missed_collection()) return std::nullopt;
   const bool will_go_on = awaited() > 0 && awaited() <= durable_collected_;
   return (is_stopped() && !will_go_on) || knows_collection() ? std::optional(durable_collected_) : std::nullopt;
 }
@@ -376,7 +383,10 @@ void Receiver::take_head_question(const HeadQuestion& head, std::function<void(B
   if (link_->head_questions.size() >= kMostHeadQuestions) return;
   link_->head_questions.emplace_back(
       [this, wants_more = head.wants_uncollected, answer = std::move(answer)](HeadAnswer given) {
-        if (wants_more) given.uncollected = uncollected_to_tell(context_, book_);
+        if (wants_more) {
+          given.uncollected = uncollected_to_tell(context_, book_);
+          given.collected_through = collections_to_tell(context_, book_);
+        }
         answer(encode(given));
       });
   if (!link_->answering_heads) answer_heads();
@@ -443,6 +453,7 @@ void Receiver::take_position(const Position& position) {
     book_.set_collected_ahead(position.has_ahead ? std::min(book_.collected_ahead(), furthest.seq) : 0, furthest);
     commit_timer_.set_within(0us);
   }
+  note_collections(context_, book_, position.collected_through);
   note_uncollected(context_, book_, position.uncollected);
   notice_change();
 }
@@ -455,7 +466,7 @@ InboxStats Receiver::stats() const {
   stats.full = full();
   stats.last_seq = durable_;
   stats.collected_seq = synced_collection();
-  stats.awaited_seq = awaited();
+  stats.awaited_seq = std::max(awaited(), missed_collection().value_or(0));
   stats.stored_bytes = book_.bytes().used();
   if (standing_ == Standing::kStranger) stats.problem = stranger_cause(book_.peer());
   if (standing_ == Standing::kRemoved && stats.catching_up) {

@@ -36,6 +36,7 @@ void Sender::on_open(protocol::SendChannel& channel) {
     if (!firm) return abort(fenced_cause(book_.peer()));
     book_.set_firm(*firm);
     note_uncollected(context_, book_, head.uncollected);
+    note_collections(context_, book_, head.collected_through);
     link_->head = head;
     enter(Phase::kComparing);
     note_heard_forks(head.forks.value_or(ForkCount{}).steps);
@@ -348,7 +349,8 @@ void Sender::tell_position() {
                           .awaited = fork_ && awaits_old_batches() ? link_->head.head.seq : 0,
                           .read = link_->read,
                           .forks = synced_forks_,
-                          .uncollected = uncollected_to_tell(context_, book_)};
+                          .uncollected = uncollected_to_tell(context_, book_),
+                          .collected_through = collections_to_tell(context_, book_)};
   tell(position, position.forks.steps);
 }
 

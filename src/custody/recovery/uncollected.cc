@@ -47,6 +47,33 @@ void note_uncollected(Context& context, const Book& book, std::optional<Uncollec
   if (is_new) context.on_uncollected(book.peer());
 }
 
+CollectedThrough collections_to_tell(const Context& context, const Book& book) {
+  CollectedThrough collected;
+  const Book* outbox = book.channel().empty() ? context.books->find({Side::kOutbox, book.peer()}) : nullptr;
+  if (outbox == nullptr) return collected;
+  for (const Book* other : context.books->session_of(*outbox)) {
+    if (other != &book && other->collected() > 0 && collected.size() < kMostUncollectedChannels)
+      collected[other->channel()] = other->collected();
+  }
+  return collected;
+}
+
+void note_collections(Context& context, const Book& book, CollectedThrough told) {
+  if (book.channel().empty()) context.collected_through[book.peer()].merge(told);
+}
+
+std::optional<uint64_t> told_collection(const Context& context, const Book& inbox) {
+  if (context.options.commons) return 0;
+  if (const auto told = context.collected_through.find(inbox.peer()); told != context.collected_through.end())
+    return told->second.contains(inbox.channel()) ? told->second.at(inbox.channel()) : 0;
+  const network::Network& network = context.map->network;
+  const NodeId self = context.credentials.self;
+  const std::optional<NodeId> peer = network.find_node(inbox.peer());
+  const bool may_say = peer && !context.map->enrolment(*peer).keys.empty() &&
+                       (network.find_session(*peer, self) != nullptr || network.find_session(self, *peer) != nullptr);
+  return may_say && !is_settled_by_staff(context, inbox.peer()) ? std::nullopt : std::optional<uint64_t>(0);
+}
+
 bool is_settled_by_staff(const Context& context, const std::string& peer) {
   return std::ranges::count(context.options.settled_peers, peer) > 0;
 }

@@ -16,6 +16,12 @@ bool wants_uncollected(const Context& context, const Book& book);
 /// What came on this book's channel.
 void note_uncollected(Context& context, const Book& book, std::optional<Uncollected> told);
 
+/// The same for collections, which an old disk would otherwise give its bank again. A channel tells its own by itself.
+CollectedThrough collections_to_tell(const Context& context, const Book& book);
+void note_collections(Context& context, const Book& book, CollectedThrough told);
+/// How far this inbox's sender has said that it was collected. Nothing while it may yet say, and zero if it cannot.
+std::optional<uint64_t> told_collection(const Context& context, const Book& inbox);
+
 /// Whether the bank's staff have ended all doubt about that peer's departed channels.
 bool is_settled_by_staff(const Context& context, const std::string& peer);
 

@@ -1,0 +1,10 @@
+# A restored receiver gave out collected files again, if their channel had left the map (partly open)
+
+- **Found by:** an independent tester (a model), on hot folders.
+- **Showed:** a file was imported and collected after a backup, and its channel was removed. After the restore it was in the inbox again, with no warning, though the sender was up and knew better.
+- **Cause:** a channel that has left has no stream to bring its mark back, so the backup's own counted as settled.
+- **Fix:** a sender lists its channels' collections on the sessions that remain. A lone gateway that has uncollected batches in a departed channel waits for that, as it would in any other. Those that the sender has as collected are `awaited`, so collectors put them in `held/`.
+- **Not chosen:** collecting them unseen. The list is unsigned, and a signed mark past the backup's end could not be joined to its chain.
+- **Test:** `Channels.AnOldDiskLearnsWhatWasCollectedInOneThatHasSinceLeft`.
+- **Cost:** a few bytes in each handshake. After a start, such batches wait while that peer is down, unless it is in `batches.settled_peers`.
+- **Open:** with no session left, nobody can be asked. The disk then looks like a sound one whose batches were never read, and those must be given to the bank. `Channels.EvenIfNoSessionIsLeft` is expected to fail. A sender of an earlier release says nothing either.
