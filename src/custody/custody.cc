@@ -157,6 +157,8 @@ class GatewayCustody : public Custody {
     for (const auto& [from, inbox] : inboxes_) {
       if (inbox.receiver().is_settled()) briefing.inboxes.insert(from);
     }
+    // The next owner must hear of those from their sender before it says that there is nothing new.
+    for (const ChannelId& doubted : inboxes_left_in_doubt()) briefing.inboxes.erase(doubted.peer);
     return briefing;
   }
 

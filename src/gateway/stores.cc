@@ -34,6 +34,13 @@ std::vector<NodeId> Stores::peers(std::vector<NodeId> (custody::Custody::*list)(
   return peers;
 }
 
+std::vector<ChannelId> Stores::inboxes_left_in_doubt() const {
+  std::vector<ChannelId> doubted;
+  for (const custody::Custody* custody : all())
+    std::ranges::copy(custody->inboxes_left_in_doubt(), std::back_inserter(doubted));
+  return doubted;
+}
+
 custody::DiskStats Stores::disk_stats() const {
   custody::DiskStats sum;
   for (const custody::Custody* custody : all()) {

@@ -27,6 +27,7 @@ class Stores {
   /// As in `custody::Custody`, of all together.
   [[nodiscard]] std::vector<NodeId> outbox_peers() const { return peers(&custody::Custody::outbox_peers); }
   [[nodiscard]] std::vector<NodeId> inbox_peers() const { return peers(&custody::Custody::inbox_peers); }
+  [[nodiscard]] std::vector<ChannelId> inboxes_left_in_doubt() const;
   [[nodiscard]] custody::DiskStats disk_stats() const;
 
  private:

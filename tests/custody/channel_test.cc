@@ -59,6 +59,21 @@ TEST_F(Channels, TheSenderSaysWhichDisksLackBatchesOfOneThatHasLeft) {
   EXPECT_THAT(beta->inboxes_left_in_doubt(), ElementsAre());
 }
 
+TEST_F(Channels, AndSoItDoesToAGroupWhoseNextOwnerMustHearItToo) {
+  set_channels({"cards"});
+  in("cards").put_all({"a"});
+  set_channels({});
+  beta.options.commons = custody::make_commons({});
+  restart(beta);
+  connect();
+  EXPECT_THAT(beta->inboxes_left_in_doubt(), ElementsAre());
+  EXPECT_THAT(beta->briefing().inboxes, ElementsAre(ChannelId(kAlpha)));
+  restart(beta, {});
+  connect();
+  EXPECT_THAT(beta->inboxes_left_in_doubt(), ElementsAre(ChannelId(kAlpha, "cards")));
+  EXPECT_THAT(beta->briefing().inboxes, ElementsAre());
+}
+
 TEST_F(Channels, ANewDiskLacksNothingThatWasCollectedAfterItsChannelLeft) {
   set_channels({"cards"});
   in("cards").put_all({"a"});

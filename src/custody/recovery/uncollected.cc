@@ -31,7 +31,7 @@ bool wants_uncollected(const Context& context, const Book& book) {
 }
 
 void note_uncollected(Context& context, const Book& book, std::optional<Uncollected> told) {
-  if (!told || context.options.commons) return;
+  if (!told) return;
   if (book.side() == Side::kOutbox) {
     if (!wants_uncollected(context, book)) return;
     // A bank that only receives may end a doubt, but must not hold up this one's polls by raising one.

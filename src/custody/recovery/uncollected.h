@@ -3,7 +3,7 @@
 #include "custody/context.h"
 
 // A channel that has left the map has no handshake in which to compare chains. So its sender says on the sessions that
-// remain how far each channel's receipts go, and a lone receiver judges its disk by that.
+// remain how far each channel's receipts go, and a receiver judges its disk by that.
 
 namespace relaymesh::custody {
 

@@ -44,11 +44,10 @@ custody::Outcome<Positions> parse_positions(const Call& call) {
   return positions;
 }
 
-/// For a lone gateway.
 std::optional<custody::Refusal> doubt_of_departed(const Call& call, const Positions& positions) {
   const Gateway& gateway = call.gateway();
   const std::string wanted = channel_of(call.request());
-  for (const ChannelId& from : gateway.lone_custody().inboxes_left_in_doubt()) {
+  for (const ChannelId& from : gateway.stores().inboxes_left_in_doubt()) {
     const bool is_left_out = positions.contains(from) && positions.at(from) >= custody::kMaxSeq;
     if (is_left_out || (wanted != kEveryChannel && wanted != from.name)) continue;
     return custody::Refusal{
@@ -83,9 +82,9 @@ custody::Outcome<std::vector<InboxReport::Batch>> new_batches(const Call& call, 
   const Gateway& gateway = call.gateway();
   std::vector<InboxReport::Batch> batches;
   std::optional<custody::Refusal> doubt;
-  if (gateway.is_lone() && !call.accepts_stale()) {
+  if (!call.accepts_stale()) {
     doubt = doubt_of_departed(call, positions);
-    if (!doubt) doubt = doubt_of_unknown(call, inboxes, positions);
+    if (!doubt && gateway.is_lone()) doubt = doubt_of_unknown(call, inboxes, positions);
   }
   // A group's answer is gathered from its members, and judged there.
   if (gateway.group() == nullptr && !gateway.knows_all_sessions()) doubt = old_map_refusal();
