@@ -5,6 +5,7 @@
 
 #include "bank/dispatcher_fixture.h"
 #include "bank/folders/peer_keys.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::bank {
 namespace {
@@ -466,6 +467,38 @@ TEST_F(SendingFaults, ButOneIsWhoseTriesThePreviousReleaseDidNotRecord) {
   ASSERT_TRUE(step());
   EXPECT_EQ(gateway_.outbox, (Batches{{"a", "a"}}));
   EXPECT_THAT(in("reasons").at("b.txt"), HasSubstr("dropped it"));
+}
+
+TEST_F(SendingFaults, AndSoIsOneThatABackupBringsBackUntried) {
+  gateway_.dropped = {{"a", "one"}, {"b", "two"}};
+  fs::create_directory(at("private"));
+  ASSERT_TRUE(save_position(at("private/position.json"), {}));
+  // The first had been plainly refused.
+  std::ofstream(at("sending/peer/000000000001-a")) << "one";
+  std::ofstream(at("sending/peer/000000000002_b")) << "two";
+  for (int run = 0; run < 2; ++run) {
+    restart();
+    ASSERT_TRUE(step());
+  }
+  ASSERT_THAT(gateway_.outbox, IsEmpty());
+  EXPECT_THAT(in("reasons").at("b.txt"), HasSubstr("dropped it"));
+  fs::remove(at("failed/peer/a"));
+  fs::rename(at("failed/peer/b"), at("outbox/peer/b"));
+  write_checksum(at("outbox/peer/b"), "two");
+  ASSERT_TRUE(step());
+  EXPECT_EQ(in("sent"), (Contents{{"b", "two"}}));
+}
+
+TEST_F(SendingFaults, NoDroppedFileGoesThatABackupBringsBackToTheOutbox) {
+  drop("a", "one");
+  fs::copy(at("outbox/peer"), at("backup"));
+  ASSERT_TRUE(step());
+  gateway_.dropped = std::exchange(gateway_.outbox, {});
+  for (const char* stage : {"sent", "receipts", "private"}) fs::remove_all(at(stage));
+  fs::copy(at("backup"), at("outbox/peer"));
+  restart();
+  ASSERT_TRUE(step());
+  known_bug("unasked", [&] { EXPECT_THAT(gateway_.outbox, IsEmpty()) << "it was sent unasked"; });
 }
 
 using MapFromScratch = SendingFaults;

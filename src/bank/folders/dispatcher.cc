@@ -131,8 +131,10 @@ Position Dispatcher::position_for(const Group& group, const Page& page) const {
                           : Position{.after = page.accepted_through, .peer_epoch = position_.peer_epoch};
   if (!in_doubt_.empty() || starts_again) position.resent = position_.resent;
   for (const Parcel* file : group) {
-    if (file->separator == kNoIdYet && is_listed_as_dropped(*file, page))
-      position.resent = std::max(position.resent, file->number);
+    if (!is_listed_as_dropped(*file, page)) continue;
+    if (file->separator == kNoIdYet) position.resent = std::max(position.resent, file->number);
+    // A backup brought this one, and a later file must not vouch for it.
+    if (file->number > std::max(position.resent, last_tried(position))) break;
   }
   position.follow(page);
   return position;
@@ -197,7 +199,10 @@ Dispatcher::Verdict Dispatcher::judge(const Parcel& parcel, const Page& page, co
                    true};
   };
   const bool lacks_witness = is_among(position_.doubted) || is_among(position_.inherited);
-  if (lacks_witness && is_listed_as_dropped(parcel, page)) {
+  const bool may_be_restored = parcel.found_since != 0 && !is_among(position_.resent) && !has_bytes_of(parcel, twin);
+  if ((lacks_witness || may_be_restored) && is_listed_as_dropped(parcel, page)) {
+    if (parcel.separator == kNoIdYet)
+      return in_doubt("`relaymesh fork resolve` has dropped it, and this copy may be from a backup");
     if (is_among(position_.resent))
       return in_doubt("`relaymesh fork resolve` has dropped it, but perhaps only before this try");
     return {
