@@ -6,3 +6,5 @@
 - **Fix:** The batch's own file in `done` counts, unless one of that very name is still in view.
 - **Test:** `CollectorFaults.AnImportersLeftoverOfTheSameNumberHoldsUpNoCollection` and the one after it.
 - **Cost:** A look lists `done` whenever a file is unread, where it did only if one was gone.
+- **Still open:** Another tester (a model) deleted the batch's file and left `SEQ-NAME.log` in view. It is not named as vanished, and `--collect removed` waits, until the log goes. Status names the log.
+  No fix was tried. The cursor has no names, and `files` must work with no gateway. And a file that an importer renames or unpacks in place would be collected before it is imported. `InboxGoes.AnImportersLeftoverHidesNoVanishedFile` is expected to fail.

@@ -469,6 +469,28 @@ class InboxGoes : public CollectorFaults {
   std::time_t now_ = 1'800'000'000;
 };
 
+TEST_F(InboxGoes, ARequestToFetchARemovedFileCountsBeforeItIsCollected) {
+  when_ = Collected::kOnceRemoved;
+  show(1);
+  fs::remove(file(1));
+  ask(kFetchAgain, 1);
+  restart();
+  EXPECT_TRUE(fs::exists(file(1)));
+  EXPECT_EQ(gateway_.collected, 0);
+  fs::remove(file(1));
+  look();
+  EXPECT_EQ(gateway_.collected, 1);
+}
+
+TEST_F(InboxGoes, AnImportersLeftoverHidesNoVanishedFile) {
+  show(1);
+  write(file(1).concat(".log"), "begun");
+  fs::remove(file(1));
+  const std::vector<uint64_t> vanished = look();
+  EXPECT_EQ(gateway_.collected, 0);
+  known_bug("hides it", [&] { EXPECT_THAT(vanished, ElementsAre(1)) << "the log hides it"; });
+}
+
 TEST_F(InboxGoes, NeverAndTheMarkCoversOnlyAnUnbrokenRunOfDoneFiles) {
   show(4);
   finish(1);
