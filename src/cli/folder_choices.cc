@@ -74,7 +74,7 @@ void FolderChoices::add_sending(const std::string& scope, bank::SendRule rule) {
   }
   std::ranges::sort(sending_, {}, [](const Sending& one) {
     return std::tuple(one.peer.empty(), PeerChannel::from_label(one.peer).channel.empty(), one.pattern.empty(),
-                      one.rule.kind, -one.rule.settle);
+                      one.pattern.find_first_of("*?[") != std::string::npos, one.rule.kind, -one.rule.settle);
   });
 }
 

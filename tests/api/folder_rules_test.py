@@ -41,6 +41,15 @@ class RulesTest(TwoBanks):
         eventually(lambda: not (outbox / "z").exists(), "the other file was taken")
         self.assertEqual(list(contents_of(outbox)), ["EOD.csv"])
 
+    def test_and_that_is_narrower_than_a_pattern(self) -> None:
+        outbox = self.files / "bank-a/outbox/bank-b"
+        outbox.mkdir(parents=True)
+        for name in ("A.csv", "EOD.csv"):
+            (outbox / name).write_text(name)
+        self.serve_folders(self.a, "--settle", "EOD.csv=0.1", "--require-ready=*.csv")
+        eventually(lambda: not (outbox / "EOD.csv").exists(), "the named file was taken")
+        self.assertEqual(list(contents_of(outbox)), ["A.csv"])
+
     def test_no_file_comes_again_that_is_imported_while_the_cursor_is_lost_and_the_gateway_down(self) -> None:
         inbox, own = self.files / "bank-b/inbox/bank-a", self.files / "bank-b/.relaymesh"
         folders = self.serve_folders(self.b, "--collect", "removed")
