@@ -35,8 +35,8 @@ class SharedBytes : public ::testing::Test, public TwoBanks {
     time.run_for(5s);
   }
 
-  Answer share(const std::string& id, size_t bytes = kBytes) {
-    RM_ASSIGN(auto upload, alpha->begin_shared(kGamma, {.id = id, .sha256 = crypto::sha256(content(id, bytes))}));
+  Answer share(const std::string& id, size_t bytes = kBytes, NodeId to = kGamma) {
+    RM_ASSIGN(auto upload, alpha->begin_shared(to, {.id = id, .sha256 = crypto::sha256(content(id, bytes))}));
     RM_TRY(await<void>([&](auto ready) { upload->write({}, ready); }));
     return await<std::optional<custody::Receipt>>([&](auto reply) { alpha->submit(std::move(upload), 0s, reply); });
   }
@@ -110,6 +110,33 @@ TEST_F(SharedBytes, AnEmptyChannelHasRoomBesideAFullOneThoughAnotherPeerHasTaken
   ASSERT_TRUE(to_gamma);
   in_channel = "urgent";
   EXPECT_TRUE(put_sized("payment", 1, 0s));
+}
+
+TEST_F(SharedBytes, AlsoWhenTheDiskIsTheLimit) {
+  alpha.options.spool_bytes = 1'000'000'000;
+  restart(alpha);
+  meet_gamma();
+  set_sessions({{.from = kAlpha, .to = kBeta, .channels = {"urgent"}}, {.from = kAlpha, .to = kGamma}});
+  connect();
+  alpha.disk.set_capacity(alpha.disk.used_bytes() + store::kReserveBytes + 10'000'000);
+  ASSERT_THAT(put_sized("bulk", 7'000'000), HasReceipt(1));
+  std::vector<std::unique_ptr<custody::Upload>> to_gamma;
+  while (auto upload = alpha->begin_upload(kGamma, {.id = std::to_string(to_gamma.size()), .bytes = 100'000}))
+    to_gamma.push_back(std::move(*upload));
+  ASSERT_GE(to_gamma.size(), 10);
+  in_channel = "urgent";
+  EXPECT_TRUE(put_sized("payment", 1, 0s));
+}
+
+TEST_F(SharedBytes, TheyLeaveTheOtherPeersTheirPartBesideAFullChannel) {
+  set_sessions({{.from = kAlpha, .to = kBeta, .channels = {"bulk"}}, {.from = kAlpha, .to = kGamma}});
+  connect();
+  in_channel = "bulk";
+  ASSERT_THAT(put_sized("bulk", 790'000), HasReceipt(1));
+  auto upload = alpha->begin_upload(kGamma, {.id = "report", .bytes = 150'000}).value();
+  ASSERT_TRUE(await<void>([&](auto ready) { upload->write(Buffer::copy_of(content("report", 150'000)), ready); }));
+  ASSERT_TRUE(await<std::optional<custody::Receipt>>([&](auto reply) { alpha->submit(std::move(upload), 0s, reply); }));
+  EXPECT_THAT(share("report", 150'000, kBeta), IsRefused(kSpoolFull));
 }
 
 TEST_F(SharedBytes, ThereAreNoneWhileAnOutdatedMemberMayReadTheStore) {

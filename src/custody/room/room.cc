@@ -91,6 +91,12 @@ uint64_t held_by_other_channels(const Context& context, const Book& book) {
   return bytes;
 }
 
+/// Half of what those channels had to leave, or channels that fill in turn would leave the other peers nothing. Those
+/// peers have taken whatever else is held beside this channel.
+uint64_t kept_for_other_peers(uint64_t in_other_channels, uint64_t beside) {
+  return less(in_other_channels / 8, less(beside, in_other_channels));
+}
+
 Lack find_lack(const Context& context, const Book& book, uint64_t bytes, uint64_t counted, bool without_retained) {
   const auto held = [&](uint64_t all, uint64_t retained) { return all - counted - (without_retained ? retained : 0); };
   const auto padding = [&](uint64_t all, uint64_t retained) { return all - (without_retained ? retained : 0); };
@@ -107,12 +113,9 @@ Lack find_lack(const Context& context, const Book& book, uint64_t bytes, uint64_
 
   const bool may_take_all = used == 0 && !spool_is_shared(context);
   const uint64_t in_other_channels = held_by_other_channels(context, book);
-  const auto fits = [&](uint64_t own, uint64_t all, uint64_t limit) {
-    // Half of what those had to leave, or channels that fill in turn would leave the other peers nothing.
-    const uint64_t part_of_other_peers = in_other_channels / 8;
-    const uint64_t taken_by_them = all - std::min(all, own + in_other_channels);
-    const uint64_t kept_for_other_peers = part_of_other_peers - std::min(part_of_other_peers, taken_by_them);
-    return may_take_all ? all + bytes <= limit : Share::leaves_a_fifth(own, all + kept_for_other_peers, bytes, limit);
+  const auto fits = [&](uint64_t own, uint64_t all, uint64_t limit, std::optional<uint64_t> beside = std::nullopt) {
+    const uint64_t kept = kept_for_other_peers(in_other_channels, beside.value_or(less(all, own)));
+    return may_take_all ? all + bytes <= limit : Share::leaves_a_fifth(own, all + kept, bytes, limit);
   };
   const uint64_t on_disk = used + padding(book.padding().used(), book.retained_padding().used());
   const uint64_t limit = is_inbox ? context.options.inbox_bytes : context.options.spool_bytes;
@@ -125,7 +128,7 @@ Lack find_lack(const Context& context, const Book& book, uint64_t bytes, uint64_
   const uint64_t with_records = on_disk + kRecordBytes * (book.last() - book.collected());
   // Its names are written once more when they are archived, which may be after the disk has filled.
   const uint64_t to_archive = kRecordBytes * (book.last() - std::max(book.collected(), book.chain().archived()));
-  return fits(with_records, to_archive, free) ? Lack::kNothing : Lack::kDisk;
+  return fits(with_records, to_archive, free, less(total, used)) ? Lack::kNothing : Lack::kDisk;
 }
 
 /// On one side, or on either. Returns whether there was one.
@@ -175,7 +178,8 @@ Lack make_room(Context& context, Book& book, uint64_t bytes, uint64_t counted) {
 
 bool may_share(const Context& context, const Book& book, uint64_t bytes) {
   const uint64_t own = book.bytes().used() - book.retained_bytes().used() + bytes;
-  const uint64_t total = std::max(own, book.bytes().total() - book.retained_bytes().total());
+  const uint64_t held = std::max(own, book.bytes().total() - book.retained_bytes().total());
+  const uint64_t total = held + kept_for_other_peers(held_by_other_channels(context, book), held - own);
   const uint64_t limit = context.options.spool_bytes;
   return (Share::leaves_a_fifth(own, total, 0, limit) || is_within_own_part(context, Side::kOutbox, own, limit)) &&
          Share::leaves_a_fifth(own, total, 0, spool_capacity(context, capacity(context)));
