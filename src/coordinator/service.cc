@@ -32,7 +32,8 @@ Service::Service(io::EventLoop& loop, Settings settings, node::SignedMap map, no
       shelf_(map),
       run_name_(to_hex(loop.random().array<16>())),
       ledger_(std::make_shared<LedgerStore>(settings_.data_dir / node::kLedgerFolder)),
-      board_(loop.now()),
+      kept_ages_(loop, settings_.data_dir / "backlogs", map.map->network),
+      board_(loop.now(), kept_ages_.ages()),
       incidents_(loop, settings_, *map.map),
       waiters_(loop),
       adviser_(loop, settings_.planning, [this] { waiters_.wake(); }),
@@ -399,14 +400,17 @@ void Service::get_node(const Call& call) {
                               : HttpResponse::error(404, "unknown_peer", "the map has no such node"));
 }
 
-Overview Service::overview() const {
-  std::optional<Duration> to_deadline;
-  if (settings_.close_deadline) {
-    const WallTime now = loop_.wall_time();
-    const Duration ahead = node::day_of(now) + *settings_.close_deadline - now;
-    to_deadline = ahead > Duration{} ? ahead : ahead + 24h;
-  }
-  return survey(map(), adviser_.tier(), board_, loop_.now(), to_deadline);
+std::optional<Duration> Service::to_deadline() const {
+  if (!settings_.close_deadline) return std::nullopt;
+  const WallTime now = loop_.wall_time();
+  const Duration ahead = node::day_of(now) + *settings_.close_deadline - now;
+  return ahead > Duration{} ? ahead : ahead + 24h;
 }
+
+void Service::keep_ages() {
+  if (const auto ahead = to_deadline()) kept_ages_.keep(board_.ages(loop_.now() + *ahead - 24h), map().network);
+}
+
+Overview Service::overview() const { return survey(map(), adviser_.tier(), board_, loop_.now(), to_deadline()); }
 
 }  // namespace relaymesh::coordinator

@@ -3,6 +3,7 @@
 #include <list>
 
 #include "coordinator/backfill.h"
+#include "coordinator/kept_ages.h"
 #include "coordinator/ledger_store.h"
 #include "coordinator/map_shelf.h"
 #include "coordinator/overview.h"
@@ -84,6 +85,8 @@ class Service {
   tl::expected<void, std::pair<int, Error>> publish(Buffer signed_map, bool is_peers = false);
   void wait(const Call& call, Waiters::Answer answer);
   [[nodiscard]] const network::Map& map() const { return *shelf_.map(); }
+  [[nodiscard]] std::optional<Duration> to_deadline() const;
+  void keep_ages();
   [[nodiscard]] Overview overview() const;
 
   io::EventLoop& loop_;
@@ -100,7 +103,9 @@ class Service {
   /// Each bill that is being worked out holds a copy, since it takes a thread of the disk's.
   std::shared_ptr<char> billing_ = std::make_shared<char>();
   std::shared_ptr<LedgerStore> ledger_;
+  KeptAges kept_ages_;
   StatusBoard board_;
+  Timer ages_timer_{loop_, [this] { keep_ages(); }};
   /// Also from statuses that the board cannot take, since they name nodes of a later map.
   std::map<NodeId, crypto::Digest> roots_in_use_;
   IncidentLog incidents_;

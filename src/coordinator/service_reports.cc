@@ -17,6 +17,7 @@ constexpr long kMostReportsOfNode = 4;
 constexpr long kMostSmallReportsOfBank = 2L * group::kMaxMembers;
 constexpr long kMostBills = 2;
 constexpr long kMostLargeReportsOfOperator = 16;
+constexpr Duration kKeepAgesWithin = 500ms;
 
 /// A bank that has left still owes its last pages, and tells what it holds.
 bool speaks_for(const network::Enrolment& enrolment, const crypto::PublicKey& key) {
@@ -89,6 +90,7 @@ void Service::post_status(const Call& call) {
                 incidents_.take(report.bank, std::exchange(status.accusations, {}), map(), board_);
                 board_.take(report.bank, map().network.is_relay(report.bank), std::move(status), loop_.now(),
                             [&](NodeId to) { return prices_of(map(), adviser_.tier(), report.bank, to); });
+                ages_timer_.set_within(kKeepAgesWithin);
                 auto answer = HttpResponse::text(200, "text/plain", run_name_);
                 answer.headers.add(std::string(node::kTimeHeader), node::write_time(loop_.wall_time()));
                 exchange->respond(std::move(answer));

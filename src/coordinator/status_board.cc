@@ -140,7 +140,8 @@ void StatusBoard::take(NodeId node, bool is_relay, node::NodeStatus status, Inst
     const SessionTotals earlier = std::exchange(process.totals[to], totals);
     const auto before = watched.sessions.find(to);
     if (before == watched.sessions.end()) {
-      watched.sessions.try_emplace(to, std::move(session), now, from_its_start, prices(to));
+      watched.sessions.try_emplace(to, std::move(session), now, from_its_start, prices(to), unreported_[{node, to}]);
+      unreported_.erase({node, to});
     } else {
       const bool is_new_here = restarted || !process.receivers.contains(to);
       before->second.follow(std::move(session), from_its_start ? earlier : totals, now, is_new_here,
@@ -183,7 +184,19 @@ void StatusBoard::on_map_changed(const network::Map& before, const network::Map&
     if (was_out && !after.enrolments[place].has_left()) newcomers_[static_cast<NodeId>(place)].reset();
   }
   // The map that follows one signed with a stolen key may lack nodes that the statuses name.
-  if (!network::keeps_places(before, after)) nodes_.clear();
+  if (network::keeps_places(before, after)) return;
+  nodes_.clear();
+  unreported_.clear();
+}
+
+BacklogAges StatusBoard::ages(Instant last_deadline) const {
+  BacklogAges all = unreported_;
+  for (const auto& [from, watched] : nodes_) {
+    for (const auto& [to, session] : watched.sessions) {
+      if (session.has_backlog()) all[{from, to}] = session.ages(last_deadline);
+    }
+  }
+  return all;
 }
 
 const WatchedNode* StatusBoard::last_heard(NodeId node) const {

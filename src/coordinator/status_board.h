@@ -48,13 +48,16 @@ struct WatchedNode {
   [[nodiscard]] const node::Inbox* inbox(NodeId from) const;
 };
 
+/// By sender and receiver.
+using BacklogAges = std::map<std::pair<NodeId, NodeId>, ChannelAges>;
+
 /// What the nodes last said of themselves.
 class StatusBoard {
  public:
   static constexpr Duration kSilentAfter = 10s;
   static constexpr Duration kRelaySilentAfter = 25s;
 
-  explicit StatusBoard(Instant now) : started_(now) {}
+  explicit StatusBoard(Instant now, BacklogAges earlier = {}) : started_(now), unreported_(std::move(earlier)) {}
 
   /// `prices` are those of the bank's session to that receiver.
   void take(NodeId node, bool is_relay, node::NodeStatus status, Instant now,
@@ -71,12 +74,16 @@ class StatusBoard {
   /// Whether the evidence shows only that a starting relay was not yet there.
   [[nodiscard]] bool excuses(NodeId relay, std::span<const protocol::LinkEvidence> evidence, Instant now) const;
   [[nodiscard]] Instant started() const { return started_; }
+  /// What the next run needs to judge that deadline and the later ones.
+  [[nodiscard]] BacklogAges ages(Instant last_deadline) const;
 
  private:
   [[nodiscard]] bool stores_nothing(NodeId from, NodeId to, Instant now) const;
   void note_running(NodeId node, Instant now);
 
   Instant started_;
+  /// An earlier run's, of the sessions that this one has yet to hear of.
+  BacklogAges unreported_;
   std::map<NodeId, WatchedNode> nodes_;
   /// With when each was first known to run.
   std::map<NodeId, std::optional<Instant>> newcomers_;

@@ -10,6 +10,8 @@ constexpr double kRateMemorySeconds = 4;
 constexpr double kPaceMemorySeconds = 10;
 constexpr double kLeastBusySeconds = 1;
 constexpr Duration kLearningOfAHoldTakes = 20s;
+/// Stands for the sum of a session's channels, which is all that 0.4.0 tells.
+constexpr const char* kAllChannels = "*";
 
 double share_kept(double seconds) { return std::exp(-seconds / to_seconds(WatchedSession::kCostMemory)); }
 
@@ -27,8 +29,10 @@ Costs& Costs::operator+=(const Costs& other) {
   return *this;
 }
 
-WatchedSession::WatchedSession(node::SessionStatus status, Instant now, bool from_its_start, const Prices& prices)
+WatchedSession::WatchedSession(node::SessionStatus status, Instant now, bool from_its_start, const Prices& prices,
+                               const ChannelAges& ages)
     : status_(std::move(status)), heard_(now), last_progress_(now), seen_moving_(!has_backlog()) {
+  for (const auto& [name, marks] : ages) channels_[name] = {.age = node::BacklogAge(marks), .held_since = now};
   follow_channels();
   if (from_its_start) spend(static_cast<double>(status_.delivered_bytes) / 1e9, status_.dollars, 0, prices);
 }
@@ -72,9 +76,13 @@ void WatchedSession::follow(node::SessionStatus status, const SessionTotals& ear
 }
 
 void WatchedSession::follow_channels() {
-  if (status_.pending.empty() && has_backlog())
-    status_.pending = {
-        {"", status_.backlog.receipted_seq, status_.backlog.pending_batches, {{.length = status_.oldest_pending}}}};
+  // After an upgrade only the sum has the dates, until that backlog is gone.
+  if (has_backlog() && (status_.pending.empty() || channels_.contains(kAllChannels))) {
+    status_.pending.push_back({kAllChannels,
+                               status_.backlog.receipted_seq,
+                               status_.backlog.pending_batches,
+                               {{.length = status_.oldest_pending}}});
+  }
   auto before = std::exchange(channels_, {});
   oldest_pending_since_ = held_since_ = heard_;
   for (const node::PendingBatches& pending : status_.pending) {
@@ -86,6 +94,12 @@ void WatchedSession::follow_channels() {
     if (got_receipts || (!pending.is_held && heard_ >= channel.presumed_held_until)) channel.held_since = heard_;
     held_since_ = std::min(held_since_, channel.held_since);
   }
+}
+
+ChannelAges WatchedSession::ages(Instant last_deadline) const {
+  ChannelAges ages;
+  for (const auto& [name, channel] : channels_) ages[name] = channel.age.marks_for(last_deadline);
+  return ages;
 }
 
 double WatchedSession::count_progress(double delivered, double acknowledged) {

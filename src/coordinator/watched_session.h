@@ -31,13 +31,17 @@ struct SessionTotals {
   }
 };
 
+using ChannelAges = std::map<std::string, std::vector<node::BacklogAge::Mark>>;
+
 /// A session's last status, and how it has been changing.
 class WatchedSession {
  public:
   static constexpr Duration kCostMemory = 10min;
 
   /// Unless `from_its_start`, the totals in the status are of an unknown time, and do not count as recent.
-  WatchedSession(node::SessionStatus status, Instant now, bool from_its_start, const Prices& prices);
+  /// `ages` are what an earlier run of the coordinator knew.
+  WatchedSession(node::SessionStatus status, Instant now, bool from_its_start, const Prices& prices,
+                 const ChannelAges& ages = {});
 
   /// `earlier` are the totals that the same process last gave, since each member of a group has its own.
   /// While the other bank `stores_nothing`, what its gateway takes into memory is no progress.
@@ -52,6 +56,7 @@ class WatchedSession {
   /// False for a backlog that was there at first sight, until some of it moves.
   [[nodiscard]] bool seen_moving() const { return seen_moving_; }
   [[nodiscard]] Instant oldest_pending_since() const { return oldest_pending_since_; }
+  [[nodiscard]] ChannelAges ages(Instant last_deadline) const;
   [[nodiscard]] double bytes_per_second() const { return bytes_per_second_; }
   /// At its pace while it had a backlog, or at `guess` until that is measured. Nothing if it has no pace.
   [[nodiscard]] std::optional<double> seconds_to_drain(double guess_bytes_per_second) const;

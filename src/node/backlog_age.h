@@ -9,6 +9,17 @@ namespace relaymesh::node {
 /// Since when a channel's oldest pending batch has waited, from looks at its backlog.
 class BacklogAge {
  public:
+  /// All batches up to that number had been accepted by then.
+  struct Mark {
+    Instant seen;
+    uint64_t last_seq = 0;
+
+    bool operator==(const Mark&) const = default;
+  };
+
+  BacklogAge() = default;
+  explicit BacklogAge(const std::vector<Mark>& marks) : marks_(marks.begin(), marks.end()) {}
+
   Instant look(const PendingBatches& pending, Instant now) {
     if (pending.count == 0) {
       marks_.clear();
@@ -33,16 +44,20 @@ class BacklogAge {
     return told;
   }
 
+  /// The two that tell whether a batch is from before that deadline, or before any that is still to come.
+  [[nodiscard]] std::vector<Mark> marks_for(Instant deadline) const {
+    std::vector<Mark> found;
+    const auto later = std::ranges::lower_bound(marks_, deadline, {}, &Mark::seen);
+    if (later != marks_.begin()) found.push_back(*std::prev(later));
+    if (later != marks_.end()) found.push_back(marks_.back());
+    return found;
+  }
+
  private:
   /// A backlog that grows for days is marked ever more coarsely.
   static constexpr size_t kFineMarks = 256;
   static constexpr Duration kCoarseStep = 30s;
   static constexpr size_t kMostToldMarks = 16 * kFineMarks;
-
-  struct Mark {
-    Instant seen;
-    uint64_t last_seq = 0;
-  };
 
   /// A fork or a restore may have taken numbers back.
   void end_at(uint64_t last_seq, Instant now) {

@@ -211,7 +211,33 @@ TEST_F(OverviewTest, NorDoesARestartOfBothClearIt) {
   run(20s, 100);
   ASSERT_EQ(look(24h - 10s).outlook, Outlook::kMissed);
   session.oldest_pending = 0s;
-  board = StatusBoard(now);
+  // The second run ends before the gateway is back.
+  for (int runs = 0; runs < 2; ++runs) board = StatusBoard(now, board.ages(now - 10s));
+  run(4s, 100);
+  EXPECT_EQ(look(24h - 14s).outlook, Outlook::kMissed);
+  session.backlog.receipted_seq = 1;
+  run(2s, 100);
+  EXPECT_EQ(look(24h - 16s).outlook, Outlook::kOnCourse);
+}
+
+TEST_F(OverviewTest, NorDoesTheUpgradeOfAGatewayThatNamedNoChannels) {
+  run(2s);
+  session.backlog = {.to = kWest, .pending_batches = 1, .pending_bytes = 100, .receipted_seq = 7};
+  run(20s, 100);
+  session.oldest_pending = 0s;
+  session.pending = {{"bulk", 4, 1}};
+  run(2s, 100);
+  EXPECT_EQ(look(24h - 12s).outlook, Outlook::kMissed);
+  session.backlog.receipted_seq = 8;
+  session.pending = {{"", 3, 1}};
+  run(2s, 100);
+  EXPECT_EQ(look(24h - 14s).outlook, Outlook::kOnCourse);
+}
+
+TEST_F(OverviewTest, NorARestartBeforeTheCoordinatorHasHeardOfTheBatch) {
+  run(2s);
+  session.backlog = {.to = kWest, .pending_batches = 1, .pending_bytes = 10'000};
+  now += 20s;
   run(4s, 100);
   known_bug("its age is lost", [&] { EXPECT_EQ(look(24h - 14s).outlook, Outlook::kMissed) << "its age is lost"; });
 }

@@ -4,6 +4,7 @@ import csv
 import datetime
 import os
 import shutil
+from contextlib import suppress
 from pathlib import Path
 
 from browser import Browser, chromium
@@ -102,6 +103,19 @@ class TruthTest(MeshTest):
         eventually(missed, "the deadline passed")
         self.assertNotIn("on_course", outlooks)
         browser.await_text("#close", "Missed the deadline")
+
+        eventually(Path(lab.nodes()["coordinator"]["data_dir"], "backlogs").exists, "the backlog's date was kept")
+        for action in ("kill", "start"):
+            for name in ("coordinator", "a"):
+                lab.fault(action, name)
+        outlooks.clear()
+
+        def missed_again() -> bool:
+            with suppress(OSError):
+                return missed()
+            return False
+
+        eventually(missed_again, "the deadline was still missed")
 
         lab.fault("kill", "a")
         browser.await_text("#close", "5 kB in 1 batch waiting, as last reported")
