@@ -26,20 +26,39 @@ void add(node::ByteCounts& sum, const node::ByteCounts& more) {
   sum = {sum.bytes + more.bytes, sum.rejected_bytes + more.rejected_bytes, sum.ip_bytes + more.ip_bytes};
 }
 
+/// Whether the page means a node that does not have that place in this network.
+bool is_stranger(const node::LedgerPage& page, NodeId place, const network::Network& network) {
+  const auto name = page.names.find(place);
+  return !network.has(place) ||
+         (name != page.names.end() && name->second != node::fingerprint_of_name(network.node(place).name));
+}
+
+/// Whether a bank that had this one's place, in a thief's map, posted it. Nothing of this one's is missing for that.
+bool is_page_of_stranger(ByteView signed_page, NodeId bank, const network::Map& map) {
+  const Result<node::Report> report = node::open_report(node::ReportKind::kLedgerPage, signed_page);
+  if (!report || map.enrolment(bank).standing(report->signer) != network::KeyStanding::kUnknown) return false;
+  const Result<node::LedgerPage> page = node::decode_ledger_page(report->body);
+  return page && is_stranger(*page, bank, map.network);
+}
+
 /// For a page of a map that is not known, such as a thief's. Returns the bytes on links that nothing can name.
 uint64_t forget_strangers(node::LedgerPage& page, const network::Network& network) {
+  const auto is_unknown = [&](NodeId place) { return is_stranger(page, place, network); };
   uint64_t left_out = 0;
   for (const auto& [link, counts] : std::exchange(page.lines, {})) {
-    if (!network.has(std::max(link.from, link.to))) {
+    if (is_unknown(link.from) || is_unknown(link.to)) {
       left_out += counts.bytes;
       continue;
     }
     node::BilledLink known = link;
-    if (known.peer && !network.has(*known.peer)) known.peer.reset();
+    if (known.peer && is_unknown(*known.peer)) known.peer.reset();
     add(page.lines[known], counts);
   }
-  page.payload_bytes.erase(page.payload_bytes.lower_bound(static_cast<NodeId>(network.nodes().size())),
-                           page.payload_bytes.end());
+  const auto is_of_unknown = [&](const auto& entry) { return is_unknown(entry.first); };
+  std::erase_if(page.payload_bytes, is_of_unknown);
+  node::LastHeard& heard = page.last_heard;
+  for (auto* times : {&heard.peers, &heard.runs, &heard.in_the_day, &heard.senders})
+    std::erase_if(*times, is_of_unknown);
   return left_out;
 }
 
@@ -215,7 +234,12 @@ Result<std::vector<CheckedPage>> Ledger::pages_of(NodeId bank, Day day, std::vec
   }
   std::set<uint64_t> ids;
   for (Reader in(answer->view()); in.ok() && !in.finished();) {
-    Result<CheckedPage> checked = open_page(bank, day, in.blob(node::kMaxMessageBytes));
+    const ByteView signed_page = in.blob(node::kMaxMessageBytes);
+    Result<CheckedPage> checked = open_page(bank, day, signed_page);
+    if (!checked && is_page_of_stranger(signed_page, bank, map())) {
+      days_of_strangers_.insert({bank, day});
+      continue;
+    }
     Status sound = checked.map([](const CheckedPage&) {});
     if (sound && !ids.insert(checked->page.id).second) sound = fail("it is there twice");
     if (sound) {
@@ -245,10 +269,12 @@ Status Ledger::read_bank(NodeId bank, Reading& reading, const Take& take) {
   std::vector<std::string> faults;
   std::optional<Period> unverified;
   std::optional<Period> outdated;
+  std::optional<Period> of_a_stranger;
   std::vector<std::string> of_another_period;
   PayloadOnce once(reading.period.first, [&](Day day) { return pages_of(bank, day, of_another_period); });
   for (Day day = reading.period.first; day <= reading.period.last; day += days(1)) {
     RM_ASSIGN(std::vector<CheckedPage> pages, pages_of(bank, day, faults));
+    if (days_of_strangers_.contains({bank, day})) widen(of_a_stranger, {day, day});
     RM_TRY(once.trim(pages));
     for (const CheckedPage& checked : pages) {
       take(checked);
@@ -287,6 +313,11 @@ Status Ledger::read_bank(NodeId bank, Reading& reading, const Take& take) {
     faults.resize(kMostFaults);
   }
   for (const std::string& fault : faults) reading.findings.lacks.push_back(fmt::format("{}: {}", name, fault));
+  if (of_a_stranger) {
+    reading.findings.notes.push_back(
+        fmt::format("{}: pages of {} are left out, since another bank signed them from its place in the map", name,
+                    to_text(*of_a_stranger)));
+  }
   if (outdated) {
     reading.findings.notes.push_back(
         fmt::format("{}: pages of {} have the prices of a map that a newer one had followed for over a day", name,

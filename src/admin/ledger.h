@@ -53,6 +53,8 @@ class Ledger {
   Get get_;
   network::OperatorKeys earlier_keys_;
   std::map<uint64_t, network::MapPtr> maps_;  ///< Null for a version that was not kept.
+  /// On which another bank has posted pages from that one's place.
+  std::set<std::pair<NodeId, node::Day>> days_of_strangers_;
 };
 
 }  // namespace relaymesh::admin

@@ -29,7 +29,8 @@ enum Tag : uint8_t {
   kBoots = 9,
   kEarlierBoots = 10,
   kHeardInTheDay = 11,
-  kSenders = 12
+  kSenders = 12,
+  kNames = 13
 };
 
 using Line = std::pair<BilledLink, ByteCounts>;
@@ -189,6 +190,17 @@ void read_tallies(Reader& in, LedgerPage& page) {
   });
 }
 
+void write_names(Writer& out, const LedgerPage& page) {
+  write_list(out, page.names, [](Writer& to, auto entry) { to.varint(index(entry.first)).fixed(entry.second); });
+}
+
+void read_names(Reader& in, LedgerPage& page) {
+  for (size_t left = in.count(network::kMaxNodes); left > 0; --left) {
+    const NodeId place = read_node(in);
+    page.names[place] = in.fixed<uint64_t>();
+  }
+}
+
 }  // namespace
 
 uint64_t LedgerPage::total_bytes() const {
@@ -203,6 +215,11 @@ bool LedgerPage::is_later_than(const LedgerPage& other) const {
                       page.payload_bytes, page.place.counted_until);
   };
   return progress(*this) > progress(other);
+}
+
+uint64_t fingerprint_of_name(std::string_view name) {
+  const crypto::Digest digest = crypto::sha256(as_bytes(name));
+  return Reader(digest).fixed<uint64_t>();
 }
 
 Bytes encode(const LedgerPage& page) {
@@ -233,6 +250,7 @@ Bytes encode(const LedgerPage& page) {
     write_extension(out, kHeardInTheDay, [&](Writer& to) { write_peer_times(to, peers); });
   if (const auto& senders = page.last_heard.senders; !senders.empty())
     write_extension(out, kSenders, [&](Writer& to) { write_peer_times(to, senders); });
+  if (!page.names.empty()) write_extension(out, kNames, [&](Writer& to) { write_names(to, page); });
   return out.take();
 }
 
@@ -255,6 +273,7 @@ Result<LedgerPage> decode_ledger_page(ByteView bytes) {
       page.last_heard.earlier_boots = read_list(value, kMostEarlierBootsOfMember * group::kMaxMembers, read_heard_boot);
     if (tag == kHeardInTheDay) page.last_heard.in_the_day = read_peer_times(value);
     if (tag == kSenders) page.last_heard.senders = read_peer_times(value);
+    if (tag == kNames) read_names(value, page);
     if (tag != kPayload) return;
     for (size_t left = value.count(network::kMaxNodes); left > 0; --left) {
       const NodeId peer = read_node(value);

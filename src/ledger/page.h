@@ -116,11 +116,16 @@ struct LedgerPage {
   std::map<uint64_t, uint64_t> tallies;
   /// The parts of a peer's payload that an earlier run delivered, and may have on its own pages.
   std::vector<std::pair<NodeId, custody::Tally>> inherited;
+  /// Fingerprints of the names of its bank, and of the nodes that it mentions. Once a thief's map is undone, other
+  /// nodes may get the places that it added. Empty on a page from before 0.4.1.
+  boost::container::flat_map<NodeId, uint64_t> names;
 
   [[nodiscard]] uint64_t total_bytes() const;
   /// For two copies of one page.
   [[nodiscard]] bool is_later_than(const LedgerPage& other) const;
 };
+
+uint64_t fingerprint_of_name(std::string_view name);
 
 Bytes encode(const LedgerPage& page);
 Result<LedgerPage> decode_ledger_page(ByteView bytes);

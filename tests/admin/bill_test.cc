@@ -98,6 +98,27 @@ TEST_F(BillTest, AndGivesNoneOfItToTheBankThatHasThatPlaceNow) {
   node::LedgerPage counts = page();
   counts.map_root = crypto::Digest{1};
   counts.lines = {{{kEast, kOak, 0.01, "oak", kWest}, {kGb}}};
+  counts.last_heard.peers[kWest] = counts.last_heard.senders[kWest] = day + 12h;
+  counts.names[kWest] = node::fingerprint_of_name("thief");
+  post(kEast, counts);
+  post(kWest, counts, &stranger);
+  EXPECT_THAT(bill({.bank = true, .peer = true})->csv(), ::testing::Not(HasSubstr("east,west,")));
+  EXPECT_EQ(east().unverified.bytes, kGb);
+  EXPECT_THAT(findings.lacks, IsEmpty());
+  EXPECT_THAT(findings.notes, ::testing::Contains(HasSubstr("west: pages of 2027-01-31 are left out")));
+
+  ++counts.id;
+  counts.names[kWest] = node::fingerprint_of_name("west");
+  post(kEast, counts);
+  post(kWest, counts, &stranger);
+  EXPECT_THAT(bill({.bank = true, .peer = true})->csv(), HasSubstr("east,west,1000000000,"));
+  EXPECT_THAT(findings.lacks, ::testing::Contains(HasSubstr("never its bank's key")));
+}
+
+TEST_F(BillTest, NorOfAPageThatAnEarlierReleaseWrote) {
+  node::LedgerPage counts = page();
+  counts.map_root = crypto::Digest{1};
+  counts.lines = {{{kEast, kOak, 0.01, "oak", kWest}, {kGb}}};
   post(kEast, counts);
   const std::string csv = bill({.bank = true, .peer = true})->csv();
   known_bug("east,west,", [&] { EXPECT_THAT(csv, ::testing::Not(HasSubstr("east,west,"))); });

@@ -33,6 +33,13 @@ void note_boot(LedgerPage& page, uint32_t member, uint64_t boot) {
   earlier.push_back({member, std::exchange(last, boot), page.last_heard.members[member]});
 }
 
+void note_names(LedgerPage& page, const network::Network& network, std::initializer_list<NodeId> places) {
+  for (const NodeId place : places) {
+    if (network.has(place) && !page.names.contains(place))
+      page.names[place] = fingerprint_of_name(network.node(place).name);
+  }
+}
+
 }  // namespace
 
 GatewayLedger::GatewayLedger(Runtime& runtime, const Membership& membership, uint32_t member, WallTime started)
@@ -76,8 +83,10 @@ void GatewayLedger::record(const network::Map& map, const std::vector<protocol::
   if (is_new_day || (page_ && (page_->map_version != map.version || page_->map_root != map.root))) close_page();
   const WallTime from = std::min(std::exchange(now_, now), now);
   LedgerPage& page = page_ ? *page_ : page_.emplace(next_page(map, from));
+  note_names(page, map.network, {membership_.credentials().self});
   // What is heard after a pause may have been said at its start.
   for (const auto& [peer, heard] : peers) {
+    note_names(page, map.network, {peer});
     page.last_heard.peers[peer] = from;
     if (heard.started != WallTime()) page.last_heard.runs[peer] = heard.started;
     if (is_near_midnight(from)) continue;
@@ -101,8 +110,11 @@ void GatewayLedger::record(const network::Map& map, const std::vector<protocol::
     counts.ip_bytes += used.ip_bytes;
     unsaved_bytes_ += used.bytes;
   }
+  for (const auto& [link, counts] : new_lines)
+    note_names(page, map.network, {link.from, link.to, link.peer.value_or(link.to)});
   page.lines.insert(boost::container::ordered_unique_range, new_lines.begin(), new_lines.end());
   for (const auto& [to, added] : payload) {
+    note_names(page, map.network, {to.peer});
     page.payload_bytes[to.peer] += added.bytes;
     unsaved_bytes_ += added.bytes;
     if (added.inherited.to > 0) page.inherited.emplace_back(to.peer, added.inherited);
