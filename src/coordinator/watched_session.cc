@@ -10,6 +10,8 @@ constexpr double kRateMemorySeconds = 4;
 constexpr double kPaceMemorySeconds = 10;
 constexpr double kLeastBusySeconds = 1;
 constexpr Duration kLearningOfAHoldTakes = 20s;
+/// A receiver tells of a hold about a second after the first bytes, so one that so many reports lack is over.
+constexpr int kReportsToLearnOfAHold = 3;
 /// Stands for the sum of a session's channels, which is all that 0.4.0 tells.
 constexpr const char* kAllChannels = "*";
 
@@ -52,10 +54,12 @@ void WatchedSession::follow(node::SessionStatus status, const SessionTotals& ear
 
   if (restarted) {
     ahead_of_receipts_ = 0;
+    reports_to_learn_ = kReportsToLearnOfAHold;
     for (const node::PendingBatches& pending : status_.pending) {
       if (pending.is_held) channels_[pending.channel].presumed_held_until = now + kLearningOfAHoldTakes;
     }
   }
+  if (reports_to_learn_ > 0 && delivered > 0 && !stores_nothing) --reports_to_learn_;
   const double moved = count_progress(stores_nothing ? 0 : delivered, acknowledged);
   bytes_per_second_ = std::lerp(moved / seconds, bytes_per_second_, std::exp(-seconds / kRateMemorySeconds));
   // Only between two reports of a backlog was the session surely busy throughout.
@@ -90,7 +94,7 @@ void WatchedSession::follow_channels() {
     Channel& channel = channels_.try_emplace(pending.channel, Channel{.held_since = heard_}).first->second;
     oldest_pending_since_ = std::min(oldest_pending_since_, channel.age.look(pending, heard_));
     const bool got_receipts = std::exchange(channel.receipted_seq, pending.receipted_seq) != pending.receipted_seq;
-    if (got_receipts) channel.presumed_held_until = {};
+    if (got_receipts || reports_to_learn_ == 0) channel.presumed_held_until = {};
     if (got_receipts || (!pending.is_held && heard_ >= channel.presumed_held_until)) channel.held_since = heard_;
     held_since_ = std::min(held_since_, channel.held_since);
   }

@@ -84,6 +84,8 @@ class WatchedSession {
   Instant oldest_pending_since_;
   Instant held_since_;
   std::map<std::string, Channel> channels_;
+  /// How many more must show bytes that the receiver has taken, before a new process is believed to have no hold.
+  int reports_to_learn_ = 0;
   bool seen_moving_;
   /// Delivered less acknowledged, in this backlog: the part of a large batch that has already crossed.
   double ahead_of_receipts_ = 0;

@@ -268,6 +268,21 @@ TEST_F(OverviewTest, NorWhileARestartedGatewayHasYetToLearnThat) {
   EXPECT_EQ(watched.stalled_for(), 0s);
 }
 
+TEST_F(OverviewTest, ButOneThatMovesAfterTheRestartIsSoonUnblocked) {
+  for (const bool inbox_is_full : {false, true}) {
+    session.backlog = {.to = kWest, .pending_batches = 1, .pending_bytes = 100'000'000};
+    session.pending = {{.channel = "cards", .count = 1, .is_held = true}};
+    WatchedSession watched(session, now, false, {});
+    session.pending.back().is_held = false;
+    for (const Duration after : {20s, 22s, 24s}) {
+      const SessionTotals earlier = SessionTotals::of(session);
+      session.delivered_bytes += 1'000'000;
+      watched.follow(session, earlier, now + after, after == 20s, inbox_is_full, {});
+    }
+    EXPECT_EQ(watched.stalled_for(), inbox_is_full ? 24s : 0s);
+  }
+}
+
 TEST_F(OverviewTest, BatchesFromBetweenTwoReportsKeepTheGatewaysDates) {
   session.pending = {{"", 0, 9, {{3, 1900ms}, {6, 900ms}, {9, 0ms}}}};
   WatchedSession watched(session, now, false, {});
