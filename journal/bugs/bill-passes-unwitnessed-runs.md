@@ -9,3 +9,15 @@
 - **What is left:** A lost day on which no peer heard the gateway, and a cut-off member that alone served no peer. The other pages are then the very ones of a gateway or member that was stopped,
   for which `bill` must name no gap. Only relays know of such a run, and one bad relay must not fail a bill.
   `BillTest.LacksALostDayOnWhichNoPeerHadItsBatches` and `LacksThePageOfAMemberThatWasCutOffAllDay` are expected to fail.
+
+## What no rule in `bill` can reach
+
+This is an argument from what `bill` reads, and no attempt.
+
+| | Sound, so no gap may be named | A page is missing |
+|---|---|---|
+| A lone gateway | It stops on Monday, and starts on Wednesday | It also runs on Tuesday, and starts on Wednesday from Monday's backup |
+| A member | It is switched off all day | It runs, and reaches only relays |
+
+In each row, every surviving disk of a bank or coordinator has the same bytes in both columns, whatever a page is made to hold. So any rule gives both the same status.
+More than z relays could witness such a run, but they would need a ledger of their own, and today keep nothing that matters.
