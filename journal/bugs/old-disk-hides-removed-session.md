@@ -32,3 +32,5 @@
 - **Two regressions,** found by the next tester. Unknown channels were struck from a list that came on the opposite session, and the rest then ended a doubt. Such a list now counts for nothing (`test_word_of_a_batch_in_an_unknown_channel_ends_no_doubt`).
   And `receive --all` asked about named channels only if one was listed. It now does before it ends (`test_nor_by_one_that_does_not_name_it`).
 - **Open:** with no session left between the two, nobody can be asked, and the proof above stands. `test_nor_if_that_was_its_last_session_with_the_bank` and `test_a_disk_from_before_a_whole_session_does_not_deny_its_batches` are expected to fail.
+  In the second, the disk, the map and every message are those of a bank that never had a session, so only a gateway that never answers "none" would pass it.
+  If the opposite session is left, the sender does say so, and is not believed. It could prove its word with this bank's own receipt. That is untried, and a poll before the handshake would still be empty.

@@ -8,3 +8,6 @@
 - **Tests:** `Remnant.NorABatchOfAChainThatWasLeft` and `HasNoBatchOfARunThatBothDisksLost`. `OutlastsTheSendersRestartsAndItsLostDisk` guards the other side.
 - **Cost:** up to 9 kB of journal for each outbox. That backup's collected copies from before the fork go too. Earlier releases skip both extensions, and behave as before.
 - **Left:** a sender that loses its disk once more, after the fork, has no record of it, and nor has the backup. `Remnant.NorIfTheSenderHasLostItsDiskOnceMore` shows it. Both disks then look as they do in `OutlastsTheSendersRestartsAndItsLostDisk`, where the copies are promised.
+- **Tried, and undone:** calling every head left behind that was signed before the sender's oldest record. That test then passes, and `OutlastsTheSendersRestartsAndItsLostDisk` fails: a bank loses its retained copies though one disk was sound at all times.
+  A `503` for them would break the same promise, since nothing could ever end it.
+- **Not built:** the two histories differ only on the receiver's disk before its restore. The receiver could keep the sender's records of epochs, and give them back after a wipe. That needs a new stored record and two messages, and would still fail after 256 starts.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "group/virtual_group.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -59,6 +60,18 @@ TEST_P(UnequalRelays, IfNoneCanTheSessionIsRefusedAndTheyTryAgainLater) {
   EXPECT_TRUE(rests_for(15s));
   let_only_carry(3);
   EXPECT_TRUE(moves_to(3, 30s));
+}
+
+TEST_P(UnequalRelays, ARefusalStandsWhileTheyTryAgain) {
+  let_only_carry(0);
+  group.time.run_for(18s);
+  // Its API then says 503 in place of 422.
+  const auto is_in_doubt = [&] {
+    const std::optional<MemberId> owner = group.member(1)->owner(0);
+    return owner && group.member(*owner)->is_outreached(0);
+  };
+  ASSERT_FALSE(is_in_doubt());
+  known_bug("in doubt again", [&] { EXPECT_FALSE(group.time.run_until(is_in_doubt, 1min)) << "in doubt again"; });
 }
 
 TEST_P(UnequalRelays, AnOwnerThatThenLosesEveryRelayKeepsNoShard) {
