@@ -47,6 +47,10 @@ bool stalls(const Network& network, const network::Session& session, const Plan&
   return thinnest_cut(network, {session.from, session.to}, left).symbols_left < plan.source_symbols;
 }
 
+bool stalls(const Network& network, const network::Session& session, const Advice& advice, const Conditions& closed) {
+  return std::ranges::any_of(advice.plans, [&](const Plan& plan) { return stalls(network, session, plan, closed); });
+}
+
 std::vector<Loss> each_loss(const Network& network, const AllocationOptions& options, const Allocation& allocation,
                             LossKind kind) {
   std::map<std::string, std::set<NodeId>> groups;
@@ -72,8 +76,7 @@ std::vector<Loss> each_loss(const Network& network, const AllocationOptions& opt
     for (size_t at = 0; at < after.verdicts.size(); ++at) {
       const Verdict& before = allocation.verdicts[at];
       if (!before.advice) continue;
-      if (stalls(network, network.sessions()[at], before.advice->plans.front(), without.conditions))
-        loss.stalled.push_back(at);
+      if (stalls(network, network.sessions()[at], *before.advice, without.conditions)) loss.stalled.push_back(at);
       if (!after.verdicts[at].advice) loss.infeasible.push_back(at);
       if (is_newly_slowed(before, after.verdicts[at])) loss.slowed.push_back(at);
     }

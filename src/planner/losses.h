@@ -14,6 +14,10 @@ bool close_named(const network::Network& network, std::string_view name, Conditi
 bool stalls(const network::Network& network, const network::Session& session, const Plan& plan,
             const Conditions& closed);
 
+/// With any of its plans, since a batch's size decides which it takes.
+bool stalls(const network::Network& network, const network::Session& session, const Advice& advice,
+            const Conditions& closed);
+
 /// What one loss does to the sessions that were feasible, by their places in the network.
 struct Loss {
   std::string name;

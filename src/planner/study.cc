@@ -179,7 +179,7 @@ Result<Study> study(const Network& network, const Question& question) {
       Finding& finding = study.findings[at];
       const Verdict& was = before.verdicts[selection.reported[at]];
       finding.before_per_gb = planned_per_gb(network, was);
-      finding.stalls = was.advice && stalls(network, finding.session, was.advice->plans.front(), options.conditions);
+      finding.stalls = was.advice && stalls(network, finding.session, *was.advice, options.conditions);
     }
     study.change = change_of(network, study.findings);
   }

@@ -221,6 +221,33 @@ TEST(Stalls, AgreeWithTheLeastCutOfWhatIsLeft) {
   EXPECT_GT(stalled, 20);
 }
 
+TEST(Stalls, AreListedForAnyOfASessionsPlans) {
+  size_t only_in_later_plans = 0;
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    const Network network = busy_network(seed);
+    Allocation allocation = allocate(network, {.threads = 1});
+    for (Verdict& verdict : allocation.verdicts) {
+      if (!verdict.advice) continue;
+      std::vector<Plan>& plans = verdict.advice->plans;
+      plans.push_back(plan_of_stripes(1, {{standby_route(network, plans.back()), 1}}));
+    }
+    for (const Loss& loss : each_loss(network, {.threads = 1}, allocation, LossKind::kCarrier)) {
+      Conditions lost;
+      ASSERT_TRUE(close_named(network, loss.name, lost));
+      for (size_t at = 0; at < allocation.verdicts.size(); ++at) {
+        if (!allocation.verdicts[at].advice) continue;
+        const std::vector<Plan>& plans = allocation.verdicts[at].advice->plans;
+        const auto thin = std::ranges::find_if(plans, [&](const Plan& plan) {
+          return symbols_without(network.sessions()[at], plan, lost.closed_relays) < plan.source_symbols;
+        });
+        EXPECT_EQ(std::ranges::count(loss.stalled, at), thin != plans.end() ? 1 : 0) << seed;
+        only_in_later_plans += thin != plans.begin() && thin != plans.end() ? 1 : 0;
+      }
+    }
+  }
+  EXPECT_GT(only_in_later_plans, 0);
+}
+
 TEST(FillingInSteps, IsSoundAndNearlyAsFairAsTheLp) {
   double least_shares = 0;
   double least_shares_of_lp = 0;
