@@ -143,7 +143,12 @@ groups:
         annotations:
           summary: "Only {{ $labels.to }} has {{ $value }} of the batches sent to it."
       - alert: UndecodableGenerations
-        expr: increase(relaymesh_inbox_undecodable_generations_total[5m]) > 0
+        # A hub's lesser peer has no series until its first.
+        expr: |
+          increase(relaymesh_inbox_undecodable_generations_total[5m]) > 0
+            or (relaymesh_inbox_undecodable_generations_total > 0
+              unless relaymesh_inbox_undecodable_generations_total offset 5m
+              and on (instance) up offset 5m == 1)
         labels: {severity: warning}
         annotations:
           summary: "Generations from {{ $labels.from }} could not be decoded, and were refused."

@@ -6,7 +6,10 @@
 #include "gateway/api/api.h"
 #include "gateway/role.h"
 #include "gateway/settings.h"
+#include "group/network/etcd_register.h"
 #include "node/check.h"
+#include "node/coordinator_client.h"
+#include "node/key_file.h"
 #include "node/map_files.h"
 #include "node/membership.h"
 #include "relay/role.h"
@@ -23,6 +26,10 @@ using CheckRole = Result<std::string> (*)(const std::filesystem::path& settings_
 Result<std::string> check_gateway(const std::filesystem::path& path) {
   RM_ASSIGN(const gateway::Settings settings, gateway::load_settings(path));
   RM_TRY(node::check_api(settings.node.api, {gateway::kScopes.begin(), gateway::kScopes.end()}));
+  if (settings.group.member != 0) {
+    io::EventLoop never_run;
+    RM_TRY(node::EtcdRegister::create(never_run, never_run, settings.group.etcd, 1s));
+  }
   return node::check_node(settings.node, network::NodeKind::kSite);
 }
 
@@ -35,6 +42,10 @@ Result<std::string> check_relay(const std::filesystem::path& path) {
 Result<std::string> check_coordinator(const std::filesystem::path& path) {
   RM_ASSIGN(const coordinator::Settings settings, coordinator::load_settings(path));
   RM_TRY(node::check_api(settings.api, {coordinator::kScopes.begin(), coordinator::kScopes.end()}));
+  if (!settings.key_file.empty()) RM_TRY(node::read_private_keys(settings.key_file));
+  io::EventLoop never_run;
+  const node::PrivateKeys no_keys;
+  RM_TRY(node::CoordinatorClient::create(never_run, settings.peers, no_keys));
   RM_ASSIGN(const node::SignedMap found, node::load_map(settings));
   RM_TRY(node::newer_map_file(settings, {found.map}));
   return fmt::format("It has version {} of the map.", found.map->version);

@@ -112,21 +112,19 @@ void Service::handle(const io::HttpExchangePtr& exchange) {
 std::optional<Service::Call> Service::admit_node(const io::HttpExchangePtr& exchange) {
   const io::HttpRequest& request = exchange->request();
   if (const Status valid = access_.check_certificate(request); !valid) {
-    exchange->respond(HttpResponse::error(401, "unauthorized", valid.error().message));
+    access_.turn_away(*exchange, valid.error().message);
     return std::nullopt;
   }
   if (!settings_.node_token.empty() && !request.bears(settings_.node_token) &&
       (!settings_.api.has_tokens() || !access_.allows(request, {{kNode}}))) {
-    exchange->respond(
-        HttpResponse::error(401, "unauthorized", "`coordinator.token` is not this coordinator's `node_token`"));
+    access_.turn_away(*exchange, "`coordinator.token` is not this coordinator's `node_token`");
     return std::nullopt;
   }
   if (const auto node = shelf_.identify(request, loop_.wall_time())) return Call{exchange, node};
-  auto refusal = HttpResponse::error(
-      401, "unauthorized",
-      fmt::format("version {} of the map has none of this node's keys; ask the operator to enrol it", map().version));
-  refusal.headers.add(std::string(node::kTimeHeader), node::write_time(loop_.wall_time()));
-  exchange->respond(std::move(refusal));
+  access_.turn_away(
+      *exchange,
+      fmt::format("version {} of the map has none of this node's keys; ask the operator to enrol it", map().version),
+      {}, io::HttpHeaders().add(std::string(node::kTimeHeader), node::write_time(loop_.wall_time())));
   return std::nullopt;
 }
 

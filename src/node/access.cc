@@ -32,6 +32,8 @@ bool is_whole_token(std::span<const Token> tokens, std::string_view text) {
   return token != nullptr && token->name == kWholeTokensName;
 }
 
+std::string_view verb_of(const Permission& permission) { return permission.action.empty() ? "ask" : permission.action; }
+
 std::string_view outcome_of(int status) {
   if (status == io::HttpExchange::kNoAnswer || status == 504 || status == 507) return "in_doubt";
   return status < 400 ? "done" : "refused";
@@ -116,26 +118,32 @@ std::shared_ptr<Admission> Access::admit(io::HttpExchange& exchange, const Permi
     return admission;
   }
 
-  io::HttpResponse refusal;
-  if (token != nullptr) {
-    refusal = io::HttpResponse::error(
-        403, "forbidden",
-        fmt::format("this needs a token with the scope {}, and {} has {}", fmt::join(permission.scopes, " or "),
-                    token->name, fmt::join(token->scopes, ", ")));
-  } else {
-    refusal = io::HttpResponse::error(401, "unauthorized", caller.error().message);
-    refusal.headers.add("WWW-Authenticate", "Bearer");
+  if (token == nullptr) {
+    turn_away(exchange, caller.error().message, permission);
+    return nullptr;
   }
-  if (token != nullptr || strangers_lines_.take(runtime_.now())) {
-    if (strangers_left_out_ > 0) {
-      admission->detail = fmt::format("after {} more with no valid token", std::exchange(strangers_left_out_, 0));
-    }
-    record({request, admission, permission.action.empty() ? "ask" : permission.action}, refusal.status);
+  record({request, admission, verb_of(permission)}, 403);
+  exchange.respond(io::HttpResponse::error(
+      403, "forbidden",
+      fmt::format("this needs a token with the scope {}, and {} has {}", fmt::join(permission.scopes, " or "),
+                  token->name, fmt::join(token->scopes, ", "))));
+  return nullptr;
+}
+
+void Access::turn_away(io::HttpExchange& exchange, std::string_view reason, const Permission& permission,
+                       const io::HttpHeaders& headers) {
+  io::HttpResponse refusal = io::HttpResponse::error(401, "unauthorized", reason);
+  refusal.headers.add("WWW-Authenticate", "Bearer");
+  for (const auto& [name, value] : headers.fields) refusal.headers.add(name, value);
+  if (strangers_lines_.take(runtime_.now())) {
+    const auto nobody = std::make_shared<Admission>();
+    if (strangers_left_out_ > 0)
+      nobody->detail = fmt::format("after {} more with no valid token", std::exchange(strangers_left_out_, 0));
+    record({exchange.request(), nobody, verb_of(permission)}, refusal.status);
   } else {
     ++strangers_left_out_;
   }
   exchange.respond(std::move(refusal));
-  return nullptr;
 }
 
 void Access::once_recorded(Task change) {

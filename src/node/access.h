@@ -46,6 +46,9 @@ class Access {
   [[nodiscard]] bool allows(const io::HttpRequest& request, const Permission& permission) const;
   /// Those other ways need this too. It refuses a certificate that is not valid, or is required and missing.
   [[nodiscard]] Status check_certificate(const io::HttpRequest& request) const;
+  /// Answers 401 to a caller with no valid token, and records that.
+  void turn_away(io::HttpExchange& exchange, std::string_view reason, const Permission& permission = {},
+                 const io::HttpHeaders& headers = {});
   /// Reads the tokens and the clients' authorities again. After an error in one, its predecessor stays.
   Status reload();
   /// For a coordinator, before each reload. Every carrier holds it, so neither it nor the last becomes the operator's.

@@ -1,5 +1,6 @@
 #include "coordinator/fixture.h"
 #include "network/view_delta.h"
+#include "support/known_bug.h"
 #include "support/thread_shortage.h"
 
 namespace relaymesh::coordinator {
@@ -203,6 +204,23 @@ TEST_F(CoordinatorTest, OneThatWasDownFetchesTheMapsAndAccusationsOfThatTime) {
   EXPECT_THAT(incidents_at(settings), ::testing::StartsWith(incidents_at(late)));
   EXPECT_FALSE(exists(node::archived_map_path(late, 3)));
   EXPECT_FALSE(exists(node::archived_map_path(late, 4)));
+}
+
+TEST_F(CoordinatorTest, AndTheTrueOnesInPlaceOfAThiefs) {
+  start();
+  for (const uint64_t version : {2, 3, 4}) ASSERT_TRUE(publish(sign(map(version))));
+  Settings late = settings;
+  late.data_dir = folder.path() / "late";
+  late.peers = {east.coordinator.urls, std::string(kOperatorToken)};
+  const std::filesystem::path undone = node::archived_map_path(late, 3);
+  std::filesystem::create_directories(undone.parent_path());
+  ASSERT_TRUE(replace_file(undone, network::sign_map(map(3), stranger)));
+  Service other(loop, late, node::load_map(late).value());
+  ASSERT_TRUE(other.follow_peers());
+  ASSERT_TRUE(until([&] { return exists(node::archived_map_path(late, 2)); }));
+  known_bug("the thief's", [&] {
+    EXPECT_TRUE(as_text(read_file(undone, 1 << 20).value()) == as_text(sign(map(3)).view())) << "the thief's is kept";
+  });
 }
 
 TEST_F(CoordinatorTest, ALiarReplacesNeitherTheMapNorTheKeptAdvice) {

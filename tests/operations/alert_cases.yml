@@ -56,3 +56,15 @@ tests:
           - {labels: 'ALERTS{alertname="FoldersSilent",alertstate="firing",severity="critical",bank="stopped"}', value: 1}
           - {labels: 'ALERTS{alertname="FoldersSilent",alertstate="firing",severity="critical",bank="restarted"}', value: 1}
           - {labels: 'ALERTS{alertname="FilesVanished",alertstate="firing",severity="warning",peer="b"}', value: 1}
+  - input_series:
+      - {series: 'up{instance="hub"}', values: 1x10}
+      - {series: 'relaymesh_inbox_undecodable_generations_total{instance="hub",from="lesser"}', values: _x8 2x2}
+      - {series: 'relaymesh_inbox_undecodable_generations_total{instance="hub",from="long-ago"}', values: 2x10}
+      - {series: 'up{instance="first-scraped"}', values: _x8 1x2}
+      - {series: 'relaymesh_inbox_undecodable_generations_total{instance="first-scraped",from="b"}', values: _x8 2x2}
+    interval: 1m
+    promql_expr_test:
+      - expr: ALERTS{alertname="UndecodableGenerations"}
+        eval_time: 10m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="UndecodableGenerations",alertstate="firing",severity="warning",instance="hub",from="lesser"}', value: 1}

@@ -25,6 +25,7 @@ class HubMetricsTest(MeshTest):
         for peer, size in (("b", 1), ("c", 10), ("d", 100)):
             eventually(lambda: hub.put(peer, "first", bytes(size)).status == 200, "the batch had its receipt")
         self.assertEqual(samples(hub, "outbox_accepted_bytes_total"), {'{to="b"}': 1, '{to="(others)"}': 110})
+        self.assertEqual(samples(hub, "inbox_undecodable_generations_total"), {'{from="b"}': 0})
         eventually(lambda: b'"c"' not in hub.request("GET", "/metrics").body, "an idle peer had no series")
 
         lab.gateway("d").send("a", "uncollected", b"1")

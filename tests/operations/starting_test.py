@@ -28,6 +28,28 @@ class StartingTest(MeshTest):
         settings.write_text(self.file_of(name).read_text().replace(f'"{name}"', f'"{other}"'))
         return settings
 
+    def test_check_opens_every_file_that_a_start_needs(self) -> None:
+        peers = 'peers = ["https://127.0.0.1:1"]\n'
+        group = '[group]\nmember = 1\nlisten = "127.0.0.1:1"\netcd = ["https://127.0.0.1:1"]\n'
+        for name, more in (("coordinator", 'key_file = "gone"'), ("coordinator", peers + 'peers_ca_file = "gone"'),
+                           ("coordinator", peers + 'peers_certificate_file = "gone"\npeers_key_file = "gone"'),
+                           ("a", group + 'etcd_ca_file = "gone"'),
+                           ("a", group + 'etcd_user = "bank"\netcd_password_file = "gone"')):
+            settings = self.file_of(name, "more.toml")
+            settings.write_text(self.file_of(name).read_text().replace("\n[", f"\n{more}\n[", 1))
+            with self.subTest(more):
+                done = relaymesh("gateway" if name == "a" else name, settings, "--check", check=False)
+                self.assertEqual(done.returncode, 1)
+                self.assertIn("/gone", done.stderr)
+
+    def test_a_caller_who_poses_as_a_node_with_a_wrong_token_is_in_the_audit_log(self) -> None:
+        coordinator = self.lab.gateway("coordinator")
+        answer = Api(coordinator.url, "a-wrong-token-for-nodes").request("GET", "/v1/advice/posing",
+                                                                         headers={"Relaymesh-Keys": "none"})
+        self.assertEqual(answer.status, 401)
+        log = Path(self.lab.nodes()["coordinator"]["data_dir"], "audit.log")
+        eventually(lambda: "/v1/advice/posing" in log.read_text(), "the refusal had its line")
+
     def test_check_names_what_is_wrong_and_disturbs_no_running_role(self) -> None:
         for role, name in (("gateway", "a"), ("relay", "r1"), ("coordinator", "coordinator")):
             self.assertIn("is sound", relaymesh(role, self.file_of(name), "--check").stdout)

@@ -160,7 +160,7 @@ void write_inbox(ByPeer& metrics, const Gateway& gateway, const protocol::Inboun
   inbox.sum("inbox_received_batches_total", "Batches stored.", stats.received_batches);
   inbox.sum("inbox_received_bytes_total", "Bytes of the batches stored.", stats.received_bytes);
   if (from.name.empty())
-    inbox.sum("inbox_undecodable_generations_total", "Generations refused and reported.", report.undecodable);
+    inbox.sign("inbox_undecodable_generations_total", "Generations refused and reported.", report.undecodable);
 }
 
 void write_folders(io::Metrics& metrics, ByPeer& by_peer, const FolderReport& report, const std::string& bank,
