@@ -144,6 +144,26 @@ TEST_F(Channels, EvenIfNoSessionIsLeft) {
   known_bug("it comes again", [&] { EXPECT_FALSE(is_offered) << "it comes again"; });
 }
 
+TEST_F(Channels, AnOldDiskLearnsOfCollectionsThatARevokedKeySigned) {
+  set_channels({"cards"});
+  for (const char* name : {"", "cards"}) in(name).put_all({"a", "b", "c"});
+  const SimulatedDisk::Image old = beta.disk.snapshot();
+  for (const char* name : {"", "cards"}) ASSERT_TRUE(in(name).collect(2));
+  time.run_for(20s);
+  kill(beta);
+  replace_key(beta);
+  revoke_former_keys(beta);
+  restart(beta, old);
+  connect();
+  for (const char* name : {"", "cards"}) {
+    EXPECT_EQ(beta->inbox_stats({kAlpha, name}).awaited_seq, 2);
+    EXPECT_EQ(beta->collection({kAlpha, name}).value().seq, 0);
+    ASSERT_TRUE(in(name).collect(2));
+    EXPECT_EQ(beta->inbox_stats({kAlpha, name}).awaited_seq, 0);
+    EXPECT_THAT(put("d"), HasReceipt(4));
+  }
+}
+
 TEST_F(Channels, NoneBeginsWhileAnOutdatedMemberMayReadTheStoreAndNoneEndsForOne) {
   const auto is_outdated = std::make_shared<bool>(true);
   alpha.options.has_outdated_reader = beta.options.has_outdated_reader = [is_outdated] { return *is_outdated; };

@@ -293,8 +293,13 @@ bool Receiver::knows_collection() const {
 }
 
 std::optional<uint64_t> Receiver::missed_collection() const {
-  if (!has_left_the_map() || durable_collected_ >= durable_ || (position_ && knows_collection())) return 0;
-  const std::optional<uint64_t> told = told_collection(context_, book_);
+  if (durable_collected_ >= durable_) return 0;
+  std::optional<uint64_t> told = 0;
+  if (position_ && position_->collected_through.contains(book_.channel())) {
+    told = position_->collected_through.at(book_.channel());
+  } else if (has_left_the_map() && !(position_ && knows_collection())) {
+    told = told_collection(context_, book_);
+  }
   if (!told) return std::nullopt;
   return *told > durable_collected_ ? std::min(*told, durable_) : 0;
 }

@@ -68,8 +68,8 @@ class Receiver : public protocol::StreamSink {
   [[nodiscard]] bool full() const { return link_ && (link_->reader.full() || link_->tail.lacks_room()); }
   [[nodiscard]] uint64_t awaited() const { return position_ && forked() ? position_->awaited : 0; }
   [[nodiscard]] bool knows_collection() const;
-  /// Out of the map, no stream brings a lost mark back. This is then the last batch here that only the sender has as
-  /// collected, or zero. Nothing while it may yet say.
+  /// No stream brings back a lost mark out of the map, or under a revoked key. This is then the last batch here that
+  /// only the sender has as collected, or zero. Nothing while it may yet say.
   [[nodiscard]] std::optional<uint64_t> missed_collection() const;
   void on_taken(const Status& taken);
   /// As `commit`, once the signatures have been seen to off the loop.

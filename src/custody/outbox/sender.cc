@@ -338,19 +338,21 @@ void Sender::tell_position() {
   const Cursor& ahead = link_->head.ahead;
   const Read<crypto::Digest> link = book_.chain().link(std::max(receipted, link_->offered_before));
   if (!link) return;
-  const Position position{.round = ++link_->round,
-                          .last = book_.last(),
-                          .receipted = receipted,
-                          .offered = link_->offered_before,
-                          .link = *link,
-                          .has_ahead = ahead.seq == 0 || is_on_our_chain(ahead),
-                          .forked = fork_.has_value(),
-                          .collected = has_mark() ? book_.collected() : 0,
-                          .awaited = fork_ && awaits_old_batches() ? link_->head.head.seq : 0,
-                          .read = link_->read,
-                          .forks = synced_forks_,
-                          .uncollected = uncollected_to_tell(context_, book_),
-                          .collected_through = collections_to_tell(context_, book_)};
+  Position position{.round = ++link_->round,
+                    .last = book_.last(),
+                    .receipted = receipted,
+                    .offered = link_->offered_before,
+                    .link = *link,
+                    .has_ahead = ahead.seq == 0 || is_on_our_chain(ahead),
+                    .forked = fork_.has_value(),
+                    .collected = has_mark() ? book_.collected() : 0,
+                    .awaited = fork_ && awaits_old_batches() ? link_->head.head.seq : 0,
+                    .read = link_->read,
+                    .forks = synced_forks_,
+                    .uncollected = uncollected_to_tell(context_, book_),
+                    .collected_through = collections_to_tell(context_, book_)};
+  // The stream cannot give this one back.
+  if (!fork_ && position.collected < book_.collected()) position.collected_through[book_.channel()] = book_.collected();
   tell(position, position.forks.steps);
 }
 

@@ -52,7 +52,7 @@ CollectedThrough collections_to_tell(const Context& context, const Book& book) {
   const Book* outbox = book.channel().empty() ? context.books->find({Side::kOutbox, book.peer()}) : nullptr;
   if (outbox == nullptr) return collected;
   for (const Book* other : context.books->session_of(*outbox)) {
-    if (other != &book && other->collected() > 0 && collected.size() < kMostUncollectedChannels)
+    if (other != &book && other->collected() > 0 && collected.size() + 1 < kMostUncollectedChannels)
       collected[other->channel()] = other->collected();
   }
   return collected;

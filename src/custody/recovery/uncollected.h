@@ -16,7 +16,7 @@ bool wants_uncollected(const Context& context, const Book& book);
 /// What came on this book's channel.
 void note_uncollected(Context& context, const Book& book, std::optional<Uncollected> told);
 
-/// The same for collections, which an old disk would otherwise give its bank again. A channel tells its own by itself.
+/// The same for collections, which an old disk would otherwise give its bank again. It leaves room for this book's own.
 CollectedThrough collections_to_tell(const Context& context, const Book& book);
 void note_collections(Context& context, const Book& book, CollectedThrough told);
 /// How far this inbox's sender has said that it was collected. Nothing while it may yet say, and zero if it cannot.
