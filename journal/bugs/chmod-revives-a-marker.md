@@ -11,11 +11,12 @@
   Tests: `NorDoesAStaleMarkerThatIsDatedAhead` and the three after it.
 - **A third form:** the file was written over in place, and no look came before the `chmod`. A whole file whose old marker a fast clock touched has the same times, so both now wait for a `touch`.
   Tests: `AMarkerThatIsDatedAheadSaysNothingOfARewriteThatNoLookSaw` and the one after it.
+  That fix at first held a marker whose date had passed too. The next tester showed whole files that then waited for good, so that part was undone: `AndSoDoesOneWhoseEarlyMarkerWasTouchedAndThenRenamed`.
 
 ## Still open
 
-Nothing shows that the file was written after its marker was made if the file system keeps no time of birth, if the file is dated ahead too, or if both get the `chmod` once the marker's date has passed.
-The times are then those of every whole file that is copied or moved in with a fast clock's dates.
+Nothing shows that the file was written after its marker was made if the file system keeps no time of birth, if the file is dated ahead too, or if the marker's date has passed by its `chmod`.
+The times are then those of every whole file that is copied or moved in with a fast clock's dates, or whose marker is touched and then renamed.
 
 - **Tried, and failed:** holding all of those too. It passed the test below, but no file of such a writer went unaided: `ButAFileAndMarkerThatAreMovedInWithAFastClocksDatesGo` failed. A checksum tells the two apart, under any rule.
 - **Test:** `DropFolderTest.NoUnseenRewriteGoesWhereNoBirthIsKept` is expected to fail.

@@ -308,6 +308,17 @@ TEST_F(DropFolderTest, ButAFileAndMarkerThatAreMovedInWithAFastClocksDatesGo) {
   EXPECT_THAT(taken(by_marker_), ElementsAre("daily"));
 }
 
+TEST_F(DropFolderTest, AndSoDoesOneWhoseEarlyMarkerWasTouchedAndThenRenamed) {
+  write("daily", "half");
+  write("marker.tmp");
+  await_tick();
+  write("daily", "whole");
+  write("marker.tmp");
+  await_tick();
+  fs::rename(outbox_ / "marker.tmp", outbox_ / "daily.ready");
+  EXPECT_THAT(taken(by_marker_), ElementsAre("daily"));
+}
+
 TEST_F(DropFolderTest, NoUnseenRewriteGoesWhereNoBirthIsKept) {
   const PoorFileSystem poor;
   write("daily");

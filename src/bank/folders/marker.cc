@@ -15,11 +15,7 @@ int64_t born_ns(const std::filesystem::path& path) {
   return (facts.stx_mask & STATX_BTIME) != 0 ? facts.stx_btime.tv_sec * (1s / 1ns) + facts.stx_btime.tv_nsec : 0;
 }
 
-/// Of a file that is dated after its marker's birth. Otherwise the two look like copies with a fast clock's dates.
-bool may_be_rewritten(const FileStamp& file, const FileStamp& marker) {
-  return file.written_ns == file.changed_ns ||
-         (file.written_ns < file.changed_ns && marker.written_ns > marker.changed_ns);
-}
+bool is_dated_ahead(const FileStamp& stamp) { return stamp.written_ns > stamp.changed_ns; }
 
 }  // namespace
 
@@ -37,7 +33,8 @@ Result<bool> Marker::follows(const std::filesystem::path& file, const FileStamp&
     if (!before) {
       // One that is older than its file was left by another.
       if (made_ns < born_ns(file)) return false;
-      return made_ns == 0 || !may_be_rewritten(stamp, marker);
+      // A date ahead says nothing of a rewrite, but two such dates are those of copies from a fast clock.
+      return made_ns == 0 || !is_dated_ahead(marker) || is_dated_ahead(stamp);
     }
     const bool is_same_file = before->file.has_same_writes(stamp);
     // A copy that keeps its original's date gets that last.
