@@ -24,7 +24,7 @@ Real volumes under Linux 7.3 were copied just after one sync that followed a mov
 | The new folder, once the file was removed from it | No name | The old name |
 
 - **Fix:** on btrfs the old folder is synced first. To sync the volume would do no more, and would wait for every other program's writes.
-- **If another program syncs the inbox first,** there are still two names. An importer that takes one changes the file. So a staged file that has changed since the machine started, while its cursor has not, is held, and so are later ones. A backup by hard links or a `chmod -R` changes the cursor too, and holds nothing.
+- **If another program syncs the inbox first,** there are still two names. An importer that takes one changes the file. So a staged file that has changed since the machine started, while its cursor has not, is held, and so are later ones. A backup by hard links or a `chmod -R` changes the cursor too, and holds nothing. The next tester showed that another reboot ended the hold, so an empty note now keeps it.
 - **Evidence:** the real `receive` was cut off at each sync and rename, with a commit at each earlier one, and an importer then started first. Of 119 such cuts 7 doubled a file, and now none does or holds one. With another program's sync of the inbox 14 did, and now 7 hold it.
 - **Tests:** `PowerLoss.OnBtrfsAnImporterThatStartsFirstGetsNoFileTwiceAndNoneThatWasCollected`, and `CollectorFaults.AHalfStoredMoveDoublesNoFileThatTheImporterTakesFirst`, which now has btrfs and the reboot that a power loss brings.
 - **Cost:** no more syncs. A held file needs the staff.
@@ -33,7 +33,7 @@ Real volumes under Linux 7.3 were copied just after one sync that followed a mov
 ## Still open
 
 In the table's last case, the importer has removed the file and synced, and the disk has only the staged file, unchanged. That is the disk of any stop just before a move. It takes a commit, the import and the power loss, all between two syncs of the collector's.
-An importer that moves the file to a folder of its own, and syncs that, leaves what a backup by hard links does. And a `chmod -R` of the whole root, between the boot and the collector's start, hides the sign that would hold a file.
+An importer that moves the file to a folder of its own, and syncs that, leaves what a backup by hard links does. And another reboot, or a `chmod -R` of the whole root, before the collector's first start, hides the sign that would hold a file.
 
 - **Tried, and failed:** holding every file that was staged in an earlier boot. It passed the test below, but stopped the inbox after a plain reboot during a backlog, and failed `CollectorFaults.ButARebootHoldsNoneThatWasNotTakenEvenAfterABackupByHardLinks`.
 - **Test:** `PowerLoss.NoFileComesAgainWhoseRemovalWasSyncedBeforeItsMove` is expected to fail.

@@ -160,7 +160,10 @@ TEST_F(CollectorFaults, AHalfStoredMoveDoublesNoFileThatTheImporterTakesFirst) {
   fs::rename(inbox_ / "000000000001-a", scratch_.path() / "imported");
   fs::remove(inbox_ / "000000000002-b");
   gateway_.inbox.push_back({"c", "three"});
-  EXPECT_THAT(run(), HasSubstr("000000000001-a and those through 000000000002-b"));
+  for (int boot = 0; boot < 2; ++boot) {
+    EXPECT_THAT(run(), HasSubstr("000000000001-a and those through 000000000002-b"));
+    Btrfs::reboot();
+  }
   EXPECT_THAT(contents_of(inbox_), IsEmpty());
   for (const std::string& name : announced_) EXPECT_TRUE(fs::remove(private_ / name));
   ASSERT_EQ(run(), "");

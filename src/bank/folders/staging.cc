@@ -15,6 +15,8 @@ namespace fs = std::filesystem;
 constexpr char kDraft = '_';
 constexpr char kWhole = '-';
 constexpr char kStandIn = '=';
+/// In an empty note, which keeps a file held through a reboot.
+constexpr char kNote = '#';
 
 /// Moves a batch's draft to the path that `place` gives for its file's name.
 Result<fs::path> name_draft(const SavedBatch& batch, const std::function<fs::path(const std::string&)>& place) {
@@ -108,16 +110,25 @@ Status Staging::check_untaken(const SeqSet& undone) const {
   const auto is_as_at_boot = [&](const fs::path& path) {
     return stamp_of(path).value_or(FileStamp()).changed_ns < booted_ns;
   };
-  // A backup by hard links, a restore or a `chmod -R` changes the cursor too.
-  if (!is_as_at_boot(inbox_.cursor())) return {};
-  const std::optional<Cursor> cursor = load_cursor(inbox_.cursor()).value_or(std::nullopt);
-  if (!cursor) return {};
-  RM_ASSIGN(auto files, list_numbered(inbox_.own));
-  std::erase_if(files, [&](const NumberedFile& file) {
-    return file.separator != kWhole || cursor->wants(file.number) || boost::icl::contains(undone, file.number) ||
-           is_as_at_boot(file.path);
-  });
-  if (files.empty()) return {};
+  RM_ASSIGN(const std::optional<Cursor> cursor, load_cursor(inbox_.cursor()));
+  RM_ASSIGN(const auto all, list_numbered(inbox_.own));
+  const auto note_of = [&](const NumberedFile& file) { return inbox_.own / numbered_name(file.number, "held", kNote); };
+  const auto is_held = [&](const NumberedFile& file) {
+    if (file.separator != kWhole || !cursor || cursor->wants(file.number)) return false;
+    if (stamp_of(note_of(file))) return true;
+    // A backup by hard links, a restore or a `chmod -R` changes the cursor too.
+    return !boost::icl::contains(undone, file.number) && !is_as_at_boot(file.path) && is_as_at_boot(inbox_.cursor());
+  };
+  std::vector<NumberedFile> files;
+  std::ranges::copy_if(all, std::back_inserter(files), is_held);
+  if (files.empty()) {
+    for (const NumberedFile& file : all) {
+      if (file.separator == kNote) RM_TRY(remove_file(file.path));
+    }
+    return {};
+  }
+  for (const NumberedFile& file : files) RM_TRY(open_to_write(note_of(file)));
+  RM_TRY(sync_folder(inbox_.own));
   return fail(
       "the bank may have had {}{} already, as power was lost during its move to {}. Later files wait: import any that "
       "it lacks, and remove each from that first folder",
