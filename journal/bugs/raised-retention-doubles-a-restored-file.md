@@ -13,4 +13,6 @@
 - **Cause:** that release left no record, so the store claimed the whole new setting.
 - **Fix:** such a store claims what it can show. Names go in the order of their collection, so an outbox has kept all since the oldest collection that it still has. One that has forgotten nothing sets no bound.
 - **Test:** `Retention.NorIfItIsRaisedWithTheUpgrade`.
-- **Cost:** the claim is the least of all outboxes, so it may start near zero though the setting never changed. A file that was in `sending` at the upgrade, for a peer whose last files' ids are forgotten, is then held in doubt.
+- **A regression:** the claim is the least of all outboxes, so one with no collected name left brought it to zero. Another tester (a model) saw a plain upgrade hold files in doubt that were taken 4 s before.
+- **Its fix:** the vault dates the last forgotten receipt too. Half its age counts, since that is the receiver's clock, so a plain upgrade claims at least half the setting. The test is `Retention.ButAPlainUpgradeClaimsHalfOfItThoughNoCollectedNameIsLeft`.
+- **Cost:** if an outbox's vault is off, or has had nothing since a lost disk, the claim can still start near zero. Files that were in `sending` at the upgrade may then be held in doubt, so let that folder empty first.

@@ -36,15 +36,17 @@ void write_clock(Writer& writer, Duration clock, std::optional<Duration> names_k
   });
 }
 
-/// A time by which every name that an outbox has forgotten was collected. Nothing if none has gone.
-std::optional<Duration> forgotten_were_collected_by(const Books& books) {
-  std::optional<Duration> latest;
-  for (const Book& book : books.all()) {
-    if (book.side() != Side::kOutbox || book.chain().base().seq == 0) continue;
-    const std::optional next = book.collections().empty() ? books.clock() : book.collections().front().at;
-    latest = std::max(latest, next);
-  }
-  return latest;
+/// How long ago, at least, the last batch whose name is forgotten was accepted.
+Duration least_age_of_forgotten(const Book& book, Duration clock, WallTime now) {
+  const Duration by_names = book.collections().empty() ? Duration() : clock - book.collections().front().at;
+  const Vault& vault = book.vault();
+  SigningTime stored = vault.open_volume().latest;
+  for (const Volume& volume : vault.volumes()) stored = std::max(stored, volume.latest);
+  const SigningTime present = std::chrono::floor<SigningTime::duration>(now);
+  if (vault.open_volume().last != book.chain().base().seq || stored <= SigningTime() || stored > present)
+    return by_names;
+  // Only half counts, since that is the receiver's clock.
+  return std::max<Duration>(by_names, (present - stored) / 2);
 }
 
 }  // namespace
@@ -91,9 +93,6 @@ Result<std::unique_ptr<Books>> Books::load(store::Disk& disk, const std::shared_
     books->clock_ = std::max(books->clock_, book.last_collected_at());
   }
   books->clock_at_start_ = books->clock_;
-  // An earlier release did not record its retention, which may have been shorter than the present one.
-  if (const auto collected_by = forgotten_were_collected_by(*books); collected_by && !books->names_kept_for_)
-    books->names_kept_for_ = books->clock_ - *collected_by;
   if (const std::optional<Error>& error = *failure) return fail("{}. {}", error->message, store::kDamageAdvice);
   return books;
 }
@@ -158,6 +157,14 @@ std::vector<const Book*> Books::session_of(const Book& book) const {
 
 Duration Books::names_kept_for(Duration now, Duration setting) const {
   return std::min(setting, names_kept_for_.value_or(setting) + std::max(now - clock_, Duration()));
+}
+
+void Books::infer_names_kept_for(WallTime now) {
+  if (names_kept_for_) return;
+  for (const Book& book : books_) {
+    if (book.side() != Side::kOutbox || book.chain().base().seq == 0) continue;
+    names_kept_for_ = std::min(names_kept_for_.value_or(Duration::max()), least_age_of_forgotten(book, clock_, now));
+  }
 }
 
 Checkpoint Books::start_of(const BookKey& key) const {

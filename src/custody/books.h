@@ -59,6 +59,8 @@ class Books : public store::Journaled {
   [[nodiscard]] Duration clock() const { return clock_; }
   /// For how long after its collection every name has been kept, given the present setting, which may have been raised.
   [[nodiscard]] Duration names_kept_for(Duration now, Duration setting) const;
+  /// An earlier release did not record its setting, which may have been lower. Its store claims only what it shows.
+  void infer_names_kept_for(WallTime now);
   void copy_clock(const Books& other) {
     clock_ = other.clock_;
     names_kept_for_ = other.names_kept_for_;

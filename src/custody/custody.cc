@@ -599,6 +599,7 @@ Result<std::unique_ptr<Custody>> Custody::open(Runtime& runtime, store::DiskPtr 
                 books->owner(), name);
   }
   books->set_owner(name);
+  books->infer_names_kept_for(runtime.wall_time());
   RM_TRY(books->survey(*disk));
   // Another member's copy of the store takes over.
   if (const std::optional<Error>& loss = books->loss(); loss && options.commons)

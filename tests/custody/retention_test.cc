@@ -38,6 +38,16 @@ class Retention : public ::testing::Test, public TwoBanks {
     restart(beta);
     connect();
   }
+
+  void stop_as_an_earlier_release() {
+    kill(alpha);
+    const store::DiskPtr disk = alpha.disk.mount();
+    const auto segments = std::make_shared<store::Segments>();
+    const auto books = custody::Books::load(*disk, segments).value();
+    ASSERT_TRUE(books->survey(*disk));
+    EarlierBooks earlier(*books);
+    ASSERT_TRUE(store::Store::open(time, disk, segments, earlier, [] {}));
+  }
 };
 
 TEST_F(Retention, OneThatIsRaisedClaimsNoNameThatHasAlreadyGone) {
@@ -56,21 +66,23 @@ TEST_F(Retention, NorIfItIsRaisedWithTheUpgrade) {
   put_all({"a", "b"});
   ASSERT_TRUE(collect(2));
   time.run_for(110s);
-  kill(alpha);
-  {
-    const store::DiskPtr disk = alpha.disk.mount();
-    const auto segments = std::make_shared<store::Segments>();
-    const auto books = custody::Books::load(*disk, segments).value();
-    ASSERT_TRUE(books->survey(*disk));
-    EarlierBooks earlier(*books);
-    ASSERT_TRUE(store::Store::open(time, disk, segments, earlier, [] {}));
-  }
+  stop_as_an_earlier_release();
   use({.retention = 10s, .name_retention = 1000s});
   ASSERT_FALSE(alpha->knows(kBeta, "a"));
   EXPECT_LT(alpha->outbox_stats(kBeta).names_kept_for / 1s, 110);
   EXPECT_GT(alpha->outbox_stats(kBeta).names_kept_for / 1s, 75);
   time.run_for(1000s);
   EXPECT_EQ(alpha->outbox_stats(kBeta).names_kept_for, 1000s);
+}
+
+TEST_F(Retention, ButAPlainUpgradeClaimsHalfOfItThoughNoCollectedNameIsLeft) {
+  put_all({"a", "uncollected"});
+  ASSERT_TRUE(collect(1));
+  time.run_for(110s);
+  stop_as_an_earlier_release();
+  restart(alpha);
+  ASSERT_FALSE(alpha->knows(kBeta, "a"));
+  EXPECT_GT(alpha->outbox_stats(kBeta).names_kept_for / 1s, 50);
 }
 
 TEST_F(Retention, BytesGoOnlyAfterCollectionAndNamesLater) {
