@@ -3,9 +3,11 @@
 - **Found by:** an independent tester (a model), on networks.
 - **Showed:** a bank that only dials out was last answered at its kernel's source address. That line ended, and a new map gave it a working address. Batches got `422` for 17.9 s more.
 - **Cause:** a regression. [Keeping a neighbour's addresses through a new map](new-map-forgets-resolved-addresses.md) also kept which source had been answered, though the node's own address had changed.
-- **Fix:** each new map makes a link that is down forget that source again.
+- **Fix:** a map that changes either end's address makes a link that is down forget that source again.
 - **Test:** `Dialler.LeavesFromTheAddressThatANewMapGivesThoughAnotherWasLastAnswered`.
-- **Cost:** after a new map, a link that is down and needs the kernel's source spends 2 s on the map's address.
+- **Cost:** after such a map, a link that is down and needs the kernel's source spends 2 s on the map's address.
+- **A regression:** at first every new map did that. Another tester (a model), on recent changes, published a new rate during an outage, at banks whose firewalls rejected the map's source. They took up to 6.7 s to see the repair.
+  `Dialler.ButKeepsToThatOneIfTheMapMovesNeitherEnd` shows it.
 
 ## With no new map
 

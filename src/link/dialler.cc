@@ -43,8 +43,9 @@ void Dialler::start_afresh() {
   stop();
   lookup_.reset();
   failures_ = turn_ = unheard_ = 0;
-  if (looked_up_ != commons_.map().enrolment(neighbour_).address) addresses_.clear();
-  answered_at_home_.reset();
+  const bool neighbour_has_moved = looked_up_ != commons_.map().enrolment(neighbour_).address;
+  if (neighbour_has_moved) addresses_.clear();
+  if (neighbour_has_moved || home_when_answered_ != commons_.home) answered_at_home_.reset();
   start_after_backoff();
 }
 
@@ -190,6 +191,7 @@ void Dialler::presume_unanswered() {
 void Dialler::send_hello(const Handshake& hello, const crypto::Ephemeral& ephemeral, Duration delay) {
   if (!attempt_) return;
   answered_at_home_ = is_at_home(attempt_->path->socket());
+  home_when_answered_ = commons_.home;
   attempt_->said = hello;
   attempt_->ephemeral = ephemeral;
   attempt_->gives_up = commons_.loop.now() + delay + kStepLimit;

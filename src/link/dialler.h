@@ -46,7 +46,7 @@ class Dialler {
   /// These do nothing if it is disabled, or dialling already.
   void start();
   void start_after_backoff();
-  /// Forgets its failures, which source was answered, and the addresses of a name that is no longer the neighbour's.
+  /// Forgets its failures, and what it has learned of any address that the map has changed, at either end.
   void start_afresh();
   /// Refreshes the neighbour's addresses.
   void look_up();
@@ -98,6 +98,7 @@ class Dialler {
   uint32_t unheard_ = 0;  ///< Attempts that were neither answered nor refused.
   /// Whether the last attempt that was answered left from this node's address in the map.
   std::optional<bool> answered_at_home_;
+  std::optional<SocketAddress> home_when_answered_;
   Instant resting_until_;
   std::optional<Instant> waiting_since_;
   Timer timer_;

@@ -46,6 +46,24 @@ TEST(Dialler, LeavesFromTheAddressThatANewMapGivesThoughAnotherWasLastAnswered) 
   EXPECT_TRUE(next_callers(mesh, 1).at(0).same_host(address_of("127.0.0.2:0")));
 }
 
+TEST(Dialler, ButKeepsToThatOneIfTheMapMovesNeitherEnd) {
+  LinkMesh mesh(2);
+  auto b = mesh.start(kB);
+  const auto a = mesh.start(kA, {}, "127.0.0.2:0");
+  // Only the first attempt is lost, so the second is answered, from the kernel's source.
+  std::optional<uint64_t> first_nonce;
+  a->underlay.intercept = [&](NodeId, const Datagrams& sent, const DatagramShaper::Deliver& deliver) {
+    const std::optional<Handshake> said = Handshake::decode(sent.bytes.view());
+    if (said && !first_nonce) first_nonce = said->nonce;
+    if (!said || said->nonce != first_nonce) deliver(sent);
+  };
+  const bool has_parted = link_and_part(mesh, *a, std::move(b));
+  a->underlay.intercept = nullptr;
+  ASSERT_TRUE(has_parted);
+  mesh.publish(*a, kA);
+  EXPECT_TRUE(next_callers(mesh, 1).at(0).same_host(address_of("127.0.0.1:0")));
+}
+
 TEST(Dialler, TriesTheOtherSourceAtOnceWhenTheOneThatWorkedFallsSilent) {
   LinkMesh mesh(2);
   auto b = mesh.start(kB);
