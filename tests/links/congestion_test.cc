@@ -51,15 +51,15 @@ TEST(Congestion, NorOnALineThatIsKnownToBeNarrow) {
   EXPECT_GT(link.carried_mbps(10s), 32);
 }
 
-/// What the worst of six links of 200 Mbit/s carries of 2. Chance decides which of them slow down.
-double least_carried_mbps(double loss, Duration jitter) {
-  double least = 2;
+/// What the worst of six links of 200 Mbit/s carries of its load. Chance decides which of them slow down.
+double least_carried_mbps(double loss, Duration jitter, double load_mbps = 2) {
+  double least = load_mbps;
   for (uint64_t seed = 1; seed <= 6; ++seed) {
     TwoEnds link(200, 20ms);
     link.random = Random::from_seed(seed);
     link.run(1s);
     link.ways.fill({.latency = 20ms, .mbps = 200, .loss = loss, .jitter = jitter});
-    least = std::min(least, link.carried_mbps(70s, 2));
+    least = std::min(least, link.carried_mbps(70s, load_mbps));
   }
   return least;
 }
@@ -70,7 +70,12 @@ TEST(Congestion, ALinkKeepsUpThroughHighRandomLossOrJitter) {
 }
 
 TEST(Congestion, AndThroughBothTogether) {
-  known_bug("least_carried_mbps", [] { EXPECT_GT(least_carried_mbps(0.08, 20ms), 1.8); });
+  EXPECT_GT(least_carried_mbps(0.08, 20ms), 1.8);
+  EXPECT_GT(least_carried_mbps(0.03, 20ms), 1.8);
+}
+
+TEST(Congestion, EvenAtTenTimesTheLoad) {
+  known_bug("least_carried_mbps", [] { EXPECT_GT(least_carried_mbps(0.08, 40ms, 20), 18); });
 }
 
 TEST(Congestion, DatagramsThatTakeASlowerPathAreNotLost) {

@@ -64,8 +64,10 @@ void RateControl::on_count(const Count& count, bool can_repair, Instant now) {
   learn_own_delay(count);
   const bool queued = count.most_delay > own_delay_ + kQueue;
   full_delay_ = std::max(full_delay_, count.least_delay);
+  // A full queue delays every datagram of a count, and jitter only some.
+  const bool queue_stands = queued && count.least_delay > count.most_delay * 3 / 4;
   const bool overflows =
-      queued && count.has_new_hole && count.most_delay > full_delay_ - (full_delay_ - own_delay_) / 4;
+      queue_stands && count.has_new_hole && count.most_delay > full_delay_ - (full_delay_ - own_delay_) / 4;
   if (queue_swells(count)) {
     cut_for_swelling(now);
   } else if (loss_is_high(count) && (queued || lossy_.sent_over > round_trip_ / 4)) {
