@@ -19,4 +19,5 @@ Independent testers (models) saw or read these. Each was reproduced before it wa
 | A group keeps a submission whose client has gone | The router passes that on now |
 | A notice that is written on a full disk stays empty | Fixed: each look writes it again. `SendingFaults.ANoticeThatAFullDiskLeftEmptyIsWrittenAgain` |
 | `?channel=*` gets `503` beside a member on 0.3.3 | Seen once more, with a `map_file`. It takes a map with channels before every member is upgraded, which a coordinator refuses. Not reproduced |
-| A full disk at the first start on a trail of 0.4.0. Clones with channels | Not tried |
+| A full disk at the first start on a trail of 0.4.0 | True on a simulated disk, which holds nothing aside: the trail's frames must be copied into the journal. It is open, and no fix was tried. `LostJournalEnds.TheStoreOpensWithNoRoomForThemAndLosesNone` is expected to fail |
+| Clones with channels. A store on a file system that copies on write | Not tried |

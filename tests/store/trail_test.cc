@@ -4,6 +4,7 @@
 #include "base/files.h"
 #include "store/checksum.h"
 #include "store/store.h"
+#include "support/known_bug.h"
 #include "support/simulated_disk.h"
 #include "support/virtual_time.h"
 
@@ -206,6 +207,23 @@ TEST_F(LostJournalEnds, WhatTheJournalHasIsReadThoughItsSegmentCannotBe) {
   ASSERT_TRUE(contents);
   EXPECT_EQ(contents->groups.size(), 2);
   EXPECT_TRUE(contents->hidden_end);
+}
+
+TEST_F(LostJournalEnds, TheStoreOpensWithNoRoomForThemAndLosesNone) {
+  struct Unchanged : Journaled {
+    Bytes take_changes() override { return {}; }
+    [[nodiscard]] Bytes snapshot() const override { return {}; }
+    [[nodiscard]] uint64_t rough_snapshot_bytes() const override { return 0; }
+    [[nodiscard]] std::span<const Extent> unproven_chunks() const override { return {}; }
+  } state;
+  testing::VirtualTime time(1);
+  disk.restore(image);
+  disk.set_capacity(disk.used_bytes());
+  const auto store = Store::open(time, disk.mount(), std::make_shared<Segments>(6 << 20), state, [] {});
+  disk.lose_power();
+  image = disk.snapshot();
+  EXPECT_EQ(groups(), 3);
+  known_bug("No space", [&] { EXPECT_TRUE(store) << store.error().message; });
 }
 
 TEST_F(LostJournalEnds, AJournalThatIsReusedGetsThemBack) {
