@@ -336,6 +336,7 @@ Result<Inbox::Survey> Collector::look(std::time_t now) {
   next.doubted = next.doubted + survey.held - survey.in_view;
   // Those that the gateway cannot be asked about wait for the next look.
   std::ignore = check_done(survey, next.unread);
+  if (when_ == Collected::kOnceRemoved) next.unread -= survey.absent - next.doubted;
   // This cursor is from a backup, and they were collected since.
   next.unread -= survey.absent & SeqSet::interval_type::closed(0, heard_mark_.value_or(0));
   for (const NumberedFile& request : requests) {
@@ -344,7 +345,6 @@ Result<Inbox::Survey> Collector::look(std::time_t now) {
     next.unread -= request.number;
     if (request.name != kMarkDone) next.missing += request.number;
   }
-  if (when_ == Collected::kOnceRemoved) next.unread -= survey.absent - next.doubted;
   survey.absent &= next.unread;
   survey.in_view &= next.unread;
   if (when_ == Collected::kOnceDone) RM_TRY(inbox_.tidy(next, reported_seq_, now));
