@@ -137,6 +137,26 @@ class CollectingTest(TwoBanks):
         eventually(lambda: not self.b.session()["catching_up"], "it had met the bank")
         self.assertEqual(self.b.curl("GET", "/v1/inbox").status, 200, "it waits for a collected batch")
 
+    def test_an_old_disks_poll_does_not_offer_what_was_collected_in_a_session_that_has_left(self) -> None:
+        self.send("paid", b"1")
+        self.b.back_up("old")
+        folder = self.files / "incoming"
+        eventually(lambda: "stored_through" in self.b.curl("GET", "/v1/inbox/bank-a").json, "it had caught up")
+        self.b.command("receive", "bank-a", folder / "bank-a")
+        self.b.kill()
+        self.b.start()
+        eventually(lambda: self.a.session()["collected_through"] == 1, "the sender heard of it")
+        self.change_map(lambda operator: setattr(operator.network, "sessions", [("bank-b", "bank-a", 1, 1)]))
+        self.await_session("removed")
+        self.b.kill()
+        self.b.restore("old")
+        self.b.start()
+        eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a/collected").status == 200, "it had met the bank")
+        self.assertIn("collect them again", self.b.curl("GET", "/v1/inbox").json.get("message", ""))
+        self.spawn(self.b, "receive", "--all", folder, "--follow")
+        eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a/collected").json["through"] == 1, "it was collected")
+        self.assertEqual(list(folder.rglob("held")), [])
+
     @known_bug("the poll is empty")
     def test_a_disk_from_before_a_whole_session_does_not_deny_its_batches(self) -> None:
         self.send("lost", b"1")

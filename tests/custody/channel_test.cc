@@ -133,6 +133,21 @@ TEST_F(Channels, AnOldDiskLearnsWhatWasCollectedInOneThatHasSinceLeft) {
   EXPECT_TRUE(beta->collection(cards));
 }
 
+TEST_F(Channels, EvenInAGroupOrFromASettledPeer) {
+  set_channels({"cards"});
+  in("cards").put_all({"a"});
+  const SimulatedDisk::Image old = beta.disk.snapshot();
+  ASSERT_TRUE(collect(1));
+  time.run_for(20s);
+  set_channels({});
+  beta.options.commons = custody::make_commons({});
+  beta.options.settled_peers = {"alpha"};
+  restart(beta, old);
+  EXPECT_THAT(beta->collection({kAlpha, "cards"}), IsRefused(kCatchingUp));
+  connect();
+  EXPECT_EQ(beta->inbox_stats({kAlpha, "cards"}).awaited_seq, 1);
+}
+
 TEST_F(Channels, EvenIfNoSessionIsLeft) {
   put_all({"a"});
   const SimulatedDisk::Image old = beta.disk.snapshot();

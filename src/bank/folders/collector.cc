@@ -174,12 +174,15 @@ Result<Cursor> Collector::starting_cursor() {
 }
 
 Result<Cursor> Collector::gateways_mark() {
-  while (true) {
+  for (bool has_reported = false;;) {
     RM_ASSIGN(const boost::json::value answer, client_.get(peer_path("inbox", peer_, "/collected"), "/chain"));
     Cursor mark{.seq = count_at(answer, "/through"), .chain = text_at(answer, "/chain")};
     const uint64_t awaited = count_at(answer, "/awaited_through");
     if (awaited <= mark.seq) heard_mark_ = mark.seq;
     if (awaited <= mark.seq) return mark;
+    // What this cursor has seen done needs no second look by the staff.
+    const bool knows_more = knows_cursor_ && cursor_.done_through() > mark.seq;
+    if (knows_more && !std::exchange(has_reported, true) && report_collected()) continue;
     RM_TRY(hold(std::move(mark), awaited));
   }
 }

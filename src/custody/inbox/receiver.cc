@@ -297,7 +297,7 @@ std::optional<uint64_t> Receiver::missed_collection() const {
   std::optional<uint64_t> told = 0;
   if (position_ && position_->collected_through.contains(book_.channel())) {
     told = position_->collected_through.at(book_.channel());
-  } else if (has_left_the_map() && !(position_ && knows_collection())) {
+  } else if (has_left_the_map() && !knows_collection()) {
     told = told_collection(context_, book_);
   }
   if (!told) return std::nullopt;

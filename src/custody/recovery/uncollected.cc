@@ -63,7 +63,6 @@ void note_collections(Context& context, const Book& book, CollectedThrough told)
 }
 
 std::optional<uint64_t> told_collection(const Context& context, const Book& inbox) {
-  if (context.options.commons) return 0;
   if (const auto told = context.collected_through.find(inbox.peer()); told != context.collected_through.end())
     return told->second.contains(inbox.channel()) ? told->second.at(inbox.channel()) : 0;
   const network::Network& network = context.map->network;
@@ -71,7 +70,7 @@ std::optional<uint64_t> told_collection(const Context& context, const Book& inbo
   const std::optional<NodeId> peer = network.find_node(inbox.peer());
   const bool may_say = peer && !context.map->enrolment(*peer).keys.empty() &&
                        (network.find_session(*peer, self) != nullptr || network.find_session(self, *peer) != nullptr);
-  return may_say && !is_settled_by_staff(context, inbox.peer()) ? std::nullopt : std::optional<uint64_t>(0);
+  return may_say ? std::nullopt : std::optional<uint64_t>(0);
 }
 
 bool is_settled_by_staff(const Context& context, const std::string& peer) {

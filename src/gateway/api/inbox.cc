@@ -96,6 +96,13 @@ custody::Outcome<std::vector<InboxReport::Batch>> new_batches(const Call& call, 
     if (after >= custody::kMaxSeq) continue;
     if (inbox.last_seq <= after && !gateway.receives_from(from) && !positions.contains(from)) continue;
     // An old disk, or a machine that has been replaced, has batches as uncollected that the bank has dealt with.
+    if (!positions.contains(from) && !inbox.forked && inbox.awaited_seq > after) {
+      doubt = {Code::kCatchingUp,
+               fmt::format("this disk is an old one, and the sender has the batches from {} through {} as collected. "
+                           "Check that this bank has had them, and collect them again",
+                           gateway.names_of(from).label(), inbox.awaited_seq)};
+      continue;
+    }
     const auto list = [&](const custody::Cursor&) { return custody.list(from, after); };
     auto listed = positions.contains(from) ? list({}) : custody.collection(from).and_then(list);
     if (!listed) {
