@@ -122,7 +122,7 @@ class Explainer {
       return {"spool_full", fmt::format("{} has no room for more batches. {} must collect, or {} must raise its limits",
                                         from_, to_, from_)};
     }
-    if (status().state == protocol::SessionState::kDegraded) return of_cut();
+    if (status().state == protocol::SessionState::kDegraded || status().turns_away) return of_cut();
     return {"stalled", fmt::format("No progress for {:.0f} s", to_seconds(view_.watched->stalled_for()))};
   }
 

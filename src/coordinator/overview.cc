@@ -20,7 +20,7 @@ Standing standing_of(const Overview& overview, const SessionView& view) {
   const SessionState state = view.watched->status().state;
   if (state == SessionState::kInfeasible) return Standing::kInfeasible;
   if (state == SessionState::kPeerDown) return Standing::kPeerDown;
-  if (is_stalled(view) || view.watched->status().spool_is_full ||
+  if (is_stalled(view) || view.watched->status().spool_is_full || view.watched->status().turns_away ||
       overview.board.last_heard(view.from)->status.stores_nothing)
     return Standing::kStalled;
   return state == SessionState::kDegraded ? Standing::kDegraded : Standing::kProtected;

@@ -342,6 +342,10 @@ void Gateway::describe(node::NodeStatus& status) const {
     const auto is_full = [this](const ChannelId& to) { return spool_is_full(to); };
     const NodeId to = session.backlog.to;
     session.spool_is_full = stores_.serves(to) && std::ranges::any_of(channels(to, custody::Side::kOutbox), is_full);
+    if (const std::optional<Cause> lapse = lapse_cause(*this, to)) {
+      session.turns_away = true;
+      session.backlog.problem = lapse->what;
+    }
   }
   for (const custody::Custody* custody : stores_.all()) node::describe_store(status, *custody);
   if (!group_) return;

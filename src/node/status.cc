@@ -18,7 +18,7 @@ constexpr double kMaxAmount = 1e15;
 constexpr uint64_t kMaxSpan = uint64_t{1} << 52;
 constexpr int64_t kMaxClockLead = int64_t{1} << 40;
 
-enum SessionTag : uint8_t { kSpoolIsFull = 1, kPending };
+enum SessionTag : uint8_t { kSpoolIsFull = 1, kPending, kTurnsAway };
 enum StatusTag : uint8_t { kAnsweringMembers = 1 };
 enum AccusationTag : uint8_t { kNames = 1 };
 
@@ -102,6 +102,7 @@ void write_session(Writer& out, const SessionStatus& session) {
   if (session.spool_is_full) write_extension(out, kSpoolIsFull, [](Writer&) {});
   if (!session.pending.empty())
     write_extension(out, kPending, [&](Writer& to) { write_list(to, session.pending, write_pending); });
+  if (session.turns_away) write_extension(out, kTurnsAway, [](Writer&) {});
 }
 
 void write_inbox(Writer& out, const Inbox& inbox) {
@@ -185,6 +186,7 @@ struct StatusReader {
         .dollars = read_bounded(in)};
     read_extensions(in, [&](uint64_t tag, Reader& value) {
       status.spool_is_full |= tag == kSpoolIsFull;
+      status.turns_away |= tag == kTurnsAway;
       if (tag == kPending) status.pending = read_list(value, kMostReportedChannels, read_pending);
     });
     return status;

@@ -81,6 +81,7 @@ struct SessionStatus {
   double dollars = 0;
   bool spool_is_full = false;           ///< It has just refused a batch for want of room, and taken none since.
   std::vector<PendingBatches> pending;  ///< For each channel that has any. 0.4.0 gives none.
+  bool turns_away = false;              ///< New batches get 503, since its routes or its terms are in doubt.
 };
 
 /// One end's word on the link to a neighbour.

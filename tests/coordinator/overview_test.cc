@@ -283,6 +283,16 @@ TEST_F(OverviewTest, ButOneThatMovesAfterTheRestartIsSoonUnblocked) {
   }
 }
 
+TEST_F(OverviewTest, ASessionThatTurnsBatchesAwayIsBlocked) {
+  session.state = SessionState::kDegraded;
+  for (const bool turns_away : {true, false}) {
+    session.turns_away = turns_away;
+    run(2s);
+    EXPECT_EQ(look().outlook, turns_away ? Outlook::kBlocked : Outlook::kOnCourse);
+    EXPECT_EQ(cause().code, "failures");
+  }
+}
+
 TEST_F(OverviewTest, BatchesFromBetweenTwoReportsKeepTheGatewaysDates) {
   session.pending = {{"", 0, 9, {{3, 1900ms}, {6, 900ms}, {9, 0ms}}}};
   WatchedSession watched(session, now, false, {});

@@ -19,6 +19,7 @@ void describe_transport(SessionStatus& status, protocol::SessionReport session) 
   status.state = session.state;
   status.held_by = session.held_by;
   status.standing_by = session.standing_by;
+  status.turns_away = session.checking_routes;
   status.cut = std::move(session.cut);
   status.cut_links = std::move(session.cut_links);
   status.cut_has_failed = session.cut_has_failed;
