@@ -53,21 +53,24 @@ void WatchedSession::follow(node::SessionStatus status, const SessionTotals& ear
   spend(delivered / 1e9, growth(earlier.dollars, status.dollars), seconds, prices);
 
   if (restarted) {
-    ahead_of_receipts_ = 0;
+    ahead_of_receipts_ = packed_in_flight_ = saved_in_flight_ = 0;
     reports_to_learn_ = kReportsToLearnOfAHold;
     for (const node::PendingBatches& pending : status_.pending) {
       if (pending.is_held) channels_[pending.channel].presumed_held_until = now + kLearningOfAHoldTakes;
     }
   }
   if (reports_to_learn_ > 0 && delivered > 0 && !stores_nothing) --reports_to_learn_;
-  const double moved = count_progress(stores_nothing ? 0 : delivered, acknowledged);
+  packed_in_flight_ += growth(earlier.packed_bytes, is.packed_bytes);
+  saved_in_flight_ += growth(earlier.saved_bytes, is.saved_bytes);
+  const double unpacked = unpack(delivered);
+  const double moved = count_progress(stores_nothing ? 0 : unpacked, acknowledged);
   bytes_per_second_ = std::lerp(moved / seconds, bytes_per_second_, std::exp(-seconds / kRateMemorySeconds));
   // Only between two reports of a backlog was the session surely busy throughout.
   const double pace_kept = is.pending_batches > 0 ? std::exp(-seconds / kPaceMemorySeconds) : 0;
   const bool was_busy = was.pending_batches > 0 && is.pending_batches > 0 && !restarted;
   busy_bytes_ = busy_bytes_ * pace_kept + (was_busy ? moved : 0);
   busy_seconds_ = busy_seconds_ * pace_kept + (was_busy ? seconds : 0);
-  if (is.pending_batches == 0) ahead_of_receipts_ = 0;
+  if (is.pending_batches == 0) ahead_of_receipts_ = packed_in_flight_ = saved_in_flight_ = 0;
 
   const bool got_receipts = acknowledged > 0 || is.receipted_seq > was.receipted_seq;
   if (got_receipts || (delivered > 0 && !stores_nothing) || was.pending_batches == 0 || is.pending_batches == 0) {
@@ -104,6 +107,14 @@ ChannelAges WatchedSession::ages(Instant last_deadline) const {
   ChannelAges ages;
   for (const auto& [name, channel] : channels_) ages[name] = channel.age.marks_for(last_deadline);
   return ages;
+}
+
+double WatchedSession::unpack(double delivered) {
+  const double share = delivered < packed_in_flight_ ? delivered / packed_in_flight_ : 1;
+  const double saved = share * saved_in_flight_;
+  packed_in_flight_ -= share * packed_in_flight_;
+  saved_in_flight_ -= saved;
+  return delivered + saved;
 }
 
 double WatchedSession::count_progress(double delivered, double acknowledged) {

@@ -25,9 +25,12 @@ struct SessionTotals {
   uint64_t delivered_bytes = 0;
   uint64_t acknowledged_bytes = 0;
   double dollars = 0;
+  uint64_t packed_bytes = 0;
+  uint64_t saved_bytes = 0;
 
   static SessionTotals of(const node::SessionStatus& status) {
-    return {status.delivered_bytes, status.backlog.acknowledged_bytes, status.dollars};
+    return {status.delivered_bytes, status.backlog.acknowledged_bytes, status.dollars, status.backlog.packed_bytes,
+            status.backlog.saved_bytes};
   }
 };
 
@@ -72,6 +75,8 @@ class WatchedSession {
     Instant presumed_held_until;
   };
 
+  /// Returns what those bytes of the stream were before compression.
+  double unpack(double delivered);
   /// Returns the bytes that moved, each counted once, whether the transport or a receipt tells of it first.
   double count_progress(double delivered, double acknowledged);
   /// A gateway that has restarted, or a new owner, does not know how long its batches have waited.
@@ -89,6 +94,9 @@ class WatchedSession {
   bool seen_moving_;
   /// Delivered less acknowledged, in this backlog: the part of a large batch that has already crossed.
   double ahead_of_receipts_ = 0;
+  /// What the transport has been given and has yet to deliver, and what compression took off that.
+  double packed_in_flight_ = 0;
+  double saved_in_flight_ = 0;
   double bytes_per_second_ = 0;
   double busy_bytes_ = 0;
   double busy_seconds_ = 0;

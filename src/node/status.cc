@@ -18,7 +18,7 @@ constexpr double kMaxAmount = 1e15;
 constexpr uint64_t kMaxSpan = uint64_t{1} << 52;
 constexpr int64_t kMaxClockLead = int64_t{1} << 40;
 
-enum SessionTag : uint8_t { kSpoolIsFull = 1, kPending, kTurnsAway };
+enum SessionTag : uint8_t { kSpoolIsFull = 1, kPending, kTurnsAway, kCompression };
 enum StatusTag : uint8_t { kAnsweringMembers = 1 };
 enum AccusationTag : uint8_t { kNames = 1 };
 
@@ -103,6 +103,9 @@ void write_session(Writer& out, const SessionStatus& session) {
   if (!session.pending.empty())
     write_extension(out, kPending, [&](Writer& to) { write_list(to, session.pending, write_pending); });
   if (session.turns_away) write_extension(out, kTurnsAway, [](Writer&) {});
+  if (backlog.packed_bytes > 0)
+    write_extension(out, kCompression,
+                    [&](Writer& to) { to.varint(backlog.packed_bytes).varint(backlog.saved_bytes); });
 }
 
 void write_inbox(Writer& out, const Inbox& inbox) {
@@ -188,6 +191,9 @@ struct StatusReader {
       status.spool_is_full |= tag == kSpoolIsFull;
       status.turns_away |= tag == kTurnsAway;
       if (tag == kPending) status.pending = read_list(value, kMostReportedChannels, read_pending);
+      if (tag != kCompression) return;
+      status.backlog.packed_bytes = value.varint();
+      status.backlog.saved_bytes = value.varint();
     });
     return status;
   }

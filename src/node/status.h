@@ -30,6 +30,9 @@ struct Backlog {
   std::string channel;
   /// Something of this channel's own stops it, so the session's other traffic is no progress for it.
   bool is_held = false;
+  /// Since the gateway started: batches' bytes as the transport was given them, and what compression had taken off.
+  uint64_t packed_bytes = 0;
+  uint64_t saved_bytes = 0;
 };
 
 /// The same for an incoming one.

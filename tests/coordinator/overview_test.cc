@@ -293,6 +293,18 @@ TEST_F(OverviewTest, ASessionThatTurnsBatchesAwayIsBlocked) {
   }
 }
 
+TEST_F(OverviewTest, ACompressedBatchMovesAtThePaceOfItsOwnBytes) {
+  run(2s);
+  // It shrinks to a tenth, and the transport has half of it.
+  session.backlog = {.to = kWest,
+                     .pending_batches = 1,
+                     .pending_bytes = 1'000'000'000,
+                     .packed_bytes = 50'000'000,
+                     .saved_bytes = 450'000'000};
+  run(10s, 1'000'000);
+  EXPECT_NEAR(look().seconds_to_drain, 90, 1);
+}
+
 TEST_F(OverviewTest, BatchesFromBetweenTwoReportsKeepTheGatewaysDates) {
   session.pending = {{"", 0, 9, {{3, 1900ms}, {6, 900ms}, {9, 0ms}}}};
   WatchedSession watched(session, now, false, {});

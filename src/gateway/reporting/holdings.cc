@@ -29,6 +29,8 @@ void add(Backlog& session, const Backlog& channel) {
   session.pending_bytes += channel.pending_bytes;
   session.acknowledged_bytes += channel.acknowledged_bytes;
   session.receipted_seq += channel.receipted_seq;
+  session.packed_bytes += channel.packed_bytes;
+  session.saved_bytes += channel.saved_bytes;
   session.forked |= channel.forked;
   note_problem(session.problem, channel.channel, channel.problem, channel.forked);
 }
@@ -46,7 +48,9 @@ Backlog backlog_of(const custody::Custody& custody, const ChannelId& to) {
           .inherited = outbox.inherited,
           .tally = outbox.tally,
           .channel = to.name,
-          .is_held = outbox.peer_full || !outbox.problem.empty()};
+          .is_held = outbox.peer_full || !outbox.problem.empty(),
+          .packed_bytes = outbox.streamed_bytes - outbox.compression_saved_bytes,
+          .saved_bytes = outbox.compression_saved_bytes};
 }
 
 std::vector<Backlog> backlogs_of(const custody::Custody& custody) {
