@@ -296,15 +296,19 @@ Status Ledger::read_bank(NodeId bank, Reading& reading, const Take& take) {
   for (const BankPages::Mark& mark : seen.marks) {
     for (const auto& [member, since] : mark.place.members) awaited.insert(member);
   }
+  bool has_next_pages = false;
   const Day furthest = std::min(reading.today, reading.period.last + kLookAhead);
   for (Day day = reading.period.last + days(1); day <= furthest && (seen.in_session || !seen.marks.empty());
        day += days(1)) {
     RM_ASSIGN(const std::vector<CheckedPage> pages, pages_of(bank, day, of_another_period));
     for (const CheckedPage& checked : pages) {
-      seen.marks.push_back({day, checked.page.place});
+      // The peer that proves a lost disk may be away for any number of days.
+      const WallTime lost = checked.page.place.lost_disk_ran_at;
+      if (reading.period.has(node::day_of(lost))) seen.lost_disks.insert(lost);
+      if (!has_next_pages) seen.marks.push_back({day, checked.page.place});
       awaited.erase(checked.page.place.member);
     }
-    if (!pages.empty() && awaited.empty()) break;
+    has_next_pages |= !pages.empty() && awaited.empty();
   }
 
   constexpr size_t kMostFaults = 5;

@@ -102,10 +102,17 @@ class Audit {
   }
 
   void check_lost_disks() {
-    std::set<WallTime> times;
+    std::set<WallTime> times = bank_.lost_disks;
     for (const Mark& mark : bank_.marks) times.insert(mark.place.lost_disk_ran_at);
     for (const WallTime time : times) {
       const auto is_then = [&](const Mark& mark) { return is_of_time(mark.place, time); };
+      // A lone gateway's page from between the period and that time shows by its number whatever the period lacks.
+      const auto is_between = [&](const Mark& mark) {
+        return mark.day > period_.last && mark.place.member == 0 && mark.place.sequence > 1 &&
+               mark.place.previous_day <= period_.last && mark.place.lost_disk_ran_at < time &&
+               mark.place.counted_until < time;
+      };
+      if (std::ranges::any_of(bank_.marks, is_between)) continue;
       if (time == WallTime() || node::day_of(time) < period_.first || std::ranges::any_of(bank_.marks, is_then))
         continue;
       findings_.lacks.push_back(

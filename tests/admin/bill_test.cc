@@ -363,6 +363,38 @@ TEST_F(BillTest, LacksNoPageOfAListedMemberThatNeverAnswered) {
   EXPECT_THAT(lacks(), ElementsAre("east: member 2 has no page for 2027-01-31"));
 }
 
+TEST_F(BillTest, LacksALostDiskOfThePeriodHoweverLateThatIsKnownAndNoLaterOne) {
+  post_east(1, 0, 0);
+  post_east(2, 1, 0);
+  const auto post_new_disk = [&](int on, WallTime lost_disk_ran_at) {
+    node::LedgerPage counts = page();
+    counts.day = counts.place.previous_day = day + days(on);
+    counts.id = counts.place.series = 10 + on;
+    counts.place.counted_from = counts.place.counted_until = counts.day + 20h;
+    counts.place.lost_disk_ran_at = lost_disk_ran_at;
+    post(kEast, counts);
+    east();
+    return ledger ? ledger->read(period, day + days(9), [](const CheckedPage&) {})->lacks : findings.lacks;
+  };
+  EXPECT_THAT(post_new_disk(1, day + days(1) + 14h), IsEmpty());
+  answers.erase("/v1/ledger/2027-02-01?bank=east");
+  EXPECT_THAT(post_new_disk(1, WallTime()), IsEmpty());
+  EXPECT_THAT(post_new_disk(3, day + 14h), ElementsAre(HasSubstr("it lost a disk that ran at 2027-01-31 14:00")));
+}
+
+TEST_F(BillTest, LacksTheLostRunOfABankThatOnlyReceived) {
+  post_east(1, 0, 0);
+  node::LedgerPage witness = page();
+  witness.id = witness.place.sequence = 2;
+  witness.last_heard.peers[kEast] = witness.place.counted_until = day + 14h;
+  post(kWest, witness);
+  node::LedgerPage on_a_new_disk = page();
+  on_a_new_disk.place.series = 8;
+  on_a_new_disk.place.counted_from = on_a_new_disk.place.counted_until = day + 20h;
+  post(kEast, on_a_new_disk);
+  known_bug("the lost run", [&] { EXPECT_FALSE(lacks().empty()) << "nothing names the lost run"; });
+}
+
 TEST_F(BillTest, LacksALostDayOnWhichNoPeerHadItsBatches) {
   post_east(1, -3, -3);
   post_east(2, -1, -3);
