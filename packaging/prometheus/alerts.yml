@@ -252,7 +252,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refused a map or advice from the coordinator."
       - alert: MapBehind
-        expr: relaymesh_map_version < scalar(max(relaymesh_map_version))
+        expr: relaymesh_map_version < scalar(max(relaymesh_map_version)) or relaymesh_map_version < relaymesh_map_keys_version
         for: 10m
         labels: {severity: warning}
         annotations:

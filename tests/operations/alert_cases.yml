@@ -68,3 +68,12 @@ tests:
         eval_time: 10m
         exp_samples:
           - {labels: 'ALERTS{alertname="UndecodableGenerations",alertstate="firing",severity="warning",instance="hub",from="lesser"}', value: 1}
+  - input_series:
+      - {series: 'relaymesh_map_version{instance="alone"}', values: 1x20}
+      - {series: 'relaymesh_map_keys_version{instance="alone"}', values: 3x20}
+    interval: 1m
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 20m
+        exp_samples:
+          - {labels: 'ALERTS{alertname="MapBehind",alertstate="firing",severity="warning",instance="alone"}', value: 1}
