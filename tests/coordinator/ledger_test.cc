@@ -136,6 +136,22 @@ TEST_F(CoordinatorTest, PagesAreNumberedClosedAndNameTheirMap) {
   EXPECT_EQ(counts.ip_bytes, 1'030'000);
 }
 
+TEST_F(CoordinatorTest, ASeriesGoesOnPastADamagedPage) {
+  const auto run_once = [&] {
+    Gateway(loop, east).endpoint.usage = {{kEast, kOak, 5, 0}};
+    return std::ranges::max(list_files(east.data_dir / "ledger", ".page").value(), {}, node::sequence_in);
+  };
+  const auto page_in = [](const auto& path) {
+    return node::read_page_body(path).and_then(node::decode_ledger_page).value();
+  };
+  const node::LedgerPage first = page_in(run_once());
+  EXPECT_EQ(first.names.at(kOak), node::fingerprint_of_name("oak-1"));
+  ASSERT_TRUE(replace_file(run_once(), as_bytes("rot")));
+  const node::LedgerPage third = page_in(run_once());
+  EXPECT_EQ(third.place.series, first.place.series);
+  EXPECT_EQ(third.place.sequence, 3);
+}
+
 TEST_F(CoordinatorTest, PagesThatComeTogetherShareOneThread) {
   constexpr int kPages = 64;
   const auto threads = [] { return std::distance(std::filesystem::directory_iterator("/proc/self/task"), {}); };

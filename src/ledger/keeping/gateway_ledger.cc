@@ -24,6 +24,19 @@ std::string file_name(const LedgerPage& page) {
   return fmt::format("{}-{:016x}.{}.page", to_text(page.day), page.id, page.place.sequence);
 }
 
+/// A damaged page's place, from its name and the page before it. A new series would never pass its number, so every
+/// start would begin another.
+Result<LedgerPage> stand_in_for(const Path& damaged, const std::vector<Path>& paths) {
+  const auto before = std::ranges::find(paths, sequence_in(damaged) - 1, sequence_in);
+  const std::optional<Day> day = parse_day(damaged.filename().string().substr(0, to_text(Day()).size()));
+  if (sequence_in(damaged) == 1 || before == paths.end() || !day) return fail("no page is before it");
+  RM_ASSIGN(LedgerPage page, read_page_body(*before).and_then(decode_ledger_page));
+  page.day = *day;
+  page.place.sequence = sequence_in(damaged);
+  page.place.end = PageEnd::kClosed;
+  return page;
+}
+
 void note_boot(LedgerPage& page, uint32_t member, uint64_t boot) {
   uint64_t& last = page.place.boots.try_emplace(member, boot).first->second;
   if (last == boot) return;
@@ -65,8 +78,11 @@ void GatewayLedger::continue_series() {
   const auto newest = std::ranges::max_element(paths, {}, sequence_in);
   if (newest == paths.end() || sequence_in(*newest) == 0) return;
   Result<LedgerPage> page = read_page_body(*newest).and_then(decode_ledger_page);
-  if (!page)
-    return io::log_error("ledger_page_unusable", {{"file", newest->string()}, {"reason", page.error().message}});
+  if (!page) {
+    io::log_error("ledger_page_unusable", {{"file", newest->string()}, {"reason", page.error().message}});
+    page = stand_in_for(*newest, paths);
+    if (!page) return;
+  }
   std::tie(last_place_, last_day_, last_path_) = std::tie(page->place, page->day, *newest);
   if (page->place.end != PageEnd::kOpen) return;
   page->place.end = PageEnd::kInterrupted;
