@@ -31,6 +31,7 @@ Service::Service(io::EventLoop& loop, Settings settings, node::SignedMap map, no
       access_(loop, settings_.api, {kScopes.begin(), kScopes.end()}, author_, map.map->version),
       shelf_(map),
       run_name_(to_hex(loop.random().array<16>())),
+      refused_maps_(map.file_was_refused ? 1 : 0),
       ledger_(std::make_shared<LedgerStore>(settings_.data_dir / node::kLedgerFolder)),
       kept_ages_(loop, settings_.data_dir / "backlogs", map.map->network),
       board_(loop.now(), kept_ages_.ages()),
@@ -132,6 +133,7 @@ void Service::write_metrics(io::Metrics& metrics) const {
   coordinator::write_metrics(metrics, overview());
   metrics.counter("refused_reports_total", "Statuses and ledger pages that were malformed or not an enrolled node's.",
                   refused_reports_);
+  metrics.counter("refused_maps_total", "Maps from the operator or `map_file` that were refused.", refused_maps_);
 }
 
 void Service::set_audit_author(node::AuditAuthor author) {
@@ -147,7 +149,10 @@ void Service::reload_map_file() {
   has_reported_waiting_file_ = false;
   reload_timer_.cancel();
   const Result<node::SignedMap> file = node::newer_map_file(settings_, {shelf_.map()});
-  if (!file) return io::log_warning("map_file_unusable", {{"reason", file.error().message}});
+  if (!file) {
+    ++refused_maps_;
+    return io::log_warning("map_file_unusable", {{"reason", file.error().message}});
+  }
   if (!file->map) return;
   if (must_hear_nodes_for(*file->map) || !check_wire_version(*file->map)) {
     waiting_file_ = file->map;
@@ -313,6 +318,8 @@ tl::expected<void, std::pair<int, Error>> Service::publish(Buffer signed_map, bo
     return accepted;
   });
   if (const Status kept = next.and_then([this](const node::SignedMap& map) { return keep(map); }); !kept) {
+    // A peer's map may only have lost a race with the same one.
+    if (!next && !is_peers) ++refused_maps_;
     io::log_warning("map_refused", {{"reason", kept.error().message}});
     return tl::unexpected(std::pair(next ? 507 : 422, kept.error()));
   }

@@ -98,6 +98,7 @@ class Service {
   /// Tells gateways that this is a new run, to which they post every ledger page again.
   std::string run_name_;
   uint64_t refused_reports_ = 0;
+  uint64_t refused_maps_;
   /// By caller. Each report holds a copy until it is answered.
   std::map<std::optional<NodeId>, std::shared_ptr<char>> turns_;
   /// Each bill that is being worked out holds a copy, since it takes a thread of the disk's.

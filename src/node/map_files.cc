@@ -178,6 +178,7 @@ Result<SignedMap> load_map(const MapSettings& settings, std::string_view holder)
   if (!has_kept) return file;
   if (!kept && !file) return fail("{}; {}", kept.error().message, file.error().message);
   if (!kept || !file) io::log_warning("map_file_unusable", {{"reason", (kept ? file : kept).error().message}});
+  if (!file) kept->file_was_refused = true;
   return file ? file : kept;
 }
 

@@ -12,6 +12,7 @@ namespace relaymesh::node {
 struct SignedMap {
   network::MapPtr map;
   Buffer bytes;
+  bool file_was_refused = false;  ///< `load_map` fell back on the kept one.
 };
 
 /// All that a role's next map must agree with. Either may be null.

@@ -109,6 +109,7 @@ class Member final : public Membership {
         settings_(std::move(settings)),
         keys_(std::move(keys)),
         credentials_{self},
+        refusals_(first.file_was_refused ? 1 : 0),
         writer_(loop, SpareFiles(settings_.data_dir)),
         unwrapper_(loop, settings_.key_file, std::bind_front(&Member::take_unwrapped, this)),
         trim_timer_(loop, [] { ::malloc_trim(0); }) {
@@ -349,7 +350,7 @@ class Member final : public Membership {
   network::Credentials credentials_;
   size_t keys_passed_over_ = 0;
   std::vector<std::function<void()>> listeners_;
-  uint64_t refusals_ = 0;
+  uint64_t refusals_;
   BackgroundWriter writer_;
   Unwrapper unwrapper_;
   /// Reading a map takes several times its size, which would otherwise be most of an idle relay's heap.

@@ -56,17 +56,21 @@ TEST_F(MembershipTest, ARestartRefusesWhateverAReloadDoes) {
   moved.network = network::Network(nodes, {}, {});
   Map staging = map(3);
   staging.mesh = "staging";
+  int refused_at_start = 0;
   for (const Map& refused : {moved, staging, map(2, 0.5)}) {
     hand_over(refused);
     member->reload();
-    EXPECT_THAT(metrics(), HasSubstr("refused_maps_total 1"));
+    EXPECT_THAT(metrics(), HasSubstr(fmt::format("refused_maps_total {}", refused_at_start + 1)));
     restart();
+    EXPECT_THAT(metrics(), HasSubstr("refused_maps_total 1"));
+    refused_at_start = 1;
     EXPECT_EQ(member->map()->root, root);
   }
   hand_over(map(1));
   member->reload();
-  EXPECT_THAT(metrics(), HasSubstr("refused_maps_total 0"));
+  EXPECT_THAT(metrics(), HasSubstr("refused_maps_total 1"));
   restart();
+  EXPECT_THAT(metrics(), HasSubstr("refused_maps_total 0"));
   EXPECT_EQ(member->map()->root, root);
 }
 
