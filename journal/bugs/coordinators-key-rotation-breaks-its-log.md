@@ -5,3 +5,4 @@
 - **Cause:** It read the file only at its start, though its help says otherwise, so the forgotten key had signed both heads.
 - **Fix:** SIGHUP reads it, and a new key signs a line and both heads at once.
 - **Test:** `test_a_coordinators_key_is_rotated_by_a_signal`.
+- **Another model** killed it as soon as the `take_key` line showed, when both heads could still have the old key. The line now waits for the synced head, for up to 2 s, and the same test checks that order.

@@ -140,8 +140,11 @@ void Service::set_audit_author(node::AuditAuthor author) {
   if (author.key.public_key() == author_.key.public_key()) return;
   author_ = std::move(author);
   access_.audit().set_author(author_, map().version);
-  access_.audit().add({.action = "take_key"});
-  access_.audit().sync_soon();
+  // The line tells the operator to forget the old key, so a head must have the new one first.
+  access_.audit().when_synced(lifetime_.guard([this] {
+    access_.audit().add({.action = "take_key"});
+    access_.audit().sync_soon();
+  }));
 }
 
 void Service::reload_map_file() {
