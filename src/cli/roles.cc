@@ -8,6 +8,7 @@
 #include "gateway/settings.h"
 #include "group/network/etcd_register.h"
 #include "node/check.h"
+#include "node/client_proof.h"
 #include "node/coordinator_client.h"
 #include "node/key_file.h"
 #include "node/map_files.h"
@@ -28,7 +29,9 @@ Result<std::string> check_gateway(const std::filesystem::path& path) {
   RM_TRY(node::check_api(settings.node.api, {gateway::kScopes.begin(), gateway::kScopes.end()}));
   if (settings.group.member != 0) {
     io::EventLoop never_run;
-    RM_TRY(node::EtcdRegister::create(never_run, never_run, settings.group.etcd, 1s));
+    const node::EtcdSettings& etcd = settings.group.etcd;
+    RM_TRY(node::EtcdRegister::create(never_run, etcd));
+    RM_TRY(node::with_proof({}, {.certificate_file = etcd.certificate_file, .key_file = etcd.key_file}));
   }
   return node::check_node(settings.node, network::NodeKind::kSite);
 }

@@ -34,6 +34,7 @@ class StartingTest(MeshTest):
         for name, more in (("coordinator", 'key_file = "gone"'), ("coordinator", peers + 'peers_ca_file = "gone"'),
                            ("coordinator", peers + 'peers_certificate_file = "gone"\npeers_key_file = "gone"'),
                            ("a", group + 'etcd_ca_file = "gone"'),
+                           ("a", group + 'etcd_certificate_file = "gone"\netcd_key_file = "gone"'),
                            ("a", group + 'etcd_user = "bank"\netcd_password_file = "gone"')):
             settings = self.file_of(name, "more.toml")
             settings.write_text(self.file_of(name).read_text().replace("\n[", f"\n{more}\n[", 1))
