@@ -348,6 +348,45 @@ TEST(Feasibility, OneCarrierGivesNoRefusalThoughEachTwoRoutesShareOne) {
   }
 }
 
+/// Returns once the sender has heard of it, and has begun a new handshake.
+bool restart_idle_peer(StreamMesh& mesh) {
+  mesh.mesh.time.run_for(4s);
+  mesh.kill(mesh.session.to);
+  mesh.start(mesh.session.to);
+  return mesh.mesh.time.run_until([&] { return mesh.channel() == nullptr; }, 2s);
+}
+
+TEST(RestartedPeer, GetsNoBatchAcceptedAcrossABrokenCutDuringItsHandshake) {
+  const DrawnNetwork id("a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-r7 r5-r8 r6-r9 r7-b r8-b r9-b");
+  // Among many banks, an idle session is seldom traced.
+  std::vector<network::Node> nodes = id.network().nodes();
+  while (nodes.size() < 300)
+    nodes.push_back({fmt::format("bank{}", nodes.size()), network::NodeKind::kSite, "", "", 1e4});
+  StreamMesh mesh({nodes, id.network().links(), {}}, id.session());
+  trickle(mesh, 1s);
+  for (const char* relay : {"r5", "r6"}) mesh.misbehave(id[relay], adversary::Misbehaviour::kDrop);
+  ASSERT_TRUE(restart_idle_peer(mesh));
+  for (Duration since{}; since < 5s; since += 10ms) {
+    ASSERT_NE(mesh.intake(), protocol::Intake::kOpen) << since / 1ms;
+    mesh.mesh.time.run_for(10ms);
+  }
+  EXPECT_TRUE(mesh.turns_batches_away());
+}
+
+TEST(RestartedPeer, HoldsUpBatchesOnlyBrieflyIfTheCutIsWhole) {
+  DrawnMesh mesh(kThreeRelays);
+  ASSERT_TRUE(restart_idle_peer(mesh));
+  EXPECT_TRUE(mesh.mesh.time.run_until([&] { return mesh.intake() == protocol::Intake::kOpen; }, 100ms));
+}
+
+TEST(RestartedPeer, HasItsBatchesSpooledIfItDiesAgain) {
+  DrawnMesh mesh(kThreeRelays);
+  ASSERT_TRUE(restart_idle_peer(mesh));
+  mesh.kill(mesh.id["b"]);
+  EXPECT_TRUE(mesh.mesh.time.run_until([&] { return mesh.intake() == protocol::Intake::kOpen; }, 2500ms));
+  EXPECT_FALSE(mesh.has_refused_or_doubted());
+}
+
 TEST(Feasibility, AnIdleSessionChecksEveryRouteIfEachTwoShareACarrier) {
   for (const char* relay : {"y1", "w2", "x3"}) {
     SCOPED_TRACE(relay);

@@ -53,6 +53,8 @@ void RouteCheck::before_sending(bool holds_backlog) {
   end_if_overdue();
 }
 
+bool RouteCheck::is_fresh() const { return session_.context.now() < passed_ + kGoodFor; }
+
 bool RouteCheck::gave_up_too_soon() const {
   const Instant since = session_.context.now() - kGoodFor;
   return ended_ > since && passed_ < since &&

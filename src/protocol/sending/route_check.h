@@ -20,6 +20,8 @@ class RouteCheck {
   void on_doubt_ended();
   /// Whether a new batch must wait for its answer.
   [[nodiscard]] bool is_awaited() const { return session_.check_due && session_.context.now() >= due_; }
+  /// Whether a check or traffic has shown the routes lately enough to accept a batch on.
+  [[nodiscard]] bool is_fresh() const;
   /// The last one ran out of time, and now the peer has been unheard for longer than a broken cut may go unnoticed, or
   /// tests are about to decide on one.
   [[nodiscard]] bool gave_up_too_soon() const;

@@ -25,6 +25,8 @@ constexpr Duration kLongPause = 2s;
 constexpr Duration kLongestSearch = 20ms;
 /// A round trip that is too long to spend twice on one batch.
 constexpr Duration kFar = 160ms;
+/// By then a new handshake has been answered, or its routes have been traced and tested.
+constexpr Duration kLongestHandshake = 5s;
 
 }  // namespace
 
@@ -363,6 +365,11 @@ bool Sender::may_still_be_cut_off() const {
          context_.now() < heard_in_doubt_ + kLongestStall;
 }
 
+bool Sender::awaits_handshake_to_check() const {
+  return !transmitter_ && context_.now() < disconnected_ + kLongestHandshake && !route_check_.is_fresh() &&
+         !caller_.misses_peer() && !caller_.is_aborted();
+}
+
 bool Sender::may_all_be_spoilt() const {
   const Instant now = context_.now();
   const std::optional<Instant> since = transmitter_->fruitless_since();
@@ -374,7 +381,7 @@ Intake Sender::intake() {
   if (refuses()) return Intake::kRefusing;
   if (session_.standing.in_doubt_since || is_out_of_reach() || awaits_first_verdict())
     return is_checking_routes() ? Intake::kChecking : Intake::kWaiting;
-  if (may_still_be_cut_off()) return Intake::kWaiting;
+  if (may_still_be_cut_off() || awaits_handshake_to_check()) return Intake::kWaiting;
   if (!transmitter_ || caller_.misses_peer()) return Intake::kOpen;
   check_if_stale();
   if (route_check_.is_awaited() || may_all_be_spoilt()) return Intake::kWaiting;
@@ -469,6 +476,7 @@ void Sender::on_connected() {
 }
 
 void Sender::on_disconnected() {
+  disconnected_ = context_.now();
   source_->on_close();
   transmitter_.reset();
 }

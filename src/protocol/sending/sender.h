@@ -83,6 +83,8 @@ class Sender final : private Caller::Listener {
   [[nodiscard]] bool awaits_first_verdict() const;
   /// One relay says that the peer has gone, but it was heard across the same broken cut a moment ago.
   [[nodiscard]] bool may_still_be_cut_off() const;
+  /// An idle session cannot check its routes while it connects again, as to a peer that has restarted.
+  [[nodiscard]] bool awaits_handshake_to_check() const;
   /// Nothing has arrived for long, and symbols are being spoilt. Such a relay lets some checks and tests pass by
   /// chance.
   [[nodiscard]] bool may_all_be_spoilt() const;
@@ -123,6 +125,7 @@ class Sender final : private Caller::Listener {
   Instant checked_;
   Instant surveyed_;
   Instant looked_;
+  Instant disconnected_ = Instant::min();
   Instant heard_in_doubt_ = Instant::min();  ///< The last moment of a doubt in which the peer was heard.
   Instant held_;                             ///< When its standing last held batches.
   Instant resumed_;                          ///< From the last pause, or idle time.
