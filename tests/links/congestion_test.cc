@@ -78,6 +78,16 @@ TEST(Congestion, EvenAtTenTimesTheLoad) {
   known_bug("least_carried_mbps", [] { EXPECT_GT(least_carried_mbps(0.08, 40ms, 20), 18); });
 }
 
+TEST(Congestion, ALinkOutlastsAPolicerAtATenthOfItsRate) {
+  TwoEnds link(20, 100us);
+  link.random = Random::from_seed(1);
+  link.run(2s, 1);
+  link.ways[0] = {100us, 2, 80ms, true};
+  link.carried_mbps(50s, 1e5, 125'000);
+  const auto ending = link.end(0).ending();
+  known_bug("it closed", [&] { EXPECT_FALSE(ending) << "it closed: " << ending->reason; });
+}
+
 TEST(Congestion, DatagramsThatTakeASlowerPathAreNotLost) {
   for (const Duration late : {30ms, 120ms}) {
     TwoEnds link(50, 10ms);

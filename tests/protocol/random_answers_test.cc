@@ -251,13 +251,20 @@ TEST(RandomAnswers, RefuseNothingWhenThePeerDiesBesideZRelays) {
 
 TEST(RareAnswers, AreRefusalsInTimeForDroppersAfterALag) {
   const auto run = [] {
-    for (const uint64_t seed : {63025, 64890}) Trial(seed).end_with_failed_relays();
+    for (const uint64_t seed : {63025, 64890, 202770, 202977}) Trial(seed).end_with_failed_relays();
   };
   known_bug("a late 422", run, KnownBug::kByChance);
 }
 
+TEST(RareAnswers, AreNoAcceptanceAfterACheckThatRanOutOfTime) {
+  const auto run = [] { Trial(232114).end_with_failed_relays(); };
+  known_bug("a wrong 202", run);
+}
+
 TEST(RareAnswers, AreNoRefusalWhenThePeerDiesBesideADropperAfterALag) {
-  const auto run = [] { Trial(63471).end_with_a_dead_peer(); };
+  const auto run = [] {
+    for (const uint64_t seed : {63471, 202706}) Trial(seed).end_with_a_dead_peer();
+  };
   known_bug("a wrong refusal", run, KnownBug::kByChance);
 }
 
