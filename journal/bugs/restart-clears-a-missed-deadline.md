@@ -10,5 +10,6 @@
 - **A restart of both** lost the dates too. A coordinator with a deadline now keeps two marks for each channel in `data_dir/backlogs`: the last before the deadline, and the newest.
   `OverviewTest.NorDoesARestartOfBothClearIt` hands them to its new board, and `test_a_backlog_outlives_its_gateway_the_coordinator_and_the_deadline` kills both processes. It costs the coordinator up to two small synced writes a second.
 - **The upgrade of a sender of 0.4.0** lost a named channel's age, since that release gives only the sum. The coordinator now follows the sum until that backlog is gone: `OverviewTest.NorDoesTheUpgradeOfAGatewayThatNamedNoChannels`. Another channel's receipts can stand in for those batches, as they did before the upgrade.
+- **A tester (a model)** showed that this lost the unnamed channel's dates when a member of 0.4.0 took over. The sum now starts from the first channel's: `OverviewTest.NorANewOwnerThatNamesNone`. If several channels have been used, such a takeover can still lose them, as it did before.
 - **Still open:** A gateway restarts before any report of the batch has reached this coordinator's disk. `OverviewTest.NorARestartBeforeTheCoordinatorHasHeardOfTheBatch` is expected to fail.
   The store would have to keep when it accepted each batch, which changes its format and was not tried. Nor was the same file at the gateway: it would not follow a shard to its new owner, and a restored backup would call delivered batches overdue.

@@ -85,6 +85,8 @@ void WatchedSession::follow(node::SessionStatus status, const SessionTotals& ear
 void WatchedSession::follow_channels() {
   // After an upgrade only the sum has the dates, until that backlog is gone.
   if (has_backlog() && (status_.pending.empty() || channels_.contains(kAllChannels))) {
+    // The new owner may run 0.4.0. A channel's numbers are at most the sum's, so its dates make no batch too old.
+    if (!channels_.empty()) channels_.try_emplace(kAllChannels, Channel{.age = channels_.begin()->second.age});
     status_.pending.push_back({kAllChannels,
                                status_.backlog.receipted_seq,
                                status_.backlog.pending_batches,

@@ -234,6 +234,18 @@ TEST_F(OverviewTest, NorDoesTheUpgradeOfAGatewayThatNamedNoChannels) {
   EXPECT_EQ(look(24h - 14s).outlook, Outlook::kOnCourse);
 }
 
+TEST_F(OverviewTest, NorANewOwnerThatNamesNone) {
+  run(2s);
+  session.backlog = {.to = kWest, .pending_batches = 1, .pending_bytes = 100};
+  session.pending = {{"", 0, 1}};
+  run(20s, 100);
+  session.oldest_pending = 0s;
+  session.pending.clear();
+  run(2s, 100);
+  EXPECT_EQ(look(24h - 12s).outlook, Outlook::kMissed);
+  EXPECT_EQ(look().outlook, Outlook::kOnCourse);
+}
+
 TEST_F(OverviewTest, NorARestartBeforeTheCoordinatorHasHeardOfTheBatch) {
   run(2s);
   session.backlog = {.to = kWest, .pending_batches = 1, .pending_bytes = 10'000};
