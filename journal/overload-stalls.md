@@ -79,3 +79,11 @@ After both fixes, 4,000 more seeds passed `blame` and `carriage`. `blame` excuse
 The lab cannot measure that, so it calls every such `503` wrong, and is stricter than the promise.
 
 Eight runs of `small-hostile` at 2.5 Gbit/s on two cores, with lone gateways, and three at 1.2 Gbit/s with `--members 3`, all passed with no thin generation and no wrong refusal. So they do not explain [the two that were once thin](hedges-and-lag.md) on a whole machine.
+
+## A third attempt
+
+Of 400 new seeds, nine stalled, seven of them in the `close` scenario. Three of those are `Overload.NorInAHostileClose`. That they share a cause with the stalls of a whole machine is not shown.
+None failed `carriage`, so the simulator still has no case for the two thin generations.
+
+`SlowestRoute.NorIfItLosesPackets` keeps up for 59 batches of 100. A window that may stretch two or four times as far left that at 59. Without `Window::is_overdue` it was 89.
+So overdue landings shut the window first, but they are not the only cause. Neither change was kept.

@@ -17,5 +17,8 @@ Generations of under 15 kB are now left out, since their headers undo the saving
 ## Still open
 
 With three uplinks, six cables and one link cut, a second tester (a model) measured 1.17 to 1.18 in bytes, and 1.04 in dollars. Before this fix and that for sparse batches it was 1.14 to 1.15, so this case is worse.
-The likely cause is that a mended plan is weighed against its own rough optimum, which the surcharge on the cut link's ends may already have pushed off an uplink. That was not traced, and no fix was tried.
+A mended plan is weighed against its own rough optimum, and the surcharge on the cut link's two ends has already raised that from 7.2 link bytes to 8.2.
+
+Three changes each took the test from 1.175 to 1.031: mending with no surcharge on relays, with a tenth of it, and no surcharge on a relay that has trouble with one neighbour only. The first also passed the protocol's other tests.
+None was kept. That surcharge is what takes plans off an attacker's other links, and what its loss would cost the hostile close has not been measured.
 `LinkBytes.AndThoughOneLinkIsCut` is expected to fail.

@@ -10,4 +10,6 @@
 - **Cause:** the mesh's lag was about 0.5 s, so each trace into a failed relay took over 2 s. In every attempt two routes of the three that were needed answered. The check ended before any test had shown more than z failures.
   `RouteCheck::gave_up_too_soon` holds batches only if the peer is unheard or such tests are under way. The limit exists because an attacker who moves can spoil every check, and must not stop a session.
   [Seed 11515](bytes-pass-the-bill.md) once gave the same answer, under a change that was not kept.
+- **Tried:** batches also wait after such a check while the mesh is congested. That mended the seed, but broke one case of `StarvedSender.AcceptsNoBatchWhileTheCutIsBrokenAndRefusesNoneOnceItIsMended`.
+  It would also leave the wait with no bound while a congested mesh is under attack, so it was not kept.
 - **Test:** `RareAnswers.AreNoAcceptanceAfterACheckThatRanOutOfTime`, expected to fail.

@@ -8,3 +8,4 @@
 - **Cost:** When paths of 100 kbit/s and 40 ms widened again, the next 3 MB took 3.5 to 4.9 s, where they had taken 1.5 to 2.8. The return from a cut or a stall took just as long as before.
 - **Tried first:** The lower rate only where a queue shows. The link at 50 kbit/s still closed.
 - **What is left:** A path of 10 kbit/s still loses its connection: `SlowestRoute.EvenIfItCarriesFewer` is expected to fail. At that rate a full datagram takes over a second, so a link would be slower still to see the path widen.
+- **Tried for that:** a least rate of 10 kbit/s, and not 32. Paths of 10 and 5 kbit/s then kept their connections, but `KeepsItsConnectionThoughItCarriesTensOfKilobits` failed. So it only moves the fault, and was not kept.

@@ -48,6 +48,10 @@ TEST(Overload, StallsNoSessionWithinZ) {
   });
 }
 
+TEST(Overload, NorInAHostileClose) {
+  known_bug("has delivered nothing", [] { expect_to_pass("stall", {100300029, 100300369, 100300379}); });
+}
+
 TEST(Overload, ResendsNothingWithinZ) {
   known_bug("resent_generations", [] { EXPECT_EQ(simulate(100000103, false).totals.resent_generations, 0U); });
 }
