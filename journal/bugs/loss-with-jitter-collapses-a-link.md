@@ -7,7 +7,8 @@
 - **Cause:** jitter over `kQueue` (4 ms) made most counts look queued. Once loss over 3% had put the link in CUBIC, random losses passed for overflows, and each cut the rate to 0.7. In a log of 24 links, 952 of 998 cuts were of that kind.
 - **Fix:** a loss is an overflow only if the count's least delay is over three quarters of its greatest. A full queue delays every datagram, and jitter only some.
 - **Test:** `Congestion.AndThroughBothTogether`. `Congestion.ALinkKeepsUpThroughHighRandomLossOrJitter` is its control.
-- **Cost:** none seen. The same branch makes a link [share a line with TCP](../link-congestion.md), and all 36 paths of `bench_paths` carry what they did, over three seeds.
+- **Cost:** none seen on virtual time. The same branch makes a link [share a line with TCP](../link-congestion.md), and all 36 paths of `bench_paths` carry what they did, over three seeds.
+- **On real processes,** in one run each: at 8% and 20 ms a session carried 0.5 of its 10 Mbit/s before, and 9.5 after. On a `tbf` line of 100 Mbit/s, a busy session and one TCP flow had 30.5 and 52.3 before, and 31.4 and 45.7 after.
 
 | 24 links at 8% and 20 ms, each offered 2 Mbit/s | Carried under 1.8 |
 |---|---|
