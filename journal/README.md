@@ -87,6 +87,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 
 - [Links: paced datagrams in place of TCP](datagram-links.md)
 - [Links: the map's rate first, then CUBIC](link-congestion.md)
+- [Terse links](terse-links.md)
 - [Pacing between busy processors](pacing.md)
 - [Link security: a TLS handshake, then only heads are sealed](link-security.md)
 - [The links' cipher](link-cipher.md)
@@ -147,48 +148,62 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 
 ## Bugs that are open, in whole or in part
 
+- [A `chmod` made an early marker count](bugs/chmod-revives-a-marker.md)
+- [A check that runs out of time after a lag lets a batch across a broken cut (open)](bugs/check-runs-out-of-time-after-a-lag.md)
+- [A coordinator that was down while a thief's maps were undone keeps them as those versions (open)](bugs/absent-coordinator-keeps-a-thiefs-maps.md)
 - [A fault that could not be avoided held a session on stripes, whatever they cost](bugs/stripes-whatever-they-cost.md)
 - [A follower that stays too slow leaves its shard with two copies (open)](bugs/slow-follower-leaves-two-copies.md)
-- [A gateway dials from a dead source address for 18 s (partly open)](bugs/dials-keep-a-dead-source.md)
 - [A gateway that kept being paused never refused a broken cut (partly open)](bugs/paused-gateway-never-refuses.md)
 - [A gateway that stands still for 30 s loses the surplus that its links held (open)](bugs/closed-links-lose-a-gateways-surplus.md)
 - [A group whose disks all have 0 bytes left cannot collect to make room (open)](bugs/full-group-cannot-collect.md)
+- [A holder with a damaged copy waits for the other holder (open)](bugs/damaged-holder-waits-for-the-other.md)
 - [A hub that is short of a processor is slow to return (open)](bugs/peers-traces-swamp-a-returning-hub.md)
 - [A link that was far narrower than rented lost its connection (partly open)](bugs/narrow-path-loses-its-connection.md)
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
 - [A member that restarts while a site is lost waits for it (open)](bugs/restart-while-a-site-is-lost.md)
+- [A new disk waited for batches that were collected after their channel left (partly open)](bugs/departed-channel-is-never-collected.md)
+- [A policer at a tenth of the rented rate closes a very short link (open)](bugs/policer-closes-a-short-link.md)
 - [A process that had not heard of its clone denied a stored batch](bugs/clone-denies-batch.md)
 - [A relay can use up the surplus unseen, with valid combinations (open)](bugs/repeated-combinations-go-unseen.md)
+- [A restored receiver gave out collected files again, if their channel had left the map (partly open)](bugs/restored-disk-repeats-a-departed-channel.md)
 - [A restored receiver said that a removed session had no batches (partly open)](bugs/old-disk-hides-removed-session.md)
 - [A restored receiver served another chain's batches under their old numbers](bugs/remnant-of-a-left-chain.md)
 - [A sender's restart turned a missed deadline into "on course" (partly open)](bugs/restart-clears-a-missed-deadline.md)
 - [A session paid for a fault long after it had ended (partly open)](bugs/stripes-outlast-their-fault.md)
+- [A session that cannot avoid all its bad relays pays to avoid some (open)](bugs/lab-counts-on-an-avoidable-relay.md)
 - [A shard on half full disks never returned after a power cut (partly open)](bugs/half-full-disks-never-return.md)
 - [A starved mesh that lost nothing resent whole windows](bugs/starved-mesh-passes-the-bill.md)
+- [A stopped `receive` never printed files that it had saved](bugs/receive-never-prints-file.md)
 - [A version that was never published misled `bill`](bugs/unpublished-version-misleads-bill.md)
+- [An importer's leftover in the inbox stopped collection](bugs/leftover-stops-collection.md)
+- [An owner kept a session that only another member could carry](bugs/owner-lacks-the-right-relays.md)
 - [Answers come late after a lag, or from a gateway that seldom runs (open)](bugs/answers-come-late-after-a-lag.md)
 - [Batches were accepted across a broken cut, for a peer that still answered traces](bugs/peer-that-answers-traces-is-taken-for-gone.md)
 - [Busy members took each other for dead](bugs/starved-members-are-taken-for-dead.md)
+- [Five small faults of the API and `receive`](bugs/more-api-leads.md)
 - [Honest relays that were very narrow or starved brought a `422`, and were named](bugs/narrow-relays-are-refused-and-named.md)
 - [Honest traffic under a thief's map could not be billed](bugs/thiefs-bank-leaves-a-page-unbilled.md)
 - [On btrfs, a power loss put collected files back in the inbox (partly open)](bugs/moves-half-stored-on-btrfs.md)
 - [One relay's false word of a backlog kept a dead neighbour from being named](bugs/false-backlog-hides-a-dead-relay.md)
 - [Open: a sender's old backup forks if its peer keeps no receipts](bugs/old-backup-forks-without-vault.md)
-- [Random loss together with jitter slows a link of 200 Mbit/s to 0.2 (open)](bugs/loss-with-jitter-collapses-a-link.md)
+- [Plans far above the optimum on tight maps](bugs/plan-far-above-optimum.md)
+- [Random loss together with jitter slows a link of 200 Mbit/s to 0.2 (partly open)](bugs/loss-with-jitter-collapses-a-link.md)
 - [Receipts took over the promised 2 s to resume (partly open)](bugs/receipts-resume-late.md)
-- [Restored hot folders sent a file again, once the retention of ids was raised (partly open)](bugs/raised-retention-doubles-a-restored-file.md)
+- [Restored hot folders sent a file that `fork resolve` had dropped (partly open)](bugs/restored-folders-send-a-dropped-file.md)
+- [Sessions on standby are slowed, and unequally, where all would fit](bugs/standby-sessions-slowed-where-both-fit.md)
 - [Small batches filled every disk of a group (partly open)](bugs/small-batches-overfill-the-disks.md)
 - [Sparse small batches billed 1.18 of the optimum with no fault (partly open)](bugs/sparse-batches-pass-the-bill.md)
-- [Status counts a copy on a removed member that it no longer lists (open)](bugs/unlisted-members-copy-counts.md)
 - [Steady traffic took 1.2 of the optimum's bytes, though its dollars held (partly open)](bugs/bytes-pass-the-bill.md)
 - [The channels to a peer that was down left the other peers almost no room](bugs/channels-starve-other-peers.md)
 - [The first start on a store of 0.2.0 failed on a full disk](bugs/upgrade-needs-free-disk.md)
 - [Three forks come though the receiver's disk is sound (open)](bugs/forks-with-one-sound-disk.md)
 - [Two very slow disks of three stop the sound member's shards (open)](bugs/two-slow-disks-stop-a-shard.md)
+- [Under `--collect removed`, a file that `files fetch` asked for is collected (open)](bugs/fetch-request-loses-to-removal.md)
 - [Upgrading a group from 0.3.3 stops its spooling for a peer that is down (open)](bugs/upgrade-stops-spooling.md)
+- [`bill` missed a lost disk of its period, and failed for one of a later day](bugs/lost-disk-in-the-wrong-period.md)
 - [`bill` passed though the pages of a run were missing](bugs/bill-passes-unwitnessed-runs.md)
 - [`infeasible` came late, and batches crossed the broken cut](bugs/late-refusals.md)
-- [`send --all` left out a peer, at a member that had missed a map (partly open)](bugs/old-map-hides-an-outbound-peer.md)
+- [`send` delivered half a file that it could have known of](bugs/send-takes-unchecked-for-checked.md)
 
 ## Fixed bugs
 
@@ -198,7 +213,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A `chmod -R` after a `cp -a` reordered marked files](bugs/chmod-after-cp-a-reorders.md)
 - [A `chmod -R` beside a busy writer reordered marked files](bugs/chmod-job-reorders-marked-files.md)
 - [A `chmod` made a done file vanish, and it or a long name stopped an outbox](bugs/unchecked-file-taken-for-another.md)
-- [A `chmod` made an early marker count](bugs/chmod-revives-a-marker.md)
 - [A backlog larger than the free disk delivered nothing](bugs/backlog-wedges-collector.md)
 - [A backlog was sent while new batches got `503 checking_routes`](bugs/backlog-goes-to-an-unheard-peer.md)
 - [A backup of an earlier chain erased unread batches](bugs/old-backup-erases-batches.md)
@@ -218,6 +232,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A carrier that took over a dead relay's id was still blamed for it](bugs/new-carrier-inherits-blame.md)
 - [A certificate with an RSA key of 2,047 bits got in](bugs/short-rsa-key-gets-in.md)
 - [A change of owner hid the batches of a removed session](bugs/failover-hides-removed-session.md)
+- [A channel that a member on 0.3.3 held back stopped every empty poll of all channels](bugs/held-back-channel-stops-polls.md)
 - [A checkpoint cut a restored receiver's own retention](bugs/checkpoint-cuts-own-retention.md)
 - [A clean-up of old files let a second collector start](bugs/cleanup-unlocks-collector.md)
 - [A closed last page hid a later run from `bill`](bugs/closed-last-page-hides-a-later-run.md)
@@ -230,6 +245,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A credit with a quantity of zero hid an overcharge](bugs/credit-with-zero-quantity.md)
 - [A cut download was saved and collected](bugs/receive-keeps-cut-download.md)
 - [A damaged copy replaced both sound ones](bugs/damaged-copy-replaces-sound-ones.md)
+- [A damaged ledger page brought false gaps at every later stop](bugs/damaged-page-breaks-the-series.md)
 - [A damaged page of names that the start met left a gateway dead, and ready](bugs/damaged-page-at-start-looks-ready.md)
 - [A damaged volume of the vault let a wiped sender deliver repeats twice](bugs/damaged-vault-doubles-repeats.md)
 - [A dead last member made `send` give up at once](bugs/dead-last-member-ends-send.md)
@@ -262,6 +278,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A full inbox deadlocked with its collector after a kill](bugs/collector-never-reports-after-kill.md)
 - [A full inbox took a collection of another chain](bugs/full-inbox-takes-any-chain.md)
 - [A full spool refused the batch that would mend it](bugs/full-spool-refuses-repair.md)
+- [A gateway dials from a dead source address for 18 s](bugs/dials-keep-a-dead-source.md)
 - [A gateway that may have been replaced gave `id_conflict` unasked](bugs/conflict-without-asking.md)
 - [A gateway that may have been replaced gave `session_closing` unasked](bugs/closing-refusal-unconfirmed.md)
 - [A gateway that stalled for over 10 s lost what its links held](bugs/stalled-gateway-loses-symbols.md)
@@ -309,6 +326,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A lost file of names hid every sound batch that it listed](bugs/lost-names-hide-sound-bytes.md)
 - [A lost machine lost the unread files of its hot folders](bugs/collected-once-written.md)
 - [A map that replaced a relay billed that relay's last second at $0](bugs/replaced-relay-billed-at-zero.md)
+- [A map that was refused at a start, or by a coordinator, was not counted](bugs/refused-maps-go-uncounted.md)
 - [A map that was taken on a full disk never got its audit line](bugs/audit-log-misses-a-map.md)
 - [A marked file passed one that was renamed in before it](bugs/marked-file-passes-renamed.md)
 - [A member of 0.3.1 copied a new group's identity, and took it over](bugs/old-release-copies-the-identity.md)
@@ -354,6 +372,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A peer that was down was taken for a broken cut](bugs/dead-peer-taken-for-a-broken-cut.md)
 - [A peer's old backup put files in `failed` that were then delivered](bugs/peers-restore-fails-delivered-files.md)
 - [A plain refusal became `504 in_doubt` while a group was founded](bugs/founding-doubts-a-refusal.md)
+- [A plan kept a draining relay that no session needed](bugs/needless-draining-relay.md)
 - [A policy missed a relay whose region was spelt in another case](bugs/policy-misses-relay-by-case.md)
 - [A poll denied a channel that had left the map](bugs/poll-denies-a-channel-that-left.md)
 - [A power cut undid `leftovers drop`](bugs/dropped-leftover-returns.md)
@@ -394,10 +413,12 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A restored gateway trusted an old map that a session had left](bugs/old-map-denies-returned-session.md)
 - [A restored map refused a refill, and the session hung](bugs/old-map-refuses-checkpoint.md)
 - [A restored receiver answered a look-up with an id's older use](bugs/old-inbox-gives-older-use-of-id.md)
+- [A restored receiver gave out collected files again, if its old key was revoked](bugs/revoked-key-undoes-collections.md)
 - [A restored root sent a waiting file a second time](bugs/restored-root-sends-a-file-again.md)
 - [A restored sender answered for a name that had been used again](bugs/restored-gateway-refuses-delivered-batch.md)
 - [A restored sender booked its old batches as payload again](bugs/restore-doubles-payload.md)
 - [A restored sender delivered the payments that `fork resolve` had dropped](bugs/restore-sends-what-a-fork-dropped.md)
+- [A restored sender forgot that a segment was short, and fetched nothing back](bugs/adoption-forgets-lost-bytes.md)
 - [A restored sender refused a delivered batch as `session_closing`](bugs/closing-refuses-delivered-batch.md)
 - [A restored sender that had forked gave the receipt of an id's older use](bugs/forked-sender-gives-older-use-of-id.md)
 - [A restored sender took on its peer's shorter name retention](bugs/peer-setting-cuts-name-retention.md)
@@ -436,7 +457,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A starved gateway answered `503` before it could learn that the mesh lagged](bugs/starved-gateway-gives-up-at-once.md)
 - [A stop during a call of the token crashed or hung](bugs/stop-during-a-token-call.md)
 - [A stop left a waiting submission out of the audit log](bugs/stop-drops-audit-lines.md)
-- [A stopped `receive` never printed files that it had saved](bugs/receive-never-prints-file.md)
 - [A store whose lost batches were fetched back was still called damaged](bugs/mended-store-still-called-damaged.md)
 - [A takeover ignored a member that was being removed](bugs/takeover-ignores-a-leaving-member.md)
 - [A thin generation in the hostile close at 6 Gbit/s](bugs/thin-at-the-close.md)
@@ -458,6 +478,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A withdrawn token was still given batches](bugs/withdrawn-token-keeps-open-requests.md)
 - [A withdrawn token's waiting upload was delivered, through another member](bugs/owner-never-hears-that-a-client-left.md)
 - [A write to etcd was sent twice, and lost to itself](bugs/etcd-swap-loses-to-itself.md)
+- [A wrong token left no audit line if it came with `Relaymesh-Keys`](bugs/posing-node-leaves-no-line.md)
 - [After a blip, a member never again answered a large upload](bugs/uploads-hang-after-a-blip.md)
 - [After a crash at `fork resolve`, the audit log named dropped batches for good](bugs/audit-log-misses-a-renumbering.md)
 - [After a crash, a failed file was reported as withdrawn](bugs/failed-file-called-withdrawn.md)
@@ -487,7 +508,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [An empty `RELAYMESH_GATEWAY` meant the default gateway](bugs/empty-variable-means-default.md)
 - [An empty part got a receipt for the next part's bytes](bugs/empty-part-swallows-the-next.md)
 - [An identical file under a used name was logged as sent](bugs/identical-file-logged-as-sent.md)
-- [An importer's leftover in the inbox stopped collection](bugs/leftover-stops-collection.md)
+- [An idle session accepted batches across a broken cut during a new handshake](bugs/handshake-accepts-across-a-broken-cut.md)
 - [An inbox that was full of names told its bank to collect](bugs/full-of-names-says-collect.md)
 - [An interrupted `rsync -P` with no `-t` has half a file delivered](bugs/rsync-without-times-sends-half-file.md)
 - [An interrupted `rsync -aP` had half a file delivered](bugs/interrupted-rsync-sends-half-file.md)
@@ -497,7 +518,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [An old backup on a read-only disk answered look-ups by name](bugs/read-only-backup-answers-by-name.md)
 - [An old disk gave `accepted_through` for a channel that had left](bugs/old-disk-says-accepted-through.md)
 - [An open fork went on ageing](bugs/fork-ages-while-stopped.md)
-- [An owner kept a session that only another member could carry](bugs/owner-lacks-the-right-relays.md)
 - [An owner on 0.3.3 took a named channel for the unnamed one](bugs/old-owner-ignored-the-channel.md)
 - [An owner that had lost a sender's relays kept its shard for good](bugs/cut-off-owner-waits-for-absent-sender.md)
 - [An owner that had lost its relays kept its shards](bugs/owner-keeps-shard-without-relays.md)
@@ -537,7 +557,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Evidence against a thief's relay stopped `incidents export`, and then framed another](bugs/thiefs-relay-frames-a-later-one.md)
 - [Failures on another session's routes closed an honest relay, and gave `422`](bugs/honest-relay-closed-gives-422.md)
 - [Files came twice if the cursor was removed during an outage](bugs/cursor-forgotten-in-outage.md)
-- [Five small faults of the API and `receive`](bugs/more-api-leads.md)
 - [Folders from a backup older than retention never got another batch](bugs/restored-folders-stick-at-410.md)
 - [Frequent restarts stopped the retention clock](bugs/restarts-stop-retention-clock.md)
 - [Full and failed members misjudged or misnamed themselves](bugs/full-and-failed-members.md)
@@ -601,7 +620,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Ordinary titles and totals were refused, and a misspelt carrier was accused of everything](bugs/invoice-forms.md)
 - [Over a slow link, each file was uploaded 14 to 28 times](bugs/slow-link-repeats-uploads.md)
 - [Overload could raise the bill](bugs/overload-thins-and-names.md)
-- [Plans far above the optimum on tight maps](bugs/plan-far-above-optimum.md)
 - [Read files came again if their emptied folder was tidied away](bugs/tidy-doubles-read-files.md)
 - [Relays that spoil some answers could put off a refusal for ever](bugs/flippers-put-off-the-refusal.md)
 - [Relays that started with no network in a key rotation kept batches refused for 2.9 s](bugs/dials-try-keys-slowly.md)
@@ -614,6 +632,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Resolving a damaged vault's fork let repeats be delivered twice](bugs/resolved-vault-fork-doubles.md)
 - [Resolving a fork dropped batches that the operator had named](bugs/fork-drops-batch-named-for-resending.md)
 - [Resolving rewound a sound sender to its peer's old backup](bugs/resolve-rewinds-sound-sender.md)
+- [Restored hot folders sent a file again, once the retention of ids was raised](bugs/raised-retention-doubles-a-restored-file.md)
 - [Retired relays were named as suspects, and accused their honest neighbour](bugs/retired-relays-are-named.md)
 - [Rot during a mending replaced the last sound bytes](bugs/rot-during-a-mending.md)
 - [Rotating a coordinator's `key_file` broke its audit log](bugs/coordinators-key-rotation-breaks-its-log.md)
@@ -621,7 +640,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Rows that a sort had put above the header vanished](bugs/rows-above-header.md)
 - [Salvage of a follower left out confirmed batches, and exited with 0](bugs/salvage-of-follower-omits-batches.md)
 - [Salvage stopped at a peer whose name has a slash](bugs/salvage-stops-at-slash-in-peer.md)
-- [Sessions on standby are slowed, and unequally, where all would fit](bugs/standby-sessions-slowed-where-both-fit.md)
 - [Sessions paid for full copies whenever a relay was late](bugs/bystanders-bill-under-load.md)
 - [Silent uploads held up a new owner's others](bugs/silent-uploads-hold-up-a-new-owner.md)
 - [Slow uploads held up other peers](bugs/slow-uploads.md)
@@ -629,6 +647,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Soon after one member's restart, the owner's failure costs a whole copy](bugs/failover-waits-for-whole-copy.md)
 - [Stalls of 2 s gave `422` if they recurred after just over 1 s](bugs/recurring-stalls-refuse.md)
 - [Starved relays in series give `422`, though no stall lasts 2.5 s](bugs/starved-relays-in-series.md)
+- [Status counts a copy on a removed member that it no longer lists](bugs/unlisted-members-copy-counts.md)
 - [Status raised a false alarm about etcd, and missed a true one](bugs/etcd-alarm-is-wrong.md)
 - [Subtotals in more forms were disputed, or hid an overcharge](bugs/subtotals-in-more-forms.md)
 - [The bystander test failed when the bad bank's own sessions were slow to start](bugs/bystander-test-counts-the-bad-banks-retries.md)
@@ -636,8 +655,10 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [The coordinator's memory grew for hours](bugs/coordinator-memory-grows.md)
 - [The dashboard counted a session's past dollars again when it returned to the map](bugs/returned-session-counts-its-past-again.md)
 - [The dashboard said "No billed traffic" of billed traffic](bugs/dashboard-denies-billed-traffic.md)
+- [The dashboard said "Not by the deadline" of a compressed batch that was in good time](bugs/compressed-backlog-looks-late.md)
 - [The dashboard said "on course" and "up" of a group that had stopped](bugs/dashboard-misses-a-stopped-group.md)
 - [The dashboard said "on course" while a session refused every batch](bugs/dashboard-on-course-with-full-spool.md)
+- [The dashboard said "on course" while every batch got `503`](bugs/dashboard-on-course-while-refusing.md)
 - [The etcd test failed whenever a sync took over 200 ms](bugs/etcd-test-fails-on-a-slow-disk.md)
 - [The folders of an earlier group took over a new one](bugs/earlier-group-takes-over.md)
 - [The history of takeovers failed now and then with `never_stale`](bugs/history-heals-a-stale-majority.md)
@@ -646,7 +667,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [The key of a bank that had left could not be revoked](bugs/departed-key-cannot-be-revoked.md)
 - [The lab called a surplus thin that a later attacker had thinned](bugs/thin-after-a-later-fault.md)
 - [The lab called batches lost that it had only not read](bugs/lab-calls-unread-batches-lost.md)
-- [The lab held a session to an optimum that used a bad relay which it could avoid](bugs/lab-counts-on-an-avoidable-relay.md)
 - [The lab made a bank's uplinks lossy when it had members](bugs/lab-plays-members-links-out-of-order.md)
 - [The lab reported a broken policy for a route that a liar chose](bugs/lab-blames-a-liars-route.md)
 - [The ledger counted bytes that terse links no longer sent](bugs/ledger-overcounts-terse-links.md)
@@ -676,6 +696,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Two changes of owner after a quiet day made a shard "damaged" on every member](bugs/reused-segment-number.md)
 - [Two dead relays gave neither delivery nor a refusal](bugs/live-route-never-tried.md)
 - [Two faults with keys on a token](bugs/token-leads.md)
+- [Two forks that needed no decision did not end](bugs/forks-that-were-never-judged-again.md)
 - [Two imports at once left a key on a token unreadable](bugs/two-imports-at-once.md)
 - [Two late answers by chance named an honest relay](bugs/chance-silences-name-a-relay.md)
 - [Two mistakes about witnesses in a takeover](bugs/takeover-and-witnesses.md)
@@ -696,11 +717,15 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [With large packets dropped, a session kept accepting batches and delivered none](bugs/large-packets-dropped.md)
 - [With no birth times, a removed inbox passed for an emptied one](bugs/inbox-without-birth-time.md)
 - [With no fault, a standby session resent and paid the full surplus for 10 s](bugs/standby-leaves-a-sound-route.md)
+- [`--check` passed settings with which the role does not start](bugs/check-skips-files.md)
+- [`--each` and `map compare` left out a session that was slowed further](bugs/further-slowing-is-not-listed.md)
 - [`/onward` refused sound batches before a damaged one](bugs/onward-refuses-sound-batches.md)
 - [`422` went on after the relays were mended, while the peer was down](bugs/peer-down-keeps-422.md)
 - [`After` got `412` while its predecessor was being uploaded](bugs/after-misses-a-multipart-upload.md)
 - [`GET /v1/inbox` listed collected batches as uncollected](bugs/inbox-news-lists-collected-batches.md)
 - [`GET /v1/inbox` said "no batches" from a disk that had not caught up](bugs/all-inbox-says-nothing.md)
+- [`MapBehind` never fired at a bank that watched only its own gateway](bugs/map-behind-never-fires-at-a-bank.md)
+- [`UndecodableGenerations` did not name a hub's lesser peer](bugs/undecodable-alert-names-no-peer.md)
 - [`X.TMP` and `day.ready` were never sent, with no word](bugs/upper-case-tmp-never-sent.md)
 - [`accepted_through` counted batches that were not yet synced](bugs/accepted-through-before-sync.md)
 - [`api_folders` read a report too early](bugs/folders-test-reads-report-early.md)
@@ -725,23 +750,28 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`group add` succeeded at a member with an earlier group's disk](bugs/group-add-at-a-stranger-succeeds.md)
 - [`group create` refused look-ups and polls](bugs/group-create-refuses-lookups.md)
 - [`group create` stopped the spooling for a peer that was down](bugs/group-create-stops-spooling.md)
+- [`group create` turned a known lack into "nothing newer"](bugs/group-forgets-a-known-lack.md)
 - [`incidents` pinned old evidence on the carrier that has the relay's id now](bugs/incidents-blame-the-later-carrier.md)
 - [`key import` took a cut TLS key, and an unwrapped key could be dumped](bugs/token-takes-a-cut-key.md)
 - [`map keys`, `fetch` and `compare` each left something out](bugs/map-commands-miss-keys-and-changes.md)
+- [`plan --each` missed a stall of small batches](bugs/each-judges-one-plan.md)
+- [`plan --scale` let a standby session grow twice as far as it can](bugs/scale-mixes-plans.md)
+- [`plan` showed other routes than the mesh ran](bugs/plan-breaks-ties-by-place.md)
 - [`receive --all --follow` said nothing after a rollback](bugs/all-follow-misses-fork.md)
 - [`receive --all --wait` said "nothing new" though a new channel had a batch](bugs/receive-all-misses-a-first-channel.md)
 - [`receive --all` failed with many inboxes](bugs/receive-all-fails-at-a-hub.md)
+- [`receive --all` said "nothing new" though its last check had failed](bugs/receive-ignores-a-failed-last-check.md)
 - [`receive --follow` ended when its gateway restarted](bugs/follow-dies-with-gateway.md)
 - [`send --after` let a file pass, if a pending repeat came before it](bugs/pending-repeat-displaces-after.md)
 - [`send --all --no-wait` waited for a map, and did not say so](bugs/send-all-no-wait-waits-for-a-map.md)
 - [`send --all` at a restored gateway left out a peer, and succeeded](bugs/send-all-leaves-out-a-peer.md)
+- [`send --all` left out a peer, at a member that had missed a map](bugs/old-map-hides-an-outbound-peer.md)
 - [`send --all` sent a file again before a restored gateway had heard its peer](bugs/send-all-outruns-the-peers-word.md)
 - [`send --to` refused a token for just those peers](bugs/send-to-refuses-a-limited-token.md)
 - [`send --wait 0` failed for a stored batch of a session that had left the map](bugs/send-with-no-wait-misses-a-removed-sessions-receipt.md)
 - [`send` called a batch in doubt stored if it could not ask about forks](bugs/send-ignores-failed-fork-query.md)
 - [`send` delivered a mix of a file that was being written](bugs/send-mixes-a-changing-file.md)
 - [`send` delivered half a file beside `NAME.SHA256`](bugs/send-misses-a-checksum-in-capitals.md)
-- [`send` delivered half a file that it could have known of](bugs/send-takes-unchecked-for-checked.md)
 - [`send` refused the batch whose bytes would end a fork](bugs/send-refuses-to-mend-fork.md)
 - [`send` said "was refused" of a file that a paused member then delivered](bugs/send-says-refused-after-silent-member.md)
 - [`send` tried again an upload that a fork had dropped](bugs/send-repeats-a-dropped-upload.md)
