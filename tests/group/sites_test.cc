@@ -4,6 +4,7 @@
 #include "group/election/pledges.h"
 #include "group/election/sites.h"
 #include "group/virtual_group.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -291,6 +292,12 @@ TEST_F(TwoSites, CannotLoseOneWhileTheDiskOfTheWitnessHangs) {
   for (const MemberId id : sites[1]) group.kill(id, true);
   group.run_traffic(2s);
   EXPECT_THAT(group.refusal_of_takeover(1, sites[1]), HasSubstr("member 5 does not answer. Mend that, or stop"));
+}
+
+TEST_F(TwoSites, NorInTheFirstSecondsOfThatHang) {
+  group.set_disk_hangs(kWitness, true);
+  group.run_traffic(2s);
+  known_bug("still says", [&] { EXPECT_NE(problem(1), "") << "it still says that it can lose a site"; });
 }
 
 TEST_F(TwoSites, AMemberOfAnEarlierReleaseTakesNoPart) {
