@@ -193,6 +193,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Sessions on standby are slowed, and unequally, where all would fit](bugs/standby-sessions-slowed-where-both-fit.md)
 - [Small batches filled every disk of a group (partly open)](bugs/small-batches-overfill-the-disks.md)
 - [Sparse small batches billed 1.18 of the optimum with no fault (partly open)](bugs/sparse-batches-pass-the-bill.md)
+- [Status says for up to 7 s after a hang that the group can lose a site (open)](bugs/site-status-lags-a-hang.md)
 - [Steady traffic took 1.2 of the optimum's bytes, though its dollars held (partly open)](bugs/bytes-pass-the-bill.md)
 - [The channels to a peer that was down left the other peers almost no room](bugs/channels-starve-other-peers.md)
 - [The first start on a store of 0.2.0 failed on a full disk](bugs/upgrade-needs-free-disk.md)
