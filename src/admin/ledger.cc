@@ -297,6 +297,7 @@ Status Ledger::read_bank(NodeId bank, Reading& reading, const Take& take) {
     for (const auto& [member, since] : mark.place.members) awaited.insert(member);
   }
   bool has_next_pages = false;
+  std::optional<WallTime> next_page_from;
   const Day furthest = std::min(reading.today, reading.period.last + kLookAhead);
   for (Day day = reading.period.last + days(1); day <= furthest && (seen.in_session || !seen.marks.empty());
        day += days(1)) {
@@ -304,7 +305,8 @@ Status Ledger::read_bank(NodeId bank, Reading& reading, const Take& take) {
     for (const CheckedPage& checked : pages) {
       // The peer that proves a lost disk may be away for any number of days.
       const WallTime lost = checked.page.place.lost_disk_ran_at;
-      if (reading.period.has(node::day_of(lost))) seen.lost_disks.insert(lost);
+      if (!next_page_from) next_page_from = std::max<WallTime>(day, checked.page.place.counted_from);
+      if (lost < *next_page_from) seen.lost_disks.insert(lost);
       if (!has_next_pages) seen.marks.push_back({day, checked.page.place});
       awaited.erase(checked.page.place.member);
     }

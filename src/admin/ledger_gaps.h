@@ -35,7 +35,7 @@ struct BankPages {
 
   /// Its pages in the period, and those of the next day that has any.
   std::vector<Mark> marks;
-  /// When, by later pages, it sent in the period from a disk that it has lost.
+  /// When, by later pages, it sent from a disk that it has lost, before its first page after the period.
   std::set<WallTime> lost_disks;
   /// When the map gave it a session, so that its gateway should have run.
   std::optional<Period> in_session;

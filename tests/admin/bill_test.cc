@@ -382,6 +382,23 @@ TEST_F(BillTest, LacksALostDiskOfThePeriodHoweverLateThatIsKnownAndNoLaterOne) {
   EXPECT_THAT(post_new_disk(3, day + 14h), ElementsAre(HasSubstr("it lost a disk that ran at 2027-01-31 14:00")));
 }
 
+TEST_F(BillTest, AndOneThatRanPastThePeriodWithNoPageBetween) {
+  post_east(1, 0, 0);
+  for (const int on : {2, 3}) {
+    node::LedgerPage counts = page();
+    counts.day = day + days(on);
+    counts.id = counts.place.sequence = on - 1;
+    counts.place.series = 12;
+    counts.place.previous_day = day + days(2);
+    counts.place.counted_from = counts.place.counted_until = counts.day + 20h;
+    if (on == 3) counts.place.lost_disk_ran_at = day + days(1) + 2h;
+    post(kEast, counts);
+  }
+  east();
+  EXPECT_THAT(ledger ? ledger->read(period, day + days(9), [](const CheckedPage&) {})->lacks : findings.lacks,
+              ElementsAre(HasSubstr("it lost a disk that ran at 2027-02-01 02:00")));
+}
+
 TEST_F(BillTest, LacksTheLostRunOfABankThatOnlyReceived) {
   post_east(1, 0, 0);
   node::LedgerPage witness = page();

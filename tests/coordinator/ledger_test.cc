@@ -3,6 +3,7 @@
 #include "coordinator/fixture.h"
 #include "ledger/keeping/gateway_ledger.h"
 #include "ledger/keeping/last_pages.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::coordinator {
 namespace {
@@ -150,6 +151,31 @@ TEST_F(CoordinatorTest, ASeriesGoesOnPastADamagedPage) {
   const node::LedgerPage third = page_in(run_once());
   EXPECT_EQ(third.place.series, first.place.series);
   EXPECT_EQ(third.place.sequence, 3);
+}
+
+TEST_F(CoordinatorTest, ADamagedFirstPageBeginsOnlyOneNewSeries) {
+  const auto run_once = [&] {
+    Gateway(loop, east).endpoint.usage = {{kEast, kOak, 5, 0}};
+    return std::ranges::max(list_files(east.data_dir / "ledger", ".page").value(), {}, node::sequence_in);
+  };
+  const std::filesystem::path first = run_once();
+  ASSERT_TRUE(replace_file(first, as_bytes("rot")));
+  last_write_time(first, last_write_time(first) - 1h);
+  run_once();
+  EXPECT_EQ(node::sequence_in(run_once()), 2);
+}
+
+TEST_F(CoordinatorTest, SoDoTwoDamagedPagesInARow) {
+  const auto run_once = [&] {
+    Gateway(loop, east).endpoint.usage = {{kEast, kOak, 5, 0}};
+    return list_files(east.data_dir / "ledger", ".page").value();
+  };
+  run_once();
+  for (const std::filesystem::path& page : run_once()) ASSERT_TRUE(replace_file(page, as_bytes("rot")));
+  run_once();
+  const auto first_pages = std::ranges::count(run_once(), 1U, node::sequence_in);
+  known_bug(
+      "another series", [&] { EXPECT_EQ(first_pages, 2) << "each start begins another series"; }, KnownBug::kByChance);
 }
 
 TEST_F(CoordinatorTest, PagesThatComeTogetherShareOneThread) {

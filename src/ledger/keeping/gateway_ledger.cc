@@ -75,7 +75,10 @@ GatewayLedger::~GatewayLedger() { close_page(); }
 void GatewayLedger::continue_series() {
   last_place_ = {.series = runtime_.random().next()};
   const auto paths = list_files(folder_, ".page").value_or(std::vector<Path>());
-  const auto newest = std::ranges::max_element(paths, {}, sequence_in);
+  const auto newest = std::ranges::max_element(paths, {}, [](const Path& path) {
+    std::error_code error;
+    return std::pair(sequence_in(path), last_write_time(path, error));
+  });
   if (newest == paths.end() || sequence_in(*newest) == 0) return;
   Result<LedgerPage> page = read_page_body(*newest).and_then(decode_ledger_page);
   if (!page) {
