@@ -157,6 +157,26 @@ class CollectingTest(TwoBanks):
         eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a/collected").json["through"] == 1, "it was collected")
         self.assertEqual(list(folder.rglob("held")), [])
 
+    @known_bug("a file that was read is held")
+    def test_a_cursor_past_an_old_disks_end_holds_nothing_of_a_session_that_has_left(self) -> None:
+        self.send("paid", b"1")
+        self.b.back_up("old")
+        self.send("later", b"2")
+        folder = self.files / "incoming"
+        self.b.command("receive", "bank-a", folder / "bank-a")
+        self.b.kill()
+        self.b.start()
+        eventually(lambda: self.a.session()["collected_through"] == 2, "the sender heard of it")
+        self.change_map(lambda operator: setattr(operator.network, "sessions", [("bank-b", "bank-a", 1, 1)]))
+        self.await_session("removed")
+        self.b.kill()
+        self.b.restore("old")
+        self.b.start()
+        eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a/collected").status == 200, "it had met the bank")
+        self.spawn(self.b, "receive", "--all", folder, "--follow")
+        eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a/collected").json["through"] == 1, "it was collected")
+        self.assertEqual(list(folder.rglob("held/*paid")), [], "a file that was read is held")
+
     @known_bug("the poll is empty")
     def test_a_disk_from_before_a_whole_session_does_not_deny_its_batches(self) -> None:
         self.send("lost", b"1")

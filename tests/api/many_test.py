@@ -14,6 +14,8 @@ from urllib.parse import unquote, urlsplit
 
 from banks import Transfer, TwoBanks, multipart
 from fixture import PATIENCE_S, ROOT, eventually
+from known_bug import known_bug
+from operator_tools import Operator, reconfigure
 
 sys.path.insert(0, str(ROOT / "packaging" / "examples"))
 from many import Gateway  # noqa: E402
@@ -197,13 +199,34 @@ class ManyTest(TwoBanks):
         for chain, outcome in ((start, "200"), ("0" * 64, "200"), ("1" * 64, "409 forked")):
             self.assertEqual(self.b.read(1, "-H", f"Previous-Chain: {chain}").outcome, outcome)
 
-    def test_no_collected_copy_gives_way_to_a_batch_that_cannot_be_sent(self) -> None:
+    def test_a_repeat_takes_no_new_batch_into_a_session_that_has_lapsed(self) -> None:
+        self.send("early", b"1")
+        operator = Operator(self.lab, self.folder())
+        operator.network.sessions = [("bank-b", "bank-a", 1, 1)]
+        operator.sign()
+        self.lab.fault("kill", "coordinator")
+        reconfigure(self.lab, "relay-1", "map_file", f'map_file = "{operator.map}" #')
+        eventually(lambda: "new terms" in str(self.a.session()["problem"]), "it had heard of the map")
+        answer = self.a.post(multipart([("Batch-Id: early", b"1"), ("Batch-Id: new", b"2")]))
+        self.assertEqual(statuses(answer), [207, 200, 503])
+
+    def keep_a_collected_copy(self) -> None:
         self.a.restart_with(max_spool_bytes=1_000_000)
         eventually(lambda: self.a.put("kept", bytes(600_000)).status == 200, "it was delivered")
         self.assertEqual(self.b.collect(1).status, 204)
         eventually(lambda: self.a.curl("GET", "/v1/outbox/bank-b").json["collected_through"] == 1, "it had heard")
+
+    def test_no_collected_copy_gives_way_to_a_batch_that_cannot_be_sent(self) -> None:
+        self.keep_a_collected_copy()
         self.assertEqual(self.a.put("refused", bytes(600_000), "-H", "Peer-Keys: 00").outcome, "409 session_closing")
         self.assertEqual(self.a.session()["spool_bytes"], 600_000)
+
+    @known_bug("the copy is gone")
+    def test_nor_does_a_copy_give_way_to_a_refused_request_for_many(self) -> None:
+        self.keep_a_collected_copy()
+        body = multipart([("Batch-Id: refused", bytes(600_000))])
+        self.assertEqual(self.a.post(body, "-H", "Peer-Keys: 00").outcome, "409 session_closing")
+        self.assertEqual(self.a.session()["spool_bytes"], 600_000, "the copy is gone")
 
     def test_silent_clients_hold_up_no_other_and_lose_nothing(self) -> None:
         contents = [random.Random(number).randbytes(3 * MIB) for number in range(10)]

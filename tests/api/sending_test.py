@@ -19,6 +19,7 @@ from urllib.parse import urlencode
 from banks import TwoBanks, drop_file
 from fixture import PATIENCE_S, PROGRAM, eventually
 from known_bug import known_bug
+from operator_tools import metric
 
 
 def serve(test: unittest.TestCase, handler: type[BaseHTTPRequestHandler]) -> str:
@@ -337,6 +338,37 @@ class SendingTest(TwoBanks):
         self.a.start()
         self.await_session("removed")
         self.assertIn("as batch 1", self.a.command("send", "bank-b", self.file("pay", b"1"), "--wait", "0"))
+
+    def lose_a_batch_and_remove_its_session(self) -> Path:
+        self.send("agreed", b"1")
+        lost = self.file("pay", os.urandom(20_000))
+        self.a.command("send", "bank-b", lost)
+        # Its commit makes the receipt before it durable too.
+        self.send("later", b"2")
+        for bank in (self.a, self.b):
+            bank.kill()
+        shutil.rmtree(self.b.data_dir / "store")
+        for segment in self.a.data_dir.glob("store/data-*"):
+            segment.unlink()
+        for bank in (self.a, self.b):
+            bank.start()
+        eventually(lambda: self.a.curl("GET", "/v1/forks/bank-b").json.get("in_doubt"), "it was in doubt")
+        self.change_map(lambda operator: setattr(operator.network, "sessions", [("bank-b", "bank-a", 1, 1)]))
+        eventually(lambda: metric(self.lab.gateway("bank-a"), "map_version") == 2, "it took the map")
+        return lost
+
+    def test_a_batch_in_doubt_is_traced_as_such_after_its_session_has_left_the_map(self) -> None:
+        self.lose_a_batch_and_remove_its_session()
+        self.assertIn("is in doubt", self.a.command("trace", "bank-b", "pay", status=1))
+
+    @known_bug("it is called stored")
+    def test_nor_is_it_called_stored_after_a_restart(self) -> None:
+        lost = self.lose_a_batch_and_remove_its_session()
+        self.a.kill()
+        self.a.start()
+        eventually(lambda: metric(self.lab.gateway("bank-a"), "map_version") == 2, "it had the map")
+        again = self.spawn(self.a, "send", "bank-b", lost, "--wait", "0")
+        self.assertNotEqual(again.wait(PATIENCE_S), 0, "it is called stored")
 
     def resolve_with_a_lost_answer(self, *resent_there: str, status: int) -> str:
         """The command asks to resend `keep`. Its first request resends these."""

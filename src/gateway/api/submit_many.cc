@@ -181,8 +181,8 @@ class Arrivals : public Transfer, public std::enable_shared_from_this<Arrivals> 
         whole_uploads_ = place;
         refusal_.reset();
       }
-      // Whatever could then stop a later batch would have stopped the first.
-      if (intake == protocol::Intake::kOpen) break;
+      // Whatever could then stop a later batch would have stopped the first new one.
+      if (intake == protocol::Intake::kOpen && !custody().knows(to_, report_->ids[place])) break;
     }
     uploads_.resize(whole_uploads_);
     const bool takes_all = whole_uploads_ == report_->ids.size();

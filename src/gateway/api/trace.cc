@@ -123,8 +123,11 @@ void answer(const Call& call, const Search& search) {
   }
   // The peer's file of the same name must not stand in for one that is in doubt.
   const auto is_named = [&](const custody::Doubt& doubt) { return doubt.batch.id == id || doubt.batch.name == id; };
-  const std::optional<custody::Fork> fork = sent || found.empty() ? std::nullopt : custody.fork(channel);
-  if (!found.empty() && !(fork && std::ranges::any_of(fork->in_doubt, is_named))) {
+  // Out of the map, an outbox gives its batches even if it has forked.
+  const bool is_sure = sent && gateway.sends_to(channel);
+  const std::optional<custody::Fork> fork = is_sure || found.empty() ? std::nullopt : custody.fork(channel);
+  const bool is_in_doubt = fork && std::ranges::any_of(fork->in_doubt, is_named);
+  if (!found.empty() && !is_in_doubt) {
     std::vector<std::string> warnings = gateway_problems(gateway);
     std::ranges::move(hold_ups(call, search, found), std::back_inserter(warnings));
     if (!sent && is_unsure(sent.error()))
@@ -158,6 +161,7 @@ void answer(const Call& call, const Search& search) {
       return call.refuse(503, "catching_up", message + ". It has yet to compare chains with that bank");
     return call.refuse({code, fmt::format("this gateway cannot tell whether there is a {}{}", batch, causes)});
   }
+  if (is_in_doubt) return call.refuse({custody::Refusal::Code::kForked, batch + " is in doubt" + causes});
   call.confirm({session_to(channel), session_from(channel)}, [call, message](const custody::Outcome<void>& confirmed) {
     if (!confirmed) return call.refuse(503, "catching_up", message + ". But " + confirmed.error().message);
     call.refuse(404, "unknown_batch", message + ". If that bank is the sender, ask it to trace the batch");
