@@ -25,6 +25,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A lab that explains itself](lab-explains.md)
 - [Judging the bill under faults](bill-under-faults.md)
 - [What the fixes of 0.4.1 cost](cost-of-0.4.1.md)
+- [Every promise of 0.4.1, checked](promises-checked.md)
 
 ### The code
 
@@ -770,6 +771,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`send --all` sent a file again before a restored gateway had heard its peer](bugs/send-all-outruns-the-peers-word.md)
 - [`send --to` refused a token for just those peers](bugs/send-to-refuses-a-limited-token.md)
 - [`send --wait 0` failed for a stored batch of a session that had left the map](bugs/send-with-no-wait-misses-a-removed-sessions-receipt.md)
+- [A lost batch was called stored, once its forked session had left the map](bugs/removal-hides-a-fork.md)
 - [`send` called a batch in doubt stored if it could not ask about forks](bugs/send-ignores-failed-fork-query.md)
 - [`send` delivered a mix of a file that was being written](bugs/send-mixes-a-changing-file.md)
 - [`send` delivered half a file beside `NAME.SHA256`](bugs/send-misses-a-checksum-in-capitals.md)

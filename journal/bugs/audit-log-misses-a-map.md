@@ -7,3 +7,4 @@
 - **Test:** `FullDiskTest.test_the_audit_log_gets_each_map_once_there_is_room`.
 - **Cost:** None.
 - **What is left:** A second tester killed the gateway while the disk was still full. All but the last map are then gone, and get `skip` lines.
+- **Still open:** Of several maps that are taken on a full disk before a kill, only the last has a line. No fix was tried. `AuditLogTest.MapsThatWereTakenOnAFullDiskBeforeAKillGetLines` is expected to fail.

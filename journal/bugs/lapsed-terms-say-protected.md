@@ -6,3 +6,12 @@
 - **Fix:** it does. Such a session is `degraded`, says why, holds its batches, and answers new ones with `503 catching_up`.
 - **Test:** `test_cannot_get_batches_accepted_on_terms_that_relays_no_longer_take`.
 - **Cost:** it also stops if all its relays have only the root too, and would still take the old entry. It learns of the root about 4 s after its neighbours have the map.
+
+## Behind a repeat
+
+- **Found by:** an independent tester (a model), on the manual.
+- **Showed:** a request for many batches that began with a repeat got `202` for the new one behind it.
+- **Cause:** only the first batch was checked, and a repeat is excused.
+- **Fix:** the checks go on to the first new one.
+- **Test:** `test_a_repeat_takes_no_new_batch_into_a_session_that_has_lapsed`. It also showed that the OpenAPI file lacked the cause `catching_up`.
+- **Cost:** one check for each leading repeat.

@@ -30,3 +30,9 @@ Where datagrams keep their order, each waits for the latest before it, so on a b
 | 20 | 44, 31 | 0.59, 5.25 |
 
 `Congestion.EvenAtTenTimesTheLoad` is expected to fail.
+
+## What the fix broke
+
+A second tester (a model) shared lines of 2 and 10 Mbit/s with real TCP. Behind a short queue, the link took 2.2 to 2.9 times TCP's share, where it had taken 0.2 to 0.4.
+A true overflow there looks like jitter. The fix stays, since the collapse was worse. `Congestion.EvenBehindAShortQueueWithJitter` is expected to fail.
+On virtual time the tester's lines were fair, and it takes a queue of 6 ms, where a line of 2 Mbit/s gives up to 19 times.

@@ -15,4 +15,4 @@
 - **Test:** `Retention.NorIfItIsRaisedWithTheUpgrade`.
 - **A regression:** the claim is the least of all outboxes, so one with no collected name left brought it to zero. Another tester (a model) saw a plain upgrade hold files in doubt that were taken 4 s before.
 - **Its fix:** the vault dates the last forgotten receipt too. Half its age counts, since that is the receiver's clock, so a plain upgrade claims at least half the setting. The test is `Retention.ButAPlainUpgradeClaimsHalfOfItThoughNoCollectedNameIsLeft`.
-- **Cost:** if an outbox's vault is off, or has had nothing since a lost disk, the claim can still start near zero. Files that were in `sending` at the upgrade may then be held in doubt, so let that folder empty first.
+- **Open:** if an outbox's vault is off, or has had nothing since a lost disk, the claim can still start near zero. Files that were in `sending` at the upgrade may then be held in doubt, so let that folder empty first. `Retention.AndSoDoesOneWithNoVault` is expected to fail. No fix was tried.

@@ -12,3 +12,4 @@
   - A poll of all peers still listed those batches. It now gets `503`, and says what to do. `test_an_old_disks_poll_does_not_offer_what_was_collected_in_a_session_that_has_left` covers both.
   - Neither a group nor a gateway with that bank in `settled_peers` waited for the list. Both do now (`Channels.EvenInAGroupOrFromASettledPeer`).
 - **Open:** with no session left, nobody can be asked. The disk then looks like a sound one whose batches were never read, and those must be given to the bank. `Channels.EvenIfNoSessionIsLeft` is expected to fail. A sender of an earlier release says nothing either.
+- **Also open:** the cursor that is past the restored disk's end. `test_a_cursor_past_an_old_disks_end_holds_nothing_of_a_session_that_has_left` is expected to fail. It runs `receive`, which has the folders' collector.

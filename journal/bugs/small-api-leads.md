@@ -9,3 +9,8 @@ Independent testers (models) saw these, on the API, the store and client histori
 | A `PUT` that got `422`, or `409` for its `Peer-Keys`, had pushed out collected copies | It took its room before those checks | It takes none. The cost is that these two now come before `413` | `test_no_collected_copy_gives_way_to_a_batch_that_cannot_be_sent` |
 
 A folded header still gets `400`, since parsers read it in two ways. An upload that fails later, as on its digest, did need its room.
+
+## Still open
+
+Another tester (a model), on the manual, saw a refused request for many batches push out 2.5 MB of collected copies. Its parts are stored before those checks.
+No fix was tried: checking sooner changes which refusal each part gets. `test_nor_does_a_copy_give_way_to_a_refused_request_for_many` is expected to fail.

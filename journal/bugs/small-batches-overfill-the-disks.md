@@ -7,4 +7,4 @@
 - **Test:** `SharedDisk.ThoughABacklogOfThemIs`, `Ailing.WhatACopyHasYetToWriteIsNotTakenForFreeSpace` and `AnIdleOwnerHearsThatATightDiskHasFilledBeforeItForgetsThePromise`. Nine real runs on an overloaded machine all drained, with no member full.
 - **Cost:** Near a full disk, a small upload can get `429` while another owner's promise counts twice.
 - **Tried, and dropped:** Holding an owner to its slowest copy, and hashing less ahead. Neither showed a gain.
-- **Still open:** Those runs still went up to 37 MiB into the reserve, and a whole new copy is not counted. A group whose disks do all reach 0 bytes [cannot commit a collection](full-group-cannot-collect.md).
+- **Still open:** Those runs still went up to 37 MiB into the reserve, and a whole new copy is not counted (`TightDisk.KeepsItsReserveWhenItsMemberReturns`). A group whose disks do all reach 0 bytes [cannot commit a collection](full-group-cannot-collect.md).

@@ -179,6 +179,20 @@ TEST_F(Channels, AnOldDiskLearnsOfCollectionsThatARevokedKeySigned) {
   }
 }
 
+TEST_F(Channels, AndIsForkedUntilTheyAreCollectedAgain) {
+  put_all({"a"});
+  const SimulatedDisk::Image old = beta.disk.snapshot();
+  ASSERT_TRUE(collect(1));
+  time.run_for(20s);
+  kill(beta);
+  replace_key(beta);
+  revoke_former_keys(beta);
+  restart(beta, old);
+  connect();
+  ASSERT_EQ(beta->inbox_stats(kAlpha).awaited_seq, 1);
+  known_bug("it is not forked", [&] { EXPECT_TRUE(beta->inbox_stats(kAlpha).forked) << "it is not forked"; });
+}
+
 TEST_F(Channels, NoneBeginsWhileAnOutdatedMemberMayReadTheStoreAndNoneEndsForOne) {
   const auto is_outdated = std::make_shared<bool>(true);
   alpha.options.has_outdated_reader = beta.options.has_outdated_reader = [is_outdated] { return *is_outdated; };

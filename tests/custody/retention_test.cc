@@ -1,6 +1,7 @@
 #include "custody/books.h"
 #include "custody/room/quota.h"
 #include "custody/two_banks.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -83,6 +84,20 @@ TEST_F(Retention, ButAPlainUpgradeClaimsHalfOfItThoughNoCollectedNameIsLeft) {
   restart(alpha);
   ASSERT_FALSE(alpha->knows(kBeta, "a"));
   EXPECT_GT(alpha->outbox_stats(kBeta).names_kept_for / 1s, 50);
+}
+
+TEST_F(Retention, AndSoDoesOneWithNoVault) {
+  custody::Options options{.retention = 10s, .name_retention = 100s};
+  options.receipt_retention = 0s;
+  use(options);
+  put_all({"a", "uncollected"});
+  ASSERT_TRUE(collect(1));
+  time.run_for(110s);
+  stop_as_an_earlier_release();
+  restart(alpha);
+  ASSERT_FALSE(alpha->knows(kBeta, "a"));
+  known_bug("it claims too little",
+            [&] { EXPECT_GT(alpha->outbox_stats(kBeta).names_kept_for / 1s, 50) << "it claims too little"; });
 }
 
 TEST_F(Retention, BytesGoOnlyAfterCollectionAndNamesLater) {

@@ -23,6 +23,21 @@ TEST(Congestion, ALinkAndTcpShareANarrowLineWithinAFactorOfTwo) {
   }
 }
 
+TEST(Congestion, EvenBehindAShortQueueWithJitter) {
+  double most = 0;
+  for (const Way& way : {Way{.latency = 10ms, .mbps = 10, .queue = 6ms, .jitter = 10ms},
+                         Way{.latency = 10ms, .mbps = 2, .queue = 6ms, .jitter = 10ms}}) {
+    TwoEnds link(5 * way.mbps, 10ms);
+    link.ways[0] = way;
+    link.run(1s, 1);
+    link.downloads.resize(1);
+    link.run(5s, 1e5);
+    const double mbps = link.carried_mbps(40s);
+    most = std::max(most, mbps / (way.mbps * 1460 / 1500 - mbps));
+  }
+  known_bug("TCP's share", [&] { EXPECT_LT(most, 2) << "times TCP's share"; });
+}
+
 TEST(Congestion, ALinkThatNeedsLessThanItsShareKeepsItBesideTcp) {
   TwoEnds link(20, 1ms);
   link.ways[0].mbps = 50;

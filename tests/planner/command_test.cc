@@ -6,6 +6,7 @@
 #include "base/files.h"
 #include "cli/run.h"
 #include "network/letter_case.h"
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace relaymesh::cli {
@@ -187,6 +188,14 @@ TEST_F(SharedUplinks, SessionsOnStandbyAreNotSlowedWhereBothFit) {
 TEST_F(SharedUplinks, OnStandbyTheyGrowOnlyAsFarAsOneRouteCarries) {
   sessions(8, 50, "standby");
   EXPECT_NEAR(json::parse(plan({"--json", "--scale", "1"})).at_pointer("/first_slowing/scale").as_double(), 2, 0.1);
+}
+
+TEST_F(SharedUplinks, AndNoneIsSlowedWellBelowThatFigure) {
+  sessions(5, 10, "full");
+  std::ofstream(folder_.path() / "sessions.csv") << "from,to,mbps,z,surplus\na,b,10,2,standby\na,c,40,1,full\n";
+  const double figure = json::parse(plan({"--json", "--scale", "1"})).at_pointer("/first_slowing/scale").as_double();
+  const json::value below = json::parse(plan({"--json", "--scale", fmt::format("{:.2f}", 0.85 * figure)}));
+  known_bug("slowed sooner", [&] { EXPECT_EQ(below.at_pointer("/totals/slowed"), 0) << "slowed sooner"; });
 }
 
 TEST_F(SharedUplinks, ALossThatSlowsThemFurtherIsListed) {
