@@ -62,6 +62,8 @@ struct Session {
   Policy policy;
   /// The named ones, sorted.
   std::vector<std::string> channels;
+  /// The payload of a month, if the operator gave it. Money follows this, and capacity follows `mbps`.
+  std::optional<double> gb_per_month;
 
   [[nodiscard]] bool has_channel(std::string_view name) const {
     return name.empty() || std::ranges::find(channels, name) != channels.end();

@@ -15,6 +15,7 @@ inline constexpr size_t kMaxNameBytes = 128;
 inline constexpr uint32_t kMaxZ = 32;
 inline constexpr double kMaxPricePerGb = 1e4;
 inline constexpr double kMaxMbps = 1e9;
+inline constexpr double kMaxGbPerMonth = 1e12;
 inline constexpr double kMaxDollarsPerMonth = 1e12;
 inline constexpr double kMaxLatencyMs = 60'000;
 

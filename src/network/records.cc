@@ -9,7 +9,7 @@ namespace relaymesh::network {
 namespace {
 
 enum NodeTag : uint8_t { kTags = 1 };
-enum SessionTag : uint8_t { kSessionClosing = 1, kPolicy = 2, kChannels = 3 };
+enum SessionTag : uint8_t { kSessionClosing = 1, kPolicy = 2, kChannels = 3, kGbPerMonth = 4 };
 enum EnrolmentTag : uint8_t { kBankClosing = 1, kRevocations = 2, kPartingKeys = 3 };
 
 void write_keys(Writer& out, const std::vector<crypto::PublicKey>& keys) {
@@ -93,11 +93,13 @@ void write_more(Writer& out, const Session& session) {
   }
   if (!session.channels.empty())
     write_extension(out, kChannels, [&](Writer& to) { write_items(to, session.channels); });
+  if (session.gb_per_month) write_extension(out, kGbPerMonth, [&](Writer& to) { to.real(*session.gb_per_month); });
 }
 
 void read_more(uint64_t tag, Reader& in, Session& session) {
   if (tag == kSessionClosing) session.closing = true;
   if (tag == kPolicy) session.policy = {read_items(in), read_items(in)};
+  if (tag == kGbPerMonth) session.gb_per_month = read_up_to(in, kMaxGbPerMonth);
   if (tag != kChannels) return;
   const std::vector<std::string>& names = session.channels = read_items(in);
   in.require(names.size() <= kMaxChannels && std::ranges::all_of(names, is_channel_name) &&

@@ -21,10 +21,11 @@ Short short_hash(ByteView bytes) {
 SessionEntries::Digest digest_of(ByteView entry) { return short_hash<SessionEntries::Digest>(entry); }
 MeshTag tag_of(const std::string& mesh) { return short_hash<MeshTag>(as_bytes(mesh)); }
 
-/// Closing and channels are between the banks, so they call for no new plan, and no relay learns of them.
+/// Closing, channels and volume are no relay's business, and call for no new plan.
 Session terms_of(Session session) {
   session.closing = false;
   session.channels.clear();
+  session.gb_per_month.reset();
   return session;
 }
 
