@@ -40,15 +40,15 @@ std::string pair_name(const Network& network, const auto& item) {
 
 std::string listed(const std::vector<std::string>& items) { return fmt::format("[{}]", fmt::join(items, " ")); }
 
-bool has(const std::vector<crypto::PublicKey>& keys, const crypto::PublicKey& key) {
+bool lists_key(const std::vector<crypto::PublicKey>& keys, const crypto::PublicKey& key) {
   return std::ranges::count(keys, key) > 0;
 }
 
 void compare_keys(ChangeList& changes, const std::string& subject, const Enrolment& before, const Enrolment& after) {
   for (const crypto::PublicKey& key : after.keys) {
-    if (has(before.keys, key)) continue;
+    if (lists_key(before.keys, key)) continue;
     changes.add("{}: key {} {}", subject, to_hex(key),
-                has(before.former_keys, key) ? "was withdrawn, and is BACK" : "is added");
+                lists_key(before.former_keys, key) ? "was withdrawn, and is BACK" : "is added");
   }
   for (const crypto::PublicKey& key : before.keys) {
     if (after.standing(key) == network::KeyStanding::kRetired)
@@ -68,7 +68,7 @@ void compare_keys(ChangeList& changes, const std::string& subject, const Enrolme
     }
   }
   for (const crypto::PublicKey& key : after.parting_keys) {
-    if (!has(before.parting_keys, key) && !has(before.keys, key))
+    if (!lists_key(before.parting_keys, key) && !lists_key(before.keys, key))
       changes.add("{}: may return with key {}", subject, to_hex(key));
   }
   if (!before.keys.empty() && !after.keys.empty() && before.keys.front() != after.keys.front()) {

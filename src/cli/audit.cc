@@ -23,7 +23,7 @@ using node::AuditHead;
 constexpr int kLooks = 3;
 constexpr Duration kBetweenLooks = 200ms;
 
-struct Options {
+struct AuditOptions {
   std::vector<std::string> files;
   std::vector<std::string> heads;
   std::vector<std::string> keys;
@@ -31,7 +31,7 @@ struct Options {
   std::string operator_key_file;
 };
 
-Result<std::vector<AuditHead>> read_heads(const Options& options) {
+Result<std::vector<AuditHead>> read_heads(const AuditOptions& options) {
   std::vector<AuditHead> heads;
   for (const std::string& path : options.heads) {
     RM_ASSIGN(heads.emplace_back(), AuditHead::read(path));
@@ -61,7 +61,7 @@ bool have_same_bytes(const fs::path& one, const fs::path& other) {
   return first && second && std::equal(Chars(first), Chars(), Chars(second), Chars());
 }
 
-Result<std::vector<node::AuditCheck::File>> open_files(const Options& options) {
+Result<std::vector<node::AuditCheck::File>> open_files(const AuditOptions& options) {
   std::error_code error;
   std::set<fs::path> paths;
   for (size_t age = 0; age <= node::kMostOldAuditFiles; ++age) {
@@ -92,7 +92,7 @@ Status check_against_map(const network::Map& map, const std::string& author, con
                   : "is not among the keys that were given or that the map has for this node");
 }
 
-Result<network::Map> read_map(const Options& options) {
+Result<network::Map> read_map(const AuditOptions& options) {
   if (options.operator_key_file.empty() || (!options.keys.empty() && options.map_file.empty())) {
     if (!options.keys.empty()) return network::Map();
     return fail("give --operator-key for a node's log, or --key for a coordinator's");
@@ -110,7 +110,7 @@ Result<network::Map> read_map(const Options& options) {
   return map;
 }
 
-Result<std::string> look(const Options& options, const network::Map& map) {
+Result<std::string> look(const AuditOptions& options, const network::Map& map) {
   node::AuditCheck check;
   RM_ASSIGN(check.heads, read_heads(options));
   RM_ASSIGN(check.files, open_files(options));
@@ -139,7 +139,7 @@ Result<std::string> look(const Options& options, const network::Map& map) {
   return text;
 }
 
-Status verify(const Options& options) {
+Status verify(const AuditOptions& options) {
   RM_ASSIGN(const network::Map map, read_map(options));
   const auto head = [&] { return read_file(node::latest_head_path(options.files.front()), 1 << 20).value_or(Bytes()); };
   for (int looks = 1;; ++looks) {
@@ -161,7 +161,7 @@ void add_audit(CLI::App& app) {
       "It exits with status 1 unless the log is as it was written.\n\n"
       "Example:\n"
       "  relaymesh audit verify /var/lib/relaymesh/gateway/audit.log --operator-key operator.pub");
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<AuditOptions>();
   command
       .add_option("LOG", options->files,
                   "The log, whose rotated files are read too, and then any copies of earlier ones")

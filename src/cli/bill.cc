@@ -12,7 +12,7 @@ namespace {
 
 using admin::Period;
 
-struct Options {
+struct BillOptions {
   LedgerAccess ledger;
   PeriodOptions period;
   std::vector<std::string> by;
@@ -32,13 +32,13 @@ struct Options {
   double agreed_fees = 0;
 };
 
-Status write_csv(const Options& options, std::string_view csv) {
+Status write_csv(const BillOptions& options, std::string_view csv) {
   if (!options.output.empty()) return replace_file(options.output, as_bytes(csv));
   fmt::print("{}", csv);
   return flush_output();
 }
 
-Status report(const Options& options, const admin::Findings& findings) {
+Status report(const BillOptions& options, const admin::Findings& findings) {
   print_findings(findings);
   if (findings.lacks.empty() || options.accept_incomplete) return {};
   return fail(
@@ -46,7 +46,7 @@ Status report(const Options& options, const admin::Findings& findings) {
       "coordinator. If they are gone for good, add --accept-incomplete");
 }
 
-Result<admin::InvoiceFormat> format_of(const Options& options) {
+Result<admin::InvoiceFormat> format_of(const BillOptions& options) {
   admin::InvoiceFormat format;
   for (const std::string& mapping : options.columns) {
     const size_t equals = mapping.find('=');
@@ -62,7 +62,7 @@ Result<admin::InvoiceFormat> format_of(const Options& options) {
   return format;
 }
 
-Status check_invoice(Options& options, Period period) {
+Status check_invoice(BillOptions& options, Period period) {
   if (std::error_code error; std::filesystem::equivalent(options.invoice, options.output, error)) {
     return fail("--output would replace the invoice; name another file");
   }
@@ -88,7 +88,7 @@ Status check_invoice(Options& options, Period period) {
   return report(options, findings);
 }
 
-Status export_bill(Options& options, Period period) {
+Status export_bill(BillOptions& options, Period period) {
   if (options.by.empty())
     options.by = options.statement ? std::vector<std::string>{"carrier"} : std::vector<std::string>{"day", "carrier"};
   const auto by = [&](std::string_view name) { return std::ranges::count(options.by, name) > 0; };
@@ -109,7 +109,7 @@ Status export_bill(Options& options, Period period) {
   return report(options, findings);
 }
 
-Status show_commits(Options& options, Period period) {
+Status show_commits(BillOptions& options, Period period) {
   RM_ASSIGN(admin::Ledger ledger, options.ledger.open());
   if (ledger.map().network.contracts().empty()) return fail("the map has no commits; they come from contracts.csv");
   admin::Bill bill(ledger.map(), {.carrier = true}, {});
@@ -122,7 +122,7 @@ Status show_commits(Options& options, Period period) {
   return report(options, findings);
 }
 
-void add_invoice_options(CLI::App& command, Options& options, CLI::Option* invoice) {
+void add_invoice_options(CLI::App& command, BillOptions& options, CLI::Option* invoice) {
   const auto add = [&](const char* name, auto& value, const char* description) {
     return command.add_option(name, value, description)->needs(invoice)->group("Invoices");
   };
@@ -148,7 +148,7 @@ void add_invoice_options(CLI::App& command, Options& options, CLI::Option* invoi
 
 void add_bill(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("bill", "Export the ledger as CSV, or check a carrier's invoice against it");
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<BillOptions>();
   options->period.add_options(command);
   CLI::Option* by = command
                         .add_option("--by", options->by,

@@ -16,7 +16,7 @@
 namespace relaymesh::cli {
 namespace {
 
-struct Options {
+struct BundleOptions {
   GatewayAccess gateway;
   custody::BundleHeader header;
   std::string file;
@@ -54,7 +54,7 @@ Result<uint64_t> write_bundle(bank::Client& client, const custody::BundleHeader&
   return receipts;
 }
 
-Status export_bundle(Options& options) {
+Status export_bundle(BundleOptions& options) {
   RM_ASSIGN(bank::Client client, options.gateway.client());
   RM_ASSIGN(const boost::json::value archive, client.get("/v1/archive", "/map"));
   options.header.bank = bank::text_at(archive, "/bank");
@@ -97,7 +97,7 @@ std::string describe_time(const custody::Receipt& receipt) {
                      custody::to_text(*receipt.first_stored_at), custody::to_text(receipt.stored.time));
 }
 
-Status verify(const Options& options) {
+Status verify_bundle_file(const BundleOptions& options) {
   RM_ASSIGN(const auto operator_keys, node::read_operator_keys(options.operator_key_file));
   std::optional<network::Map> later_map;
   if (!options.map_file.empty()) {
@@ -142,7 +142,7 @@ void add_bundle(CLI::App& app) {
       "Examples:\n"
       "  relaymesh bundle export --from 2027-01-01 --to 2027-03-31 --output q1.bundle\n"
       "  relaymesh bundle verify q1.bundle --operator-key operator.pub --batch payments.xml");
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<BundleOptions>();
 
   CLI::App& exporting = *bundle.add_subcommand("export", "Save receipts, with the keys that prove them and no price");
   exporting.add_option("-o,--output", options->file, "Where to write them")->required();
@@ -162,7 +162,7 @@ void add_bundle(CLI::App& app) {
   verifying.add_option("--map", options->map_file, "A later signed map, which knows of later revocations");
   verifying.add_option("--batch", options->batch_file, "Also find the receipts for this file");
   verifying.footer("It exits with status 1 if the file was altered, or a revoked key signed any of it.");
-  on_run(verifying, [options] { return verify(*options); });
+  on_run(verifying, [options] { return verify_bundle_file(*options); });
 }
 
 }  // namespace relaymesh::cli

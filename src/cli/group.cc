@@ -11,7 +11,7 @@
 namespace relaymesh::cli {
 namespace {
 
-struct Options {
+struct GroupOptions {
   std::string settings_file;
   std::vector<std::string> members;
   std::vector<std::string> witnesses;
@@ -57,7 +57,7 @@ void warn_of_weakness(bank::Client& client) {
   if (answer) warn_of_weakness(listings_in_status(*answer));
 }
 
-Status create_while_serving(const Options& options, const std::vector<group::Listing>& listings) {
+Status create_while_serving(const GroupOptions& options, const std::vector<group::Listing>& listings) {
   boost::json::array members;
   for (const group::Listing& listing : listings)
     members.emplace_back(body_of(listing)).get_object()["member"] = listing.member;
@@ -85,7 +85,7 @@ Status create_while_serving(const Options& options, const std::vector<group::Lis
   return {};
 }
 
-Status create_while_stopped(const Options& options, const std::vector<group::Listing>& listings) {
+Status create_while_stopped(const GroupOptions& options, const std::vector<group::Listing>& listings) {
   RM_ASSIGN(const gateway::Settings settings, gateway::load_settings(options.settings_file));
   if (settings.group.member == 0) return fail("{} has no [group] table", options.settings_file);
   RM_TRY(node::check_etcd_is_fresh(settings.group.etcd));
@@ -99,7 +99,7 @@ Status create_while_stopped(const Options& options, const std::vector<group::Lis
   return {};
 }
 
-Status create(const Options& options) {
+Status create(const GroupOptions& options) {
   std::vector<group::Listing> listings;
   for (const std::string& member : options.members) {
     RM_ASSIGN(listings.emplace_back(), parse_listing(member, false));
@@ -113,13 +113,13 @@ Status create(const Options& options) {
   return {};
 }
 
-Status show_status(const Options& options) {
+Status show_status(const GroupOptions& options) {
   RM_ASSIGN(bank::Client client, options.gateway.client());
   RM_ASSIGN(const boost::json::value answer, client.get("/v1/group", "/shards"));
   return print_group_status(answer, options.json);
 }
 
-Status add_member(const Options& options) {
+Status add_member(const GroupOptions& options) {
   RM_ASSIGN(const group::Listing listing, parse_listing(options.listing, options.is_witness));
   RM_ASSIGN(bank::Client client, options.gateway.client());
   RM_TRY(client.post(fmt::format("/v1/group/members/{}", listing.member), body_of(listing), "PUT"));
@@ -129,7 +129,7 @@ Status add_member(const Options& options) {
   return {};
 }
 
-Status remove_member(const Options& options) {
+Status remove_member(const GroupOptions& options) {
   RM_ASSIGN(bank::Client client, options.gateway.client());
   RM_TRY(client.post(fmt::format("/v1/group/members/{}", options.member), boost::json::object(), "DELETE"));
   fmt::print("Member {} is handing its shards on. Stop it once `relaymesh group status` no longer lists it.\n",
@@ -149,7 +149,7 @@ void add_group(CLI::App& app) {
       "  relaymesh group status\n"
       "  relaymesh group add 4=gw4:7401\n"
       "  relaymesh group add 5=gw5:7401@paris --witness");
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<GroupOptions>();
 
   CLI::App& creating =
       *group.add_subcommand("create", "Make the lone gateway the first member of a group, with no stop");
@@ -164,7 +164,7 @@ void add_group(CLI::App& app) {
   options->gateway.add_options(creating);
   on_run(creating, [options] { return create(*options); });
 
-  const auto add = [&](const char* name, const char* description, Status (*action)(const Options&)) -> CLI::App& {
+  const auto add = [&](const char* name, const char* description, Status (*action)(const GroupOptions&)) -> CLI::App& {
     CLI::App& command = *group.add_subcommand(name, description);
     options->gateway.add_options(command);
     on_run(command, [options, action] { return action(*options); });

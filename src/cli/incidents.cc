@@ -8,7 +8,7 @@
 namespace relaymesh::cli {
 namespace {
 
-struct Options {
+struct IncidentsOptions {
   CoordinatorAccess coordinator;
   PeriodOptions period;
   std::string operator_key_file;
@@ -16,7 +16,7 @@ struct Options {
   std::string file;
 };
 
-Status export_incidents(Options& options) {
+Status export_incidents(IncidentsOptions& options) {
   RM_ASSIGN(const admin::Period period, options.period.resolve());
   RM_ASSIGN(const auto operator_keys, node::read_operator_keys(options.operator_key_file));
   RM_ASSIGN(const Buffer map, options.coordinator.call({.target = "/v1/map"}));
@@ -44,7 +44,7 @@ Status export_incidents(Options& options) {
   return {};
 }
 
-Status verify(const Options& options) {
+Status verify(const IncidentsOptions& options) {
   RM_ASSIGN(const auto operator_keys, node::read_operator_keys(options.operator_key_file));
   RM_ASSIGN(const Bytes file, read_file(options.file, admin::kMaxIncidentFileBytes));
   const Result<std::string> csv = admin::verify_incident_file(file, operator_keys);
@@ -62,7 +62,7 @@ void add_incidents(CLI::App& app) {
       "Examples:\n"
       "  relaymesh incidents export --carrier oak --from 2027-01-01 --output oak.incidents\n"
       "  relaymesh incidents verify oak.incidents --operator-key operator.pub");
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<IncidentsOptions>();
   const auto add = [&](const char* name, const char* description) -> CLI::App& {
     CLI::App& command = *incidents.add_subcommand(name, description);
     command.add_option("--operator-key", options->operator_key_file, "The file of the operator's public keys")

@@ -14,7 +14,7 @@ namespace {
 namespace json = boost::json;
 using gateway::Leftover;
 
-struct Options {
+struct LeftoversOptions {
   GatewayAccess gateway;
   std::string data_dir = "/var/lib/relaymesh/gateway";
   bool json = false;
@@ -114,7 +114,7 @@ Hashes find_awaited(bank::Client& client, const PeerChannel& to) {
 }
 
 /// Removes the leftovers that the group has, and returns the rest.
-Result<std::vector<Doubt>> sift(const Options& options, bank::Client& client) {
+Result<std::vector<Doubt>> sift(const LeftoversOptions& options, bank::Client& client) {
   if (std::error_code error; !is_directory(std::filesystem::path(options.data_dir) / node::kGroupFolder, error))
     return fail("{} is no member's data_dir that you may read. Run this on the member, as root, or give --data-dir",
                 options.data_dir);
@@ -161,7 +161,7 @@ json::value view_of(const Doubt& doubt) {
           {"file", doubt.file.string()}};
 }
 
-Status list(const Options& options) {
+Status list(const LeftoversOptions& options) {
   RM_ASSIGN(bank::Client client, options.gateway.client());
   RM_ASSIGN(const std::vector<Doubt> doubts, sift(options, client));
   json::array views;
@@ -187,12 +187,12 @@ Status list(const Options& options) {
   return {};
 }
 
-bool is_chosen(const Options& options, const Doubt& doubt) {
+bool is_chosen(const LeftoversOptions& options, const Doubt& doubt) {
   return (options.with.peer.empty() || doubt.with == options.with) &&
          (options.all || std::ranges::count(options.ids, doubt.id) > 0);
 }
 
-Result<std::vector<Doubt>> chosen(const Options& options, bank::Client& client) {
+Result<std::vector<Doubt>> chosen(const LeftoversOptions& options, bank::Client& client) {
   if (options.all == !options.ids.empty()) return fail("give a PEER and the ids, or --all");
   RM_ASSIGN(std::vector<Doubt> doubts, sift(options, client));
   std::erase_if(doubts, [&](const Doubt& doubt) { return !is_chosen(options, doubt); });
@@ -215,7 +215,7 @@ Status send_one(bank::Client& client, const Doubt& doubt) {
   return doubt.standing == Doubt::Standing::kUnknown ? gateway::remove_leftover(doubt) : Status();
 }
 
-Status send(const Options& options) {
+Status send(const LeftoversOptions& options) {
   RM_ASSIGN(bank::Client client, options.gateway.client());
   RM_ASSIGN(const std::vector<Doubt> doubts, chosen(options, client));
   // A batch may have named the one before it in `After`. One that is awaited has its number already.
@@ -232,7 +232,7 @@ Status send(const Options& options) {
   return stopped.empty() ? Status() : fail("some batches are still in doubt");
 }
 
-Status drop(const Options& options) {
+Status drop(const LeftoversOptions& options) {
   RM_ASSIGN(bank::Client client, options.gateway.client());
   RM_ASSIGN(const std::vector<Doubt> doubts, chosen(options, client));
   for (const Doubt& doubt : doubts) {
@@ -253,8 +253,9 @@ void add_leftovers(CLI::App& app) {
       "  relaymesh leftovers list\n"
       "  relaymesh leftovers send bank-02 close-0105-7.xml\n"
       "  relaymesh leftovers drop --all");
-  const auto options = std::make_shared<Options>();
-  const auto add = [&](const char* name, const char* description, Status (*action)(const Options&)) -> CLI::App& {
+  const auto options = std::make_shared<LeftoversOptions>();
+  const auto add = [&](const char* name, const char* description,
+                       Status (*action)(const LeftoversOptions&)) -> CLI::App& {
     CLI::App& command = *leftovers.add_subcommand(name, description);
     command.add_option("--data-dir", options->data_dir, "This member's")->type_name("FOLDER")->capture_default_str();
     options->gateway.add_options(command);

@@ -9,7 +9,7 @@
 namespace relaymesh::cli {
 namespace {
 
-struct Options {
+struct MapOptions {
   std::string folder;
   std::string operator_key_file;
   std::string map_file;
@@ -19,7 +19,7 @@ struct Options {
   CoordinatorAccess coordinator;
 };
 
-Status publish(Options& options) {
+Status publish(MapOptions& options) {
   RM_ASSIGN(const network::Map map, inspect_map_file(options.map_file));
   RM_ASSIGN(const Bytes bytes, read_file(options.map_file, network::kMaxSignedMapBytes));
   RM_TRY(options.coordinator.call(
@@ -29,14 +29,14 @@ Status publish(Options& options) {
 }
 
 /// The newest map says who signed the earlier ones.
-Result<network::OperatorKeys> keys_to_fetch_with(Options& options) {
+Result<network::OperatorKeys> keys_to_fetch_with(MapOptions& options) {
   RM_ASSIGN(const auto given, node::read_operator_keys(options.operator_key_file));
   if (options.version == 0) return given;
   RM_ASSIGN(const Buffer newest, options.coordinator.call({.target = "/v1/map"}));
   return network::verify_map(newest.view(), given).map(network::keys_for_earlier_maps).value_or(given);
 }
 
-Status fetch(Options& options) {
+Status fetch(MapOptions& options) {
   RM_ASSIGN(const auto operator_keys, keys_to_fetch_with(options));
   const std::string target = options.version == 0 ? "/v1/map" : fmt::format("/v1/maps/{}", options.version);
   RM_ASSIGN(const Buffer bytes, options.coordinator.call({.target = target}));
@@ -62,7 +62,7 @@ Status fetch(Options& options) {
   return {};
 }
 
-Status write_view(const Options& options) {
+Status write_view(const MapOptions& options) {
   RM_ASSIGN(network::Map map, inspect_map_file(options.map_file));
   RM_ASSIGN(const Bytes bytes, read_file(options.map_file, network::kMaxSignedMapBytes));
   const std::optional<NodeId> node = map.network.find_node(options.node);
@@ -79,7 +79,7 @@ Status write_view(const Options& options) {
   return replace_file(options.view_file, views.joined(holder).view());
 }
 
-Status show_keys(const Options& options) {
+Status show_keys(const MapOptions& options) {
   RM_ASSIGN(const auto operator_keys, node::read_operator_keys(options.operator_key_file));
   RM_ASSIGN(const Bytes bytes, read_file(options.map_file, network::kMaxSignedMapBytes));
   RM_ASSIGN(const network::Map map, network::verify_map(bytes, operator_keys));
@@ -99,7 +99,7 @@ void add_map(CLI::App& app) {
       "  relaymesh map sign network --previous mesh.map --key operator.key --output mesh.map\n"
       "  relaymesh map countersign mesh.map --key second.key\n"
       "  relaymesh map publish mesh.map --coordinator https://ops.example:7700 --token-file token");
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<MapOptions>();
 
   add_map_signing(map);
 

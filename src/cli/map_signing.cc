@@ -18,7 +18,7 @@ namespace {
 
 constexpr size_t kShortListLines = 40;
 
-struct Options {
+struct SigningOptions {
   std::string folder;
   std::string previous;
   bool recoding = false;
@@ -46,7 +46,7 @@ void print_list(std::string_view title, const std::vector<std::string>& lines, b
   if (shown < lines.size()) fmt::print("  and {} more, which --all lists\n", lines.size() - shown);
 }
 
-void print_effect(const admin::Effect& effect, const Options& options) {
+void print_effect(const admin::Effect& effect, const SigningOptions& options) {
   const auto row = [&](std::string_view name, int decimals, auto member) {
     fmt::print("  {:<20}{:>12.{}f}{:>12.{}f}\n", name, static_cast<double>(effect.before.*member), decimals,
                static_cast<double>(effect.after.*member), decimals);
@@ -62,7 +62,7 @@ void print_effect(const admin::Effect& effect, const Options& options) {
   print_list("Still on draining relays", effect.still_draining, options.all);
 }
 
-Result<network::Map> draft_map(const Options& options, const network::Map& previous) {
+Result<network::Map> draft_map(const SigningOptions& options, const network::Map& previous) {
   RM_ASSIGN(network::Map map, admin::build_map(options.folder, previous, wall_time()));
   if (options.wire_version != 0) map.wire_version = options.wire_version;
   // An older node would otherwise take the map, and ignore its channels.
@@ -70,7 +70,7 @@ Result<network::Map> draft_map(const Options& options, const network::Map& previ
   return map;
 }
 
-admin::Effect compare(const Options& options, const network::Map& previous, const network::Map& map) {
+admin::Effect compare(const SigningOptions& options, const network::Map& previous, const network::Map& map) {
   const std::vector<std::string> changes = admin::list_changes(previous, map);
   fmt::print("Version {} of the map would make {} change{}.\n", map.version, changes.size(),
              changes.size() == 1 ? "" : "s");
@@ -81,7 +81,7 @@ admin::Effect compare(const Options& options, const network::Map& previous, cons
   return effect;
 }
 
-Result<admin::Signatory> signatory_of(const Options& options, const std::vector<crypto::Signer>& signers) {
+Result<admin::Signatory> signatory_of(const SigningOptions& options, const std::vector<crypto::Signer>& signers) {
   admin::Signatory signatory;
   for (const crypto::Signer& signer : signers) signatory.own.keys.push_back(signer.public_key());
   if (!options.operator_key_file.empty()) {
@@ -95,7 +95,7 @@ Result<Bytes> read_if_named(const std::string& path) {
 }
 
 /// Encloses the previous map for as long as someone has yet to sign.
-Status save(const Options& options, const admin::Signatory& signatory, ByteView signed_map, ByteView previous) {
+Status save(const SigningOptions& options, const admin::Signatory& signatory, ByteView signed_map, ByteView previous) {
   RM_ASSIGN(const network::Map map, network::inspect_map(signed_map));
   const Status complete = signatory.check_complete(map, network::inspect_map(previous).value_or(network::Map()));
   RM_ASSIGN(const Bytes file,
@@ -106,7 +106,7 @@ Status save(const Options& options, const admin::Signatory& signatory, ByteView 
   return {};
 }
 
-Status sign(const Options& options) {
+Status sign(const SigningOptions& options) {
   RM_ASSIGN(const auto signers, node::open_signers(options.key_file));
   RM_ASSIGN(const admin::Signatory signatory, signatory_of(options, signers));
   std::error_code error;
@@ -144,7 +144,7 @@ void print_signers(const network::Map& map) {
   for (const network::Approval& approval : map.approvals) fmt::print("  {}\n", to_hex(approval.key));
 }
 
-Status show_for_approval(const Options& options, const admin::Signatory& signatory, const network::Map& map,
+Status show_for_approval(const SigningOptions& options, const admin::Signatory& signatory, const network::Map& map,
                          ByteView signed_previous) {
   print_signers(map);
   if (signed_previous.empty()) {
@@ -173,7 +173,7 @@ bool agrees(uint64_t version) {
   return boost::algorithm::iequals(answer, "y") || boost::algorithm::iequals(answer, "yes");
 }
 
-Status countersign(Options options) {
+Status countersign(SigningOptions options) {
   options.all = true;
   RM_ASSIGN(const auto signers, node::open_signers(options.key_file));
   RM_ASSIGN(const admin::Signatory signatory, signatory_of(options, signers));
@@ -194,7 +194,7 @@ Status countersign(Options options) {
   return save(options, signatory, signed_map, previous);
 }
 
-CLI::App& add_draft_command(CLI::App& map, const char* name, const char* description, Options& options) {
+CLI::App& add_draft_command(CLI::App& map, const char* name, const char* description, SigningOptions& options) {
   CLI::App& command = *map.add_subcommand(name, description);
   command.add_option("NETWORK", options.folder, "A folder with nodes.csv, links.csv, sessions.csv and enrolments.csv")
       ->required();
@@ -215,7 +215,7 @@ Result<network::Map> inspect_map_file(const std::string& path) {
 }
 
 void add_map_signing(CLI::App& map) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<SigningOptions>();
   on_run(add_draft_command(map, "compare", "Show what a network's files would change, and cost", *options), [options] {
     return inspect_map_file(options->previous).and_then([&](const network::Map& previous) {
       return draft_map(*options, previous).map([&](const auto& map) { compare(*options, previous, map); });

@@ -13,7 +13,7 @@ namespace {
 
 constexpr size_t kMaxReceiptBytes = 1024 * 1024;
 
-struct Options {
+struct ReceiptOptions {
   std::string receipt_file;
   std::string map_file;
   std::string operator_key_file;
@@ -32,7 +32,7 @@ Status check_batch(const std::string& path, const custody::Receipt& receipt) {
   return {};
 }
 
-Status verify_receipt(const Options& options) {
+Status verify_receipt(const ReceiptOptions& options) {
   const auto about = [](const std::string& path) {
     return [&path](const Error& error) { return Error{path + ": " + error.message}; };
   };
@@ -72,7 +72,7 @@ void add_receipt(CLI::App& app) {
       "and no revoked key signed it. Use the newest map, since only that knows of every revocation.\n\n"
       "Example:\n"
       "  relaymesh receipt verify receipt.json --map mesh.map --operator-key operator.pub --batch payments.xml");
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<ReceiptOptions>();
   command.add_option("RECEIPT", options->receipt_file, "The receipt's JSON")->required();
   command.add_option("--map", options->map_file, "The signed map")->required();
   command.add_option("--operator-key", options->operator_key_file, "The file of the operator's public keys")

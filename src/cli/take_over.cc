@@ -24,13 +24,13 @@ constexpr const char* kWhatMayBeLost =
     "A batch that was collected through them alone may be offered again.\n"
     "If they are only cut off, they go on accepting batches that they cannot deliver, and give stale answers.\n";
 
-struct Options {
+struct TakeOverOptions {
   GatewayAccess gateway;
   std::vector<std::string> sites;
   std::set<unsigned> members;
 };
 
-Result<std::set<unsigned>> stated_as_stopped(const Options& options, const json::value& group) {
+Result<std::set<unsigned>> stated_as_stopped(const TakeOverOptions& options, const json::value& group) {
   std::set<unsigned> stopped = options.members;
   for (const std::string& site : options.sites) {
     bool is_known = false;
@@ -74,7 +74,7 @@ Status await_service(bank::Client& client) {
   }
 }
 
-Status take_over(const Options& options) {
+Status take_over(const TakeOverOptions& options) {
   RM_ASSIGN(const io::HttpClientOptions gateway, options.gateway.resolve());
   // Any other might be on the wrong side of a partition.
   if (gateway.url.find(',') != std::string::npos)
@@ -101,7 +101,7 @@ void add_take_over(CLI::App& group) {
   command.footer(fmt::format(
       "{}\nExample:\n  relaymesh group take-over --gateway https://gw1:7480 --stopped-site south --stopped-site west",
       kWhatMayBeLost));
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<TakeOverOptions>();
   command.add_option("--stopped-site", options->sites, "You state that every member in this site is stopped")
       ->type_name("SITE");
   command.add_option("--stopped-member", options->members, "You state that this member is stopped")

@@ -7,7 +7,7 @@
 namespace relaymesh::coordinator {
 namespace {
 
-constexpr std::string_view kExtension = ".page";
+constexpr std::string_view kPageExtension = ".page";
 
 /// A file takes at least this much of a disk.
 constexpr uint64_t kBlockBytes = 4096;
@@ -21,7 +21,7 @@ std::string prefix_of(NodeId bank) { return fmt::format("{}-", index(bank)); }
 }  // namespace
 
 Result<std::vector<std::filesystem::path>> LedgerStore::pages_of(node::Day day, std::optional<NodeId> bank) const {
-  RM_ASSIGN(auto paths, list_files(folder_ / node::to_text(day), kExtension));
+  RM_ASSIGN(auto paths, list_files(folder_ / node::to_text(day), kPageExtension));
   const std::string prefix = bank ? prefix_of(*bank) : "";
   std::erase_if(paths, [&](const auto& path) { return !path.filename().string().starts_with(prefix); });
   return paths;
@@ -30,7 +30,7 @@ Result<std::vector<std::filesystem::path>> LedgerStore::pages_of(node::Day day, 
 Result<LedgerStore::Outcome> LedgerStore::keep(NodeId bank, const node::LedgerPage& page, ByteView signed_page,
                                                node::Day today) {
   const std::filesystem::path path =
-      folder_ / node::to_text(page.day) / fmt::format("{}{:016x}{}", prefix_of(bank), page.id, kExtension);
+      folder_ / node::to_text(page.day) / fmt::format("{}{:016x}{}", prefix_of(bank), page.id, kPageExtension);
   const std::lock_guard lock(writing_);
   if (const auto stored = read_page(path); stored && !page.is_later_than(*stored)) return Outcome::kStored;
 

@@ -31,7 +31,12 @@ enum HeadAnswerTag : uint8_t {
   kOppositeCollectedTag = 8
 };
 enum HeadQuestionTag : uint8_t { kSendersEraTag = 1, kHeardEraTag = 2, kWantsUncollectedTag = 3, kDepartedTag = 4 };
-enum PositionTag : uint8_t { kForksTag = 1, kResolvedAtTag = 2, kUncollectedTag = 3, kCollectedTag = 4 };
+enum PositionTag : uint8_t {
+  kPositionForksTag = 1,
+  kPositionResolvedAtTag = 2,
+  kUncollectedTag = 3,
+  kCollectedTag = 4
+};
 enum NamesQuestionTag : uint8_t { kWantsHeadsTag = 1 };
 enum NamesAnswerTag : uint8_t { kCollectionsTag = 1, kFollowsDamageTag = 2, kHeadsTag = 3 };
 enum BatchTag : uint8_t { kNameTag = 1, kFirstChunkTag = 2 };
@@ -281,8 +286,8 @@ Bytes encode(const Question& question) {
                           writer.varint(position.forked ? 1 : 0).varint(position.collected).varint(position.awaited);
                           writer.varint(position.read.seq).raw(position.read.link);
                           if (position.forks.steps > 0) {
-                            write_count(writer, kForksTag, position.forks.steps);
-                            write_count(writer, kResolvedAtTag, position.forks.resolved_at);
+                            write_count(writer, kPositionForksTag, position.forks.steps);
+                            write_count(writer, kPositionResolvedAtTag, position.forks.resolved_at);
                           }
                           write_by_channel(writer, kUncollectedTag, position.uncollected);
                           if (!position.collected_through.empty())
@@ -315,8 +320,9 @@ std::optional<Question> decode_question(ByteView bytes) {
     if (head != nullptr && tag == kWantsUncollectedTag) head->wants_uncollected = true;
     if (head != nullptr && tag == kDepartedTag) head->departed = read_by_channel(value);
     auto* position = std::get_if<Position>(&question);
-    if (position != nullptr && tag == kForksTag) position->forks = ForkCount::resolving(value.varint(kMaxSeq));
-    if (position != nullptr && tag == kResolvedAtTag) position->forks.resolved_at = value.varint(position->forks.steps);
+    if (position != nullptr && tag == kPositionForksTag) position->forks = ForkCount::resolving(value.varint(kMaxSeq));
+    if (position != nullptr && tag == kPositionResolvedAtTag)
+      position->forks.resolved_at = value.varint(position->forks.steps);
     if (position != nullptr && tag == kUncollectedTag) position->uncollected = read_by_channel(value);
     if (position != nullptr && tag == kCollectedTag) position->collected_through = read_by_channel(value);
     auto* names = std::get_if<NamesQuestion>(&question);

@@ -16,7 +16,7 @@ constexpr Duration kLongestUnsent = 50ms;
 constexpr Duration kLongestQuiet = 300ms;
 /// For datagrams that a shaper still holds.
 constexpr Duration kLinger = 1s;
-constexpr size_t kMostBytesInATurn = 512 << 10;
+constexpr size_t kMostLoanedBytesInATurn = 512 << 10;
 
 struct KeptArrival {
   explicit KeptArrival(const Arrival& passing)
@@ -113,7 +113,7 @@ class Loan::Borrower final : public std::enable_shared_from_this<Borrower>, priv
     if (connection == nullptr) return false;
     const size_t taken_bytes = take_outgoing();
     connection->set_read_until(path_->read_until());
-    for (size_t bytes = 0; bytes < kMostBytesInATurn;) {
+    for (size_t bytes = 0; bytes < kMostLoanedBytesInATurn;) {
       const std::optional<Datagrams> datagrams = connection->poll(loop_.now(), UdpSocket::warm_room());
       if (!datagrams) break;
       bytes += datagrams->bytes.size();

@@ -16,7 +16,7 @@ constexpr size_t kBatchOfTrains = 2;
 constexpr size_t kSlotBytes = 65536 + 1536 + 64;
 /// After this much, other sockets get their turn. It is more than a busy loop can work through, or its sockets would
 /// fill.
-constexpr size_t kMostBytesInATurn = 2 << 20;
+constexpr size_t kMostSocketBytesInATurn = 2 << 20;
 constexpr size_t kMostReadsInATurn = 96;
 /// Anyone can flood the listening port, and no link that is up needs it.
 constexpr size_t kMostListeningReadsInATurn = 12;
@@ -240,7 +240,7 @@ bool UdpSocket::read(const std::function<Instant()>& now, const Taker& take) {
   size_t bytes = 0;
   size_t batch = connected_ ? kBatchOfTrains : kBatch;
   const size_t most_reads = connected_ ? kMostReadsInATurn : kMostListeningReadsInATurn;
-  for (size_t reads = 0; reads < most_reads && bytes < kMostBytesInATurn; ++reads) {
+  for (size_t reads = 0; reads < most_reads && bytes < kMostSocketBytesInATurn; ++reads) {
     const int count = recvmmsg(socket_.get(), slots.messages.data(), batch, 0, nullptr);
     if (count < 0) {
       const int error = errno;

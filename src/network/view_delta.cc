@@ -11,7 +11,7 @@
 namespace relaymesh::network {
 namespace {
 
-constexpr std::string_view kMagic = "RMDIF\x01";
+constexpr std::string_view kDeltaMagic = "RMDIF\x01";
 constexpr size_t kLargePieceBytes = 1024;
 constexpr size_t kMostPieces = 16;
 constexpr int kLeastWindowLog = 10;
@@ -51,7 +51,7 @@ std::optional<Buffer> ViewDeltas::of(NodeId node, std::string_view held) {
   const std::vector<Buffer> pieces = after_.pieces(node);
   if (old_pieces.size() != pieces.size() || view_name(flatten(old_pieces).view()) != held) return std::nullopt;
   Writer out;
-  out.raw(as_bytes(kMagic)).varint(pieces.size());
+  out.raw(as_bytes(kDeltaMagic)).varint(pieces.size());
   for (size_t at = 0; at < pieces.size(); ++at) {
     out.varint(old_pieces[at].size()).blob(packed(old_pieces[at], pieces[at]));
   }
@@ -65,11 +65,11 @@ Bytes ViewDeltas::packed(const Buffer& old_piece, const Buffer& piece) {
   return frame;
 }
 
-bool is_view_delta(ByteView bytes) { return as_text(bytes).starts_with(kMagic); }
+bool is_view_delta(ByteView bytes) { return as_text(bytes).starts_with(kDeltaMagic); }
 
 Result<Buffer> apply_view_delta(ByteView held, ByteView delta) {
   Reader in(delta);
-  in.raw(kMagic.size());
+  in.raw(kDeltaMagic.size());
   std::vector<Buffer> pieces;
   for (size_t left = std::max<size_t>(1, in.count(kMostPieces)); left > 0; --left) {
     const ByteView old_piece = held.first(in.varint(held.size()));

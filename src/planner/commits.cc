@@ -11,7 +11,7 @@ namespace relaymesh::planner {
 namespace {
 
 using network::Network;
-using Shares = std::map<std::string, double>;
+using CarrierShares = std::map<std::string, double>;
 
 constexpr int kRounds = 60;
 /// Free links would be wasted on long ways round.
@@ -19,7 +19,7 @@ constexpr double kLeastShare = 0.02;
 constexpr double kFirstStep = 0.2;
 constexpr double kNearEnough = 1.001;
 
-Network at_shares(const Network& network, const Shares& shares) {
+Network at_shares(const Network& network, const CarrierShares& shares) {
   std::vector<network::Link> links = network.links();
   for (network::Link& link : links) {
     if (const auto share = shares.find(carrier_of(network, link)); share != shares.end())
@@ -34,7 +34,7 @@ struct Trial {
 };
 
 /// What the sessions would pay at these shares, and the rest of each commit, is a lower bound on any month.
-Trial plan_at(const Network& network, const Shares& shares, const AllocationOptions& options) {
+Trial plan_at(const Network& network, const CarrierShares& shares, const AllocationOptions& options) {
   const Network priced = at_shares(network, shares);
   const PricedGraph graph(priced, options.conditions);
   // With the draining relays at their plain prices, or the bound would be too high.
@@ -67,13 +67,13 @@ Trial plan_at(const Network& network, const Shares& shares, const AllocationOpti
 // Each share moves against what its carrier lacks or has over, by a step that halves whenever it turns. The first trial
 // is at the map's prices, so the best is never dearer than ignoring the commits.
 CommitPrices price_commits(const Network& network, const AllocationOptions& options) {
-  Shares shares;
-  Shares steps;
+  CarrierShares shares;
+  CarrierShares steps;
   for (const network::Contract& contract : network.contracts()) {
     shares[contract.carrier] = 1;
     steps[contract.carrier] = -kFirstStep;
   }
-  Shares best = shares;
+  CarrierShares best = shares;
   double best_dollars = std::numeric_limits<double>::infinity();
   double bound = 0;
   for (int round = 0; round < kRounds && best_dollars > bound * kNearEnough && !options.stop.stop_requested();

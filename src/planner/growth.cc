@@ -8,7 +8,7 @@ namespace {
 
 using network::Session;
 
-constexpr double kNearEnough = 0.96;
+constexpr double kGrownEnough = 0.96;
 constexpr int kMostTrials = 10;
 
 /// The bound lets a session mix plans, but it runs only one. So the allocator is asked, first just below the bound.
@@ -16,8 +16,8 @@ FirstSlowing narrow_down(const network::Network& network, const std::vector<Sess
                          AllocationOptions options, FirstSlowing bound) {
   options.recoding = false;
   double fits = 0;
-  for (int trial = 0; trial < kMostTrials && fits < kNearEnough * bound.scale; ++trial) {
-    const double scale = trial == 0 ? kNearEnough * bound.scale : (fits + bound.scale) / 2;
+  for (int trial = 0; trial < kMostTrials && fits < kGrownEnough * bound.scale; ++trial) {
+    const double scale = trial == 0 ? kGrownEnough * bound.scale : (fits + bound.scale) / 2;
     std::vector<Session> grown = sessions;
     for (Session& session : grown) session.mbps *= scale;
     const Allocation tried = allocate_by_name({network.nodes(), network.links(), grown, network.contracts()}, options);

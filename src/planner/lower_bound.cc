@@ -11,7 +11,7 @@ namespace relaymesh::planner {
 namespace {
 
 constexpr size_t kQuickSessionsTimesLinks = 200'000;
-constexpr double kNearEnough = 1.01;
+constexpr double kBoundNearEnough = 1.01;
 
 }  // namespace
 
@@ -47,7 +47,7 @@ double lower_bound_per_gb(const network::Network& network, const AllocationOptio
   if (carried.empty()) return 0;
   const bool shares_capacity = !options.alone || carried.size() == 1;
   const double together = shares_capacity ? recoding::joint_bound(network, closed, carried) / mbps : 0;
-  if (together * kNearEnough >= optimum_per_gb(allocation)) return together;
+  if (together * kBoundNearEnough >= optimum_per_gb(allocation)) return together;
 
   const PricedGraph graph(network, closed);
   std::vector<double> apart(carried.size());

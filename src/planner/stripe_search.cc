@@ -21,7 +21,7 @@ constexpr std::array<uint32_t, 9> kHurriedCounts{1, 2, 3, 4, 6, 12, 24, 60, 120}
 constexpr std::array<uint32_t, 3> kNextCounts{5, 7, 8};
 constexpr double kNearEnoughInAHurry = 1.03;
 constexpr int64_t kStepsForShares = 8'000'000;
-constexpr int64_t kStepsForLanes = 4'000'000;
+constexpr int64_t kSearchStepsForLanes = 4'000'000;
 
 /// What coefficients and tags add to a usual generation at this rate. More symbols fit narrow links better, but each
 /// carries k coefficients.
@@ -173,9 +173,9 @@ bool StripeSearch::try_lanes(uint32_t symbols, double mbps, Budget& budget) {
 tl::expected<void, Refusal> StripeSearch::by_carrier(const RouteFlow& equal, Counts counts) {
   const bool has_routes = equal.symbols() > session_.z;
   if (has_routes && counts == Counts::kUsual) {
-    Budget at_any_rate(kStepsForLanes);
+    Budget at_any_rate(kSearchStepsForLanes);
     if (try_lanes(1, 0, at_any_rate) || (best_ && graph_.is_hurried() && at_any_rate.spent())) return {};
-    Budget at_this_rate(kStepsForLanes);
+    Budget at_this_rate(kSearchStepsForLanes);
     for (const uint32_t symbols : {1, 4, 24}) {
       if (session_.mbps > 0) try_lanes(symbols, session_.mbps, at_this_rate);
     }
@@ -194,7 +194,7 @@ tl::expected<void, Refusal> StripeSearch::by_carrier(const RouteFlow& equal, Cou
   }
   if (best_ || counts != Counts::kUsual) return {};
 
-  Budget for_cover(kStepsForLanes);
+  Budget for_cover(kSearchStepsForLanes);
   FlowLimits limits = limits_;
   limits.symbol_mbps = session_.mbps;
   limits.budget = &for_cover;
@@ -202,7 +202,7 @@ tl::expected<void, Refusal> StripeSearch::by_carrier(const RouteFlow& equal, Cou
     offer(1, std::move(lanes->stripes), lanes->cost);
   }
   if (best_) return {};
-  Budget for_proof(kStepsForLanes);
+  Budget for_proof(kSearchStepsForLanes);
   const auto any = CarrierLanes(graph_, session_.from, session_.to, {.budget = &for_proof}).cover(session_.z);
   return any ? tl::expected<void, Refusal>() : tl::unexpected(any.error());
 }

@@ -15,7 +15,7 @@ using Counts = StripeSearch::Counts;
 
 constexpr int64_t kStepsForProof = 8'000'000;
 constexpr int kSlowingSteps = 10;
-constexpr double kNearEnough = 0.995;
+constexpr double kStripesNearEnough = 0.995;
 
 tl::expected<Plan, Refusal> search(const PricedGraph& graph, const Session& session, const Room& room, Counts counts) {
   if (!graph.draining().empty()) {
@@ -29,7 +29,7 @@ PacedPlan fastest(const PricedGraph& graph, const Session& session, const Room& 
   if (!best.slowed_by) return best;
   if (auto plan = search(graph, session, room, Counts::kEvery)) return {std::move(*plan), session.mbps};
   double too_fast = session.mbps;
-  for (int step = 0; step < kSlowingSteps && best.mbps < too_fast * kNearEnough; ++step) {
+  for (int step = 0; step < kSlowingSteps && best.mbps < too_fast * kStripesNearEnough; ++step) {
     const double mbps = std::max((best.mbps + too_fast) / 2, too_fast * (1 - 0.02 * (1 << step)));
     if (auto plan = search(graph, at_rate(session, mbps), room, Counts::kUsual)) {
       best = fastest_within(graph.network(), room, session, std::move(*plan));

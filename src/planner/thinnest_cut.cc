@@ -145,9 +145,9 @@ class PlanGraph {
 
 /// Covers every failure set without listing them all. A set can only do worse than a delivery in hand by taking a
 /// unit that it crosses, and by no more than what crosses the units taken.
-class Search {
+class FailureSearch {
  public:
-  Search(const PlanGraph& graph, size_t units, uint32_t enough)
+  FailureSearch(const PlanGraph& graph, size_t units, uint32_t enough)
       : graph_(graph), failed_(units + 1), tried_(units), worst_(failed_), least_(enough) {}
 
   void fail_up_to(size_t more) {
@@ -203,7 +203,7 @@ ThinnestCut thinnest_cut(const network::Network& network, const network::Session
                          uint32_t enough) {
   const std::vector<Unit> units = units_of(network, session, plan);
   const PlanGraph graph(session, plan, units);
-  Search search(graph, units.size(), enough);
+  FailureSearch search(graph, units.size(), enough);
   search.fail_up_to(session.z);
 
   ThinnestCut cut{.symbols_left = search.least(), .proven = search.complete()};

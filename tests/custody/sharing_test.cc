@@ -2,7 +2,7 @@
 
 #include "custody/two_banks.h"
 
-namespace relaymesh::testing {
+namespace relaymesh::testing::sharing_test {
 namespace {
 
 using Code = custody::Refusal::Code;
@@ -126,4 +126,4 @@ TEST_F(Sharing, ShortRunsCountTowardsRetention) {
 }
 
 }  // namespace
-}  // namespace relaymesh::testing
+}  // namespace relaymesh::testing::sharing_test

@@ -37,7 +37,7 @@ std::vector<Bytes> datagram_seeds() {
           some_control().encode(), io::Control{.answer = {{1, 1ms}}, .close = {{crypto::Signature{}}}}.encode()};
 }
 
-enum Action : uint8_t { kSend, kWait, kRaw, kData, kControl, kRefuse, kActions };
+enum LinkAction : uint8_t { kSend, kIdle, kRaw, kData, kControl, kRefuse, kLinkActions };
 
 /// One honest end, against a neighbour that follows the script. It never spins, nor sends more than it may.
 template <bool kIsTerse>
@@ -58,12 +58,12 @@ void run_link(ByteView input) {
     connection.receive(datagram, now);
   };
   for (const Step& step : read_script(input)) {
-    switch (step.action % kActions) {
+    switch (step.action % kLinkActions) {
       case kSend:
         connection.send({step.bytes, Buffer::copy_of(Bytes(1 + 50 * step.argument))});
         offered += wire::ip_bytes(step.bytes.size() + 1 + size_t{50} * step.argument);
         break;
-      case kWait:
+      case kIdle:
         while (connection.has_frames()) frames.push_back(connection.take_frame());
         now += 100us * step.argument * step.argument;
         break;
@@ -72,7 +72,7 @@ void run_link(ByteView input) {
         RM_CHECK(!connection.receive(step.bytes, now));
         break;
       case kData:
-        take({static_cast<uint8_t>(step.action / kActions * 2 & io::kKindBits),
+        take({static_cast<uint8_t>(step.action / kLinkActions * 2 & io::kKindBits),
               uint64_t{step.argument} * (1 + step.action / 32)},
              step.bytes);
         break;
@@ -94,13 +94,13 @@ void run_link(ByteView input) {
 }
 
 std::vector<Bytes> link_seeds() {
-  return {write_script({{kData, 5, copy_of("\3two")}, {kWait, 9, {}}, {kData, 0, copy_of("\4once")}, {kRefuse, 0, {}}}),
+  return {write_script({{kData, 5, copy_of("\3two")}, {kIdle, 9, {}}, {kData, 0, copy_of("\4once")}, {kRefuse, 0, {}}}),
           write_script({{kSend, 200, copy_of("head")},
-                        {kWait, 9, {}},
+                        {kIdle, 9, {}},
                         {kControl, 1, some_control().encode()},
-                        {kWait, 40, {}},
+                        {kIdle, 40, {}},
                         {kControl, 1, some_control().encode()},
-                        {kWait, 40, {}},
+                        {kIdle, 40, {}},
                         {kRaw, 0, Bytes(20, 1)}})};
 }
 
@@ -108,7 +108,7 @@ std::vector<Bytes> terse_link_seeds() {
   const Bytes frames{5, 0, 0, 'o', 'n', 'e', 3, 0, 5, 'r'};
   const Bytes both = Writer().varint(1).blob(io::Control{}.encode()).raw(frames).take();
   std::vector<Bytes> seeds = link_seeds();
-  seeds.push_back(write_script({{kRaw, 0, both}, {kWait, 45, {}}, {kSend, 1, copy_of("head")}}));
+  seeds.push_back(write_script({{kRaw, 0, both}, {kIdle, 45, {}}, {kSend, 1, copy_of("head")}}));
   return seeds;
 }
 

@@ -8,7 +8,7 @@
 #include "group/virtual_group.h"
 #include "support/known_bug.h"
 
-namespace relaymesh::testing {
+namespace relaymesh::testing::mending_test {
 namespace {
 
 using group::kPartBytes;
@@ -375,4 +375,4 @@ TEST(MendedCopy, EqualsTheOwnersWhateverIsWrittenMeanwhileAndWheneverThePowerFai
 }
 
 }  // namespace
-}  // namespace relaymesh::testing
+}  // namespace relaymesh::testing::mending_test

@@ -6,7 +6,7 @@
 #include "group/virtual_group.h"
 #include "support/known_bug.h"
 
-namespace relaymesh::testing {
+namespace relaymesh::testing::sites_test {
 namespace {
 
 using group::MemberId;
@@ -343,4 +343,4 @@ TEST(NamingSites, IsRefusedUntilAllMembersCanHonourThemAndThenStopsNothing) {
 }
 
 }  // namespace
-}  // namespace relaymesh::testing
+}  // namespace relaymesh::testing::sites_test

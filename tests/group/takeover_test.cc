@@ -4,7 +4,7 @@
 #include "group/election/takeover.h"
 #include "group/virtual_group.h"
 
-namespace relaymesh::testing {
+namespace relaymesh::testing::takeover_test {
 namespace {
 
 using group::MemberId;
@@ -472,4 +472,4 @@ TEST_P(Takeover, AWitnessThatWasLeftBehindStaysOneAtANewAddress) {
 }
 
 }  // namespace
-}  // namespace relaymesh::testing
+}  // namespace relaymesh::testing::takeover_test

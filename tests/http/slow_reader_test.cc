@@ -13,7 +13,7 @@ constexpr Duration kPatience = 1s;
 constexpr size_t kBodyBytes = 16 * 1024 * 1024;
 
 /// The server and the reader share one loop, so whatever holds up the reader holds up the server's timers too.
-class SlowReader : public testing::Test {
+class SlowReader : public ::testing::Test {
  protected:
   void SetUp() override {
     const auto answer = [](HttpExchangePtr exchange) { exchange->respond({.body = noise(kBodyBytes, 1)}); };

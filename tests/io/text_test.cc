@@ -49,10 +49,10 @@ relaymesh_b 0.5
 }
 
 TEST(Log, KeepsAValueOnItsLineAndLimitsAFlood) {
-  testing::internal::CaptureStderr();
+  ::testing::internal::CaptureStderr();
   for (int i = 0; i < 10000; ++i) log_warning("flood", {{"name", "a\nlevel=error \xff"}, {"count", 3}});
-  const std::string lines = testing::internal::GetCapturedStderr();
-  EXPECT_THAT(lines, testing::HasSubstr(R"(level=warning event=flood name="a\nlevel=error \xff" count=3)"));
+  const std::string lines = ::testing::internal::GetCapturedStderr();
+  EXPECT_THAT(lines, ::testing::HasSubstr(R"(level=warning event=flood name="a\nlevel=error \xff" count=3)"));
   EXPECT_LT(std::ranges::count(lines, '\n'), 1000);
 }
 

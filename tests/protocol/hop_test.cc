@@ -7,7 +7,7 @@
 #include "protocol/hand_mesh.h"
 #include "protocol/receiving/reassembly.h"
 
-namespace relaymesh::testing {
+namespace relaymesh::testing::hop_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -322,4 +322,4 @@ TEST(Reassembly, HoldsABoundedNumberOfPiecesAndStillMovesOn) {
 }
 
 }  // namespace
-}  // namespace relaymesh::testing
+}  // namespace relaymesh::testing::hop_test

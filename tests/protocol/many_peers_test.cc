@@ -6,7 +6,7 @@
 #include "protocol/silence.h"
 #include "support/known_bug.h"
 
-namespace relaymesh::testing {
+namespace relaymesh::testing::many_peers_test {
 namespace {
 
 using protocol::Intake;
@@ -247,4 +247,4 @@ TEST_F(ManyPeers, AnIdleSessionLearnsOfABrokenCutInTime) {
 }
 
 }  // namespace
-}  // namespace relaymesh::testing
+}  // namespace relaymesh::testing::many_peers_test

@@ -6,7 +6,7 @@
 
 #include "protocol/member_mesh.h"
 
-namespace relaymesh::testing {
+namespace relaymesh::testing::members_test {
 namespace {
 
 using protocol::SessionState;
@@ -219,4 +219,4 @@ TEST_F(Members, APeerThatNoOneServesFindsTheBankDown) {
 }
 
 }  // namespace
-}  // namespace relaymesh::testing
+}  // namespace relaymesh::testing::members_test

@@ -4,7 +4,7 @@
 
 #include "protocol/drawn_network.h"
 
-namespace relaymesh::testing {
+namespace relaymesh::testing::mixed_faults_test {
 namespace {
 
 using adversary::Misbehaviour;
@@ -97,4 +97,4 @@ TEST(MixedFaults, ASessionKeepsOneStateThoughALinkThatItNeedsIsVeryNarrow) {
 }
 
 }  // namespace
-}  // namespace relaymesh::testing
+}  // namespace relaymesh::testing::mixed_faults_test

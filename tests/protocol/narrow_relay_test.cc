@@ -5,7 +5,7 @@
 #include "planner/refine.h"
 #include "support/stream_mesh.h"
 
-namespace relaymesh::testing {
+namespace relaymesh::testing::narrow_relay_test {
 namespace {
 
 constexpr NodeId kSender{0};
@@ -76,4 +76,4 @@ TEST(NarrowRelayWithNoWayRound, CannotSlowTheSessionWhichReportsItsSurplusShort)
 }
 
 }  // namespace
-}  // namespace relaymesh::testing
+}  // namespace relaymesh::testing::narrow_relay_test

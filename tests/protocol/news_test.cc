@@ -4,7 +4,7 @@
 
 #include "protocol/hand_mesh.h"
 
-namespace relaymesh::testing {
+namespace relaymesh::testing::news_test {
 namespace {
 
 using protocol::News;
@@ -244,4 +244,4 @@ TEST_F(LinkState, ARelayMayOriginateNothingButALittleNews) {
 }
 
 }  // namespace
-}  // namespace relaymesh::testing
+}  // namespace relaymesh::testing::news_test

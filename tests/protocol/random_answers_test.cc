@@ -9,7 +9,7 @@
 #include "protocol/drawn_network.h"
 #include "support/known_bug.h"
 
-namespace relaymesh::testing {
+namespace relaymesh::testing::random_answers_test {
 namespace {
 
 using adversary::Misbehaviour;
@@ -269,4 +269,4 @@ TEST(RareAnswers, AreNoRefusalWhenThePeerDiesBesideADropperAfterALag) {
 }
 
 }  // namespace
-}  // namespace relaymesh::testing
+}  // namespace relaymesh::testing::random_answers_test

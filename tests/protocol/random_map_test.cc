@@ -7,7 +7,7 @@
 #include "node/report_names.h"
 #include "protocol/drawn_network.h"
 
-namespace relaymesh::testing {
+namespace relaymesh::testing::random_map_test {
 namespace {
 
 using network::FailureUnit;
@@ -267,4 +267,4 @@ TEST(RareMap, RelaysThatPassSomeTestsPutOffNeitherAnswer) {
 INSTANTIATE_TEST_SUITE_P(, RandomMap, ::testing::Range<uint64_t>(0, 8));
 
 }  // namespace
-}  // namespace relaymesh::testing
+}  // namespace relaymesh::testing::random_map_test

@@ -4,7 +4,7 @@
 
 #include "protocol/hand_mesh.h"
 
-namespace relaymesh::testing {
+namespace relaymesh::testing::replay_test {
 namespace {
 
 using ::testing::IsEmpty;
@@ -190,4 +190,4 @@ TEST(ReplayGuard, AdmitsEachStampOnceInAnyOrderAndAcrossRestarts) {
 }
 
 }  // namespace
-}  // namespace relaymesh::testing
+}  // namespace relaymesh::testing::replay_test

@@ -3,7 +3,7 @@
 #include "protocol/hop/link_queues.h"
 #include "support/virtual_process.h"
 
-namespace relaymesh::protocol {
+namespace relaymesh::protocol::shedding_test {
 namespace {
 
 constexpr NodeId kNeighbour{1};
@@ -117,4 +117,4 @@ TEST_F(Fairness, ASessionOwesNothingForFramesThatWereShed) {
 }
 
 }  // namespace
-}  // namespace relaymesh::protocol
+}  // namespace relaymesh::protocol::shedding_test

@@ -6,7 +6,7 @@
 #include "support/known_bug.h"
 #include "support/stream_mesh.h"
 
-namespace relaymesh::testing {
+namespace relaymesh::testing::slowest_route_test {
 namespace {
 
 constexpr NodeId kSender{0};
@@ -214,4 +214,4 @@ TEST(LongLink, WhatItReleasesAfterARepairIsHeldAtTheReceiver) {
 }
 
 }  // namespace
-}  // namespace relaymesh::testing
+}  // namespace relaymesh::testing::slowest_route_test

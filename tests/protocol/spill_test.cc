@@ -6,7 +6,7 @@
 #include "protocol/sending/spill_allowance.h"
 #include "support/stream_mesh.h"
 
-namespace relaymesh::testing {
+namespace relaymesh::testing::spill_test {
 namespace {
 
 constexpr NodeId kSender{0};
@@ -127,4 +127,4 @@ TEST(Spilling, SurvivesABadRelayOnItsOwnStripes) {
 }
 
 }  // namespace
-}  // namespace relaymesh::testing
+}  // namespace relaymesh::testing::spill_test

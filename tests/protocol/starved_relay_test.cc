@@ -4,7 +4,7 @@
 
 #include "protocol/drawn_network.h"
 
-namespace relaymesh::testing {
+namespace relaymesh::testing::starved_relay_test {
 namespace {
 
 using protocol::Intake;
@@ -195,4 +195,4 @@ TEST(StarvedRelay, OnesThatThenStopAreRefusedInTime) {
 }
 
 }  // namespace
-}  // namespace relaymesh::testing
+}  // namespace relaymesh::testing::starved_relay_test

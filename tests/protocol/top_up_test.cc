@@ -4,7 +4,7 @@
 #include "protocol/hand_mesh.h"
 #include "protocol/sending/top_up_guard.h"
 
-namespace relaymesh::testing {
+namespace relaymesh::testing::top_up_test {
 namespace {
 
 using ::testing::ElementsAre;
@@ -230,4 +230,4 @@ TEST(TopUpGuard, OverlooksOnlyThePromisesThatAFailureExplains) {
 }
 
 }  // namespace
-}  // namespace relaymesh::testing
+}  // namespace relaymesh::testing::top_up_test

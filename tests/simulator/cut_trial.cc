@@ -8,7 +8,7 @@ using protocol::Intake;
 constexpr Duration kBatchGap = 100ms;
 constexpr size_t kBatchBytes = 3000;
 constexpr Duration kLongestToNotice = 3s;
-constexpr Duration kLongestStall = 10s;
+constexpr Duration kLongestTrialStall = 10s;
 constexpr Duration kLongestToAccept = 2s;
 
 enum class Outage : uint8_t { kPause, kCut, kKill, kPowerLoss };
@@ -42,8 +42,8 @@ class CutTrial {
       const bool is_stall = random.below(2) == 0;
       // A gateway times the silence by its own clock.
       const double drift = fleet_.settings().clock_drift;
-      const Duration soonest = from_seconds(to_seconds(kLongestStall) / (1 + drift));
-      const Duration latest = from_seconds(to_seconds(kLongestStall) / (1 - drift)) + kLongestToNotice;
+      const Duration soonest = from_seconds(to_seconds(kLongestTrialStall) / (1 + drift));
+      const Duration latest = from_seconds(to_seconds(kLongestTrialStall) / (1 - drift)) + kLongestToNotice;
       const Duration silence = is_stall ? Duration(random.below(soonest.count())) : soonest;
       keep(broken + silence - log_.now(), Intake::kChecking);
       if (!is_stall) await(latest - soonest, Intake::kRefusing, Intake::kRefusing);

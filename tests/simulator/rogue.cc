@@ -6,7 +6,7 @@ namespace {
 using adversary::Misbehaviour;
 
 constexpr uint64_t kTrueBatches = 3;
-constexpr size_t kBatchBytes = 40'000;
+constexpr size_t kRogueBatchBytes = 40'000;
 /// What an honest bank's own session to this one may cost on all links: those batches, then handshakes and probes.
 constexpr double kLedgerBytes = 2e6;
 constexpr double kLedgerBytesPerSecond = 50e3;
@@ -31,7 +31,7 @@ void Rogue::submit(custody::Custody& custody, NodeId to, uint64_t number) {
   auto upload = custody.begin_upload(to, {fmt::format("true-{}", number)});
   if (!upload) return;
   std::unique_ptr<custody::Upload>& kept = uploads_.emplace_back(std::move(*upload));
-  kept->write(Buffer::copy_of(Bytes(kBatchBytes, number)),
+  kept->write(Buffer::copy_of(Bytes(kRogueBatchBytes, number)),
               [this, &custody, &kept](const custody::Outcome<void>& written) {
                 if (written) process_.post([&] { custody.submit(std::move(kept), 0s, [](const auto&) {}); });
               });

@@ -6,10 +6,10 @@
 namespace relaymesh::adversary {
 namespace {
 
-class Wrapper final : public BadBank {
+class BankWrapper final : public BadBank {
  public:
-  Wrapper(Runtime& runtime, wire::Links& links, Underlay& underlay, protocol::EndpointOwner& honest,
-          protocol::Keyring keyring)
+  BankWrapper(Runtime& runtime, wire::Links& links, Underlay& underlay, protocol::EndpointOwner& honest,
+              protocol::Keyring keyring)
       : attacker_(runtime, links, underlay, std::move(keyring)), honest_(honest) {
     // It does not hear of links, and one that is down drops what it is given.
     for (const NodeId relay : attacker_.keyring.network().neighbours(attacker_.keyring.self())) {
@@ -55,8 +55,8 @@ class Wrapper final : public BadBank {
 std::unique_ptr<BadBank> BadBank::create(Runtime& runtime, wire::Links& links, Underlay& underlay,
                                          protocol::EndpointOwner& honest, network::MapPtr map,
                                          network::Credentials credentials) {
-  return std::make_unique<Wrapper>(runtime, links, underlay, honest,
-                                   protocol::Keyring(std::move(map), std::move(credentials)));
+  return std::make_unique<BankWrapper>(runtime, links, underlay, honest,
+                                       protocol::Keyring(std::move(map), std::move(credentials)));
 }
 
 }  // namespace relaymesh::adversary

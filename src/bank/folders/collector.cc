@@ -10,13 +10,13 @@ namespace fs = std::filesystem;
 namespace icl = boost::icl;
 
 /// A group shares its syncs, and none of it is shown until all of it has come.
-constexpr size_t kFilesInGroup = 1000;
-constexpr uint64_t kBytesInGroup = 64 * 1024 * 1024;
+constexpr size_t kFilesCollectedAtOnce = 1000;
+constexpr uint64_t kBytesCollectedAtOnce = 64 * 1024 * 1024;
 
 /// The bank's other programs, and the cursor, need some of the disk too.
 uint64_t room_for_group(const fs::path& folder) {
   std::error_code unknown;
-  return std::min<uint64_t>(kBytesInGroup, fs::space(folder, unknown).available / 2);
+  return std::min<uint64_t>(kBytesCollectedAtOnce, fs::space(folder, unknown).available / 2);
 }
 
 std::span<const NumberedFile> files_of(uint64_t seq, const std::vector<NumberedFile>& files) {
@@ -56,7 +56,7 @@ Collector::Collector(Client& client, PeerChannel peer, Inbox inbox, Collected wh
 Result<std::vector<fs::path>> Collector::collect(Duration wait, const Progress& progress) {
   std::vector<fs::path> shown;
   bool has_reported = false;
-  for (size_t most_files = kFilesInGroup;; wait = 0s) {
+  for (size_t most_files = kFilesCollectedAtOnce;; wait = 0s) {
     RM_TRY(prepare(shown));
     if (!shown.empty()) return shown;
 

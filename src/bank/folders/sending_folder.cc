@@ -16,7 +16,7 @@ namespace {
 namespace fs = std::filesystem;
 namespace json = boost::json;
 
-constexpr size_t kFilesInGroup = 512;
+constexpr size_t kFilesTakenAtOnce = 512;
 /// Between the number and the name of a taken file's checksum.
 constexpr char kChecksum = '#';
 /// The same in an empty note, which says that the file was about to go to `failed`.
@@ -95,8 +95,8 @@ Status SendingFolder::take_files_by(const ReadClock& clock) {
   if (const std::lock_guard lock(mutex_); identity_of_folder(folder("sending")) != identity_) RM_TRY(list_sending());
   RM_ASSIGN(const auto names, outbox_.ready(clock));
   Status taken;
-  for (size_t first = 0; taken && first < names.size(); first += kFilesInGroup) {
-    taken = take_group(std::span(names).subspan(first, std::min(kFilesInGroup, names.size() - first)));
+  for (size_t first = 0; taken && first < names.size(); first += kFilesTakenAtOnce) {
+    taken = take_group(std::span(names).subspan(first, std::min(kFilesTakenAtOnce, names.size() - first)));
   }
   notices_.post(Notices::Stage::kOutbox, outbox_.waiting());
   return taken;

@@ -10,7 +10,7 @@ namespace {
 
 namespace json = boost::json;
 
-constexpr int64_t kVersion = 1;
+constexpr int64_t kBundleVersion = 1;
 constexpr std::string_view kSealPurpose = "relaymesh bundle page 1";
 constexpr std::string_view kSealStart = R"({"seal":)";
 constexpr size_t kMostRevocationsTold = 3;
@@ -78,7 +78,8 @@ class Verifier {
   Status read_header() {
     json::object fields = next_line() ? object_in(line_) : json::object();
     if (!fields.contains("relaymesh_bundle")) return fail("this is not a file of `relaymesh bundle export`");
-    if (fields["relaymesh_bundle"] != kVersion) return fail("the bundle is of a later version: use a newer relaymesh");
+    if (fields["relaymesh_bundle"] != kBundleVersion)
+      return fail("the bundle is of a later version: use a newer relaymesh");
     report_.header = {
         text_in(fields, "bank"),
         text_in(fields, "peer"),
@@ -197,7 +198,7 @@ class Verifier {
 }  // namespace
 
 std::string BundleHeader::line() const {
-  json::object fields{{"relaymesh_bundle", kVersion},
+  json::object fields{{"relaymesh_bundle", kBundleVersion},
                       {"bank", bank},
                       {"peer", peer},
                       {"id", scope.id},

@@ -6,9 +6,9 @@
 namespace relaymesh::custody {
 namespace {
 
-constexpr size_t kMostOpenQuestions = 12;
+constexpr size_t kMostOpenFetches = 12;
 /// Later answers wait in memory for an earlier one, which the receiver could withhold.
-constexpr uint64_t kMostWaitingBytes = 4 * kMostOpenQuestions * kFetchBytes;
+constexpr uint64_t kMostWaitingBytes = 4 * kMostOpenFetches * kFetchBytes;
 /// Questions bring less than this in a moment.
 constexpr uint64_t kLeastRecallBytes = 1024 * 1024;
 // More than a stream brings between two recalls.
@@ -81,7 +81,7 @@ void Fetcher::take(uint64_t seq, const std::optional<crypto::Digest>& sha256, st
 void Fetcher::advance() {
   store_answers();
   if (asked_all_ || context_.failed() || context_.store->crowded() || !make_headroom(context_)) return;
-  while (open_questions_ < kMostOpenQuestions && waiting_bytes_ < kMostWaitingBytes && ask_next()) continue;
+  while (open_questions_ < kMostOpenFetches && waiting_bytes_ < kMostWaitingBytes && ask_next()) continue;
 }
 
 EntryPtr Fetcher::lacking(uint64_t seq) const {

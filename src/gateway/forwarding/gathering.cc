@@ -12,7 +12,7 @@ namespace relaymesh::gateway {
 namespace {
 
 constexpr size_t kMostBodyBytes = 4 * 1024 * 1024;
-constexpr Duration kRetryInterval = 100ms;
+constexpr Duration kGatheringRetryInterval = 100ms;
 /// Each round of a poll waits this much longer than it asked the members to, for one that may have failed.
 constexpr Duration kRoundGrace = 300ms;
 /// Once one member has had news during a long poll, the others have this long to add theirs.
@@ -129,7 +129,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
 
   void take(const io::HttpResponse& answer) {
     if (finished_) return;
-    if (was_lone_) return is_no_owner(answer) ? after(kRetryInterval, &Gathering::ask_again) : finish(answer);
+    if (was_lone_) return is_no_owner(answer) ? after(kGatheringRetryInterval, &Gathering::ask_again) : finish(answer);
     --unanswered_;
     // A fork is one member's, and the others may still have news.
     if (answer.status / 100 == 4 && answer.status != 409) return finish(answer);
@@ -198,12 +198,12 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     const bool is_sure = has_every_sender() && covers_every_bank() && members_->knows_all_sessions();
     if (is_sure && is_unknown_channel()) return finish(io::HttpResponse::error(404, "unknown_channel", kNoSuchInbox));
     if (now < poll_ends || (is_sure && !is_last_round_))
-      return after(is_sure || is_first_round() ? kPollGrace : kRetryInterval, &Gathering::ask_all);
+      return after(is_sure || is_first_round() ? kPollGrace : kGatheringRetryInterval, &Gathering::ask_all);
     if (is_sure) return finish_with_sum();
     if (now < members_->patient_until() && (!refusal_ || refusal_->status == 503))
-      return after(kRetryInterval, &Gathering::ask_all);
+      return after(kGatheringRetryInterval, &Gathering::ask_all);
     if (refusal_) return finish(*refusal_);
-    now < deadline_ ? after(kRetryInterval, &Gathering::ask_all) : finish(no_owner());
+    now < deadline_ ? after(kGatheringRetryInterval, &Gathering::ask_all) : finish(no_owner());
   }
 
   void conclude() {
@@ -213,7 +213,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     const auto* sessions = sum<SessionsReport>();
     const bool is_whole =
         sessions != nullptr ? unreported_peers(*sessions).empty() : poll_ends_ || !sum_ || covers_every_bank();
-    if (!is_whole && runtime_.now() < deadline_) return after(kRetryInterval, &Gathering::ask_all);
+    if (!is_whole && runtime_.now() < deadline_) return after(kGatheringRetryInterval, &Gathering::ask_all);
     finish_with_sum();
   }
 

@@ -6,7 +6,7 @@
 namespace relaymesh::group {
 namespace {
 
-constexpr Duration kRetryInterval = 1s;
+constexpr Duration kRepairRetryInterval = 1s;
 constexpr size_t kMostFlawsAtOnce = 16;
 static_assert(kMostFlawsAtOnce * store::kChunkBytes < kMaxMessageBytes);
 
@@ -64,7 +64,7 @@ void Repair::ask() {
   }
   if (asked_->flaws.empty() || !donors_.contains(*unasked_.begin())) return turn_to_next_donor();
   context_.send(*unasked_.begin(), *asked_);
-  retry_timer_.set_after(kRetryInterval);
+  retry_timer_.set_after(kRepairRetryInterval);
 }
 
 void Repair::turn_to_next_donor() {

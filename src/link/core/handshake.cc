@@ -11,7 +11,14 @@ constexpr size_t kSignatureBytes = std::tuple_size_v<crypto::Signature>;
 constexpr uint64_t kLeastBytes = 16 * 1024;
 constexpr uint64_t kMostBytes = 192 << 20;
 
-enum class Field : uint8_t { kSuccession = 1, kLink = 2, kSeenAt = 3, kBehindNat = 4, kTerse = 5, kPadding = 127 };
+enum class HandshakeField : uint8_t {
+  kSuccession = 1,
+  kLink = 2,
+  kSeenAt = 3,
+  kBehindNat = 4,
+  kTerse = 5,
+  kPadding = 127
+};
 
 crypto::ShortMac mac_of(ByteView bytes, const crypto::Key& pair_secret) {
   return crypto::short_mac(crypto::derive_key(pair_secret, "relaymesh link handshake 1"), bytes);
@@ -36,14 +43,14 @@ Datagrams Handshake::encode(const crypto::Key& pair_secret) const {
   Writer out;
   out.raw(transcript());
   if (is_signed()) out.raw(signature);
-  if (succession) write_extension(out, Field::kSuccession, [&](Writer& value) { value.raw(*succession); });
-  if (link) write_extension(out, Field::kLink, [&](Writer& value) { value.fixed(*link); });
-  if (seen_at) write_extension(out, Field::kSeenAt, [&](Writer& value) { value.raw(*seen_at); });
-  if (is_behind_nat) write_extension(out, Field::kBehindNat, [](Writer&) {});
-  if (is_terse) write_extension(out, Field::kTerse, [](Writer&) {});
+  if (succession) write_extension(out, HandshakeField::kSuccession, [&](Writer& value) { value.raw(*succession); });
+  if (link) write_extension(out, HandshakeField::kLink, [&](Writer& value) { value.fixed(*link); });
+  if (seen_at) write_extension(out, HandshakeField::kSeenAt, [&](Writer& value) { value.raw(*seen_at); });
+  if (is_behind_nat) write_extension(out, HandshakeField::kBehindNat, [](Writer&) {});
+  if (is_terse) write_extension(out, HandshakeField::kTerse, [](Writer&) {});
   if (const size_t size = out.view().size() + 2 + kMacBytes; greets() && size < kLeastDatagramBytes + 2) {
     const Bytes padding(kLeastDatagramBytes - std::min(size, kLeastDatagramBytes));
-    write_extension(out, Field::kPadding, [&](Writer& value) { value.raw(padding); });
+    write_extension(out, HandshakeField::kPadding, [&](Writer& value) { value.raw(padding); });
   }
   const crypto::ShortMac mac = mac_of(out.view(), pair_secret);
   return Datagrams::one(Buffer::copy_of(out.raw(mac).view()));
@@ -72,11 +79,11 @@ std::optional<Handshake> Handshake::decode(ByteView datagram) {
   }
   if (said.is_signed()) said.signature = in.array<kSignatureBytes>();
   read_extensions(in, [&](uint64_t tag, Reader& value) {
-    if (tag == static_cast<uint64_t>(Field::kSuccession)) said.succession = value.array<kSignatureBytes>();
-    if (tag == static_cast<uint64_t>(Field::kLink)) said.link = value.fixed<uint64_t>();
-    if (tag == static_cast<uint64_t>(Field::kSeenAt)) said.seen_at = value.array<kMacBytes>();
-    if (tag == static_cast<uint64_t>(Field::kBehindNat)) said.is_behind_nat = true;
-    if (tag == static_cast<uint64_t>(Field::kTerse)) said.is_terse = true;
+    if (tag == static_cast<uint64_t>(HandshakeField::kSuccession)) said.succession = value.array<kSignatureBytes>();
+    if (tag == static_cast<uint64_t>(HandshakeField::kLink)) said.link = value.fixed<uint64_t>();
+    if (tag == static_cast<uint64_t>(HandshakeField::kSeenAt)) said.seen_at = value.array<kMacBytes>();
+    if (tag == static_cast<uint64_t>(HandshakeField::kBehindNat)) said.is_behind_nat = true;
+    if (tag == static_cast<uint64_t>(HandshakeField::kTerse)) said.is_terse = true;
   });
   if (!in.finished()) return std::nullopt;
   return said;

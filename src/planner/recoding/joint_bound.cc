@@ -12,10 +12,10 @@ namespace {
 constexpr size_t kMostColumns = 8'000;
 /// In the steps of `CutLp::work`. A few seconds' worth.
 constexpr double kWork = 2e9;
-constexpr size_t kMostCutsAtOnce = 30;
+constexpr size_t kMostJointCutsAtOnce = 30;
 constexpr double kThinness = 1e-5;
 /// Capacity lent to every link while cuts are sought, so that among thin cuts those with few links are found.
-constexpr double kCreep = 0.001;
+constexpr double kJointCreep = 0.001;
 constexpr int kRoundsBetweenRowDrops = 4;
 
 /// One session's columns.
@@ -87,11 +87,11 @@ class JointLp {
     const double* first = lp_.primalColumnSolution() + block.first_column;
     const std::span<const double> shares(first, block.graph.arcs().size());
     std::set<std::vector<uint32_t>> seen;
-    for (const double creep : {kCreep, 0.0}) {
+    for (const double creep : {kJointCreep, 0.0}) {
       std::vector<double> point(shares.size());
       std::ranges::transform(shares, point.begin(), [&](double share) { return std::max(share, 0.0) + creep; });
       CutFinder finder(block.graph, searchable_z(block.graph, block.terrain.z()));
-      for (const Cut& cut : finder.thin_cuts(point, 1 - kThinness, kMostCutsAtOnce)) {
+      for (const Cut& cut : finder.thin_cuts(point, 1 - kThinness, kMostJointCutsAtOnce)) {
         seen.insert(crossing_arcs(block.graph, cut));
       }
       work_ += static_cast<double>(finder.work());
@@ -106,7 +106,8 @@ class JointLp {
   void drop_slack_cuts() {
     std::vector<int> slack;
     for (int row = limit_rows_; row < lp_.numberRows(); ++row) {
-      if (lp_.getRowStatus(row) == ClpSimplex::basic && lp_.primalRowSolution()[row] > 1 + kCreep) slack.push_back(row);
+      if (lp_.getRowStatus(row) == ClpSimplex::basic && lp_.primalRowSolution()[row] > 1 + kJointCreep)
+        slack.push_back(row);
     }
     lp_.deleteRows(static_cast<int>(slack.size()), slack.data());
   }

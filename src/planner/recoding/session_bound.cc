@@ -22,14 +22,14 @@ constexpr size_t kNewSetsAtOnce = 4;
 constexpr int kRoundsBetweenScans = 5;
 constexpr int kRoundsBetweenNewSets = 100;
 constexpr int kRoundsBetweenBounds = 300;
-constexpr int kMostRounds = 3'000;
+constexpr int kMostBoundRounds = 3'000;
 constexpr int64_t kSteps = 3'000'000'000;
 constexpr double kNearEnough = 0.997;
 /// Flows are about 1, and a link's part of the cost about the inverse of this.
 constexpr float kFlowsPerPrice = 15;
 /// A link is left out of the rounds while it would earn less than this share of its price.
 constexpr float kNearlyWorthIt = 0.9F;
-constexpr float kLeastShare = 0.02F;
+constexpr float kLeastBoundShare = 0.02F;
 constexpr double kThin = 0.9;
 
 /// A number for each of four failure sets.
@@ -55,7 +55,7 @@ class PriceSplit {
     add_thin_sets(plan, 2 - kThin, kMostSets / 2);
     if (sets_.empty()) add_set({});
     double best = 0;
-    for (int round = 1; round <= kMostRounds && best < kNearEnough && !budget_.spent(); ++round) {
+    for (int round = 1; round <= kMostBoundRounds && best < kNearEnough && !budget_.spent(); ++round) {
       if (round % kRoundsBetweenScans == 1) choose_active();
       move_flows();
       move_potentials();
@@ -115,7 +115,7 @@ class PriceSplit {
   [[nodiscard]] Shares largest_flows() const {
     Shares shares;
     for (const Edge* edge : active_) {
-      if (edge->largest < kLeastShare) continue;
+      if (edge->largest < kLeastBoundShare) continue;
       shares.links.push_back(edge->link);
       shares.amounts.push_back(edge->largest);
     }

@@ -12,10 +12,10 @@ constexpr double kBytesAhead = 256 << 10;
 /// The most that a link gains by answering late, and that every trace gains when the whole mesh does.
 constexpr Duration kMostPatience = 300ms;
 constexpr Duration kCongestedPatience = 3s;
-constexpr size_t kMostOutstanding = 64;
+constexpr size_t kMostOpenTraces = 64;
 constexpr size_t kMostForEachSession = 2;
 /// A silent relay holds every trace that meets it until its timeout, and must not keep losses from being audited.
-constexpr size_t kMostIfUrgent = 4 * kMostOutstanding;
+constexpr size_t kMostIfUrgent = 4 * kMostOpenTraces;
 
 wire::Route route_of(const wire::Plan& plan, std::span<const uint16_t> path) {
   wire::Route route{plan.vertices.front()};
@@ -92,7 +92,7 @@ Auditor::Listener Auditor::counted(Listener listener) {
 bool Auditor::audit(NodeId peer, const LivePlan& plan, uint64_t generation, bool is_urgent, const Listener& listener,
                     uint64_t sound_inputs) {
   const auto sent = plan.sent_at(generation, exchange_.context.now());
-  if (!sent || outstanding_ >= (health_.is_swamped() ? 1 : is_urgent ? kMostIfUrgent : kMostOutstanding)) return false;
+  if (!sent || outstanding_ >= (health_.is_swamped() ? 1 : is_urgent ? kMostIfUrgent : kMostOpenTraces)) return false;
   for (std::vector<uint16_t>& path : covering_paths(plan.layout.plan, sound_inputs))
     trace_path({.peer = peer, .listener = counted(listener), .sent = *sent}, plan, generation, std::move(path));
   return true;
@@ -100,7 +100,7 @@ bool Auditor::audit(NodeId peer, const LivePlan& plan, uint64_t generation, bool
 
 bool Auditor::trace_routes(NodeId peer, std::span<const wire::Route> routes, bool is_urgent, const Listener& listener) {
   // Batches wait for these, and at a hub they may wait in every session at once.
-  const size_t most = kMostOutstanding + (is_urgent ? kMostForEachSession * sessions_ : 0);
+  const size_t most = kMostOpenTraces + (is_urgent ? kMostForEachSession * sessions_ : 0);
   if (outstanding_ >= most || (health_.is_congested() && !is_urgent)) return false;
   for (const wire::Route& route : routes) knock(peer, route, counted(listener));
   return true;

@@ -12,7 +12,7 @@ constexpr size_t kMostOutstanding = 48;
 constexpr size_t kMostIfCongested = 8;
 constexpr Duration kRound = 200ms;
 /// The gap between a link's tests grows with the age of its failure.
-constexpr Duration kLeastGap = 400ms;
+constexpr Duration kLeastTestGap = 400ms;
 constexpr Duration kLongestGap = 8s;
 constexpr int kAgePerGap = 12;
 /// A late answer would have withdrawn a silence by then.
@@ -50,7 +50,7 @@ void Tester::schedule(LinkEnds link, const Test& test) {
 void Tester::schedule_retest(LinkEnds link, NodeId peer) {
   const Instant now = context_.now();
   const Duration age = now - health_.find(link)->failing_since();
-  schedule(link, {peer, now + std::clamp(age / kAgePerGap, kLeastGap, kLongestGap), now});
+  schedule(link, {peer, now + std::clamp(age / kAgePerGap, kLeastTestGap, kLongestGap), now});
 }
 
 void Tester::on_failure(LinkEnds link, NodeId peer) {
@@ -78,7 +78,7 @@ void Tester::try_other_links(NodeId end, LinkEnds link, NodeId peer) {
   if (is_closed(end) ? health_.failing_neighbours(end) > 2 * health_.most_bad()
                      : is_closed(end == link.to ? link.from : link.to))
     return;
-  BackOff& turn = explored_.try_emplace(end, kRound / 2, kLeastGap).first->second;
+  BackOff& turn = explored_.try_emplace(end, kRound / 2, kLeastTestGap).first->second;
   if (!context_.network().is_relay(end) || turn.is_on(context_.now())) return;
   turn.start(context_.now());
   explore(end, link, peer, health_.most_bad() + 1);
@@ -135,7 +135,7 @@ void Tester::begin_round() {
     const LinkRecord* record = health_.find(link);
     if (record == nullptr || !(is_whole || record->is_reported() || record->unacknowledged_tests() > 0)) continue;
     if (!may_be_unreachable(link)) entered.insert(link.to);
-    const bool is_fresh = record->fails_tests() && context_.now() < record->failed() + 2 * kLeastGap;
+    const bool is_fresh = record->fails_tests() && context_.now() < record->failed() + 2 * kLeastTestGap;
     if (is_fresh) reached.insert(link.from);
     links.emplace_back(!is_fresh, is_fresh ? Instant() : last_turns_[link], record->failing_since(), link);
   }

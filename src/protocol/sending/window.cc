@@ -7,7 +7,7 @@ namespace {
 constexpr Duration kOverdraftSlot = 200ms;
 constexpr size_t kLeastOverdraftBytes = 4 << 10;
 /// Timers run late, and this much of that is made up.
-constexpr Duration kCatchUp = 10ms;
+constexpr Duration kWindowCatchUp = 10ms;
 /// While the slowest route sets the pace the others seem prompt, so only an overdraft can test them again. The slowest
 /// has this long to work off the last one.
 constexpr Duration kLateFor = 800ms;
@@ -77,7 +77,7 @@ void Window::on_sent(wire::PlanId plan, const wire::GenerationHeader& generation
   ledger.unlanded.push_back({++serials_, generation.number, weight_of(bytes), now + delay});
   ledger.bytes += weight_of(bytes);
   const double slots = static_cast<double>(bytes) / static_cast<double>(slot_bytes(terms_.floor_mbps));
-  next_overdraft_ = std::clamp(next_overdraft_, now - kCatchUp, now) +
+  next_overdraft_ = std::clamp(next_overdraft_, now - kWindowCatchUp, now) +
                     from_seconds(std::min(slots, 1.0) * to_seconds(kOverdraftSlot));
   settle_loan();
 }

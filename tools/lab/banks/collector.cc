@@ -6,7 +6,7 @@ namespace {
 constexpr int kWaitSeconds = 30;
 /// A request this far ahead of its batch saves a wake-up, and still leaves a quiet session with no connection.
 constexpr Duration kAskAhead = 2s;
-constexpr Duration kRetryAfter = 100ms;
+constexpr Duration kPollRetryAfter = 100ms;
 /// Each collection costs the gateway a sync, and the mesh a message to the sender.
 constexpr Duration kCollectWithin = 2s;
 
@@ -107,7 +107,7 @@ void Collector::on_answer(const Result<io::HttpResponse>& answer) {
   parts_.reset();
   if (status != 200 && status != 410) {
     if (at_end_of_trace() && on_finished_) return std::exchange(on_finished_, {})();
-    return read_timer_.set_after(kRetryAfter);
+    return read_timer_.set_after(kPollRetryAfter);
   }
   if (status == 410) {
     chain_.clear();
