@@ -17,6 +17,7 @@ option(RELAYMESH_SANITIZE "Build with ASan and UBSan" OFF)
 
 include(cmake/toolchain.cmake)
 include(cmake/dependencies.cmake)
+include(cmake/units.cmake)
 include(cmake/layers.cmake)
 
 add_layers()

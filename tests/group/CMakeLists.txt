@@ -4,6 +4,7 @@ target_link_libraries(virtual_group PUBLIC test_support)
 file(GLOB tests CONFIGURE_DEPENDS *_test.cc)
 add_executable(group_test ${tests} ../custody/fake_channel.cc ../custody/two_banks.cc)
 target_link_libraries(group_test PRIVATE virtual_group GTest::gmock GTest::gtest_main)
+compile_in_units(group_test 5)
 add_test_program(group)
 
 add_library(group_simulator_objects OBJECT main.cc storm.cc)

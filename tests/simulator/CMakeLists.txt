@@ -2,6 +2,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cc load/*.cc)
 list(FILTER sources EXCLUDE REGEX "_test\\.cc$")
 add_library(simulator_objects OBJECT ${sources})
 target_link_libraries(simulator_objects PUBLIC test_support)
+compile_in_units(simulator_objects 8)
 
 add_executable(simulator)
 target_link_libraries(simulator PRIVATE simulator_objects)
