@@ -3,7 +3,7 @@ add_test(NAME history_judge COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOUR
 
 function(add_history_test name program)
   add_test(NAME ${name} COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/check.py lab ${ARGN})
-  set_tests_properties(${name} PROPERTIES ENVIRONMENT RELAYMESH=${program} PROCESSORS 2 TIMEOUT 900)
+  set_tests_properties(${name} PROPERTIES ENVIRONMENT RELAYMESH=${program} PROCESSORS 2 TIMEOUT 900 SKIP_RETURN_CODE 77)
 endfunction()
 
 # A machine that runs the tests may be slow, so here a failover only has to happen.
@@ -32,6 +32,9 @@ set_property(TEST history_failovers APPEND PROPERTY ENVIRONMENT TMPDIR=/dev/shm)
 
 add_history_test(history_channels $<TARGET_FILE:relaymesh> --channels pay --seconds 0 --resume-seconds 60)
 add_history_test(history_group_channels $<TARGET_FILE:relaymesh> ${group} --channels pay --only kill wipe rollback)
+add_history_test(history_upgrade $<TARGET_FILE:relaymesh> --upgrade --channels pay --seconds 0 --resume-seconds 60)
+add_history_test(history_group_upgrade $<TARGET_FILE:relaymesh> ${group} --upgrade --channels pay --seed 2
+                 --only kill pause wipe rollback remove)
 
 # The lab's program runs the nodes, and `relaymesh` takes it from its own folder.
 include(../planted_bugs.cmake)

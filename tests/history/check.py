@@ -29,6 +29,7 @@ from gateways import Gateways, Process  # noqa: E402
 from judge import histories_in, judge  # noqa: E402
 from mixed_faults import MixedFaults  # noqa: E402
 from record import Bank, Record, Recorder, Routes, Session  # noqa: E402
+from releases import MixedLab, released_program  # noqa: E402
 from site_faults import SiteFaults  # noqa: E402
 from takeover_faults import TakeoverFaults  # noqa: E402
 from timing import Progress, calm_waits, p99, pauses, resumptions, spared_waits  # noqa: E402
@@ -147,6 +148,7 @@ def faults_for(options: argparse.Namespace) -> type[Faults]:
 
 
 def in_lab(options: argparse.Namespace) -> bool:
+    earlier = released_program() if options.upgrade else None
     folder = Path(tempfile.mkdtemp(prefix=f"relaymesh-history-{options.seed}-"))
     print(f"The record and the nodes' logs are in {folder}, which stays unless the run passes.", flush=True)
     lab, path = Lab(folder / "run"), folder / "record.jsonl"
@@ -161,7 +163,11 @@ def in_lab(options: argparse.Namespace) -> bool:
     if options.takeovers:
         os.environ |= {"LD_PRELOAD": str(Path(PROGRAM).resolve().parent / "libslow_disk.so"),
                        "SLOW_DISKS": str(folder), "ASAN_OPTIONS": "verify_asan_link_order=0"}
-    relaymesh("lab", "up", network, "--dir", lab.dir, *settings)
+    if earlier:
+        lab = MixedLab(lab.dir)
+        lab.up(earlier, network, *settings)
+    else:
+        relaymesh("lab", "up", network, "--dir", lab.dir, *settings)
     try:
         record_in_lab(lab, network, path, options)
     except AssertionError as error:
@@ -214,6 +220,7 @@ def main() -> int:
                      help="under a light load, measure what a member's failure costs other sessions and the links")
     lab.add_argument("--channels", nargs="+", metavar="NAME", help="give every session these too, each with clients")
     lab.add_argument("--founding", action="store_true", help="turn each lone gateway into a group, under load")
+    lab.add_argument("--upgrade", action="store_true", help="start on the last release, and upgrade each node in turn")
     lab.add_argument("--only", nargs="+", metavar="KIND", help="deal only these faults to the members")
     lab.add_argument("--expect", metavar="CHECK", help="pass only if this check fails, as it must for a planted bug")
     clients = commands.add_parser("clients", help="run clients on a test mesh with empty stores; you apply the faults")
@@ -237,6 +244,8 @@ def main() -> int:
             parser.error("--only and --bystanders need --members")
         if options.founding and options.members:
             parser.error("--founding starts from lone gateways, so it takes no --members")
+        if options.founding and options.upgrade:
+            parser.error("--founding runs its gateways outside the lab, so it takes no --upgrade")
         if options.takeovers and (options.sites != 2 or not options.witness):
             parser.error("--takeovers needs --sites 2 and --witness")
         if options.mixed and not options.takeovers:

@@ -13,7 +13,7 @@ LOOK_EVERY_S = 0.1
 
 def drive(clients: Collection[Clients], phases: Phases, seconds: float, faults: Faults | None = None) -> None:
     """Runs until every kind of fault has struck and the time is up, then gives the mesh a calm in which to finish."""
-    troubles = faults.tasks() if faults else []
+    troubles = faults.tasks() + faults.upgrade_tasks() if faults else []
     tasks = troubles + [task for banks in clients for task in banks.tasks()]
     deadline = time.monotonic() + seconds
 

@@ -20,7 +20,9 @@ from fixture import Lab, relaymesh
 from gateways import Gateways, Process
 from guests import Daemon
 from map_changes import HARMLESS, MapChanges
+from operator_tools import answers
 from record import Bank, Fault, Recorder, Session
+from releases import MixedLab
 
 UNDO = {"kill": "start", "stop": "start", "pause": "resume", "cut": "heal"}
 MISBEHAVIOURS = ("flip", "forge", "replay", "drop", "selective-drop", "delay", "stall", "flood", "lie", "top-up",
@@ -29,6 +31,9 @@ OUTAGES = ("kill", "stop", "pause", "cut")
 BACKUPS_KEPT = 4
 LAST_LOG_LINES = 8
 MAP = "map"
+COORDINATOR = "coordinator"
+UPGRADE = "upgrade"
+UPGRADING_S = 30
 
 
 def replace_folder(folder: Path, source: Path | None) -> None:
@@ -51,12 +56,40 @@ class Faults(ABC):
         self._backups: dict[str, list[Path]] = defaultdict(list)
         self._kinds = tuple(only or self.KINDS)
         self._not_yet_seen = set(self._kinds)
+        self._one_episode = threading.Lock()
         self._guests: list[Daemon] = []
         self._map = MapChanges(lab, phases.until, self._add_key)
 
     @abstractmethod
     def tasks(self) -> list[Callable[[], None]]:
         """Each needs a thread, and ends with its last fault undone."""
+
+    def upgrade_tasks(self) -> list[Callable[[], None]]:
+        """A run that began on an earlier release lasts until every node has this one."""
+        if not isinstance(self._lab, MixedLab):
+            return []
+        self._not_yet_seen.add(UPGRADE)
+        return [partial(self._upgrade_in_turn, self._lab)]
+
+    def _upgrade_in_turn(self, lab: MixedLab) -> None:
+        nodes = sorted(name for name, node in self._nodes.items() if node["role"] != "etcd")
+        random.Random(f"{self._seed} upgrades").shuffle(nodes)
+        for node in nodes:
+            time.sleep(UPGRADING_S / len(nodes))
+            with self._alone_with(node):
+                # A member may have been replaced.
+                if not lab.nodes()[node]["running"]:
+                    continue
+                with self._under("stop", node):
+                    lab.install(node)
+                self._phases.until(lambda: lab.is_upgraded(node) and answers(lab.gateway(node)), f"{node} was upgraded")
+        self._not_yet_seen.discard(UPGRADE)
+
+    @contextmanager
+    def _alone_with(self, node: str) -> Iterator[None]:
+        """No other task needs the node meanwhile."""
+        with self._map.lock if node == COORDINATOR else self._in_use[node]:
+            yield
 
     def _relay_tasks(self, at_once: int, gap_s: float) -> list[Callable[[], None]]:
         return [partial(self._trouble_relays, number, gap_s) for number in range(at_once)]

@@ -11,6 +11,7 @@ from faults import OUTAGES, Faults, replace_folder
 from guests import Guest
 from map_changes import ENDINGS
 from record import Session
+from releases import MixedLab
 
 DISK_LOSSES = ("wipe", "rollback", "clone", "strand")
 
@@ -95,6 +96,9 @@ class GatewayFaults(Faults):
         """Runs a second process with the same key, then kills both and keeps the disk of either."""
         clone = Guest(f"{bank} clone", self._nodes[bank])
         self._guests.append(clone)
+        if isinstance(self._lab, MixedLab):
+            # The clone runs this release, and its disk may be kept.
+            self._lab.install(bank)
         replace_folder(clone.data_dir, backup)
         self._gateways.clones[bank] = clone.process
         with clone.running():

@@ -63,17 +63,30 @@ class GroupFaults(Faults):
         return random.Random(f"{self._seed} members")
 
     def _play(self) -> None:
-        self._await_three_copies("the start")
-        self._take_backups()
-        self._await_three_copies("the first backups")
+        with self._one_episode:
+            self._await_three_copies("the start")
+            self._take_backups()
+            self._await_three_copies("the first backups")
         for kind in self._deal(self._kinds, self._chance, 0.3):
             # The judge times only a fault that comes alone.
             time.sleep(GRACE_S if kind in SINGLE or kind.startswith(ETCD) else 0)
-            holders = self._holders(self._chance.choice(self._banks))
-            with ThreadPoolExecutor(2 * len(self._clients)) as pool:
+            with self._one_episode, ThreadPoolExecutor(2 * len(self._clients)) as pool:
+                holders = self._holders(self._chance.choice(self._banks))
                 self._episode(kind, holders, pool)
-            self._await_three_copies(f"{kind} at {holders.bank}")
+                pool.shutdown()
+                self._await_three_copies(f"{kind} at {holders.bank}")
             self._not_yet_seen.discard(kind)
+
+    @contextmanager
+    def _alone_with(self, node: str) -> Iterator[None]:
+        """A member's restart is an episode too."""
+        if self._nodes[node]["role"] != "gateway":
+            with super()._alone_with(node):
+                yield
+            return
+        with self._one_episode:
+            yield
+            self._await_three_copies(f"the restart of {node}")
 
     def _episode(self, kind: str, holders: Holders, pool: ThreadPoolExecutor) -> None:
         match kind.split("-"):

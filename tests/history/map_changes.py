@@ -24,13 +24,13 @@ class MapChanges:
         self._lab, self._until, self._on_key = lab, until, on_key
         (lab.dir / "operator").mkdir()
         self._operator = Operator(lab, lab.dir / "operator")
-        self._lock = threading.Lock()
+        self.lock = threading.Lock()
 
     def make(self, kind: str, chance: random.Random) -> None:
         """One of those that no bank should notice. Returns once every node that answers has the new map."""
         network, enrolments = self._operator.network, self._operator.enrolments
         relays, banks = ([str(row[0]) for row in network.nodes if row[1] == each] for each in ("relay", "site"))
-        with self._lock:
+        with self.lock:
             match kind:
                 case "prices":
                     network.links = [(start, end, round(chance.uniform(0.001, 0.05), 4), *rest)
@@ -54,7 +54,7 @@ class MapChanges:
     def ended(self, kind: str, session: Session) -> Iterator[None]:
         """The session's receiver is closing, or the session is out of the map, until the block ends."""
         network, enrolment = self._operator.network, self._operator.enrolments[session.receiver]
-        with self._lock:
+        with self.lock:
             sessions = network.sessions
             if kind == "close":
                 enrolment["state"] = "closing"

@@ -65,6 +65,12 @@ def restart(lab: Lab, bank: str) -> None:
     eventually(lambda: metric(lab.gateway(bank), "outbox_catching_up") == 0, f"{bank} caught up")
 
 
+def answers(node: Api) -> bool:
+    with suppress(OSError):
+        return node.request("GET", "/healthz").status == 200
+    return False
+
+
 def reconfigure(lab: Lab, name: str, old: str, new: str) -> None:
     """Restarts a node with a change to its settings, and returns when it answers."""
     settings = Path(lab.nodes()[name]["settings"])
@@ -72,13 +78,7 @@ def reconfigure(lab: Lab, name: str, old: str, new: str) -> None:
     if lab.nodes()[name]["running"]:
         lab.fault("kill", name)
     lab.fault("start", name)
-
-    def answers() -> bool:
-        with suppress(OSError):
-            return lab.gateway(name).request("GET", "/healthz").status == 200
-        return False
-
-    eventually(answers, f"{name} answered")
+    eventually(lambda: answers(lab.gateway(name)), f"{name} answered")
 
 
 def export_bundle(gateway: Api, path: Path, *words: object) -> Path:

@@ -1,0 +1,119 @@
+"""What banks and the operator stored with the last release serves on with this one, and both work together."""
+
+import json
+import subprocess
+import unittest
+from pathlib import Path
+
+from banks import Bank, TwoBanks, contents_of, drop_file, mark_done
+from fixture import PATIENCE_S, PROGRAM, ROOT, eventually, relaymesh
+from operator_tools import answers, export_bundle
+from releases import MixedLab, released_program
+
+RELEASED = released_program()
+
+
+def numbered(*names: str) -> dict[str, bytes]:
+    """As an inbox shows the batches of these names, each of which holds its own name."""
+    return {f"{seq:012}-{name}": name.encode() for seq, name in enumerate(names, 1)}
+
+
+class ReleasedTest(TwoBanks):
+    def setUp(self) -> None:
+        self.files = self.folder()
+        self.lab = self.mixed = MixedLab(self.folder() / "run")
+        self.mixed.up(RELEASED, ROOT / "packaging" / "examples" / "network")
+        self.addCleanup(self._stop, self.lab)
+        self.a, self.b = Bank(self.lab, "bank-a", "bank-b"), Bank(self.lab, "bank-b", "bank-a")
+        self.operator_key = ("--operator-key", self.lab.dir / "operator.pub")
+
+    def upgrade(self, *nodes: str) -> None:
+        for node in nodes:
+            self.lab.fault("kill", node)
+            self.mixed.install(node)
+            self.lab.fault("start", node)
+            eventually(lambda: self.mixed.is_upgraded(node) and answers(self.lab.gateway(node)), f"{node} was upgraded")
+
+    def run_as(self, bank: Bank, program: str | Path, *words: str | Path) -> str:
+        done = subprocess.run([program, *words], env=bank.environment, capture_output=True, text=True,
+                              timeout=PATIENCE_S)
+        self.assertEqual(done.returncode, 0, done)
+        return done.stdout
+
+    def send_with(self, program: str | Path, name: str) -> Path:
+        """Gives the file of its receipt."""
+        file, receipt = self.files / name, self.files / f"{name}.receipt"
+        file.write_text(name)
+        receipt.write_text(self.run_as(self.a, program, "send", "bank-b", file, "--json"))
+        return receipt
+
+    def start_folders(self, bank: Bank, program: str | Path) -> "subprocess.Popen[bytes]":
+        process = self.enterContext(subprocess.Popen([program, "folders", self.files / bank.name],
+                                                     env=bank.environment, stderr=subprocess.DEVNULL))
+        self.addCleanup(process.kill)
+        return process
+
+    def carry_through(self, first: str, second: str) -> None:
+        """Commands of both releases each carry a batch before, between and after the upgrades of the gateways."""
+        names: list[str] = []
+        receipts = []
+        incoming = self.files / "incoming"
+        for stage, nodes in enumerate([(), (first,), (second, "coordinator")]):
+            self.upgrade(*nodes)
+            for release, program in (("old", RELEASED), ("new", PROGRAM)):
+                names.append(f"{release}-{stage}")
+                receipts.append(self.send_with(program, names[-1]))
+            # A cursor is not taken back to an earlier release.
+            printed = self.run_as(self.b, PROGRAM if stage else RELEASED, "receive", "bank-a", incoming)
+            self.assertEqual([Path(path).name for path in printed.splitlines()], list(numbered(*names))[-2:])
+        self.assertEqual(contents_of(incoming), numbered(*names))
+
+        for seq, (name, receipt) in enumerate(zip(names, receipts), 1):
+            relaymesh("receipt", "verify", receipt, "--map", self.lab.dir / "map", *self.operator_key,
+                      "--batch", self.files / name)
+            self.assertEqual(json.loads(self.send_with(PROGRAM, name).read_text())["seq"], seq)
+        for bank in (self.a, self.b):
+            relaymesh("audit", "verify", bank.data_dir / "audit.log", *self.operator_key)
+        bundle = export_bundle(self.lab.gateway("bank-a"), self.files / "all.bundle")
+        for name in names:
+            relaymesh("bundle", "verify", bundle, *self.operator_key, "--batch", self.files / name)
+
+    def test_cursors_ids_and_receipts_outlive_an_upgrade_of_the_sender_first(self) -> None:
+        self.carry_through("bank-a", "bank-b")
+
+    def test_cursors_ids_and_receipts_outlive_an_upgrade_of_the_receiver_first(self) -> None:
+        self.carry_through("bank-b", "bank-a")
+
+    def test_hot_folders_go_on_from_files_at_every_stage(self) -> None:
+        folders = [self.start_folders(bank, RELEASED) for bank in (self.a, self.b)]
+        outbox, sending, sent = (self.files / "bank-a" / stage / "bank-b" for stage in ("outbox", "sending", "sent"))
+        inbox = self.files / "bank-b/inbox/bank-a"
+        eventually(outbox.exists, "the outbox was made")
+        for count, name in enumerate(("imported", "unread"), 1):
+            drop_file(outbox / name, name.encode())
+            eventually(lambda: len(contents_of(inbox)) == len(contents_of(sent)) == count, f"{name} arrived")
+        mark_done(inbox / f"{1:012}-imported")
+        self.b.kill()
+        drop_file(outbox / "pending", b"pending")
+        eventually(lambda: self.lab.gateway("bank-a").session("bank-b")["accepted_through"] == 3, "a batch was pending")
+        for process in folders:
+            process.terminate()
+            process.wait(PATIENCE_S)
+        drop_file(outbox / "waiting", b"waiting")
+
+        self.mixed.install("bank-b")
+        self.b.start()
+        self.upgrade("bank-a")
+        for bank in (self.a, self.b):
+            self.start_folders(bank, PROGRAM)
+        expected = numbered("imported", "unread", "pending", "waiting")
+        del expected[f"{1:012}-imported"]
+        eventually(lambda: contents_of(inbox) == expected, "each file had come once")
+        eventually(lambda: len(contents_of(sent)) == 4 and not contents_of(sending), "each file was filed")
+        for name in expected:
+            mark_done(inbox / name)
+        eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a").json["collected_through"] == 4, "all were collected")
+
+
+if __name__ == "__main__":
+    unittest.main()
