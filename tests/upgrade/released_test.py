@@ -60,7 +60,7 @@ class ReleasedTest(TwoBanks):
         incoming = self.files / "incoming"
         for stage, nodes in enumerate([(), (first,), (second, "coordinator")]):
             self.upgrade(*nodes)
-            for release, program in (("old", RELEASED), ("new", PROGRAM)):
+            for release, program in (("old", RELEASED), ("new", Path(PROGRAM))):
                 names.append(f"{release}-{stage}")
                 receipts.append(self.send_with(program, names[-1]))
             # A cursor is not taken back to an earlier release.
