@@ -3,7 +3,9 @@
 #include <charconv>
 
 #include "bank/client/fields.h"
-#include "bank/folders/inbox.h"
+#include "bank/client/file_names.h"
+#include "bank/client/folder_lock.h"
+#include "bank/folders/doubts.h"
 #include "bank/folders/peer_keys.h"
 #include "bank/folders/sending_folder.h"
 #include "cli/gateway_access.h"
@@ -20,28 +22,55 @@ struct FilesOptions {
   GatewayAccess gateway;
   std::string root;
   PeerChannel peer;
+  std::string settlement;
   std::vector<std::string> files;
   bool all = false;
 
   [[nodiscard]] bank::Inbox inbox() const { return bank::Inbox::of_hot_folders(root, peer); }
 };
 
-/// Without those that have been settled already.
-Result<bank::SeqSet> find_vanished(const FilesOptions& options) {
+/// The files that have left the inbox, without those that have been settled already.
+struct GoneFiles {
+  bank::SeqSet vanished;
+  /// Under `--collect removed`, the folders' next look will collect these.
+  bank::SeqSet read;
+};
+
+Result<GoneFiles> find_gone(const FilesOptions& options) {
   const bank::Inbox inbox = options.inbox();
   // A request goes only after the cursor has it.
   const auto own_files = bank::list_numbered(inbox.own).value_or(std::vector<bank::NumberedFile>());
   RM_ASSIGN(const auto cursor, bank::load_cursor(inbox.cursor()));
   if (!cursor) return fail("{} has no hot folders that receive from {}", options.root, options.peer.label());
-  RM_ASSIGN(bank::Inbox::Survey survey, inbox.survey(cursor->unread));
+  RM_ASSIGN(bank::Inbox::Survey survey, inbox.survey(cursor->unread - cursor->in_doubt));
   for (const bank::NumberedFile& file : own_files) {
     if (file.separator == bank::kRequest) survey.absent -= file.number;
   }
-  return survey.absent;
+  const bool were_removed = cursor->removing_collects && bank::identity_of_folder(inbox.view) == cursor->folder;
+  const bank::SeqSet read = were_removed ? survey.absent - cursor->unseen : bank::SeqSet();
+  return GoneFiles{survey.absent - read, read};
+}
+
+/// The batches of the files that were named. If one is not among `allowed`, `refuse` gives the error.
+Result<bank::SeqSet> named_batches(const FilesOptions& options, const bank::SeqSet& allowed,
+                                   const std::function<Status(const std::string& name, uint64_t seq)>& refuse) {
+  if (options.all != options.files.empty()) return fail("name the files, or give --all");
+  bank::SeqSet named;
+  for (const fs::path file : options.files) {
+    const std::string name = file.filename();
+    uint64_t seq = 0;
+    const char* rest = std::from_chars(name.data(), name.data() + name.size(), seq).ptr;
+    // A file's own name may start with a number too.
+    if (*rest != '\0' && !bank::parse_numbered(name)) seq = 0;
+    if (!icl::contains(allowed, seq)) RM_TRY(refuse(name, seq));
+    named += seq;
+  }
+  return named;
 }
 
 Status list_vanished(const FilesOptions& options) {
-  RM_ASSIGN(const bank::SeqSet vanished, find_vanished(options));
+  RM_ASSIGN(const GoneFiles gone, find_gone(options));
+  const bank::SeqSet& vanished = gone.vanished;
   RM_ASSIGN(bank::Client client, options.gateway.client());
   for (const std::string& name : bank::name_files(client, options.peer, vanished, SIZE_MAX)) fmt::print("{}\n", name);
   if (vanished.empty()) {
@@ -56,26 +85,68 @@ Status list_vanished(const FilesOptions& options) {
 }
 
 Status settle_vanished(const FilesOptions& options, std::string_view request) {
-  if (options.all != options.files.empty()) return fail("name the files, or give --all");
-  RM_ASSIGN(const bank::SeqSet vanished, find_vanished(options));
-  bank::SeqSet chosen = options.all ? vanished : bank::SeqSet();
-  for (const fs::path file : options.files) {
-    const std::string name = file.filename();
-    uint64_t seq = 0;
-    const char* rest = std::from_chars(name.data(), name.data() + name.size(), seq).ptr;
-    // A file's own name may start with a number too.
-    if ((*rest != '\0' && !bank::parse_numbered(name)) || !icl::contains(vanished, seq)) {
-      return fail("{} is no vanished file, so nothing was done: see `relaymesh files vanished {} {}`", name,
-                  options.root, options.peer.arguments());
-    }
-    chosen += seq;
-  }
   const fs::path own = options.inbox().own;
+  RM_ASSIGN(GoneFiles gone, find_gone(options));
+  // A file that counts as read can be had back by name, while no look can collect it first.
+  std::optional<bank::FolderLock> lock;
+  if (!options.all && !gone.read.empty()) {
+    if (Result<bank::FolderLock> taken = bank::FolderLock::take(own)) lock = std::move(*taken);
+    RM_ASSIGN(gone, find_gone(options));
+    if (lock) gone.vanished += gone.read;
+  }
+  const auto refuse = [&](const std::string& name, uint64_t seq) -> Status {
+    if (icl::contains(gone.read, seq))
+      return fail("{} counts as read under `--collect removed`, so nothing was done: get batch {} over HTTP", name,
+                  seq);
+    return fail("{} is no vanished file, so nothing was done: see `relaymesh files vanished {} {}`", name, options.root,
+                options.peer.arguments());
+  };
+  RM_ASSIGN(bank::SeqSet chosen, named_batches(options, gone.vanished, refuse));
+  if (options.all) chosen = gone.vanished;
   for (auto seq = icl::elements_begin(chosen); seq != icl::elements_end(chosen); ++seq)
     RM_TRY(bank::open_to_write(own / bank::numbered_name(*seq, request, bank::kRequest)));
   RM_TRY(sync_folder(own));
   fmt::print("the hot folders will {} {} of {} vanished files\n", request == bank::kFetchAgain ? "fetch" : "collect",
-             icl::length(chosen), icl::length(vanished));
+             icl::length(chosen), icl::length(gone.vanished));
+  return {};
+}
+
+/// The root of hot folders, or what `receive` or `receive --all` was given.
+Result<bank::Inbox> find_inbox(const FilesOptions& options) {
+  const fs::path root = options.root;
+  for (const bank::Inbox& inbox :
+       {bank::Inbox::of_receive(root, options.peer), options.inbox(),
+        bank::Inbox::of_receive(root / bank::file_name_for(options.peer.label()), options.peer)}) {
+    if (!bank::is_absent(inbox.cursor())) return inbox;
+  }
+  return fail("neither `receive` nor hot folders have received from {} in {}", options.peer.label(), options.root);
+}
+
+Status settle_doubts(const FilesOptions& options) {
+  RM_ASSIGN(const bank::Inbox inbox, find_inbox(options));
+  const bank::Doubts doubts(inbox);
+  RM_ASSIGN(const bank::SeqSet unsettled, doubts.unsettled());
+  const std::string command = fmt::format("relaymesh files settle {} {}", options.root, options.peer.arguments());
+  if (options.settlement.empty() && !options.all) {
+    for (const std::string& name : doubts.names_of(unsettled, SIZE_MAX)) fmt::print("{}\n", name);
+    if (unsettled.empty()) {
+      fmt::print(stderr, "no file from {} is in doubt\n", options.peer.label());
+    } else {
+      fmt::print(stderr, "If the bank has had one:  {0} done FILE...\nIf the bank lacks one:    {0} again FILE...\n",
+                 command);
+    }
+    return {};
+  }
+  if (options.settlement.empty()) return fail("say `done` if the bank has had the files, or `again` if it lacks them");
+  const auto refuse = [&](const std::string& name, uint64_t /*seq*/) -> Status {
+    return fail("{} is not in doubt, so nothing was done: see `{}`", name, command);
+  };
+  RM_ASSIGN(bank::SeqSet chosen, named_batches(options, unsettled, refuse));
+  if (options.all) chosen = unsettled;
+  const bool is_done = options.settlement == "done";
+  RM_TRY(doubts.settle(chosen, is_done ? bank::Settlement::kDone : bank::Settlement::kAgain));
+  fmt::print("{} of {} files in doubt will be {}\n", icl::length(chosen), icl::length(unsettled),
+             is_done ? "collected, and not handed over" : "handed over again");
   return {};
 }
 
@@ -103,12 +174,17 @@ Status release(const FilesOptions& options) {
 }  // namespace
 
 void add_files(CLI::App& app) {
-  CLI::App& files = *app.add_subcommand("files", "Decide about the files that the hot folders will not guess at");
+  CLI::App& files =
+      *app.add_subcommand("files", "Decide about the files that the hot folders and receive will not guess at");
   files.require_subcommand(1);
   const auto options = std::make_shared<FilesOptions>();
   const auto add = [&](std::string_view name, const std::string& description, std::string_view more) -> CLI::App& {
     CLI::App& command = *files.add_subcommand(std::string(name), description);
-    command.add_option("ROOT", options->root, "The folder that holds the hot folders")->required();
+    command
+        .add_option("ROOT", options->root,
+                    name == "settle" ? "The hot folders' root, or the folder of receive"
+                                     : "The folder that holds the hot folders")
+        ->required();
     command.add_option("PEER", options->peer.peer, "The other bank")->required();
     add_channel_option(command, options->peer.channel);
     command.footer(fmt::format("Example:\n  relaymesh files {} /srv/relaymesh bank-02{}", name, more));
@@ -126,6 +202,14 @@ void add_files(CLI::App& app) {
     command.add_flag("--all", options->all, "Every file that has vanished");
     on_run(command, [options, request = request] { return settle_vanished(*options, request); });
   }
+
+  CLI::App& settling =
+      add("settle", "List the files in doubt, or say whether the bank has had them", " done 000000000007-close.xml");
+  settling.add_option("WORD", options->settlement, "done if the bank has had them, or again if it lacks them")
+      ->check(CLI::IsMember({"done", "again"}).description(""));
+  settling.add_option("FILE", options->files, "As SEQ-NAME, or SEQ");
+  settling.add_flag("--all", options->all, "Every file that is still in doubt");
+  on_run(settling, [options] { return settle_doubts(*options); });
 
   CLI::App& releasing = add("release", "Send the waiting files to the firm that has the peer's id now", "");
   options->gateway.add_options(releasing);

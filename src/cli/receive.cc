@@ -6,6 +6,7 @@
 
 #include "bank/client/fields.h"
 #include "bank/client/file_names.h"
+#include "bank/client/stop_guard.h"
 #include "bank/folders/collector.h"
 #include "cli/gateway_access.h"
 #include "cli/progress.h"
@@ -20,6 +21,7 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Duration kLongestPoll = 30s;
 constexpr Duration kRetryInterval = 1s;
+constexpr int kStopCheckMs = 100;
 /// Of a poll. Proxies often refuse a line of over 8 KiB.
 constexpr size_t kMostPositionBytes = 6 * 1024;
 
@@ -34,21 +36,16 @@ struct ReceiveOptions {
   bool all = false;
 };
 
-/// A signal that asks the process to stop comes either before the line or after its record, so the next run knows.
-Status print_once(const fs::path& file, const std::function<Status()>& record) {
+/// It begins only once the line has room, so that a kill seldom leaves it in doubt.
+Status print_path(const fs::path& file, const std::function<Status()>& begin) {
   // A reader that has stalled must not make the process deaf.
-  pollfd output{.fd = STDOUT_FILENO, .events = POLLOUT};
-  while (::poll(&output, 1, -1) < 0 && errno == EINTR) {
+  for (pollfd output{.fd = STDOUT_FILENO, .events = POLLOUT}; ::poll(&output, 1, kStopCheckMs) <= 0;) {
+    if (bank::StopGuard::is_stop_asked()) return fail("stopped");
   }
-  sigset_t stopping;
-  sigset_t before;
-  ::sigemptyset(&stopping);
-  for (const int number : {SIGHUP, SIGINT, SIGQUIT, SIGTERM}) ::sigaddset(&stopping, number);
-  ::pthread_sigmask(SIG_BLOCK, &stopping, &before);
-  std::fputs((file.lexically_normal().string() + "\n").c_str(), stdout);
-  Status printed = flush_output().and_then(record);
-  ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
-  return printed;
+  const std::string line = file.lexically_normal().string() + "\n";
+  RM_TRY(begin());
+  std::fputs(line.c_str(), stdout);
+  return flush_output();
 }
 
 class Receiver {
@@ -84,13 +81,12 @@ class Receiver {
  private:
   Result<size_t> receive_from(const PeerChannel& peer, const fs::path& folder, Duration wait) {
     if (!collectors_.contains(peer)) {
-      const auto print = [this](const fs::path& file, const std::function<Status()>& record) {
+      const auto print = [this](const fs::path& file, const std::function<Status()>& begin) {
         progress_.clear();
-        return print_once(file, record);
+        return print_path(file, begin);
       };
-      const fs::path own = folder / fmt::format("{}{}", bank::kCollectorPrefix,
-                                                PeerChannel(io::percent_encode(peer.peer), peer.channel).label());
-      RM_ASSIGN(auto opened, bank::Collector::open(client_, peer, {folder, own}, bank::Collected::kOnceSaved, print));
+      const bank::Inbox inbox = bank::Inbox::of_receive(folder, peer);
+      RM_ASSIGN(auto opened, bank::Collector::open(client_, peer, inbox, bank::Collected::kOnceSaved, print));
       collectors_.emplace(peer, std::move(opened));
     }
     const auto show = [&](uint64_t done, uint64_t total) { progress_.show_transfer("receiving", done, total); };
@@ -222,6 +218,9 @@ Status receive(ReceiveOptions options) {
   if (options.folder.empty()) options.folder = ".";
   // Each inbox holds its folder's lock.
   io::raise_descriptor_limit();
+  bank::StopGuard::catch_signals();
+  // It would leave in doubt a path that nobody can have read.
+  std::signal(SIGPIPE, SIG_IGN);
   RM_ASSIGN(bank::Client client, options.gateway.client());
   Receiver receiver(client, options);
   if (options.follow) return follow(client, receiver);
@@ -261,7 +260,8 @@ void add_receive(CLI::App& app) {
       ->excludes(wait);
   options->gateway.add_options(command);
   command.footer(
-      "Prints each file's path. A file is named SEQ-NAME, and appears whole, in order and once.\n\n"
+      "Prints each file's path. A file is named SEQ-NAME, and appears whole, in order and once.\n"
+      "If a kill or a power loss leaves a file in doubt, it exits with 1 until `relaymesh files settle` is run.\n\n"
       "Examples:\n"
       "  relaymesh receive bank-01 incoming\n"
       "  relaymesh receive --all incoming\n"

@@ -9,9 +9,6 @@ class Btrfs {
   Btrfs(const Btrfs&) = delete;
   Btrfs& operator=(const Btrfs&) = delete;
   ~Btrfs();
-
-  /// The machine then seems to have started after every change so far, and before any later one.
-  static void reboot();
 };
 
 }  // namespace relaymesh::bank

@@ -8,7 +8,6 @@
 #include <random>
 #include <thread>
 
-#include "bank/btrfs.h"
 #include "bank/client/file_names.h"
 #include "bank/fake_gateway.h"
 #include "bank/folder_contents.h"
@@ -28,10 +27,10 @@ using ::testing::IsEmpty;
 class CollectorFaults : public ::testing::Test {
  protected:
   Result<Collector> open() {
-    const auto announce = [this](const fs::path& file, const std::function<Status()>& record) -> Status {
+    const auto announce = [this](const fs::path& file, const std::function<Status()>& begin) -> Status {
       if (before_announcing_) RM_TRY(before_announcing_());
       announced_.push_back(file.filename());
-      return record();
+      return begin();
     };
     return Collector::open(client_, "peer", {inbox_, private_, done_}, when_, announce);
   }
@@ -97,10 +96,10 @@ TEST_F(CollectorFaults, TwoCollectorsOfOneFolderReplaceNoFile) {
   other_gateway.inbox.assign(kBatches, {"close", "theirs"});
   // They choose each name at the same moment.
   std::barrier together(2);
-  const auto announce = [&](const fs::path&, const std::function<Status()>& record) {
-    Status recorded = record();
+  const auto announce = [&](const fs::path&, const std::function<Status()>& begin) {
+    Status begun = begin();
     together.arrive_and_wait();
-    return recorded;
+    return begun;
   };
   const auto collect = [&](const FakeGateway& gateway, std::string_view name) {
     Client client = gateway.client();
@@ -151,41 +150,6 @@ TEST_F(CollectorFaults, WhatAnEarlierRunSavedIsCollectedBeforeALongPoll) {
   EXPECT_EQ(open()->collect(10ms).value().size(), 1);
 }
 
-TEST_F(CollectorFaults, AHalfStoredMoveDoublesNoFileThatTheImporterTakesFirst) {
-  const Btrfs btrfs;
-  gateway_.inbox = {{"a", "one"}, {"b", "two"}};
-  ASSERT_EQ(run(), "");
-  for (const std::string& name : announced_) fs::create_hard_link(inbox_ / name, private_ / name);
-  Btrfs::reboot();
-  fs::rename(inbox_ / "000000000001-a", scratch_.path() / "imported");
-  fs::remove(inbox_ / "000000000002-b");
-  gateway_.inbox.push_back({"c", "three"});
-  for (int boot = 0; boot < 2; ++boot) {
-    EXPECT_THAT(run(), HasSubstr("000000000001-a and those through 000000000002-b"));
-    Btrfs::reboot();
-  }
-  EXPECT_THAT(contents_of(inbox_), IsEmpty());
-  for (const std::string& name : announced_) EXPECT_TRUE(fs::remove(private_ / name));
-  ASSERT_EQ(run(), "");
-  EXPECT_EQ(contents_of(inbox_), (Contents{{"000000000003-c", "three"}}));
-}
-
-TEST_F(CollectorFaults, ButARebootHoldsNoneThatWasNotTakenEvenAfterABackupByHardLinks) {
-  const Btrfs btrfs;
-  gateway_.inbox = {{"a", "one"}, {"b", "two"}};
-  ASSERT_EQ(run(), "");
-  const Contents all = contents_of(inbox_);
-  for (const bool is_backed_up : {false, true}) {
-    fs::create_hard_link(inbox_ / "000000000001-a", private_ / "000000000001-a");
-    fs::rename(inbox_ / "000000000002-b", private_ / "000000000002-b");
-    Btrfs::reboot();
-    if (is_backed_up)
-      fs::copy(root_, scratch_.path() / "backup", fs::copy_options::recursive | fs::copy_options::create_hard_links);
-    ASSERT_EQ(run(), "");
-    EXPECT_EQ(contents_of(inbox_), all);
-  }
-}
-
 TEST_F(CollectorFaults, ABackupByHardLinksHidesNoStagedFile) {
   gateway_.inbox = {{"a", "one"}};
   ASSERT_EQ(run(), "");
@@ -194,18 +158,6 @@ TEST_F(CollectorFaults, ABackupByHardLinksHidesNoStagedFile) {
   fs::create_hard_link(private_ / name, scratch_.path() / "backup");
   ASSERT_EQ(run(), "");
   EXPECT_TRUE(fs::exists(inbox_ / name));
-}
-
-TEST_F(CollectorFaults, NoFileIsAnnouncedTwiceThoughARunEndsJustAfterItsWord) {
-  const auto announce_and_end = [this](const fs::path& file, const std::function<Status()>& /*record*/) -> Status {
-    announced_.push_back(file.filename());
-    return fail("killed");
-  };
-  gateway_.inbox = {{"a", "one"}};
-  ASSERT_FALSE(Collector::open(client_, "peer", {inbox_, private_, done_}, when_, announce_and_end)->collect(0s));
-  ASSERT_EQ(announced_.size(), 1);
-  ASSERT_EQ(run(), "");
-  known_bug("came twice", [&] { EXPECT_EQ(announced_.size(), 1) << "its path came twice"; });
 }
 
 TEST_F(CollectorFaults, AnUnreadableFileInDoneNeitherStopsANewCursorNorComesAgain) {
@@ -478,7 +430,8 @@ TEST_F(InboxGoes, ARequestToFetchARemovedFileCountsBeforeItIsCollected) {
   fs::remove(file(1));
   ask(kFetchAgain, 1);
   restart();
-  known_bug("not fetched", [&] { EXPECT_TRUE(fs::exists(file(1))) << "it was not fetched"; });
+  EXPECT_TRUE(fs::exists(file(1)));
+  EXPECT_EQ(gateway_.collected, 0);
 }
 
 TEST_F(InboxGoes, AnImportersLeftoverHidesNoVanishedFile) {

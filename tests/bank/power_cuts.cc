@@ -29,12 +29,19 @@ std::vector<fs::path> files_below(const fs::path& root) {
 
 }  // namespace
 
+void reboot(const fs::path& root) {
+  for (const fs::path& path : files_below(root)) {
+    if (path.filename().string().starts_with("moving-in-boot-")) fs::rename(path, fs::path(path).concat("-earlier"));
+  }
+}
+
 void PowerCuts::Outcome::restore(const fs::path& root) const {
   for (const fs::path& path : files_below(root)) fs::remove(path);
   for (const auto& [path, text] : files) {
     if (!links.contains(path)) std::ofstream(root / path) << text;
   }
   for (const auto& [path, first] : links) fs::create_hard_link(root / first, root / path);
+  reboot(root);
 }
 
 PowerCuts::PowerCuts(fs::path root, std::function<uint64_t()> progress, Disk disk)

@@ -10,6 +10,9 @@
 
 namespace relaymesh::bank {
 
+/// Whatever a collector has noted below this folder is then of an earlier boot of the machine.
+void reboot(const std::filesystem::path& root);
+
 /// While one lasts, it works out what a loss of power could leave of a folder, at each rename, removal and sync of this
 /// process. A file has only the bytes that were synced.
 class PowerCuts {
@@ -33,7 +36,7 @@ class PowerCuts {
     std::map<std::filesystem::path, std::filesystem::path> links;
 
     auto operator<=>(const Outcome&) const = default;
-    /// The folders stay as they are.
+    /// The folders stay as they are, and the machine has booted again.
     void restore(const std::filesystem::path& root) const;
   };
 

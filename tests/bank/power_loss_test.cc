@@ -7,7 +7,6 @@
 #include "bank/dispatcher_fixture.h"
 #include "bank/folders/collector.h"
 #include "bank/power_cuts.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::bank {
 namespace {
@@ -137,13 +136,16 @@ TEST_F(PowerLoss, OnBtrfsAnImporterThatStartsFirstGetsNoFileTwiceAndNoneThatWasC
   std::vector<uint64_t> imported;
   const auto import_all = [&] {
     Collector collector = Collector::open(client_, "peer", inbox, Collected::kOnceRemoved).value();
-    for (int round = 0; round < 3; ++round) {
+    for (int round = 0; round < 4; ++round) {
       for (const NumberedFile& file : list_numbered(inbox.view).value_or(std::vector<NumberedFile>())) {
         ASSERT_GT(file.number, imported.empty() ? gateway_.collected : imported.back()) << "it came twice";
         imported.push_back(file.number);
         ASSERT_TRUE(remove_file(file.path));
       }
-      ASSERT_TRUE(collector.look(0) && collector.collect(0s));
+      ASSERT_TRUE(collector.look(0));
+      // Any that the importer had had would have left the private folder with the sync of its removal.
+      ASSERT_TRUE(Doubts(inbox).settle(Doubts(inbox).unsettled().value(), Settlement::kAgain));
+      ASSERT_TRUE(collector.collect(0s));
     }
   };
   disk_ = PowerCuts::Disk::kBtrfs;
@@ -173,39 +175,59 @@ TEST_F(PowerLoss, NoFileComesAgainWhoseRemovalWasSyncedBeforeItsMove) {
   EXPECT_EQ(imported, 1);
   const bool came_again = std::ranges::any_of(cuts.finish(), [&](const PowerCuts::Outcome& outcome) {
     outcome.restore(root_.path());
-    Btrfs::reboot();
-    return outcome.progress > 0 && collect() && fs::exists(file);
+    std::ignore = collect();
+    return outcome.progress > 0 && fs::exists(file);
   });
-  known_bug("came twice", [&] { EXPECT_FALSE(came_again) << "it came twice"; });
+  EXPECT_FALSE(came_again);
 }
 
-TEST_F(PowerLoss, OnlyTheLastPathIsAnnouncedAgainAndWithAWarning) {
+TEST_F(PowerLoss, EachPathIsAnnouncedOnceAndAtMostOneIsInDoubt) {
   gateway_.inbox = {{"a", "one"}, {"b", "two"}, {"c", "three"}};
+  const Inbox inbox = Inbox::of_receive(root_.path() / "incoming", "peer");
   std::vector<std::string> announced;
-  const auto receive = [&] {
-    const auto announce = [&](const fs::path& file, const std::function<Status()>& record) {
-      announced.push_back(file.filename());
-      return record();
+  const auto receive = [&]() -> Status {
+    const auto announce = [&](const fs::path& file, const std::function<Status()>& begin) {
+      return begin().map([&] { announced.push_back(file.filename()); });
     };
-    const Inbox inbox{root_.path() / "incoming", root_.path() / "incoming" / ".own"};
-    fs::create_directories(inbox.own);
-    EXPECT_TRUE(Collector::open(client_, "peer", inbox, Collected::kOnceSaved, announce).value().collect(0s));
+    RM_ASSIGN(Collector collector, Collector::open(client_, "peer", inbox, Collected::kOnceSaved, announce));
+    while (true) {
+      RM_ASSIGN(const auto files, collector.collect(0s));
+      if (files.empty()) return {};
+    }
   };
-  PowerCuts cuts(root_.path(), [&] { return announced.size(); });
-  receive();
-  const std::vector<std::string> all = announced;
-  ASSERT_THAT(all, SizeIs(3));
-  for (const PowerCuts::Outcome& outcome : cuts.finish()) {
-    SCOPED_TRACE(PrintToString(std::pair(outcome.progress, outcome.files)));
-    outcome.restore(root_.path());
+  for (const PowerCuts::Disk disk : {PowerCuts::Disk::kInOrder, PowerCuts::Disk::kBtrfs}) {
+    std::optional<Btrfs> btrfs;
+    if (disk == PowerCuts::Disk::kBtrfs) btrfs.emplace();
+    fs::create_directories(inbox.own);
+    PowerCuts::Outcome().restore(root_.path());
     gateway_.collected = 0;
     announced.clear();
-    receive();
-    ASSERT_THAT(outcome.progress + announced.size(), ::testing::AnyOf(3, 4));
-    ASSERT_THAT(announced, ::testing::ElementsAreArray(std::span(all).last(announced.size())));
-    if (outcome.progress + announced.size() == 3) continue;
-    // Its stand-in brings the warning.
-    ASSERT_TRUE(outcome.files.contains("incoming/.own/" + announced.front().replace(12, 1, "=")));
+    PowerCuts cuts(
+        root_.path(), [&] { return announced.size(); }, disk);
+    ASSERT_TRUE(receive());
+    const std::vector<std::string> all = announced;
+    ASSERT_THAT(all, SizeIs(3));
+    size_t stops = 0;
+    for (const PowerCuts::Outcome& outcome : cuts.finish()) {
+      SCOPED_TRACE(PrintToString(std::pair(outcome.progress, outcome.files)));
+      outcome.restore(root_.path());
+      gateway_.collected = 0;
+      announced.assign(all.begin(), all.begin() + static_cast<ptrdiff_t>(outcome.progress));
+      if (!receive()) {
+        ++stops;
+        const Doubts doubts(inbox);
+        const SeqSet in_doubt = doubts.unsettled().value();
+        // On btrfs the file after the last that was announced may have been taken too.
+        ASSERT_THAT(boost::icl::length(in_doubt), ::testing::AnyOf(1, btrfs ? 2 : 1));
+        ASSERT_LT(gateway_.collected, boost::icl::first(in_doubt));
+        const SeqSet had = in_doubt & SeqSet::interval_type::closed(0, outcome.progress);
+        ASSERT_TRUE(doubts.settle(had, Settlement::kDone) && doubts.settle(in_doubt - had, Settlement::kAgain));
+        ASSERT_TRUE(receive());
+      }
+      ASSERT_EQ(announced, all);
+      ASSERT_EQ(gateway_.collected, 3);
+    }
+    EXPECT_GT(stops, 0);
   }
 }
 

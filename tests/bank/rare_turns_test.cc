@@ -169,11 +169,11 @@ TEST_F(RareInInbox, AHeldFileStaysHeldThoughTheCursorGoes) {
 }
 
 TEST_F(RareInInbox, AFileThatIsTidiedAwayBeforeItWasInViewComesUnasked) {
-  const auto tidy_once = [&, is_first = true](const fs::path&, const std::function<Status()>& record) mutable {
+  const auto tidy_once = [&, is_first = true](const fs::path&, const std::function<Status()>& begin) mutable {
     if (std::exchange(is_first, false)) {
       EXPECT_TRUE(fs::remove(inbox_.own / numbered_name(2, "pay")));
     }
-    return record();
+    return begin();
   };
   Collector collector = Collector::open(client_, "peer", inbox_, Collected::kOnceDone, tidy_once).value();
   std::ignore = collector.collect(0s);

@@ -30,9 +30,14 @@ SeqSet from_ranges(const json::array& ranges) {
 
 }  // namespace
 
+uint64_t Cursor::first_held_back() const {
+  const SeqSet held_back = in_doubt + missing;
+  return held_back.empty() ? UINT64_MAX : icl::first(held_back);
+}
+
 uint64_t Cursor::done_through() const {
   uint64_t through = seq;
-  for (const SeqSet* set : {&unread, &missing}) {
+  for (const SeqSet* set : {&unread, &missing, &in_doubt}) {
     if (!set->empty()) through = std::min(through, icl::first(*set) - 1);
   }
   return through;
@@ -53,11 +58,13 @@ Result<std::optional<Cursor>> load_cursor(const std::filesystem::path& path) {
                 .unread = from_ranges(list_at(saved, "/unread")),
                 .folder = text_at(saved, "/folder"),
                 .missing = from_ranges(list_at(saved, "/missing")),
-                .doubted = from_ranges(list_at(saved, "/doubted"))};
-  // Up to 0.3.3, doubted files were fetched again unasked, and a sweep was the suspicion of an `rm -r`.
-  cursor.unread += cursor.missing & cursor.doubted;
-  cursor.missing -= cursor.doubted;
-  if (count_at(saved, "/sweep/sign") != 0) cursor.doubted = cursor.unread;
+                .unseen = from_ranges(list_at(saved, "/doubted")),
+                .in_doubt = from_ranges(list_at(saved, "/in_doubt")),
+                .removing_collects = flag_at(saved, "/removing_collects")};
+  // Up to 0.3.3, unseen files were fetched again unasked, and a sweep was the suspicion of an `rm -r`.
+  cursor.unread += cursor.missing & cursor.unseen;
+  cursor.missing -= cursor.unseen;
+  if (count_at(saved, "/sweep/sign") != 0) cursor.unseen = cursor.unread;
   cursor.tidied = has(saved, "/tidied") ? count_at(saved, "/tidied") : cursor.done_through();
   for (const json::value& mark : list_at(saved, "/marks_by_hour"))
     cursor.marks_by_hour[count_at(mark, "/0")] = count_at(mark, "/1");
@@ -71,7 +78,9 @@ Status save_cursor(const std::filesystem::path& path, const Cursor& cursor) {
                           {"unread", to_ranges(cursor.unread)},
                           {"folder", cursor.folder},
                           {"missing", to_ranges(cursor.missing)},
-                          {"doubted", to_ranges(cursor.doubted)},
+                          {"doubted", to_ranges(cursor.unseen)},
+                          {"in_doubt", to_ranges(cursor.in_doubt)},
+                          {"removing_collects", cursor.removing_collects},
                           {"tidied", cursor.tidied},
                           {"marks_by_hour", json::value_from(cursor.marks_by_hour)}};
   return replace_file(path, as_bytes(json::serialize(saved)));

@@ -24,7 +24,11 @@ struct Cursor {
   /// To be fetched again.
   SeqSet missing;
   /// The unread files that were not last seen in that folder. Their absence from it is no removal.
-  SeqSet doubted;
+  SeqSet unseen;
+  /// The bank may or may not have had them: see `Doubts`. They may lie past `seq`.
+  SeqSet in_doubt;
+  /// The rule by which the folders last looked. Under it a file that leaves the folder is read, unless it is `unseen`.
+  bool removing_collects = false;
   /// The batches up to this one are no longer to be deleted from `done`.
   uint64_t tidied = 0;
   /// The last batch that was collected in each hour since, by Unix time.
@@ -33,6 +37,8 @@ struct Cursor {
   bool operator==(const Cursor&) const = default;
 
   [[nodiscard]] bool wants(uint64_t batch) const { return batch > seq || boost::icl::contains(missing, batch); }
+  /// The bank may be handed the staged batches before this one.
+  [[nodiscard]] uint64_t first_held_back() const;
   /// The bank is done with every batch up to this one.
   [[nodiscard]] uint64_t done_through() const;
 };

@@ -59,6 +59,10 @@ Result<std::vector<fs::path>> Collector::collect(Duration wait, const Progress& 
   for (size_t most_files = kFilesCollectedAtOnce;; wait = 0s) {
     RM_TRY(prepare(shown));
     if (!shown.empty()) return shown;
+    if (const Status passed = doubts_.check(cursor_, peer_); !passed) {
+      if (cursor_.done_through() > reported_seq_) std::ignore = report_collected();
+      return tl::unexpected(passed.error());
+    }
 
     // The gateway may have come back from a backup with these folders, and know no better than they do.
     if (when_ != Collected::kOnceSaved && !heard_mark_) RM_TRY(gateways_mark());
@@ -109,11 +113,15 @@ Status Collector::prepare(std::vector<fs::path>& shown) {
     has_failed_to_save_ = false;
   }
   if (!knows_cursor_) {
-    RM_TRY(staging_.mend_half_moves());
+    RM_TRY(staging_.recover());
     RM_ASSIGN(cursor_, starting_cursor());
     knows_cursor_ = true;
   }
   RM_TRY(staging_.discard(cursor_));
+  RM_TRY(doubts_.review(cursor_, [this](Cursor next) {
+    unshown_ -= cursor_.in_doubt + next.missing;
+    return commit({std::move(next)}).and_then([this] { return staging_.discard(cursor_); });
+  }));
   if (!stamp_of(path)) RM_TRY(save_cursor(path, cursor_));
   shown_ahead_.follow(cursor_);
   return show_staged(shown);
@@ -259,7 +267,7 @@ Status Collector::pass_collected(uint64_t first, const Page& kept, Cursor& next)
                    {"first", first},
                    {"last", mark.seq},
                    {"reason", "they were collected by another collector, or after this folder's backup was made"}});
-  next.missing -= SeqSet::interval_type::closed(0, mark.seq);
+  for (SeqSet* set : {&next.missing, &next.in_doubt}) *set -= SeqSet::interval_type::closed(0, mark.seq);
   if (mark.seq > next.seq) std::tie(next.seq, next.chain) = std::pair(mark.seq, mark.chain);
   return {};
 }
@@ -274,9 +282,10 @@ Status Collector::stage(const SavedBatch& batch, Group& group) {
   const ShownAhead::Verdict shown = shown_ahead_.was_shown(batch, file.filename());
   // Such a file has vanished, unless a look finds it.
   const bool is_unsure = !is_done && (!sifted || shown == ShownAhead::Verdict::kUnsure);
-  if (is_unsure) next.doubted += batch.seq;
+  if (is_unsure) next.unseen += batch.seq;
   if (has_twin || is_done || is_unsure || shown == ShownAhead::Verdict::kYes) {
     RM_TRY(remove_file(file));
+    next.in_doubt -= batch.seq;
   } else {
     group.files.push_back(std::move(file));
     group.batches += batch.seq;
@@ -290,7 +299,7 @@ Status Collector::stage(const SavedBatch& batch, Group& group) {
 Status Collector::commit(Group group) {
   RM_TRY(sync_files(group.files));
   RM_TRY(sync_folder(inbox_.own));
-  group.next.doubted &= group.next.unread;
+  group.next.unseen &= group.next.unread;
   has_failed_to_save_ = true;
   RM_TRY(save_cursor(inbox_.cursor(), group.next));
   has_failed_to_save_ = false;
@@ -302,14 +311,16 @@ Status Collector::commit(Group group) {
 
 Status Collector::show_staged(std::vector<fs::path>& shown) {
   RM_TRY(follow_folder());
-  RM_TRY(staging_.show(shown, unshown_));
-  if (unshown_.empty()) return {};
+  const uint64_t end = cursor_.first_held_back();
+  RM_TRY(staging_.show(end, shown, unshown_));
+  const SeqSet lost = unshown_ & SeqSet::interval_type::right_open(0, end);
+  if (lost.empty()) return {};
   // The private folder was tidied away with them in it.
   Cursor next = cursor_;
-  next.missing += unshown_;
-  next.unread -= unshown_;
+  next.missing += lost;
+  next.unread -= lost;
   RM_TRY(commit({std::move(next)}));
-  unshown_.clear();
+  unshown_ -= lost;
   return {};
 }
 
@@ -318,7 +329,7 @@ Status Collector::follow_folder() {
   if (!identity.empty() && identity == cursor_.folder) return {};
   Cursor next = cursor_;
   // The cursor of 0.3.0 lacks the handle at the end of an identity.
-  if (!identity.starts_with(cursor_.folder + '-')) next.doubted += next.unread - unshown_;
+  if (!identity.starts_with(cursor_.folder + '-')) next.unseen += next.unread - unshown_;
   // This is saved first, since some file systems give a new folder the old one's identity.
   if (next != cursor_) RM_TRY(commit({next}));
   RM_TRY(make_folder(inbox_.view));
@@ -336,10 +347,11 @@ Result<Inbox::Survey> Collector::look(std::time_t now) {
   RM_TRY(follow_folder());
 
   Cursor next = cursor_;
-  next.doubted = next.doubted + survey.held - survey.in_view;
+  next.unseen = next.unseen + survey.held - survey.in_view;
   // Those that the gateway cannot be asked about wait for the next look.
   std::ignore = check_done(survey, next.unread);
-  if (when_ == Collected::kOnceRemoved) next.unread -= survey.absent - next.doubted;
+  next.in_doubt -= cursor_.unread - next.unread;
+  survey.absent -= next.in_doubt;
   // This cursor is from a backup, and they were collected since.
   next.unread -= survey.absent & SeqSet::interval_type::closed(0, heard_mark_.value_or(0));
   for (const NumberedFile& request : requests) {
@@ -348,6 +360,8 @@ Result<Inbox::Survey> Collector::look(std::time_t now) {
     next.unread -= request.number;
     if (request.name != kMarkDone) next.missing += request.number;
   }
+  next.removing_collects = when_ == Collected::kOnceRemoved;
+  if (next.removing_collects) next.unread -= survey.absent - next.unseen;
   survey.absent &= next.unread;
   survey.in_view &= next.unread;
   if (when_ == Collected::kOnceDone) RM_TRY(inbox_.tidy(next, reported_seq_, now));

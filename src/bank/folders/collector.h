@@ -1,6 +1,7 @@
 #pragma once
 
 #include "bank/client/folder_lock.h"
+#include "bank/folders/doubts.h"
 #include "bank/folders/shown_ahead.h"
 #include "bank/folders/staging.h"
 
@@ -18,6 +19,7 @@ enum class Collected { kOnceSaved, kOnceDone, kOnceRemoved };
 /// again.
 ///
 /// A file that is gone without being collected has vanished. The bank may have had it, so it comes again only if asked.
+/// One that the bank may have had before it was shown or announced is in doubt, and stops the channel: see `Doubts`.
 class Collector {
  public:
   static Result<Collector> open(Client& client, PeerChannel peer, Inbox inbox, Collected when = Collected::kOnceSaved,
@@ -43,7 +45,7 @@ class Collector {
 
   Collector(Client& client, PeerChannel peer, Inbox inbox, Collected when, Announce announce, FolderLock lock);
 
-  /// Restores whatever has been tidied away, and shows what a crash left staged.
+  /// Restores whatever has been tidied away, reviews the doubts, and shows what a crash left staged.
   Status prepare(std::vector<std::filesystem::path>& shown);
   /// Says whether the private folder is another than before.
   Result<bool> keep_lock();
@@ -61,7 +63,7 @@ class Collector {
   Status stage(const SavedBatch& batch, Group& group);
   Status commit(Group group);
   Status show_staged(std::vector<std::filesystem::path>& shown);
-  /// Makes it if need be. If it is a new one, the unread files are doubted.
+  /// Makes it if need be. If it is a new one, the unread files are unseen.
   Status follow_folder();
   /// Takes from `unread` the batches whose own files are in `done`. The others that seemed to be there are absent.
   Status check_done(Inbox::Survey& survey, SeqSet& unread);
@@ -89,6 +91,7 @@ class Collector {
   /// Where in `done` the files are, or will be, that the bank had past the cursor when that was loaded or made.
   std::vector<NumberedFile> done_ahead_;
   ShownAhead shown_ahead_{inbox_};
+  Doubts doubts_{inbox_};
 };
 
 }  // namespace relaymesh::bank

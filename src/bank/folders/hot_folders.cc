@@ -6,6 +6,7 @@
 
 #include "bank/client/fields.h"
 #include "bank/client/file_names.h"
+#include "bank/client/stop_guard.h"
 #include "bank/folders/dispatcher.h"
 #include "bank/folders/peer_keys.h"
 #include "base/threads.h"
@@ -302,6 +303,7 @@ class HotFolders {
 
 Status serve_hot_folders(const io::HttpClientOptions& gateway, const fs::path& root, FolderRules rules) {
   io::raise_descriptor_limit();
+  StopGuard::catch_signals();
   RM_ASSIGN(Client client, Client::create(gateway));
   RM_ASSIGN(FolderLock lock, FolderLock::take(root / kPrivateFolder));
   rules.keep_root();

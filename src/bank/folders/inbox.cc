@@ -31,6 +31,11 @@ Inbox Inbox::of_hot_folders(const fs::path& root, const PeerChannel& peer) {
   return {root / "inbox" / name, root / kPrivateFolder / "from" / name, root / "done" / name};
 }
 
+Inbox Inbox::of_receive(const fs::path& folder, const PeerChannel& peer) {
+  const std::string name = PeerChannel(io::percent_encode(peer.peer), peer.channel).label();
+  return {folder, folder / fmt::format("{}{}", kCollectorPrefix, name)};
+}
+
 Result<Inbox::Survey> Inbox::survey(const SeqSet& unread) const {
   const auto began = std::chrono::steady_clock::now();
   Survey survey{.absent = unread};

@@ -5,6 +5,9 @@
 
 namespace relaymesh::bank {
 
+/// With the peer, it names a private folder inside the folder itself, which other peers may share.
+inline constexpr std::string_view kCollectorPrefix = ".relaymesh-from-";
+
 /// What the bank may ask for a file that has vanished. It leaves an empty `SEQ+WORD` in the private folder.
 inline constexpr char kRequest = '+';
 inline constexpr std::string_view kFetchAgain = "fetch";
@@ -28,7 +31,10 @@ struct Inbox {
   };
 
   static Inbox of_hot_folders(const std::filesystem::path& root, const PeerChannel& peer);
+  static Inbox of_receive(const std::filesystem::path& folder, const PeerChannel& peer);
 
+  /// What one of those two was given.
+  [[nodiscard]] std::filesystem::path root() const { return done.empty() ? view : view.parent_path().parent_path(); }
   [[nodiscard]] std::filesystem::path cursor() const { return own / "cursor.json"; }
   /// For batches that the bank may have had, which are neither shown nor dropped.
   [[nodiscard]] std::filesystem::path held() const { return own / "held"; }

@@ -4,8 +4,10 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <fstream>
+
 #include "bank/client/file_names.h"
-#include "io/log.h"
+#include "bank/client/stop_guard.h"
 
 namespace relaymesh::bank {
 namespace {
@@ -13,18 +15,18 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr char kDraft = '_';
-constexpr char kWhole = '-';
-constexpr char kStandIn = '=';
-/// In an empty note, which keeps a file held through a reboot.
-constexpr char kNote = '#';
+/// With the boot, it names the note of a group on the move.
+constexpr std::string_view kMovingNote = "moving-in-boot-";
+/// The same file between groups, so that a disk with no room for another file can still be emptied.
+constexpr std::string_view kRestingNote = "resting";
 
 /// Moves a batch's draft to the path that `place` gives for its file's name.
 Result<fs::path> name_draft(const SavedBatch& batch, const std::function<fs::path(const std::string&)>& place) {
-  fs::path path = place(numbered_name(batch.seq, file_name_for(batch.name), kWhole));
+  fs::path path = place(numbered_name(batch.seq, file_name_for(batch.name), kStaged));
   if (move_file(batch.file, path)) return path;
   // These are how SMB, FAT and others refuse a character.
   if (errno == ENOENT || errno == EINVAL || errno == EILSEQ)
-    path = place(numbered_name(batch.seq, plain_file_name_for(batch.name), kWhole));
+    path = place(numbered_name(batch.seq, plain_file_name_for(batch.name), kStaged));
   RM_TRY(move_file(batch.file, path));
   return path;
 }
@@ -39,15 +41,28 @@ Result<Descriptor> await_turn(const fs::path& folder) {
   return turn;
 }
 
-/// On the clock that dates files.
-int64_t boot_time_ns() {
-  const auto now = std::chrono::system_clock::now().time_since_epoch();
-  timespec up{};
-  ::clock_gettime(CLOCK_BOOTTIME, &up);
-  return (now - up.tv_sec * 1s - up.tv_nsec * 1ns) / 1ns;
+/// If the kernel does not name its boot, each process counts as another.
+const std::string& note_of_this_boot() {
+  static const std::string name = [] {
+    std::string boot = to_hex(Random::from_system().array<16>());
+    std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
+    return std::string(kMovingNote) + boot;
+  }();
+  return name;
+}
+
+Status rename_note(const fs::path& from, const fs::path& to) {
+  if (::rename(from.c_str(), to.c_str()) == 0) return {};
+  if (errno != ENOENT) return cannot("rename", from);
+  RM_TRY(open_to_write(to));
+  return {};
 }
 
 }  // namespace
+
+fs::path with_separator(const NumberedFile& file, char separator) {
+  return file.path.parent_path() / numbered_name(file.number, file.name, separator);
+}
 
 std::function<fs::path(uint64_t)> Staging::drafts() const {
   return [this, name = to_hex(Random::from_system().array<8>())](uint64_t seq) {
@@ -81,13 +96,36 @@ Result<bool> Staging::has_twin(const Batch& batch, const fs::path& staged) const
 Status Staging::discard(const Cursor& cursor) const {
   RM_ASSIGN(const auto files, list_numbered(inbox_.own));
   for (const NumberedFile& file : files) {
-    if (file.separator == kDraft || (file.separator == kWhole && cursor.wants(file.number)))
+    if (file.separator == kDraft || (file.separator == kStaged && cursor.wants(file.number)))
       RM_TRY(remove_file(file.path));
   }
   return {};
 }
 
-Status Staging::mend_half_moves() const {
+Status Staging::recover() const {
+  const SeqSet undone = mend_half_moves();
+  RM_ASSIGN(auto notes, list_names(inbox_.own));
+  std::erase_if(notes, [](const std::string& name) { return !name.starts_with(kMovingNote); });
+  if (notes.empty()) std::ignore = open_to_write(inbox_.own / kRestingNote);
+  std::erase(notes, note_of_this_boot());
+  if (notes.empty()) return {};
+
+  RM_ASSIGN(const auto files, list_numbered(inbox_.own));
+  // There, an importer's own sync can store that a file has left the inbox, and not that it had come.
+  bool may_have_moved = is_on_btrfs(inbox_.own);
+  for (const NumberedFile& file : files) {
+    if (file.separator == kUnannounced) RM_TRY(rename_note(file.path, with_separator(file, kMaybeAnnounced)));
+    if (file.separator != kStaged || !may_have_moved) continue;
+    if (!boost::icl::contains(undone, file.number)) RM_TRY(open_to_write(with_separator(file, kMaybeShown)));
+    // Each move is synced before its file is announced, and so before the next.
+    may_have_moved = !announce_;
+  }
+  RM_TRY(sync_folder(inbox_.own));
+  for (const std::string& note : notes) RM_TRY(rename_note(inbox_.own / note, inbox_.own / kRestingNote));
+  return {};
+}
+
+SeqSet Staging::mend_half_moves() const {
   SeqSet undone;
   for (const auto& [from, to] :
        {std::pair(inbox_.own, inbox_.done), {inbox_.own, inbox_.view}, {inbox_.view, inbox_.done}}) {
@@ -102,67 +140,50 @@ Status Staging::mend_half_moves() const {
       if (::unlink((undoes ? moved : file.path).c_str()) == 0 && undoes) undone += file.number;
     }
   }
-  return is_on_btrfs(inbox_.own) ? check_untaken(undone) : Status();
+  return undone;
 }
 
-Status Staging::check_untaken(const SeqSet& undone) const {
-  const int64_t booted_ns = boot_time_ns();
-  const auto is_as_at_boot = [&](const fs::path& path) {
-    return stamp_of(path).value_or(FileStamp()).changed_ns < booted_ns;
-  };
-  RM_ASSIGN(const std::optional<Cursor> cursor, load_cursor(inbox_.cursor()));
-  RM_ASSIGN(const auto all, list_numbered(inbox_.own));
-  const auto note_of = [&](const NumberedFile& file) { return inbox_.own / numbered_name(file.number, "held", kNote); };
-  const auto is_held = [&](const NumberedFile& file) {
-    if (file.separator != kWhole || !cursor || cursor->wants(file.number)) return false;
-    if (stamp_of(note_of(file))) return true;
-    // A backup by hard links, a restore or a `chmod -R` changes the cursor too.
-    return !boost::icl::contains(undone, file.number) && !is_as_at_boot(file.path) && is_as_at_boot(inbox_.cursor());
-  };
-  std::vector<NumberedFile> files;
-  std::ranges::copy_if(all, std::back_inserter(files), is_held);
-  if (files.empty()) {
-    for (const NumberedFile& file : all) {
-      if (file.separator == kNote) RM_TRY(remove_file(file.path));
-    }
-    return {};
+Status Staging::show(uint64_t end, std::vector<fs::path>& shown, SeqSet& unshown) const {
+  RM_ASSIGN(auto files, list_numbered(inbox_.own));
+  std::erase_if(files, [&](const NumberedFile& file) {
+    return file.number >= end || (file.separator != kStaged && file.separator != kUnannounced);
+  });
+  const fs::path note = inbox_.own / note_of_this_boot();
+  if (files.empty() && is_absent(note)) return {};
+
+  const bool is_btrfs = is_on_btrfs(inbox_.own);
+  std::optional<StopGuard> guard;
+  if (announce_ || is_btrfs) {
+    guard.emplace();
+    RM_TRY(rename_note(inbox_.own / kRestingNote, note));
+    // Elsewhere it need only be stored before the first announcement, and is.
+    if (is_btrfs) RM_TRY(sync_folder(inbox_.own));
   }
-  for (const NumberedFile& file : files) RM_TRY(open_to_write(note_of(file)));
-  RM_TRY(sync_folder(inbox_.own));
-  return fail(
-      "the bank may have had {}{} already, as power was lost during its move to {}. Later files wait: import any that "
-      "it lacks, and remove each from that first folder",
-      files.front().path.string(),
-      files.size() > 1 ? " and those through " + files.back().path.filename().string() : "", inbox_.view.string());
+  Status moved = show_each(files, shown, unshown);
+  const Status synced = sync_moves(inbox_.own, inbox_.view);
+  const Status ended = synced && !is_absent(note) ? rename_note(note, inbox_.own / kRestingNote) : synced;
+  return moved ? ended : moved;
 }
 
-Status Staging::show(std::vector<fs::path>& shown, SeqSet& unshown) const {
-  RM_ASSIGN(const auto files, list_numbered(inbox_.own));
-  if (files.empty()) return {};
+Status Staging::show_each(const std::vector<NumberedFile>& files, std::vector<fs::path>& shown, SeqSet& unshown) const {
   for (const NumberedFile& stand_in : files) {
-    if (stand_in.separator != kStandIn) continue;
+    if (stand_in.separator != kUnannounced) continue;
     const auto is_unmoved = [&](const NumberedFile& file) {
-      return file.number == stand_in.number && file.separator == kWhole;
+      return file.number == stand_in.number && file.separator == kStaged;
     };
-    const fs::path path = inbox_.view / numbered_name(stand_in.number, stand_in.name);
-    RM_ASSIGN(const auto in_view, look_at(path));
-    if (!announce_ || !in_view || std::ranges::any_of(files, is_unmoved)) {
-      RM_TRY(remove_file(stand_in.path));
-      continue;
-    }
-    io::log_warning("file_announced_late",
-                    {{"file", path.string()}, {"reason", "a run ended as it told of this file, and may have done so"}});
-    RM_TRY(announce(stand_in, shown));
+    RM_ASSIGN(const auto in_view, look_at(inbox_.view / numbered_name(stand_in.number, stand_in.name)));
+    const bool is_due = announce_ && in_view && std::ranges::none_of(files, is_unmoved);
+    RM_TRY(is_due ? announce(stand_in, shown) : remove_file(stand_in.path));
   }
-
   const bool shared = is_shared();
   for (const NumberedFile& file : files) {
-    if (file.separator != kWhole) continue;
+    if (file.separator != kStaged) continue;
+    if (StopGuard::is_stop_asked()) return fail("stopped");
     RM_ASSIGN(const NumberedFile stand_in, move_into_view(file, shared));
     unshown -= file.number;
     RM_TRY(announce(stand_in, shown));
   }
-  return sync_moves(inbox_.own, inbox_.view);
+  return {};
 }
 
 bool Staging::is_shared() const {
@@ -178,8 +199,8 @@ Result<NumberedFile> Staging::move_into_view(const NumberedFile& file, bool shar
   const size_t number_bytes = numbered_name(file.number, "").size();
   while (true) {
     const fs::path free = free_path(inbox_.view, file.path.filename());
-    NumberedFile stand_in{file.number, kStandIn, free.filename().string().substr(number_bytes)};
-    stand_in.path = inbox_.own / numbered_name(file.number, stand_in.name, kStandIn);
+    NumberedFile stand_in{file.number, kUnannounced, free.filename().string().substr(number_bytes)};
+    stand_in.path = inbox_.own / numbered_name(file.number, stand_in.name, kUnannounced);
     if (announce_) RM_TRY(open_to_write(stand_in.path));
     const Status moved = move_file(file.path, free);
     if (moved) return stand_in;
@@ -194,7 +215,11 @@ Status Staging::announce(const NumberedFile& stand_in, std::vector<fs::path>& sh
   if (!announce_) return {};
   // Or a loss of power could stage it again, with all before it, and they would be announced as new.
   RM_TRY(sync_moves(inbox_.own, inbox_.view));
-  return announce_(path, [&] { return remove_file(stand_in.path); });
+  const fs::path begun = with_separator(stand_in, kMaybeAnnounced);
+  Status announced = announce_(path, [&] { return rename_note(stand_in.path, begun); });
+  if (announced) return remove_file(begun);
+  std::ignore = move_file(begun, stand_in.path);
+  return announced;
 }
 
 }  // namespace relaymesh::bank

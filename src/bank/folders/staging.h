@@ -4,14 +4,24 @@
 
 namespace relaymesh::bank {
 
-/// With the peer, it names a private folder inside the folder itself, which other peers may share.
-inline constexpr std::string_view kCollectorPrefix = ".relaymesh-from-";
+/// What follows the number in the names in a private folder. All but a staged file are empty.
+inline constexpr char kStaged = '-';
+/// A stand-in, from just before its file's move into view until the file is announced.
+inline constexpr char kUnannounced = '^';
+inline constexpr char kMaybeAnnounced = '=';
+/// The staged file may have been in view too, and been taken from there.
+inline constexpr char kMaybeShown = '#';
 
-/// Tells of a file that has come into view, and then calls `record`. Until that call, the next run tells of it too.
-using Announce = std::function<Status(const std::filesystem::path& file, const std::function<Status()>& record)>;
+std::filesystem::path with_separator(const NumberedFile& file, char separator);
+
+/// Tells of a file that has come into view, and calls `begin` just before. An error means that nobody was told.
+using Announce = std::function<Status(const std::filesystem::path& file, const std::function<Status()>& begin)>;
 
 /// A collector's files on their way from its private folder into view. Each is first a draft, `SEQ_RANDOM`, and once
-/// it is whole, `SEQ-NAME`. An empty `SEQ=NAME` stands for it from just before its move until it is announced.
+/// it is whole, `SEQ-NAME`.
+///
+/// The private folder shows how far each file has come, unless power was lost. So where that matters, a synced note
+/// names the machine's boot for as long as a group is on the move. A stop by a signal leaves no note.
 class Staging {
  public:
   Staging(Inbox inbox, Announce announce) : inbox_(std::move(inbox)), announce_(std::move(announce)) {}
@@ -25,15 +35,17 @@ class Staging {
   [[nodiscard]] Result<bool> has_twin(const Batch& batch, const std::filesystem::path& staged) const;
   /// Removes the drafts, and the files that the cursor has yet to pass.
   Status discard(const Cursor& cursor) const;
-  /// A loss of power can leave a file that was being moved with both its names, as on btrfs. This takes one away.
-  /// It fails for as long as a staged file's other name seems to have been taken by the bank.
-  Status mend_half_moves() const;
-  /// Shows and announces every staged file, in order. Adds the new files to `shown`, and takes from `unshown`.
-  Status show(std::vector<std::filesystem::path>& shown, SeqSet& unshown) const;
+  /// After a loss of power, marks the files that may have come further than the disk shows.
+  Status recover() const;
+  /// Shows and announces the staged files before `end`, in order. Adds them to `shown`, and takes them from `unshown`.
+  Status show(uint64_t end, std::vector<std::filesystem::path>& shown, SeqSet& unshown) const;
 
  private:
-  /// To move or remove one of a file's names changes the file. Nothing else should have, since the machine started.
-  Status check_untaken(const SeqSet& undone) const;
+  /// A file that was being moved may have both its names, as on btrfs. This takes one away, and gives the files that
+  /// are staged again.
+  [[nodiscard]] SeqSet mend_half_moves() const;
+  Status show_each(const std::vector<NumberedFile>& files, std::vector<std::filesystem::path>& shown,
+                   SeqSet& unshown) const;
   /// Whether another peer's batches come into the same folder.
   [[nodiscard]] bool is_shared() const;
   /// Gives the file's stand-in.

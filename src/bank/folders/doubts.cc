@@ -1,0 +1,133 @@
+#include "bank/folders/doubts.h"
+
+#include "bank/folders/staging.h"
+
+namespace relaymesh::bank {
+namespace {
+
+namespace fs = std::filesystem;
+namespace icl = boost::icl;
+
+constexpr char kSettlementMark = '!';
+
+std::string_view word_for(Settlement settlement) { return settlement == Settlement::kDone ? "done" : "again"; }
+
+}  // namespace
+
+struct Doubts::Traces {
+  std::optional<NumberedFile> staged;
+  std::optional<NumberedFile> maybe_announced;
+  std::optional<NumberedFile> maybe_shown;
+  std::vector<NumberedFile> settlements;
+};
+
+Result<std::map<uint64_t, Doubts::Traces>> Doubts::list_traces() const {
+  RM_ASSIGN(const auto files, list_numbered(inbox_.own));
+  std::map<uint64_t, Traces> traces;
+  for (const NumberedFile& file : files) {
+    if (file.separator == kStaged) traces[file.number].staged = file;
+    if (file.separator == kMaybeAnnounced) traces[file.number].maybe_announced = file;
+    if (file.separator == kMaybeShown) traces[file.number].maybe_shown = file;
+    if (file.separator == kSettlementMark) traces[file.number].settlements.push_back(file);
+  }
+  return traces;
+}
+
+Status Doubts::review(const Cursor& cursor, const std::function<Status(Cursor)>& save) const {
+  RM_ASSIGN(auto all, list_traces());
+  Cursor next = cursor;
+  // These go only once the cursor no longer needs them.
+  std::vector<fs::path> spent;
+  for (auto& [seq, traces] : all) {
+    if (const std::optional<NumberedFile> stand_in = traces.maybe_announced) {
+      RM_ASSIGN(const auto in_view, look_at(inbox_.view / numbered_name(seq, stand_in->name)));
+      // A file that never moved was not announced, and one that has left the folder was taken.
+      if (in_view && !traces.staged) {
+        next.in_doubt += seq;
+      } else {
+        if (!traces.staged) next.in_doubt -= seq;
+        spent.push_back(stand_in->path);
+        traces.maybe_announced.reset();
+      }
+    }
+    if (traces.maybe_shown) next.in_doubt += seq;
+    if (icl::contains(next.in_doubt, seq)) {
+      if (traces.settlements.empty() || cursor.wants(seq)) continue;
+      RM_TRY(carry_out(seq, traces, next));
+    }
+    for (const NumberedFile& settlement : traces.settlements) spent.push_back(settlement.path);
+  }
+  // The wait may be long, so the later files are left with the gateway, where no clean-up can lose them.
+  for (const auto& [seq, traces] : all) {
+    if (next.in_doubt.empty() || seq < icl::first(next.in_doubt) || icl::contains(next.in_doubt, seq)) continue;
+    if (!traces.staged || is_absent(traces.staged->path)) continue;
+    next.missing += seq;
+    next.unread -= seq;
+  }
+  if (next != cursor) RM_TRY(save(std::move(next)));
+  for (const fs::path& path : spent) RM_TRY(remove_file(path));
+  // A settlement that outlived a loss of power would answer the next doubt about its batch.
+  return spent.empty() ? Status() : sync_folder(inbox_.own);
+}
+
+Status Doubts::carry_out(uint64_t seq, const Traces& traces, Cursor& next) {
+  // Of two members of the staff who disagree, neither is followed.
+  if (traces.settlements.size() > 1) return {};
+  next.in_doubt -= seq;
+  if (traces.maybe_shown) RM_TRY(remove_file(traces.maybe_shown->path));
+  if (traces.settlements[0].name == word_for(Settlement::kDone)) {
+    next.unread -= seq;
+    if (traces.maybe_announced) RM_TRY(remove_file(traces.maybe_announced->path));
+    return traces.staged ? remove_file(traces.staged->path) : Status();
+  }
+  if (const std::optional<NumberedFile>& stand_in = traces.maybe_announced)
+    return move_file(stand_in->path, with_separator(*stand_in, kUnannounced));
+  if (!traces.staged) {
+    next.missing += seq;
+    next.unread -= seq;
+  }
+  return {};
+}
+
+Status Doubts::check(const Cursor& cursor, const PeerChannel& peer) const {
+  if (cursor.in_doubt.empty()) return {};
+  const uint64_t first = icl::first(cursor.in_doubt);
+  if (first > cursor.seq || (!cursor.missing.empty() && icl::first(cursor.missing) <= first)) return {};
+  const uint64_t others = icl::length(cursor.in_doubt) - 1;
+  return fail(
+      "the bank may have had {}{} already, so later files wait. Find out, and say so with `relaymesh files settle {} "
+      "{} done FILE`, or with `again` if the bank lacks it",
+      names_of(cursor.in_doubt, 1)[0],
+      others > 0 ? fmt::format(" and {} more, through batch {},", others, icl::last(cursor.in_doubt)) : "",
+      inbox_.root().string(), peer.arguments());
+}
+
+Result<SeqSet> Doubts::unsettled() const {
+  // A settlement goes only after the cursor has it.
+  RM_ASSIGN(const auto all, list_traces());
+  RM_ASSIGN(const std::optional<Cursor> cursor, load_cursor(inbox_.cursor()));
+  SeqSet batches = cursor.value_or(Cursor()).in_doubt;
+  for (const auto& [seq, traces] : all) {
+    if (!traces.settlements.empty()) batches -= seq;
+  }
+  return batches;
+}
+
+std::vector<std::string> Doubts::names_of(const SeqSet& batches, size_t most) const {
+  auto all = list_traces().value_or(std::map<uint64_t, Traces>());
+  std::vector<std::string> names;
+  for (auto seq = icl::elements_begin(batches); seq != icl::elements_end(batches) && names.size() < most; ++seq) {
+    const Traces& traces = all[*seq];
+    const std::optional<NumberedFile>& file = traces.staged ? traces.staged : traces.maybe_announced;
+    names.push_back(numbered_name(*seq, file ? file->name : ""));
+  }
+  return names;
+}
+
+Status Doubts::settle(const SeqSet& batches, Settlement settlement) const {
+  for (auto seq = icl::elements_begin(batches); seq != icl::elements_end(batches); ++seq)
+    RM_TRY(open_to_write(inbox_.own / numbered_name(*seq, word_for(settlement), kSettlementMark)));
+  return sync_folder(inbox_.own);
+}
+
+}  // namespace relaymesh::bank
