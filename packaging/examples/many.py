@@ -60,5 +60,10 @@ class Gateway:
         return parts
 
     def collect(self, through: int, chain: str) -> None:
-        body = json.dumps({"through": through, "chain": chain}).encode()
-        self._call("POST", f"/v1/inbox/{self._peer}/collected", body, {})
+        self.inbox("POST", "collected", {"through": through, "chain": chain})
+
+    def inbox(self, method: str, item: str, body: object = None) -> Any:
+        """A request about the inbox's `collected` or `lease`."""
+        content = None if body is None else json.dumps(body).encode()
+        _, answer = self._call(method, f"/v1/inbox/{self._peer}/{item}", content, {})
+        return json.loads(answer) if answer else None

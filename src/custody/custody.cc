@@ -259,6 +259,8 @@ class GatewayCustody : public Custody {
     inbox(from).collect(through, std::move(reply));
   }
 
+  CollectorLease& collector_lease(const ChannelId& from) override { return inbox(from).lease(); }
+
   void all_receipts(const ChannelId& peer, bool sent, ReceiptCursor after, const ReceiptFilter& filter,
                     Reply<ReceiptPage> reply) override {
     if (!(sent ? outboxes_.contains(peer) : inboxes_.contains(peer))) return reply(ReceiptPage{});

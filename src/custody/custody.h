@@ -11,6 +11,8 @@
 
 namespace relaymesh::custody {
 
+class CollectorLease;
+
 /// A batch on its way in. Destroying it before `Custody::submit` leaves no trace.
 class Upload {
  public:
@@ -167,6 +169,8 @@ class Custody {
   virtual Outcome<void> check_read(const ChannelId& from, const Cursor& read) = 0;
   /// A refusal changes nothing, unless it is for a failed disk.
   virtual void collect(const ChannelId& from, uint64_t through, Reply<void> reply) = 0;
+  /// Of one of its inboxes.
+  virtual CollectorLease& collector_lease(const ChannelId& from) = 0;
 
   /// A page of the receipts for what was sent to the peer, or received from it, whether or not their names are kept.
   virtual void all_receipts(const ChannelId& peer, bool sent, ReceiptCursor after, const ReceiptFilter& filter,

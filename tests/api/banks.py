@@ -105,6 +105,9 @@ class Bank:
     def post_collection(self, **body: object) -> Transfer:
         return self.curl("POST", f"/v1/inbox/{self.peer}/collected", "--data", json.dumps(body))
 
+    def lease(self, method: str, **body: object) -> Transfer:
+        return self.curl(method, f"/v1/inbox/{self.peer}/lease", *(("--data", json.dumps(body)) if body else ()))
+
     def session(self) -> Any:
         return self.curl("GET", f"/v1/sessions?peer={self.peer}").json["sessions"][0]
 

@@ -297,6 +297,36 @@ class ErrorsTest(TwoBanks):
         self.send("new", b"5")
         self.assertEqual([self.b.read(seq).body for seq in range(1, 5)], [b"1", b"4", b"2", b"5"])
 
+    def test_a_lease_keeps_a_second_collector_waiting_and_fences_the_first(self) -> None:
+        chain = self.send("x", b"1")["chain"]
+        first, second = {"lease": 1, "collector": "first"}, {"lease": 2, "collector": "second"}
+        self.assertEqual(self.b.lease("GET").json, {"lease": 0, "held_for_ms": 0})
+        self.assertEqual(self.b.lease("POST", collector="first", seconds=3600, through=0).json["lease"], 1)
+        refusal = self.b.lease("POST", collector="second")
+        self.assertEqual((refusal.outcome, refusal.json["collector"]), ("409 leased", "first"))
+        self.assertEqual(self.b.lease("PUT", **first, through=1, release=True).status, 204)
+        self.assertEqual(self.b.lease("POST", collector="second", after=1).json,
+                         {"lease": 2, "others_through": 1, "claimed_through": 0})
+        self.assertEqual(self.b.lease("PUT", **first).outcome, "409 lease_lost")
+        self.assertEqual(self.b.post_collection(through=1, chain=chain, **first).outcome, "409 lease_lost")
+        self.assertEqual(self.b.curl("GET", "/v1/inbox/bank-a/collected").json["through"], 0)
+        self.assertEqual(self.b.post_collection(through=1, chain=chain, **second).status, 204)
+        self.assertEqual(self.b.collect(1).status, 204)
+
+    def test_a_malformed_request_about_a_lease_changes_nothing(self) -> None:
+        chain = self.send("x", b"1")["chain"]
+        takes: list[dict[str, object]] = [{"collector": ""}, {"collector": "a\n"}, {"collector": "x" * 256},
+                                          {"collector": 1}, {"seconds": 0}, {"seconds": 3601}, {"seconds": "1"},
+                                          {"through": -1}, {"after": 2**60}, {"other": 1}]
+        for wrong in takes:
+            self.assertEqual(self.b.lease("POST", **{"collector": "x", **wrong}).outcome, "400 bad_request", wrong)
+        renewals: list[dict[str, object]] = [{"lease": 0}, {"release": True}, {"release": 1, "through": 0}, {"x": 1}]
+        for wrong in renewals:
+            self.assertEqual(self.b.lease("PUT", **{"lease": 1, "collector": "x", **wrong}).status, 400, wrong)
+        for half in ({"lease": 1}, {"collector": "x"}):
+            self.assertEqual(self.b.post_collection(through=1, chain=chain, **half).status, 400, half)
+        self.assertEqual(self.b.lease("GET").json["lease"], 0)
+
     def test_a_displaced_gateway_stops_and_reports(self) -> None:
         self.send("x", b"1")
         self.start_clone()

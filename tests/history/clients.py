@@ -11,6 +11,7 @@ from functools import partial
 from itertools import count
 from typing import Literal
 
+from collectors import NAMES, Rival
 from fixture import PATIENCE_S, eventually
 from gateways import Batch, Gateways, Process
 from record import Flaw, Label, Session
@@ -44,6 +45,7 @@ class Phases:
     closing: threading.Event = field(default_factory=threading.Event)
     calm: threading.Event = field(default_factory=threading.Event)
     over: threading.Event = field(default_factory=threading.Event)
+    has_earlier_release: bool = False
 
     def until(self, condition: Callable[[], object], what: str) -> None:
         eventually(lambda: self.over.is_set() or condition(), what)
@@ -94,7 +96,8 @@ class Clients:
         tasks: list[Callable[[], None]] = [self._collect, *(partial(self._pulse, each) for each in self._senders)]
         if self._load != "light":
             tasks += [*(partial(self._write, writer) for writer in self._writers), self._follow, self._audit,
-                      *(partial(self._watch, member) for member in members if len(members) > 1)]
+                      *(partial(self._watch, member) for member in members if len(members) > 1),
+                      *(partial(self._vie, name) for name in NAMES)]
         return tasks
 
     def is_writing(self) -> bool:
@@ -233,6 +236,12 @@ class Clients:
                 self.read_back, seq, previous = seq, seq + 1, read.answer["chain"]
             if previous and self._gateways.collect(self._session, seq - 1, previous).status == 204:
                 self._collected = seq - 1
+
+    def _vie(self, name: str) -> None:
+        while self._phases.has_earlier_release and self._busy():
+            time.sleep(RETRY_S)
+        rival = Rival(self._gateways, self._session, name, self._chance(name))
+        rival.run(self._busy, self._highest_receipt, lambda: self._collected)
 
     def _audit(self) -> None:
         """Asks again about the past, and makes requests that must be refused."""

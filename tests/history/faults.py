@@ -69,6 +69,7 @@ class Faults(ABC):
         if not isinstance(self._lab, MixedLab):
             return []
         self._not_yet_seen.add(UPGRADE)
+        self._phases.has_earlier_release = True
         return [partial(self._upgrade_in_turn, self._lab)]
 
     def _upgrade_in_turn(self, lab: MixedLab) -> None:
@@ -83,6 +84,7 @@ class Faults(ABC):
                 with self._under("stop", node):
                     lab.install(node)
                 self._phases.until(lambda: lab.is_upgraded(node) and answers(lab.gateway(node)), f"{node} was upgraded")
+        self._phases.has_earlier_release = False
         self._not_yet_seen.discard(UPGRADE)
 
     @contextmanager

@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from functools import cached_property
-from typing import Any
+from typing import Any, Literal
 from urllib.parse import quote, unquote, urlsplit
 
 from record import Exchange, Flaw, Label, Recorder, Session
@@ -91,10 +91,23 @@ class Gateways:
         target = f"/v1/inbox/{session.sender}?after={after}"
         return self._make(Exchange("list", session, seq=after), "GET", target, process=process)
 
-    def collect(self, session: Session, through: int, chain: str, flaw: Flaw = "") -> Exchange:
-        body = json.dumps({"through": through} | ({} if flaw == "no_chain" else {"chain": chain})).encode()
-        exchange = Exchange("collect", session, flaw=flaw, seq=through)
-        return self._make(exchange, "POST", f"/v1/inbox/{session.sender}/collected", body)
+    def collect(self, session: Session, through: int, chain: str, flaw: Flaw = "",
+                holder: tuple[str, int] = ("", 0)) -> Exchange:
+        exchange = Exchange("collect", session, flaw=flaw, seq=through, collector=holder[0], lease=holder[1])
+        body: dict[str, object] = {"through": through} | ({} if flaw == "no_chain" else {"chain": chain})
+        body |= {"collector": exchange.collector, "lease": exchange.lease} if exchange.lease else {}
+        return self._make(exchange, "POST", f"/v1/inbox/{session.sender}/collected", json.dumps(body).encode())
+
+    def take(self, session: Session, collector: str, seconds: int, after: int) -> Exchange:
+        body = json.dumps({"collector": collector, "seconds": seconds, "through": 0, "after": after}).encode()
+        exchange = Exchange("take", session, collector=collector)
+        return self._make(exchange, "POST", f"/v1/inbox/{session.sender}/lease", body)
+
+    def lease(self, session: Session, kind: Literal["claim", "release"], collector: str, lease: int,
+              through: int) -> Exchange:
+        body = json.dumps({"collector": collector, "lease": lease, "through": through, "release": kind == "release"})
+        exchange = Exchange(kind, session, seq=through, collector=collector, lease=lease)
+        return self._make(exchange, "PUT", f"/v1/inbox/{session.sender}/lease", body.encode())
 
     @staticmethod
     def _outbox(session: Session, batch_id: str, wait: float) -> str:

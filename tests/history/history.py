@@ -34,7 +34,7 @@ class Watermark:
 
 def sightings_in(exchange: Exchange) -> list[Sighting]:
     answer = exchange.answer
-    if exchange.status != 200:
+    if exchange.status != 200 or exchange.kind == "take":
         return []
     if exchange.kind == "read":
         return [Sighting(exchange.seq, Label.of(answer), exchange, answer["chain"])]
@@ -123,7 +123,8 @@ class History:
     def _may_be_empty(self, bank: str, time: float) -> bool:
         loss = max(self.losses(bank, -math.inf, time), key=lambda loss: loss.end, default=None)
         if any(each.bank == bank and (not loss or loss.end < each.start) and each.end < time and each.kind != "collect"
-               and each.status in (200, 202, 204) and (sightings_in(each) or self.stored.before(each.start))
+               and not each.collector and each.status in (200, 202, 204)
+               and (sightings_in(each) or self.stored.before(each.start))
                for each in self.exchanges):
             return False
         if not loss or loss.action != "rollback":

@@ -18,6 +18,7 @@ LAWFUL_ERRORS = {
     "ask": {(404, "unknown_batch")},
     "read": {(410, "expired")},
     "proof": {(404, "unknown_batch")},
+    "take": {(409, "leased")},
 }
 FLAW_ERRORS = {"wrong_hash": (400, "bad_request"), "wrong_token": (401, "unauthorized"),
                "unknown_parameter": (400, "bad_request"), "far_ahead": (409, "forked"),
@@ -25,7 +26,7 @@ FLAW_ERRORS = {"wrong_hash": (400, "bad_request"), "wrong_token": (401, "unautho
 MAP_ERRORS = {"close": (409, "session_closing"), "remove": (404, "unknown_peer")}
 UNAVAILABLE = {(503, "catching_up"), (503, "displaced")}
 SUCCESSES = {"put": (200, 202), "ask": (200, 202), "outbox": (200,), "read": (200, 204), "proof": (200,),
-             "list": (200,), "collect": (204,)}
+             "list": (200,), "collect": (204,), "take": (200,), "claim": (204,), "release": (204,)}
 # One batch that is sent again crosses several links, so it comes to several times its size.
 MOST_RESENT_SHARE = 0.5
 
@@ -175,6 +176,31 @@ def collection_stands(history: History) -> Findings:
             yield f"the sender has {page.answer['collected_through']} as collected, and it is not", page
 
 
+def one_collector(history: History) -> Findings:
+    """The collectors of a record give back no claim when they release a lease."""
+    grants = history.of("take", 200)
+    uses = [e for e in history.exchanges if e.lease and e.kind != "release" and e.status == 204]
+    for first in grants:
+        number, name = first.answer["lease"], first.collector
+        # A lost disk has lost its leases too.
+        until = min((loss.start for loss in history.losses(first.bank, first.start, math.inf)), default=math.inf)
+        own = [use for use in uses if (use.collector, use.lease) == (name, number) and first.start < use.start
+               and use.end < until]
+        claimed = max((use.seq for use in own if use.kind == "claim"), default=0)
+        last_use = max(own, key=lambda use: use.start, default=None)
+        for grant in grants:
+            if grant is first or grant.end > until or history.losses(first.bank, grant.start, first.end):
+                continue
+            if grant.answer["lease"] == number or (grant.answer["lease"] < number and first.end < grant.start):
+                yield f"lease {grant.answer['lease']} was granted after lease {number}", grant
+            if grant.answer["lease"] <= number:
+                continue
+            if last_use and grant.end < last_use.start:
+                yield f"lease {number} was used after lease {grant.answer['lease']} was granted", last_use
+            if grant.collector != name and grant.answer["others_through"] < claimed:
+                yield f"{name} had claimed batch {claimed}, and {grant.collector} is not told", grant
+
+
 def refusals_have_no_effect(history: History) -> Findings:
     for seq, sighting in history.first_at_seq.items():
         tries = [put for put in history.puts[sighting.label.id] if put.label == sighting.label]
@@ -196,6 +222,8 @@ def lawful_answers(history: History) -> Findings:
     ends = (history.session.name, history.session.sender, history.session.receiver)
     for exchange in history.exchanges:
         lawful = UNAVAILABLE | LAWFUL_ERRORS.get(exchange.kind, set())
+        if exchange.lease:
+            lawful.add((409, "lease_lost"))
         if exchange.flaw in FLAW_ERRORS:
             lawful.add(FLAW_ERRORS[exchange.flaw])
         if history.bank(exchange.bank).members:
@@ -301,8 +329,9 @@ def refill_is_free(history: History) -> Findings:
 
 CHECKS: list[Callable[[History], Findings]] = [
     exact_bytes, one_history, no_duplicates, no_gaps, sound_receipts, numbers_stand, submission_order, after_order,
-    never_lost, never_stale, collection_stands, refusals_have_no_effect, ids_name_one_batch, lawful_answers,
-    rightly_infeasible, fencing, delivered_in_the_end, receipts_resume, no_stop, others_keep_pace, refill_is_free,
+    never_lost, never_stale, collection_stands, one_collector, refusals_have_no_effect, ids_name_one_batch,
+    lawful_answers, rightly_infeasible, fencing, delivered_in_the_end, receipts_resume, no_stop, others_keep_pace,
+    refill_is_free,
 ]
 
 

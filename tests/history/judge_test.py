@@ -105,6 +105,23 @@ class JudgeTest(unittest.TestCase):
                 recorder.add(bank)
             self.assertEqual(Record.load(Path(file.name)), self.record)
 
+    def test_a_lease_that_outlasts_the_next_or_a_claim_that_the_next_is_not_told_of(self) -> None:
+        def grant(at: float, collector: str, number: int, others: int) -> Exchange:
+            return self.add(at, "take", 200, {"lease": number, "others_through": others}, collector=collector)
+
+        grant(60, "first", 1, 0)
+        self.add(61, "claim", 204, collector="first", lease=1, seq=2)
+        self.expect_of(grant(62, "second", 2, 1), "one_collector")
+        self.expect_of(grant(62, "second", 1, 2), "one_collector")
+        grant(62, "second", 2, 2)
+        self.expect_of(self.add(63, "claim", 409, "lease_lost", collector="first", lease=1, seq=3))
+        self.expect_of(self.add(63, "claim", 204, collector="first", lease=1, seq=2), "one_collector")
+        self.expect_of(self.add(63, "collect", 204, collector="first", lease=1, seq=2), "one_collector")
+        grant(66, "first", 1, 0)
+        self.expect("one_collector")
+        self.fault("wipe", "b", 64, 65)
+        self.expect()
+
     def test_other_bytes_or_a_batch_from_nowhere(self) -> None:
         changed = batch(2, label_of("two", b"pay 900"))
         self.expect_of(self.add(60, "read", 200, changed, seq=2), "exact_bytes", "one_history")

@@ -9,7 +9,7 @@ from typing import IO, Any, Literal
 VERSION = 2
 NO_ANSWER = 0
 IN_DOUBT = {(507, "disk_failed"), (504, "in_doubt")}
-Kind = Literal["put", "ask", "outbox", "read", "proof", "list", "collect"]
+Kind = Literal["put", "ask", "outbox", "read", "proof", "list", "collect", "take", "claim", "release"]
 # What a client does wrong on purpose.
 Flaw = Literal["", "cut_short", "wrong_hash", "wrong_token", "unknown_parameter", "far_ahead", "no_chain"]
 ETCD = "etcd"
@@ -48,7 +48,9 @@ class Exchange:
     label: Label | None = None  # put, ask
     after: str | None = None  # put
     flaw: Flaw = ""  # put, collect
-    seq: int = 0  # read, proof: the batch. list, outbox: `after`. collect: `through`
+    seq: int = 0  # read, proof: the batch. list, outbox: `after`. collect, claim, release: `through`
+    collector: str = ""  # take, claim, release, and a collect under a lease
+    lease: int = 0  # The same, but for take
     process: str = ""
     start: float = 0
     end: float = 0

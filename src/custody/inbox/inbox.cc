@@ -51,6 +51,7 @@ void Inbox::tick() {
 }
 
 void Inbox::announce() {
+  lease_.follow_receiver();
   const bool has_batches = std::exchange(announced_seq_, receiver_.durable()) < receiver_.durable();
   const bool knows_collection = receiver_.settled_collection() && !context_.is_isolated();
   if (std::exchange(knew_collection_, knows_collection) != knows_collection || has_batches) on_stored_();

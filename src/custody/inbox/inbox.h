@@ -1,6 +1,7 @@
 #pragma once
 
 #include "custody/custody.h"
+#include "custody/inbox/collector_lease.h"
 #include "custody/inbox/receiver.h"
 #include "custody/waiters.h"
 
@@ -13,6 +14,7 @@ class Inbox {
 
   Receiver& receiver() { return receiver_; }
   [[nodiscard]] const Receiver& receiver() const { return receiver_; }
+  CollectorLease& lease() { return lease_; }
 
   void read(uint64_t seq, std::optional<crypto::Digest> previous_chain, const Deadline& deadline,
             Reply<std::unique_ptr<Download>> reply);
@@ -44,6 +46,7 @@ class Inbox {
   InboxBook& book_;
   Waiters readers_;
   Receiver receiver_;
+  CollectorLease lease_{context_, book_, receiver_};
   Instant collected_at_;
   Task on_stored_;
   uint64_t announced_seq_;

@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint64_t kAheadChainTag = 1;
 constexpr uint64_t kOpenTag = 1;
+constexpr uint64_t kLeaseTag = 2;
 
 }  // namespace
 
@@ -36,6 +37,12 @@ void InboxBook::set_senders_dates(std::vector<Collection> dates) {
   write_senders_dates(changes());
 }
 
+void InboxBook::set_lease(LeaseRecord lease) {
+  if (lease == lease_) return;
+  lease_ = std::move(lease);
+  write_terms(changes());
+}
+
 void InboxBook::save_part(Part part) {
   const size_t saved_chunks = part_ ? part_->chunks : 0;
   part_room_.set(part.chunks * store::kChunkBytes);
@@ -55,6 +62,7 @@ void InboxBook::copy_marks(const Book& from) {
   const auto& other = dynamic_cast<const InboxBook&>(from);
   keep_names_longer(other.names_longer_);
   set_senders_dates(other.senders_dates_);
+  set_lease(other.lease_);
   set_collected_ahead(other.collected_ahead_, other.ahead_chain_);
 }
 
@@ -75,7 +83,7 @@ bool InboxBook::note_losses(const store::Segments& segments) {
 }
 
 void InboxBook::write_side(Writer& writer) const {
-  if (names_longer_ > Duration() || is_open_) write_terms(writer);
+  if (names_longer_ > Duration() || is_open_ || lease_.number > 0) write_terms(writer);
   if (!senders_dates_.empty()) write_senders_dates(writer);
   if (collected_ahead_ > 0) write_ahead(writer);
   if (part_) write_part(writer, 0);
@@ -85,6 +93,7 @@ void InboxBook::write_terms(Writer& writer) const {
   write_own(writer, RecordKind::kNamesLonger, [&](Writer& fields) {
     fields.varint(names_longer_.count());
     if (is_open_) write_extension(fields, kOpenTag, [](Writer& value) { value.varint(1); });
+    if (lease_.number > 0) write_extension(fields, kLeaseTag, [&](Writer& value) { lease_.write(value); });
   });
 }
 
@@ -143,7 +152,11 @@ void InboxBook::replay(RecordKind kind, RecordReader& record) {
     }
     case RecordKind::kNamesLonger:
       keep_names_longer(Duration(reader.varint(kMaxSeq)));
-      return set_open(record.read_count(kOpenTag) == 1);
+      set_open(false);
+      return record.read_extensions([&](uint64_t tag, Reader& value) {
+        if (tag == kOpenTag) set_open(value.varint() == 1);
+        if (tag == kLeaseTag) set_lease(LeaseRecord::read(value));
+      });
     case RecordKind::kSendersDates:
       return set_senders_dates(read_list(reader, reader.remaining(), [](Reader& in) {
         return Collection{in.varint(kMaxSeq), read_clock(in)};

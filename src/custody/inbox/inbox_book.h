@@ -1,6 +1,7 @@
 #pragma once
 
 #include "custody/book.h"
+#include "custody/inbox/lease_record.h"
 
 namespace relaymesh::custody {
 
@@ -30,6 +31,7 @@ class InboxBook final : public Book {
   [[nodiscard]] bool is_open() const { return is_open_; }
   /// When the sender says that it heard of collections. They are only told back to it, and age nothing here.
   [[nodiscard]] const std::vector<Collection>& senders_dates() const { return senders_dates_; }
+  [[nodiscard]] const LeaseRecord& lease() const { return lease_; }
 
   /// It takes the place of those that a refill had to sign before it came.
   void restore_head(const SignedHead& head);
@@ -37,6 +39,7 @@ class InboxBook final : public Book {
   void set_open(bool is_open);
   void set_collected_ahead(uint64_t through, const Cursor& chain = {});
   void set_senders_dates(std::vector<Collection> dates);
+  void set_lease(LeaseRecord lease);
   /// If there is a part already, this is a longer one of the same batch.
   void save_part(Part part);
   void drop_part();
@@ -62,6 +65,7 @@ class InboxBook final : public Book {
   Duration names_longer_{};
   bool is_open_ = false;
   std::vector<Collection> senders_dates_;
+  LeaseRecord lease_;
 };
 
 }  // namespace relaymesh::custody

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "gateway/api/collector_lease.h"
 #include "gateway/api/handlers.h"
 #include "gateway/api/meaning.h"
 #include "gateway/api/reach.h"
@@ -173,6 +174,9 @@ const std::vector<Route>& routes() {
        {{"wait", "limit"}, {"Previous-Chain"}}},
       {"GET", {"v1", "outbox", "*", "*"}, kOutbox, with_peer<kOutbound, get_receipt>, {{kSend}}, {{"wait"}}},
       {"GET", {"v1", "inbox", "*", "collected"}, kInbox, with_peer<kInbound, get_collected>, {{kRead}}},
+      {"GET", {"v1", "inbox", "*", "lease"}, kInbox, with_peer<kInbound, get_lease>, {{kRead, kCollect, kStatus}}},
+      {"POST", {"v1", "inbox", "*", "lease"}, kInbox, with_peer<kInbound, take_lease>, {{kCollect}}},
+      {"PUT", {"v1", "inbox", "*", "lease"}, kInbox, with_peer<kInbound, renew_lease>, {{kCollect}}},
       {"GET",
        {"v1", "inbox", "*", "*"},
        kInbox,

@@ -1,5 +1,6 @@
 #include <sstream>
 
+#include "gateway/api/collector_lease.h"
 #include "gateway/api/handlers.h"
 #include "gateway/api/views.h"
 
@@ -157,9 +158,11 @@ bool may_have_channel(const Call& call) {
 struct Collection {
   uint64_t through = 0;
   custody::Cursor read;
+  std::optional<custody::LeaseId> lease;
 };
 
-custody::Outcome<Collection> parse_collection(const json::object& body) {
+custody::Outcome<Collection> parse_collection(json::object body) {
+  RM_ASSIGN(std::optional<custody::LeaseId> lease, extract_lease_id(body));
   const auto seq_at = [&](std::string_view name) -> std::optional<uint64_t> {
     json::error_code error;
     const uint64_t seq = body.contains(name) ? body.at(name).to_number<uint64_t>(error) : 0;
@@ -174,7 +177,7 @@ custody::Outcome<Collection> parse_collection(const json::object& body) {
                            R"(of the last batch that you read. Add "read_through": SEQ if that is a later batch)");
   }
   RM_ASSIGN(const crypto::Digest link, parse_chain(chain->get_string(), "chain"));
-  return Collection{*through, custody::Cursor{*read, link}};
+  return Collection{*through, custody::Cursor{*read, link}, std::move(lease)};
 }
 
 }  // namespace
@@ -230,7 +233,9 @@ void mark_collected(const Call& request, const ChannelId& from) {
   request.read_object([from](const Call& call, const json::object& body) {
     const custody::Outcome<Collection> asked = parse_collection(body);
     if (!asked) return call.refuse(asked.error());
-    const auto& [through, read] = *asked;
+    const auto& [through, read, lease] = *asked;
+    if (lease && !call.gateway().custody(from).collector_lease(from).stands(*lease))
+      return refuse_lost_lease(call, from);
     const custody::Outcome<void> same = call.gateway().custody(from).check_read(from, read);
     if (!same) return call.refuse(session_from(from), same.error());
     call.note(fmt::format("through {}", through));

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <variant>
+
+#include "custody/inbox/lease_record.h"
+#include "custody/types.h"
+
+namespace relaymesh::custody {
+
+struct Context;
+class InboxBook;
+class Receiver;
+
+/// A lease, as its holder quotes it. A lost disk gives its numbers out again, so the name counts too.
+struct LeaseId {
+  uint64_t number = 0;
+  std::string collector;
+};
+
+struct LeaseRequest {
+  std::string collector;
+  Duration term{};
+  /// A first claim, perhaps of nothing. It promises the later ones.
+  std::optional<uint64_t> through;
+  /// The lease that this collector has been waiting for, or zero.
+  uint64_t after = 0;
+};
+
+struct LeaseGrant {
+  uint64_t number = 0;
+  /// Other collectors may have handed over the batches through this one.
+  uint64_t others_through = 0;
+  /// The last that was claimed under this name. If that is past the collector's position, it is a copy or is restored.
+  uint64_t claimed_through = 0;
+};
+
+/// The latest lease.
+struct LeaseStatus {
+  LeaseId id;
+  /// Until another collector may take over, unless the holder is heard.
+  Duration held_for{};
+};
+
+/// Gives one inbox one collector at a time.
+///
+/// The holder *claims* batches before it hands them over to the bank, and a claim under any earlier lease is refused.
+/// So the next holder can be told how far the others may have come, however long they are paused. Time decides only
+/// when that next one may begin.
+///
+/// A lease is stored, and a claim is not: a restored disk would have lost it anyway. After a start, the holder is
+/// presumed to have claimed every batch that there was then.
+class CollectorLease {
+ public:
+  CollectorLease(Context& context, InboxBook& book, const Receiver& receiver);
+
+  [[nodiscard]] LeaseStatus status() const;
+  /// Whether that is the latest lease, and is not released. Its term may have run out.
+  [[nodiscard]] bool stands(const LeaseId& id) const;
+
+  /// Gives the lease that is in the way, or a new one once it is synced. The holder's own name gets one at once.
+  void take(const LeaseRequest& request, Reply<std::variant<LeaseGrant, LeaseStatus>> reply);
+  /// Starts the term afresh, and claims the batches through that one. False unless the lease stands.
+  Outcome<bool> renew(const LeaseId& id, uint64_t through);
+  /// `through` is the last that was handed over under it, and takes back any further claim. False unless the lease
+  /// stands, or was the last to be released.
+  void release(const LeaseId& id, uint64_t through, Reply<bool> reply);
+
+  /// Follows every change of the receiver's.
+  void follow_receiver();
+
+ private:
+  [[nodiscard]] bool is_latest(const LeaseId& id) const;
+  /// No collector can have had a later batch.
+  [[nodiscard]] uint64_t last_readable() const;
+  /// With what the present holder may have handed over.
+  [[nodiscard]] HandedOver handed_so_far() const;
+  [[nodiscard]] Outcome<void> check_writable() const;
+
+  Context& context_;
+  InboxBook& book_;
+  const Receiver& receiver_;
+  Instant started_at_;
+  Instant heard_at_;
+  uint64_t claimed_ = 0;
+  /// The holder may have made claims before this start.
+  bool lacks_claims_ = true;
+  /// The last batch when this start had caught up.
+  std::optional<uint64_t> last_at_start_;
+};
+
+}  // namespace relaymesh::custody

@@ -1,0 +1,59 @@
+"""The manual's reader, in two copies that share a database."""
+
+import random
+import signal
+import sqlite3
+import subprocess
+import sys
+import unittest
+from contextlib import closing
+from pathlib import Path
+
+from banks import TwoBanks, multipart
+from fixture import ROOT, eventually
+
+READER = ROOT / "packaging" / "examples" / "reader.py"
+
+
+class ReaderTest(TwoBanks):
+    def start_reader(self, name: str) -> "subprocess.Popen[bytes]":
+        words: list[str | Path] = [sys.executable, "-B", READER, "bank-a", self.files / "db", name, "1"]
+        process = self.enterContext(subprocess.Popen(words, env=self.b.environment, stderr=subprocess.DEVNULL))
+        self.addCleanup(process.kill)
+        return process
+
+    def test_two_copies_import_each_batch_once_through_kills_and_pauses(self) -> None:
+        readers = {name: self.start_reader(name) for name in ("first", "second")}
+        sent: list[str] = []
+
+        def send_some() -> None:
+            names = [f"pay-{len(sent) + number}" for number in range(random.randrange(1, 40))]
+            self.assertEqual(self.a.post(multipart([(f"Batch-Id: {name}", b"1") for name in names])).status, 200)
+            sent.extend(names)
+
+        def await_all() -> None:
+            eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a/collected").json.get("through") == len(sent),
+                       "all were collected")
+
+        send_some()
+        await_all()
+        for fault in ("kill", "pause", "kill", "restart the gateway", "kill"):
+            holder = self.b.lease("GET").json["collector"]
+            if fault == "pause":
+                readers[holder].send_signal(signal.SIGSTOP)
+            send_some()
+            if fault == "kill":
+                readers[holder].kill()
+                readers[holder] = self.start_reader(holder)
+            elif fault == "restart the gateway":
+                self.b.kill()
+                self.b.start()
+            send_some()
+            await_all()
+            readers[holder].send_signal(signal.SIGCONT)
+        with closing(sqlite3.connect(self.files / "db")) as database:
+            self.assertEqual([name for name, in database.execute("SELECT id FROM batches")], sent)
+
+
+if __name__ == "__main__":
+    unittest.main()

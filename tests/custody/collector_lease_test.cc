@@ -1,0 +1,158 @@
+#include "custody/inbox/collector_lease.h"
+
+#include "custody/two_banks.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using custody::LeaseGrant;
+using custody::LeaseId;
+using custody::LeaseStatus;
+
+class CollectorLeases : public ::testing::Test, public TwoBanks {
+ protected:
+  using Taken = std::variant<LeaseGrant, LeaseStatus>;
+  static constexpr Duration kTerm = 10s;
+
+  CollectorLeases() { put_all({"a", "b", "c", "d"}); }
+
+  custody::CollectorLease& lease() { return beta->collector_lease(kAlpha); }
+
+  custody::Outcome<Taken> ask(const std::string& collector, uint64_t after = 0, std::optional<uint64_t> through = 0) {
+    return await<Taken>([&](auto reply) { lease().take({collector, kTerm, through, after}, reply); });
+  }
+  LeaseGrant take(const std::string& collector, uint64_t after = 0) {
+    return std::get<LeaseGrant>(ask(collector, after).value());
+  }
+  bool must_wait(const std::string& collector, uint64_t after = 0) {
+    return std::holds_alternative<LeaseStatus>(ask(collector, after).value());
+  }
+  bool claim(const LeaseId& id, uint64_t through) { return lease().renew(id, through).value(); }
+  bool release(const LeaseId& id, uint64_t through) {
+    return await<bool>([&](auto reply) { lease().release(id, through, reply); }).value();
+  }
+};
+
+TEST_F(CollectorLeases, SecondCollectorWaitsForAsLongAsTheFirstIsHeard) {
+  EXPECT_EQ(take("first").number, 1);
+  for (int round = 0; round < 3; ++round) {
+    time.run_for(kTerm - 1s);
+    EXPECT_TRUE(must_wait("second"));
+    EXPECT_TRUE(claim({1, "first"}, 0));
+  }
+  time.run_for(kTerm);
+  const LeaseGrant grant = take("second");
+  EXPECT_EQ(grant.number, 2);
+  EXPECT_EQ(grant.others_through, 0);
+}
+
+TEST_F(CollectorLeases, TakeoverTellsWhatWasClaimedAndFencesTheFirstCollector) {
+  take("first");
+  time.run_for(2 * kTerm);
+  EXPECT_TRUE(claim({1, "first"}, 2));
+  time.run_for(kTerm);
+  EXPECT_EQ(take("second").others_through, 2);
+  EXPECT_FALSE(claim({1, "first"}, 3));
+  EXPECT_FALSE(claim({2, "first"}, 3));
+  EXPECT_FALSE(release({1, "first"}, 0));
+}
+
+TEST_F(CollectorLeases, SameNameResumesAtOnceBeforeTheGatewayHasCaughtUp) {
+  take("first");
+  restart(beta);
+  EXPECT_TRUE(claim({1, "first"}, 2));
+  const LeaseGrant grant = take("first");
+  EXPECT_EQ(grant.number, 2);
+  EXPECT_EQ(grant.others_through, 0);
+  EXPECT_EQ(grant.claimed_through, 2);
+  EXPECT_FALSE(claim({1, "first"}, 3));
+  EXPECT_TRUE(must_wait("first", 2));
+}
+
+TEST_F(CollectorLeases, RestartPresumesThatTheHolderHadEveryBatchThatThereWasThen) {
+  take("first");
+  time.run_for(3s);
+  const auto backup = beta.disk.snapshot();
+  put_all({"e"});
+  EXPECT_TRUE(claim({1, "first"}, 5));
+  restart(beta, backup);
+  EXPECT_TRUE(must_wait("second"));
+  time.run_for(kTerm);
+  EXPECT_THAT(ask("second"), IsRefused(custody::Refusal::Code::kCatchingUp));
+  connect();
+  put_all({"f"});
+  EXPECT_EQ(take("second").others_through, 5);
+}
+
+TEST_F(CollectorLeases, ResumingOnAnOldDiskKeepsThePresumptionForTheRefill) {
+  take("first");
+  time.run_for(3s);
+  const auto backup = beta.disk.snapshot();
+  put_all({"e"});
+  restart(beta, backup);
+  take("first");
+  connect();
+  time.run_for(kTerm);
+  EXPECT_EQ(take("second").others_through, 5);
+}
+
+TEST_F(CollectorLeases, ReleaseTakesBackUnusedClaimsAndOutlastsARestart) {
+  take("first");
+  EXPECT_TRUE(claim({1, "first"}, 4));
+  EXPECT_TRUE(release({1, "first"}, 1));
+  EXPECT_TRUE(release({1, "first"}, 0));
+  EXPECT_FALSE(claim({1, "first"}, 2));
+  for (int start = 0; start < 2; ++start) restart(beta);
+  connect();
+  EXPECT_EQ(take("second").others_through, 1);
+}
+
+TEST_F(CollectorLeases, CollectorThatHandedOverNothingLeavesNoDoubtForTheFirst) {
+  take("first");
+  EXPECT_TRUE(claim({1, "first"}, 2));
+  time.run_for(kTerm);
+  take("second");
+  EXPECT_TRUE(release({2, "second"}, 0));
+  EXPECT_EQ(take("first").others_through, 0);
+  EXPECT_TRUE(release({3, "first"}, 0));
+  EXPECT_EQ(take("second").others_through, 2);
+  EXPECT_TRUE(release({4, "second"}, 3));
+  EXPECT_EQ(take("first").others_through, 3);
+}
+
+TEST_F(CollectorLeases, HolderThatMakesNoClaimsMayHaveHadEveryBatch) {
+  ASSERT_TRUE(ask("first", 0, std::nullopt));
+  put_all({"e"});
+  time.run_for(kTerm);
+  EXPECT_EQ(take("second").others_through, 5);
+}
+
+TEST_F(CollectorLeases, WaitingCollectorShowsAnEmptyDiskThatItHasLostALease) {
+  take("first");
+  restart(beta, SimulatedDisk().snapshot());
+  connect();
+  EXPECT_FALSE(claim({1, "first"}, 1));
+  EXPECT_TRUE(must_wait("second", 1));
+  time.run_for(kTerm);
+  const LeaseGrant grant = take("second", 1);
+  EXPECT_EQ(grant.number, 2);
+  EXPECT_EQ(grant.others_through, 4);
+}
+
+TEST_F(CollectorLeases, ClaimPastTheChainsEndCastsNoDoubtOnLaterBatches) {
+  take("first");
+  EXPECT_TRUE(claim({1, "first"}, 1000));
+  put_all({"e"});
+  time.run_for(kTerm);
+  EXPECT_EQ(take("second").others_through, 4);
+}
+
+TEST_F(CollectorLeases, DisplacedGatewayGrantsNothing) {
+  take("first");
+  beta->displace();
+  EXPECT_FALSE(lease().renew({1, "first"}, 1));
+  EXPECT_FALSE(ask("first"));
+}
+
+}  // namespace
+}  // namespace relaymesh::testing
