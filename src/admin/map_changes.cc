@@ -4,9 +4,7 @@
 
 #include <algorithm>
 
-#include "network/signed_map.h"
-#include "planner/billing.h"
-#include "planner/by_name.h"
+#include "admin/weakening.h"
 
 namespace relaymesh::admin {
 namespace {
@@ -15,65 +13,106 @@ using network::Enrolment;
 using network::Map;
 using network::Network;
 
+enum class Weight : uint8_t { kWeaker, kNotable, kRoutine };
+
+Weight weaker_if(bool is_weaker, Weight otherwise = Weight::kNotable) {
+  return is_weaker ? Weight::kWeaker : otherwise;
+}
+
+/// A name could otherwise move a terminal's cursor, and hide other lines from a signer.
+std::string safe_on_a_terminal(std::string line) {
+  std::ranges::replace_if(
+      line, [](unsigned char c) { return c < ' ' || c == 0x7f; }, '?');
+  return line;
+}
+
 class ChangeList {
  public:
   template <typename... Args>
-  void add(fmt::format_string<Args...> format, Args&&... args) {
-    std::string& line = lines_.emplace_back(fmt::format(format, std::forward<Args>(args)...));
-    // A name could otherwise move a terminal's cursor, and hide other lines from a signer.
-    std::ranges::replace_if(
-        line, [](unsigned char c) { return c < ' ' || c == 0x7f; }, '?');
+  void add(Weight weight, fmt::format_string<Args...> format, Args&&... args) {
+    std::vector<std::string>& lines = weight == Weight::kWeaker    ? changes_.weaker
+                                      : weight == Weight::kNotable ? changes_.notable
+                                                                   : changes_.routine;
+    lines.push_back(safe_on_a_terminal(fmt::format(format, std::forward<Args>(args)...)));
   }
   template <typename T>
-  void compare(std::string_view subject, std::string_view field, const T& before, const T& after) {
-    if (before != after) add("{}: {} {} -> {}", subject, field, before, after);
+  void compare(Weight weight, std::string_view subject, std::string_view field, const T& before, const T& after) {
+    if (before != after) add(weight, "{}: {} {} -> {}", subject, field, before, after);
   }
-  std::vector<std::string> take() { return std::move(lines_); }
+  /// Counts one thing under a heading, if it has had routine changes since the last call.
+  void sum_up(const std::string& heading, std::string_view thing, std::string_view how) {
+    if (std::exchange(summed_, changes_.routine.size()) < changes_.routine.size()) ++counts_[heading][{thing, how}];
+  }
+  Changes take() {
+    for (const auto& [heading, counts] : counts_) {
+      std::vector<std::string> parts;
+      for (const auto& [what, count] : counts)
+        parts.push_back(fmt::format("{} {}{} {}", count, what.first, count == 1 ? "" : "s", what.second));
+      changes_.routine_in_short.push_back(safe_on_a_terminal(fmt::format("{}: {}", heading, fmt::join(parts, ", "))));
+    }
+    return std::move(changes_);
+  }
 
  private:
-  std::vector<std::string> lines_;
+  Changes changes_;
+  size_t summed_ = 0;
+  std::map<std::string, std::map<std::pair<std::string_view, std::string_view>, size_t>> counts_;
 };
 
-std::string pair_name(const Network& network, const auto& item) {
-  return network.node(item.from).name + ">" + network.node(item.to).name;
-}
+std::string heading_of(const std::string& carrier) { return carrier.empty() ? "no carrier" : "carrier " + carrier; }
 
 std::string listed(const std::vector<std::string>& items) { return fmt::format("[{}]", fmt::join(items, " ")); }
 
-bool lists_key(const std::vector<crypto::PublicKey>& keys, const crypto::PublicKey& key) {
+bool is_among(const std::vector<crypto::PublicKey>& keys, const crypto::PublicKey& key) {
   return std::ranges::count(keys, key) > 0;
 }
 
-void compare_keys(ChangeList& changes, const std::string& subject, const Enrolment& before, const Enrolment& after) {
+/// A node, and the weight of those of its changes that weaken nothing.
+struct NodeSubject {
+  NodeId id{};
+  std::string name;
+  Weight weight{};
+};
+
+void compare_keys(ChangeList& changes, const Weakening& weakening, const NodeSubject& subject, const Enrolment& before,
+                  const Enrolment& after) {
+  const auto say = [&](bool is_weaker, const crypto::PublicKey& key, std::string_view what) {
+    changes.add(weaker_if(is_weaker && weakening.has_a_past(), subject.weight), "{}: key {} {}", subject.name,
+                to_hex(key), what);
+  };
   for (const crypto::PublicKey& key : after.keys) {
-    if (lists_key(before.keys, key)) continue;
-    changes.add("{}: key {} {}", subject, to_hex(key),
-                lists_key(before.former_keys, key) ? "was withdrawn, and is BACK" : "is added");
+    if (is_among(before.keys, key)) continue;
+    if (const std::optional<std::string> doubt = weakening.doubt_about(key, subject.id)) {
+      say(true, key, "is added, and " + *doubt);
+    } else if (is_among(before.former_keys, key)) {
+      // A node that left in good order returns with its key.
+      say(!before.has_left() || before.revocation(key) != nullptr, key, "was withdrawn, and is BACK");
+    } else {
+      say(false, key, "is added");
+    }
   }
   for (const crypto::PublicKey& key : before.keys) {
-    if (after.standing(key) == network::KeyStanding::kRetired)
-      changes.add("{}: key {} is withdrawn", subject, to_hex(key));
+    if (after.standing(key) == network::KeyStanding::kRetired) say(false, key, "is withdrawn");
   }
   for (const crypto::PublicKey& key : after.former_keys) {
     const bool revoked = after.revocation(key) != nullptr;
     if (!revoked && before.standing(key) == network::KeyStanding::kUnknown)
-      changes.add("{}: key {} is said to be a former one, so WHAT IT SIGNED COUNTS", subject, to_hex(key));
+      say(true, key, "is said to be a former one, so WHAT IT SIGNED COUNTS");
     if (revoked == (before.revocation(key) != nullptr)) continue;
-    changes.add("{}: key {} is {}", subject, to_hex(key), revoked ? "withdrawn and REVOKED" : "no longer revoked");
+    // Format 1 did not say which keys were revoked.
+    say(!revoked && !before.is_format_1, key, revoked ? "is withdrawn and REVOKED" : "is no longer revoked");
   }
   for (const auto* keys : {&before.keys, &before.former_keys}) {
     for (const crypto::PublicKey& key : *keys) {
-      if (after.standing(key) == network::KeyStanding::kUnknown)
-        changes.add("{}: key {} is FORGOTTEN", subject, to_hex(key));
+      if (after.standing(key) == network::KeyStanding::kUnknown) say(true, key, "is FORGOTTEN");
     }
   }
   for (const crypto::PublicKey& key : after.parting_keys) {
-    if (!lists_key(before.parting_keys, key) && !lists_key(before.keys, key))
-      changes.add("{}: may return with key {}", subject, to_hex(key));
+    if (!is_among(before.parting_keys, key) && !is_among(before.keys, key))
+      changes.add(weaker_if(weakening.has_a_past()), "{}: may return with key {}", subject.name, to_hex(key));
   }
-  if (!before.keys.empty() && !after.keys.empty() && before.keys.front() != after.keys.front()) {
-    changes.add("{}: now signs with {}", subject, to_hex(after.keys.front()));
-  }
+  if (!before.keys.empty() && !after.keys.empty() && before.keys.front() != after.keys.front())
+    changes.add(subject.weight, "{}: now signs with {}", subject.name, to_hex(after.keys.front()));
 }
 
 std::string whereabouts(const network::Node& node) {
@@ -86,79 +125,94 @@ void compare_quorums(ChangeList& changes, const network::Lineage& before, const 
   const std::vector<network::Handover>& handovers = after.lineage.handovers;
   const bool hands_over = !handovers.empty() && handovers.back().version == after.version;
   if (handovers.size() - (hands_over ? 1 : 0) < before.handovers.size())
-    changes.add("the operator: STARTS OVER, so only nodes whose operator_key_file has changed will take this map");
+    changes.add(Weight::kNotable,
+                "the operator: STARTS OVER, so only nodes whose operator_key_file has changed will take this map");
   if (!hands_over && handovers.size() <= before.handovers.size()) return;
   const network::Quorum& old = after.lineage.quorum(handovers.size() - 1);
   const network::Quorum& next = handovers.back().quorum;
-  changes.add("the operator: {} of {} keys must sign -> {} of {}", old.threshold, old.keys.size(), next.threshold,
-              next.keys.size());
+  changes.add(weaker_if(next.threshold < old.threshold), "the operator: {} of {} keys must sign -> {} of {}",
+              old.threshold, old.keys.size(), next.threshold, next.keys.size());
   for (const crypto::PublicKey& key : next.keys)
-    changes.add("the operator: key {} {}", to_hex(key), old.has(key) ? "stays" : "is ADDED");
+    changes.add(Weight::kNotable, "the operator: key {} {}", to_hex(key), old.has(key) ? "stays" : "is ADDED");
   for (const crypto::PublicKey& key : old.keys) {
-    if (!next.has(key)) changes.add("the operator: key {} is retired", to_hex(key));
+    if (!next.has(key)) changes.add(Weight::kNotable, "the operator: key {} is retired", to_hex(key));
   }
 }
 
-void compare_states(ChangeList& changes, const std::string& subject, const Enrolment& before, const Enrolment& after) {
-  if (before.draining != after.draining) {
-    changes.add("{} {} draining", subject, after.draining ? "starts" : "stops");
-  }
-  if (before.closing != after.closing) {
-    changes.add("{} {} closing", subject, after.closing ? "starts" : "stops");
-  }
+void compare_states(ChangeList& changes, const NodeSubject& subject, const Enrolment& before, const Enrolment& after) {
+  if (before.draining != after.draining)
+    changes.add(subject.weight, "{} {} draining", subject.name, after.draining ? "starts" : "stops");
+  if (before.closing != after.closing)
+    changes.add(subject.weight, "{} {} closing", subject.name, after.closing ? "starts" : "stops");
 }
 
-void compare_node(ChangeList& changes, NodeId id, const Map& before, const Map& after) {
+void compare_node(ChangeList& changes, const Weakening& weakening, NodeId id, const Map& before, const Map& after) {
   const network::Node& node = after.network.node(id);
   const Enrolment& enrolment = after.enrolment(id);
-  const std::string subject = (after.network.is_relay(id) ? "relay " : "bank ") + node.name;
-  if (!before.network.has(id) || before.enrolment(id).address.empty()) {
-    if (!enrolment.address.empty()) {
-      changes.add("{} joins at {}{}", subject, enrolment.address, whereabouts(node));
-      changes.compare(subject, "capacity_mbps", network::Node().capacity_mbps, node.capacity_mbps);
-      compare_states(changes, subject, Enrolment(), enrolment);
-    }
-    return compare_keys(changes, subject, before.network.has(id) ? before.enrolment(id) : Enrolment(), enrolment);
+  const bool is_relay = after.network.is_relay(id);
+  const NodeSubject subject{id, (is_relay ? "relay " : "bank ") + node.name,
+                            is_relay ? Weight::kRoutine : Weight::kNotable};
+  Enrolment was = before.network.has(id) ? before.enrolment(id) : Enrolment();
+  const bool joins = was.has_left() && !enrolment.has_left();
+  const bool leaves = !was.has_left() && enrolment.has_left();
+  if (joins) {
+    const bool stands_alone = is_relay && node.carrier.empty() && weakening.carriers_count();
+    changes.add(stands_alone ? Weight::kNotable : subject.weight, "{} joins at {}{}{}", subject.name, enrolment.address,
+                whereabouts(node), stands_alone ? ", and counts as a carrier of its own" : "");
+    changes.compare(subject.weight, subject.name, "capacity_mbps", network::Node().capacity_mbps, node.capacity_mbps);
+    compare_states(changes, subject, Enrolment(), enrolment);
+  } else if (leaves) {
+    changes.add(subject.weight, "{} leaves", subject.name);
+    was.parting_keys = std::exchange(was.keys, {});
+    std::ranges::copy(was.parting_keys, std::back_inserter(was.former_keys));
+  } else if (!enrolment.has_left()) {
+    const network::Node& old = before.network.node(id);
+    changes.compare(Weight::kNotable, subject.name, "carrier", old.carrier, node.carrier);
+    changes.compare(Weight::kNotable, subject.name, "region", old.region, node.region);
+    changes.compare(Weight::kNotable, subject.name, "tags", listed(old.tags), listed(node.tags));
+    changes.compare(subject.weight, subject.name, "capacity_mbps", old.capacity_mbps, node.capacity_mbps);
+    changes.compare(subject.weight, subject.name, "address", was.address, enrolment.address);
+    compare_states(changes, subject, was, enrolment);
   }
-  if (enrolment.address.empty()) {
-    changes.add("{} leaves", subject);
-    Enrolment in_good_order = before.enrolment(id);
-    in_good_order.parting_keys = std::exchange(in_good_order.keys, {});
-    std::ranges::copy(in_good_order.parting_keys, std::back_inserter(in_good_order.former_keys));
-    return compare_keys(changes, subject, in_good_order, enrolment);
-  }
-
-  const network::Node& old = before.network.node(id);
-  changes.compare(subject, "carrier", old.carrier, node.carrier);
-  changes.compare(subject, "region", old.region, node.region);
-  changes.compare(subject, "tags", listed(old.tags), listed(node.tags));
-  changes.compare(subject, "capacity_mbps", old.capacity_mbps, node.capacity_mbps);
-  changes.compare(subject, "address", before.enrolment(id).address, enrolment.address);
-  compare_states(changes, subject, before.enrolment(id), enrolment);
-  compare_keys(changes, subject, before.enrolment(id), enrolment);
+  compare_keys(changes, weakening, subject, was, enrolment);
+  changes.sum_up(heading_of(node.carrier), "relay", joins ? "added" : leaves ? "removed" : "changed");
 }
 
-void compare_sessions(ChangeList& changes, const Network& before, const Network& after) {
+std::string volume_of(const network::Session& session) {
+  return session.gb_per_month ? fmt::to_string(*session.gb_per_month) : "not given";
+}
+
+void compare_sessions(ChangeList& changes, const Weakening& weakening, const Network& before, const Network& after) {
   for (const network::Session& session : after.sessions()) {
     const std::string subject = "session " + pair_name(after, session);
     const network::Session* old = before.find_session(session.from, session.to);
+    const bool is_new = old == nullptr;
+    const bool stands_out = is_new && weakening.is_weakest_of_its_bank(session);
+    const Weight weight = is_new && !stands_out ? Weight::kRoutine : Weight::kNotable;
     const network::Session plain{.mbps = session.mbps, .z = session.z};
-    if (old == nullptr) {
-      changes.add("{} is added: {} Mbit/s, z={}", subject, session.mbps, session.z);
+    if (is_new) {
+      changes.add(weight, "{} is added: {} Mbit/s, z={}{}", subject, session.mbps, session.z,
+                  stands_out ? ", with less protection than the others" : "");
       old = &plain;
     }
-    changes.compare(subject, "mbps", old->mbps, session.mbps);
-    changes.compare(subject, "z", old->z, session.z);
-    changes.compare(subject, "unit", name_of(old->unit), name_of(session.unit));
-    changes.compare(subject, "surplus", name_of(old->surplus), name_of(session.surplus));
-    changes.compare(subject, "only", listed(old->policy.only), listed(session.policy.only));
-    changes.compare(subject, "avoid", listed(old->policy.avoid), listed(session.policy.avoid));
-    changes.compare(subject, "channels", listed(old->channels), listed(session.channels));
-    if (old->closing != session.closing) changes.add("{} {} closing", subject, session.closing ? "starts" : "stops");
+    const auto term = [&](bool is_weaker, std::string_view field, const auto& was, const auto& is) {
+      changes.compare(weaker_if(is_weaker && !is_new, weight), subject, field, was, is);
+    };
+    changes.compare(Weight::kRoutine, subject, "mbps", old->mbps, session.mbps);
+    changes.compare(Weight::kRoutine, subject, "gb_per_month", volume_of(*old), volume_of(session));
+    term(session.z < old->z, "z", old->z, session.z);
+    term(stops_counting_carriers(*old, session), "unit", name_of(old->unit), name_of(session.unit));
+    term(stops_sending_surplus(*old, session), "surplus", name_of(old->surplus), name_of(session.surplus));
+    term(session.policy.only.empty(), "only", listed(old->policy.only), listed(session.policy.only));
+    term(false, "avoid", listed(old->policy.avoid), listed(session.policy.avoid));
+    term(false, "channels", listed(old->channels), listed(session.channels));
+    if (old->closing != session.closing)
+      changes.add(weight, "{} {} closing", subject, session.closing ? "starts" : "stops");
+    changes.sum_up("the banks", "session", is_new ? "added" : "changed in rate or volume");
   }
   for (const network::Session& session : before.sessions()) {
     if (after.find_session(session.from, session.to) == nullptr)
-      changes.add("session {} is removed", pair_name(before, session));
+      changes.add(Weight::kNotable, "session {} is removed", pair_name(before, session));
   }
 }
 
@@ -166,17 +220,21 @@ void compare_links(ChangeList& changes, const Network& before, const Network& af
   for (const network::Link& link : after.links()) {
     const std::string subject = "link " + pair_name(after, link);
     const std::optional<LinkId> id = before.find_link(link.from, link.to);
-    if (!id) {
-      changes.add("{} is added: ${}/GB, {} Mbit/s, {} ms", subject, link.price_per_gb, link.capacity_mbps,
-                  link.latency_ms);
-      continue;
+    if (id) {
+      const network::Link& old = before.link(*id);
+      changes.compare(Weight::kRoutine, subject, "price_per_gb", old.price_per_gb, link.price_per_gb);
+      changes.compare(Weight::kRoutine, subject, "capacity_mbps", old.capacity_mbps, link.capacity_mbps);
+      changes.compare(Weight::kRoutine, subject, "latency_ms", old.latency_ms, link.latency_ms);
+    } else {
+      changes.add(Weight::kRoutine, "{} is added: ${}/GB, {} Mbit/s, {} ms", subject, link.price_per_gb,
+                  link.capacity_mbps, link.latency_ms);
     }
-    changes.compare(subject, "price_per_gb", before.link(*id).price_per_gb, link.price_per_gb);
-    changes.compare(subject, "capacity_mbps", before.link(*id).capacity_mbps, link.capacity_mbps);
-    changes.compare(subject, "latency_ms", before.link(*id).latency_ms, link.latency_ms);
+    changes.sum_up(heading_of(carrier_of(after, link)), "link", id ? "changed" : "added");
   }
   for (const network::Link& link : before.links()) {
-    if (!after.find_link(link.from, link.to)) changes.add("link {} is removed", pair_name(before, link));
+    if (after.find_link(link.from, link.to)) continue;
+    changes.add(Weight::kRoutine, "link {} is removed", pair_name(before, link));
+    changes.sum_up(heading_of(carrier_of(before, link)), "link", "removed");
   }
 }
 
@@ -185,69 +243,50 @@ void compare_contracts(ChangeList& changes, const Network& before, const Network
   for (const network::Contract& old : before.contracts()) commits[old.carrier].first = old.commit_dollars_per_month;
   for (const network::Contract& next : after.contracts()) commits[next.carrier].second = next.commit_dollars_per_month;
   for (const auto& [carrier, dollars] : commits) {
-    changes.compare("carrier " + carrier, "commit_dollars_per_month", dollars.first, dollars.second);
+    changes.compare(Weight::kRoutine, heading_of(carrier), "commit_dollars_per_month", dollars.first, dollars.second);
+    changes.sum_up(heading_of(carrier), "commit", "changed");
   }
-}
-
-planner::Allocation allocate(const Map& map, bool recoding) {
-  if (map.network.sessions().empty()) return {};
-  return planner::allocate_by_name(map.network, {.recoding = recoding, .conditions = planner::conditions_of(map)});
-}
-
-Forecast forecast(const Network& network, const planner::Allocation& allocation) {
-  Forecast total{.sessions = allocation.verdicts.size()};
-  for (size_t place = 0; place < allocation.verdicts.size(); ++place) {
-    const planner::Verdict& verdict = allocation.verdicts[place];
-    if (verdict.slowed_by) ++total.slowed;
-    if (!verdict.advice) {
-      ++total.infeasible;
-      continue;
-    }
-    total.reserved_mbps += verdict.advice->reserved_mbps;
-    total.dollars_per_hour += planner::dollars_per_hour(network, network.sessions()[place], *verdict.advice);
-  }
-  return total;
-}
-
-std::string explain(const Network& network, const network::Session& session, const planner::Refusal& refusal) {
-  const std::string name = pair_name(network, session);
-  if (refusal.reason == planner::RefusalReason::kNotFound) return name + " may have a plan, but the search gave up";
-  if (refusal.reason == planner::RefusalReason::kPolicy) return name + " has too few routes that its policy allows";
-  if (refusal.cut.empty()) return name + " has no route that carries it";
-  return fmt::format("{} at z={} is limited by the {} {}", name, session.z,
-                     refusal.reason == planner::RefusalReason::kCut ? "cut" : "capacity of",
-                     fmt::join(network.names(refusal.cut), ", "));
 }
 
 }  // namespace
 
-std::vector<std::string> list_changes(const Map& before, const Map& after) {
+Changes compare_maps(const Map& before, const Map& after) {
+  const Weakening weakening(before, after);
   ChangeList changes;
   compare_quorums(changes, before.lineage, after);
-  for (size_t place = 0; place < after.enrolments.size(); ++place) {
-    compare_node(changes, static_cast<NodeId>(place), before, after);
-  }
-  compare_sessions(changes, before.network, after.network);
+  for (size_t place = 0; place < after.enrolments.size(); ++place)
+    compare_node(changes, weakening, static_cast<NodeId>(place), before, after);
+  compare_sessions(changes, weakening, before.network, after.network);
+  for (const std::string& split : weakening.split_carriers()) changes.add(Weight::kWeaker, "{}", split);
+  for (const std::string& widened : weakening.widened_policies()) changes.add(Weight::kWeaker, "{}", widened);
   compare_links(changes, before.network, after.network);
   compare_contracts(changes, before.network, after.network);
-  changes.compare("the mesh", "wire version", before.wire_version, after.wire_version);
+  changes.compare(Weight::kNotable, "the mesh", "wire version", before.wire_version, after.wire_version);
   return changes.take();
 }
 
+std::vector<std::string> list_changes(const Map& before, const Map& after) {
+  Changes changes = compare_maps(before, after);
+  std::vector<std::string> lines = std::move(changes.weaker);
+  for (auto* more : {&changes.notable, &changes.routine}) std::ranges::move(*more, std::back_inserter(lines));
+  return lines;
+}
+
 std::vector<std::string> list_warnings(const Map& before, const Map& after) {
-  ChangeList warnings;
+  std::vector<std::string> warnings;
   for (const network::Session& session : before.network.sessions()) {
     const network::Session* kept = after.network.find_session(session.from, session.to);
     for (const std::string& channel : session.channels) {
       if (kept == nullptr || kept->has_channel(channel)) continue;
-      warnings.add("session {} loses its channel {}, so any batches that are pending in it wait until it returns",
-                   pair_name(before.network, session), channel);
+      warnings.push_back(
+          fmt::format("session {} loses its channel {}, so any batches that are pending in it wait until it returns",
+                      pair_name(before.network, session), channel));
     }
     if (session.closing || kept != nullptr) continue;
-    warnings.add(
+    warnings.push_back(fmt::format(
         "session {} is removed without closing first, so its pending batches wait until it returns. To deliver them, "
         "set its state to closing, and remove it once it is empty",
-        pair_name(before.network, session));
+        pair_name(before.network, session)));
   }
   for (size_t place = 0; place < before.enrolments.size(); ++place) {
     const Enrolment& now = after.enrolments[place];
@@ -255,38 +294,14 @@ std::vector<std::string> list_warnings(const Map& before, const Map& after) {
       return now.revocation(key) != nullptr;
     });
     if (!replaced || after.network.is_relay(static_cast<NodeId>(place))) continue;
-    warnings.add(
+    warnings.push_back(fmt::format(
         "whoever holds the new key of {} gets that bank's batches, so another firm needs another id. The old key is "
         "revoked: its receipts will say so, and it cannot restore a lost disk. If it was only lost, list it in "
         "retired_keys",
-        after.network.nodes()[place].name);
+        after.network.nodes()[place].name));
   }
-  return warnings.take();
-}
-
-Effect forecast_effect(const Map& before, const Map& after, bool recoding) {
-  const planner::Allocation earlier = allocate(before, recoding);
-  const planner::Allocation later =
-      network::planning_digest(before) == network::planning_digest(after) ? earlier : allocate(after, recoding);
-  Effect effect{.before = forecast(before.network, earlier), .after = forecast(after.network, later)};
-  const planner::Conditions conditions = planner::conditions_of(after);
-  for (size_t place = 0; place < later.verdicts.size(); ++place) {
-    const network::Session& session = after.network.sessions()[place];
-    const network::Session* old = before.network.find_session(session.from, session.to);
-    const planner::Verdict* was = old != nullptr ? &earlier.verdicts[old - before.network.sessions().data()] : nullptr;
-    const planner::Verdict& is = later.verdicts[place];
-    if (const std::vector<NodeId> relays = planner::draining_in_use(conditions, is); !relays.empty()) {
-      effect.still_draining.push_back(fmt::format("{} cannot do without {}", pair_name(after.network, session),
-                                                  fmt::join(after.network.names(relays), ", ")));
-    }
-    if (!is.advice && (was == nullptr || was->advice)) {
-      effect.newly_infeasible.push_back(explain(after.network, session, is.advice.error()));
-    } else if (is.slowed_by && (was == nullptr || planner::is_newly_slowed(*was, is))) {
-      effect.newly_slowed.push_back(fmt::format("{} gets {:.4g} of its {} Mbit/s", pair_name(after.network, session),
-                                                is.advice->reserved_mbps, session.mbps));
-    }
-  }
-  return effect;
+  std::ranges::transform(warnings, warnings.begin(), safe_on_a_terminal);
+  return warnings;
 }
 
 }  // namespace relaymesh::admin

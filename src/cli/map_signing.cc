@@ -1,11 +1,14 @@
 #include "cli/map_signing.h"
 
+#include <fmt/format.h>
+
 #include <boost/algorithm/string.hpp>
 #include <iostream>
 
 #include "admin/approval.h"
 #include "admin/enrolment.h"
 #include "admin/map_changes.h"
+#include "admin/map_effect.h"
 #include "base/files.h"
 #include "cli/period_options.h"
 #include "network/network_files.h"
@@ -27,6 +30,7 @@ struct SigningOptions {
   std::string operator_key_file;
   std::string map_file;
   bool accept_infeasible = false;
+  bool accept_weaker = false;
   std::string mesh;
   uint32_t wire_version = 0;
   std::string new_quorum_file;
@@ -70,15 +74,45 @@ Result<network::Map> draft_map(const SigningOptions& options, const network::Map
   return map;
 }
 
-admin::Effect compare(const SigningOptions& options, const network::Map& previous, const network::Map& map) {
-  const std::vector<std::string> changes = admin::list_changes(previous, map);
-  fmt::print("Version {} of the map would make {} change{}.\n", map.version, changes.size(),
-             changes.size() == 1 ? "" : "s");
-  print_list("Changes", changes, options.all);
-  admin::Effect effect = admin::forecast_effect(previous, map, options.recoding);
+/// What a signer must accept by name.
+struct Objections {
+  size_t weaker = 0;
+  size_t newly_infeasible = 0;
+};
+
+Objections compare(const SigningOptions& options, const network::Map& previous, const network::Map& map) {
+  const admin::Changes changes = admin::compare_maps(previous, map);
+  const size_t count = changes.weaker.size() + changes.notable.size() + changes.routine.size();
+  fmt::print("Version {} of the map would make {} change{}.\n", map.version, count, count == 1 ? "" : "s");
+  print_list("WEAKER PROTECTION", changes.weaker, true);
+  print_list("Changes to read", changes.notable, true);
+  if (options.all || changes.routine.size() <= kShortListLines) {
+    print_list("Routine changes", changes.routine, true);
+  } else {
+    print_list("Routine changes, which --all lists", changes.routine_in_short, false);
+  }
+  const admin::Effect effect = admin::forecast_effect(previous, map, options.recoding);
   print_effect(effect, options);
-  print_list("Warnings", admin::list_warnings(previous, map), options.all);
-  return effect;
+  print_list("Warnings", admin::list_warnings(previous, map), true);
+  // A long list has scrolled off the screen by now.
+  if (!changes.weaker.empty()) fmt::print("\nThis map WEAKENS PROTECTION. The first list above says how.\n");
+  return {changes.weaker.size(), effect.newly_infeasible.size()};
+}
+
+Status check_accepted(const SigningOptions& options, const Objections& objections) {
+  std::vector<std::string_view> causes;
+  std::vector<std::string_view> flags;
+  if (objections.weaker > 0 && !options.accept_weaker) {
+    causes.emplace_back("protection would be weaker");
+    flags.emplace_back("--accept-weaker");
+  }
+  if (objections.newly_infeasible > 0 && !options.accept_infeasible) {
+    causes.emplace_back("sessions would be refused");
+    flags.emplace_back("--accept-infeasible");
+  }
+  if (causes.empty()) return {};
+  return fail("nothing is signed, since {}; to sign all the same, add {}", fmt::join(causes, " and "),
+              fmt::join(flags, " "));
 }
 
 Result<admin::Signatory> signatory_of(const SigningOptions& options, const std::vector<crypto::Signer>& signers) {
@@ -132,9 +166,7 @@ Status sign(const SigningOptions& options) {
     RM_TRY(signatory.hand_over(map, previous, next.present));
   }
   RM_TRY(signatory.check_counts_for(map));
-  if (!compare(options, previous, map).newly_infeasible.empty() && !options.accept_infeasible) {
-    return fail("nothing is signed, since sessions would be refused; to sign all the same, add --accept-infeasible");
-  }
+  RM_TRY(check_accepted(options, compare(options, previous, map)));
   RM_ASSIGN(const Bytes signed_map, network::sign_map(map, signers.back(), random.array<32>()));
   return save(options, signatory, signed_map, signed_previous);
 }
@@ -150,18 +182,19 @@ Status show_for_approval(const SigningOptions& options, const admin::Signatory& 
   if (signed_previous.empty()) {
     if (map.version > 1) fmt::print("This is all that it holds. To see only what it changes, give --previous.\n");
     compare(options, {}, map);
+    if (map.version > 1) fmt::print("\nWARNING: without --previous, it is not known whether protection is weaker.\n");
     return {};
   }
   RM_ASSIGN(const network::Map previous, network::inspect_map(signed_previous));
   RM_TRY(admin::check_follows_directly(previous, map));
   print_signers(previous);
-  compare(options, previous, map);
+  const Objections objections = compare(options, previous, map);
   if (const Status vouched = signatory.check_approved(previous); !vouched) {
     fmt::print("\nWARNING: nothing shows that version {} was approved, so it could hide a change: {}.\n",
                previous.version, vouched.error().message);
     print_list("All that the new map holds", admin::list_changes({}, map), true);
   }
-  return {};
+  return check_accepted(options, {.weaker = objections.weaker});
 }
 
 bool agrees(uint64_t version) {
@@ -242,6 +275,7 @@ void add_map_signing(CLI::App& map) {
   signing.add_flag("--start-over", options->start_over,
                    "Drop all handovers, once too many keys are lost. Every role then needs a new operator.pub");
   signing.add_flag("--accept-infeasible", options->accept_infeasible, "Sign even if sessions become infeasible");
+  signing.add_flag("--accept-weaker", options->accept_weaker, "Sign even if protection becomes weaker");
   on_run(signing, [options] { return sign(*options); });
 
   CLI::App& second =
@@ -254,6 +288,7 @@ void add_map_signing(CLI::App& map) {
       ->envname("RELAYMESH_OPERATOR_KEY_FILE");
   second.add_option("--previous", options->previous, "The map in use, instead of the copy that MAP encloses");
   second.add_flag("-y,--yes", options->yes, "Sign without asking");
+  second.add_flag("--accept-weaker", options->accept_weaker, "Go on even if protection becomes weaker");
   on_run(second, [options] { return countersign(*options); });
 }
 

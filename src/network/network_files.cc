@@ -7,9 +7,9 @@
 #include <sstream>
 
 #include "base/channel_id.h"
-#include "network/letter_case.h"
 #include "network/price_sheet.h"
 #include "network/records.h"
+#include "network/spelling.h"
 
 namespace relaymesh::network {
 namespace {
@@ -62,17 +62,34 @@ Result<std::vector<std::string>> policy_items_in(const Row& row, std::string_vie
                        column, item);
     }
     for (const Node& node : network.nodes()) {
-      if (node.kind != NodeKind::kRelay || is_match(node) || !matches_in_any_case(node, item)) continue;
-      return row.fault("{} has '{}', which '{}' has in another letter case in nodes.csv; spell it one way", column,
-                       item, node.name);
+      if (node.kind != NodeKind::kRelay || is_match(node) || !matches_in_any_spelling(node, item)) continue;
+      return row.fault(
+          "{} has '{}', which '{}' has in another letter case or punctuation in nodes.csv; spell it one way", column,
+          item, node.name);
     }
   }
   return items;
 }
 
+/// Refuses a second spelling of a carrier, which would count as another carrier that fails apart.
+class CarrierSpellings {
+ public:
+  Status add(const Row& row, const std::string& carrier) {
+    const auto& [spelt, line] = first_.try_emplace(plain_spelling(carrier), carrier, row.line()).first->second;
+    if (spelt == carrier) return {};
+    return row.fault(
+        "carrier is '{}', but '{}' on line {}; spell it one way, or if they are two carriers, give them names that "
+        "differ in more than letter case and punctuation",
+        carrier, spelt, line);
+  }
+
+ private:
+  std::map<std::string, std::pair<std::string, size_t>> first_;
+};
+
 Result<std::vector<Node>> read_nodes(const std::filesystem::path& path) {
   std::map<std::string, size_t> lines;
-  std::map<std::string, std::string> carriers;
+  CarrierSpellings carriers;
   const Columns columns{
       .required = {"id", "kind", "carrier", "region", "capacity_mbps"}, .optional = {"tags"}, .most_rows = kMaxNodes};
   return read_items<Node>(path, columns, [&](const Row& row) -> Result<Node> {
@@ -85,10 +102,7 @@ Result<std::vector<Node>> read_nodes(const std::filesystem::path& path) {
     RM_ASSIGN(const size_t kind, row.choice("kind", {"site", "relay"}));
     node.kind = static_cast<NodeKind>(kind);
     RM_ASSIGN(node.carrier, name_in(row, "carrier"));
-    // Two spellings would count as two carriers, which fail apart.
-    const std::string& spelt = carriers.try_emplace(case_folded(node.carrier), node.carrier).first->second;
-    if (spelt != node.carrier)
-      return row.fault("carrier is '{}', but '{}' further up; spell it one way", node.carrier, spelt);
+    if (node.kind == NodeKind::kRelay) RM_TRY(carriers.add(row, node.carrier));
     RM_ASSIGN(node.region, name_in(row, "region"));
     RM_ASSIGN(node.capacity_mbps, row.number("capacity_mbps", 0, kMaxMbps));
     RM_ASSIGN(node.tags, list_in(row, "tags"));
@@ -253,11 +267,13 @@ Result<Candidates> load_candidates(const std::filesystem::path& path, const std:
   return candidates;
 }
 
-bool matches_in_any_case(Node node, std::string_view item) {
-  node.carrier = case_folded(node.carrier);
-  node.region = case_folded(node.region);
-  for (std::string& tag : node.tags) tag = case_folded(tag);
-  return matches(node, case_folded(item));
+bool matches_in_any_spelling(Node node, std::string_view item) {
+  node.carrier = plain_spelling(node.carrier);
+  node.region = plain_spelling(node.region);
+  for (std::string& tag : node.tags) tag = plain_spelling(tag);
+  const size_t name_start = item.find(':') + 1;
+  const std::string kind = boost::to_lower_copy(std::string(item.substr(0, name_start)));
+  return matches(node, kind + plain_spelling(item.substr(name_start)));
 }
 
 bool is_absent(const std::filesystem::path& path) {

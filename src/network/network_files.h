@@ -42,7 +42,7 @@ Result<Candidates> load_candidates(const std::filesystem::path& path, const std:
 bool is_absent(const std::filesystem::path& path);
 std::set<std::string, std::less<>> carriers_of(const Network& network);
 /// As `matches`, for names that people typed.
-bool matches_in_any_case(Node node, std::string_view item);
+bool matches_in_any_spelling(Node node, std::string_view item);
 
 /// The node that a cell of any table names.
 Result<NodeId> node_in(const Row& row, std::string_view column, const Network& network);

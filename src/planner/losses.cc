@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "network/letter_case.h"
 #include "network/network_files.h"
+#include "network/spelling.h"
 #include "planner/by_name.h"
 #include "planner/parallel.h"
 #include "planner/thinnest_cut.h"
@@ -21,7 +21,7 @@ bool close_named(const Network& network, std::string_view name, Conditions& cond
   bool found = false;
   for (size_t at = 0; at < network.nodes().size(); ++at) {
     const auto node = static_cast<NodeId>(at);
-    if (!network.is_relay(node) || !matches_in_any_case(network.node(node), item)) continue;
+    if (!network.is_relay(node) || !matches_in_any_spelling(network.node(node), item)) continue;
     conditions.closed_relays.insert(node);
     found = true;
   }
@@ -59,7 +59,7 @@ std::vector<Loss> each_loss(const Network& network, const AllocationOptions& opt
     const network::Node& node = network.nodes()[at];
     if (node.kind != network::NodeKind::kRelay) continue;
     const std::string& spelt = kind == LossKind::kCarrier ? node.carrier : node.region;
-    const std::string& group = first_spellings.try_emplace(network::case_folded(spelt), spelt).first->second;
+    const std::string& group = first_spellings.try_emplace(network::plain_spelling(spelt), spelt).first->second;
     const char* prefix = kind == LossKind::kCarrier ? "carrier:" : "region:";
     groups[group.empty() ? node.name : prefix + group].insert(static_cast<NodeId>(at));
   }

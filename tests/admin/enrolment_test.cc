@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "admin/map_changes.h"
+#include "admin/map_effect.h"
 #include "admin/map_export.h"
 #include "network/signed_map.h"
 #include "support/enrolled_network.h"

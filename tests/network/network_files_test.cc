@@ -43,7 +43,7 @@ TEST(NetworkFiles, NamesTheFileLineAndCauseOfAFault) {
            {"nodes.csv", "east,site,,,1", "nodes.csv, line 5: 'east' is already on line 2"},
            {"nodes.csv", ",site,,,1", "line 5: id is empty"},
            {"nodes.csv", "x,router,,,1", "kind is 'router'; it must be one of: site, relay"},
-           {"nodes.csv", "x,relay,Oak,,1", "carrier is 'Oak', but 'oak' further up"},
+           {"nodes.csv", "x,relay,Oak,,1", "carrier is 'Oak', but 'oak' on line 4"},
            {"nodes.csv", "\"x\ny\",relay,,,1", "id holds a line break"},
            {"nodes.csv", std::string(129, 'x') + ",relay,,,1", "id is over 128 bytes"},
            {"links.csv", "east,OAK-1,1,1,1", "links.csv, line 4: to is 'OAK-1', which is not an id in nodes.csv"},
@@ -57,6 +57,22 @@ TEST(NetworkFiles, NamesTheFileLineAndCauseOfAFault) {
        }) {
     EXPECT_THAT(fault_of(load_with(file, row)), HasSubstr(fault));
   }
+}
+
+TEST(NetworkFiles, RefusesCarriersThatDifferOnlyInPunctuation) {
+  const auto fault_with = [](std::string_view first, std::string_view second) {
+    return fault_of(load_with("nodes.csv", fmt::format("x,relay,\"{}\",,1\ny,relay,\"{}\",,1", first, second)));
+  };
+  for (const char* second : {"Trans\u2013Net", "Trans\u2011Net", "Trans\u2212Net", "Trans_Net", "Trans Net", "TransNet",
+                             "Trans - Net", "Trans.Net,", "Trans-Net\u2122", "\uff34rans\uff0dNet"}) {
+    EXPECT_THAT(fault_with("Trans-Net", second),
+                HasSubstr(fmt::format("line 6: carrier is '{}', but 'Trans-Net' on line 5", second)));
+  }
+  for (const char* second : {"O\u2019Net", "O\u02bcNet", "O\u00b4Net", "O`Net"})
+    EXPECT_THAT(fault_with("O'Net", second), HasSubstr("spell it one way"));
+  EXPECT_THAT(fault_with("net-1-1", "net 1.1"), HasSubstr("spell it one way"));
+  for (const auto& [first, second] : {std::pair("net-1-1", "net-11"), {"Net", "Net+"}, {"\u6771", "\u897f"}, {"", "-"}})
+    EXPECT_EQ(fault_with(first, second), "no error");
 }
 
 TEST(NetworkFiles, NamesWhatIsMissing) {

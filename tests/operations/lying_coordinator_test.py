@@ -58,6 +58,7 @@ class LyingCoordinatorTest(MeshTest):
         honest = coordinator.request("GET", "/v1/advice/a?wait=60").body
 
         operator.network.sessions = [("a", "b", 1, 0)]
+        operator.sign_options = ["--accept-weaker"]
         relaymesh("key", "new", operator.folder / "liar.key")
         operator.sign(operator.folder / "liar.key")
         self_signed = operator.map.read_bytes()

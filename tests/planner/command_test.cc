@@ -5,7 +5,7 @@
 
 #include "base/files.h"
 #include "cli/run.h"
-#include "network/letter_case.h"
+#include "network/spelling.h"
 #include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
@@ -122,6 +122,16 @@ TEST_F(PlanCommand, RefusesAPolicyThatMissesARelayByLetterCase) {
   EXPECT_THAT(plan({}, 1), HasSubstr("line 2: avoid has 'region:moscow', which 'y' has in another letter case"));
 }
 
+TEST_F(PlanCommand, NoPolicyOrLossMissesARelayByTheShapeOfADash) {
+  std::ofstream(folder_.path() / "nodes.csv")
+      << "id,kind,carrier,region,capacity_mbps\neast,site,,,1000\nwest,site,,,1000\nisle,site,,,1000\n"
+         "oak-1,relay,oak,us-east,1000\noak-2,relay,oak,us\u2013east,1000\n<b>&elm,relay,elm,paris,1000\n";
+  EXPECT_EQ(json::parse(plan({"--json", "--without", "region:us-east"})).at_pointer("/sessions/0/status"),
+            "infeasible");
+  std::ofstream(folder_.path() / "sessions.csv") << "from,to,mbps,z,avoid\neast,west,10,1,region:us-east\n";
+  EXPECT_THAT(plan({}, 1), HasSubstr("line 2: avoid has 'region:us-east', which 'oak-2' has in another"));
+}
+
 TEST_F(PlanCommand, ALossTakesItsRelaysInAnyLetterCase) {
   std::ofstream(folder_.path() / "nodes.csv")
       << "id,kind,carrier,region,capacity_mbps,tags\neast,site,,,1000,\nwest,site,,,1000,\nisle,site,,,1000,\n"
@@ -138,7 +148,7 @@ TEST_F(PlanCommand, AlsoBeyondAToZ) {
          "oak-1,relay,oak,Zürich,1000\noak-2,relay,oak,ZÜRICH,1000\n<b>&elm,relay,elm,paris,1000\n";
   EXPECT_EQ(json::parse(plan({"--json", "--without", "region:Zürich"})).at_pointer("/sessions/0/status"), "infeasible");
   EXPECT_THAT(plan({"--each", "region"}), AllOf(HasSubstr("region:Zürich"), Not(HasSubstr("region:ZÜRICH"))));
-  EXPECT_EQ(network::case_folded("Gießen Βόλος Zu\u0308rich"), network::case_folded("GIESSEN ΒΌΛΟΣ ZÜRICH"));
+  EXPECT_EQ(network::plain_spelling("Gießen Βόλος Zu\u0308rich"), network::plain_spelling("GIESSEN ΒΌΛΟΣ ZÜRICH"));
 }
 
 /// Two sessions of one bank at z = 1, behind uplinks of 100 Mbit/s.

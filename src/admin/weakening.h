@@ -1,0 +1,46 @@
+#pragma once
+
+#include "network/map.h"
+
+namespace relaymesh::admin {
+
+bool stops_counting_carriers(const network::Session& before, const network::Session& after);
+bool stops_sending_surplus(const network::Session& before, const network::Session& after);
+
+/// Finds the ways in which a map protects less than the one before, where no single row shows it. Both outlive it.
+class Weakening {
+ public:
+  Weakening(const network::Map& before, const network::Map& after);
+
+  /// False for a first map, which has nothing to be weaker than.
+  [[nodiscard]] bool has_a_past() const { return !before_.enrolments.empty(); }
+  /// Whether some session must survive a whole carrier.
+  [[nodiscard]] bool carriers_count() const { return carriers_count_; }
+
+  /// Why a key that a node gains may be in other hands, as the end of a sentence.
+  [[nodiscard]] std::optional<std::string> doubt_about(const crypto::PublicKey& key, NodeId holder) const;
+  /// Whether a new session has in some way less than each that its sender had, or a new bank's than each of the mesh.
+  [[nodiscard]] bool is_weakest_of_its_bank(const network::Session& added) const;
+  /// A sentence for each carrier whose relays would count as several carriers.
+  [[nodiscard]] std::vector<std::string> split_carriers() const;
+  /// A sentence for each policy whose sessions could use relays that were closed to them.
+  [[nodiscard]] std::vector<std::string> widened_policies() const;
+
+ private:
+  struct Relay {
+    const network::Node* now = nullptr;
+    /// As the earlier map had it, under any id. The same as `now` for a new one.
+    const network::Node* was = nullptr;
+  };
+
+  [[nodiscard]] const network::Node& earlier_self(NodeId relay) const;
+
+  const network::Map& before_;
+  const network::Map& after_;
+  bool carriers_count_;
+  /// For every key of either map, accepted or former.
+  std::map<crypto::PublicKey, std::vector<NodeId>> holders_;
+  std::vector<Relay> relays_;
+};
+
+}  // namespace relaymesh::admin
