@@ -7,6 +7,6 @@ if(RELAYMESH_SANITIZE)
 endif()
 foreach(name ${names})
   add_test(NAME api_${name} COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/${name}_test.py)
-  set_tests_properties(api_${name} PROPERTIES PROCESSORS 2 TIMEOUT 900
+  set_tests_properties(api_${name} PROPERTIES PROCESSORS 2 COST 100 TIMEOUT 900
     ENVIRONMENT "RELAYMESH=$<TARGET_FILE:relaymesh>;PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/mesh:${PROJECT_SOURCE_DIR}/tests/operations")
 endforeach()

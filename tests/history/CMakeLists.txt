@@ -3,7 +3,7 @@ add_test(NAME history_judge COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOUR
 
 function(add_history_test name program)
   add_test(NAME ${name} COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/check.py lab ${ARGN})
-  set_tests_properties(${name} PROPERTIES ENVIRONMENT RELAYMESH=${program} PROCESSORS 2 TIMEOUT 900 SKIP_RETURN_CODE 77)
+  set_tests_properties(${name} PROPERTIES ENVIRONMENT RELAYMESH=${program} PROCESSORS 2 COST 200 TIMEOUT 900 SKIP_RETURN_CODE 77)
 endfunction()
 
 # A machine that runs the tests may be slow, so here a failover only has to happen.
@@ -27,7 +27,7 @@ endif()
 # This one holds each single failure to the promised 2 s, so it shares no processor and no disk.
 add_history_test(history_failovers $<TARGET_FILE:relaymesh> --members 3 --seconds 0
                  --only kill stop pause cut wipe rollback etcd-kill)
-set_tests_properties(history_failovers PROPERTIES RUN_SERIAL TRUE)
+set_tests_properties(history_failovers PROPERTIES RUN_SERIAL TRUE LABELS alone)
 set_property(TEST history_failovers APPEND PROPERTY ENVIRONMENT TMPDIR=/dev/shm)
 
 add_history_test(history_channels $<TARGET_FILE:relaymesh> --channels pay --seconds 0 --resume-seconds 60)

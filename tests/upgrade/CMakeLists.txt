@@ -19,7 +19,7 @@ set(environment
     RELAYMESH=$<TARGET_FILE:relaymesh> RELAYMESH_NEXT=$<TARGET_FILE:relaymesh_next>
     PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/mesh:${PROJECT_SOURCE_DIR}/tests/operations:${PROJECT_SOURCE_DIR}/tests/api)
 # It demands no resend, so no other test may starve its relays.
-set_tests_properties(upgrade PROPERTIES ENVIRONMENT "${environment}" RUN_SERIAL TRUE TIMEOUT 900)
+set_tests_properties(upgrade PROPERTIES ENVIRONMENT "${environment}" RUN_SERIAL TRUE LABELS alone TIMEOUT 900)
 
 add_test(NAME upgrade_released COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/released_test.py)
 set_tests_properties(upgrade_released PROPERTIES ENVIRONMENT "${environment}" SKIP_RETURN_CODE 77 PROCESSORS 2 TIMEOUT 900)
