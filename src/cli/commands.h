@@ -13,6 +13,9 @@ void on_run(CLI::App& command, std::function<Status()> action);
 /// Runs the subcommand of `app` that the command line names, and returns the exit status.
 int run(CLI::App& app, int argc, char** argv);
 
+/// Replaces this process with the program of that name in its own folder. Returns only if that fails.
+Status become(std::string_view name, std::vector<std::string> words);
+
 inline constexpr const char* kLabDescription = "Run a whole mesh on this machine, with emulated links and faults";
 
 // Each adds its subcommands to the program, from the file of the same name.

@@ -61,6 +61,18 @@ class ProcessTest(MeshTest):
         self.assertFalse(any(map(is_running, pids)))
         self.assertIn("is down", relaymesh("lab", "fault", "--dir", lab.dir, "kill", "r1", check=False).stderr)
 
+    def test_a_command_runs_as_a_lone_bank_or_as_a_group(self) -> None:
+        for options in ((), ("--members", 3)):
+            with self.subTest(options):
+                lab, files = self.start(parallel_paths(3), *options), self.folder()
+                (files / "[pay]").write_text("1")
+                as_bank = ("lab", "as", "--dir", lab.dir)
+                receipt = relaymesh(*as_bank, "a", "send", "b", files / "[pay]", "--json").stdout
+                self.assertEqual(json.loads(receipt)["id"], "[pay]")
+                saved = relaymesh(*as_bank, "b", "receive", "a", files / "in").stdout.strip()
+                self.assertEqual(Path(saved).read_text(), "1")
+                self.assertIn("has no bank 'r1'", relaymesh(*as_bank, "r1", "status", check=False).stderr)
+
     def test_an_interrupted_run_leaves_no_process(self) -> None:
         workload = parallel_paths(2)
         workload.trace = [(3_600_000, "a", "b", 1)]

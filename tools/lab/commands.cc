@@ -12,6 +12,7 @@
 #include "lab/running/control.h"
 #include "lab/running/node.h"
 #include "lab/running/run.h"
+#include "lab/running/run_folder.h"
 #include "lab/running/up.h"
 
 namespace relaymesh::lab {
@@ -160,6 +161,25 @@ void add_controls(CLI::App& lab) {
   on_run(down, [given] { return request_down(given->dir); });
 }
 
+void add_as(CLI::App& lab) {
+  struct Arguments {
+    fs::path dir;
+    std::string bank;
+  };
+  const auto given = std::make_shared<Arguments>();
+  CLI::App& as =
+      *lab.add_subcommand("as", "Run the relaymesh command that follows, such as `send`, as one of the banks");
+  add_dir(as, given->dir);
+  as.add_option("BANK", given->bank)->required();
+  as.prefix_command();
+  on_run(as, [given, &as]() -> Status {
+    RM_ASSIGN(const auto variables, variables_for(given->dir, given->bank));
+    for (const auto& [name, value] : variables) setenv(name.c_str(), value.c_str(), 1);
+    unsetenv("RELAYMESH_TOKEN_FILE");
+    return cli::become("relaymesh", as.remaining());
+  });
+}
+
 void add_run(CLI::App& lab) {
   struct Arguments {
     fs::path workload, report, record;
@@ -260,10 +280,12 @@ int run_command(int argc, char** argv) {
       "Examples:\n"
       "  relaymesh lab run examples/ocean --dir /tmp/run\n"
       "  relaymesh lab up examples/ocean --dir /tmp/run\n"
+      "  relaymesh lab as --dir /tmp/run london send newyork README.md\n"
       "  relaymesh lab fault --dir /tmp/run misbehave 'thinnest-cut:london>newyork' flip\n"
       "  relaymesh lab down --dir /tmp/run");
   add_up(lab);
   add_controls(lab);
+  add_as(lab);
   add_run(lab);
   add_merge(lab);
   add_node(lab);

@@ -24,6 +24,26 @@ bool taken(const fs::path& path) {
   return fs::exists(fs::symlink_status(path, error));
 }
 
+std::string text_of(const json::value& object, std::string_view key) {
+  return json::value_to<std::string>(object.at(key));
+}
+
+/// What `look` finds in lab.json, or nothing if the folder's lab has ended.
+template <typename Look, typename Found = std::invoke_result_t<Look, json::value>>
+Result<std::optional<Found>> read_index(const fs::path& dir, const Look& look) {
+  const Descriptor lock(open((dir / kLockName).c_str(), O_RDONLY | O_CLOEXEC));
+  if (!lock.valid()) return fail("{} holds no lab: give the --dir of `relaymesh lab up`", dir.string());
+  if (flock(lock.get(), LOCK_SH | LOCK_NB) == 0) return std::nullopt;
+  RM_ASSIGN(const Bytes text, read_file(dir / kIndexName, kMaxIndexBytes));
+  try {
+    const json::value index = json::parse(as_text(text));
+    if (index.at("version") == kIndexVersion) return look(index);
+  } catch (const std::exception&) {
+    return fail("{} is damaged", (dir / kIndexName).string());
+  }
+  return fail("{} is not in version {} of the format", (dir / kIndexName).string(), kIndexVersion);
+}
+
 }  // namespace
 
 Result<Descriptor> claim_folder(const fs::path& dir) {
@@ -68,21 +88,29 @@ Status publish(const fs::path& dir, const Supervisor& supervisor, const Layout& 
 }
 
 Result<std::optional<Supervisor>> find_supervisor(const fs::path& dir) {
-  const Descriptor lock(open((dir / kLockName).c_str(), O_RDONLY | O_CLOEXEC));
-  if (!lock.valid()) return fail("{} holds no lab: give the --dir of `relaymesh lab up`", dir.string());
-  if (flock(lock.get(), LOCK_SH | LOCK_NB) == 0) return std::nullopt;
-  RM_ASSIGN(const Bytes text, read_file(dir / kIndexName, kMaxIndexBytes));
-  try {
-    const json::value index = json::parse(as_text(text));
-    if (index.at("version") == kIndexVersion) {
-      const json::value& found = index.at("supervisor");
-      return Supervisor{found.at("pid").to_number<pid_t>(),
-                        {json::value_to<std::string>(found.at("api")), json::value_to<std::string>(found.at("token"))}};
+  return read_index(dir, [](const json::value& index) {
+    const json::value& found = index.at("supervisor");
+    return Supervisor{found.at("pid").to_number<pid_t>(), {text_of(found, "api"), text_of(found, "token")}};
+  });
+}
+
+Result<std::map<std::string, std::string>> variables_for(const fs::path& dir, std::string_view bank) {
+  const auto look = [&](const json::value& index) {
+    std::map<std::string, std::string> variables{{"RELAYMESH_OPERATOR_KEY_FILE", dir / "operator.pub"}};
+    for (const auto& [name, node] : index.at("nodes").as_object()) {
+      const bool is_member = name.starts_with(fmt::format("{}.", bank));
+      if (node.at("role") == "coordinator") variables["RELAYMESH_COORDINATOR"] = text_of(node, "api");
+      if (node.at("role") != "gateway" || (name != bank && !is_member)) continue;
+      std::string& urls = variables["RELAYMESH_GATEWAY"];
+      urls += (urls.empty() ? "" : ",") + text_of(node, "api");
+      variables["RELAYMESH_TOKEN"] = text_of(node, "token");
     }
-  } catch (const std::exception&) {
-    return fail("{} is damaged", (dir / kIndexName).string());
-  }
-  return fail("{} is not in version {} of the format", (dir / kIndexName).string(), kIndexVersion);
+    return variables;
+  };
+  RM_ASSIGN(const auto variables, read_index(dir, look));
+  if (!variables) return fail("the lab in {} is down", dir.string());
+  if (!variables->contains("RELAYMESH_TOKEN")) return fail("the lab in {} has no bank '{}'", dir.string(), bank);
+  return *variables;
 }
 
 }  // namespace relaymesh::lab

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "http/http_client.h"
 #include "lab/running/processes.h"
 
@@ -21,5 +23,8 @@ Status publish(const std::filesystem::path& dir, const Supervisor& supervisor, c
 
 /// Nothing if the folder's lab has ended.
 Result<std::optional<Supervisor>> find_supervisor(const std::filesystem::path& dir);
+
+/// The variables by which `relaymesh` finds that bank's gateway, the coordinator and the operator's public key.
+Result<std::map<std::string, std::string>> variables_for(const std::filesystem::path& dir, std::string_view bank);
 
 }  // namespace relaymesh::lab
