@@ -48,6 +48,11 @@ Status verify_receipt(const ReceiptOptions& options) {
              receipt.from, receipt.id, receipt.bytes, to_hex(receipt.sha256));
   if (!receipt.channel.empty()) fmt::print("It is in the channel {}.\n", receipt.channel);
   if (!receipt.name.empty()) fmt::print("Its file is named {:?}.\n", receipt.name);
+  if (const auto& time = receipt.details.accepted_at) {
+    fmt::print("The gateway of {} accepted it at {}, by its own clock.\n", receipt.from, custody::to_text(*time));
+  } else {
+    fmt::print("When it was accepted is not known, since a gateway on its way ran a release before 0.5.0.\n");
+  }
   if (receipt.sent) {
     fmt::print("{} signed that it sent it at {}, and {} that it stored it at {}, each by its own clock.\n",
                receipt.from, custody::to_text(receipt.sent->time), receipt.to, custody::to_text(receipt.stored.time));

@@ -27,6 +27,15 @@ Book::Book(uint64_t number, BookKey key, History history, Writer& changes, Total
   if (!is_remnant()) sessions_.add(1);
 }
 
+uint64_t Book::label_format() const {
+  if (history_.size() == 0) return kPlainLabels;
+  if (const crypto::Digest link = history_.end().links[0]; link != known_format_.first) {
+    if (const Read<EntryPtr> entry = history_.at(last()))
+      known_format_ = {link, (*entry)->label.details.empty() ? kPlainLabels : kDatedLabels};
+  }
+  return known_format_.second;
+}
+
 uint64_t Book::receipted() const {
   const SignedHead* head = newest_head();
   return head != nullptr ? head->seq : history_.base().seq;

@@ -42,6 +42,8 @@ class Book {
   [[nodiscard]] const History& chain() const { return history_; }
   [[nodiscard]] uint64_t last() const { return history_.last(); }
   [[nodiscard]] Read<std::optional<uint64_t>> find(std::string_view id) const { return history_.find(id); }
+  /// That of its last entry. An honest sender's never falls.
+  [[nodiscard]] uint64_t label_format() const;
   [[nodiscard]] uint64_t receipted() const;
   [[nodiscard]] Read<std::optional<SignedHead>> head_over(uint64_t seq) const { return history_.head_over(seq); }
   [[nodiscard]] const SignedHead* newest_head(uint64_t seq = kMaxSeq) const { return history_.newest_head(seq); }
@@ -200,6 +202,8 @@ class Book {
 
   // expired <= collected <= last
   History history_;
+  /// The link of the entry that `label_format` last read, which may be on the disk, and its answer.
+  mutable std::pair<crypto::Digest, uint64_t> known_format_;
   std::deque<Collection> collections_;
   std::set<uint64_t> unreadable_;
   bool names_held_ = false;

@@ -123,6 +123,11 @@ class GatewayCustody : public Custody {
     return context_.books->shared_bytes().has_had_any() ||
            std::ranges::any_of(context_.books->all(), [](const Book& book) { return !book.channel().empty(); });
   }
+  [[nodiscard]] uint64_t label_format() const override {
+    uint64_t format = kPlainLabels;
+    for (const Book& book : context_.books->all()) format = std::max(format, book.label_format());
+    return format;
+  }
   [[nodiscard]] std::vector<std::string> named_channels(NodeId peer, Side side) const override {
     const auto found = named_channels_.find({peer, side});
     return found != named_channels_.end() ? found->second : std::vector<std::string>();

@@ -113,6 +113,8 @@ class Custody {
   [[nodiscard]] virtual std::vector<ChannelId> inboxes_left_in_doubt() const = 0;
   /// Its journal may have records that 0.3.3 cannot read.
   [[nodiscard]] virtual bool has_new_formats() const = 0;
+  /// The newest that any of its chains has.
+  [[nodiscard]] virtual uint64_t label_format() const = 0;
 
   /// The calls below wait for the disk if they need an archived name. This reads those off the loop first, and runs
   /// `then`: at once if there are none.

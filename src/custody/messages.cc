@@ -18,7 +18,8 @@ enum ProgressTag : uint8_t {
   kFullTag = 3,
   kCursorTag = 4,
   kChallengeTag = 5,
-  kDepartedMarkTag = 6
+  kDepartedMarkTag = 6,
+  kLabelFormatTag = 7
 };
 enum HeadAnswerTag : uint8_t {
   kSentTag = 1,
@@ -39,7 +40,7 @@ enum PositionTag : uint8_t {
 };
 enum NamesQuestionTag : uint8_t { kWantsHeadsTag = 1 };
 enum NamesAnswerTag : uint8_t { kCollectionsTag = 1, kFollowsDamageTag = 2, kHeadsTag = 3 };
-enum BatchTag : uint8_t { kNameTag = 1, kFirstChunkTag = 2 };
+enum BatchTag : uint8_t { kNameTag = 1, kFirstChunkTag = 2, kDetailsTag = 3 };
 enum CheckpointTag : uint8_t { kLeavesChainTag = 1 };
 enum RecallTag : uint8_t { kAnyChannelTag = 1 };
 enum ReturnedTag : uint8_t { kChannelTag = 1 };
@@ -161,9 +162,12 @@ std::string read_name(Reader& reader) {
   return name;
 }
 
+/// A peer gets no more of this gateway's memory and disk than the format that it was told allows.
+bool is_known_format(const Details& details) { return details.more.empty(); }
+
 Label read_label(Reader& reader) {
   Label label = read_without_name(reader);
-  reader.require(is_valid_id(label.id));
+  reader.require(is_valid_id(label.id) && is_known_format(label.details));
   label.name = read_name(reader);
   return label;
 }
@@ -211,13 +215,32 @@ Bytes extensions_of(const ReturnedRecord& returned) {
   return writer.take();
 }
 
-Bytes extensions_of(const BatchRecord& batch) {
-  if (batch.name.empty() && batch.first_chunk == 0) return {};
+/// Zero for none. Otherwise one more than the zigzag of the step in time, and then the rest as they are.
+void write_change(Writer& writer, const Details& details, const Details& previous) {
+  if (!details.accepted_at) return void(writer.varint(0));
+  const int64_t step = (*details.accepted_at - previous.accepted_at.value_or(SigningTime())).count();
+  writer.varint(step < 0 ? -2 * step : 2 * step + 1).raw(details.more);
+}
+
+Details read_change(Reader& reader, const Details& previous) {
+  const auto code = static_cast<int64_t>(reader.varint(2 * kLatestSigningTime.time_since_epoch().count() + 1));
+  if (code == 0) return {};
+  const SigningTime time =
+      previous.accepted_at.value_or(SigningTime()) + SigningTime::duration(code % 2 == 0 ? -code / 2 : code / 2);
+  Details details{time, to_bytes(reader.rest())};
+  reader.require(time >= SigningTime() && time <= kLatestSigningTime && is_known_format(details));
+  return details;
+}
+
+Bytes extensions_of(const BatchRecord& batch, const Details& previous) {
+  if (batch.name.empty() && batch.first_chunk == 0 && batch.details == previous) return {};
   Writer writer;
   if (!batch.name.empty()) write_extension(writer, kNameTag, [&](Writer& value) { value.text(batch.name); });
   if (batch.first_chunk > 0) {
     write_extension(writer, kFirstChunkTag, [&](Writer& value) { value.varint(batch.first_chunk); });
   }
+  if (batch.details != previous)
+    write_extension(writer, kDetailsTag, [&](Writer& value) { write_change(value, batch.details, previous); });
   return writer.take();
 }
 
@@ -248,6 +271,7 @@ Bytes encode(const Progress& progress, const Epoch& usual) {
       write(value.text(progress.departed_channel).varint(mark.seq), mark.collected, usual);
     });
   }
+  if (progress.label_format) write_count(writer, kLabelFormatTag, *progress.label_format);
   return writer.take();
 }
 
@@ -257,6 +281,7 @@ std::optional<Progress> decode_progress(ByteView bytes, const Epoch& usual) {
   read_extensions(reader, [&](uint64_t tag, Reader& value) {
     if (tag == kMarkTag) progress.mark = {progress.seq - value.varint(progress.seq), read_signed(value, usual)};
     if (tag == kLargestBatchTag) progress.largest_batch = {value.varint(kMaxBatchBytes), value.varint(kMaxBatchBytes)};
+    if (tag == kLabelFormatTag) progress.label_format = value.varint();
     if (tag == kFullTag) progress.full = true;
     if (tag == kChallengeTag) progress.challenge = value.varint();
     if (tag == kCursorTag) progress.cursor = {value.varint(kMaxSeq), value.array<32>()};
@@ -403,7 +428,10 @@ std::optional<NamesAnswer> decode_names_answer(ByteView bytes) {
 }
 
 void RecordCodec::write(Writer& writer, const Record& record) {
-  const Bytes extensions = std::visit([](const auto& one) { return extensions_of(one); }, record);
+  const Bytes extensions =
+      std::visit(Overloaded{[this](const BatchRecord& one) { return extensions_of(one, details_); },
+                            [](const auto& one) { return extensions_of(one); }},
+                 record);
   // A stream has no end to mark that of the extensions, so they get a length, which few records need.
   writer.varint(2 * record.index() + (extensions.empty() ? 0 : 1));
   std::visit(Overloaded{[&](const BatchRecord& next) {
@@ -431,9 +459,10 @@ void RecordCodec::write(Writer& writer, const Record& record) {
 Record RecordCodec::read(Reader& reader) const {
   const uint64_t kind_and_flag = reader.varint(2 * std::variant_size_v<Record> - 1);
   Record record = read_fields(reader, kind_and_flag / 2, id_, epoch_);
+  if (auto* const batch = std::get_if<BatchRecord>(&record)) batch->details = details_;
   if (kind_and_flag % 2 == 0) return record;
   Reader extensions(reader.blob(kMaxRecordBytes));
-  read_extensions(extensions, [&record](uint64_t tag, Reader& value) {
+  read_extensions(extensions, [&](uint64_t tag, Reader& value) {
     auto* const batch = std::get_if<BatchRecord>(&record);
     auto* const skip = std::get_if<CheckpointRecord>(&record);
     auto* const returned = std::get_if<ReturnedRecord>(&record);
@@ -441,13 +470,15 @@ Record RecordCodec::read(Reader& reader) const {
     if (skip != nullptr && tag == kLeavesChainTag) skip->leaves_chain = true;
     if (batch != nullptr && tag == kNameTag) batch->name = read_name(value);
     if (batch != nullptr && tag == kFirstChunkTag) batch->first_chunk = value.varint(kMaxChunks);
+    if (batch != nullptr && tag == kDetailsTag) batch->details = read_change(value, details_);
   });
   reader.require(extensions.ok());
   return record;
 }
 
 void RecordCodec::note(const Record& record) {
-  if (const auto* batch = std::get_if<BatchRecord>(&record)) id_ = batch->id;
+  if (const auto* batch = std::get_if<BatchRecord>(&record))
+    std::tie(id_, details_) = std::tie(batch->id, batch->details);
   if (const auto* run = std::get_if<SentRecord>(&record)) epoch_ = run->sent.epoch;
 }
 

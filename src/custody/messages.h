@@ -24,6 +24,8 @@ struct Progress {
   /// One of the head question's `departed` that is now collected.
   std::string departed_channel;
   Mark departed_mark;
+  /// As in `Options`. A head's answer has it, unless it is of 0.4.1, and a status only if it has risen since.
+  std::optional<uint64_t> label_format;
 
   /// As a receiver does that knows it has lost the bytes of an uncollected batch.
   [[nodiscard]] bool withholds_receipts() const { return stored == Signed{}; }
@@ -190,6 +192,7 @@ struct BatchRecord {
   std::string name;
   /// The receiver said that it has those before this one.
   uint64_t first_chunk = 0;
+  Details details;
 };
 /// The sender's signature of all so far.
 struct SentRecord {
@@ -241,6 +244,7 @@ class RecordCodec {
  private:
   std::string id_;
   Epoch epoch_{};
+  Details details_;
 };
 
 /// Whether a batch may have this name.

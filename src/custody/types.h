@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "crypto/hash.h"
+#include "custody/details.h"
 
 namespace relaymesh::custody {
 
@@ -62,6 +63,8 @@ struct Options {
   /// Whether a member on 0.3.3 may have to open the store. It then begins no channel and shares no bytes. Call
   /// `set_map` once that ends.
   std::function<bool()> has_outdated_reader = [] { return false; };
+  /// The newest format of labels that every member of this bank reads.
+  std::function<uint64_t()> label_format = [] { return kNewestLabels; };
   /// Whether that place is this store's to serve. Books go by name, and a name from a thief's map may return in another
   /// shard's place.
   std::function<bool(NodeId)> serves = [](NodeId) { return true; };
@@ -139,6 +142,7 @@ struct BatchInfo {
   crypto::Digest chain{};
   /// Empty unless it was submitted with one.
   std::string name;
+  Details details;
 };
 
 struct SentBatch {

@@ -57,6 +57,7 @@ Group::Group(io::EventLoop& loop, const Settings& settings, node::Membership& me
       data_dir_(settings.node.data_dir) {
   // Stores open and close while there is no member: as it starts, and as it ends.
   options_.commons = custody::make_commons([this] { member_ ? member_->ask_for_room() : void(); });
+  options_.label_format = [this] { return member_ ? member_->common_store_format() : custody::kPlainLabels; };
   options_.has_outdated_reader = [this] {
     const bool has = member_ && member_->has_outdated_member();
     holds_formats_back_ |= has;

@@ -97,6 +97,10 @@ class Group final : private group::Host {
   [[nodiscard]] bool has_new_formats(group::ShardId shard) const override {
     return shards_[shard].custody->has_new_formats();
   }
+  [[nodiscard]] uint64_t store_format(group::ShardId shard) const override {
+    return shards_[shard].custody->label_format();
+  }
+  [[nodiscard]] uint64_t newest_store_format() const override { return custody::kNewestLabels; }
   [[nodiscard]] uint64_t batch_bytes(group::ShardId shard) const override {
     return shards_[shard].custody->batch_bytes();
   }

@@ -180,6 +180,15 @@ class MemberCore final : public Member {
     });
   }
 
+  [[nodiscard]] uint64_t common_store_format() const override {
+    uint64_t format = context_.listed.empty() ? 0 : context_.host.newest_store_format();
+    for (const MemberId member : context_.listed) {
+      if (member == context_.self) continue;
+      format = std::min(format, context_.others.contains(member) ? context_.others.at(member).said.store_format : 0);
+    }
+    return format;
+  }
+
   [[nodiscard]] bool has_newest_map() const override {
     return state_ != State::kCatchingUp && hears_majority() &&
            std::ranges::none_of(context_.others,
@@ -324,17 +333,22 @@ class MemberCore final : public Member {
     context_.host.on_event("member_call_failed", std::nullopt, stranger_problem(member));
   }
 
-  /// It runs 0.3.3 and has yet to join, and would count as a copy of a store that it cannot open. It is not told that
-  /// it is heard, so it never catches up (rule 5).
+  /// It has yet to join, and would count as a copy of a store that its release cannot open. It is not told that it is
+  /// heard, so it never catches up (rule 5).
   [[nodiscard]] bool keeps_out(const Heartbeat& said) const {
-    return context_.book.pledges.has_seen_new_formats && !said.knows_sites && said.shards.front().record.term == Term{};
+    const Pledges& own = context_.book.pledges;
+    return ((own.has_seen_new_formats && !said.knows_sites) || said.store_format < own.store_format) &&
+           said.shards.front().record.term == Term{};
   }
 
   /// One that would ignore the sites is not heard, so it never catches up.
   void note_release_of(MemberId member, const Heartbeat& said) {
-    if (said.knows_sites) return void(outdated_.erase(member));
-    if (!outdated_.insert(member).second || !(directory().has_sites() || keeps_out(said))) return;
-    const char* lack = directory().has_sites() ? "knows no sites" : "cannot read this group's stores";
+    said.knows_sites ? void(outdated_.erase(member)) : void(outdated_.insert(member));
+    const bool ignores_sites = !said.knows_sites && directory().has_sites();
+    if (!ignores_sites && said.store_format >= context_.book.pledges.store_format && !keeps_out(said))
+      return void(told_to_upgrade_.erase(member));
+    if (!told_to_upgrade_.insert(member).second) return;
+    const char* lack = ignores_sites ? "knows no sites" : "cannot read this group's stores";
     context_.host.on_event("member_call_failed", std::nullopt,
                            fmt::format("member {} runs a release that {}. Upgrade it", member, lack));
   }
@@ -453,6 +467,7 @@ class MemberCore final : public Member {
     const Register::Condition shared = context_.shared.condition();
     heartbeat.contacts = {shared.problem.empty(), shared.is_whole, dead_ends_.silent_relays()};
     heartbeat.dead_ends = dead_ends_.shards();
+    heartbeat.store_format = context_.host.newest_store_format();
     return heartbeat;
   }
 
@@ -590,6 +605,7 @@ class MemberCore final : public Member {
   std::vector<Listing> reachable_;
   Members strangers_;
   Members outdated_;  ///< As in `Census`.
+  Members told_to_upgrade_;
   std::set<std::string> lost_sites_;
   std::array<std::optional<MemberId>, kShards> owners_;
   std::optional<std::pair<Instant, Task>> drained_;

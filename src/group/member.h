@@ -115,6 +115,8 @@ class Member {
   /// A listed member ran 0.3.3 when it was last heard, so no store may take a format that is later than that. One that
   /// takes part has heard all but newcomers (rule 5).
   [[nodiscard]] virtual bool has_outdated_member() const = 0;
+  /// The newest store format that every listed member is known to read. One that has not been heard counts as oldest.
+  [[nodiscard]] virtual uint64_t common_store_format() const = 0;
   /// It has heard from its group, and no member has told of a later map.
   [[nodiscard]] virtual bool has_newest_map() const = 0;
   /// Of any shard's roster.

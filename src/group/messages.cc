@@ -56,6 +56,7 @@ struct Extensions<Heartbeat> {
   static constexpr uint64_t kStall = 20;
   static constexpr uint64_t kDeadEnds = 13;
   static constexpr uint64_t kFailed = 14;
+  static constexpr uint64_t kStoreFormat = 21;
 
   static void write(Writer& out, const Heartbeat& heartbeat) {
     write_extension(out, kPromised, [&](Writer& value) { value.varint(heartbeat.promised_bytes); });
@@ -76,6 +77,7 @@ struct Extensions<Heartbeat> {
     if (heartbeat.stall > 0s) write_extension(out, kStall, [&](Writer& value) { value.varint(heartbeat.stall / 1ms); });
     if (!heartbeat.dead_ends.empty()) put_extension(out, kDeadEnds, heartbeat.dead_ends);
     if (heartbeat.health.has_failed) put_extension(out, kFailed, true);
+    if (heartbeat.store_format > 0) put_extension(out, kStoreFormat, heartbeat.store_format);
   }
   static void read(Reader& in, Heartbeat& heartbeat) {
     read_extensions(in, [&](uint64_t tag, Reader& value) {
@@ -93,6 +95,7 @@ struct Extensions<Heartbeat> {
       if (tag == kStall) heartbeat.stall = static_cast<int64_t>(std::min<uint64_t>(value.varint(), UINT32_MAX)) * 1ms;
       if (tag == kDeadEnds) get_extension(value, heartbeat.dead_ends);
       if (tag == kFailed) get_extension(value, heartbeat.health.has_failed);
+      if (tag == kStoreFormat) get_extension(value, heartbeat.store_format);
       if (tag != kPace) return;
       heartbeat.health.slowness = static_cast<Slowness>(value.varint());
       heartbeat.save_time = static_cast<int64_t>(value.varint()) * 1ms;

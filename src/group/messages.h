@@ -146,6 +146,7 @@ struct Heartbeat {
   bool is_fenced = false;            ///< As `Host::is_fenced`.
   Duration stall{};                  ///< As `Stalls::own`.
   std::vector<ShardId> dead_ends;    ///< As `DeadEnds::shards`.
+  uint64_t store_format = 0;         ///< As `Host::newest_store_format`. A member of 0.4.1 leaves it out.
 };
 
 /// Every other message is about one term of one shard.

@@ -101,6 +101,10 @@ class Host {
   [[nodiscard]] virtual bool is_fenced() const = 0;
   /// The open store has records that 0.3.3 cannot read.
   [[nodiscard]] virtual bool has_new_formats(ShardId shard) const = 0;
+  /// Formats since 0.4.1 are numbered from 1. These are the newest that the open store has, and that this release
+  /// reads.
+  [[nodiscard]] virtual uint64_t store_format(ShardId shard) const = 0;
+  [[nodiscard]] virtual uint64_t newest_store_format() const = 0;
   /// Of the batches in the open store, which will give their space back in time.
   [[nodiscard]] virtual uint64_t batch_bytes(ShardId shard) const = 0;
   /// Of all the open stores.

@@ -110,6 +110,12 @@ void Shard::tick() {
     has_seen = true;
     context_.book.save();
   }
+  if (uint64_t& format = context_.book.pledges.store_format; format < context_.host.newest_store_format() && tenure_ &&
+                                                             tenure_->is_open() &&
+                                                             format < context_.host.store_format(id_)) {
+    format = context_.host.store_format(id_);
+    context_.book.save();
+  }
   // An owner that serves without this member stops feeding it, and knows of no copy to release until one is whole.
   const Stance* owners = stance_of(pledge().record.owner);
   const bool is_spared = owners != nullptr && owners->is_serving && !is_held() && context_.stands_aside(context_.self);

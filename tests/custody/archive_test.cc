@@ -37,13 +37,13 @@ TEST(IdIndex, NeverMissesAnIdAndRarelyNamesAWrongPage) {
   EXPECT_TRUE(index.pages_with(IdIndex::key_of("0")).empty());
 }
 
-/// Two bits in one column are more than parity can mend.
-SimulatedDisk::Image with_damaged_name(SimulatedDisk::Image image, std::string_view id) {
+/// Two bits in one column are more than parity can mend. `apart` is a multiple of the slice's row.
+SimulatedDisk::Image with_damaged_name(SimulatedDisk::Image image, std::string_view id, size_t apart = 2048) {
   for (auto& [name, bytes] : image) {
     const size_t at = as_text(bytes).find(id);
     if (!store::segment_number(name) || at == std::string_view::npos) continue;
     bytes[at] ^= 1;
-    bytes.at(at < 2048 ? at + 2048 : at - 2048) ^= 1;
+    bytes.at(at < apart ? at + apart : at - apart) ^= 1;
   }
   return image;
 }
@@ -212,7 +212,7 @@ TEST_F(Archive, DamagedNamesAreNeverTakenForUnknownOnes) {
   send("name", 500);
   time.run_for(5s);
   kill(alpha);
-  restart(alpha, with_damaged_name(alpha.disk.snapshot(), "name7"));
+  restart(alpha, with_damaged_name(alpha.disk.snapshot(), "name7", 4096));
   connect();
   EXPECT_THAT(put("name7"), IsRefused(Code::kDiskFailed));
   EXPECT_THAT(receipt("name8"), IsRefused(Code::kDiskFailed));

@@ -28,6 +28,10 @@ Signed sign(Claim claim, const Head& head, NodeId bank) {
 class Forgery : public ::testing::Test, public TwoBanks {
  protected:
   Forgery() {
+    // So that the true chain follows from the ids alone.
+    alpha.options.label_format = [] { return kPlainLabels; };
+    restart(alpha);
+    connect();
     put_all({"a", "b", "c"});
     EXPECT_TRUE(collect(2));
     time.run_for(2s);

@@ -76,6 +76,11 @@ TEST_F(Receipts, BindEveryField) {
                                                            [](Receipt& r) { r.proof.back().hash[0] ^= 1; },
                                                            [](Receipt& r) { ++r.head_seq; },
                                                            [](Receipt& r) { r.name = "other.xml"; },
+                                                           [](Receipt& r) { r.details.accepted_at.value() += 1ms; },
+                                                           [](Receipt& r) {
+                                                             r.details.more = {1, 0};
+                                                           },
+                                                           [](Receipt& r) { r.details = {}; },
                                                            [](Receipt& r) { r.other_links[0] ^= 1; },
                                                            [](Receipt& r) { r.stored.signature[0] ^= 1; },
                                                            [](Receipt& r) { r.stored.epoch[9] ^= 1; },

@@ -476,7 +476,7 @@ TEST_F(Vault, TakesTheRoomThatTheManualStates) {
   EXPECT_LT((after_lone_batches - empty) / 500, 680);
   put_all(numbered("stream-", 5000));
   forget_through(5500);
-  EXPECT_LT((stored_bytes() - after_lone_batches) / 5000, 55);
+  EXPECT_LT((stored_bytes() - after_lone_batches) / 5000, 60);
 }
 
 TEST_F(Vault, LetsGoAfterItsOwnRetention) {

@@ -227,6 +227,35 @@ TEST(Stalls, NoOutdatedMemberJoinsAGroupThatHasUsedNewFormats) {
   EXPECT_TRUE(group.run_until_whole({1, 2, 3}));
 }
 
+TEST(StoreFormat, RisesOnlyOnceEveryListedMemberIsHeardToReadIt) {
+  VirtualGroup group(3, 1);
+  group.plain_readers = {3};
+  settle(group);
+  EXPECT_EQ(group.member(1)->common_store_format(), 0U);
+  for (const MemberId id : {1, 3}) group.kill(id);
+  group.start(1);
+  group.time.run_for(3s);
+  EXPECT_EQ(group.member(1)->common_store_format(), 0U);
+  group.plain_readers = {};
+  group.start(3);
+  ASSERT_TRUE(group.run_until_whole({1, 2, 3}));
+  for (const MemberId id : {1, 2, 3}) EXPECT_EQ(group.member(id)->common_store_format(), 1U);
+}
+
+TEST(StoreFormat, KeepsOutANewcomerThatCannotReadIt) {
+  VirtualGroup group(3, 1);
+  group.store_format = 1;
+  settle(group);
+  group.kill(3);
+  group.disk(3).restore({});
+  group.plain_readers = {3};
+  group.start(3);
+  EXPECT_FALSE(group.run_until_whole({1, 2, 3}, 10s));
+  EXPECT_TRUE(confirms_within(group, 5s));
+  group.plain_readers = {};
+  EXPECT_TRUE(group.run_until_whole({1, 2, 3}));
+}
+
 TEST(Stalls, NoShardStaysAtTwoCopiesBehindASlowFollower) {
   VirtualGroup group(3, 1);
   settle(group);

@@ -143,6 +143,8 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
     return group_.peers_are_cut_off || (shard == 0 && group_.cut_off_in_first_shard.contains(id_));
   }
   [[nodiscard]] bool has_new_formats(ShardId shard) const override { return shard == 0 && group_.uses_new_formats; }
+  [[nodiscard]] uint64_t store_format(ShardId shard) const override { return shard == 0 ? group_.store_format : 0; }
+  [[nodiscard]] uint64_t newest_store_format() const override { return group_.plain_readers.contains(id_) ? 0 : 1; }
   [[nodiscard]] bool is_fenced() const override { return group_.fenced.contains(id_); }
   [[nodiscard]] uint64_t batch_bytes(ShardId shard) const override { return shard == 0 ? group_.backlog_bytes : 0; }
   [[nodiscard]] store::RoomUse room_use() const override { return group_.room_uses[id_]; }

@@ -122,6 +122,9 @@ class VirtualGroup {
   std::function<void(group::MemberId, group::ShardId)> on_confirmed;
   /// Their heartbeats end as those of 0.3.3 do, and they give no briefing.
   group::Members outdated;
+  /// They read only store format 0, and the others 1 too.
+  group::Members plain_readers;
+  uint64_t store_format = 0;  ///< Of the first shard.
   /// By the last verification that left anything out.
   store::SegmentLengths last_unread;
   std::set<uint64_t> leftovers;

@@ -37,11 +37,22 @@ def _digest(seq: int, label: Label) -> bytes:
     return _hash(1, fields) if label.name is None else _hash(3, fields, _text(label.name))
 
 
-def links(session: Session, labels: Iterable[Label]) -> list[str]:
-    """Indexed by sequence number."""
+def _time(text: str) -> bytes:
+    return _varint((datetime.fromisoformat(text) - datetime.fromtimestamp(0, UTC)) // timedelta(milliseconds=1))
+
+
+def details_digest(accepted_at: str) -> bytes:
+    return _hash(4, _time(accepted_at))
+
+
+def links(session: Session, labels: Iterable[Label], accepted: Mapping[int, str | None] | None = None) -> list[str]:
+    """Indexed by sequence number, as the times of acceptance are."""
     chain = [_hash(0, _text(session.sender), _text(session.receiver), _channel(session.channel))]
     for seq, label in enumerate(labels, 1):
-        link = _hash(2, chain[-1], _digest(seq, label))
+        link = _digest(seq, label)
+        if accepted_at := (accepted or {}).get(seq):
+            link = _hash(2, details_digest(accepted_at), link)
+        link = _hash(2, chain[-1], link)
         for skip in SKIPS:
             if seq % skip == 0:
                 link = _hash(2, chain[seq - skip], link)
@@ -62,11 +73,10 @@ def other_links(chain: Mapping[int, str], seq: int) -> str:
 
 def statement(receipt: Mapping[str, Any], verb: str, head: str) -> bytes:
     """The bytes that a bank signs to say that it has `sent` or `stored` all through the head."""
-    since_1970 = datetime.fromisoformat(receipt[f"{verb}_at"]) - datetime.fromtimestamp(0, UTC)
     return b"".join([
         *map(_text, ("relaymesh 1", f"relaymesh {verb} 2", receipt["from"], receipt["to"])),
         _varint(receipt["head_seq"]), bytes.fromhex(head + receipt["other_links"] + receipt[f"{verb}_epoch"]),
-        _varint(since_1970 // timedelta(milliseconds=1)), _channel(receipt.get("channel", ""))])
+        _time(receipt[f"{verb}_at"]), _channel(receipt.get("channel", ""))])
 
 
 @cache

@@ -42,7 +42,7 @@ def _answer_in(response: http.client.HTTPResponse, body: bytes) -> dict[str, Any
     name = response.headers["Batch-Name"]
     return {"id": unquote(response.headers["Batch-Id"]), "chain": response.headers["Chain"], "bytes": len(body),
             "sha256": hashlib.sha256(body).hexdigest(), "stated_sha256": response.headers["Batch-Sha256"],
-            "name": name and unquote(name)}
+            "name": name and unquote(name), "accepted_at": response.headers["Batch-Accepted-At"]}
 
 
 def _held_back(body: bytes, hold: Callable[[], object]) -> Iterator[bytes]:
@@ -128,6 +128,7 @@ class Gateways:
         token = process.token[::-1] if exchange.flaw == "wrong_token" else process.token
         connection = self._connection(process)
         exchange.process, exchange.start = process.name, time.monotonic()
+        exchange.unix_start = time.time()
         try:
             connection.request(method, target, body, {"Authorization": f"Bearer {token}", **(headers or {})})
             if exchange.flaw != "cut_short":

@@ -18,6 +18,7 @@ class Sighting:
     label: Label
     source: Exchange
     chain: str
+    accepted_at: str | None
 
 
 class Watermark:
@@ -37,8 +38,8 @@ def sightings_in(exchange: Exchange) -> list[Sighting]:
     if exchange.status != 200 or exchange.kind == "take":
         return []
     if exchange.kind == "read":
-        return [Sighting(exchange.seq, Label.of(answer), exchange, answer["chain"])]
-    return [Sighting(entry["seq"], Label.of(entry), exchange, entry["chain"])
+        return [Sighting(exchange.seq, Label.of(answer), exchange, answer["chain"], answer.get("accepted_at"))]
+    return [Sighting(entry["seq"], Label.of(entry), exchange, entry["chain"], entry.get("accepted_at"))
             for entry in answer.get("batches", [answer]) if entry.get("state") != "pending"]
 
 

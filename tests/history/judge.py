@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
+from datetime import datetime
 from itertools import count, pairwise, takewhile
 
 import chain
@@ -29,6 +30,8 @@ SUCCESSES = {"put": (200, 202), "ask": (200, 202), "outbox": (200,), "read": (20
              "list": (200,), "collect": (204,), "take": (200,), "claim": (204,), "release": (204,)}
 # One batch that is sent again crosses several links, so it comes to several times its size.
 MOST_RESENT_SHARE = 0.5
+# A time of acceptance is in whole milliseconds.
+CLOCK_STEP_S = 0.002
 
 
 @dataclass
@@ -76,7 +79,9 @@ def no_gaps(history: History) -> Findings:
 
 def sound_receipts(history: History) -> Findings:
     unbroken = takewhile(lambda seq: seq in history.first_at_seq, count(1))
-    links = dict(enumerate(chain.links(history.session, (history.first_at_seq[seq].label for seq in unbroken))))
+    accepted = {seq: sighting.accepted_at for seq, sighting in history.first_at_seq.items()}
+    labels = (history.first_at_seq[seq].label for seq in unbroken)
+    links = dict(enumerate(chain.links(history.session, labels, accepted)))
     for sighting in history.sightings:
         seq, source, answer = sighting.seq, sighting.source, sighting.source.answer
         if seq in links and sighting.chain != links[seq]:
@@ -96,6 +101,25 @@ def sound_receipts(history: History) -> Findings:
                 keys, message = history.bank(bank).public_keys, chain.statement(answer, verb, links[answer["head_seq"]])
                 if keys and not any(chain.is_signed(message, answer[chain.SIGNATURES[verb]], key) for key in keys):
                     yield f"{bank} has not signed that it {verb} the batch", source
+
+
+def true_acceptance(history: History) -> Findings:
+    def was_open(put: Exchange, at: float) -> bool:
+        since_start = at - put.unix_start
+        return -CLOCK_STEP_S <= since_start and (put.status == NO_ANSWER or put.status >= 500
+                                                 or since_start <= put.end - put.start + CLOCK_STEP_S)
+
+    for sighting in history.sightings:
+        first, label = history.first_at_seq[sighting.seq], sighting.label
+        if label == first.label and sighting.accepted_at != first.accepted_at:
+            yield f"batch {sighting.seq} was accepted at {first.accepted_at}, and now at {sighting.accepted_at}", \
+                sighting.source
+    for seq, first in history.first_at_seq.items():
+        if first.accepted_at is None:
+            continue
+        at = datetime.fromisoformat(first.accepted_at).timestamp()
+        if not any(was_open(put, at) for put in history.submissions(first.label)):
+            yield f"batch {seq} was accepted at {first.accepted_at}, when nobody was submitting it", first.source
 
 
 def numbers_stand(history: History) -> Findings:
@@ -331,7 +355,7 @@ CHECKS: list[Callable[[History], Findings]] = [
     exact_bytes, one_history, no_duplicates, no_gaps, sound_receipts, numbers_stand, submission_order, after_order,
     never_lost, never_stale, collection_stands, one_collector, refusals_have_no_effect, ids_name_one_batch,
     lawful_answers, rightly_infeasible, fencing, delivered_in_the_end, receipts_resume, no_stop, others_keep_pace,
-    refill_is_free,
+    refill_is_free, true_acceptance,
 ]
 
 

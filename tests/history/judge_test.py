@@ -146,6 +146,18 @@ class JudgeTest(unittest.TestCase):
         self.add(61, "read", 200, batch(5, label_of("five")), seq=5)
         self.expect("no_gaps")
 
+    def test_a_time_of_acceptance_is_in_the_chain_and_in_a_submission_and_stays(self) -> None:
+        at = "1970-01-01T00:01:40.250Z"
+        link = chain.links(SESSION, [*LABELS.values(), FOUR], {4: at})[4]
+        dated = batch(4, FOUR) | {"chain": link, "accepted_at": at}
+        put = self.add(60, "put", 202, batch(4, FOUR), label=FOUR, unix_start=100)
+        self.add(61, "read", 200, dated, seq=4)
+        unfinished = "delivered_in_the_end"  # It has no receipt yet.
+        self.expect(unfinished)
+        self.expect_of(self.add(62, "read", 200, dated | {"accepted_at": None}, seq=4), "true_acceptance", unfinished)
+        for put.unix_start in (99, 101):
+            self.expect("true_acceptance", unfinished)
+
     def test_unsound_receipts_and_chains(self) -> None:
         changes: list[dict[str, Any]] = [
             {"to": "c"}, {"chain": LINKS[1]}, {"proof": [{"right": LINKS[1]}]}, {"head_seq": 3}, receipt(1),

@@ -57,6 +57,7 @@ class Exchange:
     status: int = NO_ANSWER
     # The JSON body. For a batch read: its headers, and the `bytes` and `sha256` of what came.
     answer: dict[str, Any] = field(default_factory=dict)
+    unix_start: float = 0  # `start`, by the wall clock that the gateways share.
 
     @property
     def bank(self) -> str:

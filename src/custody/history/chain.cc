@@ -4,18 +4,22 @@ namespace relaymesh::custody {
 namespace {
 
 /// Keeps the kinds of hashed input apart.
-enum class Hashed : uint8_t { kSession, kBatch, kJoin, kNamedBatch };
+enum class Hashed : uint8_t { kSession, kBatch, kJoin, kNamedBatch, kDetails };
 
 constexpr uint64_t stride(size_t level) { return uint64_t{1} << (3 * level); }
 
-/// How many earlier links the link at `seq` takes in.
+/// Where a label's id would have its length, this and more stand for details of so many bytes, which come first.
+constexpr uint64_t kDetailsFollow = kMaxIdBytes + 1;
+
+void write_bare(Writer& writer, const Label& label) { writer.text(label.id).varint(label.bytes).raw(label.sha256); }
+
+}  // namespace
+
 size_t levels_at(uint64_t seq) {
   size_t levels = 1;
   while (levels < kChainLevels && seq % stride(levels) == 0) ++levels;
   return levels;
 }
-
-}  // namespace
 
 Checkpoint Checkpoint::first(std::string_view from, std::string_view to, std::string_view channel) {
   Writer input;
@@ -33,8 +37,22 @@ Head Checkpoint::head() const {
   return {.seq = seq, .link = links[0], .other_links = crypto::sha256(others)};
 }
 
+void write(Writer& writer, const Details& details) {
+  writer.varint(details.accepted_at.value_or(SigningTime()).time_since_epoch().count()).raw(details.more);
+}
+
+Details read_details(Reader& reader) {
+  const SigningTime::duration since_1970(reader.varint(kLatestSigningTime.time_since_epoch().count()));
+  return {SigningTime(since_1970), to_bytes(reader.rest())};
+}
+
 void write_without_name(Writer& writer, const Label& label) {
-  writer.text(label.id).varint(label.bytes).raw(label.sha256);
+  if (!label.details.empty()) {
+    Writer details;
+    write(details, label.details);
+    writer.varint(kDetailsFollow + details.view().size()).raw(details.view());
+  }
+  write_bare(writer, label);
 }
 
 void write(Writer& writer, const Checkpoint& checkpoint) {
@@ -43,9 +61,18 @@ void write(Writer& writer, const Checkpoint& checkpoint) {
 }
 
 Label read_without_name(Reader& reader) {
-  return {.id = std::string(reader.text(kMaxIdBytes)),
-          .bytes = reader.varint(kMaxBatchBytes),
-          .sha256 = reader.array<32>()};
+  Label label;
+  uint64_t length = reader.varint(kDetailsFollow + kMaxDetailsBytes);
+  if (length >= kDetailsFollow) {
+    Reader details(reader.raw(length - kDetailsFollow));
+    label.details = read_details(details);
+    reader.require(details.ok());
+    length = reader.varint(kMaxIdBytes);
+  }
+  label.id = as_text(reader.raw(length));
+  label.bytes = reader.varint(kMaxBatchBytes);
+  label.sha256 = reader.array<32>();
+  return label;
 }
 
 Duration read_clock(Reader& reader) {
@@ -62,8 +89,14 @@ Checkpoint read_checkpoint(Reader& reader) {
 crypto::Digest batch_digest(uint64_t seq, const Label& label) {
   Writer input;
   input.fixed(static_cast<uint8_t>(label.name.empty() ? Hashed::kBatch : Hashed::kNamedBatch)).varint(seq);
-  write_without_name(input, label);
+  write_bare(input, label);
   if (!label.name.empty()) input.text(label.name);
+  return crypto::sha256(input.view());
+}
+
+crypto::Digest details_digest(const Details& details) {
+  Writer input;
+  write(input.fixed(static_cast<uint8_t>(Hashed::kDetails)), details);
   return crypto::sha256(input.view());
 }
 
@@ -81,6 +114,7 @@ const crypto::Digest& Chain::at_level(uint64_t seq, size_t level) const {
 
 crypto::Digest Chain::fold(uint64_t seq, const Label& label, size_t levels) const {
   crypto::Digest hash = batch_digest(seq, label);
+  if (!label.details.empty()) hash = join(details_digest(label.details), hash);
   for (size_t level = 0; level < levels; ++level) hash = join(at_level(seq - 1, level), hash);
   return hash;
 }
@@ -124,7 +158,12 @@ std::vector<Chain::Stop> Chain::way(uint64_t seq, uint64_t head) {
 }
 
 void Chain::add_steps(const Stop& stop, std::vector<ProofStep>& proof) const {
-  if (stop.level) proof.push_back({.on_left = false, .hash = fold(stop.seq, at(stop.seq).label, *stop.level)});
+  const Label& label = at(stop.seq).label;
+  if (stop.level) {
+    proof.push_back({.on_left = false, .hash = fold(stop.seq, label, *stop.level)});
+  } else if (!label.details.empty()) {
+    proof.push_back({.on_left = true, .hash = details_digest(label.details)});
+  }
   for (size_t level = stop.level ? *stop.level + 1 : 0; level < levels_at(stop.seq); ++level)
     proof.push_back({.on_left = true, .hash = at_level(stop.seq - 1, level)});
 }

@@ -22,8 +22,13 @@ struct Label {
   crypto::Digest sha256{};
   /// Of its file. Usually empty.
   std::string name;
+  Details details;
 
   bool operator==(const Label&) const = default;
+  /// Whenever each was accepted.
+  [[nodiscard]] bool is_same_batch(const Label& other) const {
+    return std::tie(id, bytes, sha256, name) == std::tie(other.id, other.bytes, other.sha256, other.name);
+  }
 };
 
 /// The start of a link, which tells one batch from another unless somebody works to make them agree.
@@ -37,7 +42,7 @@ struct Entry {
   store::PayloadPtr payload;
 
   [[nodiscard]] BatchInfo info(uint64_t seq) const {
-    return {seq, label.id, label.bytes, label.sha256, chain, label.name};
+    return {seq, label.id, label.bytes, label.sha256, chain, label.name, label.details};
   }
 };
 
@@ -71,6 +76,10 @@ std::vector<Collection> collections_within(const Collections& collections, uint6
   return within;
 }
 
+/// Not empty ones. They are read to the end of the reader.
+void write(Writer& writer, const Details& details);
+Details read_details(Reader& reader);
+/// Release 0.4.1 refuses one that has details.
 void write_without_name(Writer& writer, const Label& label);
 void write(Writer& writer, const Checkpoint& checkpoint);
 Label read_without_name(Reader& reader);
@@ -78,7 +87,12 @@ Checkpoint read_checkpoint(Reader& reader);
 /// A time of the books' clock, in two's complement.
 Duration read_clock(Reader& reader);
 
+/// It leaves out the details. Their digest is joined to it on the left, as the first step of the batch's proof, so a
+/// verifier that knows nothing of them still arrives at the signed head.
 crypto::Digest batch_digest(uint64_t seq, const Label& label);
+crypto::Digest details_digest(const Details& details);
+/// How many earlier links the link at `seq` takes in.
+size_t levels_at(uint64_t seq);
 crypto::Digest join(const crypto::Digest& left, const crypto::Digest& right);
 
 /// The entries after a checkpoint. References to an entry last until it is removed.

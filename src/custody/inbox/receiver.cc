@@ -276,6 +276,8 @@ void Receiver::send_status() {
   if (!status) return;
   if (link_->mark_repeats == 0) status->mark = {};
   if (link_->mark_repeats > 0 && status_urgency_ == Urgency::kUrgent) --link_->mark_repeats;
+  if (const uint64_t format = context_.options.label_format(); format > link_->label_format)
+    status->label_format = format;
   link_->channel.set_status(encode(*status, link_->epoch), std::exchange(status_urgency_, Urgency::kRoutine));
 }
 
@@ -431,6 +433,7 @@ void Receiver::answer_heads() {
 Read<HeadAnswer> Receiver::head_answer() {
   HeadAnswer answer{.epoch = link_->epoch, .most_run_weight = StreamReader::most_run_weight(context_.options)};
   RM_ASSIGN(answer.progress, progress());
+  answer.progress.label_format = link_->label_format = context_.options.label_format();
   RM_ASSIGN(answer.head, book_.chain().head(durable_));
   if (const SignedHead* head = book_.newest_head(durable_); head != nullptr && head->seq == durable_) {
     answer.sent = head->sent;

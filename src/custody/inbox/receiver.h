@@ -148,6 +148,8 @@ class Receiver : public protocol::StreamSink {
     std::vector<std::function<void(HeadAnswer)>> head_questions;
     /// How many more urgent statuses should carry the mark, since any one may be skipped.
     int mark_repeats = 0;
+    /// As the last answer about the head had it.
+    uint64_t label_format = kPlainLabels;
     /// As the last head question had it, and the one of them that statuses carry.
     Uncollected departed;
     std::pair<std::string, Mark> departed_mark;

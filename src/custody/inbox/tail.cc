@@ -47,7 +47,7 @@ Status Tail::take(Arrival arrival) {
 
 Status Tail::take_batch(BatchRecord batch, Arrival& arrival) {
   if (refill_) return fail("a batch came among the names of collected ones");
-  Label label{.id = std::move(batch.id), .bytes = batch.bytes, .sha256 = arrival.sha256, .name = std::move(batch.name)};
+  Label label{std::move(batch.id), batch.bytes, arrival.sha256, std::move(batch.name), std::move(batch.details)};
   if (check_of(chain_.next_link(label)) != batch.check) {
     return fail("batch {} does not match the sender's chain", chain_.last() + 1);
   }

@@ -378,7 +378,7 @@ bool Outbox::knows_names() const {
 Outcome<void> Outbox::check_same(uint64_t seq, const Label& label) const {
   RM_ASSIGN(const EntryPtr entry, book_.chain().at(seq));
   const Label& known = entry->label;
-  if (known == label) return {};
+  if (known.is_same_batch(label)) return {};
   if (!is_cut_off()) RM_TRY(check_current());
   if (known.sha256 != label.sha256) {
     return custody::deny(Code::kIdConflict, "batch {} to {} has this name and other bytes. Give this one a new name",

@@ -34,6 +34,11 @@ void Sender::on_open(protocol::SendChannel& channel) {
   ask_head([this](const HeadAnswer& head) {
     const std::optional<Firm> firm = book_.firm().follow(head.era, link_->channel.receivers_key());
     if (!firm) return abort(fenced_cause(book_.peer()));
+    if (!head.progress.label_format && book_.label_format() > kPlainLabels) {
+      return abort(fmt::format(
+          "{} has gone back to a release that cannot read this session's batches, and must upgrade", book_.peer()));
+    }
+    receivers_label_format_ = kPlainLabels;
     book_.set_firm(*firm);
     note_uncollected(context_, book_, head.uncollected);
     note_collections(context_, book_, head.collected_through);
@@ -183,6 +188,7 @@ void Sender::poll() {
 
 void Sender::offer(const Progress& progress) {
   Progress& newest = link_->progress;
+  receivers_label_format_ = progress.label_format.value_or(receivers_label_format_);
   if (const Mark& mark = progress.departed_mark;
       mark.seq > 0 && std::exchange(link_->checked.departed_mark, mark) != mark)
     context_.on_departed_mark({book_.peer(), progress.departed_channel}, mark);
@@ -399,6 +405,11 @@ void Sender::append(Label label, store::PayloadPtr payload, std::optional<uint64
   const uint64_t bytes = label.bytes;
   ++stats_.accepted_batches;
   stats_.accepted_bytes += bytes;
+  // A chain that has a format can be carried on only by those that read it, whatever has been heard since the start.
+  if (std::min(receivers_label_format_, context_.options.label_format()) >= kDatedLabels ||
+      book_.label_format() >= kDatedLabels) {
+    label.details.accepted_at = signing_time(context_.runtime.wall_time());
+  }
   book_.append(std::move(label), std::move(payload));
   if (sharing_key) book_.share(book_.last(), *sharing_key, bytes);
   commit();

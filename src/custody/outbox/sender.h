@@ -59,7 +59,7 @@ class Sender : public protocol::StreamSource {
   [[nodiscard]] const Notary& notary() const { return notary_; }
   [[nodiscard]] OutboxStats stats() const;
 
-  /// Numbers the batch, and sends it once it is synced.
+  /// Numbers and dates the batch, and sends it once it is synced.
   void append(Label label, store::PayloadPtr payload, std::optional<uint64_t> sharing_key);
   /// Gives back the bytes of an entry that lacks them, which may end a fork. `room` is kept until they count.
   void supply(uint64_t seq, store::PayloadPtr payload, std::shared_ptr<Reservation> room = nullptr);
@@ -199,6 +199,8 @@ class Sender : public protocol::StreamSource {
   /// Batches through this one got their receipts on another disk, which counted their bytes.
   uint64_t learned_through_ = 0;
   LargestBatch largest_batch_;
+  /// As the receiver last said.
+  uint64_t receivers_label_format_ = kPlainLabels;
   /// Renewed when batches are renumbered.
   Lifetime numbering_;
   /// Gathers all that one sync made durable.

@@ -316,7 +316,8 @@ Record StreamWriter::begin_batch(const Entry& entry) {
                      .bytes = entry.label.bytes,
                      .check = check_of(entry.chain),
                      .name = entry.label.name,
-                     .first_chunk = next_chunk_};
+                     .first_chunk = next_chunk_,
+                     .details = entry.label.details};
 }
 
 void StreamWriter::write_slot(const Slot& slot) {

@@ -106,7 +106,8 @@ Read<std::optional<Receipt>> Notary::receipt(uint64_t seq, uint64_t through) con
                  .stored = head->stored,
                  .sent = head->sent,
                  .first_stored_at = first_stored_at,
-                 .channel = book_.channel()};
+                 .channel = book_.channel(),
+                 .details = entry->label.details};
 }
 
 }  // namespace relaymesh::custody

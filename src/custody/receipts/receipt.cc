@@ -5,6 +5,7 @@
 
 #include <boost/json.hpp>
 
+#include "base/extensions.h"
 #include "custody/history/chain.h"
 
 namespace relaymesh::custody {
@@ -72,6 +73,29 @@ Result<Signed> signed_in(const json::object& object, const std::string& claim, s
   return signed_by;
 }
 
+Result<Details> details_in(const json::object& object) {
+  Details details;
+  if (!object.contains("accepted_at") && !object.contains("more_details")) return details;
+  RM_ASSIGN(details.accepted_at, time_in(object, "accepted_at"));
+  if (!object.contains("more_details")) return details;
+  RM_ASSIGN(const std::string text, text_in(object, "more_details"));
+  details.more = from_hex(text).value_or(Bytes());
+  if (details.more.empty()) return fail("the receipt's \"more_details\" is not hex digits");
+  return details;
+}
+
+/// The proof of a batch with details has one step more, so they can be neither altered nor left out.
+Status check_details(const Receipt& receipt, size_t own_steps) {
+  const Details& details = receipt.details;
+  const bool has_their_step = own_steps > levels_at(receipt.seq);
+  if (has_their_step == details.empty() || (has_their_step && receipt.proof.front().hash != details_digest(details)))
+    return fail("the batch's time of acceptance, or another detail, does not match its chain");
+  Reader more(details.more);
+  read_extensions(more, [&](uint64_t tag, Reader&) { more.require(tag % 2 == 1); });
+  if (!more.ok()) return fail("the receipt has a condition that this program cannot read: use a newer relaymesh");
+  return {};
+}
+
 uint64_t version_of(const Receipt& receipt) {
   return !receipt.sent ? kOldVersion : receipt.channel.empty() ? kVersion : kChannelVersion;
 }
@@ -111,6 +135,10 @@ std::string to_json(const Receipt& receipt) {
                  version_of(receipt));
   if (!receipt.channel.empty()) fmt::format_to(fmt::appender(text), R"("channel":{},)", quoted(receipt.channel));
   if (!receipt.name.empty()) fmt::format_to(fmt::appender(text), R"("name":{},)", quoted(receipt.name));
+  if (const auto& [accepted_at, more] = receipt.details; accepted_at) {
+    fmt::format_to(fmt::appender(text), R"("accepted_at":"{}",)", to_text(*accepted_at));
+    if (!more.empty()) fmt::format_to(fmt::appender(text), R"("more_details":"{}",)", to_hex(more));
+  }
   if (receipt.sent) {
     fmt::format_to(fmt::appender(text),
                    R"("other_links":"{}","stored_at":"{}","stored_epoch":"{}","sent_at":"{}","sent_epoch":"{}",)"
@@ -158,6 +186,7 @@ Result<Receipt> parse_receipt(std::string_view text) {
   if (object.contains("name")) {
     RM_ASSIGN(receipt.name, text_in(object, "name"));
   }
+  RM_ASSIGN(receipt.details, details_in(object));
   RM_ASSIGN(receipt.from, text_in(object, "from"));
   RM_ASSIGN(receipt.to, text_in(object, "to"));
   RM_ASSIGN(receipt.id, text_in(object, "id"));
@@ -176,6 +205,7 @@ Status verify(const Receipt& receipt, const network::Map& map) {
   auto step = receipt.proof.begin();
   for (; step != receipt.proof.end() && step->on_left; ++step) hash = join(step->hash, hash);
   if (hash != receipt.chain) return fail("the batch's name, number, size or SHA-256 does not match its chain");
+  RM_TRY(check_details(receipt, step - receipt.proof.begin()));
   for (; step != receipt.proof.end(); ++step) hash = step->on_left ? join(step->hash, hash) : join(hash, step->hash);
   const Head head{.seq = receipt.head_seq, .link = hash, .other_links = receipt.other_links};
   const Statement stored{Claim::kStored, receipt.from, receipt.to, head, receipt.channel};

@@ -33,6 +33,7 @@ struct Receipt {
   std::optional<SigningTime> first_stored_at;
   /// Both signatures cover it.
   std::string channel;
+  Details details;
 
   /// Which period it belongs to.
   [[nodiscard]] SigningTime filed_at() const { return first_stored_at.value_or(stored.time); }

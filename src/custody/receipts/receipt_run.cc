@@ -48,6 +48,7 @@ Receipt receipt_of(const Chain& chain, uint64_t seq, const Span& span) {
   const Entry& entry = chain.at(seq);
   receipt.id = entry.label.id;
   receipt.name = entry.label.name;
+  receipt.details = entry.label.details;
   receipt.seq = seq;
   receipt.bytes = entry.label.bytes;
   receipt.sha256 = entry.label.sha256;

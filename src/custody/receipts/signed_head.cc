@@ -6,7 +6,6 @@ namespace {
 constexpr std::array<std::string_view, 3> kPurposes{"relaymesh sent 2", "relaymesh stored 2", "relaymesh collected 2"};
 constexpr std::string_view kOldPurpose = "relaymesh head 1";
 constexpr size_t kMeshTagBytes = 8;
-constexpr std::chrono::milliseconds kLatestTime{253'402'300'799'999};
 
 Writer old_message(const Statement& statement) {
   Writer writer;
@@ -33,6 +32,11 @@ std::optional<crypto::PublicKey> find_key(const network::Map& map, std::string_v
 
 }  // namespace
 
+SigningTime signing_time(WallTime now) {
+  const SigningTime time(std::chrono::floor<SigningTime::duration>(now.time_since_epoch()));
+  return std::clamp(time, SigningTime(), kLatestSigningTime);
+}
+
 bool stored_in_one_second(const SignedHead& a, const SignedHead& b) {
   using std::chrono::floor, std::chrono::seconds;
   return floor<seconds>(a.stored.time) == floor<seconds>(b.stored.time);
@@ -46,15 +50,14 @@ void write(Writer& writer, const Signed& signed_by, const Epoch& usual) {
 }
 
 Signed read_signed(Reader& reader, const Epoch& usual) {
-  const uint64_t time_and_flag = reader.varint(2 * kLatestTime.count() + 1);
+  const uint64_t time_and_flag = reader.varint(2 * kLatestSigningTime.time_since_epoch().count() + 1);
   return {.epoch = time_and_flag % 2 == 1 ? reader.array<sizeof(Epoch)>() : usual,
           .time = SigningTime(std::chrono::milliseconds(time_and_flag / 2)),
           .signature = reader.array<sizeof(crypto::Signature)>()};
 }
 
 Signed Statement::sign(const crypto::Identity& key, const Epoch& epoch, WallTime now) const {
-  const auto since_1970 = std::chrono::floor<std::chrono::milliseconds>(now.time_since_epoch());
-  const SigningTime time(std::clamp(since_1970, 0ms, kLatestTime));
+  const SigningTime time = signing_time(now);
   return {epoch, time, key.sign(kPurposes.at(static_cast<size_t>(claim)), message(*this, epoch, time))};
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/codec.h"
+#include "custody/details.h"
 #include "network/map.h"
 
 // What the two banks of a session sign. docs/storage.md gives the bytes.
@@ -23,8 +24,8 @@ enum class Claim : uint8_t { kSent, kStored, kCollected };
 /// Eight bytes that name the mesh, or zeros if its map has no name, and 16 random ones. Within one epoch, an honest
 /// bank never signs two heads for one number.
 using Epoch = std::array<uint8_t, 24>;
-/// By the signer's clock, from 1970 to the end of the year 9999.
-using SigningTime = std::chrono::sys_time<std::chrono::milliseconds>;
+
+SigningTime signing_time(WallTime now);
 
 struct Signed {
   Epoch epoch{};

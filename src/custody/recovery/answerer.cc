@@ -43,8 +43,8 @@ Read<Label> label_of(const History& chain, uint64_t seq) { return chain.at(seq).
 template <typename Names, typename Source>
 Read<NamesAnswer> answer_from(const Names& chain, const Source& source, const std::vector<Collection>& senders_dates,
                               Duration now, const NamesQuestion& question) {
-  // With a collection of its own.
-  constexpr size_t kLabelBytesBesideNames = 54;
+  // With its time of acceptance, and a collection of its own.
+  constexpr size_t kLabelBytesBesideNames = 63;
   const auto head_over = [&](uint64_t seq) -> Read<SignedHead> {
     if (!question.wants_heads) return {};
     RM_ASSIGN(const auto head, Read<std::optional<SignedHead>>(source.head_over(seq)));

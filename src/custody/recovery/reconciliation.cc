@@ -5,7 +5,7 @@ namespace {
 
 constexpr uint64_t kNamesInQuestion = 400;
 constexpr size_t kMostCheckpointBytes = sizeof(Checkpoint) + 32;
-constexpr size_t kMostLabelBytes = 2 * kMaxIdBytes + 64 + kMostHeadBytes;
+constexpr size_t kMostLabelBytes = 2 * kMaxIdBytes + 80 + kMostHeadBytes;
 constexpr size_t kMostOpenQuestions = 12;
 constexpr size_t kMostWaitingPages = 4 * kMostOpenQuestions;
 /// Bounds the collections that a survey keeps. A learned name may outlast its retention by this part of it.
@@ -149,7 +149,7 @@ Read<void> Reconciliation::sort(uint64_t their_mark, const Kinship& kinship) {
     RM_ASSIGN(std::optional<uint64_t> named, theirs_.find(entry.label.id));
     if (named <= agreed_) named.reset();
     RM_ASSIGN(const EntryPtr namesake, named ? theirs_.at(*named) : nullptr);
-    if (namesake && namesake->label == entry.label) {
+    if (namesake && namesake->label.is_same_batch(entry.label)) {
       delivered_[*named] = sound_bytes(ours_, seq, entry);
       continue;
     }

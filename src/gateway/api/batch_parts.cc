@@ -108,6 +108,7 @@ void add_batch_headers(std::string_view from, const custody::BatchInfo& batch, i
       .add("Batch-Sha256", to_hex(batch.sha256))
       .add("Chain", to_hex(batch.chain));
   if (!batch.name.empty()) headers.add("Batch-Name", as_header(batch.name));
+  if (const auto& time = batch.details.accepted_at) headers.add("Batch-Accepted-At", custody::to_text(*time));
 }
 
 MultipartBody::MultipartBody(custody::Download& download, const io::MultipartWriter& writer) : download_(download) {

@@ -223,6 +223,7 @@ json::object batch_view(const custody::BatchInfo& batch) {
                     {"sha256", to_hex(batch.sha256)},
                     {"chain", to_hex(batch.chain)}};
   if (!batch.name.empty()) view["name"] = batch.name;
+  if (const auto& time = batch.details.accepted_at) view["accepted_at"] = custody::to_text(*time);
   return view;
 }
 

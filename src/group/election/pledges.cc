@@ -16,6 +16,7 @@ struct Extensions<Pledges> {
   static constexpr uint64_t kSurvivedEra = 4;
   static constexpr uint64_t kInventory = 5;
   static constexpr uint64_t kNewFormats = 6;
+  static constexpr uint64_t kStoreFormat = 7;
 
   static void write(Writer& out, const Pledges& pledges) {
     Extensions<Directory>::write(out, pledges.directory);
@@ -23,6 +24,7 @@ struct Extensions<Pledges> {
     if (pledges.survived_era > 0) put_extension(out, kSurvivedEra, pledges.survived_era);
     put_inventory(out, kInventory, pledges.inventory);
     if (pledges.has_seen_new_formats) put_extension(out, kNewFormats, true);
+    if (pledges.store_format > 0) put_extension(out, kStoreFormat, pledges.store_format);
   }
   static void read(Reader& in, Pledges& pledges) {
     read_extensions(in, [&](uint64_t tag, Reader& value) {
@@ -31,6 +33,7 @@ struct Extensions<Pledges> {
       if (tag == kSurvivedEra) get_extension(value, pledges.survived_era);
       if (tag == kInventory) pledges.inventory = get_inventory(value);
       if (tag == kNewFormats) get_extension(value, pledges.has_seen_new_formats);
+      if (tag == kStoreFormat) get_extension(value, pledges.store_format);
     });
   }
 };

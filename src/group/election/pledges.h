@@ -25,6 +25,8 @@ struct Pledges {
   std::optional<Inventory> inventory;
   /// It has owned a store that 0.3.3 could not open.
   bool has_seen_new_formats = false;
+  /// The newest `Host::store_format` of any store that it has owned.
+  uint64_t store_format = 0;
 
   [[nodiscard]] uint64_t inventory_era() const { return inventory && inventory->remarks ? inventory->remarks->era : 0; }
   /// It has never caught up, or has lost its disk since.
