@@ -25,7 +25,7 @@ def import_for_ever(gateway: Gateway, database: sqlite3.Connection, lease: dict[
         seq, chain = database.execute("SELECT seq, chain FROM position").fetchone()
         gateway.inbox("POST", "collected", {"through": seq, "chain": chain, **lease})
         batches = gateway.read(seq + 1, chain, wait=seconds / 3)
-        gateway.inbox("PUT", "lease", {"through": seq + len(batches), **lease})
+        gateway.inbox("POST", "lease/renew", {"through": seq + len(batches), **lease})
         if not batches:
             continue
         # The position commits with the batches. It moves only from where it was read, so a copy that was paused

@@ -50,7 +50,8 @@ Status print_path(const fs::path& file, const std::function<Status()>& begin) {
 
 class Receiver {
  public:
-  Receiver(bank::Client& client, const ReceiveOptions& options) : client_(client), options_(options) {}
+  Receiver(bank::Client& client, bank::LeaseKeeper& leases, const ReceiveOptions& options)
+      : client_(client), leases_(leases), options_(options) {}
 
   /// Saves and prints some of what is new, and says how many.
   Result<size_t> receive(Duration wait) {
@@ -75,6 +76,14 @@ class Receiver {
     return has_named_channels_;
   }
 
+  /// Whether an inbox waits for another collector. One that has been silent may have stopped for good.
+  [[nodiscard]] bool awaits_collector(bool only_if_silent) const {
+    return std::ranges::any_of(collectors_, [&](const auto& each) {
+      const bank::Lease::Rival rival = each.second.rival();
+      return only_if_silent ? rival == bank::Lease::Rival::kSilent : rival != bank::Lease::Rival::kNone;
+    });
+  }
+
   /// The faults that hold up single peers.
   std::map<PeerChannel, std::string> faults;
 
@@ -87,6 +96,8 @@ class Receiver {
       };
       const bank::Inbox inbox = bank::Inbox::of_receive(folder, peer);
       RM_ASSIGN(auto opened, bank::Collector::open(client_, peer, inbox, bank::Collected::kOnceSaved, print));
+      using Leasing = bank::Collector::Leasing;
+      opened.use_lease(leases_, options_.follow ? Leasing::kAtOnce : Leasing::kForBatches);
       collectors_.emplace(peer, std::move(opened));
     }
     const auto show = [&](uint64_t done, uint64_t total) { progress_.show_transfer("receiving", done, total); };
@@ -120,6 +131,7 @@ class Receiver {
 
   Result<std::set<PeerChannel>> inbound_peers() {
     RM_ASSIGN(const boost::json::value listed, client_.list_peers());
+    leases_.expect(listed);
     has_named_channels_ |= !bank::has_all_peers(listed);
     std::set<PeerChannel> peers;
     for (const boost::json::value& peer : bank::list_at(listed, "/peers")) {
@@ -189,6 +201,7 @@ class Receiver {
   }
 
   bank::Client& client_;
+  bank::LeaseKeeper& leases_;
   const ReceiveOptions& options_;
   std::map<PeerChannel, bank::Collector> collectors_;
   std::set<PeerChannel> busy_;
@@ -199,16 +212,42 @@ class Receiver {
   ProgressLine progress_;
 };
 
+/// Tells of each new reason once.
+void wait_after(const Error& fault, std::string& last_told) {
+  if (std::exchange(last_told, fault.message) != fault.message)
+    fmt::print(stderr, "relaymesh: waiting: {}\n", fault.message);
+  std::this_thread::sleep_for(kRetryInterval);
+}
+
 Status follow(bank::Client& client, Receiver& receiver) {
   client.accept_stale_answers();
   for (std::string last_fault;;) {
     const Result<size_t> count = receiver.receive(kLongestPoll);
     RM_TRY(flush_output());
-    if (!count && !client.gateway_is_away()) return tl::unexpected(count.error());
-    const std::string fault = count ? "" : count.error().message;
-    if (std::exchange(last_fault, fault) != fault && !count) fmt::print(stderr, "relaymesh: waiting: {}\n", fault);
-    if (!count) std::this_thread::sleep_for(kRetryInterval);
+    if (!count && !client.gateway_is_away() && !receiver.awaits_collector(false)) return tl::unexpected(count.error());
+    count ? last_fault.clear() : wait_after(count.error(), last_fault);
   }
+}
+
+Status receive_what_is_new(Receiver& receiver, const ReceiveOptions& options) {
+  const Clock::time_point deadline = Clock::now() + from_seconds(options.wait_seconds);
+  size_t received = 0;
+  for (std::string last_fault;;) {
+    const auto left = received > 0 ? 0s : std::chrono::duration_cast<Duration>(deadline - Clock::now());
+    const Result<size_t> count = receiver.receive(std::clamp<Duration>(left, 0s, kLongestPoll));
+    if (count.value_or(0) == 0 && receiver.awaits_collector(left <= 0s)) {
+      count ? std::this_thread::sleep_for(kRetryInterval) : wait_after(count.error(), last_fault);
+      continue;
+    }
+    RM_TRY(count);
+    received += *count;
+    if (*count > 0 || (received == 0 && Clock::now() < deadline)) continue;
+    if (!receiver.faults.empty()) return fail("there may be more from {}", receiver.faults.begin()->first.label());
+    RM_ASSIGN(const bool has_more, receiver.check_unlisted_channels());
+    if (!has_more) break;
+  }
+  if (received == 0) fmt::print(stderr, "nothing new from {}\n", options.all ? "any peer" : options.peer);
+  return {};
 }
 
 Status receive(ReceiveOptions options) {
@@ -221,23 +260,11 @@ Status receive(ReceiveOptions options) {
   bank::StopGuard::catch_signals();
   // It would leave in doubt a path that nobody can have read.
   std::signal(SIGPIPE, SIG_IGN);
-  RM_ASSIGN(bank::Client client, options.gateway.client());
-  Receiver receiver(client, options);
-  if (options.follow) return follow(client, receiver);
-
-  const Clock::time_point deadline = Clock::now() + from_seconds(options.wait_seconds);
-  size_t received = 0;
-  while (true) {
-    const auto left = received > 0 ? 0s : std::chrono::duration_cast<Duration>(deadline - Clock::now());
-    RM_ASSIGN(const size_t count, receiver.receive(std::clamp<Duration>(left, 0s, kLongestPoll)));
-    received += count;
-    if (count > 0 || (received == 0 && Clock::now() < deadline)) continue;
-    if (!receiver.faults.empty()) return fail("there may be more from {}", receiver.faults.begin()->first.label());
-    RM_ASSIGN(const bool has_more, receiver.check_unlisted_channels());
-    if (!has_more) break;
-  }
-  if (received == 0) fmt::print(stderr, "nothing new from {}\n", options.all ? "any peer" : options.peer);
-  return {};
+  RM_ASSIGN(const io::HttpClientOptions gateway, options.gateway.resolve());
+  RM_ASSIGN(bank::Client client, bank::Client::create(gateway));
+  RM_ASSIGN(const auto leases, bank::LeaseKeeper::start(gateway));
+  Receiver receiver(client, *leases, options);
+  return options.follow ? follow(client, receiver) : receive_what_is_new(receiver, options);
 }
 
 }  // namespace

@@ -33,7 +33,7 @@ GATEWAY_ROUTES = {
     ("POST", "/v1/inbox/bank-b/collected"): {"collect"},
     ("GET", "/v1/inbox/bank-b/lease"): {"read", "collect", "status"},
     ("POST", "/v1/inbox/bank-b/lease"): {"collect"},
-    ("PUT", "/v1/inbox/bank-b/lease"): {"collect"},
+    ("POST", "/v1/inbox/bank-b/lease/renew"): {"collect"},
     ("GET", "/v1/forks/bank-b"): {"send", "resolve"},
     ("POST", "/v1/forks/bank-b/resolve"): {"resolve"},
     ("GET", "/v1/sessions"): {"status"},

@@ -108,6 +108,9 @@ class Bank:
     def lease(self, method: str, **body: object) -> Transfer:
         return self.curl(method, f"/v1/inbox/{self.peer}/lease", *(("--data", json.dumps(body)) if body else ()))
 
+    def renew(self, **body: object) -> Transfer:
+        return self.curl("POST", f"/v1/inbox/{self.peer}/lease/renew", "--data", json.dumps(body))
+
     def session(self) -> Any:
         return self.curl("GET", f"/v1/sessions?peer={self.peer}").json["sessions"][0]
 

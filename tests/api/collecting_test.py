@@ -293,7 +293,7 @@ class CollectingTest(TwoBanks):
                 finally:
                     process.kill()
                 printed += output.read().splitlines()
-        self.assertEqual(self.collected(), 0)
+                self.assertEqual(self.collected(), len(printed))
         printed += self.b.command("receive", "bank-a", incoming).splitlines()
         self.assertEqual(printed, [str(incoming / f"{seq:012}-{name}") for seq, name in enumerate(names, 1)])
 

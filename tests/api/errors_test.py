@@ -304,10 +304,10 @@ class ErrorsTest(TwoBanks):
         self.assertEqual(self.b.lease("POST", collector="first", seconds=3600, through=0).json["lease"], 1)
         refusal = self.b.lease("POST", collector="second")
         self.assertEqual((refusal.outcome, refusal.json["collector"]), ("409 leased", "first"))
-        self.assertEqual(self.b.lease("PUT", **first, through=1, release=True).status, 204)
+        self.assertEqual(self.b.renew(**first, through=1, release=True).status, 204)
         self.assertEqual(self.b.lease("POST", collector="second", after=1).json,
                          {"lease": 2, "others_through": 1, "claimed_through": 0})
-        self.assertEqual(self.b.lease("PUT", **first).outcome, "409 lease_lost")
+        self.assertEqual(self.b.renew(**first).outcome, "409 lease_lost")
         self.assertEqual(self.b.post_collection(through=1, chain=chain, **first).outcome, "409 lease_lost")
         self.assertEqual(self.b.curl("GET", "/v1/inbox/bank-a/collected").json["through"], 0)
         self.assertEqual(self.b.post_collection(through=1, chain=chain, **second).status, 204)
@@ -322,7 +322,7 @@ class ErrorsTest(TwoBanks):
             self.assertEqual(self.b.lease("POST", **{"collector": "x", **wrong}).outcome, "400 bad_request", wrong)
         renewals: list[dict[str, object]] = [{"lease": 0}, {"release": True}, {"release": 1, "through": 0}, {"x": 1}]
         for wrong in renewals:
-            self.assertEqual(self.b.lease("PUT", **{"lease": 1, "collector": "x", **wrong}).status, 400, wrong)
+            self.assertEqual(self.b.renew(**{"lease": 1, "collector": "x", **wrong}).status, 400, wrong)
         for half in ({"lease": 1}, {"collector": "x"}):
             self.assertEqual(self.b.post_collection(through=1, chain=chain, **half).status, 400, half)
         self.assertEqual(self.b.lease("GET").json["lease"], 0)

@@ -58,6 +58,9 @@ class FoldersTest(TwoBanks):
         self.receiver.wait()
         shutil.rmtree(self.files / "bank-b")
         self.serve_folders(self.b)
+        eventually(lambda: f"may have had {2:012}-b and 1 more" in self.b.command("status"), "status named the doubt")
+        self.assertEqual(contents_of(self.inbox), {})
+        self.b.command("files", "settle", self.files / "bank-b", "bank-a", "again", "--all")
         self.await_inbox({2: ("b", b"1"), 3: ("c", b"1")})
         for bank in ("bank-a", "bank-b"):
             (self.files / bank).rename(self.files / f"{bank}.old")

@@ -107,7 +107,7 @@ class Gateways:
               through: int) -> Exchange:
         body = json.dumps({"collector": collector, "lease": lease, "through": through, "release": kind == "release"})
         exchange = Exchange(kind, session, seq=through, collector=collector, lease=lease)
-        return self._make(exchange, "PUT", f"/v1/inbox/{session.sender}/lease", body.encode())
+        return self._make(exchange, "POST", f"/v1/inbox/{session.sender}/lease/renew", body.encode())
 
     @staticmethod
     def _outbox(session: Session, batch_id: str, wait: float) -> str:

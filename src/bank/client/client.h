@@ -56,7 +56,8 @@ class Client {
   /// The answer about the first. If that is its receipt, those of some of the next follow.
   Result<std::vector<Answer>> receipts(const PeerChannel& peer, std::span<const Submission> files, Duration wait);
   Result<Downloaded> download(Download download);
-  /// A success must be 204.
+  Result<Answer> ask(const std::string& target, const boost::json::value& body, const std::string& method = "POST");
+  /// The same, and a success must be 204.
   Result<Answer> offer(const std::string& target, const boost::json::value& body, const std::string& method = "POST");
 
   // For the rest, a refusal is an error too.

@@ -60,6 +60,7 @@ Result<std::optional<Cursor>> load_cursor(const std::filesystem::path& path) {
                 .missing = from_ranges(list_at(saved, "/missing")),
                 .unseen = from_ranges(list_at(saved, "/doubted")),
                 .in_doubt = from_ranges(list_at(saved, "/in_doubt")),
+                .others_through = count_at(saved, "/others_through"),
                 .removing_collects = flag_at(saved, "/removing_collects")};
   // Up to 0.3.3, unseen files were fetched again unasked, and a sweep was the suspicion of an `rm -r`.
   cursor.unread += cursor.missing & cursor.unseen;
@@ -80,6 +81,7 @@ Status save_cursor(const std::filesystem::path& path, const Cursor& cursor) {
                           {"missing", to_ranges(cursor.missing)},
                           {"doubted", to_ranges(cursor.unseen)},
                           {"in_doubt", to_ranges(cursor.in_doubt)},
+                          {"others_through", cursor.others_through},
                           {"removing_collects", cursor.removing_collects},
                           {"tidied", cursor.tidied},
                           {"marks_by_hour", json::value_from(cursor.marks_by_hour)}};

@@ -27,6 +27,8 @@ struct Cursor {
   SeqSet unseen;
   /// The bank may or may not have had them: see `Doubts`. They may lie past `seq`.
   SeqSet in_doubt;
+  /// Other collectors may have handed over the batches through this one, and `in_doubt` has had those that matter.
+  uint64_t others_through = 0;
   /// The rule by which the folders last looked. Under it a file that leaves the folder is read, unless it is `unseen`.
   bool removing_collects = false;
   /// The batches up to this one are no longer to be deleted from `done`.

@@ -59,10 +59,9 @@ Result<std::vector<fs::path>> Collector::collect(Duration wait, const Progress& 
   for (size_t most_files = kFilesCollectedAtOnce;; wait = 0s) {
     RM_TRY(prepare(shown));
     if (!shown.empty()) return shown;
-    if (const Status passed = doubts_.check(cursor_, peer_); !passed) {
-      if (cursor_.done_through() > reported_seq_) std::ignore = report_collected();
-      return tl::unexpected(passed.error());
-    }
+    if (cursor_.in_doubt.empty() && (leasing_ == Leasing::kAtOnce || rival() != Lease::Rival::kNone))
+      RM_TRY(take_lease());
+    RM_TRY(check_doubts());
 
     // The gateway may have come back from a backup with these folders, and know no better than they do.
     if (when_ != Collected::kOnceSaved && !heard_mark_) RM_TRY(gateways_mark());
@@ -72,6 +71,12 @@ Result<std::vector<fs::path>> Collector::collect(Duration wait, const Progress& 
     const Result<Answer> answer = fetch(wait, progress, most_files, group);
     RM_ASSIGN(const bool is_other_folder, keep_lock());
     if (is_other_folder) continue;
+    if (!group.files.empty() && cursor_.in_doubt.empty()) {
+      const Cursor before = cursor_;
+      const Status taken = take_lease();
+      if (!taken) RM_TRY(staging_.discard(cursor_).and_then([&] { return taken; }));
+      if (cursor_ != before) continue;
+    }
     // A download that filled the disk has left no room for the cursor.
     RM_TRY(staging_.discard(group.next));
     if (group.next != cursor_) {
@@ -84,7 +89,7 @@ Result<std::vector<fs::path>> Collector::collect(Duration wait, const Progress& 
         most_files = 1;
         continue;
       }
-      RM_TRY(show_staged(shown));
+      RM_TRY(show_under_lease(shown));
       if (shown.empty()) continue;
     }
     // The way out of a fork is to remove the cursor.
@@ -124,7 +129,17 @@ Status Collector::prepare(std::vector<fs::path>& shown) {
   }));
   if (!stamp_of(path)) RM_TRY(save_cursor(path, cursor_));
   shown_ahead_.follow(cursor_);
-  return show_staged(shown);
+  return show_under_lease(shown);
+}
+
+Status Collector::check_doubts() {
+  if (!cursor_.in_doubt.empty() && icl::first(cursor_.in_doubt) <= cursor_.others_through)
+    std::ignore = pass_others_collection();
+  Status passed = doubts_.check(cursor_, peer_);
+  if (passed) return {};
+  if (cursor_.done_through() > reported_seq_) std::ignore = report_collected();
+  if (lease_) lease_->release();
+  return passed;
 }
 
 Status Collector::find_done_ahead(const Cursor& cursor) {
@@ -261,7 +276,11 @@ Status Collector::pass_collected(uint64_t first, const Page& kept, Cursor& next)
   // Nothing says that anyone has read those that are still kept, so they are saved again.
   if (when_ == Collected::kOnceSaved && !kept.batches.empty() && kept.batches.front().seq <= mark.seq)
     mark = {.seq = kept.batches.front().seq - 1};
-  if (mark.seq < first) return {};
+  if (mark.seq >= first) pass_through(mark, first, next);
+  return {};
+}
+
+void Collector::pass_through(const Cursor& mark, uint64_t first, Cursor& next) const {
   io::log_warning("collected_batches_passed",
                   {{"peer", peer_.label()},
                    {"first", first},
@@ -269,7 +288,6 @@ Status Collector::pass_collected(uint64_t first, const Page& kept, Cursor& next)
                    {"reason", "they were collected by another collector, or after this folder's backup was made"}});
   for (SeqSet* set : {&next.missing, &next.in_doubt}) *set -= SeqSet::interval_type::closed(0, mark.seq);
   if (mark.seq > next.seq) std::tie(next.seq, next.chain) = std::pair(mark.seq, mark.chain);
-  return {};
 }
 
 Status Collector::stage(const SavedBatch& batch, Group& group) {
@@ -417,9 +435,10 @@ Status Collector::report_collected() {
 }
 
 Status Collector::post_collection(const Cursor& cursor) {
-  const boost::json::value body{
-      {"through", cursor.done_through()}, {"chain", cursor.chain}, {"read_through", cursor.seq}};
+  boost::json::object body{{"through", cursor.done_through()}, {"chain", cursor.chain}, {"read_through", cursor.seq}};
+  if (lease_) lease_->quote(body);
   RM_ASSIGN(const Answer answer, client_.offer(peer_path("inbox", peer_, "/collected"), body));
+  if (lease_) lease_->note(answer);
   // The way out of a fork is to remove the cursor.
   if (answer.code() == "forked") knows_cursor_ = false;
   return answer.succeeded() ? Status() : answer.refusal();

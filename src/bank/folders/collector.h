@@ -1,6 +1,7 @@
 #pragma once
 
 #include "bank/client/folder_lock.h"
+#include "bank/client/lease.h"
 #include "bank/folders/doubts.h"
 #include "bank/folders/shown_ahead.h"
 #include "bank/folders/staging.h"
@@ -20,10 +21,17 @@ enum class Collected { kOnceSaved, kOnceDone, kOnceRemoved };
 ///
 /// A file that is gone without being collected has vanished. The bank may have had it, so it comes again only if asked.
 /// One that the bank may have had before it was shown or announced is in doubt, and stops the channel: see `Doubts`.
+/// So is one that another collector may have handed over, which the inbox's `Lease` tells.
 class Collector {
  public:
   static Result<Collector> open(Client& client, PeerChannel peer, Inbox inbox, Collected when = Collected::kOnceSaved,
                                 Announce announce = {});
+
+  /// A short run takes the lease only once there is a batch, which spares a hub the syncs of its idle inboxes.
+  enum class Leasing : uint8_t { kAtOnce, kForBatches };
+  /// Comes before the first batch. Without it, nothing keeps this collector and another apart.
+  void use_lease(LeaseKeeper& keeper, Leasing leasing);
+  [[nodiscard]] Lease::Rival rival() const { return lease_ ? lease_->rival() : Lease::Rival::kNone; }
 
   /// Fetches some of what has arrived, or waits for one batch, and tells the gateway what is collected. Gives the new
   /// files, so call it until it gives none.
@@ -60,6 +68,7 @@ class Collector {
   Result<Answer> fetch(Duration wait, const Progress& progress, size_t most_files, Group& group);
   /// Moves past the batches that are collected, and are gone or not to be handed over again.
   Status pass_collected(uint64_t first, const Page& kept, Cursor& next);
+  void pass_through(const Cursor& mark, uint64_t first, Cursor& next) const;
   Status stage(const SavedBatch& batch, Group& group);
   Status commit(Group group);
   Status show_staged(std::vector<std::filesystem::path>& shown);
@@ -72,6 +81,16 @@ class Collector {
   /// The gateway takes it only if its chain is the cursor's.
   Status report_collected();
   Status post_collection(const Cursor& cursor);
+
+  /// Fails if the next batch is in doubt. The lease is then left to the collector that may know better.
+  Status check_doubts();
+  /// Fails while another collector has the inbox.
+  Status take_lease();
+  /// Puts in doubt what others may have handed over, unless they have collected it.
+  Status take_over(const Lease::Grant& grant);
+  Status pass_others_collection();
+  /// As `show_staged`, between a claim and a collection.
+  Status show_under_lease(std::vector<std::filesystem::path>& shown);
 
   Client& client_;
   PeerChannel peer_;
@@ -92,6 +111,8 @@ class Collector {
   std::vector<NumberedFile> done_ahead_;
   ShownAhead shown_ahead_{inbox_};
   Doubts doubts_{inbox_};
+  std::optional<Lease> lease_;
+  Leasing leasing_ = Leasing::kForBatches;
 };
 
 }  // namespace relaymesh::bank

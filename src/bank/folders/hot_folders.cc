@@ -47,8 +47,12 @@ struct Job {
 /// Threads for each channel and direction, so that a large file or a stalled session delays no other.
 class HotFolders {
  public:
-  HotFolders(io::HttpClientOptions gateway, fs::path root, FolderRules rules, FolderLock lock)
-      : gateway_(std::move(gateway)), root_(std::move(root)), rules_(std::move(rules)), lock_(std::move(lock)) {}
+  HotFolders(io::HttpClientOptions gateway, fs::path root, FolderRules rules, FolderLock lock, LeaseKeeper& leases)
+      : gateway_(std::move(gateway)),
+        leases_(leases),
+        root_(std::move(root)),
+        rules_(std::move(rules)),
+        lock_(std::move(lock)) {}
 
   using Step = std::function<Status()>;
 
@@ -81,6 +85,7 @@ class HotFolders {
 
   Status follow_peers(Client& client) {
     RM_ASSIGN(const json::value peers, client.list_peers());
+    leases_.expect(peers);
     for (const json::value& peer : list_at(peers, "/peers")) {
       const std::string name = text_at(peer, "/name");
       if (name.empty() || name.starts_with('.') || name.find('/') != std::string::npos) {
@@ -187,6 +192,7 @@ class HotFolders {
     RM_ASSIGN(const auto client, new_client());
     RM_ASSIGN(Collector opened,
               Collector::open(*client, peer, Inbox::of_hot_folders(root_, peer), rules_.collecting(peer)));
+    opened.use_lease(leases_, Collector::Leasing::kAtOnce);
     const auto collector = std::make_shared<Collector>(std::move(opened));
     return [this, client, collector, peer, first_look = first_looks_[peer.label()],
             next_look = std::make_shared<Clock::time_point>()]() -> Status {
@@ -282,6 +288,7 @@ class HotFolders {
   }
 
   io::HttpClientOptions gateway_;
+  LeaseKeeper& leases_;
   fs::path root_;
   FolderRules rules_;
   Notices strays_{root_ / "reasons"};
@@ -309,7 +316,8 @@ Status serve_hot_folders(const io::HttpClientOptions& gateway, const fs::path& r
   rules.keep_root();
   RM_TRY(make_folder(root / "outbox"));
 
-  HotFolders folders(gateway, root, std::move(rules), std::move(lock));
+  RM_ASSIGN(const auto leases, LeaseKeeper::start(gateway));
+  HotFolders folders(gateway, root, std::move(rules), std::move(lock), *leases);
   folders.resume();
   io::log_info("folders_started", {{"root", root.string()}, {"gateway", gateway.url}});
   folders.repeat({.action = std::string(kMainJob)}, [&]() -> Status {

@@ -102,6 +102,32 @@ Status Staging::discard(const Cursor& cursor) const {
   return {};
 }
 
+Result<SeqSet> Staging::waiting(bool with_unannounced) const {
+  RM_ASSIGN(const auto files, list_numbered(inbox_.own));
+  SeqSet batches;
+  for (const NumberedFile& file : files) {
+    if (file.separator == kStaged || (with_unannounced && file.separator == kUnannounced)) batches += file.number;
+  }
+  return batches;
+}
+
+Status Staging::doubt_announcements(const SeqSet& batches) const {
+  RM_ASSIGN(const auto files, list_numbered(inbox_.own));
+  for (const NumberedFile& file : files) {
+    if (file.separator == kUnannounced && boost::icl::contains(batches, file.number))
+      RM_TRY(rename_note(file.path, with_separator(file, kMaybeAnnounced)));
+  }
+  return {};
+}
+
+Status Staging::drop_through(uint64_t seq) const {
+  RM_ASSIGN(const auto files, list_numbered(inbox_.own));
+  for (const NumberedFile& file : files) {
+    if (file.number <= seq) RM_TRY(remove_file(file.path));
+  }
+  return {};
+}
+
 Status Staging::recover() const {
   const SeqSet undone = mend_half_moves();
   RM_ASSIGN(auto notes, list_names(inbox_.own));

@@ -35,6 +35,12 @@ class Staging {
   [[nodiscard]] Result<bool> has_twin(const Batch& batch, const std::filesystem::path& staged) const;
   /// Removes the drafts, and the files that the cursor has yet to pass.
   Status discard(const Cursor& cursor) const;
+  /// The batches that are staged, and those that are in view and yet to be announced.
+  [[nodiscard]] Result<SeqSet> waiting(bool with_unannounced = true) const;
+  /// Those of these batches that are in view count as perhaps announced.
+  Status doubt_announcements(const SeqSet& batches) const;
+  /// Removes all that the private folder has of the batches through this one.
+  Status drop_through(uint64_t seq) const;
   /// After a loss of power, marks the files that may have come further than the disk shows.
   Status recover() const;
   /// Shows and announces the staged files before `end`, in order. Adds them to `shown`, and takes them from `unshown`.

@@ -1,0 +1,73 @@
+#pragma once
+
+#include "bank/client/lease_keeper.h"
+
+namespace relaymesh::bank {
+
+/// One collector's side of the lease on its inbox. It hands over no batch that it has not claimed under that.
+///
+/// The collector's name is kept in its private folder, and is bound to that folder, so a copy is another collector.
+/// A gateway of 0.4.1 has no leases, and every claim then succeeds.
+class Lease {
+ public:
+  /// As in the answer that grants a lease.
+  struct Grant {
+    uint64_t others_through = 0;
+    uint64_t claimed_through = 0;
+  };
+
+  Lease(LeaseKeeper& keeper, Client& client, PeerChannel peer, const std::filesystem::path& own_folder);
+
+  /// Fails while another collector has the inbox. It gives the grant until `accept` is called, and then nothing for as
+  /// long as the lease stands. The bank has the batches through `uncollected` from this collector already.
+  Result<std::optional<Grant>> take(uint64_t uncollected);
+  void accept() { grant_.reset(); }
+  /// As far as this process has heard, and its grant is accepted.
+  [[nodiscard]] bool stands() const { return held_.number > 0 && !grant_ && keeper_.keeps(held_.peer); }
+  /// False if the lease has ended.
+  Result<bool> claim(uint64_t through);
+  /// Takes back the last claim beyond this batch, which was the last to be handed over.
+  void take_back_after(uint64_t seq);
+  /// Follows each claim, once the gateway has been told what is collected. A signal that stops the process waits for
+  /// it.
+  void end_hand_over();
+  /// Lets another collector begin at once.
+  void release();
+
+  /// Adds the fence to a collection.
+  void quote(boost::json::object& body) const;
+  /// Heeds a refusal of a request that quoted the lease.
+  void note(const Answer& answer);
+
+  /// Whether the last `take` met another collector, and whether that has since shown that it runs.
+  enum class Rival : uint8_t { kNone, kSilent, kRunning };
+  [[nodiscard]] Rival rival() const;
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  Status keep_name();
+  Status ask(uint64_t uncollected);
+  void note_rival(const Answer& refusal);
+
+  LeaseKeeper& keeper_;
+  Client& client_;
+  std::filesystem::path name_file_;
+  /// Its number is zero while there is none.
+  HeldLease held_;
+  /// `held_.through` before the last claim.
+  uint64_t handed_before_ = 0;
+  /// The last claim under this name that is known to be from this folder. Nothing before the first lease.
+  std::optional<uint64_t> own_through_;
+  std::optional<Grant> grant_;
+  /// The other collector's lease.
+  uint64_t awaited_ = 0;
+  Rival rival_ = Rival::kNone;
+  /// When that would run out, by the first refusal.
+  Clock::time_point rivals_end_;
+  /// The last refusal stands until then, and so does the lack of leases.
+  Status last_try_;
+  Clock::time_point next_try_;
+};
+
+}  // namespace relaymesh::bank

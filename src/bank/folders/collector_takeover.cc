@@ -1,0 +1,106 @@
+// How a collector takes its turn at an inbox that others may have had.
+
+#include "bank/client/stop_guard.h"
+#include "bank/folders/collector.h"
+#include "io/log.h"
+
+namespace relaymesh::bank {
+namespace {
+
+SeqSet batches_through(uint64_t last) { return SeqSet(SeqSet::interval_type::left_open(0, last)); }
+
+}  // namespace
+
+void Collector::use_lease(LeaseKeeper& keeper, Leasing leasing) {
+  lease_.emplace(keeper, client_, peer_, inbox_.own);
+  leasing_ = leasing;
+}
+
+Status Collector::take_lease() {
+  if (!lease_) return {};
+  SeqSet with_bank = cursor_.unread - cursor_.in_doubt;
+  if (!lease_->stands() && !with_bank.empty()) {
+    RM_ASSIGN(const SeqSet staged, staging_.waiting());
+    with_bank -= staged;
+  }
+  RM_ASSIGN(const auto grant, lease_->take(with_bank.empty() ? 0 : boost::icl::last(with_bank)));
+  if (!grant) return {};
+  RM_TRY(take_over(*grant));
+  lease_->accept();
+  return {};
+}
+
+Status Collector::take_over(const Lease::Grant& grant) {
+  // A claim follows the cursor, so one past that is from a copy of this collector, or from after its backup.
+  const uint64_t others =
+      std::max(grant.others_through, grant.claimed_through > cursor_.seq ? grant.claimed_through : 0);
+  RM_ASSIGN(const SeqSet staged, staging_.waiting());
+  const SeqSet to_come = staged + cursor_.missing + SeqSet::interval_type::left_open(cursor_.seq, others);
+  const SeqSet doubted = (to_come & batches_through(others)) - batches_through(cursor_.others_through);
+  if (!doubted.empty()) {
+    RM_TRY(staging_.doubt_announcements(doubted));
+    Cursor next = cursor_;
+    next.in_doubt += doubted;
+    next.others_through = others;
+    RM_TRY(commit({std::move(next)}));
+  }
+  if (!(to_come & batches_through(others)).empty()) {
+    RM_TRY(pass_others_collection());
+  } else if (!(staged & batches_through(grant.claimed_through)).empty()) {
+    // Only a snapshot of the disk can have collected those, so they need not wait for a gateway that cannot say.
+    std::ignore = pass_others_collection();
+  }
+  if (const SeqSet left = cursor_.in_doubt & doubted; !left.empty()) {
+    io::log_warning("taken_over_in_doubt",
+                    {{"peer", peer_.label()},
+                     {"first", boost::icl::first(left)},
+                     {"last", boost::icl::last(left)},
+                     {"reason", "an earlier collector may have handed these over, and has not collected them"},
+                     {"action", "start that one again, or else stop it for good and settle them"}});
+  }
+  return {};
+}
+
+Status Collector::pass_others_collection() {
+  RM_ASSIGN(const Cursor mark, gateways_mark());
+  Cursor next = cursor_;
+  RM_ASSIGN(const SeqSet staged, staging_.waiting());
+  const SeqSet passed = (staged + next.in_doubt + next.missing) & batches_through(mark.seq);
+  if (passed.empty() && mark.seq <= next.seq) return {};
+  RM_TRY(staging_.drop_through(mark.seq));
+  unshown_ -= passed;
+  next.unread -= passed;
+  pass_through(mark, passed.empty() ? next.seq + 1 : boost::icl::first(passed), next);
+  return commit({std::move(next)});
+}
+
+Status Collector::show_under_lease(std::vector<std::filesystem::path>& shown) {
+  if (!lease_) return show_staged(shown);
+  while (true) {
+    RM_ASSIGN(SeqSet due, staging_.waiting());
+    due &= batches_through(cursor_.first_held_back() - 1);
+    if (due.empty()) return show_staged(shown);
+    if (!lease_->stands()) {
+      const Cursor before = cursor_;
+      RM_TRY(take_lease());
+      if (cursor_ != before) continue;
+    }
+    RM_ASSIGN(const bool is_claimed, lease_->claim(boost::icl::last(due)));
+    if (is_claimed) break;
+  }
+  Status ended = StopGuard::is_stop_asked() ? fail("stopped") : show_staged(shown);
+  // The next collector is to have no doubt about those that were shown, nor about those that were not.
+  Cursor reached = cursor_;
+  const Result<SeqSet> unannounced = ended ? SeqSet() : staging_.waiting();
+  const Result<SeqSet> unmoved = ended ? SeqSet() : staging_.waiting(false);
+  if (unannounced && unmoved) {
+    if (!unmoved->empty()) lease_->take_back_after(boost::icl::first(*unmoved + unshown_) - 1);
+    reached.missing += *unannounced + unshown_;
+    if (reached.done_through() > reported_seq_ && !reached.chain.empty() && post_collection(reached))
+      reported_seq_ = reached.done_through();
+  }
+  lease_->end_hand_over();
+  return ended;
+}
+
+}  // namespace relaymesh::bank

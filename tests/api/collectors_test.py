@@ -1,0 +1,238 @@
+"""Two collectors of one inbox, which overlap, are paused, killed and copied."""
+
+import fcntl
+import os
+import shutil
+import signal
+import subprocess
+import unittest
+from dataclasses import dataclass
+from pathlib import Path
+
+from banks import Bank, TwoBanks, contents_of, mark_done, multipart
+from fixture import PATIENCE_S, eventually, parallel_paths
+
+
+def numbers_in(folder: Path) -> list[int]:
+    return [int(name[:12]) for name in contents_of(folder)]
+
+
+@dataclass
+class Collector:
+    process: "subprocess.Popen[bytes]"
+    log: Path
+
+    def await_word(self, text: str) -> None:
+        eventually(lambda: text in self.log.read_text(), f"it said {text}")
+
+    def stop(self, how: signal.Signals = signal.SIGTERM) -> None:
+        self.process.send_signal(how)
+        assert self.process.wait(PATIENCE_S) == -how
+
+
+class Collectors(TwoBanks):
+    sent = 0
+
+    def run_collector(self, *words: str | Path, stdout: int = subprocess.DEVNULL) -> Collector:
+        log = self.folder() / "log"
+        with open(log, "w") as errors:
+            return Collector(self.spawn(self.b, *words, stdout=stdout, stderr=errors.fileno()), log)
+
+    def follow(self, name: str) -> Collector:
+        return self.run_collector("receive", self.b.peer, self.files / name, "--follow")
+
+    def send_some(self, count: int, padding: int = 0) -> None:
+        parts = [(f"Batch-Id: pay-{self.sent + number}{'x' * padding}", b"1") for number in range(count)]
+        eventually(lambda: self.a.post(multipart(parts)).status == 200, "they had receipts")
+        self.sent += count
+
+    def await_collected(self) -> None:
+        eventually(lambda: self.b.curl("GET", f"/v1/inbox/{self.b.peer}/collected").json.get("through") == self.sent,
+                   "all were collected")
+
+    def await_holder(self) -> None:
+        eventually(lambda: self.b.lease("GET").json.get("held_for_ms"), "a collector had the lease")
+
+    def receive(self, name: str, status: int = 0) -> str:
+        return self.b.command("receive", self.b.peer, self.files / name, status=status)
+
+    def settle(self, name: str, word: str, *files: str) -> None:
+        self.b.command("files", "settle", self.files / name, self.b.peer, word, *files)
+
+    def inbox(self, root: str) -> Path:
+        return self.files / root / "inbox" / self.b.peer
+
+    def show_in_hot_folders(self, root: str, count: int) -> Collector:
+        folders = self.run_collector("folders", self.files / root)
+        self.send_some(count)
+        eventually(lambda: len(contents_of(self.inbox(root))) == count, "they were shown")
+        return folders
+
+
+class LoneGatewayTest(Collectors):
+    def test_a_second_collector_waits_through_a_restart_of_the_gateway_and_goes_on_where_the_first_stops(self) -> None:
+        first = self.follow("first")
+        self.await_holder()
+        second = self.follow("second")
+        second.await_word("another collector")
+        self.send_some(3)
+        self.await_collected()
+        self.b.kill()
+        self.b.start()
+        self.send_some(2)
+        self.await_collected()
+        first.stop()
+        self.send_some(1)
+        self.await_collected()
+        self.assertIn("another collector", self.receive("first", status=1))
+        self.assertEqual([numbers_in(self.files / name) for name in ("first", "second")], [[1, 2, 3, 4, 5], [6]])
+
+    def test_a_paused_collector_wakes_to_batches_that_another_has_had_and_hands_over_none(self) -> None:
+        first = self.follow("first")
+        self.send_some(1)
+        self.await_collected()
+        first.process.send_signal(signal.SIGSTOP)
+        second = self.follow("second")
+        self.send_some(2)
+        self.await_collected()
+        first.process.send_signal(signal.SIGCONT)
+        first.await_word("another collector")
+        second.stop()
+        self.send_some(1)
+        self.await_collected()
+        self.assertEqual([numbers_in(self.files / name) for name in ("first", "second")], [[1, 4], [2, 3]])
+
+    def test_a_killed_collector_resumes_at_once(self) -> None:
+        self.show_in_hot_folders("first", 2).stop(signal.SIGKILL)
+        again = self.run_collector("folders", self.files / "first")
+        self.send_some(1)
+        eventually(lambda: numbers_in(self.inbox("first")) == [1, 2, 3], "the next was shown")
+        self.assertNotIn("another collector", again.log.read_text())
+
+    def test_what_a_killed_collector_may_have_handed_over_waits_for_the_staff_though_the_disk_is_restored(self) -> None:
+        first = self.run_collector("folders", self.files / "first")
+        self.await_holder()
+        self.b.back_up("old")
+        self.send_some(3)
+        eventually(lambda: numbers_in(self.inbox("first")) == [1, 2, 3], "they were shown")
+        first.stop(signal.SIGKILL)
+        self.b.kill()
+        self.b.restore("old")
+        self.b.start()
+        eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a").json.get("stored_through") == 3, "it was refilled")
+        self.send_some(1)
+        self.assertIn("000000000001-pay-0 and 2 more", self.receive("second", status=1))
+        self.assertEqual(numbers_in(self.files / "second"), [])
+        self.settle("second", "done", "1")
+        self.settle("second", "again", "--all")
+        self.receive("second")
+        self.assertEqual(numbers_in(self.files / "second"), [2, 3, 4])
+        self.await_collected()
+
+    def test_a_doubt_ends_by_itself_if_the_first_collector_comes_back(self) -> None:
+        self.show_in_hot_folders("first", 2).stop()
+        second = self.run_collector("folders", self.files / "second")
+        second.await_word("files settle")
+        first = self.run_collector("folders", self.files / "first")
+        self.send_some(1)
+        eventually(lambda: numbers_in(self.inbox("first")) == [1, 2, 3], "the first went on")
+        for path in sorted(self.inbox("first").iterdir()):
+            mark_done(path)
+        self.await_collected()
+        first.stop()
+        self.send_some(1)
+        eventually(lambda: numbers_in(self.inbox("second")) == [4], "the second went on")
+
+    def test_a_stop_in_the_middle_of_a_backlog_leaves_the_next_collector_at_most_one_file_in_doubt(self) -> None:
+        self.send_some(60, padding=200)
+        reading, writing = os.pipe()
+        fcntl.fcntl(writing, fcntl.F_SETPIPE_SZ, 4096)
+        first = self.run_collector("receive", "bank-a", self.files / "first", stdout=writing)
+        os.close(writing)
+        with open(reading) as output:
+            # The pipe has no room for the second path, whose file is then in view.
+            eventually(lambda: len(numbers_in(self.files / "first")) == 2, "it stalled")
+            first.stop()
+            self.assertEqual(len(output.readlines()), 1)
+        self.assertRegex(self.receive("second", status=1), r"000000000002-pay-1x+ already")
+        self.settle("second", "again", "--all")
+        self.receive("second")
+        self.assertEqual(numbers_in(self.files / "second"), list(range(2, 61)))
+
+    def test_a_copied_folder_is_another_collector(self) -> None:
+        first = self.follow("first")
+        self.send_some(1)
+        self.await_collected()
+        shutil.copytree(self.files / "first", self.files / "copy")
+        self.follow("copy").await_word("another collector")
+        self.send_some(2)
+        self.await_collected()
+        first.stop()
+        self.send_some(1)
+        self.await_collected()
+        self.assertEqual([numbers_in(self.files / name) for name in ("first", "copy")], [[1, 2, 3], [1, 4]])
+
+    def test_a_cursor_from_a_snapshot_passes_what_its_later_self_has_had(self) -> None:
+        self.send_some(1)
+        self.receive("first")
+        cursor = self.files / "first/.relaymesh-from-bank-a/cursor.json"
+        snapshot = cursor.read_bytes()
+        self.send_some(1)
+        Path(self.receive("first").strip()).unlink()
+        cursor.write_bytes(snapshot)
+        self.send_some(1)
+        self.receive("first")
+        self.assertEqual(numbers_in(self.files / "first"), [1, 3])
+
+    def test_the_holder_outlasts_an_empty_disk_while_another_waits(self) -> None:
+        first = self.show_in_hot_folders("first", 2)
+        second = self.follow("second")
+        second.await_word("another collector")
+        first.process.send_signal(signal.SIGSTOP)
+        self.b.kill()
+        shutil.rmtree(self.b.data_dir / "store")
+        self.b.start()
+        second.await_word("has lost the lease")
+        first.process.send_signal(signal.SIGCONT)
+        self.send_some(1)
+        eventually(lambda: numbers_in(self.inbox("first")) == [1, 2, 3], "the first went on")
+        first.stop()
+        second.await_word("and 2 more")
+        self.assertEqual(numbers_in(self.files / "second"), [])
+
+
+class GroupTest(Collectors):
+    def setUp(self) -> None:
+        self.files = self.folder()
+        self.lab = self.start(parallel_paths(3).set_channels("pay"), "--members", 3)
+        self.a, self.members = Bank(self.lab, "a.1", "b"), [Bank(self.lab, f"b.{number}", "a") for number in (1, 2, 3)]
+        self.b = self.members[0]
+
+    def fail_owner(self) -> None:
+        def shard() -> dict[str, int]:
+            return dict(next(each for each in self.b.curl("GET", "/v1/group").json["shards"] if "a" in each["peers"]))
+
+        eventually(lambda: shard()["copies"] == 3, "every member had a copy")
+        owner = self.members[shard()["owner"] - 1]
+        self.b = next(member for member in self.members if member is not owner)
+        owner.kill()
+
+    def test_each_channels_lease_outlives_its_owner(self) -> None:
+        for member in self.members:
+            member.environment["RELAYMESH_GATEWAY"] = ",".join(each.api for each in self.members)
+        first = self.show_in_hot_folders("first", 2)
+        eventually(lambda: self.b.curl("GET", "/v1/inbox/a/lease?channel=pay").json.get("lease"), "it had the channel")
+        second = self.run_collector("receive", "--all", self.files / "second", "--follow")
+        second.await_word("a@pay: this inbox has another collector")
+        self.fail_owner()
+        self.send_some(1)
+        eventually(lambda: numbers_in(self.inbox("first")) == [1, 2, 3], "the first went on")
+        first.stop()
+        second.await_word("and 2 more")
+        self.a.command("send", "b", __file__, "--channel", "pay")
+        eventually(lambda: numbers_in(self.files / "second/a@pay") == [1], "the other channel went on")
+        self.assertEqual(numbers_in(self.files / "second/a"), [])
+
+
+if __name__ == "__main__":
+    unittest.main()
