@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "admin/weakening.h"
+#include "planner/usage.h"
 
 namespace relaymesh::admin {
 namespace {
@@ -299,6 +300,14 @@ std::vector<std::string> list_warnings(const Map& before, const Map& after) {
         "revoked: its receipts will say so, and it cannot restore a lost disk. If it was only lost, list it in "
         "retired_keys",
         after.network.nodes()[place].name));
+  }
+  const auto unmeasured =
+      std::ranges::count(after.network.sessions(), std::optional<double>(), &network::Session::gb_per_month);
+  if (unmeasured > 0 && !after.network.contracts().empty()) {
+    warnings.push_back(
+        fmt::format("gb_per_month is not given for {} of the sessions, so commits are spent as if those sent at their "
+                    "rates for {} hour a day. `relaymesh plan --ledger 30` measures it",
+                    unmeasured, planner::kAssumedHoursADay));
   }
   std::ranges::transform(warnings, warnings.begin(), safe_on_a_terminal);
   return warnings;

@@ -6,6 +6,7 @@
 #include "network/signed_map.h"
 #include "planner/billing.h"
 #include "planner/by_name.h"
+#include "planner/usage.h"
 
 namespace relaymesh::admin {
 namespace {
@@ -19,7 +20,8 @@ planner::Allocation allocate(const Map& map, bool recoding) {
 }
 
 Forecast forecast(const Network& network, const planner::Allocation& allocation) {
-  Forecast total{.sessions = allocation.verdicts.size()};
+  Forecast total{.sessions = allocation.verdicts.size(),
+                 .dollars_per_month = planner::usage_of(network, allocation).paid_per_month()};
   for (size_t place = 0; place < allocation.verdicts.size(); ++place) {
     const planner::Verdict& verdict = allocation.verdicts[place];
     if (verdict.slowed_by) ++total.slowed;

@@ -11,7 +11,8 @@ struct Forecast {
   size_t infeasible = 0;
   size_t slowed = 0;
   double reserved_mbps = 0;
-  double dollars_per_hour = 0;  ///< At the reserved rates while nothing fails, before overhead.
+  double dollars_per_hour = 0;   ///< At the reserved rates while nothing fails, before overhead.
+  double dollars_per_month = 0;  ///< At the sessions' volumes, with every commit paid.
 };
 
 struct Effect {

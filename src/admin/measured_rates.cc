@@ -4,6 +4,8 @@
 
 namespace relaymesh::admin {
 
+double MeasuredRate::gb_per_month() const { return mean_mbps * planner::kGbPerHourPerMbps * planner::kHoursInMonth; }
+
 std::optional<double> MeasuredRate::hours_at_declared() const {
   if (declared_mbps.value_or(0) == 0) return std::nullopt;
   return busiest_day_gb / (declared_mbps.value_or(0) * planner::kGbPerHourPerMbps);
@@ -14,6 +16,25 @@ void PayloadByDay::add(const network::Map& newest, const CheckedPage& checked) {
     const std::pair names(newest.network.node(checked.bank).name, newest.network.node(peer).name);
     bytes_[names][checked.page.day] += static_cast<double>(bytes);
   }
+}
+
+std::map<std::pair<NodeId, NodeId>, double> PayloadByDay::gb_per_month(const network::Network& network,
+                                                                       const network::Map& newest,
+                                                                       double seconds) const {
+  std::map<std::pair<NodeId, NodeId>, double> volumes;
+  for (const network::Session& session : network.sessions()) {
+    const std::pair names(network.node(session.from).name, network.node(session.to).name);
+    double gb = 0;
+    if (const auto days = bytes_.find(names); days != bytes_.end()) {
+      for (const auto& [day, bytes] : days->second) gb += bytes / 1e9;
+    }
+    const auto from = newest.network.find_node(names.first);
+    const auto to = newest.network.find_node(names.second);
+    const bool could_send = !bytes_.empty() && from && to && newest.network.find_session(*from, *to) != nullptr;
+    if (gb > 0 || (could_send && !session.gb_per_month))
+      volumes[{session.from, session.to}] = gb * planner::kHoursInMonth * 3600 / std::max(seconds, 1.0);
+  }
+  return volumes;
 }
 
 std::vector<MeasuredRate> PayloadByDay::beside(const network::Network& network, const planner::Question& question,
@@ -34,8 +55,7 @@ std::vector<MeasuredRate> PayloadByDay::beside(const network::Network& network, 
     if (network.find_session(finding.session.from, finding.session.to) != nullptr)
       rate.declared_mbps = finding.session.mbps;
     if (!finding.verdict.advice) continue;
-    rate.dollars_per_month = rate.mean_mbps * planner::kGbPerHourPerMbps * planner::kHoursInMonth *
-                             running_per_gb(network, finding.session, *finding.verdict.advice);
+    rate.dollars_per_month = rate.gb_per_month() * running_per_gb(network, finding.session, *finding.verdict.advice);
   }
   std::vector<MeasuredRate> rates;
   rates.reserve(by_session.size());

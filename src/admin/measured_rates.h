@@ -16,6 +16,7 @@ struct MeasuredRate {
   /// At the mean rate and the planned price. Nothing without a plan.
   std::optional<double> dollars_per_month;
 
+  [[nodiscard]] double gb_per_month() const;
   /// How long the busiest day's payload takes at the declared rate.
   [[nodiscard]] std::optional<double> hours_at_declared() const;
 };
@@ -24,6 +25,11 @@ struct MeasuredRate {
 class PayloadByDay {
  public:
   void add(const network::Map& newest, const CheckedPage& checked);
+  /// A month at the mean rate of each session that carried anything, and zero for an idle one that the ledger's
+  /// map has and that declares no volume. The pages cover this many seconds.
+  [[nodiscard]] std::map<std::pair<NodeId, NodeId>, double> gb_per_month(const network::Network& network,
+                                                                         const network::Map& newest,
+                                                                         double seconds) const;
   /// For the sessions that the question selects, and those of the ledger that it would if they were declared. The most
   /// hours come first. The pages cover this many seconds.
   [[nodiscard]] std::vector<MeasuredRate> beside(const network::Network& network, const planner::Question& question,

@@ -61,6 +61,7 @@ void print_effect(const admin::Effect& effect, const SigningOptions& options) {
   row("slowed", 0, &admin::Forecast::slowed);
   row("reserved Mbit/s", 1, &admin::Forecast::reserved_mbps);
   row("dollars an hour", 4, &admin::Forecast::dollars_per_hour);
+  row("dollars a month", 2, &admin::Forecast::dollars_per_month);
   print_list("Newly infeasible", effect.newly_infeasible, options.all);
   print_list("Newly slowed", effect.newly_slowed, options.all);
   print_list("Still on draining relays", effect.still_draining, options.all);

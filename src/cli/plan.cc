@@ -39,7 +39,7 @@ Result<network::Network> load(const std::string& folder, planner::Conditions& co
 }
 
 /// Gives the seconds that the pages cover: up to now, from the first of the days that has any.
-Result<double> read_payload(PlanOptions& options, admin::PayloadByDay& payload) {
+Result<double> read_payload(PlanOptions& options, const network::Network& network, admin::PayloadByDay& payload) {
   RM_ASSIGN(admin::Ledger ledger, options.ledger.open());
   const WallTime now = wall_time();
   const node::Day today = node::day_of(now);
@@ -50,8 +50,11 @@ Result<double> read_payload(PlanOptions& options, admin::PayloadByDay& payload) 
                                                           first = std::min(first, checked.page.day);
                                                         }));
   print_findings(findings);
-  if (!findings.lacks.empty()) fmt::print(stderr, "The ledger is incomplete, so some measured rates are too low.\n");
-  return seconds_of({first, today}, now);
+  if (!findings.lacks.empty())
+    fmt::print(stderr, "The ledger is incomplete, so some measured rates, and the month's cost, are too low.\n");
+  const double seconds = seconds_of({first, today}, now);
+  options.question.measured_gb_per_month = payload.gb_per_month(network, ledger.map(), seconds);
+  return seconds;
 }
 
 Status plan(PlanOptions& options) {
@@ -71,7 +74,7 @@ Status plan(PlanOptions& options) {
                candidates.known_links);
   }
   admin::PayloadByDay payload;
-  RM_ASSIGN(const double seconds, options.ledger_days > 0 ? read_payload(options, payload) : 0.0);
+  RM_ASSIGN(const double seconds, options.ledger_days > 0 ? read_payload(options, network, payload) : 0.0);
   RM_ASSIGN(const planner::Study study, planner::study(network, options.question));
   const MeasuredRates measured =
       options.ledger_days > 0 ? MeasuredRates(payload.beside(network, options.question, study, seconds)) : std::nullopt;
@@ -104,7 +107,7 @@ void add_plan(CLI::App& app) {
       ->allow_extra_args(false);
   command.add_option("--each", options->each, "What if each of these were lost in turn?")
       ->check(CLI::IsMember({"carrier", "region"}));
-  command.add_option("--scale", question.scale, "What if every declared rate were this many times as high?")
+  command.add_option("--scale", question.scale, "What if every rate and volume were this many times as high?")
       ->check(CLI::Range(1e-6, 1e6) & is_number);
   auto* suggest =
       command.add_option("--suggest", question.suggest, "Rank this many of the candidates by what they save")
@@ -114,7 +117,7 @@ void add_plan(CLI::App& app) {
           ->needs(suggest));
   command
       .add_option("--ledger", options->ledger_days,
-                  "Compare the declared rates with this many days of the ledger, up to today")
+                  "Take the volumes from this many days of the ledger, and compare the declared rates")
       ->check(CLI::Range(1, 366));
   options->ledger.add_options(command);
   command.add_flag("--alone", question.alone, "Ignore the other sessions' load");

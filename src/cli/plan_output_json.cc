@@ -47,7 +47,9 @@ json::object session_json(const network::Network& network, const planner::Findin
                    {"z", session.z},
                    {"unit", name_of(session.unit)},
                    {"surplus", name_of(session.surplus)},
-                   {"declared_mbps", session.mbps}};
+                   {"declared_mbps", session.mbps},
+                   {"gb_per_month", planner::gb_per_month(session)},
+                   {"volume_from", planner::kVolumeSourceNames.at(static_cast<size_t>(finding.volume_from))}};
   if (finding.verdict.advice) {
     add_advice(network, finding, out);
   } else {
@@ -119,8 +121,11 @@ json::array suggestions_json(const network::Network& network, const planner::Sug
 json::array measured_json(std::span<const admin::MeasuredRate> rates) {
   json::array list;
   for (const admin::MeasuredRate& rate : rates) {
-    json::object item{
-        {"from", rate.from}, {"to", rate.to}, {"mean_mbps", rate.mean_mbps}, {"busiest_day_gb", rate.busiest_day_gb}};
+    json::object item{{"from", rate.from},
+                      {"to", rate.to},
+                      {"mean_mbps", rate.mean_mbps},
+                      {"gb_per_month", rate.gb_per_month()},
+                      {"busiest_day_gb", rate.busiest_day_gb}};
     for (const auto& [name, figure] : {std::pair{"declared_mbps", rate.declared_mbps},
                                        {"hours_at_declared", rate.hours_at_declared()},
                                        {"dollars_per_month", rate.dollars_per_month}}) {
@@ -143,11 +148,16 @@ void print_study_json(const network::Network& network, const planner::Study& stu
                       {"planned_per_gb", study.totals.planned_per_gb},
                       {"optimum_per_gb", study.totals.optimum_per_gb},
                       {"dollars_per_hour", study.totals.dollars_per_hour},
+                      {"gb_per_month", study.gb_per_month},
                       {"dollars_per_month", study.usage.paid_per_month()},
                       {"lower_bound_per_gb", study.lower_bound_per_gb},
                       {"optimum_proven", study.optimum_is_proven()},
                       {"stripes_per_gb", study.stripes_per_gb},
                       {"stripes_bound_per_gb", study.stripes_bound_per_gb}};
+  json::object sources;
+  for (size_t source = 0; source < planner::kVolumeSourceNames.size(); ++source)
+    sources[planner::kVolumeSourceNames.at(source)] = study.sessions_by_volume_source.at(source);
+  totals["volumes_from"] = std::move(sources);
   add_baselines(study.totals.baselines, totals);
   if (!network.contracts().empty()) totals["stripes_bound_per_month"] = study.stripes_bound_per_month;
   if (study.suggestions) totals["optimum_with_suggestions_per_gb"] = study.suggestions->optimum_per_gb;

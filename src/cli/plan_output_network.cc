@@ -19,6 +19,19 @@ void print_section(const std::vector<TextRow>& rows) {
   print_table(rows);
 }
 
+void print_volumes(const planner::Study& study) {
+  const auto [assumed, declared, measured] = study.sessions_by_volume_source;
+  const auto line = [](size_t sessions, std::string_view source) {
+    if (sessions > 0) fmt::print("  {} session{} {}\n", sessions, sessions == 1 ? "" : "s", source);
+  };
+  fmt::print("\nCapacity follows the declared rates. Money follows a month's volume, which is {:.1f} GB:\n",
+             study.gb_per_month);
+  line(measured, "as the ledger measured");
+  line(declared, "as gb_per_month declares");
+  line(assumed, fmt::format("ASSUMED to send at the declared rate for {} hour a day. Give gb_per_month, or --ledger",
+                            planner::kAssumedHoursADay));
+}
+
 void print_carriers(const Network& network, const planner::Study& study) {
   std::vector<TextRow> rows{{"CARRIER", "TRAFFIC $/MONTH", "COMMIT", "PAID"}};
   for (const auto& [name, carrier] : study.usage.carriers()) {
@@ -28,7 +41,7 @@ void print_carriers(const Network& network, const planner::Study& study) {
   rows.push_back({"All", "", "", dollars(study.usage.paid_per_month())});
   print_section(rows);
   if (network.contracts().empty()) return;
-  fmt::print("With these commits, no stripes carry the declared rates for under ${} a month.\n",
+  fmt::print("With these commits, no stripes carry these volumes for under ${} a month.\n",
              dollars(study.stripes_bound_per_month));
 }
 
@@ -79,7 +92,7 @@ void print_suggestions(const Network& network, const planner::Study& study, cons
 void print_measured_rates(std::span<const admin::MeasuredRate> rates) {
   const auto figure = [](std::optional<double> amount) { return amount ? fmt::format("{:.4g}", *amount) : "-"; };
   std::vector<TextRow> rows{
-      {"BY THE LEDGER", "DECLARED MBIT/S", "MEAN", "BUSIEST DAY GB", "HOURS AT DECLARED", "$/MONTH"}};
+      {"BY THE LEDGER", "DECLARED MBIT/S", "MEAN", "BUSIEST DAY GB", "HOURS AT DECLARED", "GB/MONTH", "$/MONTH"}};
   admin::MeasuredRate all{.declared_mbps = 0, .dollars_per_month = 0};
   size_t idle = 0;
   for (const admin::MeasuredRate& rate : rates) {
@@ -90,10 +103,11 @@ void print_measured_rates(std::span<const admin::MeasuredRate> rates) {
     if (rows.size() > planner::Study::kFewSessions) continue;
     rows.push_back({rate.from + " > " + rate.to, figure(rate.declared_mbps), figure(rate.mean_mbps),
                     figure(rate.busiest_day_gb), figure(rate.hours_at_declared()),
+                    fmt::format("{:.1f}", rate.gb_per_month()),
                     rate.dollars_per_month ? dollars(*rate.dollars_per_month) : "-"});
   }
-  rows.push_back(
-      {"All", figure(all.declared_mbps), figure(all.mean_mbps), "", "", dollars(all.dollars_per_month.value_or(0))});
+  rows.push_back({"All", figure(all.declared_mbps), figure(all.mean_mbps), "", "",
+                  fmt::format("{:.1f}", all.gb_per_month()), dollars(all.dollars_per_month.value_or(0))});
   print_section(rows);
   fmt::print(
       "{} of {} sessions carried nothing.{}\n", idle, rates.size(),
@@ -102,6 +116,7 @@ void print_measured_rates(std::span<const admin::MeasuredRate> rates) {
 
 void print_whole_network(const Network& network, const planner::Study& study) {
   if (const std::vector<LinkId> fullest = study.usage.links_by(&Usage::share); !fullest.empty()) {
+    print_volumes(study);
     print_carriers(network, study);
     print_links(network, study.usage, "DEAREST LINKS", study.usage.links_by(&Usage::dollars_per_month));
     print_links(network, study.usage, "FULLEST LINKS", fullest);

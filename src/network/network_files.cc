@@ -197,7 +197,7 @@ Result<std::vector<Session>> read_sessions(const std::filesystem::path& path, co
   std::map<Ends, size_t> lines;
   std::set<std::string> known_items;
   const Columns columns{.required = {"from", "to", "mbps", "z"},
-                        .optional = {"unit", "surplus", "state", "only", "avoid", "channels"},
+                        .optional = {"unit", "surplus", "state", "only", "avoid", "channels", "gb_per_month"},
                         .most_rows = kMaxSessions,
                         .telltales = {"carrier", "standby", "closing", "revoked"}};
   return read_items<Session>(path, columns, [&](const Row& row) -> Result<Session> {
@@ -207,6 +207,9 @@ Result<std::vector<Session>> read_sessions(const std::filesystem::path& path, co
       if (nodes.is_relay(end)) return row.fault("'{}' is a relay; a session joins two sites", nodes.node(end).name);
     }
     RM_ASSIGN(session.mbps, row.number("mbps", 0, kMaxMbps));
+    if (!row.text("gb_per_month").empty()) {
+      RM_ASSIGN(session.gb_per_month, row.number("gb_per_month", 0, kMaxGbPerMonth));
+    }
     RM_ASSIGN(session.z, row.whole_number("z", kMaxZ));
     RM_ASSIGN(const size_t unit, row.choice("unit", {"relay", "carrier"}));
     session.unit = static_cast<FailureUnit>(unit);

@@ -16,7 +16,7 @@ namespace {
 constexpr size_t kMaxRowsAboveHeader = 20;
 
 /// Each optional column, and the words that people use for it instead.
-constexpr std::array<std::pair<std::string_view, std::string_view>, 16> kOtherNames{{
+constexpr std::array<std::pair<std::string_view, std::string_view>, 17> kOtherNames{{
     {"state", "status active enabled disabled revoked draining drain closing closed"},
     {"revoked_keys", "stolen compromised"},
     {"retired_keys", "retired lost former"},
@@ -30,6 +30,7 @@ constexpr std::array<std::pair<std::string_view, std::string_view>, 16> kOtherNa
     {"price_per_gb", "price rate tariff"},
     {"gb", "gib tb tib mb mib gigabytes terabytes megabytes quantity qty volume usage traffic unit uom"},
     {"dollars_per_month", "fee monthly rent mrc"},
+    {"gb_per_month", "gb gib tb tib gigabytes terabytes volume"},
     {"carrier", "provider vendor supplier"},
     {"bytes", "octets"},
     {"currency", "ccy"},

@@ -7,6 +7,7 @@
 #include "planner/billing.h"
 #include "planner/certifier.h"
 #include "planner/commits.h"
+#include "planner/growth.h"
 #include "planner/refine.h"
 #include "planner/sharing/filling.h"
 #include "planner/sharing/turns.h"
@@ -29,6 +30,15 @@ Verdict verdict_of(const network::Network& network, const Session& session, Pace
   Advice advice{session.from, session.to, stripes.mbps, cost_per_gb(network, stripes.plan), link_bytes(stripes.plan)};
   advice.plans.push_back(std::move(stripes.plan));
   return {std::move(advice), stripes.slowed_by};
+}
+
+/// The LP's search for options is exact only with a full surplus and z in relays, so any other slowing is in doubt too.
+bool is_slowed_by_rounding(std::span<const Demand> demands, const Shares& shares, std::span<const PacedPlan> whole) {
+  constexpr double kSurelyTooFast = 0.5;
+  for (size_t rank = 0; rank < demands.size(); ++rank) {
+    if (shares.of_sessions[rank].mbps < kSurelyTooFast * demands[rank].session.mbps) return false;
+  }
+  return std::ranges::any_of(whole, [](const PacedPlan& paced) { return paced.slowed_by.has_value(); });
 }
 
 /// A way to carry a session in fractions of a symbol.
@@ -108,10 +118,11 @@ class Allocator {
     for (size_t at = 0; at < sessions.size(); ++at) {
       if (allocation_.verdicts[at].advice) ranked_.push_back(at);
     }
+    weigh_by_volume(demands);
     std::ranges::sort(ranked_, {}, [&](size_t at) {
       const Session& session = sessions[at];
-      return std::tuple(-session.mbps * allocation_.verdicts[at].advice->optimum_per_gb, -session.mbps, session.from,
-                        session.to);
+      return std::tuple(-session.mbps * demands[at].weight * allocation_.verdicts[at].advice->optimum_per_gb,
+                        -session.mbps, session.from, session.to);
     });
     std::vector<Demand> by_rank(ranked_.size());
     std::ranges::transform(ranked_, by_rank.begin(), [&](size_t at) { return std::move(demands[at]); });
@@ -127,6 +138,7 @@ class Allocator {
         shares ? whole_shares(graph_, demands, shares->of_sessions, reservations_, options_.threads, options_.stop)
                : fill_in_steps(network_, closed_, demands, reservations_, options_.threads, options_.stop);
     if (stopped()) return {};
+    if (shares && is_slowed_by_rounding(demands, *shares, whole)) fit_all_if_they_can(demands, whole);
     bool slowed = false;
     for (size_t rank = 0; rank < whole.size(); ++rank) {
       slowed |= whole[rank].slowed_by.has_value();
@@ -139,6 +151,23 @@ class Allocator {
     if (!shares) return {};
     // At rates that fill a cut exactly, its price is arbitrary, and would make a poor bound for rates just below.
     return slowed ? solve().value_or(Shares()).prices : shares->prices;
+  }
+
+  /// Rounding can fail at one scale and succeed at a higher one, whose plans then serve.
+  void fit_all_if_they_can(std::span<const Demand> demands, std::vector<PacedPlan>& whole) {
+    std::vector<Session> sessions;
+    for (const Demand& demand : demands) sessions.push_back(demand.session);
+    std::vector<Plan> plans = stripes_with_room_to_grow(billed_, sessions, options_);
+    for (size_t rank = 0; rank < plans.size(); ++rank)
+      reservations_.hold(rank, load_of(network_, sessions[rank], plans[rank]));
+    for (size_t rank = 0; rank < plans.size(); ++rank) {
+      const auto burden = [&](const Plan& plan) {
+        return std::pair(crosses(plan, closed_.draining_relays), cost_per_gb(network_, plan));
+      };
+      const auto other = plan_stripes(graph_, sessions[rank], reservations_.room_for(rank, 0));
+      whole[rank] = {other && burden(*other) < burden(plans[rank]) ? *other : plans[rank], sessions[rank].mbps};
+      reservations_.hold(rank, load_of(network_, sessions[rank], whole[rank].plan));
+    }
   }
 
   void add_totals(const Prices& prices) {

@@ -39,6 +39,13 @@ class Renumbering {
     return items;
   }
 
+  AllocationOptions operator()(AllocationOptions options) const {
+    options.conditions = {.closed_relays = (*this)(options.conditions.closed_relays),
+                          .closed_links = (*this)(options.conditions.closed_links),
+                          .draining_relays = (*this)(options.conditions.draining_relays)};
+    return options;
+  }
+
   Allocation operator()(Allocation allocation) const {
     std::vector<Verdict> verdicts(allocation.verdicts.size());
     std::shared_ptr<Load> unreserved;
@@ -104,12 +111,16 @@ Allocation allocate_by_name(const Network& network, const AllocationOptions& opt
   const Network ordered = in_name_order(network);
   const Renumbering there(network, ordered);
   const Renumbering back(ordered, network);
-  AllocationOptions moved = options;
-  moved.conditions = {.closed_relays = there(options.conditions.closed_relays),
-                      .closed_links = there(options.conditions.closed_links),
-                      .draining_relays = there(options.conditions.draining_relays)};
+  AllocationOptions moved = there(options);
   if (options.on_stripes) moved.on_stripes = [&](const Allocation& stripes) { options.on_stripes(back(stripes)); };
   return back(allocate(ordered, moved));
+}
+
+std::optional<FirstSlowing> first_slowing_by_name(const Network& network, const AllocationOptions& options) {
+  const Network ordered = in_name_order(network);
+  std::optional<FirstSlowing> first = first_slowing(ordered, Renumbering(network, ordered)(options));
+  if (first && first->place) first->place = Renumbering(ordered, network)(*first->place);
+  return first;
 }
 
 }  // namespace relaymesh::planner

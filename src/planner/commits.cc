@@ -53,8 +53,8 @@ Trial plan_at(const Network& network, const CarrierShares& shares, const Allocat
   });
   Trial trial{Usage(network)};
   for (size_t at = 0; at < sessions.size(); ++at) {
-    if (const auto& plan = running[at]) trial.usage.add(*plan, sessions[at].mbps);
-    trial.least_dollars += least[at] * sessions[at].mbps * kGbPerHourPerMbps * kHoursInMonth;
+    if (const auto& plan = running[at]) trial.usage.add(*plan, sessions[at].mbps, gb_per_month(sessions[at]));
+    trial.least_dollars += least[at] * gb_per_month(sessions[at]);
   }
   for (const network::Contract& contract : network.contracts()) {
     trial.least_dollars += (1 - shares.at(contract.carrier)) * contract.commit_dollars_per_month;

@@ -9,7 +9,7 @@ namespace relaymesh::planner {
 struct CommitPrices {
   /// The same, at those prices and with no contracts.
   network::Network network;
-  /// No stripes carry the declared rates for less, with the commits paid.
+  /// No stripes carry the month's volumes for less, with the commits paid.
   double least_dollars_per_month = 0;
 };
 

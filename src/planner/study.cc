@@ -33,12 +33,19 @@ Result<Selection> select(const Network& network, const Question& question) {
   if (from && to && network.find_session(*from, *to) == nullptr) sessions.push_back({.from = *from, .to = *to, .z = 1});
 
   Selection selection;
-  for (const Session& session : sessions) {
+  for (Session& session : sessions) {
+    const auto measured = question.measured_gb_per_month.find({session.from, session.to});
+    if (measured != question.measured_gb_per_month.end()) session.gb_per_month = measured->second;
     const bool selected = session.from == from.value_or(session.from) && session.to == to.value_or(session.to);
     if (selected) selection.reported.push_back(selection.planned.size());
     if (selected || !question.alone) selection.planned.push_back(session);
   }
   return selection;
+}
+
+VolumeSource volume_source(const Question& question, const Session& session) {
+  if (question.measured_gb_per_month.contains({session.from, session.to})) return VolumeSource::kLedger;
+  return session.gb_per_month ? VolumeSource::kDeclared : VolumeSource::kAssumed;
 }
 
 std::optional<double> planned_per_gb(const Network& network, const Verdict& verdict) {
@@ -120,11 +127,13 @@ void answer_for_all(const Network& planned, const AllocationOptions& options, co
   study.proving_may_help =
       !study.optimum_is_proven() && options.recoding && !question.prove && !is_quick_to_prove(planned);
   for (size_t at = 0; at < allocation.verdicts.size(); ++at) {
+    const Session& session = planned.sessions()[at];
     const auto& advice = allocation.verdicts[at].advice;
-    if (advice) study.usage.add(running_plan(planned, planned.sessions()[at], *advice), advice->reserved_mbps);
+    if (!advice) continue;
+    study.usage.add(running_plan(planned, session, *advice), advice->reserved_mbps, gb_per_month(session));
+    study.gb_per_month += gb_per_month(session);
+    ++study.sessions_by_volume_source.at(static_cast<size_t>(volume_source(question, session)));
   }
-  if (question.scale) study.first_slowing = first_slowing(planned, options, allocation);
-  if (study.first_slowing) study.first_slowing->scale *= question.scale.value_or(1);
   if (question.each) study.losses = each_loss(planned, options, allocation, *question.each);
   if (question.suggest > 0)
     study.suggestions = suggest(planned, options, allocation, question.candidates, question.suggest);
@@ -148,15 +157,21 @@ Result<Study> study(const Network& network, const Question& question) {
     }
   }
   std::vector<Session> sessions = selection.planned;
-  for (Session& session : sessions) session.mbps *= question.scale.value_or(1);
   for (const size_t at : selection.reported) {
     sessions[at].z = question.z.value_or(sessions[at].z);
     sessions[at].unit = question.unit.value_or(sessions[at].unit);
   }
 
+  Study study{Usage(network)};
+  if (question.scale) {
+    study.first_slowing = first_slowing_by_name({network.nodes(), network.links(), sessions}, options);
+    for (Session& session : sessions) {
+      session.mbps *= *question.scale;
+      if (session.gb_per_month) *session.gb_per_month *= *question.scale;
+    }
+  }
   const Network planned(network.nodes(), network.links(), sessions, network.contracts());
   Allocation allocation = allocate_by_name(planned, options);
-  Study study{Usage(network)};
   answer_for_all(planned, options, allocation, question, study);
   for (Loss& loss : study.losses) {
     for (std::vector<size_t>* listed : {&loss.stalled, &loss.infeasible, &loss.slowed})
@@ -165,6 +180,7 @@ Result<Study> study(const Network& network, const Question& question) {
   for (const size_t at : selection.reported) {
     std::vector<NodeId> draining = draining_in_use(options.conditions, allocation.verdicts[at]);
     study.findings.push_back({sessions[at], std::move(allocation.verdicts[at]), {}, std::move(draining)});
+    study.findings.back().volume_from = volume_source(question, sessions[at]);
   }
   const PricedGraph graph(network, options.conditions);
   parallel_for(study.findings.size(), question.threads, [&](size_t at) {

@@ -10,6 +10,9 @@
 
 namespace relaymesh::planner {
 
+enum class VolumeSource : uint8_t { kAssumed, kDeclared, kLedger };
+inline constexpr std::array<std::string_view, 3> kVolumeSourceNames{"assumed", "declared", "ledger"};
+
 /// What a person asks of the allocator.
 struct Question {
   /// Bank names that select sessions. Empty selects all. A pair that is not declared is planned with no reserved rate.
@@ -20,7 +23,7 @@ struct Question {
   std::optional<network::FailureUnit> unit;
   /// What if these were lost? See `close_named`.
   std::vector<std::string> without;
-  /// What if every declared rate were this many times as high?
+  /// What if every declared rate and volume were this many times as high?
   std::optional<double> scale;
   std::optional<LossKind> each;
   /// How many of the candidates to suggest. They outlive the study.
@@ -28,6 +31,8 @@ struct Question {
   std::span<const network::Candidate> candidates;
   /// What the network's folder says of its relays.
   Conditions as_it_is;
+  /// By sender and receiver. These take the place of the sessions' own volumes.
+  std::map<std::pair<NodeId, NodeId>, double> measured_gb_per_month;
   bool alone = false;
   bool recoding = true;
   /// See `lower_bound_per_gb`.
@@ -48,6 +53,7 @@ struct Finding {
   std::optional<double> before_per_gb;
   /// Whether the loss in question stops its present plan.
   bool stalls = false;
+  VolumeSource volume_from = VolumeSource::kAssumed;
 };
 
 /// Costs are for the plans of full-size generations, and weighted by reserved rate.
@@ -77,6 +83,9 @@ struct Study {
   Totals totals;
   /// For every session that was planned, selected or not. See Allocation.
   size_t sessions_planned = 0;
+  /// These two are of those that are feasible.
+  double gb_per_month = 0;
+  std::array<size_t, kVolumeSourceNames.size()> sessions_by_volume_source{};
   double stripes_per_gb = 0;
   double stripes_bound_per_gb = 0;
   double optimum_per_gb = 0;

@@ -17,7 +17,6 @@ using network::Candidate;
 using network::Network;
 using network::Session;
 
-constexpr double kGbPerMonthPerMbps = kGbPerHourPerMbps * kHoursInMonth;
 /// Stripes overrate a bank's third new uplink beside another's first, so they only draw up a list this many times as
 /// long.
 constexpr size_t kShortlist = 3;
@@ -113,30 +112,30 @@ class Picker {
     }
   }
 
-  /// A few sessions that stand for them all, each with the rate that it stands for: one at every equal step of rate.
-  [[nodiscard]] std::map<size_t, double> sample(const std::map<size_t, double>& rates) const {
-    if (advised_ == nullptr || rates.size() <= kSample) return rates;
+  /// A few sessions that stand for them all, each with the volume that it stands for: one at every equal step.
+  [[nodiscard]] std::map<size_t, double> sample(const std::map<size_t, double>& volumes) const {
+    if (advised_ == nullptr || volumes.size() <= kSample) return volumes;
     double step = 0;
-    for (const auto& [at, mbps] : rates) step += mbps / kSample;
+    for (const auto& [at, gb] : volumes) step += gb / kSample;
     std::map<size_t, double> sampled;
     double passed = step / 2;
-    for (const auto& [at, mbps] : rates) {
+    for (const auto& [at, gb] : volumes) {
       if (!advised_->verdicts[at].advice) sampled[at] = 0;
-      for (passed += mbps; step > 0 && passed >= step; passed -= step) sampled[at] += step;
+      for (passed += gb; step > 0 && passed >= step; passed -= step) sampled[at] += step;
     }
     return sampled;
   }
 
-  [[nodiscard]] std::map<size_t, double> rates_for(const Candidate& candidate) const {
+  [[nodiscard]] std::map<size_t, double> volumes_for(const Candidate& candidate) const {
     const std::optional<NodeId> bank = bank_of(candidate);
-    std::map<size_t, double> rates;
+    std::map<size_t, double> volumes;
     for (size_t at = 0; at < costs_.size(); ++at) {
       const Session& session = all_.sessions()[at];
       const auto is_near = [&](const network::Link& link) { return is_on_the_way(link, at); };
       if (bank ? session.from == bank || session.to == bank : std::ranges::any_of(candidate.links, is_near))
-        rates[at] = session.mbps;
+        volumes[at] = gb_per_month(session);
     }
-    return sample(rates);
+    return sample(volumes);
   }
 
   [[nodiscard]] PerGb on_stripes(size_t at) const {
@@ -188,7 +187,7 @@ class Picker {
   void know_costs(const std::vector<Offer*>& offers) {
     std::vector<bool> wanted(costs_.size(), advised_ == nullptr);
     for (size_t turn = 0; turn < offers.size() && advised_ != nullptr; ++turn) {
-      for (const auto& [at, mbps] : rates_for(*offers[turn]->candidate)) wanted[at] = true;
+      for (const auto& [at, gb] : volumes_for(*offers[turn]->candidate)) wanted[at] = true;
     }
     std::vector<size_t> unknown;
     for (size_t at = 0; at < costs_.size(); ++at) {
@@ -203,22 +202,22 @@ class Picker {
     struct Trial {
       size_t offer = 0;
       size_t session = 0;
-      double mbps = 0;
+      double gb = 0;
       PerGb cost;
     };
     know_costs(offers);
     std::deque<Setting> settings;
     std::vector<Trial> trials;
     for (Offer* offer : offers) {
-      for (const auto& [at, mbps] : rates_for(*offer->candidate)) trials.push_back({settings.size(), at, mbps});
+      for (const auto& [at, gb] : volumes_for(*offer->candidate)) trials.push_back({settings.size(), at, gb});
       settings.emplace_back(whole_, unrented_, links_of(*offer->candidate));
       *offer = {.candidate = offer->candidate, .is_known = true, .is_current = true};
     }
     parallel_for(trials.size(), options_.threads,
                  [&](size_t turn) { trials[turn].cost = cost_in(settings[trials[turn].offer], trials[turn].session); });
-    for (const auto& [offer, session, mbps, cost] : trials) {
+    for (const auto& [offer, session, gb, cost] : trials) {
       const PerGb before = costs_[session].value_or(PerGb());
-      if (cost && before) offers[offer]->gross_per_month += std::max(*before - *cost, 0.0) * mbps * kGbPerMonthPerMbps;
+      if (cost && before) offers[offer]->gross_per_month += std::max(*before - *cost, 0.0) * gb;
       offers[offer]->makes_feasible += cost && !before ? 1 : 0;
     }
   }
@@ -239,10 +238,50 @@ std::vector<const Candidate*> candidates_of(const std::vector<Offer>& offers) {
   return candidates;
 }
 
-/// Dollars a month at the optimum.
-double monthly(const Network& network, const Session& session, const Advice& advice, double mbps) {
-  const bool is_full = session.surplus == network::Surplus::kFull;
-  return mbps * kGbPerMonthPerMbps * (is_full ? advice.optimum_per_gb : running_per_gb(network, session, advice));
+/// A month of the sessions that are feasible both ways.
+struct Month {
+  double gb = 0;
+  double dollars = 0;
+};
+
+/// At the optimum. With commits it is what the plans would pay, since a commit can swallow a saving.
+Month month_of(const Network& network, const Allocation& allocation, const Allocation& other) {
+  Month month;
+  Usage usage(network);
+  for (size_t at = 0; at < allocation.verdicts.size(); ++at) {
+    const auto& advice = allocation.verdicts[at].advice;
+    if (!advice || !other.verdicts[at].advice) continue;
+    const Session& session = network.sessions()[at];
+    const bool is_full = session.surplus == network::Surplus::kFull;
+    const double gb = gb_per_month(session);
+    month.gb += gb;
+    month.dollars += gb * (is_full ? advice->optimum_per_gb : running_per_gb(network, session, *advice));
+    usage.add(running_plan(network, session, *advice), advice->reserved_mbps, gb);
+  }
+  if (!network.contracts().empty()) month.dollars = usage.paid_per_month();
+  return month;
+}
+
+/// Plans the network with all the picks, and shares what that saves among them by their estimates.
+Suggestions appraise(const Network& network, const AllocationOptions& options, const Allocation& allocation,
+                     const std::vector<Offer>& picked) {
+  if (picked.empty()) return {{}, optimum_per_gb(allocation)};
+  const Network rented = with_links(network, candidates_of(picked));
+  const Allocation after = allocate_by_name(rented, options);
+
+  const Month before = month_of(network, allocation, after);
+  const double saved = before.dollars - month_of(rented, after, allocation).dollars;
+  double estimated = 0;
+  for (const Offer& offer : picked) estimated += offer.gross_per_month;
+  Suggestions suggestions{{}, optimum_per_gb(after)};
+  for (const Offer& offer : picked) {
+    const double net =
+        (estimated > 0 ? saved * offer.gross_per_month / estimated : 0) - offer.candidate->dollars_per_month;
+    suggestions.best_first.push_back({offer.candidate, offer.makes_feasible, before.gb > 0 ? net / before.gb : 0, net});
+  }
+  std::ranges::stable_sort(suggestions.best_first, std::greater(),
+                           [](const Suggestion& one) { return std::pair(one.makes_feasible, one.saves_per_month); });
+  return suggestions;
 }
 
 }  // namespace
@@ -254,32 +293,15 @@ Suggestions suggest(const Network& network, const AllocationOptions& options, co
   std::vector<Offer> picked =
       Picker(network, options, chosen, nullptr).pick(options.recoding ? kShortlist * most : most);
   if (options.recoding) picked = Picker(network, options, candidates_of(picked), &allocation).pick(most);
-  if (picked.empty()) return {{}, optimum_per_gb(allocation)};
-  const Network rented = with_links(network, candidates_of(picked));
-  const Allocation after = allocate_by_name(rented, options);
-
-  double saved = 0;
-  double mbps = 0;
-  for (size_t at = 0; at < after.verdicts.size(); ++at) {
-    const auto& was = allocation.verdicts[at].advice;
-    const auto& is = after.verdicts[at].advice;
-    if (!was || !is) continue;
-    const Session& session = network.sessions()[at];
-    saved += monthly(network, session, *was, was->reserved_mbps) - monthly(rented, session, *is, was->reserved_mbps);
-    mbps += was->reserved_mbps;
+  // An estimate knows nothing of shared capacity or commits, so a pick may turn out to lose money.
+  for (;;) {
+    Suggestions suggestions = appraise(network, options, allocation, picked);
+    const auto loses = [&](const Offer& offer) {
+      const Suggestion& found = *std::ranges::find(suggestions.best_first, offer.candidate, &Suggestion::candidate);
+      return found.makes_feasible == 0 && found.saves_per_month < 0;
+    };
+    if (std::erase_if(picked, loses) == 0) return suggestions;
   }
-  double estimated = 0;
-  for (const Offer& offer : picked) estimated += offer.gross_per_month;
-  Suggestions suggestions{{}, optimum_per_gb(after)};
-  for (const Offer& offer : picked) {
-    const double net =
-        (estimated > 0 ? saved * offer.gross_per_month / estimated : 0) - offer.candidate->dollars_per_month;
-    suggestions.best_first.push_back(
-        {offer.candidate, offer.makes_feasible, mbps > 0 ? net / (mbps * kGbPerMonthPerMbps) : 0, net});
-  }
-  std::ranges::stable_sort(suggestions.best_first, std::greater(),
-                           [](const Suggestion& one) { return std::pair(one.makes_feasible, one.saves_per_month); });
-  return suggestions;
 }
 
 }  // namespace relaymesh::planner

@@ -185,6 +185,17 @@ TEST_F(EnrolmentTest, AnExportedMapBuildsTheSameMap) {
   EXPECT_THAT(fault_of(export_map(second, folder.path())), HasSubstr("exists"));
 }
 
+TEST_F(EnrolmentTest, AVolumeIsSignedAndExportedButIsInNoEntry) {
+  const Map signed_first = network::inspect_map(sign(first).view()).value();
+  std::ignore = write("sessions.csv", "from,to,mbps,z,gb_per_month\neast,west,80,1,1234.5\nwest,east,0,0,\n");
+  const Map second = network::inspect_map(sign(build_map(folder.path(), signed_first).value()).view()).value();
+  EXPECT_THAT(list_changes(first, second), Contains("session east>west: gb_per_month not given -> 1234.5"));
+  EXPECT_EQ(second.entries.by_session.at({kEast, kWest}), signed_first.entries.by_session.at({kEast, kWest}));
+  EXPECT_NEAR(forecast_effect(first, second, false).after.dollars_per_month, 1234.5 * 0.03, 1e-6);
+  ASSERT_TRUE(export_map(second, folder.path() / "copy"));
+  EXPECT_THAT(list_changes(second, build_map(folder.path() / "copy", second).value()), IsEmpty());
+}
+
 TEST_F(EnrolmentTest, ForecastsCostAndFeasibility) {
   const Effect dearer = forecast_effect(first, build(first, 0.02).value(), false);
   EXPECT_NEAR(dearer.before.dollars_per_hour, 36 * 0.03, 1e-6);

@@ -195,6 +195,12 @@ TEST_F(WeakerMap, ASessionThatReturnsWithLessIsShownInFull) {
   EXPECT_THAT(take(), HasSubstr("session a>b is added: 10 Mbit/s, z=0, with less protection than the others"));
 }
 
+TEST_F(WeakerMap, ACommitWithNoVolumeToSpendItIsWarnedOf) {
+  EXPECT_THAT(take(), Not(HasSubstr("gb_per_month")));
+  std::ofstream(path("contracts.csv")) << "carrier,commit_dollars_per_month\nelm,100\n";
+  EXPECT_THAT(take(), HasSubstr("gb_per_month is not given for 2 of the sessions"));
+}
+
 TEST_F(WeakerMap, EachCosignerMustAcceptItToo) {
   move_to_a_quorum();
   edit("b,a,10,2", "b,a,10,0");

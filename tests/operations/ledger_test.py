@@ -277,7 +277,11 @@ class LedgerTest(MeshTest):
         await_posting(lab, ["a", "b"])
         network.sessions = [("a", "b", 0.001, 1)]
         words = ("plan", network.write(self.folder()), "--ledger", 7, *access(lab))
-        undeclared, declared = json.loads(relaymesh(*words, "--json").stdout)["ledger"]
+        answer = json.loads(relaymesh(*words, "--json").stdout)
+        undeclared, declared = answer["ledger"]
+        self.assertEqual(answer["sessions"][0]["volume_from"], "ledger")
+        self.assertAlmostEqual(answer["totals"]["gb_per_month"], declared["gb_per_month"])
+        self.assertAlmostEqual(answer["totals"]["dollars_per_month"], declared["dollars_per_month"])
         self.assertEqual((undeclared["from"], "declared_mbps" in undeclared), ("b", False))
         self.assertEqual((declared["from"], declared["declared_mbps"]), ("a", 0.001))
         self.assertAlmostEqual(declared["busiest_day_gb"], 0.0045, delta=0.0001)

@@ -2,11 +2,11 @@
 
 #include <boost/json/parse.hpp>
 #include <fstream>
+#include <random>
 
 #include "base/files.h"
 #include "cli/run.h"
 #include "network/spelling.h"
-#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace relaymesh::cli {
@@ -200,12 +200,48 @@ TEST_F(SharedUplinks, OnStandbyTheyGrowOnlyAsFarAsOneRouteCarries) {
   EXPECT_NEAR(json::parse(plan({"--json", "--scale", "1"})).at_pointer("/first_slowing/scale").as_double(), 2, 0.1);
 }
 
-TEST_F(SharedUplinks, AndNoneIsSlowedWellBelowThatFigure) {
+TEST_F(SharedUplinks, NoneIsSlowedWellBelowTheFigureOfScale) {
   sessions(5, 10, "full");
   std::ofstream(folder_.path() / "sessions.csv") << "from,to,mbps,z,surplus\na,b,10,2,standby\na,c,40,1,full\n";
   const double figure = json::parse(plan({"--json", "--scale", "1"})).at_pointer("/first_slowing/scale").as_double();
   const json::value below = json::parse(plan({"--json", "--scale", fmt::format("{:.2f}", 0.85 * figure)}));
-  known_bug("slowed sooner", [&] { EXPECT_EQ(below.at_pointer("/totals/slowed"), 0) << "slowed sooner"; });
+  EXPECT_EQ(below.at_pointer("/totals/slowed"), 0);
+}
+
+TEST_F(SharedUplinks, TheFigureOfScaleHoldsAtEveryLowerScaleForRandomSessions) {
+  std::mt19937 chance(1);
+  for (int network = 0; network < 12; ++network) {
+    sessions(4 + static_cast<int>(chance() % 3), 10, "full");
+    std::string rows = "from,to,mbps,z,surplus\n";
+    for (const char* to : {"b", "c"}) {
+      const std::array drawn{chance(), chance(), chance()};
+      rows +=
+          fmt::format("a,{},{},{},{}\n", to, 5 + drawn[0] % 40, drawn[1] % 3, drawn[2] % 2 == 0 ? "full" : "standby");
+    }
+    std::ofstream(folder_.path() / "sessions.csv") << rows;
+    const auto at = [&](double scale) {
+      return json::parse(plan({"--json", "--no-recoding", "--scale", fmt::format("{}", scale)}));
+    };
+    const double figure = at(1).at_pointer("/first_slowing/scale").as_double();
+    for (const double share : {0.7, 0.8, 0.85, 0.9, 0.955}) {
+      const json::value below = at(share * figure);
+      EXPECT_EQ(below.at_pointer("/totals/slowed"), 0) << rows << share;
+      EXPECT_EQ(below.at_pointer("/totals/feasible"), 2) << rows << share;
+    }
+    EXPECT_EQ(at(50 * figure).at_pointer("/first_slowing/scale"), figure) << "the scale that is asked changes nothing";
+  }
+}
+
+TEST_F(SharedUplinks, TheCheapestGoesToTheSessionWithTheLargerVolume) {
+  sessions(2, 10, "full");
+  for (const bool first_is_larger : {true, false}) {
+    std::ofstream(folder_.path() / "sessions.csv")
+        << fmt::format("from,to,mbps,z,gb_per_month\na,b,90,0,{}\na,c,90,0,{}\n", first_is_larger ? 9000 : 1000,
+                       first_is_larger ? 1000 : 9000);
+    const json::value totals = json::parse(plan({"--json"})).at("totals");
+    EXPECT_EQ(totals.at("slowed"), 0);
+    EXPECT_LE(totals.at("dollars_per_month").as_double(), 9000 * 0.02 + 1000 * 0.04 + 1e-6);
+  }
 }
 
 TEST_F(SharedUplinks, ALossThatSlowsThemFurtherIsListed) {
@@ -259,6 +295,8 @@ TEST_F(PlanCommand, ScalesTheRatesAndSaysWhatFillsFirst) {
 TEST_F(PlanCommand, SuggestsWhatIsWorthItsFee) {
   std::ofstream(folder_.path() / "nodes.csv", std::ios::app) << "yew,relay,yew,,1000\nfir,relay,fir,,1000\n";
   std::ofstream(folder_.path() / "links.csv", std::ios::app) << "yew,west,0.01,100,1\nfir,west,0.01,100,1\n";
+  std::ofstream(folder_.path() / "sessions.csv")
+      << "from,to,mbps,z,gb_per_month\neast,west,10,1,3240\neast,isle,10,1,3240\n";
   const std::filesystem::path quotes = folder_.path() / "quotes.csv";
   std::ofstream(quotes) << "from,to,price_per_gb,capacity_mbps,latency_ms,dollars_per_month\neast,oak-1,0.01,100,1\n"
                            "east,fir,0,100,1,5000\neast,yew,0.01,100,1,1\nyew,east,0.01,100,1\noak-2,isle,0.01,100,1\n";
@@ -274,7 +312,7 @@ TEST_F(PlanCommand, SuggestsWhatIsWorthItsFee) {
 }
 
 TEST_F(PlanCommand, SpendsACommitThatWouldOtherwiseBeWasted) {
-  std::ofstream(folder_.path() / "sessions.csv") << "from,to,mbps,z\neast,west,10,0\n";
+  std::ofstream(folder_.path() / "sessions.csv") << "from,to,mbps,z,gb_per_month\neast,west,10,0,3240\n";
   const auto month = [&] { return json::parse(plan({"--json"})).at("totals").at("dollars_per_month").as_double(); };
   EXPECT_NEAR(month(), 3240 * 0.02, 1e-6);
   std::ofstream(folder_.path() / "contracts.csv") << "carrier,commit_dollars_per_month\nelm,$100\n";
@@ -287,6 +325,56 @@ TEST_F(PlanCommand, SpendsACommitThatWouldOtherwiseBeWasted) {
   EXPECT_NEAR(month(), 3240 * 0.02 + 1, 1e-6);
   std::ofstream(folder_.path() / "contracts.csv") << "carrier,commit_dollars_per_month\nElm,100\n";
   EXPECT_THAT(plan({}, 1), HasSubstr("contracts.csv, line 2: carrier is 'Elm'"));
+}
+
+TEST_F(PlanCommand, MoneyFollowsTheVolumeAndCapacityTheRate) {
+  const auto declare = [&](std::string_view volume) {
+    std::ofstream(folder_.path() / "sessions.csv") << "from,to,mbps,z,gb_per_month\neast,west,80,1," << volume << "\n";
+    return json::parse(plan({"--json"}));
+  };
+  for (const auto& [cell, gb, source] :
+       {std::tuple("500", 500, "declared"), {"0", 0, "declared"}, {"", 1080, "assumed"}}) {
+    const json::value answer = declare(cell);
+    EXPECT_EQ(answer.at_pointer("/sessions/0/volume_from"), source);
+    EXPECT_EQ(answer.at_pointer("/totals/volumes_from").at(source), 1);
+    EXPECT_NEAR(answer.at_pointer("/totals/gb_per_month").as_double(), gb, 1e-9);
+    EXPECT_NEAR(answer.at_pointer("/totals/dollars_per_month").as_double(), gb * 0.035, 1e-9);
+    EXPECT_NEAR(answer.at_pointer("/fullest_links/0/mbps").as_double(), 40, 1e-9);
+  }
+  EXPECT_THAT(plan({}), HasSubstr("1 session ASSUMED to send at the declared rate for 1 hour a day"));
+  declare("500");
+  EXPECT_THAT(plan({"--scale", "2"}), AllOf(HasSubstr("which is 1000.0 GB"), Not(HasSubstr("ASSUMED"))));
+  for (const char* header : {"gb_per_day", "TB/month", "volume"}) {
+    std::ofstream(folder_.path() / "sessions.csv") << "from,to,mbps,z," << header << "\neast,west,80,1,5\n";
+    EXPECT_THAT(plan({}, 1), HasSubstr("looks meant for gb_per_month"));
+  }
+}
+
+TEST_F(PlanCommand, ACommitIsSpentByTheVolumeAndNotByThePeak) {
+  std::ofstream(folder_.path() / "contracts.csv") << "carrier,commit_dollars_per_month\nelm,30\n";
+  for (const auto& [gb, dollars] : {std::pair(1000, 30.0), {20'000, 20'000 * 0.02 + 30}}) {
+    std::ofstream(folder_.path() / "sessions.csv") << "from,to,mbps,z,gb_per_month\neast,west,90,0," << gb << "\n";
+    EXPECT_NEAR(json::parse(plan({"--json"})).at_pointer("/totals/dollars_per_month").as_double(), dollars, 1e-6);
+  }
+}
+
+TEST_F(PlanCommand, NoLinkIsSaidToSaveWhatAMonthWouldNot) {
+  std::ofstream(folder_.path() / "nodes.csv", std::ios::app) << "yew,relay,yew,,1000\n";
+  std::ofstream(folder_.path() / "links.csv", std::ios::app) << "yew,west,0.005,100,1\n";
+  const std::filesystem::path quotes = folder_.path() / "quotes.csv";
+  std::ofstream(quotes) << "from,to,price_per_gb,capacity_mbps,latency_ms,dollars_per_month\neast,yew,0.005,100,1,50\n";
+  const auto savings = [&](std::string_view volume) {
+    std::ofstream(folder_.path() / "sessions.csv") << "from,to,mbps,z,gb_per_month\neast,west,90,0," << volume << "\n";
+    std::vector<double> saved;
+    const json::value answer = json::parse(plan({"--json", "--suggest", "1", "--candidates", quotes}));
+    for (const json::value& one : answer.at("suggestions").as_array())
+      saved.push_back(one.at("saves_per_month").as_double());
+    return saved;
+  };
+  EXPECT_THAT(savings("8000"), ::testing::ElementsAre(::testing::DoubleNear(8000 * 0.01 - 50, 1e-6)));
+  for (const char* volume : {"4000", ""}) EXPECT_THAT(savings(volume), ::testing::IsEmpty());
+  std::ofstream(folder_.path() / "contracts.csv") << "carrier,commit_dollars_per_month\noak,500\n";
+  EXPECT_THAT(savings("8000"), ::testing::IsEmpty()) << "oak is paid for that traffic in any case";
 }
 
 TEST_F(PlanCommand, PricesALinkFromTheSheet) {

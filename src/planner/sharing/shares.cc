@@ -7,6 +7,7 @@
 
 #include "planner/parallel.h"
 #include "planner/stripes.h"
+#include "planner/usage.h"
 
 namespace relaymesh::planner {
 namespace {
@@ -89,7 +90,7 @@ class Market {
  private:
   [[nodiscard]] Option option_of(size_t session, Plan plan) const {
     Load load = load_of(network_, at_rate(demands_[session].session, 1), plan);
-    const double cost = cost_per_gb(network_, plan) + congestion(load, tolls_);
+    const double cost = demands_[session].weight * (cost_per_gb(network_, plan) + congestion(load, tolls_));
     return {session, std::move(plan), std::move(load), cost};
   }
 
@@ -99,7 +100,8 @@ class Market {
     lp_->free_level(kLevelReward * mean_per_gb_ * total_mbps_);
   }
 
-  [[nodiscard]] PricedGraph graph_with_tolls(Prices prices) const {
+  [[nodiscard]] PricedGraph graph_with_tolls(Prices prices, double weight) const {
+    for (auto& [place, price] : prices) price /= weight;
     for (const auto& [relay, toll] : tolls_) {
       if (closed_.draining_relays.empty()) prices[relay] += toll;
     }
@@ -120,10 +122,13 @@ class Market {
       if (stop_.stop_requested()) return false;
       if (round == kMaxPricingRounds) return true;
       const Prices prices = lp_->prices();
-      const PricedGraph graph = graph_with_tolls(prices);
+      std::map<double, PricedGraph> graphs;
+      for (const Demand& demand : demands_) {
+        if (!graphs.contains(demand.weight)) graphs.emplace(demand.weight, graph_with_tolls(prices, demand.weight));
+      }
       std::vector<std::optional<Option>> answers(demands_.size());
       parallel_for(answers.size(), threads_, [&](size_t session) {
-        if (!stop_.stop_requested()) answers[session] = answer(session, graph, prices);
+        if (!stop_.stop_requested()) answers[session] = answer(session, graphs.at(demands_[session].weight), prices);
       });
       std::vector<Option> better;
       double most_saved = 0;
@@ -197,7 +202,8 @@ class Market {
       }
       if (mbps == 0 || share.mbps == 0) continue;
       for (const auto& [place, per_mbps] : option.load_per_mbps) share.load[place] += per_mbps * mbps;
-      share.cost_per_gb += (option.cost_per_gb - congestion(option.load_per_mbps, tolls_)) * mbps / share.mbps;
+      const double with_tolls = option.cost_per_gb / demands_[option.session].weight;
+      share.cost_per_gb += (with_tolls - congestion(option.load_per_mbps, tolls_)) * mbps / share.mbps;
     }
   }
 
@@ -226,6 +232,21 @@ PricedGraph graph_at(const network::Network& network, Conditions conditions, con
   return PricedGraph(network, conditions);
 }
 
+void weigh_by_volume(std::span<Demand> demands) {
+  constexpr double kMostWeight = 16;
+  double gb = 0;
+  double mbps = 0;
+  for (const Demand& demand : demands) {
+    if (demand.session.mbps > 0) gb += gb_per_month(demand.session);
+    mbps += demand.session.mbps;
+  }
+  for (Demand& demand : demands) {
+    if (gb == 0 || demand.session.mbps == 0) continue;
+    const double exact = gb_per_month(demand.session) / demand.session.mbps / (gb / mbps);
+    demand.weight = std::exp2(std::round(2 * std::log2(std::clamp(exact, 1 / kMostWeight, kMostWeight))) / 2);
+  }
+}
+
 double mean_cost_per_gb(const network::Network& network, std::span<const Demand> demands) {
   double dollars = 0;
   double mbps = 0;
@@ -244,8 +265,9 @@ std::optional<Shares> share_capacity(const network::Network& network, const Cond
 
 std::optional<std::pair<double, std::optional<Place>>> first_level(const network::Network& network,
                                                                    const Conditions& closed,
-                                                                   std::span<const Demand> demands, size_t threads) {
-  return Market(network, closed, demands, threads, {}).first_level();
+                                                                   std::span<const Demand> demands, size_t threads,
+                                                                   std::stop_token stop) {
+  return Market(network, closed, demands, threads, std::move(stop)).first_level();
 }
 
 double stripes_bound(const network::Network& network, const Conditions& closed, std::span<const Session> sessions,

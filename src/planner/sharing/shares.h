@@ -31,7 +31,13 @@ struct Demand {
   Plan cheapest;
   /// Those that carry it best on an idle network.
   Plan alone = cheapest;
+  /// What its dollars count for, beside those of another session of its rate.
+  double weight = 1;
 };
+
+/// Weighs each by its month's volume for each Mbit/s, so that scarce cheap links go to those that use them longest.
+/// The weights are few, since each takes a graph, and all are 1 where volumes follow rates.
+void weigh_by_volume(std::span<Demand> demands);
 
 /// On an idle network, and never zero. It sets the scale of congestion prices.
 double mean_cost_per_gb(const network::Network& network, std::span<const Demand> demands);
@@ -47,7 +53,8 @@ std::optional<Shares> share_capacity(const network::Network& network, const Cond
 /// The highest share of their rates that all the sessions can have at once, and a place that is then full.
 std::optional<std::pair<double, std::optional<Place>>> first_level(const network::Network& network,
                                                                    const Conditions& closed,
-                                                                   std::span<const Demand> demands, size_t threads);
+                                                                   std::span<const Demand> demands, size_t threads,
+                                                                   std::stop_token stop);
 
 /// A bound on the sum of rate times cost for these sessions on any stripes within capacity: what each would pay at the
 /// least were it charged the prices, less what the prices make of all the capacity. Any prices give a true bound.
