@@ -252,12 +252,14 @@ Status Client::post(const std::string& target, const json::value& body, const st
   return answer.succeeded() ? Status() : answer.refusal();
 }
 
-Result<Answer> Client::ask(const std::string& target, const json::value& body, const std::string& method) {
-  return answer_from(call(with_body(method, target, body)));
+Result<Answer> Client::ask(const std::string& target, const json::value& body) {
+  return answer_from(members_.call(
+      {.make = [&](Duration /*wait*/) { return with_body("POST", target, body); },
+       .is_enough = [](const io::HttpResponse& answer) { return answer.status != 404 && answer.status != 405; }}));
 }
 
 Result<Answer> Client::offer(const std::string& target, const json::value& body, const std::string& method) {
-  RM_ASSIGN(Answer answer, ask(target, body, method));
+  RM_ASSIGN(Answer answer, answer_from(call(with_body(method, target, body))));
   if (answer.succeeded() && answer.status != 204) return not_a_gateway("a gateway's");
   return answer;
 }

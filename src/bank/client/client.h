@@ -56,8 +56,9 @@ class Client {
   /// The answer about the first. If that is its receipt, those of some of the next follow.
   Result<std::vector<Answer>> receipts(const PeerChannel& peer, std::span<const Submission> files, Duration wait);
   Result<Downloaded> download(Download download);
-  Result<Answer> ask(const std::string& target, const boost::json::value& body, const std::string& method = "POST");
-  /// The same, and a success must be 204.
+  /// A `POST` that earlier releases do not know. If one member turns it down, the others are asked.
+  Result<Answer> ask(const std::string& target, const boost::json::value& body);
+  /// A success must be 204.
   Result<Answer> offer(const std::string& target, const boost::json::value& body, const std::string& method = "POST");
 
   // For the rest, a refusal is an error too.

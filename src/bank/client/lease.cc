@@ -26,7 +26,7 @@ std::string new_collector_name() {
 
 /// A gateway of 0.4.1 says so itself. A proxy may know only the requests of that release.
 bool shows_no_leases(const Answer& answer, bool has_had_one) {
-  if (answer.code() == "method_not_allowed") return true;
+  if (answer.code() == "method_not_allowed" || answer.code() == "not_found") return true;
   return !has_had_one && answer.code().empty() && std::ranges::count(std::array{403, 404, 405, 501}, answer.status) > 0;
 }
 

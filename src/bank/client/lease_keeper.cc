@@ -24,7 +24,9 @@ Result<Answer> HeldLease::tell(Client& client, Act act) const {
   boost::json::object body{{"lease", number}, {"collector", collector}};
   if (act != Act::kRenew) body["through"] = through;
   if (act == Act::kRelease) body["release"] = true;
-  return client.offer(peer_path("inbox", peer, "/lease/renew"), body);
+  RM_ASSIGN(Answer answer, client.ask(peer_path("inbox", peer, "/lease/renew"), body));
+  if (answer.succeeded() && answer.status != 204) return not_a_gateway("a gateway's");
+  return answer;
 }
 
 /// The renewing thread may be in a call when the process ends, so it shares this.
