@@ -6,6 +6,7 @@
 
 #include "base/files.h"
 #include "cli/commands.h"
+#include "cli/run.h"
 #include "network/authority.h"
 #include "network/signed_map.h"
 #include "node/audit/audit_check.h"
@@ -22,6 +23,7 @@ using node::AuditHead;
 /// A role may be in the middle of a write or a rotation, which looks like a fault for a moment.
 constexpr int kLooks = 3;
 constexpr Duration kBetweenLooks = 200ms;
+constexpr int kUnsignedLinesStatus = 3;
 
 struct AuditOptions {
   std::vector<std::string> files;
@@ -29,6 +31,13 @@ struct AuditOptions {
   std::vector<std::string> keys;
   std::string map_file;
   std::string operator_key_file;
+  uint64_t accepted_unsigned_lines = 0;
+};
+
+/// Of a log whose chain is whole.
+struct AuditPassed {
+  std::string text;
+  uint64_t unchained_lines = 0;
 };
 
 Result<std::vector<AuditHead>> read_heads(const AuditOptions& options) {
@@ -110,7 +119,7 @@ Result<network::Map> read_map(const AuditOptions& options) {
   return map;
 }
 
-Result<std::string> look(const AuditOptions& options, const network::Map& map) {
+Result<AuditPassed> look(const AuditOptions& options, const network::Map& map) {
   node::AuditCheck check;
   RM_ASSIGN(check.heads, read_heads(options));
   RM_ASSIGN(check.files, open_files(options));
@@ -128,15 +137,28 @@ Result<std::string> look(const AuditOptions& options, const network::Map& map) {
         "those",
         report.unsigned_lines, report.last_signed_line);
   }
-  std::string text = fmt::format("Valid: lines {} to {} of the audit log of {}.\n", report.first_line,
-                                 report.last_signed_line, author.empty() ? "a coordinator" : author);
+  std::string text =
+      fmt::format("{}: lines {} to {} of the audit log of {}.\n",
+                  report.unchained_lines > options.accepted_unsigned_lines ? "Valid only in part" : "Valid",
+                  report.first_line, report.last_signed_line, author.empty() ? "a coordinator" : author);
   if (report.first_line > 1) text += "The earlier lines were rotated away. To check those too, name their files.\n";
   if (report.unchained_lines > 0)
     text += fmt::format("Nothing signs the {} lines before them, which are in the form of 0.3.3.\n",
                         report.unchained_lines);
   if (report.lost_lines > 0)
     text += fmt::format("It says that the lines of {} requests could not be written.\n", report.lost_lines);
-  return text;
+  return AuditPassed{text, report.unchained_lines};
+}
+
+Status conclude_audit(const AuditOptions& options, const AuditPassed& passed) {
+  fmt::print("{}", passed.text);
+  if (passed.unchained_lines <= options.accepted_unsigned_lines) return {};
+  RM_TRY(flush_output());
+  fmt::print(stderr,
+             "relaymesh: it is not known whether the unsigned lines are as they were written. Compare them with a copy "
+             "from before the upgrade, and then give --accept-unsigned {}\n",
+             passed.unchained_lines);
+  throw CLI::RuntimeError(kUnsignedLinesStatus);
 }
 
 Status verify(const AuditOptions& options) {
@@ -144,10 +166,10 @@ Status verify(const AuditOptions& options) {
   const auto head = [&] { return read_file(node::latest_head_path(options.files.front()), 1 << 20).value_or(Bytes()); };
   for (int looks = 1;; ++looks) {
     const Bytes before = head();
-    const Result<std::string> verdict = look(options, map);
+    const Result<AuditPassed> verdict = look(options, map);
     if (!verdict) std::this_thread::sleep_for(kBetweenLooks);
     if (verdict || looks == kLooks || head() == before)
-      return verdict.map([](const std::string& text) { fmt::print("{}", text); });
+      return verdict.and_then([&](const AuditPassed& passed) { return conclude_audit(options, passed); });
   }
 }
 
@@ -158,7 +180,8 @@ void add_audit(CLI::App& app) {
   audit.require_subcommand(1);
   CLI::App& command = *audit.add_subcommand("verify", "Find any line that was changed, added or removed");
   command.footer(
-      "It exits with status 1 unless the log is as it was written.\n\n"
+      "It exits with status 1 unless the log is as it was written, and with 3 if unsigned lines of 0.3.3 precede "
+      "it.\n\n"
       "Example:\n"
       "  relaymesh audit verify /var/lib/relaymesh/gateway/audit.log --operator-key operator.pub");
   const auto options = std::make_shared<AuditOptions>();
@@ -176,6 +199,10 @@ void add_audit(CLI::App& app) {
           [](const std::string& text) { return node::parse_public_key(text) ? "" : "must be 64 hexadecimal digits"; });
   command.add_option("--head", options->heads, "A copy of a head that was kept elsewhere. The log must reach it")
       ->allow_extra_args(false);
+  command
+      .add_option("--accept-unsigned", options->accepted_unsigned_lines,
+                  "Exit with 0 though up to this many unsigned lines precede the chain")
+      ->check(CLI::NonNegativeNumber);
   on_run(command, [options] { return verify(*options); });
 }
 

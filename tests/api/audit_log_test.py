@@ -72,7 +72,11 @@ class AuditLogTest(MeshTest):
         with_copy = shutil.copy(log, earlier / "copy"), "--operator-key", self.lab.dir / "operator.pub"
         self.assertRegex(self.verdict(a, *with_copy), "^0 Valid: lines 1 to")
         (earlier / "moved").write_text('{"action":"submit"}\n')
-        self.assertRegex(self.verdict(a, earlier / "moved", *with_copy), "(?s)^0 Valid.*Nothing signs the 1 lines")
+        self.assertRegex(self.verdict(a, earlier / "moved", *with_copy), "(?s)^3 .*Nothing signs the 1 lines")
+        waived = earlier / "moved", *with_copy, "--accept-unsigned", 1
+        self.assertRegex(self.verdict(a, *waived), "(?s)^0 Valid: .*Nothing signs the 1 lines")
+        (earlier / "moved").write_text('{"action":"submit"}\n' * 2)
+        self.assertRegex(self.verdict(a, *waived), "(?s)^3 Valid only in part.*--accept-unsigned 2")
         log.write_text(log.read_text().replace("late-7", "late-8", 1))
         self.assertRegex(self.verdict(a), r"(?s)^1 .*audit.log:\d+: the line was changed")
         self.assertRegex(self.verdict(a, *with_copy), r"(?s)^1 .*audit.log:\d+: the line was changed")

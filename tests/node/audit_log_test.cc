@@ -251,7 +251,7 @@ TEST_F(AuditLogTest, ALineOrAFileThatIsPutBeforeTheFirstIsFound) {
   }
 }
 
-TEST_F(AuditLogTest, SoIsOneBeforeAChainThatAdoptedNothing) {
+TEST_F(AuditLogTest, ALineBeforeAChainThatAdoptedNothingIsFoundOrCountedAsUnsigned) {
   for (const bool opened_its_file : {false, true}) {
     std::string all = "{\"action\":\"submit\"}\n";
     AuditPlace place;
@@ -260,8 +260,8 @@ TEST_F(AuditLogTest, SoIsOneBeforeAChainThatAdoptedNothing) {
     set_text(all);
     for (const fs::path& path : {latest_head_path(settings.file), synced_head_path(settings.file)})
       std::ofstream(path) << AuditHead{author.name, place}.signed_by(author.key);
-    const auto expect_found = [&] { EXPECT_EQ(check().faults.size(), 1) << "the added line passes"; };
-    opened_its_file ? expect_found() : known_bug("the added line passes", expect_found);
+    EXPECT_EQ(check().faults.size(), opened_its_file ? 1 : 0);
+    EXPECT_EQ(check().unchained_lines, 1);
   }
 }
 
