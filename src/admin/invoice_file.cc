@@ -7,6 +7,9 @@
 #include <cmath>
 #include <set>
 
+#include "admin/currency.h"
+#include "network/table_header.h"
+
 namespace relaymesh::admin {
 namespace {
 
@@ -108,12 +111,13 @@ bool leaves_out_the_links(const std::string& label) {
 
 class InvoiceReader {
  public:
-  Result<Invoice> read(std::span<const Row> rows, Period period, DateOrder order) && {
+  Result<Invoice> read(std::span<const Row> rows, std::string_view heading, Period period, DateOrder order) && {
     for (const Row& row : rows) RM_TRY(read_figures(row));
     invoice_.rounding_bytes = gb_decimals_ ? 1e9 * std::pow(10, -*gb_decimals_) / 2 : 0;
     invoice_.rounding_dollars = std::pow(10, -dollar_decimals_) / 2;
     drop_subtotals_of_links();
     RM_TRY(add_traffic(period, order));
+    RM_TRY(check_currency(heading));
     RM_TRY(add_extras());
     return std::move(invoice_);
   }
@@ -147,6 +151,26 @@ class InvoiceReader {
     if (gb && !bytes) gb_decimals_ = std::max(gb_decimals_.value_or(0), gb->decimals);
     if (dollars) dollar_decimals_ = std::max(dollar_decimals_, dollars->decimals);
     if (dollars || (price && read.bytes)) read.dollars = dollars ? dollars->value : price->value * *read.bytes / 1e9;
+    return {};
+  }
+
+  /// Its titles, headers and labels may name a currency. A column of currencies settles it, and was checked.
+  Status check_currency(std::string_view heading) const {
+    const auto is_unlabelled = [](const InvoiceRow& read) { return read.dollars && read.row.text("currency").empty(); };
+    if (std::ranges::none_of(rows_, is_unlabelled)) return {};
+    const auto refuse = [](const Row& row, std::string_view place, const std::string& currency) {
+      return row.fault(
+          "{} says '{}', but prices are in US dollars; ask for an invoice in those, or if it is one, add a column "
+          "currency with USD in each row",
+          place, currency);
+    };
+    if (const auto currency = foreign_currency_in(heading))
+      return refuse(rows_.front().row, "the heading above this row", *currency);
+    for (const InvoiceRow& read : rows_) {
+      const Row& row = read.row;
+      const std::string label = is_traffic(read) ? std::string(row.text("description")) : wording_of(row);
+      if (const auto currency = foreign_currency_in(label)) return refuse(row, "this row", *currency);
+    }
     return {};
   }
 
@@ -391,7 +415,7 @@ Result<Invoice> read_invoice(const std::filesystem::path& path, Period period, c
   const network::Columns columns{
       .required = {names.begin(), names.begin() + 2},
       .optional = {names.begin() + 2, names.end()},
-      .telltales = {},
+      .telltales = foreign_currencies(),
       .never_twice = {"dollars", "gb"},
       .takes_numbers = "dollars",
       .renamed = format.renamed,
@@ -399,7 +423,14 @@ Result<Invoice> read_invoice(const std::filesystem::path& path, Period period, c
           "say what it is, as in --column 'dollars=ITS NAME' or the like for gb or bytes, or give --ignore-column"};
   RM_ASSIGN(const auto table, network::Table::read(path, columns));
   if (table.size() == 0) return fail("{} has no rows under its header", path.string());
-  return InvoiceReader().read(table.rows(), period, format.dates);
+  std::vector<std::string> heading = table.heading();
+  for (const auto& renaming : format.renamed) {
+    const auto is_it = [&](const std::string& cell) {
+      return network::as_word(cell) == network::as_word(renaming.first);
+    };
+    if (renaming.second.starts_with('#')) std::erase_if(heading, is_it);
+  }
+  return InvoiceReader().read(table.rows(), boost::join(heading, ","), period, format.dates);
 }
 
 }  // namespace relaymesh::admin

@@ -90,7 +90,10 @@ Result<Table> Table::parse(std::string name, std::string_view text, const Column
   while (reader.next()) {
     const std::vector<std::string>& cells = reader.cells();
     if (reader.line() < header.line) titles.add(reader.line(), cells);
-    if (reader.line() <= header.line) continue;
+    if (reader.line() <= header.line) {
+      table.heading_.insert(table.heading_.end(), cells.begin(), cells.end());
+      continue;
+    }
     titles.learn(cells);
     if (cells.size() > header.words.size()) {
       return fail("{}, line {}: {} cells under a header of {}; quote any cell that holds a '{}'", table.name_,

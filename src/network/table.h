@@ -78,6 +78,8 @@ class Table {
 
   [[nodiscard]] size_t size() const { return lines_.size(); }
   [[nodiscard]] const std::vector<std::string>& ignored_columns() const { return ignored_; }
+  /// The cells of the titles and the header.
+  [[nodiscard]] const std::vector<std::string>& heading() const { return heading_; }
   [[nodiscard]] std::vector<Row> rows() const&;
   [[nodiscard]] std::vector<Row> rows() const&& = delete;
 
@@ -99,6 +101,7 @@ class Table {
   std::string decimal_marks_;
   bool commas_delimit_ = false;
   std::vector<std::string> ignored_;
+  std::vector<std::string> heading_;
 };
 
 /// Builds a CSV file in which text stays text: a cell that a spreadsheet would run as a formula gets a
