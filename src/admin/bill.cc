@@ -61,7 +61,7 @@ void Bill::add(const CheckedPage& checked) {
                     .unverified = at_price(checked.verified ? 0 : counts.bytes, link.price_per_gb),
                     .on_the_wire = on_the_wire,
                     .unverified_on_the_wire = checked.verified ? Amount() : on_the_wire,
-                    .of_unknown_payload = checked.page.place.sequence == 0 ? on_the_wire : Amount()};
+                    .of_unknown_payload = !link.peer && !checked.verified ? on_the_wire : Amount()};
   }
 }
 
@@ -85,11 +85,14 @@ Status Bill::check_carrier() const {
 
 void Bill::add_payload(const CheckedPage& checked) {
   const network::Map& map = checked.map != nullptr ? *checked.map : map_;
-  for (const auto& [peer, bytes] : checked.page.payload_bytes) {
+  const auto count = [&](std::optional<NodeId> peer, uint64_t bytes) {
     payload_bytes_ += bytes;
-    if (const auto key = key_of(checked, {.peer = peer}); key && !grouping_.carrier && !grouping_.link) {
+    if (const auto key = key_of(checked, {.peer = peer}); key && !grouping_.carrier && !grouping_.link)
       rows_[*key].payload_bytes += bytes;
-    }
+  };
+  if (checked.payload_of_no_peer > 0) count(std::nullopt, checked.payload_of_no_peer);
+  for (const auto& [peer, bytes] : checked.page.payload_bytes) {
+    count(peer, bytes);
     const std::optional<planner::Plan>& plan = three_copies(map, checked.bank, peer);
     if (!plan) continue;
     for (const planner::PlanLink& hop : plan->links) {

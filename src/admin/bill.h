@@ -44,7 +44,7 @@ struct Charge {
   Amount unverified;   ///< A part of `sent`.
   Amount on_the_wire;  ///< `sent` in IP bytes.
   Amount unverified_on_the_wire;
-  /// The part of `on_the_wire` from pages of format 1, whose payload is not known.
+  /// The part of `on_the_wire` that is for no known peer, so that three copies have no price.
   Amount of_unknown_payload;
   /// What the payload would have taken as three copies.
   Amount three_copies;

@@ -20,8 +20,12 @@ struct Verdict {
   double due_dollars = 0;
   double rounding_dollars = 0;
   std::string description;
+  /// The part of its dollars that unknown time could explain.
+  double unknown_dollars = 0;
 
-  [[nodiscard]] bool is_disputed() const { return finding != "ok" && finding != "credit" && finding != "agreed_fee"; }
+  [[nodiscard]] bool is_disputed() const {
+    return finding != "ok" && finding != "not_known" && finding != "credit" && finding != "agreed_fee";
+  }
 };
 
 double per_byte(const Amount& amount) { return amount.dollars / static_cast<double>(amount.bytes); }
@@ -83,12 +87,18 @@ class Judge {
     const double slack_bytes = slack(line, invoice_.rounding_bytes, counted_bytes);
     Verdict verdict{{},      "ok",           line.bytes, line.dollars.value_or(line.bytes * known.value_or(0)),
                     counted, charge.rejected};
-    verdict.due_dollars = std::min(line.bytes + slack_bytes, honest_bytes) * price;
+    const double excess = line.bytes - honest_bytes - slack_bytes;
+    const UnknownTime::Bound unknown = excess > 0 ? terms_.unknown(key) : UnknownTime::Bound();
+    if (unknown.bytes > 0) {
+      verdict.finding = "not_known";
+      verdict.unknown_dollars = std::min(excess / unknown.bytes, 1.0) * unknown.dollars * kPriceSlack;
+    }
+    verdict.due_dollars = std::min(line.bytes + slack_bytes, honest_bytes) * price + verdict.unknown_dollars;
     const double slack_dollars = slack(line, invoice_.rounding_dollars, counted.dollars);
     verdict.rounding_dollars = slack_dollars + slack_bytes * price;
     const double most_dollars = std::max(std::min(line.bytes, honest_bytes) + slack_bytes, 0.0) * price + slack_dollars;
-    if (verdict.dollars > most_dollars) verdict.finding = "price_too_high";
-    if (line.bytes > honest_bytes + slack_bytes) verdict.finding = "too_many_bytes";
+    if (verdict.dollars > most_dollars + verdict.unknown_dollars) verdict.finding = "price_too_high";
+    if (excess > unknown.bytes) verdict.finding = "too_many_bytes";
     if (!known) verdict.finding = "unknown_link";
     return verdict;
   }
@@ -142,6 +152,18 @@ void add_extras(const Invoice& invoice, double agreed_fees, std::vector<Verdict>
 
 }  // namespace
 
+std::function<UnknownTime::Bound(const BillKey&)> unknown_by_line(const UnknownTime& unknown,
+                                                                  const network::Network& network, Period period,
+                                                                  bool with_ordinary_gaps) {
+  return [&unknown, &network, period, with_ordinary_gaps](const BillKey& key) {
+    const std::optional<NodeId> from = network.find_node(key.from);
+    const std::optional<NodeId> to = network.find_node(key.to);
+    const std::optional<node::Day> day = node::parse_day(key.day);
+    if (!from || !to) return UnknownTime::Bound();
+    return unknown.on_link(*from, *to, day ? whole_day(*day) : period.span(), with_ordinary_gaps);
+  };
+}
+
 Comparison compare(const Invoice& invoice, const Bill& ledger, const network::Network& network, const Terms& terms) {
   const Judge judge(invoice, network, terms);
   std::vector<Verdict> verdicts;
@@ -159,7 +181,8 @@ Comparison compare(const Invoice& invoice, const Bill& ledger, const network::Ne
                               "description"});
   Comparison result{.lines = verdicts.size()};
   for (const Verdict& verdict : verdicts) {
-    const double over_billed = verdict.is_disputed() ? std::max(verdict.dollars - verdict.counted.dollars, 0.0) : 0;
+    const double unexplained = verdict.dollars - verdict.counted.dollars - verdict.unknown_dollars;
+    const double over_billed = verdict.is_disputed() ? std::max(unexplained, 0.0) : 0;
     table.text(verdict.key.day).text(verdict.key.from).text(verdict.key.to).text(verdict.finding);
     table.number(verdict.bytes, 0).whole_number(verdict.counted.bytes);
     for (const double dollars : {verdict.dollars, verdict.counted.dollars, over_billed})
@@ -167,6 +190,7 @@ Comparison compare(const Invoice& invoice, const Bill& ledger, const network::Ne
     table.whole_number(verdict.rejected.bytes).number(verdict.rejected.dollars, kDollarDecimals);
     table.text(verdict.description).end_row();
     result.disputed_lines += verdict.is_disputed() ? 1 : 0;
+    result.unknown_lines += verdict.finding == "not_known" ? 1 : 0;
     result.invoiced_dollars += verdict.dollars;
     result.over_billed_dollars += over_billed;
     result.ledger += verdict.counted;

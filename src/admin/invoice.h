@@ -15,18 +15,27 @@ struct Terms {
   double agreed_fees = 0;
   /// As in `Findings`. Each has a connection of its own on each of its bank's links.
   std::map<std::string, std::set<uint32_t>> members;
+  /// The most that a line may have carried in time that no page covers.
+  std::function<UnknownTime::Bound(const BillKey&)> unknown = [](const BillKey&) { return UnknownTime::Bound(); };
 };
 
 struct Comparison {
   std::string csv;
   size_t lines = 0;
   size_t disputed_lines = 0;
+  /// Those above the ledger by no more than unknown time could explain.
+  size_t unknown_lines = 0;
   double invoiced_dollars = 0;
   double over_billed_dollars = 0;
   /// These are of the invoice's lines only.
   Amount ledger;
   Amount rejected;
 };
+
+/// For `Terms::unknown`. The arguments outlive the result.
+std::function<UnknownTime::Bound(const BillKey&)> unknown_by_line(const UnknownTime& unknown,
+                                                                  const network::Network& network, Period period,
+                                                                  bool with_ordinary_gaps);
 
 /// `ledger` is grouped by link, and by day if the invoice is. An invoice with no dollars is priced as the ledger is.
 Comparison compare(const Invoice& invoice, const Bill& ledger, const network::Network& network, const Terms& terms);

@@ -2,7 +2,7 @@
 
 #include <span>
 
-#include "admin/ledger_gaps.h"
+#include "admin/period.h"
 #include "network/table.h"
 
 namespace relaymesh::admin {

@@ -15,12 +15,12 @@ namespace {
 using node::Day;
 using std::chrono::days;
 
-/// How far past the period to look for the page that follows its last.
-constexpr days kLookAhead{100};
 /// How many versions in a row may have been skipped, or lost, between two maps that are kept.
 constexpr int kMostAbsentVersions = 100;
 /// No count is believed that would keep a link busy for a whole day at twice its capacity, or at this.
 constexpr double kLeastCapacityMbps = 1e4;
+/// For each bank and kind of fault.
+constexpr size_t kMostSentences = 5;
 
 void add(node::ByteCounts& sum, const node::ByteCounts& more) {
   sum = {sum.bytes + more.bytes, sum.rejected_bytes + more.rejected_bytes, sum.ip_bytes + more.ip_bytes};
@@ -33,32 +33,36 @@ bool is_stranger(const node::LedgerPage& page, NodeId place, const network::Netw
          (name != page.names.end() && name->second != node::fingerprint_of_name(network.node(place).name));
 }
 
-/// Whether a bank that had this one's place, in a thief's map, posted it. Nothing of this one's is missing for that.
-bool is_page_of_stranger(ByteView signed_page, NodeId bank, const network::Map& map) {
-  const Result<node::Report> report = node::open_report(node::ReportKind::kLedgerPage, signed_page);
-  if (!report || map.enrolment(bank).standing(report->signer) != network::KeyStanding::kUnknown) return false;
-  const Result<node::LedgerPage> page = node::decode_ledger_page(report->body);
-  return page && is_stranger(*page, bank, map.network);
+/// Bills to no peer the bytes for such places, and believes nothing of them. Returns the payload that they had.
+uint64_t forget_peers(node::LedgerPage& page, const std::function<bool(NodeId)>& is_unknown) {
+  for (const auto& [link, counts] : std::exchange(page.lines, {})) {
+    node::BilledLink known = link;
+    if (known.peer && is_unknown(*known.peer)) known.peer.reset();
+    add(page.lines[known], counts);
+  }
+  const auto is_of_unknown = [&](const auto& entry) { return is_unknown(entry.first); };
+  uint64_t payload = 0;
+  for (const auto& entry : page.payload_bytes) payload += is_of_unknown(entry) ? entry.second : 0;
+  std::erase_if(page.payload_bytes, is_of_unknown);
+  node::LastHeard& heard = page.last_heard;
+  for (auto* times : {&heard.peers, &heard.runs, &heard.in_the_day, &heard.senders})
+    std::erase_if(*times, is_of_unknown);
+  std::erase_if(heard.earlier_runs, is_of_unknown);
+  return payload;
 }
 
 /// For a page of a map that is not known, such as a thief's. Returns the bytes on links that nothing can name.
 uint64_t forget_strangers(node::LedgerPage& page, const network::Network& network) {
   const auto is_unknown = [&](NodeId place) { return is_stranger(page, place, network); };
   uint64_t left_out = 0;
-  for (const auto& [link, counts] : std::exchange(page.lines, {})) {
-    if (is_unknown(link.from) || is_unknown(link.to)) {
-      left_out += counts.bytes;
-      continue;
+  for (const auto& line : std::exchange(page.lines, {})) {
+    if (is_unknown(line.first.from) || is_unknown(line.first.to)) {
+      left_out += line.second.bytes;
+    } else {
+      page.lines.insert(page.lines.end(), line);
     }
-    node::BilledLink known = link;
-    if (known.peer && is_unknown(*known.peer)) known.peer.reset();
-    add(page.lines[known], counts);
   }
-  const auto is_of_unknown = [&](const auto& entry) { return is_unknown(entry.first); };
-  std::erase_if(page.payload_bytes, is_of_unknown);
-  node::LastHeard& heard = page.last_heard;
-  for (auto* times : {&heard.peers, &heard.runs, &heard.in_the_day, &heard.senders})
-    std::erase_if(*times, is_of_unknown);
+  forget_peers(page, is_unknown);
   return left_out;
 }
 
@@ -92,52 +96,93 @@ Status reprice(node::LedgerPage& page, const network::Network& newest, const net
   return {};
 }
 
-void note_peers(NodeId bank, const node::LedgerPage& page, std::map<NodeId, BankPages>& banks) {
+/// Whom the page's gateway heard at work.
+void note_sightings(NodeId bank, const node::LedgerPage& page, std::map<NodeId, BankPages>& banks) {
+  const node::LastHeard& heard = page.last_heard;
+  const auto note_run = [&](const auto& run) {
+    // A run that began on an earlier day is looked for on the day on which it was heard.
+    const WallTime time = std::max<WallTime>(run.second, page.day);
+    banks[run.first].sightings.push_back({.time = time, .run_started = run.second});
+  };
+  std::ranges::for_each(heard.runs, note_run);
+  std::ranges::for_each(heard.earlier_runs, note_run);
+  for (const auto* times : {&heard.peers, &heard.in_the_day}) {
+    for (const auto& [peer, time] : *times) banks[peer].sightings.push_back({.time = time});
+  }
+  for (const auto& [peer, time] : heard.senders) banks[peer].sightings.push_back({.time = time, .bytes_for = bank});
+  const auto note_boot = [&](uint32_t member, uint64_t boot, WallTime time) {
+    if (member == page.place.member) return;
+    banks[bank].sightings.push_back(
+        {.member = member, .time = time, .boot = boot != 0 ? std::optional(boot) : std::nullopt});
+  };
+  for (const auto& [member, time] : heard.members)
+    note_boot(member, page.place.boots.contains(member) ? page.place.boots.at(member) : 0, time);
+  for (const node::HeardBoot& earlier : heard.earlier_boots) note_boot(earlier.member, earlier.boot, earlier.until);
+}
+
+void add_mark(const node::LedgerPage& page, BankPages& bank) {
+  BankPages::Mark& mark = bank.marks.emplace_back(BankPages::Mark{page.day, page.place});
   for (const auto& [link, counts] : page.lines) {
-    if (link.peer) banks[bank].peers_counted.insert({page.day, *link.peer});
+    if (link.peer) mark.peers.insert(*link.peer);
   }
-  for (const auto& [peer, bytes] : page.payload_bytes) {
-    if (bytes > 0) banks[peer].seen_by_peers.insert(page.day);
-  }
-  for (const auto& [peer, time] : page.last_heard.peers) banks[peer].note_at_work(time);
-  for (const auto& [peer, time] : page.last_heard.in_the_day) banks[peer].note_at_work(time);
-  for (const auto& [peer, started] : page.last_heard.runs) banks[peer].note_run(started);
-  for (const auto& [peer, time] : page.last_heard.senders) banks[peer].note_batches(bank, time);
+  bank.sightings.push_back({.time = page.place.lost_disk_ran_at, .is_by_own_clock = true});
 }
 
 void widen(std::optional<Period>& period, Period more) {
   period = period ? Period{std::min(period->first, more.first), std::max(period->last, more.last)} : more;
 }
 
-/// The day on which a version between the two took the bank's last key, if one did.
-Day revoked_between(const network::Map& earlier, const network::Map* later, NodeId bank) {
-  if (later == nullptr || !later->enrolment(bank).keys.empty() || later->enrolment(bank).revocations.empty())
-    return Day::max();
-  const network::Revocation last =
-      std::ranges::max(later->enrolment(bank).revocations, {}, &network::Revocation::map_version);
-  const bool is_between = earlier.version < last.map_version && last.map_version < later->version;
-  return is_between && last.time != WallTime() ? node::day_of(last.time) : Day::max();
+/// Until when the bank may have had a key, in the versions that are absent between these two.
+WallTime last_time_with_key(const network::Map* earlier, const network::Map& later, NodeId bank) {
+  const network::Enrolment& now = later.enrolment(bank);
+  if (!now.keys.empty()) return WallTime::max();
+  const bool was_enrolled = earlier != nullptr && earlier->network.has(bank);
+  const network::Enrolment before = was_enrolled ? earlier->enrolment(bank) : network::Enrolment();
+  WallTime last;
+  for (const auto* keys : {&before.keys, &now.former_keys}) {
+    for (const crypto::PublicKey& key : *keys) {
+      if (std::ranges::count(before.former_keys, key) > 0) continue;
+      const network::Revocation* revoked = now.revocation(key);
+      last = std::max(last, revoked != nullptr && revoked->time != WallTime() ? revoked->time : WallTime::max());
+    }
+  }
+  return last;
 }
 
-/// The first day of a page that names a version between the two. Before the pages are read, any may.
-std::optional<Day> first_use_between(const Ledger::FirstUses* uses, const network::Map& earlier,
-                                     const network::Map& later) {
-  if (uses == nullptr) return earlier.version + 1 < later.version ? std::optional(Day::max()) : std::nullopt;
-  std::optional<Day> first;
-  for (const auto& [version, day] : *uses) {
-    if (earlier.version < version && version < later.version) first = std::min(day, first.value_or(day));
+std::string describe(const Gap& gap, double most_dollars) {
+  const Period whole_days{node::day_of(gap.time.lower()), node::day_of(gap.time.upper()) - days(1)};
+  const std::string time = whole_days.span() == gap.time
+                               ? to_text(whole_days)
+                               : node::to_text(gap.time.lower()) + " to " + node::to_text(gap.time.upper());
+  return fmt::format("{} has no page for {}, which is ${:.4f} at most", gateway_called(gap.member), time, most_dollars);
+}
+
+void add_sentences(std::vector<std::string>& all, const std::string& bank, std::vector<std::string> sentences) {
+  if (sentences.size() > kMostSentences) {
+    sentences[kMostSentences - 1] = fmt::format("{} more such faults", sentences.size() - kMostSentences + 1);
+    sentences.resize(kMostSentences);
   }
-  return first;
+  for (const std::string& sentence : sentences) all.push_back(fmt::format("{}: {}", bank, sentence));
+}
+
+void add_coverage(Findings& findings, NodeId bank, const std::string& name, const Coverage& coverage) {
+  std::vector<std::string> uncovered;
+  for (const Gap& gap : coverage.gaps) {
+    const double most_dollars = findings.unknown.add(bank, gap);
+    if (gap.kind == Gap::Kind::kNoPage) uncovered.push_back(describe(gap, most_dollars));
+  }
+  add_sentences(findings.lacks, name, std::move(uncovered));
+  add_sentences(findings.lacks, name, coverage.lost_pages);
+  add_sentences(findings.notes, name, coverage.notes);
+  findings.lacks_pages |= !coverage.lost_pages.empty();
 }
 
 }  // namespace
 
 struct Ledger::Reading {
   Period period;
-  Day today;
   std::map<NodeId, BankPages> banks;
   std::set<Day> days_with_pages;
-  FirstUses first_uses;
   Findings findings;
 };
 
@@ -166,8 +211,13 @@ Result<const network::Map*> Ledger::map_of(uint64_t version) {
   return (maps_[version] = is_it ? std::make_shared<network::Map>(std::move(*old)) : nullptr).get();
 }
 
-Result<const network::Map*> Ledger::map_beside(const network::Map& one, int step) {
-  uint64_t version = one.version;
+Result<const network::Map*> Ledger::map_of(const node::LedgerPage& page) {
+  RM_ASSIGN(const network::Map* found, map_of(page.map_version));
+  // A coordinator that lost the page's map may have taken another of that version.
+  return found != nullptr && page.map_root.value_or(found->root) == found->root ? found : nullptr;
+}
+
+Result<const network::Map*> Ledger::map_beside(uint64_t version, int step) {
   for (int absent = 0; absent <= kMostAbsentVersions; ++absent) {
     RM_ASSIGN(const network::Map* found, map_of(version += step));
     if (found != nullptr || version == 0) return found;
@@ -175,41 +225,56 @@ Result<const network::Map*> Ledger::map_beside(const network::Map& one, int step
   return nullptr;
 }
 
-// For each node, from the first to the last day of the period on which a map gave it a key and a session. A map that
-// was kept stands for the lost ones before it. A version that is absent and was not in use was never published.
-Result<std::vector<std::optional<Period>>> Ledger::days_in_session(Period period, const FirstUses* uses) {
-  std::vector<std::optional<Period>> spans(map().network.nodes().size());
-  const network::Map* later = nullptr;
+// A map is in force from its signing to that of the next one that was kept. A version that is absent between them may
+// have been lost, and not just skipped, so it is taken to give a session to every bank that could have had a key.
+Status Ledger::find_time_in_session(Reading& reading) {
+  const TimeSpan period = reading.period.span();
+  if (boost::icl::is_empty(period)) return {};
+  WallTime until = period.upper();
   for (const network::Map* current = &map(); current != nullptr;) {
-    Day since = node::day_of(current->signed_at);
-    const network::Map* earlier = nullptr;
-    bool follows_lost_ones = false;
-    if (since >= period.first || current->signed_at == WallTime()) {
-      RM_ASSIGN(earlier, map_beside(*current, -1));
-      follows_lost_ones =
-          earlier == nullptr ? current->version > 1 : first_use_between(uses, *earlier, *current).has_value();
-      if (follows_lost_ones) since = earlier == nullptr ? period.first : node::day_of(earlier->signed_at);
-    }
-    Day until = Day::max();
-    if (later != nullptr)
-      until =
-          std::min(node::day_of(later->signed_at), first_use_between(uses, *current, *later).value_or(until) - days(1));
-    const Period in_force{std::max(since, period.first), std::min(until, period.last)};
+    const WallTime since = std::clamp(current->signed_at, period.lower(), until);
+    if (since < until) reading.findings.unknown.add_map(current->network);
     for (const network::Session& session : current->network.sessions()) {
       for (const NodeId bank : {session.from, session.to}) {
-        const Period enrolled{in_force.first, std::min(in_force.last, revoked_between(*current, later, bank))};
-        if (enrolled.first <= enrolled.last && !current->enrolment(bank).keys.empty())
-          widen(spans[index(bank)], enrolled);
-        // A revoked key posts nothing, so its pages stay lost with the maps that accepted it.
-        for (const network::Revocation& revocation : current->enrolment(bank).revocations) {
-          const Period accepted{in_force.first, std::min(node::day_of(revocation.time), in_force.last)};
-          if (follows_lost_ones && accepted.first <= accepted.last) widen(spans[index(bank)], accepted);
-        }
+        if (!current->enrolment(bank).keys.empty()) reading.banks[bank].in_session += TimeSpan(since, until);
       }
     }
-    later = std::exchange(current, earlier);
+    // A map of format 1 has no date, so those before it may have lasted as long.
+    if (current->signed_at != WallTime()) until = since;
+    if (until == period.lower()) break;
+    RM_ASSIGN(const network::Map* earlier, map_beside(current->version, -1));
+    const TimeSpan between(earlier != nullptr ? std::max(earlier->signed_at, period.lower()) : period.lower(), until);
+    if ((earlier != nullptr ? earlier->version : 0) + 1 < current->version && !boost::icl::is_empty(between)) {
+      reading.findings.unknown.add_map(current->network);
+      reading.findings.unknown.add_lost_map();
+      for (size_t place = 0; place < current->network.nodes().size(); ++place) {
+        const auto bank = static_cast<NodeId>(place);
+        reading.banks[bank].in_session += between & TimeSpan({}, last_time_with_key(earlier, *current, bank));
+      }
+    }
+    current = earlier;
   }
-  return spans;
+  return {};
+}
+
+// A page from before 0.4.1 names only places. Those that no earlier map has may have been a thief's to give.
+Status Ledger::forget_unnamed_peers(CheckedPage& checked) {
+  if (checked.map != nullptr || !checked.page.names.empty() || checked.page.map_version == 0) return {};
+  RM_ASSIGN(const network::Map* earlier, map_beside(std::min(checked.page.map_version, map().version + 1), -1));
+  checked.payload_of_no_peer = forget_peers(checked.page, [&](NodeId place) {
+    return place != checked.bank && (earlier == nullptr || !earlier->network.has(place));
+  });
+  return {};
+}
+
+// Whether it may be by a bank that had this one's place in a thief's map. Nothing of this one's is missing for that.
+Result<bool> Ledger::is_page_of_stranger(ByteView signed_page, NodeId bank) {
+  const Result<node::Report> report = node::open_report(node::ReportKind::kLedgerPage, signed_page);
+  if (!report || map().enrolment(bank).standing(report->signer) != network::KeyStanding::kUnknown) return false;
+  const Result<node::LedgerPage> page = node::decode_ledger_page(report->body);
+  if (!page || page->map_version == 0) return false;
+  if (!page->names.empty()) return is_stranger(*page, bank, map().network);
+  return map_of(*page).map([](const network::Map* its_map) { return its_map == nullptr; });
 }
 
 Result<CheckedPage> Ledger::open_page(NodeId bank, Day day, ByteView signed_page) const {
@@ -236,17 +301,15 @@ Result<std::vector<CheckedPage>> Ledger::pages_of(NodeId bank, Day day, std::vec
   for (Reader in(answer->view()); in.ok() && !in.finished();) {
     const ByteView signed_page = in.blob(node::kMaxMessageBytes);
     Result<CheckedPage> checked = open_page(bank, day, signed_page);
-    if (!checked && is_page_of_stranger(signed_page, bank, map())) {
+    RM_ASSIGN(const bool is_strangers, checked ? false : is_page_of_stranger(signed_page, bank));
+    if (is_strangers) {
       days_of_strangers_.insert({bank, day});
       continue;
     }
     Status sound = checked.map([](const CheckedPage&) {});
     if (sound && !ids.insert(checked->page.id).second) sound = fail("it is there twice");
     if (sound) {
-      RM_ASSIGN(checked->map, map_of(checked->page.map_version));
-      // A coordinator that lost the page's map may have taken another of that version.
-      if (checked->map != nullptr && checked->page.map_root.value_or(checked->map->root) != checked->map->root)
-        checked->map = nullptr;
+      RM_ASSIGN(checked->map, map_of(checked->page));
       const bool is_of_another_map = checked->map == nullptr && checked->page.map_root;
       if (const uint64_t bytes = is_of_another_map ? forget_strangers(checked->page, map().network) : 0; bytes > 0)
         faults.push_back(
@@ -276,53 +339,31 @@ Status Ledger::read_bank(NodeId bank, Reading& reading, const Take& take) {
     RM_ASSIGN(std::vector<CheckedPage> pages, pages_of(bank, day, faults));
     if (days_of_strangers_.contains({bank, day})) widen(of_a_stranger, {day, day});
     RM_TRY(once.trim(pages));
-    for (const CheckedPage& checked : pages) {
+    for (CheckedPage& checked : pages) {
+      add_mark(checked.page, seen);
+      RM_TRY(forget_unnamed_peers(checked));
       take(checked);
       if (checked.page.place.member != 0) reading.findings.members[name].insert(checked.page.place.member);
-      seen.marks.push_back({day, checked.page.place});
       reading.days_with_pages.insert(day);
       if (!checked.verified) widen(unverified, {day, day});
-      Day& first_use = reading.first_uses.try_emplace(checked.page.map_version, day).first->second;
-      first_use = std::min(first_use, day);
-      RM_ASSIGN(const network::Map* next, checked.map != nullptr ? map_beside(*checked.map, 1) : nullptr);
+      RM_ASSIGN(const network::Map* next, checked.map != nullptr ? map_beside(checked.map->version, 1) : nullptr);
       if (next != nullptr && next->signed_at != WallTime() && node::day_of(next->signed_at) + days(1) < day)
         widen(outdated, {day, day});
-      note_peers(bank, checked.page, reading.banks);
-      seen.note_members(checked.page);
+      note_sightings(bank, checked.page, reading.banks);
     }
   }
-  // A gateway's next page tells what it had before, and for how long it was stopped.
-  std::set<uint32_t> awaited;
-  for (const BankPages::Mark& mark : seen.marks) {
-    for (const auto& [member, since] : mark.place.members) awaited.insert(member);
-  }
-  bool has_next_pages = false;
-  std::optional<WallTime> next_page_from;
-  const Day furthest = std::min(reading.today, reading.period.last + kLookAhead);
-  for (Day day = reading.period.last + days(1); day <= furthest && (seen.in_session || !seen.marks.empty());
-       day += days(1)) {
+  // A restart may span midnight.
+  for (const Day day : {reading.period.first - days(1), reading.period.last + days(1)}) {
     RM_ASSIGN(const std::vector<CheckedPage> pages, pages_of(bank, day, of_another_period));
-    for (const CheckedPage& checked : pages) {
-      // The peer that proves a lost disk may be away for any number of days.
-      const WallTime lost = checked.page.place.lost_disk_ran_at;
-      if (!next_page_from) next_page_from = std::max<WallTime>(day, checked.page.place.counted_from);
-      if (lost < *next_page_from) seen.lost_disks.insert(lost);
-      if (!has_next_pages) seen.marks.push_back({day, checked.page.place});
-      awaited.erase(checked.page.place.member);
-    }
-    has_next_pages |= !pages.empty() && awaited.empty();
+    for (const CheckedPage& checked : pages) add_mark(checked.page, seen);
   }
 
-  constexpr size_t kMostFaults = 5;
-  if (faults.size() > kMostFaults) {
-    faults[kMostFaults - 1] = fmt::format("{} more such faults", faults.size() - kMostFaults + 1);
-    faults.resize(kMostFaults);
-  }
-  for (const std::string& fault : faults) reading.findings.lacks.push_back(fmt::format("{}: {}", name, fault));
+  reading.findings.lacks_pages |= !faults.empty();
+  add_sentences(reading.findings.lacks, name, std::move(faults));
   if (of_a_stranger) {
-    reading.findings.notes.push_back(
-        fmt::format("{}: pages of {} are left out, since another bank signed them from its place in the map", name,
-                    to_text(*of_a_stranger)));
+    reading.findings.notes.push_back(fmt::format(
+        "{}: pages of {} are left out, since a key that was never its own signed them, under a map that was not kept",
+        name, to_text(*of_a_stranger)));
   }
   if (outdated) {
     reading.findings.notes.push_back(
@@ -338,27 +379,20 @@ Status Ledger::read_bank(NodeId bank, Reading& reading, const Take& take) {
   return {};
 }
 
-Result<Findings> Ledger::read(Period period, WallTime now, const Take& take) {
-  const Day today = node::day_of(now);
-  Reading reading{{period.first, std::min(period.last, today + node::kNewestPage)}, today};
-  const Period past{period.first, std::min(period.last, today)};
-  // Only the pages tell which absent maps were in use, so they are read as if all had been.
-  RM_ASSIGN(auto spans, days_in_session(past, nullptr));
-  for (size_t place = 0; place < spans.size(); ++place) {
-    const auto bank = static_cast<NodeId>(place);
-    if (map().network.is_relay(bank)) continue;
-    reading.banks[bank].in_session = spans[place];
-    RM_TRY(read_bank(bank, reading, take));
+Result<Findings> Ledger::read(Period period, WallTime now, const Take& take, const StopsByBank& stops) {
+  Reading reading{{period.first, std::min(period.last, node::day_of(now) + node::kNewestPage)}};
+  RM_TRY(find_time_in_session(reading));
+  std::vector<NodeId> banks;
+  for (size_t place = 0; place < map().network.nodes().size(); ++place) {
+    if (!map().network.is_relay(static_cast<NodeId>(place))) banks.push_back(static_cast<NodeId>(place));
   }
-  RM_ASSIGN(spans, days_in_session(past, &reading.first_uses));
-  for (auto& [bank, pages] : reading.banks) {
-    if (!map().network.has(bank) || map().network.is_relay(bank)) continue;
-    pages.in_session = spans[index(bank)];
-    const Findings gaps = find_gaps(pages, reading.period, now, reading.days_with_pages);
-    const std::string& name = map().network.node(bank).name;
-    for (const std::string& lack : gaps.lacks) reading.findings.lacks.push_back(fmt::format("{}: {}", name, lack));
-    for (const std::string& note : gaps.notes) reading.findings.notes.push_back(fmt::format("{}: {}", name, note));
+  for (const NodeId bank : banks) RM_TRY(read_bank(bank, reading, take));
+  for (const NodeId bank : banks) {
+    BankPages& pages = reading.banks[bank];
+    if (stops.contains(bank)) pages.stops = stops.at(bank);
+    add_coverage(reading.findings, bank, map().network.node(bank).name, check_coverage(pages, reading.period, now));
   }
+  if (!reading.findings.unknown.entries().empty()) reading.findings.notes.push_back(reading.findings.unknown.summary());
   reading.findings.days_with_pages = reading.days_with_pages.size();
   return std::move(reading.findings);
 }

@@ -3,7 +3,7 @@
 #include <functional>
 #include <span>
 
-#include "admin/ledger_gaps.h"
+#include "admin/unknown_time.h"
 #include "base/buffer.h"
 #include "network/map.h"
 
@@ -17,6 +17,22 @@ struct CheckedPage {
   const network::Map* map = nullptr;
   /// False too if a revoked key signed it.
   bool verified = false;
+  /// Taken out of the page's payload, since it cannot be told which banks had those places in its map.
+  uint64_t payload_of_no_peer = 0;
+};
+
+/// What a reading of the ledger could not account for.
+struct Findings {
+  /// Sentences, each of which may make the bill too low: the pages that are missing, and the gaps that are not
+  /// ordinary.
+  std::vector<std::string> lacks;
+  std::vector<std::string> notes;
+  UnknownTime unknown;
+  /// Whether a page is known to be missing or unusable. Otherwise the lacks are only time that no page covers.
+  bool lacks_pages = false;
+  size_t days_with_pages = 0;
+  /// Those that have pages, by the name of their bank.
+  std::map<std::string, std::set<uint32_t>> members;
 };
 
 /// The ledger as the coordinator serves it, believing only what the operator and the banks signed.
@@ -26,7 +42,6 @@ class Ledger {
   /// refused this request.
   using Get = std::function<Result<Result<Buffer>>(const std::string& target)>;
   using Take = std::function<void(const CheckedPage&)>;
-  using FirstUses = std::map<uint64_t, node::Day>;  ///< By version of the map.
 
   static Result<Ledger> open(Get get, const network::OperatorKeys& operator_keys);
 
@@ -35,7 +50,7 @@ class Ledger {
 
   /// Passes on each sound page of the period. Whatever is wrong with one bank's pages is among the findings, and stops
   /// no other's.
-  Result<Findings> read(Period period, WallTime now, const Take& take);
+  Result<Findings> read(Period period, WallTime now, const Take& take, const StopsByBank& stops = {});
 
  private:
   struct Reading;
@@ -44,8 +59,12 @@ class Ledger {
 
   Result<const network::Map*> map_of(uint64_t version);
   /// The nearest that was kept, in the direction of `step`.
-  Result<const network::Map*> map_beside(const network::Map& one, int step);
-  Result<std::vector<std::optional<Period>>> days_in_session(Period period, const FirstUses* uses);
+  Result<const network::Map*> map_beside(uint64_t version, int step);
+  Status find_time_in_session(Reading& reading);
+  Status forget_unnamed_peers(CheckedPage& checked);
+  Result<bool> is_page_of_stranger(ByteView signed_page, NodeId bank);
+  /// Null unless that very map was kept.
+  Result<const network::Map*> map_of(const node::LedgerPage& page);
   Result<std::vector<CheckedPage>> pages_of(NodeId bank, node::Day day, std::vector<std::string>& faults);
   [[nodiscard]] Result<CheckedPage> open_page(NodeId bank, node::Day day, ByteView signed_page) const;
   Status read_bank(NodeId bank, Reading& reading, const Take& take);

@@ -19,6 +19,9 @@ struct BillOptions {
   std::optional<std::string> carrier;
   bool statement = false;
   bool commits = false;
+  bool unknown = false;
+  std::string stops_file;
+  std::optional<double> most_unknown_dollars;
   bool accept_incomplete = false;
   std::string output;
 
@@ -38,12 +41,24 @@ Status write_csv(const BillOptions& options, std::string_view csv) {
   return flush_output();
 }
 
+Result<admin::Findings> read_ledger(const BillOptions& options, admin::Ledger& ledger, Period period,
+                                    const admin::Ledger::Take& take) {
+  RM_ASSIGN(const admin::StopsByBank stops, options.stops_file.empty()
+                                                ? admin::StopsByBank()
+                                                : admin::read_stops(options.stops_file, ledger.map().network));
+  return ledger.read(period, wall_time(), take, stops);
+}
+
 Status report(const BillOptions& options, const admin::Findings& findings) {
   print_findings(findings);
-  if (findings.lacks.empty() || options.accept_incomplete) return {};
+  const bool is_covered = options.most_unknown_dollars
+                              ? findings.unknown.most_dollars() <= *options.most_unknown_dollars
+                              : findings.lacks.empty();
+  if ((is_covered && !findings.lacks_pages) || options.accept_incomplete) return {};
   return fail(
-      "the ledger is incomplete, so these sums are too low. A gateway posts its pages again once it reaches the "
-      "coordinator. If they are gone for good, add --accept-incomplete");
+      "the ledger is incomplete, so these sums may be too low. A gateway posts its pages again once it reaches the "
+      "coordinator. If it was stopped, declare that with --stops. If its pages are gone for good, add "
+      "--accept-incomplete");
 }
 
 Result<admin::InvoiceFormat> format_of(const BillOptions& options) {
@@ -63,20 +78,23 @@ Result<admin::InvoiceFormat> format_of(const BillOptions& options) {
 }
 
 Status check_invoice(BillOptions& options, Period period) {
-  if (std::error_code error; std::filesystem::equivalent(options.invoice, options.output, error)) {
-    return fail("--output would replace the invoice; name another file");
-  }
   RM_ASSIGN(const admin::InvoiceFormat format, format_of(options));
   RM_ASSIGN(const admin::Invoice invoice, admin::read_invoice(options.invoice, period, format));
   RM_ASSIGN(admin::Ledger ledger, options.ledger.open());
   admin::Bill bill(ledger.map(), {.day = invoice.by_day, .link = true}, options.carrier);
   RM_ASSIGN(const admin::Findings findings,
-            ledger.read(period, wall_time(), [&](const auto& page) { bill.add(page); }));
+            read_ledger(options, ledger, period, [&](const auto& page) { bill.add(page); }));
   RM_TRY(bill.check_carrier());
   const auto days = static_cast<double>(invoice.by_day ? 1 : std::max<size_t>(findings.days_with_pages, 1));
-  const admin::Comparison result = admin::compare(invoice, bill, ledger.map().network,
-                                                  {options.tolerance_percent, options.allowance_mb * 1e6 * days,
-                                                   options.metered == "ip", options.agreed_fees, findings.members});
+  const network::Network& network = ledger.map().network;
+  const admin::Terms terms{
+      options.tolerance_percent,
+      options.allowance_mb * 1e6 * days,
+      options.metered == "ip",
+      options.agreed_fees,
+      findings.members,
+      admin::unknown_by_line(findings.unknown, network, period, options.most_unknown_dollars.has_value())};
+  const admin::Comparison result = admin::compare(invoice, bill, network, terms);
   RM_TRY(write_csv(options, result.csv));
   fmt::print(stderr,
              "From {} to {}: invoiced ${:.4f}, ledger ${:.4f}.\n"
@@ -85,6 +103,9 @@ Status check_invoice(BillOptions& options, Period period) {
              node::to_text(period.first), node::to_text(period.last), result.invoiced_dollars, result.ledger.dollars,
              result.over_billed_dollars, result.disputed_lines, result.lines,
              static_cast<double>(result.rejected.bytes) / 1e9, result.rejected.dollars);
+  if (result.unknown_lines > 0)
+    fmt::print(stderr, "Not known: {} lines are above the ledger, by no more than time with no page could explain.\n",
+               result.unknown_lines);
   return report(options, findings);
 }
 
@@ -99,7 +120,7 @@ Status export_bill(BillOptions& options, Period period) {
     bill.add(page);
     if (options.statement) bill.add_payload(page);
   };
-  RM_ASSIGN(const admin::Findings findings, ledger.read(period, wall_time(), take));
+  RM_ASSIGN(const admin::Findings findings, read_ledger(options, ledger, period, take));
   RM_TRY(bill.check_carrier());
   if (bill.rows().empty()) {
     fmt::print(stderr, "The ledger has nothing from {} to {}{}.\n", node::to_text(period.first),
@@ -114,11 +135,18 @@ Status show_commits(BillOptions& options, Period period) {
   if (ledger.map().network.contracts().empty()) return fail("the map has no commits; they come from contracts.csv");
   admin::Bill bill(ledger.map(), {.carrier = true}, {});
   RM_ASSIGN(const admin::Findings findings,
-            ledger.read(period, wall_time(), [&](const auto& page) { bill.add(page); }));
+            read_ledger(options, ledger, period, [&](const auto& page) { bill.add(page); }));
   const std::chrono::year_month_day first(period.first);
   const Period month{period.first, first.year() / first.month() / std::chrono::last};
   RM_TRY(write_csv(options, commits_csv(ledger.map().network, bill,
                                         seconds_of(period, wall_time()) / seconds_of(month, WallTime::max()))));
+  return report(options, findings);
+}
+
+Status list_unknown(BillOptions& options, Period period) {
+  RM_ASSIGN(admin::Ledger ledger, options.ledger.open());
+  RM_ASSIGN(const admin::Findings findings, read_ledger(options, ledger, period, [](const auto&) {}));
+  RM_TRY(write_csv(options, findings.unknown.csv(ledger.map().network)));
   return report(options, findings);
 }
 
@@ -158,16 +186,26 @@ void add_bill(CLI::App& app) {
   CLI::Option* carrier = command.add_option("--carrier", options->carrier, "Count only this carrier's links");
   CLI::Option* statement =
       command.add_flag("--statement", options->statement, "Show payload, the saving against three copies, and totals");
+  command
+      .add_option("--stops", options->stops_file,
+                  "A CSV file of the times when gateways did not run: bank, from, until, and perhaps member")
+      ->envname("RELAYMESH_STOPS_FILE");
+  command
+      .add_option("--most-unknown-dollars", options->most_unknown_dollars,
+                  "Exit with 0 only if all time with no page, restarts too, could add no more than this")
+      ->check(CLI::Range(0.0, 1e12));
   command.add_flag("--accept-incomplete", options->accept_incomplete, "Exit with 0 even if pages are missing");
   command.add_option("-o,--output", options->output, "Write the CSV here, instead of to standard output");
   options->ledger.add_options(command)->required();
   CLI::Option* invoice = command.add_option("--invoice", options->invoice,
                                             "A CSV file with from, to, gb or bytes, and perhaps dollars and day");
   add_invoice_options(command, *options, invoice->excludes(by)->excludes(statement)->group("Invoices"));
+  command.add_flag("--unknown", options->unknown, "List the time that no page covers, and the most that it could add")
+      ->excludes(by, carrier, statement, invoice);
   command
       .add_flag("--commits", options->commits,
                 "Show each carrier's commit, its use in the month of --to, and a forecast")
-      ->excludes(command.get_option("--from"), by, carrier, statement, invoice);
+      ->excludes(command.get_option("--from"), command.get_option("--unknown"), by, carrier, statement, invoice);
   command.footer(
       "Examples:\n"
       "  relaymesh bill --from 2027-01-01 --to 2027-01-31 --statement --by bank\n"
@@ -175,6 +213,12 @@ void add_bill(CLI::App& app) {
       "  relaymesh bill --invoice elm.csv --column 'dollars=Amount (USD)' --column gb=Usage");
   on_run(command, [options]() -> Status {
     RM_ASSIGN(const Period period, options->period.resolve());
+    for (const std::string& input : {options->invoice, options->stops_file}) {
+      if (std::error_code error; std::filesystem::equivalent(input, options->output, error))
+        return fail("--output would replace the {}; name another file",
+                    input == options->invoice ? "invoice" : "stops");
+    }
+    if (options->unknown) return list_unknown(*options, period);
     if (options->commits) return show_commits(*options, period);
     return options->invoice.empty() ? export_bill(*options, period) : check_invoice(*options, period);
   });

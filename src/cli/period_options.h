@@ -1,6 +1,6 @@
 #pragma once
 
-#include "admin/ledger_gaps.h"
+#include "admin/period.h"
 #include "cli/commands.h"
 
 namespace relaymesh::cli {

@@ -55,6 +55,7 @@ Result<std::string> day_bill_json(const node::MapSettings& settings, const node:
                                       {"carriers", rows_of(by_carrier, &admin::BillKey::carrier)},
                                       {"banks", rows_of(by_bank, &admin::BillKey::bank)},
                                       {"missing", json::value_from(findings.lacks)},
+                                      {"most_unknown_dollars", findings.unknown.most_dollars()},
                                       {"notes", json::value_from(findings.notes)}});
 }
 

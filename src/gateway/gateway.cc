@@ -159,7 +159,8 @@ Status Gateway::start_transport() {
       loop_, *membership_, *endpoint,
       {[this] { return backlogs(); }, [this](node::NodeStatus& status) { describe(status); }, settings_.group.member,
        [this] { return group_ ? members_with_pages(group_->report()) : node::Boots(); },
-       links->started().value_or(WallTime())});
+       links->started().value_or(WallTime()),
+       [this] { return group_ ? listed_members(group_->report()) : std::set<uint32_t>(); }});
   cause_timer_.set_after(kCauseInterval);
   if (group_) link_timer_.set_after(kLinkInterval);
   spreader = std::make_unique<node::KeySpreader>(loop_, *membership_, *links, *endpoint, settings_.group.member);

@@ -30,7 +30,9 @@ enum Tag : uint8_t {
   kEarlierBoots = 10,
   kHeardInTheDay = 11,
   kSenders = 12,
-  kNames = 13
+  kNames = 13,
+  kListed = 14,
+  kEarlierRuns = 15
 };
 
 using Line = std::pair<BilledLink, ByteCounts>;
@@ -138,9 +140,10 @@ Writer& write_start(Writer& out, WallTime time) {
 }
 WallTime read_start(Reader& in) { return WallTime(std::chrono::microseconds(in.varint(kLastStart))); }
 
+constexpr auto kWriteRun = [](Writer& out, auto run) { write_start(out.varint(index(run.first)), run.second); };
+
 void write_runs(Writer& out, const LedgerPage& page) {
-  write_list(write_start(out, page.place.run_started), page.last_heard.runs,
-             [](Writer& to, auto run) { write_start(to.varint(index(run.first)), run.second); });
+  write_list(write_start(out, page.place.run_started), page.last_heard.runs, kWriteRun);
 }
 
 void read_runs(Reader& in, LedgerPage& page) {
@@ -201,6 +204,24 @@ void read_names(Reader& in, LedgerPage& page) {
   }
 }
 
+void write_listed(Writer& out, const std::set<uint32_t>& listed) {
+  write_list(out, listed, [](Writer& to, uint32_t member) { to.varint(member); });
+}
+
+std::set<uint32_t> read_listed(Reader& in) {
+  std::set<uint32_t> listed;
+  for (size_t left = in.count(group::kMaxMembers); left > 0; --left)
+    listed.insert(static_cast<uint32_t>(in.varint(group::kMaxMembers)));
+  return listed;
+}
+
+void read_earlier_runs(Reader& in, LastHeard& heard) {
+  for (size_t left = in.count(kMaxLines); left > 0 && in.ok(); --left) {
+    const NodeId peer = read_node(in);
+    heard.earlier_runs.emplace(peer, read_start(in));
+  }
+}
+
 }  // namespace
 
 uint64_t LedgerPage::total_bytes() const {
@@ -251,6 +272,9 @@ Bytes encode(const LedgerPage& page) {
   if (const auto& senders = page.last_heard.senders; !senders.empty())
     write_extension(out, kSenders, [&](Writer& to) { write_peer_times(to, senders); });
   if (!page.names.empty()) write_extension(out, kNames, [&](Writer& to) { write_names(to, page); });
+  if (page.place.listed) write_extension(out, kListed, [&](Writer& to) { write_listed(to, *page.place.listed); });
+  if (const auto& runs = page.last_heard.earlier_runs; !runs.empty())
+    write_extension(out, kEarlierRuns, [&](Writer& to) { write_list(to, runs, kWriteRun); });
   return out.take();
 }
 
@@ -274,6 +298,8 @@ Result<LedgerPage> decode_ledger_page(ByteView bytes) {
     if (tag == kHeardInTheDay) page.last_heard.in_the_day = read_peer_times(value);
     if (tag == kSenders) page.last_heard.senders = read_peer_times(value);
     if (tag == kNames) read_names(value, page);
+    if (tag == kListed) page.place.listed = read_listed(value);
+    if (tag == kEarlierRuns) read_earlier_runs(value, page.last_heard);
     if (tag != kPayload) return;
     for (size_t left = value.count(network::kMaxNodes); left > 0; --left) {
       const NodeId peer = read_node(value);

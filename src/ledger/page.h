@@ -2,6 +2,7 @@
 
 #include <boost/container/flat_map.hpp>
 #include <map>
+#include <set>
 
 #include "base/bytes.h"
 #include "base/ids.h"
@@ -66,6 +67,9 @@ struct PagePlace {
   WallTime run_started;
   /// The last that each of `members` answered with, its own too. Empty on a page from before 0.3.3.
   Boots boots;
+  /// The members in the group's directory, whether they answer or not. None until this one has joined. Nothing on a
+  /// lone gateway's page, or one from before 0.5.0.
+  std::optional<std::set<uint32_t>> listed;
 };
 
 /// One start of a member of a group, and when it last answered.
@@ -76,7 +80,7 @@ struct HeardBoot {
 
   bool operator==(const HeardBoot&) const = default;
 };
-/// On one page. A member that keeps crashing pushes out only its own.
+/// On one page. A member or peer that keeps crashing pushes out only its own.
 inline constexpr size_t kMostEarlierBootsOfMember = 256;
 
 /// Two sound clocks may then give different days.
@@ -94,6 +98,8 @@ struct LastHeard {
   /// When each of `peers` was last heard, and last sent batches, at a time that was not near midnight.
   std::map<NodeId, WallTime> in_the_day;
   std::map<NodeId, WallTime> senders;
+  /// Those that later ones have replaced in `runs`.
+  std::set<std::pair<NodeId, WallTime>> earlier_runs;
 
   bool operator==(const LastHeard&) const = default;
 };

@@ -22,6 +22,7 @@ struct InvoiceTest : ::testing::Test, ServedLedger {
     RM_ASSIGN(const Invoice invoice, read_invoice(write("invoice.csv", csv), period, format));
     RM_ASSIGN(const Bill sum, bill({.day = invoice.by_day, .link = true}));
     terms.members = findings.members;
+    terms.unknown = unknown_by_line(findings.unknown, ledger->map().network, period, false);
     return compare(invoice, sum, ledger->map().network, terms);
   }
 
@@ -58,6 +59,36 @@ TEST_F(InvoiceTest, TitlesAndTotalsChangeNothing) {
     ASSERT_TRUE(result) << form << fault_of(result);
     EXPECT_EQ(result->csv, check(plain)->csv) << form;
   }
+}
+
+TEST_F(InvoiceTest, IsTooHighOnlyAboveTheLedgerAndWhatUnknownTimeCouldAdd) {
+  // In an hour the link carries 45 GB.
+  stops[kEast][0] -= TimeSpan(day - 1h, day);
+  const auto row = [&](const char* cells) { return check(fmt::format("from,to,gb,dollars\n{}\n", cells)).value(); };
+  EXPECT_THAT(row("east,oak-1,100,1.00").csv, HasSubstr(",ok,"));
+  const Comparison within = row("east,oak-1,145,1.45");
+  EXPECT_THAT(within.csv, HasSubstr(",not_known,"));
+  EXPECT_EQ(std::tuple(within.disputed_lines, within.unknown_lines, within.over_billed_dollars), std::tuple(0, 1, 0));
+  EXPECT_THAT(row("east,oak-1,145,1.60").csv, HasSubstr(",price_too_high,"));
+  const Comparison above = row("east,oak-1,150,1.50");
+  EXPECT_THAT(above.csv, HasSubstr(",too_many_bytes,"));
+  EXPECT_NEAR(above.over_billed_dollars, 0.05, 0.001);
+  EXPECT_THAT(check("day,from,to,gb\n2027-01-30,east,oak-1,40\n2027-01-31,east,oak-1,140\n")->csv,
+              AllOf(HasSubstr("30,east,oak-1,not_known"), HasSubstr("31,east,oak-1,too_many_bytes")));
+}
+
+TEST_F(InvoiceTest, RefusesAnotherCurrencyWhereverItIsNamed) {
+  const std::string rows = "from,to,gb,dollars\neast,oak-1,100,1.00\n";
+  for (const std::string& form : {"All amounts in EUR\n" + rows, "Currency,gbp\r\n\r\n" + rows,
+                                  "Prices in \u20ac\n" + rows, "Invoice (Canadian dollars)\n" + rows, "In HK$\n" + rows,
+                                  rows + "Total EUR,,,1.00\n", rows + "Payable in Swiss francs,,,\n"})
+    EXPECT_THAT(fault_of(check(form)), HasSubstr("but prices are in US dollars")) << form;
+  EXPECT_THAT(fault_of(check("from,to,gb,dollars,Devise\neast,oak-1,100,1.00,EUR\n")), HasSubstr("says 'EUR'"));
+  const std::string both = "from,to,gb,Amount (EUR),Amount (US$)\neast,oak-1,100,0.90,1.00\n";
+  EXPECT_THAT(fault_of(check(both, {{{"Amount (EUR)", "dollars"}, {"Amount (US$)", "#"}}})), HasSubstr("says 'EUR'"));
+  EXPECT_EQ(fault_of(check(both, {{{"Amount (EUR)", "#"}, {"Amount (US$)", "dollars"}}})), "no error");
+  EXPECT_EQ(fault_of(check("Euro Fibre Ltd\nfrom,to,gb,dollars,currency\neast,oak-1,100,1.00,USD\n")), "no error");
+  EXPECT_EQ(fault_of(check("All amounts in EUR\nfrom,to,gb\neast,oak-1,100\n")), "no error");
 }
 
 TEST_F(InvoiceTest, NoChargeIsTakenForATitle) {

@@ -14,7 +14,12 @@ node::LedgerPage ServedLedger::page() const {
   return {day,
           1,
           {{{kEast, kOak, 0.01, "oak"}, {50 * kGb, kGb}}, {{kElm, kWest, 0.01, "elm"}, {10 * kGb}}},
-          {.series = 7, .sequence = 1, .previous_day = day, .end = node::PageEnd::kClosed, .counted_until = day},
+          {.series = 7,
+           .sequence = 1,
+           .previous_day = day,
+           .end = node::PageEnd::kClosed,
+           .counted_until = day + 24h,
+           .counted_from = day},
           1};
 }
 
@@ -38,7 +43,7 @@ Result<Bill> ServedLedger::bill(Grouping grouping, std::optional<std::string> ca
     sum.add(checked);
     if (with_payload) sum.add_payload(checked);
   };
-  RM_ASSIGN(findings, ledger->read(period, day + std::chrono::days(5), take));
+  RM_ASSIGN(findings, ledger->read(period, now, take, stops));
   return sum;
 }
 

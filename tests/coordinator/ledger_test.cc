@@ -3,7 +3,6 @@
 #include "coordinator/fixture.h"
 #include "ledger/keeping/gateway_ledger.h"
 #include "ledger/keeping/last_pages.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::coordinator {
 namespace {
@@ -165,7 +164,7 @@ TEST_F(CoordinatorTest, ADamagedFirstPageBeginsOnlyOneNewSeries) {
   EXPECT_EQ(node::sequence_in(run_once()), 2);
 }
 
-TEST_F(CoordinatorTest, SoDoTwoDamagedPagesInARow) {
+TEST_F(CoordinatorTest, TwoDamagedPagesInARowBeginOnlyOneNewSeries) {
   const auto run_once = [&] {
     Gateway(loop, east).endpoint.usage = {{kEast, kOak, 5, 0}};
     return list_files(east.data_dir / "ledger", ".page").value();
@@ -173,9 +172,9 @@ TEST_F(CoordinatorTest, SoDoTwoDamagedPagesInARow) {
   run_once();
   for (const std::filesystem::path& page : run_once()) ASSERT_TRUE(replace_file(page, as_bytes("rot")));
   run_once();
-  const auto first_pages = std::ranges::count(run_once(), 1U, node::sequence_in);
-  known_bug(
-      "another series", [&] { EXPECT_EQ(first_pages, 2) << "each start begins another series"; }, KnownBug::kByChance);
+  std::multiset<uint64_t> numbers;
+  for (const std::filesystem::path& page : run_once()) numbers.insert(node::sequence_in(page));
+  EXPECT_EQ(numbers, (std::multiset<uint64_t>{1, 2})) << "each start begins another series";
 }
 
 TEST_F(CoordinatorTest, PagesThatComeTogetherShareOneThread) {
@@ -245,6 +244,33 @@ TEST_F(CoordinatorTest, AMemberSavesThatPageAsItStartsSoThatACrashLeavesIt) {
   EXPECT_EQ(ledger.unposted_pages(), 1);
   ASSERT_TRUE(until([&] { return pages_on_disk(east).size() == 2; }));
   EXPECT_EQ(pages_on_disk(east)[1].place.boots.at(2), 2);
+}
+
+TEST_F(CoordinatorTest, AMembersPageHasOneListOfItsGroup) {
+  const auto membership = node::Membership::open(loop, east, network::NodeKind::kSite).value();
+  using Members = std::set<uint32_t>;
+  {
+    node::GatewayLedger ledger(loop, *membership, 2);
+    for (const Members& listed : {Members(), Members{1, 2, 3}, Members{1, 2, 3}, Members{2, 3}, Members()}) {
+      ledger.set_listed_members(listed);
+      ledger.record(*membership->map(), {}, {}, {}, {{2, 1}});
+    }
+  }
+  std::vector<std::optional<Members>> lists;
+  for (const node::LedgerPage& page : pages_on_disk(east)) lists.push_back(page.place.listed);
+  EXPECT_EQ(lists, (decltype(lists){Members(), Members{1, 2, 3}, Members{2, 3}}));
+}
+
+TEST_F(CoordinatorTest, APageKeepsEveryRunOfAPeerThatItHeard) {
+  const auto membership = node::Membership::open(loop, east, network::NodeKind::kSite).value();
+  {
+    node::GatewayLedger ledger(loop, *membership, 0, loop.wall_time());
+    for (const auto started : {1s, 2s, 2s, 3s})
+      ledger.record(*membership->map(), {}, {}, {{kWest, {WallTime(started)}}}, {});
+  }
+  const node::LastHeard heard = pages_on_disk(east).back().last_heard;
+  EXPECT_EQ(heard.runs.at(kWest), WallTime(3s));
+  EXPECT_EQ(heard.earlier_runs, (decltype(heard.earlier_runs){{kWest, WallTime(1s)}, {kWest, WallTime(2s)}}));
 }
 
 TEST_F(CoordinatorTest, AReceiptForALargeBatchIsNoTrickle) {

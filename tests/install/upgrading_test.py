@@ -87,12 +87,14 @@ class UpgradingTest(PageTest):
             {verify} receipts/bank-b/*-second.txt.json --batch sent/bank-b/second.txt""")
 
     def check_the_old_ledger(self) -> None:
-        """What 0.2.0 billed is billed still, though the new release may since have added to that day."""
+        """What 0.2.0 billed is billed still, though the new release may since have added to that day.
+
+        Its pages name no times, so they cannot prove that the day is covered."""
         def bytes_by_link(bill: str) -> dict[tuple[str, str], int]:
             return {(row["from"], row["to"]): int(row["bytes"]) for row in csv.DictReader(bill.splitlines())}
 
         before = bytes_by_link(self.on("desk", "cat bill.csv"))
-        after = bytes_by_link(self.on("desk", DESK_VARIABLES + """relaymesh bill --by link \\
+        after = bytes_by_link(self.on("desk", DESK_VARIABLES + """relaymesh bill --by link --accept-incomplete \\
             --operator-key /mnt/handover/operator.pub --from $(cat day) --to $(cat day)"""))
         self.assertGreater(sum(before.values()), 1_000_000)
         for link, size in before.items():

@@ -66,7 +66,11 @@ class UpkeepTest(PageTest):
         before = (self.handover / "late.json").read_text()
         self.assertEqual(json.loads(again)["seq"], json.loads(before)["seq"])
         with self.under(Load("curl", "bank-b")):
-            bill = self.on("desk", DESK_VARIABLES + "relaymesh bill --by bank --operator-key /mnt/*/operator.pub")
+            # Only the time between its two disks is unknown, and the operator can say that it was stopped.
+            bill = self.on("desk", DESK_VARIABLES + """export RELAYMESH_OPERATOR_KEY_FILE=$(echo /mnt/*/operator.pub)
+                relaymesh bill --unknown --accept-incomplete | grep -e ^bank, -e '^bank-b,.*no_page' > stops.csv
+                test $(wc -l < stops.csv) = 2
+                relaymesh bill --by bank --stops stops.csv""")
         for bank in BANKS:
             self.assertIn(bank, bill)
 

@@ -50,12 +50,15 @@ TEST(LedgerPageTest, KeepsEveryField) {
                   {{{NodeId{4}, day + 5s}}, {{1, day + 6s}}}};
   for (const uint16_t peer : {1, 4})
     page.lines[{NodeId{0}, NodeId{2}, 0.25, "oak", NodeId{peer}}] = {90, 5, 95U + peer};
+  page.place.listed = {1, 3, 32};
+  page.last_heard.earlier_runs = {{NodeId{4}, day + 7us}, {NodeId{4}, day + 8us}};
   const LedgerPage read = decode_ledger_page(encode(page)).value();
   EXPECT_EQ(read.lines.at({NodeId{0}, NodeId{2}, 0.25, "oak", NodeId{4}}).ip_bytes, 99);
   EXPECT_EQ(read.total_bytes(), 180);
   EXPECT_EQ(read.payload_bytes, page.payload_bytes);
   EXPECT_EQ(read.last_heard, page.last_heard);
   EXPECT_EQ(read.map_version, 11);
+  EXPECT_EQ(read.place.listed, page.place.listed);
   const PagePlace& place = read.place;
   EXPECT_EQ(std::tuple(place.counted_from, place.lost_disk_ran_at), std::tuple(day + 3s, day + 4s));
   EXPECT_EQ(std::tie(place.previous_until, place.members), std::tie(page.place.previous_until, page.place.members));

@@ -153,6 +153,20 @@ class GroupTest(GroupSite):
             return f"\na,{sent}," in relaymesh(*self.bill_command(), *words, check=False).stdout
 
         eventually(is_stated, "every receipt was in the statement")
+        eventually(lambda: relaymesh(*self.bill_command(), check=False).returncode == 0, "the restarts passed")
+
+    def test_a_bill_lacks_a_listed_member_that_no_other_has_heard(self) -> None:
+        self.lab.fault("kill", "a")
+        relaymesh("group", "create", self.settings_of(1), *self.first_members)
+        for number in (1, 2):
+            self.spawn(PROGRAM, "gateway", self.settings_of(number))
+
+        def missing() -> str:
+            return str(self.lab.gateway("coordinator").request("GET", "/v1/bill/today").json()["missing"])
+
+        eventually(lambda: "a: member 3 has no page for" in missing(), "the bill lacked it")
+        self.spawn(PROGRAM, "gateway", self.settings_of(3))
+        eventually(lambda: missing() == "[]", "its first start passed")
 
     def names_a_run_of_the_first(self) -> bool:
         done = subprocess.run([PROGRAM, *self.bill_command()], env=wrong_clock("+6m"), capture_output=True, text=True)

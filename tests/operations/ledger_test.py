@@ -58,6 +58,18 @@ def await_posting(lab: Lab, banks: list[str]) -> None:
     eventually(posted, "the coordinator had every page")
 
 
+def stop(lab: Lab, name: str) -> None:
+    pid = lab.nodes()[name]["pid"]
+    os.kill(pid, signal.SIGTERM)
+    eventually(lambda: not is_running(pid) and not lab.nodes()[name]["running"], f"{name} ends")
+
+
+def bill_later(lab: Lab, *options: object) -> "subprocess.CompletedProcess[str]":
+    """Past the minutes in which a page may still be on its way."""
+    words = [PROGRAM, "bill", *access(lab), "--from", yesterday(), *options]
+    return subprocess.run(list(map(str, words)), env=wrong_clock("+6m"), capture_output=True, text=True)
+
+
 class LedgerTest(MeshTest):
     def assert_near(self, counted: float, metered: float, what: object) -> None:
         self.assertAlmostEqual(counted / metered, 1, delta=TOLERANCE, msg=f"{what}: {counted} against {metered}")
@@ -162,32 +174,64 @@ class LedgerTest(MeshTest):
         eventually(lambda: int(time.time()) > sent_by, "the next second began")
         for node in ("a", "coordinator"):
             lab.fault("start", node)
-        eventually(lambda: "Missing: a: it lost a disk" in relaymesh("bill", *access(lab), "--from", yesterday(),
-                                                                     check=False).stderr, "the bill lacked those pages")
+        eventually(lambda: "Missing: a: it ran at" in relaymesh("bill", *access(lab), "--from", yesterday(),
+                                                                check=False).stderr, "the bill lacked those pages")
 
     def test_a_bill_lacks_a_short_run_that_never_reached_the_coordinator(self) -> None:
         lab = self.start(parallel_paths(3))
 
-        def stop(name: str) -> None:
-            pid = lab.nodes()[name]["pid"]
-            os.kill(pid, signal.SIGTERM)
-            eventually(lambda: not is_running(pid) and not lab.nodes()[name]["running"], f"{name} ends")
-
-        def complaints() -> str:
-            words = [PROGRAM, "bill", *access(lab), "--from", yesterday()]
-            done = subprocess.run(list(map(str, words)), env=wrong_clock("+6m"), capture_output=True, text=True)
-            return done.stderr
-
         await_posting(lab, ["a", "b"])
-        stop("a")
-        self.assertNotIn("Missing: a: it ran at", complaints())
-        stop("coordinator")
+        stop(lab, "a")
+        self.assertNotIn("Missing: a: it ran at", bill_later(lab).stderr)
+        stop(lab, "coordinator")
         lab.fault("start", "a")
         eventually(lambda: metric(lab.gateway("a"), "outbox_catching_up") == 0, "a caught up")
         await_saving(lab, "b", "a")
-        stop("a")
+        stop(lab, "a")
         lab.fault("start", "coordinator")
-        eventually(lambda: "Missing: a: " in complaints(), "the bill lacked that run")
+        eventually(lambda: "Missing: a: it ran at" in bill_later(lab).stderr, "the bill lacked that run")
+
+    def test_a_stop_fails_the_bill_and_widens_an_invoice_until_it_is_declared(self) -> None:
+        lab, folder = self.start(parallel_paths(3)), self.folder()
+        await_posting(lab, ["a", "b"])
+        for bank in "ab":
+            stop(lab, bank)
+        stops, invoice = folder / "stops.csv", folder / "invoice.csv"
+        invoice.write_text("from,to,gb\na,r1,0.50\n")
+        done = bill_later(lab, "--invoice", invoice)
+        self.assertEqual(done.returncode, 1)
+        self.assertIn("a,r1,not_known", done.stdout)
+        self.assertRegex(done.stderr, r"Missing: a: it has no page for .*, which is \$[\d.]+ at most")
+
+        gaps = list(csv.DictReader(bill_later(lab, "--unknown").stdout.splitlines()))
+        self.assertEqual([gap["bank"] for gap in gaps if gap["kind"] == "no_page"], ["a", "b"])
+        bound = sum(float(gap["most_dollars"]) for gap in gaps)
+        self.assertEqual(bill_later(lab, "--most-unknown-dollars", bound / 2).returncode, 1)
+        self.assertEqual(bill_later(lab, "--most-unknown-dollars", bound * 2).returncode, 0)
+        stops.write_text("bank,from,until\n" + "".join(f"{gap['bank']},{gap['from']},2100-01-01\n" for gap in gaps))
+        done = bill_later(lab, "--invoice", invoice, "--stops", stops)
+        self.assertEqual(done.returncode, 0, done.stderr)
+        self.assertIn("a,r1,too_many_bytes", done.stdout)
+
+    def test_a_bill_names_a_run_that_a_slow_clock_dated_in_another_month(self) -> None:
+        lab = self.start(parallel_paths(3))
+        nodes = lab.nodes()
+        await_posting(lab, ["a", "b"])
+        stop(lab, "a")
+        with subprocess.Popen([PROGRAM, "gateway", nodes["a"]["settings"]], env=wrong_clock("-40d"),
+                              stderr=subprocess.DEVNULL) as slow:
+            days = Path(nodes["coordinator"]["data_dir"]) / "ledger"
+            try:
+                eventually(lambda: any(day.name < str(yesterday()) for day in days.iterdir()), "it posted a page")
+            finally:
+                slow.terminate()
+        lab.fault("start", "a")
+        words = ("bill", *access(lab), "--from", yesterday())
+        eventually(lambda: "Missing: a: a wrong clock" in relaymesh(*words, check=False).stderr, "the bill named it")
+        self.assertEqual(relaymesh(*words, check=False).returncode, 1)
+        day = lab.gateway("coordinator").request("GET", "/v1/bill/today").json()
+        self.assertIn("a wrong clock", str(day["missing"]))
+        self.assertGreater(day["most_unknown_dollars"], 0)
 
     def test_a_bill_lacks_an_idle_day_that_a_restored_backup_passes_over(self) -> None:
         self.check_lost_idle_day(only_sends=False)
@@ -214,10 +258,13 @@ class LedgerTest(MeshTest):
         def pages_of_a(day: datetime.date) -> list[Path]:
             return list(Path(nodes["coordinator"]["data_dir"]).glob(f"ledger/{day}/0-*.page"))
 
-        def complaints() -> str:
+        stops = self.folder() / "stops.csv"
+        stops.write_text(f"bank,from,until\na,{lost},{lost}\n")
+
+        def complaints(is_declared: bool = True) -> str:
             for page in pages_of_a(lost):
                 page.unlink()
-            words = [PROGRAM, "bill", *access(lab), "--from", lost, "--to", lost]
+            words = [PROGRAM, "bill", *access(lab), "--from", lost, "--to", lost, *["--stops", stops] * is_declared]
             return subprocess.run(list(map(str, words)), env=wrong_clock("+3d"), capture_output=True, text=True).stderr
 
         for name in "ab":
@@ -229,6 +276,7 @@ class LedgerTest(MeshTest):
         eventually(lambda: pages_of_a(next_day), "the restored gateway posted a page")
         restored.terminate()
         restored.wait()
+        self.assertIn(f"Missing: a: it has no page for {lost}", complaints(is_declared=False))
         self.assertNotIn("Missing: a: ", complaints())
         shutil.rmtree(ledger)
         shutil.copytree(backup, ledger)
@@ -240,8 +288,8 @@ class LedgerTest(MeshTest):
             # So that it cannot post the lost page again.
             sender.kill()
             sender.wait()
-            self.assertIn(f"Missing: a: it has no page for {lost}", complaints(), "nothing names the lost day")
-        eventually(lambda: f"Missing: a: it has no page for {lost}" in complaints(), "the bill lacked it", pause_s=1)
+            self.assertIn(f"Missing: a: it ran at {lost}", complaints(), "nothing names the lost day")
+        eventually(lambda: f"Missing: a: it ran at {lost}" in complaints(), "the bill lacked it", pause_s=1)
 
     def test_a_batch_that_was_pending_in_a_snapshot_is_payload_once(self) -> None:
         lab = self.start(parallel_paths(3))

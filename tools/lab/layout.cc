@@ -177,6 +177,7 @@ Result<Layout> lay_out(const network::Network& network, const MeshOptions& optio
   if (options.members != 0) RM_TRY(add_members(layout, network, placement, options));
 
   network::Map map{.version = kFirstMapVersion, .network = network};
+  map.signed_at = std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
   for (const Berth& node : std::span(layout.berths).first(keys.size())) {
     const Berth& listener = node.members.empty() ? node : layout.berth(node.members.front());
     map.enrolments.push_back(

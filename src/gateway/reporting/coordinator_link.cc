@@ -111,6 +111,7 @@ class Link final : public CoordinatorLink {
       if (added > 0) payload[to] = {added, is_first ? backlog.inherited : custody::Tally(), backlog.tally};
     }
     acknowledged_ = std::move(acknowledged);
+    ledger_.set_listed_members(facts_.listed());
     ledger_.record(*billing_map_, usage, payload, peers_at_work(), facts_.members());
     if (!on_new_links.empty()) ledger_.record(*membership_.map(), on_new_links, {}, {}, {});
     count_timer_.set_after(kCountEvery);

@@ -22,6 +22,8 @@ class CoordinatorLink {
     /// Those of its group that answer. Like `backlogs`, it is called once more at the end.
     std::function<Boots()> members = [] { return Boots(); };
     WallTime started;  ///< What its incarnations were drawn with.
+    /// All of its group, whether they answer or not.
+    std::function<std::set<uint32_t>()> listed = [] { return std::set<uint32_t>(); };
   };
 
   /// Call it after giving `membership` the listener that calls `Endpoint::set_map`. The arguments outlive the result.

@@ -11,7 +11,7 @@ using Path = std::filesystem::path;
 /// An idle gateway's probes are a trickle, and not worth a sync each second.
 constexpr uint64_t kTrickleBytes = 64 * 1024;
 constexpr Duration kSaveTrickleWithin = 30s;
-/// `bill` calls a run missing if others heard it five minutes after the last page. The rest is for clocks that differ.
+/// `bill` takes up to five minutes between two pages for a restart, so shorter runs need none while they are idle.
 constexpr Duration kRunNeedsAPageAfter = 3min;
 
 BilledLink billed_link(const network::Network& network, const protocol::LinkUsage& usage) {
@@ -24,17 +24,14 @@ std::string file_name(const LedgerPage& page) {
   return fmt::format("{}-{:016x}.{}.page", to_text(page.day), page.id, page.place.sequence);
 }
 
-/// A damaged page's place, from its name and the page before it. A new series would never pass its number, so every
-/// start would begin another.
-Result<LedgerPage> stand_in_for(const Path& damaged, const std::vector<Path>& paths) {
-  const auto before = std::ranges::find(paths, sequence_in(damaged) - 1, sequence_in);
-  const std::optional<Day> day = parse_day(damaged.filename().string().substr(0, to_text(Day()).size()));
-  if (sequence_in(damaged) == 1 || before == paths.end() || !day) return fail("no page is before it");
-  RM_ASSIGN(LedgerPage page, read_page_body(*before).and_then(decode_ledger_page));
-  page.day = *day;
-  page.place.sequence = sequence_in(damaged);
-  page.place.end = PageEnd::kClosed;
-  return page;
+void note_run(LastHeard& heard, NodeId peer, WallTime started) {
+  const WallTime last = std::exchange(heard.runs[peer], started);
+  if (last == started || last == WallTime()) return;
+  auto& earlier = heard.earlier_runs;
+  earlier.emplace(peer, last);
+  const auto first = earlier.lower_bound({peer, WallTime::min()});
+  if (std::cmp_greater(std::distance(first, earlier.upper_bound({peer, WallTime::max()})), kMostEarlierBootsOfMember))
+    earlier.erase(first);
 }
 
 void note_boot(LedgerPage& page, uint32_t member, uint64_t boot) {
@@ -62,6 +59,7 @@ GatewayLedger::GatewayLedger(Runtime& runtime, const Membership& membership, uin
       started_(started),
       folder_(membership.settings().data_dir / kLedgerFolder),
       now_(calendar_.read(runtime.now(), runtime.wall_time(), std::nullopt)),
+      now_read_at_(runtime.now()),
       writer_(runtime),
       save_timer_(runtime, [this] { save(); }) {
   for (const auto& coordinator : membership.coordinators()) {
@@ -74,47 +72,69 @@ GatewayLedger::~GatewayLedger() { close_page(); }
 
 void GatewayLedger::continue_series() {
   last_place_ = {.series = runtime_.random().next()};
-  const auto paths = list_files(folder_, ".page").value_or(std::vector<Path>());
-  const auto newest = std::ranges::max_element(paths, {}, [](const Path& path) {
-    std::error_code error;
-    return std::pair(sequence_in(path), last_write_time(path, error));
-  });
-  if (newest == paths.end() || sequence_in(*newest) == 0) return;
-  Result<LedgerPage> page = read_page_body(*newest).and_then(decode_ledger_page);
-  if (!page) {
-    io::log_error("ledger_page_unusable", {{"file", newest->string()}, {"reason", page.error().message}});
-    page = stand_in_for(*newest, paths);
-    if (!page) return;
+  auto paths = list_files(folder_, ".page").value_or(std::vector<Path>());
+  std::erase_if(paths, [](const Path& path) { return sequence_in(path) == 0; });
+  std::error_code error;
+  std::ranges::sort(paths, std::greater(),
+                    [&](const Path& path) { return std::pair(sequence_in(path), last_write_time(path, error)); });
+  for (const Path& path : paths) {
+    Result<LedgerPage> page = read_page_body(path).and_then(decode_ledger_page);
+    if (!page) {
+      io::log_error("ledger_page_unusable", {{"file", path.string()}, {"reason", page.error().message}});
+      continue;
+    }
+    // Damaged pages keep their numbers, so `bill` names any that no coordinator has.
+    last_place_ = page->place;
+    last_path_ = paths.front();
+    last_place_.sequence = sequence_in(last_path_);
+    last_day_ = parse_day(last_path_.filename().string().substr(0, to_text(Day()).size())).value_or(page->day);
+    if (page->place.end != PageEnd::kOpen) return;
+    page->place.end = PageEnd::kInterrupted;
+    return store(path, *page);
   }
-  std::tie(last_place_, last_day_, last_path_) = std::tie(page->place, page->day, *newest);
-  if (page->place.end != PageEnd::kOpen) return;
-  page->place.end = PageEnd::kInterrupted;
-  store(*newest, *page);
+  // Their numbers would stand above those of the new series.
+  for (const Path& path : paths) std::filesystem::rename(path, path.string() + ".damaged", error);
+}
+
+WallTime GatewayLedger::advance_calendar() {
+  std::optional<WallTime> witness;
+  for (const auto& coordinator : membership_.coordinators()) witness = witness ? witness : coordinator->time();
+  const Instant read_at = runtime_.now();
+  const WallTime now = calendar_.read(read_at, runtime_.wall_time(), witness);
+  const Duration step = now - now_ - (read_at - std::exchange(now_read_at_, read_at));
+  // A page covers all the time between its two ends, so none may span a step.
+  const bool has_stepped = abs(step) >= SteadyCalendar::kLeastStep;
+  const bool is_new_day = day_of(now) != day_of(now_);
+  if (!has_stepped && day_of(now) == day_of(now_) + std::chrono::days(1)) now_ = day_of(now);
+  if (has_stepped || is_new_day) close_page();
+  const WallTime before = std::exchange(now_, now);
+  return has_stepped ? now : std::clamp<WallTime>(before, day_of(now), now);
+}
+
+void GatewayLedger::set_listed_members(std::set<uint32_t> listed) {
+  if (listed.empty() || listed == listed_) return;
+  close_page();
+  listed_ = std::move(listed);
 }
 
 void GatewayLedger::record(const network::Map& map, const std::vector<protocol::LinkUsage>& usage,
                            const std::map<ChannelId, Payload>& payload, const HeardPeers& peers, const Boots& members) {
-  std::optional<WallTime> witness;
-  for (const auto& coordinator : membership_.coordinators()) witness = witness ? witness : coordinator->time();
-  const WallTime now = calendar_.read(runtime_.now(), runtime_.wall_time(), witness);
-  const bool is_new_day = day_of(now) != day_of(now_);
-  if (day_of(now) == day_of(now_) + std::chrono::days(1)) now_ = day_of(now);
-  if (is_new_day || (page_ && (page_->map_version != map.version || page_->map_root != map.root))) close_page();
-  const WallTime from = std::min(std::exchange(now_, now), now);
+  if (page_ && (page_->map_version != map.version || page_->map_root != map.root)) close_page();
+  const WallTime from = advance_calendar();
   LedgerPage& page = page_ ? *page_ : page_.emplace(next_page(map, from));
   note_names(page, map.network, {membership_.credentials().self});
   // What is heard after a pause may have been said at its start.
   for (const auto& [peer, heard] : peers) {
     note_names(page, map.network, {peer});
     page.last_heard.peers[peer] = from;
-    if (heard.started != WallTime()) page.last_heard.runs[peer] = heard.started;
+    if (heard.started != WallTime()) note_run(page.last_heard, peer, heard.started);
     if (is_near_midnight(from)) continue;
     page.last_heard.in_the_day[peer] = from;
     if (heard.has_sent) page.last_heard.senders[peer] = from;
   }
   for (const auto& [member, boot] : members) {
     note_boot(page, member, boot);
-    page.place.members.try_emplace(member, now);
+    page.place.members.try_emplace(member, now_);
     page.last_heard.members[member] = from;
   }
 
@@ -139,10 +159,12 @@ void GatewayLedger::record(const network::Map& map, const std::vector<protocol::
     if (added.inherited.to > 0) page.inherited.emplace_back(to.peer, added.inherited);
     if (added.own.to > 0) page.tallies[added.own.epoch] = added.own.to;
   }
-  const bool is_overdue = last_day_ != page.day || now - kRunNeedsAPageAfter > last_place_.counted_until;
-  // `bill` takes a run that the others heard, and that has no page, for one whose disk was lost.
-  const bool is_new_boot = members.contains(member_) && last_place_.boots[member_] != members.at(member_);
-  if (unsaved_bytes_ >= kTrickleBytes || is_overdue || is_new_boot) return save();
+  const bool is_overdue = last_day_ != page.day || now_ - kRunNeedsAPageAfter > last_place_.counted_until;
+  // `bill` looks for a page of each run that a peer or another member heard at work.
+  const auto is_at_work = [](const auto& peer) { return peer.second.has_sent || peer.second.started != WallTime(); };
+  const bool may_be_heard = member_ != 0 || !payload.empty() || std::ranges::any_of(peers, is_at_work);
+  const bool is_unsaved = page.place.sequence != last_place_.sequence;
+  if (unsaved_bytes_ >= kTrickleBytes || is_overdue || (is_unsaved && may_be_heard)) return save();
   // Even with nothing new, so that `bill` can tell an idle gateway from one that is cut off.
   save_timer_.set_within(kSaveTrickleWithin);
 }
@@ -162,7 +184,8 @@ LedgerPage GatewayLedger::next_page(const network::Map& map, WallTime from) {
                     .member = member_,
                     .previous_until = last_place_.counted_until,
                     .counted_from = from,
-                    .run_started = started_},
+                    .run_started = started_,
+                    .listed = member_ != 0 ? std::optional(listed_) : std::nullopt},
           .map_version = map.version,
           .map_root = map.root};
 }
@@ -170,10 +193,9 @@ LedgerPage GatewayLedger::next_page(const network::Map& map, WallTime from) {
 void GatewayLedger::close_page() {
   if (!page_) return;
   page_->place.end = PageEnd::kClosed;
-  // An empty page that was never saved takes no number, so restarts alone do not fill the day. But `bill` looks for
-  // one of a member's, which the others hear though it is idle.
+  // An empty page that was never saved takes no number, so restarts alone do not fill the day.
   const bool is_empty = page_->lines.empty() && page_->payload_bytes.empty();
-  if (!is_empty || member_ != 0 || page_->place.sequence == last_place_.sequence) save();
+  if (!is_empty || page_->place.sequence == last_place_.sequence) save();
   page_.reset();
 }
 

@@ -38,6 +38,9 @@ class GatewayLedger {
   void record(const network::Map& map, const std::vector<protocol::LinkUsage>& usage,
               const std::map<ChannelId, Payload>& payload, const HeardPeers& peers, const Boots& members);
 
+  /// Before each `record` of a member. A page has one list for all its time. An empty one changes nothing.
+  void set_listed_members(std::set<uint32_t> listed);
+
   /// The bank sent batches at that time from another disk, whose pages only a coordinator may have.
   void note_lost_disk(WallTime ran_at);
 
@@ -50,6 +53,8 @@ class GatewayLedger {
 
  private:
   void continue_series();
+  /// Closes the page at midnight or at a step of the clock. Returns the time from which new counts are.
+  WallTime advance_calendar();
   LedgerPage next_page(const network::Map& map, WallTime from);
   void close_page();
   void save();
@@ -63,6 +68,8 @@ class GatewayLedger {
   std::filesystem::path folder_;
   SteadyCalendar calendar_;
   WallTime now_;
+  Instant now_read_at_;
+  std::set<uint32_t> listed_;
   WallTime lost_disk_ran_at_;
   /// Of the last page on disk.
   PagePlace last_place_;
