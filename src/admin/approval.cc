@@ -106,6 +106,7 @@ Status check_follows_directly(const Map& previous, const Map& map) {
   Map before = previous;
   if (map.lineage.empty() || map.lineage.handovers.front().version == map.version) before.lineage = {};
   RM_TRY(network::check_succession(before, map));
+  RM_TRY(network::check_keeps_tombstones(before, map));
   const auto is_earlier = [&](const network::Handover& handover) { return handover.version < map.version; };
   if (std::cmp_not_equal(std::ranges::count_if(map.lineage.handovers, is_earlier), before.lineage.handovers.size()) ||
       (!before.lineage.empty() && before.lineage.founders != map.lineage.founders)) {

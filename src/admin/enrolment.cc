@@ -6,6 +6,7 @@
 #include <map>
 #include <sstream>
 
+#include "admin/tombstones.h"
 #include "io/address.h"
 #include "network/network_files.h"
 #include "network/session_entry.h"
@@ -239,6 +240,7 @@ Result<Map> build_map(const std::filesystem::path& folder, const Map& previous, 
   map.network = Network(std::move(nodes), renumbered(network.links(), ids), std::move(sessions), network.contracts());
   map.lineage = previous.lineage;
   map.entries = network::inherit_entries(previous, map.network);
+  RM_TRY(add_tombstones(map, previous, folder / kEndsFolder));
   return map;
 }
 

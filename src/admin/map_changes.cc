@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "admin/tombstones.h"
 #include "admin/weakening.h"
 #include "planner/usage.h"
 
@@ -260,6 +261,7 @@ Changes compare_maps(const Map& before, const Map& after) {
   compare_sessions(changes, weakening, before.network, after.network);
   for (const std::string& split : weakening.split_carriers()) changes.add(Weight::kWeaker, "{}", split);
   for (const std::string& widened : weakening.widened_policies()) changes.add(Weight::kWeaker, "{}", widened);
+  for (const std::string& line : list_tombstone_changes(before, after)) changes.add(Weight::kNotable, "{}", line);
   compare_links(changes, before.network, after.network);
   compare_contracts(changes, before.network, after.network);
   changes.compare(Weight::kNotable, "the mesh", "wire version", before.wire_version, after.wire_version);
@@ -309,6 +311,7 @@ std::vector<std::string> list_warnings(const Map& before, const Map& after) {
                     "rates for {} hour a day. `relaymesh plan --ledger 30` measures it",
                     unmeasured, planner::kAssumedHoursADay));
   }
+  std::ranges::move(list_tombstone_warnings(before, after), std::back_inserter(warnings));
   std::ranges::transform(warnings, warnings.begin(), safe_on_a_terminal);
   return warnings;
 }

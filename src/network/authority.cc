@@ -172,6 +172,19 @@ Status check_succession(const Map& current, const Map& next) {
   return fail_to_keep(unseated(current, next).front(), next, fmt::format("version {}", current.version));
 }
 
+Status check_keeps_tombstones(const Map& current, const Map& next) {
+  for (const Tombstone& known : current.tombstones) {
+    const bool is_hidden = next.view_of && next.view_of != known.from && next.view_of != known.to;
+    if (is_hidden || std::ranges::binary_search(next.tombstones, known.key(), {}, &Tombstone::key)) continue;
+    if (has_lost_trust(current, next)) return {};
+    return fail(
+        "map version {} drops the tombstone of a session from {} to {}; sign it with relaymesh 0.5 or later, and with "
+        "--previous set to version {}",
+        next.version, current.network.node(known.from).name, current.network.node(known.to).name, current.version);
+  }
+  return {};
+}
+
 bool keeps_places(const Map& current, const Map& next) { return unseated(current, next).empty(); }
 
 Status check_fits_shown_keys(const Map& shown, const Map& next) {

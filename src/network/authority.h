@@ -32,6 +32,9 @@ Status check_keeps_handovers(const Map& current, const Map& next);
 /// node.
 Status check_succession(const Map& current, const Map& next);
 
+/// Refuses a map that drops a tombstone which its holder should see, unless the reader has stopped trusting `current`.
+Status check_keeps_tombstones(const Map& current, const Map& next);
+
 /// Only a map that undoes a thief's may fail to.
 bool keeps_places(const Map& current, const Map& next);
 

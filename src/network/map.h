@@ -8,6 +8,7 @@
 #include "crypto/identity.h"
 #include "network/network.h"
 #include "network/quorum.h"
+#include "network/tombstone.h"
 
 namespace relaymesh::network {
 
@@ -86,6 +87,8 @@ struct Map {
   uint32_t wire_version = 0;
   SessionEntries entries;
   Lineage lineage;
+  /// Sorted by their keys. A gateway's view has the bank's own, and a relay's none.
+  std::vector<Tombstone> tombstones;
 
   // The rest is set when a signed map is read.
 

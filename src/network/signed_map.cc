@@ -5,6 +5,7 @@
 
 #include "base/codec_parts.h"
 #include "base/extensions.h"
+#include "network/final_statement.h"
 #include "network/network_files.h"
 #include "network/session_entry.h"
 
@@ -21,12 +22,14 @@ constexpr size_t kSaltBytes = 16;
 
 /// The root lists a hash of each part. After these two comes one for each node.
 enum PartPlace : uint8_t { kPricedLinks, kAllSessions, kFirstNode };
+enum PartTag : uint8_t { kTombstones = 1 };
 
 /// The rows of one part, or of all that were read.
 struct Rows {
   std::vector<Link> links;
   std::vector<Session> sessions;
   std::vector<Contract> contracts;
+  std::vector<Tombstone> tombstones;
 };
 
 std::vector<size_t> parts_in_view(const std::vector<Node>& nodes, NodeId node) {
@@ -35,10 +38,12 @@ std::vector<size_t> parts_in_view(const std::vector<Node>& nodes, NodeId node) {
   return {kPricedLinks, kFirstNode + index(node)};
 }
 
-std::vector<Rows> split_into_parts(const Network& network) {
+std::vector<Rows> split_into_parts(const Map& map) {
+  const Network& network = map.network;
   std::vector<Rows> parts(kFirstNode + network.nodes().size());
   parts[kPricedLinks].links = network.links();
-  parts[kAllSessions] = {.sessions = network.sessions(), .contracts = network.contracts()};
+  parts[kAllSessions] = {
+      .sessions = network.sessions(), .contracts = network.contracts(), .tombstones = map.tombstones};
   for (Link link : network.links()) {
     link.price_per_gb = 0;
     for (const NodeId end : {link.from, link.to}) {
@@ -47,6 +52,9 @@ std::vector<Rows> split_into_parts(const Network& network) {
   }
   for (const Session& session : network.sessions()) {
     for (const NodeId end : {session.from, session.to}) parts[kFirstNode + index(end)].sessions.push_back(session);
+  }
+  for (const Tombstone& ended : map.tombstones) {
+    for (const NodeId end : {ended.from, ended.to}) parts[kFirstNode + index(end)].tombstones.push_back(ended);
   }
   return parts;
 }
@@ -60,6 +68,8 @@ Bytes write_part(const Rows& rows, const SessionEntries& entries, ByteView salt)
     to.blob(entries.by_session.at({session.from, session.to}));
   });
   write_list(out, rows.contracts, write_record<Contract>);
+  if (!rows.tombstones.empty())
+    write_extension(out, kTombstones, [&](Writer& to) { write_list(to, rows.tombstones, write_tombstone); });
   return out.take();
 }
 
@@ -72,7 +82,9 @@ bool read_part(ByteView part, Rows& rows, SessionEntries& entries) {
     entries.by_session[{session.from, session.to}] = to_bytes(in.blob(kMaxSessionEntryBytes));
   }
   std::ranges::move(read_list(in, kMaxNodes, read_record<Contract>), std::back_inserter(rows.contracts));
-  skip_extensions(in);
+  read_extensions(in, [&](uint64_t tag, Reader& value) {
+    if (tag == kTombstones) rows.tombstones = read_list(value, value.remaining(), read_tombstone);
+  });
   return in.ok();
 }
 
@@ -109,6 +121,15 @@ Result<Map> with_network(Map map, std::vector<Node> nodes, Rows rows) {
       !pairs_are_valid(rows.sessions, is_site)) {
     return malformed();
   }
+  const auto is_sound = [&](const Tombstone& one) {
+    return one.from != one.to && is_site(one.from) && is_site(one.to) && one.version <= map.version;
+  };
+  const auto is_misplaced = [](const Tombstone& one, const Tombstone& next) { return one.key() >= next.key(); };
+  if (!std::ranges::all_of(rows.tombstones, is_sound) ||
+      std::ranges::adjacent_find(rows.tombstones, is_misplaced) != rows.tombstones.end()) {
+    return malformed();
+  }
+  map.tombstones = std::move(rows.tombstones);
   map.network = Network(std::move(nodes), std::move(rows.links), std::move(rows.sessions), std::move(rows.contracts));
   return map;
 }
@@ -255,7 +276,7 @@ struct Contents {
 template <typename SaltOf>
 Contents write_contents(const Map& map, const SessionEntries& entries, const crypto::Digest& planning, SaltOf salt_of) {
   Contents contents;
-  for (const Rows& rows : split_into_parts(map.network)) {
+  for (const Rows& rows : split_into_parts(map)) {
     contents.parts.push_back(write_part(rows, entries, salt_of(contents.parts.size())));
   }
   Writer root;

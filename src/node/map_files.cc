@@ -35,8 +35,9 @@ Status check_follows(const MapSettings& settings, const network::Map& current, c
   const bool has_gained_signatures = !network::check_authority(current, next.operator_keys.for_new_maps());
   if (next.root == current.root && (widens || has_gained_signatures))
     return network::check_keeps_handovers(current, next);
-  return takes_over(settings, current, next) ? network::check_takeover(current, next)
-                                             : network::check_succession(current, next);
+  if (takes_over(settings, current, next)) return network::check_takeover(current, next);
+  RM_TRY(network::check_succession(current, next));
+  return network::check_keeps_tombstones(current, next);
 }
 
 /// Judges every map that a role takes, wherever it comes from.

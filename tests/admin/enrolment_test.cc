@@ -171,9 +171,9 @@ TEST_F(EnrolmentTest, WarnsOfASessionThatIsRemovedWithoutClosing) {
   EXPECT_THAT(list_changes(first, closing),
               ElementsAre("bank west starts closing", "session east>west starts closing"));
   sessions = "";
-  EXPECT_THAT(list_warnings(closing, build(closing).value()), IsEmpty());
+  EXPECT_THAT(list_warnings(closing, build(closing).value()), ElementsAre(HasSubstr("ends with no statement")));
   EXPECT_THAT(list_warnings(first, build(first).value()),
-              ElementsAre(HasSubstr("east>west is removed without closing")));
+              ElementsAre(HasSubstr("east>west is removed without closing"), HasSubstr("ends with no statement")));
 }
 
 TEST_F(EnrolmentTest, AnExportedMapBuildsTheSameMap) {
