@@ -1,4 +1,6 @@
-# Why `batches.settled_peers` exists
+# Why `batches.settled_peers` existed
+
+[Tombstones](tombstones.md) have replaced it.
 
 A lone gateway that was stopped while a session left the map [looks just like a restored one](bugs/old-disk-hides-removed-session.md), so its empty polls get `503`. As a rule the sender ends that within a handshake.
 It cannot if the two banks have no session left, if it runs 0.4.0 or earlier, or if the disk really lacks a batch. Only people can then compare the receipts, and the setting is their word that they have.

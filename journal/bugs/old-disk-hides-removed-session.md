@@ -1,4 +1,6 @@
-# A restored receiver said that a removed session had no batches (partly open)
+# A restored receiver said that a removed session had no batches
+
+[Tombstones](../tombstones.md) have since replaced the asking, and closed what was open.
 
 - **Found by:** an independent tester (a model), on client histories under faults.
 - **Showed:** a batch had its receipt, its session left the map, and the receiver was restored from before it. `GET /v1/inbox` gave an empty list, while `GET /v1/inbox/PEER` gave `503`.

@@ -11,3 +11,16 @@
 - **Tried, and undone:** calling every head left behind that was signed before the sender's oldest record. That test then passes, and `OutlastsTheSendersRestartsAndItsLostDisk` fails: a bank loses its retained copies though one disk was sound at all times.
   A `503` for them would break the same promise, since nothing could ever end it.
 - **Not built:** the two histories differ only on the receiver's disk before its restore. The receiver could keep the sender's records of epochs, and give them back after a wipe. That needs a new stored record and two messages, and would still fail after 256 starts.
+
+## Closed: no number without proof
+
+The two histories do look the same, so neither gets its copies under their numbers. Those get `410`, and the record of epochs, its stored extension and its flag on the wire are gone.
+The promise that stopped the earlier attempt was about keeping the copies, and they are kept: `store salvage --set-aside` writes them to files. That now includes a left chain's, which were dropped.
+
+| Also weighed | Against |
+|---|---|
+| Deleting remnants, and writing plain files as the refill skips | Stores of 0.4.1 have remnants, which must still open, so only 64 lines would go. Files would need their own room, ageing, replication and safety from power cuts, which a book has |
+| Serving a copy to a reader whose `Previous-Chain` matches | That batch may be the very one at which the chains part |
+| Requiring `If-Match` for a collected batch until chains are compared | Every restart with the peer down would refuse a documented read, and an ended session would for ever. Until then a disk answers for its own chain, uncollected batches too, and each answer names that chain |
+
+The cost is HTTP access to copies that were already collected, after a restore from before the sender's oldest name that its vault cannot bridge.

@@ -7,8 +7,11 @@
 - **Test:** `test_a_batch_in_doubt_is_traced_as_such_after_its_session_has_left_the_map`.
 - **Cost:** none in the map.
 
-## Still open
+## After a restart
 
-A fork is kept only in memory, and found again from the peer. With no session, a restart forgets it. `fork list` then gets `503 catching_up` for ever, `status` says only `removed`, and `send` and `trace` exit with 0.
-`send` cannot refuse on that `503`, since [a sound session that has left](send-with-no-wait-misses-a-removed-sessions-receipt.md) gives it too. A fix must store the fork, which was not tried.
-`test_nor_is_it_called_stored_after_a_restart` is expected to fail.
+- **Showed:** with no session, a restart forgot the fork, so `send` and `trace` exited with 0. Even before it, a look-up gave `200` for a batch in doubt.
+- **Wrong guess:** that a fix must store the fork. The book had the flag all along, to stop retention, and nothing else read it.
+- **Fix:** with no receiver to ask, the book's flag stands. It also keeps the last number before those in doubt. All after that are listed as in doubt and get `409 forked`, and earlier ones stay in sight. A book of 0.4.1 has no such number, so all of its batches are in doubt.
+- **The same in the map:** after a restart with the peer down, a repeat got its old receipt, and `send` could not ask about the fork. It now gets `503` until the fork is found again.
+- **Not chosen:** showing the stored fork in the map too. Its list is wider than the true one, and staff could resolve by it.
+- **Tests:** `Ending.AForkOutlastsARestartOutOfTheMap` and `test_a_batch_in_doubt_is_not_called_stored_after_its_session_has_left_and_a_restart`.

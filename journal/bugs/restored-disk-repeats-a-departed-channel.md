@@ -1,4 +1,6 @@
-# A restored receiver gave out collected files again, if their channel had left the map (partly open)
+# A restored receiver gave out collected files again, if their channel had left the map
+
+[Tombstones](../tombstones.md) have since replaced this fix, and closed all but the last point.
 
 - **Found by:** an independent tester (a model), on hot folders.
 - **Showed:** a file was imported and collected after a backup, and its channel was removed. After the restore it was in the inbox again, with no warning, though the sender was up and knew better.

@@ -27,6 +27,7 @@ void add_trace(CLI::App& app);
 void add_folders(CLI::App& app);
 void add_files(CLI::App& app);
 void add_fork(CLI::App& app);
+void add_statement(CLI::App& app);
 void add_group(CLI::App& app);
 void add_take_over(CLI::App& group);
 void add_leftovers(CLI::App& app);

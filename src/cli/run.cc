@@ -165,6 +165,7 @@ int run(int argc, char** argv) {
   add_folders(app);
   add_files(app);
   add_fork(app);
+  add_statement(app);
   add_group(app);
   add_leftovers(app);
   add_lab(app);

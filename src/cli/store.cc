@@ -92,7 +92,7 @@ Status for_each(const std::vector<Stored>& stores, const std::function<Status(co
   return failures.empty() ? Status() : fail("{}", fmt::join(failures, "\n"));
 }
 
-Status salvage(const std::filesystem::path& data_dir, const std::filesystem::path& folder) {
+Status salvage(const std::filesystem::path& data_dir, const std::filesystem::path& folder, custody::Salvage wanted) {
   RM_ASSIGN(const Stores stores, open_stores(data_dir));
   RM_ASSIGN(const store::DiskPtr to, store::open_directory(folder));
   RM_ASSIGN(const std::vector<std::string> present, to->list());
@@ -109,7 +109,7 @@ Status salvage(const std::filesystem::path& data_dir, const std::filesystem::pat
     if (!one.file) lost += one.last_seq - one.first_seq + 1;
   };
   const Status read =
-      for_each(stores.copies, [&](const Stored& stored) { return custody::salvage(*stored.disk, *to, print); });
+      for_each(stores.copies, [&](const Stored& stored) { return custody::salvage(*stored.disk, *to, print, wanted); });
   std::vector<std::string> gaps;
   if (!read) gaps.push_back(read.error().message);
   for (const auto& [holders, shards] : stores.held_by_others) {
@@ -178,7 +178,12 @@ void add_store(CLI::App& app) {
   const auto folder = std::make_shared<std::string>();
   saving.add_option("DATA_DIR", *data_dir, "The gateway's data directory")->required()->check(CLI::ExistingDirectory);
   saving.add_option("FOLDER", *folder, "A new or empty folder for the batches")->required();
-  on_run(saving, [data_dir, folder] { return salvage(*data_dir, *folder); });
+  const auto set_aside = std::make_shared<bool>();
+  saving.add_flag("--set-aside", *set_aside,
+                  "Copy instead the collected batches that a restored gateway could not join to its chain");
+  on_run(saving, [=] {
+    return salvage(*data_dir, *folder, *set_aside ? custody::Salvage::kSetAside : custody::Salvage::kUncollected);
+  });
 }
 
 }  // namespace relaymesh::cli

@@ -69,6 +69,7 @@ void Book::copy_marks(const Book& other) {
   expire(other.expired());
   has_missed_fork_ = other.has_missed_fork_;
   set_forked(other.forked_, other.forks_);
+  set_doubted_after(other.doubted_after_);
 }
 
 void Book::set_firm(Firm firm) {
@@ -259,6 +260,10 @@ void Book::set_forked(bool forked, ForkCount forks) {
   forked_ = forked;
   forks_ = forks;
   write_forked(changes_);
+}
+
+void Book::set_doubted_after(uint64_t seq) {
+  if (std::exchange(doubted_after_, seq) != seq) write_forked(changes_);
 }
 
 uint64_t Book::collected_by(Duration time) const {

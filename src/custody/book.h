@@ -76,6 +76,8 @@ class Book {
   /// Retention waits for as long as the session is forked.
   [[nodiscard]] bool forked() const { return forked_; }
   [[nodiscard]] const ForkCount& forks() const { return forks_; }
+  /// While an outbox is forked, the last batch before those in doubt. Release 0.4.1 left it at zero.
+  [[nodiscard]] uint64_t doubted_after() const { return doubted_after_; }
   /// This disk is older than the resolution of a fork, which may have dropped its batches.
   [[nodiscard]] bool has_missed_fork() const { return has_missed_fork_; }
 
@@ -117,6 +119,8 @@ class Book {
   virtual void collect(uint64_t through, Duration at);
   /// The count never falls.
   void set_forked(bool forked, ForkCount forks);
+  /// Follows `set_forked`.
+  void set_doubted_after(uint64_t seq);
   /// It is stored with the fork that follows, and ends with that.
   void note_missed_fork() { has_missed_fork_ = true; }
 
@@ -210,6 +214,7 @@ class Book {
   bool forked_ = false;
   bool has_missed_fork_ = false;
   ForkCount forks_;
+  uint64_t doubted_after_ = 0;
   Vault vault_{number_, changes_};
   std::function<void(uint64_t, uint64_t)> on_dropping_;
 };

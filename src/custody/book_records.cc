@@ -12,6 +12,7 @@ constexpr uint64_t kDuplicateTag = 2;
 constexpr uint64_t kForksTag = 1;
 constexpr uint64_t kMissedForkTag = 2;
 constexpr uint64_t kResolvedAtTag = 3;
+constexpr uint64_t kDoubtedAfterTag = 4;
 constexpr uint64_t kEraTag = 1;
 constexpr uint64_t kMembersKeysTag = 2;
 
@@ -90,6 +91,8 @@ void Book::write_forked(Writer& writer) const {
     write_extension(fields.varint(forked_ ? 1 : 0), kForksTag, [&](Writer& value) { value.varint(forks_.steps); });
     if (forked_ && has_missed_fork_) write_extension(fields, kMissedForkTag, [](Writer&) {});
     write_extension(fields, kResolvedAtTag, [&](Writer& value) { value.varint(forks_.resolved_at); });
+    if (forked_ && doubted_after_ > 0)
+      write_extension(fields, kDoubtedAfterTag, [&](Writer& value) { value.varint(doubted_after_); });
   });
 }
 
@@ -142,10 +145,12 @@ void Book::replay(RecordKind kind, RecordReader& record) {
     case RecordKind::kForked: {
       const bool forked = reader.varint(1) == 1;
       ForkCount forks;
+      doubted_after_ = 0;
       record.read_extensions([&](uint64_t tag, Reader& value) {
         if (tag == kForksTag) forks = ForkCount::resolving(value.varint());
         if (tag == kMissedForkTag) note_missed_fork();
         if (tag == kResolvedAtTag) forks.resolved_at = value.varint(forks.steps);
+        if (tag == kDoubtedAfterTag) doubted_after_ = value.varint(kMaxSeq);
       });
       return set_forked(forked, forks);
     }

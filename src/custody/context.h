@@ -71,14 +71,6 @@ struct Context {
   Instant epoch;
   std::function<void(const Event&)> on_event = [](const Event&) {};
   std::map<PeerChannel, WayBack> ways_back;
-  /// By peer, as it has said since the start. The listener is told of its first word.
-  std::map<std::string, Uncollected> uncollected;
-  std::function<void(const std::string& peer)> on_uncollected = [](const std::string&) {};
-  /// By each peer that has been heard since the start. An earlier release's is empty.
-  std::map<std::string, CollectedThrough> collected_through;
-  /// These reach a channel that has left the map, as in `Receiver::mark_at` and `Sender::take_departed_mark`.
-  std::function<Mark(const PeerChannel&, uint64_t seq)> departed_mark;
-  std::function<void(const PeerChannel&, const Mark&)> on_departed_mark;
   bool displaced = false;
   std::function<bool()> is_isolated = [] { return false; };
   /// Whether the map has a session to this bank, or other stores may have.

@@ -5,7 +5,6 @@
 #include "custody/history/vault_keeper.h"
 #include "custody/inbox/inbox.h"
 #include "custody/outbox/outbox.h"
-#include "custody/recovery/uncollected.h"
 #include "custody/room/room.h"
 #include "protocol/lanes/demultiplexer.h"
 #include "protocol/lanes/multiplexer.h"
@@ -42,15 +41,6 @@ class GatewayCustody : public Custody {
     if (context_.commons->ask_for_room) context_.grant.limit = 0;
     context_.lasting_bytes = context_.books->lasting_bytes();
     context_.books->shelf().on_failure([this](const Error& error) { context_.store->fail_to_read(error); });
-    context_.on_uncollected = std::bind_front(&GatewayCustody::review_doubts, this);
-    context_.departed_mark = [this](const PeerChannel& from, uint64_t seq) {
-      const auto found = find_in(inboxes_, from);
-      return found != inboxes_.end() ? found->second.receiver().mark_at(seq) : Mark{};
-    };
-    context_.on_departed_mark = [this](const PeerChannel& to, const Mark& mark) {
-      if (const auto found = find_in(outboxes_, to); found != outboxes_.end())
-        found->second.sender().take_departed_mark(mark);
-    };
     open_sessions();
     tick_timer_.set_after(kTickInterval);
     return {};
@@ -108,14 +98,7 @@ class GatewayCustody : public Custody {
   [[nodiscard]] std::vector<ChannelId> inboxes_left_in_doubt() const override {
     std::vector<ChannelId> doubted;
     for (const auto& [from, inbox] : inboxes_) {
-      if (inbox.receiver().has_left_the_map() && inbox.receiver().may_lack_batches()) doubted.push_back(from);
-    }
-    for (const auto& [name, channels] : context_.uncollected) {
-      const std::optional<NodeId> peer = channels.empty() ? std::nullopt : find_peer(name);
-      if (!peer || is_settled_by_staff(context_, name)) continue;
-      for (const auto& [channel, seq] : channels) {
-        if (!inboxes_.contains({*peer, channel})) doubted.emplace_back(*peer, channel);
-      }
+      if (inbox.receiver().may_lack_batches()) doubted.push_back(from);
     }
     return doubted;
   }
@@ -162,8 +145,6 @@ class GatewayCustody : public Custody {
     for (const auto& [from, inbox] : inboxes_) {
       if (inbox.receiver().is_settled()) briefing.inboxes.insert(from);
     }
-    // The next owner must hear of those from their sender before it says that there is nothing new.
-    for (const ChannelId& doubted : inboxes_left_in_doubt()) briefing.inboxes.erase(doubted.peer);
     return briefing;
   }
 
@@ -283,6 +264,19 @@ class GatewayCustody : public Custody {
     outbox(to).sender().resolve({resend.begin(), resend.end()}, std::move(reply));
   }
 
+  void final_statement(const ChannelId& peer, Side side, std::optional<uint64_t> through,
+                       Reply<std::string> reply) override {
+    if (!(side == Side::kOutbox ? outboxes_.contains(peer) : inboxes_.contains(peer)))
+      return reply(refuse_unknown(peer));
+    if (side == Side::kInbox) return inbox(peer).receiver().final_statement(through, std::move(reply));
+    // The answer brings the newest collection, and shows that no clone has gone further.
+    Sender& sender = outbox(peer).sender();
+    if (const Outcome<std::string> early = sender.final_statement(); !early) return reply(early);
+    sender.confirm([&sender, reply = std::move(reply)](const Outcome<void>& confirmed) {
+      reply(confirmed.and_then([&] { return sender.final_statement(); }));
+    });
+  }
+
   std::vector<Extent> take_changed_extents() override {
     std::vector<Extent> extents;
     for (auto& [to, outbox] : outboxes_) {
@@ -376,13 +370,8 @@ class GatewayCustody : public Custody {
     return peer && context_.options.serves(*peer) ? peer : std::nullopt;
   }
 
-  template <typename Boxes>
-  typename Boxes::iterator find_in(Boxes& boxes, const PeerChannel& name) const {
-    const std::optional<NodeId> peer = find_peer(name.peer);
-    return peer ? boxes.find({*peer, name.channel}) : boxes.end();
-  }
-
-  /// Every channel in the map has its side here, and so has one that has left the map but not the books.
+  /// Every channel in the map has its side here, and so has one that has left the map but not the books. An inbox
+  /// that has a tombstone has too, since this disk may be from before it began.
   void open_sessions() {
     const network::Network& network = context_.map->network;
     for (const network::Session& session : network.sessions()) {
@@ -396,6 +385,12 @@ class GatewayCustody : public Custody {
     for (const Book& book : context_.books->all()) {
       if (const auto peer = find_peer(book.peer())) open_channel(book.side(), {*peer, book.channel()});
     }
+    for (const network::Tombstone& ended : context_.map->tombstones) {
+      const bool may_open = ended.channel.empty() || !context_.options.has_outdated_reader();
+      if (ended.to != self() || !context_.options.serves(ended.from) || !may_open) continue;
+      open_channel(Side::kInbox, ended.from);
+      open_channel(Side::kInbox, {ended.from, ended.channel});
+    }
     context_.receives =
         context_.options.commons || std::ranges::count(network.sessions(), self(), &network::Session::to) > 0;
     outbox_peers_.clear();
@@ -404,11 +399,13 @@ class GatewayCustody : public Custody {
     const auto known = pool_acquaintance();
     for (auto& [to, outbox] : outboxes_) {
       outbox.sender().set_standing(follow_map(Side::kOutbox, to, known.at({to.peer, Side::kOutbox})));
+      list_in_sight(Side::kOutbox, to);
       if (to.name.empty()) continue;
       multiplexer(to.peer).set_source(to.name, session_of(Side::kOutbox, to) != nullptr ? &outbox.sender() : nullptr);
     }
     for (auto& [from, inbox] : inboxes_) {
       inbox.receiver().set_standing(follow_map(Side::kInbox, from, known.at({from.peer, Side::kInbox})));
+      list_in_sight(Side::kInbox, from);
       if (from.name.empty()) continue;
       demultiplexer(from.peer).set_sink(from.name,
                                         session_of(Side::kInbox, from) != nullptr ? &inbox.receiver() : nullptr);
@@ -456,15 +453,19 @@ class GatewayCustody : public Custody {
     return pooled;
   }
 
+  /// A channel that has left the map stays in sight if it carried a batch, or may have.
+  void list_in_sight(Side side, const ChannelId& id) {
+    const bool is_in_doubt = side == Side::kInbox && inbox(id).receiver().may_lack_batches();
+    if (session_of(side, id) == nullptr && book(side, id).last() == 0 && !is_in_doubt) return;
+    std::vector<NodeId>& peers = side == Side::kOutbox ? outbox_peers_ : inbox_peers_;
+    if (peers.empty() || peers.back() != id.peer) peers.push_back(id.peer);
+    if (!id.name.empty()) named_channels_[{id.peer, side}].push_back(id.name);
+  }
+
   Standing follow_map(Side side, const ChannelId& id, const Acquaintance& known) {
     const network::Session* session = session_of(side, id);
     Book& own = book(side, id);
     own.on_dropping(std::bind_front(&VaultKeeper::keep, vault_keeper(side, id)));
-    if (session != nullptr || own.last() > 0 || (side == Side::kInbox && inbox(id).receiver().may_lack_batches())) {
-      std::vector<NodeId>& peers = side == Side::kOutbox ? outbox_peers_ : inbox_peers_;
-      if (peers.empty() || peers.back() != id.peer) peers.push_back(id.peer);
-      if (!id.name.empty()) named_channels_[{id.peer, side}].push_back(id.name);
-    }
     std::optional<Firm> firm = known.is_stranger ? std::nullopt : firm_of(side, id);
     if (!firm) {
       context_.on_event({Event::Level::kError, "peer_is_another_firm", own.label(), stranger_cause(own.peer())});
@@ -473,16 +474,6 @@ class GatewayCustody : public Custody {
     firm->learn_fence(known.fence);
     own.set_firm(*firm);
     return session == nullptr ? Standing::kRemoved : session->closing ? Standing::kClosing : Standing::kOpen;
-  }
-
-  void review_doubts(const std::string& name) {
-    const std::optional<NodeId> peer = context_.map->network.find_node(name);
-    if (!peer) return;
-    for (auto next = inboxes_.lower_bound(*peer); next != inboxes_.end() && next->first.peer == *peer; ++next) {
-      if (!next->second.receiver().has_left_the_map()) continue;
-      next->second.receiver().note_whether_open();
-      on_stored_(*peer);
-    }
   }
 
   void report_damage() {

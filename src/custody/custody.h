@@ -108,8 +108,7 @@ class Custody {
   [[nodiscard]] virtual std::vector<NodeId> inbox_peers() const = 0;
   /// Likewise the named channels of one session.
   [[nodiscard]] virtual std::vector<std::string> named_channels(NodeId peer, Side side) const = 0;
-  /// A lone gateway's inboxes that have left the map, and in which its disk may lack a batch that has a receipt. An old
-  /// disk may know nothing else of one.
+  /// The inboxes that have left the map, and in which this disk may lack an uncollected batch that has a receipt.
   [[nodiscard]] virtual std::vector<ChannelId> inboxes_left_in_doubt() const = 0;
   /// Its journal may have records that 0.3.3 cannot read.
   [[nodiscard]] virtual bool has_new_formats() const = 0;
@@ -185,6 +184,12 @@ class Custody {
   /// Takes the receiver's chain as the truth. The batches in doubt that `resend` names follow it in their old
   /// order, and the others are dropped.
   virtual void resolve(const ChannelId& to, std::vector<std::string> resend, Reply<void> reply) = 0;
+
+  /// This bank's signed word of how far a channel went, as JSON for its tombstone. A sender gives it once the session
+  /// is closing and empty, and either side once it has left the map, if it is sure. `through` is the receiving staff's
+  /// word for its last batch, which also ends this disk's doubt.
+  virtual void final_statement(const ChannelId& peer, Side side, std::optional<uint64_t> through,
+                               Reply<std::string> reply) = 0;
 
   /// For one reader, which keeps a record of its own. The first call gives every channel's.
   virtual std::vector<Extent> take_changed_extents() = 0;

@@ -12,13 +12,14 @@ namespace {
 /// Of everything here. It stands in each question and in the answer that opens a channel.
 constexpr uint8_t kVersion = 2;
 
+// Release 0.4.1 also sends tag 6 in a status, 7 and 8 in a head answer, 3 and 4 in a head question, 3 in a position and
+// 1 in a checkpoint. They are skipped, and must not be used again.
 enum ProgressTag : uint8_t {
   kMarkTag = 1,
   kLargestBatchTag = 2,
   kFullTag = 3,
   kCursorTag = 4,
   kChallengeTag = 5,
-  kDepartedMarkTag = 6,
   kLabelFormatTag = 7
 };
 enum HeadAnswerTag : uint8_t {
@@ -27,24 +28,17 @@ enum HeadAnswerTag : uint8_t {
   kAheadTag = 3,
   kHeardForksTag = 4,
   kReceiversEraTag = 5,
-  kHeardResolvedAtTag = 6,
-  kOppositeUncollectedTag = 7,
-  kOppositeCollectedTag = 8
+  kHeardResolvedAtTag = 6
 };
-enum HeadQuestionTag : uint8_t { kSendersEraTag = 1, kHeardEraTag = 2, kWantsUncollectedTag = 3, kDepartedTag = 4 };
-enum PositionTag : uint8_t {
-  kPositionForksTag = 1,
-  kPositionResolvedAtTag = 2,
-  kUncollectedTag = 3,
-  kCollectedTag = 4
-};
+enum HeadQuestionTag : uint8_t { kSendersEraTag = 1, kHeardEraTag = 2 };
+enum PositionTag : uint8_t { kPositionForksTag = 1, kPositionResolvedAtTag = 2, kCollectedTag = 4 };
 enum NamesQuestionTag : uint8_t { kWantsHeadsTag = 1 };
 enum NamesAnswerTag : uint8_t { kCollectionsTag = 1, kFollowsDamageTag = 2, kHeadsTag = 3 };
 enum BatchTag : uint8_t { kNameTag = 1, kFirstChunkTag = 2, kDetailsTag = 3 };
-enum CheckpointTag : uint8_t { kLeavesChainTag = 1 };
 enum RecallTag : uint8_t { kAnyChannelTag = 1 };
 enum ReturnedTag : uint8_t { kChannelTag = 1 };
 
+constexpr size_t kMostListedChannels = 64;
 constexpr Duration kMostAge = 1000 * 366 * 24h;
 constexpr uint64_t kMaxChunks = kMaxBatchBytes / store::kChunkBytes;
 
@@ -58,19 +52,18 @@ void write_count(Writer& writer, uint8_t tag, uint64_t count) {
   write_extension(writer, tag, [&](Writer& value) { value.varint(count); });
 }
 
-void write_by_channel(Writer& writer, uint8_t tag, const std::optional<Uncollected>& uncollected) {
-  if (!uncollected) return;
-  write_extension(writer, tag, [&channels = *uncollected](Writer& value) {
-    value.varint(channels.size());
-    for (const auto& [name, seq] : channels) value.text(name).varint(seq);
+/// A list by channel, in which a sender of 0.4.1 may put the session's other channels too.
+void write_unsigned_collected(Writer& writer, const Position& position) {
+  write_extension(writer, kCollectedTag, [&](Writer& value) {
+    write_list(value, position.unsigned_collected,
+               [](Writer& out, const auto& item) { out.text(item.first).varint(item.second); });
   });
 }
 
-Uncollected read_by_channel(Reader& reader) {
-  Uncollected channels;
-  for (size_t left = reader.count(kMostUncollectedChannels); left > 0; --left) {
+std::map<std::string, uint64_t> read_unsigned_collected(Reader& reader) {
+  std::map<std::string, uint64_t> channels;
+  for (size_t left = reader.count(kMostListedChannels); left > 0; --left) {
     const std::string name(reader.text(kMaxChannelNameBytes));
-    reader.require(name.empty() || is_channel_name(name));
     channels[name] = reader.varint(kMaxSeq);
   }
   return channels;
@@ -202,12 +195,6 @@ Record read_fields(Reader& reader, uint64_t kind, std::string_view previous_id, 
 
 Bytes extensions_of(const auto& /*record*/) { return {}; }
 
-Bytes extensions_of(const CheckpointRecord& skip) {
-  Writer writer;
-  if (skip.leaves_chain) write_extension(writer, kLeavesChainTag, [](Writer&) {});
-  return writer.take();
-}
-
 Bytes extensions_of(const ReturnedRecord& returned) {
   Writer writer;
   if (!returned.channel.empty())
@@ -266,11 +253,6 @@ Bytes encode(const Progress& progress, const Epoch& usual) {
   }
   if (progress.challenge > 0)
     write_extension(writer, kChallengeTag, [&](Writer& value) { value.varint(progress.challenge); });
-  if (const Mark& mark = progress.departed_mark; mark.seq > 0) {
-    write_extension(writer, kDepartedMarkTag, [&](Writer& value) {
-      write(value.text(progress.departed_channel).varint(mark.seq), mark.collected, usual);
-    });
-  }
   if (progress.label_format) write_count(writer, kLabelFormatTag, *progress.label_format);
   return writer.take();
 }
@@ -285,10 +267,6 @@ std::optional<Progress> decode_progress(ByteView bytes, const Epoch& usual) {
     if (tag == kFullTag) progress.full = true;
     if (tag == kChallengeTag) progress.challenge = value.varint();
     if (tag == kCursorTag) progress.cursor = {value.varint(kMaxSeq), value.array<32>()};
-    if (tag == kDepartedMarkTag) {
-      progress.departed_channel = value.text(kMaxChannelNameBytes);
-      progress.departed_mark = {value.varint(kMaxSeq), read_signed(value, usual)};
-    }
   });
   return if_finished(reader, progress);
 }
@@ -302,8 +280,6 @@ Bytes encode(const Question& question) {
                           if (head.receivers_era > 0)
                             write_extension(writer, kHeardEraTag,
                                             [&](Writer& value) { value.varint(head.receivers_era); });
-                          if (head.wants_uncollected) write_extension(writer, kWantsUncollectedTag, [](Writer&) {});
-                          if (!head.departed.empty()) write_by_channel(writer, kDepartedTag, head.departed);
                         },
                         [&](const Position& position) {
                           writer.varint(position.round).varint(position.last).varint(position.receipted);
@@ -314,9 +290,7 @@ Bytes encode(const Question& question) {
                             write_count(writer, kPositionForksTag, position.forks.steps);
                             write_count(writer, kPositionResolvedAtTag, position.forks.resolved_at);
                           }
-                          write_by_channel(writer, kUncollectedTag, position.uncollected);
-                          if (!position.collected_through.empty())
-                            write_by_channel(writer, kCollectedTag, position.collected_through);
+                          if (!position.unsigned_collected.empty()) write_unsigned_collected(writer, position);
                         },
                         [&](const NamesQuestion& names) {
                           writer.varint(names.after).varint(names.through).varint(names.within.count());
@@ -342,14 +316,11 @@ std::optional<Question> decode_question(ByteView bytes) {
     auto* head = std::get_if<HeadQuestion>(&question);
     if (head != nullptr && tag == kSendersEraTag) head->era = read_era(value);
     if (head != nullptr && tag == kHeardEraTag) head->receivers_era = value.varint();
-    if (head != nullptr && tag == kWantsUncollectedTag) head->wants_uncollected = true;
-    if (head != nullptr && tag == kDepartedTag) head->departed = read_by_channel(value);
     auto* position = std::get_if<Position>(&question);
     if (position != nullptr && tag == kPositionForksTag) position->forks = ForkCount::resolving(value.varint(kMaxSeq));
     if (position != nullptr && tag == kPositionResolvedAtTag)
       position->forks.resolved_at = value.varint(position->forks.steps);
-    if (position != nullptr && tag == kUncollectedTag) position->uncollected = read_by_channel(value);
-    if (position != nullptr && tag == kCollectedTag) position->collected_through = read_by_channel(value);
+    if (position != nullptr && tag == kCollectedTag) position->unsigned_collected = read_unsigned_collected(value);
     auto* names = std::get_if<NamesQuestion>(&question);
     if (names != nullptr && tag == kWantsHeadsTag) names->wants_heads = true;
     auto* recall = std::get_if<Recall>(&question);
@@ -372,8 +343,6 @@ Bytes encode(const HeadAnswer& answer) {
   if (answer.forks) write_count(writer, kHeardForksTag, answer.forks->steps);
   write_era(writer, kReceiversEraTag, answer.era);
   if (answer.forks && answer.forks->steps > 0) write_count(writer, kHeardResolvedAtTag, answer.forks->resolved_at);
-  write_by_channel(writer, kOppositeUncollectedTag, answer.uncollected);
-  if (!answer.collected_through.empty()) write_by_channel(writer, kOppositeCollectedTag, answer.collected_through);
   return writer.take();
 }
 
@@ -391,8 +360,6 @@ std::optional<HeadAnswer> decode_head_answer(ByteView bytes) {
     if (tag == kPartTag) answer.part = {value.array<sizeof(LinkCheck)>(), value.varint(kMaxChunks)};
     if (tag == kHeardForksTag) answer.forks = ForkCount::resolving(value.varint(kMaxSeq));
     if (tag == kHeardResolvedAtTag && answer.forks) answer.forks->resolved_at = value.varint(answer.forks->steps);
-    if (tag == kOppositeUncollectedTag) answer.uncollected = read_by_channel(value);
-    if (tag == kOppositeCollectedTag) answer.collected_through = read_by_channel(value);
     if (tag == kReceiversEraTag) answer.era = read_era(value);
     if (tag == kAheadTag) answer.ahead = {value.varint(kMaxSeq), value.array<32>()};
   });
@@ -464,10 +431,8 @@ Record RecordCodec::read(Reader& reader) const {
   Reader extensions(reader.blob(kMaxRecordBytes));
   read_extensions(extensions, [&](uint64_t tag, Reader& value) {
     auto* const batch = std::get_if<BatchRecord>(&record);
-    auto* const skip = std::get_if<CheckpointRecord>(&record);
     auto* const returned = std::get_if<ReturnedRecord>(&record);
     if (returned != nullptr && tag == kChannelTag) returned->channel = value.text(kMaxChannelNameBytes);
-    if (skip != nullptr && tag == kLeavesChainTag) skip->leaves_chain = true;
     if (batch != nullptr && tag == kNameTag) batch->name = read_name(value);
     if (batch != nullptr && tag == kFirstChunkTag) batch->first_chunk = value.varint(kMaxChunks);
     if (batch != nullptr && tag == kDetailsTag) batch->details = read_change(value, details_);

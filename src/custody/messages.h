@@ -21,9 +21,6 @@ struct Progress {
   Cursor cursor;
   /// Each new number asks for an Echo.
   uint64_t challenge = 0;
-  /// One of the head question's `departed` that is now collected.
-  std::string departed_channel;
-  Mark departed_mark;
   /// As in `Options`. A head's answer has it, unless it is of 0.4.1, and a status only if it has risen since.
   std::optional<uint64_t> label_format;
 
@@ -43,9 +40,6 @@ struct HeadQuestion {
   std::optional<Era> era;
   /// Of the last takeover there that the sender has heard of.
   uint64_t receivers_era = 0;
-  bool wants_uncollected = false;
-  /// Channels that have left the map, and so have no status of their own to bring their marks.
-  Uncollected departed;
 };
 struct HeadAnswer {
   /// What the receiver holds of the batch after its head.
@@ -67,13 +61,9 @@ struct HeadAnswer {
   /// The most that any position has stated. Up to 0.3.3, a receiver keeps no count.
   std::optional<ForkCount> forks;
   std::optional<Era> era;
-  /// Both are of the opposite direction.
-  std::optional<Uncollected> uncollected;
-  CollectedThrough collected_through;
 };
 
 inline constexpr size_t kMostHeadAnswerBytes = 1024;
-inline constexpr size_t kMostUncollectedBytes = kMostUncollectedChannels * (kMaxChannelNameBytes + 11);
 
 /// Tells the receiver how far it must come before it may say "nothing newer". Answered with no bytes.
 struct Position {
@@ -96,8 +86,9 @@ struct Position {
   Cursor read;
   /// As the sender has synced it.
   ForkCount forks;
-  std::optional<Uncollected> uncollected;
-  CollectedThrough collected_through;
+  /// By channel, a collection that the stream cannot give back, since its mark is missing or under a revoked key. Only
+  /// the stream's own channel counts.
+  std::map<std::string, uint64_t> unsigned_collected;
 
   [[nodiscard]] Cursor furthest() const { return {std::max(receipted, offered), link}; }
 };
@@ -207,8 +198,6 @@ struct CollectedRecord {
 /// Skips what the sender has forgotten.
 struct CheckpointRecord {
   Checkpoint checkpoint;
-  /// The receiver's batches are of a chain that both banks lost, and their numbers were given again.
-  bool leaves_chain = false;
 };
 struct NameRecord {
   Label label;

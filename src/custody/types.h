@@ -54,8 +54,6 @@ struct Options {
   /// It makes text several times cheaper to carry, but a batch's size on the wire then hints at its content. Turn
   /// it on if no batch mixes outsiders' text with secrets. See journal/compression.md.
   bool compression = false;
-  /// The peers whose sessions may leave the map and not be among `Custody::inboxes_left_in_doubt`.
-  std::vector<std::string> settled_peers;
   /// Null for a store that is alone. All that share one are on one thread, and have the same options.
   std::shared_ptr<Commons> commons;
   /// A lone gateway has none, and relays keep it from running beside a group.
@@ -248,12 +246,6 @@ struct Cursor {
   bool operator==(const Cursor&) const = default;
 };
 
-/// A sender's last number with a receipt, for each of its channels to one peer in which that is not yet collected.
-using Uncollected = std::map<std::string, uint64_t>;
-/// Likewise the last that it knows to be collected, for each channel that has one.
-using CollectedThrough = std::map<std::string, uint64_t>;
-inline constexpr size_t kMostUncollectedChannels = 64;
-
 struct InboxStats {
   bool catching_up = true;
   /// Another process may then have later batches.
@@ -268,7 +260,7 @@ struct InboxStats {
   uint64_t last_seq = 0;
   /// It may be past `last_seq` while a disk that went back is refilled.
   uint64_t collected_seq = 0;
-  /// If not zero, the session is stopped until this is collected: the disk is from a backup too old to be compared.
+  /// If not zero, the bank may have collected the batches through this one on a later disk, and nothing proves it.
   uint64_t awaited_seq = 0;
   uint64_t stored_bytes = 0;
   /// Why the session makes no progress, if this gateway knows. Otherwise empty.

@@ -98,7 +98,8 @@ network::MapPtr Group::map_for(group::ShardId shard) const {
                                                      .enrolments = whole.enrolments,
                                                      .mesh = whole.mesh,
                                                      .signed_at = whole.signed_at,
-                                                     .wire_version = whole.wire_version});
+                                                     .wire_version = whole.wire_version,
+                                                     .tombstones = whole.tombstones});
 }
 
 void Group::apply_map() {

@@ -1,5 +1,6 @@
 #include "gateway/settings.h"
 
+#include "io/log.h"
 #include "network/network_files.h"
 
 namespace relaymesh::gateway {
@@ -33,7 +34,12 @@ custody::Options read_batch_options(node::SettingsFile& file) {
   options.spool_bytes = count("batches.max_spool_bytes", options.spool_bytes, kMinStoreBytes, kMaxStoreBytes);
   options.inbox_bytes = count("batches.max_inbox_bytes", options.inbox_bytes, kMinStoreBytes, kMaxStoreBytes);
   options.max_names = count("batches.max_names", options.max_names, 1, kMaxNames);
-  options.settled_peers = file.texts("batches.settled_peers");
+  if (!file.texts("batches.settled_peers").empty()) {
+    io::log_warning("setting_ignored", {{"setting", "batches.settled_peers"},
+                                        {"action",
+                                         "remove it, and for each of its banks that a poll still waits for, run "
+                                         "`relaymesh statement from BANK --through LAST`"}});
+  }
   options.compression = file.flag("batches.compression", options.compression);
   return options;
 }

@@ -36,6 +36,8 @@ GATEWAY_ROUTES = {
     ("POST", "/v1/inbox/bank-b/lease/renew"): {"collect"},
     ("GET", "/v1/forks/bank-b"): {"send", "resolve"},
     ("POST", "/v1/forks/bank-b/resolve"): {"resolve"},
+    ("POST", "/v1/statements/bank-b/sent"): {"resolve"},
+    ("POST", "/v1/statements/bank-b/received"): {"resolve"},
     ("GET", "/v1/sessions"): {"status"},
     ("GET", "/v1/group"): {"status", "group"},
     ("DELETE", "/v1/group/members/2"): {"group"},

@@ -15,7 +15,7 @@ from urllib.parse import quote
 
 import contract
 from fixture import PATIENCE_S, PROGRAM, ROOT, Lab, MeshTest, Workload, eventually, relaymesh
-from operator_tools import Operator
+from operator_tools import Operator, metric
 
 
 def contents_of(folder: Path) -> dict[str, bytes]:
@@ -174,6 +174,13 @@ class TwoBanks(MeshTest):
         change(operator)
         operator.sign()
         relaymesh("map", "publish", operator.map, "--coordinator", operator.url)
+
+    def publish_statement(self, bank: Bank, direction: str, *options: str) -> None:
+        """Once that bank has the map in which its session is closing, or has left."""
+        version = metric(self.lab.gateway("coordinator"), "map_version")
+        eventually(lambda: metric(self.lab.gateway(bank.name), "map_version") == version, "it took the map")
+        statement = bank.command("statement", direction, bank.peer, *options)
+        self.change_map(lambda operator: operator.add_statement(statement))
 
     def start_clone(self) -> None:
         clone = self.a.settings_file.parent.with_name("clone")

@@ -10,10 +10,10 @@ import signal
 import subprocess
 import threading
 import unittest
+from pathlib import Path
 
 from banks import TwoBanks, contents_of, drop_file, mark_done
-from fixture import PATIENCE_S, PROGRAM, eventually
-from known_bug import known_bug
+from fixture import PATIENCE_S, PROGRAM, eventually, relaymesh
 from operator_tools import Operator
 
 
@@ -88,9 +88,9 @@ class CollectingTest(TwoBanks):
         self.assertEqual(news.status, 503, "it denied a batch")
         self.assertIn("left the map", news.json["message"])
         self.assertEqual(self.b.collect(1).status, 204)
-        self.assertIn("settled_peers", self.b.curl("GET", "/v1/inbox").json.get("message", ""))
+        self.assertIn("statement from bank-a --through", self.b.curl("GET", "/v1/inbox").json.get("message", ""))
+        self.b.command("statement", "from", "bank-a", "--through", "2")
         self.b.kill()
-        self.b.add_settings("batches", settled_peers=["bank-a"])
         self.b.start()
         eventually(lambda: self.b.curl("GET", "/v1/inbox").status == 200, "it was sure of the map's sessions")
         self.assertEqual(self.b.curl("GET", "/v1/inbox").json, {"batches": [], "peers": [], "unconfirmed": ["bank-a"]})
@@ -105,24 +105,74 @@ class CollectingTest(TwoBanks):
         self.b.start()
         eventually(lambda: self.b.curl("GET", "/v1/inbox/nobody").outcome == "404 unknown_peer", "it had the map")
 
-    def test_a_sound_disk_that_was_stopped_as_a_session_left_needs_no_setting(self) -> None:
-        self.stop_a_sound_receiver_while_the_map_keeps_only(("bank-b", "bank-a", 1, 1))
-        eventually(lambda: not self.b.session()["catching_up"], "it had met the bank")
-        self.assertEqual(self.b.curl("GET", "/v1/inbox").status, 200, "a sound disk was doubted")
+    def await_empty_poll(self) -> None:
+        eventually(lambda: self.b.curl("GET", "/v1/inbox").json.get("batches") == [], "it was sure")
 
-    @known_bug("a sound disk was doubted")
-    def test_nor_if_that_was_its_last_session_with_the_bank(self) -> None:
+    def test_the_senders_statement_ends_the_doubt_of_a_sound_disk_that_was_stopped_as_its_last_session_left(
+            self) -> None:
         self.stop_a_sound_receiver_while_the_map_keeps_only()
+        self.assertEqual(self.b.curl("GET", "/v1/inbox").outcome, "503 catching_up")
+        self.publish_statement(self.a, "to")
+        self.await_empty_poll()
 
-        def has_decided() -> bool:
-            news = self.b.curl("GET", "/v1/inbox")
-            return news.status == 200 or "settled_peers" in news.json["message"]
+    def test_an_orderly_close_leaves_an_old_disk_nothing_to_hand_over_and_an_empty_one_no_doubt(self) -> None:
+        self.send("paid", b"1")
+        self.b.back_up("old")
+        self.assertEqual(self.b.collect(1).status, 204)
+        operator = Operator(self.lab, self.folder())
+        operator.enrolments["bank-a"]["state"] = "closing"
+        operator.publish()
+        eventually(lambda: self.a.session()["collected_through"] == 1, "the session was empty")
+        operator.add_statement(self.a.command("statement", "to", "bank-b"))
+        operator.network.sessions = []
+        self.assertIn("bank-a states that it ended at batch 1, with 1 collected", operator.publish())
+        self.b.kill()
+        self.b.restore("old")
+        self.b.start()
+        self.await_empty_poll()
+        self.assertEqual(self.b.command("receive", "--all", self.files / "incoming"), "")
+        self.assertEqual(list(self.files.rglob("*paid")), [])
+        self.b.kill()
+        shutil.rmtree(self.b.data_dir / "store")
+        self.b.start()
+        self.await_empty_poll()
 
-        eventually(has_decided, "it decided")
-        self.assertEqual(self.b.curl("GET", "/v1/inbox").status, 200, "a sound disk was doubted")
+    def test_a_gateway_whose_settings_have_settled_peers_starts_with_a_warning(self) -> None:
+        self.b.kill()
+        self.b.add_settings("batches", settled_peers=["bank-a"])
+        self.b.start()
+        self.assertIn("batches.settled_peers", Path(self.lab.nodes()["bank-b"]["log"]).read_text())
 
-    @known_bug("it waits for a collected batch")
-    def test_nor_does_an_old_disk_whose_lost_batch_was_collected_after_its_session_left(self) -> None:
+    def test_hot_folders_hold_what_an_old_disk_has_of_its_only_session_once_that_has_left(self) -> None:
+        self.send("paid", b"1")
+        self.b.back_up("old")
+        self.assertEqual(self.b.collect(1).status, 204)
+        self.change_map(lambda operator: setattr(operator.network, "sessions", []))
+        self.b.kill()
+        self.b.restore("old")
+        self.b.start()
+        self.serve_folders(self.b)
+        eventually(lambda: list(self.files.rglob("*paid")), "the file came")
+        self.assertEqual([path.parent.name for path in self.files.rglob("*paid")], ["held"])
+
+    def test_a_poll_offers_nothing_that_was_collected_under_a_key_that_is_since_revoked(self) -> None:
+        self.send("paid", b"1")
+        self.b.back_up("old")
+        self.send("later", b"2")
+        self.assertEqual(self.b.collect(2).status, 204)
+        eventually(lambda: self.a.session()["collected_through"] == 2, "the sender heard of it")
+        self.b.kill()
+        self.b.restore("old")
+        key_file = self.b.settings_file.with_name("key")
+        key_file.unlink()
+        key = relaymesh("key", "new", key_file).stdout.strip()
+        self.change_map(lambda operator: operator.enrolments["bank-b"].update(public_keys=key))
+        self.b.start()
+        eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a/collected").status == 200, "it had met the sender")
+        self.assertEqual(self.b.curl("GET", "/v1/inbox").outcome, "503 catching_up")
+        self.assertEqual(self.b.curl("GET", "/v1/inbox/bank-a/collected").json["awaited_through"], 1)
+
+    def test_the_receivers_statement_spares_an_old_disk_a_batch_that_was_collected_after_its_session_left(self) -> None:
         self.send("early", b"1")
         self.assertEqual(self.b.collect(1).status, 204)
         self.b.back_up("old")
@@ -130,12 +180,12 @@ class CollectingTest(TwoBanks):
         self.change_map(lambda operator: setattr(operator.network, "sessions", [("bank-b", "bank-a", 1, 1)]))
         self.await_session("removed")
         self.assertEqual(self.b.collect(2).status, 204)
+        self.publish_statement(self.b, "from")
         self.b.kill()
         self.b.restore("old")
         self.b.start()
-        eventually(lambda: self.b.curl("GET", "/v1/inbox/nobody").outcome == "404 unknown_peer", "it had the map")
-        eventually(lambda: not self.b.session()["catching_up"], "it had met the bank")
-        self.assertEqual(self.b.curl("GET", "/v1/inbox").status, 200, "it waits for a collected batch")
+        self.await_empty_poll()
+        eventually(lambda: self.a.curl("GET", "/v1/outbox/bank-b").json["collected_through"] == 2, "the sender heard")
 
     def test_an_old_disks_poll_does_not_offer_what_was_collected_in_a_session_that_has_left(self) -> None:
         self.send("paid", b"1")
@@ -157,7 +207,6 @@ class CollectingTest(TwoBanks):
         eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a/collected").json["through"] == 1, "it was collected")
         self.assertEqual(list(folder.rglob("held")), [])
 
-    @known_bug("a file that was read is held")
     def test_a_cursor_past_an_old_disks_end_holds_nothing_of_a_session_that_has_left(self) -> None:
         self.send("paid", b"1")
         self.b.back_up("old")
@@ -177,7 +226,6 @@ class CollectingTest(TwoBanks):
         eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a/collected").json["through"] == 1, "it was collected")
         self.assertEqual(list(folder.rglob("held/*paid")), [], "a file that was read is held")
 
-    @known_bug("the poll is empty")
     def test_a_disk_from_before_a_whole_session_does_not_deny_its_batches(self) -> None:
         self.send("lost", b"1")
         self.change_map(lambda operator: setattr(operator.network, "sessions", []))

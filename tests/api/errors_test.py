@@ -9,7 +9,7 @@ import unittest
 from urllib.parse import urlsplit
 
 import contract
-from banks import TwoBanks, multipart
+from banks import Bank, Transfer, TwoBanks, multipart
 from fixture import PATIENCE_S, eventually
 from operator_tools import Operator
 
@@ -163,6 +163,20 @@ class ErrorsTest(TwoBanks):
         self.assertRegex(self.a.command("status"), r"bank-b +removed .* left the map")
         self.assertTrue(self.b.curl("GET", "/v1/peers").json["peers"][0]["inbound"])
         self.assertEqual(self.b.read(1).body, b"1")
+
+    def test_a_statement_needs_a_session_that_has_ended_and_a_sound_number(self) -> None:
+        def state(body: str, bank: Bank = self.b, direction: str = "received") -> Transfer:
+            return bank.curl("POST", f"/v1/statements/{bank.peer}/{direction}", "-d", body)
+
+        self.send("stored", b"1")
+        self.assertEqual([state("{}").status, state("{}", self.a, "sent").status], [400, 400])
+        self.change_map(lambda operator: setattr(operator.network, "sessions", []))
+        eventually(lambda: state("{}").status == state("{}", self.a, "sent").status == 200, "both took the map")
+        for last in ("0", "-1", "1.5", '"1"', "null", str(2 ** 63), '1, "other": 1'):
+            self.assertEqual(state(f'{{"through": {last}}}').outcome, "400 bad_request", last)
+        self.assertEqual(state('{"through": 1}', self.a, "sent").outcome, "400 bad_request")
+        self.assertEqual(state("{}", self.b, "sent?channel=none").outcome, "404 unknown_channel")
+        self.assertEqual(state("{}").json["receipted_through"], 1)
 
     def test_limits_refuse_before_the_body_and_room_returns_after_retention(self) -> None:
         self.a.restart_with(max_batch_bytes=len(LARGE), max_spool_bytes=5_000_000, retention_seconds=0)

@@ -21,7 +21,8 @@ DENIALS = {"putBatch": "412 predecessor_missing", "postBatches": "412 predecesso
 #: These tell of the gateway's own state, and deny no batch.
 OTHERS = OPEN_TO_ANY | {"getCollected", "getFork", "resolveFork", "getSessions", "getPeers", "getMetrics",
                         "getArchive", "getSentArchive", "getReceivedArchive", "reportFolders", "getGroup",
-                        "createGroup", "takeOver", "putMember", "deleteMember", "getLease", "takeLease", "renewLease"}
+                        "createGroup", "takeOver", "putMember", "deleteMember", "getLease", "takeLease", "renewLease",
+                        "stateSent", "stateReceived"}
 QUERIES = {"getReceipts": "after=1&wait=0", "listSent": "after=1", "listBatches": "after=1",
            "listAllBatches": "after=b:1", "putBatch": "wait=0", "postBatches": "wait=0"}
 OPTIONS = {"putBatch": ["-d", "3", "-H", "After: other"],
@@ -196,12 +197,13 @@ class GuardsTest(TwoBanks):
         self.a.start()
         eventually(lambda: self.a.curl("GET", "/v1/inbox?channel=*").status == 200, "it was sure")
 
-    def test_nor_has_a_sound_disk_that_was_stopped_as_it_left(self) -> None:
+    def test_the_senders_statement_ends_the_doubt_of_a_sound_disk_that_was_stopped_as_a_channel_left(self) -> None:
         self.start_banks()
         self.exchange("first")
         self.a.command("receive", "--all", self.files / "all")
         self.a.back_up("whole")
         self.remove_channel()
+        self.publish_statement(self.b, "to", "--channel", "cards")
         self.a.kill()
         self.a.restore("whole")
         self.a.start()

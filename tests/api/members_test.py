@@ -260,6 +260,8 @@ class MembersTest(MeshTest):
         self.lab.fault("resume", "etcd")
         eventually(lambda: others[0].curl("GET", "/v1/inbox").status == 200, "the shard had an owner")
         self.assertEqual([batch["id"] for batch in others[0].curl("GET", "/v1/inbox").json["batches"]], ["x"])
+        statement = json.loads(others[1].command("statement", "from", "a"))
+        self.assertEqual((statement["receipted_through"], statement["collected_through"]), (1, 0))
 
     def test_commands_move_to_a_member_that_answers(self) -> None:
         files = self.folder()

@@ -361,14 +361,16 @@ class SendingTest(TwoBanks):
         self.lose_a_batch_and_remove_its_session()
         self.assertIn("is in doubt", self.a.command("trace", "bank-b", "pay", status=1))
 
-    @known_bug("it is called stored")
-    def test_nor_is_it_called_stored_after_a_restart(self) -> None:
+    def test_a_batch_in_doubt_is_not_called_stored_after_its_session_has_left_and_a_restart(self) -> None:
         lost = self.lose_a_batch_and_remove_its_session()
         self.a.kill()
         self.a.start()
         eventually(lambda: metric(self.lab.gateway("bank-a"), "map_version") == 2, "it had the map")
         again = self.spawn(self.a, "send", "bank-b", lost, "--wait", "0")
         self.assertNotEqual(again.wait(PATIENCE_S), 0, "it is called stored")
+        self.assertIn("is in doubt", self.a.command("trace", "bank-b", "pay", status=1))
+        self.assertEqual(self.a.curl("GET", "/v1/outbox/bank-b?id=pay").outcome, "409 forked")
+        self.assertEqual(self.a.curl("POST", "/v1/lookups/bank-b", "-d", '{"ids": ["pay"]}').outcome, "409 forked")
 
     def resolve_with_a_lost_answer(self, *resent_there: str, status: int) -> str:
         """The command asks to resend `keep`. Its first request resends these."""

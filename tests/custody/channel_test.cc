@@ -37,128 +37,6 @@ TEST_F(Channels, EachHasItsOwnIdsNumbersAndCollectionAcrossRestarts) {
   EXPECT_EQ(alpha->outbox_stats({kBeta, "cards"}).collected_seq, 2);
 }
 
-TEST_F(Channels, TheSenderSaysWhichDisksLackBatchesOfOneThatHasLeft) {
-  const SimulatedDisk::Image from_before = beta.disk.snapshot();
-  set_channels({"cards"});
-  in("cards").put_all({"a"});
-  const SimulatedDisk::Image old = beta.disk.snapshot();
-  put_all({"b"});
-  kill(beta);
-  const SimulatedDisk::Image sound = beta.disk.snapshot();
-  set_channels({});
-  for (const SimulatedDisk::Image& image : {from_before, old}) {
-    restart(beta, image);
-    connect();
-    EXPECT_THAT(beta->inboxes_left_in_doubt(), ElementsAre(ChannelId(kAlpha, "cards")));
-  }
-  restart(beta, sound);
-  EXPECT_EQ(beta->inboxes_left_in_doubt().size(), 1);
-  connect();
-  EXPECT_THAT(beta->inboxes_left_in_doubt(), ElementsAre());
-  restart(beta);
-  EXPECT_THAT(beta->inboxes_left_in_doubt(), ElementsAre());
-}
-
-TEST_F(Channels, AndSoItDoesToAGroupWhoseNextOwnerMustHearItToo) {
-  set_channels({"cards"});
-  in("cards").put_all({"a"});
-  set_channels({});
-  beta.options.commons = custody::make_commons({});
-  restart(beta);
-  connect();
-  EXPECT_THAT(beta->inboxes_left_in_doubt(), ElementsAre());
-  EXPECT_THAT(beta->briefing().inboxes, ElementsAre(ChannelId(kAlpha)));
-  restart(beta, {});
-  connect();
-  EXPECT_THAT(beta->inboxes_left_in_doubt(), ElementsAre(ChannelId(kAlpha, "cards")));
-  EXPECT_THAT(beta->briefing().inboxes, ElementsAre());
-}
-
-TEST_F(Channels, ANewDiskLacksNothingThatWasCollectedAfterItsChannelLeft) {
-  set_channels({"cards"});
-  in("cards").put_all({"a"});
-  set_channels({});
-  ASSERT_TRUE(collect(1));
-  connect(1min);
-  restart(beta, {});
-  connect();
-  EXPECT_TRUE(beta->inboxes_left_in_doubt().empty());
-}
-
-TEST_F(Channels, TheSenderHearsOfThoseThatLeftOnlyOnceAllIsCollected) {
-  const std::vector<std::string> names{"cards", "fx", "pay"};
-  const auto collected = [&](const char* name) { return alpha->outbox_stats({kBeta, name}).collected_seq; };
-  set_channels(names);
-  for (const std::string& name : names) in(name).put_all({"a", "b"});
-  set_channels({});
-  ASSERT_TRUE(in("cards").collect(1));
-  ASSERT_TRUE(in("fx").collect(2));
-  ASSERT_TRUE(in("pay").collect(2));
-  time.run_for(10s);
-  restart(alpha);
-  EXPECT_THAT((std::array{collected("cards"), collected("fx"), collected("pay")}), ElementsAre(0, 2, 2));
-  restart(beta, {});
-  connect();
-  EXPECT_THAT(beta->inboxes_left_in_doubt(), ElementsAre(ChannelId(kAlpha, "cards")));
-  set_channels(names);
-  for (const std::string& name : names) EXPECT_THAT(in(name).put("c"), HasReceipt(3));
-  EXPECT_THAT(in("cards").inbox(), ElementsAre("a", "b", "c"));
-  EXPECT_THAT(in("pay").inbox(), ElementsAre("c"));
-}
-
-TEST_F(Channels, AnOldDiskLearnsWhatWasCollectedInOneThatHasSinceLeft) {
-  const ChannelId cards(kAlpha, "cards");
-  set_channels({"cards"});
-  in("cards").put_all({"a", "b"});
-  const SimulatedDisk::Image old = beta.disk.snapshot();
-  ASSERT_TRUE(collect(1));
-  time.run_for(20s);
-  set_channels({});
-  restart(beta);
-  connect();
-  EXPECT_TRUE(beta->collection(cards));
-  EXPECT_EQ(beta->inbox_stats(cards).awaited_seq, 0);
-
-  restart(beta, old);
-  EXPECT_THAT(beta->collection(cards), IsRefused(kCatchingUp));
-  connect();
-  EXPECT_TRUE(beta->collection(cards));
-  EXPECT_EQ(beta->inbox_stats(cards).awaited_seq, 1);
-  ASSERT_TRUE(collect(1));
-  EXPECT_TRUE(beta->collection(cards));
-  EXPECT_EQ(beta->inbox_stats(cards).awaited_seq, 0);
-
-  set_sessions({});
-  restart(beta);
-  EXPECT_TRUE(beta->collection(cards));
-}
-
-TEST_F(Channels, EvenInAGroupOrFromASettledPeer) {
-  set_channels({"cards"});
-  in("cards").put_all({"a"});
-  const SimulatedDisk::Image old = beta.disk.snapshot();
-  ASSERT_TRUE(collect(1));
-  time.run_for(20s);
-  set_channels({});
-  beta.options.commons = custody::make_commons({});
-  beta.options.settled_peers = {"alpha"};
-  restart(beta, old);
-  EXPECT_THAT(beta->collection({kAlpha, "cards"}), IsRefused(kCatchingUp));
-  connect();
-  EXPECT_EQ(beta->inbox_stats({kAlpha, "cards"}).awaited_seq, 1);
-}
-
-TEST_F(Channels, EvenIfNoSessionIsLeft) {
-  put_all({"a"});
-  const SimulatedDisk::Image old = beta.disk.snapshot();
-  ASSERT_TRUE(collect(1));
-  time.run_for(20s);
-  set_sessions({});
-  restart(beta, old);
-  const bool is_offered = beta->collection(kAlpha) && beta->inbox_stats(kAlpha).awaited_seq == 0;
-  known_bug("it comes again", [&] { EXPECT_FALSE(is_offered) << "it comes again"; });
-}
-
 TEST_F(Channels, AnOldDiskLearnsOfCollectionsThatARevokedKeySigned) {
   set_channels({"cards"});
   for (const char* name : {"", "cards"}) in(name).put_all({"a", "b", "c"});
@@ -177,6 +55,23 @@ TEST_F(Channels, AnOldDiskLearnsOfCollectionsThatARevokedKeySigned) {
     EXPECT_EQ(beta->inbox_stats({kAlpha, name}).awaited_seq, 0);
     EXPECT_THAT(put("d"), HasReceipt(4));
   }
+}
+
+TEST_F(Channels, AnOldDiskThatARevokedKeyLeavesForkedHoldsWhatWasCollected) {
+  put_all({"a"});
+  const SimulatedDisk::Image old = beta.disk.snapshot();
+  put_all({"b"});
+  ASSERT_TRUE(collect(2));
+  time.run_for(20s);
+  kill(beta);
+  replace_key(beta);
+  revoke_former_keys(beta);
+  restart(beta, old);
+  connect();
+  ASSERT_TRUE(beta->inbox_stats(kAlpha).forked);
+  EXPECT_EQ(beta->inbox_stats(kAlpha).awaited_seq, 1);
+  ASSERT_TRUE(collect(1));
+  EXPECT_EQ(beta->inbox_stats(kAlpha).awaited_seq, 0);
 }
 
 TEST_F(Channels, AndIsForkedUntilTheyAreCollectedAgain) {

@@ -2,8 +2,7 @@
 
 #include "custody/exporting.h"
 #include "custody/recovery/store_check.h"
-#include "custody/two_banks.h"
-#include "support/known_bug.h"
+#include "custody/set_aside.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -57,16 +56,17 @@ TEST_F(Remnant, KeepsCollectedBatchesForTheirRetentionAndNoLonger) {
   deliver_and_collect({"b"});
   go_back("lost");
   ASSERT_THAT(put("new"), HasReceipt(6));
-  EXPECT_THAT(inbox(), ElementsAre("a", "b", "new"));
+  EXPECT_THAT(inbox(), ElementsAre("new"));
+  EXPECT_THAT(set_aside(*this), ElementsAre("a", "b"));
   for (int start = 0; start < 2; ++start) {
     restart(beta);
     connect();
-    EXPECT_THAT(inbox(), ElementsAre("a", "b", "new"));
+    EXPECT_THAT(set_aside(*this), ElementsAre("a", "b"));
   }
   time.run_for(35min);
-  EXPECT_THAT(inbox(), ElementsAre("b", "new"));
+  EXPECT_THAT(set_aside(*this), ElementsAre("b"));
   time.run_for(30min);
-  EXPECT_THAT(inbox(), ElementsAre("new"));
+  EXPECT_THAT(set_aside(*this), IsEmpty());
   EXPECT_THAT(get(2), IsRefused(Code::kExpired));
   EXPECT_EQ(beta->disk_stats().inbox_names.used, 2);
 }
@@ -85,19 +85,19 @@ TEST_F(Remnant, EachSkipLeavesOneAndAllMoveWithTheirStore) {
   go_back("lost");
   deliver_and_collect({"b"});
   go_back("also-lost");
-  EXPECT_THAT(inbox(), ElementsAre("a", "b"));
+  EXPECT_THAT(set_aside(*this), ElementsAre("a", "b"));
   kill(beta);
   EXPECT_EQ(custody::check_store(*beta.disk.mount(), 1).value().sessions.size(), 1);
   restart(beta, exported(beta.disk, "alpha"));
   connect();
-  EXPECT_THAT(inbox(), ElementsAre("a", "b"));
+  EXPECT_THAT(set_aside(*this), ElementsAre("a", "b"));
 }
 
-TEST_F(Remnant, ServesNoReaderOfAnotherChain) {
+TEST_F(Remnant, ServesNoReaderWhateverChainItShows) {
   deliver_and_collect({"a", "b"});
   const crypto::Digest link = value_of(get(1)).info.chain;
   go_back("lost");
-  EXPECT_TRUE(get(2, 0s, link));
+  EXPECT_THAT(get(2, 0s, link), IsRefused(Code::kExpired));
   EXPECT_THAT(get(2, 0s, crypto::Digest{}), IsRefused(Code::kExpired));
 }
 
@@ -105,10 +105,10 @@ TEST_F(Remnant, GivesWayToNewBatches) {
   ASSERT_THAT(put_sized("a", 500'000), HasReceipt(1));
   ASSERT_TRUE(collect(1));
   go_back("lost");
-  EXPECT_TRUE(get(1));
+  EXPECT_THAT(set_aside(*this), ElementsAre("a"));
   EXPECT_THAT(put_sized("b", 350'000), HasReceipt(5));
   EXPECT_THAT(put_sized("c", 350'000), HasReceipt(6));
-  EXPECT_THAT(get(1), IsRefused(Code::kExpired));
+  EXPECT_THAT(set_aside(*this), IsEmpty());
 }
 
 TEST_F(Remnant, ALongOneOutlastsPowerCutsWhileItIsMade) {
@@ -127,9 +127,9 @@ TEST_F(Remnant, ALongOneOutlastsPowerCutsWhileItIsMade) {
     restart(beta);
   }
   connect(20s);
-  EXPECT_EQ(inbox(), ids);
+  EXPECT_EQ(set_aside(*this), ids);
   time.run_for(2h);
-  EXPECT_THAT(inbox(), IsEmpty());
+  EXPECT_THAT(set_aside(*this), IsEmpty());
 }
 
 TEST_F(Remnant, OutlastsTheSendersRestartsAndItsLostDisk) {
@@ -143,10 +143,10 @@ TEST_F(Remnant, OutlastsTheSendersRestartsAndItsLostDisk) {
   restart(beta, backup);
   connect(10s);
   ASSERT_THAT(put("new"), HasReceipt(8));
-  EXPECT_THAT(inbox(), ElementsAre("a", "new"));
+  EXPECT_THAT(set_aside(*this), ElementsAre("a"));
 }
 
-TEST_F(Remnant, HasNoBatchOfARunThatBothDisksLost) {
+TEST_F(Remnant, ServesNoBatchOfARunThatBothDisksLost) {
   const SimulatedDisk::Image forked = leave_a_chain();
   for (int start = 0; start < 2; ++start) restart(alpha);
   restart(beta, forked);
@@ -155,7 +155,7 @@ TEST_F(Remnant, HasNoBatchOfARunThatBothDisksLost) {
   EXPECT_THAT(inbox(), ElementsAre("new"));
 }
 
-TEST_F(Remnant, NorIfTheSenderHasLostItsDiskOnceMore) {
+TEST_F(Remnant, ServesNoBatchOfALostRunThoughTheSenderHasLostItsDiskOnceMore) {
   const SimulatedDisk::Image forked = leave_a_chain();
   restart(alpha, {});
   connect();
@@ -163,10 +163,10 @@ TEST_F(Remnant, NorIfTheSenderHasLostItsDiskOnceMore) {
   restart(beta, forked);
   connect(10s);
   ASSERT_THAT(put("new"), HasReceipt(6));
-  known_bug("the other chain", [&] { EXPECT_THAT(inbox(), ElementsAre("new")) << "the other chain"; });
+  EXPECT_THAT(inbox(), ElementsAre("new"));
 }
 
-TEST_F(Remnant, NorABatchOfAChainThatWasLeft) {
+TEST_F(Remnant, ServesNoBatchOfAChainThatWasLeft) {
   deliver_and_collect({"a"});
   const std::array before{alpha.disk.snapshot(), beta.disk.snapshot()};
   deliver_and_collect({"left"});

@@ -1,6 +1,6 @@
 #include "custody/books.h"
 #include "custody/exporting.h"
-#include "custody/two_banks.h"
+#include "custody/set_aside.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -218,7 +218,8 @@ TEST_F(Vault, ASendersVolumesJoinAnOldInboxToItsChainUnlessOneIsDamaged) {
     connect(20s);
     EXPECT_THAT(put("next"), HasReceipt(1202)) << volume.last;
     EXPECT_THAT(beta->proof(kAlpha, 1), IsRefused(custody::Refusal::Code::kExpired)) << "the chain skipped ahead";
-    EXPECT_THAT(inbox(), ElementsAre("kept", "next"));
+    EXPECT_THAT(inbox(), ElementsAre("next"));
+    EXPECT_THAT(set_aside(*this), ElementsAre("kept"));
   }
 }
 

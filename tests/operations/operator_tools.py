@@ -142,6 +142,10 @@ class Operator:
             table.writeheader()
             table.writerows(self.enrolments.values())
 
+    def add_statement(self, statement: str) -> None:
+        (self.folder / "ends").mkdir(exist_ok=True)
+        (self.folder / "ends" / f"{os.urandom(4).hex()}.json").write_text(statement)
+
     def sign(self, key: Path | None = None, check: bool = True) -> subprocess.CompletedProcess[str]:
         self.write()
         words = ("map", "sign", self.folder, "--previous", self.map, "--key", key or self.lab.dir / "operator.key")

@@ -1,13 +1,15 @@
 """What banks and the operator stored with the last release serves on with this one, and both work together."""
 
 import json
+import shutil
 import subprocess
 import unittest
 from pathlib import Path
+from typing import Any
 
 from banks import Bank, TwoBanks, contents_of, drop_file, mark_done
 from fixture import PATIENCE_S, PROGRAM, ROOT, eventually, relaymesh
-from operator_tools import answers, export_bundle
+from operator_tools import Operator, answers, export_bundle, metric
 from releases import MixedLab, released_program
 
 RELEASED = released_program()
@@ -83,6 +85,53 @@ class ReleasedTest(TwoBanks):
 
     def test_cursors_ids_and_receipts_outlive_an_upgrade_of_the_receiver_first(self) -> None:
         self.carry_through("bank-b", "bank-a")
+
+    def test_released_nodes_take_maps_with_tombstones_and_statements(self) -> None:
+        self.upgrade("bank-a")
+        self.await_session()
+        self.send("first", b"1")
+        operator = Operator(self.lab, self.folder())
+        sessions, operator.network.sessions = operator.network.sessions, []
+        operator.publish()
+        operator.add_statement(self.a.command("statement", "to", "bank-b"))
+        self.assertIn("ended at batch 1", operator.publish())
+        operator.network.sessions = sessions
+        operator.publish()
+        self.await_session()
+        self.assertEqual(self.send("second", b"2")["seq"], 2)
+
+    def test_a_removal_by_the_last_release_is_covered_after_the_upgrade(self) -> None:
+        def poll() -> Any:
+            eventually(lambda: self.b.curl("GET", "/v1/inbox/nobody").status == 404, "it had the map")
+            return self.b.curl("GET", "/v1/inbox")
+
+        self.send("paid", b"1")
+        self.b.back_up("old")
+        eventually(lambda: self.b.collect(1).status == 204 and self.b.curl("GET", "/v1/inbox").status == 200,
+                   "it had caught up")
+        operator = Operator(self.lab, self.folder())
+        operator.network.sessions = [("bank-b", "bank-a", 1, 1)]
+        operator.write()
+        self.run_as(self.a, RELEASED, "map", "sign", operator.folder, "--previous", operator.map,
+                    "--key", self.lab.dir / "operator.key", "--output", operator.map)
+        relaymesh("map", "publish", operator.map, "--coordinator", operator.url)
+        eventually(lambda: metric(self.lab.gateway("bank-b"), "map_version") == 2, "it took the map")
+        eventually(lambda: self.b.put("back", b"1").status == 200, "a commit had covered the new map")
+        self.upgrade("bank-b", "coordinator")
+        self.assertEqual(poll().status, 200)
+
+        shutil.copytree(Path(self.lab.nodes()["coordinator"]["data_dir"]) / "maps", operator.folder / "ends")
+        self.assertIn("bank-a>bank-b: gets a tombstone for its end by version 2", operator.publish())
+        self.assertEqual(poll().status, 200)
+        self.b.kill()
+        self.b.restore("old")
+        self.b.start()
+        self.assertEqual(poll().outcome, "503 catching_up")
+        self.assertEqual(self.b.curl("GET", "/v1/inbox/bank-a/collected").json["awaited_through"], 1)
+        self.b.kill()
+        shutil.rmtree(self.b.data_dir / "store")
+        self.b.start()
+        self.assertIn("left the map", poll().json["message"])
 
     def test_hot_folders_go_on_from_files_at_every_stage(self) -> None:
         folders = [self.start_folders(bank, RELEASED) for bank in (self.a, self.b)]

@@ -247,6 +247,12 @@ Result<json::value> Client::get(const std::string& target, std::string_view memb
   return body;
 }
 
+Result<json::value> Client::ask(const std::string& target, const json::value& body, std::string_view member) {
+  RM_ASSIGN(json::value answer, success_from(call(with_body("POST", target, body))));
+  if (!has(answer, member)) return not_a_gateway("a gateway's");
+  return answer;
+}
+
 Status Client::post(const std::string& target, const json::value& body, const std::string& method) {
   RM_ASSIGN(const Answer answer, offer(target, body, method));
   return answer.succeeded() ? Status() : answer.refusal();

@@ -76,6 +76,8 @@ class Client {
   Result<boost::json::value> list_peers();
   /// The answer must have `member`, a JSON pointer.
   Result<boost::json::value> get(const std::string& target, std::string_view member, Duration wait = {});
+  /// The same for a POST.
+  Result<boost::json::value> ask(const std::string& target, const boost::json::value& body, std::string_view member);
   /// The answer must be 204.
   Status post(const std::string& target, const boost::json::value& body, const std::string& method = "POST");
 

@@ -218,9 +218,15 @@ Status Collector::hold(Cursor from, uint64_t through) {
   RM_ASSIGN(const Downloaded done, client_.download({peer_, first, from.chain, through - from.seq, staging_.drafts()}));
   if (done.batches.empty()) return done.answer.refusal();
   for (const SavedBatch& batch : done.batches) {
-    RM_ASSIGN(files.emplace_back(), staging_.hold(batch));
+    RM_ASSIGN(fs::path file, staging_.hold(batch));
     from = {.seq = batch.seq, .chain = batch.chain};
+    if (knows_cursor_ && !cursor_.wants(batch.seq) && staging_.is_with_bank(batch, file)) {
+      RM_TRY(remove_file(file));
+    } else {
+      files.push_back(std::move(file));
+    }
   }
+  if (files.empty()) return post_collection(from);
   RM_TRY(sync_files(files));
   RM_TRY(sync_folder(folder));
   RM_TRY(sync_folder(inbox_.own));
@@ -229,7 +235,7 @@ Status Collector::hold(Cursor from, uint64_t through) {
                  {"first", first},
                  {"last", from.seq},
                  {"folder", folder.string()},
-                 {"reason", "they were uncollected in the gateway's old backup, and probably read after it was made"},
+                 {"reason", "they are uncollected on a disk that may be an old backup, so the bank may have read them"},
                  {"action", "import any that the bank has not had, and move them all out of that folder"}});
   return post_collection(from);
 }

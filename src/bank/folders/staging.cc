@@ -93,6 +93,13 @@ Result<bool> Staging::has_twin(const Batch& batch, const fs::path& staged) const
   return in_view == Likeness::kSame;
 }
 
+bool Staging::is_with_bank(const Batch& batch, const fs::path& file) const {
+  const auto is_in = [&](const fs::path& folder) {
+    return !folder.empty() && compare_bytes(batch, folder / file.filename()) == Likeness::kSame;
+  };
+  return !is_shared() && (is_in(inbox_.view) || is_in(inbox_.done));
+}
+
 Status Staging::discard(const Cursor& cursor) const {
   RM_ASSIGN(const auto files, list_numbered(inbox_.own));
   for (const NumberedFile& file : files) {

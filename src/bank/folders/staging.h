@@ -33,6 +33,8 @@ class Staging {
   Result<std::filesystem::path> hold(const SavedBatch& batch) const;
   /// Whether the bank has the file already, as when the cursor was lost and the folder was not.
   [[nodiscard]] Result<bool> has_twin(const Batch& batch, const std::filesystem::path& staged) const;
+  /// Whether a file of that name and those bytes is in view or in `done`, and can be no other peer's.
+  [[nodiscard]] bool is_with_bank(const Batch& batch, const std::filesystem::path& file) const;
   /// Removes the drafts, and the files that the cursor has yet to pass.
   Status discard(const Cursor& cursor) const;
   /// The batches that are staged, and those that are in view and yet to be announced.

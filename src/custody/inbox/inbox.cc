@@ -1,6 +1,5 @@
 #include "custody/inbox/inbox.h"
 
-#include "custody/inbox/remnants.h"
 #include "custody/inbox/stored_download.h"
 
 namespace relaymesh::custody {
@@ -62,8 +61,8 @@ Outcome<void> Inbox::check_current() const {
   if (receiver_.forked()) {
     if (const uint64_t awaited = receiver_.stats().awaited_seq; awaited > 0) {
       return refuse(Code::kForked,
-                    "this disk is from a backup too old for {} to compare. The session goes on by itself once the "
-                    "batches through {} are collected, as they probably were after that backup",
+                    "this disk is from a backup that {} cannot compare. The session waits until the batches through "
+                    "{} are collected, as they probably were after that backup",
                     book_.label(), awaited);
     }
     return refuse(Code::kForked,
@@ -97,16 +96,6 @@ Outcome<void> Inbox::check_previous(uint64_t seq, const crypto::Digest& chain) c
   return refusal;
 }
 
-Read<EntryPtr> Inbox::from_remnant(uint64_t seq, const std::optional<crypto::Digest>& previous_chain) const {
-  for (const Book* remnant : Remnants(*context_.books, book_).all()) {
-    if (!remnant->chain().has(seq)) continue;
-    RM_ASSIGN(const crypto::Digest link, remnant->chain().link(seq - 1));
-    // Nothing joins a remnant to the present chain, so it cannot show that a reader is on a fork.
-    if (seq == 1 || previous_chain.value_or(link) == link) return remnant->chain().at(seq);
-  }
-  return nullptr;
-}
-
 void Inbox::read(uint64_t seq, std::optional<crypto::Digest> previous_chain, const Deadline& deadline,
                  Reply<std::unique_ptr<Download>> reply) {
   if (seq == 0) return reply(refuse(Code::kInvalid, "sequence numbers start at 1"));
@@ -118,17 +107,16 @@ void Inbox::read(uint64_t seq, std::optional<crypto::Digest> previous_chain, con
     if (!same) return reply(tl::unexpected(same.error()));
   }
   if (seq <= receiver_.durable()) {
-    const Read<EntryPtr> read = seq > book_.expired() ? book_.chain().at(seq) : from_remnant(seq, previous_chain);
+    const Read<EntryPtr> read = seq > book_.expired() ? book_.chain().at(seq) : EntryPtr();
     if (!read) return reply(tl::unexpected(read.error()));
     const EntryPtr& entry = *read;
     if (!entry || !entry->payload) {
       return reply(refuse(Code::kExpired,
                           "batch {} from {} was collected, and this gateway no longer has its bytes. They go at the "
-                          "end of their retention, to make room, or with a lost disk",
+                          "end of their retention, to make room, or with a lost or restored disk",
                           seq, book_.label()));
     }
-    return reply(std::make_unique<StoredDownload>(context_, book_, *entry, seq,
-                                                  seq > book_.expired() ? receiver_.durable() : seq));
+    return reply(std::make_unique<StoredDownload>(context_, book_, *entry, seq, receiver_.durable()));
   }
   const Outcome<void> current = check_current();
   if ((current || current.error().code == Code::kCatchingUp) && readers_.may_wait(deadline)) {
@@ -147,10 +135,6 @@ InboxStats Inbox::stats() const {
 
 Outcome<std::vector<BatchInfo>> Inbox::list(uint64_t after, Kept kept) const {
   std::vector<BatchInfo> page;
-  if (kept == Kept::kBytes && after < book_.expired()) {
-    for (const Book* remnant : Remnants(*context_.books, book_).all())
-      RM_TRY(fill_page(*remnant, after, remnant->last(), kept, page));
-  }
   RM_TRY(fill_page(book_, after, receiver_.durable(), kept, page));
   if (page.empty()) RM_TRY(check_current());
   return page;

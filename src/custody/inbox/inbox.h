@@ -39,8 +39,6 @@ class Inbox {
   /// Why this gateway cannot say that there is nothing newer, if it cannot.
   [[nodiscard]] Outcome<void> check_current() const;
   [[nodiscard]] Outcome<void> check_previous(uint64_t seq, const crypto::Digest& chain) const;
-  /// Null if none has it.
-  [[nodiscard]] Read<EntryPtr> from_remnant(uint64_t seq, const std::optional<crypto::Digest>& previous_chain) const;
 
   Context& context_;
   InboxBook& book_;

@@ -8,6 +8,7 @@ namespace {
 constexpr uint64_t kAheadChainTag = 1;
 constexpr uint64_t kOpenTag = 1;
 constexpr uint64_t kLeaseTag = 2;
+constexpr uint64_t kCertaintyTag = 3;
 
 }  // namespace
 
@@ -20,8 +21,8 @@ void InboxBook::keep_names_longer(Duration by) {
   if (std::exchange(names_longer_, by) != by) write_terms(changes());
 }
 
-void InboxBook::set_open(bool is_open) {
-  if (std::exchange(is_open_, is_open) != is_open) write_terms(changes());
+void InboxBook::set_certainty(const std::optional<Certainty>& certainty) {
+  if (std::exchange(certainty_, certainty) != certainty) write_terms(changes());
 }
 
 void InboxBook::set_collected_ahead(uint64_t through, const Cursor& chain) {
@@ -61,6 +62,7 @@ void InboxBook::copy_marks(const Book& from) {
   Book::copy_marks(from);
   const auto& other = dynamic_cast<const InboxBook&>(from);
   keep_names_longer(other.names_longer_);
+  set_certainty(other.certainty_);
   set_senders_dates(other.senders_dates_);
   set_lease(other.lease_);
   set_collected_ahead(other.collected_ahead_, other.ahead_chain_);
@@ -83,7 +85,7 @@ bool InboxBook::note_losses(const store::Segments& segments) {
 }
 
 void InboxBook::write_side(Writer& writer) const {
-  if (names_longer_ > Duration() || is_open_ || lease_.number > 0) write_terms(writer);
+  if (names_longer_ > Duration() || certainty_ || lease_.number > 0) write_terms(writer);
   if (!senders_dates_.empty()) write_senders_dates(writer);
   if (collected_ahead_ > 0) write_ahead(writer);
   if (part_) write_part(writer, 0);
@@ -92,8 +94,10 @@ void InboxBook::write_side(Writer& writer) const {
 void InboxBook::write_terms(Writer& writer) const {
   write_own(writer, RecordKind::kNamesLonger, [&](Writer& fields) {
     fields.varint(names_longer_.count());
-    if (is_open_) write_extension(fields, kOpenTag, [](Writer& value) { value.varint(1); });
+    if (certainty_ == Certainty{}) write_extension(fields, kOpenTag, [](Writer& value) { value.varint(1); });
     if (lease_.number > 0) write_extension(fields, kLeaseTag, [&](Writer& value) { lease_.write(value); });
+    if (const Certainty known = certainty_.value_or(Certainty{}); known != Certainty{})
+      write_extension(fields, kCertaintyTag, [&](Writer& value) { value.varint(known.ended_by).varint(known.era); });
   });
 }
 
@@ -152,10 +156,11 @@ void InboxBook::replay(RecordKind kind, RecordReader& record) {
     }
     case RecordKind::kNamesLonger:
       keep_names_longer(Duration(reader.varint(kMaxSeq)));
-      set_open(false);
+      set_certainty(std::nullopt);
       return record.read_extensions([&](uint64_t tag, Reader& value) {
-        if (tag == kOpenTag) set_open(value.varint() == 1);
+        if (tag == kOpenTag) set_certainty(Certainty{});
         if (tag == kLeaseTag) set_lease(LeaseRecord::read(value));
+        if (tag == kCertaintyTag) set_certainty(Certainty{value.varint(), value.varint()});
       });
     case RecordKind::kSendersDates:
       return set_senders_dates(read_list(reader, reader.remaining(), [](Reader& in) {

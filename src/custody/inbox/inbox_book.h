@@ -18,6 +18,17 @@ class InboxBook final : public Book {
     std::shared_ptr<store::Payload> payload;
   };
 
+  /// How long this disk was known to have all that its sender had receipts for. A backup's says the same of the backup,
+  /// so each field names what it is true of.
+  struct Certainty {
+    /// A version of the map that had dropped the channel by then. Zero while the sender can still add to it.
+    uint64_t ended_by = 0;
+    /// The era of the group that compared it. Its members let no older disk serve in the same era.
+    uint64_t era = 0;
+
+    bool operator==(const Certainty&) const = default;
+  };
+
   using Book::Book;
 
   [[nodiscard]] const std::optional<Part>& part() const { return part_; }
@@ -27,8 +38,8 @@ class InboxBook final : public Book {
   /// A place at or after those, in the chain that they belong to.
   [[nodiscard]] const Cursor& ahead_chain() const { return ahead_chain_; }
   [[nodiscard]] Duration names_longer() const override { return names_longer_; }
-  /// Whether the sender could still add to it when this was stored, so that a later disk may have had more.
-  [[nodiscard]] bool is_open() const { return is_open_; }
+  /// Nothing if the sender was never heard, or if release 0.4.1 saw the channel leave the map.
+  [[nodiscard]] const std::optional<Certainty>& certainty() const { return certainty_; }
   /// When the sender says that it heard of collections. They are only told back to it, and age nothing here.
   [[nodiscard]] const std::vector<Collection>& senders_dates() const { return senders_dates_; }
   [[nodiscard]] const LeaseRecord& lease() const { return lease_; }
@@ -36,7 +47,7 @@ class InboxBook final : public Book {
   /// It takes the place of those that a refill had to sign before it came.
   void restore_head(const SignedHead& head);
   void keep_names_longer(Duration by);
-  void set_open(bool is_open);
+  void set_certainty(const std::optional<Certainty>& certainty);
   void set_collected_ahead(uint64_t through, const Cursor& chain = {});
   void set_senders_dates(std::vector<Collection> dates);
   void set_lease(LeaseRecord lease);
@@ -63,7 +74,7 @@ class InboxBook final : public Book {
   uint64_t collected_ahead_ = 0;
   Cursor ahead_chain_;
   Duration names_longer_{};
-  bool is_open_ = false;
+  std::optional<Certainty> certainty_;
   std::vector<Collection> senders_dates_;
   LeaseRecord lease_;
 };

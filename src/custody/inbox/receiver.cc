@@ -1,7 +1,6 @@
 #include "custody/inbox/receiver.h"
 
 #include "base/overloaded.h"
-#include "custody/recovery/uncollected.h"
 #include "custody/room/room.h"
 
 namespace relaymesh::custody {
@@ -72,7 +71,8 @@ void Receiver::on_data(Buffer bytes) {
 
 void Receiver::set_standing(Standing standing) {
   standing_ = standing;
-  note_whether_open();
+  take_ending();
+  note_certainty();
   if (standing == Standing::kStranger) abort(stranger_cause(book_.peer()));
   if (signing_key_ != notary_.public_key()) {
     signing_key_ = notary_.public_key();
@@ -82,6 +82,11 @@ void Receiver::set_standing(Standing standing) {
     owe_status(Urgency::kUnasked);
   }
   on_change_();
+}
+
+void Receiver::take_as_settled() {
+  has_all_ = !book_.forked();
+  note_certainty();
 }
 
 void Receiver::note_cursor(const Cursor& cursor) {
@@ -128,7 +133,6 @@ void Receiver::retry_if_full() {
 void Receiver::tick() {
   if (book_.part() && !link_ && context_.runtime.now() > last_data_at_ + kPartLife) book_.drop_part();
   retry_if_full();
-  if (link_) mark_departed();
   // A status may be lost.
   if (!awaiting_echo_.empty()) owe_status(Urgency::kUrgent);
   if (was_full_ != full()) {
@@ -248,26 +252,7 @@ Read<Progress> Receiver::progress() {
   next.full = full();
   next.challenge = echoed_ < challenges_ ? challenges_ : 0;
   next.cursor = cursor_.seq > durable_ ? cursor_ : Cursor{};
-  std::tie(next.departed_channel, next.departed_mark) = link_->departed_mark;
   return progress_.emplace(next);
-}
-
-Mark Receiver::mark_at(uint64_t seq) {
-  if (seq > durable_collected_ || !book_.chain().has(seq) || book_.forked()) return {};
-  const Read<Head> head = book_.chain().head(seq);
-  return head ? Mark{seq, notary_.sign(Claim::kCollected, *head)} : Mark{};
-}
-
-void Receiver::mark_departed() {
-  auto& [marked, mark] = link_->departed_mark;
-  if (link_->departed.contains(marked) && link_->departed.at(marked) == mark.seq) return;
-  link_->departed_mark = {};
-  for (const auto& [channel, seq] : link_->departed) {
-    mark = context_.departed_mark({book_.peer(), channel}, seq);
-    if (mark.seq == 0) continue;
-    marked = channel;
-    return owe_status(Urgency::kUnasked);
-  }
 }
 
 void Receiver::send_status() {
@@ -294,18 +279,6 @@ bool Receiver::knows_collection() const {
   return durable_collected_ >= std::max(position_->collected, durable_collected_ahead_);
 }
 
-std::optional<uint64_t> Receiver::missed_collection() const {
-  if (durable_collected_ >= durable_) return 0;
-  std::optional<uint64_t> told = 0;
-  if (position_ && position_->collected_through.contains(book_.channel())) {
-    told = position_->collected_through.at(book_.channel());
-  } else if (has_left_the_map() && !knows_collection()) {
-    told = told_collection(context_, book_);
-  }
-  if (!told) return std::nullopt;
-  return *told > durable_collected_ ? std::min(*told, durable_) : 0;
-}
-
 std::optional<uint64_t> Receiver::settled_collection() const {
   if (context_.displaced || !can_sign() || !missed_collection()) return std::nullopt;
   const bool will_go_on = awaited() > 0 && awaited() <= durable_collected_;
@@ -327,22 +300,8 @@ bool Receiver::is_stopped() const {
 
 void Receiver::notice_change() {
   has_all_ |= position_ && !position_->forked && durable_ >= position_->last;
-  note_whether_open();
+  note_certainty();
   on_change_();
-}
-
-void Receiver::note_whether_open() {
-  // A group's members can tell an old disk among themselves.
-  if (context_.options.commons) return;
-  if (has_left_the_map()) return book_.set_open(may_lack_batches());
-  if (position_ || book_.last() > 0) book_.set_open(true);
-}
-
-bool Receiver::may_lack_batches() const {
-  if (caught_up() || is_settled_by_staff(context_, book_.peer())) return false;
-  const auto told = context_.uncollected.find(book_.peer());
-  if (told == context_.uncollected.end()) return book_.is_open();
-  return told->second.contains(book_.channel()) && told->second.at(book_.channel()) > durable_;
 }
 
 void Receiver::on_question(ByteView bytes, std::function<void(Bytes)> answer) {
@@ -386,16 +345,8 @@ void Receiver::take_head_question(const HeadQuestion& head, std::function<void(B
   const std::optional<Era>& own = context_.options.era;
   is_fenced_ = own && own->number < head.receivers_era;
   keep_names_for_sender(head.names_kept_for);
-  link_->departed = head.departed;
   if (link_->head_questions.size() >= kMostHeadQuestions) return;
-  link_->head_questions.emplace_back(
-      [this, wants_more = head.wants_uncollected, answer = std::move(answer)](HeadAnswer given) {
-        if (wants_more) {
-          given.uncollected = uncollected_to_tell(context_, book_);
-          given.collected_through = collections_to_tell(context_, book_);
-        }
-        answer(encode(given));
-      });
+  link_->head_questions.emplace_back([answer = std::move(answer)](const HeadAnswer& given) { answer(encode(given)); });
   if (!link_->answering_heads) answer_heads();
 }
 
@@ -461,8 +412,6 @@ void Receiver::take_position(const Position& position) {
     book_.set_collected_ahead(position.has_ahead ? std::min(book_.collected_ahead(), furthest.seq) : 0, furthest);
     commit_timer_.set_within(0us);
   }
-  note_collections(context_, book_, position.collected_through);
-  note_uncollected(context_, book_, position.uncollected);
   notice_change();
 }
 
@@ -480,6 +429,7 @@ InboxStats Receiver::stats() const {
   if (standing_ == Standing::kRemoved && stats.catching_up) {
     stats.problem = "the session has left the map, so this gateway cannot learn whether its disk has all that was sent";
   }
+  if (may_lack_batches()) stats.problem = doubt_of_end();
   if (const std::optional<uint64_t> lost = book_.first_unreadable()) {
     stats.problem = fmt::format(
         "this disk has lost the bytes of batch {}, so no receipt is given. Move the store aside for the sender to "

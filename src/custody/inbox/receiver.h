@@ -2,13 +2,14 @@
 
 #include "custody/inbox/stream_reader.h"
 #include "custody/recovery/answerer.h"
+#include "custody/recovery/ending.h"
 #include "custody/tide.h"
 #include "custody/waiters.h"
 
 namespace relaymesh::custody {
 
 /// The receiving side of one session, towards its sender: adds what arrives signed to the book, signs for what is
-/// synced, and answers questions.
+/// synced, and answers questions. receiver_ending.cc has what it knows once its channel has left the map.
 class Receiver : public protocol::StreamSink {
  public:
   /// `on_change` follows every change that a reader may be waiting for.
@@ -33,7 +34,7 @@ class Receiver : public protocol::StreamSink {
   [[nodiscard]] bool caught_up() const;
   /// It has all, and knows how far its bank has collected.
   [[nodiscard]] bool is_settled() const { return has_all() && !forked() && knows_collection(); }
-  void take_as_settled() { has_all_ = !book_.forked(); }
+  void take_as_settled();
   [[nodiscard]] bool forked() const { return position_ && position_->forked; }
   /// Whether the sender has receipts for batches past those that are here.
   [[nodiscard]] bool lacks_receipted() const { return position_ && position_->receipted > durable_; }
@@ -46,10 +47,8 @@ class Receiver : public protocol::StreamSink {
   /// Whether waiting would teach it nothing, so that the bank must be given what is here.
   [[nodiscard]] bool is_stopped() const;
   [[nodiscard]] bool has_left_the_map() const { return standing_ == Standing::kRemoved; }
-  /// Whether a later disk than this one may have had more, and neither the sender nor the staff have said otherwise.
+  /// Whether it has left the map, and this disk may lack an uncollected batch that has a receipt.
   [[nodiscard]] bool may_lack_batches() const;
-  /// No word unless the collection of that batch is synced.
-  [[nodiscard]] Mark mark_at(uint64_t seq);
   [[nodiscard]] const Notary& notary() const { return notary_; }
   [[nodiscard]] InboxStats stats() const;
 
@@ -59,8 +58,8 @@ class Receiver : public protocol::StreamSink {
   void note_cursor(const Cursor& cursor);
   /// As `Custody::confirm`.
   void confirm(Reply<void> reply);
-  /// Stores whether `may_lack_batches` should hold after a restart.
-  void note_whether_open();
+  /// As `Custody::final_statement`.
+  void final_statement(std::optional<uint64_t> through, Reply<std::string> reply);
   void retry_if_full();
   void tick();
 
@@ -69,8 +68,18 @@ class Receiver : public protocol::StreamSink {
   [[nodiscard]] uint64_t awaited() const { return position_ && forked() ? position_->awaited : 0; }
   [[nodiscard]] bool knows_collection() const;
   /// No stream brings back a lost mark out of the map, or under a revoked key. This is then the last batch here that
-  /// only the sender has as collected, or zero. Nothing while it may yet say.
+  /// the bank may have collected on a later disk, or zero. Nothing while a collection is being synced.
   [[nodiscard]] std::optional<uint64_t> missed_collection() const;
+  /// Reads the tombstone, and collects what a mark in it proves to be collected.
+  void take_ending();
+  /// Stores what `may_lack_batches` and `missed_collection` may rely on after a restart.
+  void note_certainty();
+  [[nodiscard]] bool is_current_in_its_era() const;
+  /// Whether this disk had all by the latest end, or its staff have said that it lacks nothing.
+  [[nodiscard]] bool has_seen_its_end() const;
+  [[nodiscard]] std::string doubt_of_end() const;
+  /// For a collection that is synced.
+  [[nodiscard]] Mark mark_at(uint64_t seq) const;
   void on_taken(const Status& taken);
   /// As `commit`, once the signatures have been seen to off the loop.
   void check_and_commit();
@@ -84,8 +93,6 @@ class Receiver : public protocol::StreamSink {
   /// False while the book has skipped or forgotten past what is synced. A commit will follow.
   [[nodiscard]] bool can_sign() const { return durable_collected_ >= book_.chain().base().seq; }
   Read<Progress> progress();
-  /// Takes up one of the link's `departed` that is collected, unless the sender has yet to take the last.
-  void mark_departed();
   void send_status();
   void owe_status(protocol::Urgency urgency);
   /// For as long as the vault would not.
@@ -107,6 +114,7 @@ class Receiver : public protocol::StreamSink {
   Notary notary_;
   InboxStats stats_;
   Standing standing_ = Standing::kOpen;
+  Ending ending_;
 
   uint64_t durable_;
   Tide tide_;
@@ -150,9 +158,6 @@ class Receiver : public protocol::StreamSink {
     int mark_repeats = 0;
     /// As the last answer about the head had it.
     uint64_t label_format = kPlainLabels;
-    /// As the last head question had it, and the one of them that statuses carry.
-    Uncollected departed;
-    std::pair<std::string, Mark> departed_mark;
     bool answering_heads = false;
     bool has_dates = false;
     bool aborted = false;

@@ -5,7 +5,8 @@
 namespace relaymesh::custody {
 
 /// A book is one unbroken chain, so a refill that skips ahead must replace an inbox's. The collected batches that it
-/// still holds move to books of their own first, where they age and give way as they would have. Copies are cheap.
+/// still holds move to books of their own first, where they age and give way as they would have. Nothing proves that
+/// they are of the present chain, so none is served under its number: only `salvage` reads them. Copies are cheap.
 class Remnants {
  public:
   Remnants(Books& books, Book& inbox) : books_(&books), inbox_(&inbox) {}

@@ -21,7 +21,7 @@ Tail::Tail(Context& context, InboxBook& book, Notary& notary, Task on_uncrowded)
 
 void Tail::shed_history() {
   if (context_.failed()) return;
-  if (book_.expired() < book_.collected() && !(refill_ && refill_->leaves_chain)) {
+  if (book_.expired() < book_.collected()) {
     const Remnants remnants(*context_.books, book_);
     const auto is_behind = [this](const Book* remnant) { return archiver_.is_behind(*remnant); };
     if (std::ranges::any_of(remnants.all(), is_behind) || remnants.take_oldest()) step_timer_.set_after(1ms);
@@ -88,7 +88,6 @@ Status Tail::take_checkpoint(const CheckpointRecord& record) {
   // Nothing shows that the checkpoint follows from these batches, so the collection does not vouch for them.
   if (book_.collected() < book_.last()) return fail("a checkpoint would skip batches that are not collected");
   refill_->names = History(context_.books->shelf(), checkpoint);
-  refill_->leaves_chain = record.leaves_chain;
   shed_history();
   return {};
 }

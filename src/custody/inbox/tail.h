@@ -51,8 +51,6 @@ class Tail {
     /// Once they have, and are being copied into the book.
     std::optional<Signed> sent;
     bool lacks_room = false;
-    /// As in `CheckpointRecord`.
-    bool leaves_chain = false;
   };
 
   Status check_sent(const Head& head, const Signed& sent) const;

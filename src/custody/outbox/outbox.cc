@@ -443,7 +443,10 @@ void Outbox::receipt(const std::string& id, const Deadline& deadline, ReceiptRep
   if (const Outcome<void> same = seq && put ? check_same(*seq, put->label) : Outcome<void>(); !same)
     return reply(tl::unexpected(same.error()));
   // A receipt for the very bytes is true whatever has become of their name.
-  if (seq && *seq <= sender_.receipted() && (put || knows_names())) return reply(sender_.notary().receipt(*seq));
+  // A client asks whether a fork doubts it, and would get no answer until that fork has been found again.
+  const bool hides_fork = seq && sender_.is_in_doubt(*seq) && !sender_.forked();
+  if (seq && *seq <= sender_.receipted() && (put || knows_names()) && !hides_fork)
+    return reply(sender_.notary().receipt(*seq));
   const Outcome<void> open = check_current(seq.value_or(0));
   if (!seq && open) return reply(deny());
   if (seq && put && sender_.awaits_bytes() && !book_.lacks_bytes(*seq)) {
@@ -486,9 +489,7 @@ void Outbox::receipts(uint64_t after, const Deadline& deadline, Reply<std::vecto
   reply(open.map([] { return std::vector<Receipt>(); }));
 }
 
-bool Outbox::is_cut_off() const {
-  return !context_.displaced && (sender_.standing() == Standing::kRemoved || sender_.standing() == Standing::kStranger);
-}
+bool Outbox::is_cut_off() const { return !context_.displaced && sender_.has_no_receiver(); }
 
 Read<SentBatch> Outbox::describe(uint64_t seq) const {
   using enum SentBatch::State;
@@ -503,7 +504,7 @@ Outcome<std::vector<SentBatch>> Outbox::list(uint64_t after) const {
   std::vector<SentBatch> page;
   const uint64_t last = sender_.durable();
   for (uint64_t seq = std::max(after, sender_.forgotten()); seq < last && page.size() < kMaxPageBatches;) {
-    if (sender_.may_have_had_receipt(++seq)) {
+    if (++seq; sender_.may_have_had_receipt(seq) || sender_.is_in_doubt(seq)) {
       if (page.empty()) RM_TRY(check_current(seq));
       break;
     }
@@ -528,7 +529,8 @@ std::vector<BatchInfo> Outbox::list_synced(uint64_t after) const {
 Outcome<SentBatch> Outbox::find(std::string_view id) const {
   if (!sender_.caught_up() && !is_cut_off()) RM_TRY(check_current());
   RM_ASSIGN(const std::optional<uint64_t> seq, seq_of(id));
-  if (seq && *seq <= sender_.durable() && !sender_.may_have_had_receipt(*seq)) return describe(*seq);
+  if (seq && *seq <= sender_.durable() && !sender_.may_have_had_receipt(*seq) && !sender_.is_in_doubt(*seq))
+    return describe(*seq);
   RM_TRY(check_current(seq.value_or(0)));
   return deny();
 }

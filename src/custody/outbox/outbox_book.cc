@@ -1,20 +1,10 @@
 #include "custody/outbox/outbox_book.h"
 
-#include "base/codec_parts.h"
-
 namespace relaymesh::custody {
 namespace {
 
+/// Release 0.4.1 also writes tag 2, which is skipped.
 constexpr uint64_t kTallyTag = 1;
-constexpr uint64_t kStartsTag = 2;
-
-void write_start(Writer& writer, const EpochStart& start) {
-  writer.raw(start.epoch).varint(start.at.time_since_epoch().count()).varint(start.last);
-}
-
-EpochStart read_start(Reader& reader) {
-  return {reader.array<sizeof(Epoch)>(), SigningTime(SigningTime::duration(reader.varint())), reader.varint(kMaxSeq)};
-}
 
 std::optional<std::pair<uint64_t, uint32_t>> place_of(const Entry& entry) {
   if (!entry.payload || entry.payload->extents().empty()) return std::nullopt;
@@ -28,13 +18,6 @@ void OutboxBook::set_epoch(const Epoch& epoch, uint64_t tally) {
   epoch_ = epoch;
   tally_ = tally;
   write_epoch(changes());
-}
-
-void OutboxBook::begin_epoch(const EpochStart& start) {
-  epoch_ = start.epoch;
-  tally_ = 0;
-  epoch_starts_.add(start);
-  write_epoch(changes(), true);
 }
 
 void OutboxBook::set_mark(const Mark& mark) {
@@ -117,7 +100,6 @@ void OutboxBook::copy_marks(const Book& from) {
   const auto& other = dynamic_cast<const OutboxBook&>(from);
   if (other.mark_.seq > 0) set_mark(other.mark_);
   if (other.epoch_) set_epoch(*other.epoch_, other.tally_);
-  epoch_starts_ = other.epoch_starts_;
   for (const auto& [id, sha256] : other.dropped_) note_dropped(id, sha256, other.dropped_until_);
   for (const auto& [seq, hold] : other.shared_) share(seq, hold.key(), hold.bytes());
 }
@@ -156,7 +138,7 @@ void OutboxBook::forget(const Checkpoint& through) {
 
 void OutboxBook::write_side(Writer& writer) const {
   if (mark_.seq > 0) write_mark(writer);
-  write_epoch(writer, true);
+  write_epoch(writer);
   for (const auto& [id, sha256] : dropped_) write_dropped(writer, id, sha256);
   for (const auto& [seq, hold] : shared_) write_shared(writer, seq);
 }
@@ -171,12 +153,10 @@ void OutboxBook::write_mark(Writer& writer) const {
   write_own(writer, RecordKind::kMark, [&](Writer& fields) { write(fields.varint(mark_.seq), mark_.collected); });
 }
 
-void OutboxBook::write_epoch(Writer& writer, bool with_starts) const {
+void OutboxBook::write_epoch(Writer& writer) const {
   if (!epoch_) return;
   write_own(writer, RecordKind::kEpoch, [&](Writer& fields) {
     write_extension(fields.raw(epoch_.value_or(Epoch{})), kTallyTag, [&](Writer& value) { value.varint(tally_); });
-    if (with_starts)
-      write_extension(fields, kStartsTag, [&](Writer& value) { write_list(value, epoch_starts_.all(), write_start); });
   });
 }
 
@@ -196,14 +176,7 @@ void OutboxBook::replay(RecordKind kind, RecordReader& record) {
     }
     case RecordKind::kEpoch: {
       const Epoch epoch = reader.array<sizeof(Epoch)>();
-      uint64_t tally = 0;
-      record.read_extensions([&](uint64_t tag, Reader& value) {
-        if (tag == kTallyTag) tally = value.varint();
-        if (tag != kStartsTag) return;
-        epoch_starts_ = {};
-        for (const EpochStart& start : read_list(value, EpochStarts::kMost, read_start)) epoch_starts_.add(start);
-      });
-      return set_epoch(epoch, tally);
+      return set_epoch(epoch, record.read_count(kTallyTag));
     }
     case RecordKind::kShared: {
       const uint64_t seq = reader.varint(last());

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "custody/book.h"
-#include "custody/outbox/epoch_starts.h"
 #include "custody/room/shared_bytes.h"
 
 namespace relaymesh::custody {
@@ -15,7 +14,6 @@ class OutboxBook final : public Book {
   [[nodiscard]] const Mark& mark() const { return mark_; }
   /// Of the last stream that was written from this disk.
   [[nodiscard]] const std::optional<Epoch>& epoch() const { return epoch_; }
-  [[nodiscard]] const EpochStarts& epoch_starts() const { return epoch_starts_; }
   /// The bytes of the batches that got their receipts for what was streamed under it.
   [[nodiscard]] uint64_t tally() const { return tally_; }
   [[nodiscard]] uint64_t pending_bytes() const { return pending_bytes_; }
@@ -36,7 +34,6 @@ class OutboxBook final : public Book {
   void share_again(const KeysByPlace& keys);
   void share(uint64_t seq, uint64_t key, uint64_t bytes);
   void set_epoch(const Epoch& epoch, uint64_t tally);
-  void begin_epoch(const EpochStart& start);
   void set_mark(const Mark& mark);
   /// It is remembered until a name after `until` is forgotten. A client that comes later than that cannot tell what
   /// became of any batch of that time.
@@ -59,13 +56,12 @@ class OutboxBook final : public Book {
   void write_side(Writer& writer) const override;
   void write_shared(Writer& writer, uint64_t seq) const;
   void write_mark(Writer& writer) const;
-  void write_epoch(Writer& writer, bool with_starts = false) const;
+  void write_epoch(Writer& writer) const;
   void write_dropped(Writer& writer, const std::string& id, const crypto::Digest& sha256) const;
 
   Mark mark_;
   std::optional<Epoch> epoch_;
   uint64_t tally_ = 0;
-  EpochStarts epoch_starts_;
   uint64_t pending_bytes_ = 0;
   std::multimap<std::string, crypto::Digest, std::less<>> dropped_;
   uint64_t dropped_until_ = 0;

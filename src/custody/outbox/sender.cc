@@ -1,7 +1,5 @@
 #include "custody/outbox/sender.h"
 
-#include "custody/recovery/uncollected.h"
-
 namespace relaymesh::custody {
 namespace {
 
@@ -40,8 +38,6 @@ void Sender::on_open(protocol::SendChannel& channel) {
     }
     receivers_label_format_ = kPlainLabels;
     book_.set_firm(*firm);
-    note_uncollected(context_, book_, head.uncollected);
-    note_collections(context_, book_, head.collected_through);
     link_->head = head;
     enter(Phase::kComparing);
     note_heard_forks(head.forks.value_or(ForkCount{}).steps);
@@ -120,6 +116,7 @@ void Sender::set_standing(Standing standing) {
   }
   if (link_) link_->checked = {};
   take_progress();
+  take_ending();
   on_news_(kMaxSeq);
 }
 
@@ -130,11 +127,8 @@ void Sender::take_as_settled(const LargestBatch& largest) {
 }
 
 void Sender::ask_head(std::function<void(const HeadAnswer&)> answered) {
-  link_->departed = departed_channels(context_, book_);
-  const HeadQuestion question{context_.options.names_kept_for(), context_.options.era, book_.firm().era,
-                              is_in(Phase::kAskingHead) && wants_uncollected(context_, book_), link_->departed};
-  const size_t answer_bytes = kMostHeadAnswerBytes + (question.wants_uncollected ? kMostUncollectedBytes : 0);
-  link_->channel.ask(encode(question), answer_bytes, [this, answered = std::move(answered)](ByteView answer) {
+  const HeadQuestion question{context_.options.names_kept_for(), context_.options.era, book_.firm().era};
+  link_->channel.ask(encode(question), kMostHeadAnswerBytes, [this, answered = std::move(answered)](ByteView answer) {
     if (is_in(Phase::kAborted)) return;
     const std::optional<HeadAnswer> head = decode_head_answer(answer);
     head ? answered(*head) : abort("the receiver gave a head that this release cannot read");
@@ -159,7 +153,7 @@ void Sender::refresh(Task task) {
 
 void Sender::confirm(Reply<void> reply) {
   // No process can add to a session that is stopped.
-  if (forked() || standing_ == Standing::kRemoved || standing_ == Standing::kStranger) return reply({});
+  if (forked() || has_no_receiver()) return reply({});
   awaiting_poll_.add(polls_ + 1, context_.runtime.now() + kConfirmationPatience,
                      [this, poll = polls_ + 1, adoptions = adoptions_, reply = std::move(reply)] {
                        if (answered_poll_ < poll) return reply(context_.refuse_unconfirmed(book_.label()));
@@ -189,9 +183,6 @@ void Sender::poll() {
 void Sender::offer(const Progress& progress) {
   Progress& newest = link_->progress;
   receivers_label_format_ = progress.label_format.value_or(receivers_label_format_);
-  if (const Mark& mark = progress.departed_mark;
-      mark.seq > 0 && std::exchange(link_->checked.departed_mark, mark) != mark)
-    context_.on_departed_mark({book_.peer(), progress.departed_channel}, mark);
   if (progress.seq > newest.seq || progress.mark.seq > newest.mark.seq || !link_->writer) {
     link_->poll_interval = kFirstPollInterval;
     link_->next_poll = context_.runtime.now() + kFirstPollInterval;
@@ -290,11 +281,6 @@ void Sender::take_mark(const Mark& mark) {
   cross_off(0, mark.seq);
 }
 
-void Sender::take_departed_mark(const Mark& mark) {
-  if (standing_ != Standing::kRemoved || link_ || book_.forked() || mark.seq != book_.receipted()) return;
-  if (mark.seq > book_.collected()) take_mark(mark);
-}
-
 Signed Sender::sign(const Head& head) {
   offered_ = std::max(offered_, head.seq);
   return link_->sent.emplace_back(head.seq, notary_.sign(Claim::kSent, head)).second;
@@ -325,10 +311,7 @@ void Sender::start_stream() {
   take_progress();
   --link_->open_positions;
   // Only now, since what the receiver already has belongs to the earlier epoch's tally.
-  if (book_.epoch() != notary_.epoch()) {
-    const SigningTime now = std::chrono::floor<SigningTime::duration>(context_.runtime.wall_time());
-    book_.begin_epoch({notary_.epoch(), now, link_->offered_before});
-  }
+  if (book_.epoch() != notary_.epoch()) book_.set_epoch(notary_.epoch(), 0);
   list_missing();
   tell_dates();
   tell_position();
@@ -354,11 +337,11 @@ void Sender::tell_position() {
                     .collected = has_mark() ? book_.collected() : 0,
                     .awaited = fork_ && awaits_old_batches() ? link_->head.head.seq : 0,
                     .read = link_->read,
-                    .forks = synced_forks_,
-                    .uncollected = uncollected_to_tell(context_, book_),
-                    .collected_through = collections_to_tell(context_, book_)};
-  // The stream cannot give this one back.
-  if (!fork_ && position.collected < book_.collected()) position.collected_through[book_.channel()] = book_.collected();
+                    .forks = synced_forks_};
+  // Under any other fork, the receiver's batches may be others than those that were collected.
+  const bool is_of_this_chain = !fork_ || refill_obstacle(comparison()) == RefillObstacle::kNoMark;
+  if (is_of_this_chain && position.collected < book_.collected())
+    position.unsigned_collected[book_.channel()] = book_.collected();
   tell(position, position.forks.steps);
 }
 
@@ -502,7 +485,6 @@ void Sender::tick() {
     link_->fetcher->advance();
     link_->fetcher->recall();
   }
-  if (is_streaming() && !link_->polling && link_->departed != departed_channels(context_, book_)) poll();
   const bool awaits_collection =
       link_->writer ? book_.collected() < book_.receipted() || link_->progress.withholds_receipts() : forked();
   if (!awaits_collection || link_->polling || context_.runtime.now() < link_->next_poll) return;
@@ -517,8 +499,8 @@ uint64_t Sender::forgotten() const {
 
 OutboxStats Sender::stats() const {
   OutboxStats stats = stats_;
-  stats.catching_up = !caught_up() && !fork_;
-  stats.forked = fork_.has_value();
+  stats.catching_up = !caught_up() && !forked();
+  stats.forked = forked();
   stats.last_seq = durable_;
   stats.receipted_seq = receipted_;
   stats.collected_seq = std::min(book_.collected(), receipted_);

@@ -12,6 +12,7 @@ namespace relaymesh::custody {
 
 /// The sending side of one session, towards its receiver. On each channel it first brings the book into agreement
 /// with the receiver's chain (sender_recovery.cc), then streams what is synced and records the signed heads.
+/// sender_ending.cc has what it does as its channel leaves the map.
 class Sender : public protocol::StreamSource {
  public:
   /// `on_news(seq)` follows a change for the batches through `seq`: a receipt, a new number, or a fork.
@@ -36,7 +37,13 @@ class Sender : public protocol::StreamSource {
   void take_as_settled(const LargestBatch& largest);
   /// As `caught_up`, though a failed disk may never hold what that showed.
   [[nodiscard]] bool has_compared() const { return is_streaming(); }
-  [[nodiscard]] bool forked() const { return fork_.has_value(); }
+  [[nodiscard]] bool has_no_receiver() const {
+    return standing_ == Standing::kRemoved || standing_ == Standing::kStranger;
+  }
+  /// After a start, a fork is found again from the receiver. If there is none, the book's word stands.
+  [[nodiscard]] bool forked() const { return fork_ || (book_.forked() && has_no_receiver()); }
+  /// By the last fork that was found, whether in this run or an earlier one.
+  [[nodiscard]] bool is_in_doubt(uint64_t seq) const { return book_.forked() && seq > book_.doubted_after(); }
   /// It is forked only until the bank has sent some pending batches again.
   [[nodiscard]] bool awaits_bytes() const { return fork_ && fork_->ends_if_sent_again; }
   /// The receiver has later batches that this book lacks, which may have used its ids again.
@@ -71,8 +78,8 @@ class Sender : public protocol::StreamSource {
   void refresh(Task task);
   /// As `Custody::confirm`.
   void confirm(Reply<void> reply);
-  /// It came on the session's unnamed channel, and counts only while this one is out of the map.
-  void take_departed_mark(const Mark& mark);
+  /// As `Custody::final_statement`.
+  [[nodiscard]] Outcome<std::string> final_statement() const;
   void tick();
 
  private:
@@ -113,6 +120,10 @@ class Sender : public protocol::StreamSource {
   void take_cursor(const Cursor& cursor);
   void take_challenge(uint64_t challenge);
   void take_mark(const Mark& mark);
+  /// Takes the marks in the channel's tombstone.
+  void take_ending();
+  /// As `fork`, from the book alone.
+  [[nodiscard]] Fork stored_fork(uint64_t after, size_t most) const;
   Signed sign(const Head& head);
   void start_stream();
   void tell_position();
@@ -259,8 +270,6 @@ class Sender : public protocol::StreamSource {
     std::optional<Resolution> resolution;
     std::optional<StreamWriter> writer;
     std::optional<Fetcher> fetcher;
-    /// As the last head question had it.
-    Uncollected departed;
     bool polling = false;
     bool poll_is_overdue = false;
     Instant next_poll;

@@ -88,8 +88,6 @@ StreamWriter::StreamWriter(Context& context, OutboxBook& book, protocol::SendCha
   names_through_ = mark.seq;
   if (seq_ < names_through_) part_ = {};
   book_.hold_names(seq_ < names_through_);
-  const std::optional<Signed>& sent = start.receiver.sent;
-  leaves_chain_ = sent && book.epoch_starts().was_left_behind(seq_, *sent);
   const uint64_t base = book.chain().base().seq;
   if (seq_ > 0 && seq_ < base && base - seq_ <= kMostBridgedNames)
     bridge_.reset(new Bridge{{context, book}, start.receiver.head});
@@ -261,7 +259,7 @@ Read<std::optional<Record>> StreamWriter::next_record() {
     }
     if (bridge_ && bridge_->is_whole) return NameRecord{bridge_->stretch->at(++seq_).label};
     old_heads_after_ = seq_ = chain.base().seq;
-    return CheckpointRecord{chain.base(), leaves_chain_};
+    return CheckpointRecord{chain.base()};
   }
   if (seq_ < chain.base().seq) return std::nullopt;
   RM_ASSIGN(const EntryPtr next, seq_ < allowed_ ? chain.at(seq_ + 1) : nullptr);

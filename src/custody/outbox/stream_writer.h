@@ -119,7 +119,6 @@ class StreamWriter {
   };
   std::unique_ptr<Bridge> bridge_;
   /// As in `CheckpointRecord`.
-  bool leaves_chain_ = false;
   HeadAnswer::Part part_;
   uint64_t most_run_weight_;
   uint64_t run_weight_ = 0;

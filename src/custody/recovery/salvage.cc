@@ -18,7 +18,11 @@ std::string for_file_name(std::string_view peer) {
 class Salvager {
  public:
   Salvager(store::Disk& from, store::Disk& folder, const Book& book, const std::function<void(const Salvaged&)>& report)
-      : from_(from), folder_(folder), book_(book), report_(report), done_(book.collected()) {}
+      : from_(from),
+        folder_(folder),
+        book_(book),
+        report_(report),
+        done_(book.is_remnant() ? book.expired() : book.collected()) {}
 
   Status run() {
     for (const Slice& slice : book_.chain().slices()) {
@@ -68,6 +72,7 @@ class Salvager {
                entry.info(seq).chain});
       return Status();
     };
+    if (!entry.payload && book_.is_remnant()) return {};
     if (!entry.payload) return end(fail("only the receiver had its bytes"));
     RM_ASSIGN(const store::FilePtr draft, folder_.create(kDraftName));
     uint64_t offset = 0;
@@ -96,10 +101,13 @@ class Salvager {
 
 }  // namespace
 
-Status salvage(store::Disk& from, store::Disk& folder, const std::function<void(const Salvaged&)>& report) {
+Status salvage(store::Disk& from, store::Disk& folder, const std::function<void(const Salvaged&)>& report,
+               Salvage wanted) {
   RM_ASSIGN(const std::unique_ptr<Books> books, Books::load_journal(from, std::make_shared<store::Segments>()));
   if (books->owner().empty()) return fail("there is no {}. Name a gateway's data directory", from.path_of("journal"));
-  for (const Book& book : books->all()) RM_TRY(Salvager(from, folder, book, report).run());
+  for (const Book& book : books->all()) {
+    if (book.is_remnant() == (wanted == Salvage::kSetAside)) RM_TRY(Salvager(from, folder, book, report).run());
+  }
   RM_TRY(folder.sync_names());
   if (const std::optional<Error>& hidden = books->hidden_end())
     return fail("batches from the last moments before a power loss may be missing: {}", hidden->message);

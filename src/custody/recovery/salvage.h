@@ -18,8 +18,15 @@ struct Salvaged {
   crypto::Digest chain{};
 };
 
-/// Copies every sound, uncollected batch of a store to a synced file of its own in an empty folder, and reports each
+enum class Salvage : uint8_t {
+  kUncollected,
+  /// The collected batches that a refill set aside: see `Remnants`.
+  kSetAside,
+};
+
+/// Copies every such sound batch of a store to a synced file of its own in an empty folder, and reports each
 /// session's in order. It needs one sound file of the journal, and changes nothing in the store. Blocks.
-Status salvage(store::Disk& from, store::Disk& folder, const std::function<void(const Salvaged&)>& report);
+Status salvage(store::Disk& from, store::Disk& folder, const std::function<void(const Salvaged&)>& report,
+               Salvage wanted = Salvage::kUncollected);
 
 }  // namespace relaymesh::custody

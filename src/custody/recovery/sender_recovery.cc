@@ -310,6 +310,8 @@ void Sender::stop_at(Fork fork) {
   ForkCount forks = book_.forks().joined(link_->head.forks.value_or(ForkCount{}));
   if (!fork_) ++forks.steps;
   book_.set_forked(true, forks);
+  book_.set_doubted_after(fork.in_doubt.empty() || fork.ends_by_itself ? book_.last()
+                                                                       : fork.in_doubt.front().batch.seq - 1);
   link_->has_forked = true;
   fork_ = std::move(fork);
   fork_is_stale_ = false;
@@ -320,7 +322,7 @@ void Sender::stop_at(Fork fork) {
 }
 
 std::optional<Fork> Sender::fork(uint64_t after, size_t most) const {
-  if (!fork_) return std::nullopt;
+  if (!fork_) return forked() ? std::optional(stored_fork(after, most)) : std::nullopt;
   if (link_ && link_->kinship && awaits_only_old_batches(comparison()))
     return Fork{.reason = fork_->reason, .receiver_seq = fork_->receiver_seq, .ends_by_itself = true};
   if (link_ && link_->theirs && (fork_is_stale_ || fork_expired_ != book_.expired())) {
@@ -341,6 +343,8 @@ void Sender::resolve(std::set<std::string> resend, Reply<void> reply) {
   const std::optional<Fork> listed = fork();
   if (!listed && !caught_up()) return reply(context_.refuse_catching_up(book_.label()));
   if (!listed) return reply(refuse(Code::kInvalid, "the session to {} has no fork to resolve", book_.label()));
+  if (has_no_receiver())
+    return reply(refuse(Code::kForked, "the fork can be resolved only once the map has that session again"));
   if (!is_in(Phase::kDeciding) || link_->resolution || context_.displaced) {
     return reply(context_.refuse_catching_up(book_.label()));
   }

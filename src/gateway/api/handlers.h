@@ -42,6 +42,10 @@ void delete_member(const Call& call);
 // trace.cc
 void trace_batch(const Call& call, const ChannelId& channel, const std::string& id);
 
+// statements.cc
+void state_sent(const Call& call, const ChannelId& to);
+void state_received(const Call& call, const ChannelId& from);
+
 // forks.cc
 void get_fork(const Call& call, const ChannelId& to);
 void resolve_fork(const Call& call, const ChannelId& to);

@@ -51,12 +51,7 @@ std::optional<custody::Refusal> doubt_of_departed(const Call& call, const Positi
   for (const ChannelId& from : gateway.stores().inboxes_left_in_doubt()) {
     const bool is_left_out = positions.contains(from) && positions.at(from) >= custody::kMaxSeq;
     if (is_left_out || (wanted != kEveryChannel && wanted != from.name)) continue;
-    return custody::Refusal{
-        Code::kCatchingUp,
-        fmt::format("the session from {0} has left the map, and {1} has not said that this disk has all that it sent. "
-                    "If this lasts, ask the operator to bring the session back, or compare receipts with that bank "
-                    "and then list {1} in batches.settled_peers",
-                    gateway.names_of(from).label(), gateway.name_of(from.peer))};
+    return custody::Refusal{Code::kCatchingUp, gateway.custody(from).inbox_stats(from).problem};
   }
   return std::nullopt;
 }
@@ -97,11 +92,13 @@ custody::Outcome<std::vector<InboxReport::Batch>> new_batches(const Call& call, 
     if (after >= custody::kMaxSeq) continue;
     if (inbox.last_seq <= after && !gateway.receives_from(from) && !positions.contains(from)) continue;
     // An old disk, or a machine that has been replaced, has batches as uncollected that the bank has dealt with.
-    if (!positions.contains(from) && !inbox.forked && inbox.awaited_seq > after) {
-      doubt = {Code::kCatchingUp,
-               fmt::format("this disk is an old one, and the sender has the batches from {} through {} as collected. "
-                           "Check that this bank has had them, and collect them again",
-                           gateway.names_of(from).label(), inbox.awaited_seq)};
+    if (!positions.contains(from) && inbox.awaited_seq > after) {
+      doubt = {
+          Code::kCatchingUp,
+          fmt::format(
+              "this disk may be an old one, and this bank may have collected the batches from {} through {} since. "
+              "Check that this bank has had them, and collect them again",
+              gateway.names_of(from).label(), inbox.awaited_seq)};
       continue;
     }
     const auto list = [&](const custody::Cursor&) { return custody.list(from, after); };

@@ -123,9 +123,7 @@ void answer(const Call& call, const Search& search) {
   }
   // The peer's file of the same name must not stand in for one that is in doubt.
   const auto is_named = [&](const custody::Doubt& doubt) { return doubt.batch.id == id || doubt.batch.name == id; };
-  // Out of the map, an outbox gives its batches even if it has forked.
-  const bool is_sure = sent && gateway.sends_to(channel);
-  const std::optional<custody::Fork> fork = is_sure || found.empty() ? std::nullopt : custody.fork(channel);
+  const std::optional<custody::Fork> fork = sent && gateway.sends_to(channel) ? std::nullopt : custody.fork(channel);
   const bool is_in_doubt = fork && std::ranges::any_of(fork->in_doubt, is_named);
   if (!found.empty() && !is_in_doubt) {
     std::vector<std::string> warnings = gateway_problems(gateway);
@@ -153,6 +151,7 @@ void answer(const Call& call, const Search& search) {
   for (const std::string& warning : in_hot_folders(call, search, false)) causes += ". Also, " + warning;
   const std::string batch = fmt::format("batch {:?} to or from {}", id, gateway.names_of(channel).label());
   const std::string message = "this gateway knows no " + batch + causes;
+  if (is_in_doubt) return call.refuse({custody::Refusal::Code::kForked, batch + " is in doubt" + causes});
   for (const custody::Outcome<void>& sought : {sent.map([](const auto&) {}), received.map([](const auto&) {})}) {
     if (sought || !is_unsure(sought.error())) continue;
     const custody::Refusal::Code code = sought.error().code;
@@ -161,7 +160,6 @@ void answer(const Call& call, const Search& search) {
       return call.refuse(503, "catching_up", message + ". It has yet to compare chains with that bank");
     return call.refuse({code, fmt::format("this gateway cannot tell whether there is a {}{}", batch, causes)});
   }
-  if (is_in_doubt) return call.refuse({custody::Refusal::Code::kForked, batch + " is in doubt" + causes});
   call.confirm({session_to(channel), session_from(channel)}, [call, message](const custody::Outcome<void>& confirmed) {
     if (!confirmed) return call.refuse(503, "catching_up", message + ". But " + confirmed.error().message);
     call.refuse(404, "unknown_batch", message + ". If that bank is the sender, ask it to trace the batch");

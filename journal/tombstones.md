@@ -1,0 +1,51 @@
+# A session ends with a tombstone
+
+## The problem
+
+A channel that has left the map has no handshake, so a receiver that starts cannot learn whether its disk is old. Release 0.4.1 asked the sender on the sessions that remained, with four lists, a mark carried on another channel, and the setting `settled_peers`.
+That left [a loss](bugs/restored-disk-repeats-a-departed-channel.md), [a wrong answer](bugs/old-disk-hides-removed-session.md) and two stalls wherever no session remained. Each was excused because two histories look the same.
+
+They do, but the gateway need not guess. And the map can tell them apart more often than we thought: the older attempts failed because "a map does not tell its past".
+
+## The design
+
+The map keeps a *tombstone* for each end of each channel, with the version that dropped it, and any *final statements* of its two banks. A receiver then asks two questions.
+
+| | Sure if | Otherwise |
+|---|---|---|
+| Does this disk lack a batch? | It was caught up at that very end, or its staff said so, or a statement shows it | Empty polls get `503` |
+| Were its uncollected batches collected on a later disk? | This run compared chains, or this era of a group did | They are `awaited`, so collectors hold them. A signed mark in a statement collects those that it covers |
+
+No statement can answer the second question with "no", since the bank may collect after it was signed.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Refuse every empty poll after a bare tombstone, until a statement is in the map | The first sketch. Every removal by the old steps would then stop `receive --all` at the next restart. So the disk stores the version of the end that it saw, which a return and a second end outdate |
+| The existing `sent` and `collected` heads as the statement | Neither says that it is the last, so an old pair would pass. The statement names a version of the map, and carries the `collected` head as its mark |
+| Only the receiver states | It cannot know that a closing session is empty, and it may be the one that is down |
+| Only the sender states | A failed bank will not. The receiver's word comes first, since a sender could otherwise hold up its polls for ever |
+| `map sign` refuses a removal with no statement | It breaks the old steps, and a revocation must not wait for anyone. It warns |
+| The coordinator gathers statements, and adds them outside the signed root | It would save the operator a step. But 0.4.1 refuses a map with bytes after its parts. Gathering them for `map sign` is not built |
+| A new format of the map | Not needed: parts end in extensions, which 0.4.1 skips. Tombstones lie in the two banks' parts, so no relay sees them |
+| The staff's word only in the map | The bank would wait for the operator. It is stored on the disk too. A restore loses that, as it should, which was the old objection to it |
+| A group doubts at each change of owner, like a lone gateway at each start | One rule fewer, but a failover would hold batches that the members know to be unread |
+
+## Costs
+
+- A sound lone gateway that restarts with unread batches of an ended session holds them. 0.4.1 handed them over, and doubled them if the disk was old.
+- A sound gateway that was stopped for a removal with no statement gets `503` on empty polls until there is one. 0.4.1 asked on another session, if there was one.
+- A sender hears of a collection after the end only by the receiver's statement.
+- A tombstone takes about 12 bytes in three parts of the map, and a statement about 170 more.
+
+## What is still assumed
+
+- A group whose members are all restored together, in one era, trusts its store. That is beyond what a group survives.
+- A disk of 0.4.1 did not record which end it saw. It is believed if it has a batch and the channel has ended only once. A backup by 0.4.0 or earlier looks the same, so its empty polls are wrong after an end with no statement. Its uncollected batches are held all the same.
+- A removal by 0.4.1 has no tombstone until the operator gives `map sign` the earlier maps. Until then a disk that knows the channel is covered, and one from before it began is not.
+
+## Found on the way
+
+A receiver that was restored from before a collected batch, and whose key was revoked, is forked. The sender told its unsigned collection only when not forked, and a poll of all peers passed over `awaited` only when not forked.
+So the backup's batches came again. Both conditions are gone (`Channels.AnOldDiskThatARevokedKeyLeavesForkedHoldsWhatWasCollected`).
