@@ -49,7 +49,3 @@ foreach(folder ${folders})
     add_test_program(${folder})
   endif()
 endforeach()
-
-# A link to a release up to 0.4.0 is not terse.
-add_test(NAME links_plain COMMAND links_test --gtest_filter=BadNeighbour.*:Congestion.*:Connection.*:Outage.*:Outsider.*:Train.*)
-set_tests_properties(links_plain PROPERTIES ENVIRONMENT RELAYMESH_PLAIN_LINKS=1)

@@ -58,11 +58,6 @@ Group::Group(io::EventLoop& loop, const Settings& settings, node::Membership& me
   // Stores open and close while there is no member: as it starts, and as it ends.
   options_.commons = custody::make_commons([this] { member_ ? member_->ask_for_room() : void(); });
   options_.label_format = [this] { return member_ ? member_->common_store_format() : custody::kPlainLabels; };
-  options_.has_outdated_reader = [this] {
-    const bool has = member_ && member_->has_outdated_member();
-    holds_formats_back_ |= has;
-    return has;
-  };
 }
 
 // The member closes its shards as it ends, which needs the rest of this.
@@ -116,7 +111,6 @@ void Group::apply_map() {
 
 void Group::pass_map_on() {
   map_timer_.set_after(kMapLookInterval);
-  if (!member_->has_outdated_member() && std::exchange(holds_formats_back_, false)) apply_map();
   const Buffer& view = membership_.signed_view();
   if (view.size() >= group::kMaxMessageBytes) return;
   for (const group::MemberReport& other : member_->report().members) {

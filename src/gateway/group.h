@@ -94,9 +94,6 @@ class Group final : private group::Host {
   [[nodiscard]] Bytes briefing(group::ShardId shard) const override;
   [[nodiscard]] bool has_cut_off_peer(group::ShardId shard) const override;
   [[nodiscard]] bool is_fenced() const override;
-  [[nodiscard]] bool has_new_formats(group::ShardId shard) const override {
-    return shards_[shard].custody->has_new_formats();
-  }
   [[nodiscard]] uint64_t store_format(group::ShardId shard) const override {
     return shards_[shard].custody->label_format();
   }
@@ -143,7 +140,6 @@ class Group final : private group::Host {
   std::filesystem::path data_dir_;
   bool has_leftovers_ = false;
   Timer leftovers_timer_{loop_, [this] { look_for_leftovers(); }};
-  bool holds_formats_back_ = false;
   /// A look goes through every session.
   mutable Instant next_look_for_fences_;
   mutable bool is_fenced_ = false;

@@ -169,12 +169,11 @@ inline void get_era(Reader& in, Directory& directory) {
   for (Listing& listing : directory.listings) listing.is_left_behind = fields.left_behind.contains(listing.member);
 }
 
-/// The remarks come last, where 0.4.0 does not look.
 inline void put_inventory(Writer& out, uint64_t tag, const std::optional<Inventory>& inventory) {
   if (!inventory) return;
   PieceWriter fields;
   put(fields, *inventory);
-  if (inventory->remarks) put(fields, *inventory->remarks);
+  put(fields, inventory->remarks);
   write_extension(out, tag, [&](Writer& bytes) { bytes.raw(fields.view()); });
 }
 
@@ -183,7 +182,8 @@ inline Inventory get_inventory(Reader& in) {
   Reader fields(bytes.view());
   Inventory inventory;
   get(fields, bytes, inventory);
-  if (fields.remaining() > 0) get(fields, bytes, inventory.remarks.emplace());
+  // A member that is too old leaves them out, and its heartbeat must be read if it is to be named.
+  if (fields.remaining() > 0) get(fields, bytes, inventory.remarks);
   in.require(fields.ok());
   return inventory;
 }

@@ -18,6 +18,7 @@
 #include "group/shard.h"
 #include "group/site_report.h"
 #include "group/succession.h"
+#include "wire/too_old.h"
 
 namespace relaymesh::group {
 namespace {
@@ -42,8 +43,8 @@ bool is_older_than_its_identity(const Heartbeat& said, const Directory& own) {
 }
 
 bool asks_anew(const Heartbeat& before, const Heartbeat& said) {
-  return before.room && said.room && said.room->use.asked > 0 &&
-         (said.room->use.asked != before.room->use.asked || said.room->use.taken != before.room->use.taken);
+  return said.room.use.asked > 0 &&
+         (said.room.use.asked != before.room.use.asked || said.room.use.taken != before.room.use.taken);
 }
 
 std::string stranger_problem(MemberId member) {
@@ -84,7 +85,7 @@ class MemberCore final : public Member {
     auto* heartbeat = std::get_if<Heartbeat>(&*message);
     if (heartbeat != nullptr) note_group_of(from, *heartbeat);
     if (heartbeat != nullptr) note_release_of(from, *heartbeat);
-    if (strangers_.contains(from) || (outdated_.contains(from) && directory().has_sites())) return;
+    if (strangers_.contains(from) || too_old_.contains(from)) return;
     if (heartbeat != nullptr) return on_heartbeat(from, std::move(*heartbeat));
     // A refusal would tell it of terms that it must not follow.
     if ((context_.others.contains(from) ? context_.others.at(from).said.directory.era : 0) != directory().era) return;
@@ -108,7 +109,7 @@ class MemberCore final : public Member {
 
   void on_hung_up(MemberId member) override {
     if (context_.others.contains(member)) context_.others.at(member).has_hung_up = true;
-    outdated_.erase(member);
+    too_old_.erase(member);
     context_.on_news();
   }
 
@@ -172,14 +173,6 @@ class MemberCore final : public Member {
     return reaches_fewer() || dead_ends_.has_another_to_try(shard);
   }
 
-  [[nodiscard]] bool is_outdated(MemberId member) const override { return outdated_.contains(member); }
-
-  [[nodiscard]] bool has_outdated_member() const override {
-    return std::ranges::any_of(context_.others, [&](const auto& other) {
-      return context_.listed.contains(other.first) && !other.second.said.knows_sites;
-    });
-  }
-
   [[nodiscard]] uint64_t common_store_format() const override {
     uint64_t format = context_.listed.empty() ? 0 : context_.host.newest_store_format();
     for (const MemberId member : context_.listed) {
@@ -218,7 +211,7 @@ class MemberCore final : public Member {
                       is_self || said != nullptr,
                       is_self ? state_ == State::kTakingPart : context_.takes_part(listing.member),
                       said != nullptr && said->map_version < map_version_, is_self ? boot_ : heard_boot,
-                      describe(context_.health_of(listing.member)), listing.site, listing.is_witness,
+                      problem_of(listing.member), listing.site, listing.is_witness,
                       is_self ? context_.host.has_leftovers() : said != nullptr && said->has_leftovers,
                       context_.health_of(listing.member).has_failed});
     }
@@ -237,6 +230,10 @@ class MemberCore final : public Member {
  private:
   enum class State : uint8_t { kCatchingUp, kEnteringEra, kSavingWhatItHeard, kTakingPart, kFailed };
 
+  [[nodiscard]] std::string problem_of(MemberId member) const {
+    return too_old_.contains(member) ? fmt::format("it {}", wire::kTooOld) : describe(context_.health_of(member));
+  }
+
   /// One that takes no part can still pass requests on.
   [[nodiscard]] std::optional<MemberId> heard_owner(ShardId shard) const {
     for (const auto& [member, other] : context_.others) {
@@ -246,7 +243,7 @@ class MemberCore final : public Member {
   }
 
   [[nodiscard]] Census census() const {
-    Census census{.present = {{context_.self, heartbeat()}}, .weights = weights_, .outdated = outdated_};
+    Census census{.present = {{context_.self, heartbeat()}}, .weights = weights_, .too_old = too_old_};
     for (const auto& [member, other] : context_.others) {
       if (context_.heard(member) != nullptr) census.present.emplace(member, other.said);
     }
@@ -336,21 +333,20 @@ class MemberCore final : public Member {
   /// It has yet to join, and would count as a copy of a store that its release cannot open. It is not told that it is
   /// heard, so it never catches up (rule 5).
   [[nodiscard]] bool keeps_out(const Heartbeat& said) const {
-    const Pledges& own = context_.book.pledges;
-    return ((own.has_seen_new_formats && !said.knows_sites) || said.store_format < own.store_format) &&
-           said.shards.front().record.term == Term{};
+    return said.store_format < context_.book.pledges.store_format && said.shards.front().record.term == Term{};
   }
 
-  /// One that would ignore the sites is not heard, so it never catches up.
+  /// A member that is too old is not heard at all, and so counts as absent.
   void note_release_of(MemberId member, const Heartbeat& said) {
-    said.knows_sites ? void(outdated_.erase(member)) : void(outdated_.insert(member));
-    const bool ignores_sites = !said.knows_sites && directory().has_sites();
-    if (!ignores_sites && said.store_format >= context_.book.pledges.store_format && !keeps_out(said))
+    said.is_too_old ? void(too_old_.insert(member)) : void(too_old_.erase(member));
+    if (!said.is_too_old && said.store_format >= context_.book.pledges.store_format)
       return void(told_to_upgrade_.erase(member));
     if (!told_to_upgrade_.insert(member).second) return;
-    const char* lack = ignores_sites ? "knows no sites" : "cannot read this group's stores";
-    context_.host.on_event("member_call_failed", std::nullopt,
-                           fmt::format("member {} runs a release that {}. Upgrade it", member, lack));
+    context_.host.on_event(
+        "member_call_failed", std::nullopt,
+        said.is_too_old
+            ? too_old_problem(member)
+            : fmt::format("member {} runs a release that cannot read this group's stores. Upgrade it", member));
   }
 
   void log_sites() {
@@ -370,7 +366,7 @@ class MemberCore final : public Member {
     hear(other);
     if (other.said.health != heartbeat.health) unsettled_ = context_.now();
     const bool is_asking = asks_anew(other.said, heartbeat);
-    if (heartbeat.balance) balancer_.hear(*heartbeat.balance);
+    balancer_.hear(heartbeat.balance);
     other.said = std::move(heartbeat);
     other.has_hung_up = other.is_given_up = false;
     if (state_ == State::kTakingPart) {
@@ -549,6 +545,7 @@ class MemberCore final : public Member {
     if (!caught_up) {
       waits_for_ = caught_up.error().message;
       if (!strangers_.empty()) waits_for_ += ", but " + stranger_problem(*strangers_.begin());
+      if (!too_old_.empty()) waits_for_ += ", but " + too_old_problem(*too_old_.begin());
       return;
     }
     if (context_.book.pledges.copies_era == directory().era) return save_and_take_part();
@@ -604,7 +601,7 @@ class MemberCore final : public Member {
   Stalls stalls_;
   std::vector<Listing> reachable_;
   Members strangers_;
-  Members outdated_;  ///< As in `Census`.
+  Members too_old_;  ///< As in `Census`.
   Members told_to_upgrade_;
   std::set<std::string> lost_sites_;
   std::array<std::optional<MemberId>, kShards> owners_;

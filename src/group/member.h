@@ -110,11 +110,6 @@ class Member {
 
   /// Another member that could own the shard reaches more relays just now, or others that have yet to be tried.
   [[nodiscard]] virtual bool is_outreached(ShardId shard) const = 0;
-  /// That member, which is heard, runs 0.3.3.
-  [[nodiscard]] virtual bool is_outdated(MemberId member) const = 0;
-  /// A listed member ran 0.3.3 when it was last heard, so no store may take a format that is later than that. One that
-  /// takes part has heard all but newcomers (rule 5).
-  [[nodiscard]] virtual bool has_outdated_member() const = 0;
   /// The newest store format that every listed member is known to read. One that has not been heard counts as oldest.
   [[nodiscard]] virtual uint64_t common_store_format() const = 0;
   /// It has heard from its group, and no member has told of a later map.

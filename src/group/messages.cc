@@ -67,12 +67,12 @@ struct Extensions<Heartbeat> {
       for (const MemberId member : heartbeat.clogged) value.varint(member);
     });
     put_sites(out, kSites, heartbeat.directory);
-    if (heartbeat.room) put_extension(out, kRoom, *heartbeat.room);
+    put_extension(out, kRoom, heartbeat.room);
     put_era(out, kEra, heartbeat.directory);
     put_inventory(out, kInventory, heartbeat.inventory);
     if (heartbeat.has_leftovers) put_extension(out, kLeftovers, true);
-    if (heartbeat.balance) put_extension(out, kBalance, *heartbeat.balance);
-    if (heartbeat.contacts) put_extension(out, kContacts, *heartbeat.contacts);
+    put_extension(out, kBalance, heartbeat.balance);
+    put_extension(out, kContacts, heartbeat.contacts);
     if (heartbeat.is_fenced) put_extension(out, kFenced, true);
     if (heartbeat.stall > 0s) write_extension(out, kStall, [&](Writer& value) { value.varint(heartbeat.stall / 1ms); });
     if (!heartbeat.dead_ends.empty()) put_extension(out, kDeadEnds, heartbeat.dead_ends);
@@ -80,17 +80,18 @@ struct Extensions<Heartbeat> {
     if (heartbeat.store_format > 0) put_extension(out, kStoreFormat, heartbeat.store_format);
   }
   static void read(Reader& in, Heartbeat& heartbeat) {
+    heartbeat.is_too_old = true;
     read_extensions(in, [&](uint64_t tag, Reader& value) {
+      if (tag == kContacts) heartbeat.is_too_old = false;
       if (tag == kPromised) heartbeat.promised_bytes = value.varint();
       if (tag == kFree) heartbeat.free_bytes = value.varint();
       if (tag == kSites) get_sites(value, heartbeat.directory);
-      heartbeat.knows_sites |= tag == kSites;
-      if (tag == kRoom) get_extension(value, heartbeat.room.emplace());
+      if (tag == kRoom) get_extension(value, heartbeat.room);
       if (tag == kEra) get_era(value, heartbeat.directory);
       if (tag == kInventory) heartbeat.inventory = get_inventory(value);
       if (tag == kLeftovers) get_extension(value, heartbeat.has_leftovers);
-      if (tag == kBalance) get_extension(value, heartbeat.balance.emplace());
-      if (tag == kContacts) get_extension(value, heartbeat.contacts.emplace());
+      if (tag == kBalance) get_extension(value, heartbeat.balance);
+      if (tag == kContacts) get_extension(value, heartbeat.contacts);
       if (tag == kFenced) get_extension(value, heartbeat.is_fenced);
       if (tag == kStall) heartbeat.stall = static_cast<int64_t>(std::min<uint64_t>(value.varint(), UINT32_MAX)) * 1ms;
       if (tag == kDeadEnds) get_extension(value, heartbeat.dead_ends);

@@ -52,7 +52,7 @@ struct Stance {
   uint64_t batch_bytes = 0;  ///< While it is open.
 };
 
-/// The part of an inventory that 0.4.0 leaves out.
+/// What an inventory says beside its records and holdings.
 struct Remarks {
   uint64_t era = 0;       ///< Of the takeover.
   uint64_t last_era = 0;  ///< Of the last one for which this disk made an inventory.
@@ -65,7 +65,7 @@ struct Inventory {
   uint64_t copies_era = 0;  ///< As in `Pledges`.
   std::array<Record, kShards> records;
   std::array<Holding, kShards> holdings;
-  std::optional<Remarks> remarks;
+  Remarks remarks;
 };
 
 enum class Slowness : uint8_t { kNone = 0, kDisk = 1, kNetwork = 2 };
@@ -132,21 +132,23 @@ struct Heartbeat {
   uint64_t reach = 0;  ///< How many of the bank's relays answer it.
   uint64_t map_version = 0;
 
-  // The rest are extensions. A member of 0.3.3 leaves out all from `save_time` on, and the sites in the directory.
-  uint64_t promised_bytes = 0;  ///< `RoomUse::unwritten`, which is all that 0.3.3 says or reads of room.
+  // The rest are extensions.
+  uint64_t promised_bytes = 0;  ///< `RoomUse::unwritten`, for a member that hears this one and is not heard by it.
   uint64_t free_bytes = 0;
-  Duration save_time{};      ///< As `PledgeBook::save_time`.
-  Members clogged;           ///< As `SlownessWatch::clogged`.
-  bool knows_sites = false;  ///< True of any that this release has sent.
-  std::optional<RoomNews> room;
+  Duration save_time{};  ///< As `PledgeBook::save_time`.
+  Members clogged;       ///< As `SlownessWatch::clogged`.
+  RoomNews room;
   std::optional<Inventory> inventory;  ///< While another survivor may need it.
   bool has_leftovers = false;
-  std::optional<Balance> balance;
-  std::optional<Contacts> contacts;  ///< A member of 0.4.0 leaves it out.
-  bool is_fenced = false;            ///< As `Host::is_fenced`.
-  Duration stall{};                  ///< As `Stalls::own`.
-  std::vector<ShardId> dead_ends;    ///< As `DeadEnds::shards`.
-  uint64_t store_format = 0;         ///< As `Host::newest_store_format`. A member of 0.4.1 leaves it out.
+  Balance balance;
+  Contacts contacts;
+  bool is_fenced = false;          ///< As `Host::is_fenced`.
+  Duration stall{};                ///< As `Stalls::own`.
+  std::vector<ShardId> dead_ends;  ///< As `DeadEnds::shards`.
+  uint64_t store_format = 0;       ///< As `Host::newest_store_format`. A member of 0.4.1 leaves it out.
+
+  /// Set in reading: it has no `contacts`, so a release before 0.4.1 sent it.
+  bool is_too_old = false;
 };
 
 /// Every other message is about one term of one shard.
@@ -223,7 +225,7 @@ struct Shipment {
   /// With an adoption: the owner's copy has damage, and there was no sound one to be had.
   bool is_damaged = false;
 
-  // The rest are extensions, which a member of 0.3.3 leaves out.
+  // The rest are extensions.
   std::optional<Bytes> briefing;  ///< When it has changed, from none at the feed's start.
   bool may_mend = false;          ///< In the first shipment of a new copy: the owner can make it from an old one.
   std::optional<Comparison> comparison;  ///< In place of filling, for a member that does.
@@ -263,7 +265,7 @@ struct Release {
   Topic topic;
 };
 
-/// From a member whose copy is damaged, and may replace the others. 0.4.0 does not answer.
+/// From a member whose copy is damaged, and may replace the others.
 struct Need {
   static constexpr uint8_t kKind = 13;
   Topic topic;

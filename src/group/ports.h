@@ -99,8 +99,6 @@ class Host {
   [[nodiscard]] virtual bool has_cut_off_peer(ShardId shard) const = 0;
   /// A peer of one of the open stores refuses it, since it has heard of a later takeover.
   [[nodiscard]] virtual bool is_fenced() const = 0;
-  /// The open store has records that 0.3.3 cannot read.
-  [[nodiscard]] virtual bool has_new_formats(ShardId shard) const = 0;
   /// Formats since 0.4.1 are numbered from 1. These are the newest that the open store has, and that this release
   /// reads.
   [[nodiscard]] virtual uint64_t store_format(ShardId shard) const = 0;

@@ -105,11 +105,6 @@ void Shard::tick() {
   if (claim_) claim_->tick();
   if (tenure_) tenure_->tick();
   replica_.tick();
-  if (bool& has_seen = context_.book.pledges.has_seen_new_formats;
-      !has_seen && tenure_ && tenure_->is_open() && context_.host.has_new_formats(id_)) {
-    has_seen = true;
-    context_.book.save();
-  }
   if (uint64_t& format = context_.book.pledges.store_format; format < context_.host.newest_store_format() && tenure_ &&
                                                              tenure_->is_open() &&
                                                              format < context_.host.store_format(id_)) {

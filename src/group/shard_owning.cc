@@ -113,9 +113,10 @@ bool Shard::has_the_last_copy() const {
 bool Shard::review_repair() {
   if (repair_) {
     for (const MemberId donor : Members(donors_)) {
-      // One that has fallen silent is asked when it returns. One that runs an earlier release would never answer.
-      if (!context_.takes_part(donor)) donors_.erase(donor);
-      if (repair_ && (!context_.takes_part(donor) || !context_.heard(donor)->contacts)) repair_->pass_over(donor);
+      if (context_.takes_part(donor)) continue;
+      // One that has fallen silent is asked when it returns.
+      donors_.erase(donor);
+      if (repair_) repair_->pass_over(donor);
     }
     return true;
   }

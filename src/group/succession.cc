@@ -19,11 +19,6 @@ std::string waiting_for(MemberId survivor) {
 std::string Succession::advance() {
   if (phase_ == Phase::kStopping && std::ranges::all_of(shards_, &Shard::is_at_rest))
     part_ == Part::kSurvivor ? read_copies() : sort();
-  for (const Life& survivor : directory().survivors) {
-    const Inventory* theirs = inventory_of(survivor.member);
-    if (theirs == nullptr || theirs->remarks) continue;
-    for (auto& [shard, repair] : repairs_) repair.pass_over(survivor.member);
-  }
   if (phase_ == Phase::kComparing) compare();
   return waits_for_;
 }

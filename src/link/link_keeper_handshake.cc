@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "io/log.h"
 #include "link/link_keeper.h"
+#include "wire/too_old.h"
 
 namespace relaymesh::io {
 namespace {
@@ -157,6 +158,11 @@ void LinkKeeper::on_hello(const Handshake& hello, const crypto::Key& secret, con
     return;
   }
   if (!porter_.accepts(hello.cookie, hello.nonce, flow.peer, now) || !hello.speaks_our_version()) return;
+  if (!hello.is_terse) {
+    const std::string reason = fmt::format("it {}", wire::kTooOld);
+    if (!link_) trouble_ = reason;
+    return refuse(reason);
+  }
   // One from a neighbour that only waited out this node's pause would lose what is in flight on a link that works.
   if (link_ && !announced_silent_ && hello.standing == commons_.process() &&
       hello.greeting.incarnation == peer_.incarnation) {
@@ -193,6 +199,10 @@ void LinkKeeper::on_hello(const Handshake& hello, const crypto::Key& secret, con
 
 void LinkKeeper::on_welcome(const Handshake& welcome, Dialler::Attempt& attempt) {
   if (!attempt.ephemeral) return;
+  if (!welcome.is_terse) {
+    ++commons_.statistics.failed_handshakes;
+    return dialler_.fail(fmt::format("it {}", wire::kTooOld));
+  }
   const Bytes transcript = transcript_of(attempt.said, welcome);
   const auto key = commons_.keyring.signing_key(id_, kWelcomePurpose, transcript, welcome.signature);
   const std::optional<crypto::Key> agreed = attempt.ephemeral->agree(welcome.greeting.share);
@@ -266,7 +276,6 @@ void LinkKeeper::open_link(std::unique_ptr<Path> path, const Handshake& theirs, 
   dialler_.stop();
   LinkTerms agreed_terms = terms();
   agreed_terms.peer_is_behind_nat = theirs.is_behind_nat;
-  agreed_terms.is_terse = theirs.is_terse;
   agreed_terms.mtu = path->mtu();
   agreed_terms.ip_udp_bytes = path->socket().ip_udp_bytes();
   agreed_terms.peer_window_bytes = std::min(agreed_terms.peer_window_bytes, theirs.greeting.window_bytes);

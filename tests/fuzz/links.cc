@@ -40,10 +40,8 @@ std::vector<Bytes> datagram_seeds() {
 enum LinkAction : uint8_t { kSend, kIdle, kRaw, kData, kControl, kRefuse, kLinkActions };
 
 /// One honest end, against a neighbour that follows the script. It never spins, nor sends more than it may.
-template <bool kIsTerse>
 void run_link(ByteView input) {
-  const io::LinkTerms terms{
-      .mbps = 10, .round_trip = 10ms, .own_window_bytes = 4096, .peer_window_bytes = 1 << 20, .is_terse = kIsTerse};
+  const io::LinkTerms terms{.mbps = 10, .round_trip = 10ms, .own_window_bytes = 4096, .peer_window_bytes = 1 << 20};
   Instant now(1s);
   io::LinkAccount account(terms);
   const double allowed = account.repairs.level(now) + account.controls.level(now) + 10'000;
@@ -68,7 +66,7 @@ void run_link(ByteView input) {
         now += 100us * step.argument * step.argument;
         break;
       case kRaw:
-        if (kIsTerse) take({io::kPiggybackPacket, step.argument}, step.bytes);
+        take({io::kPiggybackPacket, step.argument}, step.bytes);
         RM_CHECK(!connection.receive(step.bytes, now));
         break;
       case kData:
@@ -88,13 +86,16 @@ void run_link(ByteView input) {
              1.25 * offered + allowed + 20e3 * to_seconds(now.time_since_epoch()) + input.size());
   }
   for (const Buffer& frame : frames) {
-    RM_CHECK(!frame.empty() || (kIsTerse && connection.ending()));
-    RM_CHECK(frame.size() <= (kIsTerse ? 7 : 1) * input.size());
+    RM_CHECK(!frame.empty() || connection.ending());
+    RM_CHECK(frame.size() <= 7 * input.size());
   }
 }
 
 std::vector<Bytes> link_seeds() {
-  return {write_script({{kData, 5, copy_of("\3two")}, {kIdle, 9, {}}, {kData, 0, copy_of("\4once")}, {kRefuse, 0, {}}}),
+  const Bytes frames{5, 0, 0, 'o', 'n', 'e', 3, 0, 5, 'r'};
+  const Bytes both = Writer().varint(1).blob(io::Control{}.encode()).raw(frames).take();
+  return {write_script({{kRaw, 0, both}, {kIdle, 45, {}}, {kSend, 1, copy_of("head")}}),
+          write_script({{kData, 5, copy_of("\3two")}, {kIdle, 9, {}}, {kData, 0, copy_of("\4once")}, {kRefuse, 0, {}}}),
           write_script({{kSend, 200, copy_of("head")},
                         {kIdle, 9, {}},
                         {kControl, 1, some_control().encode()},
@@ -104,20 +105,10 @@ std::vector<Bytes> link_seeds() {
                         {kRaw, 0, Bytes(20, 1)}})};
 }
 
-std::vector<Bytes> terse_link_seeds() {
-  const Bytes frames{5, 0, 0, 'o', 'n', 'e', 3, 0, 5, 'r'};
-  const Bytes both = Writer().varint(1).blob(io::Control{}.encode()).raw(frames).take();
-  std::vector<Bytes> seeds = link_seeds();
-  seeds.push_back(write_script({{kRaw, 0, both}, {kIdle, 45, {}}, {kSend, 1, copy_of("head")}}));
-  return seeds;
-}
-
 }  // namespace
 
 std::vector<Target> link_targets() {
-  return {{"datagram", run_datagram, datagram_seeds},
-          {"link", run_link<false>, link_seeds},
-          {"terse_link", run_link<true>, terse_link_seeds}};
+  return {{"datagram", run_datagram, datagram_seeds}, {"link", run_link, link_seeds}};
 }
 
 }  // namespace relaymesh::fuzz

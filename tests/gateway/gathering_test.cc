@@ -21,7 +21,6 @@ struct ThreeMembers final : Members {
   [[nodiscard]] NodeId bank() const override { return {}; }
   [[nodiscard]] const network::Network& network() const override { return map; }
   [[nodiscard]] bool knows_all_sessions() const override { return third_is_late_by.has_value(); }
-  [[nodiscard]] bool has_outdated_member() const override { return one_is_outdated; }
 
   void send_to(group::MemberId member, const Admitted& request) override {
     if (request.exchange->request().path[1] == "sessions") {
@@ -43,7 +42,6 @@ struct ThreeMembers final : Members {
   Instant stored_at;
   /// If it is set, the third is only slow.
   std::optional<Duration> third_is_late_by;
-  bool one_is_outdated = false;
   InboxReport quiet;
   network::Network map;
   std::vector<Admitted> unread;
@@ -77,7 +75,7 @@ TEST(Gathering, AListOfSessionsNamesThoseThatNoMemberReports) {
   EXPECT_NE(answer.body_text().find("the sessions with orphan,"), std::string::npos) << answer.body_text();
 }
 
-TEST(Gathering, APollOfAllChannelsDoesNotWaitForOneThatAnOutdatedMemberHoldsBack) {
+TEST(Gathering, AnEmptyPollOfAllChannelsNeedsWordOfEveryChannel) {
   testing::VirtualTime time(1);
   const auto members = std::make_shared<ThreeMembers>(time, time.now() + 1h);
   const auto site = network::NodeKind::kSite;
@@ -88,12 +86,12 @@ TEST(Gathering, APollOfAllChannelsDoesNotWaitForOneThatAnOutdatedMemberHoldsBack
   io::HttpRequest poll{.method = "GET", .path = {"v1", "inbox"}};
   poll.query["channel"] = "*";
   EXPECT_EQ(ask(time, members, poll).status, 503);
-  members->one_is_outdated = true;
-  EXPECT_EQ(ask(time, members, poll).status, 200);
   members->quiet.unconfirmed = {"a@pay"};
   EXPECT_EQ(ask(time, members, poll).status, 503);
   members->quiet = {};
   EXPECT_EQ(ask(time, members, poll).status, 503);
+  members->quiet.peers = {"a", "a@pay"};
+  EXPECT_EQ(ask(time, members, poll).status, 200);
 }
 
 TEST(Gathering, ASlowMemberDoesNotEndAShortPollWithWhatTheOthersHadAtItsStart) {

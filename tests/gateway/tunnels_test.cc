@@ -11,9 +11,7 @@ namespace {
 /// One of two members.
 struct End final : group::Network {
   End(Runtime& runtime, group::MemberId self, std::function<void(Admitted)> serve)
-      : runtime(runtime),
-        self(self),
-        tunnels(runtime, *this, std::move(serve), [this](group::MemberId) { return other->is_outdated; }) {}
+      : runtime(runtime), self(self), tunnels(runtime, *this, std::move(serve)) {}
 
   void set_members(const std::vector<group::Listing>&) override {}
   [[nodiscard]] Duration wait_to_send(group::MemberId) const override { return {}; }
@@ -28,7 +26,6 @@ struct End final : group::Network {
   group::MemberId self;
   Tunnels tunnels;
   End* other = nullptr;
-  bool is_outdated = false;
   Duration delay = 1ms;
   Duration time_per_byte{};
   Instant busy_until;
@@ -145,46 +142,6 @@ TEST(Tunnels, ASlowMemberCutsOffNoUploadAndIsAskedForFewLateParts) {
   for (const auto& upload : uploads)
     EXPECT_TRUE(std::ranges::equal(members.read_rest(*upload, body.size()).view(), body.view()));
   EXPECT_FALSE(members.read(*members.upload(body), {100, 100, 5ms}).bytes.empty());
-}
-
-TEST(Tunnels, PassNoRequestForANamedChannelToAMemberThatKnowsNone) {
-  testing::VirtualTime time(1);
-  int served = 0;
-  End asked(time, 1, nullptr);
-  End owner(time, 2, [&](const Admitted& request) {
-    ++served;
-    request.exchange->respond({.status = 204});
-  });
-  asked.other = &owner;
-  owner.other = &asked;
-  std::vector<std::string> path{"v1", "inbox", "b", "collected"};
-  const auto answer_to = [&](const char* method, const char* value, const char* parameter = "channel") {
-    io::HttpRequest request{.method = method, .path = path};
-    request.headers.add("Batch-Sha256", "00");
-    if (value != nullptr) request.query[parameter] = value;
-    io::HttpResponse answer;
-    const auto take = [&](io::HttpResponse head, const auto& /*body*/) { answer = std::move(head); };
-    const auto exchange =
-        std::make_shared<io::RelayedExchange>(time, request, io::RelayedExchange::Client{nullptr, take});
-    asked.tunnels.forward(2, {exchange, std::make_shared<node::Admission>()});
-    time.run_for(1s);
-    return answer;
-  };
-
-  owner.is_outdated = true;
-  for (const char* method : {"GET", "POST"}) {
-    const io::HttpResponse refusal = answer_to(method, "cards");
-    EXPECT_EQ(refusal.status, 404);
-    EXPECT_TRUE(refusal.body_text().starts_with(R"({"error":"unknown_channel")")) << refusal.body_text();
-  }
-  EXPECT_EQ(answer_to("POST", "*").status, 404);
-  EXPECT_EQ(answer_to("PUT", "spooled", "body").status, 410);
-  EXPECT_EQ(served, 0);
-  EXPECT_EQ(answer_to("GET", nullptr).status, 204);
-  path.resize(2);
-  EXPECT_EQ(answer_to("GET", "*").status, 204);
-  owner.is_outdated = false;
-  EXPECT_EQ(answer_to("GET", "cards").status, 204);
 }
 
 }  // namespace

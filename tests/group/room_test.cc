@@ -124,18 +124,6 @@ TEST_F(TightDisk, AGrantComesInARoundTripAndEndsWithItsMember) {
   EXPECT_GE(credit(2), 390 * kMiB);
 }
 
-TEST_F(TightDisk, WhatAMemberOfAnEarlierReleaseHasPromisedIsNotGranted) {
-  group.outdated = {2};
-  group.room_uses[2].unwritten = 250 * kMiB;
-  group.time.run_for(1s);
-  ask(1, 200 * kMiB);
-  group.time.run_for(2s);
-  EXPECT_LT(credit(1), 150 * kMiB);
-  group.room_uses[2].unwritten = 0;
-  group.time.run_for(1s);
-  EXPECT_GE(credit(1), 200 * kMiB);
-}
-
 TEST_F(TightDisk, StillLimitsAnOwnerThatItNoLongerHears) {
   group.cut(1, 3, true);
   group.time.run_for(2s);

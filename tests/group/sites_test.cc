@@ -304,34 +304,19 @@ TEST_F(TwoSites, AMemberOfAnEarlierReleaseTakesNoPart) {
   group.kill(3);
   EXPECT_THAT(as_text(group.disk(3).mount()->read_once(group::kPledgesName, 0, 18)->view()), "relaymesh group 2\n");
   group.disk(3).restore({});
-  group.outdated = {3};
+  group.too_old = {3};
   group.start(3);
   EXPECT_LT(longest_gap(), 1s);
   EXPECT_NE(group.member(3)->report().waits_for, "");
 }
 
-TEST(NamingSites, IsRefusedUntilAllMembersCanHonourThemAndThenStopsNothing) {
+TEST(NamingSites, OneMemberAtATimeStopsNothing) {
   VirtualGroup group(3, 1);
-  group.outdated = {3, 4};
   ASSERT_TRUE(group.run_until_whole({1, 2, 3}));
-  const std::vector<group::Listing> wanted = layout("ababw");
-  EXPECT_THAT(group.refusal_of_change(1, wanted[0]), HasSubstr("member 3 runs a release that knows no sites"));
-  group.kill(3);
-  group.run_traffic(1s);
-  EXPECT_THAT(group.refusal_of_change(1, wanted[0]), HasSubstr("member 3 does not answer"));
   EXPECT_TRUE(group.member(1)->report().sites.empty());
-
-  group.outdated = {4};
   for (const MemberId id : kAll) group.start(id);
   ASSERT_TRUE(group.run_until_whole({1, 2, 3}));
-  for (const group::Listing& next : wanted) {
-    if (group.outdated.contains(next.member)) {
-      EXPECT_THAT(group.refusal_of_change(1, next), HasSubstr("member 4 runs a release"));
-      group.outdated = {};
-      group.run_traffic(200ms);
-    }
-    EXPECT_EQ(group.refusal_of_change(1, next), "");
-  }
+  for (const group::Listing& next : layout("ababw")) EXPECT_EQ(group.refusal_of_change(1, next), "");
   EXPECT_TRUE(group.run_until_whole(kAll));
   // A new address leaves its site and its part as they were.
   EXPECT_EQ(group.refusal_of_change(1, kWitness, "elsewhere"), "");

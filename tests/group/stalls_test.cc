@@ -209,24 +209,6 @@ TEST(Stalls, NoneWhileAnotherMemberHasTheRelaysThatTheOwnerLacks) {
   EXPECT_TRUE(group.time.run_until(has_moved, 20s));
 }
 
-TEST(Stalls, NoOutdatedMemberJoinsAGroupThatHasUsedNewFormats) {
-  VirtualGroup group(3, 1);
-  group.uses_new_formats = true;
-  settle(group);
-  ASSERT_FALSE(group.member(1)->has_outdated_member());
-  group.kill(3);
-  group.disk(3).restore({});
-  group.outdated = {3};
-  group.start(3);
-  EXPECT_FALSE(group.run_until_whole({1, 2, 3}, 10s));
-  for (const MemberId id : {1, 2}) group.kill(id, true);
-  for (const MemberId id : {1, 2}) group.start(id);
-  EXPECT_TRUE(confirms_within(group, 5s));
-  EXPECT_NE(group.member(3)->report().waits_for, "");
-  group.outdated = {};
-  EXPECT_TRUE(group.run_until_whole({1, 2, 3}));
-}
-
 TEST(StoreFormat, RisesOnlyOnceEveryListedMemberIsHeardToReadIt) {
   VirtualGroup group(3, 1);
   group.plain_readers = {3};
@@ -309,18 +291,6 @@ TEST(Stalls, NoneOverTwoSecondsIfAHolderFailsWhileTheFollowerHasABacklog) {
   group.kill(2);
   known_bug("too late", [&] { EXPECT_TRUE(confirms_within(group, 2s)) << "too late"; });
   EXPECT_TRUE(confirms_within(group, 3s));
-}
-
-/// Without a briefing, a store answers `catching_up` until it has compared chains with the peer.
-TEST(Stalls, NoneForAPeerThatIsDownAsAnOutdatedOwnerIsUpgraded) {
-  VirtualGroup group(3, 1);
-  settle(group);
-  group.outdated = {1};
-  group.briefing(1, 0) = {7};
-  group.member(1)->drain([] {});
-  ASSERT_TRUE(confirms_within(group, 1s));
-  const MemberId owner = group.member(3)->owner(0).value();
-  known_bug("not briefed", [&] { EXPECT_EQ(group.briefing(owner, 0), Bytes{7}) << "not briefed"; });
 }
 
 }  // namespace

@@ -11,11 +11,11 @@ using group::ShardId;
 
 namespace {
 
-/// Cuts a heartbeat off before that extension.
-Buffer without_sites(Buffer message) {
+/// Cuts a heartbeat off where one of 0.4.0 ends.
+Buffer as_too_old(Buffer message) {
   while (message.view().front() == group::Heartbeat::kKind) {
     const std::optional<group::Message> parsed = group::parse_message(message);
-    if (parsed && !std::get<group::Heartbeat>(*parsed).knows_sites) break;
+    if (parsed && std::get<group::Heartbeat>(*parsed).is_too_old) break;
     message = message.slice(0, message.size() - 1);
   }
   return message;
@@ -68,7 +68,7 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
   void send(MemberId to, group::Parcel message) override {
     RM_CHECK(size_of(message.pieces) <= group::kMaxMessageBytes);
     if (!alive() || std::ranges::count(called_, to, &group::Listing::member) == 0) return;
-    if (group_.outdated.contains(id_)) message.pieces = {without_sites(flatten(message.pieces))};
+    if (group_.too_old.contains(id_)) message.pieces = {as_too_old(flatten(message.pieces))};
     if (group_.on_sent) group_.on_sent(to, group::parse_message(flatten(message.pieces)).value());
     group_.sent_bytes[message.channel] += size_of(message.pieces);
     group_.carry(
@@ -136,13 +136,10 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
     if (has_ledger(shard)) group_.on_shown(id_, shard, ledgers_.at(shard)->entries(), 0);
   }
   [[nodiscard]] bool is_busy(ShardId /*shard*/) const override { return group_.hosts_are_busy; }
-  [[nodiscard]] Bytes briefing(ShardId shard) const override {
-    return group_.outdated.contains(id_) ? Bytes() : briefings.at(shard);
-  }
+  [[nodiscard]] Bytes briefing(ShardId shard) const override { return briefings.at(shard); }
   [[nodiscard]] bool has_cut_off_peer(ShardId shard) const override {
     return group_.peers_are_cut_off || (shard == 0 && group_.cut_off_in_first_shard.contains(id_));
   }
-  [[nodiscard]] bool has_new_formats(ShardId shard) const override { return shard == 0 && group_.uses_new_formats; }
   [[nodiscard]] uint64_t store_format(ShardId shard) const override { return shard == 0 ? group_.store_format : 0; }
   [[nodiscard]] uint64_t newest_store_format() const override { return group_.plain_readers.contains(id_) ? 0 : 1; }
   [[nodiscard]] bool is_fenced() const override { return group_.fenced.contains(id_); }

@@ -93,7 +93,6 @@ class VirtualGroup {
   bool hosts_are_busy = false;
   bool peers_are_cut_off = false;
   group::Members cut_off_in_first_shard;  ///< A peer is, while one of these owns it.
-  bool uses_new_formats = false;          ///< In the first shard.
   /// The peers refuse these members.
   group::Members fenced;
   /// What the first shard's store says that it holds.
@@ -120,8 +119,8 @@ class VirtualGroup {
   std::function<void(group::MemberId to, const group::Message&)> on_sent;
   /// Told of the owner, at each confirmation.
   std::function<void(group::MemberId, group::ShardId)> on_confirmed;
-  /// Their heartbeats end as those of 0.3.3 do, and they give no briefing.
-  group::Members outdated;
+  /// Their heartbeats end as those of 0.4.0 do.
+  group::Members too_old;
   /// They read only store format 0, and the others 1 too.
   group::Members plain_readers;
   uint64_t store_format = 0;  ///< Of the first shard.

@@ -24,7 +24,7 @@ class UpgradingTest(PageTest):
 
         self.hand_over_a_later_release()
         with self.under(Load("folder", "bank-a"), Load("folder", "bank-b")):
-            *servers, banks, desk = steps_of("upgrading", "From 0.3.0 on")
+            *servers, banks, desk = steps_of("upgrading", "From 0.4.1 on")
             with self.under(Load("curl", "bank-a"), Load("curl", "bank-b")):
                 self.take(servers)
             self.take([banks])
@@ -33,16 +33,6 @@ class UpgradingTest(PageTest):
                 self.await_whole_mesh()
         self.assertEqual(self.ask_coordinator("/v1/nodes")["map_version"], 3)
         self.assertNotIn("unit_failed", self.logs())
-        self.check_the_way_back()
-
-    def check_the_way_back(self) -> None:
-        """0.2.0 passes over any file in `sending` that is not named NUMBER-NAME."""
-        sending = "cd /srv/relaymesh/sending/bank-b"
-        self.take([("On each bank", "systemctl stop relaymesh-folders")])
-        self.on("bank-a", f"{sending}; touch {1:012}-a_1 {2:012}+b '{3:012}_c d'")
-        self.follow("upgrading", "Back to 0.2.0")
-        self.assertEqual(self.on("bank-a", f"{sending}; ls 00000000000[123]*"),
-                         f"{1:012}-a_1\n{2:012}-b\n{3:012}-c d\n")
 
     def lay_out_the_old_mesh(self) -> None:
         shutil.copy(OLD_MESH, self.handover)

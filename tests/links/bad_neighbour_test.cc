@@ -119,13 +119,11 @@ TEST(BadNeighbour, ThatFloodsPingsAndHolesGetsATrickleBack) {
 }
 
 TEST(BadNeighbour, ThatSendsAnEmptyOrHugeFrameIsMalformed) {
-  for (const bool is_terse : {false, true}) {
-    const auto too_much = static_cast<uint8_t>(0x81 + (is_terse ? RecentHeads::kMostAddedBytes : 0));
-    for (const Bytes& length : {Bytes{0}, Bytes{too_much, 0x80, 0x80, 0x02}, Bytes(12, 0x80)}) {
-      TwoEnds link(1000, 20ms, is_terse);
-      link.inject(0, sealed({0, 0}, length));
-      EXPECT_TRUE(link.end(0).ending().value_or(Connection::Ending{}).malformed);
-    }
+  const auto too_much = static_cast<uint8_t>(0x81 + RecentHeads::kMostAddedBytes);
+  for (const Bytes& length : {Bytes{0}, Bytes{too_much, 0x80, 0x80, 0x02}, Bytes(12, 0x80)}) {
+    TwoEnds link;
+    link.inject(0, sealed({0, 0}, length));
+    EXPECT_TRUE(link.end(0).ending().value_or(Connection::Ending{}).malformed);
   }
 }
 

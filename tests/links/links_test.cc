@@ -327,6 +327,27 @@ TEST_P(Links, ANeighbourOfAnotherVersionIsNamedAsSuch) {
   a->underlay.intercept = nullptr;
 }
 
+TEST_P(Links, ANeighbourThatIsTooOldIsNamedAndGetsNoLinkUntilItIsUpgraded) {
+  const crypto::Key secret = protocol::Keyring(mesh.snapshot(), mesh.credentials(kA)).secrets(kB).front();
+  // Whichever of the two dials, the other end is refused.
+  for (const auto& [too_old, old_id, other, other_id] :
+       {std::tuple(a.get(), kA, b.get(), kB), {b.get(), kB, a.get(), kA}}) {
+    too_old->underlay.intercept = [&secret, target = other_id](NodeId to, const Datagrams& datagrams,
+                                                               const DatagramShaper::Deliver& deliver) {
+      std::optional<Handshake> said = Handshake::decode(datagrams.bytes.view());
+      if (to != target || !said) return deliver(datagrams);
+      said->is_terse = false;
+      deliver(said->encode(secret));
+    };
+    too_old->links->close(other_id, "test");
+    EXPECT_TRUE(
+        until([node = other, id = old_id] { return node->report(id).trouble.ends_with("upgrade it to 0.4.1 first"); }));
+    EXPECT_FALSE(other->up[old_id]);
+    too_old->underlay.intercept = nullptr;
+    ASSERT_TRUE(all_up());
+  }
+}
+
 TEST_P(Links, ANewMapRevokesAndRestoresOneNodeAndTouchesNoOtherLink) {
   mesh.map.enrolments[index(kB)].keys.clear();
   mesh.publish(*a, kA);

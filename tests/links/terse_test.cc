@@ -34,23 +34,14 @@ double exchange_small_frames(TwoEnds& link, uint64_t most_gap_ms = 100) {
 
 TEST(TerseLink, BillsWhatTheLedgerCountsForSmallFrames) {
   for (const uint64_t most_gap_ms : {20, 100, 200}) {
-    TwoEnds link(1000, 20ms, true);
+    TwoEnds link(1000, 20ms);
     EXPECT_NEAR(exchange_small_frames(link, most_gap_ms) / wire::ip_bytes(127), 1, 0.02) << most_gap_ms;
   }
 }
 
-TEST(TerseLink, IsPlainWithANeighbourThatIsNotUpgraded) {
-  TwoEnds link(1000, 20ms, false);
-  link.ways[1].tamper = [](Bytes& datagram) {
-    EXPECT_NE(datagram.front() & kKindBits, kPiggybackPacket);
-    return true;
-  };
-  EXPECT_GT(exchange_small_frames(link), 1.05 * wire::ip_bytes(127));
-}
-
 TEST(TerseLink, LosesNothingEitherWayThroughLossDuplicatesAndReordering) {
   for (const double loss : {0.002, 0.05}) {
-    TwoEnds link(1000, 20ms, true);
+    TwoEnds link(1000, 20ms);
     for (Way& way : link.ways) way = {.loss = loss, .duplicates = 0.1, .reordered = 0.1, .late = 150ms};
     exchange_small_frames(link);
     EXPECT_EQ(link.end(1).share_of_rented_rate(), 1);

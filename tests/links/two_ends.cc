@@ -14,11 +14,10 @@ LinkTerms terms_of(double mbps, Duration latency) {
 
 }  // namespace
 
-TwoEnds::TwoEnds(double rented_mbps, Duration latency, bool is_terse)
+TwoEnds::TwoEnds(double rented_mbps, Duration latency)
     : terms_(terms_of(rented_mbps, latency)),
       accounts_{LinkAccount(terms_), LinkAccount(terms_)},
       pool_(noise(wire::kMaxFrameBytes + 1000, 1)) {
-  terms_.is_terse = is_terse;
   for (size_t i = 0; i < 2; ++i) {
     terms_.leads = i == 0;
     ends_[i] = std::make_unique<Connection>(terms_, kKeys[i], kKeys[1 - i], accounts_[i], now);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <cstdlib>
 #include <functional>
 #include <map>
 
@@ -38,9 +37,7 @@ class TwoEnds {
  public:
   static constexpr crypto::Key kKeys[2] = {{1}, {2}};
 
-  /// CTest runs the tests in both formats.
-  explicit TwoEnds(double rented_mbps = 1000, Duration latency = 20ms,
-                   bool is_terse = std::getenv("RELAYMESH_PLAIN_LINKS") == nullptr);
+  explicit TwoEnds(double rented_mbps = 1000, Duration latency = 20ms);
 
   /// Offers frames at this rate, as far as the link takes them, and checks each that arrives.
   void run(Duration time, double mbps = 0, size_t frame_bytes = 50'000);

@@ -61,10 +61,6 @@ std::optional<ChannelId> find_channel(const Call& call, std::string_view name, D
     for (std::string& other : call.gateway().custody(*peer).named_channels(*peer, side)) known.insert(std::move(other));
   }
   if (direction == Direction::kEitherOrNone || known.contains(channel.name)) return channel;
-  if (const Group* group = call.gateway().group(); group != nullptr && group->member().has_outdated_member()) {
-    deny_peer(call, "a member runs a release that has no channels: upgrade it", "unknown_channel");
-    return std::nullopt;
-  }
   deny_peer(call,
             fmt::format("the map gives this session with {} no channel {}{}{}: ask the operator for it", name,
                         channel.name, known.empty() ? "" : ", only ", fmt::join(known, ", ")),

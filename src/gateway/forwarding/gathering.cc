@@ -40,9 +40,6 @@ class RoutedMembers final : public Members {
   [[nodiscard]] NodeId bank() const override { return gateway_.self(); }
   [[nodiscard]] const network::Network& network() const override { return gateway_.map().network; }
   [[nodiscard]] bool knows_all_sessions() const override { return gateway_.knows_all_sessions(); }
-  [[nodiscard]] bool has_outdated_member() const override {
-    return gateway_.group() != nullptr && gateway_.group()->member().has_outdated_member();
-  }
 
  private:
   Gateway& gateway_;
@@ -175,10 +172,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
       const auto is_known = [&](const std::string& channel) {
         if (wanted != channel && wanted != kEveryChannel) return true;
         const std::string label = PeerChannel{name_of(session.from), channel}.label();
-        if (std::ranges::count(report->peers, label) > 0) return true;
-        // The owner has answered for the unnamed channel, and would have listed this one if it had begun.
-        return wanted == kEveryChannel && !channel.empty() && members_->has_outdated_member() &&
-               std::ranges::count(report->unconfirmed, label) == 0;
+        return std::ranges::count(report->peers, label) > 0;
       };
       return session.to != members_->bank() || (is_known("") && std::ranges::all_of(session.channels, is_known));
     });

@@ -19,8 +19,6 @@ class Members {
   [[nodiscard]] virtual NodeId bank() const = 0;
   [[nodiscard]] virtual const network::Network& network() const = 0;
   [[nodiscard]] virtual bool knows_all_sessions() const = 0;
-  /// Whether one runs 0.3.3, so that no new channel begins.
-  [[nodiscard]] virtual bool has_outdated_member() const = 0;
 };
 
 std::shared_ptr<Members> members_of(Gateway& gateway, Router& router);

@@ -88,9 +88,7 @@ void Router::withdraw() {
 void Router::join(Group& group) {
   group_ = &group;
   patient_until_ = std::min(patient_until_, gateway_.runtime().now() + kFoundersPatience);
-  tunnels_.emplace(
-      gateway_.runtime(), group.network(), [this](Admitted request) { serve(std::move(request)); },
-      [&group](group::MemberId member) { return group.member().is_outdated(member); });
+  tunnels_.emplace(gateway_.runtime(), group.network(), [this](Admitted request) { serve(std::move(request)); });
   const auto soon = [this] {
     gateway_.runtime().schedule(gateway_.runtime().now(), lifetime_.guard([this] { on_owners_changed(); }));
   };

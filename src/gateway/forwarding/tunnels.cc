@@ -85,20 +85,6 @@ group::Parcel encode(const Tunnels::Message& message) {
   return {group::kApiChannel, group::encode_pieces(kApiMessage, message)};
 }
 
-/// 0.3.3 would ignore these parameters, and so take the request for another.
-std::optional<io::HttpResponse> refusal_for_outdated(group::MemberId member, const io::HttpRequest& request) {
-  const auto refusal = [member](int status, std::string_view code, std::string_view lack) {
-    return io::HttpResponse::error(status, code, fmt::format("member {} runs a release that {}", member, lack));
-  };
-  const std::optional<std::string_view> channel = request.parameter("channel");
-  if (channel && (channel != "*" || request.path.size() > 2))
-    return refusal(404, "unknown_channel", "has no channels: upgrade it");
-  const std::optional<std::string_view> body = request.parameter("body");
-  if (!body) return std::nullopt;
-  const bool is_sound = body == "spooled" && request.headers.find("Batch-Sha256");
-  return refusal(is_sound ? 410 : 400, is_sound ? "expired" : "bad_request", "shares no bytes. Upload them");
-}
-
 }  // namespace
 
 std::shared_ptr<node::Admission> holding(std::shared_ptr<node::Admission> admission, std::shared_ptr<char> token) {
@@ -126,12 +112,10 @@ io::HttpResponse owner_closed() {
 
 bool is_owner_closed(const io::HttpResponse& response) { return response.headers.find(kOwnerClosedHeader).has_value(); }
 
-Tunnels::Tunnels(Runtime& runtime, group::Network& network, std::function<void(Admitted)> serve,
-                 std::function<bool(group::MemberId)> is_outdated)
+Tunnels::Tunnels(Runtime& runtime, group::Network& network, std::function<void(Admitted)> serve)
     : runtime_(runtime),
       network_(network),
       serve_(std::move(serve)),
-      is_outdated_(std::move(is_outdated)),
       next_id_(Reader(runtime.random().array<8>()).fixed<uint64_t>()),
       pulse_timer_(runtime, [this] { pulse(); }) {}
 
@@ -182,8 +166,6 @@ void Tunnels::pulse() {
 
 void Tunnels::forward(group::MemberId to, const Admitted& request) {
   const io::HttpRequest& asked = request.exchange->request();
-  if (auto refusal = is_outdated_(to) ? refusal_for_outdated(to, asked) : std::nullopt)
-    return request.exchange->respond(std::move(*refusal));
   const Key key(to, next_id_++);
   open(key).request = request;
   request.exchange->on_answer(lifetime_.guard([this, key](int) {

@@ -31,11 +31,9 @@ bool is_owner_closed(const io::HttpResponse& response);
 /// keeps saying how many it has sent for each tunnel, and a tunnel whose counts stop agreeing is closed.
 class Tunnels {
  public:
-  /// `is_outdated` tells whether a member runs 0.3.3.
-  Tunnels(Runtime& runtime, group::Network& network, std::function<void(Admitted)> serve,
-          std::function<bool(group::MemberId)> is_outdated);
+  Tunnels(Runtime& runtime, group::Network& network, std::function<void(Admitted)> serve);
 
-  /// Has that member answer the request, or answers `no_owner`. An outdated one is not asked about a named channel.
+  /// Has that member answer the request, or answers `no_owner`.
   void forward(group::MemberId to, const Admitted& request);
   void on_message(group::MemberId from, const Buffer& bytes);
   void on_hung_up(group::MemberId member);
@@ -93,7 +91,6 @@ class Tunnels {
   Runtime& runtime_;
   group::Network& network_;
   std::function<void(Admitted)> serve_;
-  std::function<bool(group::MemberId)> is_outdated_;
   /// From a random start, so that no two members, or runs of one, use the same.
   uint64_t next_id_;
   std::map<Key, Tunnel> tunnels_;

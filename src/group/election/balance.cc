@@ -65,11 +65,7 @@ void Balancer::tick(const Context& context, const std::array<Stance, kShards>& o
 
 std::vector<MemberId> Balancer::order_of(ShardId shard, const Placement& placement, const Context& context) const {
   std::vector<MemberId> order = placement[shard];
-  // A member of 0.3.3 would hand the shard back.
-  const bool holds = balance_.members == context.listed && std::ranges::all_of(context.listed, [&](MemberId member) {
-                       return context.heard(member) == nullptr || context.heard(member)->balance;
-                     });
-  const MemberId owner = holds ? balance_.owners[shard] : 0;
+  const MemberId owner = balance_.members == context.listed ? balance_.owners[shard] : 0;
   if (std::ranges::count(context.sites.copy_keepers(order), owner) == 0) return order;
   const auto place = std::ranges::find(order, owner);
   std::rotate(order.begin(), place, place + 1);

@@ -23,9 +23,7 @@ std::map<MemberId, const std::vector<NodeId>*> DeadEnds::candidates() const {
   for (const MemberId member : context_.listed) {
     if (!context_.is_staying(member)) continue;
     const Heartbeat* said = context_.heard(member);
-    // An earlier release would hand the shard straight back.
-    if (said != nullptr && !said->contacts) return {};
-    if (!context_.goes_last(member)) all[member] = said != nullptr ? &said->contacts->silent_relays : &silent_relays_;
+    if (!context_.goes_last(member)) all[member] = said != nullptr ? &said->contacts.silent_relays : &silent_relays_;
   }
   return all;
 }

@@ -5,6 +5,7 @@
 #include <span>
 
 #include "group/election/placement.h"
+#include "wire/too_old.h"
 
 namespace relaymesh::group {
 namespace {
@@ -67,19 +68,6 @@ Status check_keepers(const Census& census, const Directory& after, MemberId leav
   const auto can_hold = [&](MemberId member) { return will_take_part(census, after.members(), member); };
   if (!census.present.contains(leaver) || std::ranges::count_if(after.keepers(), can_hold) >= 2) return {};
   return fail("without member {}, fewer than two that hold batches would take part. Start another first", leaver);
-}
-
-Status check_releases(const Census& census, const Directory& before, const Directory& after) {
-  if (!after.has_sites()) return {};
-  for (const MemberId member : after.members()) {
-    const bool is_new = !before.members().contains(member);
-    if (before.has_sites() && !is_new) continue;
-    if (census.outdated.contains(member))
-      return fail("member {} runs a release that knows no sites. Upgrade it first", member);
-    if (!is_new && !census.present.contains(member))
-      return fail("member {} does not answer, and may run a release that knows no sites. Start it first", member);
-  }
-  return {};
 }
 
 /// For each shard, who should have a copy.
@@ -174,6 +162,8 @@ Result<Directory> changed(Directory directory, const Listing& wanted) {
   return directory;
 }
 
+std::string too_old_problem(MemberId member) { return fmt::format("member {} {}", member, wire::kTooOld); }
+
 Status check_change(const Census& census, const Directory& before, const Directory& after) {
   for (const MemberId member : before.members()) {
     if (after.members().contains(member)) continue;
@@ -183,7 +173,10 @@ Status check_change(const Census& census, const Directory& before, const Directo
   for (const MemberId member : before.keepers()) {
     if (!after.keepers().contains(member)) RM_TRY(check_keepers(census, after, member));
   }
-  RM_TRY(check_releases(census, before, after));
+  for (const MemberId member : census.too_old) {
+    if (after.members().contains(member) && !before.members().contains(member))
+      return fail("{}", too_old_problem(member));
+  }
   return check_room(census, before, after);
 }
 

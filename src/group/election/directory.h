@@ -24,13 +24,15 @@ struct Census {
   /// As last heard, for a shard that has no owner now.
   std::array<uint64_t, kShards> batch_bytes{};
   std::array<double, kShards> weights{};
-  Members outdated;  ///< They run a release that knows no sites.
+  Members too_old;  ///< They run, but are not heard. See `Heartbeat::is_too_old`.
 };
+
+std::string too_old_problem(MemberId member);
 
 Record latest_record(const Census& census, ShardId shard);
 
-/// Refuses a change of one member that would stop a shard, keep one stopped, or overfill a disk, and sites that a
-/// member would ignore.
+/// Refuses a change of one member that would stop a shard, keep one stopped, overfill a disk, or add a member that is
+/// too old.
 Status check_change(const Census& census, const Directory& before, const Directory& after);
 
 }  // namespace relaymesh::group

@@ -6,9 +6,7 @@ namespace relaymesh::group {
 namespace {
 
 bool lacks_a_relay_of(const Heartbeat& one, const Heartbeat& other) {
-  if (one.reach < other.reach) return true;
-  return one.contacts && other.contacts &&
-         !std::ranges::includes(other.contacts->silent_relays, one.contacts->silent_relays);
+  return one.reach < other.reach || !std::ranges::includes(other.contacts.silent_relays, one.contacts.silent_relays);
 }
 
 Status check_relays(const Census& census, const Members& keepers) {
@@ -53,8 +51,7 @@ Status check_can_vote(const Census& census, const Members& members) {
 Status check_can_use_register(const Census& census, const Directory& directory, const Members& members) {
   if (!directory.needs_register()) return {};
   for (const MemberId member : keepers_among(directory, members)) {
-    const std::optional<Contacts>& contacts = census.present.at(member).contacts;
-    if (contacts && !contacts->can_use_register) return fail("member {} cannot use etcd", member);
+    if (!census.present.at(member).contacts.can_use_register) return fail("member {} cannot use etcd", member);
   }
   return {};
 }
@@ -71,7 +68,7 @@ Status check_can_stand_in(const Census& census, const Directory& directory, cons
     if (std::ranges::any_of(said.shards, [](const Stance& stance) { return stance.holding.is_damaged; }))
       return fail("member {} has a damaged copy", member);
     // Nothing says which site a node is in, so any may be the one that the rest would need.
-    if (directory.needs_register() && keepers.contains(member) && said.contacts && !said.contacts->register_is_whole)
+    if (directory.needs_register() && keepers.contains(member) && !said.contacts.register_is_whole)
       return fail("member {} cannot use every node of etcd", member);
   }
   return {};

@@ -15,7 +15,7 @@ struct Extensions<Pledges> {
   static constexpr uint64_t kCopiesEra = 3;
   static constexpr uint64_t kSurvivedEra = 4;
   static constexpr uint64_t kInventory = 5;
-  static constexpr uint64_t kNewFormats = 6;
+  // 6 is taken: disks of 0.4.1 may have it.
   static constexpr uint64_t kStoreFormat = 7;
 
   static void write(Writer& out, const Pledges& pledges) {
@@ -23,7 +23,6 @@ struct Extensions<Pledges> {
     if (pledges.copies_era > 0) put_extension(out, kCopiesEra, pledges.copies_era);
     if (pledges.survived_era > 0) put_extension(out, kSurvivedEra, pledges.survived_era);
     put_inventory(out, kInventory, pledges.inventory);
-    if (pledges.has_seen_new_formats) put_extension(out, kNewFormats, true);
     if (pledges.store_format > 0) put_extension(out, kStoreFormat, pledges.store_format);
   }
   static void read(Reader& in, Pledges& pledges) {
@@ -32,7 +31,6 @@ struct Extensions<Pledges> {
       if (tag == kCopiesEra) get_extension(value, pledges.copies_era);
       if (tag == kSurvivedEra) get_extension(value, pledges.survived_era);
       if (tag == kInventory) pledges.inventory = get_inventory(value);
-      if (tag == kNewFormats) get_extension(value, pledges.has_seen_new_formats);
       if (tag == kStoreFormat) get_extension(value, pledges.store_format);
     });
   }

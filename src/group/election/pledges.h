@@ -23,12 +23,10 @@ struct Pledges {
   uint64_t survived_era = 0;
   /// The last that it made. The other survivors may have acted on it, so a restart must not change it.
   std::optional<Inventory> inventory;
-  /// It has owned a store that 0.3.3 could not open.
-  bool has_seen_new_formats = false;
   /// The newest `Host::store_format` of any store that it has owned.
   uint64_t store_format = 0;
 
-  [[nodiscard]] uint64_t inventory_era() const { return inventory && inventory->remarks ? inventory->remarks->era : 0; }
+  [[nodiscard]] uint64_t inventory_era() const { return inventory ? inventory->remarks.era : 0; }
   /// It has never caught up, or has lost its disk since.
   [[nodiscard]] bool is_empty() const { return shards.front().record.term == Term{}; }
   /// As one whose disk is full does.

@@ -56,14 +56,13 @@ bool is_still_leaving(const Census& census, MemberId member) {
 }
 
 Status check_statement(const Directory& directory, const Census& census, const Members& stopped) {
+  if (!census.too_old.empty()) return fail("{}", too_old_problem(*census.too_old.begin()));
   for (const MemberId member : stopped) {
     if (!directory.members().contains(member) && !directory.left_behind().contains(member))
       return fail("the group has no member {}", member);
     if (census.present.contains(member)) return fail("member {} answers, so it is not stopped", member);
   }
   for (const auto& [member, said] : census.present) {
-    if (census.outdated.contains(member))
-      return fail("member {} runs a release that knows no takeovers. Upgrade it first", member);
     for (const Life& heard : said.heard) {
       if (!census.present.contains(heard.member))
         return fail("member {} hears member {}, so that one is not stopped", member, heard.member);
@@ -132,12 +131,7 @@ uint64_t era_at_peers(const Directory& directory) {
 
 Inheritance inheritance_of(ShardId shard, const Directory& directory,
                            const std::map<MemberId, Inventory>& inventories) {
-  // All must come to the same end, so with a survivor that runs 0.4.0 they do as that does.
-  const bool all_remark =
-      std::ranges::all_of(inventories, [](const auto& one) { return one.second.remarks.has_value(); });
-  const auto remarks = [&](MemberId member) {
-    return all_remark ? inventories.at(member).remarks.value_or(Remarks{}) : Remarks{};
-  };
+  const auto remarks = [&](MemberId member) { return inventories.at(member).remarks; };
   Record latest;
   uint64_t copies_era = 0;
   Members all;
@@ -147,7 +141,7 @@ Inheritance inheritance_of(ShardId shard, const Directory& directory,
     all.insert(member);
     // One that has just been made a witness may have yet to hand its copy on.
     const bool is_witness = std::ranges::find(directory.listings, member, &Listing::member)->is_witness;
-    if (is_witness && !(all_remark && inventory.holdings[shard].exists)) continue;
+    if (is_witness && !inventory.holdings[shard].exists) continue;
     keepers.insert(member);
     copies_era = std::max(copies_era, inventory.copies_era);
   }

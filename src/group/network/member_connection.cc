@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "wire/too_old.h"
 
 namespace relaymesh::node {
 namespace {
@@ -12,13 +13,6 @@ constexpr Duration kHandshakeWithin = 2s;
 constexpr int kMostReadsInTurn = 32;
 /// So that one read takes many short messages, or the length after a long one.
 constexpr size_t kReadAheadBytes = 8 * 1024;
-
-Buffer with_length(std::span<const Buffer> pieces) {
-  Writer out;
-  out.fixed(static_cast<uint32_t>(size_of(pieces)));
-  for (const Buffer& piece : pieces) out.raw(piece.view());
-  return Buffer::copy_of(out.view());
-}
 
 }  // namespace
 
@@ -50,8 +44,7 @@ void MemberConnection::on_writable() {
   while (!unsent_.empty() && stream_->writable()) {
     const auto next = unsent_.extract(unsent_.begin());
     last_end_ = next.key();
-    const std::vector<Buffer>& pieces = next.mapped().pieces;
-    stream_->write(cipher_ ? cipher_->seal(pieces) : with_length(pieces));
+    stream_->write(cipher_->seal(next.mapped().pieces));
   }
 }
 
@@ -73,11 +66,11 @@ Result<bool> MemberConnection::secure() {
   if (!key || std::ranges::count(keys_.accepted, *key) == 0) {
     return fail("it does not hold a key that the map gives this bank; every member needs the bank's key file");
   }
+  const std::optional<io::TlsStream::HandOver> handed = tls_.hand_over();
+  if (!handed) return fail("it {}", wire::kTooOld);
   peer_key_ = key;
-  if (const auto handed = tls_.hand_over()) {
-    cipher_.emplace(handed->secret);
-    stream_ = handed->inner;
-  }
+  cipher_.emplace(handed->secret);
+  stream_ = handed->inner;
   handshake_timer_.cancel();
   const auto secured = events_.secured;
   secured();
@@ -111,7 +104,7 @@ Status MemberConnection::take_room() {
     return {};
   }
   Buffer read = std::exchange(room_, Buffer::allocate(kLengthBytes));
-  std::optional<Buffer> message = cipher_ ? cipher_->open(std::move(read)) : std::move(read);
+  std::optional<Buffer> message = cipher_->open(std::move(read));
   if (!message) return fail("one of its messages was changed on the way");
   const auto deliver = events_.message;
   deliver(std::move(*message));

@@ -8,7 +8,6 @@
 
 // One connection from one member of a bank to another. In a handshake of TLS 1.3, both ends prove a key of the bank.
 // The caller then sends a greeting and its messages, sealed under a secret of that handshake. Nothing comes back.
-// With a member on 0.3.3, they go in TLS's own records instead, each after its length.
 
 namespace relaymesh::node {
 
@@ -60,7 +59,8 @@ class MemberConnection final : private io::StreamListener {
   Events events_;
   io::TlsStream tls_;
   io::TlsSide side_;
-  io::Stream* stream_ = &tls_;
+  /// These three are set by the handshake.
+  io::Stream* stream_ = nullptr;
   std::optional<MessageCipher> cipher_;
   std::optional<crypto::PublicKey> peer_key_;
   /// Messages wait here and not in the socket, by where each would end if the channels were sent side by side.

@@ -14,7 +14,7 @@ constexpr uint64_t kMostKeptReadyBytes = uint64_t{4} << 30;
 const RoomNews* Steward::news_of(MemberId member) const {
   if (member == context_.self) return &news_;
   const Heartbeat* said = context_.is_in_touch(member) ? context_.heard(member) : nullptr;
-  return said != nullptr && said->room ? &*said->room : nullptr;
+  return said != nullptr ? &said->room : nullptr;
 }
 
 Allowance Steward::allowance_from(MemberId member) const {
@@ -71,7 +71,6 @@ void Steward::tell_stores(const Stakes& stakes) {
   limits_[context_.self] = allowance_from(context_.self).limit;
   for (const auto& [member, other] : context_.others) {
     if (news_of(member) != nullptr) limits_[member] = allowance_from(member).limit;
-    if (!other.said.room) limits_[member] = UINT64_MAX;
   }
   uint64_t own_yield = 0;
   for (const store::Yield& yield : news_.yields) own_yield += yield.retained + yield.returning;

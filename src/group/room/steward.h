@@ -31,7 +31,7 @@ class Steward {
   [[nodiscard]] bool is_too_small(uint64_t size_bytes) const;
 
  private:
-  /// Null for a member that is absent, or runs 0.3.3.
+  /// Null for a member that is not in touch with this one.
   [[nodiscard]] const RoomNews* news_of(MemberId member) const;
   /// What that member's news say to this process.
   [[nodiscard]] Allowance allowance_from(MemberId member) const;

@@ -67,7 +67,7 @@ Connection::Connection(const LinkTerms& terms, const crypto::Key& sending, const
       account_(account),
       sealer_(sending),
       opener_(receiving),
-      in_(terms.own_window_bytes, wire::kMaxFrameBytes + (terms.is_terse ? RecentHeads::kMostAddedBytes : 0)),
+      in_(terms.own_window_bytes, wire::kMaxFrameBytes + RecentHeads::kMostAddedBytes),
       round_trip_(terms.round_trip),
       rate_(kPaceShare * bytes_per_second(terms.mbps)),
       pacer_(rate_.rate(), terms.buffer_bytes),
@@ -137,7 +137,7 @@ void Connection::send(wire::Frame frame) {
   }
   const bool saves = thrift_.may_save(out_.unsent_bytes());
   thrift_.on_frame_sent(frame.size());
-  if (terms_.is_terse) heads_out_.abridge(frame, saves);
+  heads_out_.abridge(frame, saves);
   out_.push(std::move(frame));
 }
 
@@ -335,7 +335,7 @@ Datagrams Connection::make_repair(const SendWindow::Repair& repair, const Buffer
 Datagrams Connection::make_fresh(const Buffer& room, Instant now) {
   Range range{out_.next(), out_.next() + sendable_bytes()};
   const uint8_t prompt = prompt_flag(now);
-  const bool is_light = terms_.is_terse && prompt == 0 && !mtu_.in_doubt() && thrift_.may_save(out_.unsent_bytes());
+  const bool is_light = prompt == 0 && !mtu_.in_doubt() && thrift_.may_save(out_.unsent_bytes());
   Datagrams made = is_light && may_piggyback(now) ? make_piggyback(range, now)
                                                   : make_train(range, prompt, mtu_.in_doubt(), room, now);
   count_sent(made, now);

@@ -33,8 +33,6 @@ struct LinkTerms {
   /// This end must know within a second or two that an idle link has gone.
   bool is_watchful = false;
   bool peer_is_behind_nat = false;
-  /// Frames are abridged, and acknowledgements ride with data. It is the same at both ends.
-  bool is_terse = false;
 
   /// Enough to go on sending at this rate while a datagram is lost three times.
   static uint64_t window_for(double mbps, Duration round_trip);

@@ -33,7 +33,7 @@ bool Connection::receive_from(Arrival& train) {
 Buffer Connection::take_frame() {
   Buffer frame = in_.take_frame();
   if (in_.malformed()) end("a frame is empty or too long", true);
-  if (terms_.is_terse && !frame.empty()) {
+  if (!frame.empty()) {
     frame = ending_ && ending_->malformed ? Buffer() : heads_in_.restore(frame);
     if (frame.empty()) end("a frame is wrongly abridged", true);
     thrift_.on_frame_taken();

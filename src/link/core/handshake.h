@@ -69,7 +69,7 @@ struct Handshake {
   std::optional<crypto::ShortMac> seen_at;
   /// In a hello: that was not the dialler's own.
   bool is_behind_nat = false;
-  /// In a hello and a welcome. The link is terse if both say so, which releases up to 0.4.0 do not.
+  /// In a hello and a welcome. The sender abridges its frames. Releases before 0.4.1 do not, and get no link.
   bool is_terse = false;
 
   [[nodiscard]] bool greets() const { return step == Step::kHello || step == Step::kWelcome; }

@@ -6,9 +6,9 @@
 
 namespace relaymesh::io {
 
-/// Says whether a terse link may save bytes now. A gateway's ledger counts each frame as `wire::ip_bytes`, and cannot
-/// know which links are terse. So a link saves only while it costs about that much, or the ledger would overstate what
-/// carriers may invoice.
+/// Says whether a link may save bytes now, by abridging frames and by sending acknowledgements with data. A gateway's
+/// ledger counts each frame as `wire::ip_bytes`. So a link saves only while it costs about that much, or the ledger
+/// would overstate what carriers may invoice.
 class Thrift {
  public:
   void on_frame_sent(size_t bytes) { add(-kLeastShare * (static_cast<double>(wire::ip_bytes(bytes)) - kAnswerBytes)); }
