@@ -33,6 +33,7 @@ For the same reason these gaps do not widen an invoice's bound by default. A rel
 - That the lab's map had a date. It had none, so every lab was unknown since the start of the month.
 - That a member's page always names its own start. One on an empty disk does not until it has joined, and so it answered for the lost run before it.
 - That a page's two times lie in its day. After a step of the clock it began 40 days back, and so covered a morning on which it had not run. A gateway now closes its page at a step.
+- That a witness could wait for its next save. An idle peer saves every 30 s, and until then a run of 5 s and 1 MB that a backup passed over was a `restart`. It now saves when it hears a new run.
 - That a version which no page names was never published. Its pages may be lost with it, so an absent version now makes every bank due, and the search for its first use is gone.
 
 ## What it costs

@@ -9,7 +9,7 @@ import signal
 import subprocess
 import time
 from collections import Counter
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from http.client import HTTPConnection
 from pathlib import Path
 from urllib.parse import urlsplit
@@ -191,6 +191,28 @@ class LedgerTest(MeshTest):
         lab.fault("start", "coordinator")
         eventually(lambda: "Missing: a: it ran at" in bill_later(lab).stderr, "the bill lacked that run")
 
+    def test_a_run_that_a_backup_passes_over_is_no_restart_if_a_peer_heard_it(self) -> None:
+        lab, backup = self.start(parallel_paths(3)), self.folder() / "ledger"
+        ledger = Path(lab.nodes()["a"]["data_dir"]) / "ledger"
+        await_posting(lab, ["a", "b"])
+        for name in ("a", "coordinator"):
+            stop(lab, name)
+        shutil.copytree(ledger, backup)
+
+        def start_and_send() -> None:
+            lab.fault("start", "a")
+            eventually(lambda: metric(lab.gateway("a"), "outbox_catching_up") == 0, "a caught up")
+            await_saving(lab, "b", "a")
+
+        start_and_send()
+        stop(lab, "a")
+        shutil.rmtree(ledger)
+        shutil.copytree(backup, ledger)
+        start_and_send()
+        lab.fault("start", "coordinator")
+        await_posting(lab, ["a", "b"])
+        self.assertIn("Missing: a: it ran at", bill_later(lab).stderr)
+
     def test_a_stop_fails_the_bill_and_widens_an_invoice_until_it_is_declared(self) -> None:
         lab, folder = self.start(parallel_paths(3)), self.folder()
         await_posting(lab, ["a", "b"])
@@ -232,6 +254,36 @@ class LedgerTest(MeshTest):
         day = lab.gateway("coordinator").request("GET", "/v1/bill/today").json()
         self.assertIn("a wrong clock", str(day["missing"]))
         self.assertGreater(day["most_unknown_dollars"], 0)
+
+    def test_a_page_covers_no_time_that_a_step_of_the_clock_passed_over(self) -> None:
+        lab, clock = self.start(parallel_paths(3)), self.folder() / "clock"
+        nodes = lab.nodes()
+        await_posting(lab, ["a", "b"])
+        stop(lab, "a")
+        clock.write_text("-1h")
+        stepping = {**wrong_clock(""), "FAKETIME_TIMESTAMP_FILE": str(clock), "FAKETIME_NO_CACHE": "1"}
+        del stepping["FAKETIME"]
+        gateway = self.enterContext(subprocess.Popen([PROGRAM, "gateway", nodes["a"]["settings"]], env=stepping,
+                                                     stderr=subprocess.DEVNULL))
+        self.addCleanup(gateway.kill)
+
+        def pages() -> int:
+            return len(list(Path(nodes["coordinator"]["data_dir"]).glob("ledger/*/0-*.page")))
+
+        def grows_past(count: int) -> bool:
+            with suppress(OSError):
+                lab.gateway("a").put("b", os.urandom(8).hex(), os.urandom(100_000))
+            return pages() > count
+
+        before = pages()
+        eventually(lambda: grows_past(before), "the slow run had a page")
+        eventually(lambda: metric(lab.gateway("a"), "outbox_catching_up") == 0, "it caught up")
+        await_saving(lab, "a", "b")
+        with open(clock, "r+") as file:
+            file.write("+0h")
+        eventually(lambda: grows_past(before + 1), "the step began a new page")
+        self.assertIn("Missing: a: it has no page for", relaymesh("bill", *access(lab), "--from", yesterday(),
+                                                                  check=False).stderr)
 
     def test_a_bill_lacks_an_idle_day_that_a_restored_backup_passes_over(self) -> None:
         self.check_lost_idle_day(only_sends=False)

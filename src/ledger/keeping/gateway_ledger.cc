@@ -50,6 +50,30 @@ void note_names(LedgerPage& page, const network::Network& network, std::initiali
   }
 }
 
+/// Returns whether the page had not heard of one of those runs.
+bool note_heard(LedgerPage& page, const network::Network& network, const GatewayLedger::HeardPeers& peers,
+                const Boots& members, WallTime from, WallTime now) {
+  const auto starts_heard = [&, &heard = page.last_heard] {
+    return heard.runs.size() + heard.earlier_runs.size() + page.place.boots.size() + heard.earlier_boots.size();
+  };
+  const size_t starts_before = starts_heard();
+  // What is heard after a pause may have been said at its start.
+  for (const auto& [peer, heard] : peers) {
+    note_names(page, network, {peer});
+    page.last_heard.peers[peer] = from;
+    if (heard.started != WallTime()) note_run(page.last_heard, peer, heard.started);
+    if (is_near_midnight(from)) continue;
+    page.last_heard.in_the_day[peer] = from;
+    if (heard.has_sent) page.last_heard.senders[peer] = from;
+  }
+  for (const auto& [member, boot] : members) {
+    note_boot(page, member, boot);
+    page.place.members.try_emplace(member, now);
+    page.last_heard.members[member] = from;
+  }
+  return starts_heard() > starts_before;
+}
+
 }  // namespace
 
 GatewayLedger::GatewayLedger(Runtime& runtime, const Membership& membership, uint32_t member, WallTime started)
@@ -123,20 +147,7 @@ void GatewayLedger::record(const network::Map& map, const std::vector<protocol::
   const WallTime from = advance_calendar();
   LedgerPage& page = page_ ? *page_ : page_.emplace(next_page(map, from));
   note_names(page, map.network, {membership_.credentials().self});
-  // What is heard after a pause may have been said at its start.
-  for (const auto& [peer, heard] : peers) {
-    note_names(page, map.network, {peer});
-    page.last_heard.peers[peer] = from;
-    if (heard.started != WallTime()) note_run(page.last_heard, peer, heard.started);
-    if (is_near_midnight(from)) continue;
-    page.last_heard.in_the_day[peer] = from;
-    if (heard.has_sent) page.last_heard.senders[peer] = from;
-  }
-  for (const auto& [member, boot] : members) {
-    note_boot(page, member, boot);
-    page.place.members.try_emplace(member, now_);
-    page.last_heard.members[member] = from;
-  }
+  const bool has_heard_a_start = note_heard(page, map.network, peers, members, from, now_);
 
   // Each insertion moves the lines behind it, so the new ones go in together.
   std::map<BilledLink, ByteCounts> new_lines;
@@ -160,11 +171,11 @@ void GatewayLedger::record(const network::Map& map, const std::vector<protocol::
     if (added.own.to > 0) page.tallies[added.own.epoch] = added.own.to;
   }
   const bool is_overdue = last_day_ != page.day || now_ - kRunNeedsAPageAfter > last_place_.counted_until;
-  // `bill` looks for a page of each run that a peer or another member heard at work.
+  // `bill` looks for a page of each run that a peer or another member heard at work, so both save at once.
   const auto is_at_work = [](const auto& peer) { return peer.second.has_sent || peer.second.started != WallTime(); };
   const bool may_be_heard = member_ != 0 || !payload.empty() || std::ranges::any_of(peers, is_at_work);
   const bool is_unsaved = page.place.sequence != last_place_.sequence;
-  if (unsaved_bytes_ >= kTrickleBytes || is_overdue || (is_unsaved && may_be_heard)) return save();
+  if (unsaved_bytes_ >= kTrickleBytes || is_overdue || (is_unsaved && may_be_heard) || has_heard_a_start) return save();
   // Even with nothing new, so that `bill` can tell an idle gateway from one that is cut off.
   save_timer_.set_within(kSaveTrickleWithin);
 }
