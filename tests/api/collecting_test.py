@@ -155,6 +155,25 @@ class CollectingTest(TwoBanks):
         eventually(lambda: list(self.files.rglob("*paid")), "the file came")
         self.assertEqual([path.parent.name for path in self.files.rglob("*paid")], ["held"])
 
+    def test_receive_holds_what_its_old_folder_and_an_old_disk_lack_of_a_session_that_has_left(self) -> None:
+        folder = self.files / "incoming"
+        self.send("first", b"1")
+        self.b.command("receive", "bank-a", folder)
+        self.send("paid", b"2")
+        self.b.back_up("old")
+        shutil.copytree(folder, self.files / "backup")
+        eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a/collected").status == 200, "it had caught up")
+        self.assertIn("paid", self.b.command("receive", "bank-a", folder))
+        self.change_map(lambda operator: setattr(operator.network, "sessions", []))
+        self.b.kill()
+        self.b.restore("old")
+        shutil.rmtree(folder)
+        shutil.copytree(self.files / "backup", folder)
+        self.b.start()
+        eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a/collected").status == 200, "it had the map")
+        self.b.command("receive", "bank-a", folder, status=1)
+        self.assertEqual([path.parent.name for path in folder.rglob("*paid")], ["held"])
+
     def test_a_poll_offers_nothing_that_was_collected_under_a_key_that_is_since_revoked(self) -> None:
         self.send("paid", b"1")
         self.b.back_up("old")

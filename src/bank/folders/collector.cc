@@ -76,6 +76,8 @@ Result<std::vector<fs::path>> Collector::collect(Duration wait, const Progress& 
       const Status taken = take_lease();
       if (!taken) RM_TRY(staging_.discard(cursor_).and_then([&] { return taken; }));
       if (cursor_ != before) continue;
+      RM_ASSIGN(const bool is_outdated, learns_of_later_mark());
+      if (is_outdated) continue;
     }
     // A download that filled the disk has left no room for the cursor.
     RM_TRY(staging_.discard(group.next));
@@ -208,6 +210,14 @@ Result<Cursor> Collector::gateways_mark() {
     if (knows_more && !std::exchange(has_reported, true) && report_collected()) continue;
     RM_TRY(hold(std::move(mark), awaited));
   }
+}
+
+Result<bool> Collector::learns_of_later_mark() {
+  if (heard_mark_) return false;
+  const Result<Cursor> mark = gateways_mark();
+  // One that grants no leases serves its batches before it has heard from the sender.
+  if (!mark && client_.gateway_is_away()) return false;
+  return mark.map([this](const Cursor& heard) { return heard.seq > cursor_.seq; });
 }
 
 Status Collector::hold(Cursor from, uint64_t through) {

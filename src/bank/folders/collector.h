@@ -61,6 +61,8 @@ class Collector {
   Status find_done_ahead(const Cursor& cursor);
   /// A cursor at the last batch that is collected, from a gateway that is sure of it.
   Result<Cursor> gateways_mark();
+  /// Asks for that once, before the first file is handed over. It may have had some of those files held.
+  Result<bool> learns_of_later_mark();
   /// Saves and collects some batches of a disk that is too old for anyone to check its chain.
   Status hold(Cursor from, uint64_t through);
 
