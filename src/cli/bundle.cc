@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <set>
 
 #include "bank/client/fields.h"
 #include "base/base64.h"
@@ -25,8 +26,15 @@ struct BundleOptions {
   std::string batch_file;
 };
 
-/// Returns how many receipts it has.
-Result<uint64_t> write_bundle(bank::Client& client, const custody::BundleHeader& header, const std::string& path) {
+struct WrittenBundle {
+  uint64_t receipts = 0;
+  /// The peers of the pages whose seals say that they may lack some.
+  std::set<std::string> unsure;
+  /// Whether every page's gateway looked at files' names.
+  bool by_name = true;
+};
+
+Result<WrittenBundle> write_bundle(bank::Client& client, const custody::BundleHeader& header, const std::string& path) {
   RM_ASSIGN(const std::vector<std::string> peers, header.peers());
   RM_ASSIGN(const Descriptor file, bank::open_to_write(path));
   const std::string first_line = header.line();
@@ -35,7 +43,7 @@ Result<uint64_t> write_bundle(bank::Client& client, const custody::BundleHeader&
       fmt::format("bundle={}&id={}&first_day={}&last_day={}", to_hex(crypto::sha256(as_bytes(first_line))),
                   io::percent_encode(header.scope.id), io::percent_encode(header.scope.first_day),
                   io::percent_encode(header.scope.last_day));
-  uint64_t receipts = 0;
+  WrittenBundle written;
   for (const std::string& peer : peers) {
     for (const char* direction : {"sent", "received"}) {
       std::string after;
@@ -45,13 +53,21 @@ Result<uint64_t> write_bundle(bank::Client& client, const custody::BundleHeader&
                             fmt::format("/{}?{}&after={}", direction, query, io::percent_encode(after)));
         RM_ASSIGN(const boost::json::value page, client.get(target, "/lines"));
         if (!write_all(file, as_bytes(bank::text_at(page, "/lines")))) return cannot("write", path);
-        receipts += bank::count_at(page, "/receipts");
+        written.receipts += bank::count_at(page, "/receipts");
+        written.by_name &= bank::flag_at(page, "/by_name");
+        if (bank::flag_at(page, "/may_lack_some")) written.unsure.insert(peer);
         after = bank::text_at(page, "/next");
       } while (!after.empty());
     }
   }
   if (::fsync(file.get()) != 0) return cannot("write", path);
-  return receipts;
+  return written;
+}
+
+void print_unsearched_names(const custody::BundleHeader& header) {
+  if (header.scope.id.empty() || header.by_name) return;
+  fmt::print("Only ids were searched, as by release 0.4.1. Files named {:?} under other ids are not in it.\n",
+             header.scope.id);
 }
 
 Status export_bundle(BundleOptions& options) {
@@ -60,13 +76,24 @@ Status export_bundle(BundleOptions& options) {
   options.header.bank = bank::text_at(archive, "/bank");
   options.header.signed_map = from_base64(bank::text_at(archive, "/map")).value_or(Bytes());
   const std::string partial = options.file + ".partial";
-  Result<uint64_t> receipts = write_bundle(client, options.header, partial);
-  if (receipts && ::rename(partial.c_str(), options.file.c_str()) != 0) receipts = cannot("write", options.file);
-  if (!receipts) {
+  options.header.by_name = !options.header.scope.id.empty();
+  Result<WrittenBundle> written = write_bundle(client, options.header, partial);
+  // Each seal covers the header, so one that claimed too much means starting again.
+  if (written && !written->by_name && std::exchange(options.header.by_name, false))
+    written = write_bundle(client, options.header, partial);
+  if (written && ::rename(partial.c_str(), options.file.c_str()) != 0) written = cannot("write", options.file);
+  if (!written) {
     ::unlink(partial.c_str());
-    return tl::unexpected(receipts.error());
+    return tl::unexpected(written.error());
   }
-  fmt::print("Saved {} receipt{} as {}.\n", *receipts, *receipts == 1 ? "" : "s", options.file);
+  fmt::print("Saved {} receipt{} as {}.\n", written->receipts, written->receipts == 1 ? "" : "s", options.file);
+  print_unsearched_names(options.header);
+  if (!written->unsure.empty()) {
+    fmt::print(
+        "It may lack some with {}: the gateway has yet to catch up, or no longer holds them. Ask for that side's "
+        "bundle too.\n",
+        fmt::join(written->unsure, ", "));
+  }
   return {};
 }
 
@@ -76,15 +103,18 @@ void print_report(const custody::BundleReport& report) {
     return value.empty() ? "" : fmt::format(", {} {:?}", words, value);
   };
   fmt::print("The receipts that {} held{}{}{}{}{}:\n", report.header.bank, part("with", report.header.peer),
-             part("in channel", scope.channel), part("named", scope.id), part("from", scope.first_day),
-             part("through", scope.last_day));
+             part("in channel", scope.channel), part(report.header.by_name ? "named" : "with the id", scope.id),
+             part("from", scope.first_day), part("through", scope.last_day));
+  const std::string doubt = fmt::format(". The gateway had yet to catch up{}, so it may lack some",
+                                        report.header.by_name ? ", or no longer held all their receipts" : "");
   if (report.sessions.empty()) fmt::print("  None.\n");
   for (const custody::BundleReport::Session& session : report.sessions) {
     fmt::print("  {} to {}{}: {}", session.from, session.to, part("in channel", session.channel), session.receipts);
     if (session.receipts > 0) fmt::print(", from batch {} to {}", session.first_seq, session.last_seq);
     if (session.breaks > 0 && scope.id.empty()) fmt::print(". Breaks in their numbers: {}", session.breaks);
-    fmt::print("{}\n", session.catching_up ? ". The gateway had yet to catch up, so it may lack some" : "");
+    fmt::print("{}\n", session.catching_up ? doubt : "");
   }
+  print_unsearched_names(report.header);
   fmt::print("Keys were judged by version {} of the map{}. Only a later one knows of later revocations.\n",
              report.map_version,
              report.map_signed_at == WallTime() ? "" : ", of " + node::to_text(report.map_signed_at));
@@ -92,8 +122,11 @@ void print_report(const custody::BundleReport& report) {
 
 std::string describe_time(const custody::Receipt& receipt) {
   if (!receipt.sent) return "";
-  if (!receipt.first_stored_at) return ", stored at " + custody::to_text(receipt.stored.time);
-  return fmt::format(", stored at {} by the exporting bank's word, and signed again at {} after a revocation",
+  const auto& accepted_at = receipt.details.accepted_at;
+  const std::string accepted = accepted_at ? ", accepted at " + custody::to_text(*accepted_at) : "";
+  if (!receipt.first_stored_at) return accepted + ", stored at " + custody::to_text(receipt.stored.time);
+  return accepted +
+         fmt::format(", stored at {} by the exporting bank's word, and signed again at {} after a revocation",
                      custody::to_text(*receipt.first_stored_at), custody::to_text(receipt.stored.time));
 }
 
@@ -148,7 +181,7 @@ void add_bundle(CLI::App& app) {
   exporting.add_option("-o,--output", options->file, "Where to write them")->required();
   exporting.add_option("--peer", options->header.peer, "Only those with this bank, in either direction");
   add_channel_option(exporting, options->header.scope.channel, "Only those of this channel");
-  exporting.add_option("--id", options->header.scope.id, "Only those of batches with this id");
+  exporting.add_option("--id", options->header.scope.id, "Only those of batches with this id or file name");
   exporting.add_option("--from", options->header.scope.first_day, "The first day, as YYYY-MM-DD in UTC");
   exporting.add_option("--to", options->header.scope.last_day, "The last day");
   options->gateway.add_options(exporting);

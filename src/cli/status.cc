@@ -22,6 +22,8 @@ using bank::text_at;
 constexpr size_t kMostPeersInFull = 20;
 constexpr size_t kBriefLines = 8;
 constexpr size_t kBriefEvidence = 2;
+/// The idle sender of a large mesh may be this quiet too, so the state then says only what is known.
+constexpr double kLeastShownSilenceSeconds = 10;
 
 struct StatusOptions {
   GatewayAccess gateway;
@@ -171,10 +173,12 @@ void print_outbound(const json::array& sessions, size_t most) {
 }
 
 std::string inbound_state(const json::value& session) {
-  for (const char* flag : {"removed", "forked", "full", "catching_up", "connected"}) {
+  for (const char* flag : {"removed", "forked", "full", "catching_up"}) {
     if (flag_at(session, fmt::format("/{}", flag))) return flag;
   }
-  return "not connected";
+  const double silence = number_at(session, "/silent_ms") / 1000;
+  if (silence >= kLeastShownSilenceSeconds) return fmt::format("not heard for {:.0f} s", silence);
+  return flag_at(session, "/connected") ? "connected" : "not connected";
 }
 
 void print_inbound(const json::array& sessions, size_t most) {

@@ -2,6 +2,7 @@
 
 #include "custody/history/archiver.h"
 #include "custody/history/duplicator.h"
+#include "custody/history/name_search.h"
 #include "custody/history/vault_keeper.h"
 #include "custody/inbox/inbox.h"
 #include "custody/outbox/outbox.h"
@@ -220,10 +221,6 @@ class GatewayCustody : public Custody {
     return inbox(from).list(after);
   }
 
-  [[nodiscard]] Outcome<std::vector<BatchInfo>> list_received(const ChannelId& from, uint64_t after) const override {
-    return inboxes_.contains(from) ? inboxes_.at(from).list(after, Inbox::Kept::kNames) : refuse_unknown(from);
-  }
-
   [[nodiscard]] Outcome<BatchInfo> find_received(const ChannelId& from, std::string_view id) const override {
     return inboxes_.contains(from) ? inboxes_.at(from).find(id) : refuse_unknown(from);
   }
@@ -246,6 +243,14 @@ class GatewayCustody : public Custody {
   }
 
   CollectorLease& collector_lease(const ChannelId& from) override { return inbox(from).lease(); }
+
+  void search(const ChannelId& peer, Side side, const std::string& name, SearchDeadline deadline,
+              std::function<void(Namesakes)> reply) override {
+    if (side == Side::kOutbox && outboxes_.contains(peer)) return outbox(peer).search(name, deadline, reply);
+    if (side == Side::kInbox && inboxes_.contains(peer))
+      return search_book(context_, inbox(peer).book(), name, deadline, reply);
+    reply({});
+  }
 
   void all_receipts(const ChannelId& peer, bool sent, ReceiptCursor after, const ReceiptFilter& filter,
                     Reply<ReceiptPage> reply) override {

@@ -65,6 +65,8 @@ struct Extent {
   uint64_t forgotten = 0;
 };
 
+struct Namesakes;
+
 /// Nothing stands for a batch that is synced here and has no receipt yet.
 using Verdict = Outcome<std::optional<Receipt>>;
 using ReceiptReply = std::function<void(Verdict)>;
@@ -157,8 +159,6 @@ class Custody {
                     Reply<std::unique_ptr<Download>> reply) = 0;
   /// Up to kMaxPageBatches of the batches that can still be read.
   virtual Outcome<std::vector<BatchInfo>> list(const ChannelId& from, uint64_t after) = 0;
-  /// Up to kMaxPageBatches of the batches whose names are kept, whether or not their bytes are.
-  [[nodiscard]] virtual Outcome<std::vector<BatchInfo>> list_received(const ChannelId& from, uint64_t after) const = 0;
   /// The newest batch with this id, for as long as its name is kept.
   [[nodiscard]] virtual Outcome<BatchInfo> find_received(const ChannelId& from, std::string_view id) const = 0;
   /// The receiver's copy of a batch's receipt, for as long as its name is kept.
@@ -173,6 +173,9 @@ class Custody {
   /// Of one of its inboxes.
   virtual CollectorLease& collector_lease(const ChannelId& from) = 0;
 
+  /// All that one side holds under an id or a file's name, until the deadline: see custody/namesakes.h.
+  virtual void search(const ChannelId& peer, Side side, const std::string& name, std::shared_ptr<Instant> deadline,
+                      std::function<void(Namesakes)> reply) = 0;
   /// A page of the receipts for what was sent to the peer, or received from it, whether or not their names are kept.
   virtual void all_receipts(const ChannelId& peer, bool sent, ReceiptCursor after, const ReceiptFilter& filter,
                             Reply<ReceiptPage> reply) = 0;

@@ -262,6 +262,8 @@ struct InboxStats {
   uint64_t collected_seq = 0;
   /// If not zero, the bank may have collected the batches through this one on a later disk, and nothing proves it.
   uint64_t awaited_seq = 0;
+  /// When the sender last sent bytes or a question in this channel, or else when the store was opened.
+  Instant heard_at;
   uint64_t stored_bytes = 0;
   /// Why the session makes no progress, if this gateway knows. Otherwise empty.
   std::string problem;

@@ -9,6 +9,9 @@ using protocol::SessionState;
 
 /// With less than this ahead of it, a batch is simply on its way.
 constexpr uint64_t kLargeBytes = 4'000'000;
+/// An idle sender checks one of its sessions twice a second, and may have one with every bank.
+constexpr Duration kLeastSuspectSilence = 10s;
+constexpr Duration kSilencePerBank = 1s;
 
 std::optional<Cause> disk_cause(const custody::DiskStats& disk) {
   if (disk.failure) {
@@ -30,6 +33,14 @@ std::optional<Cause> clock_warning(std::string_view other, std::chrono::seconds 
   return Cause{"clock",
                fmt::format("the clock at {} is {} {} this one", other, amount, ahead > 0s ? "ahead of" : "behind"),
                fmt::format("set {} right. It holds up no batch, but receipts have its time", wrong)};
+}
+
+Cause unheard_peer_cause(std::string_view peer) {
+  return {"peer_down",
+          fmt::format("the gateway of {} does not answer: nothing is heard from it, and whether it is down or cut off "
+                      "is not known. Batches are stored here, and none is being sent",
+                      peer),
+          "ask that bank to start it or, if it runs, ask the operator about its relays"};
 }
 
 std::string_view describe(protocol::Hold hold) {
@@ -100,9 +111,7 @@ std::optional<Cause> outbound_cause(const Gateway& gateway, const protocol::Sess
   }
   if (auto cause = lapse_cause(gateway, report.to)) return cause;
   if (report.state == SessionState::kInfeasible || report.checking_routes) return cut_cause(gateway, report);
-  if (report.state == SessionState::kPeerDown) {
-    return Cause{"peer_down", fmt::format("the gateway of {} does not answer", peer), "ask that bank to start it"};
-  }
+  if (report.state == SessionState::kPeerDown) return unheard_peer_cause(peer);
   if (outbox.peer_full) {
     return Cause{"inbox_full", fmt::format("the inbox at {} is full", peer),
                  "ask that bank to collect its batches, or to see its `relaymesh status`"};
@@ -111,8 +120,26 @@ std::optional<Cause> outbound_cause(const Gateway& gateway, const protocol::Sess
   if (report.state == SessionState::kDegraded && !report.connected && report.aborts.count > 0) {
     return Cause{"stream", report.aborts.last_cause, "see both gateways' logs"};
   }
+  if (report.state == SessionState::kDegraded && report.held_by == protocol::Hold::kPeer && !outbox.catching_up)
+    return unheard_peer_cause(peer);
   if (report.held_by == protocol::Hold::kCut) return cut_cause(gateway, report);
   return std::nullopt;
+}
+
+Duration silence_of(const Gateway& gateway, const protocol::InboundReport& report) {
+  const custody::Custody& custody = gateway.custody(report.from);
+  Instant heard = std::max(report.peer_heard.value_or(Instant::min()), custody.inbox_stats(report.from).heard_at);
+  for (const std::string& name : custody.named_channels(report.from, custody::Side::kInbox))
+    heard = std::max(heard, custody.inbox_stats({report.from, name}).heard_at);
+  return gateway.runtime().now() - heard;
+}
+
+bool is_silent(const Gateway& gateway, const protocol::InboundReport& report) {
+  const Duration silence = silence_of(gateway, report);
+  if (silence < kLeastSuspectSilence) return false;
+  const auto is_bank = [](const network::Node& node) { return node.kind != network::NodeKind::kRelay; };
+  return silence >=
+         kLeastSuspectSilence + std::ranges::count_if(gateway.map().network.nodes(), is_bank) * kSilencePerBank;
 }
 
 std::optional<Cause> inbound_cause(const Gateway& gateway, const protocol::InboundReport& report,
@@ -149,7 +176,11 @@ std::optional<Cause> inbound_cause(const Gateway& gateway, const protocol::Inbou
   }
   if (inbox.full) return Cause{"inbox_full", "the inbox is full", "collect the batches in it"};
   if (!inbox.problem.empty()) return Cause{"stream", inbox.problem, "see both gateways' logs"};
-  return std::nullopt;
+  if (!is_silent(gateway, report)) return std::nullopt;
+  // The checks of a sender whose clock is out cannot be told from replays, so they do not count.
+  const char* or_idle = report.peer_clock_ahead != 0s ? ", which may only be idle, since its clock is out" : "";
+  return Cause{"peer_down", fmt::format("nothing is heard from the gateway of {}{}", peer, or_idle),
+               "ask that bank whether it runs, and to see its `relaymesh status`"};
 }
 
 std::string_view standing_refusal(const Gateway& gateway, const protocol::SessionReport& report,
@@ -167,10 +198,18 @@ std::string_view standing_refusal(const Gateway& gateway, const protocol::Sessio
   return outbox.catching_up ? "catching_up" : "";
 }
 
-Cause sent_batch_cause(const Gateway& gateway, const ChannelId& to, const custody::SentBatch& sent) {
+Cause sent_batch_cause(const Gateway& gateway, const ChannelId& to, const custody::SentBatch& sent,
+                       bool knows_collection) {
   const std::string& peer = gateway.name_of(to.peer);
   if (sent.state == custody::SentBatch::State::kCollected) {
     return {"collected", fmt::format("{} has stored and collected it", peer), "ask that bank what it did with it"};
+  }
+  if (sent.state == custody::SentBatch::State::kReceipted && !knows_collection) {
+    return {"collection_unknown",
+            fmt::format(
+                "{} has stored it. Whether it has collected it is not known, since {}", peer,
+                gateway.sends_to(to) ? "its gateway does not answer" : "the map no longer has this session or channel"),
+            "ask that bank to trace it"};
   }
   if (sent.state == custody::SentBatch::State::kReceipted) {
     return {"not_collected", fmt::format("{} has stored it, and has not collected it", peer),
@@ -199,13 +238,30 @@ Cause sent_batch_cause(const Gateway& gateway, const ChannelId& to, const custod
       "wait, since order is kept within a channel"};
 }
 
-Cause received_batch_cause(const Gateway& gateway, const ChannelId& from, const custody::BatchInfo& batch) {
+Cause received_batch_cause(const Gateway& gateway, const ChannelId& from, const custody::BatchInfo& batch,
+                           bool knows_collection) {
   const uint64_t collected = gateway.custody(from).inbox_stats(from).collected_seq;
   if (batch.seq <= collected) return {"collected", "this bank has collected it", "the audit log says who did"};
+  if (!knows_collection) {
+    return {"collection_unknown",
+            "it is stored here. Whether this bank has collected it is not known, since this disk may be an old one",
+            "see the collector's own records, or ask again once the sender has been heard"};
+  }
   return {"not_collected",
           fmt::format("it is stored here, and this bank has collected only through batch {}", collected),
           fmt::format("run `relaymesh receive {}`, or with hot folders, move its files to done/{}",
                       gateway.names_of(from).arguments(), gateway.names_of(from).label())};
+}
+
+Cause forgotten_batch_cause(const Gateway& gateway, const ChannelId& channel, bool is_sent, bool is_of_former_chain) {
+  const std::string stored = fmt::format("{} stored it, and only its receipt is still kept here",
+                                         is_sent ? gateway.name_of(channel.peer) : "this gateway");
+  if (is_of_former_chain) {
+    return {"forgotten", stored + ". The session's numbers have since started again, so a fork may have dropped it",
+            "see whether the receiving bank's own records have it. `relaymesh bundle export --id` saves the receipt"};
+  }
+  return {"forgotten", stored,
+          "`relaymesh bundle export --id` saves that. Its id is forgotten, so sending it again would deliver it twice"};
 }
 
 std::optional<Cause> peer_clock_warning(const Gateway& gateway, NodeId peer) {

@@ -20,6 +20,10 @@ std::optional<Cause> outbound_cause(const Gateway& gateway, const protocol::Sess
                                     const std::string& channel);
 std::optional<Cause> inbound_cause(const Gateway& gateway, const protocol::InboundReport& report,
                                    const std::string& channel);
+/// For how long nothing has shown that the sender runs.
+Duration silence_of(const Gateway& gateway, const protocol::InboundReport& report);
+/// Whether that is longer than an idle sender's would be.
+bool is_silent(const Gateway& gateway, const protocol::InboundReport& report);
 Cause cut_cause(const Gateway& gateway, const protocol::SessionReport& report);
 /// If a later map, whose view this gateway lacks, no longer takes the session's terms.
 std::optional<Cause> lapse_cause(const Gateway& gateway, NodeId peer);
@@ -28,8 +32,13 @@ std::optional<Cause> lapse_cause(const Gateway& gateway, NodeId peer);
 std::string_view standing_refusal(const Gateway& gateway, const protocol::SessionReport& report,
                                   const std::string& channel);
 
-Cause sent_batch_cause(const Gateway& gateway, const ChannelId& to, const custody::SentBatch& sent);
-Cause received_batch_cause(const Gateway& gateway, const ChannelId& from, const custody::BatchInfo& batch);
+/// Unless `knows_collection`, a batch may have been collected though this gateway does not have it so.
+Cause sent_batch_cause(const Gateway& gateway, const ChannelId& to, const custody::SentBatch& sent,
+                       bool knows_collection);
+Cause received_batch_cause(const Gateway& gateway, const ChannelId& from, const custody::BatchInfo& batch,
+                           bool knows_collection);
+/// For one that has only its receipt left, which may be of a chain that the session has since left.
+Cause forgotten_batch_cause(const Gateway& gateway, const ChannelId& channel, bool is_sent, bool is_of_former_chain);
 
 std::optional<Cause> peer_clock_warning(const Gateway& gateway, NodeId peer);
 /// What is wrong with the gateway as a whole.

@@ -43,7 +43,7 @@ class ChannelsTest(TwoBanks):
         self.assertEqual(len(self.a.curl("GET", "/v1/outbox/b?channel=cards").json["batches"]), 3)
 
         self.assertIn("receive a --channel pay", self.b.command("trace", "a", "same", "--channel", "pay"))
-        self.assertIn("--channel", self.b.command("trace", "a", "third", status=1))
+        self.assertIn("Batch 3 from a@cards", self.b.command("trace", "a", "third"))
         self.assertRegex(self.b.command("status"), r"a@cards +connected +3 +3")
         self.assertEqual([channel["receipted_through"] for channel in self.a.session()["channels"]], [3, 1])
         self.assertIn(b'inbox_uncollected_batches{from="a",channel="pay"} 1', self.b.curl("GET", "/metrics").body)

@@ -391,7 +391,7 @@ TEST_F(Vault, AnOldDiskMovesItsReceiptsThereAFewInEachTurn) {
           return sends ? before < 10 : beta->inbox_stats(kAlpha).last_seq == last;
         },
         1min));
-    EXPECT_TRUE(sends || beta->list_received(kAlpha, 0).value().size() < 10);
+    EXPECT_TRUE(sends || beta->proof(kAlpha, last - 9).error().code == custody::Refusal::Code::kExpired);
     time.run_for(5s);
     EXPECT_THAT(put(ids.back() + "next"), HasReceipt(last + 1));
     EXPECT_THAT(ids_at(*bank, {.id = ids[1234]}), ElementsAre(ids[1234]));

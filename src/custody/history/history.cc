@@ -146,6 +146,11 @@ void History::locate(uint64_t after, uint64_t through, std::vector<Stretch>& str
   }
 }
 
+std::vector<PageInfo> History::pages_of_slice(uint64_t seq) const {
+  const auto last = std::make_reverse_iterator(std::next(page_at(seq)));
+  return {last, std::find_if(last, pages_.rend(), [&](const PageInfo& page) { return page.slice != last->slice; })};
+}
+
 Read<std::optional<SignedHead>> History::head_over(uint64_t seq) const {
   // A head lies in its own entry's page, or in a later one if it came after that was archived.
   const bool is_recent = !heads_.empty() && heads_.front().seq < seq;

@@ -55,6 +55,9 @@ class History {
   /// The same for `find`.
   void locate(std::string_view id, std::vector<Stretch>& stretches) const;
 
+  /// For an archived entry: its page, and those before it in its slice. The latest first.
+  [[nodiscard]] std::vector<PageInfo> pages_of_slice(uint64_t seq) const;
+
   /// The first at or after `seq`.
   [[nodiscard]] Read<std::optional<SignedHead>> head_over(uint64_t seq) const;
   /// The first for each number from `seq` on.

@@ -4,6 +4,7 @@
 
 #include "base/time.h"
 #include "custody/history/slice.h"
+#include "custody/receipts/receipt_query.h"
 
 namespace relaymesh::custody {
 
@@ -22,6 +23,8 @@ struct Volume {
   store::PayloadPtr payload;
   /// In an inbox, all its batches were collected by this time. Nothing if that is known only to be by `added_at`.
   std::optional<Duration> collected_at;
+
+  [[nodiscard]] ReceiptCursor end() const { return {era, last}; }
 };
 
 /// Stands in for a volume that could not be read when its store was copied. It is an empty run, which no other has.
@@ -39,6 +42,8 @@ class Vault {
   [[nodiscard]] const Bytes& open_bytes() const { return open_bytes_; }
   /// The era of receipts that follow this number.
   [[nodiscard]] uint64_t era_after(uint64_t seq) const { return open_.era + (seq < open_.last ? 1 : 0); }
+  /// The base of its book's chain, if the vault does not end there. Otherwise zero.
+  [[nodiscard]] uint64_t lacks_before(uint64_t base) const { return bytes() == 0 || open_.last < base ? base : 0; }
   [[nodiscard]] uint64_t bytes() const { return closed_bytes_ + open_bytes_.size(); }
 
   /// Fails once names have gone whose receipts could not be read. The disk still has them, since its store failed then.

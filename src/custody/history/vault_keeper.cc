@@ -1,7 +1,5 @@
 #include "custody/history/vault_keeper.h"
 
-#include "custody/receipts/receipt_run.h"
-
 namespace relaymesh::custody {
 namespace {
 
@@ -10,7 +8,10 @@ uint64_t enough_volume_bytes(const Vault& vault) {
   return std::clamp<uint64_t>(vault.bytes() / 32, 16 * 1024, store::kChunkBytes);
 }
 
-ReceiptCursor end_of(const Volume& volume) { return {volume.era, volume.last}; }
+Outcome<RunReceipts> sensible(std::optional<RunReceipts> read, uint64_t last) {
+  if (!read) return refuse(Refusal::Code::kDiskFailed, "the receipts through batch {} make no sense", last);
+  return std::move(*read);
+}
 
 }  // namespace
 
@@ -43,6 +44,22 @@ void read_volume(Context& context, const Volume& volume, const Reply<Bytes>& rep
   };
   context.store->when_durable(
       [&context, payload = volume.payload, job, done] { context.store->run_read(job, done, payload); });
+}
+
+void sift_volume(Context& context, const Vault& vault, const Volume& volume, const RunQuery& query,
+                 const Reply<RunReceipts>& reply) {
+  const auto place = std::ranges::lower_bound(vault.volumes(), volume.end(), {}, &Volume::end);
+  const uint64_t previous = place == vault.volumes().begin() ? 0 : std::prev(place)->last;
+  const auto parse = [&context, previous, query, last = volume.last, reply](Outcome<Bytes> runs) {
+    if (!runs) return reply(tl::unexpected(runs.error()));
+    const auto read = std::make_shared<std::optional<RunReceipts>>();
+    const auto job = [read, runs = std::move(*runs), previous, query] {
+      *read = read_runs(runs, previous, query);
+      return store::DiskStatus();
+    };
+    context.store->run_read(job, [read, last, reply](bool) { reply(sensible(std::move(*read), last)); });
+  };
+  volume.payload ? read_volume(context, volume, parse) : parse(vault.open_bytes());
 }
 
 void VaultKeeper::keep(uint64_t after, uint64_t through) const {
@@ -85,41 +102,45 @@ void VaultKeeper::read(ReceiptCursor after, const ReceiptFilter& filter, uint64_
   const Vault& vault = book_->vault();
   if (const Read<void>& whole = vault.check_whole(); !whole) return reply(tl::unexpected(whole.error()));
   const auto is_wanted = [&](const Volume& volume) {
-    return end_of(volume) > after && filter.meets(volume.earliest, volume.latest);
+    return volume.end() > after && filter.meets(volume.earliest, volume.latest);
   };
-  const auto volume =
-      std::find_if(std::ranges::upper_bound(vault.volumes(), after, {}, end_of), vault.volumes().end(), is_wanted);
-  if (volume != vault.volumes().end()) {
-    const auto parse = [*this, after, end = end_of(*volume), filter, reply](const Outcome<Bytes>& bytes) {
-      reply(bytes.and_then([&](const Bytes& runs) { return page_of(runs, after, end, filter); }));
-    };
-    return read_volume(*context_, *volume, parse);
-  }
-  if (!vault.open_bytes().empty() && is_wanted(vault.open_volume()))
-    return reply(page_of(vault.open_bytes(), after, end_of(vault.open_volume()), filter));
-
-  const uint64_t base = book_->chain().base().seq;
-  after = std::max(after, ReceiptCursor{vault.era_after(base), base});
-  const uint64_t last = std::min(book_->last(), signed_through);
-  if (after.seq >= last) return reply(ReceiptPage{});
-  const Read<ReceiptRun> run =
-      make_run(*book_, *notary_, after.seq, std::min(last, after.seq + kMostRunEntries), signed_through);
-  if (!run) return reply(tl::unexpected(run.error()));
-  reply(run->last == after.seq ? ReceiptPage{} : page_of(run->bytes, after, {after.era, run->last}, filter));
+  const auto closed = std::find_if(std::ranges::upper_bound(vault.volumes(), after, {}, &Volume::end),
+                                   vault.volumes().end(), is_wanted);
+  const bool is_open = closed == vault.volumes().end();
+  if (is_open && (vault.open_bytes().empty() || !is_wanted(vault.open_volume())))
+    return reply(read_kept(after, filter, signed_through));
+  const Volume& volume = is_open ? vault.open_volume() : *closed;
+  sift_volume(*context_, vault, volume, {after.era == volume.era ? after.seq : 0, filter},
+              [*this, end = volume.end(), reply](Outcome<RunReceipts> read) {
+                read ? reply(page_of(std::move(*read), end)) : reply(tl::unexpected(read.error()));
+              });
 }
 
-Outcome<ReceiptPage> VaultKeeper::page_of(ByteView runs, ReceiptCursor after, ReceiptCursor end,
-                                          const ReceiptFilter& filter) const {
-  std::optional<std::vector<Receipt>> receipts = read_runs(runs, after.era == end.era ? after.seq : 0, filter);
-  if (!receipts) return refuse(Refusal::Code::kDiskFailed, "the receipts through batch {} make no sense", end.seq);
-  for (Receipt& receipt : *receipts) {
+Outcome<ReceiptPage> VaultKeeper::read_kept(ReceiptCursor after, const ReceiptFilter& filter,
+                                            uint64_t signed_through) const {
+  const uint64_t base = book_->chain().base().seq;
+  after = std::max(after, ReceiptCursor{book_->vault().era_after(base), base});
+  const uint64_t last = std::min(book_->last(), signed_through);
+  ReceiptPage page;
+  if (after.seq < last) {
+    RM_ASSIGN(const ReceiptRun run,
+              make_run(*book_, *notary_, after.seq, std::min(last, after.seq + kMostRunEntries), signed_through));
+    RM_ASSIGN(RunReceipts read, sensible(read_runs(run.bytes, after.seq, {after.seq, filter}), run.last));
+    if (run.last > after.seq) page = page_of(std::move(read), {after.era, run.last});
+  }
+  page.has_gap = book_->vault().lacks_before(base) > 0;
+  return page;
+}
+
+ReceiptPage VaultKeeper::page_of(RunReceipts read, ReceiptCursor end) const {
+  for (Receipt& receipt : read.receipts) {
     receipt.from = context_->books->owner();
     receipt.to = book_->peer();
     receipt.channel = book_->channel();
     if (book_->side() == Side::kInbox) std::swap(receipt.from, receipt.to);
   }
-  if (receipts->size() == kMaxPageBatches) end.seq = receipts->back().seq;
-  return ReceiptPage{std::move(*receipts), end};
+  if (read.receipts.size() == kMaxPageBatches) end.seq = read.receipts.back().seq;
+  return {std::move(read.receipts), end, std::min(read.lacks_through, book_->chain().base().seq) > 0};
 }
 
 }  // namespace relaymesh::custody

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "custody/receipts/notary.h"
-#include "custody/receipts/receipt_query.h"
+#include "custody/receipts/receipt_run.h"
 
 namespace relaymesh::custody {
 
@@ -9,6 +8,9 @@ namespace relaymesh::custody {
 store::DiskResult<Bytes> read_chunks(store::Disk& disk, const Extents& extents);
 /// For one that is closed, though perhaps not yet synced.
 void read_volume(Context& context, const Volume& volume, const Reply<Bytes>& reply);
+/// For any volume of that vault, the open one too. It is read and parsed off the loop.
+void sift_volume(Context& context, const Vault& vault, const Volume& volume, const RunQuery& query,
+                 const Reply<RunReceipts>& reply);
 
 /// Fills one book's vault, and reads its receipts from there and from the names that are still kept. Copies are cheap.
 class VaultKeeper {
@@ -23,9 +25,11 @@ class VaultKeeper {
 
  private:
   void close_volume() const;
-  /// `end` is the place of the last receipt in `runs`.
-  [[nodiscard]] Outcome<ReceiptPage> page_of(ByteView runs, ReceiptCursor after, ReceiptCursor end,
-                                             const ReceiptFilter& filter) const;
+  /// Of the names that are still kept.
+  [[nodiscard]] Outcome<ReceiptPage> read_kept(ReceiptCursor after, const ReceiptFilter& filter,
+                                               uint64_t signed_through) const;
+  /// `end` is the place of the last receipt that was looked at.
+  [[nodiscard]] ReceiptPage page_of(RunReceipts read, ReceiptCursor end) const;
 
   Context* context_;
   Book* book_;

@@ -13,13 +13,11 @@ constexpr int kPartOfGapToWait = 16;
 constexpr Duration kMostCollectionPatience = 100ms;
 
 /// Adds the book's batches in (after, through], for as long as the page has room.
-Read<void> fill_page(const Book& book, uint64_t after, uint64_t through, Inbox::Kept kept,
-                     std::vector<BatchInfo>& page) {
-  const uint64_t gone = kept == Inbox::Kept::kNames ? book.chain().base().seq : book.expired();
-  for (uint64_t seq = std::max(after, gone); seq < through && page.size() < kMaxPageBatches;) {
+Read<void> fill_page(const Book& book, uint64_t after, uint64_t through, std::vector<BatchInfo>& page) {
+  for (uint64_t seq = std::max(after, book.expired()); seq < through && page.size() < kMaxPageBatches;) {
     ++seq;
     RM_ASSIGN(const EntryPtr entry, book.chain().at(seq));
-    if (kept == Inbox::Kept::kNames || entry->payload) {
+    if (entry->payload) {
       page.push_back(entry->info(seq));
     } else {
       seq = book.chain().skip_names(seq);
@@ -133,9 +131,9 @@ InboxStats Inbox::stats() const {
   return stats;
 }
 
-Outcome<std::vector<BatchInfo>> Inbox::list(uint64_t after, Kept kept) const {
+Outcome<std::vector<BatchInfo>> Inbox::list(uint64_t after) const {
   std::vector<BatchInfo> page;
-  RM_TRY(fill_page(book_, after, receiver_.durable(), kept, page));
+  RM_TRY(fill_page(book_, after, receiver_.durable(), page));
   if (page.empty()) RM_TRY(check_current());
   return page;
 }

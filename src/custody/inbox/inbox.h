@@ -18,8 +18,7 @@ class Inbox {
 
   void read(uint64_t seq, std::optional<crypto::Digest> previous_chain, const Deadline& deadline,
             Reply<std::unique_ptr<Download>> reply);
-  enum class Kept : uint8_t { kBytes, kNames };
-  [[nodiscard]] Outcome<std::vector<BatchInfo>> list(uint64_t after, Kept kept = Kept::kBytes) const;
+  [[nodiscard]] Outcome<std::vector<BatchInfo>> list(uint64_t after) const;
   [[nodiscard]] Outcome<BatchInfo> find(std::string_view id) const;
   [[nodiscard]] Outcome<Receipt> proof(uint64_t seq) const;
   [[nodiscard]] Outcome<Cursor> collection() const;

@@ -306,6 +306,7 @@ void Receiver::notice_change() {
 
 void Receiver::on_question(ByteView bytes, std::function<void(Bytes)> answer) {
   if (!link_ || link_->aborted) return;
+  stats_.heard_at = context_.runtime.now();
   const std::optional<Question> question = decode_question(bytes);
   if (!question) return abort("a question came that this release cannot read");
   std::visit(Overloaded{[&](const HeadQuestion& head) { take_head_question(head, std::move(answer)); },
@@ -422,6 +423,7 @@ InboxStats Receiver::stats() const {
   stats.forked = forked();
   stats.full = full();
   stats.last_seq = durable_;
+  stats.heard_at = std::max(last_data_at_, stats_.heard_at);
   stats.collected_seq = synced_collection();
   stats.awaited_seq = std::max(awaited(), missed_collection().value_or(0));
   stats.stored_bytes = book_.bytes().used();

@@ -1,5 +1,6 @@
 #include "custody/outbox/outbox.h"
 
+#include "custody/history/name_search.h"
 #include "custody/in_turn.h"
 #include "custody/room/room.h"
 
@@ -16,6 +17,9 @@ constexpr Duration kLeastPredecessorWait = 1s;
 
 /// A disk that could never take more than this is at fault, and not the batch.
 constexpr uint64_t kLeastUsefulRoomBytes = 16 * 1024 * 1024;
+
+/// Enough for a day's files that are tried again and again, since each id counts once.
+constexpr size_t kMostRefusedUploads = 64;
 
 tl::unexpected<Refusal> refuse_disk_full() {
   return refuse(Code::kSpoolFull, "the spool's disk is nearly full. Try again once older batches are collected");
@@ -53,6 +57,7 @@ class Outbox::Incoming : public Upload {
   ~Incoming() override {
     if (const auto count = outbox.arriving_.find(submission.id); --count->second == 0) outbox.arriving_.erase(count);
     outbox.note_arrival(submission.id);
+    if (!failure.empty()) outbox.note_refused(submission, std::move(failure));
   }
 
   void write(Buffer bytes, Reply<void> ready) override {
@@ -61,7 +66,10 @@ class Outbox::Incoming : public Upload {
       has_asked_peer_ = true;
       return outbox.sender_.refresh(lifetime_.guard([this, bytes, ready] { write(bytes, ready); }));
     }
-    if (!fits) return ready(fits);
+    if (!fits) {
+      failure = fits.error().message;
+      return ready(fits);
+    }
     if (sharing_key && !std::exchange(has_read_shared_, true)) {
       return check_bytes(*outbox.context_.store, intake.payload(), lifetime_.guard([this, bytes, ready](bool is_sound) {
         is_sound ? write(bytes, ready) : ready(refuse(Code::kExpired, "the spooled bytes are damaged. Upload them"));
@@ -108,6 +116,8 @@ class Outbox::Incoming : public Upload {
   Intake intake;
   /// Set if its bytes are another outbox's.
   std::optional<uint64_t> sharing_key;
+  /// Why it is no batch, should it end now. Empty if it is one.
+  std::string failure;
   // Once it is submitted.
   Instant submitted_at;
   Instant deadline;
@@ -237,11 +247,24 @@ Outcome<void> Outbox::reserve(Incoming& incoming, uint64_t bytes) {
   return {};
 }
 
+void Outbox::note_refused(const Submission& submission, std::string reason) {
+  std::erase_if(refused_, [&](const RefusedUpload& earlier) { return earlier.id == submission.id; });
+  if (refused_.size() == kMostRefusedUploads) refused_.erase(refused_.begin());
+  refused_.push_back(
+      {submission.id, submission.name, signing_time(context_.runtime.wall_time()), std::move(reason), book_.last()});
+}
+
 Outcome<std::unique_ptr<Upload>> Outbox::begin_upload(Submission submission) {
   if (!is_valid_id(submission.id) || (!submission.name.empty() && !is_valid_id(submission.name))) {
     return refuse(Code::kInvalid, "a batch's name must be 1 to {} bytes of UTF-8, with no control characters",
                   kMaxIdBytes);
   }
+  Outcome<std::unique_ptr<Upload>> upload = admit(submission);
+  if (!upload && !knows(submission.id)) note_refused(submission, upload.error().message);
+  return upload;
+}
+
+Outcome<std::unique_ptr<Upload>> Outbox::admit(const Submission& submission) {
   if (context_.failed()) return context_.refuse_failed();
   const uint64_t bytes = submission.bytes.value_or(0);
   RM_TRY(check_size(submission.id, bytes));
@@ -252,7 +275,8 @@ Outcome<std::unique_ptr<Upload>> Outbox::begin_upload(Submission submission) {
                   book_.label());
   }
   const bool keep = !known || book_.lacks_bytes(*known);
-  auto incoming = std::make_unique<Incoming>(*this, std::move(submission), keep);
+  auto incoming = std::make_unique<Incoming>(*this, submission, keep);
+  if (!known) incoming->failure = "it ended early";
   const Outcome<void> reserved = keep ? reserve(*incoming, bytes) : Outcome<void>();
   // Otherwise the first write tries again.
   if (bytes == 0 || !incoming->may_ask_peer()) RM_TRY(reserved);
@@ -363,6 +387,7 @@ void Outbox::place(Incoming& incoming) {
   if (waits && turning_away_) return incoming.reply(refuse_spool_full(book_.label()));
   const bool is_new = !knows(id);
   Outcome<Label> label = number(incoming);
+  incoming.failure = label || (!is_new && label.error().code != Code::kIdConflict) ? "" : label.error().message;
   if (!label) return incoming.reply(tl::unexpected(label.error()));
   Put put{std::move(*label), is_new};
   if (is_new || !incoming.intake.payload()) return incoming.reply(std::move(put));
@@ -535,9 +560,36 @@ Outcome<SentBatch> Outbox::find(std::string_view id) const {
   return deny();
 }
 
+void Outbox::search(const std::string& name, const SearchDeadline& deadline,
+                    const std::function<void(Namesakes)>& reply) {
+  search_book(context_, book_, name, deadline, [this, name, reply](Namesakes found) {
+    found.dropped = book_.dropped_as(name);
+    found.unlisted_drops_through = book_.unlisted_drops_through();
+    std::ranges::copy_if(refused_, std::back_inserter(found.refused),
+                         [&](const RefusedUpload& one) { return one.id == name || one.name == name; });
+    const auto awaits_collection = [this](uint64_t seq) { return seq > book_.collected(); };
+    const std::optional<uint64_t> exact = seq_of(name).value_or(std::nullopt);
+    if (!awaits_collection(exact.value_or(0)) &&
+        std::ranges::none_of(found.batches, awaits_collection, [](const Namesake& one) {
+          return one.place == Namesake::Place::kBook ? one.batch.seq : 0;
+        })) {
+      return reply(std::move(found));
+    }
+    sender_.learn_collection([found = std::move(found), reply](bool answered) mutable {
+      found.peer_answered = answered;
+      reply(std::move(found));
+    });
+  });
+}
+
 tl::unexpected<Refusal> Outbox::deny() const {
   RM_TRY(context_.check_in_touch());
-  return custody::deny(Code::kUnknownBatch, "no batch to {} has this name", book_.label());
+  if (sender_.forgotten() == 0)
+    return custody::deny(Code::kUnknownBatch, "no batch to {} has this name", book_.label());
+  return custody::deny(Code::kUnknownBatch,
+                       "no batch to {} has this name, but those through {} are forgotten. If it may be that old, trace "
+                       "it before you submit it again",
+                       book_.label(), sender_.forgotten());
 }
 
 }  // namespace relaymesh::custody

@@ -3,6 +3,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "custody/custody.h"
+#include "custody/namesakes.h"
 #include "custody/outbox/sender.h"
 #include "custody/waiters.h"
 
@@ -40,6 +41,8 @@ class Outbox {
   [[nodiscard]] Outcome<std::vector<SentBatch>> list(uint64_t after) const;
   [[nodiscard]] std::vector<BatchInfo> list_synced(uint64_t after) const;
   [[nodiscard]] Outcome<SentBatch> find(std::string_view id) const;
+  /// As `Custody::search`.
+  void search(const std::string& name, const SearchDeadline& deadline, const std::function<void(Namesakes)>& reply);
 
   /// Makes every waiting request look again.
   void wake() { awaiting_receipt_.wake(); }
@@ -62,6 +65,8 @@ class Outbox {
   /// A forked spool cannot empty, so the bytes that it waits for need no share of it.
   [[nodiscard]] bool mends_fork(std::string_view id, uint64_t bytes) const;
   [[nodiscard]] Outcome<void> reserve(Incoming& incoming, uint64_t bytes);
+  Outcome<std::unique_ptr<Upload>> admit(const Submission& submission);
+  void note_refused(const Submission& submission, std::string reason);
   void await_receipt(uint64_t seq, const Deadline& deadline, Task task);
   void note_arrival(std::string_view id);
   void wake_successors();
@@ -84,6 +89,8 @@ class Outbox {
   /// By the hash of the predecessor's name.
   Waiters awaiting_predecessor_;
   bool turning_away_ = false;
+  /// The latest last, one for each id.
+  std::vector<RefusedUpload> refused_;
   /// Successors are woken from a timer, so that a long line of them does not recurse.
   std::vector<uint64_t> arrived_keys_;
   Timer arrival_timer_;

@@ -5,6 +5,8 @@ namespace {
 
 /// Release 0.4.1 also writes tag 2, which is skipped.
 constexpr uint64_t kTallyTag = 1;
+constexpr uint64_t kUnlistedDropsTag = 3;
+constexpr uint64_t kDroppedBatchTag = 1;
 
 std::optional<std::pair<uint64_t, uint32_t>> place_of(const Entry& entry) {
   if (!entry.payload || entry.payload->extents().empty()) return std::nullopt;
@@ -27,14 +29,31 @@ void OutboxBook::set_mark(const Mark& mark) {
 
 std::vector<crypto::Digest> OutboxBook::dropped(std::string_view id) const {
   std::vector<crypto::Digest> hashes;
-  for (auto [next, end] = dropped_.equal_range(id); next != end; ++next) hashes.push_back(next->second);
+  for (auto [next, end] = dropped_.equal_range(id); next != end; ++next) hashes.push_back(next->second.batch.sha256);
   return hashes;
 }
 
-void OutboxBook::note_dropped(std::string id, const crypto::Digest& sha256, uint64_t until) {
+std::vector<DroppedBatch> OutboxBook::dropped_as(std::string_view name) const {
+  std::vector<DroppedBatch> named;
+  for (const auto& [id, dropped] : dropped_) {
+    if (id == name || dropped.batch.name == name) named.push_back(dropped);
+  }
+  return named;
+}
+
+void OutboxBook::note_dropped(const DroppedBatch& dropped, uint64_t until) {
   dropped_until_ = std::max(dropped_until_, until);
-  write_dropped(changes(), id, sha256);
-  if (std::ranges::count(dropped(id), sha256) == 0) dropped_.emplace(std::move(id), sha256);
+  write_dropped(changes(), dropped);
+  const auto [first, end] = dropped_.equal_range(dropped.batch.id);
+  const auto same =
+      std::find_if(first, end, [&](const auto& one) { return one.second.batch.sha256 == dropped.batch.sha256; });
+  same != end ? void(same->second = dropped) : void(dropped_.emplace(dropped.batch.id, dropped));
+}
+
+void OutboxBook::note_unlisted_drops(uint64_t through) {
+  if (through <= unlisted_drops_through_) return;
+  unlisted_drops_through_ = through;
+  write_epoch(changes());
 }
 
 std::optional<uint64_t> OutboxBook::sharing_key(uint64_t seq) const {
@@ -100,7 +119,8 @@ void OutboxBook::copy_marks(const Book& from) {
   const auto& other = dynamic_cast<const OutboxBook&>(from);
   if (other.mark_.seq > 0) set_mark(other.mark_);
   if (other.epoch_) set_epoch(*other.epoch_, other.tally_);
-  for (const auto& [id, sha256] : other.dropped_) note_dropped(id, sha256, other.dropped_until_);
+  for (const auto& [id, dropped] : other.dropped_) note_dropped(dropped, other.dropped_until_);
+  note_unlisted_drops(other.unlisted_drops_through_);
   for (const auto& [seq, hold] : other.shared_) share(seq, hold.key(), hold.bytes());
 }
 
@@ -133,13 +153,15 @@ void OutboxBook::recount() {
 
 void OutboxBook::forget(const Checkpoint& through) {
   Book::forget(through);
-  if (through.seq > dropped_until_) dropped_.clear();
+  if (through.seq <= dropped_until_ || dropped_.empty()) return;
+  dropped_.clear();
+  note_unlisted_drops(dropped_until_);
 }
 
 void OutboxBook::write_side(Writer& writer) const {
   if (mark_.seq > 0) write_mark(writer);
   write_epoch(writer);
-  for (const auto& [id, sha256] : dropped_) write_dropped(writer, id, sha256);
+  for (const auto& [id, dropped] : dropped_) write_dropped(writer, dropped);
   for (const auto& [seq, hold] : shared_) write_shared(writer, seq);
 }
 
@@ -157,11 +179,41 @@ void OutboxBook::write_epoch(Writer& writer) const {
   if (!epoch_) return;
   write_own(writer, RecordKind::kEpoch, [&](Writer& fields) {
     write_extension(fields.raw(epoch_.value_or(Epoch{})), kTallyTag, [&](Writer& value) { value.varint(tally_); });
+    if (unlisted_drops_through_ > 0)
+      write_extension(fields, kUnlistedDropsTag, [&](Writer& value) { value.varint(unlisted_drops_through_); });
   });
 }
 
-void OutboxBook::write_dropped(Writer& writer, const std::string& id, const crypto::Digest& sha256) const {
-  write_own(writer, RecordKind::kDropped, [&](Writer& fields) { fields.text(id).raw(sha256).varint(dropped_until_); });
+void OutboxBook::write_dropped(Writer& writer, const DroppedBatch& dropped) const {
+  const BatchInfo& batch = dropped.batch;
+  write_own(writer, RecordKind::kDropped, [&](Writer& fields) {
+    fields.text(batch.id).raw(batch.sha256).varint(dropped_until_);
+    if (batch.seq == 0) return;
+    write_extension(fields, kDroppedBatchTag, [&](Writer& value) {
+      value.varint(dropped.after).varint(batch.seq).varint(batch.bytes).raw(batch.chain).text(batch.name);
+      if (!batch.details.empty()) write(value, batch.details);
+    });
+  });
+}
+
+void OutboxBook::replay_dropped(RecordReader& record) {
+  DroppedBatch dropped;
+  BatchInfo& batch = dropped.batch;
+  batch.id = record.fields.text(kMaxIdBytes);
+  batch.sha256 = record.fields.array<sizeof(crypto::Digest)>();
+  const uint64_t until = dropped.after = record.fields.varint(kMaxSeq);
+  record.read_extensions([&](uint64_t tag, Reader& value) {
+    if (tag != kDroppedBatchTag) return;
+    dropped.after = value.varint(kMaxSeq);
+    batch.seq = value.varint(kMaxSeq);
+    batch.bytes = value.varint(kMaxBatchBytes);
+    batch.chain = value.array<sizeof(crypto::Digest)>();
+    batch.name = value.text(kMaxIdBytes);
+    if (value.remaining() > 0) batch.details = read_details(value);
+  });
+  // 0.4.1 kept no file's name.
+  if (batch.seq == 0) note_unlisted_drops(until);
+  note_dropped(dropped, until);
 }
 
 void OutboxBook::replay(RecordKind kind, RecordReader& record) {
@@ -169,14 +221,16 @@ void OutboxBook::replay(RecordKind kind, RecordReader& record) {
   switch (kind) {
     case RecordKind::kMark:
       return set_mark({reader.varint(last()), read_signed(reader)});
-    case RecordKind::kDropped: {
-      std::string id(reader.text(kMaxIdBytes));
-      const crypto::Digest sha256 = reader.array<sizeof(crypto::Digest)>();
-      return note_dropped(std::move(id), sha256, reader.varint(kMaxSeq));
-    }
+    case RecordKind::kDropped:
+      return replay_dropped(record);
     case RecordKind::kEpoch: {
       const Epoch epoch = reader.array<sizeof(Epoch)>();
-      return set_epoch(epoch, record.read_count(kTallyTag));
+      uint64_t tally = 0;
+      record.read_extensions([&](uint64_t tag, Reader& value) {
+        if (tag == kTallyTag) tally = value.varint();
+        if (tag == kUnlistedDropsTag) note_unlisted_drops(value.varint(kMaxSeq));
+      });
+      return set_epoch(epoch, tally);
     }
     case RecordKind::kShared: {
       const uint64_t seq = reader.varint(last());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "custody/book.h"
+#include "custody/namesakes.h"
 #include "custody/room/shared_bytes.h"
 
 namespace relaymesh::custody {
@@ -19,6 +20,10 @@ class OutboxBook final : public Book {
   [[nodiscard]] uint64_t pending_bytes() const { return pending_bytes_; }
   /// The hashes of the batches of this id that the operator dropped after a fork.
   [[nodiscard]] std::vector<crypto::Digest> dropped(std::string_view id) const;
+  /// Those with this id or file name.
+  [[nodiscard]] std::vector<DroppedBatch> dropped_as(std::string_view name) const;
+  /// As in `Namesakes`.
+  [[nodiscard]] uint64_t unlisted_drops_through() const { return unlisted_drops_through_; }
 
   /// As in `SharedBytes`, if the batch's bytes may be another outbox's too.
   [[nodiscard]] std::optional<uint64_t> sharing_key(uint64_t seq) const;
@@ -37,7 +42,8 @@ class OutboxBook final : public Book {
   void set_mark(const Mark& mark);
   /// It is remembered until a name after `until` is forgotten. A client that comes later than that cannot tell what
   /// became of any batch of that time.
-  void note_dropped(std::string id, const crypto::Digest& sha256, uint64_t until);
+  void note_dropped(const DroppedBatch& dropped, uint64_t until);
+  void note_unlisted_drops(uint64_t through);
 
   void copy_marks(const Book& from) override;
   void replace(History history) override;
@@ -55,16 +61,18 @@ class OutboxBook final : public Book {
   void forget(const Checkpoint& through) override;
   void write_side(Writer& writer) const override;
   void write_shared(Writer& writer, uint64_t seq) const;
+  void replay_dropped(RecordReader& record);
   void write_mark(Writer& writer) const;
   void write_epoch(Writer& writer) const;
-  void write_dropped(Writer& writer, const std::string& id, const crypto::Digest& sha256) const;
+  void write_dropped(Writer& writer, const DroppedBatch& dropped) const;
 
   Mark mark_;
   std::optional<Epoch> epoch_;
   uint64_t tally_ = 0;
   uint64_t pending_bytes_ = 0;
-  std::multimap<std::string, crypto::Digest, std::less<>> dropped_;
+  std::multimap<std::string, DroppedBatch, std::less<>> dropped_;
   uint64_t dropped_until_ = 0;
+  uint64_t unlisted_drops_through_ = 0;
   SharedBytes& shared_bytes_;
   std::map<uint64_t, SharedBytes::Hold> shared_;
 };

@@ -151,6 +151,13 @@ void Sender::refresh(Task task) {
   poll_if_awaited();
 }
 
+void Sender::learn_collection(std::function<void(bool)> done) {
+  if (!is_streaming()) return done(false);
+  refresh([this, poll = polls_ + 1, done = std::move(done)] {
+    done(answered_poll_ >= poll && is_streaming() && link_->progress.mark.seq <= book_.collected());
+  });
+}
+
 void Sender::confirm(Reply<void> reply) {
   // No process can add to a session that is stopped.
   if (forked() || has_no_receiver()) return reply({});

@@ -76,6 +76,8 @@ class Sender : public protocol::StreamSource {
   [[nodiscard]] bool may_have_news() const;
   /// Asks it, and runs the task on its answer or after a short wait.
   void refresh(Task task);
+  /// The same, and tells whether the book then has all the collections that the receiver has.
+  void learn_collection(std::function<void(bool)> done);
   /// As `Custody::confirm`.
   void confirm(Reply<void> reply);
   /// As `Custody::final_statement`.

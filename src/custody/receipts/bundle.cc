@@ -84,7 +84,8 @@ class Verifier {
         text_in(fields, "bank"),
         text_in(fields, "peer"),
         {text_in(fields, "id"), text_in(fields, "first_day"), text_in(fields, "last_day"), text_in(fields, "channel")},
-        from_base64(text_in(fields, "map")).value_or(Bytes())};
+        from_base64(text_in(fields, "map")).value_or(Bytes()),
+        fields["by_name"] == true};
     header_digest_ = crypto::sha256(as_bytes(line_));
     return {};
   }
@@ -206,6 +207,7 @@ std::string BundleHeader::line() const {
                       {"last_day", scope.last_day},
                       {"map", to_base64(signed_map)}};
   if (!scope.channel.empty()) fields["channel"] = scope.channel;
+  if (by_name) fields["by_name"] = true;
   return json::serialize(fields) + "\n";
 }
 

@@ -12,6 +12,7 @@ namespace relaymesh::custody {
 
 /// Each part is empty if it leaves nothing out. Days are in UTC, as `2027-01-31`, and the last is included.
 struct BundleScope {
+  /// A batch's id, or its file's name.
   std::string id;
   std::string first_day;
   std::string last_day;
@@ -24,6 +25,8 @@ struct BundleHeader {
   std::string peer;
   BundleScope scope;
   Bytes signed_map;
+  /// Every page matched `scope.id` against files' names too, which a gateway of 0.4.1 does not.
+  bool by_name = false;
 
   /// With its end of line.
   [[nodiscard]] std::string line() const;
@@ -41,7 +44,8 @@ struct Seal {
   /// Empty on a session's first page, and on its last.
   std::string after;
   std::string next;
-  /// It had not compared chains with the peer since it started, so it may be on an old disk.
+  /// It had not compared chains with the peer since it started, so it may be on an old disk. Or the scope has an id,
+  /// and the gateway lacks the receipts of some batches, which may have had it.
   bool catching_up = false;
 };
 

@@ -13,7 +13,7 @@ struct ReceiptCursor {
 };
 
 struct ReceiptFilter {
-  /// Empty for any.
+  /// A batch's id, or its file's name. Empty for any.
   std::string id;
   /// Of `Receipt::filed_at`, which is zero in a receipt of version 1. The end is left out.
   SigningTime from;
@@ -29,6 +29,8 @@ struct ReceiptPage {
   std::vector<Receipt> receipts;
   /// Nothing on the last page.
   std::optional<ReceiptCursor> next;
+  /// Just before these, or among them, are batches whose receipts this disk does not have.
+  bool has_gap = false;
 };
 
 }  // namespace relaymesh::custody

@@ -58,18 +58,20 @@ Receipt receipt_of(const Chain& chain, uint64_t seq, const Span& span) {
   return receipt;
 }
 
-/// Reads all that follows a run's checkpoint, which is where the chain ends, and adds its batches to the chain.
-std::vector<Span> read_spans(Reader& reader, Chain& chain, std::vector<Collection>& collections) {
-  const uint64_t start = chain.last();
+/// Reads all that follows a run's checkpoint, which is at `start`, and gives each batch to `take_label`.
+template <typename TakeLabel>
+std::vector<Span> read_spans(Reader& reader, uint64_t start, std::vector<Collection>& collections,
+                             TakeLabel take_label) {
   std::vector<Span> spans;
+  uint64_t last = start;
   while (const size_t count = reader.count(kMostRunEntries)) {
     for (size_t i = 0; i < count; ++i) {
       Label label = read_without_name(reader);
       label.name = reader.text(kMaxIdBytes);
-      chain.append(std::move(label));
+      take_label(std::move(label));
     }
     const Receipt proof = read_proof(reader);
-    spans.push_back({chain.last(), {proof.head_seq, proof.stored, proof.sent}, proof});
+    spans.push_back({last += count, {proof.head_seq, proof.stored, proof.sent}, proof});
   }
   read_extensions(reader, [&](uint64_t tag, Reader& value) {
     while (tag == kCollectionsTag && value.ok() && value.remaining() > 0)
@@ -83,17 +85,29 @@ std::vector<Span> read_spans(Reader& reader, Chain& chain, std::vector<Collectio
   return spans;
 }
 
-void read_run(Reader& reader, uint64_t after, const ReceiptFilter& filter, std::vector<Receipt>& receipts) {
-  Chain chain(read_checkpoint(reader));
+/// Returns the number of its last batch.
+uint64_t read_run(Reader& reader, const Checkpoint& start, const RunQuery& query, std::vector<Receipt>& receipts) {
+  const ReceiptFilter& filter = query.filter;
+  const auto is_wanted = [&](const Label& label) {
+    return filter.id.empty() || label.id == filter.id || label.name == filter.id;
+  };
+  std::vector<Label> labels;
   std::vector<Collection> collections;
-  uint64_t before = chain.last();
-  for (const Span& span : read_spans(reader, chain, collections)) {
-    const uint64_t first = std::max(std::exchange(before, span.last), after) + 1;
+  const std::vector<Span> spans =
+      read_spans(reader, start.seq, collections, [&](Label label) { labels.push_back(std::move(label)); });
+  // The hashes are most of the work.
+  if (std::ranges::none_of(labels, is_wanted)) return start.seq + labels.size();
+  Chain chain(start);
+  for (Label& label : labels) chain.append(std::move(label));
+  uint64_t before = start.seq;
+  for (const Span& span : spans) {
+    const uint64_t first = std::max(std::exchange(before, span.last), query.after) + 1;
     if (!filter.meets(span.proof.filed_at(), span.proof.filed_at())) continue;
-    for (uint64_t seq = first; seq <= span.last && receipts.size() < kMaxPageBatches; ++seq) {
-      if (filter.id.empty() || chain.at(seq).label.id == filter.id) receipts.push_back(receipt_of(chain, seq, span));
+    for (uint64_t seq = first; seq <= span.last && receipts.size() < query.most; ++seq) {
+      if (is_wanted(chain.at(seq).label)) receipts.push_back(receipt_of(chain, seq, span));
     }
   }
+  return chain.last();
 }
 
 }  // namespace
@@ -135,16 +149,19 @@ Read<ReceiptRun> make_run(const Book& book, const Notary& notary, uint64_t after
   return run;
 }
 
-std::optional<std::vector<Receipt>> read_runs(ByteView runs, uint64_t after, const ReceiptFilter& filter) {
-  std::vector<Receipt> receipts;
+std::optional<RunReceipts> read_runs(ByteView runs, uint64_t previous, const RunQuery& query) {
+  RunReceipts read;
   Reader reader(runs);
-  while (reader.remaining() > 0 && receipts.size() < kMaxPageBatches) {
+  while (reader.remaining() > 0 && read.receipts.size() < query.most) {
     Reader fields(reader.blob(reader.remaining()));
-    read_run(fields, after, filter, receipts);
+    const Checkpoint start = read_checkpoint(fields);
+    if (start.seq > previous) read.lacks_through = start.seq;
+    read.start = std::min(read.start, start.seq);
+    previous = read_run(fields, start, query, read.receipts);
     reader.require(fields.ok());
   }
   if (!reader.ok()) return std::nullopt;
-  return receipts;
+  return read;
 }
 
 RunNames read_names(ByteView runs) {
@@ -154,7 +171,8 @@ RunNames read_names(ByteView runs) {
     Reader fields(reader.blob(reader.remaining()));
     const Checkpoint start = read_checkpoint(fields);
     if (chains.empty() || chains.back().head(chains.back().last()) != start.head()) chains.emplace_back(start);
-    for (const Span& span : read_spans(fields, chains.back(), names.collections)) {
+    const auto append = [&chain = chains.back()](Label label) { chain.append(std::move(label)); };
+    for (const Span& span : read_spans(fields, start.seq, names.collections, append)) {
       if (span.first_head.seq == span.last) names.heads.push_back(span.first_head);
     }
     if (!reader.ok() || !fields.ok()) return {};

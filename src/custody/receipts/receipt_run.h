@@ -23,9 +23,21 @@ struct ReceiptRun {
 Read<ReceiptRun> make_run(const Book& book, const Notary& notary, uint64_t after, uint64_t through,
                           uint64_t signed_through);
 
-/// The receipts that these runs have past `after`, with no banks' names, up to kMaxPageBatches. Nothing if the bytes
-/// make no sense.
-std::optional<std::vector<Receipt>> read_runs(ByteView runs, uint64_t after, const ReceiptFilter& filter);
+struct RunQuery {
+  uint64_t after = 0;
+  ReceiptFilter filter;
+  size_t most = kMaxPageBatches;
+};
+struct RunReceipts {
+  /// With no banks' names.
+  std::vector<Receipt> receipts;
+  /// The last batch that lies in a gap before or between the runs, or zero.
+  uint64_t lacks_through = 0;
+  /// The batch before the first run.
+  uint64_t start = kMaxSeq;
+};
+/// The runs should follow the batch `previous`. Nothing if the bytes make no sense.
+std::optional<RunReceipts> read_runs(ByteView runs, uint64_t previous, const RunQuery& query);
 
 struct RunNames {
   /// One for each gap in the chain.

@@ -216,7 +216,7 @@ Read<uint64_t> Reconciliation::adopt(OutboxBook& ours, const store::Store& store
     if (!leftover.in_doubt || (leftover.can_resend && resend.contains(entry.label.id))) {
       renumbered.push_back(entry);
     } else {
-      ours.note_dropped(entry.label.id, entry.label.sha256, furthest);
+      ours.note_dropped({entry.info(leftover.seq), last}, furthest);
     }
   }
   const auto bytes_of = [&](uint64_t seq, const Label& label) -> store::PayloadPtr {

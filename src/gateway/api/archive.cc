@@ -83,11 +83,15 @@ void get_archive_page(const Call& call, const ChannelId& channel, const std::str
   const auto answer = [call, seal, prefix = seal.after.substr(0, colon + 1)](
                           const custody::Outcome<custody::ReceiptPage>& page) mutable {
     if (!page) return call.refuse(page.error());
+    // Numbers would show the gap, but not among the receipts of one name.
+    seal.catching_up |= page->has_gap && !seal.scope.id.empty();
     if (page->next) seal.next = fmt::format("{}{}.{}", prefix, page->next->era, page->next->seq);
     const crypto::Identity& key = call.gateway().membership().credentials().current(call.gateway().map());
     call.answer(200, {{"lines", custody::bundle_page(page->receipts, seal, key)},
                       {"receipts", page->receipts.size()},
-                      {"next", seal.next}});
+                      {"next", seal.next},
+                      {"by_name", true},
+                      {"may_lack_some", seal.catching_up}});
   };
   custody.all_receipts(current, seal.sent, *after, *filter, answer);
 }

@@ -27,8 +27,6 @@ struct ApiState {
   Transfers transfers{gateway.runtime()};
   Lobby lobby{gateway.runtime(), [this](NodeId to) { return gateway.intake(to); }};
   custody::Waiters inbox_polls{gateway.runtime()};
-  /// Between the pages that they search.
-  custody::Waiters traces{gateway.runtime()};
   /// What stood in each session's way a moment ago. Finding out costs more than a small batch does.
   std::map<ChannelId, std::pair<Instant, std::string>> recent_problems;
   std::optional<FolderReport> folders;

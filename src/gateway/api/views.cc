@@ -109,7 +109,8 @@ json::value outbound_view(const ApiState& api, const protocol::SessionReport& re
 
 json::value inbound_view(const Gateway& gateway, const protocol::InboundReport& report) {
   json::object view{{"from", gateway.name_of(report.from)},
-                    {"connected", report.connected},
+                    {"connected", report.connected && !is_silent(gateway, report)},
+                    {"silent_ms", to_ms(silence_of(gateway, report))},
                     {"peer_clock_ahead_seconds", report.peer_clock_ahead.count()},
                     {"generations", report.generations},
                     {"undecodable", report.undecodable}};

@@ -1,0 +1,142 @@
+"""`trace`, `status` and bundles answer from all that is held: no earlier file passes for a later one of its name."""
+
+import re
+import unittest
+
+from banks import Bank, TwoBanks
+from fixture import eventually, parallel_paths
+
+NAMED = ("--header", "Batch-Name: EOD.csv")
+
+
+class NamesakesTest(TwoBanks):
+    def trace(self, bank: Bank, *words: str, status: int = 0) -> str:
+        return bank.command("trace", bank.peer, *words, status=status)
+
+    def send_and_forget(self, *ids: str, **settings: int) -> None:
+        for bank in (self.a, self.b):
+            bank.restart_with(retention_seconds=1, name_retention_seconds=1, **settings)
+        self.await_session()
+        for batch_id in ids:
+            self.send(batch_id, batch_id.encode(), *NAMED)
+        self.b.collect(self.send("last", b"")["seq"])
+        self.trace(self.a, "last")
+        for bank, box in ((self.a, "outbox"), (self.b, "inbox")):
+            eventually(lambda: bank.curl("GET", f"/v1/{box}/{bank.peer}?id={ids[-1]}").json.get("batches") == [],
+                       "the ids were forgotten")
+
+    def test_a_forgotten_batch_is_found_in_the_vault_and_no_answer_advises_a_repeat(self) -> None:
+        self.send_and_forget("monday", "tuesday")
+        for bank in (self.a, self.b):
+            self.assertRegex(self.trace(bank, "monday"), r"(?s)^Batch 1 .*Accepted:  2.*Stored:    2.*deliver it twice")
+            found = bank.curl("GET", f"/v1/trace/{bank.peer}/EOD.csv").json["batches"]
+            self.assertEqual([(batch["id"], batch["cause"]) for batch in found],
+                             [("tuesday", "forgotten"), ("monday", "forgotten")])
+        self.assertIn(b"trace it before you submit it again", self.a.curl("GET", self.a.outbox("monday")).body)
+
+    def test_a_bundle_by_name_has_every_file_of_that_name(self) -> None:
+        self.send_and_forget("EOD.csv", "tuesday")
+        self.send("wednesday", b"3", *NAMED)
+        bundle = self.files / "bundle"
+        self.assertRegex(self.a.command("bundle", "export", "--id", "EOD.csv", "-o", bundle), r"^Saved 3 [^\n]*\n$")
+        said = self.a.command("bundle", "verify", bundle, "--operator-key", self.lab.dir / "operator.pub")
+        self.assertRegex(said, 'named "EOD.csv":\n  bank-a to bank-b: 3, from batch 1 to 4\n')
+
+    def test_trace_and_a_bundle_say_so_if_old_receipts_were_not_kept(self) -> None:
+        self.send_and_forget("monday", receipt_retention_seconds=0)
+        self.assertIn("neither name nor receipt", self.trace(self.a, "monday", status=1))
+        bundle = self.files / "bundle"
+        self.assertIn("may lack some", self.a.command("bundle", "export", "--id", "EOD.csv", "-o", bundle))
+        self.assertIn("may lack some",
+                      self.a.command("bundle", "verify", bundle, "--operator-key", self.lab.dir / "operator.pub"))
+
+    def test_yesterdays_file_does_not_pass_for_one_that_a_fork_dropped(self) -> None:
+        self.send("monday", b"1", *NAMED)
+        for bank in (self.a, self.b):
+            bank.back_up(f"{bank.name}-monday")
+        self.await_session()
+        self.send("tuesday", b"2", *NAMED)
+        self.a.back_up("tuesday")
+        for bank in (self.a, self.b):
+            bank.kill()
+            bank.restore(f"{bank.name}-monday")
+        for bank in (self.a, self.b):
+            bank.start()
+        self.await_session()
+        self.send("other", b"3")
+        self.a.kill()
+        self.a.restore("tuesday")
+        self.a.start()
+        self.await_session("forked")
+        self.a.command("fork", "resolve", "bank-b", "--drop-all")
+        self.await_session()
+        self.assertRegex(self.trace(self.a, "EOD.csv", status=1),
+                         '"tuesday".* was dropped.*Another of that name is batch 1 .*"monday"')
+        self.assertIn("was dropped", self.trace(self.a, "tuesday", status=1))
+        self.send("tuesday", b"2", *NAMED)
+        self.assertRegex(said := self.trace(self.a, "EOD.csv"), '(?s)^Batch 3 [^\n]*"tuesday".*Batch 1 ')
+        self.assertNotIn("dropped", said)
+
+    def test_yesterdays_file_does_not_pass_for_one_that_a_full_spool_refused(self) -> None:
+        self.a.restart_with(max_spool_bytes=2_000_000)
+        self.await_session()
+        self.send("monday", bytes(1_200_000), *NAMED)
+        self.assertEqual(self.a.put("tuesday", bytes(1_200_000), *NAMED).outcome, "429 spool_full")
+        self.send("small", b"1")
+        self.assertRegex(self.trace(self.a, "EOD.csv"),
+                         'Warning: a later upload .*"tuesday", was not accepted.*no room')
+        self.b.collect(2)
+        self.send("tuesday", bytes(1_200_000), *NAMED)
+        self.assertNotIn("not accepted", self.trace(self.a, "EOD.csv"))
+
+    def test_a_collection_is_shown_at_once_or_called_not_known(self) -> None:
+        for seq, batch_id in enumerate(("first", "second"), 1):
+            self.send(batch_id, b"1")
+            self.assertIn("(not_collected)", self.trace(self.a, batch_id))
+            self.b.collect(seq)
+            self.assertIn("(collected)", self.trace(self.a, batch_id))
+        self.send("third", b"1")
+        self.lab.fault("pause", self.b.name)
+        self.assertIn("(collection_unknown)", self.trace(self.a, "third"))
+        self.b.kill()
+        eventually(lambda: self.a.put("fourth", b"1", wait=0).status == 202, "a batch was spooled")
+        self.assertIn("Delivery:  not known", self.trace(self.a, "fourth"))
+
+
+class OneWayTest(TwoBanks):
+    def setUp(self) -> None:
+        self.files = self.folder()
+
+    def start_banks(self, *options: object) -> None:
+        self.lab = self.start(parallel_paths(3).set_channels("pay"), *options)
+        self.a, self.b = (Bank(self.lab, name + (".1" if options else ""), peer) for name, peer in ("ab", "ba"))
+
+    def test_every_channel_is_searched_and_the_latest_file_comes_first(self) -> None:
+        self.start_banks("--members", 3)
+        self.send("monday", b"1", *NAMED)
+        (self.files / "EOD.csv").write_text("2")
+        self.a.command("send", "b", self.files / "EOD.csv", "--channel", "pay")
+        for bank in (self.a, self.b):
+            found = bank.curl("GET", f"/v1/trace/{bank.peer}/EOD.csv").json["batches"]
+            self.assertEqual([(batch.get("channel"), batch["id"]) for batch in found],
+                             [("pay", "EOD.csv"), (None, "monday")])
+        self.send("wednesday", b"3", *NAMED)
+        self.assertRegex(self.a.command("trace", "b", "EOD.csv", "--channel", "pay"),
+                         '(?s)^Batch 1 to b@pay.*Warning: another channel has batch 2 to b, "wednesday"')
+
+    def test_an_idle_sender_is_connected_and_a_dead_one_is_not(self) -> None:
+        self.start_banks()
+        self.send("monday", b"1", *NAMED)
+        eventually(lambda: self.b.curl("GET", "/v1/sessions").json["inbound"][0]["connected"], "it was connected")
+        self.assertRegex(self.b.command("status"), r"\na +connected")
+        self.a.kill()
+        eventually(lambda: re.search(r"\na +not heard for \d+ s.*nothing is heard", self.b.command("status")),
+                   "it said so")
+        self.assertFalse(self.b.curl("GET", "/v1/sessions").json["inbound"][0]["connected"])
+        self.assertRegex(self.b.command("trace", "a", "EOD.csv"), "Warning: a later file from a may be held up")
+        self.a.start()
+        eventually(lambda: re.search(r"\na +connected", self.b.command("status")), "it was connected again")
+
+
+if __name__ == "__main__":
+    unittest.main()
