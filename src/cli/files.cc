@@ -6,11 +6,12 @@
 #include "bank/client/file_names.h"
 #include "bank/client/folder_lock.h"
 #include "bank/folders/doubts.h"
+#include "bank/folders/outgoing_doubts.h"
 #include "bank/folders/peer_keys.h"
 #include "bank/folders/sending_folder.h"
 #include "cli/gateway_access.h"
 
-// These leave their word on the disk, so they work whether or not the hot folders run, and from any machine.
+// These work from the disk, so they work whether or not the hot folders run, and from any machine.
 
 namespace relaymesh::cli {
 namespace {
@@ -25,6 +26,7 @@ struct FilesOptions {
   std::string settlement;
   std::vector<std::string> files;
   bool all = false;
+  bool outgoing = false;
 
   [[nodiscard]] bank::Inbox inbox() const { return bank::Inbox::of_hot_folders(root, peer); }
 };
@@ -122,25 +124,33 @@ Result<bank::Inbox> find_inbox(const FilesOptions& options) {
   return fail("neither `receive` nor hot folders have received from {} in {}", options.peer.label(), options.root);
 }
 
-Status settle_doubts(const FilesOptions& options) {
+std::string settling_command(const FilesOptions& options) {
+  return fmt::format("relaymesh files settle {} {}{}", options.root, options.peer.arguments(),
+                     options.outgoing ? " --outgoing" : "");
+}
+
+Status list_doubts(const FilesOptions& options, const std::vector<std::string>& names) {
+  if (options.all) return fail("say `done` for files that have been had, or `again` for those that are lacking");
+  for (const std::string& name : names) fmt::print("{}\n", name);
+  if (names.empty()) {
+    fmt::print(stderr, "no file {} {} is in doubt\n", options.outgoing ? "to" : "from", options.peer.label());
+  } else {
+    fmt::print(stderr, "If {1} has had one:  {0} done FILE...\nIf {1} lacks one:    {0} again FILE...\n",
+               settling_command(options), options.outgoing ? "the peer" : "the bank");
+  }
+  return {};
+}
+
+Status refuse_as_certain(const FilesOptions& options, const std::string& name) {
+  return fail("{} is not in doubt, so nothing was done: see `{}`", name, settling_command(options));
+}
+
+Status settle_incoming(const FilesOptions& options) {
   RM_ASSIGN(const bank::Inbox inbox, find_inbox(options));
   const bank::Doubts doubts(inbox);
   RM_ASSIGN(const bank::SeqSet unsettled, doubts.unsettled());
-  const std::string command = fmt::format("relaymesh files settle {} {}", options.root, options.peer.arguments());
-  if (options.settlement.empty() && !options.all) {
-    for (const std::string& name : doubts.names_of(unsettled, SIZE_MAX)) fmt::print("{}\n", name);
-    if (unsettled.empty()) {
-      fmt::print(stderr, "no file from {} is in doubt\n", options.peer.label());
-    } else {
-      fmt::print(stderr, "If the bank has had one:  {0} done FILE...\nIf the bank lacks one:    {0} again FILE...\n",
-                 command);
-    }
-    return {};
-  }
-  if (options.settlement.empty()) return fail("say `done` if the bank has had the files, or `again` if it lacks them");
-  const auto refuse = [&](const std::string& name, uint64_t /*seq*/) -> Status {
-    return fail("{} is not in doubt, so nothing was done: see `{}`", name, command);
-  };
+  if (options.settlement.empty()) return list_doubts(options, doubts.names_of(unsettled, SIZE_MAX));
+  const auto refuse = [&](const std::string& name, uint64_t /*seq*/) { return refuse_as_certain(options, name); };
   RM_ASSIGN(bank::SeqSet chosen, named_batches(options, unsettled, refuse));
   if (options.all) chosen = unsettled;
   const bool is_done = options.settlement == "done";
@@ -150,10 +160,38 @@ Status settle_doubts(const FilesOptions& options) {
   return {};
 }
 
+Status check_sends_to_peer(const FilesOptions& options) {
+  if (!bank::is_absent(fs::path(options.root) / bank::kPrivateFolder / "to" / options.peer.label())) return {};
+  return fail("{} has no hot folders that send to {}: start them first", options.root, options.peer.label());
+}
+
+Status settle_outgoing(const FilesOptions& options) {
+  RM_TRY(check_sends_to_peer(options));
+  const bank::OutgoingDoubts doubts(options.root, options.peer);
+  RM_ASSIGN(const std::vector<std::string> unsettled, doubts.unsettled());
+  if (options.settlement.empty()) return list_doubts(options, unsettled);
+  if (options.all != options.files.empty()) return fail("name the files, or give --all");
+  std::set<std::string> chosen;
+  for (const fs::path file : options.all ? unsettled : options.files) {
+    const std::string name = file.filename();
+    if (std::ranges::count(unsettled, name) == 0) return refuse_as_certain(options, name);
+    chosen.insert(name);
+  }
+  const bool is_done = options.settlement == "done";
+  if (is_done) {
+    RM_TRY(doubts.give_up(chosen));
+  } else {
+    RM_ASSIGN(bank::Client client, options.gateway.client());
+    RM_TRY(doubts.send(client, chosen, !options.all));
+  }
+  fmt::print("{} of {} files in doubt {}\n", chosen.size(), unsettled.size(),
+             is_done ? "stay in `failed`, and are not sent" : "are spooled, and move to `sent` with their receipts");
+  return {};
+}
+
 Status release(const FilesOptions& options) {
   // If this user made that folder, the hot folders might not be able to write there.
-  if (bank::is_absent(fs::path(options.root) / bank::kPrivateFolder / "to" / options.peer.label()))
-    return fail("{} has no hot folders that send to {}: start them first", options.root, options.peer.label());
+  RM_TRY(check_sends_to_peer(options));
   RM_ASSIGN(bank::Client client, options.gateway.client());
   RM_ASSIGN(const boost::json::value peers, client.list_peers());
   for (const boost::json::value& peer : bank::list_at(peers, "/peers")) {
@@ -209,7 +247,10 @@ void add_files(CLI::App& app) {
       ->check(CLI::IsMember({"done", "again"}).description(""));
   settling.add_option("FILE", options->files, "As SEQ-NAME, or SEQ");
   settling.add_flag("--all", options->all, "Every file that is still in doubt");
-  on_run(settling, [options] { return settle_doubts(*options); });
+  settling.add_flag("--outgoing", options->outgoing,
+                    "Those in failed/PEER, which the peer may have had, by their names");
+  options->gateway.add_options(settling);
+  on_run(settling, [options] { return options->outgoing ? settle_outgoing(*options) : settle_incoming(*options); });
 
   CLI::App& releasing = add("release", "Send the waiting files to the firm that has the peer's id now", "");
   options->gateway.add_options(releasing);

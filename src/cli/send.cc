@@ -35,6 +35,7 @@ struct SendOptions {
   std::vector<std::string> many_peers;
   bool no_wait = false;
   bool json = false;
+  bool as_is = false;
 };
 
 /// The batches to submit, with every fault found before anything is sent.
@@ -67,12 +68,20 @@ std::string checksum_beside(const fs::path& file) {
 }
 
 /// A file whose writer has paused looks whole. Only a checksum beside it, or the kernel, can tell.
-Result<bank::Content> read_whole(const fs::path& file) {
+Result<bank::Content> read_whole(const fs::path& file, bool as_is) {
   const std::string checksum = checksum_beside(file);
   const bool has_checksum = !checksum.empty();
   std::error_code error;
-  if (!has_checksum && bank::has_writer(fs::canonical(file, error)))
+  const bank::Writers writers = has_checksum ? bank::Writers::kNone : bank::writers_of(fs::canonical(file, error));
+  if (writers == bank::Writers::kSome)
     return fail("a process has {} open for writing, so it may be half written, and is not sent", file.string());
+  if (writers == bank::Writers::kUnknown && !as_is) {
+    RM_TRY(bank::open_to_read(file));
+    return fail(
+        "{0} is not sent, since it may be half written: the kernel cannot say whether another user's file, or one on a "
+        "network, is open for writing. Put its checksum in {0}{1}, or give --as-is if you know that it is whole",
+        file.string(), bank::kChecksumSuffix);
+  }
   RM_ASSIGN(const bank::Content content, bank::hash_file(file));
   if (!has_checksum) return content;
   const Result<std::string> stated = fs::is_regular_file(checksum, error)
@@ -226,7 +235,7 @@ class Sender {
   Result<std::span<bank::Submission>> read_ahead(std::span<bank::Submission> rest) {
     uint64_t bytes = bytes_of(rest.first(read_));
     for (; read_ < std::min(rest.size(), kFilesReadAhead) && bytes < kBytesReadAhead; ++read_) {
-      const Result<bank::Content> content = read_whole(rest[read_].file);
+      const Result<bank::Content> content = read_whole(rest[read_].file, options_.as_is);
       if (!content && read_ > 0) break;
       RM_ASSIGN(rest[read_].content, Result<bank::Content>(content));
       bytes += content->stamp.bytes;
@@ -242,7 +251,7 @@ class Sender {
          read < std::min(rest.size(), 2 * kFilesReadAhead) && bytes < kBytesReadFurther; ++read) {
       if (bank::stamp_of(rest[read].file).value_or(bank::FileStamp{.bytes = UINT64_MAX}).bytes > kBytesReadFurther)
         break;
-      const Result<bank::Content> content = read_whole(rest[read].file);
+      const Result<bank::Content> content = read_whole(rest[read].file, options_.as_is);
       if (!content) break;
       rest[read].content = *content;
       bytes += content->stamp.bytes;
@@ -293,7 +302,7 @@ Status send_to_many(SendOptions options) {
   if (options.files.empty()) return fail("name the files to send");
   RM_ASSIGN(auto submissions, plan_submissions(options));
   for (bank::Submission& submission : submissions) {
-    RM_ASSIGN(submission.content, read_whole(submission.file));
+    RM_ASSIGN(submission.content, read_whole(submission.file, options.as_is));
   }
   return cli::send_to_many(
       options.gateway, submissions,
@@ -352,6 +361,7 @@ void add_send(CLI::App& app) {
                           ->type_name("SECONDS")
                           ->capture_default_str();
   command.add_flag("--no-wait", options->no_wait, "Return once the files are spooled")->excludes(wait);
+  command.add_flag("--as-is", options->as_is, "Send files with no checksum where the kernel cannot rule out a writer");
   command.add_flag("--json", options->json, "Print each receipt as a line of JSON");
   options->gateway.add_options(command);
   command.footer(

@@ -288,6 +288,8 @@ class HotFoldersOrdeal(Ordeal):
         with self.receiver.saying("409 forked"):
             dropped = self.fork_behind_the_senders_back()
         (self.private / "cursor.json").unlink()
+        # After a fork, files that are in the outbox as the folders start would be in doubt too.
+        eventually(lambda: any(self.at("failed").iterdir()), "the sending folders had started")
         self.drop()
         self.settle(may_fail=dropped)
         self.assertEqual(self.failed, dropped)

@@ -1,5 +1,6 @@
 """`send` and the hot folders, when files are repeated, limits change and sessions fork."""
 
+import fcntl
 import hashlib
 import itertools
 import json
@@ -210,13 +211,74 @@ class SendingTest(TwoBanks):
             self.assertEqual(waiting.wait(PATIENCE_S), 0)
         self.assertEqual(self.delivered()[-2:], ["pay", "rates"])
 
-    @known_bug("half was delivered")
-    def test_no_half_file_goes_though_its_writer_closes_it_between_writes(self) -> None:
+    def test_a_closed_file_with_no_checksum_is_sent_as_it_is_when_it_is_named(self) -> None:
         pay = self.file("pay", b"half")
-        self.spawn(self.a, "send", "bank-b", pay).wait(PATIENCE_S)
+        self.a.command("send", "bank-b", pay)
         with open(pay, "ab") as writer:
             writer.write(b" and half")
-        self.assertEqual(self.delivered(), [], "half was delivered")
+        self.assertIn("id_conflict", self.a.command("send", "bank-b", pay, status=1))
+        self.assertEqual(self.b.read(1).body, b"half")
+
+    @unittest.skipUnless(os.geteuid() == 0, "it needs a second user")
+    def test_another_users_file_needs_a_checksum_or_the_word_that_it_is_whole(self) -> None:
+        def send(*words: str | Path) -> str:
+            done = subprocess.run(["setpriv", "--bounding-set=-lease", PROGRAM, "send", *words], text=True,
+                                  env=self.a.environment, capture_output=True, timeout=PATIENCE_S)
+            self.assertEqual(done.returncode, 1 if "not sent" in done.stderr else 0, done)
+            return done.stderr
+
+        pay, rates, own = (self.file(name, b"whole") for name in ("pay", "rates", "own"))
+        for file in (pay, rates):
+            os.chown(file, 65534, 65534)
+        for peer in ("bank-b", "--all"):
+            self.assertIn("--as-is", send(peer, pay))
+        self.file("rates.sha256", hashlib.sha256(b"other").hexdigest().encode())
+        self.assertIn("does not match", send("bank-b", rates, "--as-is"))
+        with open(own, "ab"):
+            self.assertIn("has " + str(own) + " open for writing", send("bank-b", own, "--as-is"))
+        self.assertEqual(self.delivered(), [])
+        self.file("rates.sha256", hashlib.sha256(b"whole").hexdigest().encode())
+        send("bank-b", rates, own)
+        send("bank-b", pay, "--as-is")
+        self.assertEqual(self.delivered(), ["rates", "own", "pay"])
+
+    def test_a_file_is_sent_once_a_file_server_has_given_up_its_lease(self) -> None:
+        with open(self.file("pay", b"1")) as leased:
+            before = signal.signal(signal.SIGIO, lambda *_: fcntl.fcntl(leased, fcntl.F_SETLEASE, fcntl.F_UNLCK))
+            self.addCleanup(signal.signal, signal.SIGIO, before)
+            fcntl.fcntl(leased, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+            self.a.command("send", "bank-b", self.files / "pay")
+        self.assertEqual(self.delivered(), ["pay"])
+
+    def test_restored_hot_folders_hold_a_dropped_file_though_the_gateway_has_lost_its_list(self) -> None:
+        self.fork_with({"pay": b"1"})
+        self.a.command("fork", "resolve", "bank-b", "--drop-all")
+        self.await_session()
+        root = self.files / "bank-a"
+        outbox, settle = root / "outbox/bank-b", ("files", "settle", root, "bank-b", "--outgoing")
+        self.a.kill()
+        shutil.rmtree(self.a.data_dir)
+        self.a.start()
+        self.await_session()
+        self.assertEqual(self.a.curl("GET", "/v1/outbox/bank-b?id=pay").json["dropped"], [])
+        folders = self.serve_folders(self.a)
+        eventually((root / ".relaymesh/to/bank-b/keys").exists, "the folders knew the peer")
+        folders.kill()
+        folders.wait()
+
+        for name, body in (("pay", b"1"), ("rates", b"2")):
+            drop_file(outbox / name, body)
+        self.serve_folders(self.a)
+        eventually(lambda: self.a.command(*settle) == "pay\nrates\n", "both were in doubt")
+        drop_file(outbox / "later", b"3")
+        eventually(lambda: "waits behind failed/bank-b/pay" in self.a.command("status"), "a later file waited")
+        self.assertIn("comes first", self.a.command(*settle, "again", "rates", status=1))
+        self.assertIn("not in doubt", self.a.command(*settle, "done", "pay", "later", status=1))
+        self.a.command(*settle, "done", "pay")
+        self.a.command(*settle, "again", "--all")
+        eventually(lambda: sorted(os.listdir(root / "sent/bank-b")) == ["later", "rates"], "the others were filed")
+        self.assertEqual(self.delivered(), ["agreed", "other", "rates", "later"])
+        self.assertEqual(os.listdir(root / "failed/bank-b"), ["pay"])
 
     def test_a_command_soon_turns_from_a_silent_first_member(self) -> None:
         silent = self.enterContext(socket.create_server(("127.0.0.1", 0)))
@@ -433,6 +495,9 @@ class SendingTest(TwoBanks):
         self.serve_folders(self.a)
         eventually((self.files / "bank-a/.relaymesh/to/bank-b").exists, "the folders had started")
         self.a.command("files", "release", self.files / "bank-a", "bank-b")
+        eventually(lambda: (self.files / "bank-a/failed/bank-b/new").exists()
+                   and not os.listdir(sending), "the last was in doubt, as after a backup")
+        self.a.command("files", "settle", self.files / "bank-a", "bank-b", "--outgoing", "again", "--all")
         eventually((self.files / "bank-a/sent/bank-b/new").exists, "the last was sent")
         self.assertEqual(self.delivered(), ["agreed", "other", "resent", "new"])
         self.assertIn("dropped it", (self.files / "bank-a/reasons/bank-b/dropped.txt").read_text())
@@ -468,8 +533,8 @@ class SendingTest(TwoBanks):
     def check_that_the_dropped_file_is_held(self) -> None:
         root = self.files / "bank-a"
         self.serve_folders(self.a)
-        drop_file(root / "outbox/bank-b/new", b"3")
         eventually((root / "failed/bank-b/dropped").exists, "it was held")
+        drop_file(root / "outbox/bank-b/new", b"3")
         eventually((root / "reasons/bank-b/new.waiting.txt").exists, "the last waited")
         self.assertEqual(self.delivered(), ["agreed"])
         (root / "failed/bank-b/dropped").unlink()

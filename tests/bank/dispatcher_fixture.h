@@ -7,6 +7,7 @@
 #include "bank/fake_gateway.h"
 #include "bank/folder_contents.h"
 #include "bank/folders/dispatcher.h"
+#include "bank/folders/outgoing_doubts.h"
 #include "bank/folders/peer_keys.h"
 #include "support/scratch_folder.h"
 
@@ -41,6 +42,7 @@ class DispatcherTest : public ::testing::Test {
     std::ofstream(root_.path() / "outbox/peer" / name) << text;
     write_checksum(root_.path() / "outbox/peer" / name, text);
   }
+  [[nodiscard]] OutgoingDoubts doubts() const { return {root_.path(), PeerChannel("peer")}; }
   Contents in(std::string_view stage) { return contents_of(root_.path() / stage / "peer"); }
 
   ScratchFolder root_;

@@ -7,7 +7,6 @@
 
 #include "bank/folder_contents.h"
 #include "bank/poor_file_system.h"
-#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace relaymesh::bank {
@@ -298,25 +297,68 @@ TEST_F(DropFolderTest, AMarkerThatIsDatedAheadSaysNothingOfARewriteThatNoLookSaw
   EXPECT_THAT(taken(by_marker_), ElementsAre("daily"));
 }
 
-TEST_F(DropFolderTest, ButAFileAndMarkerThatAreMovedInWithAFastClocksDatesGo) {
+TEST_F(DropFolderTest, AFileAndMarkerThatAreMovedInWithAFastClocksDatesWaitForATouch) {
   for (const char* name : {"daily.tmp", "daily.ready.tmp"}) {
     write(name);
     fs::last_write_time(outbox_ / name, fs::file_time_type::clock::now() + 1h);
   }
   await_tick();
   for (const std::string name : {"daily", "daily.ready"}) fs::rename(outbox_ / (name + ".tmp"), outbox_ / name);
+  EXPECT_THAT(taken(by_marker_), IsEmpty());
+  EXPECT_THAT(by_marker_.waiting().at("daily"), HasSubstr("touch that"));
+  fs::last_write_time(outbox_ / "daily.ready", fs::file_time_type::clock::now() + 1h);
   EXPECT_THAT(taken(by_marker_), ElementsAre("daily"));
 }
 
-TEST_F(DropFolderTest, AndSoDoesOneWhoseEarlyMarkerWasTouchedAndThenRenamed) {
+TEST_F(DropFolderTest, AnEarlyMarkerThatIsTouchedAndRenamedIntoPlaceCountsIfALookSawNoneBefore) {
+  for (const bool keeps_births : {true, false}) {
+    std::optional<PoorFileSystem> poor;
+    if (!keeps_births) poor.emplace();
+    EXPECT_THAT(taken(by_marker_), IsEmpty());
+    write("daily", "half");
+    write("marker.tmp");
+    await_tick();
+    write("daily", "whole");
+    write("marker.tmp");
+    await_tick();
+    fs::rename(outbox_ / "marker.tmp", outbox_ / "daily.ready");
+    EXPECT_THAT(taken(by_marker_), ElementsAre("daily"));
+  }
+}
+
+TEST_F(DropFolderTest, NoUnseenRewriteGoesThoughItIsDatedAheadToo) {
+  const auto ahead = fs::file_time_type::clock::now() + 1h;
+  for (const char* name : {"daily", "daily.ready"}) write(name);
+  fs::last_write_time(outbox_ / "daily.ready", ahead);
+  await_tick();
   write("daily", "half");
-  write("marker.tmp");
+  fs::last_write_time(outbox_ / "daily", ahead);
   await_tick();
-  write("daily", "whole");
-  write("marker.tmp");
+  fs::permissions(outbox_ / "daily.ready", fs::perms::all);
+  EXPECT_THAT(taken(by_marker_), IsEmpty());
+}
+
+TEST_F(DropFolderTest, NoUnseenRewriteGoesOnceItsMarkersDateHasPassed) {
+  for (const char* name : {"daily", "daily.ready"}) write(name);
   await_tick();
-  fs::rename(outbox_ / "marker.tmp", outbox_ / "daily.ready");
-  EXPECT_THAT(taken(by_marker_), ElementsAre("daily"));
+  write("daily", "half");
+  await_tick();
+  // These are the times that a `chmod` leaves then.
+  fs::last_write_time(outbox_ / "daily.ready", fs::last_write_time(outbox_ / "daily") + 1ms);
+  EXPECT_THAT(taken(by_marker_), IsEmpty());
+}
+
+TEST_F(DropFolderTest, ALargeFileThatGrowsIsNotReadUntilItIsClosedOrHasRested) {
+  const std::string bytes(2'000'000, 'x');
+  for (const bool closes : {true, false}) {
+    vouch("large", bytes);
+    std::ofstream writer(outbox_ / "large");
+    writer << bytes << std::flush;
+    EXPECT_THAT(by_default_.ready(now_).value(), IsEmpty());
+    closes ? writer.close() : void(now_ += 2ms);
+    ASSERT_THAT(by_default_.ready(now_).value(), ElementsAre("large"));
+    ASSERT_TRUE(take(by_default_, "large").value());
+  }
 }
 
 TEST_F(DropFolderTest, NoUnseenRewriteGoesWhereNoBirthIsKept) {
@@ -328,7 +370,7 @@ TEST_F(DropFolderTest, NoUnseenRewriteGoesWhereNoBirthIsKept) {
   write("daily", "half");
   await_tick();
   fs::permissions(outbox_ / "daily.ready", fs::perms::all);
-  known_bug("half a file", [&] { EXPECT_THAT(taken(by_marker_), IsEmpty()) << "half a file went"; });
+  EXPECT_THAT(taken(by_marker_), IsEmpty());
 }
 
 TEST_F(DropFolderTest, NoFileSettlesWhileItIsOpenForWriting) {

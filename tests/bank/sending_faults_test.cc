@@ -5,7 +5,6 @@
 
 #include "bank/dispatcher_fixture.h"
 #include "bank/folders/peer_keys.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::bank {
 namespace {
@@ -338,6 +337,9 @@ TEST_F(SendingFaults, ABatchThatWasDroppedInAForkThatWentUnseenIsNotSentAgain) {
 
   drop("a", "one");
   ASSERT_TRUE(step());
+  EXPECT_THAT(gateway_.outbox, IsEmpty());
+  EXPECT_THAT(doubts().send(client_, {"a.2"}, false).error().message, HasSubstr("by its name"));
+  ASSERT_TRUE(doubts().send(client_, {"a.2"}));
   EXPECT_EQ(gateway_.outbox, (Batches{{"a", "one"}}));
 }
 
@@ -444,18 +446,21 @@ TEST_F(SendingFaults, FilesWaitWhileSendingOneAgainWouldEndAFork) {
   EXPECT_THAT(in("sent"), ElementsAre(Key("a"), Key("b")));
 }
 
-TEST_F(SendingFaults, ADroppedFileThatTheBankSubmitsAgainIsNotHeldAfterARestart) {
+TEST_F(SendingFaults, ADroppedFileInTheOutboxStaysInDoubtThroughARefusalAndARestartUntilItIsSent) {
   gateway_.dropped = {{"a", "one"}};
   gateway_.refusals["a"] = {422, "infeasible"};
   drop("a", "one");
-  ASSERT_FALSE(step());
+  ASSERT_TRUE(step());
+  ASSERT_FALSE(doubts().send(client_, {"a"}));
   gateway_.refusals.clear();
   restart();
+  ASSERT_TRUE(step());
+  ASSERT_TRUE(doubts().send(client_, {"a"}));
   ASSERT_TRUE(step());
   EXPECT_EQ(in("sent"), (Contents{{"a", "one"}}));
 }
 
-TEST_F(SendingFaults, ButOneIsWhoseTriesThePreviousReleaseDidNotRecord) {
+TEST_F(SendingFaults, ADroppedFileIsHeldWhoseTriesThePreviousReleaseDidNotRecord) {
   gateway_.dropped = {{"b", "b"}};
   fs::create_directory(at("private"));
   std::ofstream(at("private/position.json")) << R"({"after":0,"checked":0,"chain":"","accepted":0,"doubted":0})";
@@ -469,7 +474,7 @@ TEST_F(SendingFaults, ButOneIsWhoseTriesThePreviousReleaseDidNotRecord) {
   EXPECT_THAT(in("reasons").at("b.txt"), HasSubstr("dropped it"));
 }
 
-TEST_F(SendingFaults, AndSoIsOneThatABackupBringsBackUntried) {
+TEST_F(SendingFaults, ADroppedFileIsHeldThatABackupBringsBackUntried) {
   gateway_.dropped = {{"a", "one"}, {"b", "two"}};
   fs::create_directory(at("private"));
   ASSERT_TRUE(save_position(at("private/position.json"), {}));
@@ -483,8 +488,8 @@ TEST_F(SendingFaults, AndSoIsOneThatABackupBringsBackUntried) {
   ASSERT_THAT(gateway_.outbox, IsEmpty());
   EXPECT_THAT(in("reasons").at("b.txt"), HasSubstr("dropped it"));
   fs::remove(at("failed/peer/a"));
-  fs::rename(at("failed/peer/b"), at("outbox/peer/b"));
-  write_checksum(at("outbox/peer/b"), "two");
+  ASSERT_TRUE(step());
+  ASSERT_TRUE(doubts().send(client_, {"b"}));
   ASSERT_TRUE(step());
   EXPECT_EQ(in("sent"), (Contents{{"b", "two"}}));
 }
@@ -498,7 +503,7 @@ TEST_F(SendingFaults, NoDroppedFileGoesThatABackupBringsBackToTheOutbox) {
   fs::copy(at("backup"), at("outbox/peer"));
   restart();
   ASSERT_TRUE(step());
-  known_bug("unasked", [&] { EXPECT_THAT(gateway_.outbox, IsEmpty()) << "it was sent unasked"; });
+  EXPECT_THAT(gateway_.outbox, IsEmpty());
 }
 
 using MapFromScratch = SendingFaults;
@@ -832,7 +837,8 @@ TEST_F(SendingFaults, AnEarlierDropSettlesNoDoubtAboutALaterTry) {
   gateway_.dropped = {{"a", "a"}};
   gateway_.refusals["a"] = {504, "in_doubt"};
   drop("a", "a");
-  ASSERT_FALSE(step());
+  ASSERT_TRUE(step());
+  ASSERT_FALSE(doubts().send(client_, {"a"}));
   gateway_.refusals.clear();
   end_both_epochs();
   drop("b", "b");

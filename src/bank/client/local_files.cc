@@ -44,9 +44,13 @@ std::optional<FileStamp> stamp_from(const struct stat& status) {
                    static_cast<uint64_t>(status.st_size)};
 }
 
-Descriptor open_in_place(const fs::path& path) {
-  return Descriptor(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+/// It waits for no FIFO's writer. It does wait for a file server to give up its lease, as any reader would.
+Descriptor open_for_reading(const fs::path& path, int flags = 0) {
+  const int file = ::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC | flags);
+  return Descriptor(file < 0 && errno == EWOULDBLOCK ? ::open(path.c_str(), O_RDONLY | O_CLOEXEC | flags) : file);
 }
+
+Descriptor open_in_place(const fs::path& path) { return open_for_reading(path, O_NOFOLLOW); }
 
 Status sync_file(const fs::path& path) {
   const Descriptor file = open_in_place(path);
@@ -81,21 +85,29 @@ Result<std::string> identity_of_folder(const fs::path& folder) {
   return fmt::format("{}-{}{}{}", status.stx_ino, born_ns, handle.empty() ? "" : "-", handle);
 }
 
-bool has_writer(const fs::path& path) {
-  // NFS and SMB clients refuse every lease that the server has not delegated, as if there were a writer.
-  static constexpr std::array<uint32_t, 3> kRemote{NFS_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC};
+Writers writers_of(const fs::path& path) {
+  // These refuse every lease that the server has not delegated, as if there were a writer.
+  static constexpr std::array<uint32_t, 3> kDelegating{NFS_SUPER_MAGIC, CIFS_SUPER_MAGIC, SMB2_SUPER_MAGIC};
+  // These may grant one though another machine writes. The last four are GFS2, Lustre, GPFS and VirtualBox's.
+  static constexpr std::array<uint32_t, 9> kShared{FUSE_SUPER_MAGIC, V9FS_MAGIC,        CEPH_SUPER_MAGIC,
+                                                   AFS_FS_MAGIC,     OCFS2_SUPER_MAGIC, 0x01161970,
+                                                   0x0bd00bd0,       0x47504653,        0x786f4256};
   const Descriptor file = open_in_place(path);
   struct statfs system {};
-  if (::fstatfs(file.get(), &system) != 0 || std::ranges::count(kRemote, static_cast<uint32_t>(system.f_type)) > 0)
-    return false;
   // A writer that came during the lease would raise SIGIO, and end the process. SIGURG is ignored.
-  return ::fcntl(file.get(), F_SETSIG, SIGURG) == 0 && ::fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0 && errno == EAGAIN;
+  if (::fstatfs(file.get(), &system) != 0 || ::fcntl(file.get(), F_SETSIG, SIGURG) != 0) return Writers::kUnknown;
+  const auto is_among = [&](const auto& types) {
+    return std::ranges::count(types, static_cast<uint32_t>(system.f_type)) > 0;
+  };
+  if (is_among(kDelegating)) return Writers::kUnknown;
+  if (::fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0) return errno == EAGAIN ? Writers::kSome : Writers::kUnknown;
+  return is_among(kShared) ? Writers::kUnknown : Writers::kNone;
 }
 
 bool may_read(const fs::path& path) { return ::faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) == 0; }
 
 Result<OpenFile> open_to_read(const fs::path& path) {
-  Descriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  Descriptor file = open_for_reading(path);
   if (!file.valid()) return cannot("read", path);
   const std::optional<FileStamp> stamp = stamp_of(file);
   if (!stamp) return fail("{} is not a regular file", path.string());
@@ -132,12 +144,14 @@ Result<Content> hash_file(const fs::path& path) {
   Bytes block(std::min<uint64_t>(kHashedBlockBytes, file.stamp.bytes + 1));
   crypto::Sha256 sha256;
   uint64_t bytes = 0;
+  const auto has_changed = [&] { return !file.stamp.has_same_writes(stamp_of(file.descriptor).value_or(FileStamp())); };
   while (const ssize_t got = ::read(file.descriptor.get(), block.data(), block.size())) {
     if (got < 0) return cannot("read", path);
     sha256.update(ByteView(block).first(got));
     bytes += got;
+    if (bytes < file.stamp.bytes && has_changed()) break;
   }
-  if (bytes != file.stamp.bytes || !file.stamp.has_same_writes(stamp_of(file.descriptor).value_or(FileStamp()))) {
+  if (bytes != file.stamp.bytes || has_changed()) {
     return fail("{} changed while it was being read, or is not as long as it says", path.string());
   }
   return Content{file.stamp, sha256.finish()};

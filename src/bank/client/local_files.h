@@ -50,8 +50,9 @@ struct OpenFile {
 
 /// If not, `errno` says why.
 bool may_read(const std::filesystem::path& path);
-/// False unless the kernel says so, which it does of a local file, to its owner or with CAP_LEASE.
-bool has_writer(const std::filesystem::path& path);
+enum class Writers : uint8_t { kNone, kSome, kUnknown };
+/// Whether a process has the file open for writing. The kernel says so of a local file, to its owner or with CAP_LEASE.
+Writers writers_of(const std::filesystem::path& path);
 /// Refuses any but a regular file.
 Result<OpenFile> open_to_read(const std::filesystem::path& path);
 Result<Descriptor> open_to_write(const std::filesystem::path& path);

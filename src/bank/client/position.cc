@@ -1,6 +1,7 @@
 #include "bank/client/position.h"
 
 #include <boost/json/serialize.hpp>
+#include <charconv>
 
 #include "bank/client/fields.h"
 #include "base/files.h"
@@ -21,6 +22,15 @@ void Position::follow(const Page& page) {
   // After a rollback, the files that are sent again get lower numbers.
   after = std::min(after, page.accepted_through);
   epoch = page.epoch;
+}
+
+std::optional<uint64_t> count_of_forks(std::string_view peer_epoch) {
+  if (peer_epoch.empty()) return std::nullopt;
+  // It is `EPOCH-COUNT`.
+  uint64_t count = 0;
+  if (const size_t dash = peer_epoch.rfind('-'); dash != std::string_view::npos)
+    std::from_chars(peer_epoch.data() + dash + 1, peer_epoch.data() + peer_epoch.size(), count);
+  return count;
 }
 
 std::vector<std::string> ids_of(std::span<const Submission> files) {
@@ -49,14 +59,15 @@ std::optional<Position> load_position(const std::filesystem::path& path) {
                   .peer_epoch = text_at(saved, "/peer_epoch"),
                   .inherited = has(saved, "/inherited") ? count_at(saved, "/inherited") : UINT64_MAX,
                   .undecided = count_at(saved, "/undecided"),
-                  .resent = count_at(saved, "/resent")};
+                  .forks = has(saved, "/forks") ? count_at(saved, "/forks")
+                                                : count_of_forks(text_at(saved, "/peer_epoch")).value_or(0)};
 }
 
 Status save_position(const std::filesystem::path& path, const Position& position) {
   const json::value saved{{"after", position.after},           {"tried", position.tried},
                           {"accepted", position.doubted},      {"epoch", position.epoch},
                           {"peer_epoch", position.peer_epoch}, {"inherited", position.inherited},
-                          {"undecided", position.undecided},   {"resent", position.resent}};
+                          {"undecided", position.undecided},   {"forks", position.forks}};
   return replace_file(path, as_bytes(json::serialize(saved)));
 }
 

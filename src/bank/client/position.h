@@ -24,13 +24,16 @@ struct Position {
   uint64_t inherited = 0;
   /// Only `peer_epoch` can vouch for those up to this one, and the gateway has yet to hear whether it lasts.
   uint64_t undecided = 0;
-  /// A record of a drop may be older than the tries of those up to this one.
-  uint64_t resent = 0;
+  /// The channel's count of forks. No file that was yet to be tried had been dropped by then.
+  uint64_t forks = 0;
 
   bool operator==(const Position&) const = default;
   /// Takes the word of a gateway that has caught up.
   void follow(const Page& page);
 };
+
+/// It rises with each fork and each resolution, and outlives either disk. Nothing until the peer has been heard.
+std::optional<uint64_t> count_of_forks(std::string_view peer_epoch);
 
 std::vector<std::string> ids_of(std::span<const Submission> files);
 /// For a command that is about to try a file again. `is_doubted` if the gateway may have lost its record of a drop.

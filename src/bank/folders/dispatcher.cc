@@ -16,13 +16,7 @@ constexpr uint64_t kBytesInGroup = 64 * 1024 * 1024;
 /// So that a long queue that stands still takes little of the time.
 constexpr int kListingsInWait = 10;
 
-std::string id_of(const Parcel& parcel) {
-  return parcel.separator == kNameIsReused ? id_for_reused_name(parcel.name, parcel.content.sha256) : parcel.name;
-}
-
-Submission submission_of(const Parcel& parcel) {
-  return {id_of(parcel), parcel.path, parcel.content, parcel.separator == kNameIsReused ? parcel.name : ""};
-}
+std::string id_of(const Parcel& parcel) { return possible_ids(parcel)[parcel.separator == kNameIsReused ? 1 : 0]; }
 
 bool has_bytes_of(const Parcel& parcel, const Batch* batch) {
   return batch != nullptr && batch->sha256 == to_hex(parcel.content.sha256);
@@ -86,6 +80,7 @@ Status Dispatcher::step(Duration wait) {
   }
   // The gateway's refusals say which, but not those of a lookup.
   if (!outcome) std::ignore = set_aside_doubts();
+  std::ignore = save_count_of_forks();
 
   Notices::Reasons reasons;
   if (!problem.empty()) reasons[queue_.front().name] = problem;
@@ -126,16 +121,9 @@ Position Dispatcher::position_for(const Group& group, const Page& page) const {
     if (may_outlive_its_id(file, page) && page.forgotten_through > position_.after) return true;
     return file.separator != kNoIdYet && (!starts_again || file.number <= last_tried(position_));
   };
-  Position position = std::ranges::any_of(queue_, needs_position)
-                          ? position_
-                          : Position{.after = page.accepted_through, .peer_epoch = position_.peer_epoch};
-  if (!in_doubt_.empty() || starts_again) position.resent = position_.resent;
-  for (const Parcel* file : group) {
-    if (!is_listed_as_dropped(*file, page)) continue;
-    if (file->separator == kNoIdYet) position.resent = std::max(position.resent, file->number);
-    // A backup brought this one, and a later file must not vouch for it.
-    if (file->number > std::max(position.resent, last_tried(position))) break;
-  }
+  Position position = position_;
+  if (std::ranges::none_of(queue_, needs_position))
+    position = {.after = page.accepted_through, .peer_epoch = position_.peer_epoch, .forks = position_.forks};
   position.follow(page);
   return position;
 }
@@ -144,11 +132,14 @@ Status Dispatcher::send_group(size_t first) {
   RM_ASSIGN(const Group group, read_group(std::span(queue_).subspan(first)));
   if (group.empty()) return {};
   std::vector<std::string> ids;
-  for (const Parcel* parcel : group)
-    ids.insert(ids.end(), {parcel->name, id_for_reused_name(parcel->name, parcel->content.sha256)});
+  for (const Parcel* parcel : group) std::ranges::move(possible_ids(*parcel), std::back_inserter(ids));
   RM_ASSIGN(const Page page, client_.find_sent(to_, ids));
   auto known = by_id(page);
   RM_TRY(set_position(position_for(group, page)));
+  if (const std::optional<uint64_t> forks = count_of_forks(page.peer_epoch)) {
+    if (!forks_) has_missed_fork_ = *forks > position_.forks;
+    forks_ = forks;
+  }
 
   Group unsent;
   std::string after = first > 0 ? id_of(queue_[first - 1]) : "";
@@ -157,15 +148,13 @@ Status Dispatcher::send_group(size_t first) {
     if (parcel.separator != kNoIdYet && has_bytes_of(parcel, known[id_of(parcel)])) {
       if (!unsent.empty()) break;
       parcel.is_accepted = true;
+      parcel.is_found = false;
       after = id_of(parcel);
       continue;
     }
-    if (parcel.separator != kNoIdYet && parcel.number > position_.doubted && parcel.number <= position_.undecided) {
+    if (awaits_peers_word(parcel)) {
       if (!unsent.empty()) break;
-      return fail(
-          "the gateway has changed since {} was tried, and has yet to hear from {} that no fork dropped it. A peer "
-          "that runs 0.3.3 must upgrade first",
-          parcel.name, to_.peer);
+      return fail("the gateway has yet to hear from {} that no fork dropped {}", to_.peer, parcel.name);
     }
     const Batch* twin = has_bytes_of(parcel, known[parcel.name]) ? known[parcel.name] : known[ids[2 * i + 1]];
     if (const Verdict verdict = judge(parcel, page, twin); !verdict.why_not.empty()) {
@@ -173,14 +162,13 @@ Status Dispatcher::send_group(size_t first) {
       continue;
     }
     parcel.found_since = 0;
+    parcel.is_found = false;
     // The position starts again once the files before it are filed.
     if (first + i > 0 && unsent.empty() && is_put_back(parcel)) break;
     if (!in_doubt_.empty() && in_doubt_.front().number < parcel.number) {
       if (i > 0) break;
-      return fail(
-          "it waits behind failed/{}/{}, which is in doubt. Move that into the outbox to send it first, or elsewhere "
-          "to go on without it",
-          folder_.peer(), in_doubt_.front().path.filename().string());
+      return fail("it waits behind failed/{}/{}, which is in doubt: see `{}`", folder_.peer(),
+                  in_doubt_.front().path.filename().string(), settling_command());
     }
     // Another program of this bank may have taken the id that it had.
     if (parcel.separator != kNameIsReused)
@@ -190,24 +178,30 @@ Status Dispatcher::send_group(size_t first) {
   return unsent.empty() ? Status() : submit(unsent, after);
 }
 
+bool Dispatcher::awaits_peers_word(const Parcel& file) const {
+  if (file.separator != kNoIdYet && file.number <= last_tried(position_))
+    return file.number > position_.doubted && file.number <= position_.undecided;
+  return file.is_found && !forks_;
+}
+
+std::string Dispatcher::settling_command() const {
+  return fmt::format("relaymesh files settle {} {} --outgoing", folder_.root().string(), to_.arguments());
+}
+
 Dispatcher::Verdict Dispatcher::judge(const Parcel& parcel, const Page& page, const Batch* twin) const {
   const auto is_among = [&](uint64_t last) { return parcel.separator != kNoIdYet && parcel.number <= last; };
   const auto in_doubt = [&](std::string_view why) {
-    return Verdict{fmt::format("held, since {}. Later files wait for it. If {} lacks it and should have it, move it "
-                               "into the outbox again. Otherwise move it out of `failed`",
-                               why, to_.peer),
+    return Verdict{fmt::format("held, since {}. Later files wait for it. If {} lacks it and should have it, run `{} "
+                               "again FILE`. Otherwise say `done`",
+                               why, to_.peer, settling_command()),
                    true};
   };
   const bool lacks_witness = is_among(position_.doubted) || is_among(position_.inherited);
-  const bool may_be_restored = parcel.found_since != 0 && !is_among(position_.resent) && !has_bytes_of(parcel, twin);
-  if ((lacks_witness || may_be_restored) && is_listed_as_dropped(parcel, page)) {
-    if (parcel.separator == kNoIdYet)
-      return in_doubt("`relaymesh fork resolve` has dropped it, and this copy may be from a backup");
-    if (is_among(position_.resent))
-      return in_doubt("`relaymesh fork resolve` has dropped it, but perhaps only before this try");
+  if (is_listed_as_dropped(parcel, page) && (lacks_witness || !has_bytes_of(parcel, twin))) {
+    if (!lacks_witness) return in_doubt("`relaymesh fork resolve` has dropped it, and this copy may be from a backup");
     return {
-        "it was in doubt after a fork, and `relaymesh fork resolve` dropped it. To send it all the same, move it into "
-        "the outbox again"};
+        "it was in doubt after a fork, and `relaymesh fork resolve` dropped it. To send it all the same, use "
+        "`relaymesh send`"};
   }
   const bool may_have_gone =
       lacks_witness || is_among(position_.tried) || (may_outlive_its_id(parcel, page) && !has_bytes_of(parcel, twin));
@@ -217,6 +211,13 @@ Dispatcher::Verdict Dispatcher::judge(const Parcel& parcel, const Page& page, co
     return in_doubt(
         "the gateway may have lost it, and no gateway that has run since can rule out a fork: `relaymesh fork resolve` "
         "may have dropped it");
+  }
+  // The gateway's record of a drop goes with its disk.
+  if (parcel.is_found && has_missed_fork_ && !has_bytes_of(parcel, twin)) {
+    return in_doubt(
+        "it was here when the folders started, and there has been a fork since they last sent a file: if they are from "
+        "a "
+        "backup, `relaymesh fork resolve` may have dropped it");
   }
   if (parcel.is_rewritten) return {given_up(parcel, "it was written to after it was taken, so it may be half written")};
   if (!has_bytes_of(parcel, twin)) return {};
@@ -316,17 +317,21 @@ Status Dispatcher::settle_doubts() {
   // While it lasts, a batch still has its old receipt, though the peer may have lost it.
   RM_ASSIGN(const auto fork, client_.in_doubt(to_));
   if (fork) return {};
-  position_ = load_position(position_file_).value_or(position_);
   const auto files = std::span(in_doubt_).first(std::min(in_doubt_.size(), kFilesInGroup));
   std::vector<std::string> ids;
-  for (const Parcel& file : files) ids.push_back(id_of(file));
+  for (const Parcel& file : files) std::ranges::move(possible_ids(file), std::back_inserter(ids));
   RM_ASSIGN(const Page page, client_.find_sent(to_, ids));
   auto known = by_id(page);
   std::vector<Parcel> accepted;
   for (const Parcel& file : files) {
-    if (const Batch* batch = known[id_of(file)]; has_bytes_of(file, batch)) {
+    // `files settle` may have sent it under either id.
+    const auto [name, reused] = possible_ids(file);
+    const bool is_reused = has_bytes_of(file, known[reused]);
+    if (const Batch* batch = known[is_reused ? reused : name]; has_bytes_of(file, batch)) {
       accepted.emplace_back(file).content.stamp.bytes = batch->bytes;
-    } else if (file.number > position_.resent && is_listed_as_dropped(file, page)) {
+      accepted.back().separator = is_reused ? kNameIsReused : kNameIsId;
+    } else if (file.separator != kNoIdYet && is_listed_as_dropped(file, page)) {
+      // One with no id came after its drop, perhaps on purpose, so it stays in doubt.
       RM_TRY(folder_.give_up_place(file));
     }
   }
@@ -336,6 +341,13 @@ Status Dispatcher::settle_doubts() {
   RM_TRY(folder_.make_folders());
   RM_TRY(folder_.file_as_sent(accepted, receipts));
   return {};
+}
+
+Status Dispatcher::save_count_of_forks() {
+  if (!forks_ || folder_.expects_found_files() || std::ranges::any_of(queue_, &Parcel::is_found)) return {};
+  Position position = position_;
+  position.forks = *forks_;
+  return set_position(position);
 }
 
 Status Dispatcher::find_position() {

@@ -42,6 +42,9 @@ class Dispatcher {
   /// It has the place of a file that was in doubt.
   [[nodiscard]] bool is_put_back(const Parcel& file) const;
   [[nodiscard]] Position position_for(const Group& group, const Page& page) const;
+  /// For a file that the gateway lacks: only the peer can say that no fork dropped it, and has not been heard.
+  [[nodiscard]] bool awaits_peers_word(const Parcel& file) const;
+  [[nodiscard]] std::string settling_command() const;
   /// For a file that the gateway lacks. `twin` is the batch that it may repeat.
   [[nodiscard]] Verdict judge(const Parcel& parcel, const Page& page, const Batch* twin) const;
   Status set_aside(const Parcel& parcel, const Verdict& verdict);
@@ -54,6 +57,8 @@ class Dispatcher {
   Status settle_doubts();
   void doubt_accepted();
 
+  /// Once no file is left that the saved count may be needed for.
+  Status save_count_of_forks();
   Status find_position();
   Status set_position(const Position& position);
 
@@ -65,6 +70,10 @@ class Dispatcher {
   /// In `failed`. No later file goes before the gateway or the bank has settled their fate.
   std::vector<Parcel> in_doubt_;
   Position position_;
+  /// The gateway's count, as last heard.
+  std::optional<uint64_t> forks_;
+  /// When first heard, it was over the saved one. The files that this run found may then have been dropped.
+  bool has_missed_fork_ = false;
   /// One after a refusal, so that a gateway that takes nothing is not offered hundreds of files each second.
   size_t files_to_offer_ = 1;
 };

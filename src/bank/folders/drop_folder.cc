@@ -19,6 +19,7 @@ namespace fs = std::filesystem;
 constexpr Duration kQuietBeforeNotice = 1s;
 /// How long a writer may take over its rename, or over the file that follows a checksum.
 constexpr Duration kWritersPatience = 60s;
+constexpr uint64_t kBytesHashedInMs = 1'000'000;
 
 /// Checksums, markers, and the names under which editors, browsers and SFTP clients write.
 bool is_no_batch(std::string_view name) {
@@ -49,11 +50,18 @@ Descriptor watch(const fs::path& folder) {
 
 }  // namespace
 
-void DropFolder::await_change(Duration most) {
+DropFolder::DropFolder(fs::path folder, DropRules rules) : folder_(std::move(folder)), rules_(std::move(rules)) {
+  if (const auto names = is_absent(folder_) ? std::vector<std::string>() : list_names(folder_))
+    names_at_start_.emplace(names->begin(), names->end());
+}
+
+bool DropFolder::await_change(Duration most) {
   const sigset_t signals = wake_signal();
   const timespec limit{most / 1s, (most % 1s) / 1ns};
+  if (::sigtimedwait(&signals, nullptr, &limit) <= 0) return false;
   // A checksum that has just been made is still empty.
-  if (::sigtimedwait(&signals, nullptr, &limit) > 0) std::this_thread::sleep_for(2ms);
+  std::this_thread::sleep_for(2ms);
+  return true;
 }
 
 Result<std::vector<std::string>> DropFolder::ready(const ReadClock& clock) {
@@ -94,10 +102,16 @@ Status DropFolder::look(const ReadClock& clock) {
       stem->second.checksum = name;
     } else if (!name.starts_with('.') && (stem == seen.end() || !name.ends_with(kMarkerSuffix))) {
       seen.insert(seen_.extract(name));
-      seen.try_emplace(name, Sighting{.since = now_}).first->second.checksum.clear();
+      const bool is_found = names_at_start_ ? names_at_start_->contains(name) : !has_listed_;
+      const auto [file, is_new] = seen.try_emplace(name, Sighting{.since = now_, .is_found = is_found});
+      file->second.checksum.clear();
+      if (is_new && has_listed_ && !seen_.contains(name + std::string(kMarkerSuffix)))
+        file->second.marker.note_both_absent();
     }
   }
   seen_ = std::move(seen);
+  has_listed_ = true;
+  names_at_start_.reset();
   Status outcome;
   for (auto& [name, file] : seen_) {
     now_ = clock();
@@ -126,6 +140,7 @@ Result<bool> DropFolder::judge(const std::string& name, Sighting& file, const Re
   const FileStamp stamp = *file.stamp;
   const bool was_written = !before || !before->has_same_writes(stamp);
   if (was_written) file.since = now_ = clock();
+  if (was_written && before) file.is_found = false;
   if (is_no_batch(name)) {
     if (now_ - file.since < kWritersPatience) return false;
     return waits("it is named as a temporary file is, or as a checksum or marker with no file. Rename or delete it");
@@ -137,10 +152,14 @@ Result<bool> DropFolder::judge(const std::string& name, Sighting& file, const Re
   if (rule.kind == kMarker) {
     RM_ASSIGN(const bool is_marked, file.marker.follows(path, stamp));
     if (!is_marked)
-      return waits(fmt::format("it has no {}{} from after its last write: touch that", name, kMarkerSuffix));
+      return waits(fmt::format("it has no {}{} whose dates show that it came after the last write: touch that", name,
+                               kMarkerSuffix));
   }
   if (!may_read(path)) return waits(cannot("read", path).value().message);
-  if (rule.kind != kChecksum && has_writer(path)) return waits("a process has it open for writing");
+  // A checksum vouches even for an open file, but one that grows is not read again and again.
+  const bool may_grow = now_ - file.since < std::min<Duration>(kWritersPatience, stamp.bytes / kBytesHashedInMs * 1ms);
+  if ((rule.kind != kChecksum || may_grow) && writers_of(path) == Writers::kSome)
+    return waits("a process has it open for writing");
   RM_ASSIGN(const bool is_hashed, hash(name, file, clock));
   if (!is_hashed) return false;
   if (!file.checksum.empty()) {
@@ -188,6 +207,11 @@ Result<bool> DropFolder::take(const std::string& name, const fs::path& to, const
   file.why_it_waits = "this user cannot move it, or its checksum. Allow that, or remove it";
   file.move_again_at = now_ + 1s;
   return false;
+}
+
+bool DropFolder::has_found_files() const {
+  return std::ranges::any_of(seen_,
+                             [](const auto& file) { return file.second.is_found && file.second.why_it_waits.empty(); });
 }
 
 Notices::Reasons DropFolder::waiting() const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "bank/client/local_files.h"
 #include "bank/folders/marker.h"
 #include "bank/folders/notices.h"
@@ -29,7 +31,7 @@ using ReadClock = std::function<Instant()>;
 /// A folder that other programs write files into. It finds those that are ready, and their order.
 class DropFolder {
  public:
-  DropFolder(std::filesystem::path folder, DropRules rules) : folder_(std::move(folder)), rules_(std::move(rules)) {}
+  DropFolder(std::filesystem::path folder, DropRules rules);
 
   /// In the order of their names. It leaves out no file that was ready before one with a higher name that it gives.
   /// A file that cannot be checked fails one call. If the fault lasts, that file alone waits.
@@ -43,10 +45,14 @@ class DropFolder {
 
   /// Of a file that is ready.
   [[nodiscard]] Content content_of(const std::string& name) const { return seen_.at(name).content; }
+  /// Whether it has been here, unwritten, since this object was made. Such a file may be from a backup.
+  [[nodiscard]] bool is_found(const std::string& name) const { return seen_.at(name).is_found; }
+  /// Whether one of those is still here that needs nothing but time.
+  [[nodiscard]] bool has_found_files() const;
   /// Why the files that have lain unchanged for a while are still here.
   [[nodiscard]] Notices::Reasons waiting() const;
-  /// It may end early, if a name has come since this thread last asked which files are ready.
-  static void await_change(Duration most);
+  /// It may end early, and then says so, if a name has come since this thread last asked which files are ready.
+  static bool await_change(Duration most);
   [[nodiscard]] const std::filesystem::path& path() const { return folder_; }
   [[nodiscard]] const DropRules& rules() const { return rules_; }
 
@@ -66,6 +72,7 @@ class DropFolder {
     std::string why_it_waits;
     /// The last look could not check it.
     bool had_fault = false;
+    bool is_found = false;
   };
 
   Status look(const ReadClock& clock);
@@ -79,6 +86,9 @@ class DropFolder {
   Descriptor watch_;
   std::map<std::string, Sighting> seen_;
   uint64_t looks_ = 0;
+  bool has_listed_ = false;
+  /// Nothing if the folder could not be listed then, or once the first look has taken them over.
+  std::optional<std::set<std::string>> names_at_start_;
   /// Read before a file is looked at, and again once it is seen to have changed, so that no quiet time is overstated.
   Instant now_;
 };

@@ -21,9 +21,10 @@ namespace json = boost::json;
 using Clock = std::chrono::steady_clock;
 
 constexpr Duration kScanInterval = 250ms;
+constexpr Duration kLongestScanInterval = 3s;
 constexpr Duration kRetryInterval = 1s;
 constexpr Duration kLookInterval = 1s;
-/// So that a large `done` takes little of the time.
+/// So that a large `done`, or an outbox full of waiting files, takes little of the time.
 constexpr int kLooksBetweenLooks = 10;
 constexpr Duration kPeersInterval = 2s;
 constexpr size_t kMostReportedFiles = 20;
@@ -160,9 +161,11 @@ class HotFolders {
     }
     SendingFolder& folder = *senders_[peer];
     RM_TRY(start({"taking files for ", peer}, [&folder]() -> Step {
-      return [&folder]() -> Status {
+      return [&folder, is_quiet = std::make_shared<bool>()]() -> Status {
+        const Instant began = read_clock();
         RM_TRY(folder.take_files_by(read_clock));
-        DropFolder::await_change(kScanInterval);
+        const Duration rest = *is_quiet ? kLooksBetweenLooks * (read_clock() - began) : 0s;
+        *is_quiet = !DropFolder::await_change(std::clamp(rest, kScanInterval, kLongestScanInterval));
         return {};
       };
     }));

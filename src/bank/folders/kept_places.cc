@@ -1,9 +1,13 @@
 #include "bank/folders/kept_places.h"
 
 #include "bank/client/file_names.h"
+#include "bank/folders/sending_folder.h"
 #include "base/files.h"
 
 namespace relaymesh::bank {
+
+KeptPlaces::KeptPlaces(const std::filesystem::path& root, const std::string& peer)
+    : notes_(root / kPrivateFolder / "to" / peer / "places"), failed_(root / "failed" / peer) {}
 
 // A note is one line, as `sha256sum` would print it in `failed`.
 

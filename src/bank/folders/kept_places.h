@@ -7,8 +7,7 @@ namespace relaymesh::bank {
 /// Notes of the files that went to `failed` in doubt, with the numbers and ids that they had in `sending`.
 class KeptPlaces {
  public:
-  KeptPlaces(std::filesystem::path notes, std::filesystem::path failed)
-      : notes_(std::move(notes)), failed_(std::move(failed)) {}
+  KeptPlaces(const std::filesystem::path& root, const std::string& peer);
 
   /// In order, each with its path in `failed` and the hash that it had.
   [[nodiscard]] Result<std::vector<Parcel>> load() const;

@@ -21,6 +21,7 @@ Notices::Notices(std::filesystem::path folder) : folder_(std::move(folder)) {
 
 void Notices::post(Stage stage, Reasons reasons) {
   const std::lock_guard lock(mutex_);
+  if (reasons.empty() && stages_[stage].empty()) return;
   const Reasons before = merged();
   stages_[stage] = std::move(reasons);
   const Reasons now = merged();

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "bank/client/local_files.h"
+#include "bank/client/file_names.h"
+#include "bank/client/transfers.h"
 
 namespace relaymesh::bank {
 
@@ -19,8 +20,21 @@ struct Parcel : NumberedFile {
   /// The earliest Unix time at which an earlier run may have taken it, until this one has judged it. Such a file may be
   /// from a backup, and have been sent since. Otherwise zero.
   uint64_t found_since = 0;
+  /// It was in `sending` or the outbox when this run began, and has yet to be judged.
+  bool is_found = false;
   bool is_accepted = false;
   bool had_bad_request = false;
 };
+
+/// Under the id that its separator gives.
+inline Submission submission_of(const Parcel& file) {
+  if (file.separator != kNameIsReused) return {file.name, file.path, file.content};
+  return {id_for_reused_name(file.name, file.content.sha256), file.path, file.content, file.name};
+}
+
+/// The two ids that it may have or get: its name, and the one for a name that is used.
+inline std::array<std::string, 2> possible_ids(const Parcel& file) {
+  return {file.name, id_for_reused_name(file.name, file.content.sha256)};
+}
 
 }  // namespace relaymesh::bank

@@ -83,7 +83,7 @@ SendingFolder::SendingFolder(fs::path root, std::string peer, DropRules rules)
       peer_(std::move(peer)),
       outbox_(folder("outbox"), std::move(rules)),
       notices_(folder("reasons")),
-      places_(private_folder() / "places", folder("failed")) {}
+      places_(root_, peer_) {}
 
 Status SendingFolder::make_folders() const {
   for (const char* stage : {"sending", "outbox", "sent", "receipts", "failed"}) RM_TRY(make_folder(folder(stage)));
@@ -99,6 +99,8 @@ Status SendingFolder::take_files_by(const ReadClock& clock) {
     taken = take_group(std::span(names).subspan(first, std::min(kFilesTakenAtOnce, names.size() - first)));
   }
   notices_.post(Notices::Stage::kOutbox, outbox_.waiting());
+  const std::lock_guard lock(mutex_);
+  outbox_has_found_files_ = outbox_.has_found_files();
   return taken;
 }
 
@@ -128,6 +130,7 @@ Status SendingFolder::take_group(std::span<const std::string> names) {
 
 Status SendingFolder::take(const std::string& name) {
   const Content content = outbox_.content_of(name);
+  const bool is_found = outbox_.is_found(name);
   const auto place = std::ranges::find_if(in_doubt_, [&](const Parcel& file) {
     return file.content.sha256 == content.sha256 && (name == file.name || name == file.path.filename());
   });
@@ -145,7 +148,7 @@ Status SendingFolder::take(const std::string& name) {
     io::log_error("file_failed", {{"peer", peer_}, {"file", file.name}, {"reason", why_it_fails}});
     return remove_file(checksum_of(file));
   }
-  if (moved) taken_[number] = content;
+  if (moved) taken_[number] = {.content = content, .is_found = is_found};
   if (moved && place != in_doubt_.end()) in_doubt_.erase(place);
   return {};
 }
@@ -216,6 +219,7 @@ Result<std::vector<Parcel>> SendingFolder::update(std::vector<Parcel>& queue) {
   std::unique_lock lock(mutex_);
   RM_ASSIGN(auto files, list_sending());
   auto taken = std::exchange(taken_, {});
+  expects_found_files_ = outbox_has_found_files_;
   std::vector<Parcel> in_doubt = in_doubt_;
   lock.unlock();
   std::vector<Parcel> before = std::exchange(queue, {});
@@ -226,7 +230,8 @@ Result<std::vector<Parcel>> SendingFolder::update(std::vector<Parcel>& queue) {
     } else if (std::error_code gone; fs::is_regular_file(fs::symlink_status(file.path, gone)) || gone) {
       Parcel& parcel = queue.emplace_back(Parcel{std::move(file)});
       if (!taken.contains(parcel.number)) parcel.found_since = earliest_taking(parcel.path, busy_note());
-      parcel.content = taken[parcel.number];
+      parcel.is_found = !taken.contains(parcel.number) || taken[parcel.number].is_found;
+      parcel.content = taken[parcel.number].content;
     }
   }
   return in_doubt;

@@ -31,6 +31,8 @@ class SendingFolder {
   /// Makes it all that `sending/PEER` holds, in order. Those that it had keep what is known of them.
   /// Gives the files in doubt whose places are kept.
   Result<std::vector<Parcel>> update(std::vector<Parcel>& queue);
+  /// Whether a file that was in the outbox when this run began may be missing from the last update, and will come.
+  [[nodiscard]] bool expects_found_files() const { return expects_found_files_; }
   void await_taken(Duration most);
   Status read_again(Parcel& parcel) const;
   /// Fails the files that only seemed to have settled, and have grown in their first day in `sent/PEER`.
@@ -78,11 +80,13 @@ class SendingFolder {
   Notices notices_;
   KeptPlaces places_;
   Instant next_check_of_sent_;
+  bool expects_found_files_ = true;
 
   std::mutex mutex_;
   std::condition_variable taken_changed_;
   /// Since the last update, by their numbers.
-  std::map<uint64_t, Content> taken_;
+  std::map<uint64_t, Parcel> taken_;
+  bool outbox_has_found_files_ = true;
   std::vector<Parcel> in_doubt_;
   uint64_t last_number_ = 0;
   bool is_sending_empty_ = false;
