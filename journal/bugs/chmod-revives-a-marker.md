@@ -19,4 +19,4 @@ Nothing shows that the file was written after its marker was made if the file sy
 The times are then those of every whole file that is copied or moved in with a fast clock's dates, or whose marker is touched and then renamed.
 
 - **Tried, and failed:** holding all of those too. It passed the test below, but no file of such a writer went unaided: `ButAFileAndMarkerThatAreMovedInWithAFastClocksDatesGo` failed. A checksum tells the two apart, under any rule.
-- **Test:** `DropFolderTest.NoUnseenRewriteGoesWhereNoBirthIsKept` is expected to fail.
+- **Fixed since:** the contract changed, and [such a marker holds its file](../files-in-doubt.md#markers).

@@ -1,4 +1,4 @@
-# On btrfs, a power loss put collected files back in the inbox (partly open)
+# On btrfs, a power loss put collected files back in the inbox
 
 - **Found by:** an independent tester (a model), on client histories with power cuts.
 - **Showed:** files that were imported, moved to `done` and collected were in both folders afterwards, and were imported again. Sent files also turned up in `failed`, or as withdrawn.
@@ -36,4 +36,4 @@ In the table's last case, the importer has removed the file and synced, and the 
 An importer that moves the file to a folder of its own, and syncs that, leaves what a backup by hard links does. And another reboot, or a `chmod -R` of the whole root, before the collector's first start, hides the sign that would hold a file.
 
 - **Tried, and failed:** holding every file that was staged in an earlier boot. It passed the test below, but stopped the inbox after a plain reboot during a backlog, and failed `CollectorFaults.ButARebootHoldsNoneThatWasNotTakenEvenAfterABackupByHardLinks`.
-- **Test:** `PowerLoss.NoFileComesAgainWhoseRemovalWasSyncedBeforeItsMove` is expected to fail.
+- **Fixed since:** [a synced note of the boot](../files-in-doubt.md) puts those files in doubt, and replaced the rule on timestamps and its tests.

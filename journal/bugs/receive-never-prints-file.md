@@ -19,9 +19,9 @@ Waiting for a pipe to drain was rejected: it would hang a parent that reads only
 
 **Cost.** One more file is made and removed for each batch, and one more sync for each group.
 
-**Still open.** The line goes to a pipe and its record to a disk, and no system call does both. So a kill just before
+**Left open then.** The line goes to a pipe and its record to a disk, and no system call does both. So a kill just before
 the line leaves the same disk as one just after. To name that file only in the warning was tried: no path came twice,
 but one that had never been printed was collected, and `AFileThatWasShownAndNotAnnounced...` and
 `PowerLoss.OnlyTheLastPathIsAnnouncedAgainAndWithAWarning` failed. To stop there would break the promise that the next
-run prints it. `CollectorFaults.NoFileIsAnnouncedTwiceThoughARunEndsJustAfterItsWord` is expected to fail. A file that
+run prints it. That promise [has since changed](../files-in-doubt.md). A file that
 its importer has moved away is not printed again.

@@ -19,7 +19,6 @@ from urllib.parse import urlencode
 
 from banks import TwoBanks, drop_file
 from fixture import PATIENCE_S, PROGRAM, eventually
-from known_bug import known_bug
 from operator_tools import metric
 
 

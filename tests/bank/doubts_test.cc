@@ -114,6 +114,17 @@ TEST_F(FilesInDoubt, ASettlementAsAgainPrintsThePathInItsPlaceAndAnswersNoLaterD
   EXPECT_THAT(announced_, ElementsAre("a", "b", "b", "b", "c"));
 }
 
+TEST_F(FilesInDoubt, AKillDuringASettlementSavesNoSecondCopyInASharedFolder) {
+  fs::create_directories(Inbox::of_receive(inbox_.view, "other").own);
+  kill_at_second_file(Moment::kAfterItsLine);
+  ASSERT_NE(run(), "");
+  settle(2, Settlement::kAgain);
+  const Cursor cursor = load_cursor(inbox_.cursor()).value().value_or(Cursor());
+  ASSERT_FALSE(Doubts(inbox_).review(cursor, [](const Cursor&) -> Status { return fail("killed"); }));
+  ASSERT_EQ(run(), "");
+  EXPECT_THAT(announced_, ElementsAre("a", "b", "b", "c"));
+}
+
 TEST_F(FilesInDoubt, TwoSettlementsThatDisagreeSettleNothing) {
   kill_at_second_file(Moment::kAfterItsLine);
   ASSERT_NE(run(), "");

@@ -16,6 +16,7 @@ std::string_view word_for(Settlement settlement) { return settlement == Settleme
 
 struct Doubts::Traces {
   std::optional<NumberedFile> staged;
+  bool is_unannounced = false;
   std::optional<NumberedFile> maybe_announced;
   std::optional<NumberedFile> maybe_shown;
   std::vector<NumberedFile> settlements;
@@ -26,6 +27,7 @@ Result<std::map<uint64_t, Doubts::Traces>> Doubts::list_traces() const {
   std::map<uint64_t, Traces> traces;
   for (const NumberedFile& file : files) {
     if (file.separator == kStaged) traces[file.number].staged = file;
+    if (file.separator == kUnannounced) traces[file.number].is_unannounced = true;
     if (file.separator == kMaybeAnnounced) traces[file.number].maybe_announced = file;
     if (file.separator == kMaybeShown) traces[file.number].maybe_shown = file;
     if (file.separator == kSettlementMark) traces[file.number].settlements.push_back(file);
@@ -82,7 +84,7 @@ Status Doubts::carry_out(uint64_t seq, const Traces& traces, Cursor& next) {
   }
   if (const std::optional<NumberedFile>& stand_in = traces.maybe_announced)
     return move_file(stand_in->path, with_separator(*stand_in, kUnannounced));
-  if (!traces.staged) {
+  if (!traces.staged && !traces.is_unannounced) {
     next.missing += seq;
     next.unread -= seq;
   }
