@@ -47,13 +47,14 @@ bool has_revoked_link(X509_STORE_CTX* context, const RevocationLists& lists, Wal
   X509* link = nullptr;
   for (int place = 0; place < sk_X509_num(chain); ++place) {
     link = sk_X509_value(chain, place);
-    if (lists.revoke(link, now)) return true;
+    X509* issuer = place + 1 < sk_X509_num(chain) ? sk_X509_value(chain, place + 1) : nullptr;
+    if (lists.revoke(context, link, issuer, now)) return true;
   }
   // Authorities may have signed each other.
   std::set<X509*> seen{link};
   for (link = find_issuer(context, link); link != nullptr && seen.insert(link).second;
        link = find_issuer(context, link)) {
-    if (lists.revoke(link, now)) return true;
+    if (lists.revoke(context, link, nullptr, now)) return true;
   }
   return false;
 }
@@ -68,7 +69,7 @@ bool has_short_key(X509_STORE_CTX* context) {
   return false;
 }
 
-Status verify(X509_STORE* store, const RevocationLists& lists, const std::vector<std::shared_ptr<X509>>& chain,
+Status verify(X509_STORE* store, RevocationLists& lists, const std::vector<std::shared_ptr<X509>>& chain,
               WallTime now) {
   const auto free_stack = [](STACK_OF(X509) * stack) { sk_X509_free(stack); };
   const std::unique_ptr<STACK_OF(X509), decltype(free_stack)> shown(sk_X509_new_null(), free_stack);
@@ -76,6 +77,7 @@ Status verify(X509_STORE* store, const RevocationLists& lists, const std::vector
   const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> context(X509_STORE_CTX_new(),
                                                                                 X509_STORE_CTX_free);
   RM_CHECK(X509_STORE_CTX_init(context.get(), store, chain.front().get(), shown.get()) == 1);
+  X509_STORE_CTX_set_app_data(context.get(), &lists);
   X509_STORE_CTX_set_default(context.get(), "ssl_client");
   X509_STORE_CTX_set_time(context.get(), 0, now.time_since_epoch() / 1s);
   X509_VERIFY_PARAM_set_auth_level(X509_STORE_CTX_get0_param(context.get()), kLeastSecurityLevel);
@@ -125,12 +127,12 @@ Result<ClientAuthorities> ClientAuthorities::load(const std::string& ca_file, co
   const bool has_authority = X509_load_cert_file(files, ca_file.c_str(), X509_FILETYPE_PEM) > 0;
   ERR_clear_error();
   if (!has_authority) return fail("cannot use {} as PEM certificates to trust", ca_file);
-  const bool has_lists = !crl_file.empty();
-  RM_ASSIGN(RevocationLists lists, has_lists ? RevocationLists::load(crl_file) : RevocationLists());
-  lists.add_full_ones_to(made.store_.get());
-  made.lists_ = std::make_shared<const RevocationLists>(std::move(lists));
   // A bank may trust one issuing authority, and not all that are under its root.
-  X509_STORE_set_flags(made.store_.get(), X509_V_FLAG_PARTIAL_CHAIN | (has_lists ? X509_V_FLAG_CRL_CHECK : 0));
+  X509_STORE_set_flags(made.store_.get(), X509_V_FLAG_PARTIAL_CHAIN);
+  made.lists_ = std::make_shared<RevocationLists>();
+  if (crl_file.empty()) return made;
+  RM_TRY(made.lists_->load(crl_file));
+  made.lists_->require_in(made.store_.get());
   return made;
 }
 

@@ -48,7 +48,7 @@ class ClientAuthorities {
 
  private:
   std::shared_ptr<x509_store_st> store_;
-  std::shared_ptr<const RevocationLists> lists_;
+  std::shared_ptr<RevocationLists> lists_;
 };
 
 }  // namespace relaymesh::io

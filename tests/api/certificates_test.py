@@ -8,6 +8,7 @@ import signal
 import ssl
 import subprocess
 import unittest
+from collections.abc import Sequence
 from contextlib import suppress
 from datetime import datetime, timedelta
 from ipaddress import ip_address
@@ -30,17 +31,25 @@ class Issued:
     """A certificate and its key, in one file. With no issuer it is an authority's."""
 
     def __init__(self, folder: Path, name: str, issuer: "Issued | None" = None, days: int = 9,
-                 issues: bool = False, rsa_bits: int = 0) -> None:
+                 issues: bool = False, rsa_bits: int = 0, serial: int = 0, since: int = -9,
+                 names_key: bool = False, list_at: "Sequence[x509.UniformResourceIdentifier] | None" = None) -> None:
         self.key: rsa.RSAPrivateKey | ec.EllipticCurvePrivateKey = (
             rsa.generate_private_key(65537, rsa_bits) if rsa_bits else ec.generate_private_key(ec.SECP256R1()))
         self.name = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, name)])
-        self.serial = x509.random_serial_number()
+        self.serial = serial or x509.random_serial_number()
         draft = x509.CertificateBuilder((issuer or self).name, self.name, self.key.public_key(), self.serial,
-                                        in_days(-9), in_days(days))
+                                        in_days(since), in_days(days))
         draft = draft.add_extension(x509.BasicConstraints(issues or issuer is None, None), True)
         draft = draft.add_extension(x509.SubjectAlternativeName([x509.IPAddress(ip_address("127.0.0.1"))]), False)
+        if names_key:
+            issuers_key = x509.AuthorityKeyIdentifier.from_issuer_public_key((issuer or self).key.public_key())
+            draft = draft.add_extension(issuers_key, False)
+        draft = draft.add_extension(x509.SubjectKeyIdentifier.from_public_key(self.key.public_key()), False)
+        if list_at:
+            point = x509.DistributionPoint(list_at, None, None, None)
+            draft = draft.add_extension(x509.CRLDistributionPoints([point]), False)
         made = draft.sign((issuer or self).key, SHA256())
-        self.sha256, self.file = made.fingerprint(SHA256()), folder / f"{self.serial}.pem"
+        self.sha256, self.file = made.fingerprint(SHA256()), folder / f"{made.fingerprint(SHA256()).hex()}.pem"
         self.file.write_bytes(made.public_bytes(Encoding.PEM)
                               + self.key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()))
         self.pem = made.public_bytes(Encoding.PEM)
@@ -181,6 +190,58 @@ class CertificatesTest(MeshTest):
                 for above in (root.list(1, {middle: "cACompromise"}), middle.list(1, {issuer: "cACompromise"})):
                     self.assertRegex(answer_with(clean, above, trusting=trusting), "401 .*revoked")
         self.assertRegex(answer_with(clean, issuer.list(3, {}, base=2), event="credentials_not_reloaded"), "401")
+
+    def install(self, lists: bytes, trusting: bytes) -> None:
+        log = Path(self.lab.nodes()[self.name]["log"])
+        before = log.read_text().count("credentials_reloaded")
+        (self.files / "crl").write_bytes(lists)
+        self.authority.file.write_bytes(trusting)
+        self.reload()
+        eventually(lambda: log.read_text().count("credentials_reloaded") > before, "it read them")
+
+    def test_an_old_keys_list_spares_the_new_keys_client_of_the_same_number(self) -> None:
+        old, new = self.authority, Issued(self.files, "authority", since=-5)
+        under_old, under_new = (Issued(self.files, "app", key, serial=4096, names_key=True) for key in (old, new))
+        self.serve("a", "app send certificate-name:app\n")
+        for case, lists, answers in (
+                ("by the old key", old.list(1, {under_old: "keyCompromise"}) + new.list(1, {}), ["401", "200"]),
+                ("held by the old key", old.list(2, {under_old: "certificateHold"}) + new.list(1, {}), ["401", "200"]),
+                ("by the new key", old.list(1, {}) + new.list(1, {under_new: "keyCompromise"}), ["401", "401"])):
+            self.install(lists, old.pem + new.pem)
+            self.assertEqual([self.ask(self.connect(one))[:3] for one in (under_old, under_new)], answers, case)
+
+    def test_a_list_that_has_passed_still_expires_and_keeps_to_its_scope(self) -> None:
+        place = [x509.UniformResourceIdentifier("http://lists.example/1")]
+        inside, outside = Issued(self.files, "app", self.authority, list_at=place), self.issue("app")
+        self.serve("a", "app send certificate-name:app\n")
+        end = datetime.utcnow() + timedelta(seconds=8)
+        draft = x509.CertificateRevocationListBuilder(self.authority.name, in_days(-1), end)
+        draft = draft.add_extension(x509.IssuingDistributionPoint(place, None, False, False, None, False, False), True)
+        self.install(draft.sign(self.authority.key, SHA256()).public_bytes(Encoding.PEM), self.authority.pem)
+        connection = self.connect(inside)
+        self.assertTrue(self.ask(connection) == "200" or datetime.utcnow() >= end - timedelta(seconds=1))
+        self.assertRegex(self.ask(self.connect(outside)), "401")
+        eventually(lambda: "expired" in self.ask(connection), "the list expired")
+
+    def test_a_long_list_costs_a_new_connection_no_more_than_a_short_one(self) -> None:
+        client = self.issue("app")
+        self.serve("a", "app send certificate-name:app\n")
+        schedule = Path(f"/proc/{self.lab.nodes()['a']['pid']}/schedstat")
+
+        def main_thread_time_with(entries: int) -> int:
+            since = in_days(-1)
+            revoked = [x509.RevokedCertificateBuilder(2**150 + number, since).build() for number in range(entries)]
+            draft = x509.CertificateRevocationListBuilder(self.authority.name, since, in_days(9), [], revoked)
+            self.install(draft.sign(self.authority.key, SHA256()).public_bytes(Encoding.PEM), self.authority.pem)
+            costs = []
+            for _ in range(21):
+                before, connection = int(schedule.read_text().split()[0]), self.connect(client)
+                self.assertEqual(self.ask(connection), "200")
+                self.assertEqual(self.ask(connection), "200")
+                costs.append(int(schedule.read_text().split()[0]) - before)
+            return sorted(costs)[10]
+
+        self.assertLess(main_thread_time_with(200_000), main_thread_time_with(1) * 2 + 1_000_000)
 
     def test_a_limited_caller_keeps_to_its_peers_and_channels(self) -> None:
         self.serve("a", "one all certificate-name:to-b peers=b\ntwo all certificate-name:to-c peers=c\n"
