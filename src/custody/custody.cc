@@ -103,10 +103,6 @@ class GatewayCustody : public Custody {
     }
     return doubted;
   }
-  [[nodiscard]] bool has_new_formats() const override {
-    return context_.books->shared_bytes().has_had_any() ||
-           std::ranges::any_of(context_.books->all(), [](const Book& book) { return !book.channel().empty(); });
-  }
   [[nodiscard]] uint64_t label_format() const override {
     uint64_t format = kPlainLabels;
     for (const Book& book : context_.books->all()) format = std::max(format, book.label_format());
@@ -384,15 +380,13 @@ class GatewayCustody : public Custody {
       const Side side = session.from == self() ? Side::kOutbox : Side::kInbox;
       const NodeId peer = session.from == self() ? session.to : session.from;
       open_channel(side, peer);
-      if (context_.options.has_outdated_reader()) continue;
       for (const std::string& name : session.channels) open_channel(side, {peer, name});
     }
     for (const Book& book : context_.books->all()) {
       if (const auto peer = find_peer(book.peer())) open_channel(book.side(), {*peer, book.channel()});
     }
     for (const network::Tombstone& ended : context_.map->tombstones) {
-      const bool may_open = ended.channel.empty() || !context_.options.has_outdated_reader();
-      if (ended.to != self() || !context_.options.serves(ended.from) || !may_open) continue;
+      if (ended.to != self() || !context_.options.serves(ended.from)) continue;
       open_channel(Side::kInbox, ended.from);
       open_channel(Side::kInbox, {ended.from, ended.channel});
     }

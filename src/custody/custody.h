@@ -112,8 +112,6 @@ class Custody {
   [[nodiscard]] virtual std::vector<std::string> named_channels(NodeId peer, Side side) const = 0;
   /// The inboxes that have left the map, and in which this disk may lack an uncollected batch that has a receipt.
   [[nodiscard]] virtual std::vector<ChannelId> inboxes_left_in_doubt() const = 0;
-  /// Its journal may have records that 0.3.3 cannot read.
-  [[nodiscard]] virtual bool has_new_formats() const = 0;
   /// The newest that any of its chains has.
   [[nodiscard]] virtual uint64_t label_format() const = 0;
 

@@ -58,9 +58,6 @@ struct Options {
   std::shared_ptr<Commons> commons;
   /// A lone gateway has none, and relays keep it from running beside a group.
   std::optional<Era> era;
-  /// Whether a member on 0.3.3 may have to open the store. It then begins no channel and shares no bytes. Call
-  /// `set_map` once that ends.
-  std::function<bool()> has_outdated_reader = [] { return false; };
   /// The newest format of labels that every member of this bank reads.
   std::function<uint64_t()> label_format = [] { return kNewestLabels; };
   /// Whether that place is this store's to serve. Books go by name, and a name from a thief's map may return in another

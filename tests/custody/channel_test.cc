@@ -88,25 +88,6 @@ TEST_F(Channels, AndIsForkedUntilTheyAreCollectedAgain) {
   known_bug("it is not forked", [&] { EXPECT_TRUE(beta->inbox_stats(kAlpha).forked) << "it is not forked"; });
 }
 
-TEST_F(Channels, NoneBeginsWhileAnOutdatedMemberMayReadTheStoreAndNoneEndsForOne) {
-  const auto is_outdated = std::make_shared<bool>(true);
-  alpha.options.has_outdated_reader = beta.options.has_outdated_reader = [is_outdated] { return *is_outdated; };
-  restart(alpha);
-  restart(beta);
-  connect();
-  set_channels({"pay"});
-  EXPECT_THAT(in("pay").put("a"), IsRefused(kUnknownChannel));
-  EXPECT_TRUE(beta->named_channels(kAlpha, custody::Side::kInbox).empty());
-  EXPECT_THAT(in("").put("a"), HasReceipt(1));
-  *is_outdated = false;
-  set_channels({"pay"});
-  EXPECT_THAT(in("pay").put("a"), HasReceipt(1));
-  *is_outdated = true;
-  restart(alpha);
-  connect();
-  EXPECT_THAT(in("pay").put("b"), HasReceipt(2));
-}
-
 TEST_F(Channels, AReceiptCannotPassForAnotherChannels) {
   set_channels({"cards", "pay"});
   for (const char* own : {"", "cards"}) {

@@ -139,18 +139,6 @@ TEST_F(SharedBytes, TheyLeaveTheOtherPeersTheirPartBesideAFullChannel) {
   EXPECT_THAT(share("report", 150'000, kBeta), IsRefused(kSpoolFull));
 }
 
-TEST_F(SharedBytes, ThereAreNoneWhileAnOutdatedMemberMayReadTheStore) {
-  const auto is_outdated = std::make_shared<bool>(true);
-  alpha.options.has_outdated_reader = [is_outdated] { return *is_outdated; };
-  restart(alpha);
-  meet_gamma();
-  connect();
-  ASSERT_THAT(put_sized("report", kBytes), HasReceipt(1));
-  EXPECT_THAT(share("report"), IsRefused(kExpired));
-  *is_outdated = false;
-  EXPECT_THAT(share("report"), IsNotYet());
-}
-
 TEST_F(SharedBytes, TheyGiveWayOnceAllHaveCollected) {
   ASSERT_THAT(put_sized("report", kBytes), HasReceipt(1));
   ASSERT_TRUE(collect(1));

@@ -284,7 +284,6 @@ Outcome<std::unique_ptr<Upload>> Outbox::admit(const Submission& submission) {
 }
 
 std::optional<uint64_t> Outbox::find_to_share(const Submission& submission) const {
-  if (context_.options.has_outdated_reader()) return std::nullopt;
   const std::optional<uint64_t> seq = seq_of(submission.id).value_or(std::nullopt);
   return seq && *seq <= sender_.durable() && book_.bytes_to_share(*seq, submission.sha256) ? seq : std::nullopt;
 }

@@ -18,7 +18,6 @@ constexpr uint64_t kMostRecallBatches = 100'000;
 }  // namespace
 
 std::optional<Twin> find_twin(Context& context, const OutboxBook& book, uint64_t seq) {
-  if (context.options.has_outdated_reader()) return std::nullopt;
   const EntryPtr entry = book.chain().at(seq).value_or(nullptr);
   // Bytes that this outbox cannot read may be the very ones that another has.
   if (!entry || entry->payload || entry->label.bytes < kLeastSharedBytes) return std::nullopt;

@@ -105,8 +105,7 @@ void Sender::compare() {
   if (sent && !notary_.is_genuine(Claim::kSent, head, *sent)) sent.reset();
   const bool missed_one = link_->head.forks.value_or(ForkCount{}).resolved_at > book_.forks().steps;
   if (missed_one) book_.note_unlisted_drops(std::max<uint64_t>(head.seq, 1));
-  // 0.3.3 does not keep the count.
-  if (missed_one && !context_.options.has_outdated_reader()) book_.note_missed_fork();
+  if (missed_one) book_.note_missed_fork();
   link_->kinship = evident_kinship(comparison());
   follow_comparison();
 }

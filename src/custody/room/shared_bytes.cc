@@ -3,7 +3,6 @@
 namespace relaymesh::custody {
 
 SharedBytes::Hold::Hold(SharedBytes& all, uint64_t key, uint64_t bytes) : all_(all), key_(key), bytes_(bytes) {
-  all_.has_had_any_ = true;
   count(1, 0);
 }
 

@@ -40,7 +40,6 @@ class SharedBytes {
     uint64_t retained_bytes = 0;
   };
   [[nodiscard]] const Excess& excess() const { return excess_; }
-  [[nodiscard]] bool has_had_any() const { return has_had_any_; }
 
  private:
   struct Holders {
@@ -56,7 +55,6 @@ class SharedBytes {
   Totals& totals_;
   std::map<uint64_t, Holders> by_key_;
   Excess excess_;
-  bool has_had_any_ = false;
 };
 
 }  // namespace relaymesh::custody
