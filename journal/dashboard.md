@@ -36,6 +36,20 @@ Believing one neighbour would let a bad relay have an honest one shown as down. 
 So one neighbour's word gives "unknown", which raises no alert, and "down" only once the relay has also missed its own report. A relay whose neighbours all died with it has no accuser,
 and is doubted because it has not reported their loss within 4 s.
 
+A third trial (by a model, on 0.4.1, in a browser) found answers that claimed more than the reports showed.
+
+| It said | Because | Now |
+|---|---|---|
+| Healthy relays were down when a carrier was cut: up to 10 at once on `examples/small`, over 6 s | A cut relay still reports, and its idle links fail one by one. Each such word was newer than the healthy end's last report, so that end seemed to have died | A loss that both ends report counts against neither. A witness must be one that nobody has lost, and the accused gets 4 s to answer |
+| "Restore" five healthy relays, for a bank that was cut off | A gateway counts a relay as failed when its own link to it is | A relay is named only if it has failed for others too. Otherwise the link is, or the bank |
+| A time to clear for a dead peer's backlog | With no pace measured, the reserved rate stood in | Only a backlog that moves gets a time |
+| "On course" beside peers that were down | Nothing had stood still for 10 s yet | "Cannot tell" until then. "Blocked" still waits, so it does not cry wolf |
+| "On course" for a batch that had missed the deadline while its gateway was down | A restarted gateway dates its backlog from its start | The coordinator notes which numbers were first seen after a restart, and since when it had not heard. If the deadline lies in that gap, it cannot tell |
+| "Blocked" for 6 s after a restart, of a channel that moved | A hold was presumed to last | The presumption gives "Cannot tell" |
+
+The first guess was to ignore a witness that reaches nobody. That is kept, but is too slow alone: keepalives are up to 6.5 s apart, so a cut relay claims some links for 8 s.
+The cost is that a cut carrier's relays show as suspects for some seconds before they show as down, which took up to 10 s, where some were down after 2.4 s before.
+
 It uses no library. The coordinator sums everything and sends bounded lists, the sessions' grid is one character and
 one canvas cell for each session, and a part is patched in place when its data changes, so focus and selection stay. With 1,000 relays, 100 banks
 and 396 sessions, the overview was 115 kB and took 4 ms to serve, and drawing all of it took 64 ms in headless Chromium

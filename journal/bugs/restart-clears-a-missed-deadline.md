@@ -1,4 +1,4 @@
-# A sender's restart turned a missed deadline into "on course" (partly open)
+# A sender's restart turned a missed deadline into "on course"
 
 - **Found by:** An independent tester (a model), on maps, keys and bills.
 - **How it showed:** Over 100 batches from before the deadline had no receipt.
@@ -11,5 +11,5 @@
   `OverviewTest.NorDoesARestartOfBothClearIt` hands them to its new board, and `test_a_backlog_outlives_its_gateway_the_coordinator_and_the_deadline` kills both processes. It costs the coordinator up to two small synced writes a second.
 - **The upgrade of a sender of 0.4.0** lost a named channel's age, since that release gives only the sum. The coordinator now follows the sum until that backlog is gone: `OverviewTest.NorDoesTheUpgradeOfAGatewayThatNamedNoChannels`. Another channel's receipts can stand in for those batches, as they did before the upgrade.
 - **A tester (a model)** showed that this lost the unnamed channel's dates when a member of 0.4.0 took over. The sum now starts from the first channel's: `OverviewTest.NorANewOwnerThatNamesNone`. If several channels have been used, such a takeover can still lose them, as it did before.
-- **Still open:** A gateway restarts before any report of the batch has reached this coordinator's disk. `OverviewTest.NorARestartBeforeTheCoordinatorHasHeardOfTheBatch` is expected to fail.
-  The store would have to keep when it accepted each batch, which changes its format and was not tried. Nor was the same file at the gateway: it would not follow a shard to its new owner, and a restored backup would call delivered batches overdue.
+- **A gateway that restarts before any report of the batch** has reached this coordinator's disk cannot be dated by anyone. The answer is then "Cannot tell", and names the session: `OverviewTest.ABacklogThatARestartedGatewayCannotDateIsNotKnownToBeInTime`. So it is after such a takeover.
+  For an exact answer the store would have to give the time at which it accepted each batch, which was not tried. Nor was the same file at the gateway: it would not follow a shard to its new owner, and a restored backup would call delivered batches overdue.

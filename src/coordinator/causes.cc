@@ -39,6 +39,7 @@ class Explainer {
         }
         return {"unreported", fmt::format("The gateway of {} has not reported it", from_)};
       case Standing::kPeerDown:
+        if (auto cause = of_a_bank_cut_off()) return *cause;
         return of_clocks().value_or(Cause{"peer_down", fmt::format("{} does not answer", to_)});
       case Standing::kStalled:
         return of_stall();
@@ -72,19 +73,38 @@ class Explainer {
                                   from_, to_, to_, to_)};
   }
 
-  /// A gateway may know only that a link has failed, where the other neighbours' reports show that its relay is down.
+  [[nodiscard]] std::optional<Cause> of_a_bank_cut_off() const {
+    for (const NodeId bank : {view_.from, view_.to}) {
+      if (!overview_.health.cut_off.contains(bank)) continue;
+      const network::Network& network = overview_.map.network;
+      return Cause{"cut_off", fmt::format("{} runs, but is cut off. Restore its links to {}", name(bank),
+                                          some(network.names(network.neighbours(bank))))};
+    }
+    return std::nullopt;
+  }
+
+  /// A gateway cannot always tell a relay's failure from its link's, but the other neighbours' reports can.
   [[nodiscard]] std::vector<std::string> failures() const {
     const network::Network& network = overview_.map.network;
-    std::set<NodeId> relays(status().cut.begin(), status().cut.end());
+    std::set<NodeId> relays;
+    std::set<Ends> failed_links;
+    for (const protocol::LinkEnds& link : status().cut_links) failed_links.emplace(link.from, link.to);
+    for (const NodeId relay : status().cut) {
+      if (const auto link = overview_.health.link_to_blame(network, relay, view_.from, view_.to)) {
+        failed_links.insert(*link);
+      } else {
+        relays.insert(relay);
+      }
+    }
     std::vector<std::string> links;
-    for (const protocol::LinkEnds& link : status().cut_links) {
+    for (const auto& [from, to] : failed_links) {
       bool is_explained = false;
-      for (const NodeId end : {link.from, link.to}) {
+      for (const NodeId end : {from, to}) {
         if (!network.is_relay(end) || !is(end, NodeState::kDown)) continue;
         relays.insert(end);
         is_explained = true;
       }
-      if (!is_explained) links.push_back(fmt::format("the link {}>{}", name(link.from), name(link.to)));
+      if (!is_explained) links.push_back(fmt::format("the link {}>{}", name(from), name(to)));
     }
     std::vector<std::string> names = network.names(std::vector(relays.begin(), relays.end()));
     names.insert(names.end(), links.begin(), links.end());
@@ -92,6 +112,7 @@ class Explainer {
   }
 
   [[nodiscard]] Cause of_cut() const {
+    if (auto cause = of_a_bank_cut_off()) return *cause;
     std::vector<std::string> names = status().cut_has_failed ? failures() : overview_.map.network.names(status().cut);
     if (!names.empty() && status().cut_has_failed) return {"failures", "Restore " + some(std::move(names))};
     if (!names.empty()) return {"thin_map", "The map has too few routes: it is limited by " + some(std::move(names))};
@@ -110,6 +131,7 @@ class Explainer {
     if (view_.inbox != nullptr && view_.inbox->full) {
       return {"inbox_full", fmt::format("The inbox of {} is full. It must collect its batches", to_)};
     }
+    if (auto cause = of_a_bank_cut_off()) return *cause;
     if (auto clocks = of_clocks()) return *clocks;
     if (!status().backlog.problem.empty())
       return {"sender", fmt::format("{} says: {}", from_, status().backlog.problem)};

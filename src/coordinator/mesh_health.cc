@@ -15,12 +15,19 @@ constexpr Duration kNoticesWithin = 4s;
 struct Reach {
   size_t up = 0;
   size_t down = 0;
-  /// Of those, how many have lost it since its own last report.
-  size_t newly_down = 0;
+  /// Of those, how many reach some other node. One that is cut off itself says nothing of its neighbours.
+  size_t down_for_the_connected = 0;
+  /// Those that lost it after its own last report, and so long ago that it should have reported the loss.
+  std::vector<NodeId> unanswered;
   /// When it or a neighbour last said that it runs, and when the last neighbour lost it.
   Instant seen = Instant::min();
   Instant missed = Instant::min();
 };
+
+/// A node with one link cannot be told from its neighbour in this way.
+bool reaches_nobody(const WatchedNode& watched) {
+  return watched.status.links.size() > 1 && std::ranges::none_of(watched.status.links, &node::LinkStatus::up);
+}
 
 class Assessor {
  public:
@@ -33,11 +40,18 @@ class Assessor {
       const WatchedNode* watched = board_.current(id, now_);
       if (watched == nullptr || map_.enrolment(id).keys.empty()) continue;
       hear_links(id, *watched);
-      hear_blame(id, watched->status.health);
+      if (!reaches_nobody(*watched)) hear_blame(id, watched->status.health);
     }
     for (size_t place = 0; place < reach_.size(); ++place)
       health_.states.push_back(state_of(static_cast<NodeId>(place)));
     spread_doubt();
+    for (size_t place = 0; place < reach_.size(); ++place) {
+      const auto id = static_cast<NodeId>(place);
+      const WatchedNode* watched = board_.current(id, now_);
+      if (health_.state(id) == NodeState::kDown && watched != nullptr && !watched->is_overdue(now_) &&
+          reaches_nobody(*watched))
+        health_.cut_off.insert(id);
+    }
     const auto is_absent = [&](NodeId id) {
       return health_.state(id) == NodeState::kStarting || map_.enrolment(id).keys.empty();
     };
@@ -62,6 +76,7 @@ class Assessor {
     const auto see = [&](NodeId id) { reach_[index(id)].seen = std::max(reach_[index(id)].seen, watched.heard); };
     see(self);
     const node::NodeStatus& status = watched.status;
+    const bool is_connected = !reaches_nobody(watched);
     std::set<NodeId> heard;
     for (const node::LinkStatus& link : status.links) {
       if (!map_.network.link_between(self, link.neighbour) || !heard.insert(link.neighbour).second) continue;
@@ -71,18 +86,22 @@ class Assessor {
         if (link.differs_from_map) health_.differing_links[{self, link.neighbour}] = &link;
       } else if (status.uptime >= kConnectsWithin) {
         ++reach_[index(link.neighbour)].down;
+        if (is_connected) ++reach_[index(link.neighbour)].down_for_the_connected;
         note_failing(self, link.neighbour, LinkFault::kDown, self);
         if (const auto lost = watched.lost.find(link.neighbour); lost != watched.lost.end())
-          note_missed(link.neighbour, lost->second);
+          note_missed(link.neighbour, self, lost->second);
       }
     }
   }
 
-  void note_missed(NodeId id, Instant since) {
+  void note_missed(NodeId id, NodeId witness, Instant since) {
+    const WatchedNode* watched = board_.last_heard(id);
+    // It has outlived a link whose loss it reports, whichever end spoke first.
+    if (watched != nullptr && watched->lost.contains(witness)) return;
     Reach& reach = reach_[index(id)];
     reach.missed = std::max(reach.missed, since);
-    if (const WatchedNode* watched = board_.last_heard(id); watched != nullptr && watched->heard < since)
-      ++reach.newly_down;
+    if (watched != nullptr && watched->heard < since && since <= now_ - kNoticesWithin)
+      reach.unanswered.push_back(witness);
   }
 
   /// Nobody misses a node whose neighbours all died with it. But it would have missed them.
@@ -137,13 +156,23 @@ class Assessor {
     const Reach& reach = reach_[index(id)];
     const bool reports = board_.current(id, now_) != nullptr;
     if (reach.up == 0 && !reports && board_.is_starting(id, now_)) return NodeState::kStarting;
+    if (!reports) {
+      if (reach.down_for_the_connected > reach.up) return NodeState::kDown;
+      if (reach.up > 0) return NodeState::kSilent;
+      const bool has_had_time =
+          board_.last_heard(id) != nullptr || now_ - board_.started() >= StatusBoard::kRelaySilentAfter;
+      return reach.down > 0 && has_had_time ? NodeState::kDown : NodeState::kUnknown;
+    }
     // One neighbour's word alone does not outweigh the node's own.
-    if (reports ? reach.up == 0 && reach.down > 1 : reach.down > reach.up) return NodeState::kDown;
-    if (reports && reach.seen >= reach.missed) return NodeState::kUp;
+    const bool is_unreached = reach.up == 0 || reaches_nobody(*board_.last_heard(id));
+    if (is_unreached && reach.down_for_the_connected > 1) return NodeState::kDown;
+    if (reach.seen >= reach.missed) return NodeState::kUp;
     // All that speaks for it is older than its loss, and may come from nodes that died with it.
-    if (reports)
-      return reach.newly_down > 1 || board_.last_heard(id)->is_overdue(now_) ? NodeState::kDown : NodeState::kUnknown;
-    return reach.up > 0 ? NodeState::kSilent : NodeState::kUnknown;
+    // A witness that others have lost may be the one that failed.
+    const auto is_sound = [&](NodeId witness) { return reach_[index(witness)].down == 0; };
+    const bool is_down =
+        std::ranges::count_if(reach.unanswered, is_sound) > 1 || board_.last_heard(id)->is_overdue(now_);
+    return is_down ? NodeState::kDown : NodeState::kUnknown;
   }
 
   const network::Map& map_;
@@ -155,6 +184,19 @@ class Assessor {
 };
 
 }  // namespace
+
+std::optional<Ends> MeshHealth::link_to_blame(const network::Network& network, NodeId relay, NodeId from,
+                                              NodeId to) const {
+  if (has_failed(relay)) return std::nullopt;
+  for (const Ends& ends : {Ends{from, relay}, Ends{relay, to}}) {
+    const auto link = failing_links.find(ends);
+    if (link != failing_links.end() && link->second.faults.contains(LinkFault::kDown)) return ends;
+  }
+  // A sender finds its uplinks silent a moment before they count as down.
+  const auto fails = [&](LinkId uplink) { return failing_links.contains({from, network.link(uplink).to}); };
+  if (network.find_link(from, relay) && std::ranges::all_of(network.links_from(from), fails)) return Ends{from, relay};
+  return std::nullopt;
+}
 
 MeshHealth assess(const network::Map& map, const StatusBoard& board, Instant now) {
   return Assessor(map, board, now).run();

@@ -35,6 +35,8 @@ struct Accused {
 
 struct MeshHealth {
   std::vector<NodeState> states;  ///< By node.
+  /// Those that are down, though they run and report: all their links have failed.
+  std::set<NodeId> cut_off;
   /// In the direction that the map has them.
   std::map<Ends, FailingLink> failing_links;
   /// Links that work, but not as the map says, with the word of the end that measured that.
@@ -50,6 +52,9 @@ struct MeshHealth {
   }
   /// Whether what is wrong with a link to the node says nothing of the other end.
   [[nodiscard]] bool explains_links(NodeId node) const { return has_failed(node) || unconfirmed.contains(node); }
+  /// A gateway counts a relay as failed when only its link with one of the session's banks is down. This is that link.
+  [[nodiscard]] std::optional<Ends> link_to_blame(const network::Network& network, NodeId relay, NodeId from,
+                                                  NodeId to) const;
 };
 
 /// The result points into the board.

@@ -4,6 +4,8 @@ namespace relaymesh::coordinator {
 namespace {
 
 constexpr Duration kStalledAfter = 10s;
+/// Two reports in a row with no progress.
+constexpr Duration kMotionlessAfter = 3s;
 
 bool is_stalled(const SessionView& view) { return view.is_current && view.watched->stalled_for() >= kStalledAfter; }
 
@@ -36,6 +38,17 @@ bool is_blocked(const Overview& overview, const SessionView& view) {
   return has_backlog && overview.health.state(view.from) == NodeState::kDown;
 }
 
+bool lacks_receiver(const Overview& overview, const SessionView& view) {
+  if (view.session == nullptr || (view.session->closing && view.backlog().pending_batches == 0)) return false;
+  return overview.health.state(view.to) == NodeState::kDown ||
+         (view.is_current && view.watched->status().state == protocol::SessionState::kPeerDown);
+}
+
+bool is_moving(const SessionView& view) {
+  return view.watched->seen_moving() && view.watched->stalled_for() < kMotionlessAfter &&
+         !view.watched->may_be_held() && !view.lacks_receiver;
+}
+
 SessionView view_session(const Overview& overview, NodeId from, NodeId to) {
   const network::Network& network = overview.map.network;
   SessionView view{.from = from, .to = to, .session = network.find_session(from, to)};
@@ -53,7 +66,9 @@ SessionView view_session(const Overview& overview, NodeId from, NodeId to) {
   if (view.receiver != nullptr) view.inbox = view.receiver->inbox(from);
   view.standing = standing_of(overview, view);
   view.blocked = is_blocked(overview, view);
-  if (view.is_current && !view.blocked) {
+  view.lacks_receiver = lacks_receiver(overview, view);
+  view.unproven = view.is_current && view.watched->has_backlog() && !view.blocked && !is_moving(view);
+  if (view.is_current && !view.blocked && !view.unproven) {
     const double reserved_mbps =
         view.verdict != nullptr && view.verdict->advice ? view.verdict->advice->reserved_mbps : 0;
     view.seconds_to_drain = view.watched->seconds_to_drain(reserved_mbps * 1e6 / 8).value_or(0);
@@ -64,6 +79,7 @@ SessionView view_session(const Overview& overview, NodeId from, NodeId to) {
     // A backlog that was reported just before the deadline may have cleared since.
     view.overdue = view.watched->oldest_pending_since() < last_deadline &&
                    (!view.is_current || view.watched->heard() >= last_deadline);
+    view.undated = !view.overdue && view.watched->may_predate(last_deadline);
   }
   return view;
 }
@@ -73,10 +89,12 @@ void add_session(Overview& overview, NodeId from, NodeId to) {
   ++overview.sessions_by_standing[static_cast<size_t>(view.standing)];
   if (view.blocked) ++overview.blocked_sessions;
   if (view.overdue) ++overview.overdue_sessions;
+  if (view.undated) ++overview.undated_sessions;
+  if (view.unproven) ++overview.unproven_sessions;
+  if (view.lacks_receiver) overview.absent_banks.insert(to);
   if (view.verdict != nullptr && view.verdict->slowed_by) ++overview.slowed_sessions;
   if (view.watched == nullptr) return;
 
-  if (!view.watched->seen_moving()) ++overview.unproven_sessions;
   overview.pending_batches += static_cast<double>(view.watched->status().backlog.pending_batches);
   overview.pending_bytes += static_cast<double>(view.watched->status().backlog.pending_bytes);
   overview.bytes_per_second += view.bytes_per_second();
@@ -122,8 +140,8 @@ Outlook outlook_of(const Overview& overview) {
   if (overview.overdue_sessions > 0) return Outlook::kMissed;
   if (overview.blocked_sessions > 0) return Outlook::kBlocked;
   if (overview.seconds_to_deadline && overview.seconds_to_drain > *overview.seconds_to_deadline) return Outlook::kLate;
-  const bool knows_all =
-      overview.silent_banks.empty() && overview.unreported_sessions() + overview.unproven_sessions == 0;
+  const bool knows_all = overview.silent_banks.empty() && overview.absent_banks.empty() &&
+                         overview.unreported_sessions() + overview.unproven_sessions + overview.undated_sessions == 0;
   return knows_all ? Outlook::kOnCourse : Outlook::kUnknown;
 }
 

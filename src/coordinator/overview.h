@@ -44,6 +44,13 @@ struct SessionView {
   bool blocked = false;
   /// It holds a batch from before the last deadline.
   bool overdue = false;
+  /// It holds one that may be, since a gateway that restarts or takes over cannot date its backlog.
+  bool undated = false;
+  /// It has a backlog that is not blocked, and is not seen to move either.
+  bool unproven = false;
+  /// Its receiver is down, so what it is given next will wait.
+  bool lacks_receiver = false;
+  /// Zero unless its backlog moves.
   double seconds_to_drain = 0;
 
   [[nodiscard]] node::Backlog backlog() const {
@@ -72,8 +79,10 @@ struct Overview {
   size_t blocked_sessions = 0;
   size_t overdue_sessions = 0;
   size_t slowed_sessions = 0;
-  /// Backlogs that the coordinator has not yet seen move or stall.
+  size_t undated_sessions = 0;
   size_t unproven_sessions = 0;
+  /// The receivers that some session lacks.
+  std::set<NodeId> absent_banks;
 
   Outlook outlook = Outlook::kOnCourse;
   /// These two include what silent gateways last reported.
@@ -81,7 +90,7 @@ struct Overview {
   double pending_bytes = 0;
   double uncollected_batches = 0;
   double bytes_per_second = 0;
-  double seconds_to_drain = 0;  ///< Of the slowest session that is not blocked.
+  double seconds_to_drain = 0;  ///< Of the slowest backlog that moves.
   std::optional<double> seconds_to_deadline;
   Costs costs;
   /// The costs lack a silent bank's or member's, or those from before the coordinator started.

@@ -13,13 +13,16 @@ using network::Network;
 
 /// What the mesh or the session's own gateway finds failed.
 struct Failures {
+  const Network& network;
   const MeshHealth& health;
+  const SessionView& view;
   const node::SessionStatus* status;
   bool of_a_gateway = false;
 
   [[nodiscard]] bool of(NodeId relay) const {
     return health.has_failed(relay) ||
-           (status != nullptr && status->cut_has_failed && std::ranges::count(status->cut, relay) > 0);
+           (status != nullptr && status->cut_has_failed && std::ranges::count(status->cut, relay) > 0 &&
+            !health.link_to_blame(network, relay, view.from, view.to));
   }
 };
 
@@ -89,6 +92,7 @@ json::object session_row(const Overview& overview, const SessionView& view) {
                    {"state", kStandingNames[static_cast<size_t>(view.standing)]},
                    {"blocked", view.blocked},
                    {"overdue", view.overdue},
+                   {"undated", view.undated},
                    {"closing", view.session != nullptr && view.session->closing}};
   if (const Cause cause = explain(overview, view); !cause.code.empty()) {
     row["cause"] = cause.code;
@@ -135,7 +139,8 @@ std::string session_json(const Overview& overview, const SessionView& view) {
   }
   const bool lacks_a_gateway = overview.health.has_failed(view.from) || overview.health.has_failed(view.to) ||
                                (status != nullptr && status->state == protocol::SessionState::kPeerDown);
-  if (plan != nullptr) describe_plan(page, network, drawn, *plan, {overview.health, status, lacks_a_gateway});
+  if (plan != nullptr)
+    describe_plan(page, network, drawn, *plan, {network, overview.health, view, status, lacks_a_gateway});
   return json::serialize(page);
 }
 

@@ -140,7 +140,12 @@ void StatusBoard::take(NodeId node, bool is_relay, node::NodeStatus status, Inst
     const SessionTotals earlier = std::exchange(process.totals[to], totals);
     const auto before = watched.sessions.find(to);
     if (before == watched.sessions.end()) {
-      watched.sessions.try_emplace(to, std::move(session), now, from_its_start, prices(to), unreported_[{node, to}]);
+      // A member does not say since when it has owned the session.
+      const bool may_be_inherited = member != 0 || session.oldest_pending + kReportTakes >= status.uptime;
+      WatchedSession& added =
+          watched.sessions.try_emplace(to, std::move(session), now, from_its_start, prices(to), unreported_[{node, to}])
+              .first->second;
+      if (may_be_inherited) added.doubt_ages(Instant::min());
       unreported_.erase({node, to});
     } else {
       const bool is_new_here = restarted || !process.receivers.contains(to);

@@ -54,6 +54,10 @@ json::object sessions_part(const Overview& overview) {
           {"unprotected",
            list_sessions(
                overview, [](const SessionView& view) { return view.standing != Standing::kProtected; }, trouble)},
+          {"overdue", list_sessions(
+                          overview, [](const SessionView& view) { return view.overdue; }, trouble)},
+          {"undated", list_sessions(
+                          overview, [](const SessionView& view) { return view.undated; }, trouble)},
           {"busiest", list_sessions(
                           overview, [](const SessionView& view) { return view.is_current; },
                           [](const SessionView& view) { return view.bytes_per_second(); })},
@@ -67,6 +71,8 @@ json::object close_part(const Overview& overview) {
   json::object close{{"outlook", kOutlookNames[static_cast<size_t>(overview.outlook)]},
                      {"blocked_sessions", overview.blocked_sessions},
                      {"overdue_sessions", overview.overdue_sessions},
+                     {"undated_sessions", overview.undated_sessions},
+                     {"absent_banks", names(overview.map.network, overview.absent_banks)},
                      {"unproven_sessions", overview.unproven_sessions},
                      {"unreported_sessions", overview.unreported_sessions()},
                      {"pending_batches", overview.pending_batches},
@@ -99,13 +105,17 @@ double times_worse(const network::Network& network, Ends ends, const node::LinkS
                   there.capacity_mbps / std::max(measured.mbps.value_or(there.capacity_mbps), 1e-3));
 }
 
-/// A node that is down or accused explains its own links, which would crowd out the others.
+/// A node that is down or accused explains its own links, which would crowd out the others. A bank that is cut off does
+/// not, since its links are what must be restored.
 json::object links_part(const Overview& overview, size_t most_listed) {
   const MeshHealth& health = overview.health;
+  const auto explains = [&](NodeId id) {
+    return health.explains_links(id) && (overview.map.network.is_relay(id) || !health.cut_off.contains(id));
+  };
   json::array failing;
   size_t unexplained = 0;
   for (const auto& [ends, link] : health.failing_links) {
-    if (health.explains_links(ends.first) || health.explains_links(ends.second)) continue;
+    if (explains(ends.first) || explains(ends.second)) continue;
     // One row stands for both directions.
     if (ends.first > ends.second && health.failing_links.contains({ends.second, ends.first})) continue;
     if (++unexplained <= most_listed) failing.push_back(link_row(overview, ends, nullptr));
@@ -138,6 +148,8 @@ json::object nodes_part(const Overview& overview) {
     const auto add = [&](const std::string& problem) {
       problems.push_back({{"node", network.node(id).name}, {"problem", problem}});
     };
+    if (!network.is_relay(id) && overview.health.cut_off.contains(id))
+      add("it runs, but is cut off from all its relays");
     if (!watched->status.problem.empty()) add(watched->status.problem);
     for (const uint32_t member : watched->status.group.listed_members) {
       const MemberState state = watched->state_of(member, overview.now);
@@ -150,6 +162,7 @@ json::object nodes_part(const Overview& overview) {
   }
   return {{"versions", json::value_from(versions)},
           {"down", names(network, down)},
+          {"cut_off", names(network, overview.health.cut_off)},
           {"on_older_maps", names(network, overview.on_older_maps)},
           {"problems", std::move(problems)}};
 }

@@ -35,7 +35,7 @@ WatchedSession::WatchedSession(node::SessionStatus status, Instant now, bool fro
                                const ChannelAges& ages)
     : status_(std::move(status)), heard_(now), last_progress_(now), seen_moving_(!has_backlog()) {
   for (const auto& [name, marks] : ages) channels_[name] = {.age = node::BacklogAge(marks), .held_since = now};
-  follow_channels();
+  follow_channels(false);
   if (from_its_start) spend(static_cast<double>(status_.delivered_bytes) / 1e9, status_.dollars, 0, prices);
 }
 
@@ -77,12 +77,15 @@ void WatchedSession::follow(node::SessionStatus status, const SessionTotals& ear
     last_progress_ = now;
     seen_moving_ = true;
   }
+  // A report that names no channels loses their dates.
+  const Instant dated_until = status.pending.empty() ? oldest_pending_since_ : heard_;
   status_ = std::move(status);
   heard_ = now;
-  follow_channels();
+  follow_channels(stores_nothing);
+  if (restarted) doubt_ages(dated_until);
 }
 
-void WatchedSession::follow_channels() {
+void WatchedSession::follow_channels(bool stores_nothing) {
   // After an upgrade only the sum has the dates, until that backlog is gone.
   if (has_backlog() && (status_.pending.empty() || channels_.contains(kAllChannels))) {
     // The new owner may run 0.4.0. A channel's numbers are at most the sum's, so its dates make no batch too old.
@@ -94,6 +97,7 @@ void WatchedSession::follow_channels() {
   }
   auto before = std::exchange(channels_, {});
   oldest_pending_since_ = held_since_ = heard_;
+  may_be_held_ = false;
   for (const node::PendingBatches& pending : status_.pending) {
     channels_.insert(before.extract(pending.channel));
     Channel& channel = channels_.try_emplace(pending.channel, Channel{.held_since = heard_}).first->second;
@@ -101,8 +105,28 @@ void WatchedSession::follow_channels() {
     const bool got_receipts = std::exchange(channel.receipted_seq, pending.receipted_seq) != pending.receipted_seq;
     if (got_receipts || reports_to_learn_ == 0) channel.presumed_held_until = {};
     if (got_receipts || (!pending.is_held && heard_ >= channel.presumed_held_until)) channel.held_since = heard_;
-    held_since_ = std::min(held_since_, channel.held_since);
+    if (pending.is_held || stores_nothing) {
+      held_since_ = std::min(held_since_, channel.held_since);
+    } else if (heard_ < channel.presumed_held_until) {
+      may_be_held_ = true;
+    }
   }
+}
+
+void WatchedSession::doubt_ages(Instant earliest) {
+  for (const node::PendingBatches& pending : status_.pending) {
+    Channel& channel = channels_.at(pending.channel);
+    const bool was_in_doubt = channel.receipted_seq < channel.undated_through;
+    channel.undated_after = was_in_doubt ? std::min(channel.undated_after, earliest) : earliest;
+    channel.undated_through = pending.receipted_seq + pending.count;
+  }
+}
+
+bool WatchedSession::may_predate(Instant time) const {
+  return std::ranges::any_of(channels_, [&](const auto& entry) {
+    const Channel& channel = entry.second;
+    return channel.receipted_seq < channel.undated_through && channel.undated_after < time;
+  });
 }
 
 ChannelAges WatchedSession::ages(Instant last_deadline) const {

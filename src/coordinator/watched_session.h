@@ -56,9 +56,15 @@ class WatchedSession {
   [[nodiscard]] bool has_backlog() const { return status_.backlog.pending_batches > 0; }
   /// For how long, up to its last report, it or one of its channels has had something to move and has not.
   [[nodiscard]] Duration stalled_for() const { return heard_ - std::min(last_progress_, held_since_); }
+  /// Whether a channel was held when its gateway restarted, and the new process has yet to learn if it still is.
+  [[nodiscard]] bool may_be_held() const { return may_be_held_; }
   /// False for a backlog that was there at first sight, until some of it moves.
   [[nodiscard]] bool seen_moving() const { return seen_moving_; }
   [[nodiscard]] Instant oldest_pending_since() const { return oldest_pending_since_; }
+  /// Whether a pending batch may be from before that time, for all that its gateway and the coordinator can tell.
+  [[nodiscard]] bool may_predate(Instant time) const;
+  /// The gateway found its present backlog in its store, where it may have lain since then.
+  void doubt_ages(Instant earliest);
   [[nodiscard]] ChannelAges ages(Instant last_deadline) const;
   [[nodiscard]] double bytes_per_second() const { return bytes_per_second_; }
   /// At its pace while it had a backlog, or at `guess` until that is measured. Nothing if it has no pace.
@@ -73,6 +79,9 @@ class WatchedSession {
     Instant held_since;  ///< With no receipt.
     /// A new process takes some time to learn that it is held.
     Instant presumed_held_until;
+    /// The batches up to that number were accepted at an unknown time after that one.
+    uint64_t undated_through = 0;
+    Instant undated_after;
   };
 
   /// Returns what those bytes of the stream were before compression.
@@ -80,7 +89,7 @@ class WatchedSession {
   /// Returns the bytes that moved, each counted once, whether the transport or a receipt tells of it first.
   double count_progress(double delivered, double acknowledged);
   /// A gateway that has restarted, or a new owner, does not know how long its batches have waited.
-  void follow_channels();
+  void follow_channels(bool stores_nothing);
   void spend(double gb, double dollars, double seconds, const Prices& prices);
 
   node::SessionStatus status_;
@@ -92,6 +101,7 @@ class WatchedSession {
   /// How many more must show bytes that the receiver has taken, before a new process is believed to have no hold.
   int reports_to_learn_ = 0;
   bool seen_moving_;
+  bool may_be_held_ = false;
   /// Delivered less acknowledged, in this backlog: the part of a large batch that has already crossed.
   double ahead_of_receipts_ = 0;
   /// What the transport has been given and has yet to deliver, and what compression took off that.

@@ -5,7 +5,6 @@
 #include "coordinator/causes.h"
 #include "coordinator/views.h"
 #include "support/enrolled_network.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::coordinator {
 namespace {
@@ -20,7 +19,7 @@ using ::testing::Not;
 struct OverviewTest : ::testing::Test, testing::EnrolledNetwork {
   /// As it would come over the network.
   void report(NodeId node, node::NodeStatus status) {
-    status.uptime = now - Instant(1h);
+    status.uptime = now - (node == kEast ? east_started : Instant(1h));
     board.take(node, current.network.is_relay(node), node::decode_status(encode(status), current.network).value(), now,
                [&](NodeId to) { return prices_of(current, &tier, node, to); });
   }
@@ -86,6 +85,7 @@ struct OverviewTest : ::testing::Test, testing::EnrolledNetwork {
             true,
             {{kEast, {}}, {kWest, {}}}};
   Instant now{1h};
+  Instant east_started = now;
   StatusBoard board{now};
   node::SessionStatus session{.backlog = {.to = kWest}};
   node::Inbox inbox{kEast};
@@ -130,10 +130,10 @@ TEST_F(OverviewTest, ALargeBatchCountsOnceAsItCrossesAndNotAgainAtItsReceipt) {
 TEST_F(OverviewTest, ABacklogThatCannotMoveBlocksTheClose) {
   session.state = SessionState::kPeerDown;
   run(20s);
-  EXPECT_EQ(look().outlook, Outlook::kOnCourse);
+  EXPECT_EQ(look().outlook, Outlook::kUnknown);
   session.backlog = {kWest, 1, 100};
   run(2s);
-  EXPECT_EQ(look().outlook, Outlook::kOnCourse);
+  EXPECT_EQ(look().outlook, Outlook::kUnknown);
   run(10s);
   EXPECT_EQ(look().outlook, Outlook::kBlocked);
   session.state = SessionState::kDegraded;
@@ -246,12 +246,73 @@ TEST_F(OverviewTest, NorANewOwnerThatNamesNone) {
   EXPECT_EQ(look().outlook, Outlook::kOnCourse);
 }
 
-TEST_F(OverviewTest, NorARestartBeforeTheCoordinatorHasHeardOfTheBatch) {
+TEST_F(OverviewTest, ABacklogThatARestartedGatewayCannotDateIsNotKnownToBeInTime) {
   run(2s);
   session.backlog = {.to = kWest, .pending_batches = 1, .pending_bytes = 10'000};
-  now += 20s;
+  east_started = now += 20s;
   run(4s, 100);
-  known_bug("its age is lost", [&] { EXPECT_EQ(look(24h - 14s).outlook, Outlook::kMissed) << "its age is lost"; });
+  EXPECT_EQ(look(24h - 14s).outlook, Outlook::kUnknown);
+  EXPECT_THAT(overview_json(look(24h - 14s), {}), HasSubstr(R"("undated":[{"from":"east","to":"west")"));
+  EXPECT_EQ(look(24h - 25s).outlook, Outlook::kOnCourse) << "it had no backlog when that deadline passed";
+  east_started = now += 1s;
+  session.oldest_pending = 0s;
+  run(4s, 100);
+  EXPECT_EQ(look(24h - 19s).outlook, Outlook::kUnknown) << "a second restart tells nothing more";
+  session.backlog.receipted_seq = 1;
+  run(2s, 100);
+  EXPECT_EQ(look(24h - 21s).outlook, Outlook::kOnCourse);
+}
+
+TEST_F(OverviewTest, ACoordinatorWithAnEmptyDiskDatesOnlyWhatTheGatewaySawArrive) {
+  for (const bool was_inherited : {true, false}) {
+    east_started = now += 1h;
+    now += 60s;
+    board = StatusBoard(now);
+    session.backlog = {.to = kWest, .pending_batches = 1, .pending_bytes = 10'000};
+    session.oldest_pending = was_inherited ? 60s : 30s;
+    run(4s, 100);
+    EXPECT_EQ(look(12h).outlook, was_inherited ? Outlook::kUnknown : Outlook::kOnCourse);
+    EXPECT_EQ(look().outlook, Outlook::kOnCourse) << "there is no deadline to miss";
+  }
+}
+
+TEST_F(OverviewTest, ABacklogThatANewOwnerCannotDateIsNotKnownToBeInTime) {
+  run_members({1, 2, 3}, {1, 2, 3}, 1);
+  session.backlog = {.to = kWest, .pending_batches = 1, .pending_bytes = 100};
+  session.pending = {{"cards", 0, 1}};
+  now += 4s;
+  session.delivered_bytes = 10;
+  report(kWest, {});
+  report(kEast, {.group = {2, {1, 2, 3}}, .sessions = {session}});
+  EXPECT_EQ(look(24h - 2s).outlook, Outlook::kUnknown);
+  EXPECT_EQ(look(24h - 5s).outlook, Outlook::kOnCourse);
+}
+
+TEST_F(OverviewTest, OnlyABacklogThatMovesGetsATime) {
+  const auto expect_no_time = [&] {
+    EXPECT_EQ(look().seconds_to_drain, 0);
+    EXPECT_EQ(look(1s).outlook, Outlook::kUnknown);
+  };
+  run(2s);
+  session.backlog = {kWest, 1, 24'000'000};
+  run(4s, 1'000'000);
+  EXPECT_GT(look().seconds_to_drain, 0);
+  run(4s);
+  expect_no_time();
+  session.state = SessionState::kPeerDown;
+  run(2s, 1'000'000);
+  expect_no_time();
+  session.state = SessionState::kProtected;
+  board = StatusBoard(now);
+  run(2s);
+  expect_no_time();
+}
+
+TEST_F(OverviewTest, TheGreenAnswerEndsWithTheFirstPeerThatIsDown) {
+  run(4s);
+  for (const NodeId relay : {kOak, kElm}) report(relay, {.links = {{kEast, true}, {kWest, false}}});
+  EXPECT_EQ(look().outlook, Outlook::kUnknown);
+  EXPECT_THAT(overview_json(look(), {}), HasSubstr(R"("absent_banks":["west"])"));
 }
 
 TEST_F(OverviewTest, AChannelThatMovesHidesNoneThatIsHeld) {
@@ -265,19 +326,33 @@ TEST_F(OverviewTest, AChannelThatMovesHidesNoneThatIsHeld) {
   EXPECT_EQ(look().outlook, Outlook::kOnCourse);
 }
 
-TEST_F(OverviewTest, NorWhileARestartedGatewayHasYetToLearnThat) {
-  run(20s);
+TEST_F(OverviewTest, AHoldIsNotKnownUntilARestartedGatewayHasLearntOfIt) {
+  for (const bool is_still_held : {true, false}) {
+    session.backlog = {.to = kWest, .pending_batches = 1, .pending_bytes = 100'000};
+    session.pending = {{.channel = "cards", .count = 1, .is_held = true}};
+    run(14s, 100);
+    EXPECT_EQ(look().outlook, Outlook::kBlocked);
+    east_started = now += 1s;
+    session.pending.back().is_held = false;
+    for (int reports = 0; reports < 2; ++reports) {
+      run(2s, 100);
+      EXPECT_EQ(look().outlook, Outlook::kUnknown);
+    }
+    session.pending.back().is_held = is_still_held;
+    run(2s, 100);
+    EXPECT_EQ(look().outlook, is_still_held ? Outlook::kBlocked : Outlook::kOnCourse);
+  }
+}
+
+TEST_F(OverviewTest, AHoldThatARestartedGatewayNeverConfirmsLapses) {
   session.backlog = {.to = kWest, .pending_batches = 1, .pending_bytes = 100};
   session.pending = {{.channel = "cards", .count = 1, .is_held = true}};
   WatchedSession watched(session, now, false, {});
   session.pending.back().is_held = false;
-  for (const Duration after : {2s, 12s}) {
-    ++session.delivered_bytes;
+  for (const Duration after : {2s, 12s, 22s}) {
     watched.follow(session, {}, now + after, after == 2s, false, {});
+    EXPECT_EQ(watched.may_be_held(), after < 22s);
   }
-  EXPECT_EQ(watched.stalled_for(), 12s);
-  watched.follow(session, {}, now + 22s, false, false, {});
-  EXPECT_EQ(watched.stalled_for(), 0s);
 }
 
 TEST_F(OverviewTest, ButOneThatMovesAfterTheRestartIsSoonUnblocked) {
@@ -467,6 +542,53 @@ TEST_F(OverviewTest, ButOneNeighbourCannotMakeARelayThatReportsSeemDown) {
     if (second % 10 == 0) report_in_line(2, true, true);
     EXPECT_THAT(look().health.state(kElm), ::testing::AnyOf(kUp, second < 30 ? kUnknown : kUp)) << second;
   }
+}
+
+TEST_F(OverviewTest, RelaysThatAreCutOffMakeNoHealthyNeighbourSeemDown) {
+  using enum NodeState;
+  std::vector<network::Link> joined = current.network.links();
+  joined.insert(joined.end(), {{kOak, kElm}, {kElm, kOak}, {kElm, kFir}, {kFir, kElm}});
+  current.network = network::Network(current.network.nodes(), joined, current.network.sessions());
+  bool is_cut = false;
+  const auto speak = [&](NodeId self) {
+    node::NodeStatus status;
+    const auto is_sound = [&](NodeId id) { return !is_cut || (id != kOak && id != kFir); };
+    for (const NodeId other : current.network.neighbours(self))
+      status.links.push_back({other, is_sound(self) && is_sound(other)});
+    report(self, status);
+  };
+  std::array order{kEast, kWest, kOak, kElm, kFir};
+  do {
+    now += 1min;
+    is_cut = false;
+    for (const NodeId node : order) speak(node);
+    is_cut = true;
+    for (const NodeId node : order) {
+      now += 700ms;
+      speak(node);
+      for (const NodeId sound : {kEast, kWest, kElm}) EXPECT_NE(look().health.state(sound), kDown);
+    }
+    now += 4s;
+    EXPECT_THAT(relay_states(), ElementsAre(kDown, kUp, kDown));
+  } while (std::ranges::next_permutation(order).found);
+}
+
+TEST_F(OverviewTest, ABankThatIsCutOffIsNamedAndItsRelaysAreNot) {
+  run(4s);
+  session.plan = three_stripes;
+  session.state = SessionState::kInfeasible;
+  session.cut = {kOak, kElm, kFir};
+  session.cut_has_failed = true;
+  report(kEast, {.links = {{kOak, false}, {kElm, false}, {kFir, false}},
+                 .sessions = {session},
+                 .health = {{}, {{kOak, {{kEast, kOak, LinkFault::kDown}}}}}});
+  EXPECT_THAT(cause().sentence, HasSubstr("Restore the link east>oak-1, the link east>elm-1"))
+      << "no more is known yet";
+  for (const NodeId relay : session.cut) report(relay, {.links = {{kEast, false}, {kWest, true}}});
+  EXPECT_EQ(cause().sentence, "east runs, but is cut off. Restore its links to oak-1, elm-1, fir-1");
+  EXPECT_THAT(links_json(look()), HasSubstr(R"("failing_total":3)"));
+  EXPECT_THAT(page(), HasSubstr(R"("failed":[])"));
+  EXPECT_THAT(look().health.unconfirmed, IsEmpty());
 }
 
 TEST_F(OverviewTest, AForkAtEitherBankOutranksACut) {

@@ -6,9 +6,12 @@ import {
 } from './parts.js';
 
 const MOST_LABELLED_BANKS = 8;
+const MOST_UNSCROLLED_SESSIONS = 3;
 const ADVICE = {none: 'planning', stripes: 'on stripes while plans are refined', final: 'plans final'};
 
-function closeAnswer({close, silent}) {
+const pairs = (sessions) => sessions.map(({from, to}) => `${from} → ${to}`);
+
+function closeAnswer({close, silent, overdue, undated}) {
   const [tone, headline] = {
     on_course: ['good', 'Yes, on course'],
     unknown: ['warn', 'Cannot tell'],
@@ -18,13 +21,16 @@ function closeAnswer({close, silent}) {
   }[close.outlook];
   const backlog = `${size(close.pending_bytes)} in ${count(close.pending_batches, 'batch', 'batches')} waiting`;
   const known = silent.length + close.unreported_sessions > 0 ? ', as last reported' : '';
-  const clears = close.seconds_to_drain > 0 && close.blocked_sessions === 0 && close.outlook !== 'unknown';
+  const clears = close.seconds_to_drain > 0 && close.blocked_sessions + close.unproven_sessions === 0 && !known &&
+      close.pending_batches > 0 && close.outlook !== 'unknown';
   return [
     make(`p.headline.${tone}`, headline),
-    close.overdue_sessions > 0 && make('p.bad', `Batches from before it still wait in ${count(close.overdue_sessions, 'session')}`),
+    close.overdue_sessions > 0 && make('p.bad', `Batches from before it still wait in ${count(close.overdue_sessions, 'session')}: ${some(overdue, close.overdue_sessions)}`),
     close.blocked_sessions > 0 && make('p.bad', `${count(close.blocked_sessions, 'session')} cannot move`),
+    close.undated_sessions > 0 && make('p.warn', `After a restart, it is not known whether batches missed the last deadline in ${count(close.undated_sessions, 'session')}: ${some(undated, close.undated_sessions)}`),
+    close.absent_banks.length > 0 && make('p.warn', `Batches cannot reach ${some(close.absent_banks)}`),
     make('p', close.pending_batches > 0 ? backlog + known : (known ? 'No backlog is known' : 'Nothing waiting')),
-    close.unproven_sessions > 0 && make('p.warn', `${count(close.unproven_sessions, 'backlog')} not yet seen to move`),
+    close.unproven_sessions > 0 && make('p.warn', `${count(close.unproven_sessions, 'backlog')} not seen to move`),
     make('p.faint', `Moving ${rate(close.mbps)}`, clears && `, clear in ${duration(close.seconds_to_drain)}`),
     'seconds_to_deadline' in close && close.outlook !== 'missed' &&
         make('p.faint', `Deadline in ${duration(close.seconds_to_deadline)}`),
@@ -69,6 +75,12 @@ function protectionAnswer({total, slowed, states, uncollected}) {
 function blameAnswer({suspects, accused, failingLinks, relays, nodes}) {
   const inUse = relays.filter((relay) => relay.in_use).length;
   const [down, unknown] = ['down', 'unknown'].map((state) => relays.filter((relay) => relay.state === state).map(({name}) => name));
+  // A relay that is down is also accused, which adds nothing.
+  [suspects, accused] = [suspects, accused].map((list) => list.filter((name) => !down.includes(name)));
+  const carriers = [...new Set(relays.map(({carrier}) => carrier))].filter((carrier) => {
+    const own = relays.filter((relay) => relay.carrier === carrier);
+    return carrier && own.length > 1 && own.every(({state}) => state === 'down');
+  });
   const headline = [suspects.length > 0 && count(suspects.length, 'suspect'), down.length > 0 && `${whole(down.length)} down`];
   return [
     headline.some(Boolean) ? make('p.headline.bad', headline.filter(Boolean).join(', ')) :
@@ -76,6 +88,7 @@ function blameAnswer({suspects, accused, failingLinks, relays, nodes}) {
           accused.length > 0 ? `${whole(accused.length)} accused` : 'No suspects'),
     suspects.length > 0 && make('p.bad', `Suspect: ${some(suspects)}`),
     accused.length > 0 && make('p.warn', `Accused by one bank: ${some(accused)}`),
+    carriers.length > 0 && make('p.bad', `Every relay of ${some(carriers)} is down`),
     down.length > 0 && make('p.bad', `Down: ${some(down)}`),
     unknown.length > 0 && make('p.warn', `No word of ${some(unknown)}`),
     make(failingLinks > 0 ? 'p.warn' : 'p', count(failingLinks, 'failing link')),
@@ -103,8 +116,9 @@ function sessionTable(sessions, more, lastTitle, lastCell) {
 function unprotectedList({sessions, all}) {
   if (all === 0) return make('p.faint', 'None. Every session would survive its z failures.');
   return [
+    all > sessions.length ? make('p.faint', `The worst ${sessions.length} of ${whole(all)}. The grid shows them all.`) :
+      all > MOST_UNSCROLLED_SESSIONS && make('p.faint', `${whole(all)} in all. Scroll for the rest.`),
     sessionTable(sessions, (session) => session.why),
-    all > sessions.length && make('p.faint', `The worst ${sessions.length} of ${whole(all)}. The grid shows them all.`),
   ];
 }
 
@@ -227,7 +241,7 @@ export function showOverview(view) {
     ADVICE[view.advice], Object.keys(nodes.versions).length > 0 && `running ${some(Object.keys(nodes.versions))}`];
   show('summary', facts, () => make('span', facts.filter(Boolean).join(' · ')));
   show('problems', nodes.problems, (problems) => problems.map(({node, problem}) => make('p.bad', nodeLink(node), `: ${problem}`)));
-  show('close', {close: view.close, silent: view.silent_banks}, closeAnswer);
+  show('close', {close: view.close, silent: view.silent_banks, overdue: pairs(sessions.overdue), undated: pairs(sessions.undated)}, closeAnswer);
   show('cost', view.costs, costAnswer);
   show('protection', {total: sessions.total, slowed: sessions.slowed, states: sessions.states,
     uncollected: view.close.uncollected_batches}, protectionAnswer);
