@@ -333,11 +333,12 @@ class ErrorsTest(TwoBanks):
                                           {"collector": 1}, {"seconds": 0}, {"seconds": 3601}, {"seconds": "1"},
                                           {"through": -1}, {"after": 2**60}, {"other": 1}]
         for wrong in takes:
-            self.assertEqual(self.b.lease("POST", **{"collector": "x", **wrong}).outcome, "400 bad_request", wrong)
+            self.assertEqual(self.b.lease("POST", **dict[str, object](collector="x") | wrong).status, 400, wrong)
         renewals: list[dict[str, object]] = [{"lease": 0}, {"release": True}, {"release": 1, "through": 0}, {"x": 1}]
         for wrong in renewals:
             self.assertEqual(self.b.renew(**{"lease": 1, "collector": "x", **wrong}).status, 400, wrong)
-        for half in ({"lease": 1}, {"collector": "x"}):
+        halves: list[dict[str, object]] = [{"lease": 1}, {"collector": "x"}]
+        for half in halves:
             self.assertEqual(self.b.post_collection(through=1, chain=chain, **half).status, 400, half)
         self.assertEqual(self.b.lease("GET").json["lease"], 0)
 

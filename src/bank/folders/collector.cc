@@ -74,7 +74,8 @@ Result<std::vector<fs::path>> Collector::collect(Duration wait, const Progress& 
     if (!group.files.empty() && cursor_.in_doubt.empty()) {
       const Cursor before = cursor_;
       const Status taken = take_lease();
-      if (!taken) RM_TRY(staging_.discard(cursor_).and_then([&] { return taken; }));
+      if (!taken) std::ignore = staging_.discard(cursor_);
+      RM_TRY(taken);
       if (cursor_ != before) continue;
       RM_ASSIGN(const bool is_outdated, learns_of_later_mark());
       if (is_outdated) continue;
