@@ -50,7 +50,9 @@ std::vector<Rows> split_into_parts(const Map& map) {
       if (network.is_relay(end)) parts[kFirstNode + index(end)].links.push_back(link);
     }
   }
-  for (const Session& session : network.sessions()) {
+  for (Session session : network.sessions()) {
+    // Only the allocator needs it, and a gateway starts a session again when its record changes.
+    session.gb_per_month.reset();
     for (const NodeId end : {session.from, session.to}) parts[kFirstNode + index(end)].sessions.push_back(session);
   }
   for (const Tombstone& ended : map.tombstones) {

@@ -185,12 +185,16 @@ TEST_F(EnrolmentTest, AnExportedMapBuildsTheSameMap) {
   EXPECT_THAT(fault_of(export_map(second, folder.path())), HasSubstr("exists"));
 }
 
-TEST_F(EnrolmentTest, AVolumeIsSignedAndExportedButIsInNoEntry) {
+TEST_F(EnrolmentTest, AVolumeIsSignedAndExportedButIsInNoEntryOrView) {
   const Map signed_first = network::inspect_map(sign(first).view()).value();
   std::ignore = write("sessions.csv", "from,to,mbps,z,gb_per_month\neast,west,80,1,1234.5\nwest,east,0,0,\n");
-  const Map second = network::inspect_map(sign(build_map(folder.path(), signed_first).value()).view()).value();
+  const Buffer signed_second = sign(build_map(folder.path(), signed_first).value());
+  const Map second = network::inspect_map(signed_second.view()).value();
   EXPECT_THAT(list_changes(first, second), Contains("session east>west: gb_per_month not given -> 1234.5"));
   EXPECT_EQ(second.entries.by_session.at({kEast, kWest}), signed_first.entries.by_session.at({kEast, kWest}));
+  const network::MapViews views(std::make_shared<const Map>(second), signed_second);
+  EXPECT_FALSE(network::inspect_map(views.joined(kEast).view())->network.sessions().at(0).gb_per_month);
+  EXPECT_TRUE(network::check_nothing_is_hidden(signed_second.view()));
   EXPECT_NEAR(forecast_effect(first, second, false).after.dollars_per_month, 1234.5 * 0.03, 1e-6);
   ASSERT_TRUE(export_map(second, folder.path() / "copy"));
   EXPECT_THAT(list_changes(second, build_map(folder.path() / "copy", second).value()), IsEmpty());
