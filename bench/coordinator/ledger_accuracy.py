@@ -52,7 +52,7 @@ def measure(lab: Lab, faults: list[tuple[str, ...]], seconds: float) -> str:
         sender.join()
     time.sleep(POSTING_SECONDS)
 
-    bill = relaymesh("bill", "--coordinator", lab.gateway("coordinator").url,
+    bill = relaymesh("bill", "--accept-incomplete", "--coordinator", lab.gateway("coordinator").url,
                      "--operator-key", lab.dir / "operator.pub")
     rows = list(csv.DictReader(bill.stdout.splitlines()))
     counted = {column: sum(float(row[column]) for row in rows) for column in ("bytes", "dollars", "rejected_bytes")}

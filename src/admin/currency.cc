@@ -31,7 +31,7 @@ std::optional<std::string> foreign_currency_in(std::string_view text) {
     const bool is_other_sign = word.ends_with('$') && word.size() > 1 && word.size() <= 3 && word != "us$";
     if (is_other_sign || std::ranges::count(foreign_currencies(), word) > 0) return written;
     for (const char* country : {"australian", "canadian", "kong", "singapore", "taiwan", "zealand"}) {
-      if (before == country && word.starts_with("dollar")) return before + " " + written;
+      if (before == country && word.starts_with("dollar")) return before.append(" ").append(written);
     }
     before = word;
   }
