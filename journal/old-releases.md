@@ -2,7 +2,7 @@
 
 A mesh upgrades from 0.4.1, and an older one goes to that first. Code that served only older programs could go, if such a program is never misread.
 
-No message names a release: every release since 0.3.0 speaks one version of the wire, and grew by extensions. So each refusal rests on something that 0.4.1 always sends and earlier ones never did.
+No greeting or heartbeat names a release, and 0.4.0 speaks the same versions of the wire as 0.4.1. So each refusal rests on something that 0.4.1 always sends and earlier ones never did.
 
 | Between | The mark | Deleted |
 |---|---|---|
@@ -10,7 +10,7 @@ No message names a release: every release since 0.3.0 speaks one version of the 
 | Members, for 0.3.3 | The TLS handshake offers the hand-over | Messages in TLS's own records |
 | Members, for 0.4.0 | The heartbeat has `contacts` | Holding back channels and shared bytes, the older rules of a takeover, and optional parts of a heartbeat |
 
-Raising the oldest wire version would have been plainer, but 0.4.1 speaks the same version as those before it, and would have been refused too.
+Raising the oldest wire version would have been plainer, but 0.4.1 would have been refused too.
 
 ## What stays
 
