@@ -5,6 +5,7 @@ Each file holds its own name.
 """
 
 import hashlib
+import json
 import shutil
 import subprocess
 import unittest
@@ -79,13 +80,17 @@ class RulesTest(TwoBanks):
 
 class EarlierRootTest(TwoBanks):
     def setUp(self) -> None:
-        """The gateways are brought to where they were. A chain depends on no key, so the cursors fit."""
+        """The gateways are brought to where they were. A chain covers times, so the cursor gets the new one."""
         super().setUp()
         self.await_session()
         for name in ("collected", "held", "deleted", "unread", "accepted"):
             self.send(name, name.encode())
         self.b.collect(1)
         subprocess.run(["tar", "-xzf", ROOT / "tests/api/folders-0.3.3.tar.gz", "-C", self.files], check=True)
+        cursor = self.files / "bank-b/.relaymesh/from/bank-a/cursor.json"
+        saved = json.loads(cursor.read_text())
+        chain = self.a.curl("GET", self.a.outbox("unread")).json["chain"]
+        cursor.write_text(json.dumps({**saved, "chain": chain}))
         (key,) = self.a.curl("GET", "/v1/peers").json["peers"][0]["keys"]
         (self.files / "bank-a/.relaymesh/to/bank-b/keys").write_text(key)
         self.outbox, self.inbox = self.files / "bank-a/outbox/bank-b", self.files / "bank-b/inbox/bank-a"

@@ -40,6 +40,7 @@ for port in 7401 7402; do
   curl -fsS --retry 100 --retry-delay 1 --retry-all-errors 127.0.0.1:$port/readyz || { cat *.log; exit 1; }
 done
 head -c 3000000 /dev/urandom > payments.bin
+sha256sum payments.bin > payments.bin.sha256
 relaymesh send --gateway http://127.0.0.1:7401 --token-file token bank-b payments.bin
 relaymesh receive --gateway http://127.0.0.1:7402 --token-file token bank-a received
 cmp payments.bin received/*payments.bin
