@@ -26,6 +26,7 @@ A new verifier counts the steps, so the time cannot be taken out either. Whateve
 - **Both banks must read it.** The receiver states a label format, which in a group is the least of its members', and an unheard member counts as old. The map's wire version would have done that too, but a new map has none, so receipts would have had no time by default.
 - **There is no way back to 0.4.1** once a batch is dated. The sender then says so and stops the session. A group keeps out a newcomer that could not open its stores.
 - **A chain no longer follows from the bytes alone.** If both disks are lost and the bank sends the same files again, the new chain differs from the old. A reader that quotes the old one gets `409 forked`, as it would if one file had differed. With one sound disk the first time comes back with the name.
+  One test had relied on it, to fit an old cursor to new gateways.
 - A vault takes 57 bytes for each batch in a stream, where it took under 55.
 
 ## Room

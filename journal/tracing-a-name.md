@@ -24,7 +24,8 @@ A worker reads each slice and looks for the name's bytes, and the loop parses on
 | An index of files' names, and of the vault | It would be fast. But it is one more stored format, and memory for each of ten years' names, for a question that people ask by hand |
 | **Scan off the loop, with a deadline** | Chosen: 15 s, or 1 s after the first match, since the rest is older. It says when it stopped short |
 
-Only the last was built.
+Only the last was built. With two million batches, on four cores that other tests shared, a name that was nowhere took 0.09 s in the archive and 0.5 s in the vault.
+The slowest `/healthz` meanwhile took 10 ms. So the deadline covers about 60 million old receipts that are in the page cache. A cold disk was not measured.
 
 ## What is not known
 

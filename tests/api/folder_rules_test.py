@@ -5,7 +5,7 @@ Each file holds its own name.
 """
 
 import hashlib
-import json
+import re
 import shutil
 import subprocess
 import unittest
@@ -80,17 +80,16 @@ class RulesTest(TwoBanks):
 
 class EarlierRootTest(TwoBanks):
     def setUp(self) -> None:
-        """The gateways are brought to where they were. A chain covers times, so the cursor gets the new one."""
+        """The gateways are brought to where they were, and both ends get their chain, which has today's times."""
         super().setUp()
         self.await_session()
         for name in ("collected", "held", "deleted", "unread", "accepted"):
             self.send(name, name.encode())
         self.b.collect(1)
         subprocess.run(["tar", "-xzf", ROOT / "tests/api/folders-0.3.3.tar.gz", "-C", self.files], check=True)
-        cursor = self.files / "bank-b/.relaymesh/from/bank-a/cursor.json"
-        saved = json.loads(cursor.read_text())
-        chain = self.a.curl("GET", self.a.outbox("unread")).json["chain"]
-        cursor.write_text(json.dumps({**saved, "chain": chain}))
+        for place in ("bank-a/.relaymesh/to/bank-b/position.json", "bank-b/.relaymesh/from/bank-a/cursor.json"):
+            saved = self.files / place
+            saved.write_text(re.sub("[0-9a-f]{64}", self.b.read(4).headers["chain"], saved.read_text()))
         (key,) = self.a.curl("GET", "/v1/peers").json["peers"][0]["keys"]
         (self.files / "bank-a/.relaymesh/to/bank-b/keys").write_text(key)
         self.outbox, self.inbox = self.files / "bank-a/outbox/bank-b", self.files / "bank-b/inbox/bank-a"

@@ -109,7 +109,8 @@ class OneWayTest(TwoBanks):
 
     def start_banks(self, *options: object) -> None:
         self.lab = self.start(parallel_paths(3).set_channels("pay"), *options)
-        self.a, self.b = (Bank(self.lab, name + (".1" if options else ""), peer) for name, peer in ("ab", "ba"))
+        first = ".1" if options else ""
+        self.a, self.b = Bank(self.lab, "a" + first, "b"), Bank(self.lab, "b" + first, "a")
 
     def test_every_channel_is_searched_and_the_latest_file_comes_first(self) -> None:
         self.start_banks("--members", 3)

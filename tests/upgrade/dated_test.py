@@ -38,7 +38,7 @@ class DatedTest(TwoBanks):
         eventually(lambda: self.a.put(batch_id, b"1").status == 200, f"{batch_id} had its receipt")
         receipt = self.files / "receipt"
         receipt.write_bytes(self.a.put(batch_id, b"1").body)
-        for program in (RELEASED, PROGRAM):
+        for program in (RELEASED, Path(PROGRAM)):
             self.run_with(program, "receipt", "verify", receipt, "--map", self.lab.dir / "map",
                           "--operator-key", self.lab.dir / "operator.pub")
         return "accepted_at" in json.loads(receipt.read_text())
