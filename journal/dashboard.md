@@ -48,7 +48,7 @@ A third trial (by a model, on 0.4.1, in a browser) found answers that claimed mo
 | "Blocked" for 6 s after a restart, of a channel that moved | A hold was presumed to last | The presumption gives "Cannot tell" |
 
 The first guess was to ignore a witness that reaches nobody. That is kept, but is too slow alone: keepalives are up to 6.5 s apart, so a cut relay claims some links for 8 s.
-The cost is that a cut carrier's relays show as suspects for some seconds before they show as down, which took up to 10 s, where some were down after 2.4 s before.
+The cost is that a cut carrier's relays show as suspects for some seconds before they show as down, which took 7 to 12 s for all six in five cuts. Before, the first was down after 2.4 s, but they came and went until 10.7 s. Killed relays take 4 to 6 s.
 
 It uses no library. The coordinator sums everything and sends bounded lists, the sessions' grid is one character and
 one canvas cell for each session, and a part is patched in place when its data changes, so focus and selection stay. With 1,000 relays, 100 banks

@@ -28,4 +28,6 @@ The cost falls on an operator who has commits and declared all-day rates: until 
 - `--suggest` counted a saving on a carrier whose commit was paid anyway. With contracts it now compares what the two months would pay, and drops a pick that loses.
 - The sharing LP gave a full cheap link to sessions by their rates. Each is now weighed by its GB for each Mbit/s, in 17 steps from 1/16 to 16, since each weight needs its own priced graph.
 
+On `close` at 6 Gbit/s and 60 TB a month, with nine commits of $400, stripes now pay $4,046, against a bound of $4,043. The tester had worked out $5,087 for 0.4.1's plans.
+
 With no volumes every weight is 1. The plans for `close`, `small`, `uneven`, `ocean` and `far` are those of 0.4.1, link for link.
