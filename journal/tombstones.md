@@ -14,7 +14,7 @@ The map keeps a *tombstone* for each end of each channel, with the version that 
 | | Sure if | Otherwise |
 |---|---|---|
 | Does this disk lack a batch? | It was caught up at that very end, or its staff said so, or a statement shows it | Empty polls get `503` |
-| Were its uncollected batches collected on a later disk? | This run compared chains, or this era of a group did | They are `awaited`, so collectors hold them. A signed mark in a statement collects those that it covers |
+| Were its uncollected batches collected on a later disk? | This run compared chains, or a group did that has served ever since | They are `awaited`, so collectors hold them. A signed mark in a statement collects those that it covers |
 
 No statement can answer the second question with "no", since the bank may collect after it was signed.
 
@@ -30,6 +30,7 @@ No statement can answer the second question with "no", since the bank may collec
 | The coordinator gathers statements, and adds them outside the signed root | It would save the operator a step. But 0.4.1 refuses a map with bytes after its parts. Gathering them for `map sign` is not built |
 | A new format of the map | Not needed: parts end in extensions, which 0.4.1 skips. Tombstones lie in the two banks' parts, so no relay sees them |
 | The staff's word only in the map | The bank would wait for the operator. It is stored on the disk too. A restore loses that, as it should, which was the old objection to it |
+| A group trusts its store for a whole era | Built first. All its members could be restored together, with etcd, and it would then repeat files. So an owner that has not seen the shard served since its own start erases that trust |
 | A group doubts at each change of owner, like a lone gateway at each start | One rule fewer, but a failover would hold batches that the members know to be unread |
 
 ## Costs
@@ -41,7 +42,6 @@ No statement can answer the second question with "no", since the bank may collec
 
 ## What is still assumed
 
-- A group whose members are all restored together, in one era, trusts its store. That is beyond what a group survives.
 - A disk of 0.4.1 did not record which end it saw. It is believed if it has a batch and the channel has ended only once. A backup by 0.4.0 or earlier looks the same, so its empty polls are wrong after an end with no statement. Its uncollected batches are held all the same.
 - A removal by 0.4.1 has no tombstone until the operator gives `map sign` the earlier maps. Until then a disk that knows the channel is covered, and one from before it began is not.
 

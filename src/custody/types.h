@@ -58,6 +58,8 @@ struct Options {
   std::shared_ptr<Commons> commons;
   /// A lone gateway has none, and relays keep it from running beside a group.
   std::optional<Era> era;
+  /// This member has seen the store served since its own start, so it is no backup that all members were restored from.
+  bool takes_over_live_store = false;
   /// The newest format of labels that every member of this bank reads.
   std::function<uint64_t()> label_format = [] { return kNewestLabels; };
   /// Whether that place is this store's to serve. Books go by name, and a name from a thief's map may return in another

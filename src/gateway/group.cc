@@ -111,6 +111,8 @@ void Group::apply_map() {
 
 void Group::pass_map_on() {
   map_timer_.set_after(kMapLookInterval);
+  for (group::ShardId shard = 0; shard < group::kShards; ++shard)
+    shards_[shard].was_served |= member_->owner(shard).has_value();
   const Buffer& view = membership_.signed_view();
   if (view.size() >= group::kMaxMessageBytes) return;
   for (const group::MemberReport& other : member_->report().members) {
@@ -155,6 +157,7 @@ Status Group::check_ready() const {
 Status Group::open(group::ShardId shard, Runtime& runtime, store::DiskPtr disk, ByteView briefing) {
   const custody::Briefing first_briefing = std::exchange(shards_[shard].first_briefing, {});
   options_.era = {group::era_at_peers(member_->directory()), member_->directory().era > 0};
+  options_.takes_over_live_store = shards_[shard].was_served || !briefing.empty();
   options_.serves = [shard](NodeId peer) { return group::shard_of(peer) == shard; };
   RM_ASSIGN(shards_[shard].custody,
             custody::Custody::open(runtime, std::move(disk), map_for(shard), membership_.credentials(), options_));

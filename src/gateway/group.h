@@ -77,6 +77,7 @@ class Group final : private group::Host {
     std::optional<uint64_t> term;  ///< Nothing until it is served.
     Instant served_since;
     size_t verifications = 0;
+    bool was_served = false;           ///< By any member, since this one started.
     custody::Briefing first_briefing;  ///< Until it has been opened.
   };
   struct Reading {

@@ -263,6 +263,22 @@ class MembersTest(MeshTest):
         statement = json.loads(others[1].command("statement", "from", "a"))
         self.assertEqual((statement["receipted_through"], statement["collected_through"]), (1, 0))
 
+    def test_a_group_that_starts_as_a_whole_offers_no_batch_of_a_session_that_has_left_the_map(self) -> None:
+        """Its disks may all be from a backup."""
+        eventually(lambda: self.a[0].put("x", b"1").status == 200, "it was stored")
+        self.owner_and_others(self.b)
+        for member in self.b:
+            member.kill()
+        operator = Operator(self.lab, self.folder())
+        operator.network.sessions = [session for session in operator.network.sessions if session[0] != "a"]
+        operator.sign()
+        relaymesh("map", "publish", operator.map, "--coordinator", operator.url)
+        for member in self.b:
+            member.start()
+        eventually(lambda: self.b[0].curl("GET", "/v1/inbox/a/collected").status == 200, "it had the map")
+        self.assertEqual(self.b[0].curl("GET", "/v1/inbox/a/collected").json.get("awaited_through"), 1)
+        self.assertEqual(self.b[0].curl("GET", "/v1/inbox").status, 503)
+
     def test_commands_move_to_a_member_that_answers(self) -> None:
         files = self.folder()
         (files / "x").write_bytes(b"1")

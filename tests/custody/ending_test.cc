@@ -52,6 +52,7 @@ class Ending : public ::testing::Test, public TwoBanks {
   void become_member(uint64_t era) {
     beta.options.commons = custody::make_commons({});
     beta.options.era = {era};
+    beta.options.takes_over_live_store = true;
   }
   [[nodiscard]] bool is_in_doubt() const { return !beta->inboxes_left_in_doubt().empty(); }
   [[nodiscard]] uint64_t awaited() const { return beta->inbox_stats({kAlpha, in_channel}).awaited_seq; }
@@ -72,7 +73,9 @@ TEST_F(Ending, ARestoredDiskHoldsWhatItHasAsUncollectedThoughNoSessionIsLeft) {
     restore(image);
     EXPECT_EQ(awaited(), 1);
     EXPECT_THAT(inbox(), ElementsAre("a"));
-    ASSERT_TRUE(collect(1));
+    beta->collect(kAlpha, 1, [](const custody::Outcome<void>&) {});
+    EXPECT_TRUE(beta->collection(kAlpha)) << "a collection that is being synced refuses no reader";
+    time.run_for(1s);
     EXPECT_EQ(awaited(), 0);
   }
 }
@@ -270,6 +273,20 @@ TEST_F(Ending, AGroupTrustsItsStoreUntilATakeover) {
   become_member(200);
   restore(copy);
   EXPECT_EQ(std::pair(is_in_doubt(), awaited()), std::pair(true, uint64_t{1}));
+}
+
+TEST_F(Ending, AGroupThatHasStoppedAsAWholeTrustsItsStoreNoMore) {
+  become_member(100);
+  restart(beta);
+  connect();
+  put_all({"a"});
+  kill(beta);
+  publish({});
+  for (const bool is_failover : {false, true}) {
+    beta.options.takes_over_live_store = is_failover;
+    restore(beta.disk.snapshot());
+    EXPECT_EQ(std::pair(is_in_doubt(), awaited()), std::pair(true, uint64_t{1}));
+  }
 }
 
 TEST_F(Ending, AGroupThatIsFoundedOnARestoredDiskKeepsItsDoubts) {

@@ -23,7 +23,8 @@ class InboxBook final : public Book {
   struct Certainty {
     /// A version of the map that had dropped the channel by then. Zero while the sender can still add to it.
     uint64_t ended_by = 0;
-    /// The era of the group that compared it. Its members let no older disk serve in the same era.
+    /// The era of the group that compared it. Zero again once the whole group has stopped, since until then its
+    /// members let no older disk serve in that era.
     uint64_t era = 0;
 
     bool operator==(const Certainty&) const = default;

@@ -45,7 +45,11 @@ Receiver::Receiver(Context& context, InboxBook& book, Task on_change)
       signing_key_(notary_.public_key()),
       other_keys_through_(book.last()),
       commit_timer_(context.runtime, [this] { check_and_commit(); }),
-      status_timer_(context.runtime, [this] { send_status(); }) {}
+      status_timer_(context.runtime, [this] { send_status(); }) {
+  if (const std::optional<InboxBook::Certainty> stored = book.certainty();
+      stored && !context.options.takes_over_live_store)
+    book.set_certainty(InboxBook::Certainty{.ended_by = stored->ended_by});
+}
 
 void Receiver::on_open(protocol::ReceiveChannel& channel) {
   link_ = std::make_unique<Link>(*this, channel);

@@ -68,7 +68,7 @@ class Receiver : public protocol::StreamSink {
   [[nodiscard]] uint64_t awaited() const { return position_ && forked() ? position_->awaited : 0; }
   [[nodiscard]] bool knows_collection() const;
   /// No stream brings back a lost mark out of the map, or under a revoked key. This is then the last batch here that
-  /// the bank may have collected on a later disk, or zero. Nothing while a collection is being synced.
+  /// the bank may have collected on a later disk, or zero. Nothing while a statement's mark is being synced.
   [[nodiscard]] std::optional<uint64_t> missed_collection() const;
   /// Reads the tombstone, and collects what a mark in it proves to be collected.
   void take_ending();
@@ -115,6 +115,8 @@ class Receiver : public protocol::StreamSink {
   InboxStats stats_;
   Standing standing_ = Standing::kOpen;
   Ending ending_;
+  /// By a mark in it.
+  uint64_t proved_collected_ = 0;
 
   uint64_t durable_;
   Tide tide_;

@@ -11,6 +11,7 @@ void Receiver::take_ending() {
     if (mark.seq <= book_.collected() || mark.seq > durable_) continue;
     const Read<Head> head = book_.chain().head(mark.seq);
     if (!head || !notary_.is_genuine(Claim::kCollected, *head, mark.collected)) continue;
+    proved_collected_ = mark.seq;
     book_.collect(mark.seq, context_.clock());
     commit();
   }
@@ -57,7 +58,7 @@ bool Receiver::may_lack_batches() const {
 std::optional<uint64_t> Receiver::missed_collection() const {
   if (durable_collected_ >= durable_) return 0;
   if (has_left_the_map() && !knows_collection() && !is_current_in_its_era())
-    return book_.collected() > durable_collected_ ? std::nullopt : std::optional(durable_);
+    return proved_collected_ > durable_collected_ ? std::nullopt : std::optional(durable_);
   if (!position_ || !position_->unsigned_collected.contains(book_.channel())) return 0;
   const uint64_t told = position_->unsigned_collected.at(book_.channel());
   return told > durable_collected_ ? std::min(told, durable_) : 0;
@@ -86,7 +87,8 @@ void Receiver::final_statement(std::optional<uint64_t> through, Reply<std::strin
     return reply(
         refuse(kInvalid, "this disk has batch {} from {}, so {} was not the last", durable_, book_.label(), *through));
   }
-  const uint64_t stated = ending_.statements.empty() ? 0 : ending_.statements.front().last;
+  // Batches past this disk's count only if a statement shows them as collected.
+  const uint64_t stated = ending_.statements.empty() ? 0 : ending_.statements.front().collected;
   const uint64_t last = through.value_or(std::max(stated, durable_));
   const uint64_t collected = last > durable_ ? last : durable_collected_;
   std::string statement =
