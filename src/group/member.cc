@@ -3,6 +3,7 @@
 #include <list>
 #include <utility>
 
+#include "base/too_old.h"
 #include "group/election/balance.h"
 #include "group/election/catch_up.h"
 #include "group/election/change.h"
@@ -18,7 +19,6 @@
 #include "group/shard.h"
 #include "group/site_report.h"
 #include "group/succession.h"
-#include "wire/too_old.h"
 
 namespace relaymesh::group {
 namespace {
@@ -231,7 +231,7 @@ class MemberCore final : public Member {
   enum class State : uint8_t { kCatchingUp, kEnteringEra, kSavingWhatItHeard, kTakingPart, kFailed };
 
   [[nodiscard]] std::string problem_of(MemberId member) const {
-    return too_old_.contains(member) ? fmt::format("it {}", wire::kTooOld) : describe(context_.health_of(member));
+    return too_old_.contains(member) ? fmt::format("it {}", kTooOld) : describe(context_.health_of(member));
   }
 
   /// One that takes no part can still pass requests on.

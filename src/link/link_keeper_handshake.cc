@@ -1,9 +1,9 @@
 // How a neighbour's link is made, at either end.
 
 #include "base/codec.h"
+#include "base/too_old.h"
 #include "io/log.h"
 #include "link/link_keeper.h"
-#include "wire/too_old.h"
 
 namespace relaymesh::io {
 namespace {
@@ -159,7 +159,7 @@ void LinkKeeper::on_hello(const Handshake& hello, const crypto::Key& secret, con
   }
   if (!porter_.accepts(hello.cookie, hello.nonce, flow.peer, now) || !hello.speaks_our_version()) return;
   if (!hello.is_terse) {
-    const std::string reason = fmt::format("it {}", wire::kTooOld);
+    const std::string reason = fmt::format("it {}", kTooOld);
     if (!link_) trouble_ = reason;
     return refuse(reason);
   }
@@ -201,7 +201,7 @@ void LinkKeeper::on_welcome(const Handshake& welcome, Dialler::Attempt& attempt)
   if (!attempt.ephemeral) return;
   if (!welcome.is_terse) {
     ++commons_.statistics.failed_handshakes;
-    return dialler_.fail(fmt::format("it {}", wire::kTooOld));
+    return dialler_.fail(fmt::format("it {}", kTooOld));
   }
   const Bytes transcript = transcript_of(attempt.said, welcome);
   const auto key = commons_.keyring.signing_key(id_, kWelcomePurpose, transcript, welcome.signature);

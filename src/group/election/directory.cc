@@ -4,8 +4,8 @@
 
 #include <span>
 
+#include "base/too_old.h"
 #include "group/election/placement.h"
-#include "wire/too_old.h"
 
 namespace relaymesh::group {
 namespace {
@@ -162,7 +162,7 @@ Result<Directory> changed(Directory directory, const Listing& wanted) {
   return directory;
 }
 
-std::string too_old_problem(MemberId member) { return fmt::format("member {} {}", member, wire::kTooOld); }
+std::string too_old_problem(MemberId member) { return fmt::format("member {} {}", member, kTooOld); }
 
 Status check_change(const Census& census, const Directory& before, const Directory& after) {
   for (const MemberId member : before.members()) {

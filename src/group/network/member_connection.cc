@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "base/codec.h"
-#include "wire/too_old.h"
+#include "base/too_old.h"
 
 namespace relaymesh::node {
 namespace {
@@ -67,7 +67,7 @@ Result<bool> MemberConnection::secure() {
     return fail("it does not hold a key that the map gives this bank; every member needs the bank's key file");
   }
   const std::optional<io::TlsStream::HandOver> handed = tls_.hand_over();
-  if (!handed) return fail("it {}", wire::kTooOld);
+  if (!handed) return fail("it {}", kTooOld);
   peer_key_ = key;
   cipher_.emplace(handed->secret);
   stream_ = handed->inner;

@@ -2,9 +2,9 @@
 
 #include <string_view>
 
-namespace relaymesh::wire {
+namespace relaymesh {
 
 /// What is said of a neighbour or a member whose release is older than any that this one works with.
 inline constexpr std::string_view kTooOld = "runs a release before 0.4.1: upgrade it to 0.4.1 first";
 
-}  // namespace relaymesh::wire
+}  // namespace relaymesh
