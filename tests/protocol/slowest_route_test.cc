@@ -198,7 +198,12 @@ TEST(SlowestRoute, KeepsItsConnectionThoughItCarriesTensOfKilobits) {
 }
 
 TEST(SlowestRoute, EvenIfItCarriesFewer) {
-  known_bug("stays_connected_at", [] { EXPECT_TRUE(stays_connected_at(10) && stays_connected_at(5)); });
+  known_bug(
+      "stays_connected_at",
+      [] {
+        for (const double kbps : {12, 10, 8, 5}) EXPECT_TRUE(stays_connected_at(kbps)) << kbps;
+      },
+      KnownBug::kByChance);
 }
 
 TEST(LongLink, WhatItReleasesAfterARepairIsHeldAtTheReceiver) {

@@ -41,6 +41,11 @@ constexpr double kRoundsToSlowStart = 14;
 constexpr Duration kOutageMemory = 5s;
 constexpr Duration kLimitMemory = 10min;
 
+/// A path that is far narrower than the rate drops the pings that would count its loss.
+constexpr Duration kLongestCountGap = 1s;
+/// So it finds any such path before the neighbour seems to take nothing.
+constexpr double kBlindCut = 8;
+
 /// With its savings spent, a link must earn more repairs than it sends.
 double most_own_loss(bool can_repair) { return can_repair ? kMostOwnLoss : kMostOwnLoss / 2; }
 
@@ -56,6 +61,7 @@ void RateControl::Run::add(const Count& count) {
 double RateControl::rate() const { return phase_ == Phase::kRented ? most_ : std::min(most_, window_ / window_at(1)); }
 
 void RateControl::on_count(const Count& count, bool can_repair, Instant now) {
+  counted_ = now;
   round_trip_ = std::clamp<Duration>(count.round_trip, 0s, 2s);
   if (now - cut_at_ > (phase_ == Phase::kCubic ? kLimitMemory : kOutageMemory)) phase_ = Phase::kRented;
   own_loss_ = std::min(own_loss_, most_own_loss(can_repair));
@@ -80,6 +86,11 @@ void RateControl::on_count(const Count& count, bool can_repair, Instant now) {
   } else if (phase_ != Phase::kRented && excess_loss(count) <= 0) {
     grow(count, queued);
   }
+}
+
+void RateControl::on_dear_repairs(Instant now) {
+  if (now > std::max(counted_, cut_at_) + kLongestCountGap + 4 * round_trip_)
+    cut(rate() / kBlindCut, rate() / kBlindCut, true, now);
 }
 
 bool RateControl::queue_swells(const Count& count) {

@@ -18,6 +18,8 @@ class RateControl {
 
   /// A link that is short of repairs takes less loss for the path's own.
   void on_count(const Count& count, bool can_repair, Instant now);
+  /// Repairs keep leaving, and their savings run short. If no count has come for long, it slows down without one.
+  void on_dear_repairs(Instant now);
 
  private:
   enum class Phase : uint8_t {
@@ -61,6 +63,7 @@ class RateControl {
   Duration round_trip_{};
   Duration slack_{};
   double window_ = 0;
+  Instant counted_;
   Instant cut_at_;
   double limit_ = 0;  ///< The rate that the path carried then.
   bool cut_for_queue_ = false;
