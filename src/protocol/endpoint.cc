@@ -17,8 +17,6 @@ constexpr Duration kIdleCheckGap = 500ms;
 constexpr Duration kIdleCheckGapForEachBank = 50ms;
 /// Every session of a hub can repeat a message within this.
 constexpr Duration kAllRetries = 4s;
-/// A link that has not come up by then is down.
-constexpr Duration kFirstConnectTime = 1s;
 
 using Haste = PlanningTurns::Haste;
 

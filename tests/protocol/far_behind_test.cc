@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "protocol/drawn_network.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -126,8 +125,14 @@ TEST_F(HonestRelays, NorIfTheirNeighboursKeepReportingThem) {
   EXPECT_EQ(wrong_answers_if_starved({"r7", "r8", "r9"}, 0.0002), 0U);
 }
 
-TEST_F(HonestRelays, NorIfTheyGetNothingDoneForTenSeconds) {
-  known_bug("wrong_answers", [&] { EXPECT_EQ(wrong_answers_if_starved({"r1", "r2", "r3"}, 0.00001), 0U); });
+TEST_F(HonestRelays, ThatTakeNothingForTenSecondsHaveFailedUntilTheyRunAgain) {
+  machine.cores = 0.00001;
+  for (const char* relay : {"r1", "r2", "r3"}) mesh.process(id[relay]).move_to(machine);
+  EXPECT_EQ(Answers(mesh, 10s).refusals, 0U);
+  EXPECT_TRUE(mesh.mesh.time.run_until([&] { return mesh.intake() == protocol::Intake::kRefusing; }, 50s));
+  machine.cores = 3;
+  EXPECT_TRUE(mesh.drain(1min));
+  EXPECT_TRUE(mesh.mesh.time.run_until([&] { return mesh.intake() == protocol::Intake::kOpen; }, 2s));
 }
 
 TEST_F(HonestRelays, ThatStopWithABacklogAreRefusedInTime) {

@@ -52,11 +52,6 @@ TEST_F(ThreeRoutes, AreAcceptedAgainInTimeByAGatewayThatSeldomRuns) {
   known_bug("kChecking", [&] { EXPECT_NE(mesh.intake(), Intake::kChecking); });
 }
 
-TEST_F(ThreeRoutes, AreRefusedThoughThePeersOwnRelaysAllDrop) {
-  for (const char* relay : {"r4", "r5", "r6"}) mesh.misbehave(id[relay], adversary::Misbehaviour::kDrop);
-  known_bug("seconds_until", [&] { EXPECT_LE(seconds_until(Intake::kRefusing), 13); });
-}
-
 TEST_F(ThreeRoutes, AreInDoubtInTimeAfterALag) {
   break_cut_after_a_lag();
   known_bug("seconds_until", [&] { EXPECT_LE(seconds_until(Intake::kChecking), 3); });

@@ -235,12 +235,13 @@ std::vector<uint64_t> seeds_or(std::vector<uint64_t> seeds) {
 
 TEST(RandomAnswers, AreRightAndInTimeWhenRelaysFail) {
   const std::vector<uint64_t> known{
-      4,     20,   754,  1201,   // The broken cut keeps up a lag, under which a dropper's other links go untested.
-      516,   666,  913,  11515,  // A check of the routes runs out of time.
-      30455,                     // The same, where the dropper has said that symbols were queued.
-      380,                       // Two droppers get honest relays closed.
-      1258,                      // An old report keeps a dropper's link from being tested.
-      1256,  2477, 6350, 10044,  // Old findings that no test can reach keep up a doubt.
+      4,      20,   754,  1201,   // The broken cut keeps up a lag, under which a dropper's other links go untested.
+      516,    666,  913,  11515,  // A check of the routes runs out of time.
+      30455,                      // The same, where the dropper has said that symbols were queued.
+      380,                        // Two droppers get honest relays closed.
+      1258,                       // An old report keeps a dropper's link from being tested.
+      1256,   2477, 6350, 10044,  // Old findings that no test can reach keep up a doubt.
+      300236,                     // They seem to exceed z, and only the rounds' own failures show that they do not.
   };
   for (const uint64_t seed : seeds_or(known)) Trial(seed).end_with_failed_relays();
 }
@@ -256,10 +257,7 @@ TEST(RareAnswers, AreRefusalsInTimeForDroppersAfterALag) {
   known_bug("a late 422", run, KnownBug::kByChance);
 }
 
-TEST(RareAnswers, AreNoAcceptanceAfterACheckThatRanOutOfTime) {
-  const auto run = [] { Trial(232114).end_with_failed_relays(); };
-  known_bug("a wrong 202", run);
-}
+TEST(RareAnswers, AreNoAcceptanceAfterACheckThatRanOutOfTime) { Trial(232114).end_with_failed_relays(); }
 
 TEST(RareAnswers, AreNoRefusalWhenThePeerDiesBesideADropperAfterALag) {
   const auto run = [] {

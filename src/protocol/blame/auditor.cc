@@ -98,11 +98,12 @@ bool Auditor::audit(NodeId peer, const LivePlan& plan, uint64_t generation, bool
   return true;
 }
 
-bool Auditor::trace_routes(NodeId peer, std::span<const wire::Route> routes, bool is_urgent, const Listener& listener) {
+bool Auditor::trace_routes(NodeId peer, std::span<const wire::Route> routes, bool is_urgent, const Listener& listener,
+                           const Listener& late_listener) {
   // Batches wait for these, and at a hub they may wait in every session at once.
   const size_t most = kMostOpenTraces + (is_urgent ? kMostForEachSession * sessions_ : 0);
   if (outstanding_ >= most || (health_.is_congested() && !is_urgent)) return false;
-  for (const wire::Route& route : routes) knock(peer, route, counted(listener));
+  for (const wire::Route& route : routes) knock(peer, route, counted(listener), late_listener);
   return true;
 }
 
@@ -121,8 +122,16 @@ void Auditor::trace_path(Inquiry inquiry, const LivePlan& plan, uint64_t generat
   launch(std::move(inquiry), {{}, std::move(path), plan.id(), generation});
 }
 
-void Auditor::knock(NodeId peer, const wire::Route& route, const Listener& listener) {
-  launch({peer, route, listener, exchange_.context.now(), {}, std::vector<TracedLink>(route.size() - 1)}, {});
+void Auditor::knock(NodeId peer, const wire::Route& route, const Listener& listener, const Listener& late_listener) {
+  launch({peer,
+          route,
+          listener,
+          exchange_.context.now(),
+          {},
+          std::vector<TracedLink>(route.size() - 1),
+          {},
+          late_listener},
+         {});
 }
 
 void Auditor::launch(Inquiry inquiry, wire::TraceQuery query) {
@@ -177,7 +186,8 @@ void Auditor::weigh(const Inquiry& inquiry, const TraceResult& result) {
       alarm_(link, inquiry.peer);
     }
   }
-  if (!result.late) inquiry.listener(inquiry.route, verdicts);
+  if (const Listener& listener = result.late ? inquiry.late_listener : inquiry.listener)
+    listener(inquiry.route, verdicts);
 }
 
 }  // namespace relaymesh::protocol

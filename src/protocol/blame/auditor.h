@@ -21,15 +21,16 @@ class Auditor {
   /// These two are for sessions, and do nothing while too many of their traces are out. The first asks every node of
   /// the plan what became of one generation. The second asks only how far routes answer, and in a congested mesh only
   /// if that is urgent. Each returns whether it did.
-  /// It leaves out what leads to `sound_inputs`, which are as in `wire::Trouble`.
+  /// It leaves out what leads to `sound_inputs`, which are as in `wire::Trouble`. `late_listener` hears of each
+  /// answer that comes after a hop has given up.
   bool audit(NodeId peer, const LivePlan& plan, uint64_t generation, bool is_urgent, const Listener& listener,
              uint64_t sound_inputs = 0);
   bool trace_routes(NodeId peer, std::span<const wire::Route> routes, bool is_urgent = false,
-                    const Listener& listener = {});
+                    const Listener& listener = {}, const Listener& late_listener = {});
 
   /// These two are for the tester. The first asks about a probe's first `links` links.
   void audit_probe(NodeId peer, const LivePlan& probe, size_t links, const Listener& listener);
-  void knock(NodeId peer, const wire::Route& route, const Listener& listener);
+  void knock(NodeId peer, const wire::Route& route, const Listener& listener, const Listener& late_listener = {});
 
   void set_sessions(size_t sessions) { sessions_ = sessions; }
 
@@ -42,6 +43,7 @@ class Auditor {
     Instant traced;
     std::vector<TracedLink> links;
     Duration timeout{};
+    Listener late_listener;
   };
 
   [[nodiscard]] std::vector<std::vector<uint16_t>> covering_paths(const wire::Plan& plan,

@@ -123,7 +123,6 @@ bool Health::fail(LinkEnds link, LinkFault fault, Instant sent, wire::NextLink s
   if (record == nullptr) return false;
   const bool repeats = record->fails_tests() && record->fault() == fault && sent >= record->failing_since();
   if (!record->on_failure(fault, seen, sent, runtime_.now())) return false;
-  if (!is_outage(fault)) spoilt_ = runtime_.now();
   // A bank that acknowledges on this link, and has answered the same question by another, is not the one at fault.
   const auto bank = banks_.find(link.to);
   if (fault == LinkFault::kSilent && seen == wire::NextLink::kUp && bank != banks_.end() &&

@@ -102,8 +102,6 @@ class Health {
   [[nodiscard]] Duration heard_lag() const { return congestion_.heard_lag(runtime_.now()); }
   /// What this gateway found before then may be from before a pause of its own.
   [[nodiscard]] Instant awake_since() const { return pulse_.awake_since(); }
-  /// When symbols or an answer were last found lost or corrupt, on any link.
-  [[nodiscard]] Instant last_spoilt() const { return spoilt_; }
   /// The most bad relays that any of the gateway's sessions allows for, and at least one.
   [[nodiscard]] uint32_t most_bad() const { return most_bad_; }
   [[nodiscard]] HealthReport report() const;
@@ -143,7 +141,6 @@ class Health {
   Suspects suspects_;
   Congestion congestion_;
   Pulse pulse_;
-  Instant spoilt_ = Instant::min();
   uint32_t most_bad_ = 1;
   uint64_t evidence_version_ = 0;
   mutable Digest digest_;

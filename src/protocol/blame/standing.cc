@@ -127,7 +127,7 @@ Shortfall shortfall_in(const planner::PricedGraph& whole, const network::Session
       }
     }
   }
-  Shortfall shortfall{merged(shares)};
+  Shortfall shortfall{merged(shares), false, cut};
   // The split is greedy, and attackers could choose links that mislead it.
   shortfall.exceeds_surplus =
       shares.size() > session.z && !can_explain(whole.network(), unit_of, shortfall.failures.closed_links,
@@ -139,7 +139,7 @@ Shortfall shortfall_in(const planner::PricedGraph& whole, const network::Session
   std::erase_if(others.closed_links, [&](LinkId id) { return shortfall.failures.closed_links.contains(id); });
   const Shortfall elsewhere = shortfall_in(whole, session, others);
   return {merged(std::array{shortfall.failures, elsewhere.failures}),
-          shortfall.exceeds_surplus || elsewhere.exceeds_surplus};
+          shortfall.exceeds_surplus || elsewhere.exceeds_surplus, cut};
 }
 
 /// A relay that drains may stop. That is no failure, unless the session cannot do without it. Nothing if no such relay
@@ -279,6 +279,8 @@ Standing assess(const planner::PricedGraph& whole, const Situation& situation, c
   if (!before.in_doubt_since) std::erase_if(doubted, [&](LinkEnds link) { return health.find(link)->is_excused(); });
   if (!breaks_cut(doubted)) return standing;
   standing.in_doubt_since = before.in_doubt_since.value_or(now);
+  standing.has_spoilt_symbols =
+      std::ranges::any_of(doubted, [&](LinkEnds link) { return health.find(link)->is_proved_wrong(); });
   std::erase_if(doubted, [&](LinkEnds link) {
     const LinkRecord& record = *health.find(link);
     return record.gravest_fault() == LinkFault::kSilent && !record.is_seen_out() &&

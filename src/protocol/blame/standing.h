@@ -11,6 +11,8 @@ struct Shortfall {
   planner::Conditions failures;
   /// Whether it takes more than z relays, or carriers, to explain them.
   bool exceeds_surplus = false;
+  /// How many disjoint routes are left, if the cut condition is broken.
+  size_t routes_left = 0;
 };
 
 /// For a session whose map meets the cut condition.
@@ -30,6 +32,8 @@ struct Standing {
   std::optional<Instant> in_doubt_since;
   /// The doubt has not rested on silences alone that a passing queue would explain.
   bool outlasts_queues = false;
+  /// The doubt rests in part on symbols that were lost or corrupt, which no round of traces would notice.
+  bool has_spoilt_symbols = false;
   /// Of the links that are proved not to be merely slow. The session is infeasible once one has failed.
   Rounds rounds;
   LongRound long_round;

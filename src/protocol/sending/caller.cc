@@ -21,6 +21,8 @@ constexpr Duration kStaleRoutesFor = 500ms;
 /// A peer that keeps losing the stream gets a try this often, after a burst that several true restarts fit in.
 constexpr Duration kPromptGap = 2s;
 constexpr int kPromptsAtOnce = 8;
+/// What too few routes have answered by then gives way to something newer.
+constexpr Duration kEchoPatience = 1s;
 /// For an acknowledgement with its status, or a welcome.
 constexpr size_t kReplyBytes = kMaxStatusBytes + 100;
 
@@ -116,7 +118,10 @@ void Caller::send_try(bool by_every_way) {
     send_poll(routes);
   } else {
     const Party party{services_.incarnations.at(peer_), retirements_.current()};
-    if (!offer_) offer_.emplace(context_.keyring, peer_, party, context_.runtime.random());
+    if (!offer_) {
+      offer_.emplace(context_.keyring, peer_, party, context_.runtime.random());
+      offered_ = last_try_;
+    }
     send(routes, offer_->hello());
   }
   // A first handshake often meets links that are still coming up, which is no evidence against them.
@@ -188,6 +193,7 @@ void Caller::restart() {
   longest_answer_bytes_ = 0;
   offer_.reset();
   epoch_.reset();
+  echo_.reset();
   if (std::exchange(confirmed_, false)) listener_.on_disconnected();
   try_timer_.set_by(last_try_ + kLeastTryGap);
 }
@@ -208,18 +214,36 @@ void Caller::on_new_map() {
 
 void Caller::on_welcome(const wire::Welcome& welcome, const wire::Route& route) {
   if (const auto notice = retirements_.notice_for(welcome.receiver)) return send_notice(route, *notice);
+  if (echo_ && echo_->first_nonce == 0 && welcome.signature == welcome_) count_answer(route);
   if (!offer_ || epoch_) return;
   epoch_ = offer_->accept(context_.keyring, welcome);
   if (!epoch_) return context_.tally.drop(Drop::kBadMac);
   own_succession_ = sign_succession(context_.keyring, services_.incarnations.at(peer_), welcome.last_peer);
   peer_succession_ = welcome.succession;
   ack_nonce_ = status_nonce_ = 0;
+  welcome_ = welcome.signature;
+  echo_ = {offered_};
+  count_answer(route);
   routes_.on_new_epoch();
   services_.health.excuse_links_to(peer_);
   heard();
   // The usual routes may be the very ones that fail, but this one works.
   if (std::ranges::count(routes_.usual(), route) == 0) send_poll({&route, 1});
   send_try();
+}
+
+void Caller::on_arrival(Instant sent) {
+  if (!echo_ || sent > echo_->sent + kEchoPatience) echo_ = {sent, ack_nonce_};
+}
+
+void Caller::count_answer(const wire::Route& route) {
+  const auto is_usual = [&](const wire::Route& one) { return std::ranges::count(routes_.usual(), one) > 0; };
+  std::vector<wire::Route>& routes = echo_->routes;
+  if (std::ranges::count(routes, route) == 0 && is_usual(route)) routes.push_back(route);
+  // Only those that are usual together are disjoint.
+  std::erase_if(routes, std::not_fn(is_usual));
+  if (routes.size() > context_.network().find_session(context_.self(), peer_)->z)
+    listener_.on_answered_by_enough_routes(std::exchange(echo_, std::nullopt)->sent);
 }
 
 void Caller::on_wake(const wire::Wake& wake, const wire::Route& route) {
@@ -275,6 +299,7 @@ void Caller::on_ack(const wire::Ack& ack, uint64_t nonce, const wire::Route& rou
     if (ack.aborted) abort("the receiver says: " + *ack.aborted);
     listener_.on_ack(ack);
   }
+  if (echo_ && nonce >= echo_->first_nonce) count_answer(route);
   if (ack.status && nonce > status_nonce_) {
     status_nonce_ = nonce;
     listener_.on_status(*ack.status);

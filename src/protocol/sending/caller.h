@@ -21,6 +21,8 @@ class Caller {
   class Listener {
    public:
     virtual ~Listener() = default;
+    /// A handshake or a generation that left then has been answered by z+1 disjoint routes.
+    virtual void on_answered_by_enough_routes(Instant sent) = 0;
     virtual void on_connected() = 0;
     virtual void on_disconnected() = 0;
     /// Once for each acknowledgement, unless a newer one came first. Its status, if any, is the newest.
@@ -63,6 +65,8 @@ class Caller {
 
   /// A generation has left, and acknowledgements will follow.
   void on_generation();
+  /// The acknowledgement that is being handled tells of one that left then.
+  void on_arrival(Instant sent);
   /// Puts a message from the peer on the session's account, as far as this gateway has asked for it. Otherwise a bad
   /// peer could spend this bank's money.
   void account_for(const wire::Envelope& envelope);
@@ -82,6 +86,13 @@ class Caller {
     uint32_t tries = 0;
   };
 
+  /// Something that was sent, and those of the usual routes that have answered it.
+  struct Echo {
+    Instant sent;
+    uint64_t first_nonce = 0;  ///< Of the acknowledgements that answer it.
+    std::vector<wire::Route> routes;
+  };
+
   void try_again();
   void send_notice(const wire::Route& route, const wire::Message& notice);
   void expect_replies(size_t count, size_t bytes);
@@ -90,6 +101,7 @@ class Caller {
   /// A relay that is behind a broken cut, or has failed itself, cannot take its word back. So it must repeat it.
   void ask_witnesses();
   void heard();
+  void count_answer(const wire::Route& route);
   void on_ack(const wire::Ack& ack, uint64_t nonce, const wire::Route& route);
   void on_answer(const wire::Answer& answer);
   void send_questions();
@@ -105,6 +117,9 @@ class Caller {
   Listener& listener_;
 
   std::optional<Offer> offer_;  ///< Until the handshake is confirmed.
+  Instant offered_;
+  crypto::Signature welcome_{};  ///< That was accepted.
+  std::optional<Echo> echo_;
   std::optional<Epoch> epoch_;
   bool confirmed_ = false;
   uint32_t abandoned_handshakes_ = 0;  ///< In a row.

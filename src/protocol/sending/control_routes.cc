@@ -62,7 +62,6 @@ bool ControlRoutes::review(const network::Session& session, double usual_cost) {
   if (routes == routes_) return false;
   routes_ = std::move(routes);
   behind_since_.assign(routes_.size(), {});
-  heard_.assign(routes_.size(), Instant::min());
   round_trip_ = {};
   least_latency_ = wire::kMaxWait;
   for (const wire::Route& route : routes_) {
@@ -106,15 +105,6 @@ std::vector<wire::Route> ControlRoutes::for_try(uint32_t tries) const {
   return routes;
 }
 
-Instant ControlRoutes::heard_by(size_t routes) const {
-  Instant latest = whole_heard_;
-  for (const Instant heard : heard_) {
-    const size_t since = std::ranges::count_if(heard_, [&](Instant other) { return other >= heard; });
-    if (since >= std::min(routes, heard_.size())) latest = std::max(latest, heard);
-  }
-  return latest;
-}
-
 bool ControlRoutes::distrust_one() {
   const Instant now = services_.exchange.context.now();
   const bool was_trusted = !distrust_.is_on(now);
@@ -132,7 +122,6 @@ bool ControlRoutes::on_copy(const wire::Route& route, uint64_t nonce, bool alone
   if (place == routes_.size()) return false;
   const Instant now = services_.exchange.context.now();
   behind_since_[place].reset();
-  heard_[place] = now;
   if (alone || nonce <= newest_nonce_) return true;
   for (size_t other = 0; other < routes_.size(); ++other) {
     if (other == place) continue;

@@ -29,16 +29,12 @@ class ControlRoutes {
   void on_new_map();
   /// A copy of an acknowledgement came by this route. Returns whether it is one of the usual.
   bool on_copy(const wire::Route& route, uint64_t nonce, bool alone = false);
-  /// A generation that left then has crossed every route of its plan.
-  void on_whole(Instant sent) { whole_heard_ = std::max(whole_heard_, sent + round_trip_); }
   /// An acknowledgement is late. Returns whether one route may be the cause, and a poll must ask for all.
   bool distrust_one();
   /// From when one alone may be used.
   [[nodiscard]] Instant alone_from() const { return distrust_.until(); }
   /// Whether what was sent then may have been acknowledged by one route alone.
   [[nodiscard]] bool may_be_alone(Instant sent) const;
-  /// This many of them, or all, have each brought a copy since then, or a whole generation has shown as much.
-  [[nodiscard]] Instant heard_by(size_t routes) const;
   void on_new_epoch();
 
  private:
@@ -50,7 +46,6 @@ class ControlRoutes {
   std::vector<wire::Route> routes_;
   /// For each route, since when another has brought an acknowledgement and it has brought none.
   std::vector<std::optional<Instant>> behind_since_;
-  std::vector<Instant> heard_;  ///< Its latest copy.
   double usual_cost_ = 1;
   Duration round_trip_{};
   Duration least_latency_{};
@@ -60,7 +55,6 @@ class ControlRoutes {
   Instant chosen_;
   Instant widened_until_;
   bool widened_ = false;
-  Instant whole_heard_ = Instant::min();
   Instant distrusted_;
   BackOff distrust_{3s, 1min};
 };

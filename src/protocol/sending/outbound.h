@@ -2,6 +2,7 @@
 
 #include "protocol/blame/standing.h"
 #include "protocol/sending/control_routes.h"
+#include "protocol/sending/lease.h"
 #include "protocol/sending/plan_book.h"
 #include "protocol/sending/top_up_cost.h"
 #include "protocol/sending/top_up_guard.h"
@@ -17,7 +18,6 @@ struct Outbound {
     return book->session().surplus == network::Surplus::kStandby && !full_surplus.is_on(context.now()) &&
            standing.state == SessionState::kProtected;
   }
-  [[nodiscard]] bool awaits_check() const { return check_due && context.now() >= *check_due; }
   [[nodiscard]] double reserved_mbps() const { return book->as_reserved().mbps; }
 
   Services& services;
@@ -25,18 +25,17 @@ struct Outbound {
   NodeId peer;
   std::optional<PlanBook> book;  ///< Made afresh for each map, and never empty in use.
   Standing standing;
+  Lease lease;
   ControlRoutes routes;
   BackOff full_surplus{10s, 10min};  ///< Keeps a standby session on its full plan after any trouble.
   TopUpGuard topped_up;
   TopUpCost top_up_cost;
   SessionReport totals;
   Instant written;  ///< When the source last wrote.
-  std::optional<Instant>
-      check_due;  ///< From when batches wait for the check that follows an idle time, while it lasts.
   /// Until when batches wait for the plan that a job is seeking, while it does.
   std::optional<Instant> plans_due;
   Task on_write = [] {};  ///< Called just before the source writes.
-  /// Whether no batch's bytes may leave just now, since the cut condition fails, or seems to, or is being checked.
+  /// Whether no batch's bytes may leave just now, since the cut condition fails, or seems to, or the lease has lapsed.
   std::function<bool()> holds_batches = [] { return false; };
 };
 

@@ -7,179 +7,190 @@
 namespace relaymesh::protocol {
 namespace {
 
-/// A broken cut may take this long to be noticed in any case.
-constexpr Duration kGoodFor = 3s;
-/// Traffic takes this long to show one. So traffic that begins any nearer to the end of that time needs a check too.
-constexpr Duration kTimeToNotice = 1s;
-constexpr Duration kGap = 150ms;
+/// Between rounds that fail.
+constexpr Duration kRoundGap = 150ms;
+constexpr Duration kLongestRoundGap = 600ms;
+/// Whatever waits for the lease asks again sooner than this.
+constexpr Duration kWantedFor = 1s;
 /// A route that is this late may cross an attacker, and is not waited for if others answer.
-constexpr Duration kLate = 40ms;
-/// An attacker who moves can spoil every check, so the wait is for two attempts. If those find more than z failures, it
-/// lasts until tests can hold the batches themselves.
-constexpr Duration kTwoAttempts = 700ms;
-constexpr Duration kUntilTested = 1500ms;
-/// However slow those attempts and tests are.
-constexpr Duration kLongestWait = 12s;
-/// For what a stalled relay held to come through, or for waiting batches to.
-constexpr Duration kMoment = 500ms;
+constexpr Duration kLateRoute = 40ms;
+
+bool has_answered(const wire::Route& route, std::span<const Verdict> verdicts) {
+  return !verdicts.empty() && verdicts.size() + 1 == route.size() &&
+         verdicts.back().fault.value_or(LinkFault::kSlow) == LinkFault::kSlow;
+}
 
 }  // namespace
 
 RouteCheck::RouteCheck(Outbound& session, Task review_routes)
     : session_(session),
       review_routes_(std::move(review_routes)),
-      passed_(session.context.now() - kGoodFor),
-      began_(passed_),
-      ended_(passed_),
-      connected_(passed_),
-      doubted_(passed_),
-      timer_(session.context.runtime, [this] { try_again(); }),
-      spares_timer_(session.context.runtime, [this] { try_spares(); }),
-      limit_timer_(session.context.runtime, [this] { end_if_overdue(); }) {}
+      began_(session.context.now() - Lease::kShortestTerm),
+      timer_(session.context.runtime, [this] { on_timer(); }),
+      spares_timer_(session.context.runtime, [this] { try_spares(); }) {}
 
-void RouteCheck::before_sending(bool holds_backlog) {
+void RouteCheck::renew() {
   const Instant now = session_.context.now();
-  const Instant good_until = std::max(passed_, ended_) + kGoodFor;
-  // The check that follows a doubt may have begun with nothing to hold.
-  if (session_.check_due && holds_backlog) session_.check_due = std::max(due_, connected_ + kGoodFor);
-  if (now < good_until - kTimeToNotice || session_.check_due || !session_.services.options.replanning) return;
-  began_ = now;
-  lag_ = {};
-  has_answer_ = false;
-  due_ = std::max(now, good_until);
-  limit_ = due_ + kTwoAttempts;
-  session_.check_due = holds_backlog ? std::max(due_, connected_ + kGoodFor) : Instant::max();
-  timer_.set_within(0s);
-  end_if_overdue();
+  if (now < session_.lease.renew_from()) return;
+  wanted_until_ = now + kWantedFor;
+  if (!std::exchange(is_renewing_, true)) timer_.set_within(0s);
 }
 
-bool RouteCheck::is_fresh() const { return session_.context.now() < passed_ + kGoodFor; }
-
-bool RouteCheck::gave_up_too_soon() const {
-  const Instant since = session_.context.now() - kGoodFor;
-  return ended_ > since && passed_ < since &&
-         (session_.services.health.last_heard(session_.peer) < since || awaits_tests());
+bool RouteCheck::lapses_by(Instant when) const {
+  return !is_renewing_ && session_.lease.until() < when &&
+         (!newest_ || newest_->round->sent + kWantedFor < session_.context.now());
 }
 
-bool RouteCheck::lapses_by(Instant when, Instant shown) const {
-  const Instant tried = newest_ ? newest_->began : passed_;
-  return !session_.check_due && tried + kTimeToNotice < session_.context.now() &&
-         std::max({passed_, tried, shown}) + kGoodFor < when;
-}
-
-void RouteCheck::on_heard(Instant by_enough_routes) {
-  if (by_enough_routes <= doubted_ + kMoment) return;
-  // A relay may have failed while they were on their way.
-  passed_ = std::max(passed_, by_enough_routes - session_.routes.round_trip() - kLate);
-}
-
-void RouteCheck::on_doubt_ended() {
-  doubted_ = session_.context.now();
-  passed_ = ended_ = doubted_ - kGoodFor;
-  const bool held_backlog = std::exchange(session_.check_due, std::nullopt).value_or(Instant::max()) != Instant::max();
-  before_sending(held_backlog);
-}
-
-bool RouteCheck::awaits_tests() const {
-  const std::optional<Instant>& since = session_.standing.exceeded_since;
-  return since &&
-         session_.context.now() < std::max(*since, doubted_) + kUntilTested + 4 * session_.services.health.lag();
-}
-
-void RouteCheck::end_if_overdue() {
-  if (!session_.check_due) return;
+void RouteCheck::on_timer() {
   const Instant now = session_.context.now();
-  // Traces take longer in a mesh that lags, which z relays cannot bring about.
-  lag_ = std::max(lag_, session_.services.health.lag());
-  const Duration slower = std::min(2 * session_.routes.round_trip(), kTwoAttempts) + 8 * lag_;
-  const bool is_undecided =
-      !has_left_ || !has_answer_ || awaits_tests() || limit_ + kGap < due_ + kTwoAttempts + slower;
-  // In steps, so that a pause of the gateway adds only one.
-  if (is_undecided && now + kGap >= limit_) limit_ = std::min(limit_ + kGap, due_ + kLongestWait);
-  now < limit_ ? limit_timer_.set(std::min(limit_, now + kGap)) : end();
-}
-
-void RouteCheck::end() {
-  // Its batches must get through before the next begins. One that a pause of the gateway has made old is repeated, but
-  // only once, or a starved gateway would never accept a batch.
-  const Instant now = session_.context.now();
-  is_repeated_ = now > limit_ + kTimeToNotice && !is_repeated_;
-  ended_ = std::max(ended_, is_repeated_ ? limit_ : now);
-  session_.check_due.reset();
-  on_ended();
-}
-
-void RouteCheck::try_again() {
-  if (!session_.check_due) return;
-  review_routes_();
-  trace();
-}
-
-void RouteCheck::trace() {
-  std::vector<wire::Route> routes = session_.routes.usual();
-  size_t needed = session_.book->session().z + 1;
-  // Where each two routes share a carrier, it takes all those of a plan to survive any z.
-  if (routes.size() < needed && !session_.book->usable().empty()) {
-    routes.clear();
-    for (const planner::Stripe& stripe : session_.book->plainest(kMaxGenerationBytes).plan.stripes)
-      routes.push_back(stripe.route);
-    needed = std::max(needed, routes.size());
+  // The first round goes even if a pause of the gateway has outlasted the request.
+  if (now < session_.lease.renew_from() || (failures_ > 0 && now >= wanted_until_)) {
+    is_renewing_ = false;
+    failures_ = 0;
+    return;
   }
-  newest_ = std::make_shared<Attempt>(Attempt{session_.context.now(), needed, {}, std::move(routes)});
-  newest_->closed = session_.services.health.conditions().closed_links;
-  has_left_ = launch(newest_);
-  if (!session_.check_due) return;
-  has_left_ ? spares_timer_.set_after(session_.routes.round_trip() + kLate) : timer_.set_within(kGap);
+  began_ = now;
+  review_routes_();
+  begin_round();
 }
 
-bool RouteCheck::launch(const std::shared_ptr<Attempt>& attempt) {
-  const auto listener = lifetime_.guard([this, attempt](const wire::Route& route, std::span<const Verdict> verdicts) {
-    on_result(*attempt, route, verdicts);
-  });
-  return session_.services.auditor.trace_routes(session_.peer, std::vector(attempt->unanswered),
-                                                session_.check_due.has_value(), listener);
+RouteCheck::RouteSet RouteCheck::first_choice() const {
+  const PlanBook& book = *session_.book;
+  const planner::Conditions& failures = session_.standing.to_restore;
+  RouteSet set{
+      std::make_shared<Round>(Round{session_.context.now()}), book.session().z + 1, {}, session_.routes.usual()};
+  const bool is_degraded = !failures.closed_links.empty() && !session_.standing.exceeded_since;
+  // Where each two routes share a carrier, it takes all those of a plan to survive any z.
+  if ((!is_degraded && set.unanswered.size() >= set.needed) || book.usable().empty()) return set;
+  const auto is_out = [&](NodeId from, NodeId to) {
+    return failures.closed_relays.contains(to) ||
+           failures.closed_links.contains(*session_.context.network().find_link(from, to));
+  };
+  std::vector<wire::Route> left;
+  for (const planner::Stripe& stripe : book.plainest(kMaxGenerationBytes).plan.stripes) {
+    if (!is_degraded || std::ranges::adjacent_find(stripe.route, is_out) == stripe.route.end())
+      left.push_back(stripe.route);
+  }
+  return left.empty() ? set : RouteSet{set.round, left.size(), {}, left, true};
+}
+
+void RouteCheck::begin_round() {
+  newest_ = std::make_shared<RouteSet>(first_choice());
+  launch(newest_);
+  if (!is_renewing_) return;
+  if (newest_->round->traces_out == 0) return try_again();
+  spares_timer_.set_after(session_.routes.round_trip() + 2 * session_.services.health.lag() + kLateRoute);
+  if (failures_ > 0) widen(failed_links_);
+}
+
+void RouteCheck::launch(const std::shared_ptr<RouteSet>& set) {
+  const auto listener = [&](bool is_late) {
+    return lifetime_.guard([this, set, is_late](const wire::Route& route, std::span<const Verdict> verdicts) {
+      on_result(*set, route, verdicts, is_late);
+    });
+  };
+  const std::vector<wire::Route> routes = set->unanswered;
+  set->round->traces_out += routes.size();
+  if (!session_.services.auditor.trace_routes(session_.peer, routes, is_renewing_, listener(false), listener(true)))
+    set->round->traces_out -= routes.size();
 }
 
 void RouteCheck::try_spares() {
-  const network::Session& session = session_.book->session();
-  if (!session_.check_due || session.unit != network::FailureUnit::kRelay) return;
-  Attempt spare{newest_->began, newest_->needed, newest_->answered,
-                routes_beside(session_.services.outlook, session, newest_->answered, newest_->unanswered)};
-  if (spare.answered.size() + spare.unanswered.size() >= spare.needed &&
-      !std::ranges::is_permutation(spare.unanswered, newest_->unanswered))
-    launch(std::make_shared<Attempt>(std::move(spare)));
+  if (!is_renewing_ || newest_->round->traces_out == 0 || newest_->round->has_passed) return;
+  if (terms().unit == network::FailureUnit::kRelay && !newest_->are_the_plans) {
+    RouteSet spare = *newest_;
+    spare.unanswered = routes_beside(session_.services.outlook, terms(), newest_->answered, newest_->unanswered);
+    if (spare.answered.size() + spare.unanswered.size() >= spare.needed &&
+        !std::ranges::is_permutation(spare.unanswered, newest_->unanswered))
+      return launch(std::make_shared<RouteSet>(std::move(spare)));
+  }
+  if (failures_ > 0 || newest_->answered.empty()) return;
+  // Each bank may need all of its own links, so only those between relays are avoided.
+  LinkSet avoided = failed_links_;
+  for (const wire::Route& route : newest_->unanswered) {
+    for (size_t hop = 2; hop + 1 < route.size(); ++hop) avoided.insert({route[hop - 1], route[hop]});
+  }
+  widen(avoided);
 }
 
-void RouteCheck::on_result(Attempt& attempt, const wire::Route& route, std::span<const Verdict> verdicts) {
-  if (attempt.began < doubted_) return;
-  const bool has_fault = !verdicts.empty() && verdicts.back().fault.value_or(LinkFault::kSlow) != LinkFault::kSlow;
-  if (has_fault) {
-    const auto link = session_.context.network().find_link(route[verdicts.size() - 1], route[verdicts.size()]);
-    attempt.explained += link && attempt.closed.contains(*link) ? 1 : 0;
-  }
-  if (!has_fault && verdicts.size() + 1 == route.size()) {
-    has_answer_ = true;
-    ++session_.totals.answered_traces;
-    attempt.answered.push_back(route);
-    attempt.unanswered.erase(std::ranges::find(attempt.unanswered, route));
-  } else {
-    ++attempt.failed;
-  }
-  const bool is_protected = attempt.answered.size() >= attempt.needed;
-  if (attempt.failed < attempt.unanswered.size() && !is_protected) return;
-  const bool is_degraded = !attempt.answered.empty() && attempt.explained == attempt.failed &&
-                           session_.book->falls_short() && !awaits_tests();
-  if (is_protected || is_degraded) passed_ = std::max(passed_, attempt.began);
-  // Answers may have waited out a pause of the gateway in its sockets.
-  if (!session_.check_due || attempt.began < began_ - kTimeToNotice) return;
-  if (is_protected || is_degraded) {
-    end();
-    // Answers that were slow to come say little of the present.
-    ended_ -= kGoodFor - kMoment;
-    return;
-  }
-  if (&attempt != newest_.get()) return;
-  timer_.set_within(kGap);
+void RouteCheck::widen(const LinkSet& avoided) {
+  // The tester is trying every link that could mend such a cut.
+  if (session_.standing.in_doubt_since) return;
+  const planner::PricedGraph& graph = session_.services.outlook.hopeful(session_.book->usual_cost());
+  const planner::Conditions closed = closures_of(avoided);
+  planner::RouteQuery query{terms().from, terms().to, 2 * size_t{terms().z} + 1, terms().unit};
+  std::vector<wire::Route> routes = control_routes(planner::PricedGraph(graph, closed), terms().policy, query);
+  if (routes.size() <= terms().z) routes = control_routes(graph, terms().policy, query);
+  std::vector<wire::Route> tried = newest_->answered;
+  tried.insert(tried.end(), newest_->unanswered.begin(), newest_->unanswered.end());
+  if (routes.size() > terms().z && (newest_->are_the_plans || !std::ranges::is_permutation(routes, tried)))
+    launch(std::make_shared<RouteSet>(RouteSet{newest_->round, terms().z + 1, {}, std::move(routes)}));
 }
+
+void RouteCheck::on_result(RouteSet& set, const wire::Route& route, std::span<const Verdict> verdicts, bool is_late) {
+  Round& round = *set.round;
+  const bool is_awaited = is_renewing_ && set.round == newest_->round;
+  round.traces_out -= is_late ? 0 : 1;
+  for (size_t hop = 1; hop < verdicts.size(); ++hop) failed_links_.erase({route[hop - 1], route[hop]});
+  if (!has_answered(route, verdicts)) {
+    if (!is_late && !verdicts.empty() && verdicts.back().fault.value_or(LinkFault::kSlow) != LinkFault::kSlow)
+      round.failed_links.insert({route[verdicts.size() - 1], route[verdicts.size()]});
+  } else if (const auto place = std::ranges::find(set.unanswered, route); place != set.unanswered.end()) {
+    ++session_.totals.answered_traces;
+    set.answered.push_back(route);
+    set.unanswered.erase(place);
+    // A route of over twice the shortest's round trip is late too.
+    const Instant now = session_.context.now();
+    if (is_awaited && spares_timer_.armed()) spares_timer_.set_by(now + (now - round.sent) + kLateRoute);
+    if (!set.are_the_plans) round.most_answered = std::max(round.most_answered, set.answered.size());
+  }
+  if (round.has_passed) return;
+  if (set.answered.size() >= set.needed) {
+    failed_links_.clear();
+    return pass(round);
+  }
+  if (!is_awaited || is_late || round.traces_out > 0) return;
+  if (explain_failures(round)) return pass(round);
+  try_again();
+  if (round.most_answered == 0 && newest_->answered.empty()) on_unanswered();
+}
+
+bool RouteCheck::explain_failures(const Round& round) {
+  if (session_.standing.in_doubt_since) return false;
+  failed_links_.insert(round.failed_links.begin(), round.failed_links.end());
+  const Shortfall shortfall = find_shortfall(session_.services.outlook.whole(), terms(), closures_of(failed_links_));
+  // The earlier ones may be of an attacker who has moved since.
+  if (shortfall.exceeds_surplus) failed_links_.clear();
+  return !shortfall.exceeds_surplus && shortfall.routes_left > 0 && round.most_answered >= shortfall.routes_left;
+}
+
+planner::Conditions RouteCheck::closures_of(const LinkSet& links) const {
+  const network::Network& network = session_.context.network();
+  planner::Conditions closed;
+  std::map<NodeId, size_t> failures;
+  for (const LinkEnds link : links) {
+    const std::optional<LinkId> id = network.find_link(link.from, link.to);
+    if (!id) continue;
+    closed.closed_links.insert(*id);
+    // A relay may have too many links to try them all.
+    for (const NodeId end : {link.from, link.to}) {
+      if (network.is_relay(end) && ++failures[end] > 2 * terms().z + 1) closed.closed_relays.insert(end);
+    }
+  }
+  return closed;
+}
+
+void RouteCheck::pass(Round& round) {
+  round.has_passed = true;
+  session_.lease.on_round_passed(round.sent, session_.context.now());
+  if (&round == newest_->round.get()) {
+    timer_.cancel();
+    is_renewing_ = false;
+    failures_ = 0;
+  }
+  on_passed();
+}
+
+void RouteCheck::try_again() { timer_.set_within(doubled(kRoundGap, failures_++ / 3, kLongestRoundGap)); }
 
 }  // namespace relaymesh::protocol

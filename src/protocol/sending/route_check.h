@@ -4,76 +4,73 @@
 
 namespace relaymesh::protocol {
 
-/// An idle session has no traffic to show a failure, so it traces its z+1 disjoint control routes. If they all answer,
-/// the cut condition holds. Sessions take turns at that, and one whose turn is long past checks before it sends.
+/// Renews a session's lease by rounds of traces. A round leaves on z+1 disjoint routes at once, and passes when z+1
+/// answer. On a map so thin that z failures have left fewer, it passes when all that are left answer.
+///
+/// Blame suggests the routes. But a relay can pass blame's tests and stop every round, so the rounds also remember
+/// where they have failed. No round passes for having taken too long.
 class RouteCheck {
  public:
   /// `review_routes` brings the routes and the standing up to date.
   RouteCheck(Outbound& session, Task review_routes);
 
-  void trace();
-  /// It shows only one route. But batches that were accepted have waited for it already, so no check holds them again.
-  void on_handshake() { connected_ = session_.context.now(); }
-  /// Acknowledgements that come by z+1 routes are as good as a check.
-  void on_heard(Instant by_enough_routes);
-  /// The failures that have ended may have hidden others, so nothing that was known before counts.
-  void on_doubt_ended();
-  /// Whether a new batch must wait for its answer.
-  [[nodiscard]] bool is_awaited() const { return session_.check_due && session_.context.now() >= due_; }
-  /// Whether a check or traffic has shown the routes lately enough to accept a batch on.
-  [[nodiscard]] bool is_fresh() const;
-  /// The last one ran out of time, and now the peer has been unheard for longer than a broken cut may go unnoticed, or
-  /// tests are about to decide on one.
-  [[nodiscard]] bool gave_up_too_soon() const;
-  /// More than z failures seem to break the cut, and tests may yet bear that out.
-  [[nodiscard]] bool awaits_tests() const;
-  /// Something is to be sent. Unless a check has ended lately, one begins. New batches wait for it in any case.
-  void before_sending(bool holds_backlog = true);
-  /// Whether no check will be good then, if traffic last showed the routes at `shown`.
-  [[nodiscard]] bool lapses_by(Instant when, Instant shown) const;
-  /// When a check last began for something to be sent.
+  /// Batches need the lease. If it is near its end, rounds follow each other until one passes or nothing asks again.
+  void renew();
+  /// One round that no batch waits for.
+  void trace() { begin_round(); }
+  /// Whether the lease ends by then, and no round has left lately.
+  [[nodiscard]] bool lapses_by(Instant when) const;
+  /// When a round last began for batches.
   [[nodiscard]] Instant began() const { return began_; }
-  /// Called when that hold ends.
-  Task on_ended = [] {};
+
+  Task on_passed = [] {};
+  /// Called when a round for batches has ended with no answer at all.
+  Task on_unanswered = [] {};
 
  private:
-  /// Traces of disjoint routes.
-  struct Attempt {
-    Instant began;
+  struct Round {
+    Instant sent;
+    size_t traces_out = 0;
+    size_t most_answered = 0;  ///< Of any one set's routes.
+    LinkSet failed_links;
+    bool has_passed = false;
+  };
+  /// Some of a round's routes, which can make it pass by themselves.
+  struct RouteSet {
+    std::shared_ptr<Round> round;
     size_t needed = 0;
     std::vector<wire::Route> answered;
     std::vector<wire::Route> unanswered;
-    size_t failed = 0;
-    size_t explained = 0;  ///< By those below.
-    /// When it began. A last link that is only suspect is not among them, since the standing does not count it.
-    std::set<LinkId> closed;
+    bool are_the_plans = false;  ///< Those need not be disjoint, so no spare can stand in for one.
   };
 
-  /// Traces its unanswered routes, unless too many traces are out.
-  bool launch(const std::shared_ptr<Attempt>& attempt);
+  [[nodiscard]] const network::Session& terms() const { return session_.book->session(); }
+  void on_timer();
+  void begin_round();
+  [[nodiscard]] RouteSet first_choice() const;
+  void launch(const std::shared_ptr<RouteSet>& set);
   void try_spares();
-  void on_result(Attempt& attempt, const wire::Route& route, std::span<const Verdict> verdicts);
+  /// Adds up to 2z+1 disjoint routes to the newest round, off these links if z+1 are. Wherever z attackers have moved,
+  /// they cannot stop z+1 of so many.
+  void widen(const LinkSet& avoided);
+  void on_result(RouteSet& set, const wire::Route& route, std::span<const Verdict> verdicts, bool is_late);
+  /// Adds an ended round's failures to the earlier ones. Returns whether z relays explain them all, and every route
+  /// that they leave has answered.
+  bool explain_failures(const Round& round);
+  [[nodiscard]] planner::Conditions closures_of(const LinkSet& links) const;
+  void pass(Round& round);
   void try_again();
-  void end_if_overdue();
-  void end();
 
   Outbound& session_;
   Task review_routes_;
-  Instant passed_;
+  Instant wanted_until_;
   Instant began_;
-  Instant ended_;
-  Instant connected_;
-  Instant doubted_;          ///< When the last doubt ended.
-  Instant due_;              ///< From when new batches wait for the check, while it lasts.
-  bool has_left_ = false;    ///< Its newest attempt.
-  bool has_answer_ = false;  ///< By any route, which z relays cannot prevent.
-  Duration lag_{};           ///< The mesh's greatest during the check, for which its traces may still be waiting.
-  bool is_repeated_ = false;
-  Instant limit_;
-  std::shared_ptr<Attempt> newest_;
+  bool is_renewing_ = false;  ///< A round for batches is out, or its timer is set.
+  uint32_t failures_ = 0;     ///< Of such rounds, in a row.
+  LinkSet failed_links_;      ///< Since a round last had all the answers that it asked for.
+  std::shared_ptr<RouteSet> newest_;
   Timer timer_;
   Timer spares_timer_;
-  Timer limit_timer_;
   Lifetime lifetime_;
 };
 

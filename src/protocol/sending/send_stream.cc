@@ -126,12 +126,10 @@ std::optional<Arrival> SendStream::acknowledge(const wire::Ack& ack, Instant now
   return newest;
 }
 
-std::optional<Instant> SendStream::fruitless_since() const {
-  std::optional<Instant> since;
-  if (const Flight* first = first_flight())
-    since = first->sendings > 1 ? first->first_sent : std::max(first->first_sent, first->moved_up);
-  if (const Flight* lost = first_lost()) since = std::min(since.value_or(Instant::max()), lost->first_sent);
-  return since;
+Instant SendStream::failing_since() const {
+  const Flight* first = first_flight();
+  const Instant resent = first != nullptr && first->sendings > 1 ? first->first_sent : Instant::max();
+  return lost_.empty() ? resent : std::min(resent, first_lost()->first_sent);
 }
 
 void SendStream::on_undecodable(wire::PlanId plan, uint64_t generation) {

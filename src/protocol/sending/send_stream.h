@@ -124,8 +124,8 @@ class SendStream {
     return first != nullptr && first->first_sent >= newest_arrival_sent_ ? first : nullptr;
   }
 
-  /// Since when the oldest part has been out, not counting its time in a queue that moved.
-  [[nodiscard]] std::optional<Instant> fruitless_since() const;
+  /// When the oldest part that has been taken for lost, and has yet to arrive, first left. Never, if there is none.
+  [[nodiscard]] Instant failing_since() const;
 
   /// Whether something that was sent after this flight has arrived.
   [[nodiscard]] bool is_overtaken(const Flight& flight) const { return flight.sent < newest_arrival_sent_; }

@@ -16,17 +16,14 @@ constexpr Duration kFollowUpFor = 1500ms;
 constexpr Duration kWordInterval = 320ms;
 /// A test may meet an attacker that is just leaving, or a relay that stalls for a moment. The next ones show that.
 constexpr Duration kPassingDoubt = 500ms;
-/// No batch may be accepted 3 s after a cut breaks, and the first to meet the break may leave some time after it.
-constexpr Duration kLongFruitless = 2400ms;
-/// A session with traffic looks at the time this often, and takes a much longer gap for a pause of its gateway.
-constexpr Duration kLookEvery = 500ms;
-constexpr Duration kLongPause = 2s;
+/// New batches wait this long for a round to pass before any is turned away. A silent peer has been judged by then.
+constexpr Duration kWaitForLease = kLongestStall + 2s;
+/// A batch that waits asks again sooner than this.
+constexpr Duration kAsksAgain = 1500ms;
 /// Batches wait this long for another thread to find their plan. The loop then searches itself.
 constexpr Duration kLongestSearch = 20ms;
 /// A round trip that is too long to spend twice on one batch.
 constexpr Duration kFar = 160ms;
-/// By then a new handshake has been answered, or its routes have been traced and tested.
-constexpr Duration kLongestHandshake = 5s;
 
 }  // namespace
 
@@ -36,10 +33,6 @@ Sender::Sender(Services& services, PlanningTurns& turns, const network::Session&
       turns_(turns),
       caller_(services, session.to, session_.routes, turns, *this),
       route_check_(session_, [this] { review_for_check(); }),
-      look_timer_(context_.runtime,
-                  [this] {
-                    if (transmitter_ && transmitter_->has_traffic()) check_if_stale();
-                  }),
       review_timer_(context_.runtime, [this] { review(learned_); }),
       word_timer_(context_.runtime, [this] { turns_.run_or_wait(word_timer_, haste(), [this] { seek_word(); }); }),
       survey_timer_(context_.runtime,
@@ -47,12 +40,13 @@ Sender::Sender(Services& services, PlanningTurns& turns, const network::Session&
       state_timer_(context_.runtime, [this] { announce_state(); }) {
   session_.standing = std::move(standing);
   session_.written = checked_ = context_.now() - kBusyFor;
-  session_.on_write = [this] { check_if_stale(); };
-  session_.holds_batches = [this] {
-    return session_.standing.holds_batches || awaits_first_verdict() || session_.awaits_check() ||
-           warning_.holds(session_) || caller_.presence() == Presence::kDown || is_out_of_reach() || has_lapsed();
+  session_.on_write = [this] {
+    if (caller_.presence() != Presence::kDown && !refuses()) renew_lease();
   };
-  route_check_.on_ended = [this] {
+  session_.holds_batches = [this] { return !may_send(); };
+  // Either the peer answers, or it comes to be missed.
+  route_check_.on_unanswered = [this] { caller_.poll(); };
+  route_check_.on_passed = [this] {
     session_.services.on_checked(session_.peer);
     if (transmitter_) transmitter_->wake();
   };
@@ -245,14 +239,17 @@ void Sender::review_standing() {
 
 void Sender::set_standing(Standing standing) {
   const std::optional<Instant> since = session_.standing.in_doubt_since;
-  if (!since && standing.in_doubt_since) ++session_.totals.doubts;
+  if (!since && standing.in_doubt_since) {
+    ++session_.totals.doubts;
+    // The last round may have passed because z failures seemed to explain those that it met.
+    session_.lease.call_for_a_new_round(context_.now());
+  }
   if (since && !standing.in_doubt_since) {
     session_.totals.time_in_doubt += context_.now() - *since;
-    route_check_.on_doubt_ended();
+    lease_missed_since_.reset();
   }
-  has_been_within_surplus_ = has_been_within_surplus_ || !standing.exceeded_since;
-  if (session_.standing.holds_batches || standing.holds_batches) held_ = context_.now();
-  if (since && session_.services.health.last_heard(session_.peer) > *since + kPassingDoubt) heard_in_doubt_ = held_;
+  if (since && session_.services.health.last_heard(session_.peer) > *since + kPassingDoubt)
+    heard_in_doubt_ = context_.now();
   std::vector<LinkEnds> lacked;
   for (const LinkId id : standing.to_restore.closed_links)
     lacked.push_back({context_.network().link(id).from, context_.network().link(id).to});
@@ -311,9 +308,7 @@ bool Sender::check_ahead(Duration soon) {
   const Duration round_trip = session_.routes.round_trip();
   if (round_trip < kFar || !transmitter_ || momentary_state() != SessionState::kProtected || awaits_its_turn())
     return false;
-  const Instant heard = session_.routes.heard_by(book().session().z + 1);
-  const Instant shown = heard > resumed_ + kLookEvery ? heard - round_trip : Instant::min();
-  if (!route_check_.lapses_by(context_.now() + round_trip + soon, shown)) return false;
+  if (!route_check_.lapses_by(context_.now() + round_trip + soon)) return false;
   checked_ = context_.now();
   route_check_.trace();
   return true;
@@ -327,17 +322,24 @@ void Sender::review_for_check() {
   if (choose_routes()) caller_.poll();
 }
 
-void Sender::check_if_stale() {
-  const Instant now = context_.now();
-  const Instant looked = std::exchange(looked_, now);
-  look_timer_.set_within(kLookEvery);
-  const bool has_resumed = now - looked > kLongPause;
-  const Instant last_resumed = has_resumed ? std::exchange(resumed_, now) : resumed_;
-  // What is heard just after a pause may have been waiting in the socket.
-  const Instant heard = session_.routes.heard_by(book().session().z + 1);
-  if (heard > resumed_ + kLookEvery) route_check_.on_heard(heard);
-  // Traffic from before a pause shows nothing. But a hold at each turn would keep a starved gateway from sending.
-  route_check_.before_sending(!transmitter_->has_traffic() || (has_resumed && looked - last_resumed >= kLookEvery));
+void Sender::renew_lease() {
+  // A first round would meet links that are still coming up, and blame them.
+  const bool has_links = transmitter_ || context_.now() >= session_.services.started + kFirstConnectTime;
+  if (has_links && session_.services.options.replanning) route_check_.renew();
+}
+
+bool Sender::has_lease() const {
+  if (!session_.services.options.replanning) return true;
+  return !session_.standing.has_spoilt_symbols &&
+         session_.lease.lets_accept(context_.now(), transmitter_ ? transmitter_->failing_since() : Instant::max());
+}
+
+bool Sender::may_send() {
+  if (session_.standing.holds_batches || warning_.holds(session_) || caller_.presence() != Presence::kHeard ||
+      has_lapsed())
+    return false;
+  renew_lease();
+  return !session_.services.options.replanning || session_.lease.lets_send(context_.now());
 }
 
 bool Sender::refuses() const {
@@ -350,14 +352,19 @@ bool Sender::is_out_of_reach() const {
          (book().falls_short() || health.wants_word_from(session_.peer));
 }
 
-bool Sender::is_checking_routes() const {
-  const std::optional<Instant>& since = session_.standing.in_doubt_since;
-  const Duration passing = session_.standing.outlasts_queues ? kPassingDoubt : kLongestQueue;
-  return !refuses() && (is_out_of_reach() || (since && context_.now() >= *since + passing));
+bool Sender::spools() const {
+  return caller_.misses_peer() && !session_.standing.in_doubt_since && !may_still_be_cut_off();
 }
 
-bool Sender::awaits_first_verdict() const {
-  return !has_been_within_surplus_ && (book().has_yet_to_weigh_failures() || route_check_.awaits_tests());
+bool Sender::is_checking_routes() const {
+  if (refuses() || spools() || has_lease()) return false;
+  const Instant now = context_.now();
+  if (lease_missed_since_ && now < lease_missed_ + kAsksAgain && now >= *lease_missed_since_ + kWaitForLease)
+    return true;
+  // There is no need to wait so long if tests have already found why no round passes.
+  const std::optional<Instant>& since = session_.standing.in_doubt_since;
+  const Duration passing = session_.standing.outlasts_queues ? kPassingDoubt : kLongestQueue;
+  return is_out_of_reach() || (since && now >= *since + passing);
 }
 
 bool Sender::may_still_be_cut_off() const {
@@ -365,30 +372,16 @@ bool Sender::may_still_be_cut_off() const {
          context_.now() < heard_in_doubt_ + kLongestStall;
 }
 
-bool Sender::awaits_handshake_to_check() const {
-  return !transmitter_ && context_.now() < disconnected_ + kLongestHandshake && !route_check_.is_fresh() &&
-         !caller_.misses_peer() && !caller_.is_aborted();
-}
-
-bool Sender::may_all_be_spoilt() const {
-  const Instant now = context_.now();
-  const std::optional<Instant> since = transmitter_->fruitless_since();
-  return since && now >= *since + kLongFruitless && now < session_.services.health.last_spoilt() + kLongFruitless &&
-         now < std::max(*since, held_) + kLongestStall;
-}
-
 Intake Sender::intake() {
   if (refuses()) return Intake::kRefusing;
-  if (session_.standing.in_doubt_since || is_out_of_reach() || awaits_first_verdict())
-    return is_checking_routes() ? Intake::kChecking : Intake::kWaiting;
-  if (may_still_be_cut_off() || awaits_handshake_to_check()) return Intake::kWaiting;
-  if (!transmitter_ || caller_.misses_peer()) return Intake::kOpen;
-  check_if_stale();
-  if (route_check_.is_awaited() || may_all_be_spoilt()) return Intake::kWaiting;
-  if (!route_check_.gave_up_too_soon()) return Intake::kOpen;
-  // Either the peer answers, or it comes to be missed.
-  caller_.poll();
-  return Intake::kWaiting;
+  if (!spools()) renew_lease();
+  if (spools() || has_lease()) {
+    lease_missed_since_.reset();
+    return Intake::kOpen;
+  }
+  const Instant now = context_.now();
+  if (now >= std::exchange(lease_missed_, now) + kAsksAgain || !lease_missed_since_) lease_missed_since_ = now;
+  return is_checking_routes() ? Intake::kChecking : Intake::kWaiting;
 }
 
 void Sender::survey() {
@@ -457,17 +450,19 @@ void Sender::on_ack(const wire::Ack& ack) {
 }
 
 void Sender::on_presence() {
-  // It may be heard over links that carry nothing the other way.
-  if (std::exchange(missed_peer_, caller_.misses_peer()) && caller_.presence() == Presence::kHeard && transmitter_)
-    route_check_.on_doubt_ended();
   announce_state();
   if (!book().falls_short()) return;
   assessed_version_ = 0;
   review_timer_.set_within(0s);
 }
 
+void Sender::on_answered_by_enough_routes(Instant sent) {
+  const bool had_lapsed = context_.now() >= session_.lease.until();
+  session_.lease.on_traffic(sent, context_.now());
+  if (had_lapsed) route_check_.on_passed();
+}
+
 void Sender::on_connected() {
-  route_check_.on_handshake();
   warning_ = {};
   session_.services.exchange.news.on_back(session_.peer);
   transmitter_.emplace(session_, caller_, turns_, *source_, [this] { review(context_.now()); });
@@ -476,7 +471,6 @@ void Sender::on_connected() {
 }
 
 void Sender::on_disconnected() {
-  disconnected_ = context_.now();
   source_->on_close();
   transmitter_.reset();
 }

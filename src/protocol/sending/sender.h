@@ -57,6 +57,7 @@ class Sender final : private Caller::Listener {
  private:
   enum class Stage : uint8_t { kPlans, kStanding, kRoutes };
 
+  void on_answered_by_enough_routes(Instant sent) override;
   void on_connected() override;
   void on_disconnected() override;
   void on_ack(const wire::Ack& ack) override;
@@ -79,15 +80,13 @@ class Sender final : private Caller::Listener {
   /// The peer is unheard, tests on the way to it fail, and no relay says that it has gone.
   [[nodiscard]] bool is_out_of_reach() const;
   [[nodiscard]] bool is_checking_routes() const;
-  /// It began among failures, and has yet to learn whether they break its cut.
-  [[nodiscard]] bool awaits_first_verdict() const;
   /// One relay says that the peer has gone, but it was heard across the same broken cut a moment ago.
   [[nodiscard]] bool may_still_be_cut_off() const;
-  /// An idle session cannot check its routes while it connects again, as to a peer that has restarted.
-  [[nodiscard]] bool awaits_handshake_to_check() const;
-  /// Nothing has arrived for long, and symbols are being spoilt. Such a relay lets some checks and tests pass by
-  /// chance.
-  [[nodiscard]] bool may_all_be_spoilt() const;
+  /// Nothing is heard of the peer, and no broken cut is known to explain that. Its batches are kept, and not sent.
+  [[nodiscard]] bool spools() const;
+  [[nodiscard]] bool has_lease() const;
+  void renew_lease();
+  [[nodiscard]] bool may_send();
   void set_standing(Standing standing);
   void describe_cut(SessionReport& report) const;
   void find_lost_relays();
@@ -103,7 +102,6 @@ class Sender final : private Caller::Listener {
   bool choose_routes();
   void review_standing();
   void review_for_check();
-  void check_if_stale();
   void on_survey_timer();
   void seek_word();
   void note_concerns();
@@ -124,19 +122,15 @@ class Sender final : private Caller::Listener {
   Instant reviewed_;
   Instant checked_;
   Instant surveyed_;
-  Instant looked_;
-  Instant disconnected_ = Instant::min();
   Instant heard_in_doubt_ = Instant::min();  ///< The last moment of a doubt in which the peer was heard.
-  Instant held_;                             ///< When its standing last held batches.
-  Instant resumed_;                          ///< From the last pause, or idle time.
+  /// Since when new batches have found no lease, and when the last of them did.
+  std::optional<Instant> lease_missed_since_;
+  Instant lease_missed_;
   /// The ends of the links that must be restored, to which there is no other way.
   std::set<NodeId> lost_relays_;
-  bool missed_peer_ = false;
   bool is_carried_over_ = false;
-  bool has_been_within_surplus_ = false;
   Stage stage_ = Stage::kPlans;  ///< Where the next review starts.
   Instant learned_;              ///< For the review that is due.
-  Timer look_timer_;
   Timer review_timer_;
   Timer word_timer_;
   Timer survey_timer_;

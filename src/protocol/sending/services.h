@@ -19,6 +19,9 @@ namespace relaymesh::protocol {
 /// and cannot wait long for each.
 inline DutyLimit planning_duty() { return {6, 40ms, 150ms}; }
 
+/// A link that has not come up by then is down.
+inline constexpr Duration kFirstConnectTime = 1s;
+
 /// What the sessions that one gateway sends share.
 struct Services {
   Exchange& exchange;
@@ -30,6 +33,7 @@ struct Services {
   Auditor& auditor;
   EndpointOwner& owner;
   EndpointOptions options;
+  Instant started = exchange.context.now();
   /// By peer. A member draws a new one each time that it starts to serve that peer.
   std::map<NodeId, wire::Incarnation> incarnations;
   /// Repeats of unanswered messages, which would otherwise add to the overload that delays the answers.

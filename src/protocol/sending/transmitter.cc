@@ -407,7 +407,6 @@ void Transmitter::on_landings(const wire::Ack& ack) {
 
 void Transmitter::allow_for_one_route(const wire::Ack& ack, Arrival& arrival) {
   ControlRoutes& routes = session_.routes;
-  if (ack.alone) routes.on_whole(arrival.sent - wire::kWholeFor);
   const Duration late_by = context_.now() - arrival.expected;
   if (late_by <= kLateAfter) return;
   const bool answers_poll = ack.clock.has_value();
@@ -424,6 +423,9 @@ void Transmitter::on_ack(const wire::Ack& ack) {
   const Instant now = context_.now();
   const uint64_t unconsumed = stream_.window_bytes();
   if (auto arrival = stream_.acknowledge(ack, now, session_.routes.least_latency())) {
+    // A standby session's one route says nothing of the rest.
+    if (ack.alone && !session_.stands_by()) session_.lease.on_traffic(arrival->sent - wire::kWholeFor, now);
+    if (!ack.alone) caller_.on_arrival(arrival->sent);
     allow_for_one_route(ack, *arrival);
     const bool is_late = now > arrival->expected + kLateAfter;
     arrived_ = now;

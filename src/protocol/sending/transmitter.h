@@ -34,7 +34,7 @@ class Transmitter final : public SendChannel {
   [[nodiscard]] bool has_more_to_send() const { return stream_.unsent_bytes() > 0 || stream_.lost_bytes() > 0; }
   [[nodiscard]] Hold held_by() const { return held_by_; }
   [[nodiscard]] uint64_t in_flight_bytes() const { return stream_.window_bytes(); }
-  [[nodiscard]] std::optional<Instant> fruitless_since() const { return stream_.fruitless_since(); }
+  [[nodiscard]] Instant failing_since() const { return stream_.failing_since(); }
   [[nodiscard]] Duration round_trip() const { return recovery_.round_trip(); }
 
   [[nodiscard]] std::optional<crypto::PublicKey> receivers_key() const override {

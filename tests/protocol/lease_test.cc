@@ -1,0 +1,149 @@
+// A session accepts and sends only on a lease, which a round of traces or a whole generation renews. All times are
+// virtual.
+
+#include "protocol/sending/lease.h"
+
+#include <gtest/gtest.h>
+
+#include "protocol/drawn_network.h"
+
+namespace relaymesh::testing::lease_test {
+namespace {
+
+using adversary::Misbehaviour;
+using protocol::Intake;
+using protocol::Lease;
+
+constexpr const char* kThreeRoutes = "a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-b r5-b r6-b";
+constexpr Instant kStart{1h};
+constexpr Instant kNever = Instant::max();
+
+TEST(RouteLease, RunsFromTheSendingOfItsRound) {
+  Lease lease;
+  lease.on_round_passed(kStart, kStart + 2s);
+  EXPECT_TRUE(lease.lets_accept(kStart + 2500ms, kNever));
+  EXPECT_FALSE(lease.lets_accept(kStart + 3s, kNever));
+}
+
+TEST(RouteLease, APassThatComesTooLateToAcceptStillReleasesSomeBacklog) {
+  Lease lease;
+  lease.on_round_passed(kStart, kStart + 1min);
+  EXPECT_FALSE(lease.lets_accept(kStart + 1min, kNever));
+  EXPECT_TRUE(lease.lets_send(kStart + 1min));
+  EXPECT_FALSE(lease.lets_send(kStart + 1min + 1s));
+}
+
+TEST(RouteLease, GrowsUpToItsCapWhileRoundAfterRoundIsSlow) {
+  for (const auto& [round_trip, term] : {std::pair(4s, 8s), std::pair(9s, 12s)}) {
+    Lease lease;
+    for (int round = 0; round < 3; ++round)
+      lease.on_round_passed(kStart + round * round_trip, kStart + (round + 1) * round_trip);
+    EXPECT_EQ(lease.until(), kStart + 2 * round_trip + term);
+    lease.on_traffic(kStart + 1min, kStart + 1min + 100ms);
+    EXPECT_EQ(lease.term(), Lease::kShortestTerm);
+  }
+}
+
+TEST(RouteLease, DoesNotGrowForRoundsThatSatOutOneStall) {
+  Lease lease;
+  for (int round = 0; round < 5; ++round) lease.on_round_passed(kStart + round * 500ms, kStart + 8s);
+  EXPECT_FALSE(lease.lets_accept(kStart + 8s, kNever));
+}
+
+TEST(RouteLease, IsNotRenewedByRoundsWhileGenerationsKeepFailing) {
+  Lease lease;
+  lease.on_round_passed(kStart + 3s, kStart + 3s);
+  EXPECT_FALSE(lease.lets_accept(kStart + 3s, kStart));
+  EXPECT_TRUE(lease.lets_send(kStart + 3s));
+}
+
+/// Offers a batch, as a gateway's API would, and gives how long it waited. It must not be turned away.
+Duration wait_of_a_batch(StreamMesh& mesh) {
+  const Instant offered = mesh.mesh.time.now();
+  EXPECT_TRUE(mesh.mesh.time.run_until([&] { return mesh.intake() != Intake::kWaiting; }, 20s));
+  EXPECT_EQ(mesh.intake(), Intake::kOpen);
+  mesh.offer(3000);
+  return mesh.mesh.time.now() - offered;
+}
+
+/// From now on one of these relays drops everything, and the next one after each turn.
+void move_a_dropper(StreamMesh& mesh, const std::vector<NodeId>& relays, Duration turn) {
+  for (size_t step = 0; step * turn < 2min; ++step) {
+    mesh.mesh.time.schedule(mesh.mesh.time.now() + step * turn, [&mesh, relays, step] {
+      for (const NodeId relay : relays) mesh.misbehave(relay, std::nullopt);
+      mesh.misbehave(relays[step % relays.size()], Misbehaviour::kDrop);
+    });
+  }
+}
+
+TEST(RouteLease, IsKeptFromNoBatchByADropperThatMoves) {
+  for (const char* drawing : {kThreeRoutes, "a-r1 a-r2 r1-r3 r1-r4 r2-r3 r2-r4 r3-b r4-b"}) {
+    for (const auto unit : {network::FailureUnit::kRelay, network::FailureUnit::kCarrier}) {
+      for (const Duration turn : {700ms, 1100ms, 2300ms}) {
+        const DrawnNetwork id(drawing);
+        StreamMesh mesh(id.network(), id.session(unit));
+        move_a_dropper(mesh, {id["r1"], id["r2"], id["r4"]}, turn);
+        for (int batch = 0; batch < 20; ++batch) {
+          mesh.mesh.time.run_for(batch % 4 * 1300ms);
+          EXPECT_LT(wait_of_a_batch(mesh) / 1ms, 2000) << drawing << ", turns of " << turn / 1ms;
+        }
+        EXPECT_TRUE(mesh.drain(5s));
+      }
+    }
+  }
+}
+
+TEST(RouteLease, LastsLongEnoughForRoutesOfSeveralSeconds) {
+  const DrawnNetwork id(kThreeRoutes, 1000, 600);
+  StreamMesh mesh(id.network(), id.session());
+  ASSERT_TRUE(mesh.mesh.time.run_until([&] { return mesh.channel() != nullptr; }, 1min));
+  trickle(mesh, 20s);
+  for (int batch = 0; batch < 100; ++batch) {
+    EXPECT_EQ(wait_of_a_batch(mesh), 0s);
+    mesh.mesh.time.run_for(200ms);
+  }
+  EXPECT_TRUE(mesh.drain(20s));
+}
+
+TEST(RouteLease, ComesWithAHandshakeThatEnoughRoutesAnswer) {
+  const DrawnNetwork id(kThreeRoutes, 1000, 20);
+  StreamMesh mesh(id.network(), id.session());
+  EXPECT_EQ(mesh.intake(), Intake::kOpen);
+}
+
+TEST(RouteLease, IsNeededByTheBacklogOfASenderThatStartsBehindABrokenCut) {
+  const DrawnNetwork id(kThreeRoutes);
+  StreamMesh mesh(id.network(), id.session());
+  for (const char* relay : {"r5", "r6"}) mesh.misbehave(id[relay], Misbehaviour::kDrop);
+  mesh.kill(id["a"]);
+  mesh.start(id["a"]);
+  ASSERT_TRUE(mesh.mesh.time.run_until([&] { return mesh.channel() != nullptr; }, 5s));
+  trickle(mesh, 5s);
+  EXPECT_EQ(mesh.report().generations, 0U);
+  mesh.misbehave(id["r5"], std::nullopt);
+  EXPECT_TRUE(mesh.drain(2s));
+}
+
+/// A peer that hangs looks just the same.
+TEST(RouteLease, LapsesAndBatchesAreSpooledUnsentWhileThePeersOwnRelaysAllDrop) {
+  const DrawnNetwork id(kThreeRoutes);
+  StreamMesh mesh(id.network(), id.session(), {}, 1, PacketFaults{});
+  trickle(mesh, 1s);
+  for (const char* relay : {"r4", "r5", "r6"}) mesh.misbehave(id[relay], Misbehaviour::kDrop);
+  trickle(mesh, 3s);
+  const uint64_t generations = mesh.report().generations;
+  for (Duration done{}; done < 30s; done += 200ms) {
+    if (mesh.intake() == Intake::kOpen) {
+      EXPECT_EQ(mesh.report().held_by, protocol::Hold::kPeer);
+    }
+    trickle(mesh, 200ms);
+  }
+  EXPECT_EQ(mesh.intake(), Intake::kOpen);
+  EXPECT_EQ(mesh.report().state, protocol::SessionState::kPeerDown);
+  EXPECT_EQ(mesh.report().generations, generations);
+  for (const char* relay : {"r4", "r5"}) mesh.misbehave(id[relay], std::nullopt);
+  EXPECT_TRUE(mesh.drain(3s));
+}
+
+}  // namespace
+}  // namespace relaymesh::testing::lease_test
