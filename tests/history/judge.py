@@ -181,7 +181,9 @@ def never_stale(history: History) -> Findings:
         if claimed < (stored := history.stored.before(exchange.start)):
             yield f"nothing newer than {claimed}, when {stored} was stored", exchange
     for pending, label, _ in history.pending_claims():
-        if any(receipt.status == 200 and receipt.end < history.horizon(pending)
+        # Only a list that the peer has confirmed says more than that this gateway has no receipt.
+        is_sure = "accepted_through" in pending.answer and not history.is_out_of_map(pending)
+        if any(receipt.status == 200 and receipt.end < (pending.start if is_sure else history.horizon(pending))
                and not (history.is_out_of_map(pending) and history.losses(pending.bank, receipt.start, pending.end))
                for receipt in history.acceptances[label.id]):
             yield f"{label.id} is pending, after its receipt", pending

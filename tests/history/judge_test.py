@@ -248,6 +248,12 @@ class JudgeTest(unittest.TestCase):
         self.expect_of(self.add(45, "collect", 409, "forked", seq=3), "lawful_answers")
         self.expect_of(self.add(45, "read", 409, "forked", seq=4), "lawful_answers")
 
+    def test_a_clone_excuses_a_pending_batch_only_in_a_list_that_is_not_confirmed(self) -> None:
+        self.fault("clone", "a", 42.7, 48)
+        listed = outbox("receipted", "receipted", "pending")
+        self.expect_of(self.add(45, "outbox", 200, listed), "never_stale")
+        self.expect_of(self.add(45, "outbox", 200, {"batches": listed["batches"], "collected_through": 0}))
+
     def test_a_collection_is_forgotten_or_invented(self) -> None:
         self.expect_of(self.add(60, "list", 200, page(1, 2, 3, collected=1)), "collection_stands")
         self.add(80, "list", 200, page(1, 2, 3))

@@ -177,11 +177,20 @@ void Call::once_confirmed(const std::vector<Session>& sessions, Task answer) con
 }
 
 void Call::answer_with_page(const Session& session, json::object page, std::string_view last) const {
-  confirm({session}, [call = *this, page = std::move(page), last](const custody::Outcome<void>& confirmed) mutable {
-    if (!confirmed && page.at("batches").as_array().empty()) return call.refuse(confirmed.error());
-    if (!confirmed) page.erase(last);
-    call.answer(200, std::move(page));
-  });
+  confirm({session},
+          [call = *this, session, page = std::move(page), last](const custody::Outcome<void>& confirmed) mutable {
+            if (!confirmed && page.at("batches").as_array().empty()) return call.refuse(confirmed.error());
+            if (!confirmed) page.erase(last);
+            // Unless the peer has just answered, a clone of this gateway may have delivered what is pending here.
+            if (const auto& [to, side] = session;
+                side == custody::Side::kOutbox &&
+                (!page.contains(last) || call.accepts_stale() || !call.gateway().sends_to(to))) {
+              for (json::value& batch : page.at("batches").as_array()) {
+                if (batch.at("state") == "pending") batch.as_object()["delivery"] = "unknown";
+              }
+            }
+            call.answer(200, std::move(page));
+          });
 }
 
 void Call::refuse_as_invalid(std::string message) const {

@@ -38,6 +38,8 @@ void answer_with_receipt(const Call& call, const ChannelId& to, const std::strin
     if (const auto& bytes = call.request().content_length; bytes && !call.request().parameter("body"))
       body["bytes"] = *bytes;
   }
+  // The peer has not been asked, and a clone of this gateway may have delivered it.
+  body["delivery"] = "unknown";
   describe_session(call, to, body);
   call.answer(202, std::move(body));
 }

@@ -52,6 +52,7 @@ struct Report {
     }
     json::object view = pending.contains(place) ? batch_view(pending.at(place)) : json::object{{"id", ids[place]}};
     view["status"] = 202;
+    view["delivery"] = "unknown";
     return json::serialize(view);
   }
 
