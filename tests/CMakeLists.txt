@@ -11,11 +11,11 @@ target_include_directories(test_support PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_compile_definitions(test_support PUBLIC RELAYMESH_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
 target_link_libraries(test_support PUBLIC relaymesh_lab)
 
-# The longest programs run in parts, so that the other cores do not wait for one.
+# The longest programs run in parts, and start first, so that the other cores do not wait for one.
 set(parts_of_protocol 8)
 set(parts_of_planner 2)
 set(parts_of_custody 2)
-set(parts_of_group 4)
+set(parts_of_group 8)
 function(add_test_program folder)
   if(NOT parts_of_${folder})
     add_test(NAME ${folder} COMMAND ${folder}_test)
@@ -24,7 +24,7 @@ function(add_test_program folder)
   foreach(part RANGE 1 ${parts_of_${folder}})
     math(EXPR index "${part} - 1")
     add_test(NAME ${folder}_${part} COMMAND ${folder}_test)
-    set_tests_properties(${folder}_${part} PROPERTIES
+    set_tests_properties(${folder}_${part} PROPERTIES COST 300
       ENVIRONMENT "GTEST_TOTAL_SHARDS=${parts_of_${folder}};GTEST_SHARD_INDEX=${index}")
   endforeach()
 endfunction()
