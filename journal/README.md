@@ -56,6 +56,8 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Mending again](mending-again.md)
 - [Mending by stake](mending-by-stake.md)
 - [What to rent, and commits](suggestions-and-commits.md)
+- [`bill` proves that time is covered](bill-covers-time.md)
+- [Money follows volume](volumes.md)
 
 ### Flow and overload
 
@@ -110,6 +112,8 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Where old receipts are kept](receipt-vault.md)
 - [Room on a small disk](room.md)
 - [Why `batches.settled_peers` exists](settled-peers.md)
+- [A session ends with a tombstone](tombstones.md)
+- [The time of acceptance in a receipt](time-of-acceptance.md)
 
 ### A bank's tools
 
@@ -122,6 +126,9 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Many files in a request](many-files-in-a-request.md)
 - [Who vouches for a file that the gateway has lost](who-vouches-for-a-lost-file.md)
 - [Two faults of the commands that no design removes](what-a-command-cannot-know.md)
+- [One collector at a time](collector-lease.md)
+- [A file in doubt waits for a person](files-in-doubt.md)
+- [Tracing a name](tracing-a-name.md)
 
 ### Groups
 
@@ -146,11 +153,11 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A ledger that needs no relay's word](ledger.md)
 - [What the dashboard says](dashboard.md)
 - [The package, and testing the deployment page](packaging.md)
+- [Refusing releases before 0.4.1](old-releases.md)
+- [What a signer must see](weaker-maps.md)
 
 ## Bugs that are open, in whole or in part
 
-- [A `chmod` made an early marker count](bugs/chmod-revives-a-marker.md)
-- [A check that runs out of time after a lag lets a batch across a broken cut (open)](bugs/check-runs-out-of-time-after-a-lag.md)
 - [A coordinator that was down while a thief's maps were undone keeps them as those versions (open)](bugs/absent-coordinator-keeps-a-thiefs-maps.md)
 - [A fault that could not be avoided held a session on stripes, whatever they cost](bugs/stripes-whatever-they-cost.md)
 - [A follower that stays too slow leaves its shard with two copies (open)](bugs/slow-follower-leaves-two-copies.md)
@@ -162,35 +169,24 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A link that was far narrower than rented lost its connection (partly open)](bugs/narrow-path-loses-its-connection.md)
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
 - [A member that restarts while a site is lost waits for it (open)](bugs/restart-while-a-site-is-lost.md)
-- [A new disk waited for batches that were collected after their channel left (partly open)](bugs/departed-channel-is-never-collected.md)
 - [A policer at a tenth of the rented rate closes a very short link (open)](bugs/policer-closes-a-short-link.md)
-- [A process that had not heard of its clone denied a stored batch](bugs/clone-denies-batch.md)
 - [A relay can use up the surplus unseen, with valid combinations (open)](bugs/repeated-combinations-go-unseen.md)
-- [A restored receiver gave out collected files again, if their channel had left the map (partly open)](bugs/restored-disk-repeats-a-departed-channel.md)
-- [A restored receiver said that a removed session had no batches (partly open)](bugs/old-disk-hides-removed-session.md)
-- [A restored receiver served another chain's batches under their old numbers](bugs/remnant-of-a-left-chain.md)
-- [A sender's restart turned a missed deadline into "on course" (partly open)](bugs/restart-clears-a-missed-deadline.md)
 - [A session paid for a fault long after it had ended (partly open)](bugs/stripes-outlast-their-fault.md)
 - [A session that cannot avoid all its bad relays pays to avoid some (open)](bugs/lab-counts-on-an-avoidable-relay.md)
 - [A shard on half full disks never returned after a power cut (partly open)](bugs/half-full-disks-never-return.md)
+- [A slow route that a session cannot avoid sheds its surplus, or slows it (open)](bugs/unavoidable-slow-route.md)
 - [A starved mesh that lost nothing resent whole windows](bugs/starved-mesh-passes-the-bill.md)
-- [A stopped `receive` never printed files that it had saved](bugs/receive-never-prints-file.md)
-- [A version that was never published misled `bill`](bugs/unpublished-version-misleads-bill.md)
 - [An importer's leftover in the inbox stopped collection](bugs/leftover-stops-collection.md)
+- [An overloaded mesh stalls sessions, slows them and doubts sound routes (open)](bugs/overload-stalls-sessions.md)
 - [An owner kept a session that only another member could carry](bugs/owner-lacks-the-right-relays.md)
 - [Answers come late after a lag, or from a gateway that seldom runs (open)](bugs/answers-come-late-after-a-lag.md)
-- [Batches were accepted across a broken cut, for a peer that still answered traces](bugs/peer-that-answers-traces-is-taken-for-gone.md)
 - [Busy members took each other for dead](bugs/starved-members-are-taken-for-dead.md)
 - [Five small faults of the API and `receive`](bugs/more-api-leads.md)
-- [Honest relays that were very narrow or starved brought a `422`, and were named](bugs/narrow-relays-are-refused-and-named.md)
-- [Honest traffic under a thief's map could not be billed](bugs/thiefs-bank-leaves-a-page-unbilled.md)
-- [On btrfs, a power loss put collected files back in the inbox (partly open)](bugs/moves-half-stored-on-btrfs.md)
 - [One relay's false word of a backlog kept a dead neighbour from being named](bugs/false-backlog-hides-a-dead-relay.md)
 - [Open: a sender's old backup forks if its peer keeps no receipts](bugs/old-backup-forks-without-vault.md)
 - [Plans far above the optimum on tight maps](bugs/plan-far-above-optimum.md)
 - [Random loss together with jitter slows a link of 200 Mbit/s to 0.2 (partly open)](bugs/loss-with-jitter-collapses-a-link.md)
 - [Receipts took over the promised 2 s to resume (partly open)](bugs/receipts-resume-late.md)
-- [Restored hot folders sent a file that `fork resolve` had dropped (partly open)](bugs/restored-folders-send-a-dropped-file.md)
 - [Sessions on standby are slowed, and unequally, where all would fit](bugs/standby-sessions-slowed-where-both-fit.md)
 - [Small batches filled every disk of a group (partly open)](bugs/small-batches-overfill-the-disks.md)
 - [Sparse small batches billed 1.18 of the optimum with no fault (partly open)](bugs/sparse-batches-pass-the-bill.md)
@@ -198,14 +194,11 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Steady traffic took 1.2 of the optimum's bytes, though its dollars held (partly open)](bugs/bytes-pass-the-bill.md)
 - [The channels to a peer that was down left the other peers almost no room](bugs/channels-starve-other-peers.md)
 - [The first start on a store of 0.2.0 failed on a full disk](bugs/upgrade-needs-free-disk.md)
+- [The ledger is too high while an attacker moves (open)](bugs/ledger-counts-dropped-frames.md)
 - [Three forks come though the receiver's disk is sound (open)](bugs/forks-with-one-sound-disk.md)
+- [Two mixers can draw dependent weights (open)](bugs/mixers-draw-dependent-weights.md)
 - [Two very slow disks of three stop the sound member's shards (open)](bugs/two-slow-disks-stop-a-shard.md)
-- [Under `--collect removed`, a file that `files fetch` asked for is collected (open)](bugs/fetch-request-loses-to-removal.md)
-- [Upgrading a group from 0.3.3 stops its spooling for a peer that is down (open)](bugs/upgrade-stops-spooling.md)
-- [`bill` missed a lost disk of its period, and failed for one of a later day](bugs/lost-disk-in-the-wrong-period.md)
-- [`bill` passed though the pages of a run were missing](bugs/bill-passes-unwitnessed-runs.md)
 - [`infeasible` came late, and batches crossed the broken cut](bugs/late-refusals.md)
-- [`send` delivered half a file that it could have known of](bugs/send-takes-unchecked-for-checked.md)
 
 ## Fixed bugs
 
@@ -215,6 +208,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A `chmod -R` after a `cp -a` reordered marked files](bugs/chmod-after-cp-a-reorders.md)
 - [A `chmod -R` beside a busy writer reordered marked files](bugs/chmod-job-reorders-marked-files.md)
 - [A `chmod` made a done file vanish, and it or a long name stopped an outbox](bugs/unchecked-file-taken-for-another.md)
+- [A `chmod` made an early marker count](bugs/chmod-revives-a-marker.md)
 - [A backlog larger than the free disk delivered nothing](bugs/backlog-wedges-collector.md)
 - [A backlog was sent while new batches got `503 checking_routes`](bugs/backlog-goes-to-an-unheard-peer.md)
 - [A backup of an earlier chain erased unread batches](bugs/old-backup-erases-batches.md)
@@ -235,6 +229,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A certificate with an RSA key of 2,047 bits got in](bugs/short-rsa-key-gets-in.md)
 - [A change of owner hid the batches of a removed session](bugs/failover-hides-removed-session.md)
 - [A channel that a member on 0.3.3 held back stopped every empty poll of all channels](bugs/held-back-channel-stops-polls.md)
+- [A check that runs out of time after a lag lets a batch across a broken cut](bugs/check-runs-out-of-time-after-a-lag.md)
 - [A checkpoint cut a restored receiver's own retention](bugs/checkpoint-cuts-own-retention.md)
 - [A clean-up of old files let a second collector start](bugs/cleanup-unlocks-collector.md)
 - [A closed last page hid a later run from `bill`](bugs/closed-last-page-hides-a-later-run.md)
@@ -324,6 +319,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A long refill dropped a restored receiver's own batches and names](bugs/long-refill-drops-old-batches.md)
 - [A long refill onto a full disk stopped every session's collections](bugs/long-refill-stops-full-store.md)
 - [A lookup by `?id=` denied a batch whose id has a space](bugs/lookup-misses-spaces.md)
+- [A lost batch was called stored, once its forked session had left the map](bugs/removal-hides-a-fork.md)
 - [A lost cursor doubled files that the importer was removing](bugs/new-cursor-doubles-removed-files.md)
 - [A lost file of names hid every sound batch that it listed](bugs/lost-names-hide-sound-bytes.md)
 - [A lost machine lost the unread files of its hot folders](bugs/collected-once-written.md)
@@ -348,6 +344,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A name that the file system refused stopped the inbox](bugs/refused-name-stops-inbox.md)
 - [A new `send` refused a file that a fork had dropped before it began](bugs/new-send-refuses-an-old-drop.md)
 - [A new cursor had no chain, and skipped batches after a rollback](bugs/new-cursor-skips-batches.md)
+- [A new disk waited for batches that were collected after their channel left](bugs/departed-channel-is-never-collected.md)
 - [A new file hid a rollback from the hot folders](bugs/new-file-hides-rollback.md)
 - [A new file was filed as sent on an older file's receipt](bugs/old-receipt-for-new-file.md)
 - [A new firm under a departed bank's id read its old batches](bugs/reused-bank-id.md)
@@ -378,6 +375,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A policy missed a relay whose region was spelt in another case](bugs/policy-misses-relay-by-case.md)
 - [A poll denied a channel that had left the map](bugs/poll-denies-a-channel-that-left.md)
 - [A power cut undid `leftovers drop`](bugs/dropped-leftover-returns.md)
+- [A process that had not heard of its clone denied a stored batch](bugs/clone-denies-batch.md)
 - [A reader that kept removing and making `inbox/PEER` got files twice](bugs/remade-inbox-doubles-files.md)
 - [A receiver gave a receipt for a batch that it knew it had lost](bugs/receipt-for-batch-known-lost.md)
 - [A receiver on a backup older than the sender's names stayed stopped](bugs/old-backup-sticks-hot-folders.md)
@@ -416,6 +414,9 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A restored map refused a refill, and the session hung](bugs/old-map-refuses-checkpoint.md)
 - [A restored receiver answered a look-up with an id's older use](bugs/old-inbox-gives-older-use-of-id.md)
 - [A restored receiver gave out collected files again, if its old key was revoked](bugs/revoked-key-undoes-collections.md)
+- [A restored receiver gave out collected files again, if their channel had left the map](bugs/restored-disk-repeats-a-departed-channel.md)
+- [A restored receiver said that a removed session had no batches](bugs/old-disk-hides-removed-session.md)
+- [A restored receiver served another chain's batches under their old numbers](bugs/remnant-of-a-left-chain.md)
 - [A restored root sent a waiting file a second time](bugs/restored-root-sends-a-file-again.md)
 - [A restored sender answered for a name that had been used again](bugs/restored-gateway-refuses-delivered-batch.md)
 - [A restored sender booked its old batches as payload again](bugs/restore-doubles-payload.md)
@@ -438,6 +439,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A sender with a backlog accepted batches for a broken cut after one pause](bugs/busy-sender-accepts-after-a-pause.md)
 - [A sender with a backlog accepts batches for a broken cut after a second pause](bugs/busy-sender-accepts-after-a-second-pause.md)
 - [A sender with a lost disk fetched batches back across a broken cut](bugs/infeasible-session-fetches-batches.md)
+- [A sender's restart turned a missed deadline into "on course"](bugs/restart-clears-a-missed-deadline.md)
 - [A sending rule for one file's name was ignored](bugs/rule-for-one-file-is-ignored.md)
 - [A session held its batches for good, and never refused](bugs/refusal-never-proved.md)
 - [A session that left the map hid and stranded its batches](bugs/removed-session-hides-batches.md)
@@ -459,10 +461,12 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A starved gateway answered `503` before it could learn that the mesh lagged](bugs/starved-gateway-gives-up-at-once.md)
 - [A stop during a call of the token crashed or hung](bugs/stop-during-a-token-call.md)
 - [A stop left a waiting submission out of the audit log](bugs/stop-drops-audit-lines.md)
+- [A stopped `receive` never printed files that it had saved](bugs/receive-never-prints-file.md)
 - [A store whose lost batches were fetched back was still called damaged](bugs/mended-store-still-called-damaged.md)
 - [A takeover ignored a member that was being removed](bugs/takeover-ignores-a-leaving-member.md)
 - [A thin generation in the hostile close at 6 Gbit/s](bugs/thin-at-the-close.md)
 - [A total of bytes that a spreadsheet had shortened was called false](bugs/shortened-total-of-bytes.md)
+- [A version that was never published misled `bill`](bugs/unpublished-version-misleads-bill.md)
 - [A very narrow link made a session's state flap](bugs/narrow-link-flaps-the-state.md)
 - [A volume that came late, or was away, gave files the wrong bytes](bugs/late-mount.md)
 - [A volume that was away for a second stranded files](bugs/disk-hiccup-strands-files.md)
@@ -540,6 +544,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [At the receiver, `trace` missed a file's name once its bytes had expired](bugs/trace-misses-namesakes.md)
 - [Backlogs that met at one member starved its other peers](bugs/moved-shards-starve-a-peer.md)
 - [Batches waited out a back-off after the cut was repaired](bugs/back-offs-outlast-repair.md)
+- [Batches were accepted across a broken cut, for a peer that still answered traces](bugs/peer-that-answers-traces-is-taken-for-gone.md)
 - [Batches were accepted long after the cut had broken](bugs/accepted-across-a-broken-cut.md)
 - [Batches were sent to a peer that was known to be down](bugs/batches-sent-to-a-peer-that-is-down.md)
 - [Batches with receipts were lost if the peer was wiped just after a takeover](bugs/leftovers-go-with-a-wiped-peer.md)
@@ -567,9 +572,11 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Held files that were deleted at once came back for ever](bugs/held-files-came-back-for-ever.md)
 - [Honest invoices for a group's quiet links were disputed](bugs/group-keepalives-dispute-invoice.md)
 - [Honest relays that were starved gave wrong `422`s](bugs/starved-relays-refuse-batches.md)
+- [Honest relays that were very narrow or starved brought a `422`, and were named](bugs/narrow-relays-are-refused-and-named.md)
 - [Honest relays' top-ups were in no ledger](bugs/top-ups-missing-from-ledger.md)
 - [Honest subtotals and credits were disputed](bugs/subtotals-and-credits-disputed.md)
 - [Honest totals were billed again, and bare figures were left out](bugs/invoice-totals-billed-again.md)
+- [Honest traffic under a thief's map could not be billed](bugs/thiefs-bank-leaves-a-page-unbilled.md)
 - [Hot folders sent a departed bank's waiting file to another firm that got its id](bugs/waiting-files-go-to-a-newcomer.md)
 - [Hot folders with no copy of a peer's keys send a waiting file to a newcomer](bugs/folders-without-keys-trust-a-newcomer.md)
 - [In a fork, `trace` denied every batch](bugs/trace-denies-forked-batches.md)
@@ -595,6 +602,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Nodes stayed cut off from the coordinator after its certificate was renewed](bugs/renewed-certificate.md)
 - [Nothing read an idle copy](bugs/idle-copies-rot-unseen.md)
 - [On a tight disk, a shard's third copy never gave back collected batches](bugs/nudges-hold-back-removals.md)
+- [On btrfs, a power loss put collected files back in the inbox](bugs/moves-half-stored-on-btrfs.md)
 - [On slow links a live bank showed as `peer_down`](bugs/slow-links-show-peer-down.md)
 - [One bad bit in a page of names hid up to 128 sound batches](bugs/damaged-name-hides-sound-bytes.md)
 - [One bad bit on one member destroyed all three copies](bugs/damage-spreads-to-all-copies.md)
@@ -635,6 +643,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Resolving a fork dropped batches that the operator had named](bugs/fork-drops-batch-named-for-resending.md)
 - [Resolving rewound a sound sender to its peer's old backup](bugs/resolve-rewinds-sound-sender.md)
 - [Restored hot folders sent a file again, once the retention of ids was raised](bugs/raised-retention-doubles-a-restored-file.md)
+- [Restored hot folders sent a file that `fork resolve` had dropped](bugs/restored-folders-send-a-dropped-file.md)
 - [Retired relays were named as suspects, and accused their honest neighbour](bugs/retired-relays-are-named.md)
 - [Rot during a mending replaced the last sound bytes](bugs/rot-during-a-mending.md)
 - [Rotating a coordinator's `key_file` broke its audit log](bugs/coordinators-key-rotation-breaks-its-log.md)
@@ -705,9 +714,11 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Two pauses of a group that were seen once, and did not repeat](bugs/two-unexplained-pauses-of-a-group.md)
 - [Two peers' batches of one name in one folder: one was lost](bugs/two-peers-one-folder.md)
 - [Two restarts left a shard unserved when the disks were over half full](bugs/two-restarts-wedge-half-full-group.md)
+- [Under `--collect removed`, a file that `files fetch` asked for is collected](bugs/fetch-request-loses-to-removal.md)
 - [Under `--settle`, a growing file was sent in pieces](bugs/slow-look-cuts-settling.md)
 - [Undoing a thief's map crashed every node, and left no audit line](bugs/undoing-a-thiefs-map-crashes-nodes.md)
 - [Upgraded gateways recoded though an old coordinator had `recoding = false`](bugs/recoding-against-an-old-coordinator.md)
+- [Upgrading a group from 0.3.3 stops its spooling for a peer that is down](bugs/upgrade-stops-spooling.md)
 - [Uploads that waited for one session's tests held up those to other peers](bugs/lobby-holds-up-other-peers.md)
 - [What an earlier group left in etcd misled a new one](bugs/earlier-group-in-etcd.md)
 - [While etcd hung, a planned move left a shard with no owner](bugs/hung-etcd-strands-planned-move.md)
@@ -738,7 +749,9 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`bill` called an idle member's short, clean run missing](bugs/idle-members-run-called-missing.md)
 - [`bill` did not notice that a member's pages were all missing](bugs/bill-misses-a-member.md)
 - [`bill` forgot a member's missing run once it returned with an empty disk](bugs/members-run-forgotten-on-an-empty-disk.md)
+- [`bill` missed a lost disk of its period, and failed for one of a later day](bugs/lost-disk-in-the-wrong-period.md)
 - [`bill` passed over a lost idle day of a bank that only sends](bugs/bank-that-only-sends-has-no-witness.md)
+- [`bill` passed though the pages of a run were missing](bugs/bill-passes-unwitnessed-runs.md)
 - [`body=spooled` shared damaged bytes, and passed its session's share](bugs/spooled-body-goes-unchecked.md)
 - [`chmod -R` made a stale marker vouch for a half-written file](bugs/chmod-revives-stale-marker.md)
 - [`chmod` or a hard link changed the order of files](bugs/chmod-reorders-outbox.md)
@@ -771,10 +784,10 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`send --all` sent a file again before a restored gateway had heard its peer](bugs/send-all-outruns-the-peers-word.md)
 - [`send --to` refused a token for just those peers](bugs/send-to-refuses-a-limited-token.md)
 - [`send --wait 0` failed for a stored batch of a session that had left the map](bugs/send-with-no-wait-misses-a-removed-sessions-receipt.md)
-- [A lost batch was called stored, once its forked session had left the map](bugs/removal-hides-a-fork.md)
 - [`send` called a batch in doubt stored if it could not ask about forks](bugs/send-ignores-failed-fork-query.md)
 - [`send` delivered a mix of a file that was being written](bugs/send-mixes-a-changing-file.md)
 - [`send` delivered half a file beside `NAME.SHA256`](bugs/send-misses-a-checksum-in-capitals.md)
+- [`send` delivered half a file that it could have known of](bugs/send-takes-unchecked-for-checked.md)
 - [`send` refused the batch whose bytes would end a fork](bugs/send-refuses-to-mend-fork.md)
 - [`send` said "was refused" of a file that a paused member then delivered](bugs/send-says-refused-after-silent-member.md)
 - [`send` tried again an upload that a fork had dropped](bugs/send-repeats-a-dropped-upload.md)

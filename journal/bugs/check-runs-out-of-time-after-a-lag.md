@@ -1,4 +1,4 @@
-# A check that runs out of time after a lag lets a batch across a broken cut (open)
+# A check that runs out of time after a lag lets a batch across a broken cut
 
 - **Found by:** a model, which ran new seeds of `RandomAnswers`.
 

@@ -1,4 +1,4 @@
-# A new disk waited for batches that were collected after their channel left (partly open)
+# A new disk waited for batches that were collected after their channel left
 
 - **Found by:** an independent tester (a model), on [an earlier fix](old-disk-hides-removed-session.md#asking-the-sender).
 - **Showed:** a channel left the map, its batch was collected, and the receiver lost its disk. Every empty poll of all channels then got `503`, until the staff settled that peer.

@@ -1,4 +1,4 @@
-# Under `--collect removed`, a file that `files fetch` asked for is collected (open)
+# Under `--collect removed`, a file that `files fetch` asked for is collected
 
 - **Found by:** an independent tester (a model), on the bank's tools.
 - **Showed:** a file was deleted while the folders were stopped. `files fetch` said that they would fetch it, and they collected it unread.

@@ -1,4 +1,4 @@
-# Upgrading a group from 0.3.3 stops its spooling for a peer that is down (open)
+# Upgrading a group from 0.3.3 stops its spooling for a peer that is down
 
 - **Found by:** an independent tester (a model), on mixed releases.
 - **Showed:** from the first member's upgrade, that peer's batches and empty polls got `503`, until the peer returned.
