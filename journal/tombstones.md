@@ -45,6 +45,12 @@ No statement can answer the second question with "no", since the bank may collec
 - A disk of 0.4.1 did not record which end it saw. It is believed if it has a batch and the channel has ended only once. A backup by 0.4.0 or earlier looks the same, so its empty polls are wrong after an end with no statement. Its uncollected batches are held all the same.
 - A removal by 0.4.1 has no tombstone until the operator gives `map sign` the earlier maps. Until then a disk that knows the channel is covered, and one from before it began is not.
 
+## A return
+
+An independent tester (a model) found that the doubt ended when the session returned, though the sender had heard of no collection while it was away. A restored receiver then repeated those batches. For a named channel that was a regression, since 0.4.1 carried its mark on another.
+We had taken a handshake for proof of the collection. The sender now keeps the last receipt that it had at the end, and tells it until a mark covers it. A receiver that has started since holds those batches, refilled ones too.
+The receiver could not keep that number itself: an empty disk would have to hold every uncollected batch of any channel that had ever left.
+
 ## Found on the way
 
 A receiver that was restored from before a collected batch, and whose key was revoked, is forked. The sender told its unsigned collection only when not forked, and a poll of all peers passed over `awaited` only when not forked.

@@ -31,7 +31,12 @@ enum HeadAnswerTag : uint8_t {
   kHeardResolvedAtTag = 6
 };
 enum HeadQuestionTag : uint8_t { kSendersEraTag = 1, kHeardEraTag = 2 };
-enum PositionTag : uint8_t { kPositionForksTag = 1, kPositionResolvedAtTag = 2, kCollectedTag = 4 };
+enum PositionTag : uint8_t {
+  kPositionForksTag = 1,
+  kPositionResolvedAtTag = 2,
+  kCollectedTag = 4,
+  kPerhapsCollectedTag = 5
+};
 enum NamesQuestionTag : uint8_t { kWantsHeadsTag = 1 };
 enum NamesAnswerTag : uint8_t { kCollectionsTag = 1, kFollowsDamageTag = 2, kHeadsTag = 3 };
 enum BatchTag : uint8_t { kNameTag = 1, kFirstChunkTag = 2, kDetailsTag = 3 };
@@ -291,6 +296,8 @@ Bytes encode(const Question& question) {
                             write_count(writer, kPositionResolvedAtTag, position.forks.resolved_at);
                           }
                           if (!position.unsigned_collected.empty()) write_unsigned_collected(writer, position);
+                          if (position.perhaps_collected > 0)
+                            write_count(writer, kPerhapsCollectedTag, position.perhaps_collected);
                         },
                         [&](const NamesQuestion& names) {
                           writer.varint(names.after).varint(names.through).varint(names.within.count());
@@ -321,6 +328,7 @@ std::optional<Question> decode_question(ByteView bytes) {
     if (position != nullptr && tag == kPositionResolvedAtTag)
       position->forks.resolved_at = value.varint(position->forks.steps);
     if (position != nullptr && tag == kCollectedTag) position->unsigned_collected = read_unsigned_collected(value);
+    if (position != nullptr && tag == kPerhapsCollectedTag) position->perhaps_collected = value.varint(kMaxSeq);
     auto* names = std::get_if<NamesQuestion>(&question);
     if (names != nullptr && tag == kWantsHeadsTag) names->wants_heads = true;
     auto* recall = std::get_if<Recall>(&question);

@@ -89,6 +89,8 @@ struct Position {
   /// By channel, a collection that the stream cannot give back, since its mark is missing or under a revoked key. Only
   /// the stream's own channel counts.
   std::map<std::string, uint64_t> unsigned_collected;
+  /// The bank may have collected this far while the channel was out of the map, unheard. Zero once a mark covers that.
+  uint64_t perhaps_collected = 0;
 
   [[nodiscard]] Cursor furthest() const { return {std::max(receipted, offered), link}; }
 };

@@ -149,12 +149,13 @@ std::optional<Cause> inbound_cause(const Gateway& gateway, const protocol::Inbou
   const custody::Custody& custody = gateway.custody(from);
   const custody::InboxStats inbox = custody.inbox_stats(from);
   if (auto cause = disk_cause(custody.disk_stats())) return cause;
-  if (inbox.awaited_seq > 0 && !gateway.receives_from(from)) {
-    return Cause{"stream",
-                 fmt::format("the session from {} has left the map, so nothing shows whether this disk's batches were "
-                             "collected on a later one",
-                             peer),
-                 fmt::format("start this bank's collector, or check and collect through batch {}", inbox.awaited_seq)};
+  if (inbox.awaited_seq > 0 && !inbox.forked) {
+    return Cause{
+        "stream",
+        fmt::format(
+            "this disk may be an old one, and nothing shows whether its batches from {} were collected on a later one",
+            peer),
+        fmt::format("start this bank's collector, or check and collect through batch {}", inbox.awaited_seq)};
   }
   if (inbox.awaited_seq > 0) {
     return Cause{"forked", fmt::format("this disk is from a backup too old for {} to compare", peer),

@@ -130,6 +130,59 @@ TEST_F(Ending, ADiskThatSawOneEndIsNotSureOfTheNext) {
   EXPECT_TRUE(is_in_doubt());
 }
 
+TEST_F(Ending, WhatWasCollectedWhileASessionWasAwayIsHeldAfterItReturns) {
+  put_all({"a"});
+  const SimulatedDisk::Image old = beta.disk.snapshot();
+  put_all({"b"});
+  time.run_for(2s);
+  const SimulatedDisk::Image sender_before_the_end = alpha.disk.snapshot();
+  publish({});
+  ASSERT_TRUE(collect(2));
+  kill(beta);
+  publish_channels({});
+  const SimulatedDisk::Image sender = alpha.disk.snapshot();
+  for (const SimulatedDisk::Image& senders : {sender, sender_before_the_end}) {
+    for (const SimulatedDisk::Image& receivers : {old, SimulatedDisk::Image()}) {
+      restart(alpha, senders);
+      restore(receivers);
+      connect(0s);
+      time.run_until([&] { return beta->collection(kAlpha).has_value(); }, 1min);
+      EXPECT_EQ(awaited(), 2);
+      EXPECT_THAT(put("c"), HasReceipt(3));
+      EXPECT_EQ(awaited(), 2);
+      EXPECT_THAT(beta->briefing().inboxes, IsEmpty());
+      ASSERT_TRUE(collect(2));
+      EXPECT_EQ(awaited(), 0);
+    }
+  }
+}
+
+TEST_F(Ending, AReceiverThatRanThroughAnEndAndAReturnHoldsNothing) {
+  put_all({"a"});
+  publish({});
+  publish_channels({});
+  connect();
+  EXPECT_THAT(put("b"), HasReceipt(2));
+  EXPECT_EQ(awaited(), 0);
+}
+
+TEST_F(Ending, AStatementsMarkCountsThoughItsSessionHasReturned) {
+  put_all({"a"});
+  const SimulatedDisk::Image old = beta.disk.snapshot();
+  publish({});
+  kill(alpha);
+  ASSERT_TRUE(collect(1));
+  ASSERT_TRUE(state(Side::kInbox));
+  publish({});
+  kill(beta);
+  publish_channels({});
+  restart(alpha);
+  EXPECT_EQ(alpha->outbox_stats(kBeta).collected_seq, 1);
+  restore(old);
+  connect();
+  EXPECT_EQ(std::pair(collected(), awaited()), std::pair(uint64_t{1}, uint64_t{0}));
+}
+
 TEST_F(Ending, AnOrderlyCloseLeavesNoDiskInDoubt) {
   put_all({"a"});
   const SimulatedDisk::Image short_of_it = beta.disk.snapshot();

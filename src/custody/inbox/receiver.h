@@ -33,7 +33,9 @@ class Receiver : public protocol::StreamSink {
   /// Whether it may say that there is nothing newer: it has all, or all with a receipt and can take no more.
   [[nodiscard]] bool caught_up() const;
   /// It has all, and knows how far its bank has collected.
-  [[nodiscard]] bool is_settled() const { return has_all() && !forked() && knows_collection(); }
+  [[nodiscard]] bool is_settled() const {
+    return has_all() && !forked() && knows_collection() && missed_collection() == 0;
+  }
   void take_as_settled();
   [[nodiscard]] bool forked() const { return position_ && position_->forked; }
   /// Whether the sender has receipts for batches past those that are here.
@@ -67,7 +69,7 @@ class Receiver : public protocol::StreamSink {
   [[nodiscard]] bool full() const { return link_ && (link_->reader.full() || link_->tail.lacks_room()); }
   [[nodiscard]] uint64_t awaited() const { return position_ && forked() ? position_->awaited : 0; }
   [[nodiscard]] bool knows_collection() const;
-  /// No stream brings back a lost mark out of the map, or under a revoked key. This is then the last batch here that
+  /// No stream brings back a lost mark out of the map, or under a revoked key. This is then the last batch that
   /// the bank may have collected on a later disk, or zero. Nothing while a statement's mark is being synced.
   [[nodiscard]] std::optional<uint64_t> missed_collection() const;
   /// Reads the tombstone, and collects what a mark in it proves to be collected.
@@ -123,6 +125,8 @@ class Receiver : public protocol::StreamSink {
   uint64_t durable_collected_;
   uint64_t durable_collected_ahead_;
   bool has_all_ = false;
+  /// Since it was, no other disk can have had a collection.
+  bool was_settled_ = false;
   bool went_back_ = false;
   bool was_full_ = false;
   /// The sender has heard of a takeover that left this member behind.

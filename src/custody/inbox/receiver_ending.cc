@@ -6,7 +6,7 @@
 namespace relaymesh::custody {
 
 void Receiver::take_ending() {
-  ending_ = has_left_the_map() ? ending_of(context_, book_) : Ending{};
+  ending_ = ending_of(context_, book_);
   for (const Mark& mark : ending_.marks()) {
     if (mark.seq <= book_.collected() || mark.seq > durable_) continue;
     const Read<Head> head = book_.chain().head(mark.seq);
@@ -26,6 +26,7 @@ bool Receiver::is_current_in_its_era() const {
 void Receiver::note_certainty() {
   const std::optional<InboxBook::Certainty> stored = book_.certainty();
   InboxBook::Certainty next = stored.value_or(InboxBook::Certainty{});
+  was_settled_ |= is_settled();
   if (is_settled()) next.era = context_.options.era.value_or(Era{}).number;
   if (!has_left_the_map()) {
     if (!stored && !position_ && !is_settled() && book_.last() == 0) return;
@@ -56,12 +57,15 @@ bool Receiver::may_lack_batches() const {
 }
 
 std::optional<uint64_t> Receiver::missed_collection() const {
-  if (durable_collected_ >= durable_) return 0;
-  if (has_left_the_map() && !knows_collection() && !is_current_in_its_era())
-    return proved_collected_ > durable_collected_ ? std::nullopt : std::optional(durable_);
-  if (!position_ || !position_->unsigned_collected.contains(book_.channel())) return 0;
-  const uint64_t told = position_->unsigned_collected.at(book_.channel());
-  return told > durable_collected_ ? std::min(told, durable_) : 0;
+  if (proved_collected_ > durable_collected_) return std::nullopt;
+  const bool is_sure = was_settled_ || is_current_in_its_era();
+  uint64_t missed = has_left_the_map() && !is_sure && !knows_collection() ? durable_ : 0;
+  if (position_ && position_->unsigned_collected.contains(book_.channel()))
+    missed = std::max(missed, std::min(position_->unsigned_collected.at(book_.channel()), durable_));
+  // It covers those that a refill has yet to bring, since a collector asks only once.
+  if (position_ && !is_sure)
+    missed = std::max(missed, std::min(position_->perhaps_collected, is_stopped() ? durable_ : position_->receipted));
+  return missed > durable_collected_ ? missed : 0;
 }
 
 std::string Receiver::doubt_of_end() const {

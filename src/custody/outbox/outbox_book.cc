@@ -6,6 +6,7 @@ namespace {
 /// Release 0.4.1 also writes tag 2, which is skipped.
 constexpr uint64_t kTallyTag = 1;
 constexpr uint64_t kUnlistedDropsTag = 3;
+constexpr uint64_t kLastEndTag = 4;
 constexpr uint64_t kDroppedBatchTag = 1;
 
 std::optional<std::pair<uint64_t, uint32_t>> place_of(const Entry& entry) {
@@ -20,6 +21,10 @@ void OutboxBook::set_epoch(const Epoch& epoch, uint64_t tally) {
   epoch_ = epoch;
   tally_ = tally;
   write_epoch(changes());
+}
+
+void OutboxBook::set_last_end(const LastEnd& end) {
+  if (std::exchange(last_end_, end) != end) write_epoch(changes());
 }
 
 void OutboxBook::set_mark(const Mark& mark) {
@@ -119,6 +124,7 @@ void OutboxBook::copy_marks(const Book& from) {
   const auto& other = dynamic_cast<const OutboxBook&>(from);
   if (other.mark_.seq > 0) set_mark(other.mark_);
   if (other.epoch_) set_epoch(*other.epoch_, other.tally_);
+  set_last_end(other.last_end_);
   for (const auto& [id, dropped] : other.dropped_) note_dropped(dropped, other.dropped_until_);
   note_unlisted_drops(other.unlisted_drops_through_);
   for (const auto& [seq, hold] : other.shared_) share(seq, hold.key(), hold.bytes());
@@ -181,6 +187,9 @@ void OutboxBook::write_epoch(Writer& writer) const {
     write_extension(fields.raw(epoch_.value_or(Epoch{})), kTallyTag, [&](Writer& value) { value.varint(tally_); });
     if (unlisted_drops_through_ > 0)
       write_extension(fields, kUnlistedDropsTag, [&](Writer& value) { value.varint(unlisted_drops_through_); });
+    if (last_end_ != LastEnd{})
+      write_extension(fields, kLastEndTag,
+                      [&](Writer& value) { value.varint(last_end_.version).varint(last_end_.receipted); });
   });
 }
 
@@ -229,6 +238,7 @@ void OutboxBook::replay(RecordKind kind, RecordReader& record) {
       record.read_extensions([&](uint64_t tag, Reader& value) {
         if (tag == kTallyTag) tally = value.varint();
         if (tag == kUnlistedDropsTag) note_unlisted_drops(value.varint(kMaxSeq));
+        if (tag == kLastEndTag) last_end_ = {value.varint(), value.varint(kMaxSeq)};
       });
       return set_epoch(epoch, tally);
     }

@@ -9,9 +9,18 @@ namespace relaymesh::custody {
 /// The sending side's book.
 class OutboxBook final : public Book {
  public:
+  /// When the channel last left the map. Collections of the batches that had receipts then may have gone unheard.
+  struct LastEnd {
+    uint64_t version = 0;  ///< Of its tombstone, if it has one.
+    uint64_t receipted = 0;
+
+    bool operator==(const LastEnd&) const = default;
+  };
+
   OutboxBook(uint64_t number, BookKey key, History history, Writer& changes, Totals& totals, SharedBytes& shared)
       : Book(number, std::move(key), std::move(history), changes, totals), shared_bytes_(shared) {}
 
+  [[nodiscard]] const LastEnd& last_end() const { return last_end_; }
   [[nodiscard]] const Mark& mark() const { return mark_; }
   /// Of the last stream that was written from this disk.
   [[nodiscard]] const std::optional<Epoch>& epoch() const { return epoch_; }
@@ -39,6 +48,7 @@ class OutboxBook final : public Book {
   void share_again(const KeysByPlace& keys);
   void share(uint64_t seq, uint64_t key, uint64_t bytes);
   void set_epoch(const Epoch& epoch, uint64_t tally);
+  void set_last_end(const LastEnd& end);
   void set_mark(const Mark& mark);
   /// It is remembered until a name after `until` is forgotten. A client that comes later than that cannot tell what
   /// became of any batch of that time.
@@ -67,6 +77,7 @@ class OutboxBook final : public Book {
   void write_dropped(Writer& writer, const DroppedBatch& dropped) const;
 
   Mark mark_;
+  LastEnd last_end_;
   std::optional<Epoch> epoch_;
   uint64_t tally_ = 0;
   uint64_t pending_bytes_ = 0;

@@ -349,6 +349,8 @@ void Sender::tell_position() {
   const bool is_of_this_chain = !fork_ || refill_obstacle(comparison()) == RefillObstacle::kNoMark;
   if (is_of_this_chain && position.collected < book_.collected())
     position.unsigned_collected[book_.channel()] = book_.collected();
+  if (const uint64_t at_end = std::min(book_.last_end().receipted, book_.receipted()); at_end > book_.collected())
+    position.perhaps_collected = at_end;
   tell(position, position.forks.steps);
 }
 

@@ -122,7 +122,7 @@ class Sender : public protocol::StreamSource {
   void take_cursor(const Cursor& cursor);
   void take_challenge(uint64_t challenge);
   void take_mark(const Mark& mark);
-  /// Takes the marks in the channel's tombstone.
+  /// Notes the channel's last end, and takes the marks in its tombstone.
   void take_ending();
   /// As `fork`, from the book alone.
   [[nodiscard]] Fork stored_fork(uint64_t after, size_t most) const;

@@ -7,8 +7,13 @@
 namespace relaymesh::custody {
 
 void Sender::take_ending() {
-  if (standing_ != Standing::kRemoved || book_.forked()) return;
-  for (const Mark& mark : ending_of(context_, book_).marks()) {
+  const Ending ending = ending_of(context_, book_);
+  const bool has_left = standing_ == Standing::kRemoved;
+  // This gateway may have been stopped for as long as the channel was away.
+  if (has_left || ending.version > book_.last_end().version) book_.set_last_end({ending.version, book_.receipted()});
+  // A stream that has begun could not pass the mark on.
+  if (book_.forked() || (link_ && !has_left)) return;
+  for (const Mark& mark : ending.marks()) {
     if (mark.seq > book_.collected() && mark.seq <= book_.receipted()) take_mark(mark);
   }
 }

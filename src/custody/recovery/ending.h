@@ -20,7 +20,7 @@ struct Ending {
   [[nodiscard]] std::vector<Mark> marks() const;
 };
 
-/// For a book whose channel is not in the map.
+/// The channel may have returned since.
 Ending ending_of(const Context& context, const Book& book);
 
 /// This bank's statement about that book's channel, as a file for the operator. `mark` counts if it is for `collected`.
