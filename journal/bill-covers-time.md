@@ -26,7 +26,8 @@ A restart leaves a gap, and it looks the same as a short run whose disk was put 
 | A fixed sum | It passes hours on cheap links, and any time on free ones |
 | Five minutes a day, between consecutive pages of one disk | Chosen. An empty disk, an older backup, a wrong clock or a witness each spoil it. The gap is still listed and bounded, and `--most-unknown-dollars` judges it in dollars |
 
-For the same reason these gaps do not widen an invoice's bound by default. A relay that tripled its count, to 48 MB against 16, was `not_known` once a gap counted.
+Such a gap still widens an invoice's bound. At first it did not, since a relay that tripled its count, to 48 MB against 16, is then `not_known` until the restarts are declared.
+But a restore within five minutes hid 40 MB in one, and an honest carrier was accused.
 
 ## Wrong guesses
 
@@ -34,6 +35,9 @@ For the same reason these gaps do not widen an invoice's bound by default. A rel
 - That a member's page always names its own start. One on an empty disk does not until it has joined, and so it answered for the lost run before it.
 - That a page's two times lie in its day. After a step of the clock it began 40 days back, and so covered a morning on which it had not run. A gateway now closes its page at a step.
 - That a witness could wait for its next save. An idle peer saves every 30 s, and until then a run of 5 s and 1 MB that a backup passed over was a `restart`. It now saves when it hears a new run.
+- That a backup shows by its last page's time. One of a stopped gateway has just the page that the coordinator has. It shows by a second page of the next number, or by a peer's proof.
+- That a lost page may be of all the gap around it. A lost first run of 3 s then made six days before the first map unknown, at $77,230.
+- That a list of 56 currencies would do. It lacked the rouble and the lira, and is now ISO 4217.
 - That a version which no page names was never published. Its pages may be lost with it, so an absent version now makes every bank due, and the search for its first use is gone.
 
 ## What it costs

@@ -142,22 +142,44 @@ class CoverageCheck {
     }
   }
 
+  /// A gateway may go on under an old map, but it cannot begin before it is first due or has a page.
+  [[nodiscard]] WallTime earliest_run(uint32_t member, WallTime known_to_run) {
+    WallTime since = due_[member].empty() ? WallTime::max() : icl::lower(due_[member]);
+    for (const Mark& mark : bank_.marks) {
+      if (is_of_member(mark, member)) since = std::min(since, mark.place.counted_from);
+    }
+    return since <= known_to_run ? since : node::day_of(known_to_run);
+  }
+
   /// A page of that time is missing. It may be of the whole gap that has the time, or else of the whole day.
   void doubt(uint32_t member, WallTime time) {
     const TimeSpans uncovered = TimeSpans(window_) - covered_[member];
     const auto gap = uncovered.find(time);
-    doubted_[member] += gap != uncovered.end() ? *gap : whole_day(node::day_of(time)) & window_;
-    due_.try_emplace(member);
+    const TimeSpan widest = gap != uncovered.end() ? *gap : whole_day(node::day_of(time));
+    doubted_[member] += widest & window_ & TimeSpan(earliest_run(member, time), WallTime::max());
   }
 
   [[nodiscard]] bool is_just_now(WallTime time) const {
     return time >= now_ - kShortWhile && node::day_of(time) >= node::day_of(now_);
   }
 
+  /// Whether the gateway is known to have run from another disk, or another state of this one, just before the page.
+  [[nodiscard]] bool follows_a_lost_run(const node::PagePlace& page) const {
+    return any_page(0, [&](const Mark& mark) {
+      const node::PagePlace& other = mark.place;
+      const bool is_same_series = other.series == page.series;
+      if (!is_same_series && other.member != page.member) return false;
+      // A peer's proof may come after the run's first page has closed.
+      if (is_same_series && other.lost_disk_ran_at != WallTime() && other.run_started == page.run_started) return true;
+      const bool began_between = page.previous_until <= other.counted_from && other.counted_from <= page.counted_from;
+      return began_between && &other != &page && (!is_same_series || other.sequence == page.sequence);
+    });
+  }
+
   /// Whether the page's disk went straight on to it, from a page that is in hand just as that disk had it.
   [[nodiscard]] bool follows_a_restart(const node::PagePlace& page, TimeSpan gap) const {
     if (page.sequence <= 1 || !icl::contains(TimeSpan(page.previous_until, page.counted_from), gap) ||
-        page.counted_from - page.previous_until > kShortWhile)
+        page.counted_from - page.previous_until > kShortWhile || follows_a_lost_run(page))
       return false;
     const auto [first, end] = pages_before(page);
     return std::any_of(first, end,

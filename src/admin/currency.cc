@@ -2,38 +2,113 @@
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
+#include <span>
+
+#include "admin/iso_4217.h"
 
 namespace relaymesh::admin {
+namespace {
+
+/// Spellings and plurals that the standard lacks.
+constexpr std::string_view kOtherSpellings =
+    "cnh rmb yuan rouble shekel kronor kroner kronur reais soles lei leva lire z\u0142";
+/// Codes and units that are also words, names or places. These need more than their spelling to be taken for money.
+constexpr std::string_view kAlsoPlainWords =
+    "all amd bam bob bsd che cop crc cup cve gel mad mop pen ron rub sos svc top try "
+    "balboa colon cordoba dong dram kina kip lari lei leone lev pula real sol som tala won";
+/// What stands before a currency.
+constexpr std::string_view kCurrencyCues = "currency ccy in amount amounts price prices total";
+
+/// Whether a list with single spaces has the word.
+bool lists_word(std::string_view list, std::string_view word) {
+  for (size_t at = list.find(word); !word.empty() && at != std::string_view::npos; at = list.find(word, at + 1)) {
+    const size_t end = at + word.size();
+    if ((at == 0 || list[at - 1] == ' ') && (end == list.size() || list[end] == ' ')) return true;
+  }
+  return false;
+}
+
+std::vector<std::string> currency_words_of(std::string_view text) {
+  std::vector<std::string> words;
+  // The two bytes are those of the Polish l with a stroke.
+  boost::split(words, text, !(boost::is_alpha() || boost::is_any_of("$\xc5\x82")));
+  std::erase(words, "");
+  return words;
+}
+
+bool is_in_capitals(const std::string& word) { return boost::all(word, boost::is_upper()); }
+
+/// Unicode's block of currency symbols, and those outside it.
+std::optional<std::string> currency_sign_in(std::string_view text) {
+  for (const char* sign :
+       {"\u00a3", "\u00a5", "\u058f", "\u060b", "\u09f3", "\u0e3f", "\u17db", "\ufdfc", "\uffe1", "\uffe5", "\uffe6"}) {
+    if (text.find(sign) != std::string_view::npos) return sign;
+  }
+  for (size_t at = 0; at < text.size(); ++at) {
+    const std::string_view sign = text.substr(at, 3);
+    if (sign >= "\u20a0" && sign <= "\u20cf") return std::string(sign);
+  }
+  return std::nullopt;
+}
+
+/// As "Canadian dollars" does. The other units here mean nothing alone.
+bool is_currency_of_two_words(const std::string& before, const std::string& unit) {
+  if (unit != "dollar") {
+    return lists_word("brazilian_real convertible_mark korean_won peruvian_sol uzbek_sum uzbekistan_sum",
+                      before + "_" + unit);
+  }
+  static const std::vector<std::string> lands = currency_words_of(iso_4217::kLandsOfDollars);
+  // So the land's adjective matches too.
+  return std::ranges::any_of(lands, [&](const std::string& land) { return before.starts_with(land.substr(0, 5)); });
+}
+
+/// `rest` is the word and those after it in its cell.
+bool names_a_currency(const std::string& before, std::span<const std::string> rest) {
+  const std::string word = boost::to_lower_copy(rest.front());
+  // As C$ and HK$ are.
+  if (word.ends_with('$')) return word.size() > 1 && word.size() <= 3 && word != "us$";
+  const std::string singular = word.substr(0, word.size() - (word.ends_with('s') ? 1 : 0));
+  if (is_currency_of_two_words(before, singular)) return true;
+  const auto is_unit = [](const std::string& it) {
+    return lists_word(iso_4217::kUnits, it) || lists_word(kOtherSpellings, it);
+  };
+  const bool is_code = lists_word(iso_4217::kCodes, word);
+  if (!is_code && !is_unit(word) && !is_unit(singular)) return false;
+  if (!lists_word(kAlsoPlainWords, is_code ? word : singular)) return true;
+  const bool is_cued = lists_word(kCurrencyCues, before);
+  // Capitals say nothing in a title that is all in them.
+  if (is_code && is_in_capitals(rest.front())) return is_cued || rest.size() == 1 || !is_in_capitals(rest[1]);
+  return before == "currency" || (is_cued && rest.size() == 1 && word != "all");
+}
+
+}  // namespace
 
 const std::vector<std::string>& foreign_currencies() {
   static const std::vector<std::string> all = [] {
-    std::vector<std::string> words;
-    boost::split(words,
-                 "aed ars aud bgn bhd brl cad chf clp cnh cny czk dkk egp eur gbp hkd huf idr ils inr isk jpy kes krw "
-                 "kwd mxn myr ngn nok nzd php pkr pln qar rmb sar sek sgd thb twd uah vnd zar euro euros sterling "
-                 "pounds francs yen yuan renminbi rupees kronor kroner zloty pesos reais",
-                 boost::is_space());
+    std::vector<std::string> words = currency_words_of(iso_4217::kCodes);
+    for (const std::string_view list : {iso_4217::kUnits, kOtherSpellings}) {
+      for (const std::string& unit : currency_words_of(list)) {
+        if (!lists_word(kAlsoPlainWords, unit)) words.insert(words.end(), {unit, unit + "s"});
+      }
+    }
     return words;
   }();
   return all;
 }
 
 std::optional<std::string> foreign_currency_in(std::string_view text) {
-  for (const char* sign : {"\u20ac", "\u00a3", "\u00a5", "\u20b9", "\u20a9", "\u20bd", "\u20ba", "\u20aa"}) {
-    if (text.find(sign) != std::string_view::npos) return sign;
-  }
-  std::vector<std::string> words;
-  boost::split(words, text, !(boost::is_alpha() || boost::is_any_of("$")), boost::token_compress_on);
+  if (auto sign = currency_sign_in(text)) return sign;
+  std::vector<std::string> cells;
+  boost::split(cells, text, boost::is_any_of(",;\t\r\n()"));
   std::string before;
-  for (const std::string& written : words) {
-    const std::string word = boost::to_lower_copy(written);
-    // As C$ and HK$ are.
-    const bool is_other_sign = word.ends_with('$') && word.size() > 1 && word.size() <= 3 && word != "us$";
-    if (is_other_sign || std::ranges::count(foreign_currencies(), word) > 0) return written;
-    for (const char* country : {"australian", "canadian", "kong", "singapore", "taiwan", "zealand"}) {
-      if (before == country && word.starts_with("dollar")) return before.append(" ").append(written);
+  for (const std::string& cell : cells) {
+    const std::vector<std::string> words = currency_words_of(cell);
+    for (size_t at = 0; at < words.size(); ++at) {
+      const std::string word = boost::to_lower_copy(words[at]);
+      if (names_a_currency(before, std::span(words).subspan(at)))
+        return word.starts_with("dollar") ? before.append(" ").append(words[at]) : words[at];
+      before = word;
     }
-    before = word;
   }
   return std::nullopt;
 }

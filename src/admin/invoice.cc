@@ -88,12 +88,14 @@ class Judge {
     Verdict verdict{{},      "ok",           line.bytes, line.dollars.value_or(line.bytes * known.value_or(0)),
                     counted, charge.rejected};
     const double excess = line.bytes - honest_bytes - slack_bytes;
-    const UnknownTime::Bound unknown = excess > 0 ? terms_.unknown(key) : UnknownTime::Bound();
-    if (unknown.bytes > 0) {
-      verdict.finding = "not_known";
-      verdict.unknown_dollars = std::min(excess / unknown.bytes, 1.0) * unknown.dollars * kPriceSlack;
-    }
-    verdict.due_dollars = std::min(line.bytes + slack_bytes, honest_bytes) * price + verdict.unknown_dollars;
+    const double beyond_honest = line.bytes + slack_bytes - honest_bytes;
+    const UnknownTime::Bound unknown = beyond_honest > 0 ? terms_.unknown(key) : UnknownTime::Bound();
+    const auto if_unknown = [&](double bytes) {
+      return unknown.bytes > 0 ? std::clamp(bytes / unknown.bytes, 0.0, 1.0) * unknown.dollars * kPriceSlack : 0;
+    };
+    if (excess > 0) verdict.finding = "not_known";
+    verdict.unknown_dollars = if_unknown(excess);
+    verdict.due_dollars = std::min(line.bytes + slack_bytes, honest_bytes) * price + if_unknown(beyond_honest);
     const double slack_dollars = slack(line, invoice_.rounding_dollars, counted.dollars);
     verdict.rounding_dollars = slack_dollars + slack_bytes * price;
     const double most_dollars = std::max(std::min(line.bytes, honest_bytes) + slack_bytes, 0.0) * price + slack_dollars;
@@ -153,14 +155,13 @@ void add_extras(const Invoice& invoice, double agreed_fees, std::vector<Verdict>
 }  // namespace
 
 std::function<UnknownTime::Bound(const BillKey&)> unknown_by_line(const UnknownTime& unknown,
-                                                                  const network::Network& network, Period period,
-                                                                  bool with_ordinary_gaps) {
-  return [&unknown, &network, period, with_ordinary_gaps](const BillKey& key) {
+                                                                  const network::Network& network, Period period) {
+  return [&unknown, &network, period](const BillKey& key) {
     const std::optional<NodeId> from = network.find_node(key.from);
     const std::optional<NodeId> to = network.find_node(key.to);
     const std::optional<node::Day> day = node::parse_day(key.day);
     if (!from || !to) return UnknownTime::Bound();
-    return unknown.on_link(*from, *to, day ? whole_day(*day) : period.span(), with_ordinary_gaps);
+    return unknown.on_link(*from, *to, day ? whole_day(*day) : period.span());
   };
 }
 

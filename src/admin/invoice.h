@@ -34,8 +34,7 @@ struct Comparison {
 
 /// For `Terms::unknown`. The arguments outlive the result.
 std::function<UnknownTime::Bound(const BillKey&)> unknown_by_line(const UnknownTime& unknown,
-                                                                  const network::Network& network, Period period,
-                                                                  bool with_ordinary_gaps);
+                                                                  const network::Network& network, Period period);
 
 /// `ledger` is grouped by link, and by day if the invoice is. An invoice with no dollars is priced as the ledger is.
 Comparison compare(const Invoice& invoice, const Bill& ledger, const network::Network& network, const Terms& terms);

@@ -261,9 +261,13 @@ Status Ledger::find_time_in_session(Reading& reading) {
 Status Ledger::forget_unnamed_peers(CheckedPage& checked) {
   if (checked.map != nullptr || !checked.page.names.empty() || checked.page.map_version == 0) return {};
   RM_ASSIGN(const network::Map* earlier, map_beside(std::min(checked.page.map_version, map().version + 1), -1));
+  RM_ASSIGN(const network::Map* rival, map_of(checked.page.map_version));
+  node::LastHeard heard = checked.page.last_heard;
   checked.payload_of_no_peer = forget_peers(checked.page, [&](NodeId place) {
     return place != checked.bank && (earlier == nullptr || !earlier->network.has(place));
   });
+  // With no rival of its version, the map may just have been lost. Then the banks that it heard did run.
+  if (rival == nullptr) checked.page.last_heard = std::move(heard);
   return {};
 }
 

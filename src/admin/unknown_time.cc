@@ -52,12 +52,12 @@ double UnknownTime::most_dollars() const {
   return dollars;
 }
 
-UnknownTime::Bound UnknownTime::on_link(NodeId from, NodeId to, TimeSpan time, bool with_ordinary_gaps) const {
+UnknownTime::Bound UnknownTime::on_link(NodeId from, NodeId to, TimeSpan time) const {
   const auto link = links_.find({from, to});
   if (link == links_.end()) return {};
   Bound sum;
   for (const Entry& entry : entries_) {
-    if ((entry.gap.is_ordinary() && !with_ordinary_gaps) || !boost::icl::intersects(entry.gap.time, time)) continue;
+    if (!boost::icl::intersects(entry.gap.time, time)) continue;
     const Bound rate = each_second(entry.bank, link->second);
     const double seconds = seconds_in(entry.gap.time & time);
     sum = {sum.bytes + rate.bytes * seconds, sum.dollars + rate.dollars * seconds};
@@ -74,8 +74,7 @@ std::string UnknownTime::summary() const {
   }
   return fmt::format(
       "time with no page could add ${:.4f} at most, of which ${:.4f} is for {:.0f} s of restarts and of counts that "
-      "are "
-      "yet to be posted. `bill --unknown` lists it",
+      "are yet to be posted. `bill --unknown` lists it",
       most_dollars(), ordinary_dollars, ordinary_seconds);
 }
 

@@ -31,8 +31,8 @@ class UnknownTime {
 
   [[nodiscard]] const std::vector<Entry>& entries() const { return entries_; }
   [[nodiscard]] double most_dollars() const;
-  /// On one link in that time.
-  [[nodiscard]] Bound on_link(NodeId from, NodeId to, TimeSpan time, bool with_ordinary_gaps) const;
+  /// On one link in that time, for gaps of every kind.
+  [[nodiscard]] Bound on_link(NodeId from, NodeId to, TimeSpan time) const;
   /// A sentence.
   [[nodiscard]] std::string summary() const;
   /// In the form of a file of stops.

@@ -87,13 +87,9 @@ Status check_invoice(BillOptions& options, Period period) {
   RM_TRY(bill.check_carrier());
   const auto days = static_cast<double>(invoice.by_day ? 1 : std::max<size_t>(findings.days_with_pages, 1));
   const network::Network& network = ledger.map().network;
-  const admin::Terms terms{
-      options.tolerance_percent,
-      options.allowance_mb * 1e6 * days,
-      options.metered == "ip",
-      options.agreed_fees,
-      findings.members,
-      admin::unknown_by_line(findings.unknown, network, period, options.most_unknown_dollars.has_value())};
+  const admin::Terms terms{options.tolerance_percent, options.allowance_mb * 1e6 * days,
+                           options.metered == "ip",   options.agreed_fees,
+                           findings.members,          admin::unknown_by_line(findings.unknown, network, period)};
   const admin::Comparison result = admin::compare(invoice, bill, network, terms);
   RM_TRY(write_csv(options, result.csv));
   fmt::print(stderr,

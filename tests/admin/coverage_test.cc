@@ -163,11 +163,70 @@ TEST_F(CoverageTest, AnOlderBackupIsNoRestart) {
   post_run(disk, 0h, 10h);
   Disk backup = disk;
   post_run(disk, 10h, 10h + 1min, PageEnd::kOpen);
-  backup.last->place.counted_until -= 1min;
   post_run(backup, 10h + 2min, 24h);
   EXPECT_THAT(lacks(), ElementsAre(no_page("10:01:00", "10:02:00")));
   declare(10h, 11h);
   EXPECT_THAT(lacks(), IsEmpty()) << "a number that is there twice is no fault";
+}
+
+TEST_F(CoverageTest, RestartsBeforeAndAfterARestoreAreStillRestarts) {
+  post_run(disk, 0h, 10h);
+  Disk backup = disk;
+  post_run(disk, 10h + 5s, 10h + 20s);
+  post_run(disk, 10h + 20s, 10h + 30s, PageEnd::kOpen);
+  post_run(backup, 10h + 1min, 10h + 2min);
+  post_run(backup, 10h + 3min, 24h);
+  EXPECT_THAT(lacks(), ElementsAre(no_page("10:00:30", "10:01:00")));
+}
+
+TEST_F(CoverageTest, ARunFromAnotherDiskBetweenTwoPagesIsNoRestart) {
+  post_run(disk, 0h, 10h);
+  Disk other{.series = 8};
+  post_run(other, 10h, 10h + 1min, PageEnd::kOpen);
+  post_run(disk, 10h + 2min, 24h);
+  EXPECT_THAT(lacks(), ElementsAre(no_page("10:01:00", "10:02:00")));
+}
+
+TEST_F(CoverageTest, ABackupOfARunningGatewayIsNoRestartOnceAPeerProvesTheLoss) {
+  post_run(disk, 0h, 10h, PageEnd::kInterrupted);
+  const LedgerPage restored = run(disk, 10h + 2min, 10h + 3min);
+  LedgerPage informed = run(disk, 10h + 3min, 24h);
+  informed.place.run_started = restored.place.run_started;
+  informed.place.lost_disk_ran_at = day + 10h + 1min;
+  for (const LedgerPage& one : {restored, informed}) post(kEast, one);
+  EXPECT_THAT(lacks(), ElementsAre(no_page("10:00:00", "10:02:00")));
+}
+
+TEST_F(CoverageTest, ALostFirstRunLeavesTheTimeBeforeItsMapKnown) {
+  period.first = day - days(3);
+  publish(map_at(1, 3h));
+  west.last_heard.runs[kEast] = day + 3h + 1min;
+  post_run(disk, 4h, 24h);
+  declare(3h, 4h);
+  EXPECT_THAT(lacks(), ElementsAre("it ran at 2027-01-31T03:01:00Z, and no page is of that run"));
+  EXPECT_THAT(listing(), HasSubstr("\neast,,2027-01-31T03:00:00Z,2027-01-31T04:00:00Z,lost_page,"));
+}
+
+TEST_F(CoverageTest, ANewMembersLostFirstRunLeavesTheTimeBeforeItWasListedKnown) {
+  listed = {1};
+  post_run(members[1], 0h, 10h);
+  listed = {1, 2};
+  LedgerPage witness = run(members[1], 10h, 24h);
+  witness.last_heard.earlier_boots = {{2, 99, day + 10h + 30min}};
+  post(kEast, witness);
+  post_run(members[2], 11h, 24h);
+  declare(10h, 11h, 2);
+  EXPECT_THAT(lacks(), ElementsAre(HasSubstr("member 2 ran at")));
+  EXPECT_THAT(listing(), HasSubstr("\neast,2,2027-01-31T10:00:00Z,2027-01-31T11:00:00Z,lost_page,"));
+}
+
+TEST_F(CoverageTest, ASenderThatHasLeftIsMissedOnAPeersWordThoughItsMapsAreLost) {
+  publish(map_with_no_session(2, -48h));
+  answers.erase("/v1/maps/1");
+  ASSERT_THAT(lacks(), IsEmpty());
+  west.last_heard.peers[kEast] = day + 3h;
+  EXPECT_THAT(lacks(), ElementsAre("it ran at 2027-01-31T03:00:00Z, and no page is of that run"));
+  EXPECT_THAT(listing(), HasSubstr("\neast,,2027-01-31T00:00:00Z,2027-02-01T00:00:00Z,lost_page,"));
 }
 
 TEST_F(CoverageTest, OnlyADayThatHasNotEndedMayLackItsLastMinutes) {
@@ -235,7 +294,7 @@ TEST_F(CoverageTest, ARunThatAPeerHeardNeedsAPageThoughItPassesForARestart) {
   EXPECT_THAT(lacks(), ElementsAre(no_page("10:00:00", "10:00:10"),
                                    "it ran at 2027-01-31T10:00:01Z, and no page is of that run"));
   post(kEast, unposted);
-  EXPECT_THAT(lacks(), IsEmpty());
+  EXPECT_THAT(lacks(), ElementsAre(no_page("10:00:09", "10:00:10"))) << "the lost disk may have run once more";
 }
 
 TEST_F(CoverageTest, AClonesRunInCoveredTimeMakesItsDayUnknown) {

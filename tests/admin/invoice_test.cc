@@ -22,7 +22,7 @@ struct InvoiceTest : ::testing::Test, ServedLedger {
     RM_ASSIGN(const Invoice invoice, read_invoice(write("invoice.csv", csv), period, format));
     RM_ASSIGN(const Bill sum, bill({.day = invoice.by_day, .link = true}));
     terms.members = findings.members;
-    terms.unknown = unknown_by_line(findings.unknown, ledger->map().network, period, false);
+    terms.unknown = unknown_by_line(findings.unknown, ledger->map().network, period);
     return compare(invoice, sum, ledger->map().network, terms);
   }
 
@@ -75,6 +75,56 @@ TEST_F(InvoiceTest, IsTooHighOnlyAboveTheLedgerAndWhatUnknownTimeCouldAdd) {
   EXPECT_NEAR(above.over_billed_dollars, 0.05, 0.001);
   EXPECT_THAT(check("day,from,to,gb\n2027-01-30,east,oak-1,40\n2027-01-31,east,oak-1,140\n")->csv,
               AllOf(HasSubstr("30,east,oak-1,not_known"), HasSubstr("31,east,oak-1,too_many_bytes")));
+}
+
+TEST_F(InvoiceTest, AGapThatFailsNoBillStillWidensTheBound) {
+  // Four minutes before the first start, in which the link carries 3 GB.
+  stops[kEast][0] -= TimeSpan(day - 4min, day);
+  EXPECT_THAT(check("from,to,gb\neast,oak-1,105.00\n")->csv, HasSubstr(",not_known,"));
+  EXPECT_THAT(findings.lacks, ::testing::IsEmpty());
+  EXPECT_THAT(check("from,to,gb\neast,oak-1,105.10\n")->csv, HasSubstr(",too_many_bytes,"));
+}
+
+TEST_F(InvoiceTest, LinesThatUnknownTimeExplainsAreNotTakenForRoundedUp) {
+  stops.clear();
+  const Comparison result =
+      check(
+          "day,from,to,gb\n2027-01-28,east,oak-1,900\n2027-01-29,east,oak-1,900\n2027-01-30,east,oak-1,900\n"
+          "2027-01-28,elm-1,west,900\n2027-01-29,elm-1,west,900\n2027-01-30,elm-1,west,900\n")
+          .value();
+  EXPECT_EQ(std::tuple(result.disputed_lines, result.unknown_lines), std::tuple(0, 6)) << result.csv;
+}
+
+TEST_F(InvoiceTest, KnowsTheCurrenciesOfIso4217ByCodeNameAndSign) {
+  const auto under = [&](const std::string& title) {
+    return fault_of(check(title + "\nfrom,to,gb,dollars\neast,oak-1,100,1.00\n"));
+  };
+  for (const char* title : {"Currency: TRY",
+                            "Currency,try",
+                            "Currency: COP",
+                            "Amounts in RUB",
+                            "amounts in rub",
+                            "AMOUNTS IN RON NET",
+                            "Invoice 7 (ALL)",
+                            "Invoice for January,MAD",
+                            "Invoice in kzt",
+                            "XOF invoice",
+                            "Swiss franc",
+                            "Turkish lira",
+                            "Payable in roubles",
+                            "Prices in Korean won",
+                            "Brazilian real invoice",
+                            "Jamaican dollars",
+                            "Namibian dollar",
+                            "Amounts in Peruvian soles",
+                            "Prices in \u20b4",
+                            "Prices in \u0e3f",
+                            "Prices in z\u0142"})
+    EXPECT_THAT(under(title), HasSubstr("but prices are in US dollars")) << title;
+  for (const char* title : {"ALL AMOUNTS IN USD", "All amounts in US dollars", "Top links in all regions", "Total sum",
+                            "Attention of Ron and Mark", "Metered in real time", "Questions? Try our portal"})
+    EXPECT_EQ(under(title), "no error") << title;
+  EXPECT_THAT(fault_of(check("from,to,gb,dollars,Devise\neast,oak-1,100,1.00,TRY\n")), HasSubstr("says 'TRY'"));
 }
 
 TEST_F(InvoiceTest, RefusesAnotherCurrencyWhereverItIsNamed) {

@@ -137,7 +137,13 @@ class LedgerTest(MeshTest):
             for relay in ("r1", "r2", "r3"):
                 for labels, sent in samples(lab.gateway(relay), "link_sent_bytes_total").items():
                     table.writerow([relay, json.loads(labels.partition("=")[2].rstrip("}")), int(sent)])
-        findings = {(row["from"], row["to"]): row for row in bill(lab, "--invoice", invoice)}
+        # The seconds before the first start, and since the last post, could explain that much.
+        self.assertEqual({row["finding"] for row in bill(lab, "--invoice", invoice)}, {"ok", "not_known"})
+        for bank in "ab":
+            stop(lab, bank)
+        stops = self.folder() / "stops.csv"
+        stops.write_text(f"bank,from,until\na,{yesterday()},2100-01-01\nb,{yesterday()},2100-01-01\n")
+        findings = {(row["from"], row["to"]): row for row in bill(lab, "--invoice", invoice, "--stops", stops)}
         self.assertEqual({link[0] for link, row in findings.items() if row["finding"] != "ok"}, {"r1"})
         self.assertEqual(findings["r1", "b"]["finding"], "too_many_bytes")
         self.assertGreater(float(findings["r1", "b"]["over_billed_dollars"]), 0)
