@@ -7,5 +7,7 @@
 - **Test:** `SlowestRoute.KeepsItsConnectionThoughItCarriesTensOfKilobits`, down to 15 kbit/s.
 - **Cost:** When paths of 100 kbit/s and 40 ms widened again, the next 3 MB took 3.5 to 4.9 s, where they had taken 1.5 to 2.8. The return from a cut or a stall took just as long as before.
 - **Tried first:** The lower rate only where a queue shows. The link at 50 kbit/s still closed.
-- **What is left:** A path of 10 kbit/s still loses its connection: `SlowestRoute.EvenIfItCarriesFewer` is expected to fail. At that rate a full datagram takes over a second, so a link would be slower still to see the path widen.
+- **It was not the whole cause:** The test passed by luck, and failed at 50 kbit/s once the simulated links abridged their frames, as real ones already did. Of 89 widths from 15 to 195 kbit/s, 13 lost the connection.
+  Repairs took every place in the path's queue, so no ping crossed, no loss was counted, and the link sent 152 kB/s into 6 for 14 s. Now a link whose savings run short slows down without a count, and none of those widths fails. `SlowestRoute.KeepsItsConnectionAtWidthsThatDropEveryPing` has them.
+- **What is left:** A path of 14 kbit/s or less may still lose its connection: `SlowestRoute.EvenIfItCarriesFewer` is expected to fail. At that rate a full datagram takes over a second, so a link would be slower still to see the path widen.
 - **Tried for that:** a least rate of 10 kbit/s, and not 32. Paths of 10 and 5 kbit/s then kept their connections, but `KeepsItsConnectionThoughItCarriesTensOfKilobits` failed. So it only moves the fault, and was not kept.

@@ -197,6 +197,11 @@ TEST(SlowestRoute, KeepsItsConnectionThoughItCarriesTensOfKilobits) {
   for (const double kbps : {50, 30, 20, 15}) EXPECT_TRUE(stays_connected_at(kbps)) << kbps;
 }
 
+TEST(SlowestRoute, KeepsItsConnectionAtWidthsThatDropEveryPing) {
+  for (const double kbps : {80, 75, 63, 60, 57, 54, 46, 41, 37, 35, 23, 16})
+    EXPECT_TRUE(stays_connected_at(kbps)) << kbps;
+}
+
 TEST(SlowestRoute, EvenIfItCarriesFewer) {
   known_bug(
       "stays_connected_at",
