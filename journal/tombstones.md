@@ -25,9 +25,10 @@ No statement can answer the second question with "no", since the bank may collec
 | Refuse every empty poll after a bare tombstone, until a statement is in the map | The first sketch. Every removal by the old steps would then stop `receive --all` at the next restart. So the disk stores the version of the end that it saw, which a return and a second end outdate |
 | The existing `sent` and `collected` heads as the statement | Neither says that it is the last, so an old pair would pass. The statement names a version of the map, and carries the `collected` head as its mark |
 | Only the receiver states | It cannot know that a closing session is empty, and it may be the one that is down |
-| Only the sender states | A failed bank will not. The receiver's word comes first, since a sender could otherwise hold up its polls for ever |
+| Only the sender states | A failed bank will not. The receiver's word came first, until a tester (a model) showed that a careless `--through 0` then hid proved receipts. Now the higher number counts, and the receiver answers a sender that overstates by giving those batches up |
 | `map sign` refuses a removal with no statement | It breaks the old steps, and a revocation must not wait for anyone. It warns |
 | The coordinator gathers statements, and adds them outside the signed root | It would save the operator a step. But 0.4.1 refuses a map with bytes after its parts. Gathering them for `map sign` is not built |
+| Deleting the lists that the sender gave on other sessions | Done, and partly undone. A restored receiver of 0.4.1 then repeated files beside an upgraded sender. They are still written to that release, and never read |
 | A new format of the map | Not needed: parts end in extensions, which 0.4.1 skips. Tombstones lie in the two banks' parts, so no relay sees them |
 | The staff's word only in the map | The bank would wait for the operator. It is stored on the disk too. A restore loses that, as it should, which was the old objection to it |
 | A group trusts its store for a whole era | Built first. All its members could be restored together, with etcd, and it would then repeat files. So an owner that has not seen the shard served since its own start erases that trust |

@@ -156,9 +156,16 @@ std::vector<std::string> list_tombstone_changes(const network::Map& before, cons
 std::vector<std::string> list_tombstone_warnings(const network::Map& before, const network::Map& after) {
   std::vector<std::string> warnings;
   for (const Tombstone& tombstone : after.tombstones) {
-    if (tombstone.senders || tombstone.receivers || find_tombstone(before, tombstone) != nullptr) continue;
+    const Tombstone* old = find_tombstone(before, tombstone);
+    if (old != nullptr && *old == tombstone) continue;
     const std::string& from = after.network.node(tombstone.from).name;
     const std::string& to = after.network.node(tombstone.to).name;
+    if (tombstone.senders && tombstone.receivers && tombstone.senders->last > tombstone.receivers->last) {
+      warnings.push_back(fmt::format("{}: {} states {} batches and {} only {}, so that bank may lack some. Tell it",
+                                     tombstone_subject(after, tombstone), from, tombstone.senders->last, to,
+                                     tombstone.receivers->last));
+    }
+    if (tombstone.senders || tombstone.receivers) continue;
     warnings.push_back(fmt::format(
         "{} ends with no statement, so a disk at {} that did not see the end cannot tell whether it lacks batches. "
         "For this map or a later one, save in {}/ what {} gets from `relaymesh statement to {}`, or {} from "

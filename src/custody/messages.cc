@@ -12,8 +12,8 @@ namespace {
 /// Of everything here. It stands in each question and in the answer that opens a channel.
 constexpr uint8_t kVersion = 2;
 
-// Release 0.4.1 also sends tag 6 in a status, 7 and 8 in a head answer, 3 and 4 in a head question, 3 in a position and
-// 1 in a checkpoint. They are skipped, and must not be used again.
+// Release 0.4.1 also sends tag 6 in a status, 4 in a head question and 1 in a checkpoint. They are skipped, and must
+// not be used again.
 enum ProgressTag : uint8_t {
   kMarkTag = 1,
   kLargestBatchTag = 2,
@@ -28,12 +28,15 @@ enum HeadAnswerTag : uint8_t {
   kAheadTag = 3,
   kHeardForksTag = 4,
   kReceiversEraTag = 5,
-  kHeardResolvedAtTag = 6
+  kHeardResolvedAtTag = 6,
+  kOppositeUncollectedTag = 7,
+  kOppositeCollectedTag = 8
 };
-enum HeadQuestionTag : uint8_t { kSendersEraTag = 1, kHeardEraTag = 2 };
+enum HeadQuestionTag : uint8_t { kSendersEraTag = 1, kHeardEraTag = 2, kWantsListsTag = 3 };
 enum PositionTag : uint8_t {
   kPositionForksTag = 1,
   kPositionResolvedAtTag = 2,
+  kUncollectedTag = 3,
   kCollectedTag = 4,
   kPerhapsCollectedTag = 5
 };
@@ -43,7 +46,6 @@ enum BatchTag : uint8_t { kNameTag = 1, kFirstChunkTag = 2, kDetailsTag = 3 };
 enum RecallTag : uint8_t { kAnyChannelTag = 1 };
 enum ReturnedTag : uint8_t { kChannelTag = 1 };
 
-constexpr size_t kMostListedChannels = 64;
 constexpr Duration kMostAge = 1000 * 366 * 24h;
 constexpr uint64_t kMaxChunks = kMaxBatchBytes / store::kChunkBytes;
 
@@ -57,16 +59,24 @@ void write_count(Writer& writer, uint8_t tag, uint64_t count) {
   write_extension(writer, tag, [&](Writer& value) { value.varint(count); });
 }
 
-/// A list by channel, in which a sender of 0.4.1 may put the session's other channels too.
-void write_unsigned_collected(Writer& writer, const Position& position) {
-  write_extension(writer, kCollectedTag, [&](Writer& value) {
-    write_list(value, position.unsigned_collected,
-               [](Writer& out, const auto& item) { out.text(item.first).varint(item.second); });
+void write_by_channel(Writer& writer, uint8_t tag, const ByChannel& numbers) {
+  write_extension(writer, tag, [&](Writer& value) {
+    write_list(value, numbers, [](Writer& out, const auto& item) { out.text(item.first).varint(item.second); });
   });
 }
 
-std::map<std::string, uint64_t> read_unsigned_collected(Reader& reader) {
-  std::map<std::string, uint64_t> channels;
+void write_collections(Writer& writer, const Position& position) {
+  ByChannel collected = position.unsigned_collected;
+  if (position.lists) {
+    write_by_channel(writer, kUncollectedTag, position.lists->uncollected);
+    collected.insert(position.lists->collected.begin(), position.lists->collected.end());
+  }
+  if (!collected.empty()) write_by_channel(writer, kCollectedTag, collected);
+  if (position.perhaps_collected > 0) write_count(writer, kPerhapsCollectedTag, position.perhaps_collected);
+}
+
+ByChannel read_by_channel(Reader& reader) {
+  ByChannel channels;
   for (size_t left = reader.count(kMostListedChannels); left > 0; --left) {
     const std::string name(reader.text(kMaxChannelNameBytes));
     channels[name] = reader.varint(kMaxSeq);
@@ -285,6 +295,7 @@ Bytes encode(const Question& question) {
                           if (head.receivers_era > 0)
                             write_extension(writer, kHeardEraTag,
                                             [&](Writer& value) { value.varint(head.receivers_era); });
+                          if (head.wants_lists) write_extension(writer, kWantsListsTag, [](Writer&) {});
                         },
                         [&](const Position& position) {
                           writer.varint(position.round).varint(position.last).varint(position.receipted);
@@ -295,9 +306,7 @@ Bytes encode(const Question& question) {
                             write_count(writer, kPositionForksTag, position.forks.steps);
                             write_count(writer, kPositionResolvedAtTag, position.forks.resolved_at);
                           }
-                          if (!position.unsigned_collected.empty()) write_unsigned_collected(writer, position);
-                          if (position.perhaps_collected > 0)
-                            write_count(writer, kPerhapsCollectedTag, position.perhaps_collected);
+                          write_collections(writer, position);
                         },
                         [&](const NamesQuestion& names) {
                           writer.varint(names.after).varint(names.through).varint(names.within.count());
@@ -323,11 +332,12 @@ std::optional<Question> decode_question(ByteView bytes) {
     auto* head = std::get_if<HeadQuestion>(&question);
     if (head != nullptr && tag == kSendersEraTag) head->era = read_era(value);
     if (head != nullptr && tag == kHeardEraTag) head->receivers_era = value.varint();
+    if (head != nullptr && tag == kWantsListsTag) head->wants_lists = true;
     auto* position = std::get_if<Position>(&question);
     if (position != nullptr && tag == kPositionForksTag) position->forks = ForkCount::resolving(value.varint(kMaxSeq));
     if (position != nullptr && tag == kPositionResolvedAtTag)
       position->forks.resolved_at = value.varint(position->forks.steps);
-    if (position != nullptr && tag == kCollectedTag) position->unsigned_collected = read_unsigned_collected(value);
+    if (position != nullptr && tag == kCollectedTag) position->unsigned_collected = read_by_channel(value);
     if (position != nullptr && tag == kPerhapsCollectedTag) position->perhaps_collected = value.varint(kMaxSeq);
     auto* names = std::get_if<NamesQuestion>(&question);
     if (names != nullptr && tag == kWantsHeadsTag) names->wants_heads = true;
@@ -351,6 +361,10 @@ Bytes encode(const HeadAnswer& answer) {
   if (answer.forks) write_count(writer, kHeardForksTag, answer.forks->steps);
   write_era(writer, kReceiversEraTag, answer.era);
   if (answer.forks && answer.forks->steps > 0) write_count(writer, kHeardResolvedAtTag, answer.forks->resolved_at);
+  if (answer.lists) {
+    write_by_channel(writer, kOppositeUncollectedTag, answer.lists->uncollected);
+    write_by_channel(writer, kOppositeCollectedTag, answer.lists->collected);
+  }
   return writer.take();
 }
 

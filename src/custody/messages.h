@@ -33,6 +33,16 @@ struct Progress {
 inline constexpr uint64_t kMaxRunWeight = 1024 * 1024;
 constexpr uint64_t run_weight(uint64_t batch_bytes) { return batch_bytes + 2048; }
 
+/// A number for each of a session's channels, by name.
+using ByChannel = std::map<std::string, uint64_t>;
+inline constexpr size_t kMostListedChannels = 64;
+
+/// Written for a peer of 0.4.1, and never read: see recovery/old_peers.h.
+struct ChannelLists {
+  ByChannel uncollected;  ///< The last batch with a receipt, where that is not collected.
+  ByChannel collected;
+};
+
 /// Answered with a HeadAnswer, once all that the receiver has taken in is synced.
 struct HeadQuestion {
   /// By the sender, which will need them from here if it loses its disk.
@@ -40,6 +50,8 @@ struct HeadQuestion {
   std::optional<Era> era;
   /// Of the last takeover there that the sender has heard of.
   uint64_t receivers_era = 0;
+  /// Only release 0.4.1 does.
+  bool wants_lists = false;
 };
 struct HeadAnswer {
   /// What the receiver holds of the batch after its head.
@@ -61,6 +73,8 @@ struct HeadAnswer {
   /// The most that any position has stated. Up to 0.3.3, a receiver keeps no count.
   std::optional<ForkCount> forks;
   std::optional<Era> era;
+  /// Of the opposite direction.
+  std::optional<ChannelLists> lists;
 };
 
 inline constexpr size_t kMostHeadAnswerBytes = 1024;
@@ -88,9 +102,10 @@ struct Position {
   ForkCount forks;
   /// By channel, a collection that the stream cannot give back, since its mark is missing or under a revoked key. Only
   /// the stream's own channel counts.
-  std::map<std::string, uint64_t> unsigned_collected;
+  ByChannel unsigned_collected;
   /// The bank may have collected this far while the channel was out of the map, unheard. Zero once a mark covers that.
   uint64_t perhaps_collected = 0;
+  std::optional<ChannelLists> lists;
 
   [[nodiscard]] Cursor furthest() const { return {std::max(receipted, offered), link}; }
 };

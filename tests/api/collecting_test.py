@@ -89,6 +89,7 @@ class CollectingTest(TwoBanks):
         self.assertIn("left the map", news.json["message"])
         self.assertEqual(self.b.collect(1).status, 204)
         self.assertIn("statement from bank-a --through", self.b.curl("GET", "/v1/inbox").json.get("message", ""))
+        self.assertIn("statement from bank-a --through", self.b.command("status"))
         self.b.command("statement", "from", "bank-a", "--through", "2")
         self.b.kill()
         self.b.start()

@@ -261,6 +261,24 @@ TEST_F(Ending, TheStaffsWordEndsTheDoubtOfThisDiskAndInTheMapOfAll) {
   EXPECT_EQ(std::tuple(is_in_doubt(), collected(), awaited()), std::tuple(false, 0, 2));
 }
 
+TEST_F(Ending, TheStaffsWordCannotHideBatchesThatTheSenderStates) {
+  put_all({"a", "b"});
+  publish({});
+  restore({});
+  ASSERT_TRUE(state(Side::kInbox, 0));
+  ASSERT_TRUE(state(Side::kOutbox));
+  const network::MapPtr bare = map;
+  publish({});
+  EXPECT_THAT(admin::list_tombstone_warnings(*bare, *map), ElementsAre(HasSubstr("may lack some")));
+  restore({});
+  EXPECT_TRUE(is_in_doubt());
+  EXPECT_THAT(state(Side::kInbox, 1), IsRefused(kInvalid));
+  ASSERT_TRUE(state(Side::kInbox, 2));
+  publish({});
+  restore({});
+  EXPECT_FALSE(is_in_doubt());
+}
+
 TEST_F(Ending, NoBankStatesALastBatchThatMayNotBeFinal) {
   put_all({"a"});
   EXPECT_THAT(state(Side::kOutbox), IsRefused(kInvalid));

@@ -100,6 +100,34 @@ class ReleasedTest(TwoBanks):
         self.await_session()
         self.assertEqual(self.send("second", b"2")["seq"], 2)
 
+    def restore_a_released_receiver_beside_an_upgraded_sender(self, channel: str, kept: tuple[str, str]) -> None:
+        """The batch is collected after the backup, and then only the unnamed channel of that session stays."""
+        self.upgrade("bank-a")
+        operator = Operator(self.lab, self.folder())
+        operator.network.set_channels(channel)
+        operator.publish()
+        query = f"?channel={channel}" if channel else ""
+        eventually(lambda: self.a.curl("PUT", f"/v1/outbox/bank-b/paid{query}", "-d", "1").status == 200, "it went")
+        self.b.back_up("old")
+        mark = json.dumps({"through": 1, "chain": self.b.curl("GET", f"/v1/inbox/bank-a/1{query}").headers["chain"]})
+        self.assertEqual(self.b.curl("POST", f"/v1/inbox/bank-a/collected{query}", "-d", mark).status, 204)
+        eventually(lambda: self.a.curl("GET", f"/v1/outbox/bank-b{query}").json.get("collected_through") == 1,
+                   "the sender heard of it")
+        operator.network.sessions = [(*kept, 1, 1)]
+        operator.network.set_channels("")
+        operator.publish()
+        self.b.kill()
+        self.b.restore("old")
+        self.b.start()
+        eventually(lambda: self.b.curl("GET", f"/v1/inbox/bank-a/collected{query}").status == 200, "it met the sender")
+        self.assertEqual(self.b.curl("GET", f"/v1/inbox/bank-a/collected{query}").json.get("awaited_through"), 1)
+
+    def test_a_released_receiver_still_hears_what_was_collected_in_a_channel_that_has_left(self) -> None:
+        self.restore_a_released_receiver_beside_an_upgraded_sender("pay", kept=("bank-a", "bank-b"))
+
+    def test_a_released_receiver_still_hears_what_was_collected_in_a_session_that_has_left(self) -> None:
+        self.restore_a_released_receiver_beside_an_upgraded_sender("", kept=("bank-b", "bank-a"))
+
     def test_a_removal_by_the_last_release_is_covered_after_the_upgrade(self) -> None:
         def poll() -> Any:
             eventually(lambda: self.b.curl("GET", "/v1/inbox/nobody").status == 404, "it had the map")

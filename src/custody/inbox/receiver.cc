@@ -1,6 +1,7 @@
 #include "custody/inbox/receiver.h"
 
 #include "base/overloaded.h"
+#include "custody/recovery/old_peers.h"
 #include "custody/room/room.h"
 
 namespace relaymesh::custody {
@@ -351,7 +352,11 @@ void Receiver::take_head_question(const HeadQuestion& head, std::function<void(B
   is_fenced_ = own && own->number < head.receivers_era;
   keep_names_for_sender(head.names_kept_for);
   if (link_->head_questions.size() >= kMostHeadQuestions) return;
-  link_->head_questions.emplace_back([answer = std::move(answer)](const HeadAnswer& given) { answer(encode(given)); });
+  link_->head_questions.emplace_back(
+      [this, wants_lists = head.wants_lists, answer = std::move(answer)](HeadAnswer given) {
+        if (wants_lists) given.lists = lists_for_old_peer(*context_.books, book_);
+        answer(encode(given));
+      });
   if (!link_->answering_heads) answer_heads();
 }
 

@@ -91,6 +91,12 @@ void Receiver::final_statement(std::optional<uint64_t> through, Reply<std::strin
     return reply(
         refuse(kInvalid, "this disk has batch {} from {}, so {} was not the last", durable_, book_.label(), *through));
   }
+  if (through && !ending_.statements.empty() && *through < ending_.statements.front().last) {
+    return reply(refuse(kInvalid,
+                        "a statement in the map says that the session from {} went on to batch {}. Give that number "
+                        "once this bank has, or gives up, the batches through it",
+                        book_.label(), ending_.statements.front().last));
+  }
   // Batches past this disk's count only if a statement shows them as collected.
   const uint64_t stated = ending_.statements.empty() ? 0 : ending_.statements.front().collected;
   const uint64_t last = through.value_or(std::max(stated, durable_));

@@ -1,5 +1,7 @@
 #include "custody/outbox/sender.h"
 
+#include "custody/recovery/old_peers.h"
+
 namespace relaymesh::custody {
 namespace {
 
@@ -351,6 +353,7 @@ void Sender::tell_position() {
     position.unsigned_collected[book_.channel()] = book_.collected();
   if (const uint64_t at_end = std::min(book_.last_end().receipted, book_.receipted()); at_end > book_.collected())
     position.perhaps_collected = at_end;
+  if (!link_->head.progress.label_format) position.lists = lists_for_old_peer(*context_.books, book_);
   tell(position, position.forks.steps);
 }
 

@@ -22,7 +22,9 @@ Ending ending_of(const Context& context, const Book& book) {
   const auto tombstones = book.side() == Side::kOutbox ? network::tombstones_of(map, self, *peer, book.channel())
                                                        : network::tombstones_of(map, *peer, self, book.channel());
   if (tombstones.empty()) return {};
-  return {tombstones.back().version, tombstones.size() > 1, network::genuine_statements(map, tombstones.back())};
+  Ending ending{tombstones.back().version, tombstones.size() > 1, network::genuine_statements(map, tombstones.back())};
+  std::ranges::stable_sort(ending.statements, std::greater(), &network::FinalStatement::last);
+  return ending;
 }
 
 std::string sign_final_statement(const Context& context, const Book& book, network::FinalStatement statement,

@@ -13,7 +13,7 @@ struct Ending {
   uint64_t version = 0;
   /// It had left and returned before.
   bool is_repeated = false;
-  /// Those that are genuine, the receiver's first.
+  /// Those that are genuine. The first counts: the one that goes further, or else the receiver's.
   std::vector<network::FinalStatement> statements;
 
   /// The statements' marks, which are yet to be checked against a chain.

@@ -9,7 +9,7 @@ custody::Outcome<std::optional<uint64_t>> stated_last(const boost::json::object&
   if (body.empty()) return std::nullopt;
   const boost::json::value* given = body.size() == 1 ? body.if_contains("through") : nullptr;
   const auto last = static_cast<uint64_t>(given != nullptr && given->is_int64() ? given->get_int64() : -1);
-  if (side == custody::Side::kInbox && last < custody::kMaxSeq) return last;
+  if (side == custody::Side::kInbox && last <= custody::kMaxSeq) return last;
   return custody::refuse(custody::Refusal::Code::kInvalid, "{}",
                          R"(the body must be {}, or for what was received {"through": SEQ} with its last batch)");
 }

@@ -147,6 +147,10 @@ SessionsReport sessions_report(const ApiState& api, std::optional<NodeId> peer) 
   const custody::DiskStats disk = gateway.stores().disk_stats();
   SessionsReport all{gateway.name_of(gateway.self()), gateway.map().version, disk.failure, disk.durable,
                      gateway_problems(gateway)};
+  // Such an inbox may hold nothing, and so have no row of its own.
+  for (const ChannelId& from : gateway.stores().inboxes_left_in_doubt()) {
+    if (!peer || from.peer == peer) all.problems.push_back(gateway.custody(from).inbox_stats(from).problem);
+  }
   if (const Instant now = gateway.runtime().now(); api.folders)
     all.hot_folders = peer ? api.folders->about(*peer, gateway.map().network).view(now) : api.folders->view(now);
   for (const NodeId to : peer ? gateway.stores().outbox_peers() : gateway.outbound_peers()) {
