@@ -54,6 +54,7 @@ It is saved again only once all of those are judged.
 
 - **A wrong guess:** that this would seldom hold a new file. Three tests failed, as they start the folders after a fork with new files waiting. That is the disk of a restore, so they now wait for the start, or settle the file.
   A bank that stops its folders for a fork pays the same: one `again --all`, which refuses a file that is listed as dropped.
+- **Two more,** found by an independent tester (a model). The count was saved while a found file still waited for its checksum, so a restart let that go. And a file that had been sent again was listed until its receipt, so `done` could call it unsent: the list now asks the gateway.
 - **Not built:** a gateway that records since when its list is whole would spare that. It needs a new field in the store.
 - **Still unknowable:** a backup that is poured in while the folders run, or that has both gateways too, once the list is lost. The limits say so.
 
@@ -61,6 +62,7 @@ It is saved again only once all of those are judged.
 
 A marker counts by its birth or a plain `touch`. Any other dates count only beside an earlier look, which saw the file unchanged or no marker.
 To hold all the rest would have stopped every writer that renames its marker into place on NFS, where no birth is kept. Now that waits only if it happened while the folders were stopped.
+The same tester renewed a stale marker's birth with `cp -a` of the root. So beside a file that is a dated copy, a birth counts only if the dates agree.
 
 ## Writers
 

@@ -168,7 +168,9 @@ Status check_sends_to_peer(const FilesOptions& options) {
 Status settle_outgoing(const FilesOptions& options) {
   RM_TRY(check_sends_to_peer(options));
   const bank::OutgoingDoubts doubts(options.root, options.peer);
-  RM_ASSIGN(const std::vector<std::string> unsettled, doubts.unsettled());
+  RM_ASSIGN(bank::Client client, options.gateway.client());
+  client.accept_stale_answers();
+  RM_ASSIGN(const std::vector<std::string> unsettled, doubts.unsettled(client));
   if (options.settlement.empty()) return list_doubts(options, unsettled);
   if (options.all != options.files.empty()) return fail("name the files, or give --all");
   std::set<std::string> chosen;
@@ -178,12 +180,7 @@ Status settle_outgoing(const FilesOptions& options) {
     chosen.insert(name);
   }
   const bool is_done = options.settlement == "done";
-  if (is_done) {
-    RM_TRY(doubts.give_up(chosen));
-  } else {
-    RM_ASSIGN(bank::Client client, options.gateway.client());
-    RM_TRY(doubts.send(client, chosen, !options.all));
-  }
+  RM_TRY(is_done ? doubts.give_up(chosen) : doubts.send(client, chosen, !options.all));
   fmt::print("{} of {} files in doubt {}\n", chosen.size(), unsettled.size(),
              is_done ? "stay in `failed`, and are not sent" : "are spooled, and move to `sent` with their receipts");
   return {};

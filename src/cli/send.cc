@@ -72,14 +72,14 @@ Result<bank::Content> read_whole(const fs::path& file, bool as_is) {
   const std::string checksum = checksum_beside(file);
   const bool has_checksum = !checksum.empty();
   std::error_code error;
-  const bank::Writers writers = has_checksum ? bank::Writers::kNone : bank::writers_of(fs::canonical(file, error));
+  const bank::Writers writers = has_checksum ? bank::Writers::kNone : bank::writers_of(file);
   if (writers == bank::Writers::kSome)
     return fail("a process has {} open for writing, so it may be half written, and is not sent", file.string());
   if (writers == bank::Writers::kUnknown && !as_is) {
     RM_TRY(bank::open_to_read(file));
     return fail(
-        "{0} is not sent, since it may be half written: the kernel cannot say whether another user's file, or one on a "
-        "network, is open for writing. Put its checksum in {0}{1}, or give --as-is if you know that it is whole",
+        "{} is not sent, since it may be half written: the kernel cannot rule out a writer, as for another user's file "
+        "or one on a network. Put its checksum beside it as NAME{}, or give --as-is if you know that it is whole",
         file.string(), bank::kChecksumSuffix);
   }
   RM_ASSIGN(const bank::Content content, bank::hash_file(file));

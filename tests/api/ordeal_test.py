@@ -288,11 +288,12 @@ class HotFoldersOrdeal(Ordeal):
         with self.receiver.saying("409 forked"):
             dropped = self.fork_behind_the_senders_back()
         (self.private / "cursor.json").unlink()
-        # After a fork, files that are in the outbox as the folders start would be in doubt too.
-        eventually(lambda: any(self.at("failed").iterdir()), "the sending folders had started")
+        # These race the folders' start, and after a fork any that is there by then is in doubt too.
+        racing = frozenset(self.drop())
+        self.settle(may_fail=dropped | racing)
+        self.assertEqual(self.failed - racing, dropped)
         self.drop()
-        self.settle(may_fail=dropped)
-        self.assertEqual(self.failed, dropped)
+        self.settle(may_fail=frozenset(self.failed))
 
     def fork_behind_the_senders_back(self) -> frozenset[bytes]:
         """Of four pending files the operator has one resent. Then the disk that knows of the others is lost."""

@@ -241,6 +241,14 @@ class SendingTest(TwoBanks):
         send("bank-b", pay, "--as-is")
         self.assertEqual(self.delivered(), ["rates", "own", "pay"])
 
+    def test_a_file_with_no_name_is_sent_from_the_input(self) -> None:
+        for batch, mode, options in (("closed", "rb", []), ("open", "r+b", ["--as-is"])):
+            with open(self.file("pay", b"1"), mode) as nameless:
+                (self.files / "pay").unlink()
+                subprocess.run([PROGRAM, "send", "bank-b", "/dev/stdin", "--id", batch, *options], stdin=nameless,
+                               env=self.a.environment, stdout=subprocess.DEVNULL, timeout=PATIENCE_S, check=True)
+        self.assertEqual(self.delivered(), ["closed", "open"])
+
     def test_a_file_is_sent_once_a_file_server_has_given_up_its_lease(self) -> None:
         with open(self.file("pay", b"1")) as leased:
             before = signal.signal(signal.SIGIO, lambda *_: fcntl.fcntl(leased, fcntl.F_SETLEASE, fcntl.F_UNLCK))

@@ -348,6 +348,15 @@ TEST_F(DropFolderTest, NoUnseenRewriteGoesOnceItsMarkersDateHasPassed) {
   EXPECT_THAT(taken(by_marker_), IsEmpty());
 }
 
+TEST_F(DropFolderTest, ACopyOfTheFolderWithItsDatesRenewsNoStaleMarker) {
+  const auto now = fs::file_time_type::clock::now();
+  for (const auto& [name, age] : {std::pair("half", 2h), {"half.ready", 3h}, {"whole", 2h}, {"whole.ready", 1h}}) {
+    write(name);
+    fs::last_write_time(outbox_ / name, now - age);
+  }
+  EXPECT_THAT(taken(by_marker_), ElementsAre("whole"));
+}
+
 TEST_F(DropFolderTest, ALargeFileThatGrowsIsNotReadUntilItIsClosedOrHasRested) {
   const std::string bytes(2'000'000, 'x');
   for (const bool closes : {true, false}) {

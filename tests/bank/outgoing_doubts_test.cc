@@ -35,7 +35,7 @@ TEST_F(MissedFork, FilesInTheOutboxAtTheStartAreInDoubtAndLaterOnesWait) {
   ASSERT_TRUE(step());
   drop("c", "three");
   EXPECT_FALSE(step());
-  EXPECT_THAT(doubts().unsettled().value(), ElementsAre("a", "b"));
+  EXPECT_THAT(doubts().unsettled(client_).value(), ElementsAre("a", "b"));
   EXPECT_THAT(sent_ids(), ElementsAre("daily"));
 
   ASSERT_TRUE(doubts().give_up({"a"}));
@@ -63,7 +63,7 @@ TEST_F(MissedFork, ARestartBeforeEveryFileIsJudgedLetsNoneGo) {
     ASSERT_TRUE(dispatcher_->step(0s));
     ASSERT_TRUE(doubts().give_up({"a"}));
   }
-  EXPECT_THAT(doubts().unsettled().value(), ElementsAre("b"));
+  EXPECT_THAT(doubts().unsettled(client_).value(), ElementsAre("b"));
   EXPECT_THAT(sent_ids(), ElementsAre("daily"));
 }
 
@@ -80,8 +80,31 @@ TEST_F(MissedFork, AFileThatIsStillSettlingAtARestartIsInDoubtToo) {
   ASSERT_TRUE(step());
   ASSERT_TRUE(folder_->take_files(Instant() + 2s));
   ASSERT_TRUE(step());
-  EXPECT_THAT(doubts().unsettled().value(), ElementsAre("slow"));
+  EXPECT_THAT(doubts().unsettled(client_).value(), ElementsAre("slow"));
   EXPECT_THAT(sent_ids(), ElementsAre("daily", "new"));
+}
+
+TEST_F(MissedFork, AFileWhoseChecksumComesOnlyAfterARestartIsInDoubtToo) {
+  std::ofstream(root_.path() / "outbox/peer/late") << "one";
+  restart();
+  ASSERT_TRUE(step());
+  drop("new", "two");
+  ASSERT_TRUE(step());
+  restart();
+  write_checksum(root_.path() / "outbox/peer/late", "one");
+  ASSERT_TRUE(step());
+  EXPECT_THAT(sent_ids(), ElementsAre("daily", "new"));
+}
+
+TEST_F(MissedFork, AFileThatIsSentAgainIsInDoubtOnlyIfTheGatewayLosesItBeforeItsReceipt) {
+  drop("a", "one");
+  restart();
+  ASSERT_TRUE(step());
+  gateway_.receipted = 1;
+  ASSERT_TRUE(doubts().send(client_, {"a"}));
+  EXPECT_THAT(doubts().unsettled(client_).value(), IsEmpty());
+  gateway_.outbox.pop_back();
+  EXPECT_THAT(doubts().unsettled(client_).value(), ElementsAre("a"));
 }
 
 TEST_F(MissedFork, AFileAtTheStartWaitsUntilThePeerHasGivenItsCount) {

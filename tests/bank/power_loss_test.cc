@@ -173,12 +173,18 @@ TEST_F(PowerLoss, NoFileComesAgainWhoseRemovalWasSyncedBeforeItsMove) {
   PowerCuts cuts(root_.path(), import_at_once, PowerCuts::Disk::kBtrfs);
   EXPECT_TRUE(collect());
   EXPECT_EQ(imported, 1);
-  const bool came_again = std::ranges::any_of(cuts.finish(), [&](const PowerCuts::Outcome& outcome) {
+  for (const PowerCuts::Outcome& outcome : cuts.finish()) {
+    SCOPED_TRACE(PrintToString(std::pair(outcome.progress, outcome.files)));
     outcome.restore(root_.path());
-    std::ignore = collect();
-    return outcome.progress > 0 && fs::exists(file);
-  });
-  EXPECT_FALSE(came_again);
+    gateway_.collected = 0;
+    if (const auto collected = collect(); !collected) {
+      ASSERT_THAT(collected.error().message, ::testing::HasSubstr("may have had 000000000001-a already"));
+      ASSERT_FALSE(fs::exists(file));
+      ASSERT_TRUE(Doubts(inbox).settle(SeqSet(1), outcome.progress > 0 ? Settlement::kDone : Settlement::kAgain));
+      ASSERT_TRUE(collect());
+    }
+    ASSERT_EQ(fs::exists(file), outcome.progress == 0);
+  }
 }
 
 TEST_F(PowerLoss, EachPathIsAnnouncedOnceAndAtMostOneIsInDoubt) {

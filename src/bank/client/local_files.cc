@@ -92,7 +92,7 @@ Writers writers_of(const fs::path& path) {
   static constexpr std::array<uint32_t, 9> kShared{FUSE_SUPER_MAGIC, V9FS_MAGIC,        CEPH_SUPER_MAGIC,
                                                    AFS_FS_MAGIC,     OCFS2_SUPER_MAGIC, 0x01161970,
                                                    0x0bd00bd0,       0x47504653,        0x786f4256};
-  const Descriptor file = open_in_place(path);
+  const Descriptor file = open_for_reading(path);
   struct statfs system {};
   // A writer that came during the lease would raise SIGIO, and end the process. SIGURG is ignored.
   if (::fstatfs(file.get(), &system) != 0 || ::fcntl(file.get(), F_SETSIG, SIGURG) != 0) return Writers::kUnknown;
@@ -100,8 +100,11 @@ Writers writers_of(const fs::path& path) {
     return std::ranges::count(types, static_cast<uint32_t>(system.f_type)) > 0;
   };
   if (is_among(kDelegating)) return Writers::kUnknown;
-  if (::fcntl(file.get(), F_SETLEASE, F_RDLCK) != 0) return errno == EAGAIN ? Writers::kSome : Writers::kUnknown;
-  return is_among(kShared) ? Writers::kUnknown : Writers::kNone;
+  if (::fcntl(file.get(), F_SETLEASE, F_RDLCK) == 0) return is_among(kShared) ? Writers::kUnknown : Writers::kNone;
+  // A file with no name, as behind /dev/stdin, may be open only because it would otherwise be gone.
+  struct stat status {};
+  return errno == EAGAIN && ::fstat(file.get(), &status) == 0 && status.st_nlink > 0 ? Writers::kSome
+                                                                                     : Writers::kUnknown;
 }
 
 bool may_read(const fs::path& path) { return ::faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) == 0; }

@@ -210,8 +210,7 @@ Result<bool> DropFolder::take(const std::string& name, const fs::path& to, const
 }
 
 bool DropFolder::has_found_files() const {
-  return std::ranges::any_of(seen_,
-                             [](const auto& file) { return file.second.is_found && file.second.why_it_waits.empty(); });
+  return std::ranges::any_of(seen_, [](const auto& file) { return file.second.is_found && !is_no_batch(file.first); });
 }
 
 Notices::Reasons DropFolder::waiting() const {

@@ -47,7 +47,7 @@ class DropFolder {
   [[nodiscard]] Content content_of(const std::string& name) const { return seen_.at(name).content; }
   /// Whether it has been here, unwritten, since this object was made. Such a file may be from a backup.
   [[nodiscard]] bool is_found(const std::string& name) const { return seen_.at(name).is_found; }
-  /// Whether one of those is still here that needs nothing but time.
+  /// Whether one of those is still here, and may yet be taken.
   [[nodiscard]] bool has_found_files() const;
   /// Why the files that have lain unchanged for a while are still here.
   [[nodiscard]] Notices::Reasons waiting() const;

@@ -24,7 +24,10 @@ Result<bool> Marker::follows(const std::filesystem::path& file, const FileStamp&
     const int64_t written_ns = std::min(stamp.written_ns, stamp.changed_ns);
     const int64_t made_ns = born_ns(path);
     if (std::min(marker.changed_ns, std::max(made_ns, marker.written_ns)) < written_ns) return false;
-    if (made_ns >= written_ns || marker.written_ns == marker.changed_ns) return true;
+    if (marker.written_ns == marker.changed_ns) return true;
+    // A copy of the whole folder renews every birth, and keeps only the order of the dates.
+    const bool is_copy = stamp.written_ns < born_ns(file) || stamp.written_ns > stamp.changed_ns;
+    if (made_ns >= written_ns && (!is_copy || marker.written_ns >= stamp.written_ns)) return true;
     if (!last_) return false;
     const bool is_same_file = last_->file.has_same_writes(stamp);
     if (const std::optional<FileStamp>& before = last_->marker) {

@@ -18,11 +18,20 @@ bool take_id_from(const Page& page, Parcel& file) {
 
 }  // namespace
 
-Result<std::vector<std::string>> OutgoingDoubts::unsettled() const {
-  RM_ASSIGN(const std::vector<Parcel> files, places_.load());
+Status OutgoingDoubts::check_not_forked(Client& client) const {
+  RM_ASSIGN(const auto fork, client.in_doubt(to_));
+  if (!fork) return {};
+  return fail("the session is forked, so nothing was done: see `relaymesh fork list {}`", to_.arguments());
+}
+
+Result<std::vector<std::string>> OutgoingDoubts::unsettled(Client& client) const {
+  RM_ASSIGN(std::vector<Parcel> files, places_.load());
+  if (!files.empty()) RM_TRY(check_not_forked(client));
   std::vector<std::string> names;
-  for (const Parcel& file : files) {
-    if (!is_absent(file.path)) names.push_back(file.path.filename());
+  for (Parcel& file : files) {
+    if (is_absent(file.path)) continue;
+    RM_ASSIGN(const Page page, client.find_sent(to_, possible_ids(file)));
+    if (!take_id_from(page, file)) names.push_back(file.path.filename());
   }
   return names;
 }
@@ -39,8 +48,7 @@ Status OutgoingDoubts::send(Client& client, const std::set<std::string>& names, 
   RM_ASSIGN(const std::string peer_keys, load_peer_keys(root_, to_.label()));
   if (peer_keys.empty())
     return fail("nothing records which firm these files are for: see `relaymesh files release --help`");
-  RM_ASSIGN(const auto fork, client.in_doubt(to_));
-  if (fork) return fail("the session is forked, so nothing was sent: see `relaymesh fork list {}`", to_.arguments());
+  RM_TRY(check_not_forked(client));
   RM_ASSIGN(std::vector<Parcel> files, places_.load());
   RM_ASSIGN(const auto sending, list_numbered(root_ / "sending" / to_.label()));
   while (!files.empty() && !names.contains(files.back().path.filename())) files.pop_back();

@@ -14,8 +14,8 @@ class OutgoingDoubts {
   OutgoingDoubts(std::filesystem::path root, PeerChannel to)
       : root_(std::move(root)), to_(std::move(to)), places_(root_, to_.label()) {}
 
-  /// Their names in `failed`, in order.
-  [[nodiscard]] Result<std::vector<std::string>> unsettled() const;
+  /// The names in `failed` of those that the gateway lacks, in order. It fails during a fork, whose resolution decides.
+  [[nodiscard]] Result<std::vector<std::string>> unsettled(Client& client) const;
   /// They stay where they are, and later files go on.
   [[nodiscard]] Status give_up(const std::set<std::string>& names) const;
   /// In order. It stops at one that would pass a file which the gateway lacks, and may be called again.
@@ -23,6 +23,8 @@ class OutgoingDoubts {
   [[nodiscard]] Status send(Client& client, const std::set<std::string>& names, bool are_picked = true) const;
 
  private:
+  [[nodiscard]] Status check_not_forked(Client& client) const;
+
   std::filesystem::path root_;
   PeerChannel to_;
   KeptPlaces places_;

@@ -31,7 +31,7 @@ class SendingFolder {
   /// Makes it all that `sending/PEER` holds, in order. Those that it had keep what is known of them.
   /// Gives the files in doubt whose places are kept.
   Result<std::vector<Parcel>> update(std::vector<Parcel>& queue);
-  /// Whether a file that was in the outbox when this run began may be missing from the last update, and will come.
+  /// Whether a file that was in the outbox when this run began may be missing from the last update, and may yet come.
   [[nodiscard]] bool expects_found_files() const { return expects_found_files_; }
   void await_taken(Duration most);
   Status read_again(Parcel& parcel) const;
