@@ -10,7 +10,7 @@ namespace relaymesh::node {
 
 /// Holds room in a folder, so that its files can be replaced though the disk is full. The room is never given up, since
 /// whatever filled the disk would take it: a spare file gets the bytes, and changes places with the old file.
-/// Calls block.
+/// Only btrfs, which cannot write over a file, must free the room and take it again. Calls block.
 class SpareFiles {
  public:
   explicit SpareFiles(std::filesystem::path folder) : folder_(std::move(folder)) {}

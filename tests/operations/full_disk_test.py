@@ -1,30 +1,45 @@
 """What a role keeps of its maps and keys while another program holds its disk full."""
 
 import json
+import os
+import shutil
 import subprocess
+import sys
 from contextlib import suppress
 from pathlib import Path
 
 from fixture import PROGRAM, MeshTest, eventually, is_running, parallel_paths, relaymesh
+from known_bug import known_bug
 from operator_tools import Operator, metric, reconfigure
 
 UNSHARE = ["unshare", "--mount", "--map-root-user"]
+SPARES = (".spare.1", ".spare.2")
+WRITES_WITHOUT_PAUSE = """
+import contextlib, sys
+file = open(sys.argv[1], "ab", buffering=0)
+while True:
+    with contextlib.suppress(OSError):
+        file.write(bytes(4096))
+"""
 
 
 class OwnDisk(MeshTest):
+    unshare = UNSHARE
+    mount = "mount -t tmpfs -o size=170m none"
+
     def start_on_its_own_disk(self, name: str, role: str, first: str = "true") -> None:
         """`first` is a command to run on that disk."""
-        if subprocess.run([*UNSHARE, "true"], capture_output=True).returncode != 0:
+        if subprocess.run([*self.unshare, "true"], capture_output=True).returncode != 0:
             self.skipTest("it needs a mount namespace")
         self.lab = self.start(parallel_paths(3))
         self.operator = Operator(self.lab, self.folder())
         node = self.lab.nodes()[name]
         self.lab.fault("kill", name)
         eventually(lambda: not is_running(node["pid"]), "it ended")
-        on_its_own_disk = 'cd "$0" && mount -t tmpfs -o size=170m none "$0" && cp -a . "$0" && cd "$0"'
+        on_its_own_disk = f'cd "$0" && {self.mount} "$0" && cp -a . "$0" && cd "$0"'
         self.gateway = self.enterContext(subprocess.Popen(
-            [*UNSHARE, "sh", "-c", f'{on_its_own_disk} && {first} && exec "$@"', node["data_dir"], PROGRAM, role,
-             node["settings"]], stderr=subprocess.DEVNULL))
+            [*self.unshare, "sh", "-c", f'{on_its_own_disk} && {first} && exec "$@"', node["data_dir"], PROGRAM,
+             role, node["settings"]], stderr=subprocess.DEVNULL))
         self.addCleanup(self.gateway.kill)
         self.disk = Path(f"/proc/{self.gateway.pid}/root{node['data_dir']}")
 
@@ -55,6 +70,60 @@ class CoordinatorTest(OwnDisk):
 
         eventually(lambda: has_it(log) or has_it(unsigned), "it was logged")
         self.assertTrue(has_it(log), "the publish has no signed line")
+
+
+class FullBtrfsTest(OwnDisk):
+    unshare = ["unshare", "--mount"]
+
+    def setUp(self) -> None:
+        folder = self.folder()
+        image = folder / "image"
+        with open(image, "wb") as file:
+            file.truncate(320 << 20)
+        self.mount = f"mount -o loop {image}"
+        if not shutil.which("mkfs.btrfs") or subprocess.run(
+                [*self.unshare, "sh", "-c", f"mkfs.btrfs {image} && {self.mount} {folder}"],
+                capture_output=True).returncode != 0:
+            self.skipTest("it needs btrfs-progs, and the right to mount a loop device")
+        self.start_on_its_own_disk("r1", "relay")
+        self.publish()
+
+    def fill(self) -> None:
+        for size in (1 << 20, 1 << 20, 4096, 4096):
+            with suppress(OSError), open(self.disk / "filler", "ab", buffering=0) as filler:
+                while filler.write(os.urandom(size)):
+                    pass
+            subprocess.run(["sync", "--file-system", self.disk], check=True)
+
+    def publish(self) -> None:
+        before = (self.disk / "map").read_bytes()
+        self.operator.publish()
+        eventually(lambda: before != (self.disk / "map").read_bytes() == (self.disk / "map.copy").read_bytes(),
+                   "the map was kept")
+
+    def test_each_map_is_kept(self) -> None:
+        for _ in range(4):
+            self.fill()
+            self.publish()
+
+    @known_bug("lost their room", by_chance=True)
+    def test_each_map_is_kept_beside_a_writer_that_never_pauses(self) -> None:
+        self.fill()
+        writer = self.enterContext(subprocess.Popen(
+            [sys.executable, "-c", WRITES_WITHOUT_PAUSE, self.disk / "filler"]))
+        self.addCleanup(writer.kill)
+
+        def has_room(spare: str) -> bool:
+            with suppress(FileNotFoundError):
+                return (self.disk / spare).stat().st_blocks > 0
+            return False
+
+        for _ in range(6):
+            before = (self.disk / "map").read_bytes()
+            self.operator.publish()
+            eventually(lambda: (self.disk / "map").read_bytes() != before or not any(map(has_room, SPARES)),
+                       "the map was kept, or there was no room for it")
+            self.assertTrue((self.disk / "map").read_bytes() != before, "the spares have lost their room")
 
 
 class FullDiskTest(OwnDisk):
