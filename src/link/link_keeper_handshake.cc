@@ -59,6 +59,8 @@ void LinkKeeper::on_handshake(ByteView datagram, const Flow& flow) {
     on_welcome(*said, *attempt);
   } else if (!step_down(said->succession)) {
     dialler_.fail("it has a link with another process that holds this node's key");
+    // The neighbour runs, and the proof may be on its way, so this is no hard evidence against it.
+    dialler_.presume_unanswered();
   }
 }
 

@@ -96,10 +96,10 @@ LinkKeeper::Owner::Admission Neighbour::admit(const Process& process) {
   const auto successor = std::ranges::find_if(
       found, [&](const LinkKeeper* rival) { return !rival->silent() && rival->process().outranks(process); });
   if (successor == found.end()) return {.admitted = true};
-  const auto retired = std::ranges::find(retired_, process.incarnation, &Retired::incarnation);
-  if (retired != retired_.end()) return {.succession = retired->succession};
+  // A proof that is kept may be under a key that has since left the map.
   (*successor)->ask_for_succession(process);
-  return {};
+  const auto retired = std::ranges::find(retired_, process.incarnation, &Retired::incarnation);
+  return {.succession = retired != retired_.end() ? std::optional(retired->succession) : std::nullopt};
 }
 
 void Neighbour::retire(uint64_t incarnation, const crypto::Signature& succession) {

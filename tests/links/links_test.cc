@@ -256,7 +256,8 @@ TEST_P(Links, ANeighboursWordAloneSupersedesNoOne) {
     deliver(said->encode(secret));
   };
   a->links->close(kB, "test");
-  ASSERT_TRUE(until([&] { return dismissals >= 3; }));
+  ASSERT_TRUE(until([&] { return dismissals >= 3 && b->report(kA).trouble.starts_with("it has a link"); }));
+  EXPECT_TRUE(b->links->measures(kA).dials_unanswered) << "a dismissal shows no failure of the neighbour";
   a->underlay.intercept = nullptr;
   ASSERT_TRUE(all_up());
   EXPECT_THAT(b->losses, ElementsAre(LinkLoss::kClosed));
@@ -413,6 +414,21 @@ TEST_P(Rotation, KeepsTheLinkAndItsFramesThoughTheOwnerGetsTheMapLate) {
   ASSERT_TRUE(mesh.carries(*b, kA, *a));
   EXPECT_TRUE(rests_on_new_key());
   EXPECT_EQ(a->losses.size() + b->losses.size(), 0);
+}
+
+TEST_P(Rotation, AnOldProcessThatSleptThroughItIsSupersededUnderTheNewKey) {
+  b->underlay.dark = b->underlay.deaf = true;
+  enrolment.keys = {old_key.public_key(), new_key.public_key()};
+  const auto clone = mesh.start(kB, {}, "127.0.0.1:0");
+  ASSERT_TRUE(until([&] { return clone->up[kA]; }));
+  enrolment.keys = {new_key.public_key()};
+  clone->links->set_map(mesh.snapshot(), {kB, {new_key}});
+  b->links->set_map(mesh.snapshot(), {kB, {new_key}});
+  mesh.publish(*a, kA);
+  b->links->close(kA, "test");
+  b->underlay.dark = b->underlay.deaf = false;
+  EXPECT_TRUE(until([&] { return std::ranges::count(b->losses, LinkLoss::kSuperseded) > 0; }));
+  EXPECT_TRUE(clone->up[kA]);
 }
 
 TEST_P(Rotation, TheOldKeyAloneRenewsNothing) {
