@@ -3,7 +3,7 @@ if(RELAYMESH_SANITIZE)
   return()
 endif()
 
-foreach(model group roster banks takeover)
+foreach(model group roster banks takeover commit receipt)
   add_executable(model_${model} ${model}.cc)
 endforeach()
 
