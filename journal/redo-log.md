@@ -78,7 +78,7 @@ The gateway runs `settle` as a disk job each second, and when the log says that 
 | L8 | A start writes the missing copy of each live entry, and syncs the log, before it replays | What a start showed is lost at the next |
 | L9 | While an entry may be live, a release that knows no log refuses the store, by both journals | That release opens the homes alone, and loses commits |
 
-`tests/models/commit.cc` searches three commits through two kills or power cuts and a flipped bit anywhere, with each unsynced write old, new or torn. That is 3.9 million states. Each rule has a search that fails without it.
+`tests/models/commit.cc` searches three commits through two kills or power cuts and a flipped bit anywhere, with each unsynced write old, new or torn. That is 3.5 million states. Each rule has a search that fails without it.
 It has one store, entries of one size, and only the journal's rewrite for L7. It leaves out the journal's header, damage to `position`, a full disk and a failed sync. Those need the simulator's disk.
 
 **What it does not survive** is what today's journals do not: damage to both copies of one entry. For the newest, that reads as a torn write. A flip in a chunk that has been retired is found by its checksum, as now.
