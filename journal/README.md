@@ -114,6 +114,9 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Why `batches.settled_peers` exists](settled-peers.md)
 - [A session ends with a tombstone](tombstones.md)
 - [The time of acceptance in a receipt](time-of-acceptance.md)
+- [Workers and the log](workers-and-the-log.md)
+- [A commit in one sync, and a receipt in three](redo-log.md)
+- [The formats for compression, properties, expiry, runs and early forwarding](next-formats.md)
 
 ### A bank's tools
 
@@ -161,6 +164,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A coordinator that was down while a thief's maps were undone keeps them as those versions (open)](bugs/absent-coordinator-keeps-a-thiefs-maps.md)
 - [A fault that could not be avoided held a session on stripes, whatever they cost](bugs/stripes-whatever-they-cost.md)
 - [A follower that stays too slow leaves its shard with two copies (open)](bugs/slow-follower-leaves-two-copies.md)
+- [A full btrfs kept only the first new map (partly open)](bugs/spare-files-run-out-on-btrfs.md)
 - [A gateway that kept being paused never refused a broken cut (partly open)](bugs/paused-gateway-never-refuses.md)
 - [A gateway that stands still for 30 s loses the surplus that its links held (open)](bugs/closed-links-lose-a-gateways-surplus.md)
 - [A group whose disks all have 0 bytes left cannot collect to make room (open)](bugs/full-group-cannot-collect.md)
