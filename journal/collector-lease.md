@@ -14,13 +14,27 @@ Fencing `collected` is not enough either, since the double payment comes before 
 |---|---|
 | Everything stored at the takeover is in doubt | A collector that dies at night leaves the night's batches to the staff. Kept for a holder that promises no claims |
 | Fence reads, and note the last that was served | It needs no extra request. But a paused collector's long poll is served the next batch, so nearly every pause would end in a doubt. Not built |
-| A synced claim before each group is shown | One more sync for each group, 0.73 ms where we measured. And it proves nothing after a start, since a lone gateway cannot tell that its disk is old. Not built |
-| A claim in memory, and a presumption after each start | Chosen. It takes 0.14 ms. After a start or a failover the holder is presumed to have had every batch that there was then |
+| A claim in memory, and a presumption after each start | Built first. It takes 0.14 ms. But only other names can be told the presumption, or every reboot would end in a doubt. So a cursor that was restored during a reboot showed files again |
+| A synced claim, and that presumption | Chosen. One more sync for each group, 0.73 ms where we measured. After a start or a failover the holder is still presumed to have had every batch that there was then, since a lone gateway cannot tell that its disk is old |
 
 We first meant the holder's next claim to lower that presumption. But a claim that a proxy or a member delays across the restart would lower it too far. So only a release does, or a claim under a later lease.
 
-A client claims after its cursor has passed the files, and before it shows them. So a claim under its own name that is past its cursor can only be from a copy, or from after its backup.
+## How a cursor knows what it has missed
+
+We first compared batch numbers: a claim past the cursor was a copy's, and a range that had been doubted once was not doubted again. That took *how far* for *how often*.
+After an `again` the same batches are handed over twice, and no number moves. A folder that had settled 60 files printed 59 that another had shown since.
+
+| Option | Verdict |
+|---|---|
+| The cursor saves its lease's number | A backup from within one lease looks current, and an empty disk gives the numbers out again |
+| A count of claims | Two clones count alike, and a restored cursor can count past its later self |
+| Random stamps, compared only for equality | Chosen. The gateway draws one whenever a collector may have handed over, and a cursor saves one of its own with each group, for its claim |
+
+So there is one rule: a hand-over whose stamp the cursor does not know puts in doubt all that it reached. It replaced both comparisons, and a third that caught a live clone.
 The name is bound to the private folder's inode and birth time, which makes a plain copy another collector outright.
+
+`collector_ordeal_test.py` mixes restarts, lost disks, restored, removed and copied cursors, takeovers and settlements from a seed.
+Its second seed found that a staged file's doubt was only in the cursor, so a later cursor that was put back showed the file. Such a file now has a note beside it.
 
 ## What the second collector does with a doubt
 
@@ -67,8 +81,18 @@ With the presumption after a start taken out, a history of a group with kills an
 - Renewals were first a `PUT`. A test's proxy passed only `GET` and `POST`, which had been all that a collector needed, so the lease was granted and every claim refused. They are a `POST` now.
 - That moved them to a path which 0.4.1 answers with `404`, and not `405`. A failover to such a member ended `receive`, as a test with the real release showed.
 
-## What is left
+## A gateway that has lost the lease
 
-An empty disk knows of no lease, and a backup of none that is later. The holder takes a new one within seconds and says how far it has come, and a collector that was waiting tells the gateway what it has lost.
-But a new collector that comes first is handed every uncollected batch. We could hold all that a refill brings. That is just how a replaced machine looks, though, whose unread files the manual promises to show again, so it is a stated limit.
-Keeping the lease at the sender too would narrow it, and is not built.
+An empty disk knows of no lease, and a backup of none that is later. A collector that was waiting tells the gateway what it has lost. But a new one that came before the holder was handed every uncollected batch.
+
+The gateway does learn that it went back, when the sender has receipts for batches that it lacks. It now stores how far the sender had come, ahead of the refill, and tells every collector. One that has collected with its own cursor ignores that, and a new one has a doubt.
+We did not fold it into `others_through`: the holder would then be stopped by its own hand-overs. The cost is that a replaced machine's unread files wait for one `again --all`, as do those of a bank that had no collector yet.
+
+Two cases stay open, each with a test.
+
+| History | It looks like | Holding it would stop |
+|---|---|---|
+| The backup lacks the lease and no batch that has a receipt | A plain restart, to the gateway and its sender | Every first or next collector after any restart |
+| A former collector comes back, with its own cursor, before the holder | The holder's return | The holder, after every restore |
+
+Both need a record that outlives the disk. The sender could keep the last stamp, but a claim would then wait for a round trip, and nothing could be collected while the peer is down. It is not built.

@@ -149,7 +149,19 @@ Status settle_incoming(const FilesOptions& options) {
   RM_ASSIGN(const bank::Inbox inbox, find_inbox(options));
   const bank::Doubts doubts(inbox);
   RM_ASSIGN(const bank::SeqSet unsettled, doubts.unsettled());
-  if (options.settlement.empty()) return list_doubts(options, doubts.names_of(unsettled, SIZE_MAX));
+  const std::vector<std::string> names = doubts.names_of(unsettled, SIZE_MAX);
+  if (options.settlement.empty()) {
+    if (std::ranges::any_of(names, [](const std::string& name) { return name.find('-') + 1 == name.size(); }))
+      fmt::print(stderr,
+                 "Those with only a number are yet to be fetched, and get their names as you settle the first\n");
+    return list_doubts(options, names);
+  }
+  // Another peer's or channel's file may have the same number.
+  const std::set<std::string> known(names.begin(), names.end());
+  for (const fs::path file : options.files) {
+    const std::string name = file.filename();
+    if (bank::parse_numbered(name) && !known.contains(name)) return refuse_as_certain(options, name);
+  }
   const auto refuse = [&](const std::string& name, uint64_t /*seq*/) { return refuse_as_certain(options, name); };
   RM_ASSIGN(bank::SeqSet chosen, named_batches(options, unsettled, refuse));
   if (options.all) chosen = unsettled;

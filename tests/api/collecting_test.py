@@ -70,6 +70,12 @@ class CollectingTest(TwoBanks):
 
         self.spawn(self.b, "receive", "--all", incoming, "--follow")
         self.lab.fault("resume", self.a.name)
+        # The machine before it may have shown that batch.
+        settle = ("files", "settle", incoming, "bank-a")
+        eventually(lambda: any(incoming.glob(f"bank-a/.*/{2:012}-new")), "the new batch was fetched")
+        eventually(lambda: self.b.command(*settle) == f"{2:012}-new\n", "it was in doubt")
+        self.assertEqual(contents_of(incoming / "bank-a"), {})
+        self.b.command(*settle, "again", "--all")
         eventually((incoming / "bank-a" / f"{2:012}-new").exists, "the new batch came")
         self.assertEqual(list(contents_of(incoming / "bank-a")), [f"{2:012}-new"])
 

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from banks import Bank, TwoBanks, contents_of, mark_done, multipart
 from fixture import PATIENCE_S, eventually, parallel_paths
+from known_bug import known_bug
 
 
 def numbers_in(folder: Path) -> list[int]:
@@ -23,7 +24,11 @@ class Collector:
     log: Path
 
     def await_word(self, text: str) -> None:
-        eventually(lambda: text in self.log.read_text(), f"it said {text}")
+        try:
+            eventually(lambda: text in self.log.read_text(), f"it said {text}")
+        except AssertionError as failure:
+            failure.add_note(self.log.read_text())
+            raise
 
     def stop(self, how: signal.Signals = signal.SIGTERM) -> None:
         self.process.send_signal(how)
@@ -58,6 +63,15 @@ class Collectors(TwoBanks):
 
     def settle(self, name: str, word: str, *files: str) -> None:
         self.b.command("files", "settle", self.files / name, self.b.peer, word, *files)
+
+    def lose_disk(self, backup: str = "") -> None:
+        self.b.kill()
+        if backup:
+            self.b.restore(backup)
+        else:
+            shutil.rmtree(self.b.data_dir / "store")
+        self.b.start()
+        eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a").json.get("stored_through") == self.sent, "it had all")
 
     def inbox(self, root: str) -> Path:
         return self.files / root / "inbox" / self.b.peer
@@ -199,6 +213,103 @@ class LoneGatewayTest(Collectors):
         first.stop()
         second.await_word("and 2 more")
         self.assertEqual(numbers_in(self.files / "second"), [])
+
+    def test_a_cursor_that_goes_back_as_the_gateway_restarts_doubts_what_was_shown_since(self) -> None:
+        first = self.show_in_hot_folders("first", 1)
+        cursor = self.files / "first/.relaymesh/from/bank-a/cursor.json"
+        backup = cursor.read_bytes()
+        self.send_some(2)
+        eventually(lambda: numbers_in(self.inbox("first")) == [1, 2, 3], "they were shown")
+        for path in self.inbox("first").iterdir():
+            path.unlink()
+        self.b.kill()
+        first.stop(signal.SIGKILL)
+        cursor.write_bytes(backup)
+        self.b.start()
+        self.run_collector("folders", self.files / "first").await_word("000000000002-pay-1 and 1 more")
+        self.assertEqual(numbers_in(self.inbox("first")), [])
+
+    def test_files_that_an_old_cursor_has_doubted_are_not_shown_when_a_later_one_is_put_back(self) -> None:
+        first = self.show_in_hot_folders("first", 1)
+        cursor = self.files / "first/.relaymesh/from/bank-a/cursor.json"
+        old = cursor.read_bytes()
+        self.send_some(1)
+        eventually(lambda: numbers_in(self.inbox("first")) == [1, 2], "it was shown")
+        first.stop()
+        next(self.inbox("first").glob("*pay-1")).unlink()
+        for backup in (old, cursor.read_bytes()):
+            cursor.write_bytes(backup)
+            self.stop_at_doubt("first")
+        self.assertEqual(numbers_in(self.inbox("first")), [1])
+
+    def test_a_settlement_lapses_if_another_collector_shows_those_files_first(self) -> None:
+        self.show_in_hot_folders("first", 2).stop()
+        self.receive("blue", status=1)
+        self.stop_at_doubt("green")
+        for name in ("blue", "green"):
+            self.settle(name, "again", "--all")
+        green = self.run_collector("folders", self.files / "green")
+        eventually(lambda: numbers_in(self.inbox("green")) == [1, 2], "they were shown again")
+        green.stop()
+        self.assertIn("000000000001-pay-0 and 1 more", self.receive("blue", status=1))
+        self.assertEqual(numbers_in(self.files / "blue"), [])
+
+    def stop_at_doubt(self, root: str) -> None:
+        folders = self.run_collector("folders", self.files / root)
+        folders.await_word("files settle")
+        folders.stop()
+
+    def test_a_settlement_under_another_files_name_is_refused(self) -> None:
+        self.show_in_hot_folders("first", 1).stop()
+        self.receive("second", status=1)
+        self.assertIn("nothing was done", self.b.command("files", "settle", self.files / "second", "bank-a", "done",
+                                                         "000000000001-other.xml", status=1))
+        self.settle("second", "again", "000000000001-pay-0")
+        self.assertIn("000000000001-pay-0", self.receive("second"))
+
+    def test_a_new_collector_that_beats_the_holder_to_a_refilled_disk_has_a_doubt_and_the_holder_has_none(self) -> None:
+        first = self.show_in_hot_folders("first", 2)
+        first.stop(signal.SIGKILL)
+        self.send_some(1)
+        self.lose_disk()
+        self.b.kill()
+        self.b.start()
+        self.stop_at_doubt("second")
+        self.assertEqual(numbers_in(self.inbox("second")), [])
+        self.run_collector("folders", self.files / "first")
+        eventually(lambda: numbers_in(self.inbox("first")) == [1, 2, 3], "the first went on")
+
+    def test_a_collector_that_has_never_had_a_batch_is_not_new_to_a_refilled_disk(self) -> None:
+        self.await_session()
+        self.receive("first")
+        self.send_some(2)
+        self.lose_disk()
+        self.receive("first")
+        self.assertEqual(numbers_in(self.files / "first"), [1, 2])
+
+    @known_bug("shown twice")
+    def test_a_backup_that_lacks_a_lease_and_no_batch_gives_a_new_collector_a_doubt(self) -> None:
+        self.send_some(2)
+        self.b.back_up("old")
+        first = self.run_collector("folders", self.files / "first")
+        eventually(lambda: numbers_in(self.inbox("first")) == [1, 2], "they were shown")
+        first.stop()
+        self.lose_disk("old")
+        self.assert_shows_nothing("second")
+
+    @known_bug("shown twice")
+    def test_a_former_collector_that_beats_the_holder_to_a_refilled_disk_has_a_doubt(self) -> None:
+        self.send_some(1)
+        self.receive("former")
+        self.show_in_hot_folders("holder", 2).stop()
+        self.lose_disk()
+        self.assert_shows_nothing("former")
+
+    def assert_shows_nothing(self, name: str) -> None:
+        before = numbers_in(self.files / name)
+        eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a/collected").status == 200, "it had caught up")
+        self.run_collector("receive", "bank-a", self.files / name).process.wait(PATIENCE_S)
+        self.assertEqual(numbers_in(self.files / name), before, "shown twice")
 
 
 class GroupTest(Collectors):

@@ -319,8 +319,10 @@ class ErrorsTest(TwoBanks):
         refusal = self.b.lease("POST", collector="second")
         self.assertEqual((refusal.outcome, refusal.json["collector"]), ("409 leased", "first"))
         self.assertEqual(self.b.renew(**first, through=1, release=True).status, 204)
-        self.assertEqual(self.b.lease("POST", collector="second", after=1).json,
-                         {"lease": 2, "others_through": 1, "claimed_through": 0})
+        grant = self.b.lease("POST", collector="second", after=1).json
+        self.assertGreater(grant.pop("others_stamp"), 0)
+        self.assertEqual(grant, {"lease": 2, "others_through": 1, "claimed_through": 0, "claimed_stamp": 0,
+                                 "lost_through": 0})
         self.assertEqual(self.b.renew(**first).outcome, "409 lease_lost")
         self.assertEqual(self.b.post_collection(through=1, chain=chain, **first).outcome, "409 lease_lost")
         self.assertEqual(self.b.curl("GET", "/v1/inbox/bank-a/collected").json["through"], 0)

@@ -27,7 +27,10 @@ class CollectorLeases : public ::testing::Test, public TwoBanks {
   bool must_wait(const std::string& collector, uint64_t after = 0) {
     return std::holds_alternative<LeaseStatus>(ask(collector, after).value());
   }
-  bool claim(const LeaseId& id, uint64_t through) { return lease().renew(id, through).value(); }
+  bool claim(const LeaseId& id, uint64_t through) { return renew(id, {through}).value(); }
+  custody::Outcome<bool> renew(const LeaseId& id, custody::Reach reach) {
+    return await<bool>([&](auto reply) { lease().renew(id, reach, reply); });
+  }
   bool release(const LeaseId& id, uint64_t through) {
     return await<bool>([&](auto reply) { lease().release(id, through, reply); }).value();
   }
@@ -43,7 +46,7 @@ TEST_F(CollectorLeases, SecondCollectorWaitsForAsLongAsTheFirstIsHeard) {
   time.run_for(kTerm);
   const LeaseGrant grant = take("second");
   EXPECT_EQ(grant.number, 2);
-  EXPECT_EQ(grant.others_through, 0);
+  EXPECT_EQ(grant.others.through, 0);
 }
 
 TEST_F(CollectorLeases, TakeoverTellsWhatWasClaimedAndFencesTheFirstCollector) {
@@ -51,7 +54,7 @@ TEST_F(CollectorLeases, TakeoverTellsWhatWasClaimedAndFencesTheFirstCollector) {
   time.run_for(2 * kTerm);
   EXPECT_TRUE(claim({1, "first"}, 2));
   time.run_for(kTerm);
-  EXPECT_EQ(take("second").others_through, 2);
+  EXPECT_EQ(take("second").others.through, 2);
   EXPECT_FALSE(claim({1, "first"}, 3));
   EXPECT_FALSE(claim({2, "first"}, 3));
   EXPECT_FALSE(release({1, "first"}, 0));
@@ -63,8 +66,8 @@ TEST_F(CollectorLeases, SameNameResumesAtOnceBeforeTheGatewayHasCaughtUp) {
   EXPECT_TRUE(claim({1, "first"}, 2));
   const LeaseGrant grant = take("first");
   EXPECT_EQ(grant.number, 2);
-  EXPECT_EQ(grant.others_through, 0);
-  EXPECT_EQ(grant.claimed_through, 2);
+  EXPECT_EQ(grant.others.through, 0);
+  EXPECT_EQ(grant.claimed.through, 2);
   EXPECT_FALSE(claim({1, "first"}, 3));
   EXPECT_TRUE(must_wait("first", 2));
 }
@@ -81,7 +84,7 @@ TEST_F(CollectorLeases, RestartPresumesThatTheHolderHadEveryBatchThatThereWasThe
   EXPECT_THAT(ask("second"), IsRefused(custody::Refusal::Code::kCatchingUp));
   connect();
   put_all({"f"});
-  EXPECT_EQ(take("second").others_through, 5);
+  EXPECT_EQ(take("second").others.through, 5);
 }
 
 TEST_F(CollectorLeases, ResumingOnAnOldDiskKeepsThePresumptionForTheRefill) {
@@ -93,7 +96,7 @@ TEST_F(CollectorLeases, ResumingOnAnOldDiskKeepsThePresumptionForTheRefill) {
   take("first");
   connect();
   time.run_for(kTerm);
-  EXPECT_EQ(take("second").others_through, 5);
+  EXPECT_EQ(take("second").others.through, 5);
 }
 
 TEST_F(CollectorLeases, ReleaseTakesBackUnusedClaimsAndOutlastsARestart) {
@@ -104,7 +107,7 @@ TEST_F(CollectorLeases, ReleaseTakesBackUnusedClaimsAndOutlastsARestart) {
   EXPECT_FALSE(claim({1, "first"}, 2));
   for (int start = 0; start < 2; ++start) restart(beta);
   connect();
-  EXPECT_EQ(take("second").others_through, 1);
+  EXPECT_EQ(take("second").others.through, 1);
 }
 
 TEST_F(CollectorLeases, CollectorThatHandedOverNothingLeavesNoDoubtForTheFirst) {
@@ -113,18 +116,18 @@ TEST_F(CollectorLeases, CollectorThatHandedOverNothingLeavesNoDoubtForTheFirst) 
   time.run_for(kTerm);
   take("second");
   EXPECT_TRUE(release({2, "second"}, 0));
-  EXPECT_EQ(take("first").others_through, 0);
+  EXPECT_EQ(take("first").others.through, 0);
   EXPECT_TRUE(release({3, "first"}, 0));
-  EXPECT_EQ(take("second").others_through, 2);
+  EXPECT_EQ(take("second").others.through, 2);
   EXPECT_TRUE(release({4, "second"}, 3));
-  EXPECT_EQ(take("first").others_through, 3);
+  EXPECT_EQ(take("first").others.through, 3);
 }
 
 TEST_F(CollectorLeases, HolderThatMakesNoClaimsMayHaveHadEveryBatch) {
   ASSERT_TRUE(ask("first", 0, std::nullopt));
   put_all({"e"});
   time.run_for(kTerm);
-  EXPECT_EQ(take("second").others_through, 5);
+  EXPECT_EQ(take("second").others.through, 5);
 }
 
 TEST_F(CollectorLeases, WaitingCollectorShowsAnEmptyDiskThatItHasLostALease) {
@@ -136,7 +139,7 @@ TEST_F(CollectorLeases, WaitingCollectorShowsAnEmptyDiskThatItHasLostALease) {
   time.run_for(kTerm);
   const LeaseGrant grant = take("second", 1);
   EXPECT_EQ(grant.number, 2);
-  EXPECT_EQ(grant.others_through, 4);
+  EXPECT_EQ(grant.others.through, 4);
 }
 
 TEST_F(CollectorLeases, ClaimPastTheChainsEndCastsNoDoubtOnLaterBatches) {
@@ -144,13 +147,53 @@ TEST_F(CollectorLeases, ClaimPastTheChainsEndCastsNoDoubtOnLaterBatches) {
   EXPECT_TRUE(claim({1, "first"}, 1000));
   put_all({"e"});
   time.run_for(kTerm);
-  EXPECT_EQ(take("second").others_through, 4);
+  EXPECT_EQ(take("second").others.through, 4);
+}
+
+TEST_F(CollectorLeases, ClaimAndItsStampOutlastARestart) {
+  take("first");
+  EXPECT_TRUE(renew({1, "first"}, {3, 77}).value());
+  EXPECT_TRUE(renew({1, "first"}, {2, 55}).value());
+  restart(beta);
+  EXPECT_EQ(take("first").claimed, (custody::Reach{3, 77}));
+}
+
+TEST_F(CollectorLeases, OthersStampChangesOnlyWhenAnotherMayHaveHandedOverAgain) {
+  const auto hand_over = [this](const std::string& collector, uint64_t through) {
+    const LeaseGrant grant = take(collector);
+    EXPECT_TRUE(release({grant.number, collector}, through));
+    return grant.others;
+  };
+  hand_over("first", 4);
+  const custody::Reach heard = hand_over("second", 1);
+  hand_over("third", 0);
+  EXPECT_EQ(hand_over("second", 0), heard);
+  hand_over("third", 4);
+  const custody::Reach later = hand_over("second", 0);
+  EXPECT_EQ(later.through, heard.through);
+  EXPECT_NE(later.stamp, heard.stamp);
+}
+
+TEST_F(CollectorLeases, RefilledDiskTellsWhatALostLeaseMayHaveHadAfterAnyRestart) {
+  EXPECT_EQ(take("first").lost_through, 0);
+  restart(beta, SimulatedDisk().snapshot());
+  EXPECT_THAT(ask("second"), IsRefused(custody::Refusal::Code::kCatchingUp));
+  connect();
+  put_all({"e"});
+  restart(beta);
+  connect();
+  EXPECT_EQ(take("second").lost_through, 4);
+}
+
+TEST_F(CollectorLeases, NoWaiterCanRaiseTheNumbersPastThoseThatMayBeQuoted) {
+  time.run_for(kTerm);
+  EXPECT_LT(take("first", custody::kMostStamp).number, custody::kMostStamp / 4 * 3);
 }
 
 TEST_F(CollectorLeases, DisplacedGatewayGrantsNothing) {
   take("first");
   beta->displace();
-  EXPECT_FALSE(lease().renew({1, "first"}, 1));
+  EXPECT_FALSE(renew({1, "first"}, {1}));
   EXPECT_FALSE(ask("first"));
 }
 

@@ -30,6 +30,9 @@ class UpkeepTest(PageTest):
             for machine in ("A relay", "The coordinator", "A lone gateway"):
                 self.follow("replacing", machine)
                 self.await_whole_mesh()
+            settle = "relaymesh files settle /srv/relaymesh bank-a"
+            self.eventually(lambda: self.on("bank-b", f"{settle} || true"), "the unread files were in doubt")
+            self.on("bank-b", f"{settle} again --all")
         self.check_the_new_gateway_has_its_past()
         self.assertNotIn("unit_failed", self.logs())
 

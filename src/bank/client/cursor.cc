@@ -5,6 +5,7 @@
 
 #include "bank/client/fields.h"
 #include "base/files.h"
+#include "base/random.h"
 
 namespace relaymesh::bank {
 namespace {
@@ -14,6 +15,7 @@ namespace json = boost::json;
 
 constexpr uint64_t kVersion = 1;
 constexpr size_t kMaxCursorBytes = 256 * 1024 * 1024;
+constexpr uint64_t kStampsDrawnFrom = uint64_t{1} << 52;
 
 json::array to_ranges(const SeqSet& set) {
   json::array ranges;
@@ -29,6 +31,11 @@ SeqSet from_ranges(const json::array& ranges) {
 }
 
 }  // namespace
+
+void Turn::restamp(uint64_t at_gateway) {
+  last_stamp = at_gateway;
+  next_stamp = 1 + Random::from_system().below(kStampsDrawnFrom);
+}
 
 uint64_t Cursor::first_held_back() const {
   const SeqSet held_back = in_doubt + missing;
@@ -61,7 +68,13 @@ Result<std::optional<Cursor>> load_cursor(const std::filesystem::path& path) {
                 .unseen = from_ranges(list_at(saved, "/doubted")),
                 .in_doubt = from_ranges(list_at(saved, "/in_doubt")),
                 .others_through = count_at(saved, "/others_through"),
+                .turn = {.collector = text_at(saved, "/turn/collector"),
+                         .others_stamp = count_at(saved, "/turn/others_stamp"),
+                         .last_stamp = count_at(saved, "/turn/last_stamp"),
+                         .next_stamp = count_at(saved, "/turn/next_stamp")},
                 .removing_collects = flag_at(saved, "/removing_collects")};
+  // A cursor of 0.4.1 has collected too, and differs from its older copies by its position.
+  if (!has(saved, "/turn")) cursor.turn.next_stamp = cursor.seq + 1;
   // Up to 0.3.3, unseen files were fetched again unasked, and a sweep was the suspicion of an `rm -r`.
   cursor.unread += cursor.missing & cursor.unseen;
   cursor.missing -= cursor.unseen;
@@ -82,6 +95,11 @@ Status save_cursor(const std::filesystem::path& path, const Cursor& cursor) {
                           {"doubted", to_ranges(cursor.unseen)},
                           {"in_doubt", to_ranges(cursor.in_doubt)},
                           {"others_through", cursor.others_through},
+                          {"turn",
+                           {{"collector", cursor.turn.collector},
+                            {"others_stamp", cursor.turn.others_stamp},
+                            {"last_stamp", cursor.turn.last_stamp},
+                            {"next_stamp", cursor.turn.next_stamp}}},
                           {"removing_collects", cursor.removing_collects},
                           {"tidied", cursor.tidied},
                           {"marks_by_hour", json::value_from(cursor.marks_by_hour)}};

@@ -11,6 +11,29 @@ namespace relaymesh::bank {
 
 using SeqSet = boost::icl::interval_set<uint64_t>;
 
+/// What a cursor knows of its inbox's hand-overs. Stamps are random, and only ever compared: see `Lease`.
+struct Turn {
+  /// The name under which it last took the lease, if it has.
+  std::string collector;
+  /// The gateway's stamp for the other collectors' hand-overs, when they were last put in doubt.
+  uint64_t others_stamp = 0;
+  /// Of its own last claim and its next. The gateway has one of the two, unless this cursor is not the latest.
+  uint64_t last_stamp = 0;
+  uint64_t next_stamp = 0;
+
+  bool operator==(const Turn&) const = default;
+
+  /// Comes before each group is handed over. The gateway has that stamp now.
+  void restamp(uint64_t at_gateway);
+  [[nodiscard]] bool has_made(uint64_t stamp) const {
+    return stamp != 0 && (stamp == last_stamp || stamp == next_stamp);
+  }
+  /// Whether that collector has collected with this cursor before. If not, it is new to the inbox.
+  [[nodiscard]] bool is_of(const std::string& name) const {
+    return next_stamp != 0 && (collector.empty() || collector == name);
+  }
+};
+
 /// How far a collector has come.
 struct Cursor {
   /// The last batch that was staged, or passed because it was collected.
@@ -29,6 +52,7 @@ struct Cursor {
   SeqSet in_doubt;
   /// Other collectors may have handed over the batches through this one, and `in_doubt` has had those that matter.
   uint64_t others_through = 0;
+  Turn turn;
   /// The rule by which the folders last looked. Under it a file that leaves the folder is read, unless it is `unseen`.
   bool removing_collects = false;
   /// The batches up to this one are no longer to be deleted from `done`.

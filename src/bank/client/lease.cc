@@ -56,23 +56,26 @@ Status Lease::keep_name() {
   return {};
 }
 
-Result<std::optional<Lease::Grant>> Lease::take(uint64_t uncollected) {
+Result<std::optional<Lease::Grant>> Lease::take(uint64_t uncollected, const Turn& turn) {
   RM_TRY(keep_name());
   if (held_.number > 0 && keeper_.keeps(held_.peer)) return grant_;
   // The refusal tells whether another has it now, or the gateway has only lost it.
   if (held_.number > 0) {
-    RM_ASSIGN(const bool stands, claim(held_.through));
+    RM_ASSIGN(const bool stands, claim(held_.through, held_.stamp));
     end_hand_over();
     if (stands) return grant_;
   }
-  if (Clock::now() >= next_try_) last_try_ = ask(uncollected);
+  if (Clock::now() >= next_try_) last_try_ = ask(uncollected, turn);
   return last_try_.map([this] { return grant_; });
 }
 
-Status Lease::ask(uint64_t uncollected) {
+Status Lease::ask(uint64_t uncollected, const Turn& turn) {
   const auto term = std::chrono::ceil<std::chrono::seconds>(keeper_.term());
-  const boost::json::value body{
-      {"collector", held_.collector}, {"seconds", term.count()}, {"through", uncollected}, {"after", awaited_}};
+  const boost::json::value body{{"collector", held_.collector},
+                                {"seconds", term.count()},
+                                {"through", uncollected},
+                                {"after", awaited_},
+                                {"stamp", turn.is_of(held_.collector) ? turn.next_stamp : 0}};
   const Result<Answer> answer = client_.ask(peer_path("inbox", held_.peer, "/lease"), body);
   const Rival before = std::exchange(rival_, Rival::kNone);
   RM_TRY(answer);
@@ -81,7 +84,7 @@ Status Lease::ask(uint64_t uncollected) {
     note_rival(*answer);
     return answer->refusal();
   }
-  if (awaited_ == 0 && shows_no_leases(*answer, own_through_.has_value())) {
+  if (awaited_ == 0 && shows_no_leases(*answer, has_had_one_)) {
     warn_of_no_leases();
     next_try_ = Clock::now() + keeper_.term() / kTriesInLeaseTerm;
     return {};
@@ -89,11 +92,11 @@ Status Lease::ask(uint64_t uncollected) {
   if (!answer->succeeded()) return answer->refusal();
   if (count_at(answer->body, "/lease") == 0) return not_a_gateway("a lease");
   held_ = {held_.peer, held_.collector, count_at(answer->body, "/lease"), term, uncollected};
-  grant_ = Grant{count_at(answer->body, "/others_through"), count_at(answer->body, "/claimed_through")};
-  // While this process ran, only a snapshot of its disk can have claimed more.
-  if (own_through_ && grant_->claimed_through > *own_through_)
-    grant_->others_through = std::max(grant_->others_through, grant_->claimed_through);
-  own_through_ = std::max(own_through_.value_or(grant_->claimed_through), uncollected);
+  grant_ = Grant{count_at(answer->body, "/others_through"), count_at(answer->body, "/others_stamp"),
+                 count_at(answer->body, "/claimed_through"), count_at(answer->body, "/claimed_stamp"),
+                 count_at(answer->body, "/lost_through")};
+  stamp_at_gateway_ = grant_->claimed_stamp;
+  has_had_one_ = true;
   awaited_ = 0;
   keeper_.keep(held_);
   return {};
@@ -114,15 +117,18 @@ Lease::Rival Lease::rival() const {
   return rival_ == Rival::kSilent && Clock::now() > rivals_end_ + keeper_.term() ? Rival::kRunning : rival_;
 }
 
-Result<bool> Lease::claim(uint64_t through) {
+Result<bool> Lease::claim(uint64_t through, uint64_t stamp) {
   if (held_.number == 0) return true;
   handed_before_ = held_.through;
   held_.through = std::max(held_.through, through);
+  held_.stamp = stamp;
   held_.is_handing_over = true;
   keeper_.keep(held_);
   const Result<Answer> answer = held_.tell(client_, HeldLease::Act::kClaim);
-  if (!answer || answer->code() != "lease_lost") own_through_ = std::max(own_through_.value_or(0), through);
-  if (answer && answer->succeeded()) return true;
+  if (answer && answer->succeeded()) {
+    if (stamp != 0) stamp_at_gateway_ = stamp;
+    return true;
+  }
   take_back_after(0);
   end_hand_over();
   RM_TRY(answer);

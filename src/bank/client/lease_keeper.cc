@@ -23,6 +23,7 @@ constexpr Duration kStopCheckInterval = 50ms;
 Result<Answer> HeldLease::tell(Client& client, Act act) const {
   boost::json::object body{{"lease", number}, {"collector", collector}};
   if (act != Act::kRenew) body["through"] = through;
+  if (act == Act::kClaim) body["stamp"] = stamp;
   if (act == Act::kRelease) body["release"] = true;
   RM_ASSIGN(Answer answer, client.ask(peer_path("inbox", peer, "/lease/renew"), body));
   if (answer.succeeded() && answer.status != 204) return not_a_gateway("a gateway's");

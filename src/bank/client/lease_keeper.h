@@ -13,6 +13,8 @@ struct HeldLease {
   Duration term{};
   /// The last batch that may have been handed over under it.
   uint64_t through = 0;
+  /// For its claims. Zero leaves the gateway's as it is.
+  uint64_t stamp = 0;
   /// Its collector has claimed batches, and has yet to say how far it came.
   bool is_handing_over = false;
 

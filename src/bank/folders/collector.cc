@@ -72,10 +72,11 @@ Result<std::vector<fs::path>> Collector::collect(Duration wait, const Progress& 
     RM_ASSIGN(const bool is_other_folder, keep_lock());
     if (is_other_folder) continue;
     if (!group.files.empty() && cursor_.in_doubt.empty()) {
-      const Cursor before = cursor_;
+      Cursor before = cursor_;
       const Status taken = take_lease();
       if (!taken) std::ignore = staging_.discard(cursor_);
       RM_TRY(taken);
+      group.next.turn = before.turn = cursor_.turn;
       if (cursor_ != before) continue;
       RM_ASSIGN(const bool is_outdated, learns_of_later_mark());
       if (is_outdated) continue;
@@ -84,6 +85,7 @@ Result<std::vector<fs::path>> Collector::collect(Duration wait, const Progress& 
     RM_TRY(staging_.discard(group.next));
     if (group.next != cursor_) {
       const size_t files = group.files.size();
+      if (files > 0 && lease_ && lease_->is_held()) group.next.turn.restamp(lease_->stamp());
       if (const Status committed = commit(std::move(group)); !committed) {
         // It gives back the room of the files, unless the cursor has passed them after all.
         RM_TRY(prepare(shown));
@@ -107,7 +109,7 @@ Result<std::vector<fs::path>> Collector::collect(Duration wait, const Progress& 
     }
     // A fault that follows new files comes up again in the next call.
     const Status concluded = conclude(answer);
-    if (shown.empty()) RM_TRY(concluded);
+    if (shown.empty()) RM_TRY(concluded.and_then([this] { return note_first_turn(); }));
     return shown;
   }
 }

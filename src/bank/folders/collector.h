@@ -91,6 +91,8 @@ class Collector {
   /// Puts in doubt what others may have handed over, unless they have collected it.
   Status take_over(const Lease::Grant& grant);
   Status pass_others_collection();
+  /// A collector that has found nothing more to take is no longer new to the inbox, though it has needed no lease.
+  Status note_first_turn();
   /// As `show_staged`, between a claim and a collection.
   Status show_under_lease(std::vector<std::filesystem::path>& shown);
 

@@ -23,7 +23,7 @@ Status Collector::take_lease() {
     RM_ASSIGN(const SeqSet staged, staging_.waiting());
     with_bank -= staged;
   }
-  RM_ASSIGN(const auto grant, lease_->take(with_bank.empty() ? 0 : boost::icl::last(with_bank)));
+  RM_ASSIGN(const auto grant, lease_->take(with_bank.empty() ? 0 : boost::icl::last(with_bank), cursor_.turn));
   if (!grant) return {};
   RM_TRY(take_over(*grant));
   lease_->accept();
@@ -31,18 +31,29 @@ Status Collector::take_lease() {
 }
 
 Status Collector::take_over(const Lease::Grant& grant) {
-  // A claim follows the cursor, so one past that is from a copy of this collector, or from after its backup.
-  const uint64_t others =
-      std::max(grant.others_through, grant.claimed_through > cursor_.seq ? grant.claimed_through : 0);
+  const Turn& turn = cursor_.turn;
+  // How far anyone may have come in hand-overs that this cursor has not heard of.
+  const uint64_t unheard = std::max({grant.others_stamp != turn.others_stamp ? grant.others_through : 0,
+                                     turn.has_made(grant.claimed_stamp) ? 0 : grant.claimed_through,
+                                     turn.is_of(lease_->collector()) ? 0 : grant.lost_through});
+  const uint64_t others = std::max(unheard, grant.others_through);
   RM_ASSIGN(const SeqSet staged, staging_.waiting());
   const SeqSet to_come = staged + cursor_.missing + SeqSet::interval_type::left_open(cursor_.seq, others);
-  const SeqSet doubted = (to_come & batches_through(others)) - batches_through(cursor_.others_through);
+  const SeqSet doubted = (to_come + cursor_.in_doubt) & batches_through(unheard);
+  Cursor next = cursor_;
+  next.turn.collector = lease_->collector();
+  next.turn.others_stamp = grant.others_stamp;
+  if (!turn.has_made(grant.claimed_stamp) || !(staged & batches_through(cursor_.seq)).empty())
+    next.turn.restamp(grant.claimed_stamp);
   if (!doubted.empty()) {
     RM_TRY(staging_.doubt_announcements(doubted));
-    Cursor next = cursor_;
+    RM_TRY(doubts_.reopen(doubted));
     next.in_doubt += doubted;
-    next.others_through = others;
+    next.others_through = std::max(next.others_through, others);
     RM_TRY(commit({std::move(next)}));
+  } else if (next != cursor_) {
+    // A full disk must still be able to show what it has staged.
+    std::ignore = commit({std::move(next)});
   }
   if (!(to_come & batches_through(others)).empty()) {
     RM_TRY(pass_others_collection());
@@ -59,6 +70,13 @@ Status Collector::take_over(const Lease::Grant& grant) {
                      {"action", "start that one again, or else stop it for good and settle them"}});
   }
   return {};
+}
+
+Status Collector::note_first_turn() {
+  if (!lease_ || cursor_.turn.next_stamp != 0 || !knows_cursor_) return {};
+  Cursor next = cursor_;
+  next.turn.restamp(0);
+  return commit({std::move(next)});
 }
 
 Status Collector::pass_others_collection() {
@@ -85,7 +103,7 @@ Status Collector::show_under_lease(std::vector<std::filesystem::path>& shown) {
       RM_TRY(take_lease());
       if (cursor_ != before) continue;
     }
-    RM_ASSIGN(const bool is_claimed, lease_->claim(boost::icl::last(due)));
+    RM_ASSIGN(const bool is_claimed, lease_->claim(boost::icl::last(due), cursor_.turn.next_stamp));
     if (is_claimed) break;
   }
   Status ended = StopGuard::is_stop_asked() ? fail("stopped") : show_staged(shown);

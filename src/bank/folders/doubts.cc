@@ -54,6 +54,9 @@ Status Doubts::review(const Cursor& cursor, const std::function<Status(Cursor)>&
     }
     if (traces.maybe_shown) next.in_doubt += seq;
     if (icl::contains(next.in_doubt, seq)) {
+      // Or a restored cursor that has passed this batch would take its file for one that is yet to be shown.
+      if (traces.staged && !traces.maybe_shown && traces.settlements.empty())
+        std::ignore = open_to_write(with_separator(*traces.staged, kMaybeShown));
       if (traces.settlements.empty() || cursor.wants(seq)) continue;
       RM_TRY(carry_out(seq, traces, next));
     }
@@ -87,6 +90,15 @@ Status Doubts::carry_out(uint64_t seq, const Traces& traces, Cursor& next) {
   if (!traces.staged && !traces.is_unannounced) {
     next.missing += seq;
     next.unread -= seq;
+  }
+  return {};
+}
+
+Status Doubts::reopen(const SeqSet& batches) const {
+  RM_ASSIGN(const auto files, list_numbered(inbox_.own));
+  for (const NumberedFile& file : files) {
+    const bool is_again = file.separator == kSettlementMark && file.name == word_for(Settlement::kAgain);
+    if (is_again && icl::contains(batches, file.number)) RM_TRY(remove_file(file.path));
   }
   return {};
 }

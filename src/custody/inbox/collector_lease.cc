@@ -3,6 +3,12 @@
 #include "custody/inbox/receiver.h"
 
 namespace relaymesh::custody {
+namespace {
+
+/// A waiter can raise the numbers this far, which leaves as many again that it may quote.
+constexpr uint64_t kMostLostLease = kMostStamp / 2;
+
+}  // namespace
 
 CollectorLease::CollectorLease(Context& context, InboxBook& book, const Receiver& receiver)
     : context_(context), book_(book), receiver_(receiver), started_at_(context.runtime.now()), heard_at_(started_at_) {}
@@ -20,11 +26,22 @@ bool CollectorLease::stands(const LeaseId& id) const { return is_latest(id) && b
 
 uint64_t CollectorLease::last_readable() const { return std::max(receiver_.durable(), receiver_.once_released().seq); }
 
-void CollectorLease::follow_receiver() {
-  if (!receiver_.has_all()) return;
-  if (!last_at_start_) last_at_start_ = receiver_.durable();
+uint64_t CollectorLease::new_stamp() const { return 1 + context_.runtime.random().below(kMostStamp); }
+
+uint64_t CollectorLease::within_chain(uint64_t through) const {
   // Any further claim is from a chain that both gateways have lost, whose numbers new batches will have.
-  claimed_ = std::min(claimed_, receiver_.durable());
+  return receiver_.has_all() ? std::min(through, receiver_.durable()) : through;
+}
+
+void CollectorLease::follow_receiver() {
+  if (receiver_.has_all() && !last_at_start_) last_at_start_ = receiver_.durable();
+  const uint64_t claimed = within_chain(book_.lease().claimed.through);
+  const uint64_t lost = std::max(book_.lease().lost_through, receiver_.once_released().seq);
+  if (claimed == book_.lease().claimed.through && lost == book_.lease().lost_through) return;
+  // This is stored ahead of the refill, since a later start would find nothing lacking.
+  LeaseRecord lease = book_.lease();
+  std::tie(lease.claimed.through, lease.lost_through) = std::pair(claimed, lost);
+  if (check_writable()) book_.set_lease(std::move(lease));
 }
 
 HandedOver CollectorLease::handed_so_far() const {
@@ -32,7 +49,7 @@ HandedOver CollectorLease::handed_so_far() const {
   HandedOver handed = lease.handed;
   if (lease.term == Duration()) return handed;
   const uint64_t before_start = lacks_claims_ ? last_at_start_.value_or(last_readable()) : 0;
-  handed.add(lease.collector, claimed_, lease.makes_claims ? before_start : last_readable());
+  handed.add(lease.collector, lease.claimed, lease.makes_claims ? before_start : last_readable(), new_stamp());
   return handed;
 }
 
@@ -45,7 +62,9 @@ void CollectorLease::take(const LeaseRequest& request, Reply<std::variant<LeaseG
   if (const Outcome<void> writable = check_writable(); !writable) return reply(tl::unexpected(writable.error()));
   const LeaseRecord& last = book_.lease();
   const Instant now = context_.runtime.now();
-  const bool resumes = request.after == 0 && (last.number == 0 || request.collector == last.collector);
+  // Any other must wait until this gateway knows whether its disk has gone back.
+  const bool resumes =
+      request.after == 0 && (last.number == 0 ? request.stamp != 0 : request.collector == last.collector);
   // This disk has lost the lease that was waited for. Its holder gets a term in which to come back.
   const bool has_lost_one = request.after > last.number;
   if (!resumes) {
@@ -56,45 +75,54 @@ void CollectorLease::take(const LeaseRequest& request, Reply<std::variant<LeaseG
   }
 
   HandedOver handed = handed_so_far();
-  if (has_lost_one) handed.add("", 0, last_readable());
-  const LeaseGrant grant{.number = std::max(last.number, request.after) + 1,
-                         .others_through = handed.by_others_than(request.collector),
-                         .claimed_through = handed.by == request.collector ? handed.claimed : 0};
+  if (has_lost_one) handed.add("", {}, last_readable(), new_stamp());
+  LeaseGrant grant{.number = std::max(last.number, std::min(request.after, kMostLostLease)) + 1,
+                   .others = handed.by_others_than(request.collector),
+                   .claimed = handed.by == request.collector ? handed.claimed : Reach{},
+                   .lost_through = last.lost_through};
+  if (grant.claimed.stamp == 0) grant.claimed.stamp = request.stamp;
   if (request.collector != last.collector) {
     context_.on_event({Event::Level::kInfo, "collector_changed", book_.label(),
                        fmt::format("{} has lease {}", request.collector, grant.number)});
   }
   // Until this start has caught up, it cannot tell how far the earlier run could have come.
   lacks_claims_ = lacks_claims_ && resumes && last.term > Duration() && !last_at_start_;
-  book_.set_lease({grant.number, request.collector, request.term, request.through.has_value(), std::move(handed)});
+  book_.set_lease({grant.number, request.collector, request.term, request.through.has_value(), std::move(handed),
+                   Reach{within_chain(request.through.value_or(0)), grant.claimed.stamp}, grant.lost_through});
   heard_at_ = now;
-  claimed_ = request.through.value_or(0);
-  follow_receiver();
   context_.reply_when_durable([grant, reply = std::move(reply)](const Outcome<void>& synced) {
     synced ? reply(grant) : reply(tl::unexpected(synced.error()));
   });
 }
 
-Outcome<bool> CollectorLease::renew(const LeaseId& id, uint64_t through) {
-  if (context_.displaced) return context_.refuse_catching_up(book_.label());
-  if (!stands(id)) return false;
+void CollectorLease::renew(const LeaseId& id, Reach claim, Reply<bool> reply) {
+  if (context_.displaced) return reply(context_.refuse_catching_up(book_.label()));
+  if (!stands(id)) return reply(false);
   heard_at_ = context_.runtime.now();
-  claimed_ = std::max(claimed_, through);
-  follow_receiver();
-  return true;
+  if (claim.through == 0) return reply(true);
+  if (const Outcome<void> writable = check_writable(); !writable) return reply(tl::unexpected(writable.error()));
+  // A lower one has been overtaken on its way.
+  if (LeaseRecord lease = book_.lease(); claim.through >= lease.claimed.through) {
+    lease.claimed = {within_chain(claim.through), claim.stamp != 0 ? claim.stamp : lease.claimed.stamp};
+    book_.set_lease(std::move(lease));
+  }
+  reply_once_synced(std::move(reply));
 }
 
 void CollectorLease::release(const LeaseId& id, uint64_t through, Reply<bool> reply) {
   if (const Outcome<void> writable = check_writable(); !writable) return reply(tl::unexpected(writable.error()));
   if (!is_latest(id)) return reply(false);
   if (stands(id)) {
-    claimed_ = through;
-    follow_receiver();
     LeaseRecord released = book_.lease();
     released.term = {};
-    released.handed.add(id.collector, claimed_, 0);
+    const Reach claim{within_chain(through), std::exchange(released.claimed, {}).stamp};
+    released.handed.add(id.collector, claim, 0, new_stamp());
     book_.set_lease(std::move(released));
   }
+  reply_once_synced(std::move(reply));
+}
+
+void CollectorLease::reply_once_synced(Reply<bool> reply) {
   context_.reply_when_durable(
       [reply = std::move(reply)](const Outcome<void>& synced) { reply(synced.map([] { return true; })); });
 }

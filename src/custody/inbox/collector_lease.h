@@ -24,14 +24,18 @@ struct LeaseRequest {
   std::optional<uint64_t> through;
   /// The lease that this collector has been waiting for, or zero.
   uint64_t after = 0;
+  /// For its first claim, if its name has none. A collector that has never collected has no stamp.
+  uint64_t stamp = 0;
 };
 
 struct LeaseGrant {
   uint64_t number = 0;
-  /// Other collectors may have handed over the batches through this one.
-  uint64_t others_through = 0;
-  /// The last that was claimed under this name. If that is past the collector's position, it is a copy or is restored.
-  uint64_t claimed_through = 0;
+  /// What other collectors may have handed over. The stamp changes whenever one may have handed over again.
+  Reach others;
+  /// What was claimed under this name. A collector that does not know the stamp is a copy, or is restored.
+  Reach claimed;
+  /// As in `LeaseRecord`. Only the collector can tell whether that lease was its own.
+  uint64_t lost_through = 0;
 };
 
 /// The latest lease.
@@ -47,8 +51,8 @@ struct LeaseStatus {
 /// So the next holder can be told how far the others may have come, however long they are paused. Time decides only
 /// when that next one may begin.
 ///
-/// A lease is stored, and a claim is not: a restored disk would have lost it anyway. After a start, the holder is
-/// presumed to have claimed every batch that there was then.
+/// Leases and claims are synced. But a restored disk has lost the later ones, so after a start the holder is presumed
+/// to have claimed every batch that there was then.
 class CollectorLease {
  public:
   CollectorLease(Context& context, InboxBook& book, const Receiver& receiver);
@@ -59,8 +63,8 @@ class CollectorLease {
 
   /// Gives the lease that is in the way, or a new one once it is synced. The holder's own name gets one at once.
   void take(const LeaseRequest& request, Reply<std::variant<LeaseGrant, LeaseStatus>> reply);
-  /// Starts the term afresh, and claims the batches through that one. False unless the lease stands.
-  Outcome<bool> renew(const LeaseId& id, uint64_t through);
+  /// Starts the term afresh, and syncs the claim, if there is one. False unless the lease stands.
+  void renew(const LeaseId& id, Reach claim, Reply<bool> reply);
   /// `through` is the last that was handed over under it, and takes back any further claim. False unless the lease
   /// stands, or was the last to be released.
   void release(const LeaseId& id, uint64_t through, Reply<bool> reply);
@@ -74,6 +78,9 @@ class CollectorLease {
   [[nodiscard]] uint64_t last_readable() const;
   /// With what the present holder may have handed over.
   [[nodiscard]] HandedOver handed_so_far() const;
+  [[nodiscard]] uint64_t new_stamp() const;
+  [[nodiscard]] uint64_t within_chain(uint64_t through) const;
+  void reply_once_synced(Reply<bool> reply);
   [[nodiscard]] Outcome<void> check_writable() const;
 
   Context& context_;
@@ -81,7 +88,6 @@ class CollectorLease {
   const Receiver& receiver_;
   Instant started_at_;
   Instant heard_at_;
-  uint64_t claimed_ = 0;
   /// The holder may have made claims before this start.
   bool lacks_claims_ = true;
   /// The last batch when this start had caught up.

@@ -85,7 +85,7 @@ bool InboxBook::note_losses(const store::Segments& segments) {
 }
 
 void InboxBook::write_side(Writer& writer) const {
-  if (names_longer_ > Duration() || certainty_ || lease_.number > 0) write_terms(writer);
+  if (names_longer_ > Duration() || certainty_ || lease_ != LeaseRecord{}) write_terms(writer);
   if (!senders_dates_.empty()) write_senders_dates(writer);
   if (collected_ahead_ > 0) write_ahead(writer);
   if (part_) write_part(writer, 0);
@@ -95,7 +95,7 @@ void InboxBook::write_terms(Writer& writer) const {
   write_own(writer, RecordKind::kNamesLonger, [&](Writer& fields) {
     fields.varint(names_longer_.count());
     if (certainty_ == Certainty{}) write_extension(fields, kOpenTag, [](Writer& value) { value.varint(1); });
-    if (lease_.number > 0) write_extension(fields, kLeaseTag, [&](Writer& value) { lease_.write(value); });
+    if (lease_ != LeaseRecord{}) write_extension(fields, kLeaseTag, [&](Writer& value) { lease_.write(value); });
     if (const Certainty known = certainty_.value_or(Certainty{}); known != Certainty{})
       write_extension(fields, kCertaintyTag, [&](Writer& value) { value.varint(known.ended_by).varint(known.era); });
   });

@@ -9,25 +9,37 @@ namespace relaymesh::custody {
 
 inline constexpr size_t kMaxCollectorNameBytes = 255;
 inline constexpr Duration kLongestLeaseTerm = 1h;
+/// So that every JSON library keeps a stamp, or a lease's number, exactly.
+inline constexpr uint64_t kMostStamp = (uint64_t{1} << 53) - 1;
+
+/// Batches that may have been handed over. A number says how far and not how often, so there is a stamp too.
+struct Reach {
+  uint64_t through = 0;
+  uint64_t stamp = 0;
+
+  bool operator==(const Reach&) const = default;
+};
 
 /// What the collectors of an inbox's ended leases may have handed over to the bank.
 struct HandedOver {
   /// The last collector that may have handed over anything.
   std::string by;
-  /// Its own word for how far.
-  uint64_t claimed = 0;
+  /// Its own word for how far, with its own stamp.
+  Reach claimed;
   /// How far it could have come, while it has given no later word.
   uint64_t presumed = 0;
-  /// How far all those before it may have come.
-  uint64_t by_earlier = 0;
+  /// Drawn whenever it may have handed over more, for the others to see.
+  uint64_t stamp = 0;
+  /// Of all those before it.
+  Reach by_earlier;
 
   bool operator==(const HandedOver&) const = default;
 
-  [[nodiscard]] uint64_t by_others_than(std::string_view collector) const;
-  void add(const std::string& collector, uint64_t claimed_through, uint64_t presumed_through);
+  [[nodiscard]] Reach by_others_than(std::string_view collector) const;
+  void add(const std::string& collector, Reach claim, uint64_t presumed_through, uint64_t new_stamp);
 };
 
-/// What an inbox stores of its collectors. It changes only when a lease is taken or released.
+/// What an inbox stores of its collectors.
 struct LeaseRecord {
   /// Of the latest lease. Zero if there has been none.
   uint64_t number = 0;
@@ -37,6 +49,10 @@ struct LeaseRecord {
   /// Whether the holder has promised to claim each batch before it hands that over.
   bool makes_claims = false;
   HandedOver handed;
+  /// Under the latest lease.
+  Reach claimed;
+  /// This disk has gone back, and a lease that it no longer knows may have had the batches through this one.
+  uint64_t lost_through = 0;
 
   bool operator==(const LeaseRecord&) const = default;
 

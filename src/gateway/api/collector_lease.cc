@@ -8,8 +8,6 @@ namespace {
 namespace json = boost::json;
 
 constexpr uint64_t kDefaultLeaseSeconds = 30;
-/// So that every JSON library keeps a lease's number exactly, and numbers never run out.
-constexpr uint64_t kMostAwaitedLease = uint64_t{1} << 52;
 
 custody::CollectorLease& lease_of(const Call& call, const ChannelId& from) {
   return call.gateway().custody(from).collector_lease(from);
@@ -43,26 +41,29 @@ custody::Outcome<custody::LeaseRequest> parse_lease_request(json::object body) {
   RM_ASSIGN(const auto seconds, extract_count(body, "seconds", 1, custody::kLongestLeaseTerm / 1s));
   request.term = static_cast<int64_t>(seconds.value_or(kDefaultLeaseSeconds)) * 1s;
   RM_ASSIGN(request.through, extract_count(body, "through", 0));
-  RM_ASSIGN(const auto after, extract_count(body, "after", 0, kMostAwaitedLease));
+  RM_ASSIGN(const auto after, extract_count(body, "after", 0, custody::kMostStamp));
   request.after = after.value_or(0);
+  RM_ASSIGN(const auto stamp, extract_count(body, "stamp", 0, custody::kMostStamp));
+  request.stamp = stamp.value_or(0);
   if (body.empty()) return request;
   return custody::refuse(custody::Refusal::Code::kInvalid,
-                         "the body may have only collector, seconds, through and after");
+                         "the body may have only collector, seconds, through, after and stamp");
 }
 
 struct LeaseRenewal {
   custody::LeaseId id;
-  uint64_t through = 0;
+  custody::Reach claim;
   bool releases = false;
 };
 
 custody::Outcome<LeaseRenewal> parse_lease_renewal(json::object body) {
   RM_ASSIGN(const auto id, extract_lease_id(body));
   RM_ASSIGN(const auto through, extract_count(body, "through", 0));
+  RM_ASSIGN(const auto stamp, extract_count(body, "stamp", 0, custody::kMostStamp));
   const json::value release = body.contains("release") ? body.at("release") : json::value(false);
   body.erase("release");
   if (id && body.empty() && release.is_bool() && (through || !release.get_bool()))
-    return LeaseRenewal{*id, through.value_or(0), release.get_bool()};
+    return LeaseRenewal{*id, {through.value_or(0), stamp.value_or(0)}, release.get_bool()};
   return custody::refuse(custody::Refusal::Code::kInvalid, "{}",
                          R"(the body must be {"lease": NUMBER, "collector": NAME}. Add "through": SEQ to claim )"
                          R"(batches, and "release": true beside that to end the lease)");
@@ -109,8 +110,11 @@ void take_lease(const Call& request, const ChannelId& from) {
       if (const auto* held = std::get_if<custody::LeaseStatus>(&*taken)) return refuse_as_leased(call, *held);
       const auto& grant = std::get<custody::LeaseGrant>(*taken);
       call.answer(200, {{"lease", grant.number},
-                        {"others_through", grant.others_through},
-                        {"claimed_through", grant.claimed_through}});
+                        {"others_through", grant.others.through},
+                        {"others_stamp", grant.others.stamp},
+                        {"claimed_through", grant.claimed.through},
+                        {"claimed_stamp", grant.claimed.stamp},
+                        {"lost_through", grant.lost_through}});
     });
   });
 }
@@ -124,7 +128,8 @@ void renew_lease(const Call& request, const ChannelId& from) {
       *stood ? call.answer_no_content() : refuse_lost_lease(call, from);
     };
     custody::CollectorLease& lease = lease_of(call, from);
-    asked->releases ? lease.release(asked->id, asked->through, answer) : answer(lease.renew(asked->id, asked->through));
+    asked->releases ? lease.release(asked->id, asked->claim.through, answer)
+                    : lease.renew(asked->id, asked->claim, answer);
   });
 }
 
