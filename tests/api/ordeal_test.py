@@ -349,6 +349,15 @@ class CommandsOrdeal(Ordeal):
             read_all()
         with sending(), receiver.stopped():
             receiver.swap_for(receiver.copy())
+        # The copy is another collector, so what the first had claimed when it was killed is in doubt.
+        self.reading_until(lambda: len(self.read) == len(self.written) or receiver.process.poll() == 1, "it ended")
+        if receiver.process.poll() == 1:
+            self.read_inbox()
+            had = {self.written[body] for body in self.read}
+            settle = ("files", "settle", self.inbox, "bank-a")
+            for name in self.b.command(*settle).splitlines():
+                self.b.command(*settle, "done" if name[13:] in had else "again", name)
+            receiver.start()
         read_all()
         receiver.kill()
         with receiver.full(), receiver.saying("No space left"), sending():
