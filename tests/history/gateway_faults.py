@@ -115,16 +115,20 @@ class GatewayFaults(Faults):
         """Whether each sender has fetched back its batches, and its receiver holds all that the sender then had."""
         owed: dict[Session, int] = {}
 
-        def status(bank: str, side: str, key: str, peer: str) -> Any:
-            return next(each for each in self._lab.gateway(bank).status()[side] if each[key] == peer)
+        def status(bank: str, side: str, key: str, peer: str, channel: str) -> Any:
+            """A session's own numbers are those of its unnamed channel. Nothing if it does not list the named one."""
+            whole = next(each for each in self._lab.gateway(bank).status()[side] if each[key] == peer)
+            named = (each for each in whole.get("channels", []) if each["channel"] == channel)
+            return next(named, None) if channel else whole
 
         def repaired(session: Session) -> bool:
             if session not in owed:
-                sent = status(session.sender, "sessions", "to", session.receiver)
-                if sent["catching_up"] or sent["batches_to_fetch"]:
+                sent = status(session.sender, "sessions", "to", session.receiver, session.channel)
+                if not sent or sent["catching_up"] or sent["batches_to_fetch"]:
                     return False
                 owed[session] = sent["accepted_through"]
-            return bool(status(session.receiver, "inbound", "from", session.sender)["stored_through"] >= owed[session])
+            stored = status(session.receiver, "inbound", "from", session.sender, session.channel)
+            return bool(stored and stored["stored_through"] >= owed[session])
 
         def all_repaired() -> bool:
             try:
