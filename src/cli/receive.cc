@@ -118,7 +118,7 @@ class Receiver {
     for (const auto& [peer, collector] : collectors_) {
       if (peer.channel.empty() && !faults.contains(peer)) skip(peer, collector.seq());
     }
-    std::string target = fmt::format("/v1/inbox?after={}&wait={}", after, to_seconds(wait));
+    std::string target = "/v1/inbox?after=" + after;
     // A gateway of 0.3.3 refuses the parameter.
     if (const std::string channel = options_.channel.value_or(has_named_channels_ ? "*" : ""); !channel.empty())
       target += "&channel=" + channel;

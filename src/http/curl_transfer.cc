@@ -228,6 +228,7 @@ Result<HttpResponse> CurlTransfer::outcome(CURLcode code) {
   }
   // libcurl's own words for these have the time taken, and so would never be the same reason twice.
   if (code == CURLE_OPERATION_TIMEDOUT) return fail("no answer in time");
+  if (code == CURLE_SEND_FAIL_REWIND) return fail("the connection was closed during the upload");
   long system_error = 0;
   curl_easy_getinfo(handle(), CURLINFO_OS_ERRNO, &system_error);
   if (code == CURLE_COULDNT_CONNECT) return fail("{}", std::generic_category().message(static_cast<int>(system_error)));

@@ -5,8 +5,12 @@
 namespace relaymesh::io {
 namespace {
 
-/// Closing with input unread would reset the connection, and the client might never see the answer.
+/// Closing with input unread would reset the connection, and the client might never see the answer. Many read
+/// it only once they have sent their whole body, so each piece of that renews the wait.
 constexpr Duration kLinger = 10s;
+constexpr Duration kLongestLinger = 10min;
+/// Java 11 to 19, whose client never returns from an answer that comes in place of `100 Continue` (JDK-8286171).
+constexpr std::string_view kAgentThatNeedsContinue = "Java-http-client/1";
 
 template <typename F>
 void for_each_part(std::string_view text, char separator, F visit) {
@@ -55,7 +59,8 @@ Result<HttpRequest> decode_request(HttpHead head) {
 
 HttpConnection::HttpConnection(EventLoop& loop, Descriptor socket, const std::optional<TlsContext>& tls,
                                Duration patience, Listener& listener)
-    : listener_(listener),
+    : loop_(loop),
+      listener_(listener),
       patience_(patience),
       stream_(std::make_unique<SocketStream>(loop, std::move(socket))),
       socket_(static_cast<SocketStream*>(stream_.get())),
@@ -89,7 +94,9 @@ void HttpConnection::on_readable() {
     read_head();
   } else if (phase_ == Phase::kLingering || (phase_ == Phase::kAnswering && !reader_.body_done())) {
     std::array<uint8_t, 64 * 1024> unwanted;
-    if (const auto bytes = stream_->read_into(unwanted); !bytes) close(bytes.error());
+    const auto bytes = stream_->read_into(unwanted);
+    if (!bytes) return close(bytes.error());
+    if (phase_ == Phase::kLingering && *bytes > 0) deadline_.set(std::min(loop_.now() + kLinger, linger_ends_));
   } else if (piece_) {
     fill_piece();
   } else {
@@ -113,6 +120,7 @@ void HttpConnection::read_head() {
   if (!head) return;
   keep_alive_ = head->keep_alive;
   owes_continue_ = head->expects_continue();
+  hangs_without_continue_ = head->headers.find("User-Agent").value_or("").starts_with(kAgentThatNeedsContinue);
   head_only_ = head->method == "HEAD";
   Result<HttpRequest> request = decode_request(std::move(*head));
   if (!request) return refuse(400, request.error());
@@ -177,6 +185,8 @@ void HttpConnection::respond(HttpResponse response, uint64_t body_bytes) {
     response.headers.add("Content-Length", std::to_string(body_bytes));
   }
   if (!keep_alive_) response.headers.add("Connection", "close");
+  if (std::exchange(owes_continue_, false) && hangs_without_continue_)
+    stream_->write(encode_head(status_line(100), {}));
   stream_->write(encode_head(status_line(response.status), response.headers));
   stream_->set_reading(true);
   unwritten_.push_back(head_only_ ? Buffer() : response.body);
@@ -213,6 +223,7 @@ void HttpConnection::linger() {
   if (tls_ != nullptr) tls_->say_goodbye();
   socket_->finish();
   stream_->set_reading(true);
+  linger_ends_ = loop_.now() + kLongestLinger;
   deadline_.set_after(kLinger);
 }
 

@@ -50,6 +50,7 @@ class HttpConnection final : private StreamListener {
   void continue_answer();
   void linger();
 
+  EventLoop& loop_;
   Listener& listener_;
   const Duration patience_;
   std::unique_ptr<Stream> stream_;
@@ -59,10 +60,12 @@ class HttpConnection final : private StreamListener {
   Timer piece_timer_;
   HttpReader reader_;
   Phase phase_ = Phase::kHead;
+  Instant linger_ends_;
 
   bool keep_alive_ = false;
   bool retiring_ = false;
   bool owes_continue_ = false;
+  bool hangs_without_continue_ = false;
   bool head_only_ = false;
   std::optional<Buffer> piece_;  ///< Of the request's body, while one is wanted.
   size_t piece_filled_ = 0;

@@ -84,8 +84,15 @@ Result<Client> Client::create(io::HttpClientOptions options) {
   return Client(std::move(members));
 }
 
-Result<io::HttpResponse> Client::call(const io::HttpCall& same, Duration wait) {
-  return members_.call({[&](Duration /*wait*/) { return same; }, wait});
+Result<io::HttpResponse> Client::call(const io::HttpCall& same, std::optional<Duration> wait) {
+  const auto make = [&](Duration allowed) {
+    io::HttpCall call = same;
+    if (wait)
+      call.target +=
+          fmt::format("{}wait={}", same.target.find('?') == std::string::npos ? '?' : '&', to_seconds(allowed));
+    return call;
+  };
+  return members_.call({make, wait.value_or(0s)});
 }
 
 Submitted Client::submit(const PeerChannel& peer, std::span<const Submission> files, const std::string& after,
@@ -136,8 +143,7 @@ Submitted Client::submit(const PeerChannel& peer, std::span<const Submission> fi
 Result<std::vector<Answer>> Client::receipts(const PeerChannel& peer, std::span<const Submission> files,
                                              Duration wait) {
   std::vector<Answer> answers;
-  const std::string first =
-      peer_path("outbox", peer, fmt::format("/{}?wait={}", io::percent_encode(files[0].id), to_seconds(wait)));
+  const std::string first = peer_path("outbox", peer, "/" + io::percent_encode(files[0].id));
   RM_ASSIGN(answers.emplace_back(), answer_from(call({.target = first}, wait)));
   if (answers[0].succeeded() && !is_about(peer, files[0], answers[0])) return not_a_receipt(files[0]);
   if (answers[0].status != 200 || files.size() == 1) return answers;
@@ -156,12 +162,14 @@ Result<Downloaded> Client::download(Download download) {
   std::unique_ptr<Arrival> arrival;
   Status written;
   const auto make = [&](Duration wait) {
-    arrival = std::make_unique<Arrival>(download);
+    const bool resumes = arrival && written && arrival->partial_bytes() > 0;
+    if (!resumes) arrival = std::make_unique<Arrival>(download);
     const std::string onward =
-        download.most_batches > 1 ? fmt::format("/onward?limit={}&", download.most_batches) : "?";
+        download.most_batches > 1 && !resumes ? fmt::format("/onward?limit={}&", download.most_batches) : "?";
     io::HttpCall get{.target = peer_path("inbox", download.peer,
                                          fmt::format("/{}{}wait={}", download.seq, onward, to_seconds(wait)))};
     if (!download.previous_chain.empty()) get.headers.add("Previous-Chain", download.previous_chain);
+    if (resumes) arrival->ask_for_rest(get.headers);
     get.on_body = [&](const io::HttpResponse& head, ByteView piece) { return written = arrival->add(head, piece); };
     return perhaps_stale(std::move(get), accepts_stale_);
   };
@@ -171,6 +179,17 @@ Result<Downloaded> Client::download(Download download) {
   const bool may_come_alone =
       response ? is_turned_down(response) || response->status == 507 : written && arrival->saved.empty();
   if (may_come_alone && std::exchange(download.most_batches, 1) > 1) response = members_.call(request);
+  // A proxy or a poor line may end every answer early, so it goes on while each gets further.
+  const auto is_cut_short = [&] { return written && (!response || response->status / 100 != 2); };
+  for (uint64_t furthest = 0; is_cut_short() && arrival->partial_bytes() > furthest;) {
+    furthest = arrival->partial_bytes();
+    response = members_.call(request);
+  }
+  // Something on the way allows no ranges.
+  if (arrival->partial_bytes() > 0 && (is_turned_down(response) || (response && response->status == 416))) {
+    arrival.reset();
+    response = members_.call(request);
+  }
   if (written && response && response->status / 100 == 2 && response->status != 204)
     written = arrival->finish(*response);
   gateway_is_away_ = false;
@@ -241,7 +260,7 @@ Result<json::value> Client::list_peers() {
   return body;
 }
 
-Result<json::value> Client::get(const std::string& target, std::string_view member, Duration wait) {
+Result<json::value> Client::get(const std::string& target, std::string_view member, std::optional<Duration> wait) {
   RM_ASSIGN(json::value body, success_from(call(perhaps_stale({.target = target}, accepts_stale_), wait)));
   if (!has(body, member)) return not_a_gateway("a gateway's");
   return body;

@@ -55,6 +55,7 @@ class Client {
                    const std::string& peer_keys = "", const Progress& progress = {});
   /// The answer about the first. If that is its receipt, those of some of the next follow.
   Result<std::vector<Answer>> receipts(const PeerChannel& peer, std::span<const Submission> files, Duration wait);
+  /// If an answer is cut short, it asks for the rest.
   Result<Downloaded> download(Download download);
   /// A `POST` that earlier releases do not know. If one member turns it down, the others are asked.
   Result<Answer> ask(const std::string& target, const boost::json::value& body);
@@ -74,8 +75,8 @@ class Client {
   Result<Page> list_received(const PeerChannel& peer, uint64_t after);
   /// From a member that knows them all, if there is one.
   Result<boost::json::value> list_peers();
-  /// The answer must have `member`, a JSON pointer.
-  Result<boost::json::value> get(const std::string& target, std::string_view member, Duration wait = {});
+  /// The answer must have `member`, a JSON pointer. A `wait` is added to the query, and a proxy may shorten it.
+  Result<boost::json::value> get(const std::string& target, std::string_view member, std::optional<Duration> wait = {});
   /// The same for a POST.
   Result<boost::json::value> ask(const std::string& target, const boost::json::value& body, std::string_view member);
   /// The answer must be 204.
@@ -93,7 +94,7 @@ class Client {
 
  private:
   explicit Client(Members members) : members_(std::move(members)) {}
-  Result<io::HttpResponse> call(const io::HttpCall& same, Duration wait = {});
+  Result<io::HttpResponse> call(const io::HttpCall& same, std::optional<Duration> wait = {});
   Result<Answer> answer_from(const Result<io::HttpResponse>& response);
   Result<boost::json::value> success_from(const Result<io::HttpResponse>& response);
 

@@ -21,6 +21,12 @@ bool is_answered(const Result<io::HttpResponse>& response) {
   return response && response->status != 503 && response->status != 504;
 }
 
+/// As a proxy ends a request that has outlasted its limit: by hanging up, or with an error of its own.
+bool is_cut_off(const Result<io::HttpResponse>& response) {
+  if (!response || response->status == 408 || response->status == 504) return true;
+  return response->status >= 500 && text_at(parse_json(response->body_text()), "/error").empty();
+}
+
 Duration longest_silence(const Members::Request& request) {
   return std::min(kLongestSilence + static_cast<int64_t>(request.upload_bytes / kUploadBytesPerMs) * 1ms,
                   kMemberPatience);
@@ -90,12 +96,28 @@ Result<io::HttpResponse> Members::call_in_turn(const Request& request) {
 }
 
 Result<io::HttpResponse> Members::call_one(Member& member, const Request& request, Duration wait,
-                                           std::optional<Duration> patience, std::function<bool()> is_worth_waiting) {
+                                           std::optional<Duration> patience,
+                                           const std::function<bool()>& is_worth_waiting) {
   io::HttpCall call = request.make(wait);
   call.patience = wait + patience.value_or(call.patience);
-  call.is_worth_waiting = std::move(is_worth_waiting);
+  bool may_repeat = true;
+  if (is_worth_waiting) call.is_worth_waiting = [&] { return may_repeat = is_worth_waiting(); };
+  if (call.on_body) {
+    call.on_body = [&, take = std::move(call.on_body)](const io::HttpResponse& head, ByteView piece) {
+      may_repeat = false;
+      return take(head, piece);
+    };
+  }
+  // libcurl repeats other calls itself. It must not repeat an upload, whose caller has to learn of each try.
+  const bool is_upload_on_kept = call.streamed_body && member.has_answered;
+  const Clock::time_point began = Clock::now();
+  const Clock::time_point given_up = began + call.patience;
   Result<io::HttpResponse> answer = member.client.call(std::move(call));
   request.see_try(answer);
+  member.has_answered = answer.has_value();
+  const bool was_long_poll = wait > 0s && Clock::now() >= began + io::HttpCall::kStillness;
+  if (may_repeat && Clock::now() < given_up && (was_long_poll ? is_cut_off(answer) : is_upload_on_kept && !answer))
+    return call_one(member, request, 0s, patience, is_worth_waiting);
   if (!answer) member.shunned_until = Clock::now() + kShunnedFor;
   if (answer && !request.peer.empty()) owners_[request.peer] = answer->headers.find("Relaymesh-Owner").value_or("");
   return answer;

@@ -10,7 +10,7 @@ namespace relaymesh::bank {
 class Members {
  public:
   struct Request {
-    /// Called afresh for each member that is tried, with how long that one may wait before it answers.
+    /// Called afresh for each try, with how long the member may wait before it answers.
     std::function<io::HttpCall(Duration wait)> make;
     Duration wait{};
     /// Of one that carries batches, which another member would have to pass on.
@@ -38,11 +38,15 @@ class Members {
     /// It has failed, and may be silent, so it is tried only in its turn.
     Clock::time_point shunned_until;
     std::optional<io::BlockingHttpClient> prober;
+    /// It answered the last call, whose connection the next may find closed.
+    bool has_answered = false;
   };
 
   Result<io::HttpResponse> call_in_turn(const Request& request);
+  /// Tries once more, with no wait, if something on the way has ended a poll or closed a kept connection.
   Result<io::HttpResponse> call_one(Member& member, const Request& request, Duration wait,
-                                    std::optional<Duration> patience, std::function<bool()> is_worth_waiting = {});
+                                    std::optional<Duration> patience,
+                                    const std::function<bool()>& is_worth_waiting = {});
   Member* owner_of(const Request& request);
 
   std::vector<Member> members_;

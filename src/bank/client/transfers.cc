@@ -88,22 +88,42 @@ Result<Buffer> Upload::next_piece() {
   return piece.slice(0, got);
 }
 
-Arrival::~Arrival() {
+Arrival::~Arrival() { drop_partial(); }
+
+void Arrival::drop_partial() {
   if (file_.valid()) ::unlink(batch_.file.c_str());
+  if (hashing_.valid()) hashing_.get();
+  file_ = Descriptor();
+  block_.clear();
+  sha256_ = crypto::Sha256();
+  written_bytes_ = 0;
+}
+
+uint64_t Arrival::partial_bytes() const { return saved.empty() && written_bytes_ != batch_.bytes ? written_bytes_ : 0; }
+
+void Arrival::ask_for_rest(io::HttpHeaders& request) {
+  request.add("Range", fmt::format("bytes={}-", written_bytes_)).add("If-Range", fmt::format("\"{}\"", batch_.chain));
+  has_begun_ = false;
+  parts_.reset();
+}
+
+Status Arrival::begin_answer(const io::HttpResponse& head) {
+  if (io::percent_decode(head.headers.find("Batch-From").value_or("")) != download_.peer.peer ||
+      head.headers.find("Batch-Channel").value_or("") != download_.peer.channel)
+    return not_the_batch(download_.seq, download_.peer);
+  // The digest of the whole shows whether these are the bytes that were missing.
+  if (head.status == 206 && partial_bytes() > 0)
+    return head.headers.find("Chain") == batch_.chain ? Status() : not_the_batch(download_.seq, download_.peer);
+  auto parts =
+      io::MultipartReader::create(head.headers.find("Content-Type").value_or(""),
+                                  {std::bind_front(&Arrival::begin_batch, this), std::bind_front(&Arrival::write, this),
+                                   std::bind_front(&Arrival::end_batch, this)});
+  if (parts) parts_ = std::move(*parts);
+  return parts_ ? Status() : begin_batch(head.headers);
 }
 
 Status Arrival::add(const io::HttpResponse& head, ByteView piece) {
-  if (!std::exchange(has_begun_, true)) {
-    if (io::percent_decode(head.headers.find("Batch-From").value_or("")) != download_.peer.peer ||
-        head.headers.find("Batch-Channel").value_or("") != download_.peer.channel)
-      return not_the_batch(download_.seq, download_.peer);
-    auto parts = io::MultipartReader::create(
-        head.headers.find("Content-Type").value_or(""),
-        {std::bind_front(&Arrival::begin_batch, this), std::bind_front(&Arrival::write, this),
-         std::bind_front(&Arrival::end_batch, this)});
-    if (parts) parts_ = std::move(*parts);
-    if (!parts_) RM_TRY(begin_batch(head.headers));
-  }
+  if (!std::exchange(has_begun_, true)) RM_TRY(begin_answer(head));
   return parts_ ? parts_->add(piece) : write(piece);
 }
 
@@ -117,6 +137,7 @@ Status Arrival::begin_batch(const io::HttpHeaders& headers) {
   const auto header = [&](std::string_view name) {
     return io::percent_decode(headers.find(name).value_or("")).value_or("");
   };
+  drop_partial();
   const uint64_t seq = download_.seq + saved.size();
   const uint64_t bytes = std::strtoull(header("Content-Length").c_str(), nullptr, 10);
   batch_ = {{seq, header("Batch-Id"), header("Batch-Name"), bytes, header("Batch-Sha256"), header("Chain")},
@@ -130,8 +151,6 @@ Status Arrival::begin_batch(const io::HttpHeaders& headers) {
   // Each try would otherwise fill the disk that the bank's other programs use. A later batch leaves them some room.
   if (lacks_room(file_, saved.empty() ? bytes : 2 * bytes + saved_bytes_))
     return fail("No space left in {} for the {} bytes of batch {}", batch_.file.parent_path().string(), bytes, seq);
-  sha256_ = crypto::Sha256();
-  written_bytes_ = 0;
   return {};
 }
 

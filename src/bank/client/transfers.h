@@ -79,15 +79,22 @@ class Arrival {
   /// Leaves no half file.
   ~Arrival();
 
+  /// What has come of the first batch, if its answer was cut short. Otherwise zero.
+  [[nodiscard]] uint64_t partial_bytes() const;
+  /// Makes a read of that batch ask only for the rest. Its answer is added next, and may be a whole batch all the same.
+  void ask_for_rest(io::HttpHeaders& request);
+
   Status add(const io::HttpResponse& head, ByteView piece);
   Status finish(const io::HttpResponse& head);
 
   std::vector<SavedBatch> saved;
 
  private:
+  Status begin_answer(const io::HttpResponse& head);
   Status begin_batch(const io::HttpHeaders& headers);
   Status write(ByteView piece);
   Status end_batch();
+  void drop_partial();
 
   const Download& download_;
   bool has_begun_ = false;

@@ -25,12 +25,21 @@ std::string as_header(std::string_view id) {
   return text;
 }
 
+/// The value of a `filename*` (RFC 8187), if it is in UTF-8.
+std::optional<std::string> decode_extended(std::string_view value) {
+  constexpr std::string_view kCharset = "utf-8'";
+  const size_t language_end = value.find('\'', kCharset.size());
+  if (!boost::beast::iequals(value.substr(0, kCharset.size()), kCharset) || language_end == std::string_view::npos)
+    return std::nullopt;
+  return io::percent_decode(value.substr(language_end + 1));
+}
+
 std::optional<std::string> id_of(const io::HttpHeaders& headers) {
   if (const auto stated = headers.find("Batch-Id")) return io::percent_decode(*stated);
   const std::string_view disposition = headers.find("Content-Disposition").value_or("");
-  // Clients escape a file's name in several ways, which cannot be told apart.
-  if (disposition.find_first_of("%\\") != std::string_view::npos) return std::nullopt;
-  std::optional<std::string> id;
+  if (disposition.find('\\') != std::string_view::npos) return std::nullopt;
+  std::optional<std::string> plain;
+  std::optional<std::string> extended;
   // The parser stops without a word at what it cannot read, so what it has read must add up to the whole.
   const std::string_view parameters = disposition.substr(std::min(disposition.find(';'), disposition.size()));
   const auto letters_in = [](std::string_view text) {
@@ -41,10 +50,16 @@ std::optional<std::string> id_of(const io::HttpHeaders& headers) {
   for (const auto& [name, value] : boost::beast::http::param_list(parameters)) {
     unread -= letters_in(name) + letters_in(value);
     if (!boost::beast::iequals(name.substr(0, 8), "filename")) continue;
-    if (id || name.size() > 8 || value.starts_with("=?")) return std::nullopt;
-    id = value;
+    std::optional<std::string>& given = name.size() == 8 ? plain : extended;
+    if (given || (name.size() > 8 && name.substr(8) != "*")) return std::nullopt;
+    given = value;
   }
-  return unread == 0 ? id : std::nullopt;
+  if (unread != 0) return std::nullopt;
+  // Clients escape a plain name in several ways, which cannot be told apart. An extended one has only one reading.
+  const bool is_mime_word = plain && plain->starts_with("=?");
+  if (!extended) return is_mime_word || disposition.find('%') != std::string_view::npos ? std::nullopt : plain;
+  const std::optional<std::string> id = decode_extended(*extended);
+  return !plain || is_mime_word || plain == id ? id : std::nullopt;
 }
 
 custody::Outcome<BatchPart> parse_part(io::HttpHeaders headers, Buffer bytes) {
