@@ -242,10 +242,10 @@ class SendingTest(TwoBanks):
         self.assertEqual(self.delivered(), ["rates", "own", "pay"])
 
     def test_a_file_with_no_name_is_sent_from_the_input(self) -> None:
-        for batch, mode, options in (("closed", "rb", []), ("open", "r+b", ["--as-is"])):
+        for batch, mode, option in (("closed", "rb", "--json"), ("open", "r+b", "--as-is")):
             with open(self.file("pay", b"1"), mode) as nameless:
                 (self.files / "pay").unlink()
-                subprocess.run([PROGRAM, "send", "bank-b", "/dev/stdin", "--id", batch, *options], stdin=nameless,
+                subprocess.run([PROGRAM, "send", "bank-b", "/dev/stdin", "--id", batch, option], stdin=nameless,
                                env=self.a.environment, stdout=subprocess.DEVNULL, timeout=PATIENCE_S, check=True)
         self.assertEqual(self.delivered(), ["closed", "open"])
 
