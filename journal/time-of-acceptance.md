@@ -27,6 +27,7 @@ A new verifier counts the steps, so the time cannot be taken out either. Whateve
 - **There is no way back to 0.4.1** once a batch is dated. The sender then says so and stops the session. A group keeps out a newcomer that could not open its stores.
 - **A chain no longer follows from the bytes alone.** If both disks are lost and the bank sends the same files again, the new chain differs from the old. A reader that quotes the old one gets `409 forked`, as it would if one file had differed. With one sound disk the first time comes back with the name.
   One test had relied on it, to fit an old cursor to new gateways.
+- **A leftover that is sent again has a new time.** The group never had its first acceptance, and to keep that time the API would have to let a client date a batch. The history checker took this for a false time, since it did not record `leftovers send`. A batch that `fork resolve` renumbers keeps its time.
 - A vault takes 57 bytes for each batch in a stream, where it took under 55.
 
 ## Room

@@ -49,6 +49,7 @@ class History:
         self.exchanges = sorted((e for e in record.exchanges if e.session == session), key=lambda e: e.end)
         self.routes = next((routes for routes in record.routes if routes.session.name == session.name), None)
         self.refills = record.refills
+        self.resendings = [resending for resending in record.resendings if resending.session == session]
         self.changes = [fault for fault in record.faults if fault.planned]
         self._banks: dict[str, Bank] = {}
         for bank in record.banks:

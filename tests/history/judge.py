@@ -118,7 +118,9 @@ def true_acceptance(history: History) -> Findings:
         if first.accepted_at is None:
             continue
         at = datetime.fromisoformat(first.accepted_at).timestamp()
-        if not any(was_open(put, at) for put in history.submissions(first.label)):
+        was_resent = any(run.label == first.label and run.unix_start - CLOCK_STEP_S <= at <= run.unix_end
+                         for run in history.resendings)
+        if not was_resent and not any(was_open(put, at) for put in history.submissions(first.label)):
             yield f"batch {seq} was accepted at {first.accepted_at}, when nobody was submitting it", first.source
 
 

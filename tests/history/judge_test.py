@@ -11,7 +11,7 @@ from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 import chain
 from judge import judge
-from record import Bank, Exchange, Fault, Kind, Label, Record, Recorder, Refill, Routes, Session
+from record import Bank, Exchange, Fault, Kind, Label, Record, Recorder, Refill, Resending, Routes, Session
 
 SESSION = Session("a", "b")
 
@@ -157,6 +157,18 @@ class JudgeTest(unittest.TestCase):
         self.expect_of(self.add(62, "read", 200, dated | {"accepted_at": None}, seq=4), "true_acceptance", unfinished)
         for put.unix_start in (99, 101):
             self.expect("true_acceptance", unfinished)
+
+    def test_a_leftover_that_is_sent_again_is_dated_within_that_very_command(self) -> None:
+        at = "1970-01-01T00:01:40.250Z"
+        link = chain.links(SESSION, [*LABELS.values(), FOUR], {4: at})[4]
+        self.add(60, "put", 202, batch(4, FOUR), label=FOUR, unix_start=90)
+        self.add(61, "read", 200, batch(4, FOUR) | {"chain": link, "accepted_at": at}, seq=4)
+        unfinished = "delivered_in_the_end"  # It has no receipt yet.
+        self.record.resendings = [Resending(SESSION, FOUR, 99, 100), Resending(SESSION, FOUR, 101, 102),
+                                  Resending(SESSION, TWO, 100, 101), Resending(Session("c", "d"), FOUR, 100, 101)]
+        self.expect("true_acceptance", unfinished)
+        self.record.resendings.append(Resending(SESSION, FOUR, 100, 101))
+        self.expect(unfinished)
 
     def test_unsound_receipts_and_chains(self) -> None:
         changes: list[dict[str, Any]] = [

@@ -100,6 +100,16 @@ class Refill:
 
 
 @dataclass
+class Resending:
+    """A run of `leftovers send`, by which a bank's staff submit a batch anew. Its times are by the wall clock."""
+
+    session: Session
+    label: Label
+    unix_start: float
+    unix_end: float
+
+
+@dataclass
 class Routes:
     """What a session may use and must survive. Only a record that holds every fault has these."""
 
@@ -126,6 +136,7 @@ class Record:
     exchanges: list[Exchange] = field(default_factory=list)
     faults: list[Fault] = field(default_factory=list)
     refills: list[Refill] = field(default_factory=list)
+    resendings: list[Resending] = field(default_factory=list)
     routes: list[Routes] = field(default_factory=list)
     banks: list[Bank] = field(default_factory=list)
 
@@ -141,6 +152,9 @@ class Record:
                     record.faults.append(Fault(**line))
                 elif "resent_share" in line:
                     record.refills.append(Refill(**line))
+                elif "unix_end" in line:
+                    nested = {"session": Session(**line["session"]), "label": Label(**line["label"])}
+                    record.resendings.append(Resending(**line | nested))
                 elif "public_keys" in line:
                     record.banks.append(Bank(**line))
                 elif "links" in line:
@@ -159,7 +173,7 @@ class Recorder:
         self._lock = threading.Lock()
         print(json.dumps({"version": VERSION}), file=file)
 
-    def add(self, event: Exchange | Fault | Refill | Routes | Bank) -> None:
+    def add(self, event: Exchange | Fault | Refill | Resending | Routes | Bank) -> None:
         line = json.dumps(asdict(event))
         with self._lock:
             print(line, file=self._file, flush=True)

@@ -2,6 +2,7 @@
 
 import json
 import os
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
@@ -11,7 +12,7 @@ from fixture import relaymesh
 from gateways import Process
 from group_faults import Holders
 from group_views import view_of
-from record import ETCD
+from record import ETCD, Label, Resending, Session
 from site_faults import SiteFaults
 
 SLOW_SYNC_MS = range(200, 900)
@@ -85,9 +86,7 @@ class TakeoverFaults(SiteFaults):
             owed = {label.id for label in unknown}
             for member in other:
                 listed = {batch["id"] for batch in json.loads(self._leftovers(member, "list", "--json"))["in_doubt"]}
-                if owed & listed:
-                    self._leftovers(member, "send", holders.session.receiver, *owed & listed,
-                                    *(("--channel", holders.session.channel) if holders.session.channel else ()))
+                self._resend(member, holders.session, [label for label in unknown if label.id in owed & listed])
                 owed -= listed
                 self._leftovers(member, "drop", "--all")
             assert not owed, f"{owed} had a 202, and are neither known nor listed as in doubt"
@@ -119,6 +118,16 @@ class TakeoverFaults(SiteFaults):
     def _ask_to_take_over(self, holders: Holders, survivors: list[Process], asked: Process) -> bool:
         stopped = [member.name.rpartition(".")[2] for member in holders.members if member not in survivors]
         return self._group_command([asked], "take-over", "--stopped-member", *stopped, check=False)
+
+    def _resend(self, member: Process, session: Session, labels: list[Label]) -> None:
+        if not labels:
+            return
+        start = time.time()
+        self._leftovers(member, "send", session.receiver, *(label.id for label in labels),
+                        *(("--channel", session.channel) if session.channel else ()))
+        end = time.time()
+        for label in labels:
+            self._recorder.add(Resending(session, label, start, end))
 
     def _leftovers(self, member: Process, *words: object) -> str:
         return relaymesh("leftovers", *words, "--data-dir", self._data_dir(member.name), "--gateway", member.api,
