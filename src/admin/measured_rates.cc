@@ -12,15 +12,30 @@ std::optional<double> MeasuredRate::hours_at_declared() const {
 }
 
 void PayloadByDay::add(const network::Map& newest, const CheckedPage& checked) {
+  const node::Day day = checked.page.day;
+  const auto note = [&](const Names& names) {
+    node::Day& first = first_days_.try_emplace(names, day).first->second;
+    first = std::min(first, day);
+  };
   for (const auto& [peer, bytes] : checked.page.payload_bytes) {
-    const std::pair names(newest.network.node(checked.bank).name, newest.network.node(peer).name);
-    bytes_[names][checked.page.day] += static_cast<double>(bytes);
+    const Names names(newest.network.node(checked.bank).name, newest.network.node(peer).name);
+    bytes_[names][day] += static_cast<double>(bytes);
+    note(names);
   }
+  const network::Map& map = checked.map != nullptr ? *checked.map : newest;
+  if (!noted_maps_.emplace(map.version, day).second) return;
+  for (const network::Session& session : map.network.sessions())
+    note({map.network.node(session.from).name, map.network.node(session.to).name});
+}
+
+double PayloadByDay::seconds_measured(const Names& names, WallTime now) const {
+  const auto first = first_days_.find(names);
+  if (first == first_days_.end()) return 1;
+  return std::max(std::chrono::duration<double>(now - WallTime(first->second)).count(), 1.0);
 }
 
 std::map<std::pair<NodeId, NodeId>, double> PayloadByDay::gb_per_month(const network::Network& network,
-                                                                       const network::Map& newest,
-                                                                       double seconds) const {
+                                                                       const network::Map& newest, WallTime now) const {
   std::map<std::pair<NodeId, NodeId>, double> volumes;
   for (const network::Session& session : network.sessions()) {
     const std::pair names(network.node(session.from).name, network.node(session.to).name);
@@ -32,20 +47,20 @@ std::map<std::pair<NodeId, NodeId>, double> PayloadByDay::gb_per_month(const net
     const auto to = newest.network.find_node(names.second);
     const bool could_send = !bytes_.empty() && from && to && newest.network.find_session(*from, *to) != nullptr;
     if (gb > 0 || (could_send && !session.gb_per_month))
-      volumes[{session.from, session.to}] = gb * planner::kHoursInMonth * 3600 / std::max(seconds, 1.0);
+      volumes[{session.from, session.to}] = gb * planner::kHoursInMonth * 3600 / seconds_measured(names, now);
   }
   return volumes;
 }
 
 std::vector<MeasuredRate> PayloadByDay::beside(const network::Network& network, const planner::Question& question,
-                                               const planner::Study& study, double seconds) const {
-  std::map<std::pair<std::string, std::string>, MeasuredRate> by_session;
+                                               const planner::Study& study, WallTime now) const {
+  std::map<Names, MeasuredRate> by_session;
   for (const auto& [names, days] : bytes_) {
     const auto& [from, to] = names;
     if ((!question.from.empty() && from != question.from) || (!question.to.empty() && to != question.to)) continue;
     MeasuredRate& rate = by_session[names] = {from, to};
     for (const auto& [day, bytes] : days) {
-      rate.mean_mbps += bytes * 8e-6 / std::max(seconds, 1.0);
+      rate.mean_mbps += bytes * 8e-6 / seconds_measured(names, now);
       rate.busiest_day_gb = std::max(rate.busiest_day_gb, bytes / 1e9);
     }
   }

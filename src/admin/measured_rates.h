@@ -21,22 +21,30 @@ struct MeasuredRate {
   [[nodiscard]] std::optional<double> hours_at_declared() const;
 };
 
-/// Sums each session's payload by day. Banks go by their names, so the network need not be the ledger's map.
+/// Sums each session's payload by day. Its mean is taken from the first day on which a page's map had it, until `now`.
+/// Banks go by their names, so the network need not be the ledger's map.
 class PayloadByDay {
  public:
   void add(const network::Map& newest, const CheckedPage& checked);
   /// A month at the mean rate of each session that carried anything, and zero for an idle one that the ledger's
-  /// map has and that declares no volume. The pages cover this many seconds.
+  /// map has and that declares no volume.
   [[nodiscard]] std::map<std::pair<NodeId, NodeId>, double> gb_per_month(const network::Network& network,
                                                                          const network::Map& newest,
-                                                                         double seconds) const;
+                                                                         WallTime now) const;
   /// For the sessions that the question selects, and those of the ledger that it would if they were declared. The most
-  /// hours come first. The pages cover this many seconds.
+  /// hours come first.
   [[nodiscard]] std::vector<MeasuredRate> beside(const network::Network& network, const planner::Question& question,
-                                                 const planner::Study& study, double seconds) const;
+                                                 const planner::Study& study, WallTime now) const;
 
  private:
-  std::map<std::pair<std::string, std::string>, std::map<node::Day, double>> bytes_;
+  using Names = std::pair<std::string, std::string>;
+
+  [[nodiscard]] double seconds_measured(const Names& names, WallTime now) const;
+
+  std::map<Names, std::map<node::Day, double>> bytes_;
+  std::map<Names, node::Day> first_days_;
+  /// By version, so that a map's sessions are gone through once for a day, and not for each page.
+  std::set<std::pair<uint64_t, node::Day>> noted_maps_;
 };
 
 }  // namespace relaymesh::admin

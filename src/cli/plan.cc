@@ -38,23 +38,17 @@ Result<network::Network> load(const std::string& folder, planner::Conditions& co
   return read;
 }
 
-/// Gives the seconds that the pages cover: up to now, from the first of the days that has any.
-Result<double> read_payload(PlanOptions& options, const network::Network& network, admin::PayloadByDay& payload) {
+Status read_payload(PlanOptions& options, const network::Network& network, WallTime now, admin::PayloadByDay& payload) {
   RM_ASSIGN(admin::Ledger ledger, options.ledger.open());
-  const WallTime now = wall_time();
   const node::Day today = node::day_of(now);
-  node::Day first = today;
-  RM_ASSIGN(const admin::Findings findings, ledger.read({today - std::chrono::days(options.ledger_days - 1), today},
-                                                        now, [&](const admin::CheckedPage& checked) {
-                                                          payload.add(ledger.map(), checked);
-                                                          first = std::min(first, checked.page.day);
-                                                        }));
+  const auto add = [&](const admin::CheckedPage& checked) { payload.add(ledger.map(), checked); };
+  RM_ASSIGN(const admin::Findings findings,
+            ledger.read({today - std::chrono::days(options.ledger_days - 1), today}, now, add));
   print_findings(findings);
   if (!findings.lacks.empty())
     fmt::print(stderr, "The ledger is incomplete, so some measured rates, and the month's cost, are too low.\n");
-  const double seconds = seconds_of({first, today}, now);
-  options.question.measured_gb_per_month = payload.gb_per_month(network, ledger.map(), seconds);
-  return seconds;
+  options.question.measured_gb_per_month = payload.gb_per_month(network, ledger.map(), now);
+  return {};
 }
 
 Status plan(PlanOptions& options) {
@@ -74,10 +68,11 @@ Status plan(PlanOptions& options) {
                candidates.known_links);
   }
   admin::PayloadByDay payload;
-  RM_ASSIGN(const double seconds, options.ledger_days > 0 ? read_payload(options, network, payload) : 0.0);
+  const WallTime now = wall_time();
+  if (options.ledger_days > 0) RM_TRY(read_payload(options, network, now, payload));
   RM_ASSIGN(const planner::Study study, planner::study(network, options.question));
   const MeasuredRates measured =
-      options.ledger_days > 0 ? MeasuredRates(payload.beside(network, options.question, study, seconds)) : std::nullopt;
+      options.ledger_days > 0 ? MeasuredRates(payload.beside(network, options.question, study, now)) : std::nullopt;
   (options.json ? print_study_json : print_study)(network, study, measured);
   return options.svg_file.empty() ? Status() : write_drawing(network, study.findings.front(), options.svg_file);
 }
