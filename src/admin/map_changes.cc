@@ -184,19 +184,26 @@ std::string volume_of(const network::Session& session) {
   return session.gb_per_month ? fmt::to_string(*session.gb_per_month) : "not given";
 }
 
+/// Why a signer should read of a new session, as the end of its line. Empty if it is routine.
+std::string_view remark_on_new(const Weakening& weakening, const network::Session& added) {
+  if (weakening.is_weakest_of_its_bank(added)) return ", with less protection than the others";
+  return weakening.returns(added) ? ". It returns, so compare that with the last map that had it" : "";
+}
+
 void compare_sessions(ChangeList& changes, const Weakening& weakening, const Network& before, const Network& after) {
   for (const network::Session& session : after.sessions()) {
     const std::string subject = "session " + pair_name(after, session);
-    const network::Session* old = before.find_session(session.from, session.to);
+    const bool is_added = before.find_session(session.from, session.to) == nullptr;
+    const network::Session* old = weakening.earlier_session(session);
     const bool is_new = old == nullptr;
-    const bool stands_out = is_new && weakening.is_weakest_of_its_bank(session);
-    const Weight weight = is_new && !stands_out ? Weight::kRoutine : Weight::kNotable;
-    const network::Session plain{.mbps = session.mbps, .z = session.z};
-    if (is_new) {
-      changes.add(weight, "{} is added: {} Mbit/s, z={}{}", subject, session.mbps, session.z,
-                  stands_out ? ", with less protection than the others" : "");
-      old = &plain;
+    const std::string_view remark = is_new ? remark_on_new(weakening, session) : "";
+    const Weight weight = is_new && remark.empty() ? Weight::kRoutine : Weight::kNotable;
+    if (is_added) {
+      changes.add(remark.empty() ? Weight::kRoutine : Weight::kNotable, "{} is added: {} Mbit/s, z={}{}", subject,
+                  session.mbps, session.z, remark);
     }
+    const network::Session plain{.mbps = session.mbps, .z = session.z};
+    if (is_new) old = &plain;
     const auto term = [&](bool is_weaker, std::string_view field, const auto& was, const auto& is) {
       changes.compare(weaker_if(is_weaker && !is_new, weight), subject, field, was, is);
     };
@@ -210,7 +217,7 @@ void compare_sessions(ChangeList& changes, const Weakening& weakening, const Net
     term(false, "channels", listed(old->channels), listed(session.channels));
     if (old->closing != session.closing)
       changes.add(weight, "{} {} closing", subject, session.closing ? "starts" : "stops");
-    changes.sum_up("the banks", "session", is_new ? "added" : "changed in rate or volume");
+    changes.sum_up("the banks", "session", is_added ? "added" : "changed in rate or volume");
   }
   for (const network::Session& session : before.sessions()) {
     if (after.find_session(session.from, session.to) == nullptr)

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "admin/map_changes.h"
+#include "network/final_statement.h"
 #include "network/spelling.h"
 
 namespace relaymesh::admin {
@@ -34,17 +35,36 @@ Weakening::Weakening(const network::Map& before, const network::Map& after)
   }
   for (size_t place = 0; place < after.enrolments.size(); ++place) {
     const auto id = static_cast<NodeId>(place);
-    if (after.network.is_relay(id) && !after.enrolment(id).has_left())
-      relays_.push_back({&after.network.node(id), &earlier_self(id)});
+    if (!after.network.is_relay(id) || after.enrolment(id).has_left()) continue;
+    const std::optional<NodeId> earlier = earlier_id(id);
+    relays_.push_back({&after.network.node(id), earlier ? &before.network.node(*earlier) : &after.network.node(id)});
   }
 }
 
-const network::Node& Weakening::earlier_self(NodeId relay) const {
-  if (before_.network.has(relay) && !before_.enrolment(relay).has_left()) return before_.network.node(relay);
-  for (const crypto::PublicKey& key : after_.enrolment(relay).keys) {
-    if (const NodeId first = holders_.at(key).front(); before_.network.has(first)) return before_.network.node(first);
+std::optional<NodeId> Weakening::earlier_id(NodeId node) const {
+  const auto was_in = [&](NodeId id) { return before_.network.has(id) && !before_.enrolment(id).has_left(); };
+  if (was_in(node)) return node;
+  std::optional<NodeId> departed;
+  for (const crypto::PublicKey& key : after_.enrolment(node).keys) {
+    for (const NodeId holder : holders_.at(key)) {
+      if (was_in(holder)) return holder;
+      if (before_.network.has(holder)) departed = holder;
+    }
   }
-  return after_.network.node(relay);
+  return departed;
+}
+
+const Session* Weakening::earlier_session(const Session& session) const {
+  if (const Session* same = before_.network.find_session(session.from, session.to)) return same;
+  const std::optional<NodeId> from = earlier_id(session.from);
+  const std::optional<NodeId> to = earlier_id(session.to);
+  return from && to ? before_.network.find_session(*from, *to) : nullptr;
+}
+
+bool Weakening::returns(const Session& added) const {
+  const std::optional<NodeId> from = earlier_id(added.from);
+  const std::optional<NodeId> to = earlier_id(added.to);
+  return from && to && !network::tombstones_of(before_, *from, *to, "").empty();
 }
 
 std::optional<std::string> Weakening::doubt_about(const crypto::PublicKey& key, NodeId holder) const {
@@ -65,9 +85,10 @@ std::optional<std::string> Weakening::doubt_about(const crypto::PublicKey& key, 
 
 bool Weakening::is_weakest_of_its_bank(const Session& added) const {
   const std::vector<Session>& others = before_.network.sessions();
-  const bool has_sent = std::ranges::find(others, added.from, &Session::from) != others.end();
+  const NodeId sender = earlier_id(added.from).value_or(added.from);
+  const bool has_sent = std::ranges::find(others, sender, &Session::from) != others.end();
   return !others.empty() && std::ranges::all_of(others, [&](const Session& other) {
-    return (has_sent && other.from != added.from) || added.z < other.z || stops_counting_carriers(other, added) ||
+    return (has_sent && other.from != sender) || added.z < other.z || stops_counting_carriers(other, added) ||
            stops_sending_surplus(other, added) || (added.policy.empty() && !other.policy.empty());
   });
 }
@@ -99,7 +120,7 @@ std::vector<std::string> Weakening::widened_policies() const {
   // A map has many sessions and few policies.
   std::map<std::array<std::vector<std::string>, 4>, std::vector<std::string>> sessions_by_policies;
   for (const Session& session : after_.network.sessions()) {
-    const Session* old = before_.network.find_session(session.from, session.to);
+    const Session* old = earlier_session(session);
     if (old == nullptr || old->policy.empty()) continue;
     sessions_by_policies[{old->policy.only, old->policy.avoid, session.policy.only, session.policy.avoid}].push_back(
         pair_name(after_.network, session));

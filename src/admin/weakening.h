@@ -19,6 +19,10 @@ class Weakening {
 
   /// Why a key that a node gains may be in other hands, as the end of a sentence.
   [[nodiscard]] std::optional<std::string> doubt_about(const crypto::PublicKey& key, NodeId holder) const;
+  /// The same session in the earlier map, though either bank had another id there. Null for a new one.
+  [[nodiscard]] const network::Session* earlier_session(const network::Session& session) const;
+  /// Whether a new session was in some map before the earlier one. No map keeps the terms that it had then.
+  [[nodiscard]] bool returns(const network::Session& added) const;
   /// Whether a new session has in some way less than each that its sender had, or a new bank's than each of the mesh.
   [[nodiscard]] bool is_weakest_of_its_bank(const network::Session& added) const;
   /// A sentence for each carrier whose relays would count as several carriers.
@@ -33,7 +37,8 @@ class Weakening {
     const network::Node* was = nullptr;
   };
 
-  [[nodiscard]] const network::Node& earlier_self(NodeId relay) const;
+  /// Its place in the earlier map. A node that has taken a new id is known by its key.
+  [[nodiscard]] std::optional<NodeId> earlier_id(NodeId node) const;
 
   const network::Map& before_;
   const network::Map& after_;

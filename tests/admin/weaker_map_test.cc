@@ -2,6 +2,7 @@
 
 #include <boost/algorithm/string.hpp>
 #include <fstream>
+#include <regex>
 
 #include "base/files.h"
 #include "cli/run.h"
@@ -193,6 +194,29 @@ TEST_F(WeakerMap, ASessionThatReturnsWithLessIsShownInFull) {
   sessions_ += "a,b,10,0,,,,\n";
   for (int relay = 0; relay < 20; ++relay) add_relay(fmt::format("new{}", relay), "ash,bonn,1000,eu");
   EXPECT_THAT(take(), HasSubstr("session a>b is added: 10 Mbit/s, z=0, with less protection than the others"));
+}
+
+TEST_F(WeakerMap, ASessionThatReturnsIsNeverRoutine) {
+  edit("b,a,10,2,relay,full,,region:ohio", "b,a,10,0,,,,");
+  ASSERT_EQ(sign_next({"--accept-weaker"}).status, 0);
+  std::filesystem::rename(path("next"), path("map"));
+  edit("a,b,10,1,carrier,full,eu,\n", "");
+  take();
+  sessions_ += "a,b,10,0,,,,\n";
+  EXPECT_THAT(take(), HasSubstr("Changes to read:\n  session a>b is added: 10 Mbit/s, z=0. It returns"));
+}
+
+TEST_F(WeakerMap, ABankThatTakesANewIdIsHeldToTheTermsOfItsOldOne) {
+  const auto rename = [&](const std::string& from, const std::string& to) {
+    for (std::string* file : {&nodes_, &links_, &sessions_, &enrolments_})
+      *file = std::regex_replace(*file, std::regex("(^|[\\n,])" + from + ","), "$1" + to + ",");
+  };
+  rename("a", "second");
+  EXPECT_THAT(take(), HasSubstr("session second>b is added"));
+  rename("second", "third");
+  edit("third,b,10,1", "third,b,10,0");
+  edit("region:ohio", "");
+  EXPECT_THAT(weaker(), AllOf(HasSubstr("session third>b: z 1 -> 0"), HasSubstr("b>third may use relays")));
 }
 
 TEST_F(WeakerMap, ACommitWithNoVolumeToSpendItIsWarnedOf) {
