@@ -51,6 +51,8 @@ class Assessor {
       if (health_.state(id) == NodeState::kDown && watched != nullptr && !watched->is_overdue(now_) &&
           reaches_nobody(*watched))
         health_.cut_off.insert(id);
+      if (health_.state(id) == NodeState::kUnknown && reach_[place].up == 0 && reach_[place].down > 1)
+        health_.unreached.insert(id);
     }
     const auto is_absent = [&](NodeId id) {
       return health_.state(id) == NodeState::kStarting || map_.enrolment(id).keys.empty();

@@ -37,6 +37,8 @@ struct MeshHealth {
   std::vector<NodeState> states;  ///< By node.
   /// Those that are down, though they run and report: all their links have failed.
   std::set<NodeId> cut_off;
+  /// Those that all their neighbours have lost, while it is not known yet on which side the fault is.
+  std::set<NodeId> unreached;
   /// In the direction that the map has them.
   std::map<Ends, FailingLink> failing_links;
   /// Links that work, but not as the map says, with the word of the end that measured that.

@@ -40,7 +40,7 @@ bool is_blocked(const Overview& overview, const SessionView& view) {
 
 bool lacks_receiver(const Overview& overview, const SessionView& view) {
   if (view.session == nullptr || (view.session->closing && view.backlog().pending_batches == 0)) return false;
-  return overview.health.state(view.to) == NodeState::kDown ||
+  return overview.health.state(view.to) == NodeState::kDown || overview.health.unreached.contains(view.to) ||
          (view.is_current && view.watched->status().state == protocol::SessionState::kPeerDown);
 }
 

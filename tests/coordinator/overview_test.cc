@@ -516,6 +516,22 @@ TEST_F(OverviewTest, NorIsItProtectedOnceItsGatewayIsDownAndHasMissedAReport) {
   EXPECT_EQ(cause().code, "sender_down");
 }
 
+TEST_F(OverviewTest, TheCloseIsNotOnCourseOnceEveryRelayHasLostBothBanks) {
+  const auto relays_report = [&](bool up) {
+    for (const NodeId relay : {kOak, kElm, kFir}) report(relay, {.links = {{kEast, up}, {kWest, up}}});
+  };
+  links = {{kOak, true}, {kElm, true}, {kFir, true}};
+  run(4s);
+  relays_report(true);
+  ASSERT_EQ(look().outlook, Outlook::kOnCourse);
+  now += 1s;
+  relays_report(false);
+  for (int second = 0; second < 12; ++second, now += 1s) {
+    EXPECT_NE(look().outlook, Outlook::kOnCourse) << second;
+    EXPECT_THAT(look().absent_banks, ElementsAre(kWest)) << second;
+  }
+}
+
 TEST_F(OverviewTest, NeighboursThatDieTogetherDoNotVouchForEachOther) {
   using enum NodeState;
   make_a_line();
