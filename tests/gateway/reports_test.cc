@@ -19,6 +19,15 @@ TEST(Reports, ABatchOfAPeerThatIsMovingIsListedOnce) {
   EXPECT_EQ(sum.view(), other.view());
 }
 
+TEST(Reports, ABatchKeepsItsTimeOfAcceptanceBetweenMembers) {
+  const custody::Details details{.accepted_at = custody::SigningTime(std::chrono::milliseconds(1'799'534'892'212))};
+  const InboxReport owners{{{"bravo", {.seq = 1, .details = details}}, {"bravo", {.seq = 2}}}, {"bravo"}};
+  const InboxReport received = as_received("inbox", owners);
+  ASSERT_EQ(received.batches.size(), 2);
+  EXPECT_EQ(received.batches[0].info.details, details);
+  EXPECT_TRUE(received.batches[1].info.details.empty());
+}
+
 TEST(Reports, WhatOnlyThePeersOwnerKnowsIsKeptWhoeverAnswersFirst) {
   PeersReport sum{"alpha", {{.name = "bravo", .outbound = true, .keys = {"ab"}}}};
   const PeersReport owners{"alpha", {{"bravo", true, true, {"ab"}, true}}};

@@ -55,14 +55,9 @@ Result<std::vector<ProofStep>> proof_in(const json::object& object) {
 
 Result<SigningTime> time_in(const json::object& object, std::string_view key) {
   RM_ASSIGN(const std::string text, text_in(object, key));
-  std::tm parts{};
-  const char* fraction = ::strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S.", &parts);
-  const auto milliseconds = fraction != nullptr ? std::clamp(std::strtol(fraction, nullptr, 10), 0L, 999L) : 0;
-  const SigningTime time(std::chrono::seconds(::timegm(&parts)) + std::chrono::milliseconds(milliseconds));
-  if (time < SigningTime() || to_text(time) != text) {
-    return fail("the receipt's \"{}\" is not a time such as {}", key, to_text({}));
-  }
-  return time;
+  const std::optional<SigningTime> time = parse_signing_time(text);
+  if (!time) return fail("the receipt's \"{}\" is not a time such as {}", key, to_text({}));
+  return *time;
 }
 
 Result<Signed> signed_in(const json::object& object, const std::string& claim, std::string_view signature_key) {
@@ -115,6 +110,14 @@ Status check_signer(const network::Map& map, std::string_view bank, const std::o
 }
 
 }  // namespace
+
+std::optional<SigningTime> parse_signing_time(const std::string& text) {
+  std::tm parts{};
+  const char* fraction = ::strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S.", &parts);
+  const auto milliseconds = fraction != nullptr ? std::clamp(std::strtol(fraction, nullptr, 10), 0L, 999L) : 0;
+  const SigningTime time(std::chrono::seconds(::timegm(&parts)) + std::chrono::milliseconds(milliseconds));
+  return time >= SigningTime() && to_text(time) == text ? std::optional(time) : std::nullopt;
+}
 
 std::string to_text(SigningTime time) {
   const auto milliseconds = time.time_since_epoch().count();

@@ -45,6 +45,8 @@ Result<Receipt> parse_receipt(std::string_view json);
 
 /// As in `2027-01-06T09:30:00.250Z`.
 std::string to_text(SigningTime time);
+/// Takes only what `to_text` gives.
+std::optional<SigningTime> parse_signing_time(const std::string& text);
 
 /// Needs no gateway. Accepts keys that were retired since. If a revoked key signed it, it fails and says so.
 Status verify(const Receipt& receipt, const network::Map& map);

@@ -56,10 +56,12 @@ SessionsReport::Row row(json::value view, std::initializer_list<std::string_view
 InboxReport InboxReport::read(const json::value& view) {
   const auto batch = [](const json::value& item) {
     const auto digest = [&](std::string_view name) { return parse_chain(item.at(name).as_string(), name).value(); };
-    return Batch{field<std::string>(item, "from"),
-                 {field<uint64_t>(item, "seq"), field<std::string>(item, "id"), field<uint64_t>(item, "bytes"),
-                  digest("sha256"), digest("chain"), field_if_any<std::string>(item, "name")},
-                 field_if_any<std::string>(item, "channel")};
+    Batch read{field<std::string>(item, "from"),
+               {field<uint64_t>(item, "seq"), field<std::string>(item, "id"), field<uint64_t>(item, "bytes"),
+                digest("sha256"), digest("chain"), field_if_any<std::string>(item, "name")},
+               field_if_any<std::string>(item, "channel")};
+    read.info.details.accepted_at = custody::parse_signing_time(field_if_any<std::string>(item, "accepted_at"));
+    return read;
   };
   return {read_list(view, "batches", batch), field<Names>(view, "peers"), field_if_any<Names>(view, "unconfirmed")};
 }
