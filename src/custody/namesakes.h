@@ -58,6 +58,8 @@ struct Namesakes {
   uint64_t unlisted_drops_through = 0;
   /// Of the last few since the start.
   std::vector<RefusedUpload> refused;
+  /// The ids of the uploads that were under way as the search began, and were no batches yet.
+  std::vector<std::string> arriving;
   /// The receiver has just said how far it has stored and collected. It is asked if any of these is uncollected.
   bool peer_answered = false;
 };

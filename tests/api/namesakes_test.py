@@ -1,10 +1,13 @@
 """`trace`, `status` and bundles answer from all that is held: no earlier file passes for a later one of its name."""
 
 import re
+import socket
 import unittest
+from urllib.parse import urlsplit
 
 from banks import Bank, TwoBanks
 from fixture import eventually, parallel_paths
+from operator_tools import Operator
 
 NAMED = ("--header", "Batch-Name: EOD.csv")
 
@@ -89,6 +92,19 @@ class NamesakesTest(TwoBanks):
         self.send("tuesday", bytes(1_200_000), *NAMED)
         self.assertNotIn("not accepted", self.trace(self.a, "EOD.csv"))
 
+    def test_yesterdays_file_does_not_pass_for_one_that_is_being_uploaded(self) -> None:
+        self.send("monday", b"1", *NAMED)
+        api = urlsplit(self.a.api)
+        with socket.create_connection((api.hostname, api.port or 80)) as upload:
+            upload.sendall(f"PUT {self.a.outbox('tuesday')} HTTP/1.1\r\nHost: a\r\nBatch-Name: EOD.csv\r\n"
+                           f"Authorization: Bearer {self.a.token}\r\nContent-Length: 2\r\n\r\n1".encode())
+            eventually(lambda: '"tuesday", is under way' in self.trace(self.a, "EOD.csv"), "trace named the upload")
+            self.assertIn("is under way", self.trace(self.a, "tuesday", status=1))
+            self.assertNotIn("is under way", self.trace(self.a, "monday"))
+            upload.sendall(b"2")
+            self.assertRegex(upload.recv(12), b"HTTP/1.1 20")
+        self.assertNotIn("is under way", self.trace(self.a, "EOD.csv"))
+
     def test_a_collection_is_shown_at_once_or_called_not_known(self) -> None:
         for seq, batch_id in enumerate(("first", "second"), 1):
             self.send(batch_id, b"1")
@@ -137,6 +153,57 @@ class OneWayTest(TwoBanks):
         self.assertRegex(self.b.command("trace", "a", "EOD.csv"), "Warning: a later file from a may be held up")
         self.a.start()
         eventually(lambda: re.search(r"\na +connected", self.b.command("status")), "it was connected again")
+
+    def leave_and_restore(self, *later_words: str) -> None:
+        """Both disks go back to before a later file, whose session has left the map with its sender's statement."""
+        self.start_banks()
+        self.b.collect(self.send("monday", b"1", *NAMED)["seq"])
+        for bank in (self.a, self.b):
+            bank.back_up(f"{bank.name}-monday")
+        self.await_session()
+        (self.files / "EOD.csv").write_text("2")
+        self.a.command("send", "b", self.files / "EOD.csv", *later_words)
+
+        def remove(operator: Operator) -> None:
+            operator.network.sessions = [("b", "a", 1, 1, "", "", "pay")]
+
+        self.change_map(remove)
+        self.publish_statement(self.a, "to")
+        self.publish_statement(self.a, "to", "--channel", "pay")
+        for bank in (self.a, self.b):
+            bank.kill()
+            bank.start()
+        for bank in (self.a, self.b):
+            eventually(lambda: "may lack" not in self.export(bank), "the statements showed that a sound disk has all")
+        for bank in (self.a, self.b):
+            bank.kill()
+            bank.restore(f"{bank.name}-monday")
+            bank.start()
+
+        def has_caught_up() -> bool:
+            inbound = self.a.curl("GET", "/v1/sessions").json["inbound"]
+            outbound = self.b.curl("GET", "/v1/sessions").json["sessions"]
+            return (not any(session["catching_up"] for session in inbound + outbound)
+                    and all(bank.curl("GET", "/v1/peers").json["complete"] for bank in (self.a, self.b)))
+
+        eventually(has_caught_up, "the session that is left had caught up")
+
+    def export(self, bank: Bank) -> str:
+        return bank.command("bundle", "export", "--id", "EOD.csv", "-o", self.files / "bundle")
+
+    def test_an_old_disk_doubts_its_bundle_and_its_inbox_of_a_session_that_has_left(self) -> None:
+        self.leave_and_restore()
+        for bank in (self.a, self.b):
+            self.assertRegex(self.export(bank), "^Saved 1 .*\nIt may lack some")
+            self.assertIn("may lack some", bank.command("bundle", "verify", self.files / "bundle", "--operator-key",
+                                                        self.lab.dir / "operator.pub"))
+        self.assertRegex(self.b.command("status"), "Warning: .* has left the map.*statement from a --through")
+
+    def test_an_old_disk_doubts_its_bundle_and_its_inbox_of_a_named_channel_that_has_left(self) -> None:
+        self.leave_and_restore("--channel", "pay")
+        for bank in (self.a, self.b):
+            self.assertRegex(self.export(bank), "^Saved 1 .*\nIt may lack some")
+        self.assertRegex(self.b.command("status"), "Warning: .*statement from a --channel pay --through")
 
 
 if __name__ == "__main__":

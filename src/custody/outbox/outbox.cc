@@ -52,10 +52,12 @@ class Outbox::Incoming : public Upload {
         submission(std::move(submission)),
         room(outbox.book_.bytes()),
         intake(outbox.context_, keep, [this] { advance(); }) {
-    ++outbox.arriving_[this->submission.id];
+    outbox.arriving_[this->submission.id].push_back(this);
   }
   ~Incoming() override {
-    if (const auto count = outbox.arriving_.find(submission.id); --count->second == 0) outbox.arriving_.erase(count);
+    auto& uploads = outbox.arriving_.at(submission.id);
+    uploads.erase(std::find(uploads.begin(), uploads.end(), this));
+    if (uploads.empty()) outbox.arriving_.erase(submission.id);
     outbox.note_arrival(submission.id);
     if (!failure.empty()) outbox.note_refused(submission, std::move(failure));
   }
@@ -561,7 +563,15 @@ Outcome<SentBatch> Outbox::find(std::string_view id) const {
 
 void Outbox::search(const std::string& name, const SearchDeadline& deadline,
                     const std::function<void(Namesakes)>& reply) {
-  search_book(context_, book_, name, deadline, [this, name, reply](Namesakes found) {
+  // One that gets its number during the search may be missed by it.
+  std::vector<std::string> arriving;
+  const auto is_named = [&](const Incoming* one) { return one->submission.id == name || one->submission.name == name; };
+  for (const auto& [id, uploads] : arriving_) {
+    if (std::ranges::any_of(uploads, is_named) && !knows(id)) arriving.push_back(id);
+  }
+  std::ranges::sort(arriving);
+  search_book(context_, book_, name, deadline, [this, name, arriving, reply](Namesakes found) {
+    found.arriving = arriving;
     found.dropped = book_.dropped_as(name);
     found.unlisted_drops_through = book_.unlisted_drops_through();
     std::ranges::copy_if(refused_, std::back_inserter(found.refused),

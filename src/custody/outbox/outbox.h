@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "custody/custody.h"
@@ -94,8 +95,9 @@ class Outbox {
   /// Successors are woken from a timer, so that a long line of them does not recurse.
   std::vector<uint64_t> arrived_keys_;
   Timer arrival_timer_;
-  /// How many uploads of each name are under way, submitted or not.
-  boost::unordered_flat_map<std::string, size_t, std::hash<std::string>> arriving_;
+  /// The uploads of each id that are under way, submitted or not.
+  boost::unordered_flat_map<std::string, boost::container::small_vector<const Incoming*, 1>, std::hash<std::string>>
+      arriving_;
   /// When each of the uploads began whose names are not yet known.
   std::multiset<Instant> unnamed_since_;
   bool has_named_some_ = false;

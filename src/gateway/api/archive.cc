@@ -1,9 +1,12 @@
+#include <set>
+
 #include "base/base64.h"
 #include "custody/receipts/bundle.h"
 #include "gateway/api/handlers.h"
 #include "gateway/api/reports.h"
 #include "gateway/forwarding/tunnels.h"
 #include "ledger/days.h"
+#include "network/final_statement.h"
 
 namespace relaymesh::gateway {
 namespace {
@@ -37,11 +40,36 @@ custody::Outcome<custody::ReceiptFilter> filter_of(const custody::BundleScope& s
   return filter;
 }
 
-bool is_catching_up(const Gateway& gateway, const ChannelId& channel, bool sent) {
-  if (gateway.awaits_map()) return true;
+/// The ends of a channel's session, the sender first.
+std::pair<NodeId, NodeId> ends_with(const Gateway& gateway, NodeId peer, bool sent) {
+  return sent ? std::pair(gateway.self(), peer) : std::pair(peer, gateway.self());
+}
+
+/// The channels that this disk has, and those that have left the map, of which an old disk may know nothing.
+std::set<std::string> channels_ever(const Gateway& gateway, NodeId peer, bool sent) {
+  const std::vector<std::string> held =
+      gateway.custody(peer).named_channels(peer, sent ? custody::Side::kOutbox : custody::Side::kInbox);
+  std::set<std::string> names(held.begin(), held.end());
+  if (std::ranges::count(sent ? gateway.stores().outbox_peers() : gateway.stores().inbox_peers(), peer) > 0)
+    names.emplace();
+  for (const network::Tombstone& ended : gateway.map().tombstones) {
+    if (std::pair(ended.from, ended.to) == ends_with(gateway, peer, sent)) names.insert(ended.channel);
+  }
+  return names;
+}
+
+/// A disk may be an old one until it has compared chains. Once the channel has left the map it never will, and only a
+/// final statement can show that it has all.
+bool may_lack_receipts(const Gateway& gateway, const ChannelId& channel, bool sent) {
   const custody::Custody& custody = gateway.custody(channel);
-  return sent ? gateway.sends_to(channel) && custody.outbox_stats(channel).catching_up
-              : gateway.receives_from(channel) && custody.inbox_stats(channel).catching_up;
+  if (!(sent ? custody.outbox_stats(channel).catching_up : custody.inbox_stats(channel).catching_up)) return false;
+  if (sent ? gateway.sends_to(channel) : gateway.receives_from(channel)) return true;
+  const auto [from, to] = ends_with(gateway, channel.peer, sent);
+  const auto ends = network::tombstones_of(gateway.map(), from, to, channel.name);
+  if (ends.empty()) return true;
+  const uint64_t held = sent ? custody.outbox_stats(channel).receipted_seq : custody.inbox_stats(channel).last_seq;
+  const std::vector<network::FinalStatement> statements = network::genuine_statements(gateway.map(), ends.back());
+  return statements.empty() || std::ranges::any_of(statements, [&](const auto& one) { return one.last > held; });
 }
 
 }  // namespace
@@ -74,10 +102,11 @@ void get_archive_page(const Call& call, const ChannelId& channel, const std::str
   if (!after) return call.refuse(after.error());
   const auto filter = filter_of(seal.scope);
   if (!filter) return call.refuse(filter.error());
-  seal.catching_up = is_catching_up(call.gateway(), current, seal.sent);
-  custody::Custody& custody = call.gateway().custody(channel);
-  const auto names = custody.named_channels(channel.peer, seal.sent ? custody::Side::kOutbox : custody::Side::kInbox);
-  if (const auto later = std::ranges::upper_bound(names, current.name); channel.name.empty() && later != names.end())
+  const Gateway& gateway = call.gateway();
+  const std::set<std::string> names = channels_ever(gateway, channel.peer, seal.sent);
+  seal.catching_up =
+      gateway.awaits_map() || (names.contains(current.name) && may_lack_receipts(gateway, current, seal.sent));
+  if (const auto later = names.upper_bound(current.name); channel.name.empty() && later != names.end())
     seal.next = *later + ":";
 
   const auto answer = [call, seal, prefix = seal.after.substr(0, colon + 1)](
@@ -93,7 +122,7 @@ void get_archive_page(const Call& call, const ChannelId& channel, const std::str
                       {"by_name", true},
                       {"may_lack_some", seal.catching_up}});
   };
-  custody.all_receipts(current, seal.sent, *after, *filter, answer);
+  call.gateway().custody(channel).all_receipts(current, seal.sent, *after, *filter, answer);
 }
 
 }  // namespace relaymesh::gateway

@@ -137,6 +137,15 @@ class FindingsWriter {
       findings_.warnings.push_back(fmt::format("a later upload {}, {:?}, was not accepted at {}: {}", way(), upload.id,
                                                custody::to_text(upload.at), upload.reason));
     }
+    for (const std::string& id : found_.arriving) {
+      if (std::ranges::any_of(found_.batches, [&](const Namesake& one) {
+            return one.place == Namesake::Place::kBook && one.batch.id == id;
+          })) {
+        continue;
+      }
+      findings_.warnings.push_back(
+          fmt::format("a later upload {}, {:?}, is under way, and has not been accepted yet", way(), id));
+    }
     const auto is_named = [&](const custody::Doubt& one) { return one.batch.id == name_ || one.batch.name == name_; };
     // Out of the map, an outbox gives its batches even if it has forked.
     if (const auto fork = gateway_.custody(channel_).fork(channel_);
