@@ -87,9 +87,9 @@ Result<Client> Client::create(io::HttpClientOptions options) {
 Result<io::HttpResponse> Client::call(const io::HttpCall& same, std::optional<Duration> wait) {
   const auto make = [&](Duration allowed) {
     io::HttpCall call = same;
-    if (wait)
-      call.target +=
-          fmt::format("{}wait={}", same.target.find('?') == std::string::npos ? '?' : '&', to_seconds(allowed));
+    if (!wait) return call;
+    const size_t mark = std::min(call.target.find('?'), call.target.size());
+    call.target.replace(mark, 1, fmt::format("?wait={}{}", to_seconds(allowed), mark < call.target.size() ? "&" : ""));
     return call;
   };
   return members_.call({make, wait.value_or(0s)});
