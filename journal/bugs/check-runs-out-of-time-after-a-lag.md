@@ -12,4 +12,5 @@
   [Seed 11515](bytes-pass-the-bill.md) once gave the same answer, under a change that was not kept.
 - **Tried:** batches also wait after such a check while the mesh is congested. That mended the seed, but broke one case of `StarvedSender.AcceptsNoBatchWhileTheCutIsBrokenAndRefusesNoneOnceItIsMended`.
   It would also leave the wait with no bound while a congested mesh is under attack, so it was not kept.
-- **Test:** `RareAnswers.AreNoAcceptanceAfterACheckThatRanOutOfTime`, expected to fail.
+- **Fix:** [the lease](../route-lease.md), under which no check passes by running out of time.
+- **Test:** `RareAnswers.AreNoAcceptanceAfterACheckThatRanOutOfTime`.

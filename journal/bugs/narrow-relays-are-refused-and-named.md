@@ -23,7 +23,7 @@ The real link stops after 0.5 ms, and the virtual one now does too. Three relays
 
 A relay that gets nothing done for 10 s sends no packet in that time, and neither does one that is paused or cut off. So every other node has the same history in both cases, and must answer alike.
 For the second, a `422` after 10 s and a name after 2.5 s are promised. Answering `503` to both would mean that a cable that is cut never makes a session infeasible, and a longer limit only moves the line.
-The relay's first answer ends the refusal, and no batch is lost. `HonestRelays.NorIfTheyGetNothingDoneForTenSeconds` shows it.
+The relay's first answer ends the refusal, and no batch is lost. That is now a stated limit, and `HonestRelays.ThatTakeNothingForTenSecondsHaveFailedUntilTheyRunAgain` shows it.
 
 Near that line, three relays on 0.02% or 0.01% of a core were still refused after 69 to 110 s of the burst, and some named. Their neighbours had seen no backlog move for 10 s, though some datagrams were acknowledged.
 A relay that stalls on purpose shows just that. We did not trace why they took nothing from those links for so long.

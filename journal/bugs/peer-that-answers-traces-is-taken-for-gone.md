@@ -12,7 +12,7 @@
 
 The same 800 mixes now have 34 looks with a late `202` of this kind, where they had 129, in 6 runs. All six began in `peer_down`.
 If the peer's own relays let no answer through, and say that it gives none, the sender has the same history as when the peer hangs. Batches for such a peer must be spooled. They are not sent.
-`ThreeRoutes.AreRefusedThoughThePeersOwnRelaysAllDrop` shows it. A peer that answers traces and no poll for 10 s is also `peer_down`, as a gateway that has stopped serving must be.
+That is now a stated limit, and `RouteLease.LapsesAndBatchesAreSpooledUnsentWhileThePeersOwnRelaysAllDrop` shows it. A peer that answers traces and no poll for 10 s is also `peer_down`, as a gateway that has stopped serving must be.
 A scratch build called a peer down only when more than z relays saw its link out, and never for a mere silence. That gives up the promise for a peer that hangs, and the test still had no `422` in 30 s.
 
 Two other mixes at z = 0 accepted a batch 3.4 and 3.6 s after the break, where 3 s are promised. [That has its own cause](flippers-get-batches-accepted.md).

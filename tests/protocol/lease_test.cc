@@ -105,6 +105,28 @@ TEST(RouteLease, LastsLongEnoughForRoutesOfSeveralSeconds) {
   EXPECT_TRUE(mesh.drain(20s));
 }
 
+/// Its turns are shorter than a round trip, so every round sits out a pause.
+TEST(RouteLease, DoesNotGrowWithTheGatewaysOwnPausesAndBatchesGetAnAnswer) {
+  const DrawnNetwork id(kThreeRoutes, 1000, 35);
+  StreamMesh mesh(id.network(), id.session());
+  mesh.mesh.time.run_for(4s);
+  Intake answer = Intake::kOpen;
+  Timer lobby(mesh.sender().node, [&] {
+    answer = mesh.intake();
+    lobby.set_after(20ms);
+  });
+  lobby.set_after(0s);
+  for (int turn = 0; turn < 12; ++turn) {
+    mesh.sender().node.pause();
+    mesh.mesh.time.run_for(4s);
+    mesh.sender().node.resume();
+    mesh.mesh.time.run_for(100ms);
+    EXPECT_NE(answer, Intake::kOpen) << turn;
+  }
+  EXPECT_EQ(answer, Intake::kChecking);
+  EXPECT_TRUE(mesh.mesh.time.run_until([&] { return answer == Intake::kOpen; }, 2s));
+}
+
 TEST(RouteLease, ComesWithAHandshakeThatEnoughRoutesAnswer) {
   const DrawnNetwork id(kThreeRoutes, 1000, 20);
   StreamMesh mesh(id.network(), id.session());

@@ -1,6 +1,6 @@
 // A sender that is never awake for long enough to catch up in one go. All times are virtual.
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "protocol/drawn_network.h"
 
@@ -26,6 +26,16 @@ class StarvedSender : public ::testing::TestWithParam<std::pair<Duration, Durati
     return mesh.intake();
   }
 
+  /// A round trip takes 8 ms. With less between two long pauses, every answer is read after its lease has ended.
+  static bool can_hold_a_lease() { return GetParam().first < 2700ms || GetParam().second > 8ms; }
+  void expect_no_acceptance_until_it_runs_freely() {
+    for (int turns = 0; turns < 13; ++turns) {
+      take_turn();
+      EXPECT_THAT(mesh.intake(), ::testing::AnyOf(Intake::kWaiting, Intake::kChecking)) << turns;
+    }
+    EXPECT_TRUE(mesh.mesh.time.run_until([&] { return mesh.intake() == Intake::kOpen; }, 2s));
+  }
+
   const DrawnNetwork id{"a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-b r5-b r6-b"};
   StreamMesh mesh{id.network(), id.session(), {}, 1, PacketFaults{}};
 };
@@ -40,12 +50,14 @@ TEST_P(StarvedSender, AcceptsNoBatchWhileTheCutIsBrokenAndRefusesNoneOnceItIsMen
   mesh.sender().node.pause();
   for (const char* relay : {"r1", "r5"}) mesh.start(id[relay]);
   take_turn();
+  if (!can_hold_a_lease()) return expect_no_acceptance_until_it_runs_freely();
   EXPECT_EQ(answer_after({Intake::kWaiting, Intake::kChecking}), Intake::kOpen);
 }
 
 TEST_P(StarvedSender, RefusesNoneIfTheCutIsSound) {
   mesh.kill(id["r1"]);
   trickle(mesh, 1s);
+  if (!can_hold_a_lease()) return expect_no_acceptance_until_it_runs_freely();
   for (int batch = 0; batch < 20; ++batch) {
     take_turn();
     EXPECT_EQ(answer_after({Intake::kWaiting}), Intake::kOpen) << batch;

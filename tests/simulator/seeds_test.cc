@@ -56,6 +56,15 @@ TEST(Overload, ResendsNothingWithinZ) {
   known_bug("resent_generations", [] { EXPECT_EQ(simulate(100000103, false).totals.resent_generations, 0U); });
 }
 
+TEST(MovingAttack, HoldsUpNoSessionOfAThinMapForTwoSeconds) {
+  known_bug(
+      "has had no receipt",
+      [] {
+        expect_to_pass("stall", {7101179, 7102339});
+      },
+      kRare);
+}
+
 TEST(TinySpool, DrainsOnceTheFaultsHaveEnded) { expect_to_pass("progress", {768061}); }
 
 TEST(Overload, LeavesEachSessionItsReservedRate) {

@@ -16,8 +16,9 @@ class Lease {
   static constexpr Duration kShortestTerm = 2700ms;
   static constexpr Duration kLongestTerm = 12s;
 
-  void on_round_passed(Instant sent, Instant now) {
-    measure(sent, now);
+  /// Only a round that `is_timed`, by a gateway that ran all the while, can show that the routes are slow.
+  void on_round_passed(Instant sent, Instant now, bool is_timed = true) {
+    if (is_timed || now - sent < round_trip()) measure(sent, now);
     extend(sent, term());
     released_until_ = now + kRelease;
   }

@@ -26,6 +26,7 @@ RouteCheck::RouteCheck(Outbound& session, Task review_routes)
     : session_(session),
       review_routes_(std::move(review_routes)),
       began_(session.context.now() - Lease::kShortestTerm),
+      pulse_(session.context.runtime),
       timer_(session.context.runtime, [this] { on_timer(); }),
       spares_timer_(session.context.runtime, [this] { try_spares(); }) {}
 
@@ -33,7 +34,17 @@ void RouteCheck::renew() {
   const Instant now = session_.context.now();
   if (now < session_.lease.renew_from()) return;
   wanted_until_ = now + kWantedFor;
-  if (!std::exchange(is_renewing_, true)) timer_.set_within(0s);
+  if (std::exchange(is_renewing_, true)) return;
+  renewing_since_ = now;
+  pulse_.set_running(true);
+  timer_.set_within(0s);
+}
+
+void RouteCheck::stop_renewing() {
+  is_renewing_ = false;
+  failures_ = 0;
+  pulse_.set_running(false);
+  timer_.cancel();
 }
 
 bool RouteCheck::lapses_by(Instant when) const {
@@ -44,11 +55,7 @@ bool RouteCheck::lapses_by(Instant when) const {
 void RouteCheck::on_timer() {
   const Instant now = session_.context.now();
   // The first round goes even if a pause of the gateway has outlasted the request.
-  if (now < session_.lease.renew_from() || (failures_ > 0 && now >= wanted_until_)) {
-    is_renewing_ = false;
-    failures_ = 0;
-    return;
-  }
+  if (now < session_.lease.renew_from() || (failures_ > 0 && now >= wanted_until_)) return stop_renewing();
   began_ = now;
   review_routes_();
   begin_round();
@@ -182,12 +189,9 @@ planner::Conditions RouteCheck::closures_of(const LinkSet& links) const {
 
 void RouteCheck::pass(Round& round) {
   round.has_passed = true;
-  session_.lease.on_round_passed(round.sent, session_.context.now());
-  if (&round == newest_->round.get()) {
-    timer_.cancel();
-    is_renewing_ = false;
-    failures_ = 0;
-  }
+  const bool is_timed = is_renewing_ && round.sent >= std::max(renewing_since_, pulse_.awake_since());
+  session_.lease.on_round_passed(round.sent, session_.context.now(), is_timed);
+  if (&round == newest_->round.get()) stop_renewing();
   on_passed();
 }
 

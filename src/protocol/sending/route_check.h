@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/pulse.h"
 #include "protocol/sending/outbound.h"
 
 namespace relaymesh::protocol {
@@ -60,15 +61,18 @@ class RouteCheck {
   [[nodiscard]] planner::Conditions closures_of(const LinkSet& links) const;
   void pass(Round& round);
   void try_again();
+  void stop_renewing();
 
   Outbound& session_;
   Task review_routes_;
   Instant wanted_until_;
   Instant began_;
+  Instant renewing_since_;
   bool is_renewing_ = false;  ///< A round for batches is out, or its timer is set.
   uint32_t failures_ = 0;     ///< Of such rounds, in a row.
   LinkSet failed_links_;      ///< Since a round last had all the answers that it asked for.
   std::shared_ptr<RouteSet> newest_;
+  Pulse pulse_;  ///< Runs while it is renewing.
   Timer timer_;
   Timer spares_timer_;
   Lifetime lifetime_;

@@ -18,7 +18,7 @@ constexpr Duration kWordInterval = 320ms;
 constexpr Duration kPassingDoubt = 500ms;
 /// New batches wait this long for a round to pass before any is turned away. A silent peer has been judged by then.
 constexpr Duration kWaitForLease = kLongestStall + 2s;
-/// A batch that waits asks again sooner than this.
+/// A batch that waits asks again sooner than this, and so first after any pause of the gateway.
 constexpr Duration kAsksAgain = 1500ms;
 /// Batches wait this long for another thread to find their plan. The loop then searches itself.
 constexpr Duration kLongestSearch = 20ms;
@@ -33,6 +33,7 @@ Sender::Sender(Services& services, PlanningTurns& turns, const network::Session&
       turns_(turns),
       caller_(services, session.to, session_.routes, turns, *this),
       route_check_(session_, [this] { review_for_check(); }),
+      unasked_timer_(context_.runtime, [this] { lease_missed_since_.reset(); }),
       review_timer_(context_.runtime, [this] { review(learned_); }),
       word_timer_(context_.runtime, [this] { turns_.run_or_wait(word_timer_, haste(), [this] { seek_word(); }); }),
       survey_timer_(context_.runtime,
@@ -359,8 +360,7 @@ bool Sender::spools() const {
 bool Sender::is_checking_routes() const {
   if (refuses() || spools() || has_lease()) return false;
   const Instant now = context_.now();
-  if (lease_missed_since_ && now < lease_missed_ + kAsksAgain && now >= *lease_missed_since_ + kWaitForLease)
-    return true;
+  if (lease_missed_since_ && now >= *lease_missed_since_ + kWaitForLease) return true;
   // There is no need to wait so long if tests have already found why no round passes.
   const std::optional<Instant>& since = session_.standing.in_doubt_since;
   const Duration passing = session_.standing.outlasts_queues ? kPassingDoubt : kLongestQueue;
@@ -379,8 +379,8 @@ Intake Sender::intake() {
     lease_missed_since_.reset();
     return Intake::kOpen;
   }
-  const Instant now = context_.now();
-  if (now >= std::exchange(lease_missed_, now) + kAsksAgain || !lease_missed_since_) lease_missed_since_ = now;
+  if (!lease_missed_since_) lease_missed_since_ = context_.now();
+  unasked_timer_.set_after(kAsksAgain);
   return is_checking_routes() ? Intake::kChecking : Intake::kWaiting;
 }
 

@@ -123,14 +123,14 @@ class Sender final : private Caller::Listener {
   Instant checked_;
   Instant surveyed_;
   Instant heard_in_doubt_ = Instant::min();  ///< The last moment of a doubt in which the peer was heard.
-  /// Since when new batches have found no lease, and when the last of them did.
+  /// Since when new batches have kept finding no lease.
   std::optional<Instant> lease_missed_since_;
-  Instant lease_missed_;
   /// The ends of the links that must be restored, to which there is no other way.
   std::set<NodeId> lost_relays_;
   bool is_carried_over_ = false;
   Stage stage_ = Stage::kPlans;  ///< Where the next review starts.
   Instant learned_;              ///< For the review that is due.
+  Timer unasked_timer_;
   Timer review_timer_;
   Timer word_timer_;
   Timer survey_timer_;

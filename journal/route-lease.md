@@ -1,0 +1,72 @@
+# A lease on the routes decides whether a batch is accepted
+
+## The problem
+
+Whether a session accepted a batch took twelve conditions. One was a check of the routes that *gave up* after a while and let batches through, because an attacker who moves could spoil every check.
+After a lag it gave up before any test had failed, and [a batch got `202`](bugs/check-runs-out-of-time-after-a-lag.md) 3.4 s after the cut broke. What was heard was dated by its arrival, so pauses, handshakes and doubts each had rules of their own.
+
+## The design
+
+A session accepts and sends for 2.7 s from the sending of its last round that passed (`Lease`), and `RouteCheck` sends the rounds. Nothing else grants the lease, and no round passes by running out of time.
+[The manual](../docs/failures.md#the-lease) has the rules. These went: the check's time limit and its extensions, the look timer and both pause rules, the backlog's free 3 s after a handshake,
+`awaits_first_verdict`, `awaits_handshake_to_check`, `may_all_be_spoilt`, `gave_up_too_soon`, and `heard_by`. The code is no smaller, since the rounds now have to succeed against any z relays.
+
+## What was tried
+
+| Option | Result |
+|---|---|
+| The term is twice the shorter of the last two rounds | Rounds that sat out one stall looked like slow routes, and batches were accepted 5 s into a broken cut in all 8 `AfterStarvation` cases. It is now the least of three, and rounds that were out together count once |
+| A term of 3 s | 19 of 520 simulator seeds accepted a batch after 3 s, most of them by a clock that ran slow. With 2.7 s, 2 did, for the next cause |
+| A doubt leaves the lease alone | On a thin map a round passes if z failures explain what it met, and the next tests may find more. Seed 17 so accepted after 3 s. The first run of the cut trial also turned batches away after over 2.5 s in 95 of 300 seeds. So a doubt ends the lease, and a new round can overrule it |
+| Rounds alone, when symbols are being spoilt | A flipper lets half of all traces through. So no round counts while such evidence is part of a doubt |
+| Only blame says that z failures explain a round | A liar that passed blame's tests and stopped the rounds held a session for over 2 s (simulator seed 3000006). Stale findings held another for ever (`RandomAnswers`, 300236). Rounds now remember their own failures |
+| `503` after 3 s with no lease | A peer that died beside z relays brought `503` before it was judged silent, in 2 of 3 known seeds. It is 12 s |
+| Only rounds and whole generations renew | A congested session has no whole generation, so it traced its full links every 2 s. 16 of 500 overloaded seeds stalled, against 14 before, which may be chance. Acknowledgements by z+1 routes count again, now dated by the generation's sending |
+| A round counts as slow whatever made it so | An independent tester (a model) paused the gateway for 4 s at a time. The term grew to 8 s, and batches got `202` 7 s after a break. Rounds that sat out a pause no longer count. So a gateway that never runs for a round trip gets no lease, and answers `503` |
+| Landings renew | Not built. A landing leaves out inputs whose link is down |
+| A round after each handshake | It cost a restarted gateway's backlog a round trip. The handshake's own answers now count |
+
+## Against the old verdict
+
+| Trial | Old | Lease | Taken on |
+|---|---|---|---|
+| 1,200 simulator seeds with `--cut`: failures, and stalls within z of over 1 s | 0, 2 | 0, 9 | An earlier form, in which acknowledgements did not count |
+| The same: cuts that took over 2 s to turn batches away | 19 | 14 | The same |
+| 900 seeds of `moving-attack`: stalls of over 1.5 s, and over 2 s | 0, 0 | 6, 2 | The lease as described |
+| `waits_bench`, `small-hostile`, 4 workloads by 4 seeds: mean bill, and p99 | 0.551, 1.49 s | 0.551, 1.45 s | The same, before pauses were left out of the term |
+| `waits_bench`, the hostile close at 600 Mbit/s, 4 seeds: bill | 0.473 to 0.483 | 0.474 to 0.482 | The same |
+| The same: p99 | 0.54 to 0.71 s | 0.52 to 0.71 s | The same |
+| `small-hostile` on real processes, 3 seeds, on a busy machine: bill | 0.570, 0.575, 0.595 | 0.586, 0.585, 0.583 | The same, against 0.4.1 |
+| The same: p99 | 2.8, 2.1, 2.1 s | 2.6, 1.0, 2.0 s | The same |
+
+The stalls are the price. On a map with no route to spare, a round that meets a new failure must wait for its traces to time out, where the old check gave up and sent.
+Renewing such a session a second sooner left 6 seeds over 1.5 s, and was not kept.
+
+## Tests that turn on chance
+
+Any change of a few bytes moves two tests of narrow links. With the old code, 22 of 35 inputs near that of `SteadyBill.IsNearTheOptimumForAShortBacklog` fail it, and with an early lease 19 did. It passes now by the same luck as before.
+`SlowestRoute.KeepsItsConnectionThoughItCarriesTensOfKilobits` failed at 4 of 22 rates from 11 to 21.5 kbit/s with the old code. An extra first round made it pass until the next change, and was taken out.
+Its cause was in the link: a path that drops 97% drops the pings that count loss too, so the rate never fell, and the savings of repairs ran out. A link now cuts its rate with no count.
+Halving was too slow, and failed at 4 of 18 rates from 15 to 80 kbit/s. With an eighth none of those fails, and 4 of 7 lower ones still do.
+
+## What is left of the old verdict
+
+Blame grants no lease. It still takes part in refusals, in these ways:
+
+| Part | Still decides | To remove it |
+|---|---|---|
+| `assess`, `Rounds`, `LongRound`, `Pulse`, and the proofs in `LinkRecord` | Every `422` but a thin map's | Refuse after 10 s of the gateway's own running time in which rounds failed and no link that they failed on took anything. Keep one rule for hard evidence |
+| `in_doubt_since`, `outlasts_queues` | When a wait becomes `503`. A new doubt also ends the lease | A round on a thin map must try every link that could show more than z failures. Then count failed rounds |
+| `has_spoilt_symbols` | No lease while symbols are spoilt | Send probes in a round, in place of traces, after a generation that was not whole |
+| `is_out_of_reach`, `may_still_be_cut_off`, and the doubt in `spools` | Whether a silent peer's batches are spooled or get `503` | Spool whenever no route answers |
+| `Standing::holds_batches`, `CutWarning` | They stop sending sooner than the lease would | Delete them, and port the tests that expect under 3 s |
+| `Relapses` | Only the state that is shown | |
+
+So the known issues on a `422` that is late or never comes are unchanged.
+
+## A clone, and a silent peer
+
+A gateway cannot know that its clone has delivered a batch without asking the peer. To ask before each `202` would cost a round trip, or 5 s while the peer is silent, and clients ask twice a second.
+A lease does not help, since a clone can deliver within it. So a `202` says `"delivery": "unknown"`. A list already asks the peer, and marks its pending batches so if no answer comes.
+
+A peer whose own relays all drop is still spooled for. The words changed: nothing is heard, and nothing is being sent. To make that true, sending now stops as soon as the peer is missed, and not only once it is down.
