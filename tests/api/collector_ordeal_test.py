@@ -14,7 +14,7 @@ from collectors_test import numbers_in
 from fixture import PATIENCE_S, PROGRAM, eventually
 
 TURNS = int(os.environ.get("TURNS", 60))
-SEED = int(os.environ.get("SEED", 1))
+SEED = int(os.environ.get("SEED", 2))
 
 
 @dataclass(eq=False)

@@ -226,8 +226,11 @@ class LoneGatewayTest(Collectors):
         first.stop(signal.SIGKILL)
         cursor.write_bytes(backup)
         self.b.start()
-        self.run_collector("folders", self.files / "first").await_word("000000000002-pay-1 and 1 more")
-        self.assertEqual(numbers_in(self.inbox("first")), [])
+        again = self.run_collector("folders", self.files / "first")
+        eventually(lambda: numbers_in(self.inbox("first")) or "files settle" in again.log.read_text(), "it went on")
+        self.assertEqual(numbers_in(self.inbox("first")), [], again.log.read_text())
+        self.assertEqual(self.b.command("files", "settle", self.files / "first", "bank-a").split(),
+                         ["000000000002-pay-1", "000000000003-pay-2"])
 
     def test_files_that_an_old_cursor_has_doubted_are_not_shown_when_a_later_one_is_put_back(self) -> None:
         first = self.show_in_hot_folders("first", 1)
