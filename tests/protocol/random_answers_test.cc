@@ -241,6 +241,7 @@ TEST(RandomAnswers, AreRightAndInTimeWhenRelaysFail) {
       380,                        // Two droppers get honest relays closed.
       1258,                       // An old report keeps a dropper's link from being tested.
       1256,   2477, 6350, 10044,  // Old findings that no test can reach keep up a doubt.
+      300810,                     // Two droppers pass for one bad relay behind them.
       300236,                     // They seem to exceed z, and only the rounds' own failures show that they do not.
   };
   for (const uint64_t seed : seeds_or(known)) Trial(seed).end_with_failed_relays();

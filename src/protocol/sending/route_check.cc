@@ -78,7 +78,9 @@ RouteCheck::RouteSet RouteCheck::first_choice() const {
     if (!is_degraded || std::ranges::adjacent_find(stripe.route, is_out) == stripe.route.end())
       left.push_back(stripe.route);
   }
-  return left.empty() ? set : RouteSet{set.round, left.size(), {}, left, true};
+  return left.empty() ? set : RouteSet{set.round, left.size(),
+                                       {},        left,
+                                       true,      is_degraded && failures_ > 0 && !failures.closed_relays.empty()};
 }
 
 void RouteCheck::begin_round() {
@@ -152,14 +154,21 @@ void RouteCheck::on_result(RouteSet& set, const wire::Route& route, std::span<co
     if (!set.are_the_plans) round.most_answered = std::max(round.most_answered, set.answered.size());
   }
   if (round.has_passed) return;
-  if (set.answered.size() >= set.needed) {
+  if (set.answered.size() >= set.needed && !set.rests_on_a_new_guess) {
     failed_links_.clear();
     return pass(round);
   }
   if (!is_awaited || is_late || round.traces_out > 0) return;
-  if (explain_failures(round)) return pass(round);
+  if (bears_out_guess(*newest_) || explain_failures(round)) return pass(round);
   try_again();
   if (round.most_answered == 0 && newest_->answered.empty()) on_unanswered();
+}
+
+bool RouteCheck::bears_out_guess(const RouteSet& set) const {
+  const std::set<NodeId>& guessed = session_.standing.to_restore.closed_relays;
+  const auto is_theirs = [&](LinkEnds link) { return guessed.contains(link.from) || guessed.contains(link.to); };
+  return set.rests_on_a_new_guess && set.unanswered.empty() && !session_.standing.exceeded_since &&
+         std::ranges::all_of(set.round->failed_links, is_theirs);
 }
 
 bool RouteCheck::explain_failures(const Round& round) {

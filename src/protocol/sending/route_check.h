@@ -43,6 +43,8 @@ class RouteCheck {
     std::vector<wire::Route> answered;
     std::vector<wire::Route> unanswered;
     bool are_the_plans = false;  ///< Those need not be disjoint, so no spare can stand in for one.
+    /// Two droppers can pass for one bad relay behind them. So after a failed round, the other routes are awaited too.
+    bool rests_on_a_new_guess = false;
   };
 
   [[nodiscard]] const network::Session& terms() const { return session_.book->session(); }
@@ -55,6 +57,7 @@ class RouteCheck {
   /// they cannot stop z+1 of so many.
   void widen(const LinkSet& avoided);
   void on_result(RouteSet& set, const wire::Route& route, std::span<const Verdict> verdicts, bool is_late);
+  [[nodiscard]] bool bears_out_guess(const RouteSet& set) const;
   /// Adds an ended round's failures to the earlier ones. Returns whether z relays explain them all, and every route
   /// that they leave has answered.
   bool explain_failures(const Round& round);
