@@ -23,6 +23,7 @@ A session accepts and sends for 2.7 s from the sending of its last round that pa
 | `503` after 3 s with no lease | A peer that died beside z relays brought `503` before it was judged silent, in 2 of 3 known seeds. It is 12 s |
 | Only rounds and whole generations renew | A congested session has no whole generation, so it traced its full links every 2 s. 16 of 500 overloaded seeds stalled, against 14 before, which may be chance. Acknowledgements by z+1 routes count again, now dated by the generation's sending |
 | A round counts as slow whatever made it so | An independent tester (a model) paused the gateway for 4 s at a time. The term grew to 8 s, and batches got `202` 7 s after a break. Rounds that sat out a pause no longer count. So a gateway that never runs for a round trip gets no lease, and answers `503` |
+| Blame's guess at a bad relay passes a round at once | Two droppers passed for one bad relay behind them, and one of 960 random maps gave a wrong `202`. Trusting a guess only after 1 s broke two tests and a simulator seed. After a failed round, the other routes are now awaited. One of the next 720 maps showed another: a last link stayed among the rounds' failures after it had answered |
 | Landings renew | Not built. A landing leaves out inputs whose link is down |
 | A round after each handshake | It cost a restarted gateway's backlog a round trip. The handshake's own answers now count |
 

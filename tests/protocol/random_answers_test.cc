@@ -242,6 +242,7 @@ TEST(RandomAnswers, AreRightAndInTimeWhenRelaysFail) {
       1258,                       // An old report keeps a dropper's link from being tested.
       1256,   2477, 6350, 10044,  // Old findings that no test can reach keep up a doubt.
       300810,                     // Two droppers pass for one bad relay behind them.
+      301401,                     // A last link that has answered since is still taken to explain a round.
       300236,                     // They seem to exceed z, and only the rounds' own failures show that they do not.
   };
   for (const uint64_t seed : seeds_or(known)) Trial(seed).end_with_failed_relays();

@@ -140,7 +140,8 @@ void RouteCheck::on_result(RouteSet& set, const wire::Route& route, std::span<co
   Round& round = *set.round;
   const bool is_awaited = is_renewing_ && set.round == newest_->round;
   round.traces_out -= is_late ? 0 : 1;
-  for (size_t hop = 1; hop < verdicts.size(); ++hop) failed_links_.erase({route[hop - 1], route[hop]});
+  const size_t reached = has_answered(route, verdicts) ? route.size() : verdicts.size();
+  for (size_t hop = 1; hop < reached; ++hop) failed_links_.erase({route[hop - 1], route[hop]});
   if (!has_answered(route, verdicts)) {
     if (!is_late && !verdicts.empty() && verdicts.back().fault.value_or(LinkFault::kSlow) != LinkFault::kSlow)
       round.failed_links.insert({route[verdicts.size() - 1], route[verdicts.size()]});
