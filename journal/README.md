@@ -26,6 +26,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Judging the bill under faults](bill-under-faults.md)
 - [What the fixes of 0.4.1 cost](cost-of-0.4.1.md)
 - [Every promise of 0.4.1, checked](promises-checked.md)
+- [Testing upgrades from the real release](upgrade-tests.md)
 
 ### The code
 
@@ -85,6 +86,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A third answer for a broken cut: not known yet](not-known-yet.md)
 - [Reading the protocol as an attacker would](protocol-review.md)
 - [Replay memory that cannot be flushed, and a share of each node for each bank](replay-and-budgets.md)
+- [A lease on the routes decides whether a batch is accepted](route-lease.md)
 
 ### Links and processor time
 
@@ -132,6 +134,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [One collector at a time](collector-lease.md)
 - [A file in doubt waits for a person](files-in-doubt.md)
 - [Tracing a name](tracing-a-name.md)
+- [Proxies and stock clients](proxies-and-clients.md)
 
 ### Groups
 
@@ -380,6 +383,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A poll denied a channel that had left the map](bugs/poll-denies-a-channel-that-left.md)
 - [A power cut undid `leftovers drop`](bugs/dropped-leftover-returns.md)
 - [A process that had not heard of its clone denied a stored batch](bugs/clone-denies-batch.md)
+- [A process that slept through its clone's start and a key rotation answered `422`](bugs/rotation-hides-a-clone.md)
 - [A reader that kept removing and making `inbox/PEER` got files twice](bugs/remade-inbox-doubles-files.md)
 - [A receiver gave a receipt for a batch that it knew it had lost](bugs/receipt-for-batch-known-lost.md)
 - [A receiver on a backup older than the sender's names stayed stopped](bugs/old-backup-sticks-hot-folders.md)

@@ -69,10 +69,12 @@ class UpkeepTest(PageTest):
         before = (self.handover / "late.json").read_text()
         self.assertEqual(json.loads(again)["seq"], json.loads(before)["seq"])
         with self.under(Load("curl", "bank-b")):
-            # Only the time between its two disks is unknown, and the operator can say that it was stopped.
+            # The time between its two disks is unknown. So is its restore, if the peer's proof of that was posted
+            # before the disk went. The operator can say that it was stopped for both.
             bill = self.on("desk", DESK_VARIABLES + """export RELAYMESH_OPERATOR_KEY_FILE=$(echo /mnt/*/operator.pub)
                 relaymesh bill --unknown --accept-incomplete | grep -e ^bank, -e '^bank-b,.*no_page' > stops.csv
-                test $(wc -l < stops.csv) = 2
+                test $(wc -l < stops.csv) -le 3
+                if relaymesh bill --by bank; then false; fi
                 relaymesh bill --by bank --stops stops.csv""")
         for bank in BANKS:
             self.assertIn(bank, bill)
