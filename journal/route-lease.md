@@ -43,6 +43,11 @@ A session accepts and sends for 2.7 s from the sending of its last round that pa
 The stalls are the price. On a map with no route to spare, a round that meets a new failure must wait for its traces to time out, where the old check gave up and sent.
 Renewing such a session a second sooner left 6 seeds over 1.5 s, and was not kept.
 
+## Still open
+
+On a map where z relays can break the cut condition, a round passes on the routes that z known failures leave. If such a failure has just ended, and more than z others have broken the cut unseen, it passes wrongly until tests reach them.
+One of 2,080 random maps so gave `202` for 5.2 s (seed 303998). The round saw just what it would have seen of one bad relay. Closing that takes a round that tries every link, which was not built.
+
 ## Tests that turn on chance
 
 Any change of a few bytes moves two tests of narrow links. With the old code, 22 of 35 inputs near that of `SteadyBill.IsNearTheOptimumForAShortBacklog` fail it, and with an early lease 19 did. It passes now by the same luck as before.

@@ -261,6 +261,11 @@ TEST(RareAnswers, AreRefusalsInTimeForDroppersAfterALag) {
 
 TEST(RareAnswers, AreNoAcceptanceAfterACheckThatRanOutOfTime) { Trial(232114).end_with_failed_relays(); }
 
+TEST(RareAnswers, AreNoAcceptanceOnAThinMapForAFailureThatHasJustEnded) {
+  known_bug(
+      "a wrong 202", [] { Trial(303998).end_with_failed_relays(); }, KnownBug::kByChance);
+}
+
 TEST(RareAnswers, AreNoRefusalWhenThePeerDiesBesideADropperAfterALag) {
   const auto run = [] {
     for (const uint64_t seed : {63471, 202706}) Trial(seed).end_with_a_dead_peer();
