@@ -29,6 +29,8 @@ No statement can answer the second question with "no", since the bank may collec
 | `map sign` refuses a removal with no statement | It breaks the old steps, and a revocation must not wait for anyone. It warns |
 | The coordinator gathers statements, and adds them outside the signed root | It would save the operator a step. But 0.4.1 refuses a map with bytes after its parts. Gathering them for `map sign` is not built |
 | Deleting the lists that the sender gave on other sessions | Done, and partly undone. A restored receiver of 0.4.1 then repeated files beside an upgraded sender. They are still written to that release, and never read |
+| Deleting the mark that a status carried for a removed channel | Done, and undone beside 0.4.1. A tester (a model) collected after the removal and restored the receiver: with either bank upgraded the file came again, where two of 0.4.1 held it. Two new gateways do not ask for it |
+| Listing every uncollected batch of an ended channel to 0.4.1 as collected | Fewer lines than carrying the mark. But that release would hold them after a return though it had never stopped, and it does nothing for a sender of 0.4.1 |
 | A new format of the map | Not needed: parts end in extensions, which 0.4.1 skips. Tombstones lie in the two banks' parts, so no relay sees them |
 | The staff's word only in the map | The bank would wait for the operator. It is stored on the disk too. A restore loses that, as it should, which was the old objection to it |
 | A group trusts its store for a whole era | Built first. All its members could be restored together, with etcd, and it would then repeat files. So an owner that has not seen the shard served since its own start erases that trust |
@@ -49,8 +51,11 @@ No statement can answer the second question with "no", since the bank may collec
 ## A return
 
 An independent tester (a model) found that the doubt ended when the session returned, though the sender had heard of no collection while it was away. A restored receiver then repeated those batches. For a named channel that was a regression, since 0.4.1 carried its mark on another.
-We had taken a handshake for proof of the collection. The sender now keeps the last receipt that it had at the end, and tells it until a mark covers it. A receiver that has started since holds those batches, refilled ones too.
+We had taken a handshake for proof of the collection. The sender now keeps the last batch that it had sent at the end, and tells it until a mark covers it. A receiver that has started since holds those batches, refilled ones too.
 The receiver could not keep that number itself: an empty disk would have to hold every uncollected batch of any channel that had ever left.
+
+We first kept the last *receipt*. But a receiver releases a batch before its receipt arrives, and the tester ended a channel in between. Signing is not recorded on disk, so a sender that has restarted counts all that it had accepted. If the receiver has restarted too, batches that never left are held. A sync before each signature would spare them, and slow every batch.
+If the sender's disk is from before the batch as well, no disk knows that it was out at the end. That is a loss of both disks.
 
 ## Found on the way
 

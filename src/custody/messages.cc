@@ -20,6 +20,7 @@ enum ProgressTag : uint8_t {
   kFullTag = 3,
   kCursorTag = 4,
   kChallengeTag = 5,
+  kCarriedMarkTag = 6,
   kLabelFormatTag = 7
 };
 enum HeadAnswerTag : uint8_t {
@@ -32,7 +33,7 @@ enum HeadAnswerTag : uint8_t {
   kOppositeUncollectedTag = 7,
   kOppositeCollectedTag = 8
 };
-enum HeadQuestionTag : uint8_t { kSendersEraTag = 1, kHeardEraTag = 2, kWantsListsTag = 3 };
+enum HeadQuestionTag : uint8_t { kSendersEraTag = 1, kHeardEraTag = 2, kWantsListsTag = 3, kDepartedTag = 4 };
 enum PositionTag : uint8_t {
   kPositionForksTag = 1,
   kPositionResolvedAtTag = 2,
@@ -268,6 +269,11 @@ Bytes encode(const Progress& progress, const Epoch& usual) {
   }
   if (progress.challenge > 0)
     write_extension(writer, kChallengeTag, [&](Writer& value) { value.varint(progress.challenge); });
+  if (const CarriedMark& carried = progress.carried; carried.mark.seq > 0) {
+    write_extension(writer, kCarriedMarkTag, [&](Writer& value) {
+      write(value.text(carried.channel).varint(carried.mark.seq), carried.mark.collected, usual);
+    });
+  }
   if (progress.label_format) write_count(writer, kLabelFormatTag, *progress.label_format);
   return writer.take();
 }
@@ -279,6 +285,10 @@ std::optional<Progress> decode_progress(ByteView bytes, const Epoch& usual) {
     if (tag == kMarkTag) progress.mark = {progress.seq - value.varint(progress.seq), read_signed(value, usual)};
     if (tag == kLargestBatchTag) progress.largest_batch = {value.varint(kMaxBatchBytes), value.varint(kMaxBatchBytes)};
     if (tag == kLabelFormatTag) progress.label_format = value.varint();
+    if (tag == kCarriedMarkTag) {
+      progress.carried.channel = value.text(kMaxChannelNameBytes);
+      progress.carried.mark = {value.varint(kMaxSeq), read_signed(value, usual)};
+    }
     if (tag == kFullTag) progress.full = true;
     if (tag == kChallengeTag) progress.challenge = value.varint();
     if (tag == kCursorTag) progress.cursor = {value.varint(kMaxSeq), value.array<32>()};
@@ -296,6 +306,7 @@ Bytes encode(const Question& question) {
                             write_extension(writer, kHeardEraTag,
                                             [&](Writer& value) { value.varint(head.receivers_era); });
                           if (head.wants_lists) write_extension(writer, kWantsListsTag, [](Writer&) {});
+                          if (!head.departed.empty()) write_by_channel(writer, kDepartedTag, head.departed);
                         },
                         [&](const Position& position) {
                           writer.varint(position.round).varint(position.last).varint(position.receipted);
@@ -333,6 +344,7 @@ std::optional<Question> decode_question(ByteView bytes) {
     if (head != nullptr && tag == kSendersEraTag) head->era = read_era(value);
     if (head != nullptr && tag == kHeardEraTag) head->receivers_era = value.varint();
     if (head != nullptr && tag == kWantsListsTag) head->wants_lists = true;
+    if (head != nullptr && tag == kDepartedTag) head->departed = read_by_channel(value);
     auto* position = std::get_if<Position>(&question);
     if (position != nullptr && tag == kPositionForksTag) position->forks = ForkCount::resolving(value.varint(kMaxSeq));
     if (position != nullptr && tag == kPositionResolvedAtTag)

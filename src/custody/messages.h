@@ -10,6 +10,14 @@
 
 namespace relaymesh::custody {
 
+/// The mark of a channel that has left the map, and so has no status of its own: see recovery/old_peers.h.
+struct CarriedMark {
+  std::string channel;
+  Mark mark;
+
+  bool operator==(const CarriedMark&) const = default;
+};
+
 /// The receiver's status. The chain is left out: the sender has it, and the signatures fail if the two differ.
 struct Progress {
   uint64_t seq = 0;
@@ -23,6 +31,8 @@ struct Progress {
   uint64_t challenge = 0;
   /// As in `Options`. A head's answer has it, unless it is of 0.4.1, and a status only if it has risen since.
   std::optional<uint64_t> label_format;
+  /// One of the head question's `departed` that is now collected.
+  CarriedMark carried;
 
   /// As a receiver does that knows it has lost the bytes of an uncollected batch.
   [[nodiscard]] bool withholds_receipts() const { return stored == Signed{}; }
@@ -52,6 +62,8 @@ struct HeadQuestion {
   uint64_t receivers_era = 0;
   /// Only release 0.4.1 does.
   bool wants_lists = false;
+  /// Asks for the marks at these batches to be carried. Only if either side is of release 0.4.1.
+  ByChannel departed;
 };
 struct HeadAnswer {
   /// What the receiver holds of the batch after its head.
@@ -85,7 +97,7 @@ struct Position {
   uint64_t last = 0;
   /// Known to have been stored, by a receipt or by the receiving bank's cursor. No later batch has a receipt.
   uint64_t receipted = 0;
-  /// No later batch was signed on an earlier channel, so none can have been released.
+  /// No later batch was signed for another run of the receiver, so no other can have released one.
   uint64_t offered = 0;
   /// At the later of those two.
   crypto::Digest link{};

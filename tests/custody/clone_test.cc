@@ -69,6 +69,48 @@ TEST_P(Clone, ItOutlastsANewChannelAndALostStatus) {
 
 INSTANTIATE_TEST_SUITE_P(EitherSide, Clone, ::testing::Values(Side::kOutbox, Side::kInbox));
 
+/// As when a key is rotated. Each pause breaks the channel at another point of the batch's way.
+TEST(NewChannel, ADenialStandsThoughALaterBatchWasOnItsWayToTheSameProcess) {
+  for (Duration pause{}; pause < 300ms; pause += 5ms) {
+    SCOPED_TRACE(pause.count());
+    TwoBanks banks;
+    banks.put_all({"a"});
+    banks.channel->loses_statuses = true;
+    std::optional<custody::Outcome<void>> confirmed;
+    banks.beta->confirm(TwoBanks::kAlpha, Side::kInbox, [&](custody::Outcome<void> given) { confirmed = given; });
+    ASSERT_THAT(banks.put("b", 0s), IsNotYet());
+    banks.time.run_for(pause);
+    banks.connect(0s);
+    ASSERT_TRUE(banks.time.run_until([&] { return confirmed.has_value(); }, 1min));
+    ASSERT_TRUE(confirmed.value_or(custody::refuse(Code::kInvalid, "no answer")));
+  }
+}
+
+TEST(NewChannel, NoDenialStandsOfABatchThatACloneHasStoredUnheard) {
+  TwoBanks banks;
+  banks.put_all({"a"});
+  banks.channel.reset();
+  TwoBanks::Bank clone{.id = TwoBanks::kBeta, .disk = SimulatedDisk(3)};
+  banks.restart(clone, banks.beta.disk.snapshot());
+  std::swap(banks.beta.custody, clone.custody);
+  banks.connect();
+  banks.channel->loses_statuses = true;
+  ASSERT_THAT(banks.put("b", 0s), IsNotYet());
+  ASSERT_TRUE(banks.get(2, 1min));
+  banks.channel.reset();
+  std::swap(banks.beta.custody, clone.custody);
+  ASSERT_EQ(banks.alpha->outbox_stats(TwoBanks::kBeta).receipted_seq, 1);
+
+  std::optional<custody::Outcome<void>> confirmed;
+  banks.beta->confirm(TwoBanks::kAlpha, Side::kInbox, [&](custody::Outcome<void> given) { confirmed = given; });
+  banks.connect(0s);
+  banks.channel->loses_statuses = true;
+  banks.time.run_for(1s);
+  banks.connect(0s);
+  ASSERT_TRUE(banks.time.run_until([&] { return confirmed.has_value(); }, 1min));
+  EXPECT_THAT(confirmed.value_or(custody::Outcome<void>()), IsRefused(Code::kCatchingUp));
+}
+
 /// The API calls a batch pending, and not of unknown delivery, only with this confirmation.
 TEST(UnheardClone, CannotConfirmAsPendingWhatTheOtherHasDelivered) {
   TwoBanks banks;

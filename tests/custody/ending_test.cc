@@ -157,6 +157,44 @@ TEST_F(Ending, WhatWasCollectedWhileASessionWasAwayIsHeldAfterItReturns) {
   }
 }
 
+TEST_F(Ending, ABatchWhoseReceiptWasOnItsWayAtTheEndIsHeldAfterAReturn) {
+  put_all({"a"});
+  collect_and_tell(1);
+  channel->loses_statuses = true;
+  ASSERT_THAT(put("b", 0s), IsNotYet());
+  ASSERT_TRUE(get(2, 1min));
+  channel.reset();
+  const SimulatedDisk::Image old = beta.disk.snapshot();
+  publish({});
+  ASSERT_EQ(alpha->outbox_stats(kBeta).receipted_seq, 1);
+  ASSERT_TRUE(collect(2));
+  kill(beta);
+  publish_channels({});
+  const SimulatedDisk::Image sender = alpha.disk.snapshot();
+  for (const SimulatedDisk::Image& receivers : {old, SimulatedDisk::Image()}) {
+    restart(alpha, sender);
+    restore(receivers);
+    connect(0s);
+    time.run_until([&] { return beta->collection(kAlpha).has_value(); }, 1min);
+    EXPECT_EQ(awaited(), 2);
+    EXPECT_THAT(put("c"), HasReceipt(3));
+    EXPECT_EQ(awaited(), 2);
+  }
+}
+
+TEST_F(Ending, ABatchThatWasNeverSentBeforeTheEndIsNewAfterAReturn) {
+  put_all({"a"});
+  collect_and_tell(1);
+  channel.reset();
+  ASSERT_THAT(put("b", 0s), IsNotYet());
+  publish({});
+  restart(beta);
+  publish_channels({});
+  connect();
+  EXPECT_THAT(receipt("b"), HasReceipt(2));
+  EXPECT_EQ(awaited(), 0);
+}
+
 TEST_F(Ending, AReceiverThatRanThroughAnEndAndAReturnHoldsNothing) {
   put_all({"a"});
   publish({});

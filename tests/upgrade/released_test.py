@@ -128,6 +128,38 @@ class ReleasedTest(TwoBanks):
     def test_a_released_receiver_still_hears_what_was_collected_in_a_session_that_has_left(self) -> None:
         self.restore_a_released_receiver_beside_an_upgraded_sender("", kept=("bank-b", "bank-a"))
 
+    def collect_in_a_removed_channel_and_restore(self, upgraded: str) -> None:
+        def publish(channel: str) -> None:
+            operator.network.set_channels(channel)
+            operator.publish()
+            version = metric(self.lab.gateway("coordinator"), "map_version")
+            eventually(lambda: all(metric(self.lab.gateway(bank.name), "map_version") == version
+                                   for bank in (self.a, self.b)), "both banks had the map")
+
+        self.upgrade(upgraded)
+        operator = Operator(self.lab, self.folder())
+        publish("pay")
+        eventually(lambda: self.a.curl("PUT", "/v1/outbox/bank-b/paid?channel=pay", "-d", "1").status == 200, "it went")
+        self.b.back_up("old")
+        chain = self.b.curl("GET", "/v1/inbox/bank-a/1?channel=pay").headers["chain"]
+        publish("")
+        collected = "/v1/inbox/bank-a/collected?channel=pay"
+        self.assertEqual(self.b.curl("POST", collected, "-d", json.dumps({"through": 1, "chain": chain})).status, 204)
+        eventually(lambda: self.a.curl("GET", "/v1/outbox/bank-b?channel=pay").json.get("collected_through") == 1,
+                   "the sender heard of it")
+        self.b.kill()
+        self.b.restore("old")
+        self.b.start()
+        eventually(lambda: self.b.curl("GET", collected).json.get("awaited_through") == 1, "the batch was held")
+        publish("pay")
+        eventually(lambda: self.b.curl("GET", collected).json.get("through") == 1, "it had its mark back")
+
+    def test_an_upgraded_sender_hears_of_a_released_receivers_collection_in_a_removed_channel(self) -> None:
+        self.collect_in_a_removed_channel_and_restore(upgraded="bank-a")
+
+    def test_a_released_sender_hears_of_an_upgraded_receivers_collection_in_a_removed_channel(self) -> None:
+        self.collect_in_a_removed_channel_and_restore(upgraded="bank-b")
+
     def test_a_removal_by_the_last_release_is_covered_after_the_upgrade(self) -> None:
         def poll() -> Any:
             eventually(lambda: self.b.curl("GET", "/v1/inbox/nobody").status == 404, "it had the map")

@@ -106,8 +106,9 @@ void Receiver::confirm(Reply<void> reply) {
   awaiting_echo_.add(challenges_ + 1, context_.runtime.now() + kConfirmationPatience,
                      [this, challenge = challenges_ + 1, held = durable_, reply = std::move(reply)] {
                        if (echoed_ < challenge || !position_) return reply(context_.refuse_unconfirmed(book_.label()));
-                       // Another process can have only what the sender signed on an earlier channel.
-                       const bool stands = held >= (full() ? position_->receipted : position_->furthest().seq);
+                       // What only this process was sent, since the question, could be read nowhere before it.
+                       const uint64_t elsewhere = std::max(position_->offered, stored_by_others_);
+                       const bool stands = held >= (full() ? position_->receipted : elsewhere);
                        reply(stands && caught_up() ? Outcome<void>() : context_.refuse_catching_up(book_.label()));
                      });
   challenge();
@@ -138,6 +139,7 @@ void Receiver::retry_if_full() {
 void Receiver::tick() {
   if (book_.part() && !link_ && context_.runtime.now() > last_data_at_ + kPartLife) book_.drop_part();
   retry_if_full();
+  if (link_) carry_mark();
   // A status may be lost.
   if (!awaiting_echo_.empty()) owe_status(Urgency::kUrgent);
   if (was_full_ != full()) {
@@ -257,6 +259,7 @@ Read<Progress> Receiver::progress() {
   next.full = full();
   next.challenge = echoed_ < challenges_ ? challenges_ : 0;
   next.cursor = cursor_.seq > durable_ ? cursor_ : Cursor{};
+  next.carried = link_->carried;
   return progress_.emplace(next);
 }
 
@@ -351,6 +354,7 @@ void Receiver::take_head_question(const HeadQuestion& head, std::function<void(B
   const std::optional<Era>& own = context_.options.era;
   is_fenced_ = own && own->number < head.receivers_era;
   keep_names_for_sender(head.names_kept_for);
+  link_->departed = head.departed;
   if (link_->head_questions.size() >= kMostHeadQuestions) return;
   link_->head_questions.emplace_back(
       [this, wants_lists = head.wants_lists, answer = std::move(answer)](HeadAnswer given) {
@@ -412,7 +416,9 @@ void Receiver::take_position(const Position& position) {
   if (position.read.seq > 0) checked_cursors_.push_back(position.read);
   if (checked_cursors_.size() > kMostCheckedCursors) checked_cursors_.pop_front();
   position_ = position;
-  went_back_ |= position.receipted > link_->last_at_open;
+  const bool is_behind = position.receipted > link_->last_at_open;
+  went_back_ |= is_behind;
+  stored_by_others_ = is_behind ? position.receipted : std::min(stored_by_others_, position.receipted);
   // Another process with this key has stored them meanwhile.
   if (lacks_receipted()) has_all_ = false;
   if (book_.forked() != position.forked || book_.forks() != position.forks) commit_timer_.set_within(0us);

@@ -62,6 +62,8 @@ class Receiver : public protocol::StreamSink {
   void confirm(Reply<void> reply);
   /// As `Custody::final_statement`.
   void final_statement(std::optional<uint64_t> through, Reply<std::string> reply);
+  /// Empty unless that batch's collection is synced.
+  [[nodiscard]] Mark mark_at(uint64_t seq) const;
   void retry_if_full();
   void tick();
 
@@ -80,8 +82,8 @@ class Receiver : public protocol::StreamSink {
   /// Whether this disk had all by the latest end, or its staff have said that it lacks nothing.
   [[nodiscard]] bool has_seen_its_end() const;
   [[nodiscard]] std::string doubt_of_end() const;
-  /// For a collection that is synced.
-  [[nodiscard]] Mark mark_at(uint64_t seq) const;
+  /// Takes up one of the link's `departed` that is collected, unless the sender has yet to take the last.
+  void carry_mark();
   void on_taken(const Status& taken);
   /// As `commit`, once the signatures have been seen to off the loop.
   void check_and_commit();
@@ -128,6 +130,8 @@ class Receiver : public protocol::StreamSink {
   /// Since it was, no other disk can have had a collection.
   bool was_settled_ = false;
   bool went_back_ = false;
+  /// The last batch whose receipt another process may have given.
+  uint64_t stored_by_others_ = 0;
   bool was_full_ = false;
   /// The sender has heard of a takeover that left this member behind.
   bool is_fenced_ = false;
@@ -164,6 +168,9 @@ class Receiver : public protocol::StreamSink {
     int mark_repeats = 0;
     /// As the last answer about the head had it.
     uint64_t label_format = kPlainLabels;
+    /// As the last head question had it, and the one of them that statuses carry.
+    ByChannel departed;
+    CarriedMark carried;
     bool answering_heads = false;
     bool has_dates = false;
     bool aborted = false;

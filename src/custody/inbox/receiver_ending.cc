@@ -63,8 +63,10 @@ std::optional<uint64_t> Receiver::missed_collection() const {
   if (position_ && position_->unsigned_collected.contains(book_.channel()))
     missed = std::max(missed, std::min(position_->unsigned_collected.at(book_.channel()), durable_));
   // It covers those that a refill has yet to bring, since a collector asks only once.
-  if (position_ && !is_sure)
-    missed = std::max(missed, std::min(position_->perhaps_collected, is_stopped() ? durable_ : position_->receipted));
+  if (position_ && !is_sure) {
+    const uint64_t released = is_stopped() ? durable_ : position_->furthest().seq;
+    missed = std::max(missed, std::min(position_->perhaps_collected, released));
+  }
   return missed > durable_collected_ ? missed : 0;
 }
 
@@ -112,9 +114,21 @@ void Receiver::final_statement(std::optional<uint64_t> through, Reply<std::strin
 }
 
 Mark Receiver::mark_at(uint64_t seq) const {
-  if (!book_.chain().has(seq) || book_.forked()) return {};
+  if (seq > durable_collected_ || !book_.chain().has(seq) || book_.forked()) return {};
   const Read<Head> head = book_.chain().head(seq);
   return head ? Mark{seq, notary_.sign(Claim::kCollected, *head)} : Mark{};
+}
+
+void Receiver::carry_mark() {
+  CarriedMark& carried = link_->carried;
+  if (link_->departed.contains(carried.channel) && link_->departed.at(carried.channel) == carried.mark.seq) return;
+  carried = {};
+  for (const auto& [channel, seq] : link_->departed) {
+    const Mark mark = context_.mark_to_carry({book_.peer(), channel}, seq);
+    if (mark.seq == 0) continue;
+    carried = {channel, mark};
+    return owe_status(protocol::Urgency::kUnasked);
+  }
 }
 
 }  // namespace relaymesh::custody

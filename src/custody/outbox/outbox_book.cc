@@ -189,7 +189,7 @@ void OutboxBook::write_epoch(Writer& writer) const {
       write_extension(fields, kUnlistedDropsTag, [&](Writer& value) { value.varint(unlisted_drops_through_); });
     if (last_end_ != LastEnd{})
       write_extension(fields, kLastEndTag,
-                      [&](Writer& value) { value.varint(last_end_.version).varint(last_end_.receipted); });
+                      [&](Writer& value) { value.varint(last_end_.version).varint(last_end_.sent); });
   });
 }
 

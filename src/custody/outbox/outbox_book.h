@@ -9,10 +9,10 @@ namespace relaymesh::custody {
 /// The sending side's book.
 class OutboxBook final : public Book {
  public:
-  /// When the channel last left the map. Collections of the batches that had receipts then may have gone unheard.
+  /// When the channel last left the map. Collections of the batches that were sent by then may have gone unheard.
   struct LastEnd {
     uint64_t version = 0;  ///< Of its tombstone, if it has one.
-    uint64_t receipted = 0;
+    uint64_t sent = 0;
 
     bool operator==(const LastEnd&) const = default;
   };

@@ -29,7 +29,7 @@ Sender::Sender(Context& context, OutboxBook& book, std::function<void(uint64_t)>
       awaiting_poll_(context.runtime) {}
 
 void Sender::on_open(protocol::SendChannel& channel) {
-  link_.reset(new Link{.channel = channel, .offered_before = offered_, .poll_interval = kFirstPollInterval});
+  link_.reset(new Link{.channel = channel, .poll_interval = kFirstPollInterval});
   if (standing_ == Standing::kStranger) return abort(stranger_cause(book_.peer()));
   ask_head([this](const HeadAnswer& head) {
     const std::optional<Firm> firm = book_.firm().follow(head.era, link_->channel.receivers_key());
@@ -41,6 +41,7 @@ void Sender::on_open(protocol::SendChannel& channel) {
     receivers_label_format_ = kPlainLabels;
     book_.set_firm(*firm);
     link_->head = head;
+    if (std::exchange(receivers_epoch_, head.epoch) != head.epoch) offered_to_others_ = last_offered();
     enter(Phase::kComparing);
     note_heard_forks(head.forks.value_or(ForkCount{}).steps);
     offer(head.progress);
@@ -129,7 +130,11 @@ void Sender::take_as_settled(const LargestBatch& largest) {
 }
 
 void Sender::ask_head(std::function<void(const HeadAnswer&)> answered) {
-  const HeadQuestion question{context_.options.names_kept_for(), context_.options.era, book_.firm().era};
+  link_->departed = marks_to_ask_for();
+  const HeadQuestion question{.names_kept_for = context_.options.names_kept_for(),
+                              .era = context_.options.era,
+                              .receivers_era = book_.firm().era,
+                              .departed = link_->departed};
   link_->channel.ask(encode(question), kMostHeadAnswerBytes, [this, answered = std::move(answered)](ByteView answer) {
     if (is_in(Phase::kAborted)) return;
     const std::optional<HeadAnswer> head = decode_head_answer(answer);
@@ -191,6 +196,9 @@ void Sender::poll() {
 
 void Sender::offer(const Progress& progress) {
   Progress& newest = link_->progress;
+  if (const CarriedMark& carried = progress.carried;
+      link_->departed.contains(carried.channel) && std::exchange(link_->checked.carried, carried) != carried)
+    context_.on_carried_mark({book_.peer(), carried.channel}, carried.mark);
   receivers_label_format_ = progress.label_format.value_or(receivers_label_format_);
   if (progress.seq > newest.seq || progress.mark.seq > newest.mark.seq || !link_->writer) {
     link_->poll_interval = kFirstPollInterval;
@@ -334,12 +342,12 @@ void Sender::start_stream() {
 void Sender::tell_position() {
   const uint64_t receipted = std::max(book_.receipted(), link_->read_through);
   const Cursor& ahead = link_->head.ahead;
-  const Read<crypto::Digest> link = book_.chain().link(std::max(receipted, link_->offered_before));
+  const Read<crypto::Digest> link = book_.chain().link(std::max(receipted, offered_to_others_));
   if (!link) return;
   Position position{.round = ++link_->round,
                     .last = book_.last(),
                     .receipted = receipted,
-                    .offered = link_->offered_before,
+                    .offered = offered_to_others_,
                     .link = *link,
                     .has_ahead = ahead.seq == 0 || is_on_our_chain(ahead),
                     .forked = fork_.has_value(),
@@ -351,9 +359,9 @@ void Sender::tell_position() {
   const bool is_of_this_chain = !fork_ || refill_obstacle(comparison()) == RefillObstacle::kNoMark;
   if (is_of_this_chain && position.collected < book_.collected())
     position.unsigned_collected[book_.channel()] = book_.collected();
-  if (const uint64_t at_end = std::min(book_.last_end().receipted, book_.receipted()); at_end > book_.collected())
+  if (const uint64_t at_end = std::min(book_.last_end().sent, last_offered()); at_end > book_.collected())
     position.perhaps_collected = at_end;
-  if (!link_->head.progress.label_format) position.lists = lists_for_old_peer(*context_.books, book_);
+  if (has_old_receiver()) position.lists = lists_for_old_peer(*context_.books, book_);
   tell(position, position.forks.steps);
 }
 
@@ -497,6 +505,7 @@ void Sender::tick() {
     link_->fetcher->advance();
     link_->fetcher->recall();
   }
+  if (!link_->polling && link_->departed != marks_to_ask_for()) poll();
   const bool awaits_collection =
       link_->writer ? book_.collected() < book_.receipted() || link_->progress.withholds_receipts() : forked();
   if (!awaits_collection || link_->polling || context_.runtime.now() < link_->next_poll) return;

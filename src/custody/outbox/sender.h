@@ -82,6 +82,8 @@ class Sender : public protocol::StreamSource {
   void confirm(Reply<void> reply);
   /// As `Custody::final_statement`.
   [[nodiscard]] Outcome<std::string> final_statement() const;
+  /// For a channel that has left the map, from the status of one that has not.
+  void take_carried_mark(const Mark& mark);
   void tick();
 
  private:
@@ -107,6 +109,11 @@ class Sender : public protocol::StreamSource {
     if (!is_in(Phase::kAborted)) link_->phase = phase;
   }
   [[nodiscard]] bool is_streaming() const { return is_in(Phase::kStreaming); }
+  /// No receiver has a later batch of this book. It may have this one though no receipt has come.
+  [[nodiscard]] uint64_t last_offered() const { return std::max(offered_, book_.receipted()); }
+  /// Of release 0.4.1, by the head that it gave.
+  [[nodiscard]] bool has_old_receiver() const { return !link_->head.progress.label_format; }
+  [[nodiscard]] ByChannel marks_to_ask_for() const;
   void abort(const std::string& cause);
   void ask_head(std::function<void(const HeadAnswer&)> answered);
   void poll();
@@ -209,6 +216,9 @@ class Sender : public protocol::StreamSource {
   uint64_t receipted_;
   /// The last batch that may ever have been signed.
   uint64_t offered_;
+  /// Names the run of the receiver that answered last. Other runs were offered no more than `offered_to_others_`.
+  std::optional<Epoch> receivers_epoch_;
+  uint64_t offered_to_others_ = 0;
   /// Batches through this one got their receipts on another disk, which counted their bytes.
   uint64_t learned_through_ = 0;
   LargestBatch largest_batch_;
@@ -245,7 +255,6 @@ class Sender : public protocol::StreamSource {
     bool forked_for_old_batches = false;
     /// The steps of the count that the receiver has.
     uint64_t heard_forks = 0;
-    uint64_t offered_before = 0;
     /// As far as the receiving bank has shown that it read.
     uint64_t read_through = 0;
     /// The last that it showed.
@@ -272,6 +281,8 @@ class Sender : public protocol::StreamSource {
     std::optional<Resolution> resolution;
     std::optional<StreamWriter> writer;
     std::optional<Fetcher> fetcher;
+    /// As last asked.
+    ByChannel departed;
     bool polling = false;
     bool poll_is_overdue = false;
     Instant next_poll;

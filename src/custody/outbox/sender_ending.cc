@@ -3,6 +3,7 @@
 
 #include "custody/outbox/sender.h"
 #include "custody/recovery/ending.h"
+#include "custody/recovery/old_peers.h"
 
 namespace relaymesh::custody {
 
@@ -10,12 +11,21 @@ void Sender::take_ending() {
   const Ending ending = ending_of(context_, book_);
   const bool has_left = standing_ == Standing::kRemoved;
   // This gateway may have been stopped for as long as the channel was away.
-  if (has_left || ending.version > book_.last_end().version) book_.set_last_end({ending.version, book_.receipted()});
+  if (has_left || ending.version > book_.last_end().version) book_.set_last_end({ending.version, last_offered()});
   // A stream that has begun could not pass the mark on.
   if (book_.forked() || (link_ && !has_left)) return;
   for (const Mark& mark : ending.marks()) {
     if (mark.seq > book_.collected() && mark.seq <= book_.receipted()) take_mark(mark);
   }
+}
+
+ByChannel Sender::marks_to_ask_for() const {
+  return is_streaming() && has_old_receiver() ? departed_channels(context_, book_) : ByChannel();
+}
+
+void Sender::take_carried_mark(const Mark& mark) {
+  if (standing_ != Standing::kRemoved || link_ || book_.forked() || mark.seq != book_.receipted()) return;
+  if (mark.seq > book_.collected()) take_mark(mark);
 }
 
 Outcome<std::string> Sender::final_statement() const {

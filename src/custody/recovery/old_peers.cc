@@ -15,4 +15,18 @@ std::optional<ChannelLists> lists_for_old_peer(const Books& books, const Book& b
   return fits ? std::optional(lists) : std::nullopt;
 }
 
+ByChannel departed_channels(const Context& context, const Book& book) {
+  ByChannel departed;
+  const network::Network& network = context.map->network;
+  const std::optional<NodeId> peer = network.find_node(book.peer());
+  const network::Session* session = peer ? network.find_session(context.credentials.self, *peer) : nullptr;
+  if (!book.channel().empty() || session == nullptr) return departed;
+  for (const Book* other : context.books->session_of(book)) {
+    if (other == &book || other->forked() || other->receipted() <= other->collected()) continue;
+    if (!session->has_channel(other->channel()) && departed.size() < kMostListedChannels)
+      departed[other->channel()] = other->receipted();
+  }
+  return departed;
+}
+
 }  // namespace relaymesh::custody

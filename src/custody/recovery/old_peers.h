@@ -1,12 +1,19 @@
 #pragma once
 
-#include "custody/books.h"
+#include "custody/context.h"
 #include "custody/messages.h"
+
+// Release 0.4.1 reads no tombstone. It learns of a channel that has left the map on the unnamed channels that remain:
+// a receiver from the sender's lists, and a sender from a mark that the status carries. All that can go with support
+// for that release.
 
 namespace relaymesh::custody {
 
-/// A receiver of 0.4.1 reads no tombstone, and judges its disk by what the sender says of each channel on the sessions
-/// that remain. This is that word, for a book of an unnamed channel. It can go with support for that release.
+/// Nothing for a book of a named channel.
 std::optional<ChannelLists> lists_for_old_peer(const Books& books, const Book& book);
+
+/// The named channels of this outbox's session that have left the map, each with its last receipt if that is not
+/// collected. None for a book of a named channel.
+ByChannel departed_channels(const Context& context, const Book& book);
 
 }  // namespace relaymesh::custody

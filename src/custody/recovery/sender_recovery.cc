@@ -409,7 +409,7 @@ void Sender::adopt(const Reconciliation& reconciliation, const std::set<std::str
   tide_.fall_to(durable_);
   if (uses_up_theirs) link_->theirs.reset();
   receipted_ = std::min({receipted_, durable_, book_.receipted()});
-  offered_ = learned_through_ = link_->offered_before = link_->head.head.seq;
+  offered_ = learned_through_ = offered_to_others_ = link_->head.head.seq;
   if (const std::optional<Signed>& sent = link_->head.sent) {
     stats_.lost_disk_ran_at =
         std::min(sent->time, std::chrono::floor<SigningTime::duration>(context_.runtime.wall_time()));
