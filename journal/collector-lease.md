@@ -96,3 +96,6 @@ Two cases stay open, each with a test.
 | A former collector comes back, with its own cursor, before the holder | The holder's return | The holder, after every restore |
 
 Both need a record that outlives the disk. The sender could keep the last stamp, but a claim would then wait for a round trip, and nothing could be collected while the peer is down. It is not built.
+
+A cheaper form is untried. The sender need keep only the lease's number and holder, which change when another collector takes over, and not at each claim. A new holder would wait for the sender to store them, so only a change of collector
+would wait for the peer. A gateway that starts would learn the last holder as it learns the last collection, and every other collector would have a doubt. It adds a field to the status and to the sender's book.
