@@ -46,7 +46,7 @@ Renewing such a session a second sooner left 6 seeds over 1.5 s, and was not kep
 ## Still open
 
 On a map where z relays can break the cut condition, a round passes on the routes that z known failures leave. If such a failure has just ended, and more than z others have broken the cut unseen, it passes wrongly until tests reach them.
-One of 2,080 random maps so gave `202` for 5.2 s (seed 303998). The round saw just what it would have seen of one bad relay. Closing that takes a round that tries every link, which was not built.
+One of 2,080 random maps so gave `202` for 5.2 s (seed 303998), and three gave a late `422`. The old verdict had none and two. The round saw just what it would have seen of one bad relay. Closing that takes a round that tries every link, which was not built.
 
 ## Tests that turn on chance
 
