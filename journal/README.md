@@ -350,6 +350,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A move to even the load hid an absent sender's batches from `GET /v1/inbox`](bugs/planned-move-hides-absent-senders-batches.md)
 - [A name that the file system refused stopped the inbox](bugs/refused-name-stops-inbox.md)
 - [A new `send` refused a file that a fork had dropped before it began](bugs/new-send-refuses-an-old-drop.md)
+- [A new channel refused waiting reads](bugs/new-channel-refuses-reads.md)
 - [A new cursor had no chain, and skipped batches after a rollback](bugs/new-cursor-skips-batches.md)
 - [A new disk waited for batches that were collected after their channel left](bugs/departed-channel-is-never-collected.md)
 - [A new file hid a rollback from the hot folders](bugs/new-file-hides-rollback.md)
