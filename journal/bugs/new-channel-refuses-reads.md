@@ -6,6 +6,7 @@ A lone receiver says "nothing newer" only once the sender has confirmed that no 
 A rotation opens a new channel, so a batch that was sent to this very process after the question counted as a clone's.
 
 Each run of a receiver signs under a random epoch, and gives it in the handshake. The sender now states what it signed for *other epochs*. A receipt counts only if it went past what the receiver had as a channel opened.
+That left one refusal in each session, at its first rotation: a lab's first map names no mesh, and the name is part of the epoch. The sender now leaves that part out.
 
 | Option | Result |
 |---|---|

@@ -75,6 +75,7 @@ TEST(NewChannel, ADenialStandsThoughALaterBatchWasOnItsWayToTheSameProcess) {
     SCOPED_TRACE(pause.count());
     TwoBanks banks;
     banks.put_all({"a"});
+    banks.change_map([](network::Map& next) { next.mesh = "named since"; });
     banks.channel->loses_statuses = true;
     std::optional<custody::Outcome<void>> confirmed;
     banks.beta->confirm(TwoBanks::kAlpha, Side::kInbox, [&](custody::Outcome<void> given) { confirmed = given; });

@@ -41,7 +41,9 @@ void Sender::on_open(protocol::SendChannel& channel) {
     receivers_label_format_ = kPlainLabels;
     book_.set_firm(*firm);
     link_->head = head;
-    if (std::exchange(receivers_epoch_, head.epoch) != head.epoch) offered_to_others_ = last_offered();
+    // A run's epoch changes in part when a map first names the mesh.
+    if (const Epoch run = in_mesh(head.epoch, {}); std::exchange(receivers_epoch_, run) != run)
+      offered_to_others_ = last_offered();
     enter(Phase::kComparing);
     note_heard_forks(head.forks.value_or(ForkCount{}).steps);
     offer(head.progress);
