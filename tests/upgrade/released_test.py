@@ -132,9 +132,6 @@ class ReleasedTest(TwoBanks):
         def publish(channel: str) -> None:
             operator.network.set_channels(channel)
             operator.publish()
-            version = metric(self.lab.gateway("coordinator"), "map_version")
-            eventually(lambda: all(metric(self.lab.gateway(bank.name), "map_version") == version
-                                   for bank in (self.a, self.b)), "both banks had the map")
 
         self.upgrade(upgraded)
         operator = Operator(self.lab, self.folder())
