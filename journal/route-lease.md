@@ -24,6 +24,7 @@ A session accepts and sends for 2.7 s from the sending of its last round that pa
 | Only rounds and whole generations renew | A congested session has no whole generation, so it traced its full links every 2 s. 16 of 500 overloaded seeds stalled, against 14 before, which may be chance. Acknowledgements by z+1 routes count again, now dated by the generation's sending |
 | A round counts as slow whatever made it so | An independent tester (a model) paused the gateway for 4 s at a time. The term grew to 8 s, and batches got `202` 7 s after a break. Rounds that sat out a pause no longer count. So a gateway that never runs for a round trip gets no lease, and answers `503` |
 | Blame's guess at a bad relay passes a round at once | Two droppers passed for one bad relay behind them, and one of 960 random maps gave a wrong `202`. Trusting a guess only after 1 s broke two tests and a simulator seed. After a failed round, the other routes are now awaited. One of the next 720 maps showed another: a last link stayed among the rounds' failures after it had answered |
+| Only a guess at a whole relay awaits the other routes | One of 2,080 random maps gave `202` for 5.2 s (seed 303998), where the old verdict had none. A trace that had left 4 s before blamed one last link, after that failure had ended. The link excused a round, which passed with two of its traces still out. So after a failed round any excuse now waits for the whole round, and must cover every link on which it fails |
 | Landings renew | Not built. A landing leaves out inputs whose link is down |
 | A round after each handshake | It cost a restarted gateway's backlog a round trip. The handshake's own answers now count |
 
@@ -45,8 +46,11 @@ Renewing such a session a second sooner left 6 seeds over 1.5 s, and was not kep
 
 ## Still open
 
-On a map where z relays can break the cut condition, a round passes on the routes that z known failures leave. If such a failure has just ended, and more than z others have broken the cut unseen, it passes wrongly until tests reach them.
-One of 2,080 random maps so gave `202` for 5.2 s (seed 303998), and three gave a late `422`. The old verdict had none and two. The round saw just what it would have seen of one bad relay. Closing that takes a round that tries every link, which was not built.
+On a map where z relays can break the cut condition, a round passes on the routes that z known failures leave. It checks that excuse against other routes only if the round before it failed, and it does not try every link.
+So a failure that has just ended could still hide more than z others until tests reach them. No map is known to show it: 1,600 new ones (from seeds 410000 and 420000) gave no wrong `202`. At the earlier rate of one in 2,080, that proves little.
+Checking every round would make an idle session beside a dead relay wait for a trace to time out, and was not tried. Nor were the stalls under `moving-attack` counted again.
+
+One of those maps gave a late `422` (420960), and one of 200 with a dead peer a passing `503` (430030). Both give the same answers without the check. Of the earlier 2,080, three gave a late `422`, and two with the old verdict.
 
 ## Tests that turn on chance
 

@@ -261,10 +261,7 @@ TEST(RareAnswers, AreRefusalsInTimeForDroppersAfterALag) {
 
 TEST(RareAnswers, AreNoAcceptanceAfterACheckThatRanOutOfTime) { Trial(232114).end_with_failed_relays(); }
 
-TEST(RareAnswers, AreNoAcceptanceOnAThinMapForAFailureThatHasJustEnded) {
-  known_bug(
-      "a wrong 202", [] { Trial(303998).end_with_failed_relays(); }, KnownBug::kByChance);
-}
+TEST(RareAnswers, AreNoAcceptanceOnAThinMapForAFailureThatHasJustEnded) { Trial(303998).end_with_failed_relays(); }
 
 TEST(RareAnswers, AreNoRefusalWhenThePeerDiesBesideADropperAfterALag) {
   const auto run = [] {

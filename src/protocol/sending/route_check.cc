@@ -20,6 +20,18 @@ bool has_answered(const wire::Route& route, std::span<const Verdict> verdicts) {
          verdicts.back().fault.value_or(LinkFault::kSlow) == LinkFault::kSlow;
 }
 
+/// Those that blame has closed, or else any at an end of a failed link.
+std::set<NodeId> relays_behind(const network::Network& network, const planner::Conditions& failures) {
+  if (!failures.closed_relays.empty()) return failures.closed_relays;
+  std::set<NodeId> relays;
+  for (const LinkId id : failures.closed_links) {
+    for (const NodeId end : {network.link(id).from, network.link(id).to}) {
+      if (network.is_relay(end)) relays.insert(end);
+    }
+  }
+  return relays;
+}
+
 }  // namespace
 
 RouteCheck::RouteCheck(Outbound& session, Task review_routes)
@@ -78,9 +90,7 @@ RouteCheck::RouteSet RouteCheck::first_choice() const {
     if (!is_degraded || std::ranges::adjacent_find(stripe.route, is_out) == stripe.route.end())
       left.push_back(stripe.route);
   }
-  return left.empty() ? set : RouteSet{set.round, left.size(),
-                                       {},        left,
-                                       true,      is_degraded && failures_ > 0 && !failures.closed_relays.empty()};
+  return left.empty() ? set : RouteSet{set.round, left.size(), {}, left, true, is_degraded && failures_ > 0};
 }
 
 void RouteCheck::begin_round() {
@@ -166,7 +176,7 @@ void RouteCheck::on_result(RouteSet& set, const wire::Route& route, std::span<co
 }
 
 bool RouteCheck::bears_out_guess(const RouteSet& set) const {
-  const std::set<NodeId>& guessed = session_.standing.to_restore.closed_relays;
+  const std::set<NodeId> guessed = relays_behind(session_.context.network(), session_.standing.to_restore);
   const auto is_theirs = [&](LinkEnds link) { return guessed.contains(link.from) || guessed.contains(link.to); };
   return set.rests_on_a_new_guess && set.unanswered.empty() && !session_.standing.exceeded_since &&
          std::ranges::all_of(set.round->failed_links, is_theirs);

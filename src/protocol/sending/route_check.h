@@ -43,7 +43,7 @@ class RouteCheck {
     std::vector<wire::Route> answered;
     std::vector<wire::Route> unanswered;
     bool are_the_plans = false;  ///< Those need not be disjoint, so no spare can stand in for one.
-    /// Two droppers can pass for one bad relay behind them. So after a failed round, the other routes are awaited too.
+    /// Two droppers can pass for one bad relay or link behind them. So after a failed round, other routes are awaited.
     bool rests_on_a_new_guess = false;
   };
 
