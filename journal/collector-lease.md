@@ -99,3 +99,14 @@ Both need a record that outlives the disk. The sender could keep the last stamp,
 
 A cheaper form is untried. The sender need keep only the lease's number and holder, which change when another collector takes over, and not at each claim. A new holder would wait for the sender to store them, so only a change of collector
 would wait for the peer. A gateway that starts would learn the last holder as it learns the last collection, and every other collector would have a doubt. It adds a field to the status and to the sender's book.
+
+## After a takeover
+
+A survivor that was down while a lease was granted has every batch and no lease, so new hot folders showed the files again. But a takeover is known, unlike a restore, so it sets the same mark as a refill.
+The survivor does so when the sender's first question shows an earlier era than its own. The answer waits for the sync, so the mark is stored before the sender stops showing that, and no format changes.
+The book's own era would not do: it is cleared whenever the whole group stops, so each later start would look like a takeover.
+
+The cost is a doubt for a new collector even when the survivors were current. A former collector with its own cursor has none, as above. Two more gaps follow from the code, and have no test:
+
+- The sender shares the era among a session's channels when it starts or takes a map. A channel that had not reached the survivor by then gets no mark.
+- The mark stops short of a batch that only the lost members stored, if its receipt never reached the sender.

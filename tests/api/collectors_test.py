@@ -347,6 +347,33 @@ class GroupTest(Collectors):
         eventually(lambda: numbers_in(self.files / "second/a@pay") == [1], "the other channel went on")
         self.assertEqual(numbers_in(self.files / "second/a"), [])
 
+    def test_a_new_collector_has_a_doubt_after_a_takeover_that_lacks_the_lease_and_the_holder_has_none(self) -> None:
+        def shard() -> dict[str, int]:
+            return dict(next(each for each in self.b.curl("GET", "/v1/group").json["shards"] if "a" in each["peers"]))
+
+        eventually(lambda: shard()["copies"] == 3, "every member had a copy")
+        # The second holder has every batch that has a receipt.
+        survivor = self.members[shard()["second"] - 1]
+        lost = [member for member in self.members if member is not survivor]
+        self.b = lost[0]
+        self.send_some(2)
+        survivor.kill()
+        first = self.run_collector("folders", self.files / "first")
+        eventually(lambda: numbers_in(self.inbox("first")) == [1, 2], "they were shown")
+        first.stop(signal.SIGKILL)
+        for member in lost:
+            member.kill()
+        self.b = survivor
+        survivor.start()
+        survivor.command("group", "take-over", "--stopped-member", *(member.name[-1] for member in lost))
+        eventually(lambda: survivor.curl("GET", "/v1/inbox/a/collected").status == 200, "it had caught up")
+        self.assertEqual(survivor.lease("GET").json["lease"], 0)
+        self.send_some(1)
+        self.assertIn("000000000001-pay-0 and 1 more", self.receive("second", status=1))
+        self.assertEqual(numbers_in(self.files / "second"), [])
+        self.run_collector("folders", self.files / "first")
+        eventually(lambda: numbers_in(self.inbox("first")) == [1, 2, 3], "the first went on")
+
 
 if __name__ == "__main__":
     unittest.main()

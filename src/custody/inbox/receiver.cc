@@ -353,6 +353,12 @@ void Receiver::take_head_question(const HeadQuestion& head, std::function<void(B
   // The sender will refuse that answer, and the transport does not say why.
   const std::optional<Era>& own = context_.options.era;
   is_fenced_ = own && own->number < head.receivers_era;
+  if (own && own->fences && own->number > head.receivers_era) {
+    // The sender has yet to hear of the takeover. Those left behind may have granted a lease on any batch so far.
+    LeaseRecord lease = book_.lease();
+    lease.lost_through = std::max(lease.lost_through, book_.last());
+    book_.set_lease(std::move(lease));
+  }
   keep_names_for_sender(head.names_kept_for);
   link_->departed = head.departed;
   if (link_->head_questions.size() >= kMostHeadQuestions) return;
