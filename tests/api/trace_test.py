@@ -39,7 +39,9 @@ class TraceTest(TwoBanks):
         self.send("first", bytes(1_200_000))
         self.assertEqual(self.a.put("second", bytes(1_200_000), wait=0).status, 202)
         self.await_trace("second", "inbox at bank-b is full", "collect")
-        self.assertIn("is full", self.a.curl("GET", self.a.outbox("second")).json["problem"])
+        # Later acknowledgements must not take back what the trace has heard.
+        for _ in range(20):
+            self.assertIn("is full", self.a.curl("GET", self.a.outbox("second")).json["problem"])
 
     def test_an_earlier_file_of_that_name_hides_no_hold_up(self) -> None:
         def await_warning(bank: Bank, text: str) -> None:

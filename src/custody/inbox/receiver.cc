@@ -403,6 +403,8 @@ void Receiver::answer_heads() {
 
 Read<HeadAnswer> Receiver::head_answer() {
   HeadAnswer answer{.epoch = link_->epoch, .most_run_weight = StreamReader::most_run_weight(context_.options)};
+  // Acknowledgements carry the last status, which would contradict this answer until the next tick.
+  if (progress_ && progress_->full != full()) owe_status(Urgency::kUrgent);
   RM_ASSIGN(answer.progress, progress());
   answer.progress.label_format = link_->label_format = context_.options.label_format();
   RM_ASSIGN(answer.head, book_.chain().head(durable_));
