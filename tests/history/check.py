@@ -130,8 +130,7 @@ def record_in_lab(lab: Lab, network: Path, path: Path, options: argparse.Namespa
                              options.spared_seconds):
             recorder.add(bank)
         clients = {each: Clients(gateways, each, options.seed, phases, options.load) for each in sessions}
-        unnamed = {each: banks for each, banks in clients.items() if not each.channel}
-        faults = faults_for(options)(lab, unnamed, gateways, recorder, options.seed, phases, options.only)
+        faults = faults_for(options)(lab, clients, gateways, recorder, options.seed, phases, options.only)
         drive(clients.values(), phases, options.seconds, faults)
 
 

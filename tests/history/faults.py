@@ -47,7 +47,10 @@ class Faults(ABC):
 
     def __init__(self, lab: Lab, clients: dict[Session, Clients], gateways: Gateways, recorder: Recorder, seed: int,
                  phases: Phases, only: Sequence[str] | None = None) -> None:
-        self._lab, self._clients, self._gateways, self._recorder = lab, clients, gateways, recorder
+        self._lab, self._gateways, self._recorder = lab, gateways, recorder
+        # Faults are aimed through each session's unnamed channel, and strike all of them.
+        self._channels = list(clients)
+        self._clients = {session: banks for session, banks in clients.items() if not session.channel}
         self._seed, self._phases = seed, phases
         self._nodes = lab.nodes()
         self._banks = sorted(gateways.originals)

@@ -132,7 +132,7 @@ class GatewayFaults(Faults):
 
         def all_repaired() -> bool:
             try:
-                return all([repaired(session) for session in self._clients])
+                return all([repaired(session) for session in self._channels])
             except OSError:
                 return False
 
