@@ -1,0 +1,6 @@
+add_executable(bench_load load/main.cc load/audit.cc load/clients.cc load/job.cc)
+target_link_libraries(bench_load PRIVATE relaymesh_lab)
+compile_in_units(bench_load 8)
+if(TARGET slow_disk)
+  add_dependencies(bench_load slow_disk)
+endif()
