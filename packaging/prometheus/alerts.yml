@@ -82,10 +82,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The session to {{ $labels.to }} is {{ $labels.state }}, and refuses batches."
+      # A large batch is not stuck while more of it leaves, unless it keeps beginning again.
       - alert: BatchesStuck
         expr: |
           relaymesh_outbox_pending_batches > 0
             and increase(relaymesh_outbox_receipted_bytes_total[2m]) == 0
+            unless (delta(relaymesh_outbox_oldest_sent_bytes[2m]) > 0
+              and resets(relaymesh_outbox_oldest_sent_bytes[4m]) == 0)
         for: 5m
         labels: {severity: critical}
         annotations:

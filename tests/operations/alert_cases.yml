@@ -28,6 +28,15 @@ tests:
       - {series: 'relaymesh_outbox_receipted_bytes_total{to="stuck"}', values: 7x20}
       - {series: 'relaymesh_outbox_pending_batches{to="busy"}', values: 2x20}
       - {series: 'relaymesh_outbox_receipted_bytes_total{to="busy"}', values: 7+1x20}
+      - {series: 'relaymesh_outbox_pending_batches{to="large"}', values: 1x20}
+      - {series: 'relaymesh_outbox_receipted_bytes_total{to="large"}', values: 7x20}
+      - {series: 'relaymesh_outbox_oldest_sent_bytes{to="large"}', values: 0+9x14 0+9x5}
+      - {series: 'relaymesh_outbox_pending_batches{to="halted"}', values: 1x20}
+      - {series: 'relaymesh_outbox_receipted_bytes_total{to="halted"}', values: 7x20}
+      - {series: 'relaymesh_outbox_oldest_sent_bytes{to="halted"}', values: 0+9x10 90x9}
+      - {series: 'relaymesh_outbox_pending_batches{to="looping"}', values: 1x20}
+      - {series: 'relaymesh_outbox_receipted_bytes_total{to="looping"}', values: 7x20}
+      - {series: 'relaymesh_outbox_oldest_sent_bytes{to="looping"}', values: 0+9x2 0+9x2 0+9x2 0+9x2 0+9x2 0+9x2 0+9x2}
       - {series: 'relaymesh_map_version{instance="behind"}', values: 4x20}
       - {series: 'relaymesh_map_version{instance="current"}', values: 5x20}
       - {series: 'relaymesh_mesh_suspect_accusers{relay="oak-1",carrier="oak"}', values: _x17 3 stale}
@@ -39,6 +48,8 @@ tests:
         exp_samples:
           - {labels: 'ALERTS{alertname="BillAboveOptimum",alertstate="firing",severity="warning",instance="dear"}', value: 1}
           - {labels: 'ALERTS{alertname="BatchesStuck",alertstate="firing",severity="critical",to="stuck"}', value: 1}
+          - {labels: 'ALERTS{alertname="BatchesStuck",alertstate="firing",severity="critical",to="halted"}', value: 1}
+          - {labels: 'ALERTS{alertname="BatchesStuck",alertstate="firing",severity="critical",to="looping"}', value: 1}
           - {labels: 'ALERTS{alertname="MapBehind",alertstate="firing",severity="warning",instance="behind"}', value: 1}
           - {labels: 'ALERTS{alertname="RelaySuspect",alertstate="firing",severity="warning",relay="oak-1",carrier="oak"}', value: 1}
           - {labels: 'ALERTS{alertname="CoordinatorRefused",alertstate="firing",severity="warning",instance="lied-to"}', value: 1}

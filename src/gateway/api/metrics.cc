@@ -137,6 +137,9 @@ void write_outbox(ByPeer& metrics, const Gateway& gateway, const ChannelId& to) 
   outbox.sum("outbox_accepted_bytes_total", "Bytes of the batches accepted.", stats.accepted_bytes);
   outbox.own("outbox_receipted_bytes_total", "Bytes of the batches that got a receipt.", stats.receipted_bytes,
              stats.last_seq > stats.receipted_seq);
+  outbox.own("outbox_oldest_sent_bytes", "How much has left of the oldest pending batch, while it is being sent.",
+             stats.sending_seq == stats.receipted_seq + 1 ? stats.sending_bytes : 0,
+             stats.last_seq > stats.receipted_seq);
   outbox.sum("outbox_compression_saved_bytes_total", "Bytes that compression took out.", stats.compression_saved_bytes);
   outbox.sum("outbox_compression_would_save_bytes_total", "Bytes that compression would take out, if it were on.",
              stats.compression_would_save_bytes);
