@@ -14,6 +14,8 @@ namespace {
 using Path = std::filesystem::path;
 
 constexpr size_t kMaxDayBytes = size_t{1} << 30;
+/// A bank repeats an accusation each minute while it stands.
+constexpr Duration kSpellGap = 150s;
 
 Path path_of(const Path& folder, node::Day day) { return folder / (node::to_text(day) + ".incidents"); }
 
@@ -157,10 +159,16 @@ void IncidentLog::remember(const node::Incident& incident, WallTime time, const 
   History& history = histories_[incident.accusation.suspect.relay];
   const std::string carrier = carrier_of(incident.accusation, map);
   const bool has_changed_hands = !carrier.empty() && !history.carrier.empty() && history.carrier != carrier;
-  if (time - history.last >= kRecent || has_changed_hands) history = {time};
+  std::erase_if(history.spells, [&](const auto& spell) { return time - spell.second >= kRecent; });
+  if (history.spells.empty() || has_changed_hands) history = {};
   if (!carrier.empty()) history.carrier = carrier;
-  history.first = std::min(history.first, time);
-  history.last = std::max(history.last, time);
+  std::pair joined(time, time);
+  std::erase_if(history.spells, [&](const auto& spell) {
+    if (spell.first - time > kSpellGap || time - spell.second > kSpellGap) return false;
+    joined = {std::min(joined.first, spell.first), std::max(joined.second, spell.second)};
+    return true;
+  });
+  history.spells.insert(joined);
   history.banks.insert(incident.bank);
   for (const protocol::LinkEvidence& link : incident.accusation.suspect.evidence) {
     history.faults.insert(link.fault);
@@ -171,7 +179,7 @@ void IncidentLog::remember(const node::Incident& incident, WallTime time, const 
 std::map<NodeId, IncidentLog::History> IncidentLog::recent(const network::Network& network) const {
   std::map<NodeId, History> recent = histories_;
   std::erase_if(recent, [&](const auto& entry) {
-    return runtime_.wall_time() - entry.second.last >= kRecent ||
+    return runtime_.wall_time() - entry.second.last() >= kRecent ||
            !network.has(std::max(entry.first, *entry.second.banks.rbegin()));
   });
   return recent;

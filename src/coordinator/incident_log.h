@@ -22,12 +22,14 @@ class IncidentLog {
   static constexpr size_t kMostBytes = 4 * 1024 * 1024;
 
   struct History {
-    WallTime first;
-    WallTime last;
+    /// The first and last accusation of each unbroken run. It is never empty.
+    std::map<WallTime, WallTime> spells;
     std::set<NodeId> banks;
     std::set<protocol::LinkFault> faults;
     /// That of the time. Empty if no map of that time was kept.
     std::string carrier;
+
+    [[nodiscard]] WallTime last() const { return spells.rbegin()->second; }
   };
 
   /// Reads the last two days.

@@ -104,9 +104,16 @@ json::object accused_row(const Network& network, NodeId relay, const Accused& ac
 }
 
 json::object history_row(const Network& network, NodeId relay, const IncidentLog::History& history) {
-  return {{"relay", network.node(relay).name},      {"carrier", history.carrier},
-          {"banks", names(network, history.banks)}, {"faults", fault_names(history.faults)},
-          {"first", node::to_text(history.first)},  {"last", node::to_text(history.last)}};
+  json::array spells;
+  for (const auto& [first, last] : history.spells)
+    spells.push_back({{"first", node::to_text(first)}, {"last", node::to_text(last)}});
+  return {{"relay", network.node(relay).name},
+          {"carrier", history.carrier},
+          {"banks", names(network, history.banks)},
+          {"faults", fault_names(history.faults)},
+          {"first", node::to_text(history.spells.begin()->first)},
+          {"last", node::to_text(history.last())},
+          {"spells", std::move(spells)}};
 }
 
 json::object link_row(const Overview& overview, Ends ends, const node::LinkStatus* measured) {

@@ -78,6 +78,7 @@ void describe_plan(json::object& page, const Network& network, network::Session 
   if (failures.status != nullptr || failures.of_a_gateway) {
     facts["survives"] = std::max<int64_t>(survives, 0);
     facts["delivers"] = survives >= 0;
+    facts["lacks_a_gateway"] = failures.of_a_gateway;
   }
   page["plan"] = std::move(facts);
 }

@@ -18,6 +18,8 @@ constexpr double kTitleHeight = 56;
 constexpr double kLegendHeight = 44;
 constexpr double kLeastWidth = 620;
 constexpr size_t kLongestLabel = 22;
+constexpr double kLetterWidth = 6;
+constexpr double kNameAbove = 13;
 
 constexpr std::string_view kInk = "#1f2933";
 constexpr std::string_view kLine = "#9aa8b6";
@@ -134,19 +136,24 @@ std::string curve(const std::vector<const Layout::Point*>& path, double share, s
 
 std::string mbps_text(double mbps) { return mbps >= 100 ? fmt::format("{:.0f}", mbps) : fmt::format("{:.3g}", mbps); }
 
-using Spot = std::pair<double, double>;
+/// The middle of a line of text.
+struct Spot {
+  double x = 0;
+  double y = 0;
+  double width = 22;
+};
 
-/// A point on the curve between two points that is clear of other rates, if there is one.
+/// A point on the curve between two points that is clear of names and other rates, if there is one.
 Spot spot_for_rate(const Layout::Point& from, const Layout::Point& to, const std::vector<Spot>& taken) {
   // Off the middle, where links cross, and first towards the end that has fewer links.
   const bool fans_out = from.after.size() > to.before.size();
   Spot spot;
-  for (const double along : {0.3, 0.18, 0.5, 0.7, 0.82, 0.1}) {
+  for (const double along : {0.3, 0.18, 0.5, 0.7, 0.82, 0.1, 0.4, 0.6, 0.9}) {
     const double t = fans_out ? 1 - along : along;
     spot = {std::lerp(from.x, to.x, 1.5 * t - 1.5 * t * t + t * t * t),
             std::lerp(from.y, to.y, 3 * t * t - 2 * t * t * t)};
     const auto overlaps = [&](const Spot& other) {
-      return std::abs(other.first - spot.first) < 22 && std::abs(other.second - spot.second) < 11;
+      return std::abs(other.x - spot.x) < (other.width + spot.width) / 2 && std::abs(other.y - spot.y) < 11;
     };
     if (std::ranges::none_of(taken, overlaps)) break;
   }
@@ -157,6 +164,10 @@ std::string draw_links(const network::Network& network, const Plan& plan, double
   std::string curves;
   std::string rates;
   std::vector<Spot> taken;
+  for (const PlanNode& node : nodes_of(plan)) {
+    const double letters = static_cast<double>(std::min(network.node(node.id).name.size(), kLongestLabel));
+    taken.push_back({layout.at(node.id).x, layout.at(node.id).y - kNameAbove - 4, kLetterWidth * letters});
+  }
   for (size_t at = 0; at < plan.links.size(); ++at) {
     const PlanLink& link = plan.links[at];
     const double share = static_cast<double>(link.symbols) / plan.source_symbols;
@@ -165,8 +176,8 @@ std::string draw_links(const network::Network& network, const Plan& plan, double
     curves += curve(path, share,
                     fmt::format("{} > {}: {} symbols, {} Mbit/s", network.node(link.from).name,
                                 network.node(link.to).name, link.symbols, rate));
-    const auto [x, y] = taken.emplace_back(spot_for_rate(*path[0], *path[1], taken));
-    rates += text(x, y + 3, rate, R"(font-size="9")");
+    const Spot spot = taken.emplace_back(spot_for_rate(*path[0], *path[1], taken));
+    rates += text(spot.x, spot.y + 3, rate, R"(font-size="9")");
   }
   return curves + rates;
 }
@@ -209,7 +220,7 @@ std::string draw_svg(const network::Network& network, const network::Session& se
     const std::string& name = network.node(node.id).name;
     const std::string_view fill = node.recodes ? kRecoding : (network.is_relay(node.id) ? kPaper : kInk);
     svg += dot(point.x, point.y, fill, std::ranges::count(cut.relays, node.id) > 0, name);
-    svg += text(point.x, point.y - 13, label(name));
+    svg += text(point.x, point.y - kNameAbove, label(name));
   }
   return svg + draw_legend(layout.height() - kLegendHeight / 2) + "</svg>\n";
 }

@@ -3,6 +3,7 @@
 #include "admin/incident_file.h"
 #include "cli/run.h"
 #include "coordinator/fixture.h"
+#include "support/virtual_time.h"
 
 namespace relaymesh::coordinator {
 namespace {
@@ -92,6 +93,26 @@ TEST_F(IncidentsTest, NoRelayAnswersForAThiefsThatHadItsPlace) {
 TEST_F(IncidentsTest, NoCarrierIsNamedWithoutTheMapOfThatTime) {
   std::filesystem::remove(node::archived_map_path(settings, 1));
   EXPECT_THAT(evidence("elm"), HasSubstr(",oak-1,,east,"));
+}
+
+TEST(IncidentLog, KeepsSeparateSpellsOfAccusationsApart) {
+  using Mesh = testing::EnrolledNetwork;
+  const Mesh mesh;
+  testing::VirtualTime time;
+  const node::NodeSettings settings = mesh.settings_of(Mesh::kEast);
+  const network::Map map = mesh.map(1);
+  const StatusBoard board(time.now());
+  IncidentLog log(time, settings, map);
+  const WallTime start = time.wall_time();
+  for (const Duration gap : {0min, 1min, 1min, 30min, 1min}) {
+    time.run_for(gap);
+    const protocol::Suspect suspect{Mesh::kOak, {{Mesh::kEast, Mesh::kOak, protocol::LinkFault::kDown}}};
+    const Bytes body = encode(node::Accusation{time.wall_time(), 1, suspect}, map.network);
+    log.take(Mesh::kEast, {node::sign_report(node::ReportKind::kAccusation, body, Mesh::kEast, mesh.key(Mesh::kEast))},
+             map, board);
+  }
+  const std::map<WallTime, WallTime> spells{{start, start + 2min}, {start + 32min, start + 33min}};
+  EXPECT_EQ(log.recent(map.network).at(Mesh::kOak).spells, spells);
 }
 
 }  // namespace

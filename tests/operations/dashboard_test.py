@@ -82,6 +82,24 @@ class DashboardTest(MeshTest):
             file.write_bytes(altered)
             self.assertEqual(relaymesh("incidents", "verify", file, *trust, check=False).returncode, 1)
 
+    def test_back_reopens_a_closed_page_and_the_title_and_focus_follow_links(self) -> None:
+        lab = self.start(parallel_paths(2))
+        browser = self.enterContext(chromium())
+        browser.open(lab.gateway("coordinator").url, width=380)
+        browser.await_text("title", "Yes, on course")
+        self.assertGreaterEqual(browser.run("return document.querySelector('.swatches a').offsetWidth"), 24)
+        browser.click(".swatches a")
+        browser.await_text("title", "r1")
+        browser.run("document.querySelector('#session-facts td a').focus()")
+        browser.click("#session-facts td a")
+        eventually(lambda: browser.text("#session-title") == "a", "the neighbour was shown")
+        self.assertTrue(browser.run("return document.getElementById('session').contains(document.activeElement)"))
+        browser.click("#session button")
+        browser.await_text("title", "Yes, on course")
+        browser.call("POST", "/back", {})
+        eventually(lambda: browser.run("return document.getElementById('session').open"), "the page opened again")
+        self.assertEqual(browser.text("#session-title"), "a")
+
     def test_asks_for_the_token_and_fits_a_phone(self) -> None:
         lab = self.start(parallel_paths(2))
         port = free_port()

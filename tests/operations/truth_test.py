@@ -133,6 +133,9 @@ class TruthTest(MeshTest):
                    "something was billed")
         browser.await_text("#protection", "not protected")
         self.assertIn("Too little to judge", browser.text("#cost"))
+        browser.run("location.hash = 'a/b'")
+        browser.await_text("#session-facts", "one of its gateways is down")
+        self.assertNotIn("left of", browser.text("#session-facts"))
 
     def test_a_large_batch_moves_at_its_links_pace_and_keeps_its_price(self) -> None:
         lab, browser = self.watch(parallel_paths(2, mbps=40))

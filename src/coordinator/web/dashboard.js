@@ -71,6 +71,7 @@ let lastUpdate = null;
 
 function showFreshness(isStale) {
   document.body.classList.toggle('stale', isStale);
+  if (isStale) document.title = 'No answer · relaymesh';
   const notice = () => make('strong.bad', 'The coordinator does not answer.', lastUpdate && ` These figures are from ${lastUpdate}.`);
   show('freshness', [isStale, lastUpdate], () => (isStale ? notice() : make('span.faint', `Updated ${lastUpdate}`)));
   show('session-freshness', [isStale, lastUpdate], () => isStale && notice());
@@ -114,7 +115,7 @@ byId('picker').onsubmit = (event) => {
   location.hash = sessionPath(byId('pick-from').value, byId('pick-to').value);
 };
 byId('session').onclose = () => {
-  if (byId('sign-in').hidden) history.replaceState(null, '', location.pathname);
+  if (byId('sign-in').hidden && location.hash) history.pushState(null, '', location.pathname);
 };
 byId('search').oninput = () => {
   byId('all-nodes').open = true;

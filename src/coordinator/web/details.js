@@ -16,6 +16,7 @@ const factList = (facts) =>
 
 function margin(plan) {
   if (!('delivers' in plan)) return 'not known';
+  if (plan.lacks_a_gateway) return 'nothing: one of its gateways is down';
   return plan.delivers ? `${plan.survives} more` : 'nothing: this plan does not deliver';
 }
 
@@ -28,7 +29,7 @@ function sessionFacts(session) {
     ['Survives now', plan && margin(plan)],
     ['Failed', plan?.failed.join(', ')],
     [session.current ? 'Plan' : 'Plan, as advised', plan ? `${plan.kind}, ${count(plan.links, 'link')}${session.standing_by ? ', standing by' : ''}` : 'none'],
-    ['Thinnest cut', plan?.thinnest_cut.length > 0 &&
+    ['Thinnest cut', plan?.thinnest_cut.length > 0 && !plan.lacks_a_gateway &&
         `without ${plan.thinnest_cut.join(', ')}, ${count(plan.symbols_left, 'symbol')} left of ${plan.source_symbols} needed`],
     ['Reserved', 'reserved_mbps' in session && `${rate(session.reserved_mbps)} of ${rate(session.declared_mbps)}`],
     ['Slowed by', session.slowed_by],
@@ -55,9 +56,17 @@ function drawing({svg, failed, rateMbps}) {
       failed.length > 0 && ' A solid red relay has failed.')];
 }
 
+/** The link that led to another page has gone, and would take the keyboard's focus with it. */
+function showTitle(title) {
+  const heading = byId('session-title');
+  if (heading.textContent !== title) heading.focus();
+  heading.textContent = title;
+  document.title = `${title} · relaymesh`;
+}
+
 export function showSession(session) {
   const {plan} = session;
-  byId('session-title').textContent = `${session.from} → ${session.to}`;
+  showTitle(`${session.from} → ${session.to}`);
   show('session-facts', session, sessionFacts);
   show('session-drawing', {svg: plan?.svg, failed: plan?.failed, rateMbps: plan?.drawn_mbps}, drawing);
 }
@@ -96,13 +105,13 @@ function nodeFacts(node) {
 }
 
 export function showNode(node) {
-  byId('session-title').textContent = node.name;
+  showTitle(node.name);
   show('session-facts', node, nodeFacts);
   show('session-drawing', {}, drawing);
 }
 
 export function showFault(message) {
-  byId('session-title').textContent = 'Cannot show this';
+  showTitle('Cannot show this');
   show('session-facts', message, () => make('p.bad', message));
   show('session-drawing', {}, drawing);
 }

@@ -8,18 +8,21 @@ import {
 const MOST_LABELLED_BANKS = 8;
 const MOST_UNSCROLLED_SESSIONS = 3;
 const ADVICE = {none: 'planning', stripes: 'on stripes while plans are refined', final: 'plans final'};
+const OUTLOOKS = {
+  on_course: ['good', 'Yes, on course'],
+  unknown: ['warn', 'Cannot tell'],
+  late: ['bad', 'Not by the deadline'],
+  blocked: ['bad', 'No, it is blocked'],
+  missed: ['bad', 'Missed the deadline'],
+};
 
 const pairs = (sessions) => sessions.map(({from, to}) => `${from} → ${to}`);
 
 function closeAnswer({close, silent, overdue, undated}) {
-  const [tone, headline] = {
-    on_course: ['good', 'Yes, on course'],
-    unknown: ['warn', 'Cannot tell'],
-    late: ['bad', 'Not by the deadline'],
-    blocked: ['bad', 'No, it is blocked'],
-    missed: ['bad', 'Missed the deadline'],
-  }[close.outlook];
-  const backlog = `${size(close.pending_bytes)} in ${count(close.pending_batches, 'batch', 'batches')} waiting`;
+  const [tone, headline] = OUTLOOKS[close.outlook];
+  // A batch's bytes leave the count a moment before it does.
+  const bytes = close.pending_bytes > 0 ? `${size(close.pending_bytes)} in ` : '';
+  const backlog = `${bytes}${count(close.pending_batches, 'batch', 'batches')} waiting`;
   const known = silent.length + close.unreported_sessions > 0 ? ', as last reported' : '';
   const clears = close.seconds_to_drain > 0 && close.blocked_sessions + close.unproven_sessions === 0 && !known &&
       close.pending_batches > 0 && close.outlook !== 'unknown';
@@ -143,8 +146,9 @@ export function accusation(suspect, tone = 'bad') {
       rest > 0 && make('li.faint', `and ${whole(rest)} more`))));
 }
 
+const spell = ({first, last}) => `${first.slice(5, 16).replace('T', ' ')} to ${last.slice(11, 16)}`;
 export const historyWords = (past) =>
-  `${past.first.slice(5, 16).replace('T', ' ')} to ${past.last.slice(11, 16)} UTC: its links ${past.faults.map(faultWords).join(', ')}, say ${some(past.banks)}`;
+  `${some(past.spells.map(spell).reverse())} UTC: its links ${past.faults.map(faultWords).join(', ')}, say ${some(past.banks)}`;
 
 function suspectList({suspects, unconfirmed}) {
   return [
@@ -239,6 +243,7 @@ export function showOverview(view) {
   const {sessions, relays, banks, nodes} = view;
   const facts = [view.mesh, count(banks.length, 'bank'), count(relays.length, 'relay'), `map version ${view.map_version}`,
     ADVICE[view.advice], Object.keys(nodes.versions).length > 0 && `running ${some(Object.keys(nodes.versions))}`];
+  if (!location.hash) document.title = `${OUTLOOKS[view.close.outlook][1]} · relaymesh`;
   show('summary', facts, () => make('span', facts.filter(Boolean).join(' · ')));
   show('problems', nodes.problems, (problems) => problems.map(({node, problem}) => make('p.bad', nodeLink(node), `: ${problem}`)));
   show('close', {close: view.close, silent: view.silent_banks, overdue: pairs(sessions.overdue), undated: pairs(sessions.undated)}, closeAnswer);
