@@ -77,6 +77,8 @@ class TakeoverFaults(SiteFaults):
                     if action == "cut":
                         lost.enter_context(self._until_rejoined(other, survivors[0]))
                     lost.enter_context(self._site_failed(action, holders, other[0]))
+                for member in other if action == "cut" else ():
+                    self._await_refusals(member, holders.session, other)
                 self._take_over(holders, survivors)
                 clients.deliver_through(survivors[0])
             self._await_three_copies(f"a takeover at {holders.bank}")
@@ -90,6 +92,15 @@ class TakeoverFaults(SiteFaults):
                 owed -= listed
                 self._leftovers(member, "drop", "--all")
             assert not owed, f"{owed} had a 202, and are neither known nor listed as in doubt"
+
+    def _await_refusals(self, member: Process, session: Session, site: list[Process]) -> None:
+        """The staff must make sure that it has stopped. Both holders are in its site, so it serves until it notices."""
+        def refuses() -> bool:
+            heard = [one for one in view_of(member).get("members", ()) if one["answers"]]
+            return 0 < len(heard) <= len(site) and self._gateways.list(
+                Session(session.receiver, session.sender), 0, member).error == "no_owner"
+
+        self._phases.until(refuses, f"{member.name} turned its clients away")
 
     @contextmanager
     def _until_rejoined(self, members: list[Process], survivor: Process) -> Iterator[None]:
