@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -26,6 +27,8 @@ struct HttpResponse {
   int status = 200;
   HttpHeaders headers;  ///< Without Content-Length, when it is to be sent.
   Buffer body;
+  /// A server keeps these until the client has been sent the whole answer, or has gone.
+  std::vector<std::shared_ptr<const void>> kept;
 
   static HttpResponse text(int status, std::string_view content_type, std::string_view body);
   static HttpResponse json(int status, std::string_view body) { return text(status, "application/json", body); }

@@ -189,6 +189,7 @@ void HttpConnection::respond(HttpResponse response, uint64_t body_bytes) {
     stream_->write(encode_head(status_line(100), {}));
   stream_->write(encode_head(status_line(response.status), response.headers));
   stream_->set_reading(true);
+  kept_ = std::move(response.kept);
   unwritten_.push_back(head_only_ ? Buffer() : response.body);
   unfetched_bytes_ = head_only_ ? 0 : body_bytes - response.body.size();
   continue_answer();
@@ -212,7 +213,10 @@ void HttpConnection::continue_answer() {
     if (!write_while_room(*stream_, piece)) return deadline_.set_after(patience_);
   }
   unwritten_.clear();
-  if (unfetched_bytes_ == 0) return keep_alive_ ? await_request() : linger();
+  if (unfetched_bytes_ == 0) {
+    kept_.clear();
+    return keep_alive_ ? await_request() : linger();
+  }
   deadline_.cancel();
   fetching_ = true;
   listener_.on_room();

@@ -71,6 +71,7 @@ class HttpConnection final : private StreamListener {
   size_t piece_filled_ = 0;
   size_t least_piece_bytes_ = 0;
   std::vector<Buffer> unwritten_;
+  std::vector<std::shared_ptr<const void>> kept_;
   uint64_t unfetched_bytes_ = 0;
   bool fetching_ = false;
 };

@@ -255,6 +255,7 @@ class Exchange final : public HttpExchange, public std::enable_shared_from_this<
   void answer(uint64_t body_bytes, HttpResponse&& response) {
     if (std::exchange(answered_, true)) return;
     observers_.tell(response.status);
+    pass_kept_to(response);
     if (server_ != nullptr) {
       if (!streaming_self_) server_->note_idle(id_);
       server_->tell_connection_soon(id_,

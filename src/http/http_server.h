@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <utility>
 
 #include "http/http.h"
 #include "io/event_loop.h"
@@ -71,11 +72,19 @@ class HttpExchange {
   static constexpr int kNoAnswer = 0;
   /// Tells each observer of the answer, even if the client is gone: inside the call that gives it, or else now.
   virtual void on_answer(std::function<void(int status)> observer) = 0;
+  /// Keeps it until the answer has left, as `HttpResponse::kept`.
+  void keep(std::shared_ptr<const void> hold) { kept_.push_back(std::move(hold)); }
 
  protected:
+  void pass_kept_to(HttpResponse& answer) {
+    for (auto& hold : std::exchange(kept_, {})) answer.kept.push_back(std::move(hold));
+  }
   virtual std::shared_ptr<HttpExchange> shared() = 0;
   /// The answer to an exchange that nobody answered.
   static HttpResponse dropped() { return HttpResponse::error(500, "internal", "the request was dropped; try again"); }
+
+ private:
+  std::vector<std::shared_ptr<const void>> kept_;
 };
 
 using HttpExchangePtr = std::shared_ptr<HttpExchange>;

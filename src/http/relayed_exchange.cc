@@ -39,6 +39,7 @@ void RelayedExchange::answer(HttpResponse head, std::optional<StreamedBody> body
     runtime_.schedule(runtime_.now(), [a = std::exchange(on_part_, {}), b = std::exchange(on_gone_, {})] {});
   }
   observers_.tell(head.status);
+  pass_kept_to(head);
   std::exchange(client_, {}).take_answer(std::move(head), std::move(body));
 }
 

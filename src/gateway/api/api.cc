@@ -108,11 +108,19 @@ custody::Lookup lookup_of(const io::HttpRequest& request, Direction direction) {
   return lookup;
 }
 
+/// Only those are counted, so that a full budget stops no collection and ends no lease.
+bool may_wait(const io::HttpRequest& request) {
+  return request.parameter("wait") || (request.path[1] == "outbox" && request.method != "GET");
+}
+
 /// Adapts a handler of `/v1/COLLECTION/PEER`, or of `/v1/COLLECTION/PEER/ITEM`.
 template <Direction direction, auto handler>
 void with_peer(const Call& call) {
   const std::optional<ChannelId> found = find_channel(call, call.request().path[2], direction);
   if (!found) return;
+  const custody::Side side = direction == Direction::kInbound ? custody::Side::kInbox : custody::Side::kOutbox;
+  if (may_wait(call.request()) && !call.reserve(found->peer, side, RequestBudget::kRequestBytes))
+    return call.refuse(busy_refusal());
   call.gateway().custody(*found).prefetch(*found, lookup_of(call.request(), direction), [call, channel = *found] {
     if (call.gateway().transport() == nullptr) return call.refuse_as_displaced();
     if constexpr (std::is_invocable_v<decltype(handler), const Call&, ChannelId>) {
@@ -298,10 +306,19 @@ void Api::start_router() {
   const auto end_transfers = [this](group::ShardId shard) {
     state_.transfers.end_those_with([shard](NodeId peer) { return group::shard_of(peer) == shard; });
   };
+  const auto reserve = [this](const Admitted& request, uint64_t bytes) {
+    const Call call(state_, request.exchange, request.admission);
+    const NodeId peer = peer_of(state_.gateway, call.request()).value_or(state_.gateway.self());
+    if (call.request().method != "GET" ||
+        call.reserve(peer, custody::Side::kInbox, std::min(bytes, RequestBudget::kMostDownloadBytes)))
+      return true;
+    call.refuse(busy_refusal());
+    return false;
+  };
   router_ =
       std::make_unique<Router>(state_.gateway, Router::Api{std::bind_front(peer_of, std::cref(state_.gateway)),
                                                            std::bind_front(is_catching_up, std::cref(state_.gateway)),
-                                                           std::bind_front(&Api::serve, this), end_transfers});
+                                                           std::bind_front(&Api::serve, this), end_transfers, reserve});
 }
 
 Founding::Requests Api::requests() {

@@ -76,6 +76,12 @@ custody::Refusal old_map_refusal() {
       "it reach a coordinator, or give it the newest map"};
 }
 
+custody::Refusal busy_refusal() {
+  return {Code::kCatchingUp,
+          "too many requests wait here, or leave their answers unread. This one has had no effect: repeat it, with "
+          "fewer at once"};
+}
+
 custody::Outcome<uint64_t> parse_seq(std::string_view text, std::string_view what) {
   if (const auto seq = parse_number<uint64_t>(text)) return *seq;
   return custody::refuse(Code::kInvalid, "{} must be a whole number", what);
@@ -95,6 +101,13 @@ custody::Outcome<Duration> parse_wait(const io::HttpRequest& request, Duration f
   const std::optional<double> seconds = parse_number<double>(*given);
   if (seconds && *seconds >= 0) return from_seconds(std::min(*seconds, kMaxWaitSeconds));
   return custody::refuse(Code::kInvalid, "wait must be a number of seconds, 0 or more");
+}
+
+bool Call::reserve(NodeId peer, custody::Side side, uint64_t bytes) const {
+  std::shared_ptr<const void> hold = api_->budget.take(peer, side, bytes);
+  if (!hold) return false;
+  exchange_->keep(std::move(hold));
+  return true;
 }
 
 custody::Wait Call::while_here(Duration most) const {

@@ -5,6 +5,7 @@
 #include "custody/waiters.h"
 #include "gateway/api/folder_reports.h"
 #include "gateway/api/lobby.h"
+#include "gateway/api/request_budget.h"
 #include "gateway/api/transfers.h"
 #include "gateway/api/turnstile.h"
 #include "gateway/gateway.h"
@@ -23,6 +24,7 @@ struct ApiState {
   Founding& founding;
   RefusalCounts refusals;
   Turnstile turnstile{gateway.runtime()};
+  RequestBudget budget{RequestBudget::new_count()};
   uint64_t uploads = 0;
   Transfers transfers{gateway.runtime()};
   Lobby lobby{gateway.runtime(), [this](NodeId to) { return gateway.intake(to); }};
@@ -34,6 +36,8 @@ struct ApiState {
 
 /// For whatever would deny a session, unless the gateway `knows_all_sessions`.
 custody::Refusal old_map_refusal();
+/// For a request that the `RequestBudget` has no room for. Its code is one that every release's client repeats.
+custody::Refusal busy_refusal();
 /// `what` names the number in a refusal.
 custody::Outcome<uint64_t> parse_seq(std::string_view text, std::string_view what);
 /// The same for the value of a `Chain` header.
@@ -82,6 +86,8 @@ class Call {
   [[nodiscard]] const io::HttpRequest& request() const { return exchange_->request(); }
 
   [[nodiscard]] custody::Outcome<Duration> wait(Duration fallback) const { return parse_wait(request(), fallback); }
+  /// Takes them from the budget until the answer has left, if it has room.
+  [[nodiscard]] bool reserve(NodeId peer, custody::Side side, uint64_t bytes) const;
   /// A wait that ends early if the client goes. A call has only one.
   [[nodiscard]] custody::Wait while_here(Duration most) const;
   /// The page that the parameter `after` asks for, or else the one batch or none that `id` does.

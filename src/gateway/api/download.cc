@@ -67,6 +67,8 @@ struct Reading : Transfer {
 /// Reads the first piece before it answers, so that damage there is still an error and not a broken connection.
 void stream(const Call& call, const ChannelId& from, io::HttpResponse head, const std::shared_ptr<Reading>& reading,
             uint64_t bytes, const Task& ask_for_less = nullptr) {
+  if (!call.reserve(from.peer, custody::Side::kInbox, std::min(bytes, RequestBudget::kMostDownloadBytes)))
+    return call.refuse(busy_refusal());
   reading->unread_bytes = bytes;
   if (!from.name.empty()) head.headers.add("Batch-Channel", from.name);
   call.api().transfers.add(from.peer, reading);

@@ -189,6 +189,8 @@ void list_all_batches(const Call& call) {
                            ? custody::Refusal{Code::kUnknownChannel, std::string(kNoSuchInbox)}
                            : old_map_refusal());
   }
+  if (*wait > 0s && !call.reserve(call.gateway().self(), custody::Side::kInbox, RequestBudget::kRequestBytes))
+    return call.refuse(busy_refusal());
   poll_all(call, *positions, call.while_here(*wait).from(call.gateway().runtime().now()));
 }
 

@@ -255,6 +255,7 @@ void write_metrics(io::Metrics& metrics, const ApiState& api) {
 
   if (gateway.group() != nullptr) write_group(metrics, gateway.group()->report());
   if (!gateway.stores().all().empty()) write_disk(metrics, gateway.stores().disk_stats());
+  metrics.gauge("api_held_bytes", "Counted for requests that wait and for unread answers.", api.budget.held_bytes());
   for (const auto& [code, count] : api.refusals) {
     metrics.counter("api_refusals_total", "Requests refused, by error code.", count, {{"code", code}});
   }

@@ -179,6 +179,8 @@ void get_receipts(const Call& call, const ChannelId& to) {
     if (page->empty())
       return call.once_confirmed({session_to(to)}, [call] { call.answer(200, {{"receipts", json::array()}}); });
     const size_t count = page->size();
+    if (!call.reserve(to.peer, custody::Side::kOutbox, count * RequestBudget::kBatchBytes))
+      return call.refuse(busy_refusal());
     call.answer_with_text(200, count, [receipts = std::move(*page)] {
       std::string text = R"({"receipts":[)";
       for (const custody::Receipt& receipt : receipts)

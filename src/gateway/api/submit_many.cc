@@ -135,6 +135,8 @@ class Arrivals : public Transfer, public std::enable_shared_from_this<Arrivals> 
     };
     const Task go_on = lifetime_.guard([this, parsed, taken] {
       if (!*parsed) return taken(tl::unexpected(parsed->error()));
+      if (!call_.reserve(to_.peer, custody::Side::kOutbox, (*parsed)->size() * RequestBudget::kBatchBytes))
+        return taken(tl::unexpected(busy_refusal()));
       parts_ = std::move(**parsed);
       // The first may be a repeat, which passes without its predecessor.
       for (BatchPart& part : parts_) part.submission.after = after_;

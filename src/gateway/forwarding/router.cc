@@ -187,6 +187,8 @@ void Router::finish(const TripPtr& trip, io::HttpResponse head, std::optional<io
   // A client that has the members' addresses can spare the next request this hop.
   if (trip->target != 0 && head.status < 500) head.headers.add("Relaymesh-Owner", std::to_string(trip->target));
   trips_.erase(trip->place);
+  const bool is_others = group_ != nullptr && trip->target != group_->self();
+  if (body && is_others && !api_.reserve(trip->request, body->bytes)) return;
   io::pass_on(*trip->request.exchange, std::move(head), std::move(body));
 }
 

@@ -24,6 +24,8 @@ class Router {
     /// Answers from this member's own stores.
     std::function<void(Admitted)> serve;
     std::function<void(group::ShardId)> end_transfers;
+    /// Counts an answer of that size from another member until it has left, or refuses the request.
+    std::function<bool(const Admitted&, uint64_t bytes)> reserve;
   };
 
   Router(Gateway& gateway, Api api);
