@@ -88,25 +88,33 @@ An empty disk knows of no lease, and a backup of none that is later. A collector
 The gateway does learn that it went back, when the sender has receipts for batches that it lacks. It now stores how far the sender had come, ahead of the refill, and tells every collector. One that has collected with its own cursor ignores that, and a new one has a doubt.
 We did not fold it into `others_through`: the holder would then be stopped by its own hand-overs. The cost is that a replaced machine's unread files wait for one `again --all`, as do those of a bank that had no collector yet.
 
-Two cases stay open, each with a test.
+A takeover sets the same mark. The survivor does so when the sender's first question shows an earlier era than its own. The book's own era would not do, since it is cleared whenever the whole group stops.
 
-| History | It looks like | Holding it would stop |
-|---|---|---|
-| The backup lacks the lease and no batch that has a receipt | A plain restart, to the gateway and its sender | Every first or next collector after any restart |
-| A former collector comes back, with its own cursor, before the holder | The holder's return | The holder, after every restore |
+That left histories which the gateway cannot tell from harmless ones.
 
-Both need a record that outlives the disk. The sender could keep the last stamp, but a claim would then wait for a round trip, and nothing could be collected while the peer is down. It is not built.
+| History | It looks like |
+|---|---|
+| The backup lacks the lease and no batch that has a receipt | A plain restart |
+| A former collector comes back, with its own cursor, before the holder | The holder's return |
+| After a takeover, a channel reaches the survivor once the sender has the era from another | A plain restart |
+| Only the lost members stored a batch, and its receipt never reached the sender | A new batch |
 
-A cheaper form is untried. The sender need keep only the lease's number and holder, which change when another collector takes over, and not at each claim. A new holder would wait for the sender to store them, so only a change of collector
-would wait for the peer. A gateway that starts would learn the last holder as it learns the last collection, and every other collector would have a doubt. It adds a field to the status and to the sender's book.
+## The sender keeps the turn
 
-## After a takeover
+All four need a record that outlives the disk, and only the sender has another disk. A *turn* begins with a lease's first claim. It has a number, a hash of the collector's name, and what that collector was told of the others.
+The status carries it, the sender syncs it and says so in an echo, and each new channel's position shows it again. A gateway that does not know that turn ends its lease, and presumes that the turn's collector had every batch that was ever offered.
 
-A survivor that was down while a lease was granted has every batch and no lease, so new hot folders showed the files again. But a takeover is known, unlike a restore, so it sets the same mark as a refill.
-The survivor does so when the sender's first question shows an earlier era than its own. The answer waits for the sync, so the mark is stored before the sender stops showing that, and no format changes.
-The book's own era would not do: it is cleared whenever the whole group stops, so each later start would look like a takeover.
+| The sender keeps | Verdict |
+|---|---|
+| Each claim's stamp | Every claim would wait for a round trip, and nothing could be collected while the peer is down |
+| The last *holder* | A standby that took the lease only to find a doubt would become the one that is trusted after a restore |
+| The last collector that claimed, stored only when that changes | Our first design. It misses a backup from between two runs of one collector, whose lease is released. To close that, every restart would give the next collector a doubt |
+| The first claim of every lease | Chosen. A plain restart casts no doubt. Each run of `receive` that has a batch costs a round trip and a sync at the sender |
 
-The cost is a doubt for a new collector even when the survivors were current. A former collector with its own cursor has none, as above. Two more gaps follow from the code, and have no test:
+Only a change of collector must wait for the sender. It first asks for an echo, and begins the turn after that: a turn that the sender may or may not have stored holds up the last collector too.
+The acknowledgement is not a second position, since the receiver takes a position's later receipts as a sign that its disk went back.
 
-- The sender shares the era among a session's channels when it starts or takes a map. A channel that had not reached the survivor by then gets no mark.
-- The mark stops short of a batch that only the lost members stored, if its receipt never reached the sender.
+The last collector and an inbox's first go on without the sender, as 0.4.1 promised. That cannot be made safe: to the disk, the sender and a newcomer, a backup from before such a run looks like a disk that no one has read.
+So what happens while the sender is away is on one disk only, as collections are. After a start, claims wait up to 5 s for the sender, or a former collector would usually beat it to a restored disk.
+
+The marks for a refill and a takeover stay. They are all that there is with a sender of 0.5.0 or earlier, and they cover a first collector that the sender never heard of.

@@ -218,6 +218,17 @@ Status release(const FilesOptions& options) {
   return fail("the gateway has no peer named {}", options.peer.peer);
 }
 
+Status take_over(const FilesOptions& options) {
+  RM_ASSIGN(bank::Client client, options.gateway.client());
+  RM_ASSIGN(const bank::Answer answer,
+            client.ask(bank::peer_path("inbox", options.peer, "/lease/take-over"), boost::json::object()));
+  if (!answer.succeeded()) return answer.refusal();
+  fmt::print(
+      "the next collector may go on without {0}. If this gateway loses its disk before {0} is back, start no other\n",
+      options.peer.label());
+  return {};
+}
+
 }  // namespace
 
 void add_files(CLI::App& app) {
@@ -264,6 +275,13 @@ void add_files(CLI::App& app) {
   CLI::App& releasing = add("release", "Send the waiting files to the firm that has the peer's id now", "");
   options->gateway.add_options(releasing);
   on_run(releasing, [options] { return release(*options); });
+
+  CLI::App& taking = *files.add_subcommand("take-over", "Let a new collector go on while the sending bank is away");
+  taking.add_option("PEER", options->peer.peer, "The sending bank")->required();
+  add_channel_option(taking, options->peer.channel);
+  taking.footer("Example:\n  relaymesh files take-over bank-02");
+  options->gateway.add_options(taking);
+  on_run(taking, [options] { return take_over(*options); });
 }
 
 }  // namespace relaymesh::cli

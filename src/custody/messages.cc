@@ -21,7 +21,8 @@ enum ProgressTag : uint8_t {
   kCursorTag = 4,
   kChallengeTag = 5,
   kCarriedMarkTag = 6,
-  kLabelFormatTag = 7
+  kLabelFormatTag = 7,
+  kStatusTurnTag = 16
 };
 enum HeadAnswerTag : uint8_t {
   kSentTag = 1,
@@ -39,8 +40,10 @@ enum PositionTag : uint8_t {
   kPositionResolvedAtTag = 2,
   kUncollectedTag = 3,
   kCollectedTag = 4,
-  kPerhapsCollectedTag = 5
+  kPerhapsCollectedTag = 5,
+  kPositionTurnTag = 6
 };
+enum EchoTag : uint8_t { kKeptTurnTag = 1 };
 enum NamesQuestionTag : uint8_t { kWantsHeadsTag = 1 };
 enum NamesAnswerTag : uint8_t { kCollectionsTag = 1, kFollowsDamageTag = 2, kHeadsTag = 3 };
 enum BatchTag : uint8_t { kNameTag = 1, kFirstChunkTag = 2, kDetailsTag = 3 };
@@ -74,6 +77,7 @@ void write_collections(Writer& writer, const Position& position) {
   }
   if (!collected.empty()) write_by_channel(writer, kCollectedTag, collected);
   if (position.perhaps_collected > 0) write_count(writer, kPerhapsCollectedTag, position.perhaps_collected);
+  if (position.turn) write_extension(writer, kPositionTurnTag, [&](Writer& value) { position.turn->write(value); });
 }
 
 ByChannel read_by_channel(Reader& reader) {
@@ -275,6 +279,8 @@ Bytes encode(const Progress& progress, const Epoch& usual) {
     });
   }
   if (progress.label_format) write_count(writer, kLabelFormatTag, *progress.label_format);
+  if (progress.turn.number > 0)
+    write_extension(writer, kStatusTurnTag, [&](Writer& value) { progress.turn.write(value); });
   return writer.take();
 }
 
@@ -289,6 +295,7 @@ std::optional<Progress> decode_progress(ByteView bytes, const Epoch& usual) {
       progress.carried.channel = value.text(kMaxChannelNameBytes);
       progress.carried.mark = {value.varint(kMaxSeq), read_signed(value, usual)};
     }
+    if (tag == kStatusTurnTag) progress.turn = CollectorTurn::read(value);
     if (tag == kFullTag) progress.full = true;
     if (tag == kChallengeTag) progress.challenge = value.varint();
     if (tag == kCursorTag) progress.cursor = {value.varint(kMaxSeq), value.array<32>()};
@@ -329,7 +336,10 @@ Bytes encode(const Question& question) {
                           writer.varint(recall.first).varint(recall.last);
                           if (recall.in_any_channel) write_extension(writer, kAnyChannelTag, [](Writer&) {});
                         },
-                        [&](const Echo& echo) { writer.varint(echo.challenge); },
+                        [&](const Echo& echo) {
+                          writer.varint(echo.challenge);
+                          if (echo.kept_turn > 0) write_count(writer, kKeptTurnTag, echo.kept_turn);
+                        },
                         [&](const Dates& dates) { write_dates(writer, dates); }},
              question);
   return writer.take();
@@ -351,6 +361,9 @@ std::optional<Question> decode_question(ByteView bytes) {
       position->forks.resolved_at = value.varint(position->forks.steps);
     if (position != nullptr && tag == kCollectedTag) position->unsigned_collected = read_by_channel(value);
     if (position != nullptr && tag == kPerhapsCollectedTag) position->perhaps_collected = value.varint(kMaxSeq);
+    if (position != nullptr && tag == kPositionTurnTag) position->turn = CollectorTurn::read(value);
+    auto* echo = std::get_if<Echo>(&question);
+    if (echo != nullptr && tag == kKeptTurnTag) echo->kept_turn = value.varint();
     auto* names = std::get_if<NamesQuestion>(&question);
     if (names != nullptr && tag == kWantsHeadsTag) names->wants_heads = true;
     auto* recall = std::get_if<Recall>(&question);

@@ -4,6 +4,7 @@
 
 #include "custody/fork_count.h"
 #include "custody/history/chain.h"
+#include "custody/inbox/lease_record.h"
 
 // All that the two sides of a session say to each other, inside the transport's seal. docs/storage.md gives the
 // layouts. Each `decode` gives nothing for bytes that break them.
@@ -33,6 +34,8 @@ struct Progress {
   std::optional<uint64_t> label_format;
   /// One of the head question's `departed` that is now collected.
   CarriedMark carried;
+  /// For the sender to keep. It is left out once the sender has it.
+  CollectorTurn turn;
 
   /// As a receiver does that knows it has lost the bytes of an uncollected batch.
   [[nodiscard]] bool withholds_receipts() const { return stored == Signed{}; }
@@ -117,6 +120,8 @@ struct Position {
   ByChannel unsigned_collected;
   /// The bank may have collected this far while the channel was out of the map, unheard. Zero once a mark covers that.
   uint64_t perhaps_collected = 0;
+  /// The last that the sender has synced. Up to release 0.5.0, a sender keeps none.
+  std::optional<CollectorTurn> turn;
   std::optional<ChannelLists> lists;
 
   [[nodiscard]] Cursor furthest() const { return {std::max(receipted, offered), link}; }
@@ -179,6 +184,8 @@ struct Recall {
 /// is answered with no bytes.
 struct Echo {
   uint64_t challenge = 0;
+  /// The number of a status's turn that is now synced, or zero.
+  uint64_t kept_turn = 0;
 };
 
 /// When the sender heard of each collection. The receiver's own dates are too late after a refill or a stop, and the

@@ -34,6 +34,7 @@ GATEWAY_ROUTES = {
     ("GET", "/v1/inbox/bank-b/lease"): {"read", "collect", "status"},
     ("POST", "/v1/inbox/bank-b/lease"): {"collect"},
     ("POST", "/v1/inbox/bank-b/lease/renew"): {"collect"},
+    ("POST", "/v1/inbox/bank-b/lease/take-over"): {"collect"},
     ("GET", "/v1/forks/bank-b"): {"send", "resolve"},
     ("POST", "/v1/forks/bank-b/resolve"): {"resolve"},
     ("POST", "/v1/statements/bank-b/sent"): {"resolve"},

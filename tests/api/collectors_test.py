@@ -11,7 +11,6 @@ from pathlib import Path
 
 from banks import Bank, TwoBanks, contents_of, mark_done, multipart
 from fixture import PATIENCE_S, eventually, parallel_paths
-from known_bug import known_bug
 
 
 def numbers_in(folder: Path) -> list[int]:
@@ -290,7 +289,6 @@ class LoneGatewayTest(Collectors):
         self.receive("first")
         self.assertEqual(numbers_in(self.files / "first"), [1, 2])
 
-    @known_bug("shown twice")
     def test_a_backup_that_lacks_a_lease_and_no_batch_gives_a_new_collector_a_doubt(self) -> None:
         self.send_some(2)
         self.b.back_up("old")
@@ -300,13 +298,38 @@ class LoneGatewayTest(Collectors):
         self.lose_disk("old")
         self.assert_shows_nothing("second")
 
-    @known_bug("shown twice")
     def test_a_former_collector_that_beats_the_holder_to_a_refilled_disk_has_a_doubt(self) -> None:
         self.send_some(1)
         self.receive("former")
         self.show_in_hot_folders("holder", 2).stop()
         self.lose_disk()
         self.assert_shows_nothing("former")
+
+    def test_a_backup_from_between_two_runs_of_one_collector_gives_another_a_doubt(self) -> None:
+        self.send_some(1)
+        self.receive("former")
+        self.show_in_hot_folders("holder", 1).stop()
+        self.send_some(1)
+        self.b.back_up("old")
+        holder = self.run_collector("folders", self.files / "holder")
+        eventually(lambda: numbers_in(self.inbox("holder")) == [2, 3], "it was shown")
+        holder.stop()
+        self.lose_disk("old")
+        self.assertIn("000000000002-pay-1 and 1 more", self.receive("former", status=1))
+        self.run_collector("folders", self.files / "holder")
+        self.send_some(1)
+        eventually(lambda: numbers_in(self.inbox("holder")) == [2, 3, 4], "the holder went on")
+
+    def test_a_change_of_collector_waits_for_a_sender_that_is_away_until_the_staff_take_over(self) -> None:
+        self.send_some(1)
+        self.receive("first")
+        self.send_some(1)
+        self.a.kill()
+        self.assertIn("relaymesh files take-over bank-a", self.receive("second", status=1))
+        self.assertEqual(numbers_in(self.files / "second"), [])
+        self.b.command("files", "take-over", "bank-a")
+        self.follow("second")
+        eventually(lambda: numbers_in(self.files / "second") == [2], "it went on")
 
     def assert_shows_nothing(self, name: str) -> None:
         before = numbers_in(self.files / name)
@@ -347,7 +370,7 @@ class GroupTest(Collectors):
         eventually(lambda: numbers_in(self.files / "second/a@pay") == [1], "the other channel went on")
         self.assertEqual(numbers_in(self.files / "second/a"), [])
 
-    def test_a_new_collector_has_a_doubt_after_a_takeover_that_lacks_the_lease_and_the_holder_has_none(self) -> None:
+    def test_a_former_and_a_new_collector_have_a_doubt_after_a_takeover_and_the_holder_has_none(self) -> None:
         def shard() -> dict[str, int]:
             return dict(next(each for each in self.b.curl("GET", "/v1/group").json["shards"] if "a" in each["peers"]))
 
@@ -356,10 +379,12 @@ class GroupTest(Collectors):
         survivor = self.members[shard()["second"] - 1]
         lost = [member for member in self.members if member is not survivor]
         self.b = lost[0]
+        self.send_some(1)
+        self.receive("former")
         self.send_some(2)
         survivor.kill()
         first = self.run_collector("folders", self.files / "first")
-        eventually(lambda: numbers_in(self.inbox("first")) == [1, 2], "they were shown")
+        eventually(lambda: numbers_in(self.inbox("first")) == [2, 3], "they were shown")
         first.stop(signal.SIGKILL)
         for member in lost:
             member.kill()
@@ -367,12 +392,13 @@ class GroupTest(Collectors):
         survivor.start()
         survivor.command("group", "take-over", "--stopped-member", *(member.name[-1] for member in lost))
         eventually(lambda: survivor.curl("GET", "/v1/inbox/a/collected").status == 200, "it had caught up")
-        self.assertEqual(survivor.lease("GET").json["lease"], 0)
+        self.assertEqual(survivor.lease("GET").json["lease"], 1)
         self.send_some(1)
-        self.assertIn("000000000001-pay-0 and 1 more", self.receive("second", status=1))
-        self.assertEqual(numbers_in(self.files / "second"), [])
+        for name, had in (("former", [1]), ("second", [])):
+            self.assertIn("000000000002-pay-1 and 1 more", self.receive(name, status=1))
+            self.assertEqual(numbers_in(self.files / name), had)
         self.run_collector("folders", self.files / "first")
-        eventually(lambda: numbers_in(self.inbox("first")) == [1, 2, 3], "the first went on")
+        eventually(lambda: numbers_in(self.inbox("first")) == [2, 3, 4], "the first went on")
 
 
 if __name__ == "__main__":

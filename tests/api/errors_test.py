@@ -342,6 +342,8 @@ class ErrorsTest(TwoBanks):
         halves: list[dict[str, object]] = [{"lease": 1}, {"collector": "x"}]
         for half in halves:
             self.assertEqual(self.b.post_collection(through=1, chain=chain, **half).status, 400, half)
+        for body, status in (('{"x": 1}', 400), ("{}", 204)):
+            self.assertEqual(self.b.curl("POST", "/v1/inbox/bank-a/lease/take-over", "--data", body).status, status)
         self.assertEqual(self.b.lease("GET").json["lease"], 0)
 
     def test_a_displaced_gateway_stops_and_reports(self) -> None:

@@ -34,6 +34,21 @@ class CollectorLeases : public ::testing::Test, public TwoBanks {
   bool release(const LeaseId& id, uint64_t through) {
     return await<bool>([&](auto reply) { lease().release(id, through, reply); }).value();
   }
+  /// A whole run of one collector. Gives what it was told of the others.
+  custody::Reach hand_over(const std::string& collector, uint64_t through) {
+    const LeaseGrant grant = take(collector);
+    EXPECT_TRUE(claim({grant.number, collector}, through));
+    EXPECT_TRUE(release({grant.number, collector}, through));
+    return grant.others;
+  }
+  SimulatedDisk::Image back_up() {
+    time.run_for(3s);
+    return beta.disk.snapshot();
+  }
+  void go_back_to(const SimulatedDisk::Image& image) {
+    restart(beta, image);
+    connect();
+  }
 };
 
 TEST_F(CollectorLeases, SecondCollectorWaitsForAsLongAsTheFirstIsHeard) {
@@ -159,11 +174,6 @@ TEST_F(CollectorLeases, ClaimAndItsStampOutlastARestart) {
 }
 
 TEST_F(CollectorLeases, OthersStampChangesOnlyWhenAnotherMayHaveHandedOverAgain) {
-  const auto hand_over = [this](const std::string& collector, uint64_t through) {
-    const LeaseGrant grant = take(collector);
-    EXPECT_TRUE(release({grant.number, collector}, through));
-    return grant.others;
-  };
   hand_over("first", 4);
   const custody::Reach heard = hand_over("second", 1);
   hand_over("third", 0);
@@ -183,6 +193,118 @@ TEST_F(CollectorLeases, RefilledDiskTellsWhatALostLeaseMayHaveHadAfterAnyRestart
   restart(beta);
   connect();
   EXPECT_EQ(take("second").lost_through, 4);
+}
+
+TEST_F(CollectorLeases, SenderTellsABackupWithEveryBatchWhoHasCollectedSince) {
+  hand_over("former", 1);
+  const auto backup = back_up();
+  const custody::Reach told = hand_over("holder", 3);
+  restart(alpha);
+  go_back_to(backup);
+  put_all({"e"});
+  EXPECT_EQ(hand_over("former", 0).through, 4);
+  EXPECT_EQ(hand_over("new", 0).through, 4);
+  EXPECT_EQ(hand_over("holder", 5), told);
+}
+
+TEST_F(CollectorLeases, BackupFromBetweenTwoRunsOfOneCollectorIsNoticed) {
+  hand_over("holder", 1);
+  const auto backup = back_up();
+  hand_over("holder", 3);
+  go_back_to(backup);
+  EXPECT_EQ(take("new").others.through, 4);
+}
+
+TEST_F(CollectorLeases, PlainRestartsGiveTheNextCollectorNoDoubt) {
+  hand_over("first", 1);
+  restart(alpha);
+  restart(beta);
+  connect();
+  const LeaseGrant grant = take("second");
+  EXPECT_EQ(grant.others.through, 1);
+  EXPECT_EQ(grant.lost_through, 0);
+}
+
+TEST_F(CollectorLeases, BackupsHolderClaimsNothingBeforeTheSenderIsHeard) {
+  take("former");
+  EXPECT_TRUE(claim({1, "former"}, 1));
+  const auto backup = back_up();
+  time.run_for(kTerm);
+  hand_over("holder", 3);
+  restart(beta, backup);
+  std::optional<bool> stood;
+  lease().renew({1, "former"}, {2}, [&](const auto& answer) { stood = answer.value(); });
+  time.run_for(3s);
+  connect();
+  EXPECT_EQ(stood, false);
+  EXPECT_EQ(take("former").others.through, 4);
+}
+
+TEST_F(CollectorLeases, ChangeOfCollectorWaitsForTheSenderAndTheLastCollectorDoesNot) {
+  hand_over("first", 1);
+  kill(alpha);
+  const LeaseId second{take("second").number, "second"};
+  EXPECT_THAT(renew(second, {2}), IsRefused(custody::Refusal::Code::kCatchingUp));
+  EXPECT_TRUE(release(second, 0));
+  EXPECT_THAT(ask("second", 0, std::nullopt), IsRefused(custody::Refusal::Code::kCatchingUp));
+  EXPECT_EQ(hand_over("first", 2).through, 0);
+  ASSERT_TRUE(start(alpha));
+  connect();
+  EXPECT_EQ(hand_over("second", 3).through, 2);
+}
+
+TEST_F(CollectorLeases, FirstCollectorGoesOnWhileTheSenderIsAwayAndIsStoredOnItsReturn) {
+  const auto backup = back_up();
+  kill(alpha);
+  hand_over("first", 2);
+  ASSERT_TRUE(start(alpha));
+  connect();
+  go_back_to(backup);
+  EXPECT_EQ(take("second").others.through, 4);
+}
+
+TEST_F(CollectorLeases, StaffCanLetOneChangeGoOnWithoutTheSender) {
+  hand_over("first", 1);
+  kill(alpha);
+  lease().waive_sender();
+  hand_over("second", 2);
+  hand_over("second", 3);
+  EXPECT_THAT(renew({take("third").number, "third"}, {4}), IsRefused(custody::Refusal::Code::kCatchingUp));
+}
+
+TEST_F(CollectorLeases, SenderThatLostItsDiskIsToldTheTurnAgain) {
+  const auto backup = back_up();
+  hand_over("holder", 2);
+  restart(alpha, SimulatedDisk().snapshot());
+  connect(10s);
+  EXPECT_EQ(hand_over("other", 0).through, 2);
+  go_back_to(backup);
+  EXPECT_EQ(take("other").others.through, 4);
+}
+
+TEST_F(CollectorLeases, SurvivorOfATakeoverThatTheSenderKnewOfAlreadyLearnsTheHolder) {
+  hand_over("former", 1);
+  const auto survivor = back_up();
+  hand_over("holder", 3);
+  // As when the sender has the era from another of the session's channels.
+  beta.options.era = custody::Era{2, true};
+  restart(beta);
+  connect();
+  go_back_to(survivor);
+  EXPECT_EQ(hand_over("new", 0).through, 4);
+  EXPECT_EQ(hand_over("former", 0).through, 4);
+}
+
+TEST_F(CollectorLeases, DoubtCoversABatchWhoseReceiptNeverReachedTheSender) {
+  const auto survivor = back_up();
+  take("holder");
+  EXPECT_TRUE(claim({1, "holder"}, 4));
+  channel->loses_statuses = true;
+  EXPECT_FALSE(put("e", 1s).value());
+  EXPECT_TRUE(claim({1, "holder"}, 5));
+  beta.options.era = custody::Era{2, true};
+  go_back_to(survivor);
+  EXPECT_EQ(take("new").others.through, 5);
 }
 
 TEST_F(CollectorLeases, NoWaiterCanRaiseTheNumbersPastThoseThatMayBeQuoted) {

@@ -10,8 +10,14 @@ constexpr uint64_t kMostLostLease = kMostStamp / 2;
 
 }  // namespace
 
-CollectorLease::CollectorLease(Context& context, InboxBook& book, const Receiver& receiver)
-    : context_(context), book_(book), receiver_(receiver), started_at_(context.runtime.now()), heard_at_(started_at_) {}
+CollectorLease::CollectorLease(Context& context, InboxBook& book, Receiver& receiver)
+    : context_(context),
+      book_(book),
+      receiver_(receiver),
+      awaiting_sender_(context.runtime),
+      durable_at_start_(book.last()),
+      started_at_(context.runtime.now()),
+      heard_at_(started_at_) {}
 
 LeaseStatus CollectorLease::status() const {
   const LeaseRecord& lease = book_.lease();
@@ -35,6 +41,7 @@ uint64_t CollectorLease::within_chain(uint64_t through) const {
 
 void CollectorLease::follow_receiver() {
   if (receiver_.has_all() && !last_at_start_) last_at_start_ = receiver_.durable();
+  follow_senders_turn();
   const uint64_t claimed = within_chain(book_.lease().claimed.through);
   const uint64_t lost = std::max(book_.lease().lost_through, receiver_.once_released().seq);
   if (claimed == book_.lease().claimed.through && lost == book_.lease().lost_through) return;
@@ -58,24 +65,37 @@ Outcome<void> CollectorLease::check_writable() const {
   return context_.check_disk();
 }
 
-void CollectorLease::take(const LeaseRequest& request, Reply<std::variant<LeaseGrant, LeaseStatus>> reply) {
-  if (const Outcome<void> writable = check_writable(); !writable) return reply(tl::unexpected(writable.error()));
+bool CollectorLease::resumes(const LeaseRequest& request) const {
   const LeaseRecord& last = book_.lease();
-  const Instant now = context_.runtime.now();
-  // Any other must wait until this gateway knows whether its disk has gone back.
-  const bool resumes =
-      request.after == 0 && (last.number == 0 ? request.stamp != 0 : request.collector == last.collector);
-  // This disk has lost the lease that was waited for. Its holder gets a term in which to come back.
-  const bool has_lost_one = request.after > last.number;
-  if (!resumes) {
-    if (const LeaseStatus held = status(); held.held_for > Duration()) return reply(held);
-    if (has_lost_one && now < started_at_ + request.term)
-      return reply(LeaseStatus{.held_for = started_at_ + request.term - now});
-    if (!receiver_.settled_collection()) return reply(context_.refuse_catching_up(book_.label()));
-  }
+  return request.after == 0 && (last.number == 0 ? request.stamp != 0 : request.collector == last.collector);
+}
 
-  HandedOver handed = handed_so_far();
-  if (has_lost_one) handed.add("", {}, last_readable(), new_stamp());
+std::optional<Outcome<CollectorLease::Taken>> CollectorLease::obstacle_to(const LeaseRequest& request) const {
+  if (const Outcome<void> writable = check_writable(); !writable) return tl::unexpected(writable.error());
+  if (resumes(request)) return std::nullopt;
+  if (const LeaseStatus held = status(); held.held_for > Duration()) return held;
+  // This disk has lost the lease that was waited for. Its holder gets a term in which to come back.
+  const Duration grace = started_at_ + request.term - context_.runtime.now();
+  if (request.after > book_.lease().number && grace > Duration()) return LeaseStatus{.held_for = grace};
+  // It must wait until this gateway knows whether its disk has gone back.
+  if (!receiver_.settled_collection()) return context_.refuse_catching_up(book_.label());
+  return std::nullopt;
+}
+
+void CollectorLease::take(const LeaseRequest& request, Reply<Taken> reply) {
+  if (request.through == 0 || obstacle_to(request)) return grant(request, std::move(reply));
+  before_claim(request.collector, [this, request, reply = std::move(reply)](const Outcome<void>& free) {
+    free ? grant(request, reply) : reply(tl::unexpected(free.error()));
+  });
+}
+
+void CollectorLease::grant(const LeaseRequest& request, Reply<Taken> reply) {
+  if (const auto obstacle = obstacle_to(request)) return reply(*obstacle);
+  const LeaseRecord& last = book_.lease();
+  LeaseRecord next = last;
+  HandedOver& handed = next.handed = handed_so_far();
+  if (handed.by == alias_of(request.collector)) handed.by = request.collector;
+  if (request.after > last.number) handed.add("", {}, last_readable(), new_stamp());
   LeaseGrant grant{.number = std::max(last.number, std::min(request.after, kMostLostLease)) + 1,
                    .others = handed.by_others_than(request.collector),
                    .claimed = handed.by == request.collector ? handed.claimed : Reach{},
@@ -84,15 +104,20 @@ void CollectorLease::take(const LeaseRequest& request, Reply<std::variant<LeaseG
   if (request.collector != last.collector) {
     context_.on_event({Event::Level::kInfo, "collector_changed", book_.label(),
                        fmt::format("{} has lease {}", request.collector, grant.number)});
+    next.turn_runs = false;
   }
   // Until this start has caught up, it cannot tell how far the earlier run could have come.
-  lacks_claims_ = lacks_claims_ && resumes && last.term > Duration() && !last_at_start_;
-  book_.set_lease({grant.number, request.collector, request.term, request.through.has_value(), std::move(handed),
-                   Reach{within_chain(request.through.value_or(0)), grant.claimed.stamp}, grant.lost_through});
-  heard_at_ = now;
-  context_.reply_when_durable([grant, reply = std::move(reply)](const Outcome<void>& synced) {
-    synced ? reply(grant) : reply(tl::unexpected(synced.error()));
-  });
+  lacks_claims_ = lacks_claims_ && resumes(request) && last.term > Duration() && !last_at_start_;
+  std::tie(next.number, next.collector, next.term) = std::tie(grant.number, request.collector, request.term);
+  next.makes_claims = request.through.has_value();
+  next.claimed = {within_chain(request.through.value_or(0)), grant.claimed.stamp};
+  heard_at_ = context_.runtime.now();
+  const auto answer = [grant, reply = std::move(reply)](const Outcome<void>& stored) {
+    stored ? reply(grant) : reply(tl::unexpected(stored.error()));
+  };
+  if (request.through != 0) return store_claim(std::move(next), answer);
+  book_.set_lease(std::move(next));
+  context_.reply_when_durable(answer);
 }
 
 void CollectorLease::renew(const LeaseId& id, Reach claim, Reply<bool> reply) {
@@ -100,13 +125,20 @@ void CollectorLease::renew(const LeaseId& id, Reach claim, Reply<bool> reply) {
   if (!stands(id)) return reply(false);
   heard_at_ = context_.runtime.now();
   if (claim.through == 0) return reply(true);
+  before_claim(id.collector, [this, id, claim, reply = std::move(reply)](const Outcome<void>& free) {
+    free ? record_claim(id, claim, reply) : reply(tl::unexpected(free.error()));
+  });
+}
+
+void CollectorLease::record_claim(const LeaseId& id, Reach claim, Reply<bool> reply) {
+  if (!stands(id)) return reply(false);
   if (const Outcome<void> writable = check_writable(); !writable) return reply(tl::unexpected(writable.error()));
+  LeaseRecord lease = book_.lease();
   // A lower one has been overtaken on its way.
-  if (LeaseRecord lease = book_.lease(); claim.through >= lease.claimed.through) {
+  if (claim.through >= lease.claimed.through)
     lease.claimed = {within_chain(claim.through), claim.stamp != 0 ? claim.stamp : lease.claimed.stamp};
-    book_.set_lease(std::move(lease));
-  }
-  reply_once_synced(std::move(reply));
+  store_claim(std::move(lease),
+              [reply = std::move(reply)](const Outcome<void>& stored) { reply(stored.map([] { return true; })); });
 }
 
 void CollectorLease::release(const LeaseId& id, uint64_t through, Reply<bool> reply) {
@@ -115,14 +147,11 @@ void CollectorLease::release(const LeaseId& id, uint64_t through, Reply<bool> re
   if (stands(id)) {
     LeaseRecord released = book_.lease();
     released.term = {};
+    released.turn_runs = false;
     const Reach claim{within_chain(through), std::exchange(released.claimed, {}).stamp};
     released.handed.add(id.collector, claim, 0, new_stamp());
     book_.set_lease(std::move(released));
   }
-  reply_once_synced(std::move(reply));
-}
-
-void CollectorLease::reply_once_synced(Reply<bool> reply) {
   context_.reply_when_durable(
       [reply = std::move(reply)](const Outcome<void>& synced) { reply(synced.map([] { return true; })); });
 }

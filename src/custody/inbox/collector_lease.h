@@ -4,6 +4,7 @@
 
 #include "custody/inbox/lease_record.h"
 #include "custody/types.h"
+#include "custody/waiters.h"
 
 namespace relaymesh::custody {
 
@@ -52,10 +53,11 @@ struct LeaseStatus {
 /// when that next one may begin.
 ///
 /// Leases and claims are synced. But a restored disk has lost the later ones, so after a start the holder is presumed
-/// to have claimed every batch that there was then.
+/// to have claimed every batch that there was then. It may have lost whole leases too, so the sender keeps the last
+/// `CollectorTurn`: see collector_turns.cc.
 class CollectorLease {
  public:
-  CollectorLease(Context& context, InboxBook& book, const Receiver& receiver);
+  CollectorLease(Context& context, InboxBook& book, Receiver& receiver);
 
   [[nodiscard]] LeaseStatus status() const;
   /// Whether that is the latest lease, and is not released. Its term may have run out.
@@ -69,10 +71,20 @@ class CollectorLease {
   /// stands, or was the last to be released.
   void release(const LeaseId& id, uint64_t through, Reply<bool> reply);
 
+  /// The staff's word that the next change of collector may go on, though the sender cannot be told of it.
+  void waive_sender();
+
   /// Follows every change of the receiver's.
   void follow_receiver();
 
  private:
+  using Taken = std::variant<LeaseGrant, LeaseStatus>;
+
+  /// Why that request cannot be granted now. Nothing if it can.
+  [[nodiscard]] std::optional<Outcome<Taken>> obstacle_to(const LeaseRequest& request) const;
+  [[nodiscard]] bool resumes(const LeaseRequest& request) const;
+  void grant(const LeaseRequest& request, Reply<Taken> reply);
+  void record_claim(const LeaseId& id, Reach claim, Reply<bool> reply);
   [[nodiscard]] bool is_latest(const LeaseId& id) const;
   /// No collector can have had a later batch.
   [[nodiscard]] uint64_t last_readable() const;
@@ -80,12 +92,26 @@ class CollectorLease {
   [[nodiscard]] HandedOver handed_so_far() const;
   [[nodiscard]] uint64_t new_stamp() const;
   [[nodiscard]] uint64_t within_chain(uint64_t through) const;
-  void reply_once_synced(Reply<bool> reply);
   [[nodiscard]] Outcome<void> check_writable() const;
+
+  /// Whether that collector may claim nothing until the sender has its turn.
+  [[nodiscard]] bool needs_sender(const std::string& collector) const;
+  /// Comes before a claim is recorded. It waits to hear the sender after a start, and before a change of collector.
+  void before_claim(const std::string& collector, Reply<void> go_on);
+  /// Stores a record that has a claim, in a new turn if need be, and replies once the collector may hand over.
+  void store_claim(LeaseRecord lease, Reply<void> reply);
+  void await_turn(uint64_t number, Instant deadline, Reply<void> reply);
+  void follow_senders_turn();
+  /// The sender has a turn that this disk has lost. Its collector may have had the batches through this one.
+  void restore_turn(LeaseRecord& lease, const CollectorTurn& turn, uint64_t through) const;
+  [[nodiscard]] tl::unexpected<Refusal> refuse_without_sender() const;
 
   Context& context_;
   InboxBook& book_;
-  const Receiver& receiver_;
+  Receiver& receiver_;
+  Waiters awaiting_sender_;
+  uint64_t durable_at_start_;
+  bool is_waived_ = false;
   Instant started_at_;
   Instant heard_at_;
   /// The holder may have made claims before this start.

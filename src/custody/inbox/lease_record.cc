@@ -3,6 +3,24 @@
 #include "custody/types.h"
 
 namespace relaymesh::custody {
+namespace {
+
+constexpr size_t kAliasBytes = 16;
+
+}  // namespace
+
+std::string alias_of(std::string_view collector) {
+  const crypto::Digest digest = crypto::sha256(as_bytes(collector));
+  return '\0' + std::string(as_text(ByteView(digest).first(kAliasBytes - 1)));
+}
+
+void CollectorTurn::write(Writer& out) const {
+  out.varint(number).text(alias).varint(others.through).varint(others.stamp);
+}
+
+CollectorTurn CollectorTurn::read(Reader& in) {
+  return {in.varint(kMaxSeq), std::string(in.text(kAliasBytes)), {in.varint(kMaxSeq), in.varint(kMostStamp)}};
+}
 
 Reach HandedOver::by_others_than(std::string_view collector) const {
   return collector == by ? by_earlier : Reach{std::max({by_earlier.through, claimed.through, presumed}), stamp};
@@ -22,6 +40,9 @@ void LeaseRecord::write(Writer& out) const {
   out.text(handed.by).varint(handed.claimed.through).varint(handed.presumed).varint(handed.by_earlier.through);
   out.varint(handed.claimed.stamp).varint(handed.stamp).varint(handed.by_earlier.stamp);
   out.varint(claimed.through).varint(claimed.stamp).varint(lost_through);
+  if (turn.number == 0) return;
+  turn.write(out);
+  out.varint(turn_runs ? 1 : 0).varint(kept_turn).varint(awaited_turn);
 }
 
 LeaseRecord LeaseRecord::read(Reader& in) {
@@ -38,6 +59,11 @@ LeaseRecord LeaseRecord::read(Reader& in) {
                           &lease.claimed.through, &lease.claimed.stamp, &lease.lost_through}) {
     if (in.remaining() > 0) *field = in.varint(kMaxSeq);
   }
+  if (in.remaining() == 0) return lease;
+  lease.turn = CollectorTurn::read(in);
+  lease.turn_runs = in.varint(1) == 1;
+  lease.kept_turn = in.varint();
+  lease.awaited_turn = in.varint();
   return lease;
 }
 

@@ -20,9 +20,28 @@ struct Reach {
   bool operator==(const Reach&) const = default;
 };
 
+/// A collector's turn at handing over, which begins with the first claim of a lease. The sender keeps the latest, so
+/// that it outlives the receiver's disk.
+struct CollectorTurn {
+  /// Zero if there has been none.
+  uint64_t number = 0;
+  /// As from `alias_of`.
+  std::string alias;
+  /// As that collector was told.
+  Reach others;
+
+  bool operator==(const CollectorTurn&) const = default;
+
+  void write(Writer& out) const;
+  static CollectorTurn read(Reader& in);
+};
+
+/// A collector's name may name a machine, so the other bank gets this instead. It is no valid name itself.
+std::string alias_of(std::string_view collector);
+
 /// What the collectors of an inbox's ended leases may have handed over to the bank.
 struct HandedOver {
-  /// The last collector that may have handed over anything.
+  /// The last collector that may have handed over anything. Its alias, if only the sender knew of it.
   std::string by;
   /// Its own word for how far, with its own stamp.
   Reach claimed;
@@ -53,6 +72,13 @@ struct LeaseRecord {
   Reach claimed;
   /// This disk has gone back, and a lease that it no longer knows may have had the batches through this one.
   uint64_t lost_through = 0;
+
+  CollectorTurn turn;
+  /// Otherwise the next claim begins another.
+  bool turn_runs = false;
+  /// The last turn that the sender is known to have stored, and the one that it must have before any claim.
+  uint64_t kept_turn = 0;
+  uint64_t awaited_turn = 0;
 
   bool operator==(const LeaseRecord&) const = default;
 

@@ -103,15 +103,28 @@ void Receiver::note_cursor(const Cursor& cursor) {
 void Receiver::confirm(Reply<void> reply) {
   // No process can add to a session that is stopped.
   if (is_stopped()) return reply({});
+  await_echo([this, held = durable_, reply = std::move(reply)](bool was_echoed) {
+    if (!was_echoed || !position_) return reply(context_.refuse_unconfirmed(book_.label()));
+    // What only this process was sent, since the question, could be read nowhere before it.
+    const uint64_t elsewhere = std::max(position_->offered, stored_by_others_);
+    const bool stands = held >= (full() ? position_->receipted : elsewhere);
+    reply(stands && caught_up() ? Outcome<void>() : context_.refuse_catching_up(book_.label()));
+  });
+}
+
+void Receiver::await_echo(std::function<void(bool)> done) {
   awaiting_echo_.add(challenges_ + 1, context_.runtime.now() + kConfirmationPatience,
-                     [this, challenge = challenges_ + 1, held = durable_, reply = std::move(reply)] {
-                       if (echoed_ < challenge || !position_) return reply(context_.refuse_unconfirmed(book_.label()));
-                       // What only this process was sent, since the question, could be read nowhere before it.
-                       const uint64_t elsewhere = std::max(position_->offered, stored_by_others_);
-                       const bool stands = held >= (full() ? position_->receipted : elsewhere);
-                       reply(stands && caught_up() ? Outcome<void>() : context_.refuse_catching_up(book_.label()));
-                     });
+                     [this, challenge = challenges_ + 1, done = std::move(done)] { done(echoed_ >= challenge); });
   challenge();
+}
+
+bool Receiver::sender_lacks_turn() const {
+  return position_ && !forked() && position_->turn && *position_->turn != turn_ &&
+         position_->turn->number <= turn_.number;
+}
+
+void Receiver::show_turn(const CollectorTurn& turn) {
+  if (std::exchange(turn_, turn) != turn && sender_lacks_turn()) owe_status(Urgency::kUrgent);
 }
 
 void Receiver::challenge() {
@@ -121,6 +134,11 @@ void Receiver::challenge() {
 }
 
 void Receiver::take_echo(const Echo& echo) {
+  if (position_ && sender_lacks_turn() && echo.kept_turn == turn_.number) {
+    position_->turn = turn_;
+    owe_status(Urgency::kRoutine);
+    on_change_();
+  }
   if (echo.challenge != challenges_ || link_->position_round == 0) return;
   echoed_ = challenges_;
   awaiting_echo_.wake(0, echoed_);
@@ -141,7 +159,7 @@ void Receiver::tick() {
   retry_if_full();
   if (link_) carry_mark();
   // A status may be lost.
-  if (!awaiting_echo_.empty()) owe_status(Urgency::kUrgent);
+  if (!awaiting_echo_.empty() || (link_ && sender_lacks_turn())) owe_status(Urgency::kUrgent);
   if (was_full_ != full()) {
     was_full_ = full();
     using enum Event::Level;
@@ -260,6 +278,7 @@ Read<Progress> Receiver::progress() {
   next.challenge = echoed_ < challenges_ ? challenges_ : 0;
   next.cursor = cursor_.seq > durable_ ? cursor_ : Cursor{};
   next.carried = link_->carried;
+  next.turn = link_->position_round > 0 && sender_lacks_turn() ? turn_ : CollectorTurn{};
   return progress_.emplace(next);
 }
 

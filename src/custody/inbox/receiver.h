@@ -51,6 +51,9 @@ class Receiver : public protocol::StreamSink {
   [[nodiscard]] bool has_left_the_map() const { return standing_ == Standing::kRemoved; }
   /// Whether it has left the map, and this disk may lack an uncollected batch that has a receipt.
   [[nodiscard]] bool may_lack_batches() const;
+  /// The sender's last in this run. Its turn is kept up to date.
+  [[nodiscard]] const std::optional<Position>& position() const { return position_; }
+  [[nodiscard]] bool has_link() const { return link_ != nullptr; }
   [[nodiscard]] const Notary& notary() const { return notary_; }
   [[nodiscard]] InboxStats stats() const;
 
@@ -58,6 +61,10 @@ class Receiver : public protocol::StreamSink {
   void commit(Duration patience = {});
   /// Has the sender check it, which may show that this disk went back.
   void note_cursor(const Cursor& cursor);
+  /// Has the sender store it. It is synced here.
+  void show_turn(const CollectorTurn& turn);
+  /// Tells whether the sender has answered a new challenge in time.
+  void await_echo(std::function<void(bool)> done);
   /// As `Custody::confirm`.
   void confirm(Reply<void> reply);
   /// As `Custody::final_statement`.
@@ -71,6 +78,7 @@ class Receiver : public protocol::StreamSink {
   [[nodiscard]] bool full() const { return link_ && (link_->reader.full() || link_->tail.lacks_room()); }
   [[nodiscard]] uint64_t awaited() const { return position_ && forked() ? position_->awaited : 0; }
   [[nodiscard]] bool knows_collection() const;
+  [[nodiscard]] bool sender_lacks_turn() const;
   /// No stream brings back a lost mark out of the map, or under a revoked key. This is then the last batch that
   /// the bank may have collected on a later disk, or zero. Nothing while a statement's mark is being synced.
   [[nodiscard]] std::optional<uint64_t> missed_collection() const;
@@ -136,6 +144,7 @@ class Receiver : public protocol::StreamSink {
   /// The sender has heard of a takeover that left this member behind.
   bool is_fenced_ = false;
   std::optional<Position> position_;
+  CollectorTurn turn_ = book_.lease().turn;
   Cursor cursor_;
   /// The last few that the sender of `position_` found on its chain, since a bank may have several readers.
   std::deque<Cursor> checked_cursors_;

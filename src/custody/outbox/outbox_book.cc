@@ -7,6 +7,7 @@ namespace {
 constexpr uint64_t kTallyTag = 1;
 constexpr uint64_t kUnlistedDropsTag = 3;
 constexpr uint64_t kLastEndTag = 4;
+constexpr uint64_t kCollectorTurnTag = 6;
 constexpr uint64_t kDroppedBatchTag = 1;
 
 std::optional<std::pair<uint64_t, uint32_t>> place_of(const Entry& entry) {
@@ -25,6 +26,10 @@ void OutboxBook::set_epoch(const Epoch& epoch, uint64_t tally) {
 
 void OutboxBook::set_last_end(const LastEnd& end) {
   if (std::exchange(last_end_, end) != end) write_epoch(changes());
+}
+
+void OutboxBook::set_turn(const CollectorTurn& turn) {
+  if (std::exchange(turn_, turn) != turn) write_epoch(changes());
 }
 
 void OutboxBook::set_mark(const Mark& mark) {
@@ -125,6 +130,7 @@ void OutboxBook::copy_marks(const Book& from) {
   if (other.mark_.seq > 0) set_mark(other.mark_);
   if (other.epoch_) set_epoch(*other.epoch_, other.tally_);
   set_last_end(other.last_end_);
+  set_turn(other.turn_);
   for (const auto& [id, dropped] : other.dropped_) note_dropped(dropped, other.dropped_until_);
   note_unlisted_drops(other.unlisted_drops_through_);
   for (const auto& [seq, hold] : other.shared_) share(seq, hold.key(), hold.bytes());
@@ -190,6 +196,7 @@ void OutboxBook::write_epoch(Writer& writer) const {
     if (last_end_ != LastEnd{})
       write_extension(fields, kLastEndTag,
                       [&](Writer& value) { value.varint(last_end_.version).varint(last_end_.sent); });
+    if (turn_.number > 0) write_extension(fields, kCollectorTurnTag, [&](Writer& value) { turn_.write(value); });
   });
 }
 
@@ -238,6 +245,7 @@ void OutboxBook::replay(RecordKind kind, RecordReader& record) {
       record.read_extensions([&](uint64_t tag, Reader& value) {
         if (tag == kTallyTag) tally = value.varint();
         if (tag == kUnlistedDropsTag) note_unlisted_drops(value.varint(kMaxSeq));
+        if (tag == kCollectorTurnTag) turn_ = CollectorTurn::read(value);
         if (tag == kLastEndTag) last_end_ = {value.varint(), value.varint(kMaxSeq)};
       });
       return set_epoch(epoch, tally);

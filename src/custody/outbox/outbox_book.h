@@ -1,6 +1,7 @@
 #pragma once
 
 #include "custody/book.h"
+#include "custody/inbox/lease_record.h"
 #include "custody/namesakes.h"
 #include "custody/room/shared_bytes.h"
 
@@ -21,6 +22,8 @@ class OutboxBook final : public Book {
       : Book(number, std::move(key), std::move(history), changes, totals), shared_bytes_(shared) {}
 
   [[nodiscard]] const LastEnd& last_end() const { return last_end_; }
+  /// At the receiving bank.
+  [[nodiscard]] const CollectorTurn& turn() const { return turn_; }
   [[nodiscard]] const Mark& mark() const { return mark_; }
   /// Of the last stream that was written from this disk.
   [[nodiscard]] const std::optional<Epoch>& epoch() const { return epoch_; }
@@ -49,6 +52,7 @@ class OutboxBook final : public Book {
   void share(uint64_t seq, uint64_t key, uint64_t bytes);
   void set_epoch(const Epoch& epoch, uint64_t tally);
   void set_last_end(const LastEnd& end);
+  void set_turn(const CollectorTurn& turn);
   void set_mark(const Mark& mark);
   /// It is remembered until a name after `until` is forgotten. A client that comes later than that cannot tell what
   /// became of any batch of that time.
@@ -78,6 +82,7 @@ class OutboxBook final : public Book {
 
   Mark mark_;
   LastEnd last_end_;
+  CollectorTurn turn_;
   std::optional<Epoch> epoch_;
   uint64_t tally_ = 0;
   uint64_t pending_bytes_ = 0;

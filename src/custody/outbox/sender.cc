@@ -208,6 +208,7 @@ void Sender::offer(const Progress& progress) {
   }
   if (progress.mark.seq >= std::max<uint64_t>(newest.mark.seq, 1)) newest.mark = progress.mark;
   newest.challenge = std::max(newest.challenge, progress.challenge);
+  if (progress.turn.number >= newest.turn.number) newest.turn = progress.turn;
   if (progress.seq >= newest.seq) {
     newest.seq = progress.seq;
     newest.stored = progress.stored;
@@ -232,6 +233,7 @@ void Sender::take_progress() {
   }
   take_cursor(progress.cursor);
   take_challenge(progress.challenge);
+  if (std::exchange(link_->checked.turn, progress.turn) != progress.turn) take_turn(progress.turn);
   await_status();
 }
 
@@ -284,6 +286,16 @@ void Sender::take_challenge(uint64_t challenge) {
   link_->channel.ask(encode(Echo{challenge}), 0, [this](ByteView) {
     link_->echoing = false;
     take_progress();
+  });
+}
+
+void Sender::take_turn(const CollectorTurn& turn) {
+  if (turn.number < book_.turn().number) return;
+  book_.set_turn(turn);
+  context_.store->when_durable([this, turn] {
+    if (context_.failed()) return;
+    synced_turn_ = turn;
+    if (is_streaming() && link_->checked.turn == turn) tell(Echo{.kept_turn = turn.number});
   });
 }
 
@@ -356,7 +368,8 @@ void Sender::tell_position() {
                     .collected = has_mark() ? book_.collected() : 0,
                     .awaited = fork_ && awaits_old_batches() ? link_->head.head.seq : 0,
                     .read = link_->read,
-                    .forks = synced_forks_};
+                    .forks = synced_forks_,
+                    .turn = synced_turn_};
   // Under any other fork, the receiver's batches may be others than those that were collected.
   const bool is_of_this_chain = !fork_ || refill_obstacle(comparison()) == RefillObstacle::kNoMark;
   if (is_of_this_chain && position.collected < book_.collected())

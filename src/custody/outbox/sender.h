@@ -128,6 +128,8 @@ class Sender : public protocol::StreamSource {
   void count(uint64_t bytes);
   void take_cursor(const Cursor& cursor);
   void take_challenge(uint64_t challenge);
+  /// Syncs it, and then says so.
+  void take_turn(const CollectorTurn& turn);
   void take_mark(const Mark& mark);
   /// Notes the channel's last end, and takes the marks in its tombstone.
   void take_ending();
@@ -203,6 +205,7 @@ class Sender : public protocol::StreamSource {
   bool caught_up_ = false;
   uint64_t withheld_through_ = 0;
   ForkCount synced_forks_ = book_.forks();
+  CollectorTurn synced_turn_ = book_.turn();
   /// The uncollected batches that only the receiver holds.
   std::set<uint64_t> missing_;
   mutable std::optional<Fork> fork_;

@@ -181,6 +181,7 @@ const std::vector<Route>& routes() {
       {"GET", {"v1", "inbox", "*", "lease"}, kInbox, with_peer<kInbound, get_lease>, {{kRead, kCollect, kStatus}}},
       {"POST", {"v1", "inbox", "*", "lease"}, kInbox, with_peer<kInbound, take_lease>, {{kCollect}}},
       {"POST", {"v1", "inbox", "*", "lease", "renew"}, kInbox, with_peer<kInbound, renew_lease>, {{kCollect}}},
+      {"POST", {"v1", "inbox", "*", "lease", "take-over"}, kInbox, with_peer<kInbound, waive_sender>, {{kCollect}}},
       {"GET",
        {"v1", "inbox", "*", "*"},
        kInbox,

@@ -133,4 +133,12 @@ void renew_lease(const Call& request, const ChannelId& from) {
   });
 }
 
+void waive_sender(const Call& request, const ChannelId& from) {
+  request.read_object([from](const Call& call, const json::object& body) {
+    if (!body.empty()) return call.refuse(400, "bad_request", "the body must be {}");
+    lease_of(call, from).waive_sender();
+    call.answer_no_content();
+  });
+}
+
 }  // namespace relaymesh::gateway
