@@ -44,6 +44,14 @@ struct Metering : ::testing::Test {
 
 TEST_F(Metering, CountsWhatEachLinkCarries) { EXPECT_NEAR(worst_share({}), 1, 0.02); }
 
+/// As when a sender that has lost its disk fetches its batches back. The test's receiver echoes each question.
+TEST_F(Metering, CountsTheLongAnswersThatASenderAsksFor) {
+  const auto fetch = [&] {
+    net.channel()->fetch(Bytes(protocol::kMaxQuestionBytes), protocol::kMaxAnswerBytes, [](ByteView) {});
+  };
+  EXPECT_NEAR(worst_share(fetch), 1, 0.02);
+}
+
 TEST_F(Metering, CountsTheTopUpsBehindARelayThatStalls) {
   const NodeId relay = ocean.find_node("alder-london").value();
   int ticks = 0;

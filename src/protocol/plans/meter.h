@@ -36,6 +36,8 @@ class Meter {
   void count_envelope(NodeId peer, const wire::Envelope& envelope);
   /// The route runs from here, and is for answers. Sending on a route names it too.
   void name_route(const wire::Route& route);
+  /// This gateway has asked for so many bytes more. Returns what answers from the peer may still count for.
+  size_t& earn(NodeId peer, size_t bytes);
   void count_trace_reply(NodeId peer, const wire::Route& route, const TraceResult& result);
 
   [[nodiscard]] Account account(NodeId peer) const;
@@ -53,8 +55,6 @@ class Meter {
   double count_link(NodeId peer, NodeId from, NodeId to, size_t bytes, bool rejected = false, size_t frames = 1);
   void count_control(NodeId peer, NodeId from, NodeId to, size_t bytes);
   [[nodiscard]] bool is_named(const wire::Route& route) const;
-  /// Returns what answers from the peer may still count for.
-  size_t& earn(NodeId peer, size_t bytes);
 
   const Keyring& keyring_;
   const Health& health_;

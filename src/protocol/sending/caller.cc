@@ -322,6 +322,7 @@ void Caller::send_questions() {
       // A slow disk delays an answer too, so only a second silence widens the routes.
       const std::vector<wire::Route> routes = routes_.for_try(asking.tries / 2);
       expect_replies(routes.size(), asking.answer_bytes);
+      services_.meter.earn(peer_, routes.size() * asking.answer_bytes);
       send(routes, epoch_->seal(wire::Question{id, asking.question}, context_.runtime.random()));
       if (asking.tries > 0) poll();
       asking.next = context_.now() + 2 * interval(asking.tries++);
