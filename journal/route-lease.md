@@ -1,4 +1,4 @@
-# A lease on the routes decides whether a batch is accepted
+#A lease on the routes decides whether a batch is accepted
 
 ## The problem
 
@@ -44,13 +44,21 @@ A session accepts and sends for 2.7 s from the sending of its last round that pa
 The stalls are the price. On a map with no route to spare, a round that meets a new failure must wait for its traces to time out, where the old check gave up and sent.
 Renewing such a session a second sooner left 6 seeds over 1.5 s, and was not kept.
 
-## Still open
+## An excuse must be as fresh as the round
 
-On a map where z relays can break the cut condition, a round passes on the routes that z known failures leave. It checks that excuse against other routes only if the round before it failed, and it does not try every link.
-So a failure that has just ended could still hide more than z others until tests reach them. No map is known to show it: 1,600 new ones (from seeds 410000 and 420000) gave no wrong `202`. At the earlier rate of one in 2,080, that proves little.
-Checking every round would make an idle session beside a dead relay wait for a trace to time out, and was not tried. Nor were the stalls under `moving-attack` counted again.
+On a map where z relays can break the cut condition, a round passed on the routes that z known failures left. Those failures could be of any age, or only reported, or guessed from a relay's other links.
+1,600 random maps gave no wrong `202`, but a map made for it did at once. A relay with no spare drops through a lag, and heals as two relays before it break the cut. Batches were accepted for up to 5.5 s (`RouteLease.RestsOnNoFailureThatHasEnded`).
 
-One of those maps gave a late `422` (420960), and one of 200 with a dead peer a passing `503` (430030). Both give the same answers without the check. Of the earlier 2,080, three gave a late `422`, and two with the old verdict.
+Now an excuse is a set of links, on each of which one of the gateway's own traces has failed. The round tries those that have not failed in the last second, and the lease runs from the oldest trace that it rests on.
+If a cut stays broken from some moment, traces that all left after it cannot show both such a set and the routes that it leaves. So every lease rests on an older trace, and ends in time. The same maps now accept for 2.6 s at most.
+
+| Tried | Result |
+|---|---|
+| The round waits for its own traces to fail | Not built. An idle session beside a dropper would wait a timeout for each first batch. The tester's traces are as good, once they are dated |
+| The usual timeouts for links that have failed already | On links of 0.25 Mbit/s those are over 20 s, and the session stalled. Such a link now gets its round trips and 300 ms |
+| Only fresh failures say which draining relays have stopped | Nothing tests those, so one seemed to offer a route, and no round passed |
+
+Before this, one of the 1,600 maps gave a late `422` (420960), and one of 200 with a dead peer a passing `503` (430030). Both give the same answers without the check. Of the earlier 2,080, three gave a late `422`, and two with the old verdict.
 
 ## Tests that turn on chance
 

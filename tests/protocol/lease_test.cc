@@ -146,6 +146,32 @@ TEST(RouteLease, IsNeededByTheBacklogOfASenderThatStartsBehindABrokenCut) {
   EXPECT_TRUE(mesh.drain(2s));
 }
 
+/// The map has no route to spare at r2, whose failure excuses rounds. It heals just as two relays on the way to it
+/// break the cut, at the end of a lag that has slowed all tests.
+TEST(RouteLease, RestsOnNoFailureThatHasEnded) {
+  for (const auto& [excuse, latency_ms] : {std::pair(Misbehaviour::kDrop, 5), std::pair(Misbehaviour::kForge, 40)}) {
+    for (Duration lasting = 8s; lasting < 10s; lasting += 300ms) {
+      const DrawnNetwork id("a-r1 r1-r3 r3-b a-r8 a-r9 r8-r4 r9-r5 r4-r2 r5-r2 r2-b", 100, latency_ms);
+      StreamMesh mesh(id.network(), id.session());
+      const auto lag_by = [&](Duration most) {
+        for (const network::Link& link : mesh.mesh.network().links()) mesh.mesh.set_jitter(link.from, link.to, most);
+      };
+      mesh.misbehave(id["r2"], excuse);
+      lag_by(600ms);
+      trickle(mesh, lasting);
+      lag_by(0s);
+      mesh.misbehave(id["r2"], std::nullopt);
+      for (const char* relay : {"r8", "r9"}) mesh.misbehave(id[relay], Misbehaviour::kDrop);
+      Duration last_accepted{};
+      for (Duration since{}; since < 12s; since += 100ms) {
+        if (mesh.intake() == Intake::kOpen) last_accepted = since;
+        mesh.mesh.time.run_for(100ms);
+      }
+      EXPECT_LE(last_accepted / 1ms, 3000) << name(excuse) << " for " << lasting / 1ms << " ms";
+    }
+  }
+}
+
 /// A peer that hangs looks just the same.
 TEST(RouteLease, LapsesAndBatchesAreSpooledUnsentWhileThePeersOwnRelaysAllDrop) {
   const DrawnNetwork id(kThreeRoutes);

@@ -52,6 +52,9 @@ class ManyPeers : public ::testing::Test {
   void pause(int relay, size_t peers = kPeers.size()) {
     for (const char peer : kPeers.substr(0, peers)) nodes_[index(id_[fmt::format("{}{}", peer, relay)])]->pause();
   }
+  void cut_last_link(int relay, size_t peers) {
+    for (const char peer : kPeers.substr(0, peers)) mesh_.cut(id_[fmt::format("{}{}", peer, relay)], id_[{&peer, 1}]);
+  }
   void write_to_each() {
     for (const char peer : kPeers) write_to(peer);
   }
@@ -238,7 +241,7 @@ TEST_F(ManyPeers, AFailureWithinZRefusesNoFirstBatch) {
 
 TEST_F(ManyPeers, AnIdleSessionLearnsOfABrokenCutInTime) {
   constexpr size_t kCutOff = 10;
-  for (const int relay : {1, 2}) pause(relay, kCutOff);
+  for (const int relay : {1, 2}) cut_last_link(relay, kCutOff);
   run_for(13s);
   const size_t in_time = count(SessionState::kInfeasible);
   run_for(15s);

@@ -68,10 +68,11 @@ void Banks::put(Batch& batch) {
                    log_.note("{} has a receipt as number {}, {} bytes", batch.id(), (*answer)->seq, batch.bytes.size());
                    history_.on_receipt(batch, **answer);
                  }
+                 const Duration after_refusal = hurries() && log_.prompt_chains() ? 100ms : 1500ms;
                  // Now and then a receipt is lost on its way, and the bank asks again.
                  batch.is_withdrawn || (batch.has_receipt() && time_.random().below(10) != 0)
                      ? retry.cancel()
-                     : retry.set_after(pause(answer ? fleet_.settings().repeat_gap : 1500ms));
+                     : retry.set_after(pause(answer ? fleet_.settings().repeat_gap : after_refusal));
                });
 }
 

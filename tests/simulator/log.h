@@ -45,6 +45,9 @@ struct Reading {
   std::vector<std::string> only;
   /// Whether a relay that is far behind counts among the faults that allow a `503`.
   bool counts_delays = true;
+  /// Whether a bank that hurries also repeats a refused batch promptly. Otherwise each of a long chain waits up to 1.5
+  /// s for its bank, and `progress` counts that against the gateway.
+  bool prompt_chains = false;
 };
 
 /// The story of one run, and the first thing that went wrong in it.
@@ -55,6 +58,7 @@ class Log {
   [[nodiscard]] Instant now() const { return time_.now(); }
   [[nodiscard]] bool is_verbose() const { return reading_.verbose; }
   [[nodiscard]] bool counts_delays() const { return reading_.counts_delays; }
+  [[nodiscard]] bool prompt_chains() const { return reading_.prompt_chains; }
   [[nodiscard]] const std::optional<Violation>& violation() const { return violation_; }
 
   template <typename... Args>

@@ -65,7 +65,10 @@ TEST(MovingAttack, HoldsUpNoSessionOfAThinMapForTwoSeconds) {
       kRare);
 }
 
-TEST(TinySpool, DrainsOnceTheFaultsHaveEnded) { expect_to_pass("progress", {768061}); }
+TEST(TinySpool, DrainsOnceTheFaultsHaveEnded) {
+  const Outcome outcome = simulate(768061, false, {.only = {"progress"}, .prompt_chains = true});
+  if (outcome.violation) ADD_FAILURE() << outcome.violation->message;
+}
 
 TEST(Overload, LeavesEachSessionItsReservedRate) {
   known_bug(

@@ -38,13 +38,17 @@ std::vector<bool> sound_edges(const wire::Plan& plan, uint64_t sound_inputs) {
   return sound;
 }
 
+Duration round_trips_across(const Exchange& exchange, LinkEnds link) {
+  return 2 * (1 + wire::kRepairRoundTrips) * exchange.news.latency(link.from, link.to);
+}
+
 }  // namespace
 
 Duration time_across(const Exchange& exchange, LinkEnds link) {
   const network::Network& network = exchange.context.network();
   const auto id = network.link_between(link.from, link.to);
   const double draining_seconds = id ? kBytesAhead * 8 / 1e6 / network.link(*id).capacity_mbps : 0;
-  return 2 * (1 + wire::kRepairRoundTrips) * exchange.news.latency(link.from, link.to) +
+  return round_trips_across(exchange, link) +
          std::max(kHopSlack, from_seconds(std::min(draining_seconds, to_seconds(wire::kMaxWait))));
 }
 
@@ -98,12 +102,22 @@ bool Auditor::audit(NodeId peer, const LivePlan& plan, uint64_t generation, bool
   return true;
 }
 
+bool Auditor::has_room(bool is_urgent) const {
+  // Batches wait for these, and at a hub they may wait in every session at once.
+  return outstanding_ < kMostOpenTraces + (is_urgent ? kMostForEachSession * sessions_ : 0);
+}
+
 bool Auditor::trace_routes(NodeId peer, std::span<const wire::Route> routes, bool is_urgent, const Listener& listener,
                            const Listener& late_listener) {
-  // Batches wait for these, and at a hub they may wait in every session at once.
-  const size_t most = kMostOpenTraces + (is_urgent ? kMostForEachSession * sessions_ : 0);
-  if (outstanding_ >= most || (health_.is_congested() && !is_urgent)) return false;
+  if (!has_room(is_urgent) || (health_.is_congested() && !is_urgent)) return false;
   for (const wire::Route& route : routes) knock(peer, route, counted(listener), late_listener);
+  return true;
+}
+
+bool Auditor::retest(NodeId peer, const wire::Route& route, const Listener& listener, const Listener& late_listener) {
+  if (!has_room(true)) return false;
+  launch_knock(
+      {.peer = peer, .route = route, .listener = counted(listener), .late_listener = late_listener, .is_retest = true});
   return true;
 }
 
@@ -123,15 +137,13 @@ void Auditor::trace_path(Inquiry inquiry, const LivePlan& plan, uint64_t generat
 }
 
 void Auditor::knock(NodeId peer, const wire::Route& route, const Listener& listener, const Listener& late_listener) {
-  launch({peer,
-          route,
-          listener,
-          exchange_.context.now(),
-          {},
-          std::vector<TracedLink>(route.size() - 1),
-          {},
-          late_listener},
-         {});
+  launch_knock({.peer = peer, .route = route, .listener = listener, .late_listener = late_listener});
+}
+
+void Auditor::launch_knock(Inquiry inquiry) {
+  inquiry.sent = exchange_.context.now();
+  inquiry.links.resize(inquiry.route.size() - 1);
+  launch(std::move(inquiry), {});
 }
 
 void Auditor::launch(Inquiry inquiry, wire::TraceQuery query) {
@@ -148,6 +160,8 @@ void Auditor::launch(Inquiry inquiry, wire::TraceQuery query) {
     // The next hop answers at its own timeout at the latest, by its own clock.
     inquiry.timeout += std::min(inquiry.timeout / 5, kMostPatience);
     inquiry.timeout += inquiry.links[hop].allowed + std::min(2 * health_.lag(link), kMostPatience);
+    if (inquiry.is_retest && hop + 1 == inquiry.links.size())
+      inquiry.timeout = std::min(inquiry.timeout, round_trips_across(exchange_, link) + kMostPatience);
     query.timeouts_ms[hop] = std::min(inquiry.timeout, wire::kMaxWait) / 1ms;
   }
   const wire::Envelope envelope = exchange_.tracer.start(

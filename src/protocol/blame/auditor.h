@@ -28,6 +28,9 @@ class Auditor {
   bool trace_routes(NodeId peer, std::span<const wire::Route> routes, bool is_urgent = false,
                     const Listener& listener = {}, const Listener& late_listener = {});
 
+  /// For a session. The route's last link has failed already, so it gets no time for queues.
+  bool retest(NodeId peer, const wire::Route& route, const Listener& listener, const Listener& late_listener);
+
   /// These two are for the tester. The first asks about a probe's first `links` links.
   void audit_probe(NodeId peer, const LivePlan& probe, size_t links, const Listener& listener);
   void knock(NodeId peer, const wire::Route& route, const Listener& listener, const Listener& late_listener = {});
@@ -44,12 +47,15 @@ class Auditor {
     std::vector<TracedLink> links;
     Duration timeout{};
     Listener late_listener;
+    bool is_retest = false;
   };
 
   [[nodiscard]] std::vector<std::vector<uint16_t>> covering_paths(const wire::Plan& plan,
                                                                   uint64_t sound_inputs = 0) const;
+  [[nodiscard]] bool has_room(bool is_urgent) const;
   Listener counted(Listener listener);
   void trace_path(Inquiry inquiry, const LivePlan& plan, uint64_t generation, std::vector<uint16_t> path);
+  void launch_knock(Inquiry inquiry);
   void launch(Inquiry inquiry, wire::TraceQuery query);
   void weigh(const Inquiry& inquiry, const TraceResult& result);
 

@@ -305,6 +305,14 @@ planner::Conditions Health::closures(const LinkFilter& counts) const {
   return conditions;
 }
 
+Findings Health::breaks(Instant since, Instant answered_since) const {
+  Findings findings;
+  for (const auto& [link, record] : records_) {
+    if (record.broke() >= (record.is_broken() ? since : answered_since)) findings[link] = record.broke();
+  }
+  return findings;
+}
+
 Findings Health::tested() const {
   Findings findings;
   for (const auto& [link, record] : records_) {

@@ -68,6 +68,9 @@ class Health {
   [[nodiscard]] uint64_t evidence_version() const { return evidence_version_; }
   /// What to plan around. The surcharges are in units of the session's usual cost.
   [[nodiscard]] const planner::Conditions& conditions() const { return digest().conditions; }
+  /// The links on which this gateway's traces have failed since `since`, and that nothing has shown to work. With them
+  /// go those that it has, if they failed since `answered_since`.
+  [[nodiscard]] Findings breaks(Instant since, Instant answered_since = Instant::max()) const;
   /// The closed links that this gateway's own tests find failing.
   [[nodiscard]] Findings tested() const;
   /// Those of them that are not merely slow.

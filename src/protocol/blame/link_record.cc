@@ -60,6 +60,7 @@ void LinkRecord::put_on_probation(Duration first_time, bool may_be_long, Instant
 }
 
 bool LinkRecord::on_failure(LinkFault fault, wire::NextLink seen, Instant sent, Instant now) {
+  broke_ = std::max(broke_, sent);
   if (sent <= tested_) return false;
   begin_failing(sent, now);
   since_ = std::min(since_, sent);
@@ -90,6 +91,7 @@ bool LinkRecord::on_failure(LinkFault fault, wire::NextLink seen, Instant sent, 
 }
 
 bool LinkRecord::on_answer(Instant sent, Instant now) {
+  answered_ = std::max(answered_, sent);
   if (now < sent + kLongestQueue) behind_until_ = {};
   if (!is_failing()) return false;
   const bool was_proved = end_outage();

@@ -84,6 +84,10 @@ class LinkRecord {
   [[nodiscard]] Instant moved() const { return moved_; }
   /// The last test that it failed.
   [[nodiscard]] Instant failed() const { return failed_; }
+  /// When the last trace left that failed on it, even if a later one had passed by the time that was known.
+  [[nodiscard]] Instant broke() const { return broke_; }
+  /// Nothing that left since then has shown it to work.
+  [[nodiscard]] bool is_broken() const { return fails_tests_ && (wrong_ || answered_ < broke_); }
   [[nodiscard]] bool has_failed_twice() const { return has_failed_twice_; }
   /// How many tests in a row have found that the far end acknowledges nothing.
   [[nodiscard]] uint32_t unacknowledged_tests() const { return fails_tests_ ? unacknowledged_tests_ : 0; }
@@ -144,6 +148,8 @@ class LinkRecord {
   Instant reported_;
   Instant tested_;  ///< The newest evidence, either way.
   Instant failed_;
+  Instant broke_ = Instant::min();
+  Instant answered_;
   Instant probation_until_;
   Instant grave_until_;
   Instant slowed_;

@@ -112,7 +112,8 @@ Shortfall shortfall_in(const planner::PricedGraph& whole, const network::Session
   const std::vector<NodeId> unit_of = planner::failure_unit_of(whole.network(), session.unit);
   std::vector<planner::Conditions> shares = by_culprit(whole.network(), unit_of, failures);
   if (shares.empty()) return {};
-  const size_t cut = cut_despite(shares, session.z + 1);
+  const Connectivity left = connectivity(*graph, session, merged(shares), session.z + 1);
+  const size_t cut = left.units;
   if (cut > session.z) return {};
 
   // Leave out each culprit that the shortfall does not need, many at a time at first.
@@ -127,7 +128,7 @@ Shortfall shortfall_in(const planner::PricedGraph& whole, const network::Session
       }
     }
   }
-  Shortfall shortfall{merged(shares), false, cut};
+  Shortfall shortfall{merged(shares), false, cut, left.routes};
   // The split is greedy, and attackers could choose links that mislead it.
   shortfall.exceeds_surplus =
       shares.size() > session.z && !can_explain(whole.network(), unit_of, shortfall.failures.closed_links,
@@ -139,24 +140,23 @@ Shortfall shortfall_in(const planner::PricedGraph& whole, const network::Session
   std::erase_if(others.closed_links, [&](LinkId id) { return shortfall.failures.closed_links.contains(id); });
   const Shortfall elsewhere = shortfall_in(whole, session, others);
   return {merged(std::array{shortfall.failures, elsewhere.failures}),
-          shortfall.exceeds_surplus || elsewhere.exceeds_surplus, cut};
+          shortfall.exceeds_surplus || elsewhere.exceeds_surplus, cut, left.routes};
 }
 
-/// A relay that drains may stop. That is no failure, unless the session cannot do without it. Nothing if no such relay
-/// seems to have failed.
-std::optional<planner::PricedGraph> without_retired(const planner::PricedGraph& whole, const network::Session& session,
-                                                    const planner::Conditions& failures) {
+/// A relay that drains may stop. That is no failure, unless the session cannot do without it.
+planner::Conditions retired_relays(const planner::PricedGraph& whole, const network::Session& session,
+                                   const planner::Conditions& failures) {
   planner::Conditions retired;
   for (const LinkId id : failures.closed_links) {
     for (const NodeId end : {whole.network().link(id).from, whole.network().link(id).to}) {
       if (std::ranges::binary_search(whole.draining(), end)) retired.closed_relays.insert(end);
     }
   }
-  if (retired.closed_relays.empty()) return std::nullopt;
+  if (retired.closed_relays.empty()) return retired;
   if (const auto plan = planner::plan_stripes(whole, at_rate(session, 0))) {
     for (const planner::PlanLink& link : plan->links) retired.closed_relays.erase(link.to);
   }
-  return std::optional<planner::PricedGraph>(std::in_place, whole, retired);
+  return retired;
 }
 
 /// The failing links of the stripes, if they leave too few symbols. No z relays can do that.
@@ -179,14 +179,16 @@ std::set<LinkId> links_that_break(const network::Network& network, const planner
 
 /// Without those that lie behind others. No test can reach them, so they may have ended long ago. Nor does it
 /// close any relay, since a wrong guess can make one culprit seem to explain the work of several.
-planner::Conditions within_reach(const network::Network& network, NodeId sender, const planner::Conditions& failures) {
+planner::Conditions within_reach(const network::Network& network, const network::Session& session,
+                                 const planner::Conditions& failures) {
   planner::Conditions met;
   std::vector<bool> is_reached(network.nodes().size());
-  for (std::vector queue{sender}; !queue.empty();) {
+  for (std::vector queue{session.from}; !queue.empty();) {
     const NodeId node = queue.back();
     queue.pop_back();
     for (const LinkId id : network.links_from(node)) {
       const NodeId next = network.link(id).to;
+      if (next != session.to && !(network.is_relay(next) && session.policy.allows(network.node(next)))) continue;
       if (failures.closed_links.contains(id)) {
         met.closed_links.insert(id);
       } else if (network.is_relay(next) && !is_reached[index(next)]) {
@@ -196,6 +198,24 @@ planner::Conditions within_reach(const network::Network& network, NodeId sender,
     }
   }
   return met;
+}
+
+/// Adds the other links of each failure's likelier end, on the same side of that relay.
+planner::Conditions with_siblings(const network::Network& network, planner::Conditions failures) {
+  const std::set<LinkId> known = failures.closed_links;
+  const auto failing = [&](NodeId end, std::span<const LinkId> links) {
+    return network.is_relay(end) ? std::ranges::count_if(links, [&](LinkId id) { return known.contains(id); }) : 0;
+  };
+  for (const LinkId id : known) {
+    const network::Link& link = network.link(id);
+    const std::span<const LinkId> outputs = network.links_from(link.from);
+    const std::span<const LinkId> inputs = network.links_to(link.to);
+    const auto failing_outputs = failing(link.from, outputs);
+    const auto failing_inputs = failing(link.to, inputs);
+    if (failing_outputs >= std::max(failing_inputs, 1L)) failures.closed_links.insert(outputs.begin(), outputs.end());
+    if (failing_inputs >= std::max(failing_outputs, 1L)) failures.closed_links.insert(inputs.begin(), inputs.end());
+  }
+  return failures;
 }
 
 /// On each route that tests leave open, the first link that seems to fail. A spare may be known to be dead only by
@@ -220,20 +240,45 @@ std::set<LinkId> untested_failures(const planner::PricedGraph& whole, const netw
 
 Shortfall find_shortfall(const planner::PricedGraph& whole, const network::Session& session,
                          const planner::Conditions& failures) {
-  const auto serving = without_retired(whole, session, failures);
-  return shortfall_in(serving ? *serving : whole, session, failures);
+  const planner::Conditions retired = retired_relays(whole, session, failures);
+  if (retired.closed_relays.empty()) return shortfall_in(whole, session, failures);
+  planner::Conditions rest = failures;
+  std::erase_if(rest.closed_links, [&](LinkId id) {
+    const network::Link& link = whole.network().link(id);
+    return retired.closed_relays.contains(link.from) || retired.closed_relays.contains(link.to);
+  });
+  return shortfall_in(planner::PricedGraph(whole, retired), session, rest);
+}
+
+Shortfall likely_shortfall(const planner::PricedGraph& whole, const network::Session& session,
+                           const planner::Conditions& failures) {
+  const network::Network& network = whole.network();
+  const planner::Conditions met = within_reach(network, session, failures);
+  Shortfall shown = find_shortfall(whole, session, met);
+  if (!shown.failures.closed_links.empty()) return shown;
+  return find_shortfall(whole, session, within_reach(network, session, with_siblings(network, met)));
+}
+
+planner::Conditions closures_of(const network::Network& network, const Findings& findings) {
+  planner::Conditions closed;
+  for (const auto& [link, failed] : findings) {
+    if (const std::optional<LinkId> id = network.find_link(link.from, link.to)) closed.closed_links.insert(*id);
+  }
+  return closed;
 }
 
 Standing assess(const planner::PricedGraph& whole, const Situation& situation, const Health& health,
                 const Standing& before, Instant now) {
   const network::Session& session = situation.session;
   const network::Network& network = whole.network();
-  const auto serving = without_retired(whole, session, health.conditions());
+  std::optional<planner::PricedGraph> serving;
+  if (const auto retired = retired_relays(whole, session, health.conditions()); !retired.closed_relays.empty())
+    serving.emplace(whole, retired);
   const auto find_anew = [&](const planner::Conditions& failures) {
     Shortfall shortfall = shortfall_in(serving ? *serving : whole, session, failures);
     // Failures that leave z+1 routes may still break a plan that was made for worse ones.
     if (shortfall.exceeds_surplus || shortfall.failures.closed_links.empty()) return shortfall;
-    const planner::Conditions met = within_reach(network, session.from, failures);
+    const planner::Conditions met = within_reach(network, session, failures);
     if (met.closed_links.size() > session.z && met != failures) {
       if (Shortfall nearer = shortfall_in(serving ? *serving : whole, session, met); nearer.exceeds_surplus)
         return nearer;

@@ -17,9 +17,10 @@ class Lease {
   static constexpr Duration kLongestTerm = 12s;
 
   /// Only a round that `is_timed`, by a gateway that ran all the while, can show that the routes are slow.
-  void on_round_passed(Instant sent, Instant now, bool is_timed = true) {
+  /// If the round `rests_on` a failure that an earlier trace met, the time runs from the sending of that one.
+  void on_round_passed(Instant sent, Instant now, bool is_timed = true, Instant rests_on = Instant::max()) {
     if (is_timed || now - sent < round_trip()) measure(sent, now);
-    extend(sent, term());
+    extend(std::min(sent, rests_on), term());
     released_until_ = now + kRelease;
   }
 

@@ -6,10 +6,10 @@
 namespace relaymesh::protocol {
 
 /// Renews a session's lease by rounds of traces. A round leaves on z+1 disjoint routes at once, and passes when z+1
-/// answer. On a map so thin that z failures have left fewer, it passes when all that are left answer.
+/// answer. On a map so thin that z failures leave fewer, it passes on an *excuse*: traces have just failed on links
+/// that break the cut condition, z relays explain them, and every route that they leave answers.
 ///
-/// Blame suggests the routes. But a relay can pass blame's tests and stop every round, so the rounds also remember
-/// where they have failed. No round passes for having taken too long.
+/// Blame only suggests which routes and links to try. No round passes on a report or a guess, or for taking too long.
 class RouteCheck {
  public:
   /// `review_routes` brings the routes and the standing up to date.
@@ -29,52 +29,54 @@ class RouteCheck {
   Task on_unanswered = [] {};
 
  private:
+  using Routes = std::vector<wire::Route>;
+
   struct Round {
     Instant sent;
+    Routes first_choice;
+    /// Where each two routes share a carrier, it takes all those of a plan to survive any z.
+    bool needs_them_all = false;
+    std::vector<Routes> disjoint_sets;
+    std::set<wire::Route> traced;
+    std::set<wire::Route> answered;  ///< By the peer.
     size_t traces_out = 0;
-    size_t most_answered = 0;  ///< Of any one set's routes.
-    LinkSet failed_links;
+    bool meets_failures = false;  ///< Or is expected to.
     bool has_passed = false;
-  };
-  /// Some of a round's routes, which can make it pass by themselves.
-  struct RouteSet {
-    std::shared_ptr<Round> round;
-    size_t needed = 0;
-    std::vector<wire::Route> answered;
-    std::vector<wire::Route> unanswered;
-    bool are_the_plans = false;  ///< Those need not be disjoint, so no spare can stand in for one.
-    /// Two droppers can pass for one bad relay or link behind them. So after a failed round, other routes are awaited.
-    bool rests_on_a_new_guess = false;
+
+    [[nodiscard]] bool has_all(const Routes& routes) const;
+    /// Of routes that are known to be disjoint.
+    [[nodiscard]] size_t most_answered() const;
   };
 
   [[nodiscard]] const network::Session& terms() const { return session_.book->session(); }
   void on_timer();
   void begin_round();
-  [[nodiscard]] RouteSet first_choice() const;
-  void launch(const std::shared_ptr<RouteSet>& set);
+  Auditor::Listener listener(bool is_late);
+  /// These two add to the newest round.
+  void launch(Routes routes);
+  void launch_disjoint(const Routes& routes);
   void try_spares();
-  /// Adds up to 2z+1 disjoint routes to the newest round, off these links if z+1 are. Wherever z attackers have moved,
-  /// they cannot stop z+1 of so many.
-  void widen(const LinkSet& avoided);
-  void on_result(RouteSet& set, const wire::Route& route, std::span<const Verdict> verdicts, bool is_late);
-  [[nodiscard]] bool bears_out_guess(const RouteSet& set) const;
-  /// Adds an ended round's failures to the earlier ones. Returns whether z relays explain them all, and every route
-  /// that they leave has answered.
-  bool explain_failures(const Round& round);
-  [[nodiscard]] planner::Conditions closures_of(const LinkSet& links) const;
-  void pass(Round& round);
+  /// Adds up to 2z+1 disjoint routes, off these links if z+1 are. Wherever z attackers have moved, they cannot stop z+1
+  /// of so many.
+  void widen(const planner::Conditions& avoided);
+  /// Tries every link that an excuse would need, unless a trace has just failed on it.
+  void seek_excuse();
+  /// When the oldest trace left that the round's excuse rests on, if it has one.
+  [[nodiscard]] std::optional<Instant> excuse(const Round& round) const;
+  void on_result(Round& round, const wire::Route& route, std::span<const Verdict> verdicts, bool is_late);
+  void pass(Round& round, Instant rests_on);
   void try_again();
   void stop_renewing();
 
   Outbound& session_;
+  const Health& health_;
   Task review_routes_;
   Instant wanted_until_;
   Instant began_;
   Instant renewing_since_;
   bool is_renewing_ = false;  ///< A round for batches is out, or its timer is set.
   uint32_t failures_ = 0;     ///< Of such rounds, in a row.
-  LinkSet failed_links_;      ///< Since a round last had all the answers that it asked for.
-  std::shared_ptr<RouteSet> newest_;
+  std::shared_ptr<Round> newest_;
   Pulse pulse_;  ///< Runs while it is renewing.
   Timer timer_;
   Timer spares_timer_;
