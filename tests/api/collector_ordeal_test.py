@@ -90,12 +90,12 @@ class Ordeal(collectors_test.Collectors):
             site.cursor.unlink(missing_ok=True)
 
     def wipe_gateway(self, holder: Site) -> None:
-        """Earlier collectors' cursors would then pass for the holder's, as known-issues.md says."""
+        """The holder's own cursor must not go back as well, as limits.md says."""
         self.story.append("the gateway loses its disk")
         self.b.kill()
         shutil.rmtree(self.b.data_dir / "store")
         self.b.start()
-        self.sites, holder.backups = [holder], []
+        holder.backups = []
 
     def doubts(self, site: Site) -> list[int]:
         if not site.cursor.exists():

@@ -108,7 +108,10 @@ Result<std::vector<fs::path>> Collector::collect(Duration wait, const Progress& 
       continue;
     }
     // A fault that follows new files comes up again in the next call.
+    const bool had_lease = lease_ && lease_->is_held();
     const Status concluded = conclude(answer);
+    // The refusal of a collection does not say whether another collector has the inbox now.
+    if (shown.empty() && had_lease && !lease_->is_held()) continue;
     if (shown.empty()) RM_TRY(concluded.and_then([this] { return note_first_turn(); }));
     return shown;
   }
