@@ -11,6 +11,7 @@ from pathlib import Path
 
 from banks import Bank, TwoBanks, contents_of, mark_done, multipart
 from fixture import PATIENCE_S, eventually, parallel_paths
+from known_bug import known_bug
 
 
 def numbers_in(folder: Path) -> list[int]:
@@ -330,6 +331,21 @@ class LoneGatewayTest(Collectors):
         self.b.command("files", "take-over", "bank-a")
         self.follow("second")
         eventually(lambda: numbers_in(self.files / "second") == [2], "it went on")
+
+    @known_bug("shown twice")
+    def test_a_backup_from_before_a_run_that_the_sender_missed_gives_another_collector_a_doubt(self) -> None:
+        self.send_some(2)
+        self.b.back_up("old")
+        eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a/collected").status == 200, "it had caught up")
+        self.a.kill()
+        first = self.run_collector("folders", self.files / "first")
+        eventually(lambda: numbers_in(self.inbox("first")) == [1, 2], "they were shown")
+        first.stop()
+        self.b.kill()
+        self.b.restore("old")
+        self.b.start()
+        self.a.start()
+        self.assert_shows_nothing("second")
 
     def assert_shows_nothing(self, name: str) -> None:
         before = numbers_in(self.files / name)
