@@ -38,6 +38,9 @@ Now a signal that asks for a stop is put off until the note has gone. The note i
 - **Not `files done`.** Scripts run `files done --all` for files that their importer deletes. That would have collected files that nobody had seen, so doubts have a command of their own.
 - **Untried:** a real btrfs volume. The tests use the model of it that real volumes gave earlier.
 
+A gateway that may be from a backup gives some batches as *awaited*. At first `receive` saved those in `held/` and collected them, as the hot folders do. But it has no status, so it exited with 0 and never named them again.
+Now each one that its cursor has not passed joins the doubts as it is staged. That needs no new state on disk: a settlement counts only once the cursor has passed its batch, so no settled batch is doubted twice.
+
 For a removed file, heeding requests before removals was not enough: a look may fall between the command's check and its request, and `files fetch --all` would fetch what was just imported.
 So the cursor has the rule, and such a file has not vanished. It can still be fetched by name while the command holds the stopped folders' lock.
 

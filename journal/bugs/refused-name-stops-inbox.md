@@ -5,5 +5,5 @@
 - **Cause:** names were made safe for scripts, and not for every file system.
 - **Fix:** a refused name is tried again with all but plain ASCII percent-encoded. Encoding each `:` would have renamed files where it works.
 - **Test:** `CollectorFaults.ANameThatTheFileSystemRefusesStopsNothing`, which makes the rename fail. No SMB server was used.
-- **The same elsewhere:** the batches of a very old backup, which go straight to `held/`. `CollectorFaults.EvenOneWhoseNameTheFileSystemRefuses` shows it.
+- **The same elsewhere:** the batches of a very old backup, which go straight to `held/`. `CollectorFaults.AnAwaitedBatchIsHeldThoughTheFileSystemRefusesItsName` shows it.
 - **Cost:** none.

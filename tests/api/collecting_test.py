@@ -162,7 +162,7 @@ class CollectingTest(TwoBanks):
         eventually(lambda: list(self.files.rglob("*paid")), "the file came")
         self.assertEqual([path.parent.name for path in self.files.rglob("*paid")], ["held"])
 
-    def test_receive_holds_what_its_old_folder_and_an_old_disk_lack_of_a_session_that_has_left(self) -> None:
+    def test_receive_doubts_what_its_old_folder_and_an_old_disk_lack_of_a_session_that_has_left(self) -> None:
         folder = self.files / "incoming"
         self.send("first", b"1")
         self.b.command("receive", "bank-a", folder)
@@ -178,8 +178,35 @@ class CollectingTest(TwoBanks):
         shutil.copytree(self.files / "backup", folder)
         self.b.start()
         eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a/collected").status == 200, "it had the map")
-        self.b.command("receive", "bank-a", folder, status=1)
-        self.assertEqual([path.parent.name for path in folder.rglob("*paid")], ["held"])
+        self.assertIn(f"may have had {2:012}-paid", self.b.command("receive", "bank-a", folder, status=1))
+        self.assertEqual(list(folder.glob("*paid")), [])
+        self.assertEqual(self.b.curl("GET", "/v1/inbox/bank-a/collected").json["through"], 1)
+
+    def test_receive_collects_no_awaited_batch_of_a_returned_session_before_it_is_settled_and_printed(self) -> None:
+        folder = self.files / "incoming"
+        self.send("first", b"1")
+        self.b.command("receive", "bank-a", folder)
+        self.send("unread", b"2")
+        operator = Operator(self.lab, self.folder())
+        sessions = operator.network.sessions
+        operator.network.sessions = [("bank-b", "bank-a", 1, 1)]
+        operator.publish()
+        self.await_session("removed")
+        self.b.kill()
+        self.b.start()
+        collected = "/v1/inbox/bank-a/collected"
+        eventually(lambda: self.b.curl("GET", collected).json.get("awaited_through") == 2, "the batch was awaited")
+        operator.network.sessions = sessions
+        operator.publish()
+        self.await_session()
+        self.send("later", b"3")
+        for _ in range(2):
+            self.assertIn(f"may have had {2:012}-unread", self.b.command("receive", "bank-a", folder, status=1))
+            self.assertEqual(self.b.curl("GET", collected).json["through"], 1)
+        relaymesh("files", "settle", folder, "bank-a", "again", "--all")
+        self.assertEqual(self.b.command("receive", "bank-a", folder).split(),
+                         [str(folder / f"{2:012}-unread"), str(folder / f"{3:012}-later")])
+        self.assertEqual(self.b.curl("GET", collected).json["through"], 3)
 
     def test_a_poll_offers_nothing_that_was_collected_under_a_key_that_is_since_revoked(self) -> None:
         self.send("paid", b"1")

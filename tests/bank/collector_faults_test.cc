@@ -756,7 +756,8 @@ TEST_F(CollectorFaults, TheUncollectedBatchesOfAVeryOldBackupAreHeldAndCollected
   EXPECT_THAT(announced_, IsEmpty());
 }
 
-TEST_F(CollectorFaults, EvenOneWhoseNameTheFileSystemRefuses) {
+TEST_F(CollectorFaults, AnAwaitedBatchIsHeldThoughTheFileSystemRefusesItsName) {
+  when_ = Collected::kOnceRemoved;
   const PoorFileSystem poor;
   gateway_.inbox = {{"12:30", "1"}};
   gateway_.awaited = 1;

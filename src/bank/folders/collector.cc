@@ -78,9 +78,9 @@ Result<std::vector<fs::path>> Collector::collect(Duration wait, const Progress& 
       RM_TRY(taken);
       group.next.turn = before.turn = cursor_.turn;
       if (cursor_ != before) continue;
-      RM_ASSIGN(const bool is_outdated, learns_of_later_mark());
-      if (is_outdated) continue;
     }
+    RM_ASSIGN(const bool is_outdated, group.files.empty() ? false : learns_of_later_mark());
+    if (is_outdated) continue;
     // A download that filled the disk has left no room for the cursor.
     RM_TRY(staging_.discard(group.next));
     if (group.next != cursor_) {
@@ -184,6 +184,7 @@ Result<Cursor> Collector::starting_cursor() {
   if (!saved) RM_TRY(make_folder(inbox_.view));
   RM_TRY(find_done_ahead(saved.value_or(Cursor())));
   if (saved && (saved->seq == 0 || !saved->chain.empty())) return *saved;
+  if (!saved) cursor_ = {};
   RM_ASSIGN(Cursor mark, gateways_mark());
   if (!saved) {
     // Files staged under an earlier cursor, which someone has removed, are fetched again.
@@ -209,12 +210,17 @@ Result<Cursor> Collector::gateways_mark() {
     RM_ASSIGN(const boost::json::value answer, client_.get(peer_path("inbox", peer_, "/collected"), "/chain"));
     Cursor mark{.seq = count_at(answer, "/through"), .chain = text_at(answer, "/chain")};
     const uint64_t awaited = count_at(answer, "/awaited_through");
-    if (awaited <= mark.seq) heard_mark_ = mark.seq;
-    if (awaited <= mark.seq) return mark;
+    // `receive` has no status that would keep naming a held file, so what it has not handed over is in doubt instead.
+    const uint64_t to_hold = when_ == Collected::kOnceSaved ? std::min(awaited, cursor_.done_through()) : awaited;
+    if (to_hold <= mark.seq) {
+      heard_mark_ = mark.seq;
+      awaited_through_ = awaited;
+      return mark;
+    }
     // What this cursor has seen done needs no second look by the staff.
     const bool knows_more = knows_cursor_ && cursor_.done_through() > mark.seq;
     if (knows_more && !std::exchange(has_reported, true) && report_collected()) continue;
-    RM_TRY(hold(std::move(mark), awaited));
+    RM_TRY(hold(std::move(mark), to_hold));
   }
 }
 
@@ -223,7 +229,7 @@ Result<bool> Collector::learns_of_later_mark() {
   const Result<Cursor> mark = gateways_mark();
   // One that grants no leases serves its batches before it has heard from the sender.
   if (!mark && client_.gateway_is_away()) return false;
-  return mark.map([this](const Cursor& heard) { return heard.seq > cursor_.seq; });
+  return mark.map([this](const Cursor& heard) { return std::max(heard.seq, awaited_through_) > cursor_.seq; });
 }
 
 Status Collector::hold(Cursor from, uint64_t through) {
@@ -323,6 +329,7 @@ Status Collector::stage(const SavedBatch& batch, Group& group) {
   // Such a file has vanished, unless a look finds it.
   const bool is_unsure = !is_done && (!sifted || shown == ShownAhead::Verdict::kUnsure);
   if (is_unsure) next.unseen += batch.seq;
+  if (batch.seq > next.seq && batch.seq <= awaited_through_) next.in_doubt += batch.seq;
   if (has_twin || is_done || is_unsure || shown == ShownAhead::Verdict::kYes) {
     RM_TRY(remove_file(file));
     next.in_doubt -= batch.seq;

@@ -61,7 +61,7 @@ class Collector {
   Status find_done_ahead(const Cursor& cursor);
   /// A cursor at the last batch that is collected, from a gateway that is sure of it.
   Result<Cursor> gateways_mark();
-  /// Asks for that once, before the first file is handed over. It may have had some of those files held.
+  /// Asks for that once, before the first file is handed over. Some of those files may be collected or awaited.
   Result<bool> learns_of_later_mark();
   /// Saves and collects some batches of a disk that is too old for anyone to check its chain.
   Status hold(Cursor from, uint64_t through);
@@ -108,6 +108,8 @@ class Collector {
   /// The file may then hold a later cursor. Its absence says nothing.
   bool has_failed_to_save_ = false;
   std::optional<uint64_t> heard_mark_;
+  /// The gateway may be from a backup, and the bank may have had the uncollected batches through this one.
+  uint64_t awaited_through_ = 0;
   uint64_t reported_seq_ = 0;
   /// Staged by this process, and yet to be shown.
   SeqSet unshown_;
