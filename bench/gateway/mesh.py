@@ -112,7 +112,7 @@ class Mesh:
             if moves or self.setup.settings:
                 self._restart(bank, moves)
         for name, node in self.gateways().items():
-            eventually(lambda: self._is_ready(name), f"{name} was ready. See {node['log']}")
+            eventually(lambda: self._is_ready(name), f"{name} was ready")
             if self.shape.sync_ms:
                 (self.slow_disks / str(node["pid"])).write_bytes(bytes(self.shape.sync_ms))
             if records_syncs:
@@ -122,7 +122,9 @@ class Mesh:
         done = subprocess.run([self.program, "lab", verb, "--dir", str(self.lab.dir), *words], capture_output=True,
                               text=True, env={**os.environ, **(variables or {})})
         if done.returncode != 0:
-            sys.exit(f"lab {verb} failed: {done.stdout}{done.stderr}")
+            # The logs that it names are about to be deleted.
+            logs = [Path(word) for word in done.stderr.split() if word.endswith("log") and Path(word).is_file()]
+            sys.exit(f"lab {verb} failed: {done.stdout}{done.stderr}" + "".join(log.read_text()[-500:] for log in logs))
 
     def _restart(self, bank: str, moves_to_disk: bool) -> None:
         self.command("fault", "kill", bank)
