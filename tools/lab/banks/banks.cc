@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "lab/banks/collector.h"
@@ -17,6 +18,8 @@ constexpr double kRequestBytes = 80e3;
 /// What one thread is given in a second. On a busy machine it waits for a core as long as it runs, and once it is full
 /// a large upload hardly moves, which stalls its whole session.
 constexpr double kThreadBytes = 150e6;
+/// A bank's side is split until a thread has room for this many desks, so that a hub's work falls on many threads.
+constexpr double kDesksOfAThread = 4;
 /// Beside one for each channel.
 constexpr size_t kLeastConnections = 4;
 constexpr size_t kMostSharedConnections = 12'000;
@@ -34,7 +37,14 @@ size_t connections_to_share(size_t set_aside) {
 
 }  // namespace
 
-/// The sending or the receiving side of one bank.
+/// One end of one channel.
+struct Banks::Duty {
+  Channel channel;
+  uint64_t batches = 0;
+  double work_bytes = 0;
+};
+
+/// Some channels of one bank's sending or receiving side. A small bank has one desk for each side.
 struct Banks::Desk {
   NodeId bank{};
   bool sending = false;
@@ -54,32 +64,36 @@ Banks::Banks() = default;
 Result<std::unique_ptr<Banks>> Banks::start(const Script& script, const Layout& layout) {
   const Workload& workload = script.workload;
   std::unique_ptr<Banks> banks(new Banks);
-  std::map<std::pair<NodeId, bool>, Desk> desks;
+  std::map<std::pair<NodeId, bool>, std::vector<Duty>> sides;
   double work_bytes = 0;
   uint64_t to_read = 0;
-  for (const Batch& batch : workload.batches) {
-    const network::Session& session = workload.network.sessions()[batch.session];
+  for (const auto& [channel, batches] : workload.by_channel) {
+    Duty duty{channel, batches.size()};
+    for (const BatchIndex batch : batches)
+      duty.work_bytes += static_cast<double>(workload.batches[batch].bytes) + kRequestBytes;
+    const network::Session& session = workload.network.sessions()[channel.session];
     for (const auto& [bank, sending] : {std::pair{session.from, true}, std::pair{session.to, false}}) {
       if (!layout.has_clients(bank, sending ? session.to : session.from)) continue;
-      Desk& desk = desks.try_emplace({bank, sending}, Desk{bank, sending}).first->second;
-      if (&batch == &workload.batches[workload.by_channel.at({batch.session, batch.channel}).front()])
-        desk.channels.emplace_back(batch.session, batch.channel);
-      ++desk.batches;
-      ++(sending ? banks->to_submit_ : to_read);
-      desk.work_bytes += static_cast<double>(batch.bytes) + kRequestBytes;
-      work_bytes += static_cast<double>(batch.bytes) + kRequestBytes;
+      sides[{bank, sending}].push_back(duty);
+      (sending ? banks->to_submit_ : to_read) += duty.batches;
+      work_bytes += duty.work_bytes;
     }
   }
-  for (auto& [key, desk] : desks) banks->desks_.push_back(std::move(desk));
-  std::ranges::sort(banks->desks_, std::greater(), &Desk::work_bytes);
 
   const double wanted = 1 + work_bytes / kThreadBytes / std::max(1.0, workload.trace_ms() / 1e3);
-  std::vector<double> loads(std::min<size_t>(wanted, std::max(2U, std::thread::hardware_concurrency() / 2)));
-  while (banks->threads_.size() < loads.size()) banks->threads_.push_back(std::make_unique<io::LoopThread>());
+  const size_t threads = std::min<size_t>(wanted, std::max(2U, std::thread::hardware_concurrency() / 2));
+  const double desk_bytes = work_bytes / (threads == 1 ? 1 : kDesksOfAThread * static_cast<double>(threads));
+  for (auto& [side, duties] : sides) banks->add_desks(side.first, side.second, std::move(duties), desk_bytes);
+  std::ranges::sort(banks->desks_, std::greater(), &Desk::work_bytes);
+  while (banks->threads_.size() < threads) banks->threads_.push_back(std::make_unique<io::LoopThread>());
   size_t set_aside = kSupervisorDescriptors + layout.berths.size();
   for (const Desk& desk : banks->desks_) set_aside += kClientDescriptors + kLeastConnections + desk.channels.size();
   const size_t shared = connections_to_share(set_aside);
+  // Sending costs more than reading, so each thread gets an even part of both.
+  std::vector<double> sending_loads(threads);
+  std::vector<double> reading_loads(threads);
   for (Desk& desk : banks->desks_) {
+    std::vector<double>& loads = desk.sending ? sending_loads : reading_loads;
     const auto lightest = std::ranges::min_element(loads);
     *lightest += desk.work_bytes;
     desk.thread = banks->threads_[lightest - loads.begin()].get();
@@ -93,6 +107,21 @@ Result<std::unique_ptr<Banks>> Banks::start(const Script& script, const Layout& 
     RM_TRY(opened);
   }
   return banks;
+}
+
+void Banks::add_desks(NodeId bank, bool sending, std::vector<Duty> duties, double desk_bytes) {
+  double work_bytes = 0;
+  for (const Duty& duty : duties) work_bytes += duty.work_bytes;
+  const size_t first = desks_.size();
+  const size_t count = std::min<size_t>(duties.size(), std::ceil(work_bytes / desk_bytes));
+  for (size_t i = 0; i < count; ++i) desks_.push_back({bank, sending});
+  std::ranges::stable_sort(duties, std::greater(), &Duty::work_bytes);
+  for (Duty& duty : duties) {
+    Desk& lightest = *std::ranges::min_element(std::span(desks_).subspan(first), {}, &Desk::work_bytes);
+    lightest.channels.push_back(std::move(duty.channel));
+    lightest.batches += duty.batches;
+    lightest.work_bytes += duty.work_bytes;
+  }
 }
 
 Status Banks::open(Desk& desk, const Layout& layout, size_t connections, const Script& script) {

@@ -22,8 +22,11 @@ class Banks {
   void stop_reading(Record& record);
 
  private:
+  struct Duty;
   struct Desk;
   Banks();
+  /// Deals one side's channels to as many desks as it takes for each to have about `desk_bytes` of work at most.
+  void add_desks(NodeId bank, bool sending, std::vector<Duty> duties, double desk_bytes);
   Status open(Desk& desk, const Layout& layout, size_t connections, const Script& script);
   void close(bool sending, Record& record);
 
