@@ -1,10 +1,12 @@
 """Follows the pages on renewing, backing up and replacing a machine, on the mesh of docs/deploying.md."""
 
 import json
+from datetime import datetime, timezone
 
 from pages import BANKS, DESK_VARIABLES, RELAYS, Load, PageTest, main
 
 FROM_A = (Load("curl", "bank-a"), Load("folder", "bank-a"))
+BILLING_VARIABLES = DESK_VARIABLES + "export RELAYMESH_OPERATOR_KEY_FILE=$(echo /mnt/*/operator.pub)\n"
 
 
 class UpkeepTest(PageTest):
@@ -25,9 +27,12 @@ class UpkeepTest(PageTest):
             self.follow("backing-up", "Restoring")
             self.assertNotIn("of-an-earlier-restore", self.on("bank-b", "ls /var/lib/relaymesh/gateway/ledger"))
             self.await_whole_mesh()
+        restored_by = datetime.now(timezone.utc)
 
         with self.under(*FROM_A):
             for machine in ("A relay", "The coordinator", "A lone gateway"):
+                if machine == "A lone gateway":
+                    self.await_pages_since_the_restore(restored_by)
                 self.follow("replacing", machine)
                 self.await_whole_mesh()
             settle = "relaymesh files settle /srv/relaymesh bank-a"
@@ -63,17 +68,25 @@ class UpkeepTest(PageTest):
             self.follow("renewing", *sections)
             self.await_certificate("coordinator.example:7700", self.handover / "coordinator.issued")
 
+    def await_pages_since_the_restore(self, restored_by: datetime) -> None:
+        """The restored coordinator must have them before the disk goes, or the two gaps would be one."""
+        def has_only_the_restores_gap() -> bool:
+            rows = self.on("desk", BILLING_VARIABLES + "relaymesh bill --unknown --accept-incomplete").splitlines()
+            ends = [row.split(",")[3] for row in rows if row.startswith("bank-b,") and "no_page" in row]
+            return len(ends) == 1 and datetime.fromisoformat(ends[0]) <= restored_by
+
+        self.eventually(has_only_the_restores_gap, "only bank-b's restore had no page")
+
     def check_the_new_gateway_has_its_past(self) -> None:
         self.assertEqual(self.on("bank-b", "cat /srv/relaymesh/inbox/bank-a/000000000001-first.txt"), "by curl\n")
         again = self.on("bank-b", "echo late > late.txt; relaymesh send bank-a late.txt --json")
         before = (self.handover / "late.json").read_text()
         self.assertEqual(json.loads(again)["seq"], json.loads(before)["seq"])
         with self.under(Load("curl", "bank-b")):
-            # The time between its two disks is unknown. So is its restore, if the peer's proof of that was posted
-            # before the disk went. The operator can say that it was stopped for both.
-            bill = self.on("desk", DESK_VARIABLES + """export RELAYMESH_OPERATOR_KEY_FILE=$(echo /mnt/*/operator.pub)
+            # The time between its two disks is unknown. So is its restore. The operator can say that it was stopped.
+            bill = self.on("desk", BILLING_VARIABLES + """
                 relaymesh bill --unknown --accept-incomplete | grep -e ^bank, -e '^bank-b,.*no_page' > stops.csv
-                test $(wc -l < stops.csv) -le 3
+                test $(wc -l < stops.csv) -eq 3
                 if relaymesh bill --by bank; then false; fi
                 relaymesh bill --by bank --stops stops.csv""")
         for bank in BANKS:
