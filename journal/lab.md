@@ -148,3 +148,16 @@ Senders could take three fifths of the descriptors, and readers one for each ses
 The budget now counts everything. A submission that finds no room to wait returns once accepted, and its receipt is fetched later. Doing that for every batch would double the requests.
 
 With 182 sessions, three banks paused for 4 s and 1,100 descriptors, 1,650 of 5,460 batches were retried and the median wait was 2.4 s. Now none is, and it is 68 ms.
+
+## A hub's clients on several threads
+
+Each side of a bank had one client thread, and in `clearing` a hub's was at 100%. Now a side's channels are dealt to several desks, and the desks to the threads.
+This is the lab's gain, not the product's. The test was one hub with 60 peers, 5,000 batches a second and a restart, with six client threads on four busy cores. `clearing` itself did not get ready on those cores.
+
+| Dealing | Busiest client thread, in cores | All six |
+|---|---|---|
+| One desk for each side, two runs | 0.12, 0.16 | 0.32, 0.42 |
+| Split desks, with sending and reading counted alike. One run, on a busier machine | 0.14 | 0.58 |
+| Split desks, with an even part of sending and of reading for each thread, two runs | 0.07, 0.08 | 0.42, 0.43 |
+
+I had assumed that reading a batch costs as much as sending it. It costs about a third, so the first split left four threads busy and two nearly idle. The total may be up to a third higher, probably because more threads wake.
