@@ -58,8 +58,9 @@ It is saved again only once all of those are judged.
 - **A wrong guess:** that this would seldom hold a new file. Three tests failed, as they start the folders after a fork with new files waiting. That is the disk of a restore, so they now wait for the start, or settle the file.
   A bank that stops its folders for a fork pays the same: one `again --all`, which refuses a file that is listed as dropped.
 - **Two more,** found by an independent tester (a model). The count was saved while a found file still waited for its checksum, so a restart let that go. And a file that had been sent again was listed until its receipt, so `done` could call it unsent: the list now asks the gateway.
-- **Not built:** a gateway that records since when its list is whole would spare that. It needs a new field in the store.
-- **Still unknowable:** a backup that is poured in while the folders run, or that has both gateways too, once the list is lost. The limits say so.
+- **A backup that is poured in while the folders run** still sent the file, once the list was lost. So did one of the outbox alone. The gateway knew of that loss already, for `trace`, and its pages now say so. A file that is dated before the folders heard the present count is then in doubt. They hear it only when they have a file, so the first one after a fork may be held for nothing.
+- **Not built:** the receiver could keep a filter of the dropped hashes beside the count. A fixed one fills up at a large drop, and then holds every file. A list needs paging on the wire and in the store.
+- **Still unknowable:** a copy with a new date is just what a bank's program writes. And if both gateways are from before the fork, no disk knows of it, which is the loss of both.
 
 ## Markers
 

@@ -55,7 +55,17 @@ We had taken a handshake for proof of the collection. The sender now keeps the l
 The receiver could not keep that number itself: an empty disk would have to hold every uncollected batch of any channel that had ever left.
 
 We first kept the last *receipt*. But a receiver releases a batch before its receipt arrives, and the tester ended a channel in between. Signing is not recorded on disk, so a sender that has restarted counts all that it had accepted. If the receiver has restarted too, batches that never left are held. A sync before each signature would spare them, and slow every batch.
-If the sender's disk is from before the batch as well, no disk knows that it was out at the end. That is a loss of both disks.
+
+Three cases still repeated a batch, and each now has a test that did.
+
+| The receiver is restored, and | Now |
+|---|---|
+| The sender's disk is from before the batch | A sender with no batch from after the end counts all that it takes from the receiver |
+| The sender runs 0.4.1, and tells no number | The receiver sees the tombstone, and takes the sender's first position for the number |
+| It runs 0.4.1 itself | It is told that the batches were collected, but only those that were signed for another of its runs. So one that never stopped holds nothing, unless the sender restarted |
+
+The first two would hold sound batches at any later restart, for as long as the tombstone lasts, which is for ever. So the receiver's disk records that it has served without doubt since the return.
+If both disks go back past a collection in a session that never left, its batches come again. That is the loss of both disks, which the promises exclude.
 
 ## Found on the way
 

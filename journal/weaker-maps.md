@@ -23,7 +23,20 @@ A relay is followed by its key through a change of id.
 |---|---|
 | A bank gains a key | It is the first step of every rotation, and no program can tell a thief's key from the bank's |
 | More operator keys at the same threshold, and `--start-over` | Each is asked for by its own option. A start-over binds only the nodes whose `operator.pub` was replaced |
-| A new session with a low z | It weakens nothing that the previous map had. A session can so be removed by one map and return weaker in the next, which is why it is shown in full |
+| A new session with a low z | It weakens nothing that any map had. It is shown in full |
+
+## A session that returns
+
+At first a return was only shown in full, since no map kept a session's terms. So two maps could take z to 0 with no flag.
+
+| Option | Verdict |
+|---|---|
+| Stop at every return | Smallest. But a return on the same terms is the common one, and scripts would learn to give the flag |
+| Compare with the earlier maps in `ends/` | A co-signer has only the previous map |
+| **The tombstone keeps the session's record** | Chosen, at about 20 bytes. A co-signer checks it against the previous map |
+
+A tombstone of 0.5.0 has no terms, so its return stops the signing until the earlier maps supply them. A co-signer cannot check terms that come that way, and is shown their z.
+A relay that is retagged while the session is away is a change to read then, and is not counted against the return.
 
 ## Spelling
 

@@ -184,19 +184,20 @@ std::string volume_of(const network::Session& session) {
   return session.gb_per_month ? fmt::to_string(*session.gb_per_month) : "not given";
 }
 
-/// Why a signer should read of a new session, as the end of its line. Empty if it is routine.
-std::string_view remark_on_new(const Weakening& weakening, const network::Session& added) {
-  if (weakening.is_weakest_of_its_bank(added)) return ", with less protection than the others";
-  return weakening.returns(added) ? ". It returns, so compare that with the last map that had it" : "";
-}
-
 void compare_sessions(ChangeList& changes, const Weakening& weakening, const Network& before, const Network& after) {
   for (const network::Session& session : after.sessions()) {
     const std::string subject = "session " + pair_name(after, session);
     const bool is_added = before.find_session(session.from, session.to) == nullptr;
     const network::Session* old = weakening.earlier_session(session);
     const bool is_new = old == nullptr;
-    const std::string_view remark = is_new ? remark_on_new(weakening, session) : "";
+    const bool returns = weakening.returns_from(session) != nullptr;
+    // Why a signer should read of an added session, as the end of its line.
+    std::string_view remark = returns ? ". It returns" : "";
+    if (is_new && weakening.is_weakest_of_its_bank(session)) remark = ", with less protection than the others";
+    if (returns && is_new) {
+      changes.add(Weight::kWeaker, "{} returns, and its last terms are not known. Put the earlier maps in {}/", subject,
+                  kEndsFolder);
+    }
     const Weight weight = is_new && remark.empty() ? Weight::kRoutine : Weight::kNotable;
     if (is_added) {
       changes.add(remark.empty() ? Weight::kRoutine : Weight::kNotable, "{} is added: {} Mbit/s, z={}{}", subject,
@@ -268,6 +269,7 @@ Changes compare_maps(const Map& before, const Map& after) {
   compare_sessions(changes, weakening, before.network, after.network);
   for (const std::string& split : weakening.split_carriers()) changes.add(Weight::kWeaker, "{}", split);
   for (const std::string& widened : weakening.widened_policies()) changes.add(Weight::kWeaker, "{}", widened);
+  for (const std::string& line : list_misstated_terms(before, after)) changes.add(Weight::kWeaker, "{}", line);
   for (const std::string& line : list_tombstone_changes(before, after)) changes.add(Weight::kNotable, "{}", line);
   compare_links(changes, before.network, after.network);
   compare_contracts(changes, before.network, after.network);

@@ -26,8 +26,10 @@ struct MapOutline {
   uint64_t version = 0;
   WallTime signed_at;
   std::set<std::tuple<NodeId, NodeId, std::string>> channels;
+  std::vector<network::Session> sessions;
 
-  explicit MapOutline(const network::Map& map) : version(map.version), signed_at(map.signed_at) {
+  explicit MapOutline(const network::Map& map)
+      : version(map.version), signed_at(map.signed_at), sessions(map.network.sessions()) {
     for (const network::Session& session : map.network.sessions()) {
       channels.emplace(session.from, session.to, "");
       for (const std::string& name : session.channels) channels.emplace(session.from, session.to, name);
@@ -45,6 +47,13 @@ void bury_dropped(network::Map& map, const MapOutline& before, const MapOutline&
     if (!after.channels.contains(channel) &&
         std::ranges::none_of(network::tombstones_of(map, from, to, name), is_between))
       insert_tombstone(map, {from, to, name, after.version, after.signed_at});
+  }
+  // A map that is missing between the two may have had other terms.
+  if (after.version != before.version + 1) return;
+  for (const network::Session& session : before.sessions) {
+    for (const Tombstone& ended : network::tombstones_of(map, session.from, session.to, "")) {
+      if (is_between(ended) && !ended.terms) map.tombstones[&ended - map.tombstones.data()].terms = session;
+    }
   }
 }
 
@@ -139,8 +148,12 @@ std::vector<std::string> list_tombstone_changes(const network::Map& before, cons
     // The removal itself is listed already.
     const bool leaves_now = tombstone.version == after.version &&
                             before.network.has_channel(tombstone.from, tombstone.to, tombstone.channel);
+    const std::string terms = tombstone.terms ? fmt::format(", with z={}", tombstone.terms->z) : "";
     if (old == nullptr && !leaves_now)
-      changes.push_back(fmt::format("{}: gets a tombstone for its end by version {}", subject, tombstone.version));
+      changes.push_back(
+          fmt::format("{}: gets a tombstone for its end by version {}{}", subject, tombstone.version, terms));
+    if (old != nullptr && !old->terms && tombstone.terms)
+      changes.push_back(fmt::format("{}: its tombstone gets its last terms{}", subject, terms));
     for (const auto side : {&Tombstone::senders, &Tombstone::receivers}) {
       const std::optional<FinalStatement>& statement = tombstone.*side;
       if (statement == (old != nullptr ? *old : bare).*side) continue;
@@ -153,11 +166,23 @@ std::vector<std::string> list_tombstone_changes(const network::Map& before, cons
   return changes;
 }
 
+std::vector<std::string> list_misstated_terms(const network::Map& before, const network::Map& after) {
+  std::vector<std::string> misstated;
+  for (const Tombstone& tombstone : after.tombstones) {
+    const Tombstone* old = find_tombstone(before, tombstone);
+    const network::Session* known = old != nullptr && old->terms ? &*old->terms : nullptr;
+    if (tombstone.version == after.version) known = before.network.find_session(tombstone.from, tombstone.to);
+    if (known != nullptr && tombstone.terms && *tombstone.terms != *known)
+      misstated.push_back(tombstone_subject(after, tombstone) + ": its tombstone misstates its last terms");
+  }
+  return misstated;
+}
+
 std::vector<std::string> list_tombstone_warnings(const network::Map& before, const network::Map& after) {
   std::vector<std::string> warnings;
   for (const Tombstone& tombstone : after.tombstones) {
     const Tombstone* old = find_tombstone(before, tombstone);
-    if (old != nullptr && *old == tombstone) continue;
+    if (old != nullptr && old->senders == tombstone.senders && old->receivers == tombstone.receivers) continue;
     const std::string& from = after.network.node(tombstone.from).name;
     const std::string& to = after.network.node(tombstone.to).name;
     if (tombstone.senders && tombstone.receivers && tombstone.senders->last > tombstone.receivers->last) {

@@ -16,6 +16,8 @@ Status add_tombstones(network::Map& map, const network::Map& previous, const std
 
 /// For a signer: each tombstone or statement that is new, and each statement that is gone.
 std::vector<std::string> list_tombstone_changes(const network::Map& before, const network::Map& after);
+/// Each tombstone whose terms are not those that the earlier map shows, so that a return could pass as no weaker.
+std::vector<std::string> list_misstated_terms(const network::Map& before, const network::Map& after);
 /// One for each new tombstone that is bare, and each whose sender newly states more than its receiver.
 std::vector<std::string> list_tombstone_warnings(const network::Map& before, const network::Map& after);
 

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <set>
-
 #include "admin/map_changes.h"
 #include "network/final_statement.h"
 #include "network/spelling.h"
@@ -54,17 +52,36 @@ std::optional<NodeId> Weakening::earlier_id(NodeId node) const {
   return departed;
 }
 
-const Session* Weakening::earlier_session(const Session& session) const {
+std::set<NodeId> Weakening::ids_of(NodeId node) const {
+  std::set<NodeId> ids{node};
+  for (const auto* keys : {&after_.enrolment(node).keys, &after_.enrolment(node).former_keys}) {
+    for (const crypto::PublicKey& key : *keys) ids.insert(holders_.at(key).begin(), holders_.at(key).end());
+  }
+  return ids;
+}
+
+const Session* Weakening::in_earlier_map(const Session& session) const {
   if (const Session* same = before_.network.find_session(session.from, session.to)) return same;
   const std::optional<NodeId> from = earlier_id(session.from);
   const std::optional<NodeId> to = earlier_id(session.to);
   return from && to ? before_.network.find_session(*from, *to) : nullptr;
 }
 
-bool Weakening::returns(const Session& added) const {
-  const std::optional<NodeId> from = earlier_id(added.from);
-  const std::optional<NodeId> to = earlier_id(added.to);
-  return from && to && !network::tombstones_of(before_, *from, *to, "").empty();
+const network::Tombstone* Weakening::returns_from(const Session& session) const {
+  if (!has_a_past() || in_earlier_map(session) != nullptr) return nullptr;
+  const network::Tombstone* latest = nullptr;
+  for (const NodeId from : ids_of(session.from)) {
+    for (const NodeId to : ids_of(session.to)) {
+      const auto ends = network::tombstones_of(after_, from, to, "");
+      if (!ends.empty() && (latest == nullptr || ends.back().version > latest->version)) latest = &ends.back();
+    }
+  }
+  return latest;
+}
+
+const Session* Weakening::earlier_session(const Session& session) const {
+  const network::Tombstone* end = returns_from(session);
+  return end != nullptr && end->terms ? &*end->terms : in_earlier_map(session);
 }
 
 std::optional<std::string> Weakening::doubt_about(const crypto::PublicKey& key, NodeId holder) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "network/map.h"
 
 namespace relaymesh::admin {
@@ -19,10 +21,11 @@ class Weakening {
 
   /// Why a key that a node gains may be in other hands, as the end of a sentence.
   [[nodiscard]] std::optional<std::string> doubt_about(const crypto::PublicKey& key, NodeId holder) const;
-  /// The same session in the earlier map, though either bank had another id there. Null for a new one.
+  /// The same session as the last map to have it had it, though either bank had another id there. Null for a new one,
+  /// and for one that returns with a tombstone that has no terms.
   [[nodiscard]] const network::Session* earlier_session(const network::Session& session) const;
-  /// Whether a new session was in some map before the earlier one. No map keeps the terms that it had then.
-  [[nodiscard]] bool returns(const network::Session& added) const;
+  /// The tombstone of its last end, if the earlier map lacks it and some map before that had it.
+  [[nodiscard]] const network::Tombstone* returns_from(const network::Session& session) const;
   /// Whether a new session has in some way less than each that its sender had, or a new bank's than each of the mesh.
   [[nodiscard]] bool is_weakest_of_its_bank(const network::Session& added) const;
   /// A sentence for each carrier whose relays would count as several carriers.
@@ -39,6 +42,9 @@ class Weakening {
 
   /// Its place in the earlier map. A node that has taken a new id is known by its key.
   [[nodiscard]] std::optional<NodeId> earlier_id(NodeId node) const;
+  /// Its own, and those of every node that has held one of its keys.
+  [[nodiscard]] std::set<NodeId> ids_of(NodeId node) const;
+  [[nodiscard]] const network::Session* in_earlier_map(const network::Session& session) const;
 
   const network::Map& before_;
   const network::Map& after_;

@@ -76,7 +76,7 @@ void write_collections(Writer& writer, const Position& position) {
     collected.insert(position.lists->collected.begin(), position.lists->collected.end());
   }
   if (!collected.empty()) write_by_channel(writer, kCollectedTag, collected);
-  if (position.perhaps_collected > 0) write_count(writer, kPerhapsCollectedTag, position.perhaps_collected);
+  if (position.perhaps_collected) write_count(writer, kPerhapsCollectedTag, *position.perhaps_collected);
   if (position.turn) write_extension(writer, kPositionTurnTag, [&](Writer& value) { position.turn->write(value); });
 }
 

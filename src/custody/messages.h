@@ -119,7 +119,8 @@ struct Position {
   /// the stream's own channel counts.
   ByChannel unsigned_collected;
   /// The bank may have collected this far while the channel was out of the map, unheard. Zero once a mark covers that.
-  uint64_t perhaps_collected = 0;
+  /// Nothing if the sender knows of no end, as one of 0.4.1 never does.
+  std::optional<uint64_t> perhaps_collected;
   /// The last that the sender has synced. Up to release 0.5.0, a sender keeps none.
   std::optional<CollectorTurn> turn;
   std::optional<ChannelLists> lists;

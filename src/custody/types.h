@@ -194,6 +194,8 @@ struct OutboxStats {
   std::string previous_epoch;
   /// The same as `epoch` for batches that are dropped, but it outlives this disk. Empty if the peer gives none.
   std::string peer_epoch;
+  /// A fork's resolution may have dropped batches, in the time of the ids that are known, and their list is lost.
+  bool has_unlisted_drops = false;
   /// No name that was collected less long ago is forgotten.
   Duration names_kept_for{};
   /// Whether the receiver says that it has no room for the next batch.

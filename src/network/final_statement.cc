@@ -11,7 +11,7 @@
 namespace relaymesh::network {
 namespace {
 
-enum TombstoneTag : uint8_t { kSendersStatement = 1, kReceiversStatement = 2 };
+enum TombstoneTag : uint8_t { kSendersStatement = 1, kReceiversStatement = 2, kTerms = 3 };
 
 constexpr std::string_view kStatementPurpose = "relaymesh final statement";
 constexpr size_t kMaxMarkBytes = 256;
@@ -48,6 +48,7 @@ void write_tombstone(Writer& out, const Tombstone& tombstone) {
   write_seconds(record, tombstone.time);
   write_statement(record, kSendersStatement, tombstone.senders);
   write_statement(record, kReceiversStatement, tombstone.receivers);
+  if (tombstone.terms) write_extension(record, kTerms, [&](Writer& value) { write_record(value, *tombstone.terms); });
   out.blob(record.view());
 }
 
@@ -61,6 +62,7 @@ Tombstone read_tombstone(Reader& in) {
   read_extensions(record, [&](uint64_t tag, Reader& value) {
     if (tag == kSendersStatement) tombstone.senders = read_statement(value);
     if (tag == kReceiversStatement) tombstone.receivers = read_statement(value);
+    if (tag == kTerms) tombstone.terms = read_record<Session>(value);
   });
   in.require(record.ok() && (tombstone.channel.empty() || is_channel_name(tombstone.channel)));
   return tombstone;

@@ -5,6 +5,7 @@
 #include "base/ids.h"
 #include "base/time.h"
 #include "crypto/identity.h"
+#include "network/network.h"
 
 namespace relaymesh::network {
 
@@ -34,6 +35,8 @@ struct Tombstone {
   WallTime time;
   std::optional<FinalStatement> senders;
   std::optional<FinalStatement> receivers;
+  /// Of an unnamed channel: its session as the last map had it, which a return is compared with. Up to 0.5.0, none.
+  std::optional<Session> terms;
 
   /// A map has them in this order.
   [[nodiscard]] std::tuple<NodeId, NodeId, std::string_view, uint64_t> key() const {

@@ -5,8 +5,10 @@
 #include <regex>
 
 #include "base/files.h"
+#include "cli/map_signing.h"
 #include "cli/run.h"
 #include "network/signed_map.h"
+#include "node/key_file.h"
 #include "support/enrolled_network.h"
 
 namespace relaymesh::admin {
@@ -99,6 +101,12 @@ class WeakerMap : public ::testing::Test, protected testing::EnrolledNetwork {
     EXPECT_THAT(first, HasSubstr("WEAKER PROTECTION")) << answer.said;
     return first;
   }
+  void resign(const std::string& name, const std::function<void(network::Map&)>& change) {
+    network::Map map = cli::inspect_map_file(path(name)).value();
+    change(map);
+    const Bytes bytes = network::sign_map(map, node::open_signers(path("ann")).value().back(), {}).value();
+    ASSERT_TRUE(replace_file(path(name), bytes));
+  }
   void move_to_a_quorum() {
     ASSERT_EQ(sign_next({"--hand-over-to", write("two.pub", quorum_ + "threshold 2\n")}).status, 0);
     ASSERT_EQ(countersign("ben").status, 0);
@@ -188,22 +196,54 @@ TEST_F(WeakerMap, AKeyThatWasWithdrawnStopsTheSigningOnItsReturn) {
   EXPECT_THAT(weaker(), HasSubstr("relay r6: key " + public_keys_["r5"] + " is added, and was REVOKED as r5's"));
 }
 
-TEST_F(WeakerMap, ASessionThatReturnsWithLessIsShownInFull) {
+TEST_F(WeakerMap, ASessionThatReturnsIsHeldToTheTermsThatItLastHad) {
   edit("a,b,10,1,carrier,full,eu,\n", "");
   take();
-  sessions_ += "a,b,10,0,,,,\n";
-  for (int relay = 0; relay < 20; ++relay) add_relay(fmt::format("new{}", relay), "ash,bonn,1000,eu");
-  EXPECT_THAT(take(), HasSubstr("session a>b is added: 10 Mbit/s, z=0, with less protection than the others"));
+  take();
+  const std::string others = sessions_;
+  for (const auto& [row, change] : {std::pair("a,b,10,0,carrier,full,eu,\n", "z 1 -> 0"),
+                                    {"a,b,10,1,relay,full,eu,\n", "unit carrier -> relay"},
+                                    {"a,b,10,1,carrier,standby,eu,\n", "surplus full -> standby"},
+                                    {"a,b,10,1,carrier,full,,\n", "may use relays that the policy ruled out: r5"}}) {
+    sessions_ = others + row;
+    EXPECT_THAT(weaker(), AllOf(HasSubstr("session a>b"), HasSubstr(change)));
+  }
+  sessions_ = others + "a,b,10,1,carrier,full,eu,\n";
+  EXPECT_THAT(take(), HasSubstr("Changes to read:\n  session a>b is added: 10 Mbit/s, z=1. It returns"));
 }
 
-TEST_F(WeakerMap, ASessionThatReturnsIsNeverRoutine) {
-  edit("b,a,10,2,relay,full,,region:ohio", "b,a,10,0,,,,");
-  ASSERT_EQ(sign_next({"--accept-weaker"}).status, 0);
-  std::filesystem::rename(path("next"), path("map"));
+TEST_F(WeakerMap, ASessionThatReturnsUnderItsBanksNewIdIsHeldToItsLastTerms) {
   edit("a,b,10,1,carrier,full,eu,\n", "");
   take();
-  sessions_ += "a,b,10,0,,,,\n";
-  EXPECT_THAT(take(), HasSubstr("Changes to read:\n  session a>b is added: 10 Mbit/s, z=0. It returns"));
+  for (std::string* file : {&nodes_, &links_, &sessions_, &enrolments_})
+    *file = std::regex_replace(*file, std::regex("(^|[\\n,])a,"), "$1second,");
+  take();
+  sessions_ += "second,b,10,0,carrier,full,eu,\n";
+  EXPECT_THAT(weaker(), HasSubstr("session second>b: z 1 -> 0"));
+}
+
+TEST_F(WeakerMap, AReturnStopsTheSigningWhileItsLastTermsAreNotKnown) {
+  const std::string first = path("first");
+  std::filesystem::copy(path("map"), first);
+  edit("a,b,10,1,carrier,full,eu,\n", "");
+  take();
+  // As release 0.5.0 signed it.
+  resign("map", [](network::Map& map) { map.tombstones.front().terms.reset(); });
+  sessions_ += "a,b,10,1,carrier,full,eu,\n";
+  EXPECT_THAT(weaker(), HasSubstr("session a>b returns, and its last terms are not known"));
+  std::filesystem::create_directory(path("ends"));
+  std::filesystem::copy(first, path("ends/1.map"));
+  EXPECT_THAT(take(), HasSubstr("session a>b: its tombstone gets its last terms"));
+}
+
+TEST_F(WeakerMap, ACosignerSeesATombstoneThatMisstatesItsSessionsTerms) {
+  move_to_a_quorum();
+  edit("a,b,10,1,carrier,full,eu,\n", "");
+  ASSERT_EQ(sign_next().status, 0);
+  resign("next", [](network::Map& map) { map.tombstones.front().terms->z = 0; });
+  const Answer answer = countersign("ben", {"--previous", path("map")});
+  EXPECT_EQ(answer.status, 1);
+  EXPECT_THAT(answer.said, HasSubstr("WEAKER PROTECTION:\n  session a>b: its tombstone misstates its last terms"));
 }
 
 TEST_F(WeakerMap, ABankThatTakesANewIdIsHeldToTheTermsOfItsOldOne) {

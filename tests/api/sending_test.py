@@ -19,6 +19,7 @@ from urllib.parse import urlencode
 
 from banks import TwoBanks, drop_file
 from fixture import PATIENCE_S, PROGRAM, eventually
+from known_bug import known_bug
 from operator_tools import metric
 
 
@@ -569,6 +570,31 @@ class SendingTest(TwoBanks):
         self.a.start()
         self.b.start()
         self.check_that_the_dropped_file_is_held()
+
+    def bring_a_dropped_file_back_after_the_gateway_lost_its_list(self, keeps_date: bool) -> None:
+        root, backup = self.files / "bank-a", self.files / "dropped"
+        self.drop_a_file_behind_the_folders_back()
+        shutil.copy2(next((root / "sending/bank-b").iterdir()), backup)
+        self.serve_folders(self.a)
+        eventually((root / "failed/bank-b/dropped").exists, "it was given up")
+        drop_file(root / "outbox/bank-b/new", b"3")
+        eventually((root / "sent/bank-b/new").exists, "the next was sent")
+        self.a.kill()
+        self.a.restore("early-a")
+        self.a.start()
+        self.await_agreement()
+        (shutil.copy2 if keeps_date else shutil.copy)(backup, root / "outbox/bank-b")
+        (root / "outbox/bank-b/dropped.sha256").write_text(hashlib.sha256(backup.read_bytes()).hexdigest())
+        eventually(lambda: (root / "failed/bank-b/dropped.2").exists() or (root / "sent/bank-b/dropped").exists(),
+                   "it was judged")
+        self.assertEqual(self.delivered(), ["agreed", "new"], "a dropped file was sent")
+
+    def test_running_folders_hold_a_dropped_file_from_a_backup_after_the_gateway_lost_its_list(self) -> None:
+        self.bring_a_dropped_file_back_after_the_gateway_lost_its_list(keeps_date=True)
+
+    @known_bug("a dropped file was sent")
+    def test_running_folders_hold_an_unlisted_dropped_file_that_has_a_new_date(self) -> None:
+        self.bring_a_dropped_file_back_after_the_gateway_lost_its_list(keeps_date=False)
 
     def test_but_a_peer_that_has_run_throughout_vouches_for_a_file_that_a_disk_lost(self) -> None:
         root = self.files / "bank-a"

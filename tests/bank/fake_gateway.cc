@@ -91,6 +91,7 @@ io::HttpResponse FakeGateway::find(const json::array& ids) const {
                       {"epoch", epoch},
                       {"peer_epoch", peer_epoch},
                       {"dropped", hashes},
+                      {"unlisted_drops", has_unlisted_drops},
                       {"batches", batches},
                       {"accepted_through", outbox.size()},
                       {"collected_through", forgotten},

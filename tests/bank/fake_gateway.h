@@ -44,6 +44,7 @@ class FakeGateway {
   /// When a fork was resolved.
   std::vector<Batch> dropped;
   std::string epoch = "first";
+  bool has_unlisted_drops = false;
   std::string peer_epoch = "first";
 
   std::vector<Batch> inbox;

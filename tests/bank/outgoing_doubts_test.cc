@@ -21,6 +21,11 @@ class MissedFork : public DispatcherTest {
     gateway_.peer_epoch = "first-4";
   }
 
+  void drop_dated(const std::string& name, Duration from_now) {
+    drop(name, name);
+    fs::last_write_time(root_.path() / "outbox/peer" / name, fs::file_time_type::clock::now() + from_now);
+  }
+
   [[nodiscard]] std::vector<std::string> sent_ids() const {
     std::vector<std::string> ids;
     for (const FakeGateway::Batch& batch : gateway_.outbox) ids.push_back(batch.id);
@@ -52,6 +57,33 @@ TEST_F(MissedFork, AFileThatComesWhileTheFoldersRunGoesAndSoDoesOneAtTheirNextSt
   restart();
   ASSERT_TRUE(step());
   EXPECT_THAT(sent_ids(), ElementsAre("daily", "a", "b"));
+}
+
+TEST_F(MissedFork, AFileFromBeforeTheForkThatABackupBringsToRunningFoldersIsInDoubt) {
+  drop("a", "one");
+  ASSERT_TRUE(step());
+  gateway_.has_unlisted_drops = true;
+  drop_dated("new", 1min);
+  drop_dated("old", -1h);
+  ASSERT_TRUE(step());
+  EXPECT_THAT(doubts().unsettled(client_).value(), ElementsAre("old"));
+  EXPECT_THAT(sent_ids(), ElementsAre("daily", "a", "new"));
+}
+
+TEST_F(MissedFork, AFileFromBeforeTheForkIsInDoubtThoughTheBackupLeftThePositionAlone) {
+  drop("a", "one");
+  ASSERT_TRUE(step());
+  gateway_.has_unlisted_drops = true;
+  drop_dated("old", -1h);
+  restart();
+  ASSERT_TRUE(step());
+  EXPECT_THAT(doubts().unsettled(client_).value(), ElementsAre("old"));
+}
+
+TEST_F(MissedFork, AFileFromBeforeTheForkGoesIfTheGatewayListsAllThatWasDropped) {
+  drop_dated("old", -1h);
+  ASSERT_TRUE(step());
+  EXPECT_THAT(sent_ids(), ElementsAre("daily", "old"));
 }
 
 TEST_F(MissedFork, ARestartBeforeEveryFileIsJudgedLetsNoneGo) {

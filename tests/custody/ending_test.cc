@@ -182,6 +182,36 @@ TEST_F(Ending, ABatchWhoseReceiptWasOnItsWayAtTheEndIsHeldAfterAReturn) {
   }
 }
 
+TEST_F(Ending, WhatWasCollectedWhileASessionWasAwayIsHeldThoughItsSenderLostItToo) {
+  const SimulatedDisk::Image sender_before_the_batch = alpha.disk.snapshot();
+  put_all({"a"});
+  const SimulatedDisk::Image old = beta.disk.snapshot();
+  publish({});
+  ASSERT_TRUE(collect(1));
+  kill(beta);
+  publish_channels({});
+  for (const SimulatedDisk::Image& senders : {sender_before_the_batch, SimulatedDisk::Image()}) {
+    restart(alpha, senders);
+    restore(old);
+    connect();
+    EXPECT_THAT(put("b"), HasReceipt(2));
+    EXPECT_EQ(awaited(), 1);
+  }
+}
+
+TEST_F(Ending, ADiskThatHasServedSinceAReturnHoldsNothingForASenderThatLostItsOwn) {
+  put_all({"a"});
+  publish({});
+  publish_channels({});
+  connect();
+  put_all({"b"});
+  restart(alpha, SimulatedDisk::Image());
+  restart(beta);
+  connect();
+  EXPECT_THAT(put("c"), HasReceipt(3));
+  EXPECT_EQ(awaited(), 0);
+}
+
 TEST_F(Ending, ABatchThatWasNeverSentBeforeTheEndIsNewAfterAReturn) {
   put_all({"a"});
   collect_and_tell(1);

@@ -157,6 +157,30 @@ class ReleasedTest(TwoBanks):
     def test_a_released_sender_hears_of_an_upgraded_receivers_collection_in_a_removed_channel(self) -> None:
         self.collect_in_a_removed_channel_and_restore(upgraded="bank-b")
 
+    def collect_while_away_and_restore_before_the_return(self, upgraded: str) -> None:
+        self.upgrade(upgraded)
+        self.await_session()
+        self.send("paid", b"1")
+        self.b.back_up("old")
+        operator = Operator(self.lab, self.folder())
+        sessions, operator.network.sessions = operator.network.sessions, []
+        operator.publish()
+        self.assertEqual(self.b.collect(1).status, 204)
+        self.b.kill()
+        self.b.restore("old")
+        self.b.start()
+        operator.network.sessions = sessions
+        operator.publish()
+        self.await_session()
+        self.assertEqual(self.send("new", b"2")["seq"], 2)
+        self.assertEqual(self.b.curl("GET", "/v1/inbox/bank-a/collected").json.get("awaited_through"), 1)
+
+    def test_a_restored_released_receiver_holds_what_it_may_have_collected_before_a_return(self) -> None:
+        self.collect_while_away_and_restore_before_the_return(upgraded="bank-a")
+
+    def test_a_restored_receiver_holds_what_it_may_have_collected_before_a_released_senders_return(self) -> None:
+        self.collect_while_away_and_restore_before_the_return(upgraded="bank-b")
+
     def test_a_removal_by_the_last_release_is_covered_after_the_upgrade(self) -> None:
         def poll() -> Any:
             eventually(lambda: self.b.curl("GET", "/v1/inbox/nobody").status == 404, "it had the map")

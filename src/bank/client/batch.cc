@@ -44,7 +44,8 @@ Result<Page> parse_page(const boost::json::value& page) {
               .forgotten_through = count_at(page, "/forgotten_through"),
               .collected_through = count_at(page, "/collected_through"),
               .epoch = text_at(page, "/epoch"),
-              .peer_epoch = text_at(page, "/peer_epoch")};
+              .peer_epoch = text_at(page, "/peer_epoch"),
+              .has_unlisted_drops = flag_at(page, "/unlisted_drops")};
   if (has(page, "/name_retention_seconds")) parsed.name_retention_seconds = count_at(page, "/name_retention_seconds");
   for (const boost::json::value& sha256 : list_at(page, "/dropped")) parsed.dropped.insert(text_at(sha256, ""));
   for (const boost::json::value& batch : list_at(page, "/batches")) {

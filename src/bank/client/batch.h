@@ -34,6 +34,8 @@ struct Page {
   std::string peer_epoch;
   /// Of a lookup in an outbox: the SHA-256 of each batch of those ids that was dropped when a fork was resolved.
   std::set<std::string> dropped;
+  /// The gateway has lost the list of what a resolution dropped, so `dropped` may lack some.
+  bool has_unlisted_drops = false;
   /// Of an outbox. A gateway of 0.4.0 does not say, and is taken to have the default.
   uint64_t name_retention_seconds = 7 * 86400;
 };

@@ -60,14 +60,20 @@ std::optional<Position> load_position(const std::filesystem::path& path) {
                   .inherited = has(saved, "/inherited") ? count_at(saved, "/inherited") : UINT64_MAX,
                   .undecided = count_at(saved, "/undecided"),
                   .forks = has(saved, "/forks") ? count_at(saved, "/forks")
-                                                : count_of_forks(text_at(saved, "/peer_epoch")).value_or(0)};
+                                                : count_of_forks(text_at(saved, "/peer_epoch")).value_or(0),
+                  .forks_heard_ns = count_at(saved, "/forks_heard_ns")};
 }
 
 Status save_position(const std::filesystem::path& path, const Position& position) {
-  const json::value saved{{"after", position.after},           {"tried", position.tried},
-                          {"accepted", position.doubted},      {"epoch", position.epoch},
-                          {"peer_epoch", position.peer_epoch}, {"inherited", position.inherited},
-                          {"undecided", position.undecided},   {"forks", position.forks}};
+  const json::value saved{{"after", position.after},
+                          {"tried", position.tried},
+                          {"accepted", position.doubted},
+                          {"epoch", position.epoch},
+                          {"peer_epoch", position.peer_epoch},
+                          {"inherited", position.inherited},
+                          {"undecided", position.undecided},
+                          {"forks", position.forks},
+                          {"forks_heard_ns", position.forks_heard_ns}};
   return replace_file(path, as_bytes(json::serialize(saved)));
 }
 

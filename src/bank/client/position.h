@@ -26,6 +26,8 @@ struct Position {
   uint64_t undecided = 0;
   /// The channel's count of forks. No file that was yet to be tried had been dropped by then.
   uint64_t forks = 0;
+  /// When that count was first heard, in nanoseconds since 1970, or zero. No file written since has been dropped.
+  uint64_t forks_heard_ns = 0;
 
   bool operator==(const Position&) const = default;
   /// Takes the word of a gateway that has caught up.

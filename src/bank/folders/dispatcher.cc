@@ -122,8 +122,12 @@ Position Dispatcher::position_for(const Group& group, const Page& page) const {
     return file.separator != kNoIdYet && (!starts_again || file.number <= last_tried(position_));
   };
   Position position = position_;
-  if (std::ranges::none_of(queue_, needs_position))
-    position = {.after = page.accepted_through, .peer_epoch = position_.peer_epoch, .forks = position_.forks};
+  if (std::ranges::none_of(queue_, needs_position)) {
+    position = {.after = page.accepted_through,
+                .peer_epoch = position_.peer_epoch,
+                .forks = position_.forks,
+                .forks_heard_ns = position_.forks_heard_ns};
+  }
   position.follow(page);
   return position;
 }
@@ -136,10 +140,7 @@ Status Dispatcher::send_group(size_t first) {
   RM_ASSIGN(const Page page, client_.find_sent(to_, ids));
   auto known = by_id(page);
   RM_TRY(set_position(position_for(group, page)));
-  if (const std::optional<uint64_t> forks = count_of_forks(page.peer_epoch)) {
-    if (!forks_) has_missed_fork_ = *forks > position_.forks;
-    forks_ = forks;
-  }
+  hear_count_of_forks(page);
 
   Group unsent;
   std::string after = first > 0 ? id_of(queue_[first - 1]) : "";
@@ -152,7 +153,7 @@ Status Dispatcher::send_group(size_t first) {
       after = id_of(parcel);
       continue;
     }
-    if (awaits_peers_word(parcel)) {
+    if (awaits_peers_word(parcel, page)) {
       if (!unsent.empty()) break;
       return fail("the gateway has yet to hear from {} that no fork dropped {}", to_.peer, parcel.name);
     }
@@ -178,10 +179,10 @@ Status Dispatcher::send_group(size_t first) {
   return unsent.empty() ? Status() : submit(unsent, after);
 }
 
-bool Dispatcher::awaits_peers_word(const Parcel& file) const {
+bool Dispatcher::awaits_peers_word(const Parcel& file, const Page& page) const {
   if (file.separator != kNoIdYet && file.number <= last_tried(position_))
     return file.number > position_.doubted && file.number <= position_.undecided;
-  return file.is_found && !forks_;
+  return (file.is_found && !forks_) || (page.has_unlisted_drops && page.peer_epoch.empty());
 }
 
 std::string Dispatcher::settling_command() const {
@@ -216,8 +217,14 @@ Dispatcher::Verdict Dispatcher::judge(const Parcel& parcel, const Page& page, co
   if (parcel.is_found && has_missed_fork_ && !has_bytes_of(parcel, twin)) {
     return in_doubt(
         "it was here when the folders started, and there has been a fork since they last sent a file: if they are from "
-        "a "
-        "backup, `relaymesh fork resolve` may have dropped it");
+        "a backup, `relaymesh fork resolve` may have dropped it");
+  }
+  const bool may_be_restored = parcel.is_found || parcel.separator == kNoIdYet;
+  if (page.has_unlisted_drops && may_be_restored && !is_put_back(parcel) && !has_bytes_of(parcel, twin) &&
+      std::cmp_less(parcel.content.stamp.written_ns, forks_heard_ns_)) {
+    return in_doubt(
+        "it was written before the folders heard of the last fork, and the gateway has lost its list of what "
+        "`relaymesh fork resolve` dropped: it may be from a backup");
   }
   if (parcel.is_rewritten) return {given_up(parcel, "it was written to after it was taken, so it may be half written")};
   if (!has_bytes_of(parcel, twin)) return {};
@@ -343,10 +350,20 @@ Status Dispatcher::settle_doubts() {
   return {};
 }
 
+void Dispatcher::hear_count_of_forks(const Page& page) {
+  const std::optional<uint64_t> forks = count_of_forks(page.peer_epoch);
+  if (!forks || forks == forks_) return;
+  if (!forks_) has_missed_fork_ = *forks > position_.forks;
+  const bool is_saved = !forks_ && *forks == position_.forks && position_.forks_heard_ns != 0;
+  forks_heard_ns_ = is_saved ? position_.forks_heard_ns : std::chrono::system_clock::now().time_since_epoch() / 1ns;
+  forks_ = forks;
+}
+
 Status Dispatcher::save_count_of_forks() {
   if (!forks_ || folder_.expects_found_files() || std::ranges::any_of(queue_, &Parcel::is_found)) return {};
   Position position = position_;
   position.forks = *forks_;
+  position.forks_heard_ns = *forks_ > 0 ? forks_heard_ns_ : 0;
   return set_position(position);
 }
 

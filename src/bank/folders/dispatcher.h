@@ -43,7 +43,7 @@ class Dispatcher {
   [[nodiscard]] bool is_put_back(const Parcel& file) const;
   [[nodiscard]] Position position_for(const Group& group, const Page& page) const;
   /// For a file that the gateway lacks: only the peer can say that no fork dropped it, and has not been heard.
-  [[nodiscard]] bool awaits_peers_word(const Parcel& file) const;
+  [[nodiscard]] bool awaits_peers_word(const Parcel& file, const Page& page) const;
   [[nodiscard]] std::string settling_command() const;
   /// For a file that the gateway lacks. `twin` is the batch that it may repeat.
   [[nodiscard]] Verdict judge(const Parcel& parcel, const Page& page, const Batch* twin) const;
@@ -57,6 +57,7 @@ class Dispatcher {
   Status settle_doubts();
   void doubt_accepted();
 
+  void hear_count_of_forks(const Page& page);
   /// Once no file is left that the saved count may be needed for.
   Status save_count_of_forks();
   Status find_position();
@@ -72,6 +73,7 @@ class Dispatcher {
   Position position_;
   /// The gateway's count, as last heard.
   std::optional<uint64_t> forks_;
+  uint64_t forks_heard_ns_ = 0;
   /// When first heard, it was over the saved one. The files that this run found may then have been dropped.
   bool has_missed_fork_ = false;
   /// One after a refusal, so that a gateway that takes nothing is not offered hundreds of files each second.

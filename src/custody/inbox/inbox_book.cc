@@ -9,6 +9,7 @@ constexpr uint64_t kAheadChainTag = 1;
 constexpr uint64_t kOpenTag = 1;
 constexpr uint64_t kLeaseTag = 2;
 constexpr uint64_t kCertaintyTag = 3;
+constexpr uint64_t kSettledAfterEndTag = 4;
 
 }  // namespace
 
@@ -23,6 +24,12 @@ void InboxBook::keep_names_longer(Duration by) {
 
 void InboxBook::set_certainty(const std::optional<Certainty>& certainty) {
   if (std::exchange(certainty_, certainty) != certainty) write_terms(changes());
+}
+
+void InboxBook::set_settled_after_end(uint64_t version) {
+  if (version <= settled_after_end_) return;
+  settled_after_end_ = version;
+  write_terms(changes());
 }
 
 void InboxBook::set_collected_ahead(uint64_t through, const Cursor& chain) {
@@ -63,6 +70,7 @@ void InboxBook::copy_marks(const Book& from) {
   const auto& other = dynamic_cast<const InboxBook&>(from);
   keep_names_longer(other.names_longer_);
   set_certainty(other.certainty_);
+  set_settled_after_end(other.settled_after_end_);
   set_senders_dates(other.senders_dates_);
   set_lease(other.lease_);
   set_collected_ahead(other.collected_ahead_, other.ahead_chain_);
@@ -98,6 +106,8 @@ void InboxBook::write_terms(Writer& writer) const {
     if (lease_ != LeaseRecord{}) write_extension(fields, kLeaseTag, [&](Writer& value) { lease_.write(value); });
     if (const Certainty known = certainty_.value_or(Certainty{}); known != Certainty{})
       write_extension(fields, kCertaintyTag, [&](Writer& value) { value.varint(known.ended_by).varint(known.era); });
+    if (settled_after_end_ > 0)
+      write_extension(fields, kSettledAfterEndTag, [&](Writer& value) { value.varint(settled_after_end_); });
   });
 }
 
@@ -161,6 +171,7 @@ void InboxBook::replay(RecordKind kind, RecordReader& record) {
         if (tag == kOpenTag) set_certainty(Certainty{});
         if (tag == kLeaseTag) set_lease(LeaseRecord::read(value));
         if (tag == kCertaintyTag) set_certainty(Certainty{value.varint(), value.varint()});
+        if (tag == kSettledAfterEndTag) set_settled_after_end(value.varint());
       });
     case RecordKind::kSendersDates:
       return set_senders_dates(read_list(reader, reader.remaining(), [](Reader& in) {

@@ -41,6 +41,8 @@ class InboxBook final : public Book {
   [[nodiscard]] Duration names_longer() const override { return names_longer_; }
   /// Nothing if the sender was never heard, or if release 0.4.1 saw the channel leave the map.
   [[nodiscard]] const std::optional<Certainty>& certainty() const { return certainty_; }
+  /// The version of the last tombstone after which this disk served in the map, and knew all that was collected.
+  [[nodiscard]] uint64_t settled_after_end() const { return settled_after_end_; }
   /// When the sender says that it heard of collections. They are only told back to it, and age nothing here.
   [[nodiscard]] const std::vector<Collection>& senders_dates() const { return senders_dates_; }
   [[nodiscard]] const LeaseRecord& lease() const { return lease_; }
@@ -49,6 +51,7 @@ class InboxBook final : public Book {
   void restore_head(const SignedHead& head);
   void keep_names_longer(Duration by);
   void set_certainty(const std::optional<Certainty>& certainty);
+  void set_settled_after_end(uint64_t version);
   void set_collected_ahead(uint64_t through, const Cursor& chain = {});
   void set_senders_dates(std::vector<Collection> dates);
   void set_lease(LeaseRecord lease);
@@ -76,6 +79,7 @@ class InboxBook final : public Book {
   Cursor ahead_chain_;
   Duration names_longer_{};
   std::optional<Certainty> certainty_;
+  uint64_t settled_after_end_ = 0;
   std::vector<Collection> senders_dates_;
   LeaseRecord lease_;
 };

@@ -442,7 +442,10 @@ void Receiver::take_position(const Position& position) {
   if (std::exchange(link_->position_round, position.round) == 0) checked_cursors_.clear();
   if (position.read.seq > 0) checked_cursors_.push_back(position.read);
   if (checked_cursors_.size() > kMostCheckedCursors) checked_cursors_.pop_front();
+  // A sender that knows of no end sets no bound on what was collected after it. Later batches do not raise this one.
+  const uint64_t bound = position_.value_or(Position{}).perhaps_collected.value_or(position.furthest().seq);
   position_ = position;
+  if (!position.perhaps_collected && ending_.version > 0) position_->perhaps_collected = bound;
   const bool is_behind = position.receipted > link_->last_at_open;
   went_back_ |= is_behind;
   stored_by_others_ = is_behind ? position.receipted : std::min(stored_by_others_, position.receipted);

@@ -31,6 +31,7 @@ void Receiver::note_certainty() {
   if (!has_left_the_map()) {
     if (!stored && !position_ && !is_settled() && book_.last() == 0) return;
     next.ended_by = 0;
+    if (is_settled()) book_.set_settled_after_end(ending_.version);
   } else if (!caught_up() && !is_current_in_its_era()) {
     return;
   } else if (!has_seen_its_end()) {
@@ -63,9 +64,10 @@ std::optional<uint64_t> Receiver::missed_collection() const {
   if (position_ && position_->unsigned_collected.contains(book_.channel()))
     missed = std::max(missed, std::min(position_->unsigned_collected.at(book_.channel()), durable_));
   // It covers those that a refill has yet to bring, since a collector asks only once.
-  if (position_ && !is_sure) {
+  const bool has_served_since = ending_.version > 0 && book_.settled_after_end() >= ending_.version;
+  if (position_ && !is_sure && !has_served_since) {
     const uint64_t released = is_stopped() ? durable_ : position_->furthest().seq;
-    missed = std::max(missed, std::min(position_->perhaps_collected, released));
+    missed = std::max(missed, std::min(position_->perhaps_collected.value_or(0), released));
   }
   return missed > durable_collected_ ? missed : 0;
 }

@@ -374,8 +374,7 @@ void Sender::tell_position() {
   const bool is_of_this_chain = !fork_ || refill_obstacle(comparison()) == RefillObstacle::kNoMark;
   if (is_of_this_chain && position.collected < book_.collected())
     position.unsigned_collected[book_.channel()] = book_.collected();
-  if (const uint64_t at_end = std::min(book_.last_end().sent, last_offered()); at_end > book_.collected())
-    position.perhaps_collected = at_end;
+  tell_of_last_end(position);
   if (has_old_receiver()) position.lists = lists_for_old_peer(*context_.books, book_);
   tell(position, position.forks.steps);
 }
@@ -541,6 +540,7 @@ OutboxStats Sender::stats() const {
   stats.receipted_seq = receipted_;
   stats.collected_seq = std::min(book_.collected(), receipted_);
   stats.forgotten_seq = forgotten();
+  stats.has_unlisted_drops = book_.unlisted_drops_through() > stats.forgotten_seq;
   stats.names_kept_for = context_.books->names_kept_for(context_.clock(), context_.options.names_kept_for());
   stats.epoch = to_hex(notary_.epoch());
   if (previous_epoch_) stats.previous_epoch = to_hex(*previous_epoch_);

@@ -142,6 +142,7 @@ class Sender : public protocol::StreamSource {
   /// Echoes and cursors wait for its answer, which also keeps the open questions few.
   void tell(const Question& news, uint64_t fork_steps = 0);
   void note_heard_forks(uint64_t steps);
+  void tell_of_last_end(Position& position) const;
   void show_peer_epoch();
   /// Syncs the count, and then tells it. After a crash, a step that only the receiver had would pass for a missed one.
   void publish_forks();

@@ -403,6 +403,9 @@ void Sender::finish_resolution(Reconciliation& reconciliation) {
 
 void Sender::adopt(const Reconciliation& reconciliation, const std::set<std::string>& resend) {
   const bool uses_up_theirs = reconciliation.replaces();
+  // With no batch from after the last end, this disk cannot tell which of the receiver's came before it.
+  if (const OutboxBook::LastEnd end = book_.last_end(); end.version > 0 && book_.last() <= end.sent)
+    book_.set_last_end({end.version, std::max(end.sent, link_->head.head.seq)});
   const Read<uint64_t> agreed = reconciliation.adopt(book_, *context_.store, resend);
   if (!agreed) return;
   durable_ = std::min(durable_, *agreed);

@@ -98,6 +98,7 @@ json::object page_view(const Call& call, const ChannelId& to, const std::vector<
                                            {"previous_epoch", outbox.previous_epoch},
                                            {"peer_epoch", outbox.peer_epoch},
                                            {"dropped", std::move(dropped)},
+                                           {"unlisted_drops", outbox.has_unlisted_drops},
                                            {"accepted_through", outbox.last_seq},
                                            {"collected_through", outbox.collected_seq},
                                            {"forgotten_through", outbox.forgotten_seq}});
