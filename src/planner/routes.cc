@@ -54,4 +54,32 @@ std::vector<Route> disjoint_routes(const network::Network& network, const RouteQ
   return disjoint_routes(PricedGraph(network, conditions, query.either_direction), query);
 }
 
+Connectivity connectivity(const PricedGraph& graph, const network::Session& session, const Conditions& closed,
+                          size_t most) {
+  RouteQuery query{session.from, session.to, most, session.unit};
+  query.heeds_price = false;
+  if (session.unit == network::FailureUnit::kRelay) {
+    query.avoiding = &closed;
+    std::vector<Route> routes = disjoint_routes(graph, query);
+    return {routes.size(), std::move(routes)};
+  }
+  const PricedGraph open(graph, closed);
+  Budget budget(kStepsForLanes);
+  CarrierLanes search(open, session.from, session.to, {.budget = &budget});
+  most = std::min(most, search.most_lanes());
+  std::vector<Stripe> stripes = search.greedy(most).stripes;
+  Connectivity found{stripes.size()};
+  // Three routes may share a carrier in each pair, and yet survive any one.
+  for (; found.units < most; ++found.units) {
+    auto cover = search.cover(found.units);
+    if (!cover) break;
+    stripes = std::move(cover->stripes);
+  }
+  for (Stripe& stripe : stripes) found.routes.push_back(std::move(stripe.route));
+  if (!budget.spent()) return found;
+  // This search is long whenever the cut is broken, but may still succeed where z is large.
+  std::vector<Route> apart = disjoint_routes(open, query);
+  return apart.size() > found.units ? Connectivity{apart.size(), std::move(apart)} : found;
+}
+
 }  // namespace relaymesh::planner

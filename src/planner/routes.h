@@ -27,4 +27,15 @@ std::vector<Route> disjoint_routes(const network::Network& network, const RouteQ
 /// The same, and quicker for many queries. The graph was built with the query's `either_direction`.
 std::vector<Route> disjoint_routes(const PricedGraph& graph, const RouteQuery& query);
 
+struct Connectivity {
+  /// It takes this many relays, or carriers, to separate the banks. Too low only if the search ran out of steps.
+  size_t units = 0;
+  /// No fewer can break all of these.
+  std::vector<Route> routes;
+};
+
+/// Counts up to `most`. The graph has the session's policy already.
+Connectivity connectivity(const PricedGraph& graph, const network::Session& session, const Conditions& closed,
+                          size_t most);
+
 }  // namespace relaymesh::planner

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "planner/carrier_lanes.h"
 #include "planner/failure_units.h"
 #include "planner/routes.h"
 #include "planner/stripes.h"
@@ -13,43 +12,6 @@ namespace {
 
 /// The search for culprits takes up to two to this power steps.
 constexpr uint32_t kMostSearchedCulprits = 8;
-constexpr int64_t kStepsForCover = 4'000'000;
-
-struct Connectivity {
-  /// It takes this many relays, or carriers, to separate the banks. Too low only if the search ran out of steps.
-  size_t units = 0;
-  /// No fewer can break all of these.
-  std::vector<planner::Route> routes;
-};
-
-/// Counts up to `most`.
-Connectivity connectivity(const planner::PricedGraph& graph, const network::Session& session,
-                          const planner::Conditions& closed, size_t most) {
-  planner::RouteQuery query{session.from, session.to, most, session.unit};
-  query.heeds_price = false;
-  if (session.unit == network::FailureUnit::kRelay) {
-    query.avoiding = &closed;
-    std::vector<planner::Route> routes = disjoint_routes(graph, query);
-    return {routes.size(), std::move(routes)};
-  }
-  const planner::PricedGraph open(graph, closed);
-  planner::Budget budget(kStepsForCover);
-  planner::CarrierLanes search(open, session.from, session.to, {.budget = &budget});
-  most = std::min(most, search.most_lanes());
-  std::vector<planner::Stripe> stripes = search.greedy(most).stripes;
-  Connectivity found{stripes.size()};
-  // Three routes may share a carrier in each pair, and yet survive any one.
-  for (; found.units < most; ++found.units) {
-    auto cover = search.cover(found.units);
-    if (!cover) break;
-    stripes = std::move(cover->stripes);
-  }
-  for (planner::Stripe& stripe : stripes) found.routes.push_back(std::move(stripe.route));
-  if (!budget.spent()) return found;
-  // This search is long whenever the cut is broken, but may still succeed where z is large.
-  std::vector<planner::Route> apart = disjoint_routes(open, query);
-  return apart.size() > found.units ? Connectivity{apart.size(), std::move(apart)} : found;
-}
 
 /// Whether some `culprits` units between them have an end of every link.
 bool can_explain(const network::Network& network, const std::vector<NodeId>& unit_of, const std::set<LinkId>& links,
@@ -112,7 +74,7 @@ Shortfall shortfall_in(const planner::PricedGraph& whole, const network::Session
   const std::vector<NodeId> unit_of = planner::failure_unit_of(whole.network(), session.unit);
   std::vector<planner::Conditions> shares = by_culprit(whole.network(), unit_of, failures);
   if (shares.empty()) return {};
-  const Connectivity left = connectivity(*graph, session, merged(shares), session.z + 1);
+  const planner::Connectivity left = connectivity(*graph, session, merged(shares), session.z + 1);
   const size_t cut = left.units;
   if (cut > session.z) return {};
 
@@ -223,7 +185,7 @@ planner::Conditions with_siblings(const network::Network& network, planner::Cond
 std::set<LinkId> untested_failures(const planner::PricedGraph& whole, const network::Session& session,
                                    const planner::Conditions& failures, const planner::Conditions& tested) {
   const planner::SessionGraph graph(whole, session.policy);
-  const Connectivity open = connectivity(*graph, session, tested, session.z + 1);
+  const planner::Connectivity open = connectivity(*graph, session, tested, session.z + 1);
   std::set<LinkId> links;
   for (const planner::Route& route : open.routes) {
     for (size_t hop = 1; hop < route.size(); ++hop) {
