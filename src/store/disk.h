@@ -39,10 +39,8 @@ class File {
   virtual DiskStatus read(uint64_t offset, MutableBytes out) = 0;
   /// Fails too if the file is no longer where a restart would look for it. Its failure is never a shortage.
   virtual DiskStatus sync() = 0;
-  /// This and then another file of the same disk. A group ships the two as one.
-  virtual DiskStatus sync_with(File& other) {
-    return sync().and_then([&] { return other.sync(); });
-  }
+  /// That check alone.
+  virtual DiskStatus check_in_place() { return {}; }
   /// Sets space aside for later writes where the file system can. The size stays as it is.
   virtual void reserve(uint64_t offset, uint64_t size) = 0;
   /// Gives the range's space back where the file system can. What it held is gone.
@@ -51,6 +49,28 @@ class File {
 };
 
 using FilePtr = std::shared_ptr<File>;
+
+struct Write {
+  FilePtr file;
+  uint64_t offset = 0;
+  std::vector<ByteView> parts;
+
+  [[nodiscard]] uint64_t bytes() const {
+    uint64_t bytes = 0;
+    for (const ByteView part : parts) bytes += part.size();
+    return bytes;
+  }
+};
+
+/// What `Disk::commit` promises, with a sync for each file and each write.
+inline DiskStatus commit_in_turn(std::span<const FilePtr> files, std::span<const Write> writes) {
+  for (const FilePtr& file : files) RM_TRY(file->sync());
+  for (const Write& write : writes) {
+    RM_TRY(write.file->write(write.offset, write.parts));
+    RM_TRY(write.file->sync());
+  }
+  return {};
+}
 
 /// One flat directory. Thread-safe. Every call may block.
 class Disk {
@@ -84,6 +104,12 @@ class Disk {
   /// Gives a file a second name, as durably as those. Not every disk can.
   virtual DiskStatus link(const std::string& from, const std::string& /*to*/) {
     return fail("cannot link {}", path_of(from));
+  }
+
+  /// Makes durable what has been written to `files`, and then each of `writes`. No crash leaves a write without all
+  /// that comes before it. After a shortage it may be called again.
+  virtual DiskStatus commit(std::span<const FilePtr> files, std::span<const Write> writes) {
+    return commit_in_turn(files, writes);
   }
 
   /// Like `open`, for a file whose bytes the caller caches itself. One thread at a time writes it from its

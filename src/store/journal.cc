@@ -204,6 +204,10 @@ bool has_gone_back_from(Disk& disk, const JournalTip& tip) {
   return back > 0 && back <= kMostGenerationsBack;
 }
 
+bool is_journal(std::string_view name) { return name == kNames[0] || name == kNames[1]; }
+
+bool is_journal_witness(std::string_view name, uint64_t offset) { return offset == kLengthsOffset && is_journal(name); }
+
 Journal::Journal(const JournalContents& contents)
     : version_(contents.version),
       end_(contents.sound_bytes),
@@ -245,8 +249,10 @@ DiskResult<Journal> Journal::create(Disk& disk, Journal journal, ByteView snapsh
   journal.snapshot_bytes_ = journal.end_;
   for (size_t i = 0; i < kNames.size(); ++i) RM_TRY(disk.rename(kDraftNames.at(i), kNames.at(i)));
   RM_TRY(disk.sync_names());
-  RM_TRY(disk.create(kMarkerName));
-  RM_TRY(disk.sync_names());
+  if (!disk.open(kMarkerName)) {
+    RM_TRY(disk.create(kMarkerName));
+    RM_TRY(disk.sync_names());
+  }
   RM_TRY(journal.open_files(disk, kNames.size()));
   return journal;
 }
@@ -285,11 +291,21 @@ Result<Journal> Journal::reuse(Disk& disk) {
   return journal;
 }
 
+DiskStatus Journal::append(ByteView group, Disk& disk, std::span<const FilePtr> segments) {
+  return append(group, [&](std::span<const Write> frames) { return disk.commit(segments, frames); });
+}
+
 DiskStatus Journal::append(ByteView group) {
+  return append(group, [](std::span<const Write> frames) { return commit_in_turn({}, frames); });
+}
+
+DiskStatus Journal::append(ByteView group, const std::function<DiskStatus(std::span<const Write>)>& commit) {
   RM_CHECK(!is_of_older_version());
   const Bytes head = frame_head(group);
-  RM_TRY(write(end_, std::array{ByteView(head), group}));
-  RM_TRY(sync());
+  std::vector<Write> frames;
+  frames.reserve(files_.size());
+  for (const FilePtr& file : files_) frames.push_back({file, end_, {head, group}});
+  RM_TRY(commit(frames));
   end_ += head.size() + group.size();
   if (reserved_end_ < end_ + kReservedBytes / 2) {
     for (const FilePtr& file : files_) file->reserve(end_, kReservedBytes);
@@ -322,6 +338,6 @@ DiskStatus Journal::write(uint64_t offset, std::span<const ByteView> parts) {
   return {};
 }
 
-DiskStatus Journal::sync() { return has_twin() ? files_.front()->sync_with(*files_.back()) : files_.front()->sync(); }
+DiskStatus Journal::sync() { return commit_in_turn(files_, {}); }
 
 }  // namespace relaymesh::store

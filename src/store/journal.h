@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "base/buffer.h"
 #include "base/time.h"
 #include "store/trail.h"
@@ -56,6 +58,11 @@ std::optional<JournalTip> read_journal_tip(Disk& disk);
 /// Whether the directory has an earlier state of that journal, or one of those that `Journal::create` replaced with it.
 bool has_gone_back_from(Disk& disk, const JournalTip& tip);
 
+/// Whether that is one of the journal's two files.
+bool is_journal(std::string_view name);
+/// Whether a write there only notes how much of the journal is durable. It follows a commit, and a crash may undo it.
+bool is_journal_witness(std::string_view name, uint64_t offset);
+
 /// One thread at a time. After a failure that is not a shortage, it must not be used again.
 class Journal {
  public:
@@ -77,7 +84,9 @@ class Journal {
   [[nodiscard]] bool is_of_older_version() const;
   /// Only a journal that was reused can lack its second file.
   [[nodiscard]] bool has_twin() const { return files_.size() > 1; }
-  /// Returns once the group is synced in every file.
+  /// Returns once the group is durable in every file, in one commit of its disk with what was written to `segments`.
+  DiskStatus append(ByteView group, Disk& disk, std::span<const FilePtr> segments);
+  /// The same with a sync for each file.
   DiskStatus append(ByteView group);
 
   [[nodiscard]] uint64_t bytes() const { return end_; }
@@ -88,6 +97,7 @@ class Journal {
   static DiskResult<Journal> create(Disk& disk, Journal journal, ByteView snapshot);
   explicit Journal(const JournalContents& contents);
   DiskStatus open_files(Disk& disk, size_t count);
+  DiskStatus append(ByteView group, const std::function<DiskStatus(std::span<const Write>)>& commit);
   /// Each does the same to every file.
   DiskStatus write(uint64_t offset, std::span<const ByteView> parts);
   DiskStatus sync();

@@ -80,8 +80,10 @@ class PosixFile : public File {
 
   DiskStatus sync() override {
     if (::fdatasync(file_.get()) != 0) return cannot("sync", path_);
-    return check_in_place(file_, path_);
+    return check_in_place();
   }
+
+  DiskStatus check_in_place() override { return store::check_in_place(file_, path_); }
 
   void reserve(uint64_t offset, uint64_t size) override { ::fallocate(file_.get(), FALLOC_FL_KEEP_SIZE, offset, size); }
 

@@ -53,12 +53,6 @@ void add_once(std::vector<FilePtr>& files, const std::vector<FilePtr>& more) {
   }
 }
 
-/// Takes them off the list.
-DiskStatus sync_all(std::vector<FilePtr>& files) {
-  for (const FilePtr& file : std::exchange(files, {})) RM_TRY(file->sync());
-  return {};
-}
-
 /// A journal that is to be written on any thread.
 struct JournalPlan {
   explicit JournalPlan(Runtime& runtime)
@@ -170,6 +164,12 @@ void Store::when_durable(Task task, Duration patience) {
   if (!group_ || failure_) step_timer_.set_by(commit_due());
 }
 
+void Store::hurry() {
+  if (durable_tasks_.empty()) return;
+  is_hurried_ = true;
+  if (!group_) step_timer_.set_within(0us);
+}
+
 void Store::take_snapshot_soon() {
   is_snapshot_asked_for_ = true;
   when_durable([] {});
@@ -228,7 +228,7 @@ void Store::step() {
   const uint64_t unsynced_bytes = written_bytes_ - synced_bytes_;
   if (!group_ && unsynced_bytes >= kMostUnsyncedBytes / 2) commit_wanted_ = runtime_.now();
   if (!group_ && commit_wanted_ != Instant::max()) {
-    if (runtime_.now() >= commit_due()) close_group();
+    if (is_hurried_ || runtime_.now() >= commit_due()) close_group();
     if (!group_) step_timer_.set_by(commit_due());
   }
   if (group_ && !group_->syncing) sync_group();
@@ -258,6 +258,7 @@ void Store::close_group() {
   Group group{.records = state_.take_changes(), .tasks = std::exchange(durable_tasks_, {})};
   if (std::exchange(asked_, Asked::kNever) == Asked::kInSeveralTurns) group.shared_since = runtime_.now();
   turn_timer_.cancel();
+  is_hurried_ = false;
   commit_wanted_ = Instant::max();
   std::ranges::transform(lanes_, group.needs_written_bytes.begin(), &Lane::added_bytes);
   if (wants_snapshot()) {
@@ -318,9 +319,11 @@ void Store::sync_group() {
           RM_TRY(write->run(*disk));
           add_once(files, write->touched());
         }
-        RM_TRY(sync_all(files));
-        if (plan) return plan->create(*disk, records).map([&](Journal fresh) { *journal = std::move(fresh); });
-        return records.empty() ? DiskStatus() : journal->append(records);
+        if (!plan && !records.empty()) return journal->append(records, *disk, files);
+        if (!files.empty()) RM_TRY(disk->commit(files, {}));
+        files.clear();
+        if (!plan) return {};
+        return plan->create(*disk, records).map([&](Journal fresh) { *journal = std::move(fresh); });
       },
       [this, write, through] {
         if (write) end_write(0, *write);

@@ -46,6 +46,8 @@ class Store {
   /// Runs once every chunk and change so far is synced, or the store has failed. Tasks run in order. With
   /// `patience`, it waits up to that long to share a commit that something else asks for.
   void when_durable(Task task, Duration patience = {});
+  /// The commit that has been asked for waits for no company, only for the one that is under way.
+  void hurry();
 
   /// For changes that have no records. It waits until the disk has room.
   void take_snapshot_soon();
@@ -152,6 +154,7 @@ class Store {
   std::vector<Task> durable_tasks_;
   /// When the least patient of those wants its commit.
   Instant commit_wanted_ = Instant::max();
+  bool is_hurried_ = false;
   /// In how many turns of the loop those with no patience came. One request may ask several times.
   enum class Asked : uint8_t { kNever, kInThisTurn, kInOneTurn, kInSeveralTurns };
   Asked asked_ = Asked::kNever;

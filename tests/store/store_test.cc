@@ -44,7 +44,7 @@ TEST(Journal, AnInterruptedRewriteLeavesTheOldOneOrTheNew) {
   for (uint64_t seed = 0; seed < 60; ++seed) {
     testing::SimulatedDisk disk(seed);
     ASSERT_TRUE(Journal::create(*disk.mount(), as_bytes("old")));
-    disk.fail_sync(seed % 4);
+    disk.fail_sync(seed % 3);
     ASSERT_FALSE(Journal::create(*disk.mount(), as_bytes("new")));
     disk.lose_power();
     EXPECT_THAT(groups_on(*disk.mount()), ::testing::ElementsAre(::testing::AnyOf("old", "new")));
@@ -160,6 +160,17 @@ class RealStore : public ::testing::Test, public NoRecords {
                                    EXPECT_TRUE(may_fail);
                                  }).value();
 };
+
+TEST_F(RealStore, AHurriedCommitWaitsForNoCompanyAndTheNextDoesAgain) {
+  int durable = 0;
+  store->when_durable([&] { ++durable; }, 1min);
+  store->hurry();
+  time.run_for(1s);
+  EXPECT_EQ(durable, 1);
+  store->when_durable([&] { ++durable; }, 1min);
+  time.run_for(1s);
+  EXPECT_EQ(durable, 1);
+}
 
 TEST_F(RealStore, OneKeptChunkDoesNotKeepItsSegment) {
   std::vector<std::pair<Buffer, PayloadPtr>> chunks;

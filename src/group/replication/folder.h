@@ -33,6 +33,9 @@ class Folder : public store::Disk {
   }
   store::DiskStatus remove(const std::string& name) override { return disk_->remove(prefix_ + name); }
   store::DiskStatus sync_names() override { return disk_->sync_names(); }
+  store::DiskStatus commit(std::span<const store::FilePtr> files, std::span<const store::Write> writes) override {
+    return disk_->commit(files, writes);
+  }
   store::DiskResult<store::FilePtr> open_uncached(const std::string& name) override {
     return disk_->open_uncached(prefix_ + name);
   }

@@ -58,12 +58,6 @@ class Recorder::RecordedFile final : public store::File {
   DiskStatus sync() override {
     return recorder_->sync({identity_.get()}, is_uncached_, [this] { return file_->sync(); });
   }
-  DiskStatus sync_with(File& other) override {
-    const auto* twin = dynamic_cast<RecordedFile*>(&other);
-    if (twin == nullptr || twin->is_uncached_ != is_uncached_) return File::sync_with(other);
-    return recorder_->sync({identity_.get(), twin->identity_.get()}, is_uncached_,
-                           [&] { return file_->sync_with(*twin->file_); });
-  }
   void reserve(uint64_t offset, uint64_t size) override { file_->reserve(offset, size); }
   void discard(uint64_t offset, uint64_t size) override {
     if (!recorder_->check_open()) return;
