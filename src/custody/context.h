@@ -1,47 +1,14 @@
 #pragma once
 
 #include "custody/books.h"
-#include "custody/room/oldest_copies.h"
-#include "custody/room/peers_disks.h"
+#include "custody/room/commons.h"
 #include "custody/types.h"
 #include "network/map.h"
-#include "protocol/shared_budget.h"
 
 namespace relaymesh::custody {
 
-struct Context;
-
 /// How long an answer waits for the peer to confirm it.
 inline constexpr Duration kConfirmationPatience = 5s;
-
-/// What all the stores of one process share.
-struct Commons {
-  /// Empty unless it is a member of a group.
-  Task ask_for_room;
-  std::vector<Context*> stores;
-  std::shared_ptr<BothTotals> totals = std::make_shared<BothTotals>();
-  std::shared_ptr<uint64_t> recent_bytes = std::make_shared<uint64_t>();
-  /// Given room and not yet put in a store, in every intake together.
-  uint64_t promised_bytes = 0;
-  /// Of those, and since the start, what the members' disks have granted.
-  uint64_t granted_bytes = 0;
-  uint64_t taken_bytes = 0;
-  /// What each batch that waits for a grant lacks.
-  std::multiset<uint64_t> requests;
-  /// As in `Custody::set_lasting_file_bytes`.
-  uint64_t lasting_file_bytes = 0;
-  /// In every intake together.
-  uint64_t unhashed_bytes = 0;
-  /// In every download together.
-  uint64_t chunks_ahead = 0;
-  /// As in `protocol::Demultiplexer`.
-  protocol::SharedBudget parking{256 << 20, 0};
-  PeersDisks peers_disks;
-  OldestCopies oldest_in_spool{Side::kOutbox};
-  OldestCopies oldest_in_inbox{Side::kInbox};
-  /// When the next answer that carries names or bytes may go, to any peer.
-  Instant next_answer_at;
-};
 
 class Answerer;
 class Fetcher;
@@ -76,7 +43,7 @@ struct Context {
   std::function<void(const PeerChannel&, const Mark&)> on_carried_mark;
   bool displaced = false;
   std::function<bool()> is_isolated = [] { return false; };
-  /// Whether the map has a session to this bank, or other stores may have.
+  /// Whether the map has a session to this bank, or a member's other stores may have.
   bool receives = false;
   /// The books', as of the last tick.
   uint64_t lasting_bytes = 0;
@@ -86,6 +53,7 @@ struct Context {
   /// As in `store::RoomUse`, since the last tick began.
   uint64_t oversized_bytes = 0;
 
+  [[nodiscard]] Budgets& budgets() const { return *commons->budgets; }
   [[nodiscard]] Duration clock() const { return runtime.now() - epoch; }
   [[nodiscard]] bool failed() const { return store->failure().has_value(); }
 

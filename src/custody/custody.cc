@@ -29,16 +29,16 @@ class GatewayCustody : public Custody {
                      }),
         tick_timer_(context_.runtime, [this] { tick(); }) {}
   ~GatewayCustody() override {
-    std::erase(context_.commons->stores, &context_);
-    context_.commons->oldest_in_spool.forget();
-    context_.commons->oldest_in_inbox.forget();
+    context_.budgets().stores -= std::erase(context_.commons->stores, &context_);
+    for (OldestCopies& copies : context_.commons->oldest) copies.forget();
   }
 
   Status open(store::DiskPtr disk, std::shared_ptr<store::Segments> segments) {
     RM_ASSIGN(context_.store, store::Store::open(
                                   context_.runtime, std::move(disk), std::move(segments), *context_.books,
-                                  [this] { report_trouble(); }, context_.commons->recent_bytes));
+                                  [this] { report_trouble(); }, context_.budgets().recent_bytes));
     context_.commons->stores.push_back(&context_);
+    ++context_.budgets().stores;
     if (context_.commons->ask_for_room) context_.grant.limit = 0;
     context_.lasting_bytes = context_.books->lasting_bytes();
     context_.books->shelf().on_failure([this](const Error& error) { context_.store->fail_to_read(error); });
@@ -89,7 +89,7 @@ class GatewayCustody : public Custody {
     context_.store->when_durable(std::move(held));
   }
   void release_space() override { holds_space_ = false; }
-  void set_lasting_file_bytes(uint64_t bytes) override { context_.commons->lasting_file_bytes = bytes; }
+  void set_lasting_file_bytes(uint64_t bytes) override { context_.budgets().lasting_file_bytes = bytes; }
 
   void set_grant(const store::Grant& grant) override {
     context_.grant = grant;
@@ -135,7 +135,7 @@ class GatewayCustody : public Custody {
 
   void confirm(const ChannelId& peer, Side side, Reply<void> reply) override {
     // A group's members fence each other.
-    if (context_.options.commons) return reply({});
+    if (context_.options.is_member) return reply({});
     if (const Outcome<void> linked = context_.check_in_touch(); !linked) return reply(linked);
     if (side == Side::kOutbox && outboxes_.contains(peer)) return outbox(peer).sender().confirm(std::move(reply));
     if (side == Side::kInbox && inboxes_.contains(peer)) return inbox(peer).receiver().confirm(std::move(reply));
@@ -326,8 +326,8 @@ class GatewayCustody : public Custody {
             .commits = store.commits(),
             .spool_names = {spool.names, options.max_names},
             .inbox_names = {inbox.names, options.max_names},
-            .spool_bytes = {spool.bytes - spool.retained_bytes, options.spool_bytes},
-            .inbox_bytes = {inbox.bytes - inbox.retained_bytes, options.inbox_bytes}};
+            .spool_bytes = {spool.uncollected_bytes(), options.spool_bytes},
+            .inbox_bytes = {inbox.uncollected_bytes(), options.inbox_bytes}};
   }
 
  private:
@@ -367,7 +367,7 @@ class GatewayCustody : public Custody {
   }
 
   protocol::Demultiplexer& demultiplexer(NodeId from) {
-    const auto [found, is_new] = demultiplexers_.try_emplace(from, context_.runtime, context_.commons->parking);
+    const auto [found, is_new] = demultiplexers_.try_emplace(from, context_.runtime, context_.budgets().parking);
     if (is_new) found->second.set_sink("", &inbox(from).receiver());
     return found->second;
   }
@@ -405,7 +405,8 @@ class GatewayCustody : public Custody {
       open_channel(Side::kInbox, {ended.from, ended.channel});
     }
     context_.receives =
-        context_.options.commons || std::ranges::count(network.sessions(), self(), &network::Session::to) > 0;
+        context_.options.is_member || std::ranges::count(network.sessions(), self(), &network::Session::to) > 0;
+    exchange_findings(*context_.commons);
     outbox_peers_.clear();
     inbox_peers_.clear();
     named_channels_.clear();
@@ -544,11 +545,12 @@ class GatewayCustody : public Custody {
     if (context_.failed()) return;
     tick_timer_.set_after(kTickInterval);
     age();
-    if (context_.options.commons) retained_bytes_ = limit_retention(context_);
+    if (context_.options.is_member) retained_bytes_ = limit_retention(context_);
     context_.oversized_bytes = 0;
     archiver_.tend_books();
     duplicator_.tend();
     context_.lasting_bytes = context_.books->lasting_bytes();
+    exchange_findings(*context_.commons);
     holds_space_ ? context_.store->when_durable([] {}) : context_.store->tidy();
     for (auto& [to, outbox] : outboxes_) outbox.sender().tick();
     for (auto& [from, inbox] : inboxes_) inbox.tick();
@@ -595,15 +597,11 @@ std::optional<std::string> revocation_cause(const network::Map& map, NodeId self
   return std::nullopt;
 }
 
-std::shared_ptr<Commons> make_commons(Task ask_for_room) {
-  return std::make_shared<Commons>(Commons{.ask_for_room = std::move(ask_for_room)});
-}
-
 Result<std::unique_ptr<Custody>> Custody::open(Runtime& runtime, store::DiskPtr disk, network::MapPtr map,
                                                network::Credentials credentials, Options options) {
   auto segments = std::make_shared<store::Segments>();
   std::shared_ptr<Commons> commons = options.commons ? options.commons : make_commons();
-  RM_ASSIGN(std::unique_ptr<Books> books, Books::load(*disk, segments, commons->totals));
+  RM_ASSIGN(std::unique_ptr<Books> books, Books::load(*disk, segments, commons->budgets->totals));
   const std::string& name = map->network.node(credentials.self).name;
   if (!books->owner().empty() && books->owner() != name) {
     return fail("{} belongs to {}, not to {}. Give each gateway a data directory of its own", disk->path_of("journal"),
@@ -613,7 +611,7 @@ Result<std::unique_ptr<Custody>> Custody::open(Runtime& runtime, store::DiskPtr 
   books->infer_names_kept_for(runtime.wall_time());
   RM_TRY(books->survey(*disk));
   // Another member's copy of the store takes over.
-  if (const std::optional<Error>& loss = books->loss(); loss && options.commons)
+  if (const std::optional<Error>& loss = books->loss(); loss && options.is_member)
     return fail("{}. {}", loss->message, store::kDamageAdvice);
   const Instant epoch = runtime.now() - books->clock();
   auto custody = std::make_unique<GatewayCustody>(Context{.runtime = runtime,

@@ -32,7 +32,7 @@ Intake::Intake(Context& context, bool keep, Task on_progress)
       on_progress_(std::move(on_progress)),
       payload_(keep ? context.store->new_payload() : nullptr) {}
 
-Intake::~Intake() { context_.commons->unhashed_bytes -= unhashed_bytes_; }
+Intake::~Intake() { context_.budgets().unhashed_bytes -= unhashed_bytes_; }
 
 void Intake::resume(const InboxBook::Part& part) {
   for (const store::Extent& extent : std::span(part.payload->extents()).first(part.chunks)) payload_->add(extent);
@@ -87,7 +87,7 @@ void Intake::end() {
   start();
 }
 
-bool Intake::crowded() const { return unhashed_bytes_ > 0 && context_.commons->unhashed_bytes > kMostUnhashedBytes; }
+bool Intake::crowded() const { return unhashed_bytes_ > 0 && context_.budgets().unhashed_bytes > kMostUnhashedBytes; }
 
 std::optional<crypto::Digest> Intake::take_sha256() {
   RM_CHECK(done());
@@ -110,7 +110,7 @@ void Intake::store_short() {
 void Intake::enqueue(Chunk chunk) {
   if (!hasher_) hasher_ = std::make_shared<Hasher>();
   unhashed_bytes_ += chunk.size;
-  context_.commons->unhashed_bytes += chunk.size;
+  context_.budgets().unhashed_bytes += chunk.size;
   queued_.push_back(std::move(chunk));
 }
 
@@ -137,7 +137,7 @@ void Intake::start() {
 void Intake::store_hashed() {
   for (Chunk& chunk : hasher_->chunks) {
     unhashed_bytes_ -= chunk.size;
-    context_.commons->unhashed_bytes -= chunk.size;
+    context_.budgets().unhashed_bytes -= chunk.size;
     stored_bytes_ += chunk.size;
     if (payload_ && !hasher_->broken) context_.store->put(*payload_, std::move(chunk.pieces), chunk.checksum);
   }

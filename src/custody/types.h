@@ -23,9 +23,15 @@ inline constexpr uint64_t kMaxSeq = uint64_t{1} << 62;
 inline constexpr size_t kMaxPageBatches = 1000;
 
 struct Commons;
-/// For a process with several stores on one disk, which share their limits and their memory. A member of a group gives
-/// `ask_for_room`, which follows when a batch begins to wait for a grant.
+struct Budgets;
+/// For a process with several stores on one disk and one loop, which share their limits and their memory. A member of a
+/// group gives `ask_for_room`, which follows when a batch begins to wait for a grant.
 std::shared_ptr<Commons> make_commons(std::function<void()> ask_for_room = {});
+/// For a lone gateway with several loops: one `Budgets`, and a `Commons` for each loop. Any thread may call `post`, for
+/// as long as that `Commons` lives. It queues a task for that loop, and never runs it at once.
+std::shared_ptr<Budgets> make_budgets();
+std::shared_ptr<Commons> make_commons(std::shared_ptr<Budgets> budgets,
+                                      std::function<void(std::function<void()>)> post);
 
 /// Ranks the processes that speak for one bank. A group begins an era when it is founded, and with each takeover.
 struct Era {
@@ -56,6 +62,8 @@ struct Options {
   bool compression = false;
   /// Null for a store that is alone. All that share one are on one thread, and have the same options.
   std::shared_ptr<Commons> commons;
+  /// Other members have copies of this store, and take over if it is damaged. They fence each other, and grant it room.
+  bool is_member = false;
   /// A lone gateway has none, and relays keep it from running beside a group.
   std::optional<Era> era;
   /// This member has seen the store served since its own start, so it is no backup that all members were restored from.

@@ -56,6 +56,7 @@ Group::Group(io::EventLoop& loop, const Settings& settings, node::Membership& me
       options_(settings.batches),
       data_dir_(settings.node.data_dir) {
   // Stores open and close while there is no member: as it starts, and as it ends.
+  options_.is_member = true;
   options_.commons = custody::make_commons([this] { member_ ? member_->ask_for_room() : void(); });
   options_.label_format = [this] { return member_ ? member_->common_store_format() : custody::kPlainLabels; };
 }

@@ -214,7 +214,7 @@ class EndpointCore final : public Endpoint, private Site {
       declared_mbps += sends ? session.mbps : 0;
       if (sends && !senders_.contains(peer)) unstarted_.insert(peer);
     }
-    credit_.set_senders(inbound);
+    services_.budgets->credit.change_senders(std::exchange(inbound_, inbound), inbound);
     const size_t outbound = senders_.size() + unstarted_.size();
     auditor_.set_sessions(outbound);
     services_.retries.raise_to(static_cast<double>(outbound) / to_seconds(kAllRetries));
@@ -282,7 +282,7 @@ class EndpointCore final : public Endpoint, private Site {
           displaced_)
         continue;
       receivers_[session.from] =
-          std::make_unique<Receiver>(exchange_, detours_, turns_, uplinks_, credit_, session.from,
+          std::make_unique<Receiver>(exchange_, detours_, turns_, uplinks_, services_.budgets->credit, session.from,
                                      services_.incarnations.at(session.from), services_.owner.sink_for(session.from));
     }
     reviewer_.review(peers);
@@ -453,7 +453,8 @@ class EndpointCore final : public Endpoint, private Site {
   std::map<NodeId, Standing> to_start_again_;
   /// Peers whose senders are new, or have a new map.
   std::vector<NodeId> unattached_;
-  CreditPool credit_;
+  /// As the credit pool was last told.
+  size_t inbound_ = 0;
   std::map<NodeId, std::unique_ptr<Receiver>> receivers_;
   Refiner refiner_;
   Reviewer reviewer_;

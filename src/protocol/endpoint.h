@@ -7,6 +7,8 @@
 
 namespace relaymesh::protocol {
 
+struct Budgets;
+
 struct EndpointOptions {
   /// False keeps every session on stripes.
   bool recoding = true;
@@ -20,6 +22,8 @@ struct EndpointOptions {
   Duration linger = 600ms;
   /// Not zero for one of a bank's several gateways, which serves no peer until `set_peers`.
   wire::Member member = 0;
+  /// Shared with the process's other endpoints, or null for its own. See protocol/budgets.h.
+  std::shared_ptr<Budgets> budgets;
 };
 
 /// The layer above a gateway's transport. A source or sink outlives its session.

@@ -1,13 +1,15 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <cstdint>
 #include <utility>
 
 namespace relaymesh::protocol {
 
 /// Bytes of memory that a gateway's sessions share. Each may take half of what the others leave, and always a little,
-/// so one that is stuck never stops the rest.
+/// so one that is stuck never stops the rest. Its shares may be on different threads, which can pass it by what they
+/// take in the same instant.
 class SharedBudget {
  public:
   /// What one session holds.
@@ -18,7 +20,9 @@ class SharedBudget {
     Share& operator=(const Share&) = delete;
     ~Share() { hold(0); }
 
-    void hold(uint64_t bytes) { budget_.held_bytes_ += bytes - std::exchange(held_bytes_, bytes); }
+    void hold(uint64_t bytes) {
+      if (bytes != held_bytes_) budget_.held_bytes_ += bytes - std::exchange(held_bytes_, bytes);
+    }
     [[nodiscard]] uint64_t most_bytes() const {
       const uint64_t others = std::min(budget_.held_bytes_ - held_bytes_, budget_.bytes_);
       return std::max(budget_.least_share_bytes_, (budget_.bytes_ - others) / 2);
@@ -36,7 +40,7 @@ class SharedBudget {
  private:
   uint64_t bytes_;
   uint64_t least_share_bytes_;
-  uint64_t held_bytes_ = 0;
+  std::atomic<uint64_t> held_bytes_ = 0;
 };
 
 }  // namespace relaymesh::protocol

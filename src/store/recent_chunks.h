@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
 
@@ -11,7 +12,8 @@ namespace relaymesh::store {
 class RecentChunks {
  public:
   /// `total` counts the bytes of all that share the limit. Each may keep a sixteenth of it whatever the others do.
-  explicit RecentChunks(uint64_t most_bytes, std::shared_ptr<uint64_t> total = std::make_shared<uint64_t>())
+  explicit RecentChunks(uint64_t most_bytes,
+                        std::shared_ptr<std::atomic<uint64_t>> total = std::make_shared<std::atomic<uint64_t>>())
       : most_bytes_(most_bytes), total_(std::move(total)) {}
   RecentChunks(const RecentChunks&) = delete;
   RecentChunks& operator=(const RecentChunks&) = delete;
@@ -28,7 +30,7 @@ class RecentChunks {
   };
 
   uint64_t most_bytes_;
-  std::shared_ptr<uint64_t> total_;
+  std::shared_ptr<std::atomic<uint64_t>> total_;
   uint64_t bytes_ = 0;
   std::list<Chunk> oldest_first_;
   boost::unordered_flat_map<uint64_t, std::list<Chunk>::iterator> by_place_;

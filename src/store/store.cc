@@ -84,7 +84,8 @@ DiskResult<Journal> start_journal(Runtime& runtime, Disk& disk, Journaled& state
 }  // namespace
 
 Result<std::unique_ptr<Store>> Store::open(Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments,
-                                           Journaled& state, Task on_trouble, std::shared_ptr<uint64_t> recent_bytes) {
+                                           Journaled& state, Task on_trouble,
+                                           std::shared_ptr<std::atomic<uint64_t>> recent_bytes) {
   DiskResult<Journal> journal = start_journal(runtime, *disk, state);
   if (!journal && !journal.error().is_read_only) return tl::unexpected<Error>(journal.error());
   RM_ASSIGN(const uint64_t free_bytes, disk->free_bytes());
@@ -102,7 +103,7 @@ Result<std::unique_ptr<Store>> Store::open(Runtime& runtime, DiskPtr disk, std::
 }
 
 Store::Store(Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments, Journaled& state, Task on_trouble,
-             std::shared_ptr<uint64_t> recent_bytes)
+             std::shared_ptr<std::atomic<uint64_t>> recent_bytes)
     : runtime_(runtime),
       disk_(std::move(disk)),
       segments_(std::move(segments)),
@@ -360,7 +361,7 @@ void Store::tidy() {
       if (!segments_->has_open_segment(lane)) lanes_.at(lane).close_if_idle();
     }
     sort_spares(garbage);
-    auto free_bytes = std::make_shared<uint64_t>();
+    auto free_bytes = std::make_shared<std::atomic<uint64_t>>();
     run(
         [garbage, free_bytes, disk = disk_]() mutable -> DiskStatus {
           RM_TRY(garbage.remove_from(*disk));

@@ -33,9 +33,9 @@ class Store {
   /// Blocks. `segments` holds what `state` refers to, and is surveyed. `on_trouble` follows a failure, and the start
   /// and end of a shortage. Stores that share `recent_bytes` share the memory for chunks that were put lately.
   /// On a read-only disk it opens as a store that has failed, so that what it holds can be read.
-  static Result<std::unique_ptr<Store>> open(Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments,
-                                             Journaled& state, Task on_trouble,
-                                             std::shared_ptr<uint64_t> recent_bytes = std::make_shared<uint64_t>());
+  static Result<std::unique_ptr<Store>> open(
+      Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments, Journaled& state, Task on_trouble,
+      std::shared_ptr<std::atomic<uint64_t>> recent_bytes = std::make_shared<std::atomic<uint64_t>>());
 
   [[nodiscard]] std::shared_ptr<Payload> new_payload() const { return std::make_shared<Payload>(segments_); }
   void put(Payload& payload, Pieces chunk, uint64_t checksum);
@@ -106,7 +106,7 @@ class Store {
   };
 
   Store(Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments, Journaled& state, Task on_trouble,
-        std::shared_ptr<uint64_t> recent_bytes);
+        std::shared_ptr<std::atomic<uint64_t>> recent_bytes);
 
   void fail(const Error& error);
   PayloadPtr put_whole(size_t lane, const Buffer& bytes);

@@ -48,12 +48,14 @@ class Damage : public ::testing::Test, public TwoBanks {
   /// As a group's member does too.
   void archive_only_once(const std::vector<std::string>& ids) {
     alpha.options.commons = custody::make_commons({});
+    alpha.options.is_member = true;
     restart(alpha);
     connect();
     put_all(ids);
     time.run_for(5s);
     kill(alpha);
     alpha.options.commons.reset();
+    alpha.options.is_member = false;
     EXPECT_THAT(files_with(&custody::Slice::duplicate, alpha.disk), ElementsAre());
   }
 

@@ -133,8 +133,10 @@ TEST_F(DiskFailure, AMissingOrShortSegmentIsReportedAndOnlyAMemberRefusesIt) {
   image[first_segment].resize(99);
   for (const char* cause : {"cut short", "is missing"}) {
     beta.options.commons = custody::make_commons();
+    beta.options.is_member = true;
     EXPECT_THAT(refusal_to_start(beta, image), HasSubstr(cause));
     beta.options.commons = nullptr;
+    beta.options.is_member = false;
     beta.log.clear();
     restart(beta, image);
     EXPECT_THAT(beta.log, ElementsAre("store_damaged"));

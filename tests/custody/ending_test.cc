@@ -51,6 +51,7 @@ class Ending : public ::testing::Test, public TwoBanks {
   }
   void become_member(uint64_t era) {
     beta.options.commons = custody::make_commons({});
+    beta.options.is_member = true;
     beta.options.era = {era};
     beta.options.takes_over_live_store = true;
   }

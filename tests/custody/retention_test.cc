@@ -230,7 +230,7 @@ TEST_F(Retention, AFullInboxHoldsTheSenderBackAndLosesNothing) {
 }
 
 TEST(Share, OneSessionLeavesRoomForTheOthers) {
-  uint64_t total = 0;
+  std::atomic<uint64_t> total = 0;
   custody::Share stuck(total);
   custody::Share healthy(total);
   while (stuck.fits(10, 1000)) stuck.add(10);

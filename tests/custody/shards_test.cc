@@ -108,7 +108,7 @@ TEST(Verification, LeavesOutOnlyBatchesThatLieWhollyInTheUnreadParts) {
 }
 
 TEST(Commons, StoresShareOneLimitAndEachOthersRetainedCopies) {
-  const custody::Options options{.spool_bytes = 1'000'000, .commons = custody::make_commons()};
+  const custody::Options options{.spool_bytes = 1'000'000, .commons = custody::make_commons(), .is_member = true};
   std::array<TwoBanks, 2> shards;
   for (TwoBanks& shard : shards) {
     shard.alpha.options = options;
@@ -127,6 +127,7 @@ TEST(Commons, StoresShareOneLimitAndEachOthersRetainedCopies) {
 TEST(Commons, RetainedCopiesLeaveRoomForOtherMachinesStores) {
   TwoBanks banks;
   banks.beta.options.commons = custody::make_commons();
+  banks.beta.options.is_member = true;
   banks.beta.disk.set_capacity((128 << 20) + 4'000'000);
   banks.restart(banks.beta);
   banks.connect();
@@ -157,6 +158,7 @@ TEST(Commons, ButNotThoseOfAForkedSessionWhichMayBeTheOnlyOnes) {
   TwoBanks banks;
   fork_after_collections(banks);
   banks.alpha.options.commons = custody::make_commons();
+  banks.alpha.options.is_member = true;
   banks.alpha.disk.set_capacity((128 << 20) + 4'000'000);
   banks.restart(banks.alpha);
   banks.alpha->set_grant({.most_retained = 0});
@@ -166,7 +168,7 @@ TEST(Commons, ButNotThoseOfAForkedSessionWhichMayBeTheOnlyOnes) {
 }
 
 TEST(Commons, OneThatHasGivenWayToANewBatchIsNotOfferedToBeSentAgain) {
-  const custody::Options options{.spool_bytes = 2'500'000, .commons = custody::make_commons()};
+  const custody::Options options{.spool_bytes = 2'500'000, .commons = custody::make_commons(), .is_member = true};
   TwoBanks forked;
   TwoBanks other;
   fork_after_collections(forked);
@@ -185,6 +187,7 @@ TEST(Commons, OneThatHasGivenWayToANewBatchIsNotOfferedToBeSentAgain) {
 TEST(Commons, NoCopyGoesWhileNoBatchNeedsTheRoom) {
   TwoBanks banks;
   banks.beta.options.commons = custody::make_commons();
+  banks.beta.options.is_member = true;
   banks.beta.disk.set_capacity((128 << 20) + 20'000'000);
   banks.restart(banks.beta);
   banks.connect();
@@ -197,6 +200,7 @@ TEST(Commons, NoCopyGoesWhileNoBatchNeedsTheRoom) {
 TEST(Commons, AStoreCanBeClosedAtAnyMomentOfItsWork) {
   TwoBanks banks;
   banks.alpha.options.commons = banks.beta.options.commons = custody::make_commons();
+  banks.alpha.options.is_member = banks.beta.options.is_member = true;
   const std::vector<std::string> ids = numbered("a", 60);
   for (size_t i = 0; i < ids.size(); ++i) {
     banks.start_put({.id = ids[i]}, TwoBanks::content(ids[i], 90'000), 0s, [](const TwoBanks::Answer&) {});
@@ -209,7 +213,7 @@ TEST(Commons, AStoreCanBeClosedAtAnyMomentOfItsWork) {
 }
 
 TEST(Commons, OnePeersHugeBatchLeavesTheOthersTheirInbox) {
-  const custody::Options options{.inbox_bytes = 1'000'000, .commons = custody::make_commons()};
+  const custody::Options options{.inbox_bytes = 1'000'000, .commons = custody::make_commons(), .is_member = true};
   std::array<TwoBanks, 2> peers;
   for (TwoBanks& peer : peers) {
     peer.beta.options = options;

@@ -223,6 +223,7 @@ TEST_F(SharedBytes, AGroupsRefillKeepsThemOnceToo) {
   ASSERT_THAT(share("report", 20'000), IsNotYet());
   meet_gamma();
   alpha.options.commons = custody::make_commons([] {});
+  alpha.options.is_member = true;
   restart(alpha, {});
   connect();
   meet_gamma();

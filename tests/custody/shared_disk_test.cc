@@ -10,6 +10,7 @@ using Code = custody::Refusal::Code;
 struct SharedDisk : ::testing::Test {
   void share(TwoBanks::Bank& bank, uint64_t room_bytes = 40'000'000) {
     bank.options.commons = commons;
+    bank.options.is_member = true;
     bank.disk.set_capacity(store::kReserveBytes + room_bytes);
     banks.restart(bank);
     keep_granting(bank);
@@ -88,7 +89,7 @@ TEST(Commons, BacklogsThatMeetAtOneMemberDoNotStarveItsOtherPeers) {
   const auto member = [] { return custody::make_commons([] {}); };
   std::array<TwoBanks, 3> shards;
   const auto move = [](TwoBanks& shard, const std::shared_ptr<custody::Commons>& commons) {
-    shard.alpha.options = {.spool_bytes = 1'000'000, .commons = commons};
+    shard.alpha.options = {.spool_bytes = 1'000'000, .commons = commons, .is_member = true};
     shard.alpha.options.max_names = 30;
     shard.restart(shard.alpha);
     shard.alpha->set_grant({});

@@ -227,6 +227,7 @@ TEST_F(Vault, AStoreWithOneCanBecomeAGroupsAndStillTellsOfIt) {
   keep_senders_names_for(1h);
   const std::vector<std::string> ids = damage_first_volume();
   beta.options.commons = custody::make_commons();
+  beta.options.is_member = true;
   restart(beta, exported(beta.disk, "alpha"));
   const auto page_after = [&](uint64_t seq) {
     return await<custody::ReceiptPage>([&](auto reply) { beta->all_receipts(kAlpha, false, {0, seq}, {}, reply); });

@@ -9,7 +9,7 @@ namespace {
 
 TEST(Credit, GrantsTogetherStayWithinThePoolThoughNothingHasArrived) {
   CreditPool pool;
-  pool.set_senders(39);
+  pool.change_senders(0, 39);
   std::list<Credit> credits;
   for (int sender = 0; sender < 39; ++sender) credits.emplace_back(pool).on_backlog(1ULL << 40);
   for (int round = 0; round < 5; ++round) {
@@ -29,7 +29,7 @@ TEST(Credit, GrantsTogetherStayWithinThePoolThoughNothingHasArrived) {
 TEST(Credit, AndSoDoAHubsThoughEverySenderOverdraws) {
   for (const size_t senders : {61, 299, 1000}) {
     CreditPool pool;
-    pool.set_senders(senders);
+    pool.change_senders(0, senders);
     std::list<Credit> credits;
     while (credits.size() < senders) {
       credits.emplace_back(pool).on_backlog(1ULL << 40);
@@ -50,7 +50,7 @@ TEST(Credit, AndSoDoAHubsThoughEverySenderOverdraws) {
 TEST(Credit, IsNeverTakenBackAndALoanEndsWithTheBacklog) {
   constexpr uint64_t kBacklog = 1ULL << 30;
   CreditPool pool;
-  pool.set_senders(39);
+  pool.change_senders(0, 39);
   Credit first(pool);
   Credit second(pool);
   const uint64_t base = first.grant(0);

@@ -25,7 +25,7 @@ void Archiver::tend_books() {
     total += recent_names(book);
     if (recent_names(book) > most / kMostBooksWorthTending) books.push_back(&book);
   }
-  if (!may_start() || total <= most / context_.commons->stores.size()) return;
+  if (!may_start() || total <= most / context_.budgets().stores) return;
   std::ranges::stable_sort(books, std::greater(), [](const Book* book) { return recent_names(*book); });
   for (Book* book : books) {
     // The newest are the likeliest to be asked for.
@@ -57,7 +57,7 @@ void Archiver::start(const History& history, uint64_t collected, uint64_t throug
   store::Store& store = *context_.store;
   Draft& draft = draft_.emplace(history.draft(through, page_entries()));
   draft.slice.payload = store.put_lasting(draft.bytes);
-  if (collected < draft.slice.last && !context_.options.commons) {
+  if (collected < draft.slice.last && !context_.options.is_member) {
     const Bytes duplicate = history.duplicate(std::max(collected, history.archived()), draft.slice.last);
     draft.slice.duplicate = store.put_duplicate(Buffer::copy_of(duplicate));
   }

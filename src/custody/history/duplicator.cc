@@ -3,7 +3,7 @@
 namespace relaymesh::custody {
 
 void Duplicator::tend() {
-  if (is_busy_ || context_.options.commons || !context_.check_disk()) return;
+  if (is_busy_ || context_.options.is_member || !context_.check_disk()) return;
   for (Book& book : context_.books->all()) {
     const Slice* slice = book.chain().next_to_duplicate(book.collected());
     if (slice == nullptr || context_.store->room_bytes() < slice->bytes) continue;

@@ -28,7 +28,7 @@ void read_volume(Context& context, const Volume& volume, const Reply<Bytes>& rep
   const auto runs = std::make_shared<store::DiskResult<Bytes>>();
   // No batch depends on a volume. Only a member's store fails, since another member's copy of it then takes over.
   const auto job = [runs, disk = context.store->disk(), extents = volume.payload->extents(),
-                    is_members = context.options.commons != nullptr]() -> store::DiskStatus {
+                    is_members = context.options.is_member]() -> store::DiskStatus {
     *runs = read_chunks(*disk, extents);
     if (!*runs && (is_members || runs->error().is_shortage)) return tl::unexpected(runs->error());
     if (*runs && std::ranges::equal(**runs, kLostVolume))

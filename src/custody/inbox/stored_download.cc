@@ -43,7 +43,7 @@ void StoredDownload::next(Reply<Buffer> reply) {
 
 void StoredDownload::serve() {
   while (next_chunk_ < payload_->extents().size() &&
-         loads_.size() < (context_.commons->chunks_ahead < kChunksAheadOfAll ? kChunksAhead : 1)) {
+         loads_.size() < (context_.budgets().chunks_ahead < kChunksAheadOfAll ? kChunksAhead : 1)) {
     start_load();
   }
   if (!reply_ || (!loads_.empty() && !loads_.front().ready)) return;
@@ -55,14 +55,14 @@ void StoredDownload::serve() {
   Buffer piece = std::move(pieces[next_piece_++]);
   if (next_piece_ == pieces.size()) {
     loads_.pop_front();
-    --context_.commons->chunks_ahead;
+    --context_.budgets().chunks_ahead;
     next_piece_ = 0;
   }
   reply(std::move(piece));
 }
 
 void StoredDownload::start_load() {
-  ++context_.commons->chunks_ahead;
+  ++context_.budgets().chunks_ahead;
   Load& load = loads_.emplace_back();
   // Each of these leaves an empty piece in its place.
   Extents unread;

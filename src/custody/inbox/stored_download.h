@@ -12,7 +12,7 @@ class StoredDownload : public Download {
   StoredDownload(Context& context, const Book& book, const Entry& entry, uint64_t seq, uint64_t durable);
   StoredDownload(const StoredDownload&) = delete;
   StoredDownload& operator=(const StoredDownload&) = delete;
-  ~StoredDownload() override { context_.commons->chunks_ahead -= loads_.size(); }
+  ~StoredDownload() override { context_.budgets().chunks_ahead -= loads_.size(); }
 
   [[nodiscard]] const std::vector<BatchInfo>& batches() const override { return batches_; }
   void extend(size_t most_batches, uint64_t most_bytes) override;

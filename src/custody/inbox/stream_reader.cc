@@ -108,23 +108,27 @@ bool StreamReader::begin_batch(const BatchRecord& batch, Pending& pending) {
   if (!resumes && !has_read_a_batch_) book_.drop_part();
   const uint64_t kept_bytes = batch.first_chunk * store::kChunkBytes;
   batch_bytes_ = batch.bytes;
+  const auto take = [&] {
+    has_read_a_batch_ = true;
+    batch_bytes_left_ = batch.bytes - kept_bytes;
+    pending.arrival.room = std::make_unique<Reservation>(book_.bytes());
+    pending.arrival.room->set(batch_bytes_left_);
+    pending.intake = std::make_unique<Intake>(context_, true, [this] { advance(); });
+    if (resumes && part) pending.intake->resume(*part);
+    pending.intake->expect(batch.bytes);
+  };
   if (run_weight_ == 0) {
     lacks_names_ = !make_room_for_inbox_names(context_, book_, pending_.size() + 1);
     full_ = lacks_names_;
-    if (!full_) set_full(make_room(context_, book_, batch.bytes, kept_bytes) != Lack::kNothing);
+    if (!full_) set_full(make_room(context_, book_, batch.bytes, kept_bytes, std::cref(take)) != Lack::kNothing);
     if (full_) return false;
   } else if (run_weight_ + run_weight(batch.bytes) > most_run_weight(context_.options)) {
     return refuse_stream(fail("too many batches came without the sender's signature"));
+  } else {
+    take();
+    // Those before it in the run cannot be collected until its signature has come.
+    pending.intake->promise().take();
   }
-  has_read_a_batch_ = true;
-  batch_bytes_left_ = batch.bytes - kept_bytes;
-  pending.arrival.room = std::make_unique<Reservation>(book_.bytes());
-  pending.arrival.room->set(batch_bytes_left_);
-  pending.intake = std::make_unique<Intake>(context_, true, [this] { advance(); });
-  if (resumes && part) pending.intake->resume(*part);
-  pending.intake->expect(batch.bytes);
-  // Those before it in the run cannot be collected until its signature has come.
-  if (run_weight_ > 0) pending.intake->promise().take();
   run_weight_ += run_weight(batch.bytes);
   if (batch.bytes == 0) pending.intake->end();
   return true;

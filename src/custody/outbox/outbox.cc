@@ -230,10 +230,16 @@ bool Outbox::mends_fork(std::string_view id, uint64_t bytes) const {
 
 Outcome<void> Outbox::reserve(Incoming& incoming, uint64_t bytes) {
   RM_TRY(check_disks(bytes, !knows(incoming.submission.id)));
+  const Task take = [&incoming, bytes] {
+    incoming.room.set(bytes);
+    incoming.intake.expect(bytes);
+  };
   Lack lack = Lack::kNothing;
   if (!mends_fork(incoming.submission.id, bytes)) {
-    lack = make_room(context_, book_, bytes, incoming.room.amount());
-  } else if (!make_headroom(context_)) {
+    lack = make_room(context_, book_, bytes, incoming.room.amount(), take);
+  } else if (make_headroom(context_)) {
+    take();
+  } else {
     return refuse_disk_full();
   }
   if (lack != Lack::kNothing && !lacks_predecessor(incoming.submission)) {
@@ -241,11 +247,9 @@ Outcome<void> Outbox::reserve(Incoming& incoming, uint64_t bytes) {
     turning_away_ = true;
     awaiting_predecessor_.wake();
     turning_away_ = false;
-    lack = make_room(context_, book_, bytes, incoming.room.amount());
+    lack = make_room(context_, book_, bytes, incoming.room.amount(), take);
   }
   if (lack != Lack::kNothing) return lack == Lack::kDisk ? refuse_disk_full() : refuse_spool_full(book_.label());
-  incoming.room.set(bytes);
-  incoming.intake.expect(bytes);
   return {};
 }
 

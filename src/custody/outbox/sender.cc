@@ -128,7 +128,7 @@ void Sender::set_standing(Standing standing) {
 void Sender::take_as_settled(const LargestBatch& largest) {
   caught_up_ = !book_.forked();
   largest_batch_ = largest;
-  context_.commons->peers_disks.note(book_.peer(), largest_batch_);
+  context_.budgets().peers_disks.note(book_.peer(), largest_batch_);
 }
 
 void Sender::ask_head(std::function<void(const HeadAnswer&)> answered) {
@@ -215,7 +215,7 @@ void Sender::offer(const Progress& progress) {
     newest.full = progress.full;
     newest.cursor = progress.cursor;
     largest_batch_ = progress.largest_batch;
-    context_.commons->peers_disks.note(book_.peer(), largest_batch_);
+    context_.budgets().peers_disks.note(book_.peer(), largest_batch_);
   }
   if (fork_ && link_->round > 0 && is_in(Phase::kDeciding)) {
     if (can_stream(comparison())) return start_stream();

@@ -191,7 +191,7 @@ void StreamWriter::start_slot() {
   });
   if (reads) {
     // A member's store fails instead, and another member's copy of it takes over.
-    const bool is_members = context_.options.commons != nullptr;
+    const bool is_members = context_.options.is_member;
     const auto job = [load = slot.load, disk = context_.store->disk(), compress, is_members]() -> store::DiskStatus {
       RM_TRY(load->read(*disk, is_members));
       if (!load->unreadable) load->encode(compress);

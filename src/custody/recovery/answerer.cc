@@ -228,12 +228,13 @@ void Answerer::finish(Bytes answer) {
   const size_t bytes = std::max(answer.size(), kMaxRecordBytes);
   charge(bytes);
   ready_ = std::move(answer);
-  const auto take_turn = [&](Instant& next, double bytes_per_second) {
-    const Instant turn = std::max(next, context_.runtime.now() - kPacingSlack);
-    next = turn + from_seconds(bytes / bytes_per_second);
-    return turn;
+  const auto take_turn = [&](std::atomic<Instant>& next, double bytes_per_second) {
+    for (Instant seen = next;;) {
+      const Instant turn = std::max(seen, context_.runtime.now() - kPacingSlack);
+      if (next.compare_exchange_weak(seen, turn + from_seconds(bytes / bytes_per_second))) return turn;
+    }
   };
-  send_timer_.set(std::max({take_turn(context_.commons->next_answer_at, kAnswerBytesPerSecond),
+  send_timer_.set(std::max({take_turn(context_.budgets().next_answer_at, kAnswerBytesPerSecond),
                             take_turn(next_answer_at_, kPeerAnswerBytesPerSecond), context_.runtime.now()}));
 }
 

@@ -67,7 +67,7 @@ class Answerer {
   std::vector<Chunk> chunks_;
   /// When all that the peer has drawn will have been paid for.
   Instant paid_at_;
-  Instant next_answer_at_;
+  std::atomic<Instant> next_answer_at_;
   Recall recall_;
   Bytes ready_;
   Timer start_timer_;

@@ -89,10 +89,8 @@ EntryPtr Fetcher::lacking(uint64_t seq) const {
 
 std::shared_ptr<Reservation> Fetcher::reserve(const Entry& entry) {
   const uint64_t bytes = entry.label.bytes;
-  if (make_room(context_, book_, bytes) != Lack::kNothing) return nullptr;
   auto room = std::make_shared<Reservation>(book_.bytes());
-  room->set(bytes);
-  return room;
+  return make_room(context_, book_, bytes, 0, [&] { room->set(bytes); }) == Lack::kNothing ? room : nullptr;
 }
 
 bool Fetcher::ask_next() {

@@ -5,7 +5,7 @@ namespace relaymesh::custody {
 void Promise::set(uint64_t bytes) {
   if (bytes == bytes_) return;
   withdraw_request();
-  commons_.promised_bytes += bytes - std::exchange(bytes_, bytes);
+  context_.budgets().promised_bytes += bytes - std::exchange(bytes_, bytes);
   if (granted_ > bytes) commons_.granted_bytes -= std::exchange(granted_, bytes) - bytes;
 }
 

@@ -1,42 +1,40 @@
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <utility>
 
 namespace relaymesh::custody {
 
-/// What all the books of one side hold.
+constexpr uint64_t less(uint64_t amount, uint64_t part) { return amount > part ? amount - part : 0; }
+
+/// What all the books of one side hold, on any thread. Two of them that are read in turn may be of different moments.
 struct Totals {
-  uint64_t bytes = 0;
-  uint64_t retained_bytes = 0;
-  uint64_t names = 0;
-  uint64_t padding = 0;
-  uint64_t retained_padding = 0;
-  uint64_t sessions = 0;
+  std::atomic<uint64_t> bytes = 0;
+  std::atomic<uint64_t> retained_bytes = 0;
+  std::atomic<uint64_t> names = 0;
+  std::atomic<uint64_t> padding = 0;
+  std::atomic<uint64_t> retained_padding = 0;
+  std::atomic<uint64_t> sessions = 0;
+
+  [[nodiscard]] uint64_t uncollected_bytes() const { return less(bytes, retained_bytes); }
 };
 
 /// One session's use of something that all sessions in one direction share.
 class Share {
  public:
-  explicit Share(uint64_t& total) : total_(total) {}
+  explicit Share(std::atomic<uint64_t>& total) : total_(total) {}
   Share(const Share&) = delete;
   Share& operator=(const Share&) = delete;
   ~Share() { total_ -= used_; }
 
   [[nodiscard]] uint64_t used() const { return used_; }
   [[nodiscard]] uint64_t total() const { return total_; }
-  void add(uint64_t amount) {
-    used_ += amount;
-    total_ += amount;
-  }
-  void remove(uint64_t amount) {
-    used_ -= amount;
-    total_ -= amount;
-  }
-
+  void add(uint64_t amount) { change(0, amount); }
+  void remove(uint64_t amount) { change(amount, 0); }
   void change(uint64_t before, uint64_t after) {
-    remove(before);
-    add(after);
+    used_ += after - before;
+    if (after != before) total_ += after - before;
   }
 
   /// A session may grow to four times what is then left, so one whose peer is down never starves the others.
@@ -49,7 +47,7 @@ class Share {
   }
 
  private:
-  uint64_t& total_;
+  std::atomic<uint64_t>& total_;
   uint64_t used_ = 0;
 };
 

@@ -2,6 +2,8 @@
 
 #include <bit>
 
+#include "custody/room/clearance.h"
+
 namespace relaymesh::custody {
 namespace {
 
@@ -10,9 +12,7 @@ constexpr uint64_t kRecordBytes = 256;
 /// Of the disk, for the gateway's files that are not measured, or not yet, and for the file system's own.
 constexpr uint64_t kPartForOtherFiles = 64;
 
-uint64_t less(uint64_t amount, uint64_t part) { return amount - std::min(amount, part); }
-
-uint64_t on_both_sides(const Context& context, uint64_t Totals::*amount) {
+uint64_t on_both_sides(const Context& context, std::atomic<uint64_t> Totals::*amount) {
   return context.books->totals(Side::kOutbox).*amount + context.books->totals(Side::kInbox).*amount;
 }
 
@@ -26,14 +26,20 @@ uint64_t unfilled_room(const Context& context) {
 /// The bytes of the disk that batches hold or may still take.
 uint64_t capacity(const Context& context) {
   const uint64_t held = on_both_sides(context, &Totals::bytes) + on_both_sides(context, &Totals::padding);
-  return less(held + unfilled_room(context), context.commons->promised_bytes);
+  return less(held + unfilled_room(context), context.budgets().promised_bytes);
+}
+
+uint64_t lasting_bytes(const Commons& commons) {
+  uint64_t bytes = 0;
+  for (const Context* store : commons.stores) bytes += store->lasting_bytes + store->store->journal_room_bytes();
+  return bytes;
 }
 
 /// What `capacity` would be if no other program used the disk.
 uint64_t most_capacity(const Context& context, uint64_t capacity) {
   const uint64_t room = context.store->most_room_bytes();
-  uint64_t own = room / kPartForOtherFiles + context.commons->lasting_file_bytes;
-  for (const Context* store : context.commons->stores) own += store->lasting_bytes + store->store->journal_room_bytes();
+  const uint64_t own = room / kPartForOtherFiles + context.budgets().lasting_file_bytes +
+                       lasting_bytes(*context.commons) + context.commons->elsewhere.lasting_bytes;
   return std::clamp(capacity, less(room, own), room);
 }
 
@@ -46,8 +52,8 @@ uint64_t steady(uint64_t bytes) {
 /// A spool empties only into its peers' inboxes, so banks that send to each other could each wait for the other's to
 /// empty. But the one of them with the largest disk keeps half of it free, and no other's batch is larger than that.
 uint64_t spool_capacity(const Context& context, uint64_t capacity, uint64_t LargestBatch::*when = &LargestBatch::now) {
-  if (!context.receives) return capacity;
-  const uint64_t least = context.commons->peers_disks.least().*when;
+  if (!context.receives && !context.commons->elsewhere.receives) return capacity;
+  const uint64_t least = context.budgets().peers_disks.least().*when;
   // A peer's largest batch is three quarters of its disk.
   return std::clamp(least / 3 * 2, capacity / 2, capacity);
 }
@@ -59,14 +65,14 @@ bool spool_is_shared(const Context& context) { return sessions_on(context, Side:
 
 /// An inbox takes one batch of any size from each session, which a bad peer need only announce. So a large one of those
 /// does not count against the other sessions.
-uint64_t large_first_batches(const Context& context, const Book& beside) {
-  const uint64_t own = beside.bytes().used() - beside.retained_bytes().used();
-  if (beside.bytes().total() - beside.retained_bytes().total() - own <= context.options.inbox_bytes / 16) return 0;
-  uint64_t bytes = 0;
+uint64_t large_first_batches(const Context& context, const Book* beside) {
+  const uint64_t own = beside != nullptr ? beside->bytes().used() - beside->retained_bytes().used() : 0;
+  if (less(context.books->totals(Side::kInbox).uncollected_bytes(), own) <= context.options.inbox_bytes / 16) return 0;
+  uint64_t bytes = beside != nullptr ? context.commons->elsewhere.large_first_batches : 0;
   for (const Context* store : context.commons->stores) {
     for (const Book& book : store->books->all()) {
       const uint64_t uncollected = book.bytes().used() - book.retained_bytes().used();
-      if (&book == &beside || book.side() != Side::kInbox || uncollected <= context.options.inbox_bytes / 16) continue;
+      if (&book == beside || book.side() != Side::kInbox || uncollected <= context.options.inbox_bytes / 16) continue;
       const uint64_t seq = book.collected();
       const uint64_t first = seq < book.last() ? book.chain().sums(seq, seq + 1).held_bytes : uncollected;
       if (first > context.options.inbox_bytes / 16) bytes += first;
@@ -97,15 +103,27 @@ uint64_t kept_for_other_peers(uint64_t in_other_channels, uint64_t beside) {
   return less(in_other_channels / 8, less(beside, in_other_channels));
 }
 
+/// What the books of a side hold, less the retained copies that count as gone.
+struct Held {
+  uint64_t bytes = 0;
+  uint64_t padding = 0;
+};
+
+Held held_on(const Context& context, Side side, bool without_retained) {
+  const Totals& totals = context.books->totals(side);
+  const uint64_t owed = context.budgets().owed_bytes.at(static_cast<size_t>(side));
+  if (!without_retained && (owed == 0 || owed < totals.retained_bytes))
+    return {less(totals.bytes, owed), totals.padding};
+  return {totals.uncollected_bytes(), less(totals.padding, totals.retained_padding)};
+}
+
 Lack find_lack(const Context& context, const Book& book, uint64_t bytes, uint64_t counted, bool without_retained) {
-  const auto held = [&](uint64_t all, uint64_t retained) { return all - counted - (without_retained ? retained : 0); };
-  const auto padding = [&](uint64_t all, uint64_t retained) { return all - (without_retained ? retained : 0); };
-  const uint64_t used = held(book.bytes().used(), book.retained_bytes().used());
-  const uint64_t total = held(book.bytes().total(), book.retained_bytes().total());
+  const uint64_t used = book.bytes().used() - counted - (without_retained ? book.retained_bytes().used() : 0);
+  const Held side = held_on(context, book.side(), without_retained);
+  const Held opposite = held_on(context, book.side() == Side::kInbox ? Side::kOutbox : Side::kInbox, without_retained);
+  const uint64_t total = less(side.bytes, counted);
   const uint64_t disk = capacity(context);
-  const uint64_t free = less(
-      disk, held(on_both_sides(context, &Totals::bytes), on_both_sides(context, &Totals::retained_bytes)) +
-                padding(on_both_sides(context, &Totals::padding), on_both_sides(context, &Totals::retained_padding)));
+  const uint64_t free = less(disk, total + side.padding + opposite.bytes + opposite.padding);
   if (bytes >= free) return Lack::kDisk;
   const bool is_inbox = book.side() == Side::kInbox;
   // An empty inbox takes a batch whatever its limit, or a large one would stop its session for good.
@@ -117,32 +135,16 @@ Lack find_lack(const Context& context, const Book& book, uint64_t bytes, uint64_
     const uint64_t kept = kept_for_other_peers(in_other_channels, beside.value_or(less(all, own)));
     return may_take_all ? all + bytes <= limit : Share::leaves_a_fifth(own, all + kept, bytes, limit);
   };
-  const uint64_t on_disk = used + padding(book.padding().used(), book.retained_padding().used());
+  const uint64_t on_disk = used + book.padding().used() - (without_retained ? book.retained_padding().used() : 0);
   const uint64_t limit = is_inbox ? context.options.inbox_bytes : context.options.spool_bytes;
-  if (!fits(used, total, limit) && !(is_inbox && fits(used, total - large_first_batches(context, book), limit)) &&
+  if (!fits(used, total, limit) && !(is_inbox && fits(used, less(total, large_first_batches(context, &book)), limit)) &&
       !is_within_own_part(context, book.side(), used + bytes, limit))
     return Lack::kShare;
-  if (!is_inbox && !fits(on_disk, total + padding(book.padding().total(), book.retained_padding().total()),
-                         spool_capacity(context, disk)))
-    return Lack::kShare;
+  if (!is_inbox && !fits(on_disk, total + side.padding, spool_capacity(context, disk))) return Lack::kShare;
   const uint64_t with_records = on_disk + kRecordBytes * (book.last() - book.collected());
   // Its names are written once more when they are archived, which may be after the disk has filled.
   const uint64_t to_archive = kRecordBytes * (book.last() - std::max(book.collected(), book.chain().archived()));
   return fits(with_records, to_archive, free, less(total, used)) ? Lack::kNothing : Lack::kDisk;
-}
-
-/// On one side, or on either. Returns whether there was one.
-bool expire_oldest_copy(const Context& context, std::optional<Side> only = std::nullopt) {
-  Commons& commons = *context.commons;
-  std::optional<OldestCopies::Found> oldest;
-  for (const Side side : {Side::kOutbox, Side::kInbox}) {
-    if (side != only.value_or(side) || context.books->totals(side).retained_bytes == 0) continue;
-    OldestCopies& copies = side == Side::kInbox ? commons.oldest_in_inbox : commons.oldest_in_spool;
-    const auto found = copies.find(commons.stores, context.runtime.now());
-    if (found && (!oldest || found->since < oldest->since)) oldest = found;
-  }
-  if (oldest) oldest->book->expire_oldest();
-  return oldest.has_value();
 }
 
 /// Of this store alone, oldest first. Returns whether that was enough.
@@ -157,18 +159,48 @@ bool expire_own_copies_until(Context& context, Condition is_enough) {
   return true;
 }
 
+bool forget_inbox_names(const Commons& commons, uint64_t names) {
+  const auto forgets = [&](Book& book) { return book.side() == Side::kInbox && book.forget_oldest(names); };
+  return std::ranges::any_of(commons.stores,
+                             [&](Context* store) { return std::ranges::any_of(store->books->all(), forgets); });
+}
+
+/// Asks each other loop in turn, until one has forgotten some.
+void forget_elsewhere(const Commons& from, uint64_t names, std::set<const Commons*> passed) {
+  passed.insert(&from);
+  from.post_to_oldest(Side::kInbox, passed, [names, passed](Commons& commons) {
+    if (!forget_inbox_names(commons, names)) forget_elsewhere(commons, names, passed);
+  });
+}
+
 }  // namespace
 
-Lack make_room(Context& context, Book& book, uint64_t bytes, uint64_t counted) {
-  if (const Lack lack = find_lack(context, book, bytes, counted, true); lack != Lack::kNothing) return lack;
+void exchange_findings(Commons& commons) {
+  if (!commons.has_other_loops || commons.stores.empty()) return;
+  LoopFindings own{.receives = std::ranges::any_of(commons.stores, &Context::receives),
+                   .lasting_bytes = lasting_bytes(commons),
+                   .large_first_batches = large_first_batches(*commons.stores.front(), nullptr)};
+  for (const Side side : {Side::kOutbox, Side::kInbox}) {
+    if (const auto oldest = oldest_copy(commons, side)) own.oldest_copy.at(static_cast<size_t>(side)) = oldest->since;
+  }
+  commons.exchange(own);
+}
+
+Lack make_room(Context& context, Book& book, uint64_t bytes, uint64_t counted, const Task& take) {
+  Clearance clearance(context, less(bytes, counted) / 8 + 1);
+  const std::lock_guard lock(context.budgets().admission);
   for (;;) {
     const Lack lack = find_lack(context, book, bytes, counted, false);
-    if (lack == Lack::kNothing) return lack;
+    if (lack == Lack::kNothing) {
+      take();
+      return lack;
+    }
+    if (const Lack anyway = find_lack(context, book, bytes, counted, true); anyway != Lack::kNothing) return anyway;
     if (book.side() == Side::kInbox && book.bytes().used() == counted + book.retained_bytes().used() &&
         book.retained_bytes().used() > 0 && bytes > context.options.inbox_bytes) {
       // Only its own emptiness lets this one in, so the others' copies would go for nothing.
       book.expire_oldest();
-    } else if (!expire_oldest_copy(context, lack == Lack::kShare ? std::optional(book.side()) : std::nullopt)) {
+    } else if (!clearance.drop_oldest(lack == Lack::kShare ? std::optional(book.side()) : std::nullopt)) {
       // A copy whose bytes another outbox still needs frees no disk, but it counts against its own session's share.
       if (book.retained_bytes().used() == 0) return lack;
       book.expire_oldest();
@@ -178,7 +210,7 @@ Lack make_room(Context& context, Book& book, uint64_t bytes, uint64_t counted) {
 
 bool may_share(const Context& context, const Book& book, uint64_t bytes) {
   const uint64_t own = book.bytes().used() - book.retained_bytes().used() + bytes;
-  const uint64_t held = std::max(own, book.bytes().total() - book.retained_bytes().total());
+  const uint64_t held = std::max(own, context.books->totals(Side::kOutbox).uncollected_bytes());
   const uint64_t total = held + kept_for_other_peers(held_by_other_channels(context, book), held - own);
   const uint64_t limit = context.options.spool_bytes;
   return (Share::leaves_a_fifth(own, total, 0, limit) || is_within_own_part(context, Side::kOutbox, own, limit)) &&
@@ -186,7 +218,12 @@ bool may_share(const Context& context, const Book& book, uint64_t bytes) {
 }
 
 bool make_headroom(Context& context) {
-  return expire_own_copies_until(context, [&] { return !context.store->is_full(); });
+  if (expire_own_copies_until(context, [&] { return !context.store->is_full(); })) return true;
+  // It comes too late for this call.
+  constexpr uint64_t kAskedOfOtherLoops = 32 << 20;
+  const auto& owed = context.budgets().owed_bytes;
+  if (context.commons->has_other_loops && owed[0] + owed[1] == 0) Clearance(context, kAskedOfOtherLoops).drop_oldest();
+  return false;
 }
 
 bool make_room_for_learned_names(Context& context, uint64_t names) {
@@ -219,16 +256,14 @@ bool names_fit(const Context& context, const Book& book, uint64_t names) {
 }
 
 bool make_room_for_inbox_names(Context& context, Book& book, uint64_t names) {
+  // A sender that loses its disk needs the names, so they go early only into a vault.
+  const bool has_vault = context.options.receipt_retention > Duration();
   while (!names_fit(context, book, names)) {
-    // A sender that loses its disk needs the names, so they go early only into a vault.
-    const auto forgets = [&](Book& other) {
-      return other.side() == Side::kInbox && context.options.receipt_retention > Duration() && other.forget_oldest(1);
-    };
-    const auto any_forgets = [&](Context* store) { return std::ranges::any_of(store->books->all(), forgets); };
-    if (!forgets(book) && std::ranges::none_of(context.commons->stores, any_forgets)) {
-      // A book always keeps its last name, which must not keep out the next.
-      return book.names().used() <= 1 && names == 1 && book.collected() == book.last();
-    }
+    if (has_vault && (book.forget_oldest(1) || forget_inbox_names(*context.commons, 1))) continue;
+    // The receiver tries again at its next tick.
+    if (has_vault) forget_elsewhere(*context.commons, names + context.options.max_names / 256, {});
+    // A book always keeps its last name, which must not keep out the next.
+    return book.names().used() <= 1 && names == 1 && book.collected() == book.last();
   }
   return true;
 }

@@ -9,8 +9,12 @@ namespace relaymesh::custody {
 enum class Lack { kNothing, kDisk, kShare };
 
 /// Makes room for a batch of `bytes`, of which the book's share already counts `counted`. If it cannot, it says why,
-/// and lets go of nothing.
-Lack make_room(Context& context, Book& book, uint64_t bytes, uint64_t counted = 0);
+/// and lets go of nothing. Otherwise it calls `take`, which reserves the room before another loop can see it as free.
+/// Another loop's copies count as gone at once, and that loop is told to let go of them.
+Lack make_room(Context& context, Book& book, uint64_t bytes, uint64_t counted, const Task& take);
+
+/// Tells the process's other loops what they need to know of these books.
+void exchange_findings(Commons& commons);
 
 /// Whether the session's share has room for bytes that another outbox already holds.
 bool may_share(const Context& context, const Book& book, uint64_t bytes);

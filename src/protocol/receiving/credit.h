@@ -13,11 +13,8 @@ class CreditPool {
   /// A sender of 0.3.3 sends a whole generation, whatever its credit and whatever the sink keeps.
   static constexpr uint64_t kAssumedBytes = 2 * kMaxGenerationBytes;
 
-  void set_senders(size_t senders) {
-    senders = std::max<size_t>(senders, 1);
-    base_bytes_ = kBytes / 2 / senders;
-    if (base_bytes_ < kAssumedBytes) base_bytes_ = (kBytes / 2 - kOverdraftBytes) / senders;
-  }
+  /// One endpoint's count of its senders has changed. Thread-safe.
+  void change_senders(size_t before, size_t after) { senders_ += after - before; }
 
   /// For generations that wait to be filled in.
   SharedBudget partials{32 << 20, 0};
@@ -27,7 +24,13 @@ class CreditPool {
   /// Kept back from a hub's even shares, for such senders.
   static constexpr uint64_t kOverdraftBytes = 32 << 20;
 
-  uint64_t base_bytes_ = kAssumedBytes;
+  [[nodiscard]] uint64_t base_bytes() const {
+    const size_t senders = senders_;
+    if (senders == 0) return kAssumedBytes;
+    return (kBytes / 2 - (kBytes / 2 / senders < kAssumedBytes ? kOverdraftBytes : 0)) / senders;
+  }
+
+  std::atomic<size_t> senders_ = 0;
   SharedBudget loans_{kBytes / 2, 0};
 };
 
@@ -43,7 +46,7 @@ class Credit {
 
   /// Returns the bytes that may follow `consumed`. A loan runs out with the backlog, so an idle sender holds none.
   uint64_t grant(uint64_t consumed) {
-    const uint64_t base = pool_.base_bytes_;
+    const uint64_t base = pool_.base_bytes();
     const uint64_t loan = std::min(wanted_ - std::min(wanted_, consumed), loan_.most_bytes());
     limit_ = std::max(limit_, consumed + std::min(base + loan, wire::kMaxWindowBytes));
     const uint64_t bytes = limit_ - consumed;

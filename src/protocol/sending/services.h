@@ -2,6 +2,7 @@
 
 #include "protocol/blame/auditor.h"
 #include "protocol/blame/outlook.h"
+#include "protocol/budgets.h"
 #include "protocol/detours.h"
 #include "protocol/endpoint.h"
 #include "protocol/sending/admission.h"
@@ -10,7 +11,6 @@
 #include "protocol/sending/frame_price.h"
 #include "protocol/sending/spill_allowance.h"
 #include "protocol/sending/stragglers.h"
-#include "protocol/shared_budget.h"
 #include "protocol/uplinks.h"
 
 namespace relaymesh::protocol {
@@ -48,10 +48,7 @@ struct Services {
   FramePrice frame_price;
   Stragglers stragglers;
   SpillAllowance spill{options.spill_share};
-  /// The members of a bank share its room at each node.
-  SharedBudget bursts{options.member == 0 ? kBurstBytes : kBurstBytes / 2, 0};
-  SharedBudget unsent{32 << 20, kMaxGenerationBytes};
-  SharedBudget unconsumed{600 << 20, 2 * kMaxGenerationBytes};
+  std::shared_ptr<Budgets> budgets = options.budgets ? options.budgets : std::make_shared<Budgets>(options.member != 0);
   std::function<void(NodeId peer)> on_checked = [](NodeId) {};
   /// Called with the bytes of each new generation.
   std::function<void(size_t)> on_sent = [](size_t) {};
