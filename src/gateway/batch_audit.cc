@@ -16,6 +16,18 @@ constexpr size_t kMarksMessageBytes = 32 * 1024;
 /// In place of a path's length. 0.4.0 stops reading there.
 constexpr uint64_t kFingerprintsFollow = UINT32_MAX;
 
+struct ChangedExtents {
+  std::vector<custody::Extent> all;
+
+  void add(const ChangedExtents& other) { all.insert(all.end(), other.all.begin(), other.all.end()); }
+};
+
+ChangedExtents take_changed_extents(const Gateway& gateway) {
+  ChangedExtents changed;
+  for (custody::Custody* custody : gateway.stores().all()) changed.add({custody->take_changed_extents()});
+  return changed;
+}
+
 std::string path_of(const PeerChannel& names, Side side) {
   return fmt::format("/v1/{}/{}{}{}", side == Side::kOutbox ? "outbox" : "inbox", io::percent_encode(names.peer),
                      names.channel.empty() ? "" : "?channel=", names.channel);
@@ -65,12 +77,21 @@ node::AuditMarks decode_marks(ByteView message) {
 
 }  // namespace
 
-BatchAudit::BatchAudit(Gateway& gateway, node::AuditLog& log)
-    : gateway_(gateway),
+/// The batches that follow a mark.
+struct BatchAudit::Page {
+  /// The store has another batch at the mark.
+  bool has_other_chain = false;
+  size_t batches = 0;
+  node::AuditMark last;
+  std::string text;
+};
+
+BatchAudit::BatchAudit(Control& control, node::AuditLog& log)
+    : control_(control),
       log_(log),
       log_is_new_(log.written_lines() == 0),
-      timer_(gateway.runtime(), [this] { look(); }),
-      share_timer_(gateway.runtime(), [this] { share_marks(); }) {
+      timer_(gateway_.runtime(), [this] { look(); }),
+      share_timer_(gateway_.runtime(), [this] { share_marks(); }) {
   timer_.set_after(0s);
 }
 
@@ -81,12 +102,17 @@ void BatchAudit::join(Group& group) {
 
 void BatchAudit::look() {
   timer_.set_after(kIdleLookEvery);
-  std::erase_if(followed_,
-                [this](const auto& one) { return !gateway_.stores().serves(one.second.extent.channel.peer); });
-  if (log_.is_behind()) return look_soon();
-  for (custody::Custody* custody : gateway_.stores().all()) {
-    for (const custody::Extent& extent : custody->take_changed_extents()) follow(extent);
-  }
+  std::erase_if(followed_, [this](const auto& one) { return !control_.serves(one.second.extent.channel.peer); });
+  if (log_.is_behind() || !looking_.expired()) return look_soon();
+  const auto looking = std::make_shared<char>();
+  looking_ = looking;
+  control_.workers().sum(take_changed_extents, lifetime_.guard([this, looking](const ChangedExtents& changed) {
+    for (const custody::Extent& extent : changed.all) follow(extent);
+    catch_up();
+  }));
+}
+
+void BatchAudit::catch_up() {
   for (auto& [path, followed] : followed_) {
     const custody::Extent& extent = followed.extent;
     const node::AuditMark logged = log_.mark(path).value_or(node::AuditMark());
@@ -102,13 +128,7 @@ void BatchAudit::look() {
     } else if (mark < extent.forgotten) {
       log_.add({.action = "skip", .path = path, .detail = "their names are forgotten", .through = extent.forgotten});
     } else {
-      const auto reading = std::make_shared<char>();
-      followed.reading = reading;
-      gateway_.custody(extent.channel)
-          .prefetch(
-              extent.channel,
-              {.sent = true, .after = std::max(mark, extent.forgotten + 1) - 1, .count = custody::kMaxPageBatches + 1},
-              lifetime_.guard([this, reading, name = path] { copy_page(name); }));
+      read_page(path, followed);
     }
   }
 }
@@ -137,27 +157,46 @@ void BatchAudit::renumber(const std::string& path, Followed& followed, uint64_t 
   followed.checked = {through};
 }
 
-void BatchAudit::copy_page(const std::string& path) {
-  const auto found = followed_.find(path);
-  if (found == followed_.end()) return;
-  Followed& followed = found->second;
-  const ChannelId& channel = followed.extent.channel;
-  if (!gateway_.stores().serves(channel.peer)) return;
-  const custody::Custody& custody = gateway_.custody(channel);
+void BatchAudit::read_page(const std::string& path, Followed& followed) {
+  const custody::Extent& extent = followed.extent;
   const node::AuditMark mark = log_.mark(path).value_or(node::AuditMark());
-  if (mark.fingerprint != 0 && mark != followed.checked) {
-    const auto from_mark = custody.list_synced(channel, mark.through - 1);
-    if (!from_mark.empty() && mark_of(from_mark.front()) != mark) return renumber(path, followed, mark.through - 1);
-  }
-  const auto batches = custody.list_synced(channel, mark.through);
-  followed.checked = batches.empty() ? mark : mark_of(batches.back());
-  if (batches.empty()) return;
+  const auto list = [mark, checks = mark.fingerprint != 0 && mark != followed.checked](
+                        const Gateway& gateway, const ChannelId& channel) -> Page {
+    if (!gateway.stores().serves(channel.peer)) return {};
+    const custody::Custody& custody = gateway.custody(channel);
+    if (checks) {
+      const auto from_mark = custody.list_synced(channel, mark.through - 1);
+      if (!from_mark.empty() && mark_of(from_mark.front()) != mark) return {.has_other_chain = true};
+    }
+    const auto batches = custody.list_synced(channel, mark.through);
+    if (batches.empty()) return {.last = mark};
+    return {.batches = batches.size(), .last = mark_of(batches.back()), .text = batches_member(batches)};
+  };
+  const custody::Lookup lookup{
+      .sent = true, .after = std::max(mark.through, extent.forgotten + 1) - 1, .count = custody::kMaxPageBatches + 1};
+  const auto read = [list, lookup, channel = extent.channel](Gateway& gateway, const auto& reply) {
+    gateway.custody(channel).prefetch(channel, lookup, [=, &gateway] { reply(list(gateway, channel)); });
+  };
+  const auto reading = std::make_shared<char>();
+  followed.reading = reading;
+  control_.workers().ask<Page>(
+      control_.worker_of(extent.channel.peer), read,
+      lifetime_.guard([this, reading, path, mark](const Page& page) { copy_page(path, mark, page); }));
+}
+
+void BatchAudit::copy_page(const std::string& path, node::AuditMark from, const Page& page) {
+  const auto found = followed_.find(path);
+  if (found == followed_.end() || log_.mark(path).value_or(node::AuditMark()) != from) return;
+  Followed& followed = found->second;
+  if (page.has_other_chain) return renumber(path, followed, from.through - 1);
+  followed.checked = page.last;
+  if (page.batches == 0) return;
   log_.add({.action = "accepted",
             .path = path,
-            .through = followed.checked.through,
-            .fingerprint = followed.checked.fingerprint,
-            .more = batches_member(batches)});
-  if (batches.size() == custody::kMaxPageBatches) timer_.set_within(1ms);
+            .through = page.last.through,
+            .fingerprint = page.last.fingerprint,
+            .more = page.text});
+  if (page.batches == custody::kMaxPageBatches) timer_.set_within(1ms);
 }
 
 void BatchAudit::share_marks() {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "gateway/gateway.h"
+#include "gateway/control.h"
 #include "node/audit/audit_log.h"
 
 namespace relaymesh::gateway {
@@ -9,7 +9,7 @@ namespace relaymesh::gateway {
 /// is not, so after a crash or a change of owner it goes on from the log's marks. A group's members share theirs.
 class BatchAudit {
  public:
-  BatchAudit(Gateway& gateway, node::AuditLog& log);
+  BatchAudit(Control& control, node::AuditLog& log);
 
   void look_soon() { timer_.set_within(node::AuditLog::kWriteDelay); }
   void join(Group& group);
@@ -23,18 +23,25 @@ class BatchAudit {
     std::weak_ptr<char> reading;
   };
 
+  struct Page;
+
   void look();
+  void catch_up();
   void follow(const custody::Extent& extent);
   void renumber(const std::string& path, Followed& followed, uint64_t through);
-  void copy_page(const std::string& path);
+  void read_page(const std::string& path, Followed& followed);
+  void copy_page(const std::string& path, node::AuditMark from, const Page& page);
   void share_marks();
   void take_marks(ByteView message);
 
-  Gateway& gateway_;
+  Control& control_;
+  const Gateway& gateway_ = control_.front();
   node::AuditLog& log_;
   bool log_is_new_;
   /// By the path that names the outbox or inbox.
   std::map<std::string, Followed, std::less<>> followed_;
+  /// Alive while the workers are asked what has changed.
+  std::weak_ptr<char> looking_;
   Timer timer_;
   Timer share_timer_;
   Lifetime lifetime_;

@@ -51,12 +51,6 @@ std::string_view describe(protocol::Hold hold) {
   return hold == kGateway ? ", in turn with this gateway's other sessions" : "";
 }
 
-/// A relay that has stopped says so, or its host does by ICMP. Silence from all of them points to this end.
-bool hears_no_relay(const Gateway& gateway) {
-  const io::LinkStatistics links = gateway.transport()->links->statistics();
-  return links.udp_blocked || (links.up > 0 && links.answering == 0);
-}
-
 }  // namespace
 
 Cause cut_cause(const Gateway& gateway, const protocol::SessionReport& report) {
@@ -71,7 +65,7 @@ Cause cut_cause(const Gateway& gateway, const protocol::SessionReport& report) {
     step = report.cut_has_failed ? fmt::format("ask the operator to restore {}", fmt::join(names, ", "))
                                  : fmt::format("{}, for all cross {}", step, fmt::join(names, " or "));
   }
-  if (hears_no_relay(gateway))
+  if (gateway.ties().hears_no_relay())
     step = "check that this bank's line and firewalls pass UDP both ways, since no relay answers, or " + step;
   const network::Session* session = gateway.map().network.find_session(gateway.self(), report.to);
   const bool has_policy = session != nullptr && !session->policy.empty();
@@ -89,7 +83,7 @@ std::optional<Cause> lapse_cause(const Gateway& gateway, NodeId peer) {
   if (!gateway.map().entries.has_lapsed(gateway.self(), peer)) return std::nullopt;
   return Cause{"catching_up",
                fmt::format("map {} has ended the session to {} or given it new terms, and this gateway has only map {}",
-                           gateway.membership().keys_version(), gateway.name_of(peer), gateway.map().version),
+                           gateway.charter().keys_version, gateway.name_of(peer), gateway.map().version),
                "restore its way to the coordinator"};
 }
 
@@ -268,7 +262,8 @@ Cause forgotten_batch_cause(const Gateway& gateway, const ChannelId& channel, bo
 std::optional<Cause> peer_clock_warning(const Gateway& gateway, NodeId peer) {
   std::chrono::seconds ahead = gateway.session(peer).peer_clock_ahead;
   if (ahead == 0s) ahead = gateway.inbound(peer).peer_clock_ahead;
-  const bool is_outvoted = std::chrono::abs(ahead - gateway.coordinator_clock_ahead()) < std::chrono::abs(ahead) / 10;
+  const bool is_outvoted =
+      std::chrono::abs(ahead - gateway.ties().coordinator_clock_ahead()) < std::chrono::abs(ahead) / 10;
   return clock_warning(gateway.name_of(peer), ahead, is_outvoted ? "this machine's clock" : "the wrong clock");
 }
 
@@ -276,7 +271,7 @@ std::vector<std::string> gateway_problems(const Gateway& gateway) {
   std::vector<std::string> problems;
   const custody::DiskStats disk = gateway.stores().disk_stats();
   if (const auto cause = disk_cause(disk)) problems.push_back(cause->text());
-  if (const auto cause = clock_warning("the coordinator", gateway.coordinator_clock_ahead()))
+  if (const auto cause = clock_warning("the coordinator", gateway.ties().coordinator_clock_ahead()))
     problems.push_back(cause->text());
   if (!disk.durable) {
     problems.emplace_back(

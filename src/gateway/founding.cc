@@ -19,11 +19,11 @@ constexpr Duration kWaitForRequests = 10min;
 
 }  // namespace
 
-Founding::Founding(Gateway& gateway, Requests requests)
-    : gateway_(gateway),
+Founding::Founding(Control& control, Requests requests)
+    : control_(control),
       requests_(std::move(requests)),
-      lull_timer_(gateway.runtime(), [this] { look_for_a_lull(); }),
-      waiters_(gateway.runtime()) {}
+      lull_timer_(gateway_.runtime(), [this] { look_for_a_lull(); }),
+      waiters_(gateway_.runtime()) {}
 
 void Founding::ask(const std::vector<group::Listing>& listings, Duration wait, Answer answer) {
   if (listings != listings_ && !draft_) outcome_.reset();
@@ -67,7 +67,7 @@ Status Founding::begin(const std::vector<group::Listing>& listings) {
     if (!is_fresh) return end(is_fresh);
     settings_.etcd = *etcd;
     requests_.keep();
-    gateway_.lone_custody().hold_space(lifetime_.guard([this] { make_pass(); }));
+    control_.hold_space(lifetime_.guard([this] { make_pass(); }));
   });
   return {};
 }
@@ -80,8 +80,8 @@ void Founding::offload(std::function<Status()> job, std::function<void(Status)> 
 }
 
 void Founding::make_pass() {
-  offload([draft = draft_, lone = gateway_.lone_disk(),
-           map = gateway_.membership().map()] { return draft->copy(*lone, map->network); },
+  offload([draft = draft_, lone = control_.lone_disk(),
+           map = control_.membership().map()] { return draft->copy(*lone, map->network); },
           [this, began = gateway_.runtime().now()](const Status& copied) {
             on_pass(copied, gateway_.runtime().now() - began);
           });
@@ -98,7 +98,7 @@ void Founding::on_pass(const Status& copied, Duration took) {
 }
 
 void Founding::look_for_a_lull() {
-  if (gateway_.transport() == nullptr) return end(fail("a newer process has taken this gateway's place"));
+  if (gateway_.is_displaced()) return end(fail("a newer process has taken this gateway's place"));
   const Instant now = gateway_.runtime().now();
   const Duration waited = now - ready_since_.value_or(now);
   const bool is_lull = requests_.can_all_be_repeated() && (waited > kWaitForDownloads || !requests_.has_downloads());
@@ -107,7 +107,7 @@ void Founding::look_for_a_lull() {
   if (!is_lull)
     return end(fail("an upload of over 16 MiB, or a request from before it began, was always under way. Try again"));
   requests_.withdraw();
-  const Status joined = gateway_.become_member(settings_, *draft_);
+  const Status joined = control_.become_member(settings_, *draft_);
   if (joined) requests_.join();
   end(joined);
 }
@@ -115,7 +115,7 @@ void Founding::look_for_a_lull() {
 void Founding::end(const Status& outcome) {
   if (outcome) io::log_info("group_founded", {{"copied_bytes", draft_->copied_bytes()}});
   if (!outcome) io::log_error("group_founding_failed", {{"reason", outcome.error().message}});
-  if (gateway_.is_lone()) gateway_.lone_custody().release_space();
+  control_.release_space();
   draft_.reset();
   outcome_ = outcome;
   waiters_.wake();

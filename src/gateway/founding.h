@@ -1,7 +1,7 @@
 #pragma once
 
 #include "custody/waiters.h"
-#include "gateway/gateway.h"
+#include "gateway/control.h"
 #include "group/founding/founding.h"
 
 namespace relaymesh::gateway {
@@ -22,7 +22,7 @@ class Founding {
     Task join;
   };
 
-  Founding(Gateway& gateway, Requests requests);
+  Founding(Control& control, Requests requests);
 
   /// Begins, unless it is under way. `answer` comes when it has ended, or after `wait` with the bytes copied so far. A
   /// failure leaves the gateway as it was, and is told once.
@@ -40,7 +40,8 @@ class Founding {
   void end(const Status& outcome);
   void tell(Instant deadline, const Answer& answer);
 
-  Gateway& gateway_;
+  Control& control_;
+  const Gateway& gateway_ = control_.front();
   Requests requests_;
   std::vector<group::Listing> listings_;
   node::GroupSettings settings_;

@@ -11,7 +11,7 @@
 namespace relaymesh::gateway {
 namespace {
 
-constexpr size_t kApiThreads = 2;
+constexpr size_t kLeastApiThreads = 2;
 /// After a member has handed its peers on, for the requests that it has passed to their owners.
 constexpr Duration kLastRequestsTime = 3s;
 
@@ -22,12 +22,13 @@ void stop_once_quiet(io::EventLoop& loop, const Api& api, Instant deadline) {
   });
 }
 
-Status serve(io::EventLoop& loop, const Settings& settings, Gateway& gateway) {
-  Api api(gateway, settings.node.api);
-  node::ApiRoutes routes{.write_metrics = [&](io::Metrics& metrics) { write_metrics(metrics, api.state()); },
-                         .handler = [&](io::HttpExchangePtr exchange) { api.handle(std::move(exchange)); },
-                         .check_ready = [&] { return gateway.check_ready(); },
-                         .threads = kApiThreads};
+Status serve(io::EventLoop& loop, const Settings& settings, Control& control) {
+  const Gateway& gateway = control.front();
+  Api api(control, settings.node.api);
+  node::ApiRoutes routes{.handler = [&](io::HttpExchangePtr exchange) { api.handle(std::move(exchange)); },
+                         .threads = std::max(kLeastApiThreads, control.workers().count()),
+                         .gather_metrics = std::bind_front(gather_metrics, std::ref(control)),
+                         .ask_if_ready = std::bind_front(&Control::check_ready, &control)};
   RM_ASSIGN(const auto server, node::ApiServer::listen(loop, api.access(), std::move(routes)));
 
   loop.on_signals({SIGINT, SIGTERM}, [&] {
@@ -36,13 +37,16 @@ Status serve(io::EventLoop& loop, const Settings& settings, Gateway& gateway) {
     gateway.group()->drain([&] { stop_once_quiet(loop, api, loop.now() + kLastRequestsTime); });
   });
   loop.on_signals({SIGHUP}, [&] {
-    gateway.membership().reload();
+    control.membership().reload();
     server->reload();
   });
-  io::log_info("gateway_started",
-               {{"name", settings.node.name}, {"api", server->address()}, {"map_version", gateway.map().version}});
+  RM_TRY(control.workers().start());
+  io::log_info("gateway_started", {{"name", settings.node.name},
+                                   {"api", server->address()},
+                                   {"map_version", gateway.map().version},
+                                   {"workers", control.workers().count()}});
   loop.run();
-  return gateway.failure();
+  return control.failure();
 }
 
 }  // namespace
@@ -50,9 +54,9 @@ Status serve(io::EventLoop& loop, const Settings& settings, Gateway& gateway) {
 Status run(io::EventLoop& loop, const std::filesystem::path& settings_file, const Parts& parts) {
   RM_ASSIGN(const Settings settings, load_settings(settings_file));
   const io::WarmHeap heap(loop, io::WarmHeap::Threads::kMany);
-  RM_ASSIGN(const auto gateway, Gateway::start(loop, settings, parts));
-  Status served = serve(loop, settings, *gateway);
-  gateway->stop();
+  RM_ASSIGN(const auto control, Control::open(loop, settings, parts));
+  Status served = serve(loop, settings, *control);
+  control->stop();
   return served;
 }
 

@@ -16,14 +16,18 @@ using EndpointFactory =
 template <typename Part>
 using Wrapper = std::function<std::unique_ptr<Part>(std::unique_ptr<Part>)>;
 
-/// The parts that a program which embeds a gateway may wrap. The endpoint and the links are destroyed soon after
-/// `on_displaced`.
+/// The parts that a program which embeds a gateway may wrap. The endpoints and the links are destroyed soon after the
+/// first `on_displaced`.
 struct Parts {
+  /// Called for each worker, before its thread starts.
   EndpointFactory make_endpoint = protocol::Endpoint::create;
   io::ShaperSource shaper;
   /// Of a member. A wrapper keeps what it wraps.
   Wrapper<group::Network> wrap_members = std::identity();
   Wrapper<group::Register> wrap_register = std::identity();
+  /// Gives what the frames of all workers are sent through, on the control loop.
+  std::function<wire::Links&(wire::Links&, const network::MapPtr&, NodeId self)> wrap_links =
+      [](wire::Links& links, const network::MapPtr&, NodeId) -> wire::Links& { return links; };
 };
 
 /// Runs a gateway on the loop, from its settings file, until SIGINT or SIGTERM, at which a member first hands its peers

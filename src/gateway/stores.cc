@@ -4,7 +4,10 @@
 
 namespace relaymesh::gateway {
 
-void Stores::add_whole(custody::Custody& custody) { by_shard_.fill(&custody); }
+void Stores::add_lone(custody::Custody& custody, std::function<bool(NodeId)> serves) {
+  by_shard_.fill(&custody);
+  lone_serves_ = std::move(serves);
+}
 
 void Stores::set(group::ShardId shard, custody::Custody* custody) { by_shard_[shard] = custody; }
 
@@ -43,15 +46,17 @@ std::vector<ChannelId> Stores::inboxes_left_in_doubt() const {
 
 custody::DiskStats Stores::disk_stats() const {
   custody::DiskStats sum;
-  for (const custody::Custody* custody : all()) {
-    // The limits and the free space are the whole process's.
-    const custody::DiskStats others = std::exchange(sum, custody->disk_stats());
-    if (others.failure) sum.failure = others.failure;
-    if (others.shortage) sum.shortage = others.shortage;
-    sum.journal_bytes += others.journal_bytes;
-    sum.commits += others.commits;
-  }
+  for (const custody::Custody* custody : all()) add(sum, custody->disk_stats());
   return sum;
+}
+
+void add(custody::DiskStats& sum, custody::DiskStats other) {
+  // The limits and the free space are the whole process's.
+  const custody::DiskStats earlier = std::exchange(sum, std::move(other));
+  if (earlier.failure) sum.failure = earlier.failure;
+  if (earlier.shortage) sum.shortage = earlier.shortage;
+  sum.journal_bytes += earlier.journal_bytes;
+  sum.commits += earlier.commits;
 }
 
 }  // namespace relaymesh::gateway

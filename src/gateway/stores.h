@@ -11,14 +11,16 @@ using Shards = std::bitset<group::kShards>;
 /// In a member's answer about all peers: the number of the `Shards` that it looked at.
 inline constexpr std::string_view kShardsHeader = "Relaymesh-Shards";
 
-/// The custodies that this process serves: one for all peers, or in a group, one for each shard that it owns.
+/// The custodies that one worker serves: a lone gateway's one, or in a group, one for each shard that it owns.
 class Stores {
  public:
-  void add_whole(custody::Custody& custody);
+  void add_lone(custody::Custody& custody, std::function<bool(NodeId)> serves);
   /// Null withdraws the shard.
   void set(group::ShardId shard, custody::Custody* custody);
 
-  [[nodiscard]] bool serves(NodeId peer) const { return by_shard_[group::shard_of(peer)] != nullptr; }
+  [[nodiscard]] bool serves(NodeId peer) const {
+    return by_shard_[group::shard_of(peer)] != nullptr && (!lone_serves_ || lone_serves_(peer));
+  }
   [[nodiscard]] Shards served() const;
   /// For a peer that it serves.
   [[nodiscard]] custody::Custody& of(NodeId peer) const;
@@ -34,6 +36,10 @@ class Stores {
   [[nodiscard]] std::vector<NodeId> peers(std::vector<NodeId> (custody::Custody::*list)() const) const;
 
   std::array<custody::Custody*, group::kShards> by_shard_{};
+  std::function<bool(NodeId)> lone_serves_;
 };
+
+/// Adds another store's.
+void add(custody::DiskStats& sum, custody::DiskStats other);
 
 }  // namespace relaymesh::gateway

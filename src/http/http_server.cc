@@ -192,13 +192,12 @@ class Exchange final : public HttpExchange, public std::enable_shared_from_this<
     on_piece_ = std::move(callback);
     if (server_ == nullptr) return report_loss_soon();
     if (early_body_.empty()) return tell([want](HttpConnection& connection) { connection.read_body(want); });
-    const bool last = early_body_.size() <= want.most_bytes;
-    BodyPart part{last ? early_body_ : early_body_.slice(0, want.most_bytes), last};
-    early_body_ = last ? Buffer() : early_body_.slice(want.most_bytes);
-    loop_.post([weak = weak_from_this(), part = std::move(part)]() mutable {
+    loop_.post([weak = weak_from_this(), part = cut_part(early_body_, want)]() mutable {
       if (const auto self = weak.lock()) self->deliver(std::move(part));
     });
   }
+
+  Buffer take_early_body() override { return std::exchange(early_body_, {}); }
 
   void respond(HttpResponse response) override { answer(response.body.size(), std::move(response)); }
 
@@ -482,6 +481,11 @@ std::string_view HttpRequest::bearer() const {
 bool HttpRequest::bears(std::string_view token) const {
   // Hashed, so that the time gives away no length either.
   return !token.empty() && crypto::equal_secrets(crypto::sha256(as_bytes(bearer())), crypto::sha256(as_bytes(token)));
+}
+
+BodyPart cut_part(Buffer& rest, BodyWant want) {
+  if (rest.size() <= want.most_bytes) return {std::exchange(rest, {}), true};
+  return {std::exchange(rest, rest.slice(want.most_bytes)).slice(0, want.most_bytes)};
 }
 
 void HttpExchange::read_body(size_t piece_bytes, PieceCallback callback) {

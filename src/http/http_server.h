@@ -46,6 +46,9 @@ struct BodyWant {
   std::optional<Duration> within;
 };
 
+/// Takes what is wanted from the front of the rest of a body.
+BodyPart cut_part(Buffer& rest, BodyWant want);
+
 /// One request and its answer, for as long as the handler cares to keep it. Calls and callbacks are on the
 /// server's loop, and no callback runs inside a call. Dropping it unanswered answers 500.
 class HttpExchange {
@@ -57,6 +60,8 @@ class HttpExchange {
   /// Asks for the next part of the body, one request at a time. An error means that the upload was cut short or is
   /// malformed. The first call sends `100 Continue` to a client that waits for it.
   virtual void read_part(BodyWant want, PartCallback callback) = 0;
+  /// In place of any other read: the whole body, if it is small and came with the head. Otherwise it is empty.
+  virtual Buffer take_early_body() { return {}; }
   /// Each piece has `piece_bytes`, except that the last may be shorter. After the last comes an empty one.
   void read_body(size_t piece_bytes, PieceCallback callback);
   /// For small bodies. The callback does not run if the body is cut short, or is too long, which answers 413.

@@ -3,10 +3,13 @@
 #include <initializer_list>
 #include <map>
 #include <string>
+#include <unordered_map>
+#include <vector>
 
 namespace relaymesh::io {
 
-/// Builds a page of Prometheus text. Samples may be added in any order. Names get the prefix `relaymesh_`.
+/// Builds a page of Prometheus text. Samples may be added in any order, and those with the same name and labels are
+/// summed. Names get the prefix `relaymesh_`.
 class Metrics {
  public:
   using Labels = std::initializer_list<std::pair<std::string_view, std::string_view>>;
@@ -16,12 +19,22 @@ class Metrics {
   void counter(std::string_view name, std::string_view help, double value, Labels labels = {});
   void gauge(std::string_view name, std::string_view help, double value, Labels labels = {});
 
+  void add(const Metrics& other);
+
   [[nodiscard]] std::string text() const;
 
  private:
+  struct Family {
+    void add(const std::string& labels, double value);
+
+    std::string heading;
+    std::vector<std::pair<std::string, double>> samples;
+    std::unordered_map<std::string, size_t> places;
+  };
+
   void add(std::string_view type, std::string_view name, std::string_view help, double value, Labels labels);
 
-  std::map<std::string, std::string, std::less<>> families_;
+  std::map<std::string, Family> families_;
 };
 
 }  // namespace relaymesh::io

@@ -2,7 +2,9 @@
 
 #include <sanitizer/asan_interface.h>
 
+#include <algorithm>
 #include <cstdlib>
+#include <mutex>
 
 #if __has_feature(address_sanitizer) || defined(__SANITIZE_ADDRESS__) || __has_feature(thread_sanitizer)
 
@@ -14,16 +16,22 @@ relaymesh::io::SmallHeap* relaymesh::io::own_small_heap() { return nullptr; }
 namespace relaymesh::io {
 namespace {
 
-/// Past this, objects are left to malloc.
-constexpr size_t kRegionBytes = 256 << 20;
+/// Past these, objects are left to malloc.
+constexpr size_t kFirstRegionBytes = 256 << 20;
+constexpr size_t kLaterRegionBytes = 64 << 20;
 
-constinit std::atomic<SmallHeap*> only_heap = nullptr;
+/// Filled from the front.
+constinit std::array<std::atomic<SmallHeap*>, 32> heaps{};
 constinit thread_local SmallHeap* own_heap = nullptr;
 
 }  // namespace
 
 void give_this_thread_a_small_heap() {
-  [[maybe_unused]] static const bool is_made = (only_heap = own_heap = new SmallHeap(kRegionBytes)) != nullptr;
+  static std::mutex mutex;
+  const std::lock_guard lock(mutex);
+  auto* const place = std::ranges::find(heaps, nullptr, [](const auto& heap) { return heap.load(); });
+  if (own_heap != nullptr || place == heaps.end()) return;
+  *place = own_heap = new SmallHeap(place == heaps.begin() ? kFirstRegionBytes : kLaterRegionBytes);
 }
 
 SmallHeap* own_small_heap() { return own_heap; }
@@ -40,9 +48,14 @@ void* operator new(size_t bytes) {
 }
 
 void operator delete(void* block) noexcept {
-  relaymesh::io::SmallHeap* heap = relaymesh::io::only_heap.load(std::memory_order_acquire);
-  if (heap == nullptr || !heap->owns(block)) return std::free(block);
-  heap == relaymesh::io::own_heap ? heap->give_back(block) : heap->give_back_from_afar(block);
+  if (relaymesh::io::SmallHeap* own = relaymesh::io::own_heap; own != nullptr && own->owns(block))
+    return own->give_back(block);
+  for (const auto& place : relaymesh::io::heaps) {
+    relaymesh::io::SmallHeap* heap = place.load(std::memory_order_acquire);
+    if (heap == nullptr) break;
+    if (heap->owns(block)) return heap->give_back_from_afar(block);
+  }
+  std::free(block);
 }
 
 void operator delete(void* block, size_t /*bytes*/) noexcept { operator delete(block); }

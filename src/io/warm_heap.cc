@@ -20,11 +20,12 @@ constexpr Duration kIdleCpuTime = kCheckInterval / 1000;
 
 }  // namespace
 
-WarmHeap::WarmHeap(Runtime& runtime, Threads threads) : timer_(runtime, [this] { trim_if_due(); }) {
+WarmHeap::WarmHeap(Runtime& runtime, Threads threads)
+    : keeps_process_(threads != Threads::kOneOfMany), timer_(runtime, [this] { trim_if_due(); }) {
   give_this_thread_a_small_heap();
   if (threads == Threads::kMany) {
     BlockHeap::use_for_buffers();
-  } else {
+  } else if (threads == Threads::kFew) {
     mallopt(M_MMAP_THRESHOLD, kLargestHeapBlockBytes);
     mallopt(M_TRIM_THRESHOLD, kMostKeptBytes);
   }
@@ -35,8 +36,8 @@ void WarmHeap::trim_if_due() {
   const Duration now = from_seconds(static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
   if (now - std::exchange(cpu_time_, now) < kIdleCpuTime || ++checks_since_trim_ == kChecksBetweenTrims) {
     checks_since_trim_ = 0;
-    malloc_trim(0);
-    if (BlockHeap* blocks = BlockHeap::for_buffers()) blocks->trim();
+    if (keeps_process_) malloc_trim(0);
+    if (BlockHeap* blocks = BlockHeap::for_buffers(); blocks != nullptr && keeps_process_) blocks->trim();
     if (SmallHeap* small = own_small_heap()) small->trim();
   }
   timer_.set_after(kCheckInterval);

@@ -54,9 +54,12 @@ void ApiServer::handle(io::HttpExchangePtr exchange) {
   if (page == "healthz") {
     exchange->respond(io::HttpResponse::text(200, "text/plain", "ok\n"));
   } else if (page == "readyz") {
-    const Status ready = routes_.check_ready ? routes_.check_ready() : Status();
-    exchange->respond(ready ? io::HttpResponse::text(200, "text/plain", "ok\n")
-                            : io::HttpResponse::error(503, "not_ready", ready.error().message));
+    const auto answer = [exchange](const Status& ready) {
+      exchange->respond(ready ? io::HttpResponse::text(200, "text/plain", "ok\n")
+                              : io::HttpResponse::error(503, "not_ready", ready.error().message));
+    };
+    if (routes_.ask_if_ready) return routes_.ask_if_ready(answer);
+    answer(routes_.check_ready ? routes_.check_ready() : Status());
   } else if (page == "metrics") {
     const std::shared_ptr<Admission> admission = access_.admit(*exchange, {{kMetricsScope}});
     if (!admission) return;
@@ -64,7 +67,10 @@ void ApiServer::handle(io::HttpExchangePtr exchange) {
       return exchange->respond(io::HttpResponse::error(
           403, "forbidden", "the metrics cover every peer and channel, so they need a token with no limit"));
     }
-    exchange->respond(io::HttpResponse::text(200, io::Metrics::kContentType, metrics()));
+    auto answer = lifetime_.guard([this, exchange](io::Metrics gathered) {
+      exchange->respond(io::HttpResponse::text(200, io::Metrics::kContentType, metrics(std::move(gathered))));
+    });
+    routes_.gather_metrics ? routes_.gather_metrics(answer) : answer(io::Metrics());
   } else if (routes_.handler) {
     routes_.handler(std::move(exchange));
   } else {
@@ -72,9 +78,8 @@ void ApiServer::handle(io::HttpExchangePtr exchange) {
   }
 }
 
-std::string ApiServer::metrics() const {
-  io::Metrics metrics;
-  metrics.gauge("heap_bytes", "Memory allocated and not yet freed.", io::heap_bytes_in_use());
+std::string ApiServer::metrics(io::Metrics metrics) const {
+  metrics.gauge("heap_bytes", kHeapHelp, io::heap_bytes_in_use());
   if (const std::optional<WallTime> expiry = http_->certificate_expiry()) {
     metrics.gauge("certificate_expiry_timestamp_seconds", "When the first of the certificates being served expires.",
                   to_seconds(expiry->time_since_epoch()));
@@ -85,7 +90,7 @@ std::string ApiServer::metrics() const {
                   access_.audit().lost_lines());
   metrics.gauge("audit_last_line", "The number of the audit log's last line. It goes on through restarts.",
                 access_.audit().written_lines());
-  routes_.write_metrics(metrics);
+  if (routes_.write_metrics) routes_.write_metrics(metrics);
   return metrics.text();
 }
 

@@ -9,6 +9,8 @@
 
 namespace relaymesh::node {
 
+inline constexpr std::string_view kHeapHelp = "Memory allocated and not yet freed.";
+
 struct ApiRoutes {
   std::function<void(io::Metrics&)> write_metrics;
   /// Takes every other request, and asks the `Access` itself. If empty, they get 404.
@@ -17,6 +19,9 @@ struct ApiRoutes {
   std::function<Status()> check_ready;
   /// As in `io::HttpServerOptions`.
   size_t threads = 0;
+  /// A role that must ask other loops has these in place of `write_metrics` and `check_ready`.
+  std::function<void(std::function<void(io::Metrics)>)> gather_metrics;
+  std::function<void(std::function<void(Status)>)> ask_if_ready;
 };
 
 /// Serves `/healthz` and `/readyz` to anyone, `/metrics` to its scope, and a role's own routes.
@@ -34,13 +39,14 @@ class ApiServer {
   void note_reload(const Status& loaded);
   void reload_certificate(const Result<std::string>& key_text);
   void handle(io::HttpExchangePtr exchange);
-  [[nodiscard]] std::string metrics() const;
+  [[nodiscard]] std::string metrics(io::Metrics metrics) const;
 
   Access& access_;
   ApiRoutes routes_;
   Unwrapper unwrapper_;
   bool reload_failed_ = false;
   std::unique_ptr<io::HttpServer> http_;
+  Lifetime lifetime_;
 };
 
 /// What relays and gateways need before they can carry anything.

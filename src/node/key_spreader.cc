@@ -218,6 +218,7 @@ void KeySpreader::stop_waiting() {
 void KeySpreader::release() {
   holding_ = false;
   release_timer_.cancel();
+  on_heard_enough();
   std::vector<std::pair<NodeId, Buffer>> held;
   for (auto& [connection, peer] : peers_) {
     for (Buffer& frame : std::exchange(peer.held, {})) held.emplace_back(connection.first, std::move(frame));

@@ -29,6 +29,8 @@ class KeySpreader final : public wire::LinkListener {
 
   /// Whether a gateway has yet to hear from its neighbours which map is the newest.
   [[nodiscard]] bool is_waiting() const { return holding_; }
+  /// Runs when that ends.
+  Task on_heard_enough = [] {};
 
   void on_link_up(NodeId neighbour) override;
   void on_link_down(NodeId neighbour, wire::LinkLoss loss) override;

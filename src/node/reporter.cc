@@ -70,6 +70,10 @@ void Reporter::look_at_links() {
 void Reporter::report(size_t coordinator) {
   lines_[coordinator].reporting = true;
   lines_[coordinator].hurried = false;
+  subject_.prepare(lifetime_.guard([this, coordinator] { post_status(coordinator); }));
+}
+
+void Reporter::post_status(size_t coordinator) {
   const network::Map& map = *membership_.map();
   NodeStatus status{RELAYMESH_VERSION, wire::kVersion, runtime_.now() - started_, map.version, map.root};
   subject_.describe(status);

@@ -18,6 +18,8 @@ class Reporter {
     std::function<void(NodeStatus&)> describe;
     /// Runs after each answer, with the coordinator's place in the membership and a name for its run. May be empty.
     std::function<void(size_t coordinator, const crypto::Digest& run)> answered;
+    /// Comes before each report, which waits until it has run its task.
+    std::function<void(Task)> prepare = [](const Task& then) { then(); };
   };
 
   Reporter(Runtime& runtime, Membership& membership, Subject subject);
@@ -33,6 +35,7 @@ class Reporter {
   };
 
   void report(size_t coordinator);
+  void post_status(size_t coordinator);
   void on_answer(size_t coordinator, Result<io::HttpResponse> response);
   void look_at_links();
 

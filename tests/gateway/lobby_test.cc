@@ -98,9 +98,10 @@ class LobbyTest : public ::testing::Test {
     };
     relay_ = std::make_unique<RunningRelay>(loop_, settings_of(kRelay));
     for (const NodeId id : {kA, kB, kC})
-      gateways_.push_back(Gateway::start(loop_, {.node = settings_of(id)}, {.make_endpoint = make_endpoint}).value());
-    Gateway& sender = *gateways_.front();
-    api_ = std::make_unique<Api>(sender, node::ApiSettings{.audit_file = files_.folder.path() / "audit.log"});
+      gateways_.push_back(Control::open(loop_, {.node = settings_of(id)}, {.make_endpoint = make_endpoint}).value());
+    const Gateway& sender = gateways_.front()->front();
+    api_ =
+        std::make_unique<Api>(*gateways_.front(), node::ApiSettings{.audit_file = files_.folder.path() / "audit.log"});
     ASSERT_TRUE(io::run_until(loop_, [&] {
       return std::ranges::none_of(std::array{kB, kC},
                                   [&](NodeId to) { return sender.custody(to).outbox_stats(to).catching_up; });
@@ -136,7 +137,7 @@ class LobbyTest : public ::testing::Test {
   LoopbackMap mesh_{three_banks()};
   io::EventLoop loop_;
   std::unique_ptr<RunningRelay> relay_;
-  std::vector<std::unique_ptr<Gateway>> gateways_;
+  std::vector<std::unique_ptr<Control>> gateways_;
   std::unique_ptr<Api> api_;
 };
 
@@ -171,7 +172,7 @@ TEST_F(LobbyTest, ABatchInDoubtIsTurnedAwayWhenItsOwnWaitEnds) {
   doubted_.clear();
   ASSERT_TRUE(io::run_until(loop_, [&] { return statuses_["b"].size() == 3; }));
   EXPECT_THAT(statuses_["b"], ::testing::ElementsAre(503, 503, 200));
-  EXPECT_EQ(gateways_.front()->custody(kB).outbox_stats(kB).last_seq, 1U);
+  EXPECT_EQ(gateways_.front()->front().custody(kB).outbox_stats(kB).last_seq, 1U);
 }
 
 TEST_F(LobbyTest, OrWhenItsClientLeaves) {
@@ -183,7 +184,7 @@ TEST_F(LobbyTest, OrWhenItsClientLeaves) {
   leaving.lock()->leave();
   ASSERT_TRUE(io::run_until(loop_, [&] { return statuses_["b"].size() == 2; }));
   EXPECT_THAT(statuses_["b"], ::testing::Each(503));
-  EXPECT_EQ(gateways_.front()->custody(kB).outbox_stats(kB).last_seq, 0U);
+  EXPECT_EQ(gateways_.front()->front().custody(kB).outbox_stats(kB).last_seq, 0U);
 }
 
 TEST_F(LobbyTest, AGatewayThatLagsHoldsEvenABatchWithNoWaitThroughABriefDoubt) {

@@ -7,6 +7,7 @@
 #include "gateway/api/meaning.h"
 #include "gateway/api/reach.h"
 #include "gateway/api/views.h"
+#include "gateway/forwarding/crossing.h"
 #include "gateway/forwarding/gathering.h"
 
 namespace relaymesh::gateway {
@@ -70,7 +71,14 @@ std::optional<ChannelId> find_channel(const Call& call, std::string_view name, D
 
 void get_sessions(const Call& call) {
   const std::optional<std::string_view> name = call.request().parameter("peer");
-  if (!name) return call.answer(200, sessions_report(call.api(), std::nullopt).view());
+  if (!name) {
+    const auto report = [](const Gateway& gateway) {
+      return gateway.is_displaced() ? SessionsReport() : sessions_report(*gateway.api, std::nullopt);
+    };
+    return call.api().control.workers().sum(report, [call](const SessionsReport& all) {
+      call.gateway().is_displaced() ? call.refuse_as_displaced() : call.answer(200, all.view());
+    });
+  }
   if (const auto channel = find_channel(call, *name, Direction::kEither))
     call.answer(200, sessions_report(call.api(), channel->peer).view());
 }
@@ -79,13 +87,15 @@ void take_folder_report(const Call& request) {
   request.read_object([](const Call& call, const boost::json::object& body) {
     Result<FolderReport> report = FolderReport::parse(body, call.gateway().runtime().now());
     if (!report) return call.refuse_as_invalid(report.error().message);
+    call.api().control.workers().tell_all([report = *report](Gateway& gateway) { gateway.api->folders = report; });
     call.api().folders = std::move(*report);
     call.answer_no_content();
   });
 }
 
 void get_peers(const Call& call) {
-  call.answer_for(call.gateway().stores().served(), peers_report(call.gateway()).view());
+  call.api().control.workers().sum(
+      peers_report, [call](const PeersReport& all) { call.answer_for(call.gateway().stores().served(), all.view()); });
 }
 
 /// A guess will do, since the handler checks the request and reads whatever this leaves out.
@@ -122,7 +132,7 @@ void with_peer(const Call& call) {
   if (may_wait(call.request()) && !call.reserve(found->peer, side, RequestBudget::kRequestBytes))
     return call.refuse(busy_refusal());
   call.gateway().custody(*found).prefetch(*found, lookup_of(call.request(), direction), [call, channel = *found] {
-    if (call.gateway().transport() == nullptr) return call.refuse_as_displaced();
+    if (call.gateway().is_displaced()) return call.refuse_as_displaced();
     if constexpr (std::is_invocable_v<decltype(handler), const Call&, ChannelId>) {
       handler(call, channel);
     } else {
@@ -273,28 +283,59 @@ void refuse_unrouted(const Call& call) {
   call.exchange().respond(std::move(response));
 }
 
+void serve_here(Gateway& gateway, Admitted request) {
+  const Route* route = find_route(request.exchange->request());
+  const Call call(*gateway.api, std::move(request.exchange), std::move(request.admission));
+  if (gateway.is_displaced()) return call.refuse_as_displaced();
+  route != nullptr ? route->handler(call) : refuse_unrouted(call);
+}
+
 }  // namespace
 
-Api::Api(Gateway& gateway, const node::ApiSettings& settings)
-    : access_(gateway.runtime(), settings, {kScopes.begin(), kScopes.end()}, node::audit_author(gateway.membership()),
-              gateway.map().version),
-      batch_audit_(gateway, access_.audit()),
-      map_audit_(access_.audit(), gateway.membership().settings()),
-      founding_(gateway, requests()),
-      state_{gateway, founding_} {
+Api::Api(Control& control, const node::ApiSettings& settings)
+    : access_(control.front().runtime(), settings, {kScopes.begin(), kScopes.end()},
+              node::audit_author(control.membership()), control.front().map().version),
+      batch_audit_(control, access_.audit()),
+      map_audit_(access_.audit(), control.membership().settings()),
+      founding_(control, requests()),
+      state_{control.front(), control, founding_, RequestBudget(held_bytes_)} {
   access_.audit().add({.action = "start", .detail = RELAYMESH_VERSION});
-  const auto audit_map = [this, &membership = gateway.membership()] {
+  const auto audit_map = [this, &membership = control.membership()] {
     access_.audit().set_author(node::audit_author(membership), membership.map()->version);
     map_audit_.take(*membership.map());
   };
   audit_map();
-  gateway.membership().on_change(lifetime_.guard(audit_map));
-  gateway.on_stored = lifetime_.guard([this] { state_.inbox_polls.wake(); });
-  gateway.on_checked = lifetime_.guard([this](NodeId to) { state_.lobby.wake(to); });
-  if (gateway.group() == nullptr) return;
+  control.membership().on_change(lifetime_.guard(audit_map));
+  attach(state_);
+  for (size_t worker = 0; control.workers().are_apart() && worker < control.workers().count(); ++worker) {
+    attach(*worker_states_.emplace_back(
+        new ApiState{control.workers().at(worker), control, founding_, RequestBudget(held_bytes_)}));
+  }
+  if (state_.gateway.is_lone()) return;
   routes_all_ = true;
   start_router();
   join_group();
+}
+
+void Api::attach(ApiState& state) {
+  const Task wake_polls = lifetime_.guard([this] {
+    ++state_.inbox_news;
+    state_.inbox_polls.wake();
+  });
+  state.gateway.api = &state;
+  state.gateway.on_stored = lifetime_.guard([&state, wake_polls] {
+    if (std::exchange(state.is_polled, false)) state.control.workers().tell_control(wake_polls);
+  });
+  state.gateway.on_checked = lifetime_.guard([&state](NodeId to) { state.lobby.wake(to); });
+}
+
+void Api::leave_workers() {
+  state_.control.workers().halt();
+  for (const std::unique_ptr<ApiState>& state : worker_states_) {
+    state->gateway.on_stored = [] {};
+    state->gateway.on_checked = [](NodeId) {};
+  }
+  worker_states_.clear();
 }
 
 void Api::join_group() {
@@ -329,8 +370,12 @@ Founding::Requests Api::requests() {
                 start_router();
               },
           .can_all_be_repeated = [this] { return unrouted_.use_count() == 1 && router_->can_repeat_all(); },
-          .has_downloads = [this] { return state_.transfers.leases() > 0; },
-          .withdraw = [this] { router_->withdraw(); },
+          .has_downloads = [this] { return state_.transfers.leases() > 0 || downloads_.use_count() > 1; },
+          .withdraw =
+              [this] {
+                router_->withdraw();
+                leave_workers();
+              },
           .join = [this] { join_group(); }};
 }
 
@@ -353,7 +398,7 @@ void Api::dispatch(const io::HttpExchangePtr& exchange, const std::shared_ptr<no
                    const Route* route) {
   const io::HttpRequest& request = exchange->request();
   const Call call(state_, exchange, admission);
-  if (state_.gateway.transport() == nullptr) return call.refuse_as_displaced();
+  if (state_.gateway.is_displaced()) return call.refuse_as_displaced();
   if (route == nullptr) return refuse_unrouted(call);
   if (const Status meant = check_meaning(request, route->honoured, peer_named(request).has_value()); !meant) {
     return call.refuse_as_invalid(meant.error().message);
@@ -363,7 +408,11 @@ void Api::dispatch(const io::HttpExchangePtr& exchange, const std::shared_ptr<no
       !within)
     return call.refuse(403, "forbidden", within.error().message);
   if (request.path[1] == "group") return route->handler(call);
-  if (!routes_all_ && !is_long_poll(request)) return route->handler({state_, exchange, holding(admission, unrouted_)});
+  if (!routes_all_ && !is_long_poll(request)) {
+    Admitted held{exchange, holding(admission, unrouted_)};
+    if (!worker_states_.empty()) return serve(std::move(held));
+    return route->handler({state_, std::move(held.exchange), std::move(held.admission)});
+  }
   start_router();
   if (!peer_named(request))
     return gather(state_.gateway.runtime(), members_of(state_.gateway, *router_), lifetime_, {exchange, admission});
@@ -372,10 +421,10 @@ void Api::dispatch(const io::HttpExchangePtr& exchange, const std::shared_ptr<no
 }
 
 void Api::serve(Admitted request) {
-  const Route* route = find_route(request.exchange->request());
-  const Call call(state_, std::move(request.exchange), std::move(request.admission));
-  if (state_.gateway.transport() == nullptr) return call.refuse_as_displaced();
-  route != nullptr ? route->handler(call) : refuse_unrouted(call);
+  const auto peer = worker_states_.empty() ? std::nullopt : peer_of(state_.gateway, request.exchange->request());
+  if (!peer) return serve_here(state_.gateway, std::move(request));
+  cross_to_worker(state_.control.workers(), state_.control.worker_of(*peer), std::move(request), serve_here,
+                  downloads_);
 }
 
 }  // namespace relaymesh::gateway

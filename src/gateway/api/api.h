@@ -22,11 +22,14 @@ struct Route;
 /// Admits and routes the requests under `/v1`, as docs/openapi.json describes them. Destroy the server first.
 class Api {
  public:
-  Api(Gateway& gateway, const node::ApiSettings& settings);
+  /// The workers' threads start after this, and it ends them.
+  Api(Control& control, const node::ApiSettings& settings);
+  Api(const Api&) = delete;
+  Api& operator=(const Api&) = delete;
+  ~Api() { leave_workers(); }
 
   void handle(io::HttpExchangePtr exchange);
   node::Access& access() { return access_; }
-  [[nodiscard]] const ApiState& state() const { return state_; }
   /// Whether stopping now would cut off no request that changes anything.
   [[nodiscard]] bool is_quiet() const { return !router_ || router_->is_quiet(); }
   void on_stopping() { founding_.abandon(); }
@@ -35,6 +38,9 @@ class Api {
   void dispatch(const io::HttpExchangePtr& exchange, const std::shared_ptr<node::Admission>& admission,
                 const Route* route);
   void join_group();
+  void attach(ApiState& state);
+  void leave_workers();
+  /// From this process's own stores.
   void serve(Admitted request);
   void start_router();
   Founding::Requests requests();
@@ -43,7 +49,12 @@ class Api {
   BatchAudit batch_audit_;
   node::MapAudit map_audit_;
   Founding founding_;
+  RequestBudget::Count held_bytes_ = RequestBudget::new_count();
   ApiState state_;
+  /// Of workers that are apart from the control loop.
+  std::vector<std::unique_ptr<ApiState>> worker_states_;
+  /// Shared by each download from those.
+  std::shared_ptr<char> downloads_ = std::make_shared<char>();
   /// A lone gateway has none until it begins to found a group.
   std::unique_ptr<Router> router_;
   /// Until a group is begun, only long polls need the router.

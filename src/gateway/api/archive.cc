@@ -82,8 +82,9 @@ void get_archive(const Call& call) {
   if (!gateway.map().salted_planning_digest) {
     return call.refuse_as_invalid("this map cannot be shown without its prices: ask the operator for the next version");
   }
-  call.answer(
-      200, ArchiveReport{gateway.name_of(gateway.self()), to_base64(gateway.membership().signed_keys().view())}.view());
+  call.answer(200, ArchiveReport{gateway.name_of(gateway.self()),
+                                 to_base64(call.api().control.membership().signed_keys().view())}
+                       .view());
 }
 
 void get_archive_page(const Call& call, const ChannelId& channel, const std::string& direction) {
@@ -115,7 +116,7 @@ void get_archive_page(const Call& call, const ChannelId& channel, const std::str
     // Numbers would show the gap, but not among the receipts of one name.
     seal.catching_up |= page->has_gap && !seal.scope.id.empty();
     if (page->next) seal.next = fmt::format("{}{}.{}", prefix, page->next->era, page->next->seq);
-    const crypto::Identity& key = call.gateway().membership().credentials().current(call.gateway().map());
+    const crypto::Identity& key = call.gateway().charter().credentials.current(call.gateway().map());
     call.answer(200, {{"lines", custody::bundle_page(page->receipts, seal, key)},
                       {"receipts", page->receipts.size()},
                       {"next", seal.next},

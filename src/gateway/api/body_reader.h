@@ -40,8 +40,7 @@ class BodyReader {
   StatedDigests digests_;
   custody::Reply<void> done_;
   uint64_t number_ = ++call_.api().uploads;
-  Remainder remainder_{call_.gateway().runtime(), call_.api().turnstile,
-                       call_.gateway().membership().settings().data_dir};
+  Remainder remainder_{call_.gateway().runtime(), call_.api().turnstile, call_.gateway().settings().node.data_dir};
   std::optional<Turnstile::Ticket> ticket_;
   std::vector<Buffer> unwritten_;  ///< Last first.
   uint64_t read_bytes_ = 0;

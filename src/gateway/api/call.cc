@@ -169,13 +169,17 @@ void Call::refuse(const Session& session, const custody::Refusal& refusal) const
 }
 
 void Call::confirm(const std::vector<Session>& sessions, custody::Reply<void> reply) const {
-  if (sessions.empty() || accepts_stale()) return reply({});
+  accepts_stale() ? reply({}) : confirm_sessions(gateway(), sessions, std::move(reply));
+}
+
+void confirm_sessions(const Gateway& gateway, const std::vector<Session>& sessions, custody::Reply<void> reply) {
+  if (sessions.empty()) return reply({});
   for (const auto& [channel, side] : sessions) {
-    if (gateway().may_have_returned(channel, side)) return reply(tl::unexpected(old_map_refusal()));
+    if (gateway.may_have_returned(channel, side)) return reply(tl::unexpected(old_map_refusal()));
   }
   const auto open = std::make_shared<size_t>(sessions.size());
   for (const auto& [channel, side] : sessions) {
-    gateway().custody(channel).confirm(channel, side, [open, reply](const custody::Outcome<void>& confirmed) {
+    gateway.custody(channel).confirm(channel, side, [open, reply](const custody::Outcome<void>& confirmed) {
       if (*open == 0) return;
       *open = confirmed ? *open - 1 : 0;
       if (*open == 0) reply(confirmed);

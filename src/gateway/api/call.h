@@ -8,7 +8,7 @@
 #include "gateway/api/request_budget.h"
 #include "gateway/api/transfers.h"
 #include "gateway/api/turnstile.h"
-#include "gateway/gateway.h"
+#include "gateway/control.h"
 #include "node/access.h"
 
 namespace relaymesh::gateway {
@@ -18,17 +18,23 @@ using RefusalCounts = std::map<std::string_view, uint64_t>;
 
 class Founding;
 
-/// What all the calls to one API share.
+/// What all the calls on one loop share.
 struct ApiState {
   Gateway& gateway;
+  /// These two are for the control loop, which has the requests that are about no one peer.
+  Control& control;
   Founding& founding;
+  RequestBudget budget;
   RefusalCounts refusals;
   Turnstile turnstile{gateway.runtime()};
-  RequestBudget budget{RequestBudget::new_count()};
   uint64_t uploads = 0;
   Transfers transfers{gateway.runtime()};
   Lobby lobby{gateway.runtime(), [this](NodeId to) { return gateway.intake(to); }};
+  /// The control loop's polls of all inboxes, and how often a worker has had news for them.
   custody::Waiters inbox_polls{gateway.runtime()};
+  uint64_t inbox_news = 0;
+  /// Such a poll has looked at this worker's inboxes since it last told of news.
+  bool is_polled = false;
   /// What stood in each session's way a moment ago. Finding out costs more than a small batch does.
   std::map<ChannelId, std::pair<Instant, std::string>> recent_problems;
   std::optional<FolderReport> folders;
@@ -73,6 +79,9 @@ struct Session {
 };
 inline Session session_to(const ChannelId& channel) { return {channel, custody::Side::kOutbox}; }
 inline Session session_from(const ChannelId& channel) { return {channel, custody::Side::kInbox}; }
+
+/// Comes before an answer that these sessions have no such batch, or nothing newer: see `Custody::confirm`.
+void confirm_sessions(const Gateway& gateway, const std::vector<Session>& sessions, custody::Reply<void> reply);
 
 /// An admitted request. Copies are cheap.
 class Call {
@@ -123,8 +132,7 @@ class Call {
   /// The same for one that may deny a batch of this session.
   void refuse(const Session& session, const custody::Refusal& refusal) const;
   [[nodiscard]] bool accepts_stale() const { return request().headers.find("Cache-Control") == "max-stale"; }
-  /// Comes before an answer that these sessions have no such batch, or nothing newer: see `Custody::confirm`. A
-  /// client that only polls spares its peers the question, with `Cache-Control: max-stale`.
+  /// As `confirm_sessions`. A client that only polls spares its peers the question, with `Cache-Control: max-stale`.
   void confirm(const std::vector<Session>& sessions, custody::Reply<void> reply) const;
   /// The same, and gives the answer or refuses.
   void once_confirmed(const std::vector<Session>& sessions, Task answer) const;

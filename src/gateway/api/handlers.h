@@ -22,10 +22,12 @@ void get_batches(const Call& call, const ChannelId& from, const std::string& seq
 
 // inbox.cc
 void list_batches(const Call& call, const ChannelId& from);
-void list_all_batches(const Call& call);
 void get_proof(const Call& call, const ChannelId& from, const std::string& seq);
 void get_collected(const Call& call, const ChannelId& from);
 void mark_collected(const Call& call, const ChannelId& from);
+
+// all_inboxes.cc
+void list_all_batches(const Call& call);
 
 // archive.cc
 void get_archive(const Call& call);

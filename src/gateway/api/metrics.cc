@@ -2,6 +2,7 @@
 
 #include "gateway/api/views.h"
 #include "gateway/causes.h"
+#include "io/new_and_delete.h"
 #include "node/api.h"
 #include "node/report_names.h"
 
@@ -35,24 +36,13 @@ class ByPeer {
     more.first.empty() ? (metrics_.*write)(name, help, value, {peer})
                        : (metrics_.*write)(name, help, value, {peer, more});
   }
-  /// The texts outlive this, but for the labels' values.
-  void add(std::string_view name, std::string_view help, double value, Label peer, Label more = {}) {
-    has_its_own(peer) ? write(name, help, value, peer, more)
-                      : void(sums_[{name, help, peer.first, {more.first, std::string(more.second)}}] += value);
-  }
-  void write_sums() const {
-    for (const auto& [key, sum] : sums_) {
-      const auto& [name, help, label, more] = key;
-      write(name, help, sum, {label, kOthers}, more);
-    }
+  void add(std::string_view name, std::string_view help, double value, Label peer, Label more = {}) const {
+    write(name, help, value, has_its_own(peer) ? peer : Label(peer.first, kOthers), more);
   }
 
  private:
   io::Metrics& metrics_;
   std::set<std::string_view> others_;
-  std::map<std::tuple<std::string_view, std::string_view, std::string_view, std::pair<std::string_view, std::string>>,
-           double>
-      sums_;
 };
 
 /// Writes the samples of one peer, or of one of its named channels. Those have no further label.
@@ -218,9 +208,48 @@ void write_disk(io::Metrics& metrics, const custody::DiskStats& disk) {
   }
 }
 
-void write_transport(io::Metrics& metrics, ByPeer& by_peer, const ApiState& api, const Transport& transport) {
-  const Gateway& gateway = api.gateway;
-  const protocol::Endpoint& endpoint = *transport.endpoint;
+void write_refusals(io::Metrics& metrics, const ApiState& api) {
+  for (const auto& [code, count] : api.refusals)
+    metrics.counter("api_refusals_total", "Requests refused, by error code.", count, {{"code", code}});
+}
+
+/// What some workers have for the page.
+struct Samples {
+  /// Those that are summed as they are.
+  io::Metrics metrics;
+  protocol::HealthReport health;
+  protocol::NodeCounters counters;
+  std::optional<custody::DiskStats> disk;
+
+  void add(Samples other) {
+    metrics.add(other.metrics);
+    node::add(health, std::move(other.health));
+    if (disk && other.disk) gateway::add(*disk, std::move(*other.disk));
+    counters.plans += other.counters.plans;
+    for (const auto& [reason, frames] : other.counters.dropped_frames) counters.dropped_frames[reason] += frames;
+    for (const protocol::LinkCounters& link : other.counters.links) {
+      auto same = std::ranges::find(counters.links, link.neighbour, &protocol::LinkCounters::neighbour);
+      if (same == counters.links.end()) same = counters.links.insert(same, {link.neighbour});
+      same->up |= link.up;
+      same->sent_bytes += link.sent_bytes;
+      same->received_bytes += link.received_bytes;
+      same->rejected_bytes += link.rejected_bytes;
+      same->queued_bytes += link.queued_bytes;
+    }
+  }
+};
+
+Samples sample_worker(const Gateway& gateway) {
+  const ApiState& api = *gateway.api;
+  Samples samples;
+  if (!gateway.stores().all().empty()) samples.disk = gateway.stores().disk_stats();
+  if (&gateway != &api.control.front()) {
+    write_refusals(samples.metrics, api);
+    if (io::SmallHeap* heap = io::own_small_heap())
+      samples.metrics.gauge("heap_bytes", node::kHeapHelp, heap->taken_bytes());
+  }
+  if (gateway.is_displaced()) return samples;
+  ByPeer by_peer(samples.metrics, gateway);
   for (const NodeId to : gateway.outbound_peers()) {
     write_session(by_peer, api, gateway.session(to));
     for (const ChannelId& channel : gateway.channels(to, custody::Side::kOutbox))
@@ -230,35 +259,44 @@ void write_transport(io::Metrics& metrics, ByPeer& by_peer, const ApiState& api,
     for (const ChannelId& channel : gateway.channels(report.from, custody::Side::kInbox))
       write_inbox(by_peer, gateway, report, channel);
   }
-  const protocol::HealthReport health = endpoint.health();
-  metrics.gauge("failing_links", "Links that this gateway has evidence against.", health.failing_links.size());
-  for (const protocol::Suspect& suspect : health.suspects) {
-    metrics.gauge("suspect_relay", "1 for a relay that this gateway suspects.", 1,
-                  {{"relay", gateway.name_of(suspect.relay)}});
+  samples.health = gateway.endpoint().health();
+  samples.counters = gateway.endpoint().counters();
+  return samples;
+}
+
+io::Metrics complete_page(Control& control, Samples all) {
+  io::Metrics& metrics = all.metrics;
+  const Gateway& gateway = control.front();
+  const ApiState& api = *gateway.api;
+  control.membership().write_metrics(metrics);
+  metrics.gauge("gateway_displaced", "1 once a newer process has taken this gateway's place.", gateway.is_displaced());
+  metrics.gauge("gateway_workers", "Loops that serve its peers.", control.workers().count());
+  if (!gateway.is_displaced()) {
+    metrics.gauge("failing_links", "Links that this gateway has evidence against.", all.health.failing_links.size());
+    for (const protocol::Suspect& suspect : all.health.suspects) {
+      metrics.gauge("suspect_relay", "1 for a relay that this gateway suspects.", 1,
+                    {{"relay", gateway.name_of(suspect.relay)}});
+    }
+    node::write_link_metrics(metrics, gateway.map(), all.counters, control.links().statistics());
+    control.coordinator().write_metrics(metrics);
   }
-  node::write_link_metrics(metrics, gateway.map(), endpoint.counters(), transport.links->statistics());
-  transport.coordinator->write_metrics(metrics);
+  if (api.folders) {
+    ByPeer by_peer(metrics, gateway);
+    write_folders(metrics, by_peer, *api.folders, gateway.name_of(gateway.self()), gateway.runtime().now());
+  }
+  if (gateway.group() != nullptr) write_group(metrics, gateway.group()->report());
+  if (all.disk) write_disk(metrics, *all.disk);
+  metrics.gauge("api_held_bytes", "Counted for requests that wait and for unread answers.", api.budget.held_bytes());
+  write_refusals(metrics, api);
+  return std::move(metrics);
 }
 
 }  // namespace
 
-void write_metrics(io::Metrics& metrics, const ApiState& api) {
-  const Gateway& gateway = api.gateway;
-  gateway.membership().write_metrics(metrics);
-  const Transport* transport = gateway.transport();
-  metrics.gauge("gateway_displaced", "1 once a newer process has taken this gateway's place.", transport == nullptr);
-  ByPeer by_peer(metrics, gateway);
-  if (transport != nullptr) write_transport(metrics, by_peer, api, *transport);
-  if (api.folders)
-    write_folders(metrics, by_peer, *api.folders, gateway.name_of(gateway.self()), gateway.runtime().now());
-  by_peer.write_sums();
-
-  if (gateway.group() != nullptr) write_group(metrics, gateway.group()->report());
-  if (!gateway.stores().all().empty()) write_disk(metrics, gateway.stores().disk_stats());
-  metrics.gauge("api_held_bytes", "Counted for requests that wait and for unread answers.", api.budget.held_bytes());
-  for (const auto& [code, count] : api.refusals) {
-    metrics.counter("api_refusals_total", "Requests refused, by error code.", count, {{"code", code}});
-  }
+void gather_metrics(Control& control, std::function<void(io::Metrics)> reply) {
+  control.workers().sum(sample_worker, [&control, reply = std::move(reply)](Samples all) {
+    reply(complete_page(control, std::move(all)));
+  });
 }
 
 }  // namespace relaymesh::gateway

@@ -5,6 +5,7 @@
 
 namespace relaymesh::gateway {
 
-void write_metrics(io::Metrics& metrics, const ApiState& api);
+/// Of all workers, while the API exists.
+void gather_metrics(Control& control, std::function<void(io::Metrics)> reply);
 
 }  // namespace relaymesh::gateway

@@ -109,7 +109,7 @@ json::object page_view(const Call& call, const ChannelId& to, const std::vector<
 }
 
 void answer_lookup(const Call& call, const ChannelId& to, const std::vector<std::string>& ids) {
-  if (call.gateway().transport() == nullptr) return call.refuse_as_displaced();
+  if (call.gateway().is_displaced()) return call.refuse_as_displaced();
   std::vector<custody::SentBatch> page;
   for (const std::string& id : ids) {
     custody::Outcome<custody::SentBatch> sent = call.gateway().custody(to).find_sent(to, id);

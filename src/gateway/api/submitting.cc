@@ -51,7 +51,7 @@ custody::Outcome<custody::Submission> parse_submission(const io::HttpHeaders& he
 
 std::optional<Rejection> find_obstacle(const Call& call, const ChannelId& to, std::string_view id, Intake intake) {
   const Gateway& gateway = call.gateway();
-  if (gateway.transport() == nullptr) return Rejection::displaced();
+  if (gateway.is_displaced()) return Rejection::displaced();
   if (is_for_another_firm(call, to)) {
     return Rejection{
         409, "session_closing",
@@ -105,7 +105,7 @@ void describe_session(const Call& call, const ChannelId& to, boost::json::object
   body["to"] = gateway.name_of(to.peer);
   if (!to.name.empty()) body["channel"] = to.name;
   body["state"] = "displaced";
-  if (gateway.transport() != nullptr) {
+  if (!gateway.is_displaced()) {
     // A session that has left the map holds its batches as an infeasible one does.
     body["state"] = gateway.sends_to(to) ? gateway.state_name(to) : "infeasible";
     if (const std::string& problem = recent_problem(call, to); !problem.empty()) body["problem"] = problem;

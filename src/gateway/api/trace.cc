@@ -165,7 +165,7 @@ struct SideSearch {
 
 void finish_trace(Trace trace, std::vector<SideSearch> searches) {
   const Gateway& gateway = trace.call.gateway();
-  if (gateway.transport() == nullptr) return trace.call.refuse_as_displaced();
+  if (gateway.is_displaced()) return trace.call.refuse_as_displaced();
   if (!gateway.stores().serves(trace.asked.peer))
     return trace.call.refuse(503, "catching_up", "another member has taken over");
   for (auto& [session, doubt, found] : searches) {

@@ -160,7 +160,7 @@ SessionsReport sessions_report(const ApiState& api, std::optional<NodeId> peer) 
     if (!peer || report.from == peer)
       all.inbound.push_back(SessionsReport::inbound_session(inbound_view(gateway, report)));
   }
-  const protocol::HealthReport health = gateway.transport()->endpoint->health();
+  const protocol::HealthReport health = gateway.endpoint().health();
   for (json::value& link : evidence_view(gateway, health.failing_links))
     all.failing_links.push_back(SessionsReport::failing_link(std::move(link)));
   for (const protocol::Suspect& suspect : health.suspects) {

@@ -26,7 +26,7 @@ class RoutedMembers final : public Members {
 
   [[nodiscard]] bool is_lone() const override { return gateway_.is_lone(); }
   [[nodiscard]] std::vector<group::MemberId> answering() const override {
-    if (gateway_.transport() == nullptr) return {};
+    if (gateway_.is_displaced()) return {};
     const group::GroupReport report = is_lone() ? group::GroupReport() : gateway_.group()->report();
     std::vector<group::MemberId> members{report.self};
     for (const group::MemberReport& other : report.members) {

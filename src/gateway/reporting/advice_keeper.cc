@@ -6,10 +6,9 @@
 
 namespace relaymesh::node {
 
-AdviceKeeper::AdviceKeeper(Runtime& runtime, const Membership& membership, protocol::Endpoint& endpoint,
-                           Task gone_through)
+AdviceKeeper::AdviceKeeper(Runtime& runtime, const Membership& membership, Advise advise, Task gone_through)
     : membership_(membership),
-      endpoint_(endpoint),
+      advise_(std::move(advise)),
       gone_through_(std::move(gone_through)),
       path_(membership.settings().data_dir / "advice"),
       planning_digest_(network::advice_digest(*membership.map())),
@@ -32,7 +31,8 @@ Status AdviceKeeper::offer(Buffer bytes) {
 
 void AdviceKeeper::on_map_changed() {
   planning_digest_ = network::advice_digest(*membership_.map());
-  const Buffer interrupted = timer_.armed() ? in_hand_ : Buffer();
+  const Buffer interrupted = std::exchange(is_going_through_, false) ? in_hand_ : Buffer();
+  asking_.renew();
   timer_.cancel();
   if (start(early_).value_or(false)) {
     early_ = {};
@@ -48,22 +48,25 @@ Result<bool> AdviceKeeper::start(const Buffer& bytes) {
     return fail("the advice has too many sessions");
   in_hand_ = bytes;
   left_in_hand_.assign(std::make_move_iterator(message.advice.begin()), std::make_move_iterator(message.advice.end()));
-  faultless_ = true;
+  faultless_ = is_going_through_ = true;
+  asking_.renew();
   timer_.set_after(0s);
   return true;
 }
 
 void AdviceKeeper::advise_next() {
   if (!left_in_hand_.empty()) {
-    if (const Status advised = endpoint_.advise(left_in_hand_.front()); !advised) {
-      faultless_ = false;
-      ++refusals_;
-      io::log_warning("advice_refused", {{"reason", advised.error().message}});
-    }
-    left_in_hand_.pop_front();
-    timer_.set_after(1ms);
-    return;
+    return advise_(left_in_hand_.front(), asking_.guard([this](const Status& advised) {
+      if (!advised) {
+        faultless_ = false;
+        ++refusals_;
+        io::log_warning("advice_refused", {{"reason", advised.error().message}});
+      }
+      left_in_hand_.pop_front();
+      timer_.set_after(1ms);
+    }));
   }
+  is_going_through_ = false;
   if (faultless_ && !std::ranges::equal(in_hand_.view(), kept_.view())) {
     kept_ = in_hand_;
     writer_.write(path_, kept_);

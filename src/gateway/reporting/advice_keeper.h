@@ -5,15 +5,17 @@
 #include "node/background_writer.h"
 #include "node/membership.h"
 #include "node/messages.h"
-#include "protocol/endpoint.h"
 
 namespace relaymesh::node {
 
-/// Hands the coordinator's advice to the endpoint, and keeps on disk the last that passed certification whole.
+/// Hands the coordinator's advice to the workers, and keeps on disk the last that passed certification whole.
 class AdviceKeeper {
  public:
-  /// Starts with the advice on disk. `gone_through` runs whenever the endpoint has been given all of a message.
-  AdviceKeeper(Runtime& runtime, const Membership& membership, protocol::Endpoint& endpoint, Task gone_through);
+  /// As `protocol::Endpoint::advise`. The reply may come inside the call.
+  using Advise = std::function<void(const planner::Advice&, std::function<void(Status)>)>;
+
+  /// Starts with the advice on disk. `gone_through` runs whenever the workers have been given all of a message.
+  AdviceKeeper(Runtime& runtime, const Membership& membership, Advise advise, Task gone_through);
 
   /// Advice for another map waits, since that map may be on its way.
   Status offer(Buffer bytes);
@@ -30,7 +32,7 @@ class AdviceKeeper {
   void advise_next();
 
   const Membership& membership_;
-  protocol::Endpoint& endpoint_;
+  Advise advise_;
   Task gone_through_;
   std::filesystem::path path_;
   crypto::Digest planning_digest_{};
@@ -44,6 +46,9 @@ class AdviceKeeper {
   uint64_t refusals_ = 0;
   BackgroundWriter writer_;
   Timer timer_;
+  bool is_going_through_ = false;
+  /// Of the message in hand.
+  Lifetime asking_;
 };
 
 }  // namespace relaymesh::node

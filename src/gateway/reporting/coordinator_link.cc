@@ -1,6 +1,5 @@
 #include "gateway/reporting/coordinator_link.h"
 
-#include "gateway/reporting/advice_keeper.h"
 #include "gateway/reporting/holdings.h"
 #include "ledger/keeping/gateway_ledger.h"
 #include "node/backlog_age.h"
@@ -33,25 +32,22 @@ void describe_transport(SessionStatus& status, protocol::SessionReport session) 
 
 class Link final : public CoordinatorLink {
  public:
-  Link(io::EventLoop& loop, Membership& membership, protocol::Endpoint& endpoint, Facts facts)
+  Link(io::EventLoop& loop, Membership& membership, Facts facts)
       : runtime_(loop),
         membership_(membership),
-        endpoint_(endpoint),
         facts_(std::move(facts)),
         billing_map_(membership.map()),
-        advice_(loop, membership, endpoint, [this] { reporter_.hurry(); }),
+        advice_(loop, membership, facts_.advise, [this] { reporter_.hurry(); }),
         ledger_(loop, membership, facts_.member, facts_.started),
         reporter_(loop, membership,
                   {Reporter::kGatewayEvery, std::bind_front(&Link::describe, this),
-                   std::bind_front(&GatewayLedger::post, &ledger_)}),
-        count_timer_(loop, [this] {
-          count();
-          accuse();
-        }) {
+                   std::bind_front(&GatewayLedger::post, &ledger_), std::bind_front(&Link::read_status, this)}),
+        count_timer_(loop, [this] { count_then([this](Reading& reading) { accuse(std::move(reading.health)); }); }) {
     membership.on_change(lifetime_.guard([this] {
-      count();
-      note_new_carriers(billing_map_->network, membership_.map()->network);
-      billing_map_ = membership_.map();
+      count_then([this, map = membership_.map()](Reading&) {
+        note_new_carriers(billing_map_->network, map->network);
+        billing_map_ = map;
+      });
       advice_.on_map_changed();
     }));
     count_timer_.set_after(facts_.member != 0 ? 0s : kCountEvery);
@@ -64,7 +60,10 @@ class Link final : public CoordinatorLink {
                           .take = [this](Buffer bytes) { return advice_.offer(std::move(bytes)); }});
   }
 
-  ~Link() override { count(); }
+  ~Link() override {
+    count();
+    facts_.settle();
+  }
 
   void write_metrics(io::Metrics& metrics) const override {
     metrics.counter("refused_advice_total", "Advice from the coordinator that was malformed or failed certification.",
@@ -91,15 +90,28 @@ class Link final : public CoordinatorLink {
   };
 
   void count() override {
+    count_then([](Reading&) {});
+  }
+
+  void count_then(std::function<void(Reading&)> then) {
+    facts_.read(Reading::Purpose::kLedger, lifetime_.guard([this, then = std::move(then), map = membership_.map(),
+                                                            asked = runtime_.now()](Reading reading) {
+      record(reading, *map, asked);
+      then(reading);
+    }));
+  }
+
+  /// `map` is the one that the workers had.
+  void record(const Reading& reading, const network::Map& map, Instant asked) {
     // The endpoint hears of a new map first, and may already have used a link that only that one prices.
     std::vector<protocol::LinkUsage> usage;
     std::vector<protocol::LinkUsage> on_new_links;
-    for (const protocol::LinkUsage& used : endpoint_.take_usage()) {
+    for (const protocol::LinkUsage& used : reading.usage) {
       (billing_map_->network.link_between(used.from, used.to) ? usage : on_new_links).push_back(used);
     }
     std::map<ChannelId, GatewayLedger::Payload> payload;
     std::map<ChannelId, uint64_t> acknowledged;
-    for (const Backlog& backlog : facts_.backlogs()) {
+    for (const Backlog& backlog : reading.backlogs) {
       look_at(backlog);
       ledger_.note_lost_disk(backlog.lost_disk_ran_at);
       const ChannelId to(backlog.to, backlog.channel);
@@ -112,15 +124,15 @@ class Link final : public CoordinatorLink {
     }
     acknowledged_ = std::move(acknowledged);
     ledger_.set_listed_members(facts_.listed());
-    ledger_.record(*billing_map_, usage, payload, peers_at_work(), facts_.members());
-    if (!on_new_links.empty()) ledger_.record(*membership_.map(), on_new_links, {}, {}, {});
+    ledger_.record(*billing_map_, usage, payload, peers_at_work(reading, asked), facts_.members());
+    if (!on_new_links.empty()) ledger_.record(map, on_new_links, {}, {}, {});
     count_timer_.set_after(kCountEvery);
   }
 
   /// Those that have stored, sent, asked or answered more since the last call. A time by this clock says nothing of one
   /// that is out.
-  GatewayLedger::HeardPeers peers_at_work() {
-    const Instant since = std::exchange(progress_at_, runtime_.now());
+  GatewayLedger::HeardPeers peers_at_work(const Reading& reading, Instant asked) {
+    const Instant since = std::exchange(progress_at_, asked);
     std::map<NodeId, Progress> progress;
     const auto add = [&](NodeId peer, const auto& session) -> Progress& {
       Progress& sum = progress[peer];
@@ -128,12 +140,12 @@ class Link final : public CoordinatorLink {
       sum.is_out_of_time |= session.peer_clock_ahead != 0s;
       return sum;
     };
-    for (const auto& session : endpoint_.sessions()) {
+    for (const auto& session : reading.sessions) {
       Progress& sum = add(session.to, session);
       sum.stored = session.delivered_bytes;
       sum.answered = session.answered_traces;
     }
-    for (const auto& session : endpoint_.inbound()) {
+    for (const auto& session : reading.inbound) {
       Progress& sum = add(session.from, session);
       sum.sent = session.generations;
       sum.has_asked = session.peer_heard >= since;
@@ -162,13 +174,13 @@ class Link final : public CoordinatorLink {
   }
 
   /// Signs the evidence against each suspect each minute, and at once if it shows a new kind of fault.
-  void accuse() {
+  void accuse(protocol::HealthReport health) {
     if (membership_.coordinators().empty()) return;
     const Instant now = runtime_.now();
     std::erase_if(accusations_, [&](const auto& entry) { return now - entry.second.made >= kAccusationLasts; });
     const network::Map& map = *membership_.map();
     const network::Credentials& own = membership_.credentials();
-    for (protocol::Suspect& suspect : endpoint_.health().suspects) {
+    for (protocol::Suspect& suspect : health.suspects) {
       // An accusation counts against the carrier of its map, which did not cause a failure that began before its time.
       if (const auto since = changed_hands_.find(suspect.relay); since != changed_hands_.end())
         std::erase_if(suspect.evidence, [&](const auto& link) { return now - link.age < since->second; });
@@ -195,9 +207,19 @@ class Link final : public CoordinatorLink {
     return pending;
   }
 
+  void read_status(Task then) {
+    facts_.read(Reading::Purpose::kStatus,
+                lifetime_.guard([this, then = std::move(then), tag = advice_.gone_through_tag()](Reading reading) {
+                  reading.stores.advice_tag = tag;
+                  for_status_ = std::move(reading);
+                  then();
+                }));
+  }
+
   void describe(NodeStatus& status) {
+    Reading reading = std::exchange(for_status_, {});
     std::map<NodeId, SessionStatus> sessions;
-    for (const Backlog& backlog : facts_.backlogs()) {
+    for (const Backlog& backlog : reading.backlogs) {
       PendingBatches pending = look_at(backlog);
       SessionStatus& session = sessions.try_emplace(backlog.to, SessionStatus{{backlog.to}}).first->second;
       add(session.backlog, backlog);
@@ -205,22 +227,30 @@ class Link final : public CoordinatorLink {
       session.oldest_pending = std::max(session.oldest_pending, pending.waits.front().length);
       if (session.pending.size() < kMostReportedChannels) session.pending.push_back(std::move(pending));
     }
-    for (protocol::SessionReport& session : endpoint_.sessions()) {
+    for (protocol::SessionReport& session : reading.sessions) {
       SessionStatus& entry = sessions.try_emplace(session.to, SessionStatus{{session.to}}).first->second;
       describe_transport(entry, std::move(session));
     }
+    for (const NodeId to : reading.full_spools) sessions.at(to).spool_is_full = true;
+    for (auto& [to, lapse] : reading.lapses) {
+      sessions.at(to).turns_away = true;
+      sessions.at(to).backlog.problem = std::move(lapse);
+    }
     for (auto& [to, session] : sessions) status.sessions.push_back(std::move(session));
-    status.advice_tag = advice_.gone_through_tag();
-    status.health = endpoint_.health();
+    status.inboxes = std::move(reading.stores.inboxes);
+    status.problem = std::move(reading.stores.problem);
+    status.stores_nothing = reading.stores.stores_nothing;
+    status.advice_tag = reading.stores.advice_tag;
+    status.health = std::move(reading.health);
     for (const auto& [relay, accusation] : accusations_) status.accusations.push_back(accusation.bytes);
-    if (facts_.describe) facts_.describe(status);
+    facts_.describe(status);
     status.group.member = facts_.member;
   }
 
   Runtime& runtime_;
   Membership& membership_;
-  protocol::Endpoint& endpoint_;
   Facts facts_;
+  Reading for_status_;
   /// The map that the uncounted bytes were sent under.
   network::MapPtr billing_map_;
   /// These two are by peer, at the last count.
@@ -241,9 +271,8 @@ class Link final : public CoordinatorLink {
 
 }  // namespace
 
-std::unique_ptr<CoordinatorLink> CoordinatorLink::create(io::EventLoop& loop, Membership& membership,
-                                                         protocol::Endpoint& endpoint, Facts facts) {
-  return std::make_unique<Link>(loop, membership, endpoint, std::move(facts));
+std::unique_ptr<CoordinatorLink> CoordinatorLink::create(io::EventLoop& loop, Membership& membership, Facts facts) {
+  return std::make_unique<Link>(loop, membership, std::move(facts));
 }
 
 }  // namespace relaymesh::node
