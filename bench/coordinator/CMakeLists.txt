@@ -1,2 +1,4 @@
 add_executable(refinement_site_bench refinement_site.cc)
 target_link_libraries(refinement_site_bench PRIVATE relaymesh_planner)
+add_executable(may_stop_bench may_stop.cc)
+target_link_libraries(may_stop_bench PRIVATE relaymesh_planner)

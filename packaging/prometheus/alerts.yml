@@ -51,6 +51,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} sessions would not survive z more failures."
+      - alert: OneFailureFromRefusal
+        expr: relaymesh_mesh_sessions_at_risk > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "One more failure would make {{ $value }} sessions of {{ $labels.bank }} refuse batches."
       - alert: SessionsSlowed
         expr: relaymesh_mesh_slowed_sessions > 0
         for: 10m

@@ -1,7 +1,13 @@
+#include <fmt/format.h>
+
+#include <boost/json.hpp>
+#include <thread>
+
 #include "admin/map_export.h"
 #include "base/files.h"
 #include "cli/coordinator_access.h"
 #include "cli/map_signing.h"
+#include "cli/run.h"
 #include "network/authority.h"
 #include "network/signed_map.h"
 #include "node/operator_keys_file.h"
@@ -16,8 +22,53 @@ struct MapOptions {
   uint64_t version = 0;
   std::string node;
   std::string view_file;
+  bool waits = false;
+  int patience_seconds = 60;
   CoordinatorAccess coordinator;
 };
+
+/// The nodes, and the members of groups, that have not reported the coordinator's map, which must be that version.
+Result<std::vector<std::string>> those_that_lack(MapOptions& options, uint64_t version) try {
+  RM_ASSIGN(const Buffer body, options.coordinator.call({.target = "/v1/nodes"}));
+  const boost::json::value page = boost::json::parse(as_text(body.view()));
+  if (page.at("map_version") != version)
+    return fail("the coordinator now has version {}", boost::json::serialize(page.at("map_version")));
+  std::vector<std::string> lacking;
+  const auto check = [&](const boost::json::value& row, const std::string& name) {
+    const boost::json::value* has = row.as_object().if_contains("has_this_map");
+    if (has != nullptr && *has == true) return;
+    lacking.push_back(fmt::format("{} ({}, {})", name, row.at("state").as_string().c_str(),
+                                  has == nullptr ? "never heard" : "on version " + serialize(row.at("map_version"))));
+  };
+  for (const boost::json::value& node : page.at("nodes").as_array()) {
+    const std::string name(node.at("name").as_string());
+    const boost::json::value* members = node.as_object().if_contains("members");
+    if (node.at("state") == "revoked") continue;
+    if (members == nullptr || members->as_array().empty()) {
+      check(node, name);
+      continue;
+    }
+    for (const boost::json::value& member : members->as_array())
+      check(member, fmt::format("member {} of {}", serialize(member.at("member")), name));
+  }
+  return lacking;
+} catch (const std::exception& error) {
+  return fail("the coordinator's list of nodes cannot be read: {}", error.what());
+}
+
+Status await_nodes(MapOptions& options, uint64_t version) {
+  RM_TRY(flush_output());
+  const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(options.patience_seconds);
+  for (;; std::this_thread::sleep_for(500ms)) {
+    const Result<std::vector<std::string>> lacking = those_that_lack(options, version);
+    if (lacking && lacking->empty()) break;
+    if (std::chrono::steady_clock::now() < deadline) continue;
+    if (!lacking) return fail("it is not known who has the map: {}", lacking.error().message);
+    return fail("after {} s, these lack the map:\n  {}", options.patience_seconds, fmt::join(*lacking, "\n  "));
+  }
+  fmt::print("Every node has it.\n");
+  return {};
+}
 
 Status publish(MapOptions& options) {
   RM_ASSIGN(const network::Map map, inspect_map_file(options.map_file));
@@ -25,7 +76,7 @@ Status publish(MapOptions& options) {
   RM_TRY(options.coordinator.call(
       {.method = "PUT", .target = "/v1/map", .body = Buffer::copy_of(network::without_enclosure(bytes))}));
   fmt::print("Published version {}.\n", map.version);
-  return {};
+  return options.waits ? await_nodes(options, map.version) : Status();
 }
 
 /// The newest map says who signed the earlier ones.
@@ -105,6 +156,12 @@ void add_map(CLI::App& app) {
 
   CLI::App& publishing = *map.add_subcommand("publish", "Give a signed map to the coordinator, and so to every node");
   publishing.add_option("MAP", options->map_file, "The signed map")->required();
+  CLI::Option* waiting =
+      publishing.add_flag("--wait", options->waits, "End once every node has it, or name those that lack it");
+  publishing.add_option("--timeout", options->patience_seconds, "How many seconds to wait")
+      ->needs(waiting)
+      ->check(CLI::NonNegativeNumber)
+      ->capture_default_str();
   options->coordinator.add_options(publishing);
   on_run(publishing, [options] { return publish(*options); });
 

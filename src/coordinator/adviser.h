@@ -29,6 +29,7 @@ class Adviser {
   void set_map(network::MapPtr map);
   /// Null until the current map has its stripes. Its verdicts are in the order of that map's sessions.
   [[nodiscard]] const Tier* tier() const { return tier_.get(); }
+  [[nodiscard]] std::shared_ptr<const Tier> shared_tier() const { return tier_; }
 
  private:
   void start();

@@ -56,6 +56,12 @@ void write_metrics(io::Metrics& metrics, const Overview& overview) {
                   static_cast<size_t>(overview.outlook) == outlook ? 1 : 0, {{"outlook", kOutlookNames[outlook]}});
   }
   metrics.gauge("mesh_slowed_sessions", "Sessions reserved less than they declared.", overview.slowed_sessions);
+  if (overview.slack != nullptr) {
+    for (const auto& [bank, sessions] : overview.slack->at_risk) {
+      metrics.gauge("mesh_sessions_at_risk", "The bank's sessions that one more failure would make refuse batches.",
+                    sessions, {{"bank", network.node(bank).name}});
+    }
+  }
   metrics.gauge("mesh_pending_bytes", "Bytes accepted that have no receipt yet.", overview.pending_bytes);
   metrics.gauge("mesh_pending_batches", "Batches accepted that have no receipt yet.", overview.pending_batches);
   metrics.gauge("mesh_uncollected_batches", "Batches stored that their bank has not collected.",

@@ -2,6 +2,7 @@
 
 #include "coordinator/adviser.h"
 #include "coordinator/mesh_health.h"
+#include "planner/slack.h"
 
 // The operator's view of the mesh at one moment, which the dashboard and the metrics both show.
 
@@ -66,6 +67,8 @@ struct Overview {
   Instant now;
   const Tier* tier = nullptr;
   MeshHealth health;
+  /// Null until it is counted for this map. It follows `health` by a few seconds.
+  const planner::Slack* slack = nullptr;
   std::vector<NodeId> banks;  ///< Those that have not left.
   std::vector<NodeId> silent_banks;
   /// Relays too. A map of the same version that is not this one counts as older.

@@ -45,6 +45,7 @@ Service::Service(io::EventLoop& loop, Settings settings, node::SignedMap map, no
     io::log_warning("map_has_no_views", {{"advice", "every node gets the whole map until you sign the next version"}});
   }
   adviser_.set_map(std::move(map.map));
+  watch_timer_.set_after(node::Reporter::kGatewayEvery);
 }
 
 void Service::on_listening() {
@@ -90,6 +91,7 @@ void Service::handle(const io::HttpExchangePtr& exchange) {
       {"GET", "links", 0, Caller::kOperator, &Service::get_links, {{kStatus}}},
       {"GET", "nodes", 0, Caller::kOperator, &Service::get_nodes, {{kStatus}}},
       {"GET", "nodes", 1, Caller::kOperator, &Service::get_node, {{kStatus}}},
+      {"POST", "may-stop", 0, Caller::kOperator, &Service::post_may_stop, {{kStatus}}},
       {"GET", "bill", 1, Caller::kOperator, &Service::get_bill, {{kLedger}}},
       {"GET", "incidents", 1, Caller::kOperator, &Service::get_incidents, {{kStatus, kLedger}}},
   };
@@ -419,6 +421,10 @@ void Service::keep_ages() {
   if (const auto ahead = to_deadline()) kept_ages_.keep(board_.ages(loop_.now() + *ahead - 24h), map().network);
 }
 
-Overview Service::overview() const { return survey(map(), adviser_.tier(), board_, loop_.now(), to_deadline()); }
+Overview Service::overview() const {
+  Overview overview = survey(map(), adviser_.tier(), board_, loop_.now(), to_deadline());
+  overview.slack = slack_.of(map());
+  return overview;
+}
 
 }  // namespace relaymesh::coordinator

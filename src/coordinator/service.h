@@ -7,6 +7,7 @@
 #include "coordinator/ledger_store.h"
 #include "coordinator/map_shelf.h"
 #include "coordinator/overview.h"
+#include "coordinator/slack_watch.h"
 #include "coordinator/waiters.h"
 #include "io/metrics.h"
 #include "node/access.h"
@@ -57,6 +58,11 @@ class Service {
   void get_nodes(const Call& call);
   void get_node(const Call& call);
 
+  // These are in service_upkeep.cc.
+  void post_may_stop(const Call& call);
+  /// Runs every two seconds, for what must follow the mesh though nobody asks.
+  void watch();
+
   // These are in service_reports.cc.
   void post_status(const Call& call);
   void post_ledger_page(const Call& call);
@@ -103,6 +109,8 @@ class Service {
   std::map<std::optional<NodeId>, std::shared_ptr<char>> turns_;
   /// Each bill that is being worked out holds a copy, since it takes a thread of the disk's.
   std::shared_ptr<char> billing_ = std::make_shared<char>();
+  /// The same for each question about a stop, which takes every core.
+  std::shared_ptr<char> asking_ = std::make_shared<char>();
   std::shared_ptr<LedgerStore> ledger_;
   KeptAges kept_ages_;
   StatusBoard board_;
@@ -112,6 +120,8 @@ class Service {
   IncidentLog incidents_;
   Waiters waiters_;
   Adviser adviser_;
+  SlackWatch slack_{loop_};
+  Timer watch_timer_{loop_, [this] { watch(); }};
   Timer keep_timer_;
   /// What `map_file` had, while some node may be too old for that.
   network::MapPtr waiting_file_;

@@ -117,6 +117,8 @@ std::string session_json(const Overview& overview, const SessionView& view) {
   json::object page = session_row(overview, view);
   if (view.session == nullptr) return json::serialize(page);
   page["declared_mbps"] = view.session->mbps;
+  if (overview.slack != nullptr)
+    page["spare_failures"] = overview.slack->spare_failures[view.session - network.sessions().data()];
   page["unit"] = name_of(view.session->unit);
   page["three_copies_per_gb"] = view.prices.three_copies.value_or(0);
   network::Session drawn = *view.session;

@@ -47,7 +47,13 @@ json::object sessions_part(const Overview& overview) {
     return std::tuple(view.blocked, view.standing,
                       view.watched != nullptr ? view.watched->status().backlog.pending_bytes : 0);
   };
+  json::array at_risk;
+  if (overview.slack != nullptr) {
+    for (const auto& [bank, sessions] : overview.slack->at_risk)
+      at_risk.push_back({{"bank", overview.map.network.node(bank).name}, {"sessions", sessions}});
+  }
   return {{"total", overview.sessions.size()},
+          {"at_risk", overview.slack != nullptr ? json::value(std::move(at_risk)) : json::value()},
           {"slowed", overview.slowed_sessions},
           {"states", std::move(counts)},
           {"grid", standing_rows(overview)},

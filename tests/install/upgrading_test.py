@@ -9,7 +9,7 @@ import json
 import shutil
 from pathlib import Path
 
-from pages import DESK_VARIABLES, EVERY_MACHINE, Load, PageTest, main, steps_of
+from pages import DESK_VARIABLES, EVERY_MACHINE, RELAYS, Load, PageTest, main, steps_of
 
 OLD_MESH = Path(__file__).with_name("mesh-0.2.0.tar.gz")
 
@@ -24,9 +24,11 @@ class UpgradingTest(PageTest):
 
         self.hand_over_a_later_release()
         with self.under(Load("folder", "bank-a"), Load("folder", "bank-b")):
-            *servers, banks, desk = steps_of("upgrading", "From 0.4.1 on")
+            *first, (place, asking), (_, upgrading), banks, desk = steps_of("upgrading", "From 0.4.1 on")
             with self.under(Load("curl", "bank-a"), Load("curl", "bank-b")):
-                self.take(servers)
+                self.take(first)
+                for relay in RELAYS:
+                    self.take([(place, f"relay={relay}\n{asking}"), (f"On `{relay}`", upgrading)])
             self.take([banks])
             with self.under(Load("curl", "bank-a"), Load("curl", "bank-b")):
                 self.take([desk])

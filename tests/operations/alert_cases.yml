@@ -7,6 +7,8 @@ tests:
       - {series: 'relaymesh_inbox_uncollected_batches{from="busy"}', values: 2x40}
       - {series: 'relaymesh_inbox_collected_through{from="busy"}', values: 7+1x40}
       - {series: 'relaymesh_folders_failed_files{peer="b"}', values: 1x40}
+      - {series: 'relaymesh_mesh_sessions_at_risk{bank="thin"}', values: 3x40}
+      - {series: 'relaymesh_mesh_sessions_at_risk{bank="in-a-wave"}', values: _x38 3x2}
       - {series: 'relaymesh_certificate_expiry_timestamp_seconds{instance="old"}', values: 86400x40}
       - {series: 'relaymesh_certificate_expiry_timestamp_seconds{instance="new"}', values: 8640000x40}
     interval: 1m
@@ -16,6 +18,7 @@ tests:
         exp_samples:
           - {labels: 'ALERTS{alertname="BatchesUncollected",alertstate="firing",severity="warning",from="forgotten"}', value: 1}
           - {labels: 'ALERTS{alertname="FilesFailed",alertstate="firing",severity="warning",peer="b"}', value: 1}
+          - {labels: 'ALERTS{alertname="OneFailureFromRefusal",alertstate="firing",severity="warning",bank="thin"}', value: 1}
           - {labels: 'ALERTS{alertname="CertificateExpiring",alertstate="firing",severity="warning",instance="old"}', value: 1}
   - input_series:
       - {series: 'relaymesh_mesh_recent_dollars{instance="dear",scheme="billed"}', values: 3x20}

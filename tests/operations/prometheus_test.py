@@ -15,6 +15,8 @@ SOMETIMES_ABSENT = {f"relaymesh_mesh_{name}" for name in ("suspect_accusers", "s
 SOMETIMES_ABSENT |= {f"relaymesh_group_{name}" for name in ("member_answers", "unserved_shards", "register_failing")}
 SOMETIMES_ABSENT.update({"relaymesh_group_member_impaired", "relaymesh_group_sites_at_risk",
                          "relaymesh_group_member_has_leftovers"})
+# This only while failures leave a session no slack.
+SOMETIMES_ABSENT.add("relaymesh_mesh_sessions_at_risk")
 # And these only with hot folders, or TLS.
 SOMETIMES_ABSENT |= {f"relaymesh_folders_{name}_files" for name in ("failed", "waiting", "vanished")}
 SOMETIMES_ABSENT.add("relaymesh_folders_report_age_seconds")

@@ -27,6 +27,7 @@ function sessionFacts(session) {
     ['Why', session.why],
     ['Must survive', 'unit' in session && count(session.z, `bad ${session.unit}`)],
     ['Survives now', plan && margin(plan)],
+    ['Slack', session.spare_failures >= 0 && `${count(session.spare_failures, `more ${session.unit}`)} may fail before it is refused`],
     ['Failed', plan?.failed.join(', ')],
     [session.current ? 'Plan' : 'Plan, as advised', plan ? `${plan.kind}, ${count(plan.links, 'link')}${session.standing_by ? ', standing by' : ''}` : 'none'],
     ['Thinnest cut', plan?.thinnest_cut.length > 0 && !plan.lacks_a_gateway &&

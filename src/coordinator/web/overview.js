@@ -63,12 +63,14 @@ function costAnswer(costs) {
   ];
 }
 
-function protectionAnswer({total, slowed, states, uncollected}) {
+function protectionAnswer({total, slowed, states, uncollected, atRisk}) {
   const exposed = total - states[0].sessions;
   const present = states.filter((entry) => entry.sessions > 0);
   return [
     exposed > 0 ? make('p.headline.warn', `${whole(exposed)} not protected`) :
-                  make('p.headline.good', `All ${whole(total)} protected`),
+                  make(atRisk?.length > 0 ? 'p.headline.warn' : 'p.headline.good', `All ${whole(total)} protected`),
+    atRisk?.length > 0 && make('p.warn', `One failure from refusal: ${some(atRisk.map(({bank}) => bank))}`),
+    !atRisk && make('p.faint', 'Their slack is not counted yet'),
     make('div.legend', present.map((entry) => stateLabel(entry.state, `${whole(entry.sessions)} `))),
     slowed > 0 && make('p.warn', `${whole(slowed)} slowed for want of capacity`),
     uncollected > 0 && make('p.faint', `${count(uncollected, 'batch', 'batches')} stored and not yet collected`),
@@ -248,11 +250,14 @@ export function showOverview(view) {
   show('problems', nodes.problems, (problems) => problems.map(({node, problem}) => make('p.bad', nodeLink(node), `: ${problem}`)));
   show('close', {close: view.close, silent: view.silent_banks, overdue: pairs(sessions.overdue), undated: pairs(sessions.undated)}, closeAnswer);
   show('cost', view.costs, costAnswer);
-  show('protection', {total: sessions.total, slowed: sessions.slowed, states: sessions.states,
+  show('protection', {total: sessions.total, slowed: sessions.slowed, states: sessions.states, atRisk: sessions.at_risk,
     uncollected: view.close.uncollected_batches}, protectionAnswer);
   const [suspects, accused] = [view.suspects, view.unconfirmed_suspects].map((list) => list.map(({relay}) => relay));
   show('blame', {suspects, accused, failingLinks: view.failing_links, relays, nodes}, blameAnswer);
   show('unprotected', {sessions: sessions.unprotected, all: sessions.total - sessions.states[0].sessions}, unprotectedList);
+  byId('at-risk').parentNode.hidden = !sessions.at_risk?.length;
+  show('at-risk', sessions.at_risk ?? [], (rows) => rows.map(({bank, sessions: number}) =>
+    keyed(bank, make('p', nodeLink(bank), make('span.faint', ` ${count(number, 'session')}`)))));
   byId('closing').parentNode.hidden = sessions.closing.length === 0;
   show('closing', sessions.closing, (closing) => sessionTable(closing, remains));
   show('suspects', {suspects: view.suspects, unconfirmed: view.unconfirmed_suspects}, suspectList);

@@ -1,0 +1,101 @@
+#include "coordinator/may_stop.h"
+
+#include "coordinator/view_parts.h"
+#include "planner/stopping.h"
+
+namespace relaymesh::coordinator {
+namespace {
+
+namespace json = boost::json;
+
+/// For a node's links to come up, for the gateways to take it back, and for their reports to say so.
+constexpr Duration kSettlingTakes = 5s;
+
+json::array harm_rows(const network::Network& network, const std::vector<planner::Harm>& harms) {
+  json::array rows;
+  for (const planner::Harm& harm : harms) {
+    const network::Session& session = network.sessions()[harm.session];
+    rows.push_back({{"from", network.node(session.from).name},
+                    {"to", network.node(session.to).name},
+                    {"harm", planner::kHarmNames.at(static_cast<size_t>(harm.kind))}});
+  }
+  return rows;
+}
+
+/// Empty if the node's part in the view can be trusted.
+std::string_view doubt_about(const Overview& overview, NodeId id) {
+  const WatchedNode* watched = overview.board.last_heard(id);
+  if (watched != nullptr && overview.now - watched->heard + watched->status.uptime < kSettlingTakes)
+    return "has only just started";
+  if (overview.health.state(id) >= NodeState::kStarting) return {};
+  const bool is_fresh = watched != nullptr && !watched->is_overdue(overview.now);
+  if (is_fresh) return overview.health.state(id) == NodeState::kUnknown ? "may have failed" : "";
+  // In time, a relay is judged by its neighbours' word alone.
+  const Instant heard = watched != nullptr ? watched->heard : overview.board.started();
+  const bool is_given_up = overview.map.network.is_relay(id) && overview.now - heard >= StatusBoard::kRelaySilentAfter;
+  return is_given_up ? "" : "has not reported";
+}
+
+}  // namespace
+
+Result<StopQuestion> read_stop_question(std::string_view body, const Overview& overview) {
+  const network::Network& network = overview.map.network;
+  json::error_code error;
+  const json::value parsed = json::parse(body, error);
+  const json::value* relays = parsed.is_object() ? parsed.get_object().if_contains("relays") : nullptr;
+  if (relays == nullptr || !relays->is_array()) return fail("the body must be a JSON object with a list of `relays`");
+  StopQuestion question;
+  if (const json::value* most = parsed.get_object().if_contains("max")) {
+    if (!most->is_int64() || most->get_int64() < 1) return fail("`max` must be a whole number, from 1");
+    question.most = most->get_int64();
+  }
+  for (const json::value& name : relays->get_array()) {
+    const auto id = name.is_string() ? network.find_node(name.get_string()) : std::nullopt;
+    if (!id || !network.is_relay(*id)) return fail("the map has no relay named {:.100}", json::serialize(name));
+    if (std::ranges::count(question.relays, *id) == 0) question.relays.push_back(*id);
+  }
+  if (!question.relays.empty()) return question;
+  if (!question.most) return fail("name some relays, or give `max`");
+  for (size_t place = 0; place < network.nodes().size(); ++place) {
+    const auto id = static_cast<NodeId>(place);
+    if (network.is_relay(id) && overview.health.state(id) < NodeState::kStarting) question.relays.push_back(id);
+  }
+  return question;
+}
+
+std::string why_not_known(const Overview& overview) {
+  const network::Network& network = overview.map.network;
+  if (overview.tier == nullptr) return "the coordinator is still planning the map";
+  for (size_t place = 0; place < network.nodes().size(); ++place) {
+    const std::string_view doubt = doubt_about(overview, static_cast<NodeId>(place));
+    if (!doubt.empty()) return fmt::format("{} {}", network.nodes()[place].name, doubt);
+  }
+  for (const SessionView& view : overview.sessions) {
+    if (view.standing == Standing::kUnknown && !overview.health.has_failed(view.from))
+      return fmt::format("{} has not reported its session to {}", network.node(view.from).name,
+                         network.node(view.to).name);
+  }
+  return {};
+}
+
+std::string may_stop_json(const network::Map& map, const Tier& tier, const planner::Trouble& trouble,
+                          const StopQuestion& question, size_t threads) {
+  const network::Network& network = map.network;
+  planner::StopPlanner stops(network, planner::conditions_of(map), tier.allocation, trouble, threads);
+  std::vector<NodeId> may_stop;
+  json::array must_wait;
+  const auto add = [&](std::span<const NodeId> relays, const std::vector<planner::Harm>& harms) {
+    must_wait.push_back({{"relays", names(network, relays)}, {"sessions", harm_rows(network, harms)}});
+  };
+  if (!question.most) {
+    const std::vector<planner::Harm> harms = stops.try_stop(question.relays);
+    harms.empty() ? void(may_stop = question.relays) : add(question.relays, harms);
+  } else {
+    planner::StopPlanner::Wave wave = stops.choose(question.relays, *question.most);
+    may_stop = std::move(wave.relays);
+    for (const auto& [relay, harms] : wave.must_wait) add({&relay, 1}, harms);
+  }
+  return json::serialize(json::object{{"may_stop", names(network, may_stop)}, {"must_wait", std::move(must_wait)}});
+}
+
+}  // namespace relaymesh::coordinator

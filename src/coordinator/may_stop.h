@@ -1,0 +1,25 @@
+#pragma once
+
+#include "coordinator/overview.h"
+
+// The answer to `POST /v1/may-stop`. docs/coordinator.md describes it.
+
+namespace relaymesh::coordinator {
+
+struct StopQuestion {
+  std::vector<NodeId> relays;
+  /// Choose up to so many of them. Otherwise they would all stop together.
+  std::optional<size_t> most;
+};
+
+/// With `max` and no relays, it has every relay that runs.
+Result<StopQuestion> read_stop_question(std::string_view body, const Overview& overview);
+
+/// Why the overview is too old or too thin to judge a stop by. Empty if it is not.
+std::string why_not_known(const Overview& overview);
+
+/// It may take seconds, on any thread.
+std::string may_stop_json(const network::Map& map, const Tier& tier, const planner::Trouble& trouble,
+                          const StopQuestion& question, size_t threads);
+
+}  // namespace relaymesh::coordinator

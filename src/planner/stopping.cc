@@ -1,0 +1,157 @@
+#include "planner/stopping.h"
+
+#include <utility>
+
+#include "planner/sharing/turns.h"
+
+namespace relaymesh::planner {
+namespace {
+
+/// Fewer are planned sooner than a thread starts.
+constexpr size_t kSessionsForAThread = 32;
+
+Conditions joined(Conditions by_map, const Conditions& failed) {
+  by_map.closed_relays.insert(failed.closed_relays.begin(), failed.closed_relays.end());
+  by_map.closed_links.insert(failed.closed_links.begin(), failed.closed_links.end());
+  return by_map;
+}
+
+}  // namespace
+
+StopPlanner::StopPlanner(const network::Network& network, const Conditions& by_map, const Allocation& allocation,
+                         const Trouble& trouble, size_t threads)
+    : network_(network),
+      threads_(threads > 0 ? threads : std::max(1U, std::thread::hardware_concurrency())),
+      whole_(network, by_map),
+      working_(network, joined(by_map, trouble.shared)),
+      reservations_(network, network.sessions().size()) {
+  working_.hurry();
+  std::vector<size_t> broken;
+  for (const network::Session& session : network.sessions()) {
+    const size_t at = carried_.size();
+    const auto& advice = allocation.verdicts[at].advice;
+    carried_.push_back({at_rate(session, advice ? advice->reserved_mbps : 0)});
+    if (!advice) continue;
+    if (!failed_.contains(session.from)) failed_[session.from] = trouble.for_sender(session.from);
+    const Plan& stripes = advice->plans.back();
+    hold(at, load_of(network, carried_[at].session, stripes));
+    const auto is_out = [&](const PlanLink& link) {
+      return is_closed(network, failed_[session.from], link.from, link.to);
+    };
+    if (std::ranges::any_of(stripes.links, is_out)) broken.push_back(at);
+  }
+  for (const size_t session : replan(std::move(broken))) settle_for_less(session);
+}
+
+Conditions StopPlanner::closed_for(size_t session) const {
+  return joined({stopped_}, failed_.at(carried_[session].session.from));
+}
+
+// No route crosses a place with no room, so one graph serves every sender and every set of stops.
+Room StopPlanner::room_for(size_t session) const {
+  Room room = reservations_.room_for(session, 0);
+  const Conditions& failed = failed_.at(carried_[session].session.from);
+  for (const NodeId relay : stopped_) room[relay] = 0;
+  for (const NodeId relay : failed.closed_relays) room[relay] = 0;
+  for (const LinkId link : failed.closed_links) room[link] = 0;
+  return room;
+}
+
+Connectivity StopPlanner::count(size_t session, const Conditions& closed, size_t most) const {
+  const network::Session& terms = carried_[session].session;
+  return connectivity(*SessionGraph(whole_, terms.policy), terms, closed, most);
+}
+
+void StopPlanner::hold(size_t session, Load load) {
+  reservations_.hold(session, load);
+  carried_[session].load = std::move(load);
+}
+
+std::vector<size_t> StopPlanner::replan(std::vector<size_t> sessions) {
+  std::vector<size_t> failed;
+  const auto propose = [&](size_t at) {
+    const network::Session& session = carried_[at].session;
+    return plan_stripes(working_, session, room_for(at)).map([&](const Plan& plan) {
+      return load_of(network_, session, plan);
+    });
+  };
+  const auto take = [&](size_t at, tl::expected<Load, Refusal> load, bool final) {
+    if (load && !final && !reservations_.has_room(at, *load, 0)) return false;
+    load ? hold(at, std::move(*load)) : failed.push_back(at);
+    return true;
+  };
+  const size_t threads = std::min(threads_, 1 + sessions.size() / kSessionsForAThread);
+  take_turns(std::move(sessions), threads, propose, take);
+  return failed;
+}
+
+void StopPlanner::settle_for_less(size_t session) {
+  network::Session& terms = carried_[session].session;
+  Connectivity left = count(session, closed_for(session), terms.z + 1);
+  if (left.units == 0) return hold(session, {});
+  terms.z = left.units - 1;
+  std::vector<Stripe> copies;
+  copies.reserve(left.routes.size());
+  for (Route& route : left.routes) copies.push_back({std::move(route), 1});
+  const PacedPlan paced = fastest_stripes(working_, terms, room_for(session), plan_of_stripes(1, std::move(copies)));
+  terms.mbps = paced.mbps;
+  hold(session, load_of(network_, terms, paced.plan));
+}
+
+std::vector<Harm> StopPlanner::try_stop(std::span<const NodeId> relays) {
+  const std::set<NodeId> before = stopped_;
+  stopped_.insert(relays.begin(), relays.end());
+  std::vector<size_t> touched;
+  std::vector<Load> loads;
+  for (size_t at = 0; at < carried_.size(); ++at) {
+    if (std::ranges::none_of(relays, [&](NodeId relay) { return carried_[at].load.contains(relay); })) continue;
+    touched.push_back(at);
+    loads.push_back(carried_[at].load);
+  }
+  const std::vector<size_t> failed = replan(touched);
+  if (failed.empty()) return {};
+  std::vector<Harm> harms;
+  for (const size_t at : failed) {
+    const uint32_t z = network_.sessions()[at].z;
+    const size_t left = count(at, closed_for(at), z + 1).units;
+    Harm& harm = harms.emplace_back(Harm{Harm::Kind::kSlowed, at});
+    if (left > carried_[at].session.z) continue;
+    const bool is_refused = spare_failures(z, count(at, {}, 2 * size_t{z} + 1).units, left) < 0;
+    harm.kind = is_refused ? Harm::Kind::kRefused : Harm::Kind::kUnprotected;
+  }
+  stopped_ = before;
+  for (size_t turn = 0; turn < touched.size(); ++turn) hold(touched[turn], std::move(loads[turn]));
+  std::ranges::sort(harms, {}, [](const Harm& harm) { return std::pair(harm.kind, harm.session); });
+  return harms;
+}
+
+// The usual reason for a no, at a fraction of the cost of planning. One session of each bank is asked.
+bool StopPlanner::strands_a_bank(NodeId relay) const {
+  std::vector<NodeId> unasked = network_.neighbours(relay);
+  for (size_t at = 0; at < carried_.size(); ++at) {
+    const auto& [session, load] = carried_[at];
+    if (!load.contains(relay) || std::erase(unasked, session.from) == 0) continue;
+    Conditions closed = closed_for(at);
+    closed.closed_relays.insert(relay);
+    if (count(at, closed, session.z + 1).units <= session.z) return true;
+  }
+  return false;
+}
+
+StopPlanner::Wave StopPlanner::choose(std::vector<NodeId> candidates, size_t most) {
+  std::ranges::stable_sort(candidates, std::greater(), [&](NodeId relay) {
+    return std::ranges::count_if(network_.links_to(relay),
+                                 [&](LinkId link) { return !network_.is_relay(network_.link(link).from); });
+  });
+  Wave wave;
+  for (const NodeId relay : candidates) {
+    if (wave.relays.size() == most) break;
+    if (!wave.relays.empty() && strands_a_bank(relay)) continue;
+    std::vector<Harm> harms = try_stop({&relay, 1});
+    harms.empty() ? wave.relays.push_back(relay) : void(wave.must_wait[relay] = std::move(harms));
+  }
+  if (!wave.relays.empty()) wave.must_wait.clear();
+  return wave;
+}
+
+}  // namespace relaymesh::planner

@@ -1,0 +1,66 @@
+#pragma once
+
+#include "planner/allocation.h"
+#include "planner/sharing/reservations.h"
+#include "planner/slack.h"
+
+namespace relaymesh::planner {
+
+/// What a stop would do to one session. The worst is first.
+struct Harm {
+  enum class Kind : uint8_t {
+    kRefused,
+    kUnprotected,  ///< Its cut condition would fail, but z failures may explain that.
+    kSlowed,       ///< No stripes were found for its rate in the capacity that the others leave.
+  };
+
+  Kind kind = Kind::kRefused;
+  size_t session = 0;  ///< Its place in the network.
+};
+inline constexpr std::array<std::string_view, 3> kHarmNames{"refused", "unprotected", "slowed"};
+
+/// Decides which relays may stop together. It keeps stripes for every session that avoid all that has failed or
+/// stops, and that fit side by side, so each yes rests on a plan. A session that is already short of routes or of rate
+/// must keep what it has. The network outlives it.
+class StopPlanner {
+ public:
+  StopPlanner(const network::Network& network, const Conditions& by_map, const Allocation& allocation,
+              const Trouble& trouble, size_t threads);
+
+  /// Counts these as stopped too, unless that harms some sessions.
+  std::vector<Harm> try_stop(std::span<const NodeId> relays);
+
+  struct Wave {
+    std::vector<NodeId> relays;
+    /// If there are none, what each candidate would do.
+    std::map<NodeId, std::vector<Harm>> must_wait;
+  };
+  /// Stops up to `most` of them. Banks' own relays go first, since few of those can go in any one wave.
+  Wave choose(std::vector<NodeId> candidates, size_t most);
+
+ private:
+  struct Carried {
+    network::Session session;  ///< With the z and the rate that it must keep.
+    Load load;                 ///< Empty if it has no route to lose.
+  };
+
+  [[nodiscard]] Conditions closed_for(size_t session) const;
+  [[nodiscard]] Room room_for(size_t session) const;
+  [[nodiscard]] Connectivity count(size_t session, const Conditions& closed, size_t most) const;
+  [[nodiscard]] bool strands_a_bank(NodeId relay) const;
+  void hold(size_t session, Load load);
+  /// Returns those for which it finds no stripes. They keep their old loads.
+  std::vector<size_t> replan(std::vector<size_t> sessions);
+  void settle_for_less(size_t session);
+
+  const network::Network& network_;
+  size_t threads_;
+  PricedGraph whole_;
+  PricedGraph working_;
+  std::map<NodeId, Conditions> failed_;  ///< By sender.
+  std::set<NodeId> stopped_;
+  Reservations reservations_;
+  std::vector<Carried> carried_;
+};
+
+}  // namespace relaymesh::planner

@@ -1,0 +1,214 @@
+#include "planner/stopping.h"
+
+#include <gmock/gmock.h>
+
+#include "planner/brute_force.h"
+
+namespace relaymesh::planner {
+namespace {
+
+using network::Network;
+using network::Session;
+using ::testing::ElementsAre;
+using ::testing::FieldsAre;
+using ::testing::IsEmpty;
+using ::testing::Pair;
+
+/// Ford and Fulkerson's, on a matrix. Each relay carries one.
+int plain_max_flow(const Network& network, const Session& session, const Conditions& closed) {
+  const size_t vertices = 2 * network.nodes().size();
+  std::vector spare(vertices, std::vector<int>(vertices));
+  for (size_t at = 0; at < network.nodes().size(); ++at) {
+    const auto node = static_cast<NodeId>(at);
+    if (network.is_relay(node) && !closed.closed_relays.contains(node)) spare[2 * at][2 * at + 1] = 1;
+  }
+  for (size_t at = 0; at < network.links().size(); ++at) {
+    const network::Link& link = network.links()[at];
+    if ((network.is_relay(link.from) || network.is_relay(link.to)) &&
+        !closed.closed_links.contains(static_cast<LinkId>(at)))
+      spare[2 * index(link.from) + 1][2 * index(link.to)] = 1;
+  }
+  std::vector<bool> seen;
+  const std::function<bool(size_t)> push = [&](size_t from) {
+    if (from == 2 * index(session.to)) return true;
+    seen[from] = true;
+    for (size_t to = 0; to < vertices; ++to) {
+      if (seen[to] || spare[from][to] == 0 || !push(to)) continue;
+      --spare[from][to];
+      ++spare[to][from];
+      return true;
+    }
+    return false;
+  };
+  int flow = 0;
+  while (seen.assign(vertices, false), push(2 * index(session.from) + 1)) ++flow;
+  return flow;
+}
+
+/// Four banks and 16 relays, with failures that all see and some that one bank sees.
+struct TroubledMap {
+  explicit TroubledMap(uint64_t seed) : random(Random::from_seed(seed)) {
+    std::vector<Session> sessions;
+    for (uint16_t pair = 0; pair < 16; ++pair) {
+      if (pair / 4 != pair % 4)
+        sessions.push_back({NodeId(pair / 4), NodeId(pair % 4), 1, static_cast<uint32_t>(random.next() % 3)});
+    }
+    network = with_sessions(random_network(random, {.sites = 4, .relays = 16, .density = 0.2}), sessions);
+    allocation = allocate(network, {.recoding = false, .threads = 1});
+    break_some();
+  }
+
+  NodeId any_relay() { return static_cast<NodeId>(4 + random.next() % 16); }
+  void break_some() {
+    trouble = {};
+    for (Conditions* closed : {&trouble.shared, &trouble.shared, &trouble.by_sender[kSender]}) {
+      if (random.next() % 3 > 0) closed->closed_relays.insert(any_relay());
+      closed->closed_links.insert(static_cast<LinkId>(random.next() % network.links().size()));
+    }
+  }
+  [[nodiscard]] int flow(size_t session, const std::vector<NodeId>& stopped = {}) const {
+    Conditions closed = trouble.for_sender(network.sessions()[session].from);
+    closed.closed_relays.insert(stopped.begin(), stopped.end());
+    return plain_max_flow(network, network.sessions()[session], closed);
+  }
+  [[nodiscard]] std::set<size_t> harmed_by(const std::vector<NodeId>& stopped) const {
+    std::set<size_t> harmed;
+    for (size_t at = 0; at < network.sessions().size(); ++at) {
+      const int needed = static_cast<int>(network.sessions()[at].z) + 1;
+      if (plain_max_flow(network, network.sessions()[at], {}) >= needed &&
+          flow(at, stopped) < std::min(needed, flow(at)))
+        harmed.insert(at);
+    }
+    return harmed;
+  }
+
+  Random random;
+  Network network;
+  Allocation allocation;
+  Trouble trouble;
+};
+
+TEST(StopPlanner, NamesTheSameSessionsAsAPlainMaxFlowOn200RandomMaps) {
+  std::array<int, 2> answers{};
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    TroubledMap map(seed);
+    for (const size_t count : {1, 2, 4, 7}) {
+      std::vector<NodeId> stopped(count);
+      std::ranges::generate(stopped, [&] { return map.any_relay(); });
+      std::set<size_t> harmed;
+      for (const Harm& harm : StopPlanner(map.network, {}, map.allocation, map.trouble, 1).try_stop(stopped)) {
+        EXPECT_NE(harm.kind, Harm::Kind::kSlowed) << seed;
+        harmed.insert(harm.session);
+      }
+      ASSERT_EQ(harmed, map.harmed_by(stopped)) << seed;
+      ++answers.at(harmed.empty() ? 1 : 0);
+    }
+  }
+  EXPECT_THAT(answers, ::testing::Each(::testing::Gt(100)));
+}
+
+TEST(StopPlanner, ChoosesAWaveThatHarmsNoneAndThatNoRelayCouldJoin) {
+  for (uint64_t seed = 200; seed < 400; ++seed) {
+    const TroubledMap map(seed);
+    std::vector<NodeId> relays(16);
+    std::ranges::generate(relays, [next = 4]() mutable { return static_cast<NodeId>(next++); });
+    const StopPlanner::Wave wave = StopPlanner(map.network, {}, map.allocation, map.trouble, 2).choose(relays, 16);
+    ASSERT_THAT(map.harmed_by(wave.relays), IsEmpty()) << seed;
+    for (const NodeId relay : relays) {
+      if (std::ranges::count(wave.relays, relay) > 0) continue;
+      std::vector<NodeId> more = wave.relays;
+      more.push_back(relay);
+      ASSERT_FALSE(map.harmed_by(more).empty()) << seed;
+    }
+  }
+}
+
+TEST(SlackFinder, FollowsAPlainMaxFlowAsFailuresComeAndGo) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    TroubledMap map(seed);
+    SlackFinder finder(map.network, {});
+    for (int change = 0; change < 3; ++change, map.break_some()) {
+      const Slack slack = finder.find(map.trouble);
+      for (size_t at = 0; at < map.network.sessions().size(); ++at) {
+        const int z = static_cast<int>(map.network.sessions()[at].z);
+        const int whole = plain_max_flow(map.network, map.network.sessions()[at], {});
+        int spare = -1;
+        for (int left = map.flow(at); whole > z && (left > z || whole - left <= z) && left > 0; --left) ++spare;
+        ASSERT_EQ(std::max<int64_t>(slack.spare_failures[at], -1), std::min(spare, 8)) << seed;
+      }
+    }
+  }
+}
+
+/// Two banks joined through each of these relays, with one session.
+struct ParallelRelays {
+  ParallelRelays(const std::vector<std::string>& relays, Session session, double link_mbps = 1e6) {
+    std::vector<NamedLink> links;
+    for (const std::string& relay : relays)
+      links.insert(links.end(), {{"bank-a>" + relay, 1, link_mbps}, {relay + ">bank-b", 1, link_mbps}});
+    network = network_of(links);
+    session.from = id_of(network, "bank-a");
+    session.to = id_of(network, "bank-b");
+    network = with_sessions(network, {session});
+  }
+
+  [[nodiscard]] std::vector<Harm> stop(const std::vector<std::string>& names, const std::string& dead = "") const {
+    Trouble trouble;
+    if (!dead.empty()) trouble.shared.closed_relays = {id_of(network, dead)};
+    std::vector<NodeId> relays(names.size());
+    std::ranges::transform(names, relays.begin(), [&](const std::string& name) { return id_of(network, name); });
+    return StopPlanner(network, {}, allocate(network, {.recoding = false}), trouble, 1).try_stop(relays);
+  }
+
+  Network network;
+};
+
+auto only(Harm::Kind kind) { return ElementsAre(FieldsAre(kind, 0)); }
+
+TEST(StopPlanner, CallsASessionUnprotectedWhileZFailuresExplainItsBrokenCut) {
+  const ParallelRelays two({"oak-1", "elm-1"}, {.mbps = 1, .z = 1});
+  EXPECT_THAT(two.stop({"oak-1"}), only(Harm::Kind::kUnprotected));
+  EXPECT_THAT(two.stop({"oak-1"}, "elm-1"), only(Harm::Kind::kRefused));
+  EXPECT_THAT(two.stop({"elm-1"}, "elm-1"), IsEmpty());
+}
+
+TEST(StopPlanner, NamesASessionThatTheRemainingLinksWouldSlow) {
+  const ParallelRelays four({"oak-1", "elm-1", "fir-1", "ash-1"}, {.mbps = 18, .z = 1}, 10);
+  EXPECT_THAT(four.stop({"oak-1"}), IsEmpty());
+  EXPECT_THAT(four.stop({"oak-1", "elm-1"}), only(Harm::Kind::kSlowed));
+  EXPECT_THAT(four.stop({"oak-1"}, "elm-1"), only(Harm::Kind::kSlowed));
+}
+
+TEST(StopPlanner, HoldsASlowedSessionToTheRateThatItStillHas) {
+  const ParallelRelays four({"oak-1", "elm-1", "fir-1", "ash-1"}, {.mbps = 28, .z = 1}, 10);
+  EXPECT_THAT(four.stop({"elm-1"}, "elm-1"), IsEmpty());
+  EXPECT_THAT(four.stop({"oak-1"}, "elm-1"), only(Harm::Kind::kSlowed));
+}
+
+TEST(StopPlanner, CountsCarriersAndHeedsAPolicy) {
+  const std::vector<std::string> relays{"oak-1", "oak-2", "elm-1", "fir-1"};
+  const ParallelRelays by_carrier(relays, {.mbps = 1, .z = 1, .unit = network::FailureUnit::kCarrier});
+  EXPECT_THAT(by_carrier.stop({"oak-1", "elm-1"}), IsEmpty());
+  EXPECT_THAT(by_carrier.stop({"fir-1"}, "elm-1"), only(Harm::Kind::kRefused));
+  const ParallelRelays off_fir(relays, {.mbps = 1, .z = 1, .policy = {.avoid = {"carrier:fir"}}});
+  EXPECT_THAT(off_fir.stop({"oak-1", "fir-1"}), IsEmpty());
+  EXPECT_THAT(off_fir.stop({"oak-1"}, "elm-1"), only(Harm::Kind::kRefused));
+}
+
+TEST(SlackFinder, NamesTheBankWhoseOwnRelaysAreTooFew) {
+  const Network bare = network_of({{"bank-a>oak-1"},
+                                   {"bank-a>elm-1"},
+                                   {"bank-a>fir-1"},
+                                   {"oak-1>bank-b"},
+                                   {"elm-1>bank-b"},
+                                   {"fir-1>bank-b"},
+                                   {"oak-1>ash-1"},
+                                   {"ash-1>bank-b"}});
+  const Network network = with_sessions(bare, {{id_of(bare, "bank-a"), id_of(bare, "bank-b"), 1, 1}});
+  SlackFinder finder(network, {});
+  EXPECT_THAT(finder.find({}).at_risk, IsEmpty());
+  EXPECT_THAT(finder.find({{{id_of(bare, "fir-1")}}}).at_risk, ElementsAre(Pair(id_of(bare, "bank-a"), 1)));
+}
+
+}  // namespace
+}  // namespace relaymesh::planner
