@@ -3,7 +3,7 @@
 #include "cli/commands.h"
 #include "cli/progress.h"
 #include "cli/text_table.h"
-#include "custody/books.h"
+#include "custody/parts.h"
 #include "custody/recovery/salvage.h"
 #include "custody/recovery/store_check.h"
 #include "group/network/group_settings.h"
@@ -43,6 +43,8 @@ struct Stored {
   std::optional<group::ShardId> shard;
   /// A follower's copy is not synced, so it may be torn, and no start relies on it.
   bool is_followers = false;
+  /// Of a lone gateway that has a store for each worker.
+  std::optional<size_t> part;
 };
 
 struct Stores {
@@ -58,7 +60,15 @@ bool has_no_peer(store::Disk& copy) {
   return books && !(*books)->owner().empty() && (*books)->all().empty();
 }
 
-/// A lone gateway's store, or a member's copies of its shards' stores.
+Result<Stores> open_lone_stores(const store::DiskPtr& folder) {
+  RM_ASSIGN(const custody::Parts parts, custody::read_parts(*folder));
+  Stores stores;
+  for (const store::DiskPtr& disk : parts.disks(folder))
+    stores.copies.push_back({.disk = disk, .part = parts.id != 0 ? std::optional(stores.copies.size()) : std::nullopt});
+  return stores;
+}
+
+/// A lone gateway's stores, or a member's copies of its shards' stores.
 Result<Stores> open_stores(const std::filesystem::path& data_dir) {
   std::error_code ignored;
   std::filesystem::path folder = data_dir;
@@ -66,7 +76,7 @@ Result<Stores> open_stores(const std::filesystem::path& data_dir) {
     if (std::filesystem::is_directory(data_dir / name, ignored)) folder = data_dir / name;
   }
   RM_ASSIGN(const store::DiskPtr disk, store::open_directory(folder));
-  if (!std::filesystem::is_regular_file(folder / group::kPledgesName, ignored)) return Stores{.copies = {{disk}}};
+  if (!std::filesystem::is_regular_file(folder / group::kPledgesName, ignored)) return open_lone_stores(disk);
   RM_ASSIGN(const group::Pledges pledges, group::read_pledges(*disk));
   Stores stores;
   for (group::ShardId shard = 0; shard < group::kShards; ++shard) {
@@ -132,7 +142,8 @@ Status check_one(const Stored& stored) {
     return {};
   }
   RM_ASSIGN(const custody::StoreReport report, custody::check_store(*stored.disk, kReaders));
-  fmt::print("The store of {}{}:\n\n", report.owner, stored.shard ? fmt::format(", shard {}", *stored.shard) : "");
+  fmt::print("The store of {}{}{}:\n\n", report.owner, stored.shard ? fmt::format(", shard {}", *stored.shard) : "",
+             stored.part ? fmt::format(", part {}", *stored.part) : "");
   print_report(report);
   if (report.fault) return fail("{}. {}", report.fault->message, store::kDamageAdvice);
   if (!report.damage.empty()) return fail("damaged batches: {}. {}", report.damage.size(), store::kDamageAdvice);

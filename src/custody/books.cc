@@ -49,12 +49,32 @@ Duration least_age_of_forgotten(const Book& book, Duration clock, WallTime now) 
   return std::max<Duration>(by_names, (present - stored) / 2);
 }
 
+/// A book's records, for a store in which it has another number.
+void write_renumbered(Writer& writer, const Book& book, uint64_t number) {
+  Writer own;
+  book.write_snapshot(own);
+  for (Reader records(own.view()); records.remaining() > 0;) {
+    const auto kind = static_cast<RecordKind>(records.varint());
+    Reader fields(records.blob(records.remaining()));
+    fields.varint();
+    write_record(writer, kind, [&](Writer& out) { out.varint(number).raw(fields.raw(fields.remaining())); });
+  }
+}
+
 }  // namespace
 
+Books::Books(std::shared_ptr<store::Segments> segments, std::shared_ptr<BothTotals> totals,
+             std::shared_ptr<SharedBytes> shared)
+    : shelf_(std::move(segments)),
+      totals_(std::move(totals)),
+      shared_bytes_(shared ? std::move(shared)
+                           : std::make_shared<SharedBytes>(totals_->at(static_cast<size_t>(Side::kOutbox)))) {}
+
 Result<std::unique_ptr<Books>> Books::load_journal(store::Disk& disk, const std::shared_ptr<store::Segments>& segments,
-                                                   std::shared_ptr<BothTotals> totals) {
+                                                   std::shared_ptr<BothTotals> totals,
+                                                   std::shared_ptr<SharedBytes> shared) {
   RM_ASSIGN(const store::JournalContents journal, store::read_journal(disk));
-  auto books = std::make_unique<Books>(segments, std::move(totals));
+  auto books = std::make_unique<Books>(segments, std::move(totals), std::move(shared));
   books->was_torn_ = journal.torn;
   books->unproven_chunks_ = journal.unproven_chunks;
   books->journal_damage_ = journal.damage;
@@ -63,6 +83,8 @@ Result<std::unique_ptr<Books>> Books::load_journal(store::Disk& disk, const std:
     Reader reader(group.view());
     while (reader.remaining() > 0) {
       const auto kind = static_cast<RecordKind>(reader.varint(UINT8_MAX));
+      if (kind == RecordKind::kParts)
+        return fail("the journals that {} names are missing. {}", disk.path_of("journal"), store::kDamageAdvice);
       if (journal.version == 1) {
         books->replay(kind, {.fields = reader, .has_extensions = false});
       } else {
@@ -82,8 +104,8 @@ Result<std::unique_ptr<Books>> Books::load_journal(store::Disk& disk, const std:
 }
 
 Result<std::unique_ptr<Books>> Books::load(store::Disk& disk, const std::shared_ptr<store::Segments>& segments,
-                                           std::shared_ptr<BothTotals> totals) {
-  RM_ASSIGN(std::unique_ptr<Books> books, load_journal(disk, segments, std::move(totals)));
+                                           std::shared_ptr<BothTotals> totals, std::shared_ptr<SharedBytes> shared) {
+  RM_ASSIGN(std::unique_ptr<Books> books, load_journal(disk, segments, std::move(totals), std::move(shared)));
   if (const std::optional<Error>& hidden = books->hidden_end_)
     return fail("{}. {}", hidden->message, store::kDamageAdvice);
   const auto failure = std::make_shared<std::optional<Error>>();
@@ -98,14 +120,16 @@ Result<std::unique_ptr<Books>> Books::load(store::Disk& disk, const std::shared_
 }
 
 Status Books::survey(store::Disk& disk) {
-  store::Segments& segments = *shelf_.segments();
-  RM_TRY(segments.survey(disk));
-  if (!segments.loss()) return {};
+  return shelf_.segments()->survey(disk).map([this] { note_losses(); });
+}
+
+void Books::note_losses() {
+  const store::Segments& segments = *shelf_.segments();
+  if (!segments.loss()) return;
   // A page of names holds the places of all its batches, even of those that have since expired or moved.
   for (Book& book : books_) {
     if (book.note_losses(segments)) loss_ = segments.loss();
   }
-  return {};
 }
 
 uint64_t Books::lasting_bytes() const {
@@ -179,7 +203,7 @@ Book& Books::book(const BookKey& key) {
   Totals& totals = totals_->at(static_cast<size_t>(key.side));
   if (key.side == Side::kOutbox) {
     books_.push_back(
-        std::make_unique<OutboxBook>(books_.size(), key, History(shelf_, first), changes_, totals, shared_bytes_));
+        std::make_unique<OutboxBook>(books_.size(), key, History(shelf_, first), changes_, totals, *shared_bytes_));
   } else {
     books_.push_back(std::make_unique<InboxBook>(books_.size(), key, History(shelf_, first), changes_, totals));
   }
@@ -211,6 +235,25 @@ Bytes Books::snapshot() const {
   for (const Book& book : books_) {
     write_open(writer, book);
     book.write_snapshot(writer);
+  }
+  return writer.take();
+}
+
+Bytes Books::snapshot_of(std::span<const Books* const> stores, const std::function<bool(const Book&)>& picks) {
+  std::optional<Duration> names_kept_for;
+  for (const Books* store : stores) {
+    if (const auto span = store->names_kept_for_) names_kept_for = std::min(*span, names_kept_for.value_or(*span));
+  }
+  Writer writer;
+  write_record(writer, RecordKind::kOwner, [&](Writer& fields) { fields.text(stores.front()->owner_); });
+  write_clock(writer, stores.front()->clock_, names_kept_for);
+  uint64_t number = 0;
+  for (const Books* store : stores) {
+    for (const Book& book : store->books_) {
+      if (!picks(book)) continue;
+      write_open(writer, book);
+      write_renumbered(writer, book, number++);
+    }
   }
   return writer.take();
 }

@@ -11,17 +11,22 @@ namespace relaymesh::custody {
 /// Every book of one gateway: the state that its journal keeps.
 class Books : public store::Journaled {
  public:
-  /// Blocks. An empty directory gives books with no owner. `totals` may count other stores' books too.
+  /// Blocks. An empty directory gives books with no owner. `totals` may count other stores' books too. Stores that
+  /// share their segments share `shared`, which is of those totals.
   static Result<std::unique_ptr<Books>> load(store::Disk& disk, const std::shared_ptr<store::Segments>& segments,
-                                             std::shared_ptr<BothTotals> totals = std::make_shared<BothTotals>());
+                                             std::shared_ptr<BothTotals> totals = std::make_shared<BothTotals>(),
+                                             std::shared_ptr<SharedBytes> shared = nullptr);
 
   /// The same without the archived names. Of an archived entry, such books can give nothing but its slice.
   static Result<std::unique_ptr<Books>> load_journal(
       store::Disk& disk, const std::shared_ptr<store::Segments>& segments,
-      std::shared_ptr<BothTotals> totals = std::make_shared<BothTotals>());
+      std::shared_ptr<BothTotals> totals = std::make_shared<BothTotals>(),
+      std::shared_ptr<SharedBytes> shared = nullptr);
+  /// Records that rebuild, as one store, the picked books of these. All have one owner, and the same time.
+  static Bytes snapshot_of(std::span<const Books* const> stores, const std::function<bool(const Book&)>& picks);
 
-  Books(std::shared_ptr<store::Segments> segments, std::shared_ptr<BothTotals> totals)
-      : shelf_(std::move(segments)), totals_(std::move(totals)) {}
+  Books(std::shared_ptr<store::Segments> segments, std::shared_ptr<BothTotals> totals,
+        std::shared_ptr<SharedBytes> shared = nullptr);
 
   Shelf& shelf() { return shelf_; }
   [[nodiscard]] const Shelf& shelf() const { return shelf_; }
@@ -36,6 +41,8 @@ class Books : public store::Journaled {
 
   /// Blocks. Surveys the segments, and has each book note what it has lost.
   Status survey(store::Disk& disk);
+  /// The second half of that.
+  void note_losses();
   /// The first segment that was found missing or short, unless nothing was lost with those.
   [[nodiscard]] const std::optional<Error>& loss() const { return loss_; }
   /// What the archived names and the vaults take of the segments.
@@ -51,7 +58,7 @@ class Books : public store::Journaled {
   [[nodiscard]] const Book* find(const BookKey& key) const;
   [[nodiscard]] const boost::ptr_deque<Book>& all() const { return books_; }
   boost::ptr_deque<Book>& all() { return books_; }
-  [[nodiscard]] const SharedBytes& shared_bytes() const { return shared_bytes_; }
+  [[nodiscard]] const SharedBytes& shared_bytes() const { return *shared_bytes_; }
   [[nodiscard]] const Totals& totals(Side side) const { return totals_->at(static_cast<size_t>(side)); }
 
   /// How long gateways have run on this store, as far as it has been noted. Retention counts in this time, so
@@ -61,6 +68,8 @@ class Books : public store::Journaled {
   [[nodiscard]] Duration names_kept_for(Duration now, Duration setting) const;
   /// An earlier release did not record its setting, which may have been lower. Its store claims only what it shows.
   void infer_names_kept_for(WallTime now);
+  /// Before it is opened.
+  void advance_clock(Duration to) { clock_at_start_ = clock_ = std::max(clock_, to); }
   void copy_clock(const Books& other) {
     clock_ = other.clock_;
     names_kept_for_ = other.names_kept_for_;
@@ -91,7 +100,7 @@ class Books : public store::Journaled {
   Duration clock_at_start_{};
   Writer changes_;
   std::shared_ptr<BothTotals> totals_;
-  SharedBytes shared_bytes_{totals_->at(static_cast<size_t>(Side::kOutbox))};
+  std::shared_ptr<SharedBytes> shared_bytes_;
   boost::ptr_deque<Book> books_;
   std::map<BookKey, Book*> by_key_;
 };

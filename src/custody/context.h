@@ -7,6 +7,8 @@
 
 namespace relaymesh::custody {
 
+class Loans;
+
 /// How long an answer waits for the peer to confirm it.
 inline constexpr Duration kConfirmationPatience = 5s;
 
@@ -34,6 +36,8 @@ struct Context {
   network::Credentials credentials;
   std::unique_ptr<Books> books;
   std::unique_ptr<store::Store> store;
+  /// Null unless other stores share its segments.
+  std::shared_ptr<Loans> loans;
   /// When the books' clock would have read zero.
   Instant epoch;
   std::function<void(const Event&)> on_event = [](const Event&) {};

@@ -5,6 +5,7 @@
 #include "custody/history/name_search.h"
 #include "custody/history/vault_keeper.h"
 #include "custody/inbox/inbox.h"
+#include "custody/loaded_store.h"
 #include "custody/outbox/outbox.h"
 #include "custody/room/room.h"
 #include "protocol/lanes/demultiplexer.h"
@@ -33,10 +34,11 @@ class GatewayCustody : public Custody {
     for (OldestCopies& copies : context_.commons->oldest) copies.forget();
   }
 
-  Status open(store::DiskPtr disk, std::shared_ptr<store::Segments> segments) {
-    RM_ASSIGN(context_.store, store::Store::open(
-                                  context_.runtime, std::move(disk), std::move(segments), *context_.books,
-                                  [this] { report_trouble(); }, context_.budgets().recent_bytes));
+  void open(LoadedStore loaded) {
+    has_peer_ = std::move(loaded.has_peer);
+    context_.store = std::make_unique<store::Store>(
+        context_.runtime, std::move(loaded.disk), std::move(loaded.seat), std::move(loaded.start), *context_.books,
+        [this] { report_trouble(); }, context_.budgets().recent_bytes);
     context_.commons->stores.push_back(&context_);
     ++context_.budgets().stores;
     if (context_.commons->ask_for_room) context_.grant.limit = 0;
@@ -52,7 +54,6 @@ class GatewayCustody : public Custody {
     };
     open_sessions();
     tick_timer_.set_after(kTickInterval);
-    return {};
   }
 
   void set_map(network::MapPtr map, network::Credentials credentials) override {
@@ -374,9 +375,13 @@ class GatewayCustody : public Custody {
 
   void open_channel(Side side, const ChannelId& id) { side == Side::kOutbox ? void(outbox(id)) : void(inbox(id)); }
 
+  [[nodiscard]] bool serves(NodeId peer) const {
+    return context_.options.serves(peer) && has_peer_(context_.map->network.node(peer).name);
+  }
+
   [[nodiscard]] std::optional<NodeId> find_peer(std::string_view name) const {
     const std::optional<NodeId> peer = context_.map->network.find_node(name);
-    return peer && context_.options.serves(*peer) ? peer : std::nullopt;
+    return peer && serves(*peer) ? peer : std::nullopt;
   }
 
   template <typename Boxes>
@@ -393,6 +398,7 @@ class GatewayCustody : public Custody {
       if (session.from != self() && session.to != self()) continue;
       const Side side = session.from == self() ? Side::kOutbox : Side::kInbox;
       const NodeId peer = session.from == self() ? session.to : session.from;
+      if (!serves(peer)) continue;
       open_channel(side, peer);
       for (const std::string& name : session.channels) open_channel(side, {peer, name});
     }
@@ -400,7 +406,7 @@ class GatewayCustody : public Custody {
       if (const auto peer = find_peer(book.peer())) open_channel(book.side(), {*peer, book.channel()});
     }
     for (const network::Tombstone& ended : context_.map->tombstones) {
-      if (ended.to != self() || !context_.options.serves(ended.from)) continue;
+      if (ended.to != self() || !serves(ended.from)) continue;
       open_channel(Side::kInbox, ended.from);
       open_channel(Side::kInbox, {ended.from, ended.channel});
     }
@@ -541,9 +547,17 @@ class GatewayCustody : public Custody {
     read_ahead(context_.runtime, std::move(stretches), lifetime_.guard(finish));
   }
 
+  void note_loans() {
+    for (const Loans::Offer& lent : context_.loans->take_borrowed(context_.store->seat().number)) {
+      if (const auto found = find_in(outboxes_, lent.to); found != outboxes_.end())
+        found->second.note_lent(lent.seq, lent.payload.lock());
+    }
+  }
+
   void tick() {
     if (context_.failed()) return;
     tick_timer_.set_after(kTickInterval);
+    if (context_.loans) note_loans();
     age();
     if (context_.options.is_member) retained_bytes_ = limit_retention(context_);
     context_.oversized_bytes = 0;
@@ -557,6 +571,7 @@ class GatewayCustody : public Custody {
   }
 
   Context context_;
+  std::function<bool(const std::string&)> has_peer_;
   std::map<NodeId, protocol::Multiplexer> multiplexers_;
   std::map<NodeId, protocol::Demultiplexer> demultiplexers_;
   std::map<ChannelId, Outbox> outboxes_;
@@ -597,32 +612,28 @@ std::optional<std::string> revocation_cause(const network::Map& map, NodeId self
   return std::nullopt;
 }
 
-Result<std::unique_ptr<Custody>> Custody::open(Runtime& runtime, store::DiskPtr disk, network::MapPtr map,
-                                               network::Credentials credentials, Options options) {
-  auto segments = std::make_shared<store::Segments>();
-  std::shared_ptr<Commons> commons = options.commons ? options.commons : make_commons();
-  RM_ASSIGN(std::unique_ptr<Books> books, Books::load(*disk, segments, commons->budgets->totals));
-  const std::string& name = map->network.node(credentials.self).name;
-  if (!books->owner().empty() && books->owner() != name) {
-    return fail("{} belongs to {}, not to {}. Give each gateway a data directory of its own", disk->path_of("journal"),
-                books->owner(), name);
-  }
-  books->set_owner(name);
-  books->infer_names_kept_for(runtime.wall_time());
-  RM_TRY(books->survey(*disk));
-  // Another member's copy of the store takes over.
-  if (const std::optional<Error>& loss = books->loss(); loss && options.is_member)
-    return fail("{}. {}", loss->message, store::kDamageAdvice);
-  const Instant epoch = runtime.now() - books->clock();
+std::unique_ptr<Custody> open_loaded(Runtime& runtime, LoadedStore store, network::MapPtr map,
+                                     network::Credentials credentials, Options options) {
+  std::shared_ptr<Commons> commons = options.commons;
+  const Instant epoch = runtime.now() - store.books->clock();
   auto custody = std::make_unique<GatewayCustody>(Context{.runtime = runtime,
-                                                          .options = options,
+                                                          .options = std::move(options),
                                                           .commons = std::move(commons),
                                                           .map = std::move(map),
                                                           .credentials = std::move(credentials),
-                                                          .books = std::move(books),
+                                                          .books = std::move(store.books),
+                                                          .loans = store.loans,
                                                           .epoch = epoch});
-  RM_TRY(custody->open(std::move(disk), std::move(segments)));
+  custody->open(std::move(store));
   return custody;
+}
+
+Result<std::unique_ptr<Custody>> Custody::open(Runtime& runtime, store::DiskPtr disk, network::MapPtr map,
+                                               network::Credentials credentials, Options options) {
+  if (!options.commons) options.commons = make_commons();
+  const Loader loader(runtime, map->network.node(credentials.self).name, options);
+  RM_ASSIGN(LoadedStore store, loader.load(std::move(disk)));
+  return open_loaded(runtime, std::move(store), std::move(map), std::move(credentials), std::move(options));
 }
 
 }  // namespace relaymesh::custody

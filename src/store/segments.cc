@@ -119,31 +119,47 @@ Status Segments::survey(Disk& disk) {
 }
 
 bool Segments::has_lost(std::span<const Extent> extents) const {
+  if (!loss_) return false;
+  const std::lock_guard lock(mutex_);
   return std::ranges::any_of(extents, [this](const Extent& extent) {
     return extent.offset + extent.size > segments_.at(extent.segment).lost_from;
   });
 }
 
 Extent Segments::place(size_t lane, uint32_t size, uint64_t checksum, std::optional<uint32_t> in_page) {
-  std::optional<uint64_t>& open = open_.at(lane);
-  uint32_t offset = open ? segments_.at(*open).end : 0;
+  const std::lock_guard lock(mutex_);
+  uint64_t& open = open_[lane];
+  uint32_t offset = open != 0 ? segments_.at(open).end : 0;
   if (in_page) offset += (*in_page - offset) % kPageBytes;
-  if (!open || offset + size > segment_bytes_) {
+  if (open == 0 || offset + size > segment_bytes_) {
     open = next_segment_++;
     offset = 0;
   }
-  segments_[*open].end = offset + size;
-  return {.segment = *open, .offset = offset, .size = size, .checksum = checksum};
+  segments_[open].end = offset + size;
+  const Extent extent{.segment = open, .offset = offset, .size = size, .checksum = checksum};
+  hold_locked(extent);
+  return extent;
 }
 
 void Segments::align(size_t lane) {
-  const std::optional<uint64_t>& open = open_.at(lane);
-  if (!open) return;
-  uint32_t& end = segments_.at(*open).end;
+  const std::lock_guard lock(mutex_);
+  const auto open = open_.find(lane);
+  if (open == open_.end()) return;
+  uint32_t& end = segments_.at(open->second).end;
   end = round_up_to_page(end);
 }
 
+bool Segments::has_open_segment(size_t lane) const {
+  const std::lock_guard lock(mutex_);
+  return open_.contains(lane);
+}
+
 void Segments::hold(const Extent& extent) {
+  const std::lock_guard lock(mutex_);
+  hold_locked(extent);
+}
+
+void Segments::hold_locked(const Extent& extent) {
   Segment& segment = segments_[extent.segment];
   if (segment.held_chunks++ == 0) segment.held_end = 0;
   segment.held_end = std::max(segment.held_end, extent.offset + extent.size);
@@ -158,6 +174,7 @@ void Segments::hold(const Extent& extent) {
 }
 
 void Segments::release(const Extent& extent) {
+  const std::lock_guard lock(mutex_);
   Segment& segment = segments_.at(extent.segment);
   --segment.held_chunks;
   segment.may_have_holes = true;
@@ -170,18 +187,20 @@ void Segments::release(const Extent& extent) {
 }
 
 Garbage Segments::take_garbage(Sweep sweep) {
+  const std::lock_guard lock(mutex_);
+  std::map<uint64_t, size_t> lanes_by_segment;
+  for (const auto& [lane, number] : open_) lanes_by_segment[number] = lane;
   Garbage garbage;
   const bool urgent = sweep == Sweep::kEverything;
   for (auto& [number, segment] : segments_) {
-    auto* const lane = std::ranges::find(open_, number);
-    const bool is_open = lane != open_.end();
+    const bool is_open = lanes_by_segment.contains(number);
     const bool is_old = urgent || (sweep == Sweep::kOldHoles && std::exchange(segment.has_seen_a_punching, true));
     if (!segment.has_file) {
       loose_bytes_ -= std::exchange(segment.loose_bytes, 0);
       continue;
     }
     if (segment.held_chunks == 0 && (!is_open || is_old || segment.end >= kLeastClosedBytes)) {
-      if (is_open) lane->reset();
+      if (is_open) open_.erase(lanes_by_segment.at(number));
       (segment.end > segment_bytes_ / 2 && !urgent ? garbage.full_segments : garbage.segments).push_back(number);
     } else if (is_old && std::exchange(segment.may_have_holes, false)) {
       find_holes(number, segment, is_open, garbage);

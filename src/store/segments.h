@@ -1,7 +1,9 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <map>
+#include <mutex>
 
 #include "base/buffer.h"
 #include "store/disk.h"
@@ -72,25 +74,25 @@ struct Garbage {
   DiskStatus remove_from(Disk& disk);
 };
 
-/// Which parts of which segments are in use. One thread only.
+/// Which parts of which segments are in use. Thread-safe. Stores that share them each have lanes of their own.
 class Segments {
  public:
   explicit Segments(uint32_t segment_bytes = kMaxSegmentBytes) : segment_bytes_(segment_bytes) {}
 
   /// Blocks. Finds what the disk has lost of all that is held, and takes its other segments as garbage. Comes before
-  /// the first `place`.
+  /// the first `place`, and before a second thread.
   Status survey(Disk& disk);
   /// The first segment that was found missing or short.
   [[nodiscard]] const std::optional<Error>& loss() const { return loss_; }
   /// Whether any of these chunks, which are held, was lost so.
   [[nodiscard]] bool has_lost(std::span<const Extent> extents) const;
 
-  /// Room for a chunk, after every earlier one of its lane. It is garbage unless it is held at once. It starts
+  /// Room for a chunk, after every earlier one of its lane. It is held. It starts
   /// `in_page` bytes into a page, after a gap of less than a page, unless it is the first of its segment.
   Extent place(size_t lane, uint32_t size, uint64_t checksum, std::optional<uint32_t> in_page);
   /// The lane's next chunk will start on a page.
   void align(size_t lane);
-  [[nodiscard]] bool has_open_segment(size_t lane) const { return open_.at(lane).has_value(); }
+  [[nodiscard]] bool has_open_segment(size_t lane) const;
   void hold(const Extent& extent);
   void release(const Extent& extent);
 
@@ -126,11 +128,15 @@ class Segments {
 
   static void find_holes(uint64_t number, Segment& segment, bool is_open, Garbage& garbage);
 
+  void hold_locked(const Extent& extent);
+
   uint32_t segment_bytes_;
+  mutable std::mutex mutex_;
   std::map<uint64_t, Segment> segments_;
-  std::array<std::optional<uint64_t>, kLanes> open_;
+  /// The segment that each lane is filling.
+  std::map<size_t, uint64_t> open_;
   uint64_t next_segment_ = 1;
-  uint64_t loose_bytes_ = 0;
+  std::atomic<uint64_t> loose_bytes_ = 0;
   std::optional<Error> loss_;
 };
 
@@ -147,6 +153,10 @@ class Payload {
   void add(const Extent& extent) {
     segments_->hold(extent);
     extents_.push_back(extent);
+  }
+  /// Adds room for a chunk, as `Segments::place` gives it.
+  Extent place(size_t lane, uint32_t size, uint64_t checksum, std::optional<uint32_t> in_page = std::nullopt) {
+    return extents_.emplace_back(segments_->place(lane, size, checksum, in_page));
   }
   [[nodiscard]] const std::vector<Extent>& extents() const { return extents_; }
 

@@ -24,11 +24,6 @@ constexpr int kCommitLengthsInInterval = 3;
 constexpr Duration kLeastCommitInterval = 2ms;
 constexpr Duration kMostCommitInterval = 15ms;
 constexpr Duration kRetryInterval = 250ms;
-constexpr Duration kSpareLife = 10s;
-/// With less room than this, all unused space is given back at once.
-constexpr uint64_t kRoomForSparesBytes = 1024 * kMiB;
-/// Most segments empty whole if they are given a little time.
-constexpr Duration kHoleInterval = 30s;
 /// A shorter piece is cheaper to copy than to leave a gap for.
 constexpr size_t kLeastInPlaceBytes = 64 * 1024;
 
@@ -37,10 +32,6 @@ std::optional<uint32_t> best_start_in_page(const Pieces& chunk) {
   const auto longest = std::ranges::max_element(chunk, {}, &Buffer::size);
   if (longest == chunk.end() || longest->size() < kLeastInPlaceBytes) return std::nullopt;
   return (offset_in_page(longest->data()) - size_of({chunk.begin(), longest})) % kPageBytes;
-}
-
-uint64_t reserve_bytes(uint64_t journal_bytes) {
-  return std::max(kReserveBytes, kReserveBytes / 2 + 2 * journal_bytes);
 }
 
 void run_all(std::vector<Task>& tasks) {
@@ -53,26 +44,12 @@ void add_once(std::vector<FilePtr>& files, const std::vector<FilePtr>& more) {
   }
 }
 
-/// A journal that is to be written on any thread.
-struct JournalPlan {
-  explicit JournalPlan(Runtime& runtime)
-      : now(runtime.wall_time()), salt(Reader(runtime.random().array<8>()).fixed<uint64_t>()) {}
-
-  [[nodiscard]] DiskResult<Journal> create(Disk& disk, ByteView snapshot) const {
-    return disk.takes_newest_format() ? Journal::create_newest(disk, snapshot, salt)
-                                      : Journal::create(disk, snapshot, now);
-  }
-
-  WallTime now;
-  uint64_t salt;
-};
-
-DiskResult<Journal> start_journal(Runtime& runtime, Disk& disk, Journaled& state) {
+DiskResult<Journal> start_journal(Disk& disk, Journaled& state, const JournalPlan& plan) {
   if (Result<Journal> resumed = Journal::resume(disk)) return std::move(*resumed);
   // What was just read may be in the kernel's memory only, after a kill or a failed sync. Writing it again is the
   // one sure way to make it durable.
   RM_TRY(make_durable(disk, state.unproven_chunks()));
-  DiskResult<Journal> fresh = JournalPlan(runtime).create(disk, state.snapshot());
+  DiskResult<Journal> fresh = plan.create(disk, state.snapshot());
   // The old journal still needs the changes that were made since it was read.
   if (fresh) state.take_changes();
   if (!fresh && fresh.error().is_shortage) {
@@ -83,42 +60,54 @@ DiskResult<Journal> start_journal(Runtime& runtime, Disk& disk, Journaled& state
 
 }  // namespace
 
+JournalPlan::JournalPlan(Runtime& runtime)
+    : now(runtime.wall_time()), salt(Reader(runtime.random().array<8>()).fixed<uint64_t>()) {}
+
+DiskResult<Journal> JournalPlan::create(Disk& disk, ByteView snapshot) const {
+  return disk.takes_newest_format() ? Journal::create_newest(disk, snapshot, salt)
+                                    : Journal::create(disk, snapshot, now);
+}
+
 Result<std::unique_ptr<Store>> Store::open(Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments,
                                            Journaled& state, Task on_trouble,
                                            std::shared_ptr<std::atomic<uint64_t>> recent_bytes) {
-  DiskResult<Journal> journal = start_journal(runtime, *disk, state);
-  if (!journal && !journal.error().is_read_only) return tl::unexpected<Error>(journal.error());
-  RM_ASSIGN(const uint64_t free_bytes, disk->free_bytes());
-  std::unique_ptr<Store> store(
-      new Store(runtime, std::move(disk), std::move(segments), state, std::move(on_trouble), std::move(recent_bytes)));
-  store->free_bytes_ = free_bytes;
-  if (!journal) {
-    store->fail(journal.error());
-    return store;
-  }
-  store->journal_bytes_ = journal->bytes();
-  store->snapshot_bytes_ = journal->snapshot_bytes();
-  store->journal_ = std::make_shared<Journal>(std::move(*journal));
-  return store;
+  RM_ASSIGN(Start start, prepare(*disk, state, JournalPlan(runtime)));
+  return std::make_unique<Store>(runtime, std::move(disk), Seat{std::make_shared<Pool>(std::move(segments))},
+                                 std::move(start), state, std::move(on_trouble), std::move(recent_bytes));
 }
 
-Store::Store(Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments, Journaled& state, Task on_trouble,
+Result<Store::Start> Store::prepare(Disk& disk, Journaled& state, const JournalPlan& plan) {
+  DiskResult<Journal> journal = start_journal(disk, state, plan);
+  if (!journal && !journal.error().is_read_only) return tl::unexpected<Error>(journal.error());
+  RM_ASSIGN(const uint64_t free_bytes, disk.free_bytes());
+  return Start{std::move(journal), free_bytes};
+}
+
+Store::Store(Runtime& runtime, DiskPtr disk, Seat seat, Start start, Journaled& state, Task on_trouble,
              std::shared_ptr<std::atomic<uint64_t>> recent_bytes)
     : runtime_(runtime),
       disk_(std::move(disk)),
-      segments_(std::move(segments)),
+      seat_(std::move(seat)),
       state_(state),
       on_trouble_(std::move(on_trouble)),
       recent_(kMostRecentBytes, std::move(recent_bytes)),
       rough_snapshot_bytes_(state.rough_snapshot_bytes()),
-      holes_due_(runtime.now() + kHoleInterval),
-      step_timer_(runtime, [this] { step(); }) {}
+      step_timer_(runtime, [this] { step(); }) {
+  pool().note_opening(runtime.now(), start.free_bytes);
+  if (!start.journal) {
+    fail(start.journal.error());
+    return;
+  }
+  journal_ = std::make_shared<Journal>(std::move(*start.journal));
+  journal_bytes_ = journal_->bytes();
+  snapshot_bytes_ = journal_->snapshot_bytes();
+  pool().note_journal_bytes(0, journal_bytes_);
+}
 
 void Store::put(Payload& payload, Pieces chunk, uint64_t checksum) {
   const size_t index = lane_for_chunk();
-  const Extent extent = segments_->place(index, size_of(chunk), checksum,
-                                         disk_->writes_in_place() ? best_start_in_page(chunk) : std::nullopt);
-  payload.add(extent);
+  const Extent extent = payload.place(in_pool(index), size_of(chunk), checksum,
+                                      disk_->writes_in_place() ? best_start_in_page(chunk) : std::nullopt);
   if (!failure_ && payload.extents().size() <= kMostRecentChunksOfBatch) recent_.add(extent, chunk);
   enqueue(index, extent, std::move(chunk));
 }
@@ -127,21 +116,15 @@ PayloadPtr Store::put_whole(size_t lane, const Buffer& bytes) {
   const std::shared_ptr<Payload> payload = new_payload();
   for (size_t at = 0; at < bytes.size(); at += kChunkBytes) {
     const Buffer chunk = bytes.slice(at, std::min(kChunkBytes, bytes.size() - at));
-    payload->add(segments_->place(lane, chunk.size(), checksum(chunk.view()), std::nullopt));
-    enqueue(lane, payload->extents().back(), {chunk});
+    enqueue(lane, payload->place(in_pool(lane), chunk.size(), checksum(chunk.view())), {chunk});
   }
   return payload;
 }
 
 void Store::enqueue(size_t index, const Extent& extent, Pieces chunk) {
   if (failure_) return;
-  put_bytes_ += extent.size;
-  std::optional<uint64_t> spare;
-  if (extent.offset == 0 && !spares_.empty()) {
-    // The newest, or all that a backlog left would take turns, and none would grow old.
-    spare = spares_.back().segment;
-    spares_.pop_back();
-  }
+  pool().note_put(extent.size);
+  const std::optional<uint64_t> spare = extent.offset == 0 ? pool().take_spare() : std::nullopt;
   Lane& lane = lanes_.at(index);
   lane.add({extent, std::move(chunk), spare, index >= kLastingLane});
   if (!lane.writing() && lane.queued_bytes() >= kLeastWriteBytes) step_timer_.set_within(0us);
@@ -184,11 +167,9 @@ bool Store::crowded() const {
 
 bool Store::is_full() const { return unclaimed_bytes() + returning_bytes() < kReserveBytes / 2; }
 
-uint64_t Store::unclaimed_bytes() const { return free_bytes_ - std::min(free_bytes_, put_bytes_ - written_bytes_); }
-
-uint64_t Store::room_bytes() const {
-  const uint64_t bytes = unclaimed_bytes() + returning_bytes();
-  return bytes - std::min(bytes, reserve_bytes(journal_bytes_));
+uint64_t Store::free_bytes() const {
+  const uint64_t bytes = pool().free_bytes();
+  return bytes - std::min(bytes, disk_->aside_bytes());
 }
 
 uint64_t Store::journal_room_bytes() const {
@@ -278,15 +259,17 @@ bool Store::group_awaits(size_t lane) const {
 
 std::shared_ptr<Lane::Write> Store::begin_write(size_t lane) {
   // A page that is written again may be torn, which only a second copy can afford.
-  if (lane != kDuplicatesLane) segments_->align(lane);
+  if (lane != kDuplicatesLane) pool().segments()->align(in_pool(lane));
   return lanes_.at(lane).begin_write();
 }
 
 void Store::end_write(size_t lane, Lane::Write& write) {
   const uint64_t before = lanes_.at(lane).written_bytes();
   lanes_.at(lane).end_write(write);
-  written_bytes_ += lanes_.at(lane).written_bytes() - before;
-  free_bytes_ = write.free_bytes();
+  const uint64_t bytes = lanes_.at(lane).written_bytes() - before;
+  written_bytes_ += bytes;
+  pool().note_free_bytes(write.free_bytes());
+  pool().note_written(bytes);
 }
 
 void Store::write_chunks(size_t lane) {
@@ -335,7 +318,7 @@ void Store::sync_group() {
 
 void Store::finish_group() {
   Group group = std::exchange(group_, std::nullopt).value_or(Group{});
-  journal_bytes_ = journal_->bytes();
+  pool().note_journal_bytes(std::exchange(journal_bytes_, journal_->bytes()), journal_->bytes());
   if (group.is_snapshot) snapshot_bytes_ = journal_bytes_;
   if (const std::optional<Instant> since = group.shared_since) {
     next_group_ = *since + std::clamp<Duration>(kCommitLengthsInInterval * (runtime_.now() - *since),
@@ -348,44 +331,29 @@ void Store::finish_group() {
 void Store::tidy() {
   if (tidying_ || failure_) return;
   tidying_ = true;
-  using enum Segments::Sweep;
-  const bool holes = runtime_.now() >= holes_due_;
-  if (holes) holes_due_ = runtime_.now() + kHoleInterval;
-  const bool is_short = unclaimed_bytes() < kRoomForSparesBytes + returning_bytes();
-  Garbage taken = segments_->take_garbage(is_short ? kEverything : holes ? kOldHoles : kSegments);
-  bytes_being_removed_ = taken.bytes;
-  // The records that let go of this space are synced before it is removed.
-  when_durable([this, garbage = std::move(taken)]() mutable {
+  const bool is_awaited = pool().join_sweep(seat_.number, runtime_.now());
+  // The records that let go of the sweep's space are synced before it is removed.
+  when_durable([this, is_awaited] {
     if (failure_) return;
     for (size_t lane = 0; lane < kLanes; ++lane) {
-      if (!segments_->has_open_segment(lane)) lanes_.at(lane).close_if_idle();
+      if (!pool().segments()->has_open_segment(in_pool(lane))) lanes_.at(lane).close_if_idle();
     }
-    sort_spares(garbage);
-    auto free_bytes = std::make_shared<std::atomic<uint64_t>>();
+    const auto garbage =
+        std::make_shared<Garbage>(is_awaited ? pool().finish_sweep(seat_.number, runtime_.now()) : Garbage{});
+    auto free_bytes = std::make_shared<uint64_t>();
     run(
-        [garbage, free_bytes, disk = disk_]() mutable -> DiskStatus {
-          RM_TRY(garbage.remove_from(*disk));
+        [garbage, free_bytes, disk = disk_]() -> DiskStatus {
+          RM_TRY(garbage->remove_from(*disk));
           RM_ASSIGN(*free_bytes, disk->free_bytes());
           return {};
         },
-        [this, free_bytes] {
+        [this, garbage, free_bytes] {
           tidying_ = false;
-          bytes_being_removed_ = 0;
-          free_bytes_ = *free_bytes;
+          pool().note_free_bytes(*free_bytes);
+          pool().note_removed(*garbage);
           step();
         });
   });
-}
-
-void Store::sort_spares(Garbage& garbage) {
-  const Instant now = runtime_.now();
-  for (const uint64_t segment : garbage.full_segments) spares_.push_back({segment, now});
-  const bool idle = std::exchange(put_bytes_at_tidy_, put_bytes_) == put_bytes_;
-  const bool wanted = !idle && room_bytes() > kRoomForSparesBytes;
-  while (!spares_.empty() && (!wanted || now >= spares_.front().since + kSpareLife)) {
-    garbage.segments.push_back(spares_.front().segment);
-    spares_.pop_front();
-  }
 }
 
 void Store::run(std::function<DiskStatus()> job, Task done) {

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <deque>
 #include <list>
 
 #include "base/runtime.h"
 #include "store/journal.h"
 #include "store/lane.h"
+#include "store/pool.h"
 #include "store/recent_chunks.h"
 #include "store/shared_room.h"
 
@@ -25,6 +25,17 @@ class Journaled {
   [[nodiscard]] virtual std::span<const Extent> unproven_chunks() const { return {}; }
 };
 
+/// A journal that is to be written on any thread.
+struct JournalPlan {
+  explicit JournalPlan(Runtime& runtime);
+
+  /// Blocks.
+  [[nodiscard]] DiskResult<Journal> create(Disk& disk, ByteView snapshot) const;
+
+  WallTime now;
+  uint64_t salt;
+};
+
 /// Writes chunks and changes off the runtime's thread, and syncs them in groups. No record counts without the chunks
 /// that it refers to. Work that meets a shortage is tried until it succeeds, and any other failure is final.
 /// No call calls back before it returns.
@@ -36,8 +47,18 @@ class Store {
   static Result<std::unique_ptr<Store>> open(
       Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments, Journaled& state, Task on_trouble,
       std::shared_ptr<std::atomic<uint64_t>> recent_bytes = std::make_shared<std::atomic<uint64_t>>());
+  /// The same in two steps. Only the first blocks, and it may be on any thread.
+  struct Start {
+    /// Fails only if the disk is read-only.
+    DiskResult<Journal> journal;
+    uint64_t free_bytes = 0;
+  };
+  static Result<Start> prepare(Disk& disk, Journaled& state, const JournalPlan& plan);
+  Store(Runtime& runtime, DiskPtr disk, Seat seat, Start start, Journaled& state, Task on_trouble,
+        std::shared_ptr<std::atomic<uint64_t>> recent_bytes);
 
-  [[nodiscard]] std::shared_ptr<Payload> new_payload() const { return std::make_shared<Payload>(segments_); }
+  [[nodiscard]] const Seat& seat() const { return seat_; }
+  [[nodiscard]] std::shared_ptr<Payload> new_payload() const { return std::make_shared<Payload>(pool().segments()); }
   void put(Payload& payload, Pieces chunk, uint64_t checksum);
   /// For bytes that will stay long, and be read through the page cache.
   PayloadPtr put_lasting(const Buffer& bytes) { return put_whole(kLastingLane, bytes); }
@@ -55,10 +76,11 @@ class Store {
   /// Whoever puts chunks waits while too many are unwritten, or space that was let go of must first come back.
   [[nodiscard]] bool crowded() const;
   void when_uncrowded(Task task) { uncrowded_tasks_.push_back(std::move(task)); }
-  /// What may still be put before the disk is as full as it should get. Released chunks count as gone.
-  [[nodiscard]] uint64_t room_bytes() const;
+  /// What may still be put before the disk is as full as it should get. Released chunks count as gone. This and the
+  /// other amounts of the disk are those of the whole pool.
+  [[nodiscard]] uint64_t room_bytes() const { return pool().room_bytes(); }
   /// Of those, what the file system does not yet show as free.
-  [[nodiscard]] uint64_t returning_bytes() const { return segments_->loose_bytes() + bytes_being_removed_; }
+  [[nodiscard]] uint64_t returning_bytes() const { return pool().returning_bytes(); }
   /// What `room_bytes` would be if the disk were empty.
   [[nodiscard]] uint64_t most_room_bytes() const;
   /// What the journal takes of that.
@@ -66,7 +88,7 @@ class Store {
   /// Whether so little is left that even chunks which were given room should wait.
   [[nodiscard]] bool is_full() const;
   /// Put, and not yet written.
-  [[nodiscard]] uint64_t unwritten_bytes() const { return put_bytes_ - written_bytes_; }
+  [[nodiscard]] uint64_t unwritten_bytes() const { return pool().unwritten_bytes(); }
 
   /// A chunk that was put lately is still in memory for its first reader. Otherwise this is empty, and a job
   /// reads the chunk from `disk()`.
@@ -90,7 +112,7 @@ class Store {
   [[nodiscard]] const std::optional<std::string>& shortage() const { return shortage_; }
   [[nodiscard]] uint64_t journal_bytes() const { return journal_bytes_; }
   /// As the file system shows them.
-  [[nodiscard]] uint64_t free_bytes() const { return free_bytes_ - std::min(free_bytes_, disk_->aside_bytes()); }
+  [[nodiscard]] uint64_t free_bytes() const;
   [[nodiscard]] uint64_t commits() const { return commits_; }
 
  private:
@@ -105,9 +127,9 @@ class Store {
     bool syncing = false;
   };
 
-  Store(Runtime& runtime, DiskPtr disk, std::shared_ptr<Segments> segments, Journaled& state, Task on_trouble,
-        std::shared_ptr<std::atomic<uint64_t>> recent_bytes);
-
+  [[nodiscard]] Pool& pool() const { return *seat_.pool; }
+  /// What the segments call one of this store's lanes.
+  [[nodiscard]] size_t in_pool(size_t lane) const { return seat_.number * kLanes + lane; }
   void fail(const Error& error);
   PayloadPtr put_whole(size_t lane, const Buffer& bytes);
   void enqueue(size_t lane, const Extent& extent, Pieces chunk);
@@ -123,18 +145,16 @@ class Store {
   /// Starts the group's sync, unless it must wait for writes.
   void sync_group();
   void finish_group();
-  /// Takes the full segments as spares, and adds the spares that are not needed.
-  void sort_spares(Garbage& garbage);
   /// Offloads `job`. Then runs `done`, or fails the store.
   void run(std::function<DiskStatus()> job, Task done);
   /// Offloads `job` until it ends in anything but a shortage.
   void persist(std::shared_ptr<std::function<DiskStatus()>> job, std::function<void(DiskStatus)> done, bool is_retry);
   /// Free once all that is queued has been written.
-  [[nodiscard]] uint64_t unclaimed_bytes() const;
+  [[nodiscard]] uint64_t unclaimed_bytes() const { return pool().unclaimed_bytes(); }
 
   Runtime& runtime_;
   DiskPtr disk_;
-  std::shared_ptr<Segments> segments_;
+  Seat seat_;
   Journaled& state_;
   Task on_trouble_;
   std::optional<std::string> failure_;
@@ -147,7 +167,6 @@ class Store {
   std::array<Lane, kLanes> lanes_;
   std::vector<FilePtr> unsynced_files_;
   // Since the start.
-  uint64_t put_bytes_ = 0;
   uint64_t written_bytes_ = 0;
   uint64_t synced_bytes_ = 0;
 
@@ -171,20 +190,9 @@ class Store {
   uint64_t snapshot_bytes_ = 0;
   /// What the state said of its size then.
   uint64_t rough_snapshot_bytes_ = 0;
-  uint64_t free_bytes_ = 0;
   uint64_t commits_ = 0;
   bool is_snapshot_asked_for_ = false;
   bool tidying_ = false;
-  uint64_t bytes_being_removed_ = 0;
-  Instant holes_due_;
-
-  struct Spare {
-    uint64_t segment = 0;
-    Instant since;
-  };
-  /// Writing over a file is quicker than freeing one and growing another, and stalls the disk less.
-  std::deque<Spare> spares_;
-  uint64_t put_bytes_at_tidy_ = 0;
 
   Timer step_timer_;
   Lifetime lifetime_;

@@ -41,6 +41,8 @@ enum class RecordKind : uint8_t {
   // Like kOpen, these two have no number of a book.
   kOpenRemnant = 31,
   kOpenChannel = 32,
+  /// Alone in its journal: see custody/parts.h.
+  kParts = 34,
 };
 
 template <typename WriteFields>

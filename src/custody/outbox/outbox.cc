@@ -2,6 +2,7 @@
 
 #include "custody/history/name_search.h"
 #include "custody/in_turn.h"
+#include "custody/outbox/loans.h"
 #include "custody/room/room.h"
 
 namespace relaymesh::custody {
@@ -41,6 +42,12 @@ Outcome<void> check_fits_disk(uint64_t bytes, const LargestBatch& largest, std::
 }
 
 uint64_t key_of(std::string_view id) { return std::hash<std::string_view>()(id); }
+
+/// It follows from their place, so a store that lends bytes and one that borrows them need not agree on it.
+uint64_t new_sharing_key(const store::Payload& payload) {
+  const store::Extent& first = payload.extents().front();
+  return first.checksum ^ (first.segment << 32 | first.offset);
+}
 
 }  // namespace
 
@@ -305,15 +312,30 @@ Outcome<std::unique_ptr<Upload>> Outbox::begin_shared(Submission submission, Out
     return upload;
   }
   // Bytes that this outbox cannot read may be the very ones that the other has.
-  const std::optional<uint64_t> seq =
-      !known && other != nullptr ? other->find_to_share(incoming.submission) : std::nullopt;
-  if (!seq) return refuse(Code::kExpired, "this peer's store has no such bytes to share. Upload them");
-  RM_ASSIGN(const EntryPtr entry, other->book_.chain().at(*seq));
-  const uint64_t key = other->book_.sharing_key(*seq).value_or(context_.runtime.random().next());
-  other->book_.share(*seq, key, entry->label.bytes);
+  std::optional<Entry> entry;
+  std::optional<uint64_t> key;
+  const Submission& asked = incoming.submission;
+  if (const auto seq = !known && other != nullptr ? other->find_to_share(asked) : std::nullopt) {
+    RM_ASSIGN(const EntryPtr theirs, other->book_.chain().at(*seq));
+    entry = *theirs;
+    key = other->book_.sharing_key(*seq).value_or(new_sharing_key(*entry->payload));
+    other->book_.share(*seq, *key, entry->label.bytes);
+  } else if (!known && context_.loans && asked.sha256) {
+    entry = context_.loans->borrow(book_.channel(), asked.id, *asked.sha256);
+    if (entry) key = new_sharing_key(*entry->payload);
+  }
+  if (!entry) return refuse(Code::kExpired, "this peer's store has no such bytes to share. Upload them");
   incoming.intake.share(*entry);
   incoming.sharing_key = key;
   return upload;
+}
+
+void Outbox::note_lent(uint64_t seq, const store::PayloadPtr& payload) {
+  const EntryPtr entry =
+      book_.chain().has(seq) && seq > book_.expired() ? book_.chain().at(seq).value_or(nullptr) : nullptr;
+  // It may have expired meanwhile, or have got another number.
+  if (!payload || !entry || !entry->payload || entry->payload->extents() != payload->extents()) return;
+  book_.share(seq, new_sharing_key(*payload), entry->label.bytes);
 }
 
 std::shared_ptr<void> Outbox::expect_unnamed() {
@@ -447,6 +469,15 @@ Outcome<Label> Outbox::number(Incoming& incoming) {
     RM_TRY(context_.check_disk());
     return custody::deny(Code::kPredecessorMissing, "no batch to {} is named {:?}. Send that one first", book_.label(),
                          *after);
+  }
+  if (context_.loans && !incoming.sharing_key && label.bytes >= kLeastSharedBytes) {
+    Loans::Offer offer{context_.store->seat().number, book_.key().with, book_.last() + 1, label, intake.payload()};
+    // It shares the batch's own commit, and so comes before any answer.
+    context_.store->when_durable(
+        [&context = context_, offer = std::move(offer)] {
+          if (!context.failed()) context.loans->offer(offer);
+        },
+        1s);
   }
   sender_.append(label, intake.payload(), incoming.sharing_key);
   return label;

@@ -24,8 +24,10 @@ class Outbox {
   Outcome<std::unique_ptr<Upload>> begin_upload(Submission submission);
   /// The number of the batch whose bytes another outbox could take for this submission.
   [[nodiscard]] std::optional<uint64_t> find_to_share(const Submission& submission) const;
-  /// `other` is null, or has such a batch.
+  /// `other` is null, or has such a batch. If it is null, another store may lend the bytes.
   Outcome<std::unique_ptr<Upload>> begin_shared(Submission submission, Outbox* other);
+  /// Another store has taken the bytes that were offered as this batch's.
+  void note_lent(uint64_t seq, const store::PayloadPtr& payload);
   std::shared_ptr<void> expect_unnamed();
   /// The upload is one that some outbox began.
   static void submit(std::unique_ptr<Upload> upload, const Deadline& deadline, ReceiptReply reply);

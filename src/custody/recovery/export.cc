@@ -2,6 +2,7 @@
 
 #include "custody/books.h"
 #include "custody/history/vault_keeper.h"
+#include "custody/parts.h"
 #include "custody/recovery/packer.h"
 
 namespace relaymesh::custody {
@@ -160,12 +161,21 @@ Result<Export> Export::begin(std::vector<store::DiskPtr> to, Watcher watcher) {
 }
 
 Status Export::pass(store::Disk& from, const Route& route) {
-  RM_ASSIGN(const std::unique_ptr<Books> source, Books::load(from, std::make_shared<store::Segments>()));
+  RM_ASSIGN(const Parts parts, read_parts(from));
+  RM_TRY(parts.check_present(from));
+  // They last no longer than this call, so they need not own the folder.
+  const std::vector<store::DiskPtr> disks = parts.disks({store::DiskPtr(), &from});
+  const auto segments = std::make_shared<store::Segments>();
+  std::vector<std::unique_ptr<Books>> sources;
   std::vector<std::vector<const Book*>> books(targets_.size());
-  for (const Book& book : source->all()) {
-    RM_ASSIGN(const std::optional<size_t> place, route(book.peer()));
-    if (place) books.at(*place).push_back(&book);
+  for (const store::DiskPtr& disk : disks) {
+    RM_ASSIGN(sources.emplace_back(), Books::load(*disk, segments));
+    for (const Book& book : sources.back()->all()) {
+      RM_ASSIGN(const std::optional<size_t> place, route(book.peer()));
+      if (place) books.at(*place).push_back(&book);
+    }
   }
+  const std::unique_ptr<Books>& source = *std::ranges::max_element(sources, {}, &Books::clock);
   for (size_t place = 0; place < targets_.size(); ++place) {
     if (!books[place].empty()) RM_TRY(targets_[place]->pass(from, *source, books[place]));
   }

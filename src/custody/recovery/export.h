@@ -7,7 +7,8 @@
 
 namespace relaymesh::custody {
 
-/// Splits one store into several by its peers. The store may be in use meanwhile, so long as it holds its space
+/// Splits a lone gateway's store, in however many parts, into several by its peers. The store may be in use meanwhile,
+/// so long as it holds its space
 /// (`Custody::hold_space`): each pass copies what the last did not find. Every call blocks, and changes nothing in it.
 class Export {
  public:

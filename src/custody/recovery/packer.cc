@@ -7,8 +7,7 @@ namespace relaymesh::custody {
 Status Packer::put(size_t lane, store::Payload& payload, ByteView chunk) {
   RM_TRY(watcher_(chunk.size()));
   is_synced_ = false;
-  const store::Extent extent = segments_->place(lane, chunk.size(), store::checksum(chunk), std::nullopt);
-  payload.add(extent);
+  const store::Extent extent = payload.place(lane, chunk.size(), store::checksum(chunk));
   store::FilePtr& file = files_.at(lane);
   if (extent.offset == 0) {
     if (file) RM_TRY(file->sync());

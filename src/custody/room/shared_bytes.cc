@@ -13,6 +13,7 @@ void SharedBytes::Hold::collect() {
 }
 
 void SharedBytes::Hold::count(int64_t holders, int64_t collected) {
+  const std::lock_guard lock(all_.mutex_);
   Holders& now = all_.by_key_[key_];
   const Excess before = now.excess(bytes_);
   now = {now.all + holders, now.collected + collected};

@@ -1,13 +1,14 @@
 #pragma once
 
 #include <map>
+#include <mutex>
 
 #include "custody/room/quota.h"
 
 namespace relaymesh::custody {
 
-/// The bytes that several outboxes of one store have as batches. Each book counts them in full, since it alone would
-/// keep them on the disk. This takes all but once out of the totals.
+/// The bytes that several outboxes of one pool have as batches. Each book counts them in full, since it alone would
+/// keep them on the disk. This takes all but once out of the totals. Thread-safe.
 class SharedBytes {
  public:
   /// One batch's part in them.
@@ -39,7 +40,10 @@ class SharedBytes {
     uint64_t bytes = 0;
     uint64_t retained_bytes = 0;
   };
-  [[nodiscard]] const Excess& excess() const { return excess_; }
+  [[nodiscard]] Excess excess() const {
+    const std::lock_guard lock(mutex_);
+    return excess_;
+  }
 
  private:
   struct Holders {
@@ -53,6 +57,7 @@ class SharedBytes {
   };
 
   Totals& totals_;
+  mutable std::mutex mutex_;
   std::map<uint64_t, Holders> by_key_;
   Excess excess_;
 };
