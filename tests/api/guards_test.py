@@ -22,7 +22,7 @@ DENIALS = {"putBatch": "412 predecessor_missing", "postBatches": "412 predecesso
 OTHERS = OPEN_TO_ANY | {"getCollected", "getFork", "resolveFork", "getSessions", "getPeers", "getMetrics",
                         "getArchive", "getSentArchive", "getReceivedArchive", "reportFolders", "getGroup",
                         "createGroup", "takeOver", "putMember", "deleteMember", "getLease", "takeLease", "renewLease",
-                        "stateSent", "stateReceived"}
+                        "takeOverWithoutSender", "stateSent", "stateReceived"}
 QUERIES = {"getReceipts": "after=1&wait=0", "listSent": "after=1", "listBatches": "after=1",
            "listAllBatches": "after=b:1", "putBatch": "wait=0", "postBatches": "wait=0"}
 OPTIONS = {"putBatch": ["-d", "3", "-H", "After: other"],
