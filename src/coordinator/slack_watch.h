@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/runtime.h"
 #include "coordinator/mesh_health.h"
 #include "planner/slack.h"
 
