@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "link/core/connection.h"
 #include "link/core/handshake.h"
 #include "link/links.h"
@@ -22,6 +24,8 @@ struct LinkCommons {
   UdpSocket::Taker on_stranger;
   DatagramShaper* shaper = nullptr;
   wire::LinkListener* listener = nullptr;
+  /// Neighbours whose frames the core does not want just now.
+  std::set<NodeId> unread;
   LinkStatistics statistics;
   /// When a neighbour, or ICMP on its behalf, last showed that UDP gets through.
   Instant heard;

@@ -9,7 +9,6 @@ namespace {
 constexpr Duration kSteadyLink = 5s;
 constexpr Duration kSupersededQuiet = 10min;
 constexpr Duration kUnreachableAfter = 1500ms;
-constexpr Duration kOutOfTouchAfter = 10s;
 constexpr size_t kMostTroublesLogged = 16;
 /// Each takes a quarter of a millisecond of CPU.
 constexpr double kHellosPerSecond = 10;
@@ -44,7 +43,7 @@ std::string LinkKeeper::name() const {
   return member_ == 0 ? node : fmt::format("{}.{}", node, member_);
 }
 
-bool LinkKeeper::in_touch() const { return link_ && measures().silent_for < kOutOfTouchAfter; }
+bool LinkKeeper::in_touch() const { return link_ && measures().silent_for < wire::kOutOfTouchAfter; }
 
 bool LinkKeeper::is_at(const SocketAddress& peer) const {
   return link_ && link_->path().socket().flow().peer.same_host(peer);
@@ -83,7 +82,7 @@ void LinkKeeper::take(const Arrival& arrival, const Flow& flow) {
 }
 
 void LinkKeeper::deliver(Duration most_work) {
-  while (link_ && work_in_turn_ < most_work) {
+  while (link_ && work_in_turn_ < most_work && (is_read() || most_work == Duration::max())) {
     Buffer frame = link_->take_frame();
     if (frame.empty()) break;
     const Instant began = commons_.loop.now();
@@ -125,13 +124,14 @@ void LinkKeeper::flush() {
   flush_due_ = false;
   end_turn();
   dialler_.check_socket();
-  if (link_) link_->tend_loan();
+  // A thread whose frames are not collected would not tell of room either.
+  if (link_) is_read() ? link_->tend_loan() : link_->take_back();
   if (link_ && !link_->is_lent()) transmit();
   if (!link_) return announce_loss(wire::LinkLoss::kClosed);
   if (!link_->is_lent()) watch_over_link();
   if (!link_) return;
 
-  const Instant when = link_->wake_at();
+  const Instant when = is_read() ? link_->wake_at() : link_->connection().wake_at();
   if (!wake_.armed() || when != wake_at_) wake_.set(wake_at_ = when);
   if (!owes_writable_ || !link_->writable()) return;
   owes_writable_ = false;
@@ -157,7 +157,7 @@ void LinkKeeper::watch_over_link() {
   link_->path().rest(connection.needs_input_at(), connection.longest_unread());
   follow_silence(connection.silent(now));
   // The links with a bank's members share an account, so they share a thread too.
-  if (!link_ || member_ != 0 || !link_->wants_thread(now)) return;
+  if (!link_ || member_ != 0 || !is_read() || !link_->wants_thread(now)) return;
   link_->lend({lifetime_.guard([this] { deliver(kMostWorkInATurn + extra_work_); }),
                lifetime_.guard([this](const Arrival& arrival, const Flow& flow) { take(arrival, flow); })});
 }

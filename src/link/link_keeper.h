@@ -63,6 +63,7 @@ class LinkKeeper final : private Dialler::Owner {
   [[nodiscard]] bool writable();
   void send(wire::Frame frame);
   void close(std::string_view reason);
+  void flush_soon();
   [[nodiscard]] wire::LinkMeasures measures() const;
   /// All but the drops.
   [[nodiscard]] LinkReport report() const;
@@ -92,7 +93,7 @@ class LinkKeeper final : private Dialler::Owner {
   /// Gives the core frames, until it has spent so long on them in this turn.
   void deliver(Duration most_work);
   void end_turn();
-  void flush_soon();
+  [[nodiscard]] bool is_read() const { return !commons_.unread.contains(id_); }
   void flush();
   /// These two are the work of a link that no thread has.
   void transmit();

@@ -113,6 +113,10 @@ class NodeLinks final : public UdpLinks {
   void close(NodeId id, std::string_view reason) override {
     if (Neighbour* neighbour = neighbours_.find(id)) neighbour->close(reason);
   }
+  void set_reading(NodeId id, bool is_on) override {
+    is_on ? void(commons_.unread.erase(id)) : void(commons_.unread.insert(id));
+    if (Neighbour* neighbour = neighbours_.find(id)) neighbour->on_reading_changed();
+  }
   [[nodiscard]] wire::LinkMeasures measures(NodeId id) const override {
     const Neighbour* neighbour = neighbours_.find(id);
     return neighbour == nullptr ? wire::LinkMeasures{} : neighbour->measures();

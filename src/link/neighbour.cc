@@ -41,6 +41,10 @@ void Neighbour::on_new_map() {
   for (const auto& [member, keeper] : keepers_) keeper->on_new_map();
 }
 
+void Neighbour::on_reading_changed() {
+  for (const auto& [member, keeper] : keepers_) keeper->flush_soon();
+}
+
 void Neighbour::leave() {
   for (const auto& [member, keeper] : keepers_) keeper->dismiss("it has left the map", {});
 }

@@ -19,6 +19,7 @@ class Neighbour final : private LinkKeeper::Owner {
   /// Takes datagrams from a new port if one of the links with that host knows them. Each try takes a token.
   bool try_take(const Arrival& arrival, const Flow& flow, TokenBucket& tries);
   void on_new_map();
+  void on_reading_changed();
   /// Tells the core at once that the links are down.
   void leave();
 

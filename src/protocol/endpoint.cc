@@ -23,7 +23,7 @@ using Haste = PlanningTurns::Haste;
 class EndpointCore final : public Endpoint, private Site {
  public:
   EndpointCore(Runtime& runtime, wire::Links& links, EndpointOwner& owner, Keyring keyring, EndpointOptions options)
-      : exchange_(runtime, links, std::move(keyring), this),
+      : exchange_(runtime, links, std::move(keyring), this, options.port),
         context_(exchange_.context),
         started_(links.started().value_or(runtime.wall_time())),
         turns_(runtime),
@@ -39,19 +39,17 @@ class EndpointCore final : public Endpoint, private Site {
         uplinks_(exchange_, outlook_, meter_, std::bind_front(&EndpointCore::on_uplink_silent, this)),
         auditor_(exchange_, health_, meter_, std::bind_front(&EndpointCore::on_failure, this)),
         tester_(exchange_, outlook_, auditor_, meter_, turns_),
+        lookout_(
+            exchange_, health_, meter_, tester_, uplinks_,
+            {std::bind_front(&EndpointCore::on_repair, this), std::bind_front(&EndpointCore::count_top_ups, this)}),
         services_{exchange_, health_, outlook_, detours_, meter_, uplinks_, auditor_, owner, options},
         refiner_(runtime, outlook_, senders_),
-        reviewer_(services_, tester_, senders_) {
+        reviewer_(services_, lookout_, senders_) {
     on_health_changed_ = [this] { reviewer_.on_health_changed(); };
     turns_.congestion = [this] { return health_.lag(); };
     services_.on_checked = [this](NodeId peer) { on_checked(peer); };
     if (options.refining && options.recoding) services_.mend = std::bind_front(&Refiner::mend, &refiner_);
     if (options.replanning) services_.on_sent = std::bind_front(&ChecksAhead::on_sent, &checks_ahead_);
-    tester_.on_repair = [this] {
-      for (const auto& [peer, sender] : senders_) {
-        if (sender->caller().presence() != Caller::Presence::kHeard) sender->caller().hurry();
-      }
-    };
     exchange_.claim({options.member});
     match_sessions();
     connect_timer_.set_after(kFirstConnectTime);
@@ -66,6 +64,7 @@ class EndpointCore final : public Endpoint, private Site {
     reviewer_.on_new_map();
     key_finder_.on_new_map();
     uplinks_.on_new_map();
+    lookout_.on_new_map();
     kept_advice_.clear();
     if (!displaced_) follow_map(old->network);
     connect_timer_.set_after(kFirstConnectTime);
@@ -165,7 +164,8 @@ class EndpointCore final : public Endpoint, private Site {
 
   [[nodiscard]] bool serves(NodeId from, NodeId to) const {
     const NodeId peer = from == context_.self() ? to : from;
-    return context_.network().find_session(from, to) != nullptr && (context_.member == 0 || terms_.contains(peer));
+    return context_.network().find_session(from, to) != nullptr && context_.is_own(peer) &&
+           (context_.member == 0 || terms_.contains(peer));
   }
 
   [[nodiscard]] SessionState state_without_sender(NodeId to) const {
@@ -223,7 +223,7 @@ class EndpointCore final : public Endpoint, private Site {
     services_.admission.set_declared_mbps(declared_mbps, outbound);
     start_senders();
     attach_timer_.set_after(0ms);
-    idle_check_timer_.set_within(kIdleCheckGap);
+    idle_check_timer_.set_within(kIdleCheckGap * (1 + context_.worker()));
   }
 
   wire::Incarnation draw_incarnation() {
@@ -289,7 +289,7 @@ class EndpointCore final : public Endpoint, private Site {
   }
 
   void on_failure(LinkEnds link, NodeId peer) {
-    tester_.on_failure(link, peer);
+    lookout_.on_failure(link, peer);
     key_finder_.doubt(link.to);
     if (Sender* sender = find(senders_, peer); sender != nullptr && health_.is_new_outage(link)) sender->survey();
   }
@@ -297,10 +297,19 @@ class EndpointCore final : public Endpoint, private Site {
   void note_missing_link(NodeId neighbour, LinkFault fault = LinkFault::kDown) {
     const LinkEnds link{context_.self(), neighbour};
     const std::optional<NodeId> peer = peer_that_may_test(context_.network(), context_.self(), link);
-    if (!senders_.empty() && peer && health_.fail(link, fault, context_.now())) tester_.on_failure(link, *peer);
+    // The sessions that need it may be other workers'.
+    const bool is_needed = context_.port == nullptr ? !senders_.empty() : lookout_.is_on_duty() && !displaced_;
+    if (is_needed && peer && health_.fail(link, fault, context_.now())) tester_.on_failure(link, *peer);
+  }
+
+  void on_repair() {
+    for (const auto& [peer, sender] : senders_) {
+      if (sender->caller().presence() != Caller::Presence::kHeard) sender->caller().hurry();
+    }
   }
 
   void on_uplink_silent(NodeId relay, bool is_silent) {
+    if (lookout_.is_on_duty()) lookout_.on_uplink_silent(relay, is_silent);
     is_silent ? note_missing_link(relay, LinkFault::kSilent) : tester_.hurry({context_.self(), relay});
     on_uplinks_changed();
   }
@@ -316,7 +325,7 @@ class EndpointCore final : public Endpoint, private Site {
   }
 
   void check_an_idle_session() {
-    const Instant soonest = context_.now() + kIdleCheckGap;
+    const Instant soonest = context_.now() + kIdleCheckGap * context_.workers();
     Instant next = context_.now() + least_idle_time_;
     for (size_t tries = 0; tries < senders_.size(); ++tries) {
       const auto after = senders_.upper_bound(checked_);
@@ -396,7 +405,8 @@ class EndpointCore final : public Endpoint, private Site {
                *message);
   }
 
-  void on_top_ups(NodeId relay, const wire::TopUps& sent) override {
+  void on_top_ups(NodeId relay, const wire::TopUps& sent) override { lookout_.on_top_ups(relay, sent); }
+  void count_top_ups(NodeId relay, const wire::TopUps& sent) {
     // Every member of a bank is told.
     if (senders_.contains(sent.peer)) meter_.count_top_ups(relay, sent);
   }
@@ -436,7 +446,7 @@ class EndpointCore final : public Endpoint, private Site {
   Timer idle_check_timer_;
   Duration least_idle_time_{};
   NodeId checked_{};
-  Health health_;
+  SharedHealth health_;
   Outlook outlook_;
   Detours detours_;
   Meter meter_;
@@ -444,6 +454,7 @@ class EndpointCore final : public Endpoint, private Site {
   Uplinks uplinks_;
   Auditor auditor_;
   Tester tester_;
+  Lookout lookout_;
   Services services_;
   Senders senders_;
   ChecksAhead checks_ahead_{context_.runtime, senders_};

@@ -8,6 +8,7 @@
 namespace relaymesh::protocol {
 
 struct Budgets;
+class Port;
 
 struct EndpointOptions {
   /// False keeps every session on stripes.
@@ -20,6 +21,8 @@ struct EndpointOptions {
   double spill_share = 0.03;
   /// The longest that a small batch waits for company, with its session's round trip.
   Duration linger = 600ms;
+  /// For one of a gateway's several workers, which serves only that worker's peers. See protocol/switch.h.
+  Port* port = nullptr;
   /// Not zero for one of a bank's several gateways, which serves no peer until `set_peers`.
   wire::Member member = 0;
   /// Shared with the process's other endpoints, or null for its own. See protocol/budgets.h.

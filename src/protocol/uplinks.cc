@@ -27,24 +27,34 @@ Uplinks::Uplinks(Exchange& exchange, Outlook& outlook, Meter& meter, Listener ch
       timer_(context_.runtime, [this] { on_tick(); }) {}
 
 void Uplinks::on_traffic() {
+  if (wake_lookout && context_.now() + kAwakeFor < awake_until_ + kTick) return;
   awake_until_ = context_.now() + kAwakeFor;
+  if (wake_lookout) return wake_lookout();
   if (!timer_.armed()) timer_.set_after(kTick);
 }
 
 void Uplinks::on_heard(NodeId relay) {
-  if (std::exchange(uplinks_[relay], {}).is_silent) changed_(relay, false);
+  if (wake_lookout) return;
+  uplinks_[relay].quiet_ticks = 0;
+  set_silent(relay, false);
+}
+
+void Uplinks::set_silent(NodeId relay, bool is_silent) {
+  if (std::exchange(uplinks_[relay].is_silent, is_silent) != is_silent) changed_(relay, is_silent);
 }
 
 void Uplinks::on_tick() {
+  if (context_.stalled_at() > context_.now() - kTick) return timer_.set_after(kTick);
   bool any_is_silent = false;
   for (NodeId relay : context_.network().neighbours(context_.self())) {
     if (context_.queues.connection(relay) == 0) continue;
     Uplink& uplink = uplinks_[relay];
+    const Instant heard = context_.port != nullptr ? context_.port->heard_at(relay) : Instant();
+    if (std::exchange(uplink.heard, heard) < heard) on_heard(relay);
     const Duration usual = time_across(exchange_, {context_.self(), relay});
     // On a slow link, a question in every tick would leave no room for the answers.
     if (++uplink.quiet_ticks >= kTicksToAsk && uplink.quiet_ticks % (1 + usual / kSlowLinkTime) == 0) ask(relay);
-    if (uplink.quiet_ticks >= kTicksToSilence + usual / kTick && !std::exchange(uplink.is_silent, true))
-      changed_(relay, true);
+    if (uplink.quiet_ticks >= kTicksToSilence + usual / kTick) set_silent(relay, true);
     any_is_silent = any_is_silent || uplink.is_silent;
   }
   if (any_is_silent || context_.now() < awake_until_) timer_.set_after(kTick);

@@ -17,14 +17,19 @@ class Uplinks {
   /// There are batches about, so for a while a quiet relay is asked whether it is there.
   void on_traffic();
   void on_heard(NodeId relay);
+  void set_silent(NodeId relay, bool is_silent);
   void on_new_map() { findings_.clear(); }
   /// Whether the relays that are out at this end exceed the session's surplus by themselves.
   [[nodiscard]] bool cut_off(const network::Session& session) const;
+
+  /// If this is set, another worker does the asking, and says which relays are silent.
+  Task wake_lookout;
 
  private:
   struct Uplink {
     int quiet_ticks = 0;  ///< Ticks and not time, so that this node's own pause silences no one.
     bool is_silent = false;
+    Instant heard;  ///< By any worker, as of the last tick.
   };
 
   /// A search is too dear to repeat for each generation.

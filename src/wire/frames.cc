@@ -259,6 +259,8 @@ std::optional<SymbolsSummary> summarise(ByteView head) {
 
 bool is_plan(ByteView head) { return !head.empty() && head[0] == first_byte(Kind::kPlan); }
 
+bool is_symbols(ByteView head) { return !head.empty() && head[0] == first_byte(Kind::kSymbols); }
+
 void add_mark(Frame& symbols, Mark mark) { symbols.head[kMarksOffset] |= mark; }
 
 Bytes signed_bytes(const Plan& plan) {

@@ -179,6 +179,7 @@ struct SymbolsSummary {
 /// Nothing for any other kind of frame.
 std::optional<SymbolsSummary> summarise(ByteView head);
 bool is_plan(ByteView head);
+bool is_symbols(ByteView head);
 
 /// Raises a mark in an encoded symbols frame.
 void add_mark(Frame& symbols, Mark mark);

@@ -19,6 +19,8 @@ struct Frame {
   Bytes head;
   Buffer body;
   Member member = 0;  ///< The connection that takes it. It is dropped if that is not up.
+  /// From a worker to its gateway's switch, which alone reads it.
+  std::shared_ptr<void> label;
 
   [[nodiscard]] size_t size() const { return head.size() + body.size(); }
 };
@@ -63,6 +65,9 @@ struct LinkMeasures {
   uint64_t awaited_bytes = 0;
 };
 
+/// A link that has been silent for so long no longer counts as up.
+inline constexpr Duration kOutOfTouchAfter = 10s;
+
 enum class LinkLoss : uint8_t {
   kClosed,
   /// The neighbour says that a newer process has connected under this node's key. That is only its word.
@@ -85,6 +90,8 @@ class Links {
   virtual void send(NodeId neighbour, Frame frame) = 0;
   /// Drops the connection after a malformed frame. `on_link_down` follows, and a new connection later.
   virtual void close(NodeId neighbour, std::string_view reason) = 0;
+  /// While it is off, frames wait in the link and hold the neighbour back. Those of a link that ends still come.
+  virtual void set_reading(NodeId /*neighbour*/, bool /*is_on*/) {}
   /// For the lab: a connection has gone down, and symbols with these heads were still queued for it.
   virtual void note_unsent(NodeId /*neighbour*/, std::span<const ByteView> /*heads*/) {}
   /// Cheap enough to ask for each frame.

@@ -55,7 +55,7 @@ void Fleet::boot(NodeId bank, Machine& machine) {
   for (History& history : histories_)
     history.from == bank ? history.on_sender_start(**custody) : history.on_receiver_start(**custody);
   machine.gateway = std::make_unique<Gateway>(maps_[index(bank)], mesh_.credentials(bank), process, std::move(*custody),
-                                              settings_.endpoint, log_);
+                                              settings_.endpoint, settings_.workers, log_);
   advise(*machine.gateway, *maps_[index(bank)]);
 }
 

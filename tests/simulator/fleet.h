@@ -9,6 +9,7 @@ namespace relaymesh::simulator {
 struct Settings {
   custody::Options custody;
   protocol::EndpointOptions endpoint;
+  size_t workers = 1;
   bool advised = true;
   double most_batch_bytes = 3e6;
   /// Only large generations are recoded.

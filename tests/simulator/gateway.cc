@@ -1,13 +1,14 @@
 #include "simulator/gateway.h"
 
 #include "simulator/world.h"
+#include "support/workers.h"
 
 namespace relaymesh::simulator {
 
 Gateway::Gateway(network::MapPtr map, const network::Credentials& credentials, testing::VirtualNode& process,
-                 std::unique_ptr<custody::Custody> custody, protocol::EndpointOptions options, Log& log)
+                 std::unique_ptr<custody::Custody> custody, protocol::EndpointOptions options, size_t workers, Log& log)
     : process(process), peer(other_bank(process.id())), custody(std::move(custody)), log_(log) {
-  endpoint = protocol::Endpoint::create(process, process, *this, std::move(map), credentials, options);
+  endpoint = testing::Workers::create(workers, process, process, *this, std::move(map), credentials, options);
   process.start(*endpoint);
 }
 

@@ -19,7 +19,7 @@ struct Released {
 class Gateway : private protocol::EndpointOwner {
  public:
   Gateway(network::MapPtr map, const network::Credentials& credentials, testing::VirtualNode& process,
-          std::unique_ptr<custody::Custody> custody, protocol::EndpointOptions options, Log& log);
+          std::unique_ptr<custody::Custody> custody, protocol::EndpointOptions options, size_t workers, Log& log);
   ~Gateway() override { process.kill(); }
 
   void set_map(const network::MapPtr& map, const network::Credentials& credentials);

@@ -24,6 +24,8 @@ constexpr uint64_t kSeriesSeeds = 1'000'000;
 constexpr uint64_t kSeries = 4;
 /// From here on their sessions have three channels.
 constexpr uint64_t kFirstSeedWithChannels = 80'000'000;
+/// From here to the overload series, each gateway has two or three workers.
+constexpr uint64_t kFirstSeedWithWorkers = 88'000'000;
 /// Those four take turns up to here.
 constexpr uint64_t kFirstOverloadSeed = 100'000'000;
 
@@ -44,8 +46,9 @@ void tighten(Settings& settings, Random& random) {
   }
 }
 
-Settings draw_settings(Scenario scenario, const World& world, Random& random) {
+Settings draw_settings(uint64_t seed, Scenario scenario, const World& world, Random& random) {
   Settings settings;
+  if (seed >= kFirstSeedWithWorkers && seed < kFirstOverloadSeed) settings.workers = 2 + random.below(2);
   settings.custody.retention = random.below(2) == 0 ? 1s : 1h;
   settings.custody.compression = random.below(4) != 0;
   // So that most runs archive names.
@@ -108,7 +111,7 @@ class Simulation {
         world_(world_of(seed)),
         mesh_(world_.network, seed, packets_of(seed)),
         log_(mesh_.time, reading),
-        fleet_(mesh_, world_, draw_settings(scenario_, world_, mesh_.time.random()), log_),
+        fleet_(mesh_, world_, draw_settings(seed, scenario_, world_, mesh_.time.random()), log_),
         wiretap_(mesh_, fleet_, log_),
         faults_(mesh_, fleet_, scenario_, log_) {
     if (world_.rogue) rogue_.emplace(mesh_, fleet_, *world_.rogue, log_);

@@ -38,6 +38,7 @@ class VirtualNode final : public VirtualProcess, public wire::Links, public adve
   bool writable(NodeId neighbour) override;
   void send(NodeId neighbour, wire::Frame frame) override;
   void close(NodeId neighbour, std::string_view reason) override;
+  void set_reading(NodeId neighbour, bool is_on) override { stall_reading(neighbour, !is_on); }
   [[nodiscard]] wire::LinkMeasures measures(NodeId neighbour) const override;
 
   void stall_reading(NodeId neighbour, bool stalled) override;

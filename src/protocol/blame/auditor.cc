@@ -176,9 +176,10 @@ void Auditor::weigh(const Inquiry& inquiry, const TraceResult& result) {
   std::vector<Verdict> verdicts = judge(inquiry.links, result.hops);
   if (result.is_spoilt) verdicts.back() = {LinkFault::kCorrupt};
   // A hop that held the trace long enough can make a later one refuse it as stale. And if this gateway's own timer ran
-  // late, it was paused, and has not read the answer yet.
+  // late, it was paused, and has not read the answer yet. So it is if its switch has stalled.
   const bool was_paused =
-      result.hops.size() == 1 && exchange_.context.now() > inquiry.traced + inquiry.timeout + kHopSlack;
+      result.hops.size() == 1 && (exchange_.context.now() > inquiry.traced + inquiry.timeout + kHopSlack ||
+                                  exchange_.context.stalled_at() > inquiry.traced);
   if (verdicts.size() == result.hops.size() && (result.late || was_paused)) verdicts.pop_back();
   for (size_t hop = 0; hop < verdicts.size(); ++hop) {
     const LinkEnds link{inquiry.route[hop], inquiry.route[hop + 1]};

@@ -76,6 +76,12 @@ const LinkRecord* Health::find(LinkEnds link) const {
   return found == records_.end() ? nullptr : &found->second;
 }
 
+bool Health::has_record_into(NodeId node) const { return !links_into(records_, node).empty(); }
+
+bool Health::has_record_at(NodeId node) const {
+  return std::ranges::any_of(records_, [&](auto& entry) { return entry.first.from == node || entry.first.to == node; });
+}
+
 bool Health::is_failing(LinkEnds link) const {
   const LinkRecord* record = find(link);
   return record != nullptr && record->is_failing();

@@ -16,35 +16,36 @@ class Health {
  public:
   /// `changed` is called after whatever may alter the conditions.
   Health(Runtime& runtime, const Keyring& keyring, Task changed);
+  virtual ~Health() = default;
 
   /// `sent` is when the traffic that shows it left. Returns whether that is the newest evidence on the link.
-  bool fail(LinkEnds link, LinkFault fault, Instant sent, wire::NextLink seen = wire::NextLink::kUp);
+  virtual bool fail(LinkEnds link, LinkFault fault, Instant sent, wire::NextLink seen = wire::NextLink::kUp);
   /// With `lagged_beyond`, the answer came after its hop had given up, and a later link had delayed it.
-  void answered(LinkEnds link, Instant sent, bool lagged_beyond = false);
-  void pass(LinkEnds link, Instant sent);
+  virtual void answered(LinkEnds link, Instant sent, bool lagged_beyond = false);
+  virtual void pass(LinkEnds link, Instant sent);
   /// A generation went into the relay and out again whole.
-  void crossed(NodeId relay, Instant sent);
+  virtual void crossed(NodeId relay, Instant sent);
   /// It `overflows` if it queues even at the rate that is reserved on it.
-  void slow(LinkEnds link, bool overflows = false);
+  virtual void slow(LinkEnds link, bool overflows = false);
   /// An answer took this much longer across the link than it was allowed.
-  void answered_late(LinkEnds link, Duration lag);
+  virtual void answered_late(LinkEnds link, Duration lag);
   /// No answer has crossed it, and its sending end says that symbols queue for it. That only puts off a name.
-  void backed_up(LinkEnds link);
+  virtual void backed_up(LinkEnds link);
   /// Or that its backlog moves. Its silence so far then proves nothing, and names no one.
-  void catching_up(LinkEnds link);
-  void decoded_in_time() { congestion_.on_prompt_generation(); }
+  virtual void catching_up(LinkEnds link);
+  virtual void decoded_in_time() { congestion_.on_prompt_generation(); }
   /// A generation was decoded this much later than z relays could have made it.
-  void decoded_late(Duration late_by);
+  virtual void decoded_late(Duration late_by);
   /// The same of one that has not been so far.
-  void overdue(Duration late_by) { congestion_.on_overdue_generation(late_by, runtime_.now()); }
+  virtual void overdue(Duration late_by) { congestion_.on_overdue_generation(late_by, runtime_.now()); }
 
   /// What a node says of its connection to a neighbour, or of itself. It steers plans, and refuses nothing.
-  void on_report(NodeId reporter, NodeId neighbour, bool is_down);
-  void on_draining(NodeId relay, bool is_draining);
+  virtual void on_report(NodeId reporter, NodeId neighbour, bool is_down);
+  virtual void on_draining(NodeId relay, bool is_draining);
 
   /// An outage of the last link to a bank is held against that link only once the bank is heard by another way.
   /// `asked` is when the trace left that it has answered, if any.
-  void heard_from(NodeId bank, Instant asked = {});
+  virtual void heard_from(NodeId bank, Instant asked = {});
   /// Whether it has gone unheard in every way for a while, up to some moment since then. Bad relays may spoil every
   /// answer to a poll, and still let traces through.
   [[nodiscard]] bool has_been_absent(NodeId bank, Instant since) const;
@@ -52,7 +53,7 @@ class Health {
   /// When the newest trace left that it has answered.
   [[nodiscard]] Instant last_alive(NodeId bank) const;
   /// The bank itself was down.
-  void excuse_links_to(NodeId bank);
+  virtual void excuse_links_to(NodeId bank);
   /// Those of its relays that say that it has gone, and have said so since then.
   [[nodiscard]] std::vector<NodeId> witnesses_of_absence(NodeId bank, Instant since = Instant::min()) const;
   [[nodiscard]] bool wants_word_from(NodeId bank) const;
@@ -84,6 +85,8 @@ class Health {
   [[nodiscard]] bool is_in_service(LinkEnds link) const;
   /// Null if nothing is held against it.
   [[nodiscard]] const LinkRecord* find(LinkEnds link) const;
+  [[nodiscard]] bool has_record_into(NodeId node) const;
+  [[nodiscard]] bool has_record_at(NodeId node) const;
   [[nodiscard]] bool is_failing(LinkEnds link) const;
   /// Every link that fails, suspect or closed, and the link back.
   [[nodiscard]] planner::Conditions failing_both_ways() const;

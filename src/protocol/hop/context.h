@@ -4,6 +4,7 @@
 #include "protocol/hop/link_queues.h"
 #include "protocol/hop/own_clock.h"
 #include "protocol/hop/replay_guard.h"
+#include "protocol/port.h"
 
 namespace relaymesh::protocol {
 
@@ -15,18 +16,28 @@ inline Instant tidying_after(Instant when) {
 
 /// What all the parts of one node share.
 struct Context {
-  Context(Runtime& runtime, wire::Links& links, Keyring keyring)
+  Context(Runtime& runtime, wire::Links& links, Keyring keyring, Port* port = nullptr)
       : runtime(runtime),
+        port(port),
         keyring(std::move(keyring)),
-        queues(runtime, links, tally),
-        clock(runtime),
+        queues(runtime, links, tally, port != nullptr),
+        clock(runtime, worker(), workers()),
         replays(runtime) {}
 
   [[nodiscard]] Instant now() const { return runtime.now(); }
   [[nodiscard]] NodeId self() const { return keyring.self(); }
   [[nodiscard]] const network::Network& network() const { return keyring.network(); }
+  [[nodiscard]] uint32_t worker() const { return port != nullptr ? port->worker() : 0; }
+  [[nodiscard]] uint32_t workers() const { return port != nullptr ? port->workers() : 1; }
+  /// Whether no other worker serves it.
+  [[nodiscard]] bool is_own(NodeId peer) const {
+    return port == nullptr || port->worker_of(network(), peer) == port->worker();
+  }
+  /// As `Port::stalled_at`.
+  [[nodiscard]] Instant stalled_at() const { return port != nullptr ? port->stalled_at() : Instant::min(); }
 
   Runtime& runtime;
+  Port* port;  ///< Null unless this is one of a gateway's several workers.
   Keyring keyring;
   Tally tally;
   LinkQueues queues;

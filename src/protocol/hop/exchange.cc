@@ -4,8 +4,8 @@
 
 namespace relaymesh::protocol {
 
-Exchange::Exchange(Runtime& runtime, wire::Links& links, Keyring keyring, Site* site)
-    : context(runtime, links, std::move(keyring)),
+Exchange::Exchange(Runtime& runtime, wire::Links& links, Keyring keyring, Site* site, Port* port)
+    : context(runtime, links, std::move(keyring), port),
       courier(context),
       plans(context, site),
       tracer(context, courier, plans, links),
@@ -45,7 +45,7 @@ void Exchange::on_link_up(NodeId neighbour) {
   context.queues.on_link_up(neighbour, link ? context.network().link(*link).capacity_mbps : 0);
   send_claims(neighbour);
   reporter.on_link(neighbour, true);
-  news.on_back(neighbour);
+  if (context.worker() == 0) news.on_back(neighbour);
 }
 
 void Exchange::on_link_down(NodeId neighbour, wire::LinkLoss /*loss*/) {

@@ -17,7 +17,7 @@ class Site : public Terminus, public NewsListener {
 class Exchange : public wire::LinkListener {
  public:
   /// A relay has no site.
-  Exchange(Runtime& runtime, wire::Links& links, Keyring keyring, Site* site);
+  Exchange(Runtime& runtime, wire::Links& links, Keyring keyring, Site* site, Port* port = nullptr);
 
   void set_keyring(Keyring keyring);
   /// Makes this a member of its bank, which serves these peers under these terms. Every relay is told, now and whenever

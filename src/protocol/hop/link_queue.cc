@@ -27,7 +27,7 @@ LinkQueue::LinkQueue(Runtime& runtime, wire::Links& links, Tally& tally, Connect
       tally_(tally),
       connection_(connection),
       counters_(tally.link(connection.neighbour)),
-      at_once_(std::make_shared<Delivery>(Delivery{wire::Output::kWritten, connection.number})) {}
+      at_once_(std::make_shared<Delivery>(wire::Output::kWritten, connection.number)) {}
 
 LinkQueue::~LinkQueue() {
   while (!flows_.empty()) {
@@ -55,7 +55,15 @@ void LinkQueue::write(wire::Frame frame) {
   links_.send(connection_.neighbour, std::move(frame));
 }
 
+std::shared_ptr<const Delivery> LinkQueue::hand_on(const Flow& flow, wire::Frame frame) {
+  auto label = std::make_shared<Label>(connection_.number, flow);
+  frame.label = label;
+  write(std::move(frame));
+  return label;
+}
+
 void LinkQueue::send_control(wire::Frame frame, Ends owner) {
+  if (connection_.is_switched) return void(hand_on({owner.first, owner.second}, std::move(frame)));
   if (is_empty() && writable()) return write(std::move(frame));
   const double per_second = std::max(connection_.link_mbps * 1e6 / 8 * kRationOfLink, kLeastRationBytesPerSecond);
   SplitBudget& ration = rations_.at(runtime_.now(), owner.first, per_second, kRationBurstBytes);
@@ -69,12 +77,15 @@ void LinkQueue::send_control(wire::Frame frame, Ends owner) {
 }
 
 std::shared_ptr<const Delivery> LinkQueue::send_symbols(const Flow& flow, wire::Frame frame) {
+  if (connection_.is_switched) return hand_on(flow, std::move(frame));
+  std::shared_ptr<Delivery> delivery = std::static_pointer_cast<Label>(std::exchange(frame.label, nullptr));
   if (is_empty() && writable()) {
     served_ = runtime_.now();
+    if (delivery) delivery->state = wire::Output::kWritten;
     write(std::move(frame));
     return at_once_;
   }
-  auto delivery = std::make_shared<Delivery>(Delivery{.connection = connection_.number});
+  if (!delivery) delivery = std::make_shared<Delivery>(wire::Output::kQueued, connection_.number);
 
   // Start-time fair queueing.
   if (finishes_.size() > flows_.size() + kMostIdleFlows)

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <map>
 
@@ -13,11 +14,20 @@ namespace relaymesh::protocol {
 /// The memory that a frame takes while it waits.
 inline size_t footprint(const wire::Frame& frame) { return std::max<size_t>(frame.size(), 256); }
 
-/// What became of one symbols frame. The queue keeps it current.
+/// What became of one symbols frame. The queue keeps it current, perhaps on another thread.
 struct Delivery {
-  wire::Output state = wire::Output::kQueued;
-  uint64_t connection = 0;
-  bool waited = false;
+  explicit Delivery(wire::Output state, uint64_t connection = 0) : state(state), connection(connection) {}
+
+  std::atomic<wire::Output> state;
+  uint64_t connection;
+  std::atomic<bool> waited = false;
+};
+
+/// What a worker's frame carries to the switch, where it waits.
+struct Label : Delivery {
+  Label(uint64_t connection, const Flow& flow) : Delivery(wire::Output::kQueued, connection), flow(flow) {}
+
+  Flow flow;  ///< Of a control frame, only its owner.
 };
 
 /// What waits for one connection. Control frames go first, within a ration for each bank, and sessions share the rest
@@ -29,6 +39,7 @@ class LinkQueue {
     wire::Member member = 0;
     uint64_t number = 0;
     double link_mbps = 0;
+    bool is_switched = false;  ///< Frames then wait in the switch, and not here.
   };
 
   LinkQueue(Runtime& runtime, wire::Links& links, Tally& tally, Connection connection);
@@ -69,6 +80,7 @@ class LinkQueue {
 
   [[nodiscard]] bool is_empty() const { return control_.frames.empty() && excess_.frames.empty() && flows_.empty(); }
   bool writable();
+  std::shared_ptr<const Delivery> hand_on(const Flow& flow, wire::Frame frame);
   void write(wire::Frame frame);
   size_t write_control(ControlQueue& control);
   void write_symbols();

@@ -4,8 +4,8 @@
 
 namespace relaymesh::protocol {
 
-LinkQueues::LinkQueues(Runtime& runtime, wire::Links& links, Tally& tally)
-    : runtime_(runtime), links_(links), tally_(tally) {}
+LinkQueues::LinkQueues(Runtime& runtime, wire::Links& links, Tally& tally, bool is_switched)
+    : runtime_(runtime), links_(links), tally_(tally), is_switched_(is_switched) {}
 
 LinkQueue* LinkQueues::queue_for(NodeId neighbour, NodeId from, wire::Member member) const {
   const Link* link = up_.find(neighbour);
@@ -64,11 +64,20 @@ std::shared_ptr<const Delivery> LinkQueues::send_symbols(NodeId neighbour, const
   if (LinkQueue* queue = queue_for(neighbour, flow.from)) return queue->send_symbols(flow, std::move(frame));
   const auto held = unclaimed_.find({flow.from, neighbour});
   held != unclaimed_.end() ? held->second.hold(flow, std::move(frame), plan_id, plan) : tally_.drop(Drop::kLinkDown);
-  return std::make_shared<Delivery>(Delivery{wire::Output::kDown});
+  return std::make_shared<Delivery>(wire::Output::kDown);
+}
+
+void LinkQueues::send_labelled(NodeId neighbour, wire::Frame frame) {
+  const Flow flow = frame.label ? static_cast<const Label*>(frame.label.get())->flow : Flow{};
+  LinkQueue* queue = queue_for(neighbour, flow.from, frame.member);
+  if (queue == nullptr) return tally_.drop(Drop::kLinkDown);
+  if (wire::is_symbols(frame.head)) return void(queue->send_symbols(flow, std::move(frame)));
+  frame.label = nullptr;
+  queue->send_control(std::move(frame), {flow.from, flow.to});
 }
 
 void LinkQueues::connect(NodeId neighbour, Link& link, wire::Member member) {
-  const LinkQueue::Connection connection{neighbour, member, ++connections_, link.mbps};
+  const LinkQueue::Connection connection{neighbour, member, ++connections_, link.mbps, is_switched_};
   link.members[member] = {std::make_unique<LinkQueue>(runtime_, links_, tally_, connection)};
 }
 

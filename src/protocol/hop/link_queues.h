@@ -13,13 +13,15 @@ namespace relaymesh::protocol {
 /// symbols that come between one owner and the next.
 class LinkQueues {
  public:
-  LinkQueues(Runtime& runtime, wire::Links& links, Tally& tally);
+  LinkQueues(Runtime& runtime, wire::Links& links, Tally& tally, bool is_switched = false);
 
   /// A frame that names a member goes to that one.
   void send_control(NodeId neighbour, wire::Frame frame, Ends owner = {});
   void send_to_each_member(NodeId neighbour, const wire::Frame& frame);
   std::shared_ptr<const Delivery> send_symbols(NodeId neighbour, const Flow& flow, wire::Frame frame,
                                                wire::PlanId plan_id = {}, const wire::Frame& plan = {});
+  /// For the switch, with a frame from a worker's own queues.
+  void send_labelled(NodeId neighbour, wire::Frame frame);
 
   /// Whether no symbols are queued, and none has left for this long.
   [[nodiscard]] bool have_been_idle_for(Duration time) const;
@@ -55,6 +57,7 @@ class LinkQueues {
   Runtime& runtime_;
   wire::Links& links_;
   Tally& tally_;
+  bool is_switched_;
   NodeTable<Link> up_;
   uint64_t connections_ = 0;
   std::map<Ends, Unclaimed> unclaimed_;  ///< By the peer and the neighbour.

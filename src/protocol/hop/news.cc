@@ -58,6 +58,8 @@ NewsTable::NewsTable(Context& context, Courier& courier, NewsListener* listener)
 std::shared_ptr<void> NewsTable::watch(NodeId node, uint32_t z, network::FailureUnit unit,
                                        const network::Policy& policy) {
   Watched& watched = watched_.try_emplace(node, Watched{.due = context_.now()}).first->second;
+  // The lookout may have to take other routes.
+  if (ask_lookout && (z > watched.z || unit > watched.unit)) watched.due = context_.now();
   watched.z = std::max(watched.z, z);
   watched.unit = std::max(watched.unit, unit);
   if (!policy.empty() && std::ranges::count(watched.policies, policy) == 0) {
@@ -75,8 +77,13 @@ std::shared_ptr<void> NewsTable::watch(NodeId node, uint32_t z, network::Failure
 }
 
 const wire::LinkState* NewsTable::state_of(NodeId node) const {
+  if (const auto copy = copies_.find(node); copy != copies_.end()) return &copy->second;
   const auto found = watched_.find(node);
   return found == watched_.end() ? nullptr : &found->second.state;
+}
+
+void NewsTable::copy_state(NodeId node, const wire::LinkState& state) {
+  state.is_empty() ? void(copies_.erase(node)) : void(copies_[node] = state);
 }
 
 bool NewsTable::is_down(NodeId a, NodeId b) const {
@@ -150,6 +157,14 @@ void NewsTable::send_watch(NodeId node, Watched& watched) {
   if (!watched.watches.empty() && now - watched.watches.back().when > 4 * watched.retry_gap) watched.retry_gap = {};
   if (watched.watches.size() == kWatchesRemembered) watched.watches.pop_front();
   watched.watches.push_back({++serial_, now});
+  if (ask_lookout) {
+    // In good time, since the lookout holds the watch for only so long.
+    watched.due = now + kRenewAfter / 2;
+    return ask_lookout([node, z = watched.z, unit = watched.unit, policies = watched.policies](NewsTable& table) {
+      table.watch(node, z, unit);
+      for (const network::Policy& policy : policies) table.watch(node, z, unit, policy);
+    });
+  }
   watched.due = now + (watched.state.draining ? kAskDrainingEvery : kRenewAfter);
   const wire::Watch watch{serial_, !watched.state.is_empty(), routes_to(node, watched)};
   const Bytes body = wire::encode(watch);
@@ -169,6 +184,7 @@ void NewsTable::retry(Watched& watched) {
 }
 
 void NewsTable::on_back(NodeId node) {
+  if (ask_lookout) return ask_lookout([node](NewsTable& table) { table.on_back(node); });
   if (const auto found = watched_.find(node); found != watched_.end()) retry(found->second);
   for (auto& [reporter, watched] : watched_) {
     if (watched.owes_news_by || !std::ranges::binary_search(watched.state.down, node)) continue;
@@ -214,6 +230,7 @@ void NewsTable::adopt(NodeId node, Watched& watched, wire::LinkState state) {
   state.draining = state.draining && context_.network().is_relay(node);
   watched.owes_news_by.reset();
   const wire::LinkState old = std::exchange(watched.state, state);
+  if (on_state) on_state(node, state);
   for (const NodeId neighbour : state.down) {
     if (!std::ranges::binary_search(old.down, neighbour)) listener_->on_news({node, neighbour, News::Kind::kDown});
   }

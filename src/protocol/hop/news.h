@@ -60,6 +60,12 @@ class NewsTable {
   /// A link or session of this node is back, so the node may have restarted and forgotten its watchers.
   void on_back(NodeId node);
 
+  /// If this is set, another worker's table sends the watches, and this one is given a copy of each state.
+  std::function<void(std::function<void(NewsTable&)> wish)> ask_lookout;
+  void copy_state(NodeId node, const wire::LinkState& state);
+  /// Sees each new state before the listener does. It may be empty.
+  std::function<void(NodeId, const wire::LinkState&)> on_state;
+
  private:
   struct Sent {
     uint64_t serial = 0;
@@ -93,6 +99,7 @@ class NewsTable {
   Courier& courier_;
   NewsListener* listener_;
   std::map<NodeId, Watched> watched_;
+  std::map<NodeId, wire::LinkState> copies_;
   uint64_t serial_;
   network::MapPtr map_;  ///< The one that the graph refers to.
   std::optional<planner::PricedGraph> graph_;

@@ -500,7 +500,7 @@ void Station::report_output(uint16_t edge, uint64_t generation, wire::HopReport&
   const Departure& departure = passage->second.departures[outlet - outlets_.begin()];
   const Delivery& delivery = *departure.delivery;
   const bool reconnected = delivery.connection != context_.queues.connection(outlet->neighbour, facts_.flow.from);
-  report.output = reconnected ? wire::Output::kDown : delivery.state;
+  report.output = reconnected ? wire::Output::kDown : delivery.state.load();
   report.output_symbols = departure.symbols;
   report.output_marks = passage->second.marks | (delivery.waited ? wire::kMarkCongested : 0);
   report.output_waited = delivery.waited;

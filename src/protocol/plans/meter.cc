@@ -179,6 +179,19 @@ Meter::Account Meter::account(NodeId peer) const {
   return found == accounts_.end() ? Account{} : found->second;
 }
 
+std::map<NodeId, Meter::Account> Meter::take_accounts(const std::function<bool(NodeId peer)>& goes) {
+  std::map<NodeId, Account> taken;
+  std::erase_if(accounts_, [&](auto& entry) {
+    return entry.first != keyring_.self() && goes(entry.first) && taken.insert(entry).second;
+  });
+  return taken;
+}
+
+void Meter::add_control(NodeId peer, const Account& spent) {
+  accounts_[peer].bytes.control += spent.bytes.control;
+  accounts_[peer].dollars.control += spent.dollars.control;
+}
+
 std::vector<LinkUsage> Meter::take_usage() {
   std::vector<LinkUsage> usage;
   for (const auto& [key, link] : usage_) usage.push_back(link);

@@ -42,6 +42,9 @@ class Meter {
 
   [[nodiscard]] Account account(NodeId peer) const;
   std::vector<LinkUsage> take_usage();
+  /// These two move what one worker has spent on tests to the worker that reports the session.
+  std::map<NodeId, Account> take_accounts(const std::function<bool(NodeId peer)>& goes);
+  void add_control(NodeId peer, const Account& spent);
 
  private:
   /// What top-ups on one link of a session may still count for.

@@ -10,10 +10,10 @@ constexpr Duration kLateReviewDelay = 30ms;
 
 }  // namespace
 
-Reviewer::Reviewer(Services& services, Tester& tester, const Senders& senders)
+Reviewer::Reviewer(Services& services, Lookout& lookout, const Senders& senders)
     : services_(services),
       context_(services.exchange.context),
-      tester_(tester),
+      lookout_(lookout),
       senders_(senders),
       busy_timer_(context_.runtime, [this] { take_in_health(); }),
       idle_timer_(context_.runtime, [this] { review_due(false); }) {}
@@ -72,7 +72,7 @@ void Reviewer::tell_tester() {
     }
     is_urgent = is_urgent || standing.exceeded_since;
   }
-  tester_.set_wanted(std::move(wanted), is_urgent);
+  lookout_.set_wanted(std::move(wanted), is_urgent);
 }
 
 }  // namespace relaymesh::protocol

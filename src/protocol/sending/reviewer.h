@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/blame/tester.h"
+#include "protocol/lookout.h"
 #include "protocol/sending/sender.h"
 
 namespace relaymesh::protocol {
@@ -9,7 +9,7 @@ namespace relaymesh::protocol {
 /// The rest learn of new prices when they next send. It tells the tester which links the sessions need.
 class Reviewer {
  public:
-  Reviewer(Services& services, Tester& tester, const Senders& senders);
+  Reviewer(Services& services, Lookout& lookout, const Senders& senders);
 
   void on_health_changed();
   /// Links are numbered afresh in each map.
@@ -24,7 +24,7 @@ class Reviewer {
 
   Services& services_;
   Context& context_;
-  Tester& tester_;
+  Lookout& lookout_;
   const Senders& senders_;
   /// As the sessions were last told.
   planner::Conditions closed_;

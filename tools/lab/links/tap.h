@@ -26,6 +26,7 @@ class Tap final : public wire::Links {
   [[nodiscard]] wire::LinkMeasures measures(NodeId neighbour) const override { return links_.measures(neighbour); }
   [[nodiscard]] std::optional<WallTime> started() const override { return links_.started(); }
   void close(NodeId neighbour, std::string_view reason) override { links_.close(neighbour, reason); }
+  void set_reading(NodeId neighbour, bool is_on) override { links_.set_reading(neighbour, is_on); }
   void note_unsent(NodeId neighbour, std::span<const ByteView> heads) override {
     trail_.on_link_down(neighbour, heads);
   }
