@@ -24,8 +24,18 @@ struct Gateway {
       : membership(node::Membership::open(loop, settings, network::NodeKind::kSite).value()),
         endpoint(membership->map()) {
     membership->on_change([this] { endpoint.set_map(membership->map(), membership->credentials()); });
-    link = node::CoordinatorLink::create(loop, *membership, endpoint,
-                                         node::CoordinatorLink::Facts{[] { return std::vector<node::Backlog>(); }});
+    const auto read = [this](node::Reading::Purpose purpose, const std::function<void(node::Reading)>& reply) {
+      node::Reading reading{{}, endpoint.sessions(), endpoint.health()};
+      if (purpose == node::Reading::Purpose::kLedger) {
+        reading.usage = endpoint.take_usage();
+        reading.inbound = endpoint.inbound();
+      }
+      reply(std::move(reading));
+    };
+    const auto advise = [this](const planner::Advice& advice, const std::function<void(Status)>& reply) {
+      reply(endpoint.advise(advice));
+    };
+    link = node::CoordinatorLink::create(loop, *membership, {read, [] {}, advise, [](node::NodeStatus&) {}});
   }
 
   [[nodiscard]] bool has_refused_a_map() const {
