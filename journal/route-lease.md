@@ -47,10 +47,11 @@ Renewing such a session a second sooner left 6 seeds over 1.5 s, and was not kep
 ## An excuse must be as fresh as the round
 
 On a map where z relays can break the cut condition, a round passed on the routes that z known failures left. Those failures could be of any age, or only reported, or guessed from a relay's other links.
-1,600 random maps gave no wrong `202`, but a map made for it did at once. A relay with no spare drops through a lag, and heals as two relays before it break the cut. Batches were accepted for up to 5.5 s (`RouteLease.RestsOnNoFailureThatHasEnded`).
+1,600 random maps gave no wrong `202`, but a map made for it did at once. A relay with no spare drops through a lag, and heals as two relays before it break the cut. Batches were accepted for up to 7 s (`RouteLease.RestsOnNoFailureThatHasEnded`).
 
 Now an excuse is a set of links, on each of which one of the gateway's own traces has failed. The round tries those that have not failed in the last second, and the lease runs from the oldest trace that it rests on.
-If a cut stays broken from some moment, traces that all left after it cannot show both such a set and the routes that it leaves. So every lease rests on an older trace, and ends in time. The same maps now accept for 2.6 s at most.
+If a cut stays broken from some moment, traces that all left after it cannot show both such a set and the routes that it leaves. So every lease rests on an older trace, and ends in time. The same maps now accept for 3 s at most.
+The first form of that test lagged every link, and so may only have shown the longer term of slow routes. Its open route is now quick.
 
 | Tried | Result |
 |---|---|
@@ -67,20 +68,9 @@ Any change of a few bytes moves two tests of narrow links. With the old code, 22
 Its cause was in the link: a path that drops 97% drops the pings that count loss too, so the rate never fell, and the savings of repairs ran out. A link now cuts its rate with no count.
 Halving was too slow, and failed at 4 of 18 rates from 15 to 80 kbit/s. With an eighth none of those fails, and 4 of 7 lower ones still do.
 
-## What is left of the old verdict
+## The old verdict is gone
 
-Blame grants no lease. It still takes part in refusals, in these ways:
-
-| Part | Still decides | To remove it |
-|---|---|---|
-| `assess`, `Rounds`, `LongRound`, `Pulse`, and the proofs in `LinkRecord` | Every `422` but a thin map's | Refuse after 10 s of the gateway's own running time in which rounds failed and no link that they failed on took anything. Keep one rule for hard evidence |
-| `in_doubt_since`, `outlasts_queues` | When a wait becomes `503`. A new doubt also ends the lease | A round on a thin map must try every link that could show more than z failures. Then count failed rounds |
-| `has_spoilt_symbols` | No lease while symbols are spoilt | Send probes in a round, in place of traces, after a generation that was not whole |
-| `is_out_of_reach`, `may_still_be_cut_off`, and the doubt in `spools` | Whether a silent peer's batches are spooled or get `503` | Spool whenever no route answers |
-| `Standing::holds_batches`, `CutWarning` | They stop sending sooner than the lease would | Delete them, and port the tests that expect under 3 s |
-| `Relapses` | Only the state that is shown | |
-
-So the known issues on a `422` that is late or never comes are unchanged.
+The lease alone lets a batch in. [verdict.md](verdict.md) says what now chooses between `503` and `422`.
 
 ## A clone, and a silent peer
 

@@ -8,5 +8,5 @@
 - **Test:** `FarBehind.NorIsASessionRefusedWhileTheirBacklogMoves`.
 - **Cost:** If relays begin to drop all while they are that far behind, the `503` lasts up to a minute before the `422`.
 
-It missed links that carry 0.3% of their rented rate or less, and relays that answer nothing even late. [A later fix](narrow-relays-are-refused-and-named.md) covers those.
+That allowance [has since gone](../verdict.md), since the next fix covers these relays too. It missed links that carry 0.3% of their rented rate or less, and relays that answer nothing even late. [A later fix](narrow-relays-are-refused-and-named.md) covers those.
 We did not stop counting all silences of links that acknowledge, since droppers would then never bring a `422`.

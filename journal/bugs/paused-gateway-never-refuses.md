@@ -15,7 +15,6 @@ We ran 48 mixes of pauses from 0.5 to 8 s, turns from 1 to 500 ms, and near or f
 | Case | Why |
 |---|---|
 | The gateway's own links fail, and it stands for over about 1.3 s at a time | What it knows of them is then too old. `PausedSender.RefusesForItsOwnRelaysThoughThePausesAreLong` shows it. For refused dials, links that dated each dial would do, and were not built |
-| The same with shorter pauses, if a turn is shorter than a round trip, or if all its relays are dead. An independent tester (a model), on links, found these | The last answered trace is two pauses old, or there is none: `PausedFarSender.RefusesThoughATurnIsShorterThanARoundTrip`, `PausedSender.OrThoughAllOfThemAreDead` |
 | Silent relays, and pauses of over 4 s | They may have worked unseen between two tests |
 | Droppers, and turns that are shorter than a trace's timeout, between pauses of over 1.3 s | The verdict is read a pause late |
 

@@ -12,7 +12,7 @@ namespace relaymesh::protocol {
 /// wishes to it, and it tells them what it hears. With one worker, each call goes straight to its own parts.
 class Lookout {
  public:
-  using Wanted = std::map<LinkEnds, NodeId>;
+  using Wanted = std::map<LinkEnds, Tester::Want>;
 
   /// These two are for the endpoint's sessions.
   struct Listener {

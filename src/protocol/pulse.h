@@ -21,12 +21,8 @@ class Pulse {
     return timer_.armed() && is_overdue() ? runtime_.now() + kTimeToCatchUp : awake_since_;
   }
 
-  /// A trace that left then has been answered.
-  void on_answer(Instant sent) {
-    if (!timer_.armed() || !is_overdue()) answered_ = std::max(answered_, sent);
-  }
-  /// When the newest left that was answered before the last pause. The process was dialling and reading until then.
-  [[nodiscard]] Instant in_touch_until() const { return timer_.armed() && is_overdue() ? answered_ : in_touch_until_; }
+  /// When the last pause began, or a little before.
+  [[nodiscard]] Instant paused_at() const { return timer_.armed() && is_overdue() ? beaten_ : paused_at_; }
 
  private:
   static constexpr Duration kInterval = 100ms;
@@ -42,7 +38,7 @@ class Pulse {
   void on_timer() {
     if (is_overdue()) {
       awake_since_ = runtime_.now() + kTimeToCatchUp;
-      in_touch_until_ = answered_;
+      paused_at_ = beaten_;
     }
     beat();
   }
@@ -50,8 +46,7 @@ class Pulse {
   Runtime& runtime_;
   Instant beaten_;
   Instant awake_since_;
-  Instant answered_;
-  Instant in_touch_until_;
+  Instant paused_at_;
   Timer timer_;
 };
 

@@ -3,7 +3,7 @@
 #include <utility>
 
 #include "protocol/blame/auditor.h"
-#include "protocol/blame/standing.h"
+#include "protocol/blame/shortfall.h"
 
 namespace relaymesh::protocol {
 namespace {

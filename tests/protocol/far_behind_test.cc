@@ -62,10 +62,11 @@ struct Answers {
   size_t names = 0;
 };
 
+/// No answer comes for over 10 s at a time, so only the real link's core can tell that they still take something.
 TEST(FarBehind, NorIsASessionRefusedWhileTheirBacklogMoves) {
   const DrawnNetwork id(kThreeTiers);
   VirtualMachine machine{0.0002};
-  StreamMesh mesh(id.network(), id.session());
+  StreamMesh mesh(id.network(), id.session(), {}, 1, PacketFaults{});
   trickle(mesh, 1s);
   for (const char* relay : {"r1", "r2", "r3"}) mesh.process(id[relay]).move_to(machine);
   const Answers answers(mesh, 80s);

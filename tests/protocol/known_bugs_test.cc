@@ -49,7 +49,7 @@ TEST_F(ThreeRoutes, AreAcceptedAgainInTimeByAGatewayThatSeldomRuns) {
     mesh.sender().node.resume();
     run_for(1ms);
   }
-  known_bug("kChecking", [&] { EXPECT_NE(mesh.intake(), Intake::kChecking); });
+  EXPECT_NE(mesh.intake(), Intake::kChecking);
 }
 
 TEST_F(ThreeRoutes, AreInDoubtInTimeAfterALag) {

@@ -18,16 +18,18 @@ constexpr const char* kThreeRoutes = "a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-b r5-b
 constexpr Instant kStart{1h};
 constexpr Instant kNever = Instant::max();
 
+void pass(Lease& lease, Instant sent, Instant now) { lease.on_round_passed({sent, now}, now); }
+
 TEST(RouteLease, RunsFromTheSendingOfItsRound) {
   Lease lease;
-  lease.on_round_passed(kStart, kStart + 2s);
+  pass(lease, kStart, kStart + 2s);
   EXPECT_TRUE(lease.lets_accept(kStart + 2500ms, kNever));
   EXPECT_FALSE(lease.lets_accept(kStart + 3s, kNever));
 }
 
 TEST(RouteLease, APassThatComesTooLateToAcceptStillReleasesSomeBacklog) {
   Lease lease;
-  lease.on_round_passed(kStart, kStart + 1min);
+  pass(lease, kStart, kStart + 1min);
   EXPECT_FALSE(lease.lets_accept(kStart + 1min, kNever));
   EXPECT_TRUE(lease.lets_send(kStart + 1min));
   EXPECT_FALSE(lease.lets_send(kStart + 1min + 1s));
@@ -36,8 +38,7 @@ TEST(RouteLease, APassThatComesTooLateToAcceptStillReleasesSomeBacklog) {
 TEST(RouteLease, GrowsUpToItsCapWhileRoundAfterRoundIsSlow) {
   for (const auto& [round_trip, term] : {std::pair(4s, 8s), std::pair(9s, 12s)}) {
     Lease lease;
-    for (int round = 0; round < 3; ++round)
-      lease.on_round_passed(kStart + round * round_trip, kStart + (round + 1) * round_trip);
+    for (int round = 0; round < 3; ++round) pass(lease, kStart + round * round_trip, kStart + (round + 1) * round_trip);
     EXPECT_EQ(lease.until(), kStart + 2 * round_trip + term);
     lease.on_traffic(kStart + 1min, kStart + 1min + 100ms);
     EXPECT_EQ(lease.term(), Lease::kShortestTerm);
@@ -46,13 +47,19 @@ TEST(RouteLease, GrowsUpToItsCapWhileRoundAfterRoundIsSlow) {
 
 TEST(RouteLease, DoesNotGrowForRoundsThatSatOutOneStall) {
   Lease lease;
-  for (int round = 0; round < 5; ++round) lease.on_round_passed(kStart + round * 500ms, kStart + 8s);
+  for (int round = 0; round < 5; ++round) pass(lease, kStart + round * 500ms, kStart + 8s);
   EXPECT_FALSE(lease.lets_accept(kStart + 8s, kNever));
+}
+
+TEST(RouteLease, DoesNotGrowForRoundsThatWaitedForTracesToFail) {
+  Lease lease;
+  for (Instant sent = kStart; sent < kStart + 20s; sent += 5s) lease.on_round_passed({sent, sent + 50ms}, sent + 5s);
+  EXPECT_EQ(lease.term(), Lease::kShortestTerm);
 }
 
 TEST(RouteLease, IsNotRenewedByRoundsWhileGenerationsKeepFailing) {
   Lease lease;
-  lease.on_round_passed(kStart + 3s, kStart + 3s);
+  pass(lease, kStart + 3s, kStart + 3s);
   EXPECT_FALSE(lease.lets_accept(kStart + 3s, kStart));
   EXPECT_TRUE(lease.lets_send(kStart + 3s));
 }
@@ -149,15 +156,19 @@ TEST(RouteLease, IsNeededByTheBacklogOfASenderThatStartsBehindABrokenCut) {
 /// The map has no route to spare at r2, whose failure excuses rounds. It heals just as two relays on the way to it
 /// break the cut, at the end of a lag that has slowed all tests.
 TEST(RouteLease, RestsOnNoFailureThatHasEnded) {
-  for (const auto& [excuse, latency_ms] : {std::pair(Misbehaviour::kDrop, 5), std::pair(Misbehaviour::kForge, 40)}) {
+  for (const auto& [lag, latency_ms] : {std::pair(600ms, 5), std::pair(1200ms, 5), std::pair(1200ms, 40)}) {
     for (Duration lasting = 8s; lasting < 10s; lasting += 300ms) {
       const DrawnNetwork id("a-r1 r1-r3 r3-b a-r8 a-r9 r8-r4 r9-r5 r4-r2 r5-r2 r2-b", 100, latency_ms);
       StreamMesh mesh(id.network(), id.session());
+      // The route by r1 stays quick, so the lease has its shortest term.
       const auto lag_by = [&](Duration most) {
-        for (const network::Link& link : mesh.mesh.network().links()) mesh.mesh.set_jitter(link.from, link.to, most);
+        const std::set quick{id["r1"], id["r3"]};
+        for (const network::Link& link : mesh.mesh.network().links()) {
+          if (!quick.contains(link.from) && !quick.contains(link.to)) mesh.mesh.set_jitter(link.from, link.to, most);
+        }
       };
-      mesh.misbehave(id["r2"], excuse);
-      lag_by(600ms);
+      mesh.misbehave(id["r2"], Misbehaviour::kForge);
+      lag_by(lag);
       trickle(mesh, lasting);
       lag_by(0s);
       mesh.misbehave(id["r2"], std::nullopt);
@@ -167,7 +178,7 @@ TEST(RouteLease, RestsOnNoFailureThatHasEnded) {
         if (mesh.intake() == Intake::kOpen) last_accepted = since;
         mesh.mesh.time.run_for(100ms);
       }
-      EXPECT_LE(last_accepted / 1ms, 3000) << name(excuse) << " for " << lasting / 1ms << " ms";
+      EXPECT_LE(last_accepted / 1ms, 3000) << lag / 1ms << " ms of lag for " << lasting / 1ms << " ms";
     }
   }
 }

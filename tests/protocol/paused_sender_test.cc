@@ -59,9 +59,9 @@ TEST_F(PausedSender, RefusesForItsOwnRelaysThoughThePausesAreLong) {
   known_bug("refuses_within_a_minute", [&] { EXPECT_TRUE(refuses_within_a_minute(3s)); });
 }
 
-TEST_F(PausedSender, OrThoughAllOfThemAreDead) {
+TEST_F(PausedSender, RefusesThoughAllItsOwnRelaysAreDead) {
   kill({"r1", "r2", "r3"});
-  known_bug("refuses_within_a_minute", [&] { EXPECT_TRUE(refuses_within_a_minute(700ms)); });
+  EXPECT_TRUE(refuses_within_a_minute(700ms));
 }
 
 class PausedFarSender : public PausedSender {
@@ -71,7 +71,7 @@ class PausedFarSender : public PausedSender {
 
 TEST_F(PausedFarSender, RefusesThoughATurnIsShorterThanARoundTrip) {
   kill({"r1", "r2"});
-  known_bug("refuses_within_a_minute", [&] { EXPECT_TRUE(refuses_within_a_minute(700ms)); });
+  EXPECT_TRUE(refuses_within_a_minute(700ms));
 }
 
 TEST_F(PausedSender, RefusesNothingOnceTheCutWasMendedInALongPause) {

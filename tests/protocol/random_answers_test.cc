@@ -7,7 +7,6 @@
 #include <numeric>
 
 #include "protocol/drawn_network.h"
-#include "support/known_bug.h"
 
 namespace relaymesh::testing::random_answers_test {
 namespace {
@@ -253,21 +252,18 @@ TEST(RandomAnswers, RefuseNothingWhenThePeerDiesBesideZRelays) {
 }
 
 TEST(RareAnswers, AreRefusalsInTimeForDroppersAfterALag) {
-  const auto run = [] {
-    for (const uint64_t seed : {63025, 64890, 202770, 202977}) Trial(seed).end_with_failed_relays();
-  };
-  known_bug("a late 422", run, KnownBug::kByChance);
+  for (const uint64_t seed : {63025, 64890, 202770, 202977, 500177, 600001, 600640})
+    Trial(seed).end_with_failed_relays();
 }
 
 TEST(RareAnswers, AreNoAcceptanceAfterACheckThatRanOutOfTime) { Trial(232114).end_with_failed_relays(); }
 
 TEST(RareAnswers, AreNoAcceptanceOnAThinMapForAFailureThatHasJustEnded) { Trial(303998).end_with_failed_relays(); }
 
+TEST(RareAnswers, AreNoAcceptanceOnATermThatTimeoutsHaveLengthened) { Trial(600994).end_with_failed_relays(); }
+
 TEST(RareAnswers, AreNoRefusalWhenThePeerDiesBesideADropperAfterALag) {
-  const auto run = [] {
-    for (const uint64_t seed : {63471, 202706}) Trial(seed).end_with_a_dead_peer();
-  };
-  known_bug("a wrong refusal", run, KnownBug::kByChance);
+  for (const uint64_t seed : {63471, 202706, 600009, 600050, 600426}) Trial(seed).end_with_a_dead_peer();
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "protocol/blame/standing.h"
+#include "protocol/blame/shortfall.h"
 
 #include <gtest/gtest.h>
 

@@ -220,7 +220,7 @@ TEST_F(Proof, OfAForgeryIsNotRenewedByAShortSilence) {
   fail_for(200ms, link, protocol::LinkFault::kCorrupt);
   const Instant forged = node.now();
   fail_for(5s, link, protocol::LinkFault::kSilent);
-  EXPECT_LT(health.proved().at(link), forged);
+  EXPECT_LT(health.proved().at(link).until, forged);
 }
 
 TEST_F(Evidence, ALaterSilenceDoesNotHideAForgery) {

@@ -57,12 +57,7 @@ TEST(Overload, ResendsNothingWithinZ) {
 }
 
 TEST(MovingAttack, HoldsUpNoSessionOfAThinMapForTwoSeconds) {
-  known_bug(
-      "has had no receipt",
-      [] {
-        expect_to_pass("stall", {7101179, 7102339});
-      },
-      kRare);
+  expect_to_pass("stall", {7101179, 7102339, 7104259, 7105139});
 }
 
 TEST(TinySpool, DrainsOnceTheFaultsHaveEnded) {

@@ -141,20 +141,21 @@ bool Health::fail(LinkEnds link, LinkFault fault, Instant sent, wire::NextLink s
 }
 
 void Health::answered(LinkEnds link, Instant sent, bool lagged_beyond) {
-  pulse_.on_answer(sent);
   const auto found = records_.find(link);
   if (found == records_.end()) return;
   if (found->second.is_failing()) expiry_timer_.set_within(kTidyAfter);
+  const bool was_broken = found->second.is_broken();
   const bool has_changed = found->second.on_answer(sent, runtime_.now());
   const bool was_blameless = lagged_beyond && found->second.unacknowledged_tests() == 0;
-  if ((was_blameless && found->second.withdraw_silence()) || has_changed) on_change();
+  if ((was_blameless && found->second.withdraw_silence()) || has_changed) return on_change();
+  if (was_broken && !found->second.is_broken()) on_evidence();
 }
 
 void Health::decoded_late(Duration late_by) {
   congestion_.on_late_generation(late_by, runtime_.now());
+  if (late_by <= kLongestQueue) return;
   bool has_withdrawn = false;
-  for (auto& [link, record] : records_)
-    has_withdrawn = (record.fails_tests() && record.on_progress(late_by, runtime_.now())) || has_withdrawn;
+  for (auto& [link, record] : records_) has_withdrawn = record.on_progress() || has_withdrawn;
   if (has_withdrawn) on_evidence();
 }
 
@@ -300,17 +301,6 @@ std::vector<NodeId> Health::banks_to_hear_from() const {
   return banks;
 }
 
-planner::Conditions Health::closures(const LinkFilter& counts) const {
-  const LinkFilter closes = [&, now = runtime_.now()](LinkEnds link, const LinkRecord& record) {
-    return record.state(now) == LinkState::kClosed && counts(link, record);
-  };
-  planner::Conditions conditions{culprits(*keyring_.map(), records_, closes, crossed_, most_bad_)};
-  for (const auto& [link, record] : records_) {
-    if (closes(link, record)) conditions.closed_links.insert(*keyring_.network().find_link(link.from, link.to));
-  }
-  return conditions;
-}
-
 Findings Health::breaks(Instant since, Instant answered_since) const {
   Findings findings;
   for (const auto& [link, record] : records_) {
@@ -320,41 +310,22 @@ Findings Health::breaks(Instant since, Instant answered_since) const {
 }
 
 Findings Health::tested() const {
-  Findings findings;
-  for (const auto& [link, record] : records_) {
-    if (record.fails_tests() && record.state(runtime_.now()) == LinkState::kClosed) findings[link] = record.failed();
-  }
+  Findings findings = breaks(Instant::min());
+  std::erase_if(findings, [&](auto& entry) { return find(entry.first)->state(runtime_.now()) != LinkState::kClosed; });
   return findings;
 }
 
-Findings Health::proved() const {
-  Findings findings;
+std::map<LinkEnds, Proof> Health::proved() const {
+  std::map<LinkEnds, Proof> proofs;
   for (const auto& [link, failed] : tested()) {
-    if (const std::optional<Instant> moment = records_.at(link).proved()) findings[link] = *moment;
+    std::optional<Proof> proof = find(link)->proved();
+    if (!proof) continue;
+    // Its own link may be down only because it has not dialled since a pause.
+    if (link.from == keyring_.self() && proof->until < awake_since())
+      proof->until = std::min(proof->until, pulse_.paused_at());
+    proofs[link] = *proof;
   }
-  return findings;
-}
-
-Findings Health::proved_despite_pauses() const {
-  Findings findings = proved();
-  for (auto& [link, moment] : findings) {
-    if (link.from == keyring_.self() && moment < awake_since()) moment = std::min(moment, pulse_.in_touch_until());
-  }
-  return findings;
-}
-
-planner::Conditions Health::closures_for(const LinkSet& links) const {
-  planner::Conditions closed = closures([&](LinkEnds link, const LinkRecord&) { return links.contains(link); });
-  // A relay that says that its neighbours are out may be right. Those links then prove nothing of its others.
-  std::multiset<NodeId> charged;
-  for (const LinkId id : closed.closed_links) {
-    const network::Link& link = keyring_.network().link(id);
-    const LinkRecord& record = records_.at({link.from, link.to});
-    if (record.is_proved_wrong() || record.unacknowledged_tests() == 0) charged.insert(link.from);
-    charged.insert(link.to);
-  }
-  std::erase_if(closed.closed_relays, [&](NodeId relay) { return charged.count(relay) <= most_bad_; });
-  return closed;
+  return proofs;
 }
 
 void Health::on_change() {
@@ -392,10 +363,15 @@ const Health::Digest& Health::digest() const {
     return record.state(now) >= LinkState::kClosed;
   };
   Neighbours troubles = troubled_neighbours(*keyring_.map(), records_, weighs);
-  planner::Conditions conditions = closures(weighs);
+  const LinkFilter closes = [now](LinkEnds, const LinkRecord& record) {
+    return record.state(now) == LinkState::kClosed;
+  };
+  planner::Conditions conditions{culprits(*keyring_.map(), records_, closes, crossed_, most_bad_)};
   for (const auto& [link, record] : records_) {
     if (!weighs(link, record)) continue;
-    conditions.link_surcharges[*keyring_.network().find_link(link.from, link.to)] = surcharge_of(record, now);
+    const LinkId id = *keyring_.network().find_link(link.from, link.to);
+    if (closes(link, record)) conditions.closed_links.insert(id);
+    conditions.link_surcharges[id] = surcharge_of(record, now);
     grave_links += record.is_grave(now) ? 1 : 0;
     // The end that has more trouble elsewhere costs more too.
     for (const auto& [end, other] : {std::pair(link.from, link.to), std::pair(link.to, link.from)}) {

@@ -4,7 +4,6 @@
 #include "planner/conditions.h"
 #include "protocol/blame/congestion.h"
 #include "protocol/blame/culprits.h"
-#include "protocol/blame/rounds.h"
 #include "protocol/hop/keyring.h"
 #include "protocol/pulse.h"
 
@@ -72,14 +71,10 @@ class Health {
   /// The links on which this gateway's traces have failed since `since`, and that nothing has shown to work. With them
   /// go those that it has, if they failed since `answered_since`.
   [[nodiscard]] Findings breaks(Instant since, Instant answered_since = Instant::max()) const;
-  /// The closed links that this gateway's own tests find failing.
+  /// Those of them that are closed.
   [[nodiscard]] Findings tested() const;
-  /// Those of them that are not merely slow.
-  [[nodiscard]] Findings proved() const;
-  /// The same, with the gateway's own links dated back to when it could last tell their failure from its own pause.
-  [[nodiscard]] Findings proved_despite_pauses() const;
-  /// Some of those links, and the relays that they leave no doubt of.
-  [[nodiscard]] planner::Conditions closures_for(const LinkSet& links) const;
+  /// Those of these that are not merely slow.
+  [[nodiscard]] std::map<LinkEnds, Proof> proved() const;
 
   /// Whether the map has the link, and has revoked neither end.
   [[nodiscard]] bool is_in_service(LinkEnds link) const;
@@ -129,7 +124,6 @@ class Health {
 
   /// Null if it is not in service.
   LinkRecord* record_of(LinkEnds link);
-  [[nodiscard]] planner::Conditions closures(const LinkFilter& counts) const;
   [[nodiscard]] Congestion::Lags unexplained_lags() const;
   void on_change();
   /// The same, if the conditions cannot have changed.

@@ -28,8 +28,6 @@ constexpr Duration kSlowLeastGap = 100ms;
 constexpr Duration kSlowMostGap = 3s;
 /// A late answer is remembered for this long, and for as long again as it was late, up to this.
 constexpr Duration kMostLag = 1s;
-/// Hops forget a trace after this long, so no answer could come.
-constexpr Duration kMostBehind = 1min;
 
 }  // namespace
 
@@ -69,7 +67,8 @@ bool LinkRecord::on_failure(LinkFault fault, wire::NextLink seen, Instant sent, 
   if (ends_at_a_bank_ && fault == LinkFault::kDown && !down_) down_ = Down{now};
   if (!fails_tests_) {
     wrong_.reset();
-    unanswered_since_ = proved_ = std::nullopt;
+    unanswered_since_.reset();
+    proved_.reset();
   }
   if (!is_outage(fault) && wrong_ != LinkFault::kCorrupt) wrong_ = fault;
   if (sent > failed_ + kMostTestGap) unanswered_since_.reset();
@@ -86,13 +85,12 @@ bool LinkRecord::on_failure(LinkFault fault, wire::NextLink seen, Instant sent, 
       fault != LinkFault::kSilent && (!down_ || (down_->bank_alive && moment >= *down_->bank_alive + kReturnTime));
   const bool may_be_stall = !is_hard && sent < *unanswered_since_ + kLongestStall;
   const bool may_be_bank = is_outage(fault) && (awaits_bank_since_ || moment < excused_until_);
-  if (!may_be_stall && !may_be_bank && !is_behind(sent)) proved_ = moment;
+  if (!may_be_stall && !may_be_bank) proved_ = {proved_ ? proved_->from : now, moment};
   return true;
 }
 
 bool LinkRecord::on_answer(Instant sent, Instant now) {
   answered_ = std::max(answered_, sent);
-  if (now < sent + kLongestQueue) behind_until_ = {};
   if (!is_failing()) return false;
   const bool was_proved = end_outage();
   return (fails_tests_ && !wrong_ && seen_out_ && on_pass(sent, now)) || was_proved;
@@ -123,14 +121,9 @@ bool LinkRecord::on_pass(Instant sent, Instant now) {
   return before != state(now) || is_reported();
 }
 
-bool LinkRecord::on_progress(Duration late_by, Instant now) {
-  if (late_by <= kLongestQueue) return false;
-  behind_until_ = std::max(behind_until_, now + std::min(2 * late_by, kMostBehind));
-  return is_behind(now) && std::exchange(proved_, std::nullopt).has_value();
-}
+bool LinkRecord::on_progress() { return fault_ == LinkFault::kSilent && !seen_out_ && end_outage(); }
 
 bool LinkRecord::on_late_answer(Duration lag, Instant now) {
-  on_progress(lag, now);
   lag_ = std::min(lag, 2 * kMostLag);
   answered_late_ = now;
   return withdraw_silence();

@@ -2,11 +2,23 @@
 
 #include <boost/container/flat_map.hpp>
 #include <map>
+#include <set>
 
 #include "protocol/reports.h"
 #include "wire/trace.h"
 
 namespace relaymesh::protocol {
+
+using LinkSet = std::set<LinkEnds>;
+/// Links that fail, each with the last moment at which it is known to have.
+using Findings = std::map<LinkEnds, Instant>;
+
+/// A link was first known to be out or wrong at `from`, and has not worked since. A test shows that it still was at
+/// `until`. That is the earlier of the two until a second test has failed.
+struct Proof {
+  Instant from;
+  Instant until;
+};
 
 enum class LinkState : uint8_t {
   kGood,
@@ -15,6 +27,8 @@ enum class LinkState : uint8_t {
   kProbation,  ///< It failed or was slow lately, and costs more.
 };
 
+/// A test may meet an attacker that is just leaving, or a relay that stalls for a moment. The next ones show that.
+inline constexpr Duration kPassingDoubt = 500ms;
 /// A burst can hold up an honest link's answers for this long. A `503` is due within 3 s, so it waits no longer.
 inline constexpr Duration kLongestQueue = 2s;
 /// A process may get no processor for this long, so a shorter silence proves nothing.
@@ -46,9 +60,8 @@ class LinkRecord {
   void on_backlog(Instant now) { backed_up_until_ = now + kLongestBacklog; }
   /// Its sending end sees its backlog move. Returns whether that withdraws a proof.
   bool on_catching_up(Instant now);
-  /// Something has just come out of a backlog that it may be in. Tests wait behind the rest, and their answers as long
-  /// again, so for that time a silence proves nothing. Returns whether one had.
-  bool on_progress(Duration late_by, Instant now);
+  /// Something has come out of a backlog that its tests may be waiting in. Returns whether that withdraws a proof.
+  bool on_progress();
   /// Slowness counts once it is seen twice. Returns whether it did.
   bool on_slowness(bool overflows, Instant now);
   void on_report(bool by_sending_end, bool is_down, Instant now);
@@ -91,8 +104,8 @@ class LinkRecord {
   [[nodiscard]] bool has_failed_twice() const { return has_failed_twice_; }
   /// How many tests in a row have found that the far end acknowledges nothing.
   [[nodiscard]] uint32_t unacknowledged_tests() const { return fails_tests_ ? unacknowledged_tests_ : 0; }
-  /// The last moment at which tests prove that it was out or wrong, and not just slow or still recovering.
-  [[nodiscard]] std::optional<Instant> proved() const { return fails_tests_ ? proved_ : std::nullopt; }
+  /// That it is out or wrong, and not just slow or still recovering.
+  [[nodiscard]] std::optional<Proof> proved() const { return fails_tests_ ? proved_ : std::nullopt; }
   /// It has queued at the reserved rate for longer than bursts that meet would explain.
   [[nodiscard]] bool is_too_narrow() const { return overflows_ >= 2; }
   /// And it still does.
@@ -106,10 +119,6 @@ class LinkRecord {
   [[nodiscard]] bool has_been_late(Instant now) const { return now < answered_late_ + kLongestBacklog; }
   /// Symbols have queued for it, so it may be too far behind for even a late answer to have come.
   [[nodiscard]] bool is_backed_up(Instant now) const { return now < backed_up_until_; }
-  /// A backlog that still moves explains its silence.
-  [[nodiscard]] bool is_behind(Instant when) const {
-    return gravest_fault() == LinkFault::kSilent && !seen_out_ && when < behind_until_;
-  }
   /// It has been silent only for as long as a backlog may take, and neither end has reported it.
   [[nodiscard]] bool is_newly_silent(Instant now) const;
   /// When its state next changes by itself, or it may be forgotten.
@@ -144,7 +153,7 @@ class LinkRecord {
   Instant excused_until_;
   std::optional<Down> down_;
   std::optional<Instant> unanswered_since_;  ///< It has failed test after test since then, and nothing has crossed it.
-  std::optional<Instant> proved_;
+  std::optional<Proof> proved_;
   Instant reported_;
   Instant tested_;  ///< The newest evidence, either way.
   Instant failed_;
@@ -156,7 +165,6 @@ class LinkRecord {
   Instant overflowed_;
   Instant answered_late_;
   Instant backed_up_until_;
-  Instant behind_until_;
   Instant moved_ = Instant::min();
   Duration lag_{};
 };

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/blame/rounds.h"
+#include "protocol/blame/link_record.h"
 #include "protocol/blame/verdict.h"
 
 namespace relaymesh::protocol {

@@ -106,17 +106,18 @@ void Tester::hurry(LinkEnds link) {
   if (const auto test = tests_.find(link); test != tests_.end()) schedule(link, {.due = context_.now()});
 }
 
-void Tester::set_wanted(std::map<LinkEnds, NodeId> wanted, bool is_urgent) {
+void Tester::set_wanted(std::map<LinkEnds, Want> wanted, bool is_urgent) {
   is_urgent_ = is_urgent;
   wanted_ = std::move(wanted);
   if (!wanted_.empty()) timer_.set_by(std::max(next_round_, context_.now() + 2ms));
 }
 
-bool Tester::was_probed_lately(LinkEnds link) const {
-  const LinkRecord& record = *health_.find(link);
+bool Tester::was_tested_lately(LinkEnds link) const {
+  const LinkRecord* record = health_.find(link);
   const auto test = tests_.find(link);
-  const Duration gap = std::min((context_.now() - record.failing_since()) / 2, kLongestGap / 4);
-  return record.is_proved_wrong() && test != tests_.end() && context_.now() < test->second.last_sent + gap;
+  if (record == nullptr || test == tests_.end()) return false;
+  const Duration most = record->is_proved_wrong() ? kLongestGap / 4 : is_closed(link.to) ? kLeastTestGap : 0s;
+  return context_.now() < test->second.last_sent + std::min((context_.now() - record->failing_since()) / 2, most);
 }
 
 void Tester::begin_round() {
@@ -124,33 +125,13 @@ void Tester::begin_round() {
   // A congested mesh skips most rounds, except for links that an end sees to be out. That end answers for them at once.
   const bool is_whole = !health_.is_congested() || context_.now() >= last_round_ + kLongestGap / 4;
   if (is_whole) last_round_ = context_.now();
-  // The same links are tested in each round: the oldest failures, of those that tests still reach. The rest take turns,
-  // or some that no test can reach would keep the places for ever.
-  std::erase_if(last_turns_, [&](const auto& entry) { return !wanted_.contains(entry.first); });
-  std::vector<std::tuple<bool, Instant, Instant, LinkEnds>> links;
-  const auto may_be_unreachable = [&](LinkEnds link) { return !fails_tests(link) && is_closed(link.from); };
-  std::set<NodeId> entered;
-  std::set<NodeId> reached;
-  for (const auto& [link, peer] : wanted_) {
-    const LinkRecord* record = health_.find(link);
-    if (record == nullptr || !(is_whole || record->is_reported() || record->unacknowledged_tests() > 0)) continue;
-    if (!may_be_unreachable(link)) entered.insert(link.to);
-    const bool is_fresh = record->fails_tests() && context_.now() < record->failed() + 2 * kLeastTestGap;
-    if (is_fresh) reached.insert(link.from);
-    links.emplace_back(!is_fresh, is_fresh ? Instant() : last_turns_[link], record->failing_since(), link);
-  }
-  std::ranges::sort(links);
-  std::map<NodeId, uint32_t> tests_into;
   std::set<NodeId> explored;
-  for (const auto& [is_stale, last_turn, since, link] : links) {
-    // A link out of a dead relay cannot be reached, and a few into it are enough to show that it is. With none
-    // into it under test, only those out of it can clear it. One that tells of a failure beyond it is not dead.
-    if (may_be_unreachable(link) && entered.contains(link.from) && !reached.contains(link.from)) continue;
-    if (is_closed(link.to) && ++tests_into[link.to] > health_.most_bad() + 2) continue;
-    last_turns_[link] = context_.now();
-    if (!is_urgent_ && was_probed_lately(link)) continue;
-    const NodeId peer = wanted_.at(link);
-    schedule(link, {peer, context_.now()});
+  for (const auto& [link, want] : wanted_) {
+    const LinkRecord* record = health_.find(link);
+    const bool is_out = record != nullptr && (record->is_reported() || record->unacknowledged_tests() > 0);
+    if (!(is_whole || is_out) || (!is_urgent_ && was_tested_lately(link))) continue;
+    const NodeId peer = want.peer;
+    if (want.is_in_reach) schedule(link, {peer, context_.now()});
     // The wrong relay may have been closed, and only a way through it can show that.
     for (const NodeId end : {link.to, link.from}) {
       if (is_whole && is_closed(end) && explored.insert(end).second) explore(end, link, peer, 1);

@@ -23,9 +23,13 @@ class Tester {
   void on_failure(LinkEnds link, NodeId peer);
   /// Tests it soon, if it is failing.
   void hurry(LinkEnds link);
-  /// The links that sessions fall short for, each with one such peer. They are tested first, often, and at the same
-  /// moments, whatever their ends report.
-  void set_wanted(std::map<LinkEnds, NodeId> wanted, bool is_urgent);
+  struct Want {
+    NodeId peer{};
+    bool is_in_reach = false;
+  };
+  /// The links that sessions fall short for, each with one such peer. Those within reach are tested first, often, and
+  /// at the same moments, whatever their ends report.
+  void set_wanted(std::map<LinkEnds, Want> wanted, bool is_urgent);
 
  private:
   struct Test {
@@ -45,8 +49,8 @@ class Tester {
 
   void on_timer();
   void audit_probes();
-  /// Probes are dear, and one relay that keeps spoiling symbols must not be able to draw them in every round.
-  [[nodiscard]] bool was_probed_lately(LinkEnds link) const;
+  /// Probes are dear, and a dead relay has many links. So one relay must not be able to draw tests in every round.
+  [[nodiscard]] bool was_tested_lately(LinkEnds link) const;
   void begin_round();
   void schedule(LinkEnds link, const Test& test);
   void schedule_retest(LinkEnds link, NodeId peer);
@@ -71,8 +75,7 @@ class Tester {
   Meter& meter_;
   PlanningTurns& turns_;
   std::map<LinkEnds, Test> tests_;  ///< That are yet to be sent.
-  std::map<LinkEnds, NodeId> wanted_;
-  std::map<LinkEnds, Instant> last_turns_;  ///< Of the wanted links, in a round.
+  std::map<LinkEnds, Want> wanted_;
   std::map<NodeId, BackOff> explored_;
   std::vector<Probe> probes_;  ///< That are yet to be traced.
   size_t outstanding_ = 0;

@@ -82,7 +82,7 @@ void Caller::account_for(const wire::Envelope& envelope) {
 Duration Caller::interval(uint32_t tries) const {
   const Duration first = routes_.round_trip() * 5 / 4 + kAnswerSlack;
   const Duration longest = listener_.has_work() || !asking_.empty() ? kLongestBusyInterval : kLongestIdleInterval;
-  return doubled(first, tries / 3, longest) + 2 * services_.health.lag();
+  return doubled(first, tries / 3, longest) + 2 * services_.health.heard_lag();
 }
 
 void Caller::poll(bool by_every_way) {
@@ -146,7 +146,7 @@ void Caller::try_again() {
 
 Caller::Presence Caller::judge_silence() const {
   // The lag may have come to light since the tries were timed.
-  const Duration silence = context_.now() - first_try_ - 2 * services_.health.lag();
+  const Duration silence = context_.now() - first_try_ - 2 * services_.health.heard_lag();
   if (tries_ < kLeastUnansweredTries || silence < kLeastSilence) return Presence::kHeard;
   if (silence >= kLongestStall) return Presence::kDown;
   const Presence unproved = silence >= kUnheardAfter ? Presence::kUnheard : Presence::kHeard;

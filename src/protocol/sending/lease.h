@@ -16,11 +16,19 @@ class Lease {
   static constexpr Duration kShortestTerm = 2700ms;
   static constexpr Duration kLongestTerm = 12s;
 
-  /// Only a round that `is_timed`, by a gateway that ran all the while, can show that the routes are slow.
-  /// If the round `rests_on` a failure that an earlier trace met, the time runs from the sending of that one.
-  void on_round_passed(Instant sent, Instant now, bool is_timed = true, Instant rests_on = Instant::max()) {
-    if (is_timed || now - sent < round_trip()) measure(sent, now);
-    extend(std::min(sent, rests_on), term());
+  struct Pass {
+    Instant sent;
+    /// When its last route answered. The wait for a trace to fail says nothing of the routes.
+    Instant answered;
+    /// Only a round that the gateway ran all through can show that the routes are slow.
+    bool is_timed = true;
+    /// When the oldest trace left whose failure excuses it.
+    Instant rests_on = Instant::max();
+  };
+
+  void on_round_passed(const Pass& round, Instant now) {
+    if (round.is_timed || round.answered - round.sent < round_trip()) measure(round.sent, round.answered);
+    extend(std::min(round.sent, round.rests_on), term());
     released_until_ = now + kRelease;
   }
 

@@ -58,7 +58,7 @@ void Reviewer::review_due(bool only_busy) {
 }
 
 void Reviewer::tell_tester() {
-  std::map<LinkEnds, NodeId> wanted;
+  Lookout::Wanted wanted;
   bool is_urgent = false;
   for (const NodeId peer : std::exchange(services_.concerns.unsettled, {})) {
     const auto found = senders_.find(peer);
@@ -66,9 +66,12 @@ void Reviewer::tell_tester() {
     services_.concerns.unsettled.insert(peer);
     if (found->second->awaits_its_turn()) idle_timer_.set_within(kLateReviewDelay);
     const Standing& standing = found->second->standing();
-    for (const auto* links : {&standing.to_restore.closed_links, &standing.to_bear_out}) {
-      for (const LinkId id : *links)
-        wanted.try_emplace({context_.network().link(id).from, context_.network().link(id).to}, peer);
+    const auto ends_of = [&](LinkId id) {
+      return LinkEnds{context_.network().link(id).from, context_.network().link(id).to};
+    };
+    for (const LinkId id : standing.to_restore.closed_links) wanted.try_emplace(ends_of(id), Tester::Want{peer});
+    for (const LinkId id : standing.to_test) {
+      if (Tester::Want& want = wanted[ends_of(id)]; !want.is_in_reach) want = {peer, true};
     }
     is_urgent = is_urgent || standing.exceeded_since;
   }

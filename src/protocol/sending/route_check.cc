@@ -156,7 +156,8 @@ void RouteCheck::seek_excuse() {
   if (session_.standing.in_doubt_since) return;
   Outlook& outlook = session_.services.outlook;
   const Findings breaks = health_.breaks(Instant::min());
-  const Shortfall shortfall = likely_shortfall(outlook.whole(), terms(), closures_of(outlook.network(), breaks));
+  const Shortfall shortfall =
+      likely_shortfall(outlook.whole(), terms(), closures_of(outlook.network(), breaks), health_.conditions());
   const auto is_enough = [&](const Routes& routes) { return routes.size() >= shortfall.routes_left; };
   if (newest_->disjoint_sets.size() < 2 || !is_enough(newest_->disjoint_sets[1])) launch(shortfall.routes);
   for (const LinkId id : shortfall.failures.closed_links) {
@@ -179,12 +180,9 @@ std::optional<Instant> RouteCheck::excuse(const Round& round) const {
   const Instant since = round.sent - kExcusesFor;
   // A link that has answered since is most likely one that an attacker has left, so it counts only if it must.
   for (const Instant answered_since : {Instant::max(), since}) {
-    Findings breaks = health_.breaks(Instant::min(), answered_since);
-    // A relay that drains may have stopped for good.
-    const auto drains = [&](NodeId end) { return outlook.map()->enrolment(end).draining; };
-    std::erase_if(
-        breaks, [&](auto& link) { return link.second < since && !drains(link.first.from) && !drains(link.first.to); });
-    const Shortfall shortfall = find_shortfall(outlook.whole(), terms(), closures_of(network, breaks));
+    const Findings breaks = health_.breaks(since, answered_since);
+    const Shortfall shortfall =
+        find_shortfall(outlook.whole(), terms(), closures_of(network, breaks), health_.conditions());
     if (shortfall.failures.closed_links.empty() && shortfall.routes_left == 0) continue;
     if (shortfall.exceeds_surplus || shortfall.routes_left == 0 ||
         (round.most_answered() < shortfall.routes_left && !round.has_all(shortfall.routes)))
@@ -192,8 +190,7 @@ std::optional<Instant> RouteCheck::excuse(const Round& round) const {
     Instant oldest = round.sent;
     for (const LinkId id : shortfall.failures.closed_links)
       oldest = std::min(oldest, breaks.at({network.link(id).from, network.link(id).to}));
-    if (oldest >= since) return oldest;
-    break;
+    return oldest;
   }
   return std::nullopt;
 }
@@ -206,6 +203,7 @@ void RouteCheck::on_result(Round& round, const wire::Route& route, std::span<con
     round.meets_failures = true;
   } else if (route.back() == session_.peer && round.answered.insert(route).second) {
     ++session_.totals.answered_traces;
+    round.last_answer = now;
     // A route of over twice the shortest's round trip is late too.
     if (is_awaited && spares_timer_.armed()) spares_timer_.set_by(now + (now - round.sent) + kLateRoute);
   }
@@ -221,7 +219,7 @@ void RouteCheck::on_result(Round& round, const wire::Route& route, std::span<con
 void RouteCheck::pass(Round& round, Instant rests_on) {
   round.has_passed = true;
   const bool is_timed = is_renewing_ && round.sent >= std::max(renewing_since_, pulse_.awake_since());
-  session_.lease.on_round_passed(round.sent, session_.context.now(), is_timed, rests_on);
+  session_.lease.on_round_passed({round.sent, round.last_answer, is_timed, rests_on}, session_.context.now());
   if (&round == newest_.get()) stop_renewing();
   on_passed();
 }

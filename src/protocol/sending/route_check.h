@@ -39,6 +39,7 @@ class RouteCheck {
     std::vector<Routes> disjoint_sets;
     std::set<wire::Route> traced;
     std::set<wire::Route> answered;  ///< By the peer.
+    Instant last_answer;
     size_t traces_out = 0;
     bool meets_failures = false;  ///< Or is expected to.
     bool has_passed = false;

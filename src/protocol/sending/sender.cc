@@ -14,8 +14,6 @@ constexpr Duration kBusyFor = 3s;
 /// For this long after an idle check, the session follows up on what it finds.
 constexpr Duration kFollowUpFor = 1500ms;
 constexpr Duration kWordInterval = 320ms;
-/// A test may meet an attacker that is just leaving, or a relay that stalls for a moment. The next ones show that.
-constexpr Duration kPassingDoubt = 500ms;
 /// New batches wait this long for a round to pass before any is turned away. A silent peer has been judged by then.
 constexpr Duration kWaitForLease = kLongestStall + 2s;
 /// A batch that waits asks again sooner than this, and so first after any pause of the gateway.
@@ -67,7 +65,7 @@ void Sender::on_new_map(const network::Session& session) {
 void Sender::leave_old_map() {
   end_search();
   session_.standing.to_restore = {};
-  session_.standing.to_bear_out = {};
+  session_.standing.to_test = {};
   stage_ = Stage::kPlans;
   assessed_version_ = 0;
 }
@@ -223,7 +221,7 @@ void Sender::review_standing() {
   Outlook& outlook = session_.services.outlook;
   if (book().has_yet_to_weigh_failures()) return;
   if (!book().falls_short()) {
-    set_standing(book().map_is_feasible() ? Standing{} : Standing{SessionState::kInfeasible, true});
+    set_standing(book().map_is_feasible() ? Standing{} : Standing{SessionState::kInfeasible});
     assessed_version_ = 0;
   } else if (std::exchange(assessed_version_, outlook.evidence_version()) != outlook.evidence_version()) {
     const bool was_broken = !session_.standing.to_restore.closed_links.empty();
@@ -242,7 +240,6 @@ void Sender::set_standing(Standing standing) {
   const std::optional<Instant> since = session_.standing.in_doubt_since;
   if (!since && standing.in_doubt_since) {
     ++session_.totals.doubts;
-    // The last round may have passed because z failures seemed to explain those that it met.
     session_.lease.call_for_a_new_round(context_.now());
   }
   if (since && !standing.in_doubt_since) {
@@ -336,11 +333,14 @@ bool Sender::has_lease() const {
 }
 
 bool Sender::may_send() {
-  if (session_.standing.holds_batches || warning_.holds(session_) || caller_.presence() != Presence::kHeard ||
-      has_lapsed())
-    return false;
+  if (refuses() || caller_.presence() != Presence::kHeard || has_lapsed()) return false;
+  heed_warning(is_cut_off_, session_.services.uplinks.cut_off(book().session()));
   renew_lease();
-  return !session_.services.options.replanning || session_.lease.lets_send(context_.now());
+  return has_lease() || (!session_.standing.in_doubt_since && session_.lease.lets_send(context_.now()));
+}
+
+void Sender::heed_warning(bool& known, bool is_on) {
+  if (!std::exchange(known, is_on) && is_on) session_.lease.call_for_a_new_round(context_.now());
 }
 
 bool Sender::refuses() const {
@@ -362,9 +362,7 @@ bool Sender::is_checking_routes() const {
   const Instant now = context_.now();
   if (lease_missed_since_ && now >= *lease_missed_since_ + kWaitForLease) return true;
   // There is no need to wait so long if tests have already found why no round passes.
-  const std::optional<Instant>& since = session_.standing.in_doubt_since;
-  const Duration passing = session_.standing.outlasts_queues ? kPassingDoubt : kLongestQueue;
-  return is_out_of_reach() || (since && now >= *since + passing);
+  return is_out_of_reach() || now >= session_.standing.turns_away_from;
 }
 
 bool Sender::may_still_be_cut_off() const {
@@ -401,12 +399,7 @@ void Sender::seek_word() {
   const bool unsure = book().falls_short() || session_.services.health.wants_word_from(session_.peer);
   if (!unsure || caller_.misses_peer()) return;
   caller_.poll();
-  // Only answers by its other links show a gateway that keeps being paused that it could have heard the failed ones.
-  const std::optional<Instant>& doubted = session_.standing.in_doubt_since;
-  const bool is_kept_in_doubt =
-      doubted && context_.now() > *doubted + kLongestStall && context_.now() < session_.services.health.awake_since();
-  if (is_kept_in_doubt ||
-      (session_.standing.exceeded_since && session_.services.health.wants_answer_from(session_.peer)))
+  if (session_.standing.exceeded_since && session_.services.health.wants_answer_from(session_.peer))
     session_.services.auditor.trace_routes(session_.peer, session_.routes.usual(), true);
   word_timer_.set_after(kWordInterval);
 }
@@ -443,9 +436,9 @@ bool Sender::is_busy() const {
 }
 
 void Sender::on_ack(const wire::Ack& ack) {
-  warning_.on_ack(ack, context_.now());
+  heed_warning(peer_is_cut_off_, ack.cut_off);
   transmitter_->on_ack(ack);
-  // The receiver's word holds the batches back, but it takes this gateway's own evidence to refuse them.
+  // It takes this gateway's own tests to turn batches away.
   if (ack.cut_off && !book().falls_short()) survey();
 }
 
@@ -463,7 +456,6 @@ void Sender::on_answered_by_enough_routes(Instant sent) {
 }
 
 void Sender::on_connected() {
-  warning_ = {};
   session_.services.exchange.news.on_back(session_.peer);
   transmitter_.emplace(session_, caller_, turns_, *source_, [this] { review(context_.now()); });
   source_->on_open(*transmitter_);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "protocol/sending/cut_warning.h"
 #include "protocol/sending/relapses.h"
 #include "protocol/sending/route_check.h"
 #include "protocol/sending/transmitter.h"
@@ -87,6 +86,7 @@ class Sender final : private Caller::Listener {
   [[nodiscard]] bool has_lease() const;
   void renew_lease();
   [[nodiscard]] bool may_send();
+  void heed_warning(bool& known, bool is_on);
   void set_standing(Standing standing);
   void describe_cut(SessionReport& report) const;
   void find_lost_relays();
@@ -114,7 +114,6 @@ class Sender final : private Caller::Listener {
   Caller caller_;
   std::optional<Transmitter> transmitter_;
   RouteCheck route_check_;
-  CutWarning warning_;
   Relapses relapses_;
   SessionState momentary_ = SessionState::kProtected;
   SessionState announced_ = SessionState::kProtected;
@@ -127,6 +126,9 @@ class Sender final : private Caller::Listener {
   std::optional<Instant> lease_missed_since_;
   /// The ends of the links that must be restored, to which there is no other way.
   std::set<NodeId> lost_relays_;
+  /// Each bank's word that too many of its own relays are out. It is sooner than any test's, and calls for a new round.
+  bool is_cut_off_ = false;
+  bool peer_is_cut_off_ = false;
   bool is_carried_over_ = false;
   Stage stage_ = Stage::kPlans;  ///< Where the next review starts.
   Instant learned_;              ///< For the review that is due.
