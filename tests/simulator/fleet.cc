@@ -38,8 +38,9 @@ void Fleet::start(NodeId node) {
 void Fleet::boot(NodeId bank, Machine& machine) {
   testing::VirtualNode& process = spawn(bank);
   if (settings_.disk_bytes) machine.disk.set_capacity(*settings_.disk_bytes);
-  const auto open = [&] {
-    return custody::Custody::open(process, machine.disk.mount(), maps_[index(bank)], mesh_.credentials(bank),
+  const auto open = [&]() -> Result<std::unique_ptr<custody::Custody>> {
+    RM_ASSIGN(store::DiskPtr disk, machine.disk.mount_with_log(store::journal_fence()));
+    return custody::Custody::open(process, std::move(disk), maps_[index(bank)], mesh_.credentials(bank),
                                   settings_.custody);
   };
   auto custody = open();

@@ -4,6 +4,8 @@
 #include <functional>
 #include <set>
 
+#include "store/replay.h"
+
 namespace relaymesh::testing {
 namespace {
 
@@ -67,6 +69,10 @@ struct SimulatedDisk::State {
     if (by_mount != mount) return fail("the process has ended");
     return {};
   }
+  /// For a call that changes something.
+  void count(uint64_t by_mount) {
+    if (by_mount == mount && strikes(calls_before_end)) ++mount;
+  }
   [[nodiscard]] DiskStatus check_writable(uint64_t by_mount) const {
     if (!is_read_only) return check(by_mount);
     store::DiskError error({"Read-only file system"});
@@ -90,6 +96,7 @@ struct SimulatedDisk::State {
   std::vector<std::function<void(Names&)>> unsynced_name_changes;
   std::optional<uint64_t> writes_before_failure;
   std::optional<uint64_t> syncs_before_failure;
+  std::optional<uint64_t> calls_before_end;
   bool ignore_syncs = false;
   uint64_t capacity = uint64_t{1} << 40;
   uint64_t others_bytes = 0;
@@ -109,6 +116,7 @@ class SimulatedFile : public store::File {
       : state_(std::move(state)), mount_(state_->mount), inode_(std::move(inode)) {}
 
   DiskStatus write(uint64_t offset, std::span<const ByteView> parts) override {
+    state_->count(mount_);
     RM_TRY(state_->check_writable(mount_));
     const bool fails = strikes(state_->writes_before_failure);
     for (const ByteView part : parts) {
@@ -132,6 +140,7 @@ class SimulatedFile : public store::File {
   }
 
   DiskStatus sync() override {
+    state_->count(mount_);
     RM_TRY(state_->check(mount_));
     ++state_->syncs;
     if (state_->ignore_syncs) return {};
@@ -227,6 +236,7 @@ class Mount : public store::Disk {
   }
 
   DiskStatus sync_names() override {
+    state_->count(mount_);
     RM_TRY(state_->check(mount_));
     if (strikes(state_->syncs_before_failure)) return fail("cannot sync the directory: Input/output error");
     state_->saved_names = state_->names;
@@ -242,6 +252,7 @@ class Mount : public store::Disk {
   }
 
   void change_names(std::function<void(Names&)> change) {
+    state_->count(mount_);
     change(state_->names);
     state_->unsynced_name_changes.push_back(std::move(change));
   }
@@ -257,6 +268,10 @@ SimulatedDisk::SimulatedDisk(uint64_t seed) : state_(std::make_shared<State>(see
 store::DiskPtr SimulatedDisk::mount() {
   ++state_->mount;
   return std::make_shared<Mount>(state_);
+}
+
+Result<store::DiskPtr> SimulatedDisk::mount_with_log(const store::Fence& fence, uint64_t half_bytes) {
+  return store::open_with_log(mount(), fence, {half_bytes, state_->random.next()});
 }
 
 void SimulatedDisk::lose_power() {
@@ -301,6 +316,7 @@ void SimulatedDisk::restore(const Image& image) {
 
 void SimulatedDisk::fail_write(uint64_t after) { state_->writes_before_failure = after; }
 void SimulatedDisk::fail_sync(uint64_t after) { state_->syncs_before_failure = after; }
+void SimulatedDisk::end_mount_after(uint64_t calls) { state_->calls_before_end = calls; }
 void SimulatedDisk::ignore_syncs(bool ignore) { state_->ignore_syncs = ignore; }
 void SimulatedDisk::set_capacity(uint64_t bytes) { state_->capacity = bytes; }
 void SimulatedDisk::set_others_bytes(uint64_t bytes) { state_->others_bytes = bytes; }

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "base/random.h"
-#include "store/disk.h"
+#include "store/fence.h"
 
 namespace relaymesh::testing {
 
@@ -18,6 +18,8 @@ class SimulatedDisk {
   /// The directory as one process sees it. Mounting again is `kill -9`: every call through an earlier mount then
   /// fails and changes nothing, and unsynced writes stay readable but unsynced.
   store::DiskPtr mount();
+  /// The same under a redo log, which is so small that it often wraps round.
+  Result<store::DiskPtr> mount_with_log(const store::Fence& fence, uint64_t half_bytes = 256 * 1024);
   /// Ends the mount. Each unsynced sector, change of length and change of name is kept or lost by chance.
   void lose_power();
 
@@ -29,6 +31,8 @@ class SimulatedDisk {
   /// failed sync leaves its bytes readable, and no later sync saves them, as on Linux.
   void fail_write(uint64_t after = 0);
   void fail_sync(uint64_t after = 0);
+  /// The mount ends, as by a kill, after this many more writes, syncs and changes of names.
+  void end_mount_after(uint64_t calls);
   /// While set, a sync reports success and saves nothing: to plant the bug of acknowledging before the sync.
   void ignore_syncs(bool ignore);
   void set_capacity(uint64_t bytes);

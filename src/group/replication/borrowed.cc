@@ -1,6 +1,6 @@
 #include "group/replication/borrowed.h"
 
-#include "group/replication/folder.h"
+#include "store/folder.h"
 
 namespace relaymesh::group {
 namespace {
@@ -40,7 +40,7 @@ DiskStatus Borrowed::make_way_for(const Operation& operation) {
 }
 
 store::DiskResult<Difference> Borrowed::compare(const Comparison& comparison) {
-  Folder store(disk_, prefix_);
+  store::Folder store(disk_, prefix_);
   RM_ASSIGN(store::FilePtr file, store.open(comparison.name));
   RM_ASSIGN(const uint64_t size, file->size());
   const bool differs =

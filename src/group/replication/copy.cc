@@ -4,8 +4,8 @@
 
 #include "base/codec.h"
 #include "group/replication/borrowed.h"
-#include "group/replication/folder.h"
 #include "store/checksum.h"
+#include "store/folder.h"
 #include "store/journal.h"
 
 namespace relaymesh::group {
@@ -176,7 +176,7 @@ class Copy::Files {
     return {};
   }
 
-  Folder all;
+  store::Folder all;
   const store::DiskPtr store;
   const std::string store_prefix;
   Borrowed borrowed;
@@ -214,7 +214,7 @@ class Copy::Files {
 std::string Copy::prefix(ShardId shard, uint64_t id) { return fmt::format("shard-{:02}-{:016x}.", shard, id); }
 
 store::DiskPtr Copy::folder(const store::DiskPtr& disk, ShardId shard, uint64_t id) {
-  return std::make_shared<Folder>(disk, prefix(shard, id) + kStorePrefix);
+  return std::make_shared<store::Folder>(disk, prefix(shard, id) + kStorePrefix);
 }
 
 store::DiskPtr Copy::folder() const { return files_->store; }

@@ -2,12 +2,12 @@
 
 #include <atomic>
 
-#include "group/replication/folder.h"
+#include "store/folder.h"
 
 namespace relaymesh::group {
 
 /// A store's readers pass on only the text of an error.
-class ShortageWatch final : public Folder {
+class ShortageWatch final : public store::Folder {
  public:
   explicit ShortageWatch(store::DiskPtr disk) : Folder(std::move(disk), "") {}
 

@@ -2,12 +2,12 @@
 
 #include <atomic>
 
-#include "group/replication/folder.h"
+#include "store/folder.h"
 
 namespace relaymesh::group {
 
 /// A member's whole disk. Every job that writes a batch's bytes ends by measuring it, and this keeps the last result.
-class Gauge final : public Folder {
+class Gauge final : public store::Folder {
  public:
   explicit Gauge(store::DiskPtr disk) : Folder(std::move(disk), "") {}
 
