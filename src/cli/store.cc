@@ -9,6 +9,7 @@
 #include "group/network/group_settings.h"
 #include "group/replication/copy.h"
 #include "store/journal.h"
+#include "store/replay.h"
 
 namespace relaymesh::cli {
 namespace {
@@ -53,6 +54,7 @@ struct Stores {
   std::map<std::pair<group::MemberId, group::MemberId>, std::vector<group::ShardId>> held_by_others;
   /// Those of them that it held, and whose files are all gone.
   std::vector<group::ShardId> lost;
+  std::optional<Error> lost_log;
 };
 
 bool has_no_peer(store::Disk& copy) {
@@ -75,10 +77,15 @@ Result<Stores> open_stores(const std::filesystem::path& data_dir) {
   for (const std::string_view name : {node::kGroupFolder, node::kLoneFolder}) {
     if (std::filesystem::is_directory(data_dir / name, ignored)) folder = data_dir / name;
   }
-  RM_ASSIGN(const store::DiskPtr disk, store::open_directory(folder));
-  if (!std::filesystem::is_regular_file(folder / group::kPledgesName, ignored)) return open_lone_stores(disk);
+  const bool is_member = std::filesystem::is_regular_file(folder / group::kPledgesName, ignored);
+  RM_ASSIGN(const store::DiskPtr homes, store::open_directory(folder));
+  RM_ASSIGN(const auto replayed,
+            store::read_with_log(homes, is_member ? group::pledges_fence() : store::journal_fence()));
+  const store::DiskPtr& disk = replayed.disk;
+  RM_ASSIGN(Stores stores, is_member ? Stores() : open_lone_stores(disk));
+  stores.lost_log = replayed.damage;
+  if (!is_member) return stores;
   RM_ASSIGN(const group::Pledges pledges, group::read_pledges(*disk));
-  Stores stores;
   for (group::ShardId shard = 0; shard < group::kShards; ++shard) {
     const group::Pledge& pledge = pledges.shards.at(shard);
     const store::DiskPtr copy = group::Copy::folder(disk, shard, pledge.copy);
@@ -122,6 +129,7 @@ Status salvage(const std::filesystem::path& data_dir, const std::filesystem::pat
       for_each(stores.copies, [&](const Stored& stored) { return custody::salvage(*stored.disk, *to, print, wanted); });
   std::vector<std::string> gaps;
   if (!read) gaps.push_back(read.error().message);
+  if (stores.lost_log) gaps.push_back(stores.lost_log->message);
   for (const auto& [holders, shards] : stores.held_by_others) {
     const std::string whose =
         holders.first == 0 ? "the other members" : fmt::format("members {} and {}", holders.first, holders.second);
@@ -157,6 +165,7 @@ Status check_one(const Stored& stored) {
 Status check(const std::filesystem::path& data_dir) {
   RM_ASSIGN(const Stores stores, open_stores(data_dir));
   RM_TRY(for_each(stores.copies, check_one));
+  if (stores.lost_log) return tl::unexpected(*stores.lost_log);
   if (!stores.lost.empty()) {
     return fail("the stores of these shards are missing: {}. Start the member, and another's copies replace them",
                 fmt::join(stores.lost, ", "));

@@ -2,11 +2,13 @@
 
 #include "gateway/lasting_files.h"
 #include "gateway/reporting/ledger_members.h"
+#include "group/election/pledges.h"
 #include "group/network/group_proof_file.h"
 #include "io/log.h"
 #include "ledger/keeping/last_pages.h"
 #include "node/api.h"
 #include "node/reporter.h"
+#include "store/replay.h"
 
 namespace relaymesh::gateway {
 namespace {
@@ -25,6 +27,12 @@ Charter charter_of(const node::Membership& membership) {
   return {membership.map(), membership.credentials(), membership.keys_version()};
 }
 
+Result<store::DiskPtr> open_store_folder(const std::filesystem::path& data_dir, bool is_member) {
+  RM_ASSIGN(store::DiskPtr disk,
+            store::open_directory(data_dir / (is_member ? node::kGroupFolder : node::kLoneFolder)));
+  return store::open_with_log(std::move(disk), is_member ? group::pledges_fence() : store::journal_fence());
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Control>> Control::open(io::EventLoop& loop, const Settings& settings, const Parts& parts) {
@@ -38,8 +46,7 @@ Result<std::unique_ptr<Control>> Control::open(io::EventLoop& loop, const Settin
     member = 0;
   }
   // The store's lock comes first, so that a second process on the same folder touches nothing.
-  RM_ASSIGN(store::DiskPtr disk,
-            store::open_directory(data_dir / (member != 0 ? node::kGroupFolder : node::kLoneFolder)));
+  RM_ASSIGN(store::DiskPtr disk, open_store_folder(data_dir, member != 0));
   if (member == 0) RM_TRY(node::discard_draft(data_dir));
   RM_ASSIGN(auto membership, node::Membership::open(loop, settings.node, network::NodeKind::kSite));
   if (member != settings.group.member) RM_TRY(node::check_no_member_calls(settings.group, *membership));
@@ -168,7 +175,7 @@ Status Control::start_as_founder(const node::GroupSettings& group, node::GroupDr
   RM_TRY(draft.put_in_place());
   lone_disk_.reset();
   settings_.group = group;
-  RM_ASSIGN(store::DiskPtr disk, store::open_directory(settings_.node.data_dir / node::kGroupFolder));
+  RM_ASSIGN(store::DiskPtr disk, open_store_folder(settings_.node.data_dir, true));
   RM_TRY(join_group(std::move(disk), group::Member::Origin::kJustFounded));
   group_->brief(briefing);
   return start_transport();

@@ -93,6 +93,12 @@ DiskStatus replay(Disk& disk, const RedoContents& contents) {
   return {};
 }
 
+Result<RedoContents> read_needed_log(Disk& disk, const Fence& fence) {
+  DiskResult<RedoContents> contents = read_redo(disk);
+  if (contents) return std::move(*contents);
+  return fail("{}. That file had the last commits before a crash. {}", contents.error().message, fence.advice);
+}
+
 bool takes_no_write(const DiskStatus& status) {
   return !status && (status.error().is_shortage || status.error().is_read_only);
 }
@@ -120,9 +126,7 @@ Result<DiskPtr> open_with_log(DiskPtr disk, const Fence& fence, const LogOptions
   RM_ASSIGN(const Fence::State state, fence.state_on(*disk));
   RM_ASSIGN(const std::vector<std::string> names, disk->list());
   if (state == Fence::State::kUp) {
-    RM_ASSIGN(const RedoContents contents, read_redo(*disk).map_error([&](const Error& error) {
-      return Error{fmt::format("{}. It had the last commits before a crash. {}", error.message, fence.advice)};
-    }));
+    RM_ASSIGN(const RedoContents contents, read_needed_log(*disk, fence));
     const DiskPtr homes = fence.hidden_on(disk);
     DiskStatus replayed = replay(*homes, contents);
     if (!replayed && replayed.error().is_shortage && shrink_redo(*disk, contents)) replayed = replay(*homes, contents);
@@ -142,7 +146,7 @@ Result<DiskPtr> open_with_log(DiskPtr disk, const Fence& fence, const LogOptions
 Result<Replayed> read_with_log(DiskPtr disk, const Fence& fence) {
   RM_ASSIGN(const Fence::State state, fence.state_on(*disk));
   if (state != Fence::State::kUp) return Replayed{std::move(disk)};
-  const DiskResult<RedoContents> contents = read_redo(*disk);
+  const Result<RedoContents> contents = read_needed_log(*disk, fence);
   return Replayed{std::make_shared<Overlay>(fence.hidden_on(disk), contents.value_or(RedoContents()),
                                             Error{"the store is open only to be read"}),
                   contents ? std::nullopt : std::optional<Error>(contents.error())};

@@ -58,19 +58,21 @@ Status check(store::Disk& disk, size_t place, uint64_t entry) {
 struct Ledger::Files {
   Status append(const std::vector<uint64_t>& added) {
     const size_t first = entries.size();
+    std::vector<store::FilePtr> written;
     for (const uint64_t entry : added) {
       const size_t place = entries.size();
       RM_ASSIGN(const store::FilePtr file,
                 offset_of(place) == 0 ? disk->create(file_of(place)) : disk->open(file_of(place)));
       const Bytes bytes = bytes_of(entry);
       RM_TRY(file->write(offset_of(place), std::array{ByteView(bytes)}));
-      RM_TRY(file->sync());
+      written.push_back(file);
       if (offset_of(place) == 0) RM_TRY(disk->sync_names());
       entries.push_back(entry);
     }
     if (first / kEntriesPerJournal == entries.size() / kEntriesPerJournal) {
-      RM_TRY(journal->append(group_of(added)));
+      RM_TRY(journal->append(group_of(added), *disk, written));
     } else {
+      RM_TRY(disk->commit(written, {}));
       RM_TRY(rewrite_journal());
     }
     for (size_t place = std::max(first, kKeptEntries); place < entries.size(); ++place) give_up(place - kKeptEntries);

@@ -1,6 +1,7 @@
 #include "group/virtual_group.h"
 
 #include <utility>
+#include "group/election/pledges.h"
 
 #include "group/messages.h"
 
@@ -29,7 +30,9 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
       : VirtualProcess(group.time, 1), group_(group), id_(id) {
     disk_delay = group.disk_delay;
     clock_creep = group.clock_creep_;
-    auto opened = group::Member::open(*this, group.disk(id).mount(), id, *this, *this, *this, origin);
+    auto opened = group.disk(id).mount_with_log(group::pledges_fence()).and_then([&](store::DiskPtr disk) {
+      return group::Member::open(*this, std::move(disk), id, *this, *this, *this, origin);
+    });
     if (!opened) {
       group.violate(fmt::format("durability: member {} cannot start: {}", id, opened.error().message));
       return;

@@ -44,6 +44,14 @@ constexpr std::string_view kMagicWithSites = "relaymesh group 2\n";
 
 }  // namespace
 
+store::Fence pledges_fence() {
+  return {{kPledgesName},
+          kMagic.find("group"),
+          "group",
+          "GROUP",
+          "Move its folder aside, and the member will catch up from the others"};
+}
+
 Result<Pledges> read_pledges(store::Disk& disk) {
   RM_ASSIGN(const store::FilePtr file, disk.open_to_read(kPledgesName));
   RM_ASSIGN(const uint64_t size, file->size());

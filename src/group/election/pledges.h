@@ -2,6 +2,7 @@
 
 #include "group/disk_queue.h"
 #include "group/messages.h"
+#include "store/fence.h"
 
 namespace relaymesh::group {
 
@@ -36,6 +37,9 @@ struct Pledges {
 };
 
 inline const std::string kPledgesName = "group";
+
+/// A member's: a word of that file's first line.
+store::Fence pledges_fence();
 
 /// These two block. The file is replaced in one step.
 Result<Pledges> read_pledges(store::Disk& disk);

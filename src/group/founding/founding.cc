@@ -7,6 +7,8 @@
 #include "group/network/etcd_register.h"
 #include "group/network/member_network.h"
 #include "node/map_files.h"
+#include "store/redo_log.h"
+#include "store/replay.h"
 
 namespace relaymesh::node {
 namespace {
@@ -91,6 +93,8 @@ Result<std::unique_ptr<GroupDraft>> GroupDraft::begin(const fs::path& data_dir, 
   RM_ASSIGN(group::Directory directory, group::Member::first_directory(self, listings));
   const fs::path folder = data_dir / kGroupFolder;
   std::error_code error;
+  // A member that was started before its group, and killed, has left only its log.
+  if (std::distance(fs::directory_iterator(folder, error), {}) == 1) fs::remove(folder / store::kRedoName, error);
   if (fs::exists(folder, error) && !fs::is_empty(folder, error))
     return fail("{} is already a member's", folder.string());
   if (fs::exists(data_dir / kStoreBeforeGroup, error))
@@ -171,6 +175,9 @@ Result<bool> found_group(const NodeSettings& settings, group::MemberId self,
     RM_ASSIGN(lone, store::open_directory(settings.data_dir / kLoneFolder).map_error([](const Error& why) {
       return Error{why.message + ", or leave out SETTINGS to have the running gateway do it"};
     }));
+    RM_ASSIGN(const store::Replayed replayed, store::read_with_log(lone, store::journal_fence()));
+    if (replayed.damage) return tl::unexpected(*replayed.damage);
+    lone = replayed.disk;
   }
   RM_ASSIGN(const auto draft, GroupDraft::begin(settings.data_dir, self, listings));
   if (lone) {

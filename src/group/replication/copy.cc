@@ -2,9 +2,7 @@
 
 #include <utility>
 
-#include "base/codec.h"
 #include "group/replication/borrowed.h"
-#include "store/checksum.h"
 #include "store/folder.h"
 #include "store/journal.h"
 
@@ -14,43 +12,12 @@ namespace {
 using store::DiskStatus;
 
 const std::string kStorePrefix = "store.";
-const std::string kMarkName = "position";
-/// The position and its complement, in one of two sectors by turns, so that a write that fails leaves the one before.
-constexpr size_t kMarkBytes = 16;
-constexpr size_t kWitnessBytes = 24;
-constexpr size_t kMarkSpacing = 4096;
 constexpr size_t kMostOpenFiles = 8;
 /// A follower syncs its files once there are more than these, so that it can become a holder quickly.
 constexpr size_t kMostUnsyncedFiles = 6;
 /// Fewer take no time to compare.
 constexpr uint64_t kLeastSettledBytes = 8 << 20;
 constexpr Duration kSettleInterval = 1s;
-
-std::array<std::optional<Position>, 2> read_marks(store::Disk& disk, const std::string& prefix) {
-  std::array<std::optional<Position>, 2> marks;
-  for (size_t slot = 0; slot < marks.size(); ++slot) {
-    const auto bytes = disk.read_once(prefix + kMarkName, slot * kMarkSpacing, kMarkBytes);
-    Reader in(bytes ? bytes->view() : ByteView());
-    if (const auto position = in.fixed<Position>(); in.fixed<Position>() == ~position) marks[slot] = position;
-  }
-  return marks;
-}
-
-/// Follows a position. 0.4.0 would leave it behind a later one.
-Bytes witness_of(Position position, const store::JournalTip& tip) {
-  Writer out;
-  out.fixed(tip.salt).fixed(tip.bytes);
-  return out.fixed(store::checksum(out.view(), position)).take();
-}
-
-/// The journal is older than it was at that position, as after a restore of some files.
-bool belies(store::Disk& disk, const std::string& prefix, size_t slot, Position position, store::Disk& store) {
-  const Buffer bytes =
-      disk.read_once(prefix + kMarkName, slot * kMarkSpacing + kMarkBytes, kWitnessBytes).value_or(Buffer());
-  Reader in(bytes.view());
-  const store::JournalTip tip{in.fixed<uint64_t>(), in.fixed<uint64_t>()};
-  return std::ranges::equal(bytes.view(), witness_of(position, tip)) && store::has_gone_back_from(store, tip);
-}
 
 }  // namespace
 
@@ -59,6 +26,7 @@ class Copy::Files {
   Files(const store::DiskPtr& disk, ShardId shard, uint64_t id)
       : all(disk, prefix(shard, id)),
         store(Copy::folder(disk, shard, id)),
+        marks(std::make_shared<PositionFile>(std::make_shared<store::Folder>(all), store)),
         store_prefix(prefix(shard, id) + kStorePrefix),
         borrowed(disk, store_prefix, prefix(shard, id) + "draft") {}
 
@@ -80,7 +48,7 @@ class Copy::Files {
       return {};
     }
     RM_ASSIGN(const store::FilePtr file, open(operation));
-    if (operation.kind == kSync) return file->sync();
+    if (operation.kind == kSync) return file->sync().map([&] { unsynced_journals_.erase(operation.name); });
     file->discard(operation.offset, operation.discarded_bytes);
     return {};
   }
@@ -104,26 +72,45 @@ class Copy::Files {
       end += next.bytes.size();
     }
     RM_ASSIGN(const store::FilePtr file, open(first));
+    if (store::is_journal(first.name) && !store::is_journal_witness(first.name, first.offset))
+      unsynced_journals_.insert(first.name);
     RM_TRY(file->write(first.offset, parts));
     return parts.size();
   }
 
-  DiskStatus mark(Position position) { return mark(position, store::read_journal_tip(*store)); }
+  /// How many of a step's first operations cannot be part of its commit.
+  [[nodiscard]] size_t count_before_commit(std::span<const Operation> operations) const {
+    const auto joins = [&](const Operation& operation) {
+      using enum Operation::Kind;
+      return borrowed.is_empty() && (operation.kind == kWrite || operation.kind == kSync || operation.kind == kMark);
+    };
+    return std::find_if_not(operations.rbegin(), operations.rend(), joins).base() - operations.begin();
+  }
 
-  DiskStatus mark(Position position, const std::optional<store::JournalTip>& tip) {
-    if (!mark_) {
-      RM_ASSIGN(mark_, all.open(kMarkName));
+  /// Makes writes and syncs as one commit with the position, in which the journal's frames come after all the rest.
+  DiskStatus commit(std::span<const Operation> operations, Position position) {
+    using enum Operation::Kind;
+    std::vector<store::FilePtr> files;
+    std::vector<store::Write> frames;
+    std::vector<Operation> witnesses;
+    for (size_t count = 1; !operations.empty(); operations = operations.subspan(std::exchange(count, 1))) {
+      const Operation& next = operations.front();
+      const bool is_journal = store::is_journal(next.name);
+      const bool is_witness = next.kind == kWrite && store::is_journal_witness(next.name, next.offset);
+      if (is_witness && !frames.empty()) {
+        witnesses.push_back(next);
+      } else if (next.kind == kWrite && is_journal && !is_witness) {
+        RM_ASSIGN(const store::FilePtr file, open(next));
+        frames.push_back({file, next.offset, {next.bytes.view()}});
+      } else if (next.kind == kSync && !is_journal) {
+        RM_ASSIGN(const store::FilePtr file, open(next));
+        if (std::ranges::count(files, file) == 0) files.push_back(file);
+      } else if (next.kind != kSync || unsynced_journals_.contains(next.name)) {
+        RM_ASSIGN(count, make_some(operations));
+      }
     }
-    // So that no power loss leaves a position with no files, which would pass for a store that was removed.
-    // Nor one that vouches for a journal whose name was not yet synced.
-    if (!has_synced_a_name_ || (tip && tip->salt != named_salt_)) RM_TRY(all.sync_names());
-    has_synced_a_name_ = position > 0;
-    if (tip) named_salt_ = tip->salt;
-    Writer out;
-    out.fixed(position).fixed(~position).raw(tip ? witness_of(position, *tip) : Bytes(kWitnessBytes));
-    RM_TRY(mark_->write(next_mark * kMarkSpacing, std::array{out.view()}));
-    RM_TRY(mark_->sync());
-    next_mark = 1 - next_mark;
+    RM_TRY(marks->mark(position, files, std::move(frames)));
+    for (const Operation& witness : witnesses) RM_TRY(make_some({&witness, 1}));
     return {};
   }
 
@@ -133,12 +120,7 @@ class Copy::Files {
     for (const std::string& name : names) RM_TRY(make({Operation::Kind::kSync, name}));
     // A store may be next to use the files, and give their names to others.
     open_.clear();
-    if (!has_mark) {
-      RM_ASSIGN(mark_, all.create(kMarkName));
-    }
-    has_mark = true;
-    has_synced_a_name_ = false;
-    return mark(position);
+    return marks->seal(position);
   }
 
   DiskStatus settle(const std::vector<std::string>& names, const Settled& settled) {
@@ -149,7 +131,7 @@ class Copy::Files {
     return !written && written.error().is_shortage ? DiskStatus() : written;
   }
 
-  /// Makes those files, and leaves a position that both sectors agree on, since the old one may be higher.
+  /// Makes those files.
   DiskStatus start_again(std::set<std::string> names, Position position) {
     open_.clear();
     unlisted_.clear();
@@ -160,8 +142,7 @@ class Copy::Files {
       if (names.erase(name) == 0) unlisted_.insert(name);
     }
     for (const std::string& name : names) RM_TRY(store->create(name));
-    RM_TRY(mark(position, std::nullopt));
-    return mark(position, std::nullopt);
+    return marks->start_again(position);
   }
 
   store::DiskResult<Difference> compare(const Comparison& comparison) {
@@ -178,11 +159,10 @@ class Copy::Files {
 
   store::Folder all;
   const store::DiskPtr store;
+  const std::shared_ptr<PositionFile> marks;
   const std::string store_prefix;
   Borrowed borrowed;
   StaleParts stale;
-  bool has_mark = false;
-  size_t next_mark = 0;
 
  private:
   store::DiskResult<store::FilePtr> open(const Operation& operation) {
@@ -206,9 +186,8 @@ class Copy::Files {
   std::map<std::pair<std::string, bool>, store::FilePtr> open_;
   /// The source of a mending lacks these. It may have lost them, so they stay until it has been found sound.
   std::set<std::string> unlisted_;
-  store::FilePtr mark_;
-  bool has_synced_a_name_ = false;
-  uint64_t named_salt_ = 0;
+  /// Those with frames from outside a commit.
+  std::set<std::string> unsynced_journals_;
 };
 
 std::string Copy::prefix(ShardId shard, uint64_t id) { return fmt::format("shard-{:02}-{:016x}.", shard, id); }
@@ -218,6 +197,8 @@ store::DiskPtr Copy::folder(const store::DiskPtr& disk, ShardId shard, uint64_t 
 }
 
 store::DiskPtr Copy::folder() const { return files_->store; }
+
+std::shared_ptr<PositionFile> Copy::position_file() const { return files_->marks; }
 
 DiskStatus Copy::seal(const store::DiskPtr& disk, ShardId shard, uint64_t id, Position position) {
   Files files(disk, shard, id);
@@ -239,21 +220,20 @@ Copy::Copy(Context& context, ShardId shard, Position position)
 
 bool Copy::has_lost_its_store(const store::DiskPtr& disk, ShardId shard, uint64_t id) {
   const auto names = folder(disk, shard, id)->list();
-  return names && names->empty() && std::ranges::max(read_marks(*disk, prefix(shard, id))) > Position{0};
+  store::Folder all(disk, prefix(shard, id));
+  return names && names->empty() && PositionFile::read(all) > Position{0};
 }
 
 std::unique_ptr<Copy> Copy::find(Context& context, ShardId shard, uint64_t id) {
-  const auto marks = read_marks(*context.disk, prefix(shard, id));
-  const std::optional<Position> latest = std::ranges::max(marks);
-  if (!latest || has_lost_its_store(context.disk, shard, id)) return nullptr;
-  const size_t slot = latest == marks[0] ? 0 : 1;
+  if (has_lost_its_store(context.disk, shard, id)) return nullptr;
+  const auto files = std::make_shared<Files>(context.disk, shard, id);
+  const std::optional<PositionFile::Found> found = files->marks->find();
+  if (!found) return nullptr;
   // It then yields to the other holder's, and is still better than none.
-  const bool has_gone_back = belies(*context.disk, prefix(shard, id), slot, *latest, *folder(context.disk, shard, id));
-  if (has_gone_back)
+  if (found->has_gone_back)
     context.post([&host = context.host, shard] { host.on_event("copy_failed", shard, "its journal has gone back"); });
-  std::unique_ptr<Copy> copy(new Copy(context, shard, id, has_gone_back ? 0 : *latest));
-  copy->files_->next_mark = 1 - slot;
-  copy->files_->has_mark = true;
+  std::unique_ptr<Copy> copy(new Copy(context, shard, id, found->has_gone_back ? 0 : found->position));
+  copy->files_ = files;
   copy->found_settled = read_settled(copy->files_->all, *copy->files_->store);
   copy->is_own_work_ = context.has_just_founded;
   copy->is_sealed_ = true;
@@ -303,16 +283,17 @@ void Copy::apply(std::vector<Operation> operations, std::vector<Operation> filli
   settle(std::move(operations), marks, std::move(done));
 }
 
-void Copy::note(std::vector<Operation> operations, Position made, Task done) {
+void Copy::note(std::vector<Operation> operations, Position made, Position marked, Task done) {
   for (Operation& operation : operations) {
     track(operation);
     synced.follow(operation, log.tip() + operation.length());
     if (operation.marks()) unmarked_.push_back(log.tip() + operation.length());
     log.append(std::move(operation));
   }
-  made_ = made;
+  const bool has_news = std::exchange(made_, made) != made || !operations.empty();
+  std::erase_if(unmarked_, [&](Position position) { return position <= marked; });
   const bool marks = std::erase_if(unmarked_, [&](Position position) { return position <= made; }) > 0;
-  if (marks || (!operations.empty() && !queue_.is_idle())) return settle({}, marks, std::move(done));
+  if (marks || (has_news && !queue_.is_idle())) return settle({}, marks, std::move(done));
   if (queue_.is_idle()) settled_ = made;
 }
 
@@ -338,11 +319,12 @@ void Copy::settle(std::vector<Operation> to_make, bool moves_mark, Task done) {
   waiting_ = queue_.is_idle() ? nullptr : step;
   queue_.add(
       [step, files = files_]() -> DiskStatus {
-        while (step->made < step->operations.size()) {
-          RM_ASSIGN(const size_t count, files->make_some(std::span(step->operations).subspan(step->made)));
+        const std::span all(step->operations);
+        while (step->made < (step->moves_mark ? files->count_before_commit(all) : all.size())) {
+          RM_ASSIGN(const size_t count, files->make_some(all.subspan(step->made)));
           step->made += count;
         }
-        if (step->moves_mark) RM_TRY(files->mark(step->position));
+        if (step->moves_mark) RM_TRY(files->commit(all.subspan(step->made), step->position));
         RM_ASSIGN(step->free_bytes, files->all.free_bytes());
         step->size_bytes = files->all.size_bytes();
         return {};

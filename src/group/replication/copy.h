@@ -3,6 +3,7 @@
 #include <set>
 
 #include "group/context.h"
+#include "group/replication/position_file.h"
 #include "group/replication/settled.h"
 
 namespace relaymesh::group {
@@ -28,6 +29,7 @@ class Copy {
 
   [[nodiscard]] uint64_t id() const { return id_; }
   [[nodiscard]] store::DiskPtr folder() const;
+  [[nodiscard]] std::shared_ptr<PositionFile> position_file() const;
   [[nodiscard]] Place place() const { return {tenure_, log.tip()}; }
   /// From here on it takes that tenure's operations.
   void begin_tenure(uint64_t tenure);
@@ -46,9 +48,9 @@ class Copy {
 
   /// Makes the operations, and then the filling, which is no part of the log. `done` may give way to the next call's.
   void apply(std::vector<Operation> operations, std::vector<Operation> filling, Task done);
-  /// Takes the operations of the owner's store, which has made those before `made`. `done` comes if it must sync for
-  /// that.
-  void note(std::vector<Operation> operations, Position made, Task done);
+  /// Takes the operations of the owner's store, which has made those before `made`, and has itself synced the position
+  /// `marked`. `done` comes if the copy must sync for that.
+  void note(std::vector<Operation> operations, Position made, Position marked, Task done);
   /// Starts again as a new copy at that position would with this first filling, but each file that it has of those
   /// keeps its bytes until it has been compared. Nothing on disk changes before the task that it returns has run.
   [[nodiscard]] Task begin_mending(Position position, const std::vector<Operation>& creations);

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "store/shared_room.h"
+
 namespace relaymesh::group {
 namespace {
 
@@ -12,8 +14,6 @@ using Kind = Operation::Kind;
 
 /// An operation is shipped whole, and holds up the messages behind it.
 constexpr size_t kMostWriteBytes = 256 * 1024;
-/// Fewer wait for the job's next sync, which saves a message.
-constexpr uint64_t kLeastEarlyBytes = 64 * 1024;
 
 thread_local Position synced_by_this_job = 0;
 thread_local Position marked_by_this_job = 0;
@@ -21,7 +21,11 @@ thread_local Position marked_by_this_job = 0;
 }  // namespace
 
 struct Recorder::Identity {
+  explicit Identity(std::string name) : name(std::move(name)) {}
+
   std::string name;  ///< Empty once it is removed or replaced. Under `mutex_`.
+  /// Held while a write to it is listed and not yet made. Taken before `naming_`.
+  std::mutex committing;
 };
 
 class Recorder::RecordedFile final : public store::File {
@@ -35,28 +39,12 @@ class Recorder::RecordedFile final : public store::File {
   DiskStatus write(uint64_t offset, std::span<const ByteView> parts) override {
     RM_TRY(recorder_->check_open());
     RM_TRY(recorder_->heed(file_->write(offset, parts)));
-    size_t left = 0;
-    for (const ByteView part : parts) left += part.size();
-    // Each piece but the last is whole pages, as an uncached file needs.
-    for (ByteView rest; left > 0;) {
-      Buffer piece = Buffer::allocate(std::min(left, kMostWriteBytes));
-      for (MutableBytes room = piece.writable(); !room.empty();) {
-        for (; rest.empty(); parts = parts.subspan(1)) rest = parts.front();
-        const size_t size = std::min(rest.size(), room.size());
-        std::copy_n(rest.data(), size, room.data());
-        rest = rest.subspan(size);
-        room = room.subspan(size);
-      }
-      recorder_->record_on(*identity_,
-                           {.kind = Kind::kWrite, .offset = offset, .bytes = piece, .is_uncached = is_uncached_});
-      offset += piece.size();
-      left -= piece.size();
-    }
+    for (Operation& piece : pieces_of(offset, parts)) recorder_->record_on(*identity_, std::move(piece));
     return {};
   }
   DiskStatus read(uint64_t offset, MutableBytes out) override { return file_->read(offset, out); }
   DiskStatus sync() override {
-    return recorder_->sync({identity_.get()}, is_uncached_, [this] { return file_->sync(); });
+    return recorder_->ship_and_make({listed_sync()}, [this](auto) { return file_->sync(); });
   }
   void reserve(uint64_t offset, uint64_t size) override { file_->reserve(offset, size); }
   void discard(uint64_t offset, uint64_t size) override {
@@ -67,6 +55,35 @@ class Recorder::RecordedFile final : public store::File {
   DiskResult<uint64_t> size() override { return file_->size(); }
 
  private:
+  friend class Recorder;
+
+  static const RecordedFile& of(const FilePtr& file) { return dynamic_cast<RecordedFile&>(*file); }
+
+  [[nodiscard]] std::pair<const Identity*, Operation> listed_sync() const {
+    return {identity_.get(), {.kind = Kind::kSync, .is_uncached = is_uncached_}};
+  }
+
+  /// Each but the last is whole pages, as an uncached file needs.
+  [[nodiscard]] std::vector<Operation> pieces_of(uint64_t offset, std::span<const ByteView> parts) const {
+    std::vector<Operation> pieces;
+    size_t left = 0;
+    for (const ByteView part : parts) left += part.size();
+    for (ByteView rest; left > 0;) {
+      Buffer piece = Buffer::allocate(std::min(left, kMostWriteBytes));
+      for (MutableBytes room = piece.writable(); !room.empty();) {
+        for (; rest.empty(); parts = parts.subspan(1)) rest = parts.front();
+        const size_t size = std::min(rest.size(), room.size());
+        std::copy_n(rest.data(), size, room.data());
+        rest = rest.subspan(size);
+        room = room.subspan(size);
+      }
+      pieces.push_back({.kind = Kind::kWrite, .offset = offset, .bytes = piece, .is_uncached = is_uncached_});
+      offset += piece.size();
+      left -= piece.size();
+    }
+    return pieces;
+  }
+
   std::shared_ptr<Recorder> recorder_;
   FilePtr file_;
   IdentityPtr identity_;
@@ -74,17 +91,17 @@ class Recorder::RecordedFile final : public store::File {
 };
 
 DiskResult<std::shared_ptr<Recorder>> Recorder::create_on(store::DiskPtr disk, Position position, bool is_settled,
-                                                          Task on_sync) {
+                                                          Task on_sync, std::shared_ptr<PositionFile> marks) {
   RM_ASSIGN(const std::vector<std::string> names, disk->list());
-  std::shared_ptr<Recorder> recorder(new Recorder(std::move(disk), position, is_settled, std::move(on_sync)));
-  for (const std::string& name : names) recorder->files_[name] = std::make_shared<Identity>(Identity{name});
+  std::shared_ptr<Recorder> recorder(
+      new Recorder(std::move(disk), position, is_settled, std::move(on_sync), std::move(marks)));
+  for (const std::string& name : names) recorder->files_[name] = std::make_shared<Identity>(name);
   return recorder;
 }
 
 Recorder::Taken Recorder::take() {
   const std::lock_guard lock(mutex_);
-  taken_ = position_;
-  return {std::exchange(operations_, {}), syncing_.empty() ? position_ : *syncing_.begin()};
+  return {std::exchange(operations_, {}), syncing_.empty() ? position_ : *syncing_.begin(), marked_};
 }
 
 Position Recorder::run_and_find_sync(const std::function<void()>& job) {
@@ -101,6 +118,7 @@ Recorder::Contents Recorder::contents() const {
 }
 
 DiskResult<Recorder::Part> Recorder::read_part(const IdentityPtr& file, uint64_t offset, size_t most_bytes) {
+  const std::lock_guard committing(file->committing);
   // While it is held, the file cannot be emptied or lose its name.
   const std::lock_guard naming(naming_);
   Part part{.write = {.kind = Kind::kWrite, .offset = offset}};
@@ -167,7 +185,7 @@ DiskResult<FilePtr> Recorder::create(const std::string& name) {
   const std::lock_guard lock(mutex_);
   forget(name);
   record({Kind::kCreate, name});
-  const IdentityPtr& identity = files_[name] = std::make_shared<Identity>(Identity{name});
+  const IdentityPtr& identity = files_[name] = std::make_shared<Identity>(name);
   return std::make_shared<RecordedFile>(shared_from_this(), std::move(file), identity, false);
 }
 
@@ -193,21 +211,57 @@ DiskStatus Recorder::remove(const std::string& name) {
 }
 
 DiskStatus Recorder::sync_names() {
-  return sync({}, false, [this] { return disk_->sync_names(); });
+  return ship_and_make({{nullptr, {Kind::kSyncNames}}}, [this](auto) { return disk_->sync_names(); });
 }
 
-DiskStatus Recorder::sync(std::initializer_list<const Identity*> files, bool is_uncached,
-                          const std::function<DiskStatus()>& call) {
+DiskStatus Recorder::commit(std::span<const FilePtr> files, std::span<const store::Write> writes) {
+  uint64_t bytes = 0;
+  for (const store::Write& write : writes) bytes += write.bytes();
+  // What is shipped cannot be taken back, so where a shortage is near, each write is made first.
+  if (writes.empty() || disk_->free_bytes().value_or(0) < store::kReserveBytes / 2 + bytes)
+    return store::commit_in_turn(files, writes);
+
+  std::vector<std::pair<const Identity*, Operation>> operations;
+  std::vector<FilePtr> own_files;
+  std::vector<store::Write> own_writes;
+  std::vector<std::unique_lock<std::mutex>> held;
+  uint64_t journal_bytes = 0;
+  for (const FilePtr& file : files) {
+    operations.push_back(RecordedFile::of(file).listed_sync());
+    own_files.push_back(RecordedFile::of(file).file_);
+  }
+  for (const auto& [to, offset, parts] : writes) {
+    const RecordedFile& file = RecordedFile::of(to);
+    held.emplace_back(file.identity_->committing);
+    for (Operation& piece : file.pieces_of(offset, parts)) operations.emplace_back(&*file.identity_, std::move(piece));
+    own_writes.push_back({file.file_, offset, parts});
+    const std::lock_guard lock(mutex_);
+    if (store::is_journal(file.identity_->name)) journal_bytes = offset + own_writes.back().bytes();
+  }
+  for (const store::Write& write : writes) operations.push_back(RecordedFile::of(write.file).listed_sync());
+
+  return ship_and_make(std::move(operations), [&](std::optional<Position> after) {
+    if (!after || !marks_) return disk_->commit(own_files, own_writes);
+    return marks_->mark(*after, own_files, std::move(own_writes), journal_bytes).map([&] {
+      const std::lock_guard lock(mutex_);
+      marked_ = *after;
+    });
+  });
+}
+
+DiskStatus Recorder::ship_and_make(std::vector<std::pair<const Identity*, Operation>> operations,
+                                   const std::function<DiskStatus(std::optional<Position>)>& call) {
   RM_TRY(check_open());
   std::unique_lock lock(mutex_);
   const auto under_way = syncing_.insert(position_);
-  if (files.size() == 0) record({Kind::kSyncNames});
-  for (const Identity* file : files) {
-    if (!file->name.empty()) record({.kind = Kind::kSync, .name = file->name, .is_uncached = is_uncached});
+  for (auto& [file, operation] : operations) {
+    if (file != nullptr) operation.name = file->name;
+    if (file == nullptr || !file->name.empty()) record(std::move(operation));
   }
-  if (!is_closed_ && (!is_uncached || position_ - taken_ >= kLeastEarlyBytes)) on_sync_();
+  const std::optional<Position> after = syncing_.size() == 1 ? std::optional(position_) : std::nullopt;
+  if (!is_closed_) on_sync_();
   lock.unlock();
-  DiskStatus status = call();
+  DiskStatus status = call(after);
   lock.lock();
   // Other copies may have made it by now, so it cannot be taken back and tried again.
   status ? void(syncing_.erase(under_way)) : void(failure_ = status.error());

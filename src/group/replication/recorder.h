@@ -7,14 +7,13 @@
 #include <set>
 
 #include "base/runtime.h"
-#include "group/replication/log.h"
-#include "store/disk.h"
+#include "group/replication/position_file.h"
 
 namespace relaymesh::group {
 
 /// The disk that an owner's store is given. It passes each call on, and lists those that changed something, in the
-/// order in which they ended. A sync is listed as it begins, so that the second holder can make its own meanwhile.
-/// Thread-safe.
+/// order in which they ended. A sync or a commit is listed as it begins, so that the second holder can make its own
+/// meanwhile. Thread-safe.
 class Recorder final : public store::Disk, public std::enable_shared_from_this<Recorder> {
  public:
   /// A file, under whatever name it has come to have.
@@ -22,13 +21,14 @@ class Recorder final : public store::Disk, public std::enable_shared_from_this<R
   using IdentityPtr = std::shared_ptr<Identity>;
 
   /// Blocks. `position` is that of the disk as it is. `on_sync` runs on a job's thread, until `close`, when a sync
-  /// begins that is worth shipping at once.
+  /// or a commit begins. A commit notes its position in `marks`, if there is one.
   static store::DiskResult<std::shared_ptr<Recorder>> create_on(store::DiskPtr disk, Position position, bool is_settled,
-                                                                Task on_sync);
+                                                                Task on_sync, std::shared_ptr<PositionFile> marks = {});
 
   struct Taken {
     std::vector<Operation> operations;
-    Position made = 0;  ///< Every call before this has ended well.
+    Position made = 0;    ///< Every call before this has ended well.
+    Position marked = 0;  ///< The last that a commit has noted.
   };
   /// The operations since the last call.
   Taken take();
@@ -74,6 +74,7 @@ class Recorder final : public store::Disk, public std::enable_shared_from_this<R
   store::DiskStatus rename(const std::string& from, const std::string& to) override;
   store::DiskStatus remove(const std::string& name) override;
   store::DiskStatus sync_names() override;
+  store::DiskStatus commit(std::span<const store::FilePtr> files, std::span<const store::Write> writes) override;
   store::DiskResult<store::FilePtr> open_uncached(const std::string& name) override { return open(name, true); }
   [[nodiscard]] bool writes_in_place() const override { return disk_->writes_in_place(); }
   store::DiskResult<Buffer> read_once(const std::string& name, uint64_t offset, size_t size) override {
@@ -84,33 +85,35 @@ class Recorder final : public store::Disk, public std::enable_shared_from_this<R
  private:
   class RecordedFile;
 
-  Recorder(store::DiskPtr disk, Position position, bool is_settled, Task on_sync)
+  Recorder(store::DiskPtr disk, Position position, bool is_settled, Task on_sync, std::shared_ptr<PositionFile> marks)
       : disk_(std::move(disk)),
         is_settled_(is_settled),
         on_sync_(std::move(on_sync)),
-        position_(position),
-        taken_(position) {}
+        marks_(std::move(marks)),
+        position_(position) {}
   store::DiskResult<store::FilePtr> open(const std::string& name, bool is_uncached);
   [[nodiscard]] store::DiskStatus check_open() const;
   store::DiskStatus heed(store::DiskStatus status);
   /// Records the operation under the file's present name, if it has one.
   void record_on(const Identity& file, Operation operation);
-  /// Of those files, or with none, of the names.
-  store::DiskStatus sync(std::initializer_list<const Identity*> files, bool is_uncached,
-                         const std::function<store::DiskStatus()>& call);
+  /// Lists and ships the operations, each under its file's present name, and then makes the call that makes them.
+  /// That is given the position after them, unless an earlier call is still under way.
+  store::DiskStatus ship_and_make(std::vector<std::pair<const Identity*, Operation>> operations,
+                                  const std::function<store::DiskStatus(std::optional<Position>)>& call);
   void record(Operation operation);
   void forget(const std::string& name);
 
   const store::DiskPtr disk_;
   const bool is_settled_;
   const Task on_sync_;
+  const std::shared_ptr<PositionFile> marks_;
   /// Held across every call that opens or names a file, so that a name means one file. Taken before `mutex_`.
   std::mutex naming_;
   mutable std::mutex mutex_;  ///< Never held across a call to the disk.
   std::map<std::string, IdentityPtr> files_;
   std::vector<Operation> operations_;
   Position position_;
-  Position taken_;
+  Position marked_ = 0;
   std::multiset<Position> syncing_;  ///< Before each sync that is under way, or has failed.
   uint64_t most_free_bytes_ = UINT64_MAX;
   uint64_t most_size_bytes_ = UINT64_MAX;

@@ -24,8 +24,9 @@ Result<std::unique_ptr<Tenure>> Tenure::begin(Context& context, ShardId shard, C
     self->advance();
   });
   // The copy is finished, for its stamp, before the store opens.
-  RM_ASSIGN(tenure->recorder_, Recorder::create_on(tenure->watch_, copy.log.tip(), copy.is_own_work(),
-                                                   [&host = context.host, ship] { host.post(ship); }));
+  RM_ASSIGN(tenure->recorder_, Recorder::create_on(
+                                   tenure->watch_, copy.log.tip(), copy.is_own_work(),
+                                   [&host = context.host, ship] { host.post(ship); }, copy.position_file()));
   store::SegmentLengths closed;
   for (const auto& [name, file] : tenure->recorder_->contents().files) {
     if (const auto segment = store::segment_number(name)) closed[*segment] = store::kMaxSegmentBytes;
@@ -110,7 +111,7 @@ void Tenure::on_job_ended(Position synced, Task done) {
 
 void Tenure::gather() {
   Recorder::Taken taken = recorder_->take();
-  copy_.note(std::move(taken.operations), taken.made, lifetime_.guard([this] { advance(); }));
+  copy_.note(std::move(taken.operations), taken.made, taken.marked, lifetime_.guard([this] { advance(); }));
 }
 
 void Tenure::brief() {
