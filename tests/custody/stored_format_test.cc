@@ -88,7 +88,7 @@ TEST_F(Version1, AnUpgradeThatIsCutShortAtAnyStepLosesNothing) {
     for (const auto& [bank, name] : {std::pair(&alpha, "alpha"), std::pair(&beta, "beta")}) {
       kill(*bank);
       bank->disk.restore(load(name));
-      attempt % 2 == 0 ? bank->disk.fail_write(attempt / 2 % 6) : bank->disk.fail_sync(attempt / 2 % 4);
+      attempt % 2 == 0 ? bank->disk.fail_write(attempt / 2 % 6) : bank->disk.fail_sync(attempt / 2 % 3);
       ASSERT_FALSE(start(*bank));
       if (attempt >= 12) bank->disk.lose_power();
       versions_left.insert(bank->disk.snapshot().at("journal")[8]);

@@ -93,7 +93,7 @@ TEST_F(Ailing, AMemberWhoseDiskIsFullGivesUpItsCopiesUntilItHasRoom) {
   group.disk(1).set_capacity(32 << 20);
   group.run_traffic(4s);
   EXPECT_EQ(shards_held_by(1), 0);
-  EXPECT_THAT(group.disk(1).snapshot(), ::testing::ElementsAre(::testing::Key("group")));
+  EXPECT_THAT(group.disk(1).snapshot(), ::testing::ElementsAre(::testing::Key("group"), ::testing::Key("redo")));
   EXPECT_TRUE(confirms_on_every_busy_shard());
   group.disk(1).set_capacity(1 << 30);
   EXPECT_TRUE(group.run_until_whole(all));
@@ -274,7 +274,8 @@ TEST_F(Ailing, TheSmallestHoldersDiskSaysWhatCouldNeverFit) {
   const group::Record record = group.member(1)->report().shards[0].record;
   group.disk(6 - record.owner - record.second).set_capacity(400 << 20);
   group.run_traffic(10s);
-  EXPECT_EQ(group.disk_of_store(group.member(1)->owner(0).value(), 0)->size_bytes(), 400 << 20);
+  EXPECT_EQ(group.disk_of_store(group.member(1)->owner(0).value(), 0)->size_bytes(),
+            (400 << 20) - SimulatedDisk::kLogBytes);
 }
 
 TEST_F(Ailing, AlsoWhileItIsAway) {
@@ -284,7 +285,8 @@ TEST_F(Ailing, AlsoWhileItIsAway) {
   group.run_traffic(10s);
   group.kill(follower);
   group.run_traffic(10s);
-  EXPECT_EQ(group.disk_of_store(group.member(record.owner)->owner(0).value(), 0)->size_bytes(), 400 << 20);
+  EXPECT_EQ(group.disk_of_store(group.member(record.owner)->owner(0).value(), 0)->size_bytes(),
+            (400 << 20) - SimulatedDisk::kLogBytes);
 }
 
 /// Those may be all that lead to one peer.

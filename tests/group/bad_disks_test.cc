@@ -32,7 +32,7 @@ TEST(FullMember, DoesNotForgetAtARestartThatItsCopiesWouldNotFit) {
   group.start(3);
   group.time.run_for(5s);
   EXPECT_THAT(problem_of(group, 3), HasSubstr("full"));
-  EXPECT_EQ(group.disk(3).snapshot().size(), 1U);
+  EXPECT_THAT(group.disk(3).snapshot(), ::testing::ElementsAre(::testing::Key("group"), ::testing::Key("redo")));
 }
 
 TEST(FullMember, NorWhileItHearsNoOwner) {

@@ -12,7 +12,7 @@ using group::Pledges;
 using ::testing::HasSubstr;
 
 void rewrite(SimulatedDisk& disk, const std::function<void(Pledges&)>& change) {
-  const store::DiskPtr mounted = disk.mount();
+  const store::DiskPtr mounted = disk.mount_with_log(group::pledges_fence()).value();
   Pledges pledges = group::read_pledges(*mounted).value();
   change(pledges);
   ASSERT_TRUE(group::write_pledges(*mounted, pledges));
@@ -52,7 +52,7 @@ class EarlierGroup : public ::testing::Test {
     founders.restore(group.disk(1).snapshot());
     rewrite(group.disk(id), [&](Pledges& pledges) {
       count_from(1000, pledges);
-      pledges.directory.listings.front() = group::read_pledges(*founders.mount()).value().directory.listings.front();
+      pledges.directory.listings.front() = group::read_pledges(*replayed(founders)).value().directory.listings.front();
     });
   }
 

@@ -241,7 +241,7 @@ TEST_F(Group, ABriefingThatWasWithdrawnDoesNotComeBackWithAMemberThatMissedThat)
   EXPECT_EQ(group.briefing(held.second, 0), Bytes());
 }
 
-TEST_F(Group, AFollowerMakesFewSyncs) {
+TEST_F(Group, AHolderSyncsOnceForMostCommitsAndAFollowerSeldom) {
   group.run_traffic(1s);
   const group::Record held = record();
   std::map<MemberId, uint64_t> syncs;
@@ -252,7 +252,7 @@ TEST_F(Group, AFollowerMakesFewSyncs) {
   }
   for (const MemberId id : all) {
     const uint64_t made = group.disk(id).syncs() - syncs[id];
-    EXPECT_TRUE(held.is_held_by(id) ? made >= 200 : made < 20) << int{id} << " made " << made;
+    EXPECT_TRUE(held.is_held_by(id) ? made >= 100 && made < 200 : made < 20) << int{id} << " made " << made;
   }
 }
 

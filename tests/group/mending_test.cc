@@ -114,7 +114,8 @@ class WithoutAFollower : public LargeStore {
  protected:
   WithoutAFollower() {
     group.disk(3).set_capacity(32 << 20);
-    EXPECT_TRUE(group.time.run_until([&] { return group.disk(3).used_bytes() < kPartBytes; }, 10s));
+    EXPECT_TRUE(
+        group.time.run_until([&] { return group.disk(3).used_bytes() < SimulatedDisk::kLogBytes + kPartBytes; }, 10s));
   }
 };
 
@@ -145,7 +146,7 @@ TEST_F(WithoutAFollower, NorIfItHasNoHardLinks) {
 
 TEST_F(WithoutAFollower, AHoldersCopyStaysAsItIsUntilTheNewOneIsAdopted) {
   for (const MemberId id : kAll) group.kill(id, true);
-  const auto pledge = [&] { return group::read_pledges(*group.disk(2).mount()).value().shards[0]; };
+  const auto pledge = [&] { return group::read_pledges(*replayed(group.disk(2))).value().shards[0]; };
   const uint64_t old_copy = pledge().copy;
   const std::string name = group::Copy::prefix(0, old_copy) + "store.retained";
   group.disk(2).flip_a_bit(name, 5);
@@ -192,7 +193,7 @@ TEST_F(LargeStore, NoCopyIsChangedUnderItsOldStamp) {
     while (group.disk(2).used_bytes() > old_bytes / 2 && group.time.now() < deadline) group.time.run_for(50us);
     ASSERT_LT(group.time.now(), deadline);
     group.kill(2, true);
-    EXPECT_EQ(group::read_pledges(*group.disk(2).mount()).value().shards[0].stamp, group::Term{});
+    EXPECT_EQ(group::read_pledges(*replayed(group.disk(2))).value().shards[0].stamp, group::Term{});
     group.disk(2).restore(old_disk);
   }
 }

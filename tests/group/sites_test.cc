@@ -88,7 +88,7 @@ TEST_F(TwoSites, ShareTheShardsAndTheWitnessHoldsNone) {
     EXPECT_EQ(shard.copies, 4U);
   }
   EXPECT_EQ(owned, (std::map<MemberId, int>{{1, 6}, {2, 6}, {3, 6}, {4, 6}}));
-  EXPECT_EQ(group.disk(kWitness).snapshot().size(), 1U);
+  EXPECT_THAT(group.disk(kWitness).snapshot(), ::testing::ElementsAre(::testing::Key("group"), ::testing::Key("redo")));
   const VirtualGroup::RegisterValues before = group.register_values;
   group.run_traffic(10s);
   EXPECT_EQ(group.register_values, before);
@@ -302,7 +302,7 @@ TEST_F(TwoSites, NorInTheFirstSecondsOfThatHang) {
 
 TEST_F(TwoSites, AMemberOfAnEarlierReleaseTakesNoPart) {
   group.kill(3);
-  EXPECT_THAT(as_text(group.disk(3).mount()->read_once(group::kPledgesName, 0, 18)->view()), "relaymesh group 2\n");
+  EXPECT_THAT(as_text(replayed(group.disk(3))->read_once(group::kPledgesName, 0, 18)->view()), "relaymesh group 2\n");
   group.disk(3).restore({});
   group.too_old = {3};
   group.start(3);

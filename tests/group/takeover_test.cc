@@ -301,6 +301,8 @@ TEST_P(Takeover, MembersThatAPeerRefusesMayTakeOverThoughTheyHaveAMajority) {
 }
 
 TEST_P(Takeover, OneMemberGoesOnWithWhateverItsDiskHas) {
+  // A power loss tears the entries of a follower's copy.
+  group.rot_spares_journals = true;
   lose(kAll);
   restart({3});
   ASSERT_EQ(group.refusal_of_takeover(3, {1, 2, 4, 5}, false), "");

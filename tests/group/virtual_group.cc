@@ -2,6 +2,7 @@
 
 #include <utility>
 #include "group/election/pledges.h"
+#include "store/replay.h"
 
 #include "group/messages.h"
 
@@ -215,6 +216,10 @@ std::vector<group::Listing> layout(std::string_view sites) {
                         .is_witness = site == 'w'});
   }
   return listings;
+}
+
+store::DiskPtr replayed(SimulatedDisk& disk) {
+  return store::read_with_log(disk.mount(), group::pledges_fence()).value().disk;
 }
 
 VirtualGroup::VirtualGroup(MemberId count, uint64_t seed, bool verbose, Duration age)

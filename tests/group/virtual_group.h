@@ -19,6 +19,9 @@ inline group::Listing listing(group::MemberId id, const std::optional<std::strin
 /// A member for each letter, which is its site. `w` is a witness, and `-` names none.
 std::vector<group::Listing> layout(std::string_view sites);
 
+/// What a member that has ended has left, as its next start would see it. It is only to be read.
+store::DiskPtr replayed(SimulatedDisk& disk);
+
 /// The real members of one group on virtual time, each shard a Ledger. It judges all that any member confirms or shows.
 class VirtualGroup {
  public:

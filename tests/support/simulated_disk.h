@@ -18,8 +18,10 @@ class SimulatedDisk {
   /// The directory as one process sees it. Mounting again is `kill -9`: every call through an earlier mount then
   /// fails and changes nothing, and unsynced writes stay readable but unsynced.
   store::DiskPtr mount();
-  /// The same under a redo log, which is so small that it often wraps round.
-  Result<store::DiskPtr> mount_with_log(const store::Fence& fence, uint64_t half_bytes = 256 * 1024);
+  /// So small that it often wraps round.
+  static constexpr uint64_t kLogBytes = 512 * 1024;
+  /// The same under a redo log.
+  Result<store::DiskPtr> mount_with_log(const store::Fence& fence, uint64_t half_bytes = kLogBytes / 2);
   /// Ends the mount. Each unsynced sector, change of length and change of name is kept or lost by chance.
   void lose_power();
 
