@@ -58,6 +58,8 @@ Status check(store::Disk& disk, size_t place, uint64_t entry) {
 struct Ledger::Files {
   Status append(const std::vector<uint64_t>& added) {
     const size_t first = entries.size();
+    // As in a store, only once the commit that let go of them has been confirmed.
+    while (given_up < first_kept(entries)) give_up(given_up++);
     std::vector<store::FilePtr> written;
     for (const uint64_t entry : added) {
       const size_t place = entries.size();
@@ -75,7 +77,6 @@ struct Ledger::Files {
       RM_TRY(disk->commit(written, {}));
       RM_TRY(rewrite_journal());
     }
-    for (size_t place = std::max(first, kKeptEntries); place < entries.size(); ++place) give_up(place - kKeptEntries);
     return {};
   }
 
@@ -92,6 +93,7 @@ struct Ledger::Files {
   store::DiskPtr disk;
   std::vector<uint64_t> entries;
   std::optional<store::Journal> journal;
+  size_t given_up = 0;
 };
 
 Ledger::Ledger(Runtime& runtime, std::shared_ptr<Files> files)
@@ -126,6 +128,7 @@ Status Ledger::drop_flaws(store::Disk& disk) {
 Result<std::unique_ptr<Ledger>> Ledger::open(Runtime& runtime, store::DiskPtr disk, bool reads_only_journal) {
   const auto files = std::make_shared<Files>(Files{std::move(disk)});
   RM_ASSIGN(files->entries, reads_only_journal ? read_entries(*files->disk) : read(*files->disk));
+  files->given_up = first_kept(files->entries);
   if (auto resumed = store::Journal::resume(*files->disk)) files->journal = std::move(*resumed);
   if (!files->journal) RM_TRY(files->rewrite_journal());
   return std::unique_ptr<Ledger>(new Ledger(runtime, files));
