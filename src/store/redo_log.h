@@ -5,7 +5,7 @@
 #include "base/codec.h"
 #include "store/disk.h"
 
-// The file `redo`: a ring of entries, each written twice, half a file apart. docs/storage.md gives the layout and the
+// The file `redo`: a ring of entries, each written twice, half a file apart. docs/redo-log.md gives the layout and the
 // rules. These calls block.
 
 namespace relaymesh::store {
