@@ -80,29 +80,15 @@ A batch through the position's `receipted` is never judged again (V2). After a r
 
 | Kind | Record | Needs |
 |---|---|---|
-| 0, Batch | Extension 4: varint upload whose staged chunks are its first ones, as many as extension 2 says. Extension 5: varint coding of its chunks, 1 for markup | Bits 3 and 2 |
+| 0, Batch | Extension 4: varint upload whose staged chunks are its first ones, as many as extension 2 says. | Bit 3 |
 | 1, Sent | Extension 1, empty: a client [awaits this run](redo-log.md#no-fixed-waits) | Nothing. Old receivers skip it |
 | 7, Stopped | label, text name, varint 0 to ask, or in a refill the outcome that it had. No bytes follow | Bit 1 |
-| 8, Dictionary | varint bytes, and then a zstd frame that expands to at most 32 KiB of markup. It serves the rest of this stream | Bit 2 |
-| 9, Staged | varint upload, varint coding, and then its next chunk, which is a whole one | Bit 3 |
-| 10, Unstaged | varint upload, whose chunks are dropped | Bit 3 |
+| 8, Staged | varint upload, and then its next chunk, which is a whole one | Bit 3 |
+| 9, Unstaged | varint upload, whose chunks are dropped | Bit 3 |
 
 ### Markup
 
-As today, a chunk is 0 and its bytes, or a varint length and a frame. With coding 1 the frame is:
-
-```text
-frame   = varint bytes of the markup, varint bytes of the headers, markup, headers, four pools
-markup  = a zstd frame, under the stream's dictionary if it has one. A zero byte stands for each value
-header  = for each value: a byte of 64 times its class plus its length, or plus 0 and a varint length if that is 64 or more
-pool    = the characters of one class's values, from the lowest bit up, padded to a byte
-classes = 0: "0123456789.-:+TZ" in 4 bits. 1: A to Z, a to z, 0 to 9, " " and "-" in 6. 2: ASCII in 7. 3: any byte
-```
-
-The markup and the values together must make exactly the chunk's size, which bounds the decoder. In a prototype this layout made bulk pacs.008 3.7 times smaller, and a stream of single payments 4.4 times.
-
-What counts as markup is the sender's choice, and no part of the format. Its lexer must know whether a chunk starts inside CDATA or a comment. It scans for that in order, from the batch's start if it resumes.
-Storing that state at intake would save the scan, but would change slices, and leave out batches that an older release accepted. Batches are stored and hashed as they were submitted.
+This is [built](compression.md), with less format than was planned here. A frame's first byte tells its coding, and a flag in it adds its markup to the dictionary, so neither needs an extension or a record.
 
 ### Runs
 

@@ -30,8 +30,9 @@ Amount& Amount::operator+=(const Amount& other) {
 }
 
 Charge& Charge::operator+=(const Charge& other) {
-  for (const auto part : {&Charge::sent, &Charge::rejected, &Charge::unverified, &Charge::on_the_wire,
-                          &Charge::unverified_on_the_wire, &Charge::of_unknown_payload, &Charge::three_copies}) {
+  for (const auto part :
+       {&Charge::sent, &Charge::rejected, &Charge::unverified, &Charge::on_the_wire, &Charge::unverified_on_the_wire,
+        &Charge::of_unknown_payload, &Charge::three_copies, &Charge::compressed_away}) {
     this->*part += other.*part;
   }
   payload_bytes += other.payload_bytes;
@@ -85,21 +86,25 @@ Status Bill::check_carrier() const {
 
 void Bill::add_payload(const CheckedPage& checked) {
   const network::Map& map = checked.map != nullptr ? *checked.map : map_;
-  const auto count = [&](std::optional<NodeId> peer, uint64_t bytes) {
+  const auto count = [&](std::optional<NodeId> peer, uint64_t bytes, uint64_t saved) {
     payload_bytes_ += bytes;
+    saved_bytes_ += saved;
     if (const auto key = key_of(checked, {.peer = peer}); key && !grouping_.carrier && !grouping_.link)
-      rows_[*key].payload_bytes += bytes;
+      rows_[*key] += {.payload_bytes = bytes, .compressed_away = {saved}};
   };
-  if (checked.payload_of_no_peer > 0) count(std::nullopt, checked.payload_of_no_peer);
+  if (checked.payload_of_no_peer > 0) count(std::nullopt, checked.payload_of_no_peer, 0);
   for (const auto& [peer, bytes] : checked.page.payload_bytes) {
-    count(peer, bytes);
+    const uint64_t saved = bytes - checked.page.compressed_bytes(peer);
+    count(peer, bytes, saved);
     const std::optional<planner::Plan>& plan = three_copies(map, checked.bank, peer);
     if (!plan) continue;
     for (const planner::PlanLink& hop : plan->links) {
       const network::Link& link = map.network.link(planner::link_id(map.network, hop));
       const auto key = key_of(checked, {link.from, link.to, 0, carrier_of(map.network, link), peer});
-      for (uint32_t copy = 0; key && copy < hop.symbols; ++copy)
+      for (uint32_t copy = 0; key && copy < hop.symbols; ++copy) {
         rows_[*key].three_copies += at_price(bytes, link.price_per_gb);
+        rows_[*key].compressed_away.dollars += at_price(saved, link.price_per_gb).dollars;
+      }
     }
   }
 }
@@ -142,6 +147,7 @@ std::string Bill::statement_csv(double seconds) const {
   header.insert(header.end(), {"payload_bytes", "ip_bytes", "ip_dollars", "three_copies_dollars", "saved_dollars",
                                "saved_percent", "unverified_dollars"});
   if (has_rates) header.insert(header.end(), {"mean_mbps", "declared_mbps"});
+  header.insert(header.end(), {"compression_saved_bytes", "compression_saved_dollars"});
   network::TableWriter table(header);
   const auto write_row = [&](const Charge& charge, bool with_payload, double declared) {
     with_payload ? table.whole_number(charge.payload_bytes) : table.text("");
@@ -150,7 +156,10 @@ std::string Bill::statement_csv(double seconds) const {
     table.number(charge.three_copies.dollars, kDollarDecimals).number(saved, kDollarDecimals);
     charge.three_copies.dollars > 0 ? table.number(100 * saved / charge.three_copies.dollars, 1) : table.text("");
     table.number(charge.unverified.dollars, kDollarDecimals);
-    if (has_rates) table.number(static_cast<double>(charge.payload_bytes) * 8e-6 / seconds, 6).number(declared);
+    const auto carried_bytes = static_cast<double>(charge.payload_bytes - charge.compressed_away.bytes);
+    if (has_rates) table.number(carried_bytes * 8e-6 / seconds, 6).number(declared);
+    with_payload ? table.whole_number(charge.compressed_away.bytes) : table.text("");
+    table.number(charge.compressed_away.dollars, kDollarDecimals);
     table.end_row();
   };
   Charge total;
@@ -163,6 +172,7 @@ std::string Bill::statement_csv(double seconds) const {
   }
   for (size_t cell = 0; cell < cells_of({}).size(); ++cell) table.text(cell == 0 ? "Total" : "");
   total.payload_bytes = payload_bytes_;
+  total.compressed_away.bytes = saved_bytes_;
   write_row(total, true, all_declared);
   return table.csv();
 }

@@ -50,6 +50,8 @@ struct Charge {
   Amount three_copies;
   /// Zero where rows are told apart by carrier or link, since payload has neither.
   __uint128_t payload_bytes = 0;
+  /// The part of that payload, and of the price of its three copies, that compression took off.
+  Amount compressed_away;
 
   Charge& operator+=(const Charge& other);
 };
@@ -87,6 +89,7 @@ class Bill {
   std::optional<std::string> carrier_;
   std::map<BillKey, Charge> rows_;
   __uint128_t payload_bytes_ = 0;
+  __uint128_t saved_bytes_ = 0;
   std::map<uint64_t, planner::PricedGraph> graphs_;  ///< By version of the map.
   std::map<std::tuple<uint64_t, NodeId, NodeId>, std::optional<planner::Plan>> copies_;
 };

@@ -19,7 +19,7 @@ void PayloadByDay::add(const network::Map& newest, const CheckedPage& checked) {
   };
   for (const auto& [peer, bytes] : checked.page.payload_bytes) {
     const Names names(newest.network.node(checked.bank).name, newest.network.node(peer).name);
-    bytes_[names][day] += static_cast<double>(bytes);
+    bytes_[names][day] += static_cast<double>(checked.page.compressed_bytes(peer));
     note(names);
   }
   const network::Map& map = checked.map != nullptr ? *checked.map : newest;

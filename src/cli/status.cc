@@ -109,14 +109,20 @@ std::string explain(const json::value& session) {
 
 void print_compression(const json::array& sessions) {
   double streamed = 0;
+  double saved = 0;
   double saving = 0;
   for (const json::value& session : sessions) {
     streamed += number_at(session, "/streamed_batch_bytes");
+    saved += number_at(session, "/compression_saved_bytes");
     saving += number_at(session, "/compression_would_save_bytes");
   }
+  if (saved > 0) {
+    fmt::print("\nCompression has saved {}, or {:.0f}% of the {} sent.\n", format_bytes(saved), 100 * saved / streamed,
+               format_bytes(streamed));
+  }
   if (saving <= streamed / 100) return;
-  fmt::print("\nCompression is off. It would have saved about {:.0f}% of the {} sent: see batches.compression.\n",
-             100 * saving / streamed, format_bytes(streamed));
+  fmt::print("\nSome text goes uncompressed. Full compression would have saved about {:.0f}% of the {} sent: see {}.\n",
+             100 * saving / streamed, format_bytes(streamed), "batches.compression");
 }
 
 /// Prints the first of the items, and says how many more there are.

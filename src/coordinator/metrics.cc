@@ -85,7 +85,8 @@ void write_metrics(io::Metrics& metrics, const Overview& overview) {
   metrics.gauge("mesh_recent_is_partial", "Whether the recent figures lack a silent bank, or predate this coordinator.",
                 overview.costs_are_partial ? 1 : 0);
   const Costs& costs = overview.costs;
-  metrics.gauge("mesh_recent_payload_bytes", "Payload of about the last ten minutes.", costs.gb * 1e9);
+  metrics.gauge("mesh_recent_payload_bytes", "Payload of about the last ten minutes, once compressed.", costs.gb * 1e9);
+  metrics.gauge("mesh_recent_compression_saved_bytes", "What compression took off that.", costs.saved_gb * 1e9);
   for (const auto& [scheme, dollars] :
        {std::pair{"billed", costs.billed}, {"optimum", costs.optimum}, {"three_copies", costs.three_copies}}) {
     metrics.gauge("mesh_recent_dollars", "The price of about the last ten minutes' traffic.", dollars,

@@ -136,6 +136,7 @@ std::string session_json(const Overview& overview, const SessionView& view) {
     page["seconds_to_drain"] = view.seconds_to_drain;
     const Costs costs = view.watched->costs(overview.now, view.prices);
     if (costs.gb >= kLeastPricedGb) page["billed_per_gb"] = costs.billed / costs.gb;
+    if (costs.gb >= kLeastPricedGb && costs.saved_gb > 0) page["times_smaller"] = 1 + costs.saved_gb / costs.gb;
     // Both are at the prices that the bytes had when they moved.
     if (costs.gb >= kLeastPricedGb && costs.optimum > 0) page["billed_over_optimum"] = costs.billed / costs.optimum;
     plan = &status->plan;

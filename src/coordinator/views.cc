@@ -187,6 +187,7 @@ std::string overview_json(const Overview& overview, const Histories& histories) 
                    {"close", close_part(overview)},
                    {"costs",
                     {{"gb", costs.gb},
+                     {"saved_gb", costs.saved_gb},
                      {"billed", costs.billed},
                      {"optimum", costs.optimum},
                      {"three_copies", costs.three_copies},

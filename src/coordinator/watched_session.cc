@@ -18,7 +18,8 @@ constexpr const char* kAllChannels = "*";
 double share_kept(double seconds) { return std::exp(-seconds / to_seconds(WatchedSession::kCostMemory)); }
 
 Costs scaled(const Costs& costs, double factor) {
-  return {costs.gb * factor, costs.billed * factor, costs.optimum * factor, costs.three_copies * factor};
+  return {costs.gb * factor, costs.billed * factor, costs.optimum * factor, costs.three_copies * factor,
+          costs.saved_gb * factor};
 }
 
 }  // namespace
@@ -28,6 +29,7 @@ Costs& Costs::operator+=(const Costs& other) {
   billed += other.billed;
   optimum += other.optimum;
   three_copies += other.three_copies;
+  saved_gb += other.saved_gb;
   return *this;
 }
 
@@ -36,7 +38,11 @@ WatchedSession::WatchedSession(node::SessionStatus status, Instant now, bool fro
     : status_(std::move(status)), heard_(now), last_progress_(now), seen_moving_(!has_backlog()) {
   for (const auto& [name, marks] : ages) channels_[name] = {.age = node::BacklogAge(marks), .held_since = now};
   follow_channels(false);
-  if (from_its_start) spend(static_cast<double>(status_.delivered_bytes) / 1e9, status_.dollars, 0, prices);
+  if (!from_its_start) return;
+  packed_in_flight_ = static_cast<double>(status_.backlog.packed_bytes);
+  saved_in_flight_ = static_cast<double>(status_.backlog.saved_bytes);
+  const auto delivered = static_cast<double>(status_.delivered_bytes);
+  spend(delivered / 1e9, (unpack(delivered) - delivered) / 1e9, status_.dollars, 0, prices);
 }
 
 void WatchedSession::follow(node::SessionStatus status, const SessionTotals& earlier, Instant now, bool restarted,
@@ -50,7 +56,6 @@ void WatchedSession::follow(node::SessionStatus status, const SessionTotals& ear
   const double seconds = to_seconds(std::max<Duration>(now - heard_, 1ms));
   const double delivered = growth(earlier.delivered_bytes, status.delivered_bytes);
   const double acknowledged = growth(earlier.acknowledged_bytes, is.acknowledged_bytes);
-  spend(delivered / 1e9, growth(earlier.dollars, status.dollars), seconds, prices);
 
   if (restarted) {
     ahead_of_receipts_ = packed_in_flight_ = saved_in_flight_ = 0;
@@ -63,6 +68,7 @@ void WatchedSession::follow(node::SessionStatus status, const SessionTotals& ear
   packed_in_flight_ += growth(earlier.packed_bytes, is.packed_bytes);
   saved_in_flight_ += growth(earlier.saved_bytes, is.saved_bytes);
   const double unpacked = unpack(delivered);
+  spend(delivered / 1e9, (unpacked - delivered) / 1e9, growth(earlier.dollars, status.dollars), seconds, prices);
   const double moved = count_progress(stores_nothing ? 0 : unpacked, acknowledged);
   bytes_per_second_ = std::lerp(moved / seconds, bytes_per_second_, std::exp(-seconds / kRateMemorySeconds));
   // Only between two reports of a backlog was the session surely busy throughout.
@@ -150,10 +156,11 @@ double WatchedSession::count_progress(double delivered, double acknowledged) {
   return acknowledged + ahead_of_receipts_ - before;
 }
 
-void WatchedSession::spend(double gb, double dollars, double seconds, const Prices& prices) {
+void WatchedSession::spend(double gb, double saved_gb, double dollars, double seconds, const Prices& prices) {
   const double kept = share_kept(seconds);
   costs_ = scaled(costs_, kept);
   costs_.gb += gb;
+  costs_.saved_gb += saved_gb;
   costs_.billed += dollars;
   const auto settle = [&](double& unpriced_gb, double& sum, const std::optional<double>& price) {
     unpriced_gb = unpriced_gb * kept + gb;
@@ -164,8 +171,9 @@ void WatchedSession::spend(double gb, double dollars, double seconds, const Pric
 }
 
 std::optional<double> WatchedSession::seconds_to_drain(double guess_bytes_per_second) const {
-  const double pace =
-      busy_seconds_ >= kLeastBusySeconds && busy_bytes_ > 0 ? busy_bytes_ / busy_seconds_ : guess_bytes_per_second;
+  // The guess is of the stream, and the backlog is likely to shrink as its start did.
+  const double guess = guess_bytes_per_second * (packed_in_flight_ > 0 ? 1 + saved_in_flight_ / packed_in_flight_ : 1);
+  const double pace = busy_seconds_ >= kLeastBusySeconds && busy_bytes_ > 0 ? busy_bytes_ / busy_seconds_ : guess;
   if (pace <= 0) return std::nullopt;
   return std::max(static_cast<double>(status_.backlog.pending_bytes) - ahead_of_receipts_, 0.0) / pace;
 }

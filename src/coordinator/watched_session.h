@@ -10,6 +10,8 @@ struct Costs {
   double billed = 0;
   double optimum = 0;
   double three_copies = 0;
+  /// What compression took off, before `gb` was counted and priced.
+  double saved_gb = 0;
 
   Costs& operator+=(const Costs& other);
 };
@@ -90,7 +92,7 @@ class WatchedSession {
   double count_progress(double delivered, double acknowledged);
   /// A gateway that has restarted, or a new owner, does not know how long its batches have waited.
   void follow_channels(bool stores_nothing);
-  void spend(double gb, double dollars, double seconds, const Prices& prices);
+  void spend(double gb, double saved_gb, double dollars, double seconds, const Prices& prices);
 
   node::SessionStatus status_;
   Instant heard_;

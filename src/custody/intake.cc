@@ -1,6 +1,6 @@
 #include "custody/intake.h"
 
-#include "custody/compression.h"
+#include "custody/compression/frames.h"
 #include "store/checksum.h"
 
 namespace relaymesh::custody {
@@ -17,7 +17,7 @@ constexpr size_t kLeastPieceBytes = 1024;
 void Intake::Hasher::run() {
   for (Chunk& chunk : chunks) {
     if (chunk.packed) {
-      std::optional<Buffer> expanded = unpack(chunk.pieces, chunk.size);
+      std::optional<Buffer> expanded = unpack(chunk.pieces, chunk.size, chunk.dictionary);
       broken |= !expanded;
       if (!expanded) return;
       chunk.pieces = {std::move(*expanded)};
@@ -73,10 +73,10 @@ void Intake::add(Buffer bytes) {
   start();
 }
 
-void Intake::add_packed(store::Pieces frame, size_t size) {
+void Intake::add_packed(store::Pieces frame, size_t size, Buffer dictionary) {
   RM_CHECK(filling_.size == 0);
   bytes_ += size;
-  enqueue({.pieces = std::move(frame), .size = size, .packed = true});
+  enqueue({.pieces = std::move(frame), .size = size, .packed = true, .dictionary = std::move(dictionary)});
   start();
 }
 

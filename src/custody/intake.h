@@ -27,7 +27,7 @@ class Intake {
 
   void add(Buffer bytes);
   /// One whole chunk of `size` bytes, compressed. What came before it is whole chunks.
-  void add_packed(store::Pieces frame, size_t size);
+  void add_packed(store::Pieces frame, size_t size, Buffer dictionary);
   void end();
 
   [[nodiscard]] uint64_t bytes() const { return bytes_; }
@@ -52,6 +52,7 @@ class Intake {
     store::Pieces pieces;
     size_t size = 0;
     bool packed = false;
+    Buffer dictionary;
     uint64_t checksum = 0;
   };
   /// Belongs to the job while there is one.

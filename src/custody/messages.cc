@@ -22,6 +22,7 @@ enum ProgressTag : uint8_t {
   kChallengeTag = 5,
   kCarriedMarkTag = 6,
   kLabelFormatTag = 7,
+  kAbilitiesTag = 8,
   kStatusTurnTag = 16
 };
 enum HeadAnswerTag : uint8_t {
@@ -279,6 +280,7 @@ Bytes encode(const Progress& progress, const Epoch& usual) {
     });
   }
   if (progress.label_format) write_count(writer, kLabelFormatTag, *progress.label_format);
+  if (progress.abilities != 0) write_count(writer, kAbilitiesTag, progress.abilities);
   if (progress.turn.number > 0)
     write_extension(writer, kStatusTurnTag, [&](Writer& value) { progress.turn.write(value); });
   return writer.take();
@@ -291,6 +293,7 @@ std::optional<Progress> decode_progress(ByteView bytes, const Epoch& usual) {
     if (tag == kMarkTag) progress.mark = {progress.seq - value.varint(progress.seq), read_signed(value, usual)};
     if (tag == kLargestBatchTag) progress.largest_batch = {value.varint(kMaxBatchBytes), value.varint(kMaxBatchBytes)};
     if (tag == kLabelFormatTag) progress.label_format = value.varint();
+    if (tag == kAbilitiesTag) progress.abilities = value.varint();
     if (tag == kCarriedMarkTag) {
       progress.carried.channel = value.text(kMaxChannelNameBytes);
       progress.carried.mark = {value.varint(kMaxSeq), read_signed(value, usual)};

@@ -19,6 +19,19 @@ struct CarriedMark {
   bool operator==(const CarriedMark&) const = default;
 };
 
+/// The bits of what a receiver states for one stream. journal/next-formats.md gives out the others.
+enum Ability : uint8_t { kUnpacksMarkup = 1 << 2, kRefusesFullCompression = 1 << 4 };
+
+constexpr uint64_t abilities_for(Compression accepted) {
+  return (accepted >= Compression::kMarkup ? kUnpacksMarkup : 0) |
+         (accepted < Compression::kFull ? kRefusesFullCompression : 0);
+}
+/// The most that both banks allow.
+constexpr Compression agree(Compression wanted, uint64_t abilities) {
+  if (wanted == Compression::kFull && (abilities & kRefusesFullCompression) == 0) return wanted;
+  return (abilities & kUnpacksMarkup) != 0 ? std::min(wanted, Compression::kMarkup) : Compression::kNone;
+}
+
 /// The receiver's status. The chain is left out: the sender has it, and the signatures fail if the two differ.
 struct Progress {
   uint64_t seq = 0;
@@ -32,6 +45,8 @@ struct Progress {
   uint64_t challenge = 0;
   /// As in `Options`. A head's answer has it, unless it is of 0.4.1, and a status only if it has risen since.
   std::optional<uint64_t> label_format;
+  /// Only in a head's answer, and none up to release 0.5.0.
+  uint64_t abilities = 0;
   /// One of the head question's `departed` that is now collected.
   CarriedMark carried;
   /// For the sender to keep. It is left out once the sender has it.
@@ -212,7 +227,7 @@ std::optional<NamesAnswer> decode_names_answer(ByteView bytes);
 
 // The stream carries on from the head that the receiver gave, so its records need no numbers.
 
-/// Its chunks follow, each after the length of its zstd frame, or after a zero if it is not compressed.
+/// Its chunks follow, each after the length of its frame, or after a zero if it is not compressed.
 struct BatchRecord {
   std::string id;
   uint64_t bytes = 0;

@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "crypto/hash.h"
+#include "custody/compression/choice.h"
 #include "custody/details.h"
 
 namespace relaymesh::custody {
@@ -57,9 +58,11 @@ struct Options {
   uint64_t max_names = 200'000'000;
   /// So many of the newest are in memory whole, in all sessions together.
   uint64_t recent_names = 65'536;
-  /// It makes text several times cheaper to carry, but a batch's size on the wire then hints at its content. Turn
-  /// it on if no batch mixes outsiders' text with secrets. See journal/compression.md.
-  bool compression = false;
+  /// Of markup it is off until others have tried to recover a secret from its sizes. It makes XML about four times
+  /// cheaper to carry. See journal/compression.md.
+  CompressionChoice compression{Compression::kNone};
+  /// The most that a peer may use towards this bank.
+  CompressionChoice accepted_compression{Compression::kFull};
   /// Null for a store that is alone. All that share one are on one thread, and have the same options.
   std::shared_ptr<Commons> commons;
   /// Other members have copies of this store, and take over if it is damaged. They fence each other, and grant it room.
@@ -220,6 +223,9 @@ struct OutboxStats {
   /// Why the session makes no progress, if this gateway knows. Otherwise empty.
   std::string problem;
 
+  /// Of the latest stream.
+  Compression compression = Compression::kNone;
+
   // Since this start.
   uint64_t accepted_batches = 0;
   uint64_t accepted_bytes = 0;
@@ -232,7 +238,7 @@ struct OutboxStats {
   WallTime lost_disk_ran_at;
   uint64_t streamed_bytes = 0;  ///< Batches' bytes given to the transport, counted before compression.
   uint64_t compression_saved_bytes = 0;
-  /// Of the streamed bytes, while compression is off. Estimated from a sample.
+  /// What full compression would take off those that went uncompressed. Estimated from a sample.
   uint64_t compression_would_save_bytes = 0;
   /// The sampled chunks and their savings, each times its weight.
   double sampled_bytes = 0;

@@ -15,6 +15,14 @@ constexpr double kMostSpillPercent = 5;
 constexpr double kMostLingerMs = 1000;
 constexpr int64_t kMaxNames = 1'000'000'000;
 
+void read_compression(node::SettingsFile& file, std::string_view key, std::string_view exceptions_key,
+                      custody::CompressionChoice& choice) {
+  using custody::Compression;
+  choice.usual = Compression(file.choice(key, custody::kCompressionNames, static_cast<size_t>(choice.usual)));
+  for (const auto& [channels, word] : file.choices(exceptions_key, custody::kCompressionNames))
+    choice.exceptions[channels] = Compression(word);
+}
+
 custody::Options read_batch_options(node::SettingsFile& file) {
   const auto seconds = [&](std::string_view key, Duration fallback) {
     return from_seconds(file.number(key, to_seconds(fallback), 0, kMaxRetentionSeconds));
@@ -40,7 +48,9 @@ custody::Options read_batch_options(node::SettingsFile& file) {
                                          "remove it, and for each of its banks that a poll still waits for, run "
                                          "`relaymesh statement from BANK --through LAST`"}});
   }
-  options.compression = file.flag("batches.compression", options.compression);
+  read_compression(file, "batches.compression", "batches.compression_to", options.compression);
+  read_compression(file, "batches.accepted_compression", "batches.accepted_compression_from",
+                   options.accepted_compression);
   return options;
 }
 

@@ -32,7 +32,8 @@ enum Tag : uint8_t {
   kSenders = 12,
   kNames = 13,
   kListed = 14,
-  kEarlierRuns = 15
+  kEarlierRuns = 15,
+  kSaved = 16
 };
 
 using Line = std::pair<BilledLink, ByteCounts>;
@@ -222,7 +223,23 @@ void read_earlier_runs(Reader& in, LastHeard& heard) {
   }
 }
 
+void write_by_peer(Writer& out, const std::map<NodeId, uint64_t>& bytes) {
+  write_list(out, bytes, [](Writer& to, auto entry) { to.varint(index(entry.first)).varint(entry.second); });
+}
+
+void read_by_peer(Reader& in, std::map<NodeId, uint64_t>& bytes) {
+  for (size_t left = in.count(network::kMaxNodes); left > 0; --left) {
+    const NodeId peer = read_node(in);
+    bytes[peer] = in.varint(kMaxLineBytes);
+  }
+}
+
 }  // namespace
+
+uint64_t LedgerPage::compressed_bytes(NodeId peer) const {
+  const uint64_t payload = payload_bytes.at(peer);
+  return payload - (saved_bytes.contains(peer) ? std::min(payload, saved_bytes.at(peer)) : 0);
+}
 
 uint64_t LedgerPage::total_bytes() const {
   uint64_t total = 0;
@@ -256,10 +273,7 @@ Bytes encode(const LedgerPage& page) {
   write_extension(out, kPlace, [&](Writer& to) { write_place(to, page.place); });
   write_extension(out, kMapVersion, [&](Writer& to) { to.varint(page.map_version); });
   write_extension(out, kLinesByPeer, [&](Writer& to) { write_lines_by_peer(to, by_peer); });
-  write_extension(out, kPayload, [&](Writer& list) {
-    write_list(list, page.payload_bytes,
-               [](Writer& to, auto entry) { to.varint(index(entry.first)).varint(entry.second); });
-  });
+  write_extension(out, kPayload, [&](Writer& to) { write_by_peer(to, page.payload_bytes); });
   write_extension(out, kLastHeard, [&](Writer& to) { write_last_heard(to, page.last_heard); });
   write_extension(out, kTallies, [&](Writer& to) { write_tallies(to, page); });
   if (page.map_root) write_extension(out, kMapRoot, [&](Writer& to) { to.raw(*page.map_root); });
@@ -275,6 +289,7 @@ Bytes encode(const LedgerPage& page) {
   if (page.place.listed) write_extension(out, kListed, [&](Writer& to) { write_listed(to, *page.place.listed); });
   if (const auto& runs = page.last_heard.earlier_runs; !runs.empty())
     write_extension(out, kEarlierRuns, [&](Writer& to) { write_list(to, runs, kWriteRun); });
+  if (!page.saved_bytes.empty()) write_extension(out, kSaved, [&](Writer& to) { write_by_peer(to, page.saved_bytes); });
   return out.take();
 }
 
@@ -300,11 +315,8 @@ Result<LedgerPage> decode_ledger_page(ByteView bytes) {
     if (tag == kNames) read_names(value, page);
     if (tag == kListed) page.place.listed = read_listed(value);
     if (tag == kEarlierRuns) read_earlier_runs(value, page.last_heard);
-    if (tag != kPayload) return;
-    for (size_t left = value.count(network::kMaxNodes); left > 0; --left) {
-      const NodeId peer = read_node(value);
-      page.payload_bytes[peer] = value.varint(kMaxLineBytes);
-    }
+    if (tag == kPayload) read_by_peer(value, page.payload_bytes);
+    if (tag == kSaved) read_by_peer(value, page.saved_bytes);
   });
   std::ranges::sort(lines, {}, &Line::first);
   if (!in.finished() || std::ranges::adjacent_find(lines, {}, &Line::first) != lines.end()) {

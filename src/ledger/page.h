@@ -125,7 +125,11 @@ struct LedgerPage {
   /// Fingerprints of the names of its bank, and of the nodes that it mentions. Once a thief's map is undone, other
   /// nodes may get the places that it added. Empty on a page from before 0.4.1.
   boost::container::flat_map<NodeId, uint64_t> names;
+  /// What compression took off `payload_bytes`, where it took any.
+  std::map<NodeId, uint64_t> saved_bytes;
 
+  /// What the mesh had to carry of a peer's payload.
+  [[nodiscard]] uint64_t compressed_bytes(NodeId peer) const;
   [[nodiscard]] uint64_t total_bytes() const;
   /// For two copies of one page.
   [[nodiscard]] bool is_later_than(const LedgerPage& other) const;

@@ -70,6 +70,14 @@ struct SettingsFile::State {
     return fallback;
   }
 
+  size_t read_choice(const toml::node& value, std::string_view key, std::span<const std::string_view> words) {
+    if (const std::optional<bool> flag = value.value_exact<bool>()) return *flag ? words.size() - 1 : 0;
+    const auto word = std::ranges::find(words, value.value_exact<std::string>().value_or(""));
+    if (word != words.end()) return word - words.begin();
+    faults.push_back(fmt::format("{}: `{}` must be \"{}\"", place_of(&value), key, fmt::join(words, "\" or \"")));
+    return 0;
+  }
+
   /// The known keys and tables directly under `prefix`.
   [[nodiscard]] std::set<std::string> names_under(const std::string& prefix) const {
     std::set<std::string> names;
@@ -140,6 +148,25 @@ std::filesystem::path SettingsFile::path(std::string_view key, std::optional<std
 
 bool SettingsFile::flag(std::string_view key, bool fallback) {
   return state_->read<bool>(key, "true or false, with no quotes").value_or(fallback);
+}
+
+size_t SettingsFile::choice(std::string_view key, std::span<const std::string_view> words, size_t fallback) {
+  state_->known_keys.emplace(key);
+  const toml::node* value = state_->root.at_path(key).node();
+  return value != nullptr ? state_->read_choice(*value, key, words) : fallback;
+}
+
+std::map<std::string, size_t> SettingsFile::choices(std::string_view key, std::span<const std::string_view> words) {
+  state_->known_keys.emplace(key);
+  std::map<std::string, size_t> chosen;
+  const auto table = state_->root.at_path(key);
+  if (table.is_table()) {
+    for (const auto& [name, value] : *table.as_table())
+      chosen.emplace(name.str(), state_->read_choice(value, fmt::format("{}.{}", key, name.str()), words));
+  } else if (table) {
+    reject(key, fmt::format("must be a table, as in [{}]", key));
+  }
+  return chosen;
 }
 
 double SettingsFile::number(std::string_view key, double fallback, double least, double most) {

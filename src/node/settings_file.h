@@ -1,8 +1,10 @@
 #pragma once
 
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -27,6 +29,10 @@ class SettingsFile {
   /// Relative to the folder of the settings file. An empty fallback stays empty.
   std::filesystem::path path(std::string_view key, std::optional<std::string> fallback = std::nullopt);
   bool flag(std::string_view key, bool fallback);
+  /// The place of one of the words. `false` stands for the first, and `true` for the last.
+  size_t choice(std::string_view key, std::span<const std::string_view> words, size_t fallback);
+  /// The same for each key of a table, which may have any keys.
+  std::map<std::string, size_t> choices(std::string_view key, std::span<const std::string_view> words);
   double number(std::string_view key, double fallback, double least, double most);
   int64_t integer(std::string_view key, int64_t fallback, int64_t least, int64_t most);
 

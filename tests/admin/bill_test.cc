@@ -216,12 +216,23 @@ TEST_F(BillTest, StatesTheSavingAgainstThreeCopies) {
   counts.lines = {{{kEast, kOak, 0.01, "oak", kWest}, {30 * kGb, 0, 33 * kGb}}};
   counts.payload_bytes[kWest] = 10 * kGb;
   post(kEast, counts);
-  EXPECT_THAT(
-      bill({.bank = true, .peer = true}, {}, true)->statement_csv(40'000),
-      HasSubstr("east,west,10000000000,33000000000,0.330000000,0.600000000,0.270000000,45.0,0.000000000,2.000000,8\n"));
+  EXPECT_THAT(bill({.bank = true, .peer = true}, {}, true)->statement_csv(40'000),
+              HasSubstr("east,west,10000000000,33000000000,0.330000000,0.600000000,0.270000000,45.0,0.000000000,2."
+                        "000000,8,0,0.000000000\n"));
   EXPECT_THAT(bill({.carrier = true}, {}, true)->statement_csv(40'000),
               ::testing::AllOf(HasSubstr("fir,,0,0.000000000,0.200000000,"),
                                HasSubstr("Total,10000000000,93000000000,0.930000000,0.600000000,")));
+}
+
+TEST_F(BillTest, StatesWhatCompressionSavedApartAndGivesTheRateOfWhatWasLeft) {
+  node::LedgerPage counts = page();
+  counts.payload_bytes[kWest] = 10 * kGb;
+  counts.saved_bytes = {{kEast, kGb}, {kWest, 8 * kGb}};
+  post(kEast, counts);
+  EXPECT_THAT(bill({.bank = true, .peer = true}, {}, true)->statement_csv(40'000),
+              HasSubstr(",0.400000,8,8000000000,0.480000000\n"));
+  EXPECT_THAT(bill({.carrier = true}, {}, true)->statement_csv(40'000),
+              ::testing::AllOf(HasSubstr(",,0.160000000\n"), ::testing::EndsWith(",8000000000,0.480000000\n")));
 }
 
 TEST_F(BillTest, TakesPayloadOnceThoughSeveralRunsCountedIt) {

@@ -392,6 +392,20 @@ TEST_F(OverviewTest, ACompressedBatchMovesAtThePaceOfItsOwnBytes) {
   EXPECT_NEAR(look().seconds_to_drain, 90, 1);
 }
 
+TEST_F(OverviewTest, ACompressedBacklogIsForecastAndPricedByWhatIsLeftOfIt) {
+  WatchedSession watched(session, now, false, {});
+  const SessionTotals before = SessionTotals::of(session);
+  session.backlog = {.to = kWest,
+                     .pending_batches = 1,
+                     .pending_bytes = 404'000'000,
+                     .packed_bytes = 2'000'000,
+                     .saved_bytes = 6'000'000};
+  session.delivered_bytes += 1'000'000;
+  watched.follow(session, before, now + 1s, false, false, {1, 2});
+  EXPECT_NEAR(watched.seconds_to_drain(1e6).value_or(0), 100, 1e-6);
+  EXPECT_NEAR(watched.costs(now + 1s, {1, 2}).saved_gb, 0.003, 1e-9);
+}
+
 TEST_F(OverviewTest, BatchesFromBetweenTwoReportsKeepTheGatewaysDates) {
   session.pending = {{"", 0, 9, {{3, 1900ms}, {6, 900ms}, {9, 0ms}}}};
   WatchedSession watched(session, now, false, {});

@@ -17,7 +17,7 @@ class Delivery : public ::testing::Test, public TwoBanks {
   }
 
   void compress() {
-    alpha.options.compression = true;
+    alpha.options.compression = {custody::Compression::kFull};
     restart(alpha);
     connect();
   }

@@ -1,4 +1,4 @@
-#include "custody/compression.h"
+#include "custody/compression/frames.h"
 #include "custody/history/chain.h"
 #include "custody/two_banks.h"
 
@@ -166,9 +166,10 @@ TEST(Compression, SkipsRandomBytesAndExpandsNoFurtherThanStated) {
   const std::array zeros{Buffer::copy_of(Bytes(1'000'000))};
   ASSERT_TRUE(custody::looks_compressible(zeros));
   const std::array frame{custody::pack(zeros).value_or(Buffer())};
-  EXPECT_TRUE(custody::unpack(frame, 1'000'000));
-  EXPECT_FALSE(custody::unpack(frame, 999'999));
-  EXPECT_FALSE(custody::unpack(frame, 1'000'001));
+  Buffer dictionary;
+  EXPECT_TRUE(custody::unpack(frame, 1'000'000, dictionary));
+  EXPECT_FALSE(custody::unpack(frame, 999'999, dictionary));
+  EXPECT_FALSE(custody::unpack(frame, 1'000'001, dictionary));
 }
 
 }  // namespace

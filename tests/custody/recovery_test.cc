@@ -383,7 +383,7 @@ TEST_F(Recovery, AWipedSenderFetchesManySmallBatchesInEachRoundTrip) {
 class WayBack : public Recovery {
  protected:
   WayBack() {
-    beta.options.compression = true;
+    beta.options.compression = {custody::Compression::kFull};
     set_sessions({{.from = kAlpha, .to = kBeta}, {.from = kBeta, .to = kAlpha}});
     restart(beta);
     connect();

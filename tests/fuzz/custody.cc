@@ -2,8 +2,11 @@
 
 #include <deque>
 
+#include "custody/compression/frames.h"
+#include "custody/compression/markup.h"
 #include "custody/two_banks.h"
 #include "fuzz/target.h"
+#include "lab/banks/sample_xml.h"
 #include "store/journal.h"
 
 namespace relaymesh::fuzz {
@@ -87,7 +90,7 @@ enum Action : uint8_t { kPass, kSpoil, kPut, kCollect, kRestart, kActions };
 /// Whatever either side is told, its store must open again afterwards.
 void run_peer(ByteView input) {
   TwoBanks banks;
-  banks.alpha.options.compression = true;
+  banks.alpha.options.compression = {custody::Compression::kFull};
   banks.restart(banks.alpha);
   banks.connect();
   make_history(banks);
@@ -205,11 +208,60 @@ void run_receipt(ByteView input) {
             receipt->bytes == known.receipt.bytes));
 }
 
+/// A stream's frames, each a blob after the size that it must give.
+void run_frames(ByteView input) {
+  Buffer dictionary;
+  for (Reader in(input); in.remaining() > 0;) {
+    const size_t size = in.varint(store::kChunkBytes);
+    const std::array frame{Buffer::copy_of(in.blob(size))};
+    if (frame[0].empty()) return;
+    const std::optional<Buffer> chunk = custody::unpack(frame, size, dictionary);
+    RM_CHECK((!chunk || chunk->size() == size) && dictionary.size() <= custody::markup::kMostDictionaryBytes);
+  }
+}
+
+std::vector<Bytes> xml_seeds() {
+  std::vector<Bytes> seeds{copy_of("\x07<a><![CDATA[<b>]]><!-- <c> --><?d <e> ?><f g='h' xmlns=\"urn:i\"/>\r\n</a>")};
+  for (const auto style : {lab::XmlStyle::kUnindented, lab::XmlStyle::kIndented, lab::XmlStyle::kSigned})
+    seeds.push_back(copy_of("\xff" + lab::sample_transfers(seeds.size(), 1, style)));
+  return seeds;
+}
+
+std::vector<Bytes> frames_seeds() {
+  custody::markup::Packer packer;
+  Writer stream;
+  std::vector<Bytes> seeds;
+  for (const Bytes& batch : xml_seeds()) {
+    const std::optional<Buffer> frame = packer.pack(std::array{Buffer::copy_of(batch)}, true);
+    if (frame) seeds.push_back(copy_of(stream.varint(batch.size()).blob(frame->view()).view()));
+  }
+  return seeds;
+}
+
+/// Any batch comes back exact. The first byte gives the size of its chunks.
+void run_markup(ByteView input) {
+  if (input.empty()) return;
+  const size_t chunk_bytes = 1 + size_t{input[0]} * input[0];
+  const Buffer batch = Buffer::copy_of(input.subspan(1));
+  (void)custody::markup::begins_as_xml({&batch, 1});
+  custody::markup::Packer packer;
+  Buffer dictionary;
+  for (size_t at = 0; at < batch.size(); at += chunk_bytes) {
+    const Buffer chunk = batch.slice(at, std::min(chunk_bytes, batch.size() - at));
+    const std::optional<Buffer> frame = packer.pack({&chunk, 1}, at == 0);
+    if (!frame) continue;
+    const std::optional<Buffer> back = custody::unpack({&*frame, 1}, chunk.size(), dictionary);
+    RM_CHECK(back && std::ranges::equal(back->view(), chunk.view()));
+  }
+}
+
 }  // namespace
 
 std::vector<Target> custody_targets() {
   return {{"custody_peer", run_peer, peer_seeds, 1000},
           {"stored_records", run_records, records_seeds, 2000},
+          {"frames", run_frames, frames_seeds},
+          {"markup", run_markup, xml_seeds, 20'000},
           {"journal", run_journal, journal_seeds},
           {"receipt", run_receipt, [] { return std::vector<Bytes>{copy_of(to_json(Signed().receipt))}; }}};
 }

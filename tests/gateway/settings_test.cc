@@ -34,11 +34,11 @@ TEST_F(SettingsTest, TheExamplesCommentsGiveTheDefaults) {
   const auto values = [](const Settings& settings) {
     const custody::Options& batches = settings.batches;
     return std::tuple(batches.retention, batches.name_retention, batches.max_batch_bytes, batches.spool_bytes,
-                      batches.inbox_bytes, batches.max_names, batches.compression, settings.planning.recoding,
-                      settings.planning.refining, settings.planning.replanning, settings.planning.spill_share,
-                      settings.node.api.listen);
+                      batches.inbox_bytes, batches.max_names, batches.compression.usual,
+                      batches.accepted_compression.usual, settings.planning.recoding, settings.planning.refining,
+                      settings.planning.replanning, settings.planning.spill_share, settings.node.api.listen);
   };
-  const std::string uncommented = edit(example(), "\n#(\\w+ = (\\d|true|false|\"127))", "\n$1");
+  const std::string uncommented = edit(example(), "\n#(\\w+ = (\\d|true|false|\"127|\"none|\"markup|\"full))", "\n$1");
   ASSERT_THAT(uncommented, HasSubstr("\nmax_names"));
   EXPECT_EQ(values(load(uncommented).value()), values(load(example()).value()));
 }
@@ -54,6 +54,30 @@ TEST_F(SettingsTest, SpillingCannotBreakThePromiseOnTheBill) {
   EXPECT_THAT(load(edit(example(), "#spill_percent = 3", "spill_percent = 20")).error().message,
               HasSubstr("spill_percent"));
   EXPECT_EQ(load(edit(example(), "#linger_ms = 600", "linger_ms = 50")).value().planning.linger, 50ms);
+}
+
+TEST_F(SettingsTest, CompressionIsChosenForEachChannelAndTheOldFlagKeepsItsMeaning) {
+  using enum custody::Compression;
+  const auto with = [this](const char* lines) { return load(edit(example(), "#compression = .*", lines)); };
+  EXPECT_EQ(with("compression = true").value().batches.compression.usual, kFull);
+  EXPECT_EQ(with("compression = false").value().batches.compression.usual, kNone);
+  EXPECT_THAT(with("compression = 'zip'").error().message, HasSubstr(R"(must be "none" or "markup" or "full")"));
+  EXPECT_THAT(with("compression_to = 'none'").error().message, HasSubstr("must be a table"));
+  EXPECT_THAT(with("compression_to = {b = 1}").error().message, HasSubstr("batches.compression_to.b"));
+
+  const custody::Options batches =
+      with(
+          "compression = 'markup'\n"
+          "compression_to = {'b.eu' = 'full', '@pay' = false, 'c@pay' = 'full', 'd@' = 'none'}\n"
+          "accepted_compression_from = {c = 'none'}")
+          .value()
+          .batches;
+  const std::map<PeerChannel, custody::Compression> wanted{
+      {{"b.eu"}, kFull}, {{"b.eu", "news"}, kFull}, {{"b.eu", "pay"}, kNone}, {{"c"}, kMarkup}, {{"c", "pay"}, kFull},
+      {{"d"}, kNone},    {{"d", "news"}, kMarkup}};
+  for (const auto& [to, compression] : wanted) EXPECT_EQ(batches.compression.of(to), compression) << to.label();
+  EXPECT_EQ(batches.accepted_compression.of("c"), kNone);
+  EXPECT_EQ(batches.accepted_compression.of("d"), kFull);
 }
 
 TEST_F(SettingsTest, NamesAreNeverForgottenBeforeTheirBytes) {

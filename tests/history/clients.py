@@ -63,8 +63,16 @@ class Submission:
     is_read_back: bool = True
 
 
+def as_xml(noise: bytes) -> bytes:
+    """At least as long. Its tags differ from batch to batch, so a stream's dictionary grows."""
+    tag = b"Tx" + bytes(ord("a") + byte % 3 for byte in noise[:3])
+    entry = b'<%b Ccy="EUR">\r\n <Ref>%%b</Ref><RmtInf><Ustrd><![CDATA[<a>%%b]]></Ustrd></RmtInf></%b>' % (tag, tag)
+    entries = (entry % (noise[at:at + 20].hex().encode(), noise[at + 20:at + 24]) for at in range(0, len(noise), 110))
+    return b'<?xml version="1.0"?><Document>' + b"".join(entries)
+
+
 def make_batch(batch_id: str, after: str | None = None) -> Batch:
-    """The bytes follow from the id. A third of them compress, and a quarter have a file's name."""
+    """The bytes follow from the id. A third of them are text, a third XML, and a quarter have a file's name."""
     chance = random.Random(batch_id)
     is_bulk = any(writer in batch_id for writer in BULK_WRITERS)
     size = chance.choice(BULK_BYTES) if is_bulk else chance.randrange(chance.choices(SIZE_LIMITS, SIZE_WEIGHTS)[0])
@@ -72,7 +80,10 @@ def make_batch(batch_id: str, after: str | None = None) -> Batch:
         size = 100
     if batch_id.endswith(BALLAST):
         return Batch(batch_id, chance.randbytes(BALLAST_BYTES))
-    body = chance.randbytes(size) if chance.randrange(3) else chance.randbytes(size).hex().encode()[:size]
+    kind = chance.randrange(3)
+    body = chance.randbytes(size)
+    if kind < 2:
+        body = (as_xml(body) if kind else body.hex().encode())[:size]
     return Batch(batch_id, body, after, None if chance.randrange(4) else f"März {size}.xml")
 
 

@@ -8,7 +8,8 @@ namespace relaymesh::lab {
 namespace {
 
 TEST(Payload, MatchesItselfHoweverItIsCutAndNothingElse) {
-  for (const PayloadKind kind : {PayloadKind::kRandom, PayloadKind::kXml}) {
+  for (const PayloadKind kind :
+       {PayloadKind::kRandom, PayloadKind::kXml, PayloadKind::kIndentedXml, PayloadKind::kSignedXml}) {
     const Payload payload(kind, 5, 20'000);
     Buffer whole = Buffer::copy_of(payload.piece(0, 20'000).view());
     for (size_t offset = 0; offset < 20; ++offset) {

@@ -149,6 +149,15 @@ class LedgerTest(MeshTest):
         self.assertGreater(float(findings["r1", "b"]["over_billed_dollars"]), 0)
         self.assertIn("'=HYPERLINK(\"x\")", [row["carrier"] for row in bill(lab)])
 
+    def test_the_statement_gives_what_compression_saved(self) -> None:
+        lab = self.start(parallel_paths(3), "--compression=markup")
+        sender = lab.gateway("a")
+        sender.send("b", "xml", b"".join(b"<Amount><Value>%d</Value></Amount>" % i for i in range(300_000)))
+        saved = int(sum(samples(sender, "outbox_compression_saved_bytes_total").values()))
+        self.assertGreater(saved, 9_000_000)
+        eventually(lambda: int(bill(lab, "--statement", "--accept-incomplete")[-1]["compression_saved_bytes"]) == saved,
+                   "the statement had the saving")
+
     def test_fails_and_names_a_bank_whose_pages_are_missing(self) -> None:
         lab = self.start(parallel_paths(3))
         lab.gateway("a").send("b", "payload", os.urandom(3_000_000))

@@ -1,6 +1,7 @@
 #include "simulator/banks.h"
 
 #include <cmath>
+#include "lab/banks/sample_xml.h"
 
 namespace relaymesh::simulator {
 namespace {
@@ -32,7 +33,10 @@ void Banks::submit(size_t size, bool follows) {
   Random& random = time_.random();
   Buffer bytes = Buffer::allocate(size);
   random.fill(bytes.writable());
-  if (random.below(4) == 0) std::ranges::fill(bytes.writable().first(bytes.size() * 3 / 4), ' ');
+  const uint64_t kind = random.below(4);
+  if (kind == 0) std::ranges::fill(bytes.writable().first(size * 3 / 4), ' ');
+  if (kind == 1)
+    std::ranges::copy(lab::sample_xml(Reader(bytes.view()).fixed<uint64_t>(), size * 3 / 4), bytes.writable().begin());
 
   // Every channel uses the same ids, for other bytes.
   custody::Submission submission{fmt::format("{}-{}", index(history_.from), history_.batches.size() + 1)};

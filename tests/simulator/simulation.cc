@@ -50,9 +50,10 @@ Settings draw_settings(uint64_t seed, Scenario scenario, const World& world, Ran
   Settings settings;
   if (seed >= kFirstSeedWithWorkers && seed < kFirstOverloadSeed) settings.workers = 2 + random.below(2);
   settings.custody.retention = random.below(2) == 0 ? 1s : 1h;
-  settings.custody.compression = random.below(4) != 0;
+  using enum custody::Compression;
+  settings.custody.compression.usual = std::array{kNone, kFull, kMarkup, kMarkup}[random.below(4)];
   // So that most runs archive names.
-  if (settings.custody.compression) settings.custody.recent_names = 4;
+  if (settings.custody.compression.usual != kNone) settings.custody.recent_names = 4;
   settings.endpoint.refining = false;
   settings.advised = random.below(4) != 0;
   if (settings.advised && world.advice.front().plans.front().kind == planner::PlanKind::kRecoded) {

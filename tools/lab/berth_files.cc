@@ -21,7 +21,8 @@ std::string gateway_tables(const MeshOptions& options) {
       fmt::format("\n[planning]\nrecoding = {}\nreplanning = {}\n", options.recoding, options.replanning);
   if (options.copies != 0) text += "refining = false\n";
   text += "\n[batches]\n";
-  if (options.compression) text += fmt::format("compression = {}\n", *options.compression);
+  if (const std::string& word = options.compression; !word.empty())
+    text += fmt::format("compression = {}\n", word == "true" || word == "false" ? word : quoted(word));
   if (options.retention_seconds) text += fmt::format("retention_seconds = {}\n", *options.retention_seconds);
   if (options.name_retention_seconds) {
     text += fmt::format("name_retention_seconds = {}\n", *options.name_retention_seconds);

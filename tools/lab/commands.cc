@@ -7,6 +7,7 @@
 #include "base/files.h"
 #include "cli/commands.h"
 #include "group/types.h"
+#include "lab/banks/sample_xml.h"
 #include "lab/judging/report.h"
 #include "lab/real_links.h"
 #include "lab/running/control.h"
@@ -55,9 +56,10 @@ void add_mesh_options(CLI::App& command, MeshOptions& options) {
   add_real_link_options(command, options.real_links);
   command.add_flag("!--no-recoding", options.recoding, "Keep every session on stripes");
   command.add_flag("!--no-replanning", options.replanning, "Keep the plans whatever fails");
-  command.add_flag_function(
-      "--compression,!--no-compression", [&options](int64_t count) { options.compression = count > 0; },
-      "Compress batches. It is off but with --payload xml");
+  command
+      .add_flag("--compression{true},--no-compression{false}", options.compression,
+                "Compress all text, or nothing. With --compression=markup, only XML's markup")
+      ->check(CLI::IsMember({"true", "false", "none", "markup", "full"}).description(""));
   command
       .add_option_function<std::string>(
           "--surplus",
@@ -193,7 +195,11 @@ void add_run(CLI::App& lab) {
   run.add_option("WORKLOAD", given->workload, "A network's folder, with trace.csv and faults.csv")->required();
   add_mesh_options(run, given->mesh);
   run.add_option("--report", given->report, "Write the report to this file, as JSON");
-  run.add_option("--payload", given->payload, "What the batches hold")->check(CLI::IsMember({"random", "xml"}));
+  static const std::map<std::string, PayloadKind> payloads{{"random", PayloadKind::kRandom},
+                                                           {"xml", PayloadKind::kXml},
+                                                           {"xml-indented", PayloadKind::kIndentedXml},
+                                                           {"xml-signed", PayloadKind::kSignedXml}};
+  run.add_option("--payload", given->payload, "What the batches hold")->check(CLI::IsMember(payloads));
   run.add_option("--patience", given->run.patience_seconds, "Seconds after the trace that the banks keep trying")
       ->check(seconds)
       ->capture_default_str();
@@ -209,10 +215,7 @@ void add_run(CLI::App& lab) {
       return fail("one host of several sees only a part: give it --record, and give --report to `lab merge`");
     }
     given->mesh.real_links.file = given->workload / kRealLinksFile;
-    if (given->payload == "xml") {
-      given->run.payload = PayloadKind::kXml;
-      given->mesh.compression = given->mesh.compression.value_or(true);
-    }
+    if (!given->payload.empty()) given->run.payload = payloads.at(given->payload);
     RM_ASSIGN(const Workload workload,
               load_workload(given->workload, given->mesh.surplus, given->mesh.members, given->mesh.sites));
     RM_ASSIGN(const Record record, play(workload, given->mesh, given->run));
@@ -248,6 +251,25 @@ void add_merge(CLI::App& lab) {
     }
     RM_ASSIGN(const Record whole, merge(std::move(parts)));
     return conclude(workload, whole, given->report);
+  });
+}
+
+void add_sample(CLI::App& lab) {
+  struct Arguments {
+    size_t transfers = 1;
+    uint64_t seed = 1;
+    std::string style = "unindented";
+  };
+  static const std::map<std::string, XmlStyle> styles{
+      {"unindented", XmlStyle::kUnindented}, {"indented", XmlStyle::kIndented}, {"signed", XmlStyle::kSigned}};
+  const auto given = std::make_shared<Arguments>();
+  CLI::App& command = *lab.add_subcommand("sample", "Print made-up ISO 20022 payments");
+  command.add_option("--transfers", given->transfers, "How many")->check(CLI::Range(1, 100'000));
+  command.add_option("--seed", given->seed, "The same one gives the same payments");
+  command.add_option("--style", given->style, "How they are written")->check(CLI::IsMember(styles));
+  on_run(command, [given]() -> Status {
+    fmt::print("{}\n", sample_transfers(given->seed, given->transfers, styles.at(given->style)));
+    return {};
   });
 }
 
@@ -288,6 +310,7 @@ int run_command(int argc, char** argv) {
   add_as(lab);
   add_run(lab);
   add_merge(lab);
+  add_sample(lab);
   add_node(lab);
   return cli::run(lab, argc, argv);
 }

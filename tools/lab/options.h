@@ -32,8 +32,8 @@ struct MeshOptions {
   std::filesystem::path dir;
   bool recoding = true;
   bool replanning = true;
-  /// If not given, the gateways' default, or on for XML.
-  std::optional<bool> compression;
+  /// As in `batches.compression`, or empty for the gateways' default.
+  std::string compression;
   /// Replaces every session's own.
   std::optional<network::Surplus> surplus;
   /// If not zero, gateways send this many full copies, or z+1 where that is more.

@@ -40,6 +40,7 @@ function sessionFacts(session) {
     ['Generations resent', 'resent_generations' in session && whole(session.resent_generations)],
     ['Billed, last ten minutes', 'billed_over_optimum' in session &&
         `${perGb(session.billed_per_gb)}, ${session.billed_over_optimum.toFixed(2)} × the optimum of that time`],
+    ['Compression, last ten minutes', 'times_smaller' in session && `${session.times_smaller.toFixed(1)} times smaller`],
     ['This plan in full, now', plan && perGb(plan.per_gb)],
     ['Optimum now', 'optimum_per_gb' in session && perGb(session.optimum_per_gb)],
     ['Three copies now', session.three_copies_per_gb > 0 && perGb(session.three_copies_per_gb)],

@@ -59,6 +59,7 @@ function costAnswer(costs) {
     make(overOptimum > 1.15 ? 'p.headline.warn' : 'p.headline', `${overOptimum.toFixed(2)} × optimum`),
     make('div.bars', bars),
     costs.three_copies > 0 && make('p.faint', `${whole(100 * costs.billed / costs.three_copies)}% of three copies`),
+    costs.saved_gb > costs.gb / 100 && make('p.faint', `Before that, compression saved ${whole(100 * costs.saved_gb / (costs.gb + costs.saved_gb))}%`),
     partial,
   ];
 }

@@ -426,6 +426,7 @@ Read<HeadAnswer> Receiver::head_answer() {
   if (progress_ && progress_->full != full()) owe_status(Urgency::kUrgent);
   RM_ASSIGN(answer.progress, progress());
   answer.progress.label_format = link_->label_format = context_.options.label_format();
+  answer.progress.abilities = abilities_for(context_.options.accepted_compression.of(book_.key().with));
   RM_ASSIGN(answer.head, book_.chain().head(durable_));
   if (const SignedHead* head = book_.newest_head(durable_); head != nullptr && head->seq == durable_) {
     answer.sent = head->sent;

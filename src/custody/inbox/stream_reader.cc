@@ -1,5 +1,7 @@
 #include "custody/inbox/stream_reader.h"
 
+#include "custody/compression/frames.h"
+#include "custody/compression/markup.h"
 #include "custody/recovery/fetcher.h"
 #include "custody/room/room.h"
 
@@ -12,6 +14,7 @@ constexpr size_t kMaxChunkHeaderBytes = 3;
 constexpr size_t kChunksBetweenSaves = 8 * 1024 * 1024 / store::kChunkBytes;
 /// A run may overshoot the inbox's limits by this part of them.
 constexpr uint64_t kRunsInInbox = 16;
+constexpr std::string_view kBrokenFrame = "a compressed chunk does not expand to its size";
 
 /// Null if none waits for it.
 Fetcher* fetcher_of(const Context& context, const Book& book, const ReturnedRecord& returned) {
@@ -163,11 +166,29 @@ bool StreamReader::read_chunk() {
     intake.add(std::move(bytes));
   }
   if (chunk_bytes_left_ > 0) return true;
-  if (frame_) intake.add_packed(std::move(*frame_), chunk_bytes_);
+  if (frame_ && !take_frame(std::move(*frame_), intake)) return false;
   frame_.reset();
   batch_bytes_left_ -= chunk_bytes_;
   if (batch_bytes_left_ == 0) intake.end();
   return true;
+}
+
+bool StreamReader::take_frame(store::Pieces frame, Intake& intake) {
+  if (markup::is_frame(frame)) {
+    if (accepted_ == Compression::kNone) return refuse_stream(fail("markup was compressed, though that is refused"));
+  } else if (std::exchange(accepted_, Compression::kFull) != Compression::kFull) {
+    // To refuse the stream would stop the bank's batches, and show relays the same sizes again.
+    context_.on_event({Event::Level::kWarning, "compression_refused_in_vain", book_.label(),
+                       "the sender compresses all text, as release 0.5.0 or earlier does whatever it is told"});
+  }
+  // Only so short a chunk can add to the dictionary, which the next may need.
+  if (chunk_bytes_ > markup::kMostLessonBytes) {
+    intake.add_packed(std::move(frame), chunk_bytes_, dictionary_);
+    return true;
+  }
+  std::optional<Buffer> chunk = unpack(frame, chunk_bytes_, dictionary_);
+  if (chunk) intake.add(std::move(*chunk));
+  return chunk || refuse_stream(fail(kBrokenFrame));
 }
 
 size_t StreamReader::peek(size_t most_bytes, const std::function<void(Reader&)>& parse) {
@@ -214,7 +235,7 @@ void StreamReader::deliver_whole() {
     if (whole.intake) {
       const std::optional<crypto::Digest> sha256 = whole.intake->take_sha256();
       if (!sha256) {
-        refuse_stream(fail("a compressed chunk does not expand to its size"));
+        refuse_stream(fail(kBrokenFrame));
         return;
       }
       whole.arrival.sha256 = *sha256;

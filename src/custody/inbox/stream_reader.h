@@ -42,6 +42,7 @@ class StreamReader {
   void begin_returned(const ReturnedRecord& returned, Pending& pending);
   bool read_chunk_header();
   bool read_chunk();
+  bool take_frame(store::Pieces frame, Intake& intake);
 
   /// Parses the front of the stream, where the longest sound input is `most_bytes`. Nothing is dropped.
   /// Returns the bytes used, or zero if more must come or the stream is refused.
@@ -65,6 +66,9 @@ class StreamReader {
   /// Of the unread ones: the start of a record counts as consumed, or the sender's window could hold back its rest.
   size_t consumed_ahead_bytes_ = 0;
   RecordCodec codec_;
+  Buffer dictionary_;
+  /// Raised once a sender is reported to have used more.
+  Compression accepted_ = context_.options.accepted_compression.of(book_.key().with);
   std::deque<Pending> pending_;
   uint64_t run_weight_ = 0;
 

@@ -1,6 +1,6 @@
 #include "custody/outbox/stream_writer.h"
 
-#include "custody/compression.h"
+#include "custody/compression/frames.h"
 #include "custody/intake.h"
 
 namespace relaymesh::custody {
@@ -8,14 +8,14 @@ namespace {
 
 constexpr size_t kMostSlots = 8;
 constexpr size_t kMostPartsInSlot = 128;
-/// Otherwise a slot is one chunk, so that the chunks of one batch are compressed side by side.
+/// Also for markup, whose slots take turns. Otherwise a slot is one chunk, so that they are compressed side by side.
 constexpr uint64_t kMostReadBytesInSlot = 4 * store::kChunkBytes;
 /// Copying a shorter one costs less than the transport spends on a piece.
 constexpr size_t kLeastLonePieceBytes = 16 * 1024;
 /// The transport cuts generations no differently if more than this is to come.
 constexpr uint64_t kLookAheadBytes = 16 * 1024 * 1024;
 constexpr uint64_t kLookAheadBatches = 512;
-/// While compression is off, some chunks are compressed to see what it would save: all at first, and then ever fewer.
+/// Unless compression is full, some chunks are compressed to see what it would save: all at first, and then ever fewer.
 constexpr uint64_t kMostChunksPerSample = 128;
 constexpr uint64_t kBytesPerStepOfSampling = 1024 * 1024;
 /// New batches wait behind them, for about 20 s. Copies that the bank has collected are worth no longer.
@@ -29,6 +29,7 @@ store::DiskStatus StreamWriter::Load::read(store::Disk& disk, bool any_damage_fa
     const store::DiskResult<Buffer> bytes = store::read_chunk(disk, *part.extent);
     if (!bytes && (any_damage_fails || part.seq == 0 || bytes.error().is_shortage))
       return tl::unexpected(bytes.error());
+    if (!bytes && part.is_passed) continue;
     if (!bytes) {
       unreadable.emplace(part.seq, bytes.error());
       break;
@@ -38,18 +39,24 @@ store::DiskStatus StreamWriter::Load::read(store::Disk& disk, bool any_damage_fa
   return {};
 }
 
-void StreamWriter::Load::encode(bool compress) {
+void StreamWriter::Load::encode(markup::Packer& packer, bool only_samples) {
   Writer joined;
   const auto end_joined = [&] {
     if (!joined.view().empty()) stream.push_back(Buffer::copy_of(std::exchange(joined, {}).view()));
   };
   for (Part& part : parts) {
-    if (part.extent) {
-      const bool packs = part.seq > 0 && (compress || part.sample_weight > 0) && looks_compressible(part.chunk);
-      const std::optional<Buffer> frame = packs ? pack(part.chunk) : std::nullopt;
+    const bool is_markup = part.compression == Compression::kMarkup;
+    if (part.is_passed) {
+      if (is_markup) packer.pass(part.chunk, part.is_first());
+      part.chunk.clear();
+    } else if (part.extent) {
+      std::optional<Buffer> frame;
+      if (is_markup) frame = packer.pack(part.chunk, part.is_first());
+      if (part.compression == Compression::kFull) frame = pack(part.chunk);
       part.saved_bytes = frame ? part.extent->size - frame->size() : 0;
-      part.records.varint(frame && compress ? frame->size() : 0);
-      if (frame && compress) part.chunk = {*frame};
+      if (only_samples && !is_markup) frame.reset();
+      part.records.varint(frame ? frame->size() : 0);
+      if (frame) part.chunk = {*frame};
     }
     joined.raw(part.records.view());
     for (Buffer& piece : part.chunk) {
@@ -78,8 +85,10 @@ StreamWriter::StreamWriter(Context& context, OutboxBook& book, protocol::SendCha
       old_heads_through_(book.receipted()),
       part_(start.receiver.part),
       most_run_weight_(start.receiver.most_run_weight),
-      way_back_(context.ways_back[book.key().with]) {
+      way_back_(context.ways_back[book.key().with]),
+      compression_(agree(context.options.compression.of(book.key().with), start.receiver.progress.abilities)) {
   way_back_.writer = this;
+  stats_.compression = compression_;
   if (!start.restores_mark) return;
   const Mark& mark = book.mark();
   const Read<Head> collected = book.chain().head(mark.seq);
@@ -153,7 +162,9 @@ void StreamWriter::look_in_vault() {
 void StreamWriter::pump() {
   for (;;) {
     look_for_recalled();
-    if (!slots_.empty() && slots_.front().ready) {
+    // The next job begins first, so that it runs while the last one's bytes are written.
+    if (encode_next_slot()) continue;
+    if (!slots_.empty() && slots_.front().stage == Slot::Stage::kReady) {
       const Slot& slot = slots_.front();
       write_slot(slot);
       slots_.pop_front();
@@ -169,11 +180,9 @@ void StreamWriter::pump() {
 
 void StreamWriter::start_slot() {
   Slot& slot = slots_.emplace_back();
-  const bool compress = context_.options.compression;
   bool reads = false;
-  uint64_t bytes_to_compress = 0;
   const uint64_t read_bytes = std::min(kMostReadBytesInSlot, channel_.room() - slot_bytes_);
-  while (has_more() && (slot.bytes < store::kChunkBytes || (reads && slot.bytes < read_bytes)) &&
+  while (has_more() && (slot.bytes < store::kChunkBytes || ((reads || is_xml_) && slot.bytes < read_bytes)) &&
          slot.load->parts.size() < kMostPartsInSlot) {
     Part& part = slot.load->parts.emplace_back(next_part());
     if (!part.extent) continue;
@@ -181,30 +190,58 @@ void StreamWriter::start_slot() {
     slot.payloads.push_back(payload_);
     if (next_chunk_ == payload_->extents().size()) payload_.reset();
     reads |= part.chunk.empty();
-    if ((compress || part.sample_weight > 0) && looks_compressible(part.chunk)) bytes_to_compress += part.extent->size;
   }
   slot_bytes_ += slot.bytes;
-  const auto go_on = lifetime_.guard([this, &slot](bool succeeded = true) {
-    if (const auto& unreadable = slot.load->unreadable) return give_up(unreadable->first, unreadable->second);
-    slot.ready = succeeded;
-    pump();
-  });
-  if (reads) {
-    // A member's store fails instead, and another member's copy of it takes over.
-    const bool is_members = context_.options.is_member;
-    const auto job = [load = slot.load, disk = context_.store->disk(), compress, is_members]() -> store::DiskStatus {
-      RM_TRY(load->read(*disk, is_members));
-      if (!load->unreadable) load->encode(compress);
-      return {};
-    };
-    context_.store->run_read(job, go_on);
-  } else if (bytes_to_compress > kInlineBytes) {
-    context_.runtime.offload(
-        Work::kCompute, [load = slot.load, compress] { load->encode(compress); }, go_on);
-  } else {
-    slot.load->encode(compress);
-    slot.ready = true;
+  if (!reads) return;
+  slot.stage = Slot::Stage::kReading;
+  // A member's store fails instead, and another member's copy of it takes over.
+  const bool is_members = context_.options.is_member;
+  context_.store->run_read(
+      [load = slot.load, disk = context_.store->disk(), is_members] { return load->read(*disk, is_members); },
+      lifetime_.guard([this, &slot](bool succeeded) {
+        if (const auto& unreadable = slot.load->unreadable) return give_up(unreadable->first, unreadable->second);
+        if (succeeded) slot.stage = Slot::Stage::kRead;
+        pump();
+      }));
+}
+
+bool StreamWriter::encode_next_slot() {
+  const auto slot = std::ranges::find_if(slots_, [](const Slot& each) { return each.stage < Slot::Stage::kEncoding; });
+  if (slot == slots_.end() || slot->stage != Slot::Stage::kRead || is_packing_) return false;
+  uint64_t bytes = 0;
+  bool packs = false;
+  for (Part& part : slot->load->parts) {
+    part.compression = choose_compression(part);
+    if (part.compression != Compression::kNone) bytes += size_of(part.chunk);
+    packs |= part.compression == Compression::kMarkup;
   }
+  const auto encode = [load = slot->load, packer = packer_, only_samples = compression_ != Compression::kFull] {
+    load->encode(*packer, only_samples);
+  };
+  if (bytes <= kInlineBytes) {
+    encode();
+    slot->stage = Slot::Stage::kReady;
+    return true;
+  }
+  slot->stage = Slot::Stage::kEncoding;
+  is_packing_ = packs;
+  context_.runtime.offload(Work::kCompute, encode, lifetime_.guard([this, &slot = *slot, packs] {
+    slot.stage = Slot::Stage::kReady;
+    if (packs) is_packing_ = false;
+    pump();
+  }));
+  return true;
+}
+
+Compression StreamWriter::choose_compression(const Part& part) {
+  if (part.seq == 0) return Compression::kNone;
+  if (part.is_first()) is_xml_ = compression_ == Compression::kMarkup && markup::begins_as_xml(part.chunk);
+  // Nothing shows what a damaged chunk left open, so the rest of its batch goes as it is.
+  if (part.chunk.empty()) is_xml_ = false;
+  if (is_xml_) return Compression::kMarkup;
+  if (part.is_passed && part.seq == seq_ && !is_returning_) next_chunk_ = std::max(next_chunk_, kept_chunks_);
+  const bool tries = !part.is_passed && (compression_ == Compression::kFull || part.sample_weight > 0);
+  return tries && looks_compressible(part.chunk) ? Compression::kFull : Compression::kNone;
 }
 
 void StreamWriter::give_up(uint64_t seq, const Error& cause) {
@@ -229,6 +266,7 @@ StreamWriter::Part StreamWriter::next_part() {
     part.extent = extent;
     part.chunk = context_.store->take_recent(extent);
     part.seq = is_returning_ ? 0 : seq_;
+    part.is_passed = !is_returning_ && next_chunk_ < kept_chunks_;
     part.end = next_chunk_++ * store::kChunkBytes + extent.size;
     part.sample_weight = is_returning_ ? 0 : draw_sample_weight();
   }
@@ -236,7 +274,7 @@ StreamWriter::Part StreamWriter::next_part() {
 }
 
 uint64_t StreamWriter::draw_sample_weight() {
-  if (context_.options.compression) return 0;
+  if (compression_ == Compression::kFull) return 0;
   // By chance, so that batches which alternate in kind are sampled in proportion.
   const uint64_t one_in =
       std::min(kMostChunksPerSample, 1 + (stats_.streamed_bytes + slot_bytes_) / kBytesPerStepOfSampling);
@@ -303,7 +341,8 @@ Record StreamWriter::begin_batch(const Entry& entry) {
   ++seq_;
   const HeadAnswer::Part part = std::exchange(part_, {});
   const bool resumes = part.check == check_of(entry.chain) && part.chunks < entry.payload->extents().size();
-  next_chunk_ = resumes ? part.chunks : 0;
+  kept_chunks_ = resumes ? part.chunks : 0;
+  next_chunk_ = compression_ == Compression::kMarkup ? 0 : kept_chunks_;
   if (entry.label.bytes > 0) payload_ = entry.payload;
   run_weight_ += run_weight(entry.label.bytes);
   signs_later_ = signs_later_ || channel_.before_leaving(lifetime_.guard([this] {
@@ -314,24 +353,30 @@ Record StreamWriter::begin_batch(const Entry& entry) {
                      .bytes = entry.label.bytes,
                      .check = check_of(entry.chain),
                      .name = entry.label.name,
-                     .first_chunk = next_chunk_,
+                     .first_chunk = kept_chunks_,
                      .details = entry.label.details};
 }
 
 void StreamWriter::write_slot(const Slot& slot) {
   slot_bytes_ -= slot.bytes;
-  stats_.streamed_bytes += slot.bytes;
+  uint64_t bytes_in = 0;
+  uint64_t saved_bytes = 0;
   for (const Part& part : slot.load->parts) {
+    if (!part.extent || part.is_passed) continue;
+    bytes_in += part.extent->size;
+    stats_.streamed_bytes += part.extent->size;
     if (part.seq == 0) continue;
     stats_.sending_seq = part.seq;
     stats_.sending_bytes = part.end;
-    if (context_.options.compression) {
-      stats_.compression_saved_bytes += part.saved_bytes;
-    } else {
-      stats_.note_sample(part.sample_weight, part.extent ? part.extent->size : 0, part.saved_bytes);
-    }
+    const bool is_saved = part.compression == compression_;
+    if (is_saved) saved_bytes += part.saved_bytes;
+    stats_.note_sample(part.sample_weight, part.extent->size, is_saved ? 0 : part.saved_bytes);
   }
-  uint64_t following = size_of(slot.load->stream) + bytes_to_come();
+  stats_.compression_saved_bytes += saved_bytes;
+  // The transport plans by the bytes that it will be given, and the rest is likely to shrink as these did.
+  uint64_t following = bytes_to_come();
+  if (saved_bytes > 0) following -= following * saved_bytes / bytes_in;
+  following += size_of(slot.load->stream);
   for (Buffer& bytes : slot.load->stream) {
     following -= bytes.size();
     channel_.write(std::move(bytes), following);

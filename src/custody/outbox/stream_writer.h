@@ -1,5 +1,6 @@
 #pragma once
 
+#include "custody/compression/markup.h"
 #include "custody/receipts/notary.h"
 #include "custody/recovery/answerer.h"
 #include "protocol/channel.h"
@@ -7,7 +8,7 @@
 namespace relaymesh::custody {
 
 /// Writes an outbox's batches to one channel, as fast as it has room. Reading and compressing run ahead, side by
-/// side, off the runtime's thread.
+/// side, off the runtime's thread. Markup is packed in order, since a chunk depends on those before it.
 class StreamWriter {
  public:
   struct Start {
@@ -45,6 +46,11 @@ class StreamWriter {
     /// How many chunks it stands for, if it is compressed only to see what that would save.
     uint64_t sample_weight = 0;
     uint64_t saved_bytes = 0;
+    /// The receiver has the chunk. It is read only to learn whether the next begins in a comment or CDATA.
+    bool is_passed = false;
+    Compression compression = Compression::kNone;
+
+    [[nodiscard]] bool is_first() const { return end == extent.value_or(store::Extent()).size; }
   };
   /// What is prepared in one go. It belongs to its job while there is one.
   struct Load {
@@ -56,14 +62,16 @@ class StreamWriter {
 
     /// Blocks. It may be run again. Unless `any_damage_fails`, damage to the book's own batches is only noted.
     store::DiskStatus read(store::Disk& disk, bool any_damage_fails);
-    void encode(bool compress);
+    void encode(markup::Packer& packer, bool only_samples);
   };
   struct Slot {
+    enum class Stage : uint8_t { kReading, kRead, kEncoding, kReady };
+
     std::shared_ptr<Load> load = std::make_shared<Load>();
     /// Keeps the chunks on the disk until they are read.
     std::vector<store::PayloadPtr> payloads;
     uint64_t bytes = 0;
-    bool ready = false;
+    Stage stage = Stage::kRead;
   };
 
   [[nodiscard]] bool has_more() const;
@@ -72,6 +80,9 @@ class StreamWriter {
   [[nodiscard]] bool awaits_vault() const;
   void look_in_vault();
   void start_slot();
+  /// Says whether there was a slot whose turn it was.
+  bool encode_next_slot();
+  Compression choose_compression(const Part& part);
   void give_up(uint64_t seq, const Error& cause);
   Part next_part();
   Read<void> write_record(Part& part);
@@ -134,6 +145,15 @@ class StreamWriter {
   /// Null between batches.
   store::PayloadPtr payload_;
   size_t next_chunk_ = 0;
+  /// Of that batch, the receiver has so many.
+  size_t kept_chunks_ = 0;
+
+  Compression compression_;
+  /// It belongs to a job while `is_packing_`.
+  std::shared_ptr<markup::Packer> packer_ = std::make_shared<markup::Packer>();
+  bool is_packing_ = false;
+  /// Of the batch whose chunk was encoded last.
+  bool is_xml_ = false;
 
   std::deque<Slot> slots_;
   uint64_t slot_bytes_ = 0;

@@ -54,6 +54,7 @@ json::object outbox_view(const ApiState& api, const protocol::SessionReport& rep
           {"batches_to_fetch", outbox.batches_to_fetch},
           {"spool_bytes", outbox.stored_bytes},
           {"receipted_bytes", outbox.receipted_bytes},
+          {"compression", custody::kCompressionNames[static_cast<size_t>(outbox.compression)]},
           {"compression_saved_bytes", outbox.compression_saved_bytes},
           {"compression_would_save_bytes", outbox.compression_would_save_bytes},
           {"streamed_batch_bytes", outbox.streamed_bytes}};

@@ -30,6 +30,31 @@ void describe_transport(SessionStatus& status, protocol::SessionReport session) 
   status.dollars = session.dollars.total();
 }
 
+/// How much of one channel's totals the ledger has had.
+struct Counted {
+  uint64_t acknowledged_bytes = 0;
+  uint64_t packed_bytes = 0;
+  uint64_t saved_bytes = 0;
+
+  /// New receipts take their share of what was saved on the bytes that had none.
+  GatewayLedger::Payload catch_up(const Backlog& backlog) {
+    // A store that is opened again counts from zero.
+    if (backlog.acknowledged_bytes < acknowledged_bytes) acknowledged_bytes = 0;
+    if (backlog.packed_bytes < packed_bytes || backlog.saved_bytes < saved_bytes) packed_bytes = saved_bytes = 0;
+    const bool is_first = acknowledged_bytes == 0;
+    const uint64_t added = backlog.acknowledged_bytes - std::exchange(acknowledged_bytes, backlog.acknowledged_bytes);
+    const uint64_t saved = backlog.saved_bytes - saved_bytes;
+    const uint64_t streamed = backlog.packed_bytes - packed_bytes + saved;
+    const uint64_t taken = std::min(added, streamed);
+    const auto share = static_cast<uint64_t>(taken > 0 ? __uint128_t{saved} * taken / streamed : 0);
+    // What is left when all have receipts was sent twice.
+    const bool is_idle = backlog.pending_batches == 0;
+    packed_bytes = is_idle ? backlog.packed_bytes : packed_bytes + taken - share;
+    saved_bytes = is_idle ? backlog.saved_bytes : saved_bytes + share;
+    return {added, is_first ? backlog.inherited : custody::Tally(), backlog.tally, share};
+  }
+};
+
 class Link final : public CoordinatorLink {
  public:
   Link(io::EventLoop& loop, Membership& membership, Facts facts)
@@ -110,19 +135,15 @@ class Link final : public CoordinatorLink {
       (billing_map_->network.link_between(used.from, used.to) ? usage : on_new_links).push_back(used);
     }
     std::map<ChannelId, GatewayLedger::Payload> payload;
-    std::map<ChannelId, uint64_t> acknowledged;
+    std::map<ChannelId, Counted> counted;
     for (const Backlog& backlog : reading.backlogs) {
       look_at(backlog);
       ledger_.note_lost_disk(backlog.lost_disk_ran_at);
       const ChannelId to(backlog.to, backlog.channel);
-      const uint64_t before = acknowledged_[to];
-      acknowledged[to] = backlog.acknowledged_bytes;
-      // A store that is opened again counts from zero.
-      const uint64_t added = backlog.acknowledged_bytes - (backlog.acknowledged_bytes >= before ? before : 0);
-      const bool is_first = added == backlog.acknowledged_bytes;
-      if (added > 0) payload[to] = {added, is_first ? backlog.inherited : custody::Tally(), backlog.tally};
+      const GatewayLedger::Payload added = (counted[to] = counted_[to]).catch_up(backlog);
+      if (added.bytes > 0) payload[to] = added;
     }
-    acknowledged_ = std::move(acknowledged);
+    counted_ = std::move(counted);
     ledger_.set_listed_members(facts_.listed());
     ledger_.record(*billing_map_, usage, payload, peers_at_work(reading, asked), facts_.members());
     if (!on_new_links.empty()) ledger_.record(map, on_new_links, {}, {}, {});
@@ -254,7 +275,7 @@ class Link final : public CoordinatorLink {
   /// The map that the uncounted bytes were sent under.
   network::MapPtr billing_map_;
   /// These two are by peer, at the last count.
-  std::map<ChannelId, uint64_t> acknowledged_;
+  std::map<ChannelId, Counted> counted_;
   std::map<NodeId, Progress> progress_;
   Instant progress_at_;
   std::map<ChannelId, BacklogAge> ages_;

@@ -166,6 +166,7 @@ void GatewayLedger::record(const network::Map& map, const std::vector<protocol::
   for (const auto& [to, added] : payload) {
     note_names(page, map.network, {to.peer});
     page.payload_bytes[to.peer] += added.bytes;
+    if (added.saved_bytes > 0) page.saved_bytes[to.peer] += added.saved_bytes;
     unsaved_bytes_ += added.bytes;
     if (added.inherited.to > 0) page.inherited.emplace_back(to.peer, added.inherited);
     if (added.own.to > 0) page.tallies[added.own.epoch] = added.own.to;

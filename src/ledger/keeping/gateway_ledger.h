@@ -19,6 +19,8 @@ class GatewayLedger {
     /// Each is empty unless it has some of those.
     custody::Tally inherited;
     custody::Tally own;
+    /// What compression took off them.
+    uint64_t saved_bytes = 0;
   };
 
   struct HeardPeer {

@@ -26,7 +26,11 @@ const Page kPattern = [] {
 
 Payload::Payload(PayloadKind kind, BatchIndex batch, uint64_t bytes)
     : seed_(noise(0x243f6a8885a308d3, batch)), bytes_(bytes) {
-  if (kind == PayloadKind::kXml) text_ = Buffer::copy_of(as_bytes(sample_xml(seed_, bytes)));
+  if (kind == PayloadKind::kRandom) return;
+  const XmlStyle style = kind == PayloadKind::kIndentedXml ? XmlStyle::kIndented
+                         : kind == PayloadKind::kSignedXml ? XmlStyle::kSigned
+                                                           : XmlStyle::kUnindented;
+  text_ = Buffer::copy_of(as_bytes(sample_xml(seed_, bytes, style)));
 }
 
 template <typename Take>

@@ -12,7 +12,7 @@ inline uint64_t noise(uint64_t seed, uint64_t place) {
   return static_cast<uint64_t>(product >> 64) ^ static_cast<uint64_t>(product);
 }
 
-enum class PayloadKind : uint8_t { kRandom, kXml };
+enum class PayloadKind : uint8_t { kRandom, kXml, kIndentedXml, kSignedXml };
 
 /// The bytes of one batch. They follow from its place in the trace, so the reader needs no copy from the sender.
 class Payload {

@@ -24,6 +24,11 @@ struct Bill {
   [[nodiscard]] double meters_over_kernel() const {
     return ratio(metered.bytes + metered.rejected_bytes, kernel_bytes);
   }
+  [[nodiscard]] double payload_over_stream() const { return ratio(payload_bytes, claimed.stream_bytes); }
+  /// The bill in IP bytes, over what a baseline for the payload would cost for the compressed streams.
+  [[nodiscard]] double after_compression(double baseline_dollars) const {
+    return ratio(metered.wire_dollars, baseline_dollars) * payload_over_stream();
+  }
 };
 
 /// A standby session's optimum is its single path.

@@ -54,6 +54,8 @@ std::vector<std::string> skipped_in(const Report& report) {
   }
   if (report.setup.copies != 0) {
     skipped.emplace_back("promise 5, since --copies replaces the mesh's plans");
+  } else if (report.setup.compressible) {
+    skipped.emplace_back("promise 5, since it is judged on incompressible bytes");
   } else if (judged_bytes == 0) {
     skipped.push_back(fmt::format("promise 5, since only {:.1f} MB of the {} MB that it needs went in a steady state",
                                   most_steady_bytes / 1e6, kLeastSteadyBytes / 1e6));

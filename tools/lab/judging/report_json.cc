@@ -111,7 +111,9 @@ void add_bill(json::object& out, const Report& report) {
   out["bill_parts"] = {{"bytes", object_of(bill.claimed.bytes)}, {"dollars", object_of(bill.claimed.dollars)}};
   out["kernel"] = {{"bytes", bill.kernel_bytes}, {"meters_over_kernel", bill.meters_over_kernel()}};
   out["compression"] = {{"stream_bytes", bill.claimed.stream_bytes},
-                        {"payload_over_stream", ratio(bill.payload_bytes, bill.claimed.stream_bytes)}};
+                        {"payload_over_stream", bill.payload_over_stream()},
+                        {"of_optimum", bill.after_compression(bill.optimum_dollars)},
+                        {"of_three_copies", bill.after_compression(bill.three_copies_dollars)}};
 }
 
 void add_timings(json::object& out, const Timings& timings) {

@@ -20,8 +20,11 @@ void add_traffic(std::string& text, const Report& report) {
       batches.acknowledged, batches.refused, batches.unacknowledged, batches.retried);
   row(text, "Payload", "{:.1f} MB at {:.1f} Mbit/s", mb(report.bill.payload_bytes), report.goodput_mbps);
   if (report.setup.compressible) {
-    row(text, "Compression", "{:.2f} times smaller, which the ratios below include",
-        ratio(report.bill.payload_bytes, claimed.stream_bytes));
+    const Bill& bill = report.bill;
+    row(text, "Compression", "{:.2f} times smaller, which the ratios below include", bill.payload_over_stream());
+    row(text, "  after it",
+        "the bill in IP bytes is {:.3f} of the optimum, and {:.3f} of three copies, for what was left",
+        bill.after_compression(bill.optimum_dollars), bill.after_compression(bill.three_copies_dollars));
   }
   row(text, "Generations", "{} sent, {} recoded, {} resent, {} undecodable, {} checked for surplus",
       claimed.generations, claimed.recoded_generations, claimed.resent_generations, claimed.undecodable,

@@ -80,7 +80,8 @@ class Account {
       failures_.insert(phase.failed);
     });
     spending_.payload_bytes = std::round(spending_.payload_bytes);
-    spending_.is_judged = record.setup.copies == 0 && spending_.payload_bytes >= kLeastSteadyBytes;
+    spending_.is_judged =
+        record.setup.copies == 0 && !record.setup.compressible && spending_.payload_bytes >= kLeastSteadyBytes;
   }
 
   [[nodiscard]] bool is_judged() const { return spending_.is_judged; }

@@ -175,7 +175,7 @@ Result<Record> play(const Workload& workload, MeshOptions mesh_options, const Ru
   }
   Record record{.setup = {.workload_digest = workload.digest(),
                           .hosts = static_cast<uint32_t>(mesh_options.hosts.size()),
-                          .compressible = options.payload == PayloadKind::kXml,
+                          .compressible = options.payload != PayloadKind::kRandom,
                           .copies = mesh_options.copies,
                           .recoding = mesh_options.recoding,
                           .exact_optimum = options.exact_optimum}};

@@ -1,8 +1,10 @@
-#include "custody/compression.h"
+#include "custody/compression/frames.h"
 
 #include <zstd.h>
 
 #include <array>
+
+#include "custody/compression/markup.h"
 
 namespace relaymesh::custody {
 namespace {
@@ -40,7 +42,8 @@ std::optional<Buffer> pack(std::span<const Buffer> chunk) {
   return Buffer::copy_of(frame.view().first(size));
 }
 
-std::optional<Buffer> unpack(std::span<const Buffer> frame, size_t size) {
+std::optional<Buffer> unpack(std::span<const Buffer> frame, size_t size, Buffer& dictionary) {
+  if (markup::is_frame(frame)) return markup::unpack(frame, size, dictionary);
   thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(), ZSTD_freeDCtx);
   const Buffer whole = flatten(frame);
   Buffer chunk = Buffer::allocate(size);
