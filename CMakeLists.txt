@@ -14,6 +14,7 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 option(RELAYMESH_TESTS "Build the tests" ON)
 option(RELAYMESH_BENCHMARKS "Build the benchmarks" OFF)
 option(RELAYMESH_SANITIZE "Build with ASan and UBSan" OFF)
+option(RELAYMESH_SANITIZE_THREADS "Build with ThreadSanitizer" OFF)
 
 include(cmake/toolchain.cmake)
 include(cmake/dependencies.cmake)

@@ -20,6 +20,9 @@ if(RELAYMESH_SANITIZE)
     # The counters that guide libFuzzer, so that one build serves the tests and the fuzzers.
     add_compile_options(-fsanitize-coverage=inline-8bit-counters,pc-table)
   endif()
+elseif(RELAYMESH_SANITIZE_THREADS)
+  add_compile_options(-O1 -fsanitize=thread)
+  add_link_options(-fsanitize=thread)
 else()
   # A process then maps only the parts that it uses.
   add_link_options(-static-libstdc++ -static-libgcc)

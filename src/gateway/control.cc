@@ -1,5 +1,6 @@
 #include "gateway/control.h"
 
+#include "custody/lone_stores.h"
 #include "gateway/lasting_files.h"
 #include "gateway/reporting/ledger_members.h"
 #include "group/election/pledges.h"
@@ -8,6 +9,7 @@
 #include "ledger/keeping/last_pages.h"
 #include "node/api.h"
 #include "node/reporter.h"
+#include "protocol/budgets.h"
 #include "store/replay.h"
 
 namespace relaymesh::gateway {
@@ -22,6 +24,8 @@ constexpr Duration kFileInterval = 1min;
 struct Done {
   void add(Done /*other*/) {}
 };
+
+protocol::Post post_to(io::EventLoop& loop) { return std::bind_front(&io::EventLoop::post, &loop); }
 
 Charter charter_of(const node::Membership& membership) {
   return {membership.map(), membership.credentials(), membership.keys_version()};
@@ -98,10 +102,26 @@ Gateway::Ties Control::ties() {
 
 Status Control::open_lone_stores(store::DiskPtr disk) {
   lone_disk_ = std::move(disk);
-  RM_ASSIGN(auto custody, custody::Custody::open(loop_, lone_disk_, membership_->map(), membership_->credentials(),
-                                                 settings_.batches));
-  custody->set_isolation_test([this] { return links_ && !links_->any_up(); });
-  front_.take_store(std::move(custody), [](NodeId) { return true; });
+  const std::shared_ptr<custody::Budgets> budgets = custody::make_budgets();
+  const size_t wanted =
+      settings_.workers.value_or(default_workers(front_.map().network, front_.self(), io::usable_processors()));
+  RM_ASSIGN(auto stores, custody::LoneStores::load(loop_, lone_disk_, front_.map(), front_.self(), wanted, *budgets));
+  if (!stores.why_unchanged().empty())
+    io::log_warning("workers_unchanged", {{"workers", stores.count()}, {"reason", stores.why_unchanged()}});
+  worker_of_ = [placement = stores.placement()](const network::Network& network, NodeId peer) {
+    return network.has(peer) ? placement->store_of(network.node(peer).name) : 0;
+  };
+  while (stores.count() > 1 && heard_.size() < stores.count()) add_worker();
+  for (size_t worker = 0; worker < stores.count(); ++worker) {
+    Gateway& gateway = workers_.at(worker);
+    custody::Options options = settings_.batches;
+    options.commons = custody::make_commons(budgets, post_to(gateway.loop()));
+    const auto serves = [&gateway, worker, of = worker_of_](NodeId peer) {
+      return of(gateway.map().network, peer) == worker;
+    };
+    gateway.take_store(stores.open(worker, gateway.loop(), membership_->map(), membership_->credentials(), options),
+                       stores.count() > 1 ? std::function(serves) : nullptr);
+  }
   return {};
 }
 
@@ -116,8 +136,7 @@ void Control::add_worker() {
 }
 
 size_t Control::worker_of(NodeId peer) const {
-  const network::Network& network = front_.map().network;
-  return workers_.are_apart() && network.has(peer) ? worker_of_(network, peer) : 0;
+  return workers_.are_apart() ? worker_of_(front_.map().network, peer) : 0;
 }
 
 Status Control::join_group(store::DiskPtr disk, group::Member::Origin origin) {
@@ -188,19 +207,36 @@ Status Control::start_transport() {
                                 settings_.node.link_threads, settings_.node.udp_offload,
                                 settings_.group.member,      node::open_group_proofs(loop_, settings_.node.data_dir)};
   RM_ASSIGN(links_, io::UdpLinks::listen(loop_, options, map, credentials));
-  wire::Links& links = parts_.wrap_links(*links_, map, credentials.self);
-  protocol::EndpointOptions planning = settings_.planning;
-  planning.member = settings_.group.member;
-  front_.start_endpoint(parts_.make_endpoint, links, planning);
+  start_endpoints(parts_.wrap_links(*links_, map, credentials.self));
   apply_peers();
   workers_.tell_all(&Gateway::start_backlogs);
   start_coordinator_link();
-  spreader_ = std::make_unique<node::KeySpreader>(loop_, *membership_, *links_, front_.endpoint(), planning.member);
+  wire::LinkListener& core = switch_ ? static_cast<wire::LinkListener&>(*switch_) : front_.endpoint();
+  spreader_ = std::make_unique<node::KeySpreader>(loop_, *membership_, *links_, core, settings_.group.member);
   if (workers_.are_apart()) spreader_->on_heard_enough = [this] { tell_of_links(); };
   if (group_ || workers_.are_apart()) link_timer_.set_after(kLinkInterval);
   // Started before its group is made, a member would displace the lone gateway at their relays.
   if (!group_ || !group_->report().members.empty()) start_links();
   return {};
+}
+
+void Control::start_endpoints(wire::Links& links) {
+  protocol::EndpointOptions options = settings_.planning;
+  options.member = settings_.group.member;
+  if (!workers_.are_apart())
+    return front_.start_endpoint(parts_.make_endpoint, links, options, [this] { return links_->any_up(); });
+  std::vector<protocol::Switch::Worker> loops;
+  for (size_t worker = 0; worker < workers_.count(); ++worker)
+    loops.push_back({&workers_.at(worker).loop(), post_to(workers_.at(worker).loop())});
+  switch_ = std::make_unique<protocol::Switch>(loop_, post_to(loop_), links, loops, membership_->map(), front_.self(),
+                                               worker_of_);
+  workers_.set_switch(switch_.get());
+  options.budgets = std::make_shared<protocol::Budgets>();
+  for (size_t worker = 0; worker < workers_.count(); ++worker) {
+    protocol::Port& port = switch_->port(worker);
+    options.port = &port;
+    workers_.at(worker).start_endpoint(parts_.make_endpoint, port, options, [&port] { return port.any_up(); });
+  }
 }
 
 void Control::start_coordinator_link() {
@@ -230,6 +266,9 @@ void Control::stop_transport() {
   spreader_.reset();
   workers_.tell_all(&Gateway::stop_endpoint);
   workers_.settle();
+  workers_.set_switch(nullptr);
+  if (switch_) switch_->flush();
+  switch_.reset();
   links_.reset();
   has_started_links_ = false;
 }
@@ -250,6 +289,7 @@ void Control::apply_map() {
     gateway.apply_map();
   });
   if (!links_) return;
+  if (switch_) switch_->set_map(charter.map);
   links_->set_map(charter.map, charter.credentials);
   apply_peers();
 }

@@ -28,9 +28,12 @@ class Control {
   /// Those that it runs by, which have no group until it is a member.
   [[nodiscard]] const Settings& settings() const { return settings_; }
 
-  // These two are until it is displaced.
+  // These are until it is displaced.
   [[nodiscard]] const io::UdpLinks& links() const { return *links_; }
   [[nodiscard]] const node::CoordinatorLink& coordinator() const { return *coordinator_; }
+  [[nodiscard]] protocol::NodeCounters switch_counters() const {
+    return switch_ ? switch_->counters() : protocol::NodeCounters();
+  }
 
   /// Tells why requests should go elsewhere, or wait, if they should.
   void check_ready(std::function<void(Status)> reply);
@@ -63,6 +66,7 @@ class Control {
   Status join_group(store::DiskPtr disk, group::Member::Origin origin);
   Status start_as_founder(const node::GroupSettings& group, node::GroupDraft& draft);
   Status start_transport();
+  void start_endpoints(wire::Links& links);
   void start_coordinator_link();
   void start_links();
   void stop_transport();
@@ -84,12 +88,13 @@ class Control {
   store::DiskPtr lone_disk_;
   Gateway front_;
   Workers workers_{loop_, front_};
-  WorkerOf worker_of_;
+  protocol::WorkerOf worker_of_;
   Surroundings told_;
   /// Each is its worker's.
   std::deque<Surroundings> heard_;
   std::unique_ptr<Group> group_;
   std::unique_ptr<io::UdpLinks> links_;
+  std::unique_ptr<protocol::Switch> switch_;  ///< For workers that are apart.
   std::unique_ptr<node::KeySpreader> spreader_;
   std::unique_ptr<node::CoordinatorLink> coordinator_;
   bool has_started_links_ = false;

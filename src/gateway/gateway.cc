@@ -4,6 +4,7 @@
 #include "gateway/reporting/holdings.h"
 #include "io/log.h"
 #include "node/report_names.h"
+#include "protocol/port.h"
 
 namespace relaymesh::gateway {
 namespace {
@@ -51,11 +52,20 @@ void Gateway::set_lasting_file_bytes(uint64_t bytes) {
   for (custody::Custody* custody : stores_.all()) custody->set_lasting_file_bytes(bytes);
 }
 
-void Gateway::start_endpoint(const EndpointFactory& make, wire::Links& links,
-                             const protocol::EndpointOptions& options) {
+void Gateway::start_endpoint(const EndpointFactory& make, wire::Links& links, const protocol::EndpointOptions& options,
+                             std::function<bool()> has_link) {
   endpoint_ = make(loop_, links, *this, charter_.map, charter_.credentials, options);
   endpoint_->on_checked = [this](NodeId to) { on_checked(to); };
+  port_ = options.port;
+  if (port_ != nullptr) port_->attach(endpoint_.get());
+  if (lone_custody_)
+    lone_custody_->set_isolation_test([this, has_link = std::move(has_link)] { return endpoint_ && !has_link(); });
   cause_timer_.set_after(kCauseInterval);
+}
+
+void Gateway::stop_endpoint() {
+  endpoint_.reset();
+  if (port_ != nullptr) std::exchange(port_, nullptr)->attach(nullptr);
 }
 
 void Gateway::start_backlogs() {

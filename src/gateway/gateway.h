@@ -33,8 +33,6 @@ struct Readiness {
   void add(const Readiness& other);
 };
 
-using WorkerOf = std::function<size_t(const network::Network&, NodeId peer)>;
-
 struct ApiState;
 
 /// The state of a session that has left the map.
@@ -127,10 +125,11 @@ class Gateway final : private protocol::EndpointOwner {
   void set_group(Group* group) { group_ = group; }
   void watch(custody::Custody& custody);
   void set_lasting_file_bytes(uint64_t bytes);
-  void start_endpoint(const EndpointFactory& make, wire::Links& links, const protocol::EndpointOptions& options);
+  void start_endpoint(const EndpointFactory& make, wire::Links& links, const protocol::EndpointOptions& options,
+                      std::function<bool()> has_link);
   [[nodiscard]] bool has_endpoint() const { return endpoint_ != nullptr; }
   void start_backlogs();
-  void stop_endpoint() { endpoint_.reset(); }
+  void stop_endpoint();
   void set_charter(Charter charter) { charter_ = std::move(charter); }
   /// Gives the charter's to a lone gateway's store, and to the endpoint.
   void apply_map();
@@ -163,6 +162,7 @@ class Gateway final : private protocol::EndpointOwner {
   Stores stores_;
   Group* group_ = nullptr;
   std::unique_ptr<protocol::Endpoint> endpoint_;
+  protocol::Port* port_ = nullptr;
   bool is_displaced_ = false;  ///< The endpoint outlives this for a moment.
 };
 

@@ -9,9 +9,9 @@
 
 namespace relaymesh::gateway {
 
-using EndpointFactory =
-    std::function<std::unique_ptr<protocol::Endpoint>(Runtime&, wire::Links&, protocol::EndpointOwner&, network::MapPtr,
-                                                      network::Credentials, protocol::EndpointOptions)>;
+using EndpointFactory = std::function<std::unique_ptr<protocol::Endpoint>(
+    io::EventLoop&, wire::Links&, protocol::EndpointOwner&, network::MapPtr, network::Credentials,
+    protocol::EndpointOptions)>;
 
 template <typename Part>
 using Wrapper = std::function<std::unique_ptr<Part>(std::unique_ptr<Part>)>;

@@ -10,6 +10,7 @@ constexpr double kMaxRetentionSeconds = 10 * 366 * 86400.0;
 constexpr int64_t kMinStoreBytes = 1024;
 constexpr int64_t kMaxStoreBytes = int64_t{1} << 50;
 constexpr size_t kDefaultLinkThreads = 3;
+constexpr int64_t kMostWorkers = 24;
 /// With the overhead, more could take the bill past 15% over the optimum.
 constexpr double kMostSpillPercent = 5;
 constexpr double kMostLingerMs = 1000;
@@ -66,6 +67,8 @@ protocol::EndpointOptions read_planning_options(node::SettingsFile& file) {
 
 }  // namespace
 
+size_t default_workers(const network::Network& /*network*/, NodeId /*self*/, size_t /*processors*/) { return 1; }
+
 Result<Settings> load_settings(const std::filesystem::path& path) {
   RM_ASSIGN(auto file, node::SettingsFile::load(path));
   Settings settings{node::read_node_settings(file, kDefaultApiAddress, kDefaultLinkThreads), read_batch_options(file),
@@ -77,6 +80,7 @@ Result<Settings> load_settings(const std::filesystem::path& path) {
   settings.file = path;
   settings.peers_in_metrics =
       file.integer("api.peers_in_metrics", static_cast<int64_t>(settings.peers_in_metrics), 0, network::kMaxNodes);
+  if (const int64_t workers = file.integer("workers", 0, 1, kMostWorkers); workers > 0) settings.workers = workers;
   settings.group = node::read_group_settings(file, settings.node.name);
   RM_TRY(file.finish());
   return settings;

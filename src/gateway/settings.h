@@ -17,7 +17,12 @@ struct Settings {
   std::filesystem::path file;
   /// How many have every series of their own.
   size_t peers_in_metrics = 64;
+  /// For a lone gateway. Nothing stands for `default_workers`.
+  std::optional<size_t> workers;
 };
+
+/// So many keep up with what the map declares for the bank, and leave processors for its links and its disk.
+size_t default_workers(const network::Network& network, NodeId self, size_t processors);
 
 Result<Settings> load_settings(const std::filesystem::path& path);
 

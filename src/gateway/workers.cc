@@ -36,7 +36,7 @@ void Workers::settle() {
 
 void Workers::halt() {
   if (!is_running_) return;
-  for (Worker& worker : workers_) worker.loop.post([&loop = worker.loop] { loop.stop(); });
+  tell_all([](const Gateway& gateway) { gateway.loop().stop(); });
   for (Worker& worker : workers_) worker.thread = {};
   is_running_ = false;
   take_replies();
@@ -53,7 +53,8 @@ void Workers::dissolve() {
 
 void Workers::tell(size_t worker, std::function<void(Gateway&)> task) {
   if (!is_running_) return task(at(worker));
-  workers_[worker].loop.post([&gateway = *workers_[worker].gateway, task = std::move(task)] { task(gateway); });
+  Task run = [&gateway = at(worker), task = std::move(task)] { task(gateway); };
+  switch_ != nullptr ? switch_->post(worker, std::move(run)) : workers_[worker].loop.post(std::move(run));
 }
 
 void Workers::tell_control(Task task) {

@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "gateway/gateway.h"
+#include "protocol/switch.h"
 
 namespace relaymesh::gateway {
 
@@ -27,6 +28,8 @@ class Workers {
   ~Workers() { dissolve(); }
 
   void add(const std::function<std::unique_ptr<Gateway>(io::EventLoop&)>& make);
+  /// Tasks go through the switch while there is one, so that no frame overtakes the map that it needs.
+  void set_switch(protocol::Switch* through) { switch_ = through; }
   Status start();
   /// Blocks until each has done what it was told, and takes what they have said.
   void settle();
@@ -100,6 +103,7 @@ class Workers {
   io::EventLoop& loop_;
   Gateway& front_;
   std::deque<Worker> workers_;
+  protocol::Switch* switch_ = nullptr;
   bool is_running_ = false;
   std::unordered_map<uint64_t, std::shared_ptr<void>> awaited_;
   uint64_t last_question_ = 0;

@@ -98,11 +98,6 @@ void forward_signal(int number) {
   errno = saved;
 }
 
-size_t usable_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
-
 int wait_for_events(int epoll, std::span<epoll_event> events, std::optional<Duration> timeout) {
   // Kernels before 5.11, and some sandboxes, have only the call that counts in milliseconds.
   static const bool precise = epoll_pwait2(-1, events.data(), 1, nullptr, nullptr) < 0 && errno == EBADF;
@@ -116,6 +111,11 @@ int wait_for_events(int epoll, std::span<epoll_event> events, std::optional<Dura
 }
 
 }  // namespace
+
+size_t usable_processors() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
 
 struct EventLoop::State {
   struct Job {
@@ -287,10 +287,10 @@ struct EventLoop::State {
   std::atomic<bool> sleeping = false;
   std::atomic<bool> stopping = false;
 
-  WorkerPool compute_pool{std::min(usable_cores(), kMostComputeThreads), 0};
+  WorkerPool compute_pool{std::min(usable_processors(), kMostComputeThreads), 0};
   WorkerPool disk_pool{kMostDiskThreads, 0};
   WorkerPool in_turn_pool{1, 0};
-  WorkerPool background_pool{usable_cores(), kBackgroundNiceness};
+  WorkerPool background_pool{usable_processors(), kBackgroundNiceness};
 };
 
 EventLoop::EventLoop() : state_(std::make_unique<State>(*this)) {}

@@ -18,6 +18,8 @@ add_history_test(history_takeovers $<TARGET_FILE:relaymesh>
                  --members 4 --sites 2 --witness --takeovers --seconds 0 --resume-seconds 60)
 add_history_test(history_refill $<TARGET_FILE:relaymesh> ${group} --bystanders --only wipe --spared-seconds 60)
 add_history_test(history_founding $<TARGET_FILE:relaymesh> --founding --seconds 0 --resume-seconds 60)
+add_history_test(history_workers $<TARGET_FILE:relaymesh> --workers 4 --seconds 0 --resume-seconds 60)
+add_history_test(history_workers_founding $<TARGET_FILE:relaymesh> --workers 4 --founding --seconds 0 --resume-seconds 60)
 add_test(NAME history_crash COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/crash_test.py)
 set_tests_properties(history_crash PROPERTIES ENVIRONMENT RELAYMESH=$<TARGET_FILE:relaymesh> PROCESSORS 2 TIMEOUT 900)
 if(RELAYMESH_SANITIZE)
@@ -33,6 +35,7 @@ set_property(TEST history_failovers APPEND PROPERTY ENVIRONMENT TMPDIR=/dev/shm)
 add_history_test(history_channels $<TARGET_FILE:relaymesh> --channels pay --seconds 0 --resume-seconds 60)
 add_history_test(history_group_channels $<TARGET_FILE:relaymesh> ${group} --channels pay --only kill wipe rollback)
 add_history_test(history_upgrade $<TARGET_FILE:relaymesh> --upgrade --channels pay --seconds 0 --resume-seconds 60)
+add_history_test(history_upgrade_to_workers $<TARGET_FILE:relaymesh> --upgrade --workers 4 --seconds 0 --resume-seconds 60)
 add_history_test(history_group_upgrade $<TARGET_FILE:relaymesh> ${group} --upgrade --channels pay --seed 2
                  --only kill pause wipe rollback remove)
 

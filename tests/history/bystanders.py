@@ -18,13 +18,13 @@ HUB, SPOKES, RELAYS = "hub", ("east", "south", "west"), 4
 CALM_S = 4
 
 
-def hub_network() -> Workload:
+def hub_network(spokes: tuple[str, ...] = SPOKES) -> Workload:
     """The hub has as many peers as members, so each member owns some of its sessions."""
-    network = Workload(nodes=[(bank, "site", "", bank, 100_000) for bank in (HUB, *SPOKES)])
-    network.sessions = [(*ends, 100, 1) for spoke in SPOKES for ends in permutations((HUB, spoke))]
+    network = Workload(nodes=[(bank, "site", "", bank, 100_000) for bank in (HUB, *spokes)])
+    network.sessions = [(*ends, 100, 1) for spoke in spokes for ends in permutations((HUB, spoke))]
     for number in range(1, RELAYS + 1):
         network.nodes.append((f"r{number}", "relay", f"carrier{number}", "between", 100_000))
-        for bank in (HUB, *SPOKES):
+        for bank in (HUB, *spokes):
             network.connect(bank, f"r{number}", latency_ms=5)
     return network
 

@@ -17,7 +17,7 @@ from typing import Any
 
 sys.path += [str(Path(__file__).resolve().parents[1] / folder) for folder in ("mesh", "operations")]
 
-from bystanders import BystanderFaults, hub_network  # noqa: E402
+from bystanders import SPOKES, BystanderFaults, hub_network  # noqa: E402
 from changing_group import ChangingGroupFaults  # noqa: E402
 from clients import Clients, Phases  # noqa: E402
 from driver import drive  # noqa: E402
@@ -131,6 +131,7 @@ def record_in_lab(lab: Lab, network: Path, path: Path, options: argparse.Namespa
             recorder.add(bank)
         clients = {each: Clients(gateways, each, options.seed, phases, options.load) for each in sessions}
         faults = faults_for(options)(lab, clients, gateways, recorder, options.seed, phases, options.only)
+        faults.most_workers = options.workers
         drive(clients.values(), phases, options.seconds, faults)
 
 
@@ -152,6 +153,8 @@ def in_lab(options: argparse.Namespace) -> bool:
     print(f"The record and the nodes' logs are in {folder}, which stays unless the run passes.", flush=True)
     lab, path = Lab(folder / "run"), folder / "record.jsonl"
     network = options.network or (hub_network().write(folder / "network") if options.load == "light" else OCEAN)
+    if options.workers and not options.network:
+        network = hub_network(SPOKES[:2]).write(folder / "network")
     if options.channels:
         network = Workload.network_in(network).set_channels(" ".join(options.channels)).write(folder / "network")
     retention_s = 1 if options.seed % 2 else LOADED_RETENTION_S if options.load == "heavy" else 3600
@@ -159,6 +162,7 @@ def in_lab(options: argparse.Namespace) -> bool:
     settings = ("--retention", retention_s, compression, "--loss-percent", options.loss_percent,
                 *(("--members", options.members) if options.members else ()),
                 *(("--sites", options.sites, "--site-latency-ms", options.site_latency_ms) if options.sites else ()),
+                *(("--workers", options.workers) if options.workers and not earlier else ()),
                 *(("--witness",) if options.witness else ()))
     if options.takeovers:
         os.environ |= {"LD_PRELOAD": str(Path(PROGRAM).resolve().parent / "libslow_disk.so"),
@@ -206,6 +210,8 @@ def main() -> int:
     lab.set_defaults(run=in_lab)
     lab.add_argument("--loss-percent", type=float, default=0, help="packets that each long link loses")
     lab.add_argument("--members", type=int, default=0, help="make each bank a group of this many")
+    lab.add_argument("--workers", type=int, default=0,
+                     help="on a hub with two peers, give each lone gateway up to this many, anew at each start")
     lab.add_argument("--sites", type=int, default=0, help="deal them to this many sites, which can lose any one")
     lab.add_argument("--witness", action="store_true", help="add a witness, in a site of its own")
     lab.add_argument("--takeovers", action="store_true",

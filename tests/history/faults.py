@@ -44,6 +44,8 @@ def replace_folder(folder: Path, source: Path | None) -> None:
 
 class Faults(ABC):
     KINDS: tuple[str, ...]
+    # Unless it is zero, a lone gateway gets up to so many at each start.
+    most_workers = 0
 
     def __init__(self, lab: Lab, clients: dict[Session, Clients], gateways: Gateways, recorder: Recorder, seed: int,
                  phases: Phases, only: Sequence[str] | None = None) -> None:
@@ -52,6 +54,7 @@ class Faults(ABC):
         self._channels = list(clients)
         self._clients = {session: banks for session, banks in clients.items() if not session.channel}
         self._seed, self._phases = seed, phases
+        self._worker_chance = random.Random(f"{seed} workers")
         self._nodes = lab.nodes()
         self._banks = sorted(gateways.originals)
         self._relays = sorted(name for name, node in self._nodes.items() if node["role"] == "relay")
@@ -159,6 +162,14 @@ class Faults(ABC):
 
     def _await_death(self, node: str) -> None:
         self._phases.until(lambda: not self._lab.nodes()[node]["running"], f"{node} died")
+        if self.most_workers and node in self._banks:
+            self._choose_workers(Path(self._nodes[node]["settings"]))
+
+    def _choose_workers(self, settings: Path) -> None:
+        if isinstance(self._lab, MixedLab) and not Path(f"{settings}.upgraded").exists():
+            return
+        others = re.sub(r"(?m)^workers = .*\n", "", settings.read_text())
+        settings.write_text(f"workers = {self._worker_chance.randint(1, self.most_workers)}\n{others}")
 
     def _trouble_relays(self, number: int, gap_s: float) -> None:
         chance = random.Random(f"{self._seed} relays {number}")

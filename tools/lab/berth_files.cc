@@ -56,6 +56,7 @@ std::string settings_of(const Berth& berth, const Layout& layout, const network:
     if (berth.role == Role::kGateway && options.link_threads) {
       text += fmt::format("link_threads = {}\n", *options.link_threads);
     }
+    if (berth.role == Role::kGateway && options.workers) text += fmt::format("workers = {}\n", *options.workers);
   }
   text += fmt::format("\n[api]\nlisten = {}\n", quoted(berth.api_address));
   if (!berth.token.empty()) text += fmt::format("token = {}\n", quoted(berth.token));

@@ -43,6 +43,7 @@ struct MeshOptions {
   Sites sites;
   /// For the gateways.
   std::optional<uint32_t> link_threads;
+  std::optional<uint32_t> workers;
   std::optional<double> retention_seconds;
   std::optional<double> name_retention_seconds;
   std::optional<double> receipt_retention_seconds;

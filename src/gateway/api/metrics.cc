@@ -272,6 +272,7 @@ io::Metrics complete_page(Control& control, Samples all) {
   metrics.gauge("gateway_displaced", "1 once a newer process has taken this gateway's place.", gateway.is_displaced());
   metrics.gauge("gateway_workers", "Loops that serve its peers.", control.workers().count());
   if (!gateway.is_displaced()) {
+    all.add({.counters = control.switch_counters()});
     metrics.gauge("failing_links", "Links that this gateway has evidence against.", all.health.failing_links.size());
     for (const protocol::Suspect& suspect : all.health.suspects) {
       metrics.gauge("suspect_relay", "1 for a relay that this gateway suspects.", 1,

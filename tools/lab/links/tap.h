@@ -35,6 +35,10 @@ class Tap final : public wire::Links {
   void on_accepted(const wire::SymbolsSummary& symbols);
   /// The core has sent these, into the hands of its attacker.
   void on_seized(const wire::SymbolsSummary& symbols);
+  /// Whether `on_accepted` would note them. Any thread may ask.
+  [[nodiscard]] bool is_sampled(const wire::SymbolsSummary& symbols) const {
+    return trail_.sample_of(symbols).has_value();
+  }
   /// The sessions whose data has left this sender since the last call, and the size of their new generations.
   std::map<SessionIndex, uint64_t> take_sending() { return std::exchange(sending_, {}); }
 

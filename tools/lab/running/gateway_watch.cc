@@ -20,7 +20,14 @@ std::string_view hold_of(const protocol::SessionReport& report) {
 
 }  // namespace
 
-GatewayWatch::GatewayWatch(Runtime& runtime, protocol::EndpointOwner& owner, Witness& witness, Tap& tap,
+void add_sending(Activity& activity, Tap& tap) {
+  for (const auto& [session, bytes] : tap.take_sending()) {
+    activity.sending.push_back(session);
+    activity.launched_bytes.push_back(bytes);
+  }
+}
+
+GatewayWatch::GatewayWatch(Runtime& runtime, protocol::EndpointOwner& owner, Witness& witness, Tap* tap,
                            const network::Network& network, NodeId self)
     : runtime_(runtime),
       owner_(owner),
@@ -58,10 +65,7 @@ void GatewayWatch::look() {
   timer_.set_after(kLookEvery);
   const double now_ms = witness_.board().now_ms();
   Activity activity{std::max(std::exchange(looked_ms_, now_ms), 0.0), now_ms};
-  for (const auto& [session, bytes] : tap_.take_sending()) {
-    activity.sending.push_back(session);
-    activity.launched_bytes.push_back(bytes);
-  }
+  if (tap_ != nullptr) add_sending(activity, *tap_);
   // Before the trace, relays on other hosts may not have started. A name that outlasts that counts afresh.
   if (activity.from_ms < kGraceMs && now_ms >= kGraceMs) suspects_.clear();
   const Instant now = runtime_.now();

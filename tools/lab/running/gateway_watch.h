@@ -5,11 +5,15 @@
 
 namespace relaymesh::lab {
 
+/// Adds what the tap has seen leave since the last call.
+void add_sending(Activity& activity, Tap& tap);
+
 /// Stands between a gateway and its endpoint, and tells the supervisor what the endpoint reports: the same
 /// figures as /v1/sessions, but promptly and in a place that outlasts the process.
 class GatewayWatch final : public protocol::EndpointOwner {
  public:
-  GatewayWatch(Runtime& runtime, protocol::EndpointOwner& owner, Witness& witness, Tap& tap,
+  /// The tap is null if it is on another loop.
+  GatewayWatch(Runtime& runtime, protocol::EndpointOwner& owner, Witness& witness, Tap* tap,
                const network::Network& network, NodeId self);
 
   /// The endpoint lives until it is displaced, or the loop ends.
@@ -38,7 +42,7 @@ class GatewayWatch final : public protocol::EndpointOwner {
   Runtime& runtime_;
   protocol::EndpointOwner& owner_;
   Witness& witness_;
-  Tap& tap_;
+  Tap* tap_;
   const network::Network& network_;
   NodeId self_;
   uint64_t process_;

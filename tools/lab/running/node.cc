@@ -1,5 +1,6 @@
 #include "lab/running/node.h"
 
+#include <fcntl.h>
 #include <sys/prctl.h>
 #include <unistd.h>
 
@@ -13,6 +14,7 @@
 #include "io/warm_heap.h"
 #include "lab/layout.h"
 #include "lab/links/member_cuts.h"
+#include "lab/running/core_watch.h"
 #include "lab/running/gateway_watch.h"
 #include "lab/running/priority.h"
 #include "network/signed_map.h"
@@ -22,9 +24,8 @@
 namespace relaymesh::lab {
 namespace {
 
-constexpr Duration kLinkCheckInterval = 100ms;
 constexpr Duration kWeighHeapEvery = 10s;
-constexpr Duration kCountDropsEvery = 1s;
+constexpr Duration kNoteSendingEvery = 100ms;
 
 /// Full copies are stripes of one source symbol.
 planner::Advice advise_copies(const network::Network& network, const network::Session& session, uint32_t copies) {
@@ -45,6 +46,14 @@ std::vector<Descriptor> inherit_timers(const Board& board) {
   return timers;
 }
 
+/// The lab's parts on one worker's loop. Its endpoint owns them.
+struct WorkerParts {
+  std::optional<Witness> own_witness;
+  std::unique_ptr<adversary::BadBank> bad_bank;
+  std::optional<GatewayWatch> watch;
+  std::optional<CoreWatch> core_watch;
+};
+
 /// The lab's parts inside one relay or gateway. They outlive the role.
 class Harness {
  public:
@@ -54,9 +63,10 @@ class Harness {
         options_(options),
         timers_(std::move(timers)),
         witness_(loop, board, Descriptor(Board::kInheritedSocket)),
-        link_check_(loop, [this] { check_links(); }),
         heap_check_(loop, [this] { weigh_heap(); }),
-        drop_check_(loop, [this] { count_drops(); }) {}
+        sending_check_(loop, [this] { note_sending(); }) {
+    heap_check_.set_after(0s);
+  }
 
   Status run_relay() {
     const auto make_core = [this](Runtime& runtime, wire::Links& links, network::MapPtr map,
@@ -66,30 +76,22 @@ class Harness {
       relay->observe(std::bind_front(&Tap::on_accepted, tap_.get()));
       relay->observe_seized(std::bind_front(&Tap::on_seized, tap_.get()));
       obey([this, &relay = *relay] { relay.set_misbehaviour(slot_->misbehaviour()); });
-      announce([&relay = *relay] { return relay.counters(); });
+      relay_watch_.emplace(loop_, witness_, slot_, first_map_->network, self_,
+                           [&relay = *relay] { return relay.counters(); });
       return relay;
     };
     return relay::run(loop_, options_.settings_file, {make_core, [this] { return shaper_.get(); }});
   }
 
   Status run_gateway() {
-    const auto make_endpoint = [this](Runtime& runtime, wire::Links& links, protocol::EndpointOwner& owner,
-                                      network::MapPtr map, network::Credentials credentials,
-                                      protocol::EndpointOptions options) {
-      const NodeId self = credentials.self;
+    const auto wrap_links = [this](wire::Links& links, const network::MapPtr& map, NodeId self) -> wire::Links& {
       attach(links, map, self);
-      bad_bank_ = adversary::BadBank::create(runtime, *tap_, *shaper_, owner, map, credentials);
-      obey([this] {
-        if (!watch_->displaced()) bad_bank_->set_misbehaviour(slot_->misbehaviour());
-      });
-      watch_ = std::make_unique<GatewayWatch>(runtime, *bad_bank_, witness_, *tap_, first_map_->network, self);
-      auto endpoint = protocol::Endpoint::create(runtime, *tap_, *watch_, map, std::move(credentials), options);
-      endpoint->observe(std::bind_front(&Tap::on_accepted, tap_.get()));
-      watch_->start(*endpoint);
-      if (options_.copies != 0) loop_.post([this, self, &endpoint = *endpoint] { send_copies(endpoint, self); });
-      announce([&endpoint = *endpoint] { return endpoint.counters(); });
-      return endpoint;
+      workers_.clear();
+      attacker_.reset();
+      sending_check_.cancel();
+      return *tap_;
     };
+    obey([this] { misbehave(); });
     const auto cut_from_members = [this](std::unique_ptr<group::Network> network) {
       return with_cuts(std::move(network), loop_, board_, options_.slot, options_.member, options_.sites);
     };
@@ -97,10 +99,70 @@ class Harness {
       return with_cuts(std::move(etcd), loop_, *slot_);
     };
     return gateway::run(loop_, options_.settings_file,
-                        {make_endpoint, [this] { return shaper_.get(); }, cut_from_members, cut_from_etcd});
+                        {std::bind_front(&Harness::make_endpoint, this), [this] { return shaper_.get(); },
+                         cut_from_members, cut_from_etcd, wrap_links});
   }
 
  private:
+  struct Worker {
+    io::EventLoop* loop;
+    std::weak_ptr<WorkerParts> parts;
+  };
+
+  std::unique_ptr<protocol::Endpoint> make_endpoint(io::EventLoop& loop, wire::Links& links,
+                                                    protocol::EndpointOwner& owner, network::MapPtr map,
+                                                    network::Credentials credentials,
+                                                    const protocol::EndpointOptions& options) {
+    const bool is_apart = &loop != &loop_;
+    const auto parts = std::make_shared<WorkerParts>();
+    if (is_apart)
+      parts->own_witness.emplace(loop, board_, Descriptor(fcntl(Board::kInheritedSocket, F_DUPFD_CLOEXEC, 0)));
+    Witness& witness = parts->own_witness ? *parts->own_witness : witness_;
+    const network::Network& network = first_map_->network;
+    if (is_apart && workers_.empty()) {
+      attacker_ = adversary::BadBank::create(loop_, *tap_, *shaper_, owner, map, credentials);
+      sending_check_.set_after(0s);
+    }
+    parts->bad_bank = adversary::BadBank::create(loop, links, *shaper_, owner, map, credentials);
+    GatewayWatch& watch =
+        parts->watch.emplace(loop, *parts->bad_bank, witness, is_apart ? nullptr : tap_.get(), network, self_);
+    auto endpoint = protocol::Endpoint::create(loop, links, watch, std::move(map), std::move(credentials), options);
+    endpoint->observe([this, parts, is_apart](const wire::SymbolsSummary& symbols) {
+      if (!is_apart) return tap_->on_accepted(symbols);
+      if (tap_->is_sampled(symbols)) loop_.post([this, symbols] { tap_->on_accepted(symbols); });
+    });
+    watch.start(*endpoint);
+    parts->core_watch.emplace(loop, witness, workers_.empty() ? slot_ : nullptr, network, self_,
+                              [&endpoint = *endpoint] { return endpoint.counters(); });
+    if (options_.copies != 0) loop.post([this, &endpoint = *endpoint] { send_copies(endpoint, self_); });
+    workers_.push_back({&loop, parts});
+    return endpoint;
+  }
+
+  /// Workers that are apart forge their own streams, and `attacker_` writes to the links.
+  void misbehave() {
+    const std::optional<adversary::Misbehaviour> asked = slot_->misbehaviour();
+    const bool is_for_workers = !attacker_ || asked == adversary::Misbehaviour::kForgeHistory;
+    for (const auto& [loop, weak] : workers_) {
+      if (weak.expired()) return;
+      loop->post([weak = weak, own = is_for_workers ? asked : std::nullopt] {
+        if (const auto parts = weak.lock(); parts && !parts->watch->displaced()) parts->bad_bank->set_misbehaviour(own);
+      });
+    }
+    if (attacker_) attacker_->set_misbehaviour(asked);
+  }
+
+  /// For workers that are apart, since the tap is not on their loops.
+  void note_sending() {
+    sending_check_.set_after(kNoteSendingEvery);
+    const double now_ms = board_.now_ms();
+    Activity activity{std::max(std::exchange(sending_noted_ms_, now_ms), 0.0), now_ms};
+    add_sending(activity, *tap_);
+    if (activity.sending.empty()) return;
+    witness_.notes().activity.push_back(std::move(activity));
+    witness_.flush();
+  }
+
   void attach(wire::Links& links, const network::MapPtr& map, NodeId self) {
     // The node's own map may be a later one, or only its view of this one.
     auto first = read_file(options_.map_file, network::kMaxSignedMapBytes).and_then(network::inspect_map);
@@ -110,7 +172,6 @@ class Harness {
     first_map_ = same ? map : std::make_shared<network::Map>(std::move(*first));
     self_ = self;
     give_way_to_hubs(board_, first_map_->network, self);
-    unlinked_ = first_map_->network.neighbours(self);
     if (options_.slot == self)
       doorbell_ = std::make_unique<Doorbell>(loop_, board_, first_map_->network, self, timers_);
     timers_.clear();
@@ -124,42 +185,9 @@ class Harness {
     loop_.post(follow_board);
   }
 
-  /// The role is serving once its loop runs.
-  void announce(std::function<protocol::NodeCounters()> counters) {
-    counters_ = std::move(counters);
-    loop_.post([this] {
-      slot_->stage = Stage::kServing;
-      check_links();
-      weigh_heap();
-      count_drops();
-    });
-  }
-
-  void count_drops() {
-    if (watch_ && watch_->displaced()) return;
-    const double from_ms = std::exchange(drops_counted_ms_, board_.now_ms());
-    for (const auto& [reason, frames] : counters_().dropped_frames) {
-      const uint64_t before = std::exchange(dropped_frames_[reason], frames);
-      if (frames > before && drops_counted_ms_ > 0)
-        witness_.notes().drops.push_back({from_ms, drops_counted_ms_, self_, reason, frames - before});
-    }
-    drop_check_.set_after(kCountDropsEvery);
-  }
-
   void weigh_heap() {
     slot_->heap_bytes = io::heap_bytes_in_use();
     heap_check_.set_after(kWeighHeapEvery);
-  }
-
-  void check_links() {
-    if (watch_ && watch_->displaced()) return;
-    for (const protocol::LinkCounters& link : counters_().links) {
-      if (link.up) std::erase(unlinked_, link.neighbour);
-    }
-    const auto is_relay = [&](NodeId id) { return first_map_->network.is_relay(id); };
-    if (std::ranges::none_of(unlinked_, is_relay))
-      slot_->stage = unlinked_.empty() ? Stage::kLinked : Stage::kLinkedToRelays;
-    if (!unlinked_.empty() && board_.now_ms() < 0) link_check_.set_after(kLinkCheckInterval);
   }
 
   void send_copies(protocol::Endpoint& endpoint, NodeId self) const {
@@ -179,19 +207,16 @@ class Harness {
   Witness witness_;
   network::MapPtr first_map_;
   NodeSlot* slot_ = &board_.node(options_.slot);
-  std::vector<NodeId> unlinked_;
   std::unique_ptr<Doorbell> doorbell_;
   std::unique_ptr<Shaper> shaper_;
   std::unique_ptr<Tap> tap_;
-  std::unique_ptr<adversary::BadBank> bad_bank_;
-  std::unique_ptr<GatewayWatch> watch_;
-  std::function<protocol::NodeCounters()> counters_;
+  std::optional<CoreWatch> relay_watch_;
+  std::vector<Worker> workers_;
+  std::unique_ptr<adversary::BadBank> attacker_;
   NodeId self_{};
-  std::map<std::string, uint64_t> dropped_frames_;
-  double drops_counted_ms_ = board_.now_ms();
-  Timer link_check_;
+  double sending_noted_ms_ = board_.now_ms();
   Timer heap_check_;
-  Timer drop_check_;
+  Timer sending_check_;
 };
 
 }  // namespace
