@@ -132,6 +132,9 @@ void LinkKeeper::flush() {
   if (!link_) return;
 
   const Instant when = is_read() ? link_->wake_at() : link_->connection().wake_at();
+  const bool has_frames = !is_read() || when == Instant();
+  if (has_frames != unread_since_.has_value())
+    unread_since_ = has_frames ? std::optional(commons_.loop.now()) : std::nullopt;
   if (!wake_.armed() || when != wake_at_) wake_.set(wake_at_ = when);
   if (!owes_writable_ || !link_->writable()) return;
   owes_writable_ = false;
@@ -247,7 +250,11 @@ void LinkKeeper::dismiss(std::string_view reason, const Control::Close& close) {
 }
 
 wire::LinkMeasures LinkKeeper::measures() const {
-  if (link_) return link_->measures();
+  if (link_) {
+    wire::LinkMeasures measures = link_->measures();
+    if (unread_since_) measures.unread_for = commons_.loop.now() - *unread_since_;
+    return measures;
+  }
   return {.dials_unanswered = dialler_.is_unanswered(),
           .sent_ip_bytes = account_.sent_ip_bytes,
           .repair_ip_bytes = account_.repair_ip_bytes};

@@ -157,6 +157,7 @@ class LinkKeeper final : private Dialler::Owner {
   Duration work_in_turn_{};
   Duration extra_work_{};
   std::optional<Instant> behind_at_;
+  std::optional<Instant> unread_since_;
   bool flush_due_ = false;
   Instant wake_at_;
   Timer wake_;

@@ -5,11 +5,6 @@
 namespace relaymesh::protocol {
 namespace {
 
-constexpr Duration kTurn = 35ms;
-/// A member starts sessions when another has failed, and their batches wait meanwhile.
-constexpr Duration kMembersTurn = 2ms;
-/// A hub's turns are shorter, and all fit in this.
-constexpr Duration kAllTurns = 2s;
 constexpr size_t kMostDetours = 12;
 constexpr Duration kRedrawAfter = 200ms;
 
@@ -46,21 +41,6 @@ std::optional<planner::Route> Detours::around(NodeId peer, const network::Policy
   auto routes =
       control_routes(graph(), policy, {keyring_.self(), peer, 1, network::FailureUnit::kRelay, true, &failures});
   return routes.empty() ? std::nullopt : std::optional(std::move(routes.front()));
-}
-
-Duration turn_of(const Context& context, NodeId peer, NodeId network::Session::*own_end) {
-  const network::Network& network = context.network();
-  const NodeId self = context.self();
-  const network::Session& own =
-      *(own_end == &network::Session::from ? network.find_session(self, peer) : network.find_session(peer, self));
-  int all = 0;
-  int ahead = 0;
-  for (const network::Session& other : network.sessions()) {
-    if (other.*own_end != self) continue;
-    ++all;
-    ahead += std::pair(other.mbps, &own) > std::pair(own.mbps, &other) ? 1 : 0;
-  }
-  return ahead * std::min(context.member == 0 ? kTurn : kMembersTurn, kAllTurns / std::max(all, 1));
 }
 
 std::vector<planner::Route> control_routes(const planner::PricedGraph& graph, const network::Policy& policy,

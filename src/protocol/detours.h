@@ -28,10 +28,6 @@ class Detours {
   Instant drawn_;
 };
 
-/// How long after its start a gateway first speaks to this peer. Sessions take turns, the busiest first, so that a
-/// whole mesh can start at once. `own_end` is the end of the session that the gateway is.
-Duration turn_of(const Context& context, NodeId peer, NodeId network::Session::*own_end);
-
 /// Up to this many disjoint routes that obey the policy and are short enough for an envelope.
 std::vector<planner::Route> control_routes(const planner::PricedGraph& graph, const network::Policy& policy,
                                            const planner::RouteQuery& query);

@@ -34,6 +34,7 @@ class EndpointCore final : public Endpoint, private Site {
         health_(runtime, context_.keyring, [this] { on_health_changed_(); }),
         outlook_(context_.keyring, health_, options.replanning),
         detours_(runtime, context_.keyring),
+        calls_(context_, links),
         meter_(context_.keyring, health_),
         key_finder_(exchange_, meter_),
         uplinks_(exchange_, outlook_, meter_, std::bind_front(&EndpointCore::on_uplink_silent, this)),
@@ -42,7 +43,7 @@ class EndpointCore final : public Endpoint, private Site {
         lookout_(
             exchange_, health_, meter_, tester_, uplinks_,
             {std::bind_front(&EndpointCore::on_repair, this), std::bind_front(&EndpointCore::count_top_ups, this)}),
-        services_{exchange_, health_, outlook_, detours_, meter_, uplinks_, auditor_, owner, options},
+        services_{exchange_, health_, outlook_, detours_, calls_, meter_, uplinks_, auditor_, owner, options},
         refiner_(runtime, outlook_, senders_),
         reviewer_(services_, lookout_, senders_) {
     on_health_changed_ = [this] { reviewer_.on_health_changed(); };
@@ -281,9 +282,9 @@ class EndpointCore final : public Endpoint, private Site {
       if (session.to != context_.self() || receivers_.contains(session.from) || !serves(session.from, session.to) ||
           displaced_)
         continue;
-      receivers_[session.from] =
-          std::make_unique<Receiver>(exchange_, detours_, turns_, uplinks_, services_.budgets->credit, session.from,
-                                     services_.incarnations.at(session.from), services_.owner.sink_for(session.from));
+      receivers_[session.from] = std::make_unique<Receiver>(
+          exchange_, detours_, calls_, turns_, uplinks_, services_.budgets->credit, session.from,
+          services_.incarnations.at(session.from), services_.owner.sink_for(session.from));
     }
     reviewer_.review(peers);
   }
@@ -449,6 +450,7 @@ class EndpointCore final : public Endpoint, private Site {
   SharedHealth health_;
   Outlook outlook_;
   Detours detours_;
+  CallingTurns calls_;
   Meter meter_;
   KeyFinder key_finder_;
   Uplinks uplinks_;

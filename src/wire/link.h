@@ -50,6 +50,8 @@ struct LinkMeasures {
   std::optional<double> mbps;
   /// For how long an answer has been overdue. A link stays up through 30 s of this, in case the neighbour is paused.
   Duration silent_for{};
+  /// For how long frames have been waiting for this node's own core, without a break.
+  Duration unread_for{};
   /// There is no connection, and dials are neither answered nor refused, so the neighbour may only have stalled.
   bool dials_unanswered = false;
   /// Since the process began, with headers, acknowledgements, repairs and handshakes.

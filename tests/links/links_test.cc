@@ -91,6 +91,18 @@ TEST_P(Links, SmallFramesThatAreMuchWorkKeepNoOtherLinkWaiting) {
   EXPECT_LT(place, 20);
 }
 
+TEST_P(Links, SayForHowLongFramesHaveWaitedForASlowCore) {
+  Duration longest{};
+  b->work = [&](NodeId) {
+    longest = std::max(longest, b->links->measures(kA).unread_for);
+    std::this_thread::sleep_for(1ms);
+  };
+  for (int i = 0; i < 200; ++i) a->links->send(kB, frame_of(noise(100, 1), 100));
+  ASSERT_TRUE(until([&] { return b->frames.size() == 200; }));
+  EXPECT_GT(longest, 50ms);
+  EXPECT_TRUE(until([&] { return b->links->measures(kA).unread_for == 0s; }));
+}
+
 TEST_P(Links, GiveUpANeighbourRatherThanQueueWithoutBound) {
   b->underlay.deaf = true;
   const Buffer bytes = noise(1'000'000, 1);

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "protocol/silence.h"
-#include "support/known_bug.h"
 #include "support/virtual_mesh.h"
 
 namespace relaymesh::testing {
@@ -112,12 +111,12 @@ TEST_F(Hub, ReturnsWithinThreeSecondsAndSoonerForTheBusy) {
   EXPECT_EQ(connected_sessions(), 2 * kPeers);
 }
 
-/// With 5% of a core it is back in 3 s, so 2% would do in 8 s, but for the peers' traces.
+/// With 5% of a core it is back in 3 s, so 2% must do in 8 s.
 TEST_F(Hub, ThatIsShortOfAProcessorReturnsAsFastAsItCanShakeHands) {
   start(kHub);
   hub_process().move_to(slow_machine);
   mesh.time.run_for(8s);
-  known_bug("connected_sessions", [&] { EXPECT_EQ(connected_sessions(), 2 * kPeers); });
+  EXPECT_EQ(connected_sessions(), 2 * kPeers);
 }
 
 TEST_F(Hub, DoesNotClaimToBeCallingUntilItHasALink) {

@@ -29,17 +29,19 @@ std::optional<wire::Segment> decode_and_open(std::span<const coding::Symbols> sy
 
 }  // namespace
 
-Receiver::Receiver(Exchange& exchange, Detours& detours, PlanningTurns& turns, const Uplinks& uplinks,
-                   CreditPool& credit, NodeId peer, wire::Incarnation incarnation, StreamSink& sink)
+Receiver::Receiver(Exchange& exchange, Detours& detours, CallingTurns& calls, PlanningTurns& turns,
+                   const Uplinks& uplinks, CreditPool& credit, NodeId peer, wire::Incarnation incarnation,
+                   StreamSink& sink)
     : exchange_(exchange),
       context_(exchange.context),
       detours_(detours),
+      calls_(calls),
       uplinks_(uplinks),
       credit_(credit),
       peer_(peer),
       incarnation_(incarnation),
       sink_(sink),
-      turn_(turn_of(context_, peer, &network::Session::to)),
+      turn_(calls.turn_of(peer, &network::Session::to)),
       responder_(context_, peer, incarnation),
       ack_timer_(context_.runtime, [this] { on_ack_timer(); }),
       wake_timer_(
@@ -70,6 +72,7 @@ void Receiver::on_link_up() {
 void Receiver::wake_sender() {
   // A sender that has said hello needs no waking, unless it stays silent.
   if (!responder_.has_answered() || wake_interval_ > kFirstWake) {
+    if (!calls_.admits(wake_timer_)) return;
     for (const wire::Route& route : detours()) send(route, wire::Wake{incarnation_});
   }
   wake_timer_.set_after(wake_interval_);

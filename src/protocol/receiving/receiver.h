@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/calling_turns.h"
 #include "protocol/channel.h"
 #include "protocol/detours.h"
 #include "protocol/hop/exchange.h"
@@ -17,8 +18,8 @@ namespace relaymesh::protocol {
 /// The receiving end of one session: answers handshakes, fences earlier senders, decodes and acknowledges.
 class Receiver final : public ReceiveChannel {
  public:
-  Receiver(Exchange& exchange, Detours& detours, PlanningTurns& turns, const Uplinks& uplinks, CreditPool& credit,
-           NodeId peer, wire::Incarnation incarnation, StreamSink& sink);
+  Receiver(Exchange& exchange, Detours& detours, CallingTurns& calls, PlanningTurns& turns, const Uplinks& uplinks,
+           CreditPool& credit, NodeId peer, wire::Incarnation incarnation, StreamSink& sink);
 
   /// `back` is the route that the message came by, reversed.
   void on_hello(const wire::Hello& hello, const wire::Route& back);
@@ -98,6 +99,7 @@ class Receiver final : public ReceiveChannel {
   Exchange& exchange_;
   Context& context_;
   Detours& detours_;
+  CallingTurns& calls_;
   const Uplinks& uplinks_;
   CreditPool& credit_;
   NodeId peer_;

@@ -52,7 +52,7 @@ Caller::Caller(Services& services, NodeId peer, ControlRoutes& routes, PlanningT
         restart();
         listener_.on_presence();
       }) {
-  try_timer_.set_after(kLeastTryGap + turn_of(context_, peer, &network::Session::from));
+  try_timer_.set_after(kLeastTryGap + services.calls.turn_of(peer, &network::Session::from));
 }
 
 void Caller::send(std::span<const wire::Route> routes, const wire::Message& message) {
@@ -132,6 +132,7 @@ void Caller::send_try(bool by_every_way) {
 }
 
 void Caller::try_again() {
+  if (last_try_ == Instant() && !has_skipped_turn_ && !services_.calls.admits(try_timer_)) return;
   if (tries_ > 0 && !services_.retries.take(context_.now())) return try_timer_.set_after(interval(0));
   // A receiver says nothing of a confirmation that it cannot accept. But it may only be slow.
   if (epoch_ && !confirmed_ && tries_ >= kConfirmTries << std::min(abandoned_handshakes_, 8U)) {

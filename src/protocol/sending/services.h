@@ -3,6 +3,7 @@
 #include "protocol/blame/auditor.h"
 #include "protocol/blame/outlook.h"
 #include "protocol/budgets.h"
+#include "protocol/calling_turns.h"
 #include "protocol/detours.h"
 #include "protocol/endpoint.h"
 #include "protocol/sending/admission.h"
@@ -28,6 +29,7 @@ struct Services {
   Health& health;
   Outlook& outlook;
   Detours& detours;
+  CallingTurns& calls;
   Meter& meter;
   Uplinks& uplinks;
   Auditor& auditor;
