@@ -1,0 +1,42 @@
+# The switch
+
+A gateway's [workers](workers-and-the-log.md) each have an `Endpoint`, and relays must still see one process. This is how they share one set of links, and what they know of the mesh. [The manual](../docs/links.md#the-switch) has the result.
+
+## Where frames wait
+
+| Option | |
+|---|---|
+| Each worker keeps its fair queues, and may have a few milliseconds of a link's rate in the switch | The design on paper. Not built. A worker's control frames would wait behind its own symbols, each refill would cost two wake-ups, and a worker's long turn would leave its share unused |
+| The queues behind a lock, which workers take | Not built. The links' loop would wait for workers, and the lab could not see frames between a worker and its links |
+| **Workers hand every frame on at once, and the switch has the only queues** | Chosen. They are the same `LinkQueues` as with one worker, so fairness, rations and shedding are unchanged. Senders' windows already bound what waits. No worker is ever woken for room |
+
+A frame carries a label with its session and its `Delivery`, whose two fields became atomic, since traces ask what became of a frame.
+
+The paper design had no bound on arriving frames. Dropping them would break the rule that an honest node loses nothing, so the switch stops reading the link. That lets one stuck worker hold up the rest, and they would take the silence for dead relays.
+So would a stall of the links' loop alone, which one loop could never have. The switch therefore says when it last stalled, and no trace or tick across that moment blames a first link.
+
+The paper design had the switch learn boots from what workers send. A boot now leaves its worker's number as a remainder, which needs no table.
+
+## Learning a failure once
+
+The paper design posted what `Auditor::weigh` concludes. But reports, lateness and word from a bank also change `Health`, and some of those changes do not commute. A copy that ended with a link closed, while the lookout's had it open, would never have it tested.
+So every piece of evidence is shared, under one lock, and a worker takes in what came before its own. Good news that touches no record is not shared, and that is nearly all of it.
+
+| A hub with eight idle peers and one relay that flips bits, for 2 minutes of virtual time | One worker | Four |
+|---|---|---|
+| Bytes that it sends | 677 kB | 710 kB |
+| Watches | 38 | 38 |
+
+That is one run of `Workers.SendNoMoreProbesOrWatchesThanOne`. Four workers with a tester each were not built.
+
+## Checks
+
+- 664 seeds of the simulator passed with two or three workers in each gateway, 100 of them over real links and lossy packets.
+- The protocol's tests were run once with three workers in every gateway of `StreamMesh` and `VirtualLab`. Two failed. One expects a wait of zero and got 369 µs. One expects a ratio of control bytes under 2.5 and got 2.6, and passes with two workers or four.
+
+## Costs and limits
+
+- The switch wakes every 25 ms to publish its links' measures.
+- A byte changes thread once more each way. A link's thread still hands frames to the links' loop, and not straight to a worker.
+- Symbols of an unknown plan go to every worker, so the counts of rejected bytes and dropped frames have them several times. A request for a plan is likewise counted as unasked by the workers that lack it.
+- The simulator's workers share one thread and one clock. Only two tests of the switch use threads.
