@@ -119,6 +119,17 @@ TEST_F(Hub, ThatIsShortOfAProcessorReturnsAsFastAsItCanShakeHands) {
   EXPECT_EQ(connected_sessions(), 2 * kPeers);
 }
 
+TEST_F(Hub, ThatFallsBehindIsNotKeptThereByItsIdlePeers) {
+  hub_process().move_to(slow_machine);
+  // Its peers started together, so they all check their routes at about this moment.
+  mesh.time.run_for(6s);
+  hub_process().work_on(80'000'000);
+  ASSERT_GT(hub_process().queued_work(), 2s);
+  mesh.time.run_for(20s);
+  EXPECT_LT(hub_process().queued_work(), 1s);
+  EXPECT_EQ(connected_sessions(), 2 * kPeers);
+}
+
 TEST_F(Hub, DoesNotClaimToBeCallingUntilItHasALink) {
   const std::array relays{NodeId{1}, NodeId{2}, NodeId{3}};
   for (const NodeId relay : relays) kill(relay);

@@ -12,6 +12,11 @@ namespace {
 /// A bank that goes unheard for this long has been absent.
 constexpr Duration kLastingSilence = 1100ms;
 
+constexpr int kManyBanks = 50;
+constexpr Duration kLeisureForEachBank = 10ms;
+/// Tests that are much further apart prove nothing.
+constexpr Duration kMostLeisure = 3s;
+
 /// Evidence comes in bursts, and no state changes by itself this soon after it.
 constexpr Duration kTidyAfter = 100ms;
 
@@ -50,6 +55,8 @@ Health::Health(Runtime& runtime, const Keyring& keyring, Task changed)
 }
 
 void Health::on_new_map() {
+  const auto banks = std::ranges::count(keyring_.network().nodes(), network::NodeKind::kSite, &network::Node::kind);
+  leisure_ = banks < kManyBanks ? Duration{} : std::min(banks * kLeisureForEachBank, kMostLeisure);
   most_bad_ = 1;
   for (const network::Session& session : keyring_.network().sessions()) most_bad_ = std::max(most_bad_, session.z);
   suspects_.on_new_map(keyring_.network(), keyring_.self());

@@ -105,6 +105,9 @@ class Health {
   [[nodiscard]] Instant awake_since() const { return pulse_.awake_since(); }
   /// The most bad relays that any of the gateway's sessions allows for, and at least one.
   [[nodiscard]] uint32_t most_bad() const { return most_bad_; }
+  /// How long a question to a bank can wait if no batch needs the answer. All the map's banks may be asking the same
+  /// one, and would keep it behind. Zero on a small map.
+  [[nodiscard]] Duration leisure() const { return leisure_; }
   [[nodiscard]] HealthReport report() const;
 
  private:
@@ -142,6 +145,7 @@ class Health {
   Congestion congestion_;
   Pulse pulse_;
   uint32_t most_bad_ = 1;
+  Duration leisure_{};
   uint64_t evidence_version_ = 0;
   mutable Digest digest_;
   Timer expiry_timer_;

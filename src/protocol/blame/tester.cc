@@ -49,8 +49,11 @@ void Tester::schedule(LinkEnds link, const Test& test) {
 
 void Tester::schedule_retest(LinkEnds link, NodeId peer) {
   const Instant now = context_.now();
-  const Duration age = now - health_.find(link)->failing_since();
-  schedule(link, {peer, now + std::clamp(age / kAgePerGap, kLeastTestGap, kLongestGap), now});
+  const LinkRecord& record = *health_.find(link);
+  const bool bank_may_be_behind = context_.keyring.is_site(link.to) && record.gravest_fault() == LinkFault::kSilent &&
+                                  record.unacknowledged_tests() == 0 && health_.last_alive(link.to) < record.failed();
+  const Duration least = std::max(kLeastTestGap, bank_may_be_behind ? health_.leisure() : Duration{});
+  schedule(link, {peer, now + std::clamp((now - record.failing_since()) / kAgePerGap, least, kLongestGap), now});
 }
 
 void Tester::on_failure(LinkEnds link, NodeId peer) {

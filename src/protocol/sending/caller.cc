@@ -85,9 +85,14 @@ Duration Caller::interval(uint32_t tries) const {
   return doubled(first, tries / 3, longest) + 2 * services_.health.heard_lag();
 }
 
+/// Batches may be waiting for a handshake, unknown to this layer.
+Duration Caller::gap_after(uint32_t tries) const {
+  return confirmed_ ? std::max(interval(tries), listener_.leisure()) : interval(tries);
+}
+
 void Caller::poll(bool by_every_way) {
   if (tries_ == 0) return epoch_ ? send_try(by_every_way) : try_timer_.set_within(kLeastTryGap);
-  try_timer_.set_by(last_try_ + interval(tries_));
+  try_timer_.set_by(last_try_ + gap_after(tries_));
 }
 
 void Caller::skip_turn() {
@@ -128,7 +133,7 @@ void Caller::send_try(bool by_every_way) {
   if (tries_ > 0 && (confirmed_ || context_.now() - first_try_ >= kLeastSilence))
     services_.auditor.trace_routes(peer_, routes);
   if (tries_ + 1 >= kLeastUnansweredTries) ask_witnesses();
-  try_timer_.set_after(interval(tries_++));
+  try_timer_.set_after(gap_after(tries_++));
 }
 
 void Caller::try_again() {

@@ -32,6 +32,8 @@ class Caller {
     virtual void on_presence() = 0;
     /// Whether batches wait on an answer, so that tries stay frequent.
     [[nodiscard]] virtual bool has_work() const = 0;
+    /// As `Sender::leisure`.
+    [[nodiscard]] virtual Duration leisure() const = 0;
   };
 
   Caller(Services& services, NodeId peer, ControlRoutes& routes, PlanningTurns& turns, Listener& listener);
@@ -108,6 +110,7 @@ class Caller {
   void send(std::span<const wire::Route> routes, const wire::Message& message);
   [[nodiscard]] Presence judge_silence() const;
   [[nodiscard]] Duration interval(uint32_t tries) const;
+  [[nodiscard]] Duration gap_after(uint32_t tries) const;
 
   Services& services_;
   Context& context_;

@@ -69,8 +69,13 @@ void Reviewer::tell_tester() {
     const auto ends_of = [&](LinkId id) {
       return LinkEnds{context_.network().link(id).from, context_.network().link(id).to};
     };
-    for (const LinkId id : standing.to_restore.closed_links) wanted.try_emplace(ends_of(id), Tester::Want{peer});
+    const bool is_at_leisure = found->second->leisure() > 0s;
+    const auto can_wait = [&](LinkId id) { return is_at_leisure && ends_of(id).to == peer; };
+    for (const LinkId id : standing.to_restore.closed_links) {
+      if (!can_wait(id)) wanted.try_emplace(ends_of(id), Tester::Want{peer});
+    }
     for (const LinkId id : standing.to_test) {
+      if (can_wait(id)) continue;
       if (Tester::Want& want = wanted[ends_of(id)]; !want.is_in_reach) want = {peer, true};
     }
     is_urgent = is_urgent || standing.exceeded_since;

@@ -145,7 +145,7 @@ void Sender::review_now() {
   if (stage_ != Stage::kPlans || was_interrupted) review_timer_.set_within(0s);
   session_.services.planning.spend(began, context_.now());
   if (book().falls_short() || session_.services.health.wants_word_from(session_.peer))
-    word_timer_.set_within(kWordInterval);
+    word_timer_.set_within(std::max(kWordInterval, leisure()));
   announce_state();
 }
 
@@ -401,7 +401,7 @@ void Sender::seek_word() {
   caller_.poll();
   if (session_.standing.exceeded_since && session_.services.health.wants_answer_from(session_.peer))
     session_.services.auditor.trace_routes(session_.peer, session_.routes.usual(), true);
-  word_timer_.set_after(kWordInterval);
+  word_timer_.set_after(std::max(kWordInterval, leisure()));
 }
 
 void Sender::announce_state() {
@@ -433,6 +433,12 @@ Hold Sender::held_by() const {
 
 bool Sender::is_busy() const {
   return has_work() || context_.now() - std::max(session_.written, route_check_.began()) < kBusyFor;
+}
+
+Duration Sender::leisure() const {
+  const Health& health = session_.services.health;
+  if (health.leisure() == 0s || is_busy() || refuses() || session_.standing.has_spoilt_symbols) return {};
+  return health.witnesses_of_absence(session_.peer).empty() ? health.leisure() : Duration{};
 }
 
 void Sender::on_ack(const wire::Ack& ack) {

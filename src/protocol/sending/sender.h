@@ -47,6 +47,9 @@ class Sender final : private Caller::Listener {
 
   /// Whether it has sent lately or is about to, so that a failure is its concern at once.
   [[nodiscard]] bool is_busy() const;
+  /// The least gap between its questions to a peer that may only be behind. Zero unless it is idle, and nothing but
+  /// that peer's slowness need be wrong.
+  [[nodiscard]] Duration leisure() const override;
   [[nodiscard]] const Standing& standing() const { return session_.standing; }
   [[nodiscard]] SessionState state() const;
   [[nodiscard]] SessionReport report() const;
