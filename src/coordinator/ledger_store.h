@@ -29,9 +29,21 @@ class LedgerStore {
 
  private:
   [[nodiscard]] Result<std::vector<std::filesystem::path>> pages_of(node::Day day, std::optional<NodeId> bank) const;
+  /// What each of a bank's pages takes of the disk, by its file's name.
+  using Sizes = std::map<std::string, uint64_t>;
+  [[nodiscard]] Result<Sizes> sizes_of(node::Day day, NodeId bank) const;
+
+  /// Every busy gateway posts a page each two seconds, so today's are remembered. Only a yes rests on this.
+  struct Remembered {
+    Sizes sizes;
+    /// By member: the last page that was stored, with one line for all its bytes.
+    std::map<uint32_t, node::LedgerPage> last;
+  };
 
   std::filesystem::path folder_;
   std::mutex writing_;
+  node::Day today_;
+  std::map<NodeId, Remembered> remembered_;
 };
 
 }  // namespace relaymesh::coordinator

@@ -42,7 +42,7 @@ void SlackWatch::follow(const network::MapPtr& map, const MeshHealth& health) {
   count_->trouble = std::move(trouble);
   busy_until_ = Instant::max();
   runtime_.offload(
-      Work::kCompute,
+      Work::kBackground,
       [count = count_] {
         if (!count->finder) count->finder.emplace(count->map->network, planner::conditions_of(*count->map));
         count->found = count->finder->find(count->trouble);

@@ -318,7 +318,7 @@ Result<LedgerPage> decode_ledger_page(ByteView bytes) {
     if (tag == kPayload) read_by_peer(value, page.payload_bytes);
     if (tag == kSaved) read_by_peer(value, page.saved_bytes);
   });
-  std::ranges::sort(lines, {}, &Line::first);
+  if (!std::ranges::is_sorted(lines, {}, &Line::first)) std::ranges::sort(lines, {}, &Line::first);
   if (!in.finished() || std::ranges::adjacent_find(lines, {}, &Line::first) != lines.end()) {
     return fail("the ledger page is malformed");
   }

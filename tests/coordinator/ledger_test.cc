@@ -325,5 +325,27 @@ TEST_F(CoordinatorTest, ABankThatFloodsTheLedgerFillsOnlyItsOwnRoom) {
   EXPECT_EQ(keep(kWest, today, 0), kStored);
 }
 
+TEST_F(CoordinatorTest, APageThatIsPostedAgainAndAgainKeepsItsFullestCopy) {
+  LedgerStore store(folder.path() / "ledger");
+  const node::Day today = node::day_of(loop.wall_time());
+  const auto keep = [&](uint32_t member, uint64_t id, uint64_t bytes) {
+    const node::LedgerPage page{
+        today, id, {{{kEast, kOak}, {bytes}}}, {.sequence = 1, .previous_day = today, .member = member}};
+    const Bytes signed_page = node::sign_report(node::ReportKind::kLedgerPage, encode(page), kEast, key(kEast));
+    EXPECT_EQ(store.keep(kEast, page, signed_page, today), LedgerStore::Outcome::kStored);
+    const Bytes day = store.read_day(today, kEast).value();
+    return node::decode_ledger_page(
+               node::open_report(node::ReportKind::kLedgerPage, Reader(day).blob(day.size()))->body)
+        ->total_bytes();
+  };
+  EXPECT_EQ(keep(1, 7, 10), 10);
+  EXPECT_EQ(keep(1, 7, 30), 30);
+  EXPECT_EQ(keep(2, 7, 50), 50);
+  EXPECT_EQ(keep(1, 7, 40), 50);
+  EXPECT_EQ(keep(2, 7, 60), 60);
+  std::filesystem::remove_all(folder.path() / "ledger");
+  EXPECT_EQ(keep(2, 7, 60), 60) << "a lost file is written again";
+}
+
 }  // namespace
 }  // namespace relaymesh::coordinator
