@@ -35,6 +35,7 @@ void add_roles(CLI::App& app);
 void add_key(CLI::App& app);
 void add_map(CLI::App& app);
 void add_may_stop(CLI::App& app);
+void add_history(CLI::App& app);
 void add_bill(CLI::App& app);
 void add_incidents(CLI::App& app);
 void add_store(CLI::App& app);

@@ -153,6 +153,7 @@ int run(int argc, char** argv) {
   add_key(app);
   add_map(app);
   add_may_stop(app);
+  add_history(app);
   add_bill(app);
   add_incidents(app);
   add_store(app);

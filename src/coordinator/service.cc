@@ -92,6 +92,7 @@ void Service::handle(const io::HttpExchangePtr& exchange) {
       {"GET", "nodes", 0, Caller::kOperator, &Service::get_nodes, {{kStatus}}},
       {"GET", "nodes", 1, Caller::kOperator, &Service::get_node, {{kStatus}}},
       {"POST", "may-stop", 0, Caller::kOperator, &Service::post_may_stop, {{kStatus}}},
+      {"GET", "history", 0, Caller::kOperator, &Service::get_history, {{kStatus}}},
       {"GET", "bill", 1, Caller::kOperator, &Service::get_bill, {{kLedger}}},
       {"GET", "incidents", 1, Caller::kOperator, &Service::get_incidents, {{kStatus, kLedger}}},
   };

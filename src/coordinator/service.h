@@ -3,6 +3,7 @@
 #include <list>
 
 #include "coordinator/backfill.h"
+#include "coordinator/history_log.h"
 #include "coordinator/kept_ages.h"
 #include "coordinator/ledger_store.h"
 #include "coordinator/map_shelf.h"
@@ -60,6 +61,7 @@ class Service {
 
   // These are in service_upkeep.cc.
   void post_may_stop(const Call& call);
+  void get_history(const Call& call);
   /// Runs every two seconds, for what must follow the mesh though nobody asks.
   void watch();
 
@@ -111,6 +113,8 @@ class Service {
   std::shared_ptr<char> billing_ = std::make_shared<char>();
   /// The same for each question about a stop, which takes every core.
   std::shared_ptr<char> asking_ = std::make_shared<char>();
+  /// And for each reading of the history, which holds it all in memory.
+  std::shared_ptr<char> recalling_ = std::make_shared<char>();
   std::shared_ptr<LedgerStore> ledger_;
   KeptAges kept_ages_;
   StatusBoard board_;
@@ -121,6 +125,7 @@ class Service {
   Waiters waiters_;
   Adviser adviser_;
   SlackWatch slack_{loop_};
+  HistoryLog history_{loop_, settings_.data_dir / "history"};
   Timer watch_timer_{loop_, [this] { watch(); }};
   Timer keep_timer_;
   /// What `map_file` had, while some node may be too old for that.

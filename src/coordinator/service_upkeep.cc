@@ -1,6 +1,7 @@
 // What the operator needs to work on a running mesh.
 
 #include "coordinator/answers.h"
+#include "coordinator/episodes.h"
 #include "coordinator/may_stop.h"
 #include "coordinator/service.h"
 #include "node/reporter.h"
@@ -12,6 +13,7 @@ using io::HttpResponse;
 
 constexpr size_t kMostQuestionBytes = 1024 * 1024;
 constexpr long kMostQuestions = 2;
+constexpr long kMostHistoryReadings = 4;
 
 }  // namespace
 
@@ -33,9 +35,33 @@ void Service::post_may_stop(const Call& call) {
   });
 }
 
+void Service::get_history(const Call& call) {
+  const auto from = query_number(*call.exchange, "from");
+  const auto to = from ? query_number(*call.exchange, "to") : std::nullopt;
+  if (!to) return;
+  const uint64_t now = loop_.wall_time().time_since_epoch() / 1s;
+  const auto end = static_cast<int64_t>(*to == 0 ? now : std::min(*to, now));
+  if (*from > static_cast<uint64_t>(end))
+    return call.exchange->respond(
+        HttpResponse::error(400, "bad_request", "the period starts after its end, or after now"));
+  if (recalling_.use_count() > kMostHistoryReadings)
+    return call.exchange->respond(HttpResponse::error(429, "busy", "try again in a moment"));
+  const TimeSpan period{query_text(call.exchange->request(), "from") ? static_cast<int64_t>(*from) : end - 24h / 1s,
+                        end};
+  const auto day_at = [](int64_t time) { return node::day_of(WallTime(std::chrono::seconds(time))); };
+  answer_from_disk(loop_, call.exchange,
+                   [read = history_.reader(day_at(period.start), day_at(period.end)), period, turn = recalling_] {
+                     return read().map([&](const std::string& lines) {
+                       return HttpResponse::json(200, episodes_json(read_past(lines, period), period));
+                     });
+                   });
+}
+
 void Service::watch() {
   watch_timer_.set_after(node::Reporter::kGatewayEvery);
-  slack_.follow(shelf_.map(), assess(map(), board_, loop_.now()));
+  const Overview now = overview();
+  history_.note(now);
+  slack_.follow(shelf_.map(), now.health);
 }
 
 }  // namespace relaymesh::coordinator

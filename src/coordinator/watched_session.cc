@@ -162,6 +162,7 @@ void WatchedSession::spend(double gb, double saved_gb, double dollars, double se
   costs_.gb += gb;
   costs_.saved_gb += saved_gb;
   costs_.billed += dollars;
+  if (prices.optimum) spent_ += {gb, dollars, gb * *prices.optimum};
   const auto settle = [&](double& unpriced_gb, double& sum, const std::optional<double>& price) {
     unpriced_gb = unpriced_gb * kept + gb;
     if (price) sum += std::exchange(unpriced_gb, 0) * *price;

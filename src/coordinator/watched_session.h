@@ -73,6 +73,8 @@ class WatchedSession {
   [[nodiscard]] std::optional<double> seconds_to_drain(double guess_bytes_per_second) const;
   /// Bytes keep the prices that they had when they moved. `prices` is for those that had none yet.
   [[nodiscard]] Costs costs(Instant now, const Prices& prices) const;
+  /// All that it has spent in sight of this coordinator, while the map had an optimum.
+  [[nodiscard]] const Costs& spent() const { return spent_; }
 
  private:
   struct Channel {
@@ -113,6 +115,7 @@ class WatchedSession {
   double busy_bytes_ = 0;
   double busy_seconds_ = 0;
   Costs costs_;
+  Costs spent_;
   double gb_with_no_optimum_ = 0;
   double gb_with_no_three_copies_ = 0;
 };

@@ -1,11 +1,11 @@
 // Asks the coordinator, and says when it does not answer.
 
-import {showBill, showFault, showNode, showNodes, showSession} from './details.js';
+import {showBill, showFault, showNode, showNodes, showSession, showTimeline} from './details.js';
 import {showOverview} from './overview.js';
 import {byId, make, sessionPath, show} from './parts.js';
 
 const REFRESH_MS = 2000;
-const BILL_REFRESH_MS = 10000;
+const SLOW_REFRESH_MS = 10000;
 const PATIENCE_MS = 8000;
 
 class Refusal extends Error {
@@ -62,9 +62,18 @@ let billAskedAt = -Infinity;
 
 /** A token may open the dashboard and not the ledger, so a refusal here is only shown. */
 async function refreshBill() {
-  if (!byId('all-costs').open || performance.now() - billAskedAt < BILL_REFRESH_MS) return;
+  if (!byId('all-costs').open || performance.now() - billAskedAt < SLOW_REFRESH_MS) return;
   billAskedAt = performance.now();
   showBill(await get('bill/today').catch((error) => ({fault: error.message})));
+}
+
+let timelineAskedAt = -Infinity;
+
+/** It is read from the disk, so nothing else waits for it. */
+async function refreshTimeline() {
+  if (performance.now() - timelineAskedAt < SLOW_REFRESH_MS) return;
+  timelineAskedAt = performance.now();
+  showTimeline(await get('history').catch((error) => ({fault: error.message})));
 }
 
 let lastUpdate = null;
@@ -91,6 +100,7 @@ async function refresh() {
     document.querySelector('main').hidden = byId('freshness').hidden = false;
     byId('sign-in').hidden = true;
     showOverview(view);
+    refreshTimeline();
     await Promise.all([refreshDialog(), refreshNodes(), refreshBill()]);
     lastUpdate = new Date().toLocaleTimeString();
     showFreshness(false);

@@ -1,4 +1,4 @@
-// One session, one node, the list of nodes, and the bill.
+// One session, one node, the list of nodes, the bill and the timeline.
 
 import {accusation, historyWords, linkWords} from './overview.js';
 import {
@@ -149,4 +149,26 @@ export function showBill(bill) {
     billTable('Carrier', bill.carriers),
     billTable('Bank', bill.banks),
   ]));
+}
+
+/** The bars span the time from the first record, so that a short history is not lost in a day's width. */
+export function showTimeline(past) {
+  show('timeline', past, () => {
+    if (past.fault) return make('p.bad', past.fault);
+    const {episodes} = past;
+    const opensWithGap = episodes[0]?.kind === 'gap' && episodes[0].start === past.from;
+    const [first, last] = [opensWithGap ? episodes[0].end : past.from, past.to].map(Date.parse);
+    const percent = (time) => 100 * Math.max(Date.parse(time) - first, 0) / Math.max(last - first, 1);
+    const rows = episodes.map((episode) => {
+      const bar = make(`div.span.${episode.waited?.length > 0 ? 'waits' : episode.kind}`);
+      bar.style.left = `${percent(episode.start)}%`;
+      bar.style.width = `${percent(episode.end) - percent(episode.start)}%`;
+      return keyed(`${episode.start} ${episode.what}`, make('div.episode',
+          make('p', make('span.faint', `${episode.start.slice(5, 19).replace('T', ' ')} `), episode.what,
+              episode.kind !== 'map' && make('span.faint', ` · ${episode.length}`)),
+          make('div.track', bar), episode.effect && make('p.faint', episode.effect)));
+    });
+    return [...rows.reverse(), rows.length === 0 && make('p.faint', 'Nothing failed.'),
+      past.earlier_episodes > 0 && make('p.faint', `and ${whole(past.earlier_episodes)} earlier`)];
+  });
 }

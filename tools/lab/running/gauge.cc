@@ -39,6 +39,7 @@ double records_mb_in(const fs::path& data_dir) {
     return entry.path().filename().string().starts_with("audit.log") ? disk_bytes_of(entry) : 0;
   };
   return disk_mb_in(data_dir / node::kLedgerFolder) + disk_mb_in(data_dir / "incidents") +
+         disk_mb_in(data_dir / "history") +
          static_cast<double>(sum_over<fs::directory_iterator>(data_dir, audit_bytes_of)) / 1e6;
 }
 

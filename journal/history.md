@@ -1,0 +1,28 @@
+# The operator's history
+
+## The problem
+
+Moments after a ten-minute outage of one carrier, the dashboard said that all was well. `incidents` had 36,309 rows, none of which said that a carrier went down or who waited.
+
+Those accusations also stopped in the fourth minute, on a starved machine. The first guesses were the daily room for accusations, and news that lapses after 150 s.
+Three six-minute outages with processors to spare showed neither: accusations came every minute. Pausing the gateways for 0.7 s in every 2 s took six suspects to none at once,
+since each pause restarts the time that a failure must last. The coordinator still saw all six as down, so the history rests on its own view and not on accusations.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Keep episodes, grouped as they happen | Not built. A rule that groups badly would spoil the record for good |
+| Keep each session's backlog and rate every minute | Not built. It is 43 million samples a day for 30,000 sessions |
+| Keep changes, and group them when they are read | Chosen. Each day begins with all that is not well, so the oldest can be deleted |
+
+A line of costs every two seconds is also the proof that the coordinator was looking. So a crash, a pause and a full disk all show as gaps, with no rule for each.
+
+## What the coordinator's time went on
+
+It was reported at a whole core in `clearing`. Four shared cores could not run that mesh, so `reports_bench` posts its statuses and ledger pages to a real coordinator.
+That showed 0.42 cores, and not one. Nearly half was the one thread that stores pages: for each of 150 a second, it listed the day's folder and decoded the copy on disk.
+It now remembers both, and a page's lines are no longer sorted again. The two were not measured apart. By the profiles that thread went from about 0.2 cores to 0.04.
+
+The history added a survey of every session each two seconds. The first count of slack takes about 3 s for 30,000 sessions. It was first given to the pool for short jobs, which the loop
+runs itself when it is idle, and the profile showed it there. It now has a background thread.

@@ -1,0 +1,158 @@
+#include "coordinator/history_log.h"
+
+#include <boost/json.hpp>
+#include <fstream>
+
+#include "base/files.h"
+#include "io/log.h"
+
+namespace relaymesh::coordinator {
+namespace {
+
+namespace fs = std::filesystem;
+namespace json = boost::json;
+
+constexpr std::string_view kHistoryExtension = ".history";
+/// Until the gateways have reported, a new coordinator has seen nothing.
+constexpr Duration kFirstReportsTake = 3s;
+constexpr Duration kWaitingAfter = 3s;
+
+/// The break comes first, so that a line that a crash tore spoils no other.
+void add_line(std::string& lines, const json::array& line) { lines += '\n' + json::serialize(line); }
+
+size_t size_or_zero(const fs::path& path) {
+  std::error_code error;
+  const size_t bytes = fs::file_size(path, error);
+  return error ? 0 : bytes;
+}
+
+/// Deletes the oldest days, until a whole one more fits.
+Status make_room_for_a_day(const fs::path& folder) {
+  std::error_code error;
+  fs::create_directories(folder, error);
+  RM_ASSIGN(const std::vector<fs::path> days, list_files(folder, kHistoryExtension));
+  size_t bytes = HistoryLog::kMostDayBytes;
+  for (auto day = days.rbegin(); day != days.rend(); ++day) {
+    if ((bytes += size_or_zero(*day)) > HistoryLog::kMostBytes) fs::remove(*day, error);
+  }
+  return {};
+}
+
+Status append_lines(const fs::path& path, const std::string& lines) {
+  const size_t bytes = size_or_zero(path);
+  if (bytes == 0) RM_TRY(make_room_for_a_day(path.parent_path()));
+  if (bytes + lines.size() > HistoryLog::kMostDayBytes) return fail("{} is full", path.string());
+  if (!(std::ofstream(path, std::ios::app) << lines << std::flush)) return fail("cannot write {}", path.string());
+  return {};
+}
+
+/// Nothing while it is not known which.
+std::optional<std::string_view> state_to_keep(const Overview& overview, NodeId id) {
+  const NodeState state = overview.health.state(id);
+  if (state == NodeState::kDown) return "down";
+  if (state >= NodeState::kStarting) return "up";
+  if (!overview.map.network.is_relay(id)) return overview.board.current(id, overview.now) != nullptr ? "up" : "silent";
+  if (state == NodeState::kUnknown) return std::nullopt;
+  return overview.health.suspects.contains(id) ? "suspect" : "up";
+}
+
+}  // namespace
+
+void HistoryLog::note(const Overview& overview) {
+  if (is_writing_ || overview.now - overview.board.started() < kFirstReportsTake) return;
+  const int64_t time = runtime_.wall_time().time_since_epoch() / 1s;
+  const node::Day day = node::day_of(runtime_.wall_time());
+  Costs spent;
+  for (const SessionView& view : overview.sessions) {
+    if (view.watched != nullptr) spent += view.watched->spent();
+  }
+  const Costs before = std::exchange(spent_, spent);
+  std::string lines;
+  const bool begins = !written_ || written_->day != day || written_->map_root != overview.map.root;
+  if (begins) {
+    add_line(lines, {time, written_ ? "map" : "start", overview.map.version});
+    written_ = {day, overview.map.root};
+  }
+  note_nodes(overview, time, lines);
+  note_sessions(overview, time, lines);
+  const auto microdollars = [](double dollars) { return std::llround(std::max(dollars, 0.0) * 1e6); };
+  add_line(lines,
+           {time, "cost", microdollars(spent.billed - before.billed), microdollars(spent.optimum - before.optimum)});
+
+  is_writing_ = true;
+  const auto result = std::make_shared<Status>();
+  runtime_.offload(
+      Work::kDisk,
+      [result, path = folder_ / (node::to_text(day) + std::string(kHistoryExtension)), lines = std::move(lines)] {
+        *result = append_lines(path, lines);
+      },
+      lifetime_.guard([this, result] {
+        is_writing_ = false;
+        if (!*result) written_.reset();
+        if (!std::exchange(has_failed_, !*result) && has_failed_)
+          io::log_warning("history_not_kept", {{"reason", result->error().message}});
+      }));
+}
+
+void HistoryLog::note_nodes(const Overview& overview, int64_t time, std::string& lines) {
+  const network::Network& network = overview.map.network;
+  const auto relays_with = [&](std::string network::Node::*field, NodeId like) {
+    size_t relays = 0;
+    for (size_t place = 0; place < network.nodes().size(); ++place) {
+      const auto id = static_cast<NodeId>(place);
+      if (network.is_relay(id) && !overview.map.enrolment(id).keys.empty() &&
+          network.node(id).*field == network.node(like).*field)
+        ++relays;
+    }
+    return relays;
+  };
+  for (size_t place = 0; place < network.nodes().size(); ++place) {
+    const auto id = static_cast<NodeId>(place);
+    const std::optional<std::string_view> state = state_to_keep(overview, id);
+    std::string_view& written = written_->nodes.try_emplace(id, "up").first->second;
+    if (!state || std::exchange(written, *state) == *state) continue;
+    const network::Node& node = network.node(id);
+    if (network.is_relay(id)) {
+      add_line(lines, {time, "relay", node.name, *state, node.carrier, relays_with(&network::Node::carrier, id),
+                       node.region, relays_with(&network::Node::region, id)});
+    } else {
+      add_line(lines, {time, "bank", node.name, *state});
+    }
+  }
+}
+
+void HistoryLog::note_sessions(const Overview& overview, int64_t time, std::string& lines) {
+  using State = std::pair<Standing, bool>;
+  const network::Network& network = overview.map.network;
+  const State well(Standing::kProtected, false);
+  std::map<Ends, State> before = std::exchange(written_->sessions, {});
+  std::map<std::pair<NodeId, State>, json::array> changes;
+  for (const SessionView& view : overview.sessions) {
+    const State state(view.standing, view.blocked || (view.is_current && view.watched->stalled_for() >= kWaitingAfter));
+    const auto was = before.extract({view.from, view.to});
+    if (state != well) written_->sessions[{view.from, view.to}] = state;
+    if (state != (was ? was.mapped() : well)) changes[{view.from, state}].emplace_back(network.node(view.to).name);
+  }
+  for (const auto& [ends, state] : before) changes[{ends.first, well}].emplace_back(network.node(ends.second).name);
+  for (auto& [change, receivers] : changes) {
+    const auto& [standing, waits] = change.second;
+    add_line(lines, {time, "sessions", network.node(change.first).name,
+                     kStandingNames.at(static_cast<size_t>(standing)), waits, std::move(receivers)});
+  }
+}
+
+std::function<Result<std::string>()> HistoryLog::reader(node::Day first, node::Day last) const {
+  return [folder = folder_, first, last]() -> Result<std::string> {
+    RM_ASSIGN(const std::vector<fs::path> paths, list_files(folder, kHistoryExtension));
+    std::string lines;
+    for (const fs::path& path : paths) {
+      const std::optional<node::Day> day = node::parse_day(path.stem().string());
+      if (!day || *day < first || *day > last) continue;
+      RM_ASSIGN(const Bytes bytes, read_file(path, kMostDayBytes));
+      lines += as_text(bytes);
+    }
+    return lines;
+  };
+}
+
+}  // namespace relaymesh::coordinator

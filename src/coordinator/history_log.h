@@ -1,0 +1,49 @@
+#pragma once
+
+#include <filesystem>
+
+#include "coordinator/overview.h"
+#include "ledger/days.h"
+
+// A file for each day, with a JSON array on each line. docs/coordinator.md has the format.
+
+namespace relaymesh::coordinator {
+
+/// Appends each change of a node's, a session's or the map's state. What it cannot write is a gap.
+class HistoryLog {
+ public:
+  static constexpr size_t kMostDayBytes = 32 * 1024 * 1024;
+  static constexpr size_t kMostBytes = 8 * kMostDayBytes;
+
+  HistoryLog(Runtime& runtime, std::filesystem::path folder) : runtime_(runtime), folder_(std::move(folder)) {}
+
+  /// Call it every few seconds, since a time with no line counts as unseen.
+  void note(const Overview& overview);
+
+  /// A job that reads those days, in order. It blocks.
+  [[nodiscard]] std::function<Result<std::string>()> reader(node::Day first, node::Day last) const;
+
+ private:
+  /// What the file says so far. It leaves out all that is well.
+  struct Written {
+    node::Day day;
+    crypto::Digest map_root{};
+    std::map<NodeId, std::string_view> nodes;
+    /// With whether each keeps batches waiting.
+    std::map<Ends, std::pair<Standing, bool>> sessions;
+  };
+
+  void note_nodes(const Overview& overview, int64_t time, std::string& lines);
+  void note_sessions(const Overview& overview, int64_t time, std::string& lines);
+
+  Runtime& runtime_;
+  std::filesystem::path folder_;
+  /// Nothing if the next lines must begin afresh.
+  std::optional<Written> written_;
+  Costs spent_;
+  bool is_writing_ = false;
+  bool has_failed_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace relaymesh::coordinator

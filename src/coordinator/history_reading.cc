@@ -1,0 +1,134 @@
+#include "coordinator/history_reading.h"
+
+#include <algorithm>
+#include <boost/json.hpp>
+#include <optional>
+#include <utility>
+
+namespace relaymesh::coordinator {
+namespace {
+
+namespace json = boost::json;
+
+/// The log has a line every two seconds.
+constexpr int64_t kLongestQuiet = 6;
+/// Gateways give a suspect another chance from time to time, so it comes and goes while its fault lasts.
+constexpr int64_t kSuspectsRespite = 60;
+/// A relay is also accused just before it is known to be down, and just after.
+constexpr int64_t kShadowOfAnOutage = 30;
+
+class PastReader {
+ public:
+  explicit PastReader(TimeSpan period) : period_(period) {}
+
+  /// Throws if the line has another form.
+  void take(const json::array& line) {
+    const auto text = [&](size_t place) { return json::value_to<std::string>(line.at(place)); };
+    const auto number = [&](size_t place) { return json::value_to<size_t>(line.at(place)); };
+    const std::string kind = text(1);
+    // A clock that was set back must not put an end before its start.
+    const int64_t time = std::max<int64_t>(json::value_to<uint32_t>(line.at(0)), last_.value_or(0));
+    if (kind == "start" || !last_ || time - *last_ > kLongestQuiet) {
+      if (time > last_.value_or(period_.start)) past_.gaps.push_back({last_.value_or(period_.start), time});
+      if (kind == "start" || kind == "map") end_all(last_.value_or(time), false);
+    }
+    last_ = time;
+    if (kind == "start" || kind == "map") {
+      end_all(time, true);
+      if (version_ && version_ != number(2)) past_.new_maps.emplace_back(time, number(2));
+      version_ = number(2);
+    } else if (kind == "cost") {
+      total_.first += json::value_to<uint32_t>(line.at(2));
+      total_.second += json::value_to<uint32_t>(line.at(3));
+      past_.spent[time] = total_;
+    } else if (kind == "bank") {
+      change({{time}, text(2), text(3), true});
+    } else if (kind == "relay") {
+      change({{time}, text(2), text(3), false, {{{text(4), number(5)}, {text(6), number(7)}}}});
+    } else if (kind == "sessions") {
+      for (const json::value& to : line.at(5).as_array())
+        change({{time}, bank(text(2)), bank(json::value_to<std::string>(to))}, line.at(4).as_bool());
+    }
+  }
+
+  Past finish() && {
+    if (!last_ || period_.end - *last_ > kLongestQuiet)
+      past_.gaps.push_back({last_.value_or(period_.start), period_.end});
+    end_all(last_.value_or(0), false);
+    std::multimap<std::string, TimeSpan> outages;
+    for (const Spell& spell : past_.spells) {
+      if (spell.state == "down") outages.emplace(spell.name, spell);
+    }
+    std::erase_if(past_.spells, [&](const Spell& spell) {
+      const auto [first, end] = outages.equal_range(spell.name);
+      return spell.state != "down" && std::any_of(first, end, [&](const auto& outage) {
+               return spell.start >= outage.second.start - kShadowOfAnOutage &&
+                      spell.start <= outage.second.end + kLongestQuiet &&
+                      spell.end >= outage.second.start - kLongestQuiet &&
+                      spell.end <= outage.second.end + kShadowOfAnOutage;
+             });
+    });
+    return std::move(past_);
+  }
+
+ private:
+  uint32_t bank(const std::string& name) {
+    const auto [entry, is_new] = banks_.try_emplace(name, past_.banks.size());
+    if (is_new) past_.banks.push_back(name);
+    return entry->second;
+  }
+
+  void change(Spell spell) {
+    if (const auto open = open_spells_.extract(spell.name)) past_.spells[open.mapped()].end = spell.start;
+    if (spell.state == "up") return;
+    const auto [last, is_first] = last_spells_.try_emplace({spell.name, spell.state}, past_.spells.size());
+    const int64_t respite = spell.state == "suspect" ? kSuspectsRespite : 0;
+    if (is_first || !past_.spells[last->second].has_ended || spell.start - past_.spells[last->second].end > respite) {
+      last->second = past_.spells.size();
+      past_.spells.push_back(spell);
+    }
+    open_spells_[spell.name] = last->second;
+  }
+
+  void change(const Wait& wait, bool waits) {
+    const std::pair ends(wait.from, wait.to);
+    if (waits && open_waits_.try_emplace(ends, past_.waits.size()).second) past_.waits.push_back(wait);
+    if (waits) return;
+    if (const auto open = open_waits_.extract(ends)) past_.waits[open.mapped()].end = wait.start;
+  }
+
+  void end_all(int64_t time, bool has_ended) {
+    const auto end = [&](TimeSpan& span) { span = {span.start, time, has_ended}; };
+    for (const auto& [name, place] : std::exchange(open_spells_, {})) end(past_.spells[place]);
+    for (const auto& [ends, place] : std::exchange(open_waits_, {})) end(past_.waits[place]);
+  }
+
+  TimeSpan period_;
+  Past past_;
+  std::optional<int64_t> last_;
+  std::optional<uint64_t> version_;
+  Past::Spending total_;
+  std::map<std::string, uint32_t> banks_;
+  // These give places in the lists of `past_`.
+  std::map<std::string, size_t> open_spells_;
+  std::map<std::pair<std::string, std::string>, size_t> last_spells_;  ///< By name and state.
+  std::map<std::pair<uint32_t, uint32_t>, size_t> open_waits_;
+};
+
+}  // namespace
+
+Past read_past(std::string_view lines, TimeSpan period) {
+  PastReader reader(period);
+  while (!lines.empty()) {
+    const std::string_view line = lines.substr(0, lines.find('\n'));
+    lines.remove_prefix(std::min(lines.size(), line.size() + 1));
+    try {
+      if (!line.empty()) reader.take(json::parse(line).as_array());
+    } catch (const std::exception&) {
+      continue;
+    }
+  }
+  return std::move(reader).finish();
+}
+
+}  // namespace relaymesh::coordinator

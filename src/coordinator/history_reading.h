@@ -1,0 +1,54 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+// What the lines of a `HistoryLog` say. Times are seconds since 1970.
+
+namespace relaymesh::coordinator {
+
+struct TimeSpan {
+  int64_t start = 0;
+  int64_t end = 0;
+  /// False if it had not ended when a gap began, or has not yet.
+  bool has_ended = true;
+};
+
+/// A time for which one node was not well.
+struct Spell : TimeSpan {
+  /// A carrier or a region, with its number of relays.
+  using Family = std::pair<std::string, size_t>;
+
+  std::string name;
+  std::string state;
+  bool is_bank = false;
+  std::array<Family, 2> families;  ///< Its carrier, then its region.
+};
+
+/// A time for which a session refused batches, or held some that did not move.
+struct Wait : TimeSpan {
+  /// Places in `Past::banks`.
+  uint32_t from = 0;
+  uint32_t to = 0;
+};
+
+struct Past {
+  /// Billed and at the optimum, in millionths of a dollar.
+  using Spending = std::pair<int64_t, int64_t>;
+
+  std::vector<Spell> spells;  ///< By their starts.
+  std::vector<Wait> waits;    ///< The same.
+  std::vector<std::string> banks;
+  std::vector<TimeSpan> gaps;
+  std::vector<std::pair<int64_t, uint64_t>> new_maps;
+  /// Running totals, by time.
+  std::map<int64_t, Spending> spent;
+};
+
+/// Skips any line that it cannot read. The gaps cover all of the period that the lines do not.
+Past read_past(std::string_view lines, TimeSpan period);
+
+}  // namespace relaymesh::coordinator

@@ -1,0 +1,182 @@
+#include <gmock/gmock.h>
+
+#include <boost/json.hpp>
+#include <fstream>
+
+#include "coordinator/episodes.h"
+#include "coordinator/history_log.h"
+#include "support/enrolled_network.h"
+#include "support/virtual_time.h"
+
+namespace relaymesh::coordinator {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+/// Each episode as its time of day, length, title and effect.
+std::vector<std::string> episodes_in(std::string_view lines, TimeSpan period) {
+  const boost::json::value page = boost::json::parse(episodes_json(read_past(lines, period), period));
+  std::vector<std::string> rows;
+  for (boost::json::value row : page.at("episodes").as_array()) {
+    const auto text = [&](std::string_view key) {
+      return row.as_object().contains(key) ? boost::json::value_to<std::string>(row.at(key)) : "";
+    };
+    rows.push_back(
+        fmt::format("{}|{}|{}|{}", text("start").substr(11, 8), text("length"), text("what"), text("effect")));
+  }
+  return rows;
+}
+
+/// Relays are named CARRIER-REGION. Every carrier is in each of four regions, and every region has three carriers.
+struct EpisodesTest : ::testing::Test {
+  void pass(int64_t seconds) {
+    for (const int64_t end = time + seconds; time < end; time += 2) lines += fmt::format("\n[{},\"cost\",30,20]", time);
+  }
+  void relays(const std::vector<std::string>& names, std::string_view state) {
+    for (const std::string& name : names) {
+      lines += fmt::format("\n[{},\"relay\",\"{}\",\"{}\",\"{}\",4,\"{}\",3]", time, name, state, name.substr(0, 3),
+                           name.substr(4));
+    }
+  }
+  void sessions(std::string_view from, std::string_view to, bool wait) {
+    lines += fmt::format("\n[{},\"sessions\",\"{}\",\"stalled\",{},[\"{}\"]]", time, from, wait, to);
+  }
+  [[nodiscard]] std::vector<std::string> episodes() const { return episodes_in(lines, {0, time}); }
+
+  int64_t time = 0;
+  std::string lines = R"([0,"start",1])";
+  const std::vector<std::string> oak{"oak-rome", "oak-oslo", "oak-lima", "oak-bonn"};
+  const std::vector<std::string> rome{"oak-rome", "elm-rome", "fir-rome"};
+};
+
+TEST_F(EpisodesTest, ACarrierAndACityThatFailSecondsApartEachKeepTheirOwnTimesAndWaits) {
+  pass(10);
+  relays(oak, "down");
+  pass(6);
+  relays(oak, "up");
+  pass(4);
+  relays(rome, "down");
+  pass(2);
+  sessions("a", "c", true);
+  sessions("b", "c", true);
+  pass(6);
+  sessions("a", "c", false);
+  pass(4);
+  sessions("b", "c", false);
+  relays(rome, "up");
+  pass(4);
+  EXPECT_THAT(episodes(), ElementsAre("00:00:10|6 s|carrier oak: 4 of 4 relays down|No bank was seen to wait. The mesh "
+                                      "billed $0.000090, against an optimum of $0.000060.",
+                                      HasSubstr("00:00:20|12 s|region rome: 3 of 3 relays down|Waited: c (2 sessions, "
+                                                "10 s), b (1 session, 10 s), a (1 session, 6 s).")));
+}
+
+TEST_F(EpisodesTest, ASuspectThatComesAndGoesIsOneEpisodeAndADeadRelaysAccusationIsNone) {
+  relays({"elm-oslo"}, "suspect");
+  pass(2);
+  relays({"elm-oslo"}, "down");
+  for (int turn = 0; turn < 10; ++turn) {
+    relays(oak, "suspect");
+    pass(10);
+    relays(oak, "up");
+    pass(10);
+  }
+  EXPECT_THAT(episodes(), ElementsAre(HasSubstr("|over 3 min|down: elm-oslo|"),
+                                      HasSubstr("|3 min|carrier oak: 4 of 4 relays suspect|")));
+}
+
+TEST_F(EpisodesTest, AWaitWithNoFailureIsShownAndTornLinesSpoilNoOther) {
+  pass(2);
+  lines += "\n[2,\"relay\",\"oak-ro\n{}\n[2,\"sessions\"]\n[-1,\"start\",1]\n" + std::string(9, '\0');
+  sessions("a", "b", true);
+  pass(20);
+  sessions("a", "b", false);
+  EXPECT_THAT(episodes(), ElementsAre(HasSubstr("00:00:02|20 s|no node was seen to fail|Waited: a (1 session, 20 s)")));
+}
+
+struct HistoryLogTest : ::testing::Test, testing::EnrolledNetwork {
+  /// The banks report, and the log is written, every two seconds.
+  void run(Duration length) {
+    for (const Instant end = time.now() + length; time.now() < end; time.run_for(2s)) {
+      for (const auto& [bank, peer] : {std::pair(kEast, kWest), std::pair(kWest, kEast)}) {
+        const node::NodeStatus status{.uptime = time.now() - Instant(),
+                                      .links = {{kOak, oak_is_up}, {kElm, true}, {kFir, true}},
+                                      .sessions = {{.backlog = {.to = peer}}}};
+        board.take(bank, false, status, time.now(), [](NodeId) { return Prices(); });
+      }
+      log->note(survey(current, nullptr, board, time.now(), {}));
+    }
+  }
+  [[nodiscard]] int64_t seconds() const { return time.wall_time().time_since_epoch() / 1s; }
+  [[nodiscard]] std::vector<std::string> episodes_since(int64_t start) const {
+    const node::Day first = node::day_of(WallTime(std::chrono::seconds(start)));
+    return episodes_in(log->reader(first, node::day_of(time.wall_time()))().value(), {start, seconds()});
+  }
+
+  testing::VirtualTime time;  ///< It begins at 09:00:00.
+  network::Map current = map(1);
+  StatusBoard board{time.now() - 1min};
+  std::filesystem::path path = folder.path() / "history";
+  std::optional<HistoryLog> log{std::in_place, time, path};
+  bool oak_is_up = true;
+  int64_t began = seconds();
+};
+
+TEST_F(HistoryLogTest, AnOutageIsOneEpisodeAcrossANewMapAndMidnight) {
+  time.run_for(15h - 10s);
+  began = seconds();
+  oak_is_up = false;
+  run(4s);
+  current = map(2);
+  current.root[0] ^= 1;
+  run(20s);
+  oak_is_up = true;
+  run(4s);
+  EXPECT_THAT(episodes_since(began),
+              ElementsAre(HasSubstr("23:59:50|24 s|down: oak-1"), HasSubstr("23:59:54|0 s|map version 2")));
+  EXPECT_THAT(episodes_since(began + 12), ElementsAre(HasSubstr("00:00:00|14 s|down: oak-1")))
+      << "each day stands alone";
+}
+
+TEST_F(HistoryLogTest, ARestartIsAGapAndWhatItCutShortHasNoKnownEnd) {
+  oak_is_up = false;
+  run(10s);
+  log.emplace(time, path);
+  oak_is_up = true;
+  run(4s);
+  EXPECT_THAT(episodes_since(began),
+              ElementsAre(HasSubstr("09:00:00|over 8 s|down: oak-1"), HasSubstr("09:00:08|2 s|gap")));
+}
+
+TEST_F(HistoryLogTest, APauseIsAGap) {
+  run(4s);
+  EXPECT_THAT(episodes_since(began), IsEmpty());
+  time.run_for(1min);
+  EXPECT_THAT(episodes_since(began), ElementsAre(HasSubstr("09:00:02|62 s|gap")));
+  run(4s);
+  EXPECT_THAT(episodes_since(began), ElementsAre(HasSubstr("09:00:02|62 s|gap")));
+}
+
+TEST_F(HistoryLogTest, AFullDayEndsInAGapAndTheOldestDaysGiveWay) {
+  const auto file_of = [&](int days_ago) {
+    return path / (node::to_text(node::day_of(time.wall_time()) - std::chrono::days(days_ago)) + ".history");
+  };
+  std::filesystem::create_directories(path);
+  for (int days_ago = 1; days_ago <= 9; ++days_ago) {
+    std::ofstream(file_of(days_ago)) << '\n';
+    resize_file(file_of(days_ago), HistoryLog::kMostDayBytes);
+  }
+  run(4s);
+  EXPECT_TRUE(exists(file_of(7)));
+  EXPECT_FALSE(exists(file_of(8)) || exists(file_of(9)));
+  std::ofstream(file_of(0), std::ios::app) << '\n';
+  resize_file(file_of(0), HistoryLog::kMostDayBytes);
+  run(20s);
+  EXPECT_EQ(file_size(file_of(0)), HistoryLog::kMostDayBytes);
+  EXPECT_THAT(episodes_since(began), ElementsAre(HasSubstr("09:00:02|22 s|gap")));
+}
+
+}  // namespace
+}  // namespace relaymesh::coordinator
