@@ -1,5 +1,6 @@
 #include "gateway/group.h"
 
+#include "custody/loaded_store.h"
 #include "custody/recovery/damage.h"
 #include "custody/recovery/store_check.h"
 #include "gateway/leftovers.h"
@@ -155,17 +156,27 @@ Status Group::check_ready() const {
   return {};
 }
 
-Status Group::open(group::ShardId shard, Runtime& runtime, store::DiskPtr disk, ByteView briefing) {
+void Group::open(group::ShardId shard, Runtime& runtime, store::DiskPtr disk, ByteView briefing,
+                 std::function<void(Status)> done) {
   const custody::Briefing first_briefing = std::exchange(shards_[shard].first_briefing, {});
   options_.era = {group::era_at_peers(member_->directory()), member_->directory().era > 0};
   options_.takes_over_live_store = shards_[shard].was_served || !briefing.empty();
   options_.serves = [shard](NodeId peer) { return group::shard_of(peer) == shard; };
-  RM_ASSIGN(shards_[shard].custody,
-            custody::Custody::open(runtime, std::move(disk), map_for(shard), membership_.credentials(), options_));
-  shards_[shard].custody->take_briefing(briefing.empty() ? first_briefing : custody::decode_briefing(briefing));
-  owner_.on_opened(*shards_[shard].custody);
-  if (shards_[shard].verifications > 0) shards_[shard].custody->hold_space([] {});
-  return {};
+  const custody::Loader loader(runtime, membership_.map()->network.node(membership_.credentials().self).name, options_);
+  const auto loaded = std::make_shared<Result<custody::LoadedStore>>(fail("it has not been read"));
+  runtime.offload(
+      Work::kDisk, [loaded, loader, disk = std::move(disk)] { *loaded = loader.load(disk); },
+      [this, shard, &runtime, loaded, options = options_, done = std::move(done),
+       heard = briefing.empty() ? first_briefing : custody::decode_briefing(briefing)] {
+        if (!*loaded) return done(tl::unexpected(loaded->error()));
+        std::unique_ptr<custody::Custody>& custody = shards_[shard].custody;
+        custody =
+            custody::open_loaded(runtime, std::move(**loaded), map_for(shard), membership_.credentials(), options);
+        custody->take_briefing(heard);
+        owner_.on_opened(*custody);
+        if (shards_[shard].verifications > 0) custody->hold_space([] {});
+        done({});
+      });
 }
 
 Bytes Group::briefing(group::ShardId shard) const { return encode(shards_[shard].custody->briefing()); }

@@ -87,7 +87,8 @@ class Group final : private group::Host {
 
   Group(io::EventLoop& loop, const Settings& settings, node::Membership& membership, Stores& stores, Owner owner);
 
-  Status open(group::ShardId shard, Runtime& runtime, store::DiskPtr disk, ByteView briefing) override;
+  void open(group::ShardId shard, Runtime& runtime, store::DiskPtr disk, ByteView briefing,
+            std::function<void(Status)> done) override;
   void on_serving(group::ShardId shard, const group::Term& term) override;
   [[nodiscard]] bool is_busy(group::ShardId shard) const override {
     return listener.is_busy && listener.is_busy(shard);

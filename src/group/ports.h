@@ -84,11 +84,12 @@ class Host {
  public:
   virtual ~Host() = default;
 
-  /// Opens the shard's store, blocking, and shows nothing of it yet. The store must use this runtime and this disk
-  /// alone, and `offload` all its later disk work as Work::kDisk. A job that syncs is then done only once both
-  /// holders have synced, so the store needs no other rule. Both last until `close`. `briefing` is the last owner's,
-  /// or empty.
-  virtual Status open(ShardId shard, Runtime& runtime, store::DiskPtr disk, ByteView briefing) = 0;
+  /// Opens the shard's store, and shows nothing of it yet. The store must use this runtime and this disk alone, and
+  /// `offload` all its disk work as Work::kDisk, its first reading too. A job that syncs is then done only once both
+  /// holders have synced, so the store needs no other rule. Both last until `close`, after which no job is done.
+  /// `briefing` is the last owner's, or empty. Unlike all else here, `done` may come at once.
+  virtual void open(ShardId shard, Runtime& runtime, store::DiskPtr disk, ByteView briefing,
+                    std::function<void(Status)> done) = 0;
   /// The open store may be used. This comes again with each new term that keeps the store open.
   virtual void on_serving(ShardId shard, const Term& term) = 0;
   /// Closing the store now would cut off a request that cannot be made again. A move that is in no hurry then waits.
@@ -125,7 +126,7 @@ class Host {
   [[nodiscard]] virtual bool has_leftovers() const = 0;
   /// What the open store has found wrong with its disk, if anything.
   [[nodiscard]] virtual Status condition(ShardId shard) const = 0;
-  /// Destroys the store at once. Requests that wait on it are in doubt.
+  /// Destroys the store at once, if it has opened. Requests that wait on it are in doubt.
   virtual void close(ShardId shard) = 0;
 
   /// Runs the task on the runtime's thread. Unlike all else here, a disk job may call it.

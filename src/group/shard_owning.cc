@@ -434,11 +434,11 @@ void Shard::on_won() {
   ++context_.terms_begun;
   context_.host.on_event("term_begun", id_,
                          fmt::format("term {}, second holder {}", served_.number, tenure_->second()));
-  if (const Status opened = tenure_->serve(); !opened) {
+  tenure_->serve([this](const Error& error) {
     if (tenure_->was_short()) yielded_ = context_.now();
-    (gives_way() || tenure_->was_short()) && !tenure_->disk_has_failed() ? resign()
-                                                                         : context_.on_failure(opened.error());
-  }
+    (gives_way() || tenure_->was_short()) && !tenure_->disk_has_failed() ? resign() : context_.on_failure(error);
+    context_.on_news();
+  });
   context_.on_news();
 }
 

@@ -36,6 +36,40 @@ TEST(Stalls, NoneIfAMemberRestartsWhileASiteIsLost) {
   EXPECT_NE(group.member(3)->report().waits_for, "");
 }
 
+TEST(Stalls, NoOwnerIsDeposedWhileItReadsALargeShard) {
+  VirtualGroup group(3, 1);
+  settle(group);
+  group.opening_time = 10s;
+  group.kill(1);
+  group.run_traffic(2s);
+  const group::Record record = group.member(2)->report().shards[0].record;
+  EXPECT_FALSE(confirms_within(group, 7s));
+  EXPECT_TRUE(confirms_within(group, 3s));
+  EXPECT_EQ(group.member(2)->report().shards[0].record.term, record.term);
+  EXPECT_EQ(group.violation, std::nullopt);
+}
+
+TEST(Stalls, NoneForGoodIfMembersFailWhileAShardIsRead) {
+  for (const MemberId failed : {2, 3}) {
+    for (const bool is_killed : {false, true}) {
+      VirtualGroup group(3, failed);
+      ASSERT_TRUE(group.run_until_whole({1, 2, 3}));
+      group.run_traffic(5s);
+      group.opening_time = 5s;
+      group.kill(1);
+      group.run_traffic(2s);
+      group.start(1);
+      group.run_traffic(1s);
+      is_killed ? group.kill(failed) : group.set_paused(failed, true);
+      group.run_traffic(4s);
+      is_killed ? group.start(failed) : group.set_paused(failed, false);
+      EXPECT_TRUE(group.run_until_whole({1, 2, 3}, 2min));
+      EXPECT_TRUE(confirms_within(group, 10s));
+      EXPECT_EQ(group.violation, std::nullopt);
+    }
+  }
+}
+
 TEST(Stalls, NoneForGoodIfASiteIsLeftWithOneVerySlowDisk) {
   VirtualGroup group(layout("ababw"), 1);
   settle(group, {1, 2, 3, 4, 5});

@@ -28,6 +28,7 @@ class Storm {
     for (const group::Listing& first : layout(sites_)) listed_.insert(first.member);
     group_.most_delay = std::array{1ms, 5ms, 40ms}[random_.below(3)];
     group_.disk_delay = std::array{1ms, 10ms, 40ms}[random_.below(3)];
+    group_.opening_time = std::array{0ms, 0ms, 1ms, 700ms}[seed / 30 % 4];
     for (const Fault fault : {&Storm::kill, &Storm::kill_all, &Storm::pause, &Storm::cut, &Storm::isolate,
                               &Storm::reset, &Storm::upset_register, &Storm::lose_disk, &Storm::lose_disk,
                               &Storm::fail_disk, &Storm::drain, &Storm::change_members}) {

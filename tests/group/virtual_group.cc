@@ -120,7 +120,19 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
 
   [[nodiscard]] bool has_ledger(ShardId shard) const { return shard != 0 || !group_.open_first_store; }
 
-  Status open(ShardId shard, Runtime& runtime, store::DiskPtr disk, ByteView briefing) override {
+  void open(ShardId shard, Runtime& runtime, store::DiskPtr disk, ByteView briefing,
+            std::function<void(Status)> done) override {
+    const Task read = [=, this, &runtime, briefing = to_bytes(briefing)] {
+      done(open_now(shard, runtime, disk, briefing));
+    };
+    if (group_.opening_time == Duration()) return read();
+    // A simulated process has one thread, so the store is read as the job ends.
+    schedule(now() + group_.opening_time, openings_[shard].guard([&runtime, read] {
+      runtime.offload(
+          Work::kDisk, [] {}, read);
+    }));
+  }
+  Status open_now(ShardId shard, Runtime& runtime, store::DiskPtr disk, ByteView briefing) {
     if (const Task task = std::exchange(group_.before_next_opening, nullptr)) task();
     briefings[shard] = to_bytes(briefing);
     store_disks[shard] = disk;
@@ -190,6 +202,7 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
     return {};
   }
   void close(ShardId shard) override {
+    openings_.erase(shard);
     ledgers_.erase(shard);
     if (shard == 0) first_store_.reset();
     group_.failed_stores.erase({id_, shard});
@@ -203,6 +216,7 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
   VirtualGroup& group_;
   MemberId id_;
   std::vector<group::Listing> called_;
+  std::map<ShardId, Lifetime> openings_;
   std::map<ShardId, std::unique_ptr<Ledger>> ledgers_;
   std::shared_ptr<void> first_store_;
 };

@@ -132,6 +132,8 @@ class VirtualGroup {
   std::set<uint64_t> leftovers;
   std::function<void(group::MemberId, group::ShardId)> on_verified;
   Task before_next_opening;
+  /// How long each store takes to read. At zero it opens within the call.
+  Duration opening_time{};
   Task before_first_search_for_flaws;
   /// How often a store has given up bytes.
   size_t flaws_dropped = 0;

@@ -51,20 +51,35 @@ void Tenure::prepare(const Term& term, MemberId second) {
   advance();
 }
 
-Status Tenure::serve() {
+void Tenure::serve(const std::function<void(const Error&)>& on_failure) {
   is_serving_ = true;
   if (state_ == State::kUnopened) {
+    state_ = State::kLoading;
     if (copy_.is_damaged) copy_.briefing.clear();
-    const uint64_t shortages = watch_->shortages();
-    RM_TRY(context_.host.open(topic_.shard, *this, recorder_, copy_.briefing).or_else([&](const Error& error) {
+    const auto on_opened = [this, on_failure, shortages = watch_->shortages()](const Status& opened) {
+      if (opened) {
+        state_ = State::kLoaded;
+        gather();
+        show();
+        return context_.post(lifetime_.guard([this] { advance(); }));
+      }
       was_short_ = watch_->shortages() > shortages;
-      if (!was_short_) copy_.note_damage(topic_.shard, error);
-    }));
-    state_ = State::kOpening;
-    gather();
+      // That may close the tenure, whose feeds may be the caller.
+      context_.post(lifetime_.guard([this, on_failure, error = opened.error()] {
+        if (is_closed()) return;
+        if (!was_short_) copy_.note_damage(topic_.shard, error);
+        on_failure(error);
+      }));
+    };
+    context_.host.open(topic_.shard, *this, recorder_, copy_.briefing, on_opened);
   }
+  if (state_ != State::kLoading) show();
+  advance();
+}
+
+void Tenure::show() {
   // Opening may have written, and the store takes all that it has read for synced.
-  held_.emplace(state_ == State::kOpening ? copy_.log.tip() : 0, [this, term = topic_.term] {
+  held_.emplace(state_ == State::kLoaded ? copy_.log.tip() : 0, [this, term = topic_.term] {
     if (term != topic_.term) return;
     state_ = State::kShown;
     context_.host.on_serving(topic_.shard, term);
@@ -72,8 +87,6 @@ Status Tenure::serve() {
     std::ranges::move(std::exchange(being_checked_, {}), std::back_inserter(unchecked_));
     send_check();
   });
-  advance();
-  return {};
 }
 
 void Tenure::close() {

@@ -17,8 +17,9 @@ class Tenure final : public Runtime {
   /// Nothing more is confirmed until `serve`. Shipments carry the new term, and `second` is asked to take its stamp.
   void prepare(const Term& term, MemberId second);
   void suspend() { is_serving_ = false; }
-  /// The term's record is chosen. Opens the store if it is not open. One that does not open counts as damaged.
-  Status serve();
+  /// The term's record is chosen. Opens the store if it is not open. One that does not open counts as damaged, and
+  /// `on_failure` follows.
+  void serve(const std::function<void(const Error&)>& on_failure);
   /// That failed after a shortage, which says nothing of the copy.
   [[nodiscard]] bool was_short() const { return was_short_; }
   /// Closes the store. The jobs that are under way end, and the feeds ship what they did.
@@ -66,9 +67,11 @@ class Tenure final : public Runtime {
   void offload(Work kind, Task job, Task done) override;
 
  private:
-  enum class State : uint8_t { kUnopened, kOpening, kShown, kClosed };
+  enum class State : uint8_t { kUnopened, kLoading, kLoaded, kShown, kClosed };
 
   Tenure(Context& context, ShardId shard, Copy& copy, Task on_change);
+  /// Once both holders have all that opening wrote.
+  void show();
   void on_job_ended(Position synced, Task done);
   /// Brings the log level with the recorder.
   void gather();
