@@ -91,10 +91,9 @@ A lone gateway that is displaced on any worker stops on all. It logs `displaced`
 
 ### Budgets and room
 
-Dividing a budget would lower what one session may take. So `SharedBudget` keeps one atomic count for the process, and a share grows by compare-and-swap. One more such budget covers all waiting requests and downloads, and past it the answer is `503`.
+Dividing a budget would lower what one session may take. So `SharedBudget` keeps one atomic count for the process. One more such budget covers all waiting requests and downloads, and past it the answer is `503`.
 
-Room is the hardest part, since `room.cc` walks every store's books, and expires their copies, inside one call. Each worker gets its own `Commons`, with its own stores. The totals and promises move under one lock, which covers a check and its promise together.
-Each worker publishes there what the walks found: its returning, lasting and journal bytes, its large first batches, and the age of its oldest copy. If another worker has the oldest copy, it is asked to let go, and the batch waits as it does for a grant.
+Each worker gets its own `Commons`, with its own stores, and the totals are the process's. [Room across loops](room-across-loops.md) has what was built.
 
 ### Requests
 

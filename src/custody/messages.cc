@@ -48,6 +48,7 @@ enum EchoTag : uint8_t { kKeptTurnTag = 1 };
 enum NamesQuestionTag : uint8_t { kWantsHeadsTag = 1 };
 enum NamesAnswerTag : uint8_t { kCollectionsTag = 1, kFollowsDamageTag = 2, kHeadsTag = 3 };
 enum BatchTag : uint8_t { kNameTag = 1, kFirstChunkTag = 2, kDetailsTag = 3 };
+enum SentRecordTag : uint8_t { kAwaitedTag = 1 };
 enum RecallTag : uint8_t { kAnyChannelTag = 1 };
 enum ReturnedTag : uint8_t { kChannelTag = 1 };
 
@@ -215,6 +216,12 @@ Record read_fields(Reader& reader, uint64_t kind, std::string_view previous_id, 
 }
 
 Bytes extensions_of(const auto& /*record*/) { return {}; }
+
+Bytes extensions_of(const SentRecord& run) {
+  Writer writer;
+  if (run.is_awaited) write_extension(writer, kAwaitedTag, [](Writer&) {});
+  return writer.take();
+}
 
 Bytes extensions_of(const ReturnedRecord& returned) {
   Writer writer;
@@ -482,6 +489,8 @@ Record RecordCodec::read(Reader& reader) const {
   read_extensions(extensions, [&](uint64_t tag, Reader& value) {
     auto* const batch = std::get_if<BatchRecord>(&record);
     auto* const returned = std::get_if<ReturnedRecord>(&record);
+    if (auto* const run = std::get_if<SentRecord>(&record); run != nullptr && tag == kAwaitedTag)
+      run->is_awaited = true;
     if (returned != nullptr && tag == kChannelTag) returned->channel = value.text(kMaxChannelNameBytes);
     if (batch != nullptr && tag == kNameTag) batch->name = read_name(value);
     if (batch != nullptr && tag == kFirstChunkTag) batch->first_chunk = value.varint(kMaxChunks);

@@ -240,6 +240,8 @@ struct BatchRecord {
 /// The sender's signature of all so far.
 struct SentRecord {
   Signed sent;
+  /// A client sends nothing more until this run has its receipt.
+  bool is_awaited = false;
 };
 /// The receiver's own word of what was collected, before it lost that. It is first in its stream. If it lies past
 /// the receiver's head, perhaps a checkpoint follows, and then the names that lead to it.

@@ -45,6 +45,8 @@ class SendChannel {
   /// Calls `task` once, just before the next new bytes leave, so that what it writes goes with them. It replaces any
   /// earlier task. False if this channel cannot.
   virtual bool before_leaving(const Task& /*task*/) { return false; }
+  /// What is written next waits for no company, since nothing more comes until it has an answer.
+  virtual void hurry() {}
   /// Asks until the receiver answers, even while the session is infeasible. The receiver may hear a question
   /// more than once, and questions in any order. Keep 16 or fewer open. This bank's ledger counts no more of an answer
   /// than `answer_bytes`, the most that an honest one takes.
@@ -80,7 +82,8 @@ class StreamSource {
 enum class Urgency : uint8_t {
   kRoutine,  ///< Within some seconds. The sender asks for it itself, 10 s after its last traffic.
   kUnasked,  ///< Within some seconds, and by every route.
-  kUrgent,   ///< At once.
+  kUrgent,   ///< Within some milliseconds, so that a busy stream's statuses share acknowledgements.
+  kAwaited,  ///< At once, since the sender has nothing more until it comes.
 };
 
 class ReceiveChannel {

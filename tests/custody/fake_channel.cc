@@ -68,7 +68,8 @@ void FakeChannel::consumed(size_t bytes) {
 void FakeChannel::set_status(Bytes status, protocol::Urgency urgency) {
   RM_CHECK(status.size() <= protocol::kMaxStatusBytes);
   status_ = std::move(status);
-  status_timer_.set_within(urgency == protocol::Urgency::kUrgent ? kDelay : 1s);
+  awaited_statuses += urgency == protocol::Urgency::kAwaited ? 1 : 0;
+  status_timer_.set_within(urgency >= protocol::Urgency::kUrgent ? kDelay : 1s);
 }
 
 }  // namespace relaymesh::testing

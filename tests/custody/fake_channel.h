@@ -21,6 +21,7 @@ class FakeChannel : public protocol::SendChannel, public protocol::ReceiveChanne
   [[nodiscard]] size_t room() const override { return window_bytes - std::min(window_bytes, unconsumed_bytes_); }
   void write(Buffer bytes, uint64_t following) override;
   void ask(Bytes question, size_t most_bytes, std::function<void(ByteView)> answered) override;
+  void hurry() override { ++hurries; }
   void await_status(bool waiting) override { awaits_status = waiting; }
   void consumed(size_t bytes) override;
   void set_status(Bytes status, protocol::Urgency urgency) override;
@@ -38,6 +39,8 @@ class FakeChannel : public protocol::SendChannel, public protocol::ReceiveChanne
 
   std::optional<std::string> aborted;
   bool awaits_status = false;
+  uint64_t hurries = 0;
+  uint64_t awaited_statuses = 0;
   uint64_t stream_bytes = 0;
   uint64_t answer_bytes = 0;
   uint64_t last_following = 0;

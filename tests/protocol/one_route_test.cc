@@ -51,6 +51,26 @@ TEST_F(OneRoute, ServesBatchesThatWaitForCompanyToo) {
   EXPECT_EQ(copies.size(), 1U);
 }
 
+TEST_F(OneRoute, OnlyAnAwaitedStatusSkipsTheGapBetweenAcknowledgements) {
+  const auto gap_before = [this](protocol::Urgency urgency) {
+    send(5, 100'000, 900ms);
+    std::vector<Instant> arrivals;
+    net.mesh.on_arrival = [&](NodeId from, const Buffer&) {
+      if (from == net.session.to) arrivals.push_back(net.mesh.time.now());
+    };
+    for (const protocol::Urgency each : {protocol::Urgency::kUrgent, urgency}) {
+      net.receive_channel()->set_status(Bytes(140), each);
+      net.mesh.time.run_for(1ms);
+    }
+    net.mesh.time.run_for(100ms);
+    net.mesh.on_arrival = [](NodeId, const Buffer&) {};
+    EXPECT_EQ(arrivals.size(), 2U);
+    return arrivals.at(1) - arrivals.at(0);
+  };
+  EXPECT_GT(gap_before(protocol::Urgency::kUrgent), 14ms);
+  EXPECT_LT(gap_before(protocol::Urgency::kAwaited), 2ms);
+}
+
 TEST_F(OneRoute, ServesNewsOfACollectionOnlyWhileTheSenderWouldSoonAskForIt) {
   const auto routes_for = [this](protocol::Urgency urgency, Duration after_traffic) {
     send(5, 100'000, 900ms);

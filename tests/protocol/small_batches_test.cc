@@ -90,6 +90,17 @@ TEST_F(SmallBatches, TakeWithThemWhatTheSourceWritesAsTheyLeave) {
   EXPECT_EQ(mesh.report().generations, generations + 1);
 }
 
+TEST_F(SmallBatches, LeaveAtOnceIfHurriedAndLingerAgainAfterwards) {
+  stream(200, 1'000, 30ms);
+  const uint64_t generations = mesh.report().generations;
+  mesh.channel()->hurry();
+  for (int batch = 0; batch < 2; ++batch) {
+    mesh.offer(1'000);
+    mesh.mesh.time.run_for(5ms);
+    EXPECT_EQ(mesh.report().generations, generations + 1);
+  }
+}
+
 TEST(SmallBatchesWithNoLinger, LeaveOneByOne) {
   StreamMesh mesh(small_network(), small_session(1), {.linger = 0s});
   mesh.offer(3'000);

@@ -54,6 +54,7 @@ Receiver::Receiver(Context& context, InboxBook& book, Task on_change)
 
 void Receiver::on_open(protocol::ReceiveChannel& channel) {
   link_ = std::make_unique<Link>(*this, channel);
+  hurried_seq_ = 0;
   // If a refill was cut short, this channel may give its numbers to other batches.
   book_.set_senders_dates(collections_within(book_.senders_dates(), 0, book_.collected()));
   if (standing_ == Standing::kStranger) abort(stranger_cause(book_.peer()));
@@ -178,7 +179,10 @@ void Receiver::on_taken(const Status& taken) {
   if (!taken) return abort(taken.error().message);
   // A record that leaves the tail empty has changed the book.
   if (!link_->tail.has_signature() && !link_->tail.empty()) return;
-  commit_timer_.set_by(std::max(context_.runtime.now(), settled_at_ + kLeastSettleInterval));
+  const bool hurries =
+      link_->tail.awaited_seq() > book_.last() && hurried_seq_ <= durable_ && !link_->tail.is_settling();
+  if (hurries) hurried_seq_ = link_->tail.awaited_seq();
+  commit_timer_.set_by(std::max(context_.runtime.now(), settled_at_ + (hurries ? 0us : kLeastSettleInterval)));
 }
 
 void Receiver::check_and_commit() {
@@ -241,14 +245,16 @@ void Receiver::sync(Duration patience) {
         publish(seq, collected);
       },
       patience);
+  if (hurried_seq_ > durable_ && hurried_seq_ <= book_.last()) context_.store->hurry();
 }
 
 void Receiver::publish(uint64_t seq, uint64_t collected) {
   if (seq <= durable_ && collected <= durable_collected_) return;
   const bool is_awaited = seq > durable_ || (progress_ && progress_->withholds_receipts());
+  const bool hurries = hurried_seq_ > durable_ && hurried_seq_ <= seq;
   durable_ = seq;
   durable_collected_ = collected;
-  owe_status(is_awaited ? Urgency::kUrgent : Urgency::kRoutine);
+  owe_status(hurries ? Urgency::kAwaited : is_awaited ? Urgency::kUrgent : Urgency::kRoutine);
   notice_change();
 }
 
@@ -287,7 +293,7 @@ void Receiver::send_status() {
   Read<Progress> status = progress();
   if (!status) return;
   if (link_->mark_repeats == 0) status->mark = {};
-  if (link_->mark_repeats > 0 && status_urgency_ == Urgency::kUrgent) --link_->mark_repeats;
+  if (link_->mark_repeats > 0 && status_urgency_ >= Urgency::kUrgent) --link_->mark_repeats;
   if (const uint64_t format = context_.options.label_format(); format > link_->label_format)
     status->label_format = format;
   link_->channel.set_status(encode(*status, link_->epoch), std::exchange(status_urgency_, Urgency::kRoutine));

@@ -132,6 +132,8 @@ class Receiver : public protocol::StreamSink {
 
   uint64_t durable_;
   Tide tide_;
+  /// That of the last run that waits for no company. Only one at a time does, whatever the sender says.
+  uint64_t hurried_seq_ = 0;
   uint64_t durable_collected_;
   uint64_t durable_collected_ahead_;
   bool has_all_ = false;

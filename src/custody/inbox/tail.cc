@@ -59,6 +59,7 @@ Status Tail::take_batch(BatchRecord batch, Arrival& arrival) {
 Status Tail::take_sent(const SentRecord& record) {
   if (refill_) return finish_refill(*refill_, record.sent);
   sent_ = {chain_.last(), record.sent};
+  if (record.is_awaited) awaited_seq_ = chain_.last();
   return {};
 }
 

@@ -32,6 +32,8 @@ class Tail {
 
   [[nodiscard]] bool empty() const { return chain_.last() == book_.last() && !refill_; }
   [[nodiscard]] bool has_signature() const { return sent_ || being_checked_; }
+  /// The last batch of the last run whose receipt a client awaits.
+  [[nodiscard]] uint64_t awaited_seq() const { return awaited_seq_; }
   /// Whether the names of a refill wait for room on the disk.
   [[nodiscard]] bool lacks_room() const { return refill_ && refill_->lacks_room; }
   /// Whether so many names wait to be archived or copied, or to go, that nothing more may be taken.
@@ -78,6 +80,7 @@ class Tail {
   Reservation names_;
   /// For each batch in the chain.
   std::deque<std::unique_ptr<Reservation>> rooms_;
+  uint64_t awaited_seq_ = 0;
   std::optional<Sent> sent_;
   /// An earlier one, for as long as `checking_` lasts.
   std::optional<Sent> being_checked_;

@@ -11,6 +11,9 @@ constexpr Duration kLongestPollInterval = 1h;
 constexpr Duration kLongestRefresh = 2s;
 /// A receipt that nobody waits for should not hold up the next batch with a commit of its own.
 constexpr Duration kReceiptPatience = 15ms;
+/// Of batches that come at random, at most about one in fifty so follows a receipt twice in a row.
+constexpr Duration kLongestTurnaround = 15ms;
+constexpr uint64_t kLeastBatchesInTurn = 2;
 
 }  // namespace
 
@@ -261,6 +264,7 @@ void Sender::take_stored(const Progress& progress) {
   if (has_sent) sent.pop_front();
   stats_.problem.clear();
   commit(is_awaited_() ? Duration() : kReceiptPatience);
+  if (seq == awaited_seq_) context_.store->hurry();
 }
 
 void Sender::count(uint64_t bytes) {
@@ -418,6 +422,12 @@ void Sender::tell_dates() {
   tell(dates);
 }
 
+bool Sender::comes_in_turn() {
+  const bool follows = receipted_ == book_.last() && context_.runtime.now() - kLongestTurnaround <= answered_at_;
+  batches_in_turn_ = follows ? batches_in_turn_ + 1 : 0;
+  return batches_in_turn_ >= kLeastBatchesInTurn;
+}
+
 void Sender::append(Label label, store::PayloadPtr payload, std::optional<uint64_t> sharing_key) {
   const uint64_t bytes = label.bytes;
   ++stats_.accepted_batches;
@@ -427,9 +437,11 @@ void Sender::append(Label label, store::PayloadPtr payload, std::optional<uint64
       book_.label_format() >= kDatedLabels) {
     label.details.accepted_at = signing_time(context_.runtime.wall_time());
   }
+  if (comes_in_turn()) awaited_seq_ = book_.last() + 1;
   book_.append(std::move(label), std::move(payload));
   if (sharing_key) book_.share(book_.last(), *sharing_key, bytes);
   commit();
+  if (awaited_seq_ == book_.last()) context_.store->hurry();
 }
 
 void Sender::supply(uint64_t seq, store::PayloadPtr payload, std::shared_ptr<Reservation> room) {
@@ -499,6 +511,7 @@ void Sender::commit(Duration patience) {
       withheld_through_ = receipted < link_->head.head.seq ? link_->head.head.seq : 0;
       return on_news_(kMaxSeq);
     }
+    if (has_receipts && is_awaited_()) answered_at_ = context_.runtime.now();
     if (has_receipts) on_news_(receipted);
   };
   context_.store->when_durable(numbering_.guard(synced), patience);
@@ -506,7 +519,7 @@ void Sender::commit(Duration patience) {
 
 void Sender::send() {
   if (!is_streaming()) return;
-  link_->writer->allow(durable_);
+  link_->writer->allow(durable_, awaited_seq_ == book_.last());
   await_status();
 }
 

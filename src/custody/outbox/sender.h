@@ -154,6 +154,8 @@ class Sender : public protocol::StreamSource {
   void report_missing();
   /// Syncs the book, and then lets its new batches go and its new receipts show.
   void commit(Duration patience = {});
+  /// Follows each batch's arrival, and says whether its client sends nothing more until it has the receipt.
+  bool comes_in_turn();
   void send();
   void await_status();
 
@@ -228,6 +230,11 @@ class Sender : public protocol::StreamSource {
   LargestBatch largest_batch_;
   /// As the receiver last said.
   uint64_t receivers_label_format_ = kPlainLabels;
+  /// When a receipt that a request waited for was last given, and how many batches in a row have followed one at once.
+  Instant answered_at_ = Instant::min();
+  uint64_t batches_in_turn_ = 0;
+  /// The last batch that waits for no company, on any disk or link. See journal/awaited-batches.md.
+  uint64_t awaited_seq_ = 0;
   /// Renewed when batches are renumbered.
   Lifetime numbering_;
   /// Gathers all that one sync made durable.

@@ -108,7 +108,8 @@ StreamWriter::~StreamWriter() {
   stats_.sending_seq = stats_.sending_bytes = 0;
 }
 
-void StreamWriter::allow(uint64_t seq) {
+void StreamWriter::allow(uint64_t seq, bool is_awaited) {
+  is_awaited_ = is_awaited;
   allowed_ = seq;
   pump();
 }
@@ -306,7 +307,7 @@ Read<std::optional<Record>> StreamWriter::next_record() {
     book_.hold_names(false);
     run_weight_ = 0;
     RM_ASSIGN(const Head head, chain.head(seq_));
-    return SentRecord{sign_(head)};
+    return SentRecord{sign_(head), is_awaited_ && seq_ == allowed_};
   }
   is_returning_ = recalled_ && run_weight_ == 0 && (!is_returning_ || seq_ >= allowed_);
   if (recalled_ && is_returning_) {
@@ -345,6 +346,7 @@ Record StreamWriter::begin_batch(const Entry& entry) {
   next_chunk_ = compression_ == Compression::kMarkup ? 0 : kept_chunks_;
   if (entry.label.bytes > 0) payload_ = entry.payload;
   run_weight_ += run_weight(entry.label.bytes);
+  if (is_awaited_ && seq_ == allowed_) channel_.hurry();
   signs_later_ = signs_later_ || channel_.before_leaving(lifetime_.guard([this] {
     signs_later_ = false;
     pump();

@@ -28,8 +28,8 @@ class StreamWriter {
 
   /// Signs at the next chance, even if no batch has gone since it last did.
   void sign_again() { owes_signature_ = true; }
-  /// Batches through `seq` are synced, and may be sent.
-  void allow(uint64_t seq);
+  /// Batches through `seq` are synced, and may be sent. If the last `is_awaited`, it waits for no company.
+  void allow(uint64_t seq, bool is_awaited = false);
   void pump();
 
  private:
@@ -104,6 +104,7 @@ class StreamWriter {
   bool aborted_ = false;
 
   uint64_t allowed_ = 0;
+  bool is_awaited_ = false;
   /// The last batch that has been begun.
   uint64_t seq_;
   /// The receiver has lost the heads in (after, through].

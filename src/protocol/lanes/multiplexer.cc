@@ -43,6 +43,7 @@ class Multiplexer::SendLane final : public SendChannel {
       }
     });
   }
+  void hurry() override { stream_.transport.hurry(); }
   void ask(Bytes question, size_t answer_bytes, Answered answered) override {
     pass_on(&SendChannel::ask, std::move(question), answer_bytes, std::move(answered));
   }

@@ -263,8 +263,13 @@ void Receiver::set_status(Bytes status, Urgency urgency) {
   stream_->status = std::move(status);
   stream_->status_is_news = true;
   const bool follows_traffic = urgency == Urgency::kRoutine && stream_->ack_routes.has_just_had_traffic();
-  stream_->ack_is_awaited = stream_->ack_is_awaited || urgency == Urgency::kUrgent || follows_traffic;
+  stream_->ack_is_awaited = stream_->ack_is_awaited || urgency >= Urgency::kUrgent || follows_traffic;
   stream_->owes_every_route = stream_->owes_every_route || urgency == Urgency::kUnasked;
+  if (urgency == Urgency::kAwaited) {
+    // The timer then takes the wait for a last stripe as over.
+    stream_->awaits_whole = true;
+    return ack_timer_.set_within(0us);
+  }
   acknowledge_within(urgency == Urgency::kUrgent ? 0ms : kLazyStatusDelay);
 }
 

@@ -259,6 +259,7 @@ std::optional<Hold> Transmitter::send_on(Candidate* spill) {
   const uint32_t fill_in = lost > 0 ? lacking(*stream_.first_lost(), most_fill_in_bytes(candidate)) : 0;
   if (lost == 0) linger_.on_generation(stream_.unsent_since(), longest_linger(even_part(total, most), most));
   bytes = launch(plan, fill_in > 0 ? lost : bytes, fill_in);
+  if (lost == 0 && stream_.unsent_bytes() + stream_.following_bytes() == 0) is_hurried_ = false;
   if (spill == nullptr) rate_.on_sent(bytes, recovery_.round_trip(), now);
   spillway_.on_sent(candidate, usual, bytes);
   book.note_sent(usual, bytes);
@@ -303,7 +304,7 @@ double Transmitter::top_up_share() const {
 }
 
 Duration Transmitter::longest_linger(size_t generation_bytes, size_t most_bytes) const {
-  if (generation_bytes >= most_bytes / 2) return {};
+  if (is_hurried_ || generation_bytes >= most_bytes / 2) return {};
   const Duration allowed = session_.services.options.linger;
   const bool is_dear = generation_bytes < Linger::kEnoughBytes && session_.services.frame_price.is_all_small();
   return std::max(std::min(allowed, Linger::kUsual), is_dear ? allowed - session_.routes.round_trip() : 0s);

@@ -45,6 +45,7 @@ class Transmitter final : public SendChannel {
   [[nodiscard]] size_t room_in(Lane lane) const override;
   void write_frame(Lane lane, Buffer header, Buffer bytes, uint64_t following) override;
   bool before_leaving(const Task& task) override;
+  void hurry() override { is_hurried_ = true; }
   void ask(Bytes question, size_t answer_bytes, std::function<void(ByteView answer)> answered) override;
   void fetch(Bytes question, size_t answer_bytes, std::function<void(ByteView answer)> answered) override;
   void await_status(bool waiting) override;
@@ -130,6 +131,7 @@ class Transmitter final : public SendChannel {
 
   Linger linger_{context_.self()};
   Task before_leaving_;
+  bool is_hurried_ = false;  ///< Until all that is written has left.
   bool is_leaving_ = false;  ///< That task is running, so what is written is no new batch.
   uint32_t fruitless_polls_ = 0;
   bool awaits_status_ = false;
