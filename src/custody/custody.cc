@@ -412,7 +412,7 @@ class GatewayCustody : public Custody {
     }
     context_.receives =
         context_.options.is_member || std::ranges::count(network.sessions(), self(), &network::Session::to) > 0;
-    exchange_findings(*context_.commons);
+    publish_findings(*context_.commons);
     outbox_peers_.clear();
     inbox_peers_.clear();
     named_channels_.clear();
@@ -564,7 +564,7 @@ class GatewayCustody : public Custody {
     archiver_.tend_books();
     duplicator_.tend();
     context_.lasting_bytes = context_.books->lasting_bytes();
-    exchange_findings(*context_.commons);
+    publish_findings(*context_.commons);
     holds_space_ ? context_.store->when_durable([] {}) : context_.store->tidy();
     for (auto& [to, outbox] : outboxes_) outbox.sender().tick();
     for (auto& [from, inbox] : inboxes_) inbox.tick();

@@ -99,6 +99,13 @@ TEST_F(SeveralLoops, OldestCopiesGoFirstAndNoMoreThanAboutEnough) {
   EXPECT_TRUE(loops[0].has_copy(1));
 }
 
+TEST_F(SeveralLoops, LargestBatchAllowsForAnotherLoopsJournalsAsSoonAsTheyOpen) {
+  start(1, {}, &TwoBanks::alpha);
+  const uint64_t alone = loops[0].alpha.options.commons->elsewhere().lasting_bytes;
+  start(2, {}, &TwoBanks::alpha);
+  EXPECT_GT(loops[0].alpha.options.commons->elsewhere().lasting_bytes, alone);
+}
+
 TEST_F(SeveralLoops, DebtOfALoopThatEndsIsForgotten) {
   start(2, {.spool_bytes = 1'000'000}, &TwoBanks::alpha);
   loops[1].deliver_and_collect(1, 600'000);

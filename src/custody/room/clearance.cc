@@ -26,7 +26,7 @@ class Clearance::Debt {
     if (debt->bytes_ == 0) return;
     from.post_to_oldest(debt->side_, debt->without_copies_, [debt](Commons& commons) {
       debt->pay(commons);
-      exchange_findings(commons);
+      publish_findings(commons);
       pass_on(debt, commons);
     });
   }
@@ -37,7 +37,7 @@ class Clearance::Debt {
     for (bool is_first = true; bytes_ > 0; is_first = false) {
       const auto oldest = oldest_copy(commons, side_);
       if (!oldest) return void(without_copies_.insert(&commons));
-      if (!is_first && oldest->since > commons.elsewhere.oldest_copy.at(static_cast<size_t>(side_))) return;
+      if (!is_first && oldest->since > commons.elsewhere().oldest_copy.at(static_cast<size_t>(side_))) return;
       const uint64_t before = oldest->book->retained_bytes().used();
       oldest->book->expire_oldest();
       change_to(less(bytes_, before - oldest->book->retained_bytes().used()));
@@ -68,7 +68,7 @@ bool Clearance::drop_oldest(std::optional<Side> only) {
     if (side != only.value_or(side)) continue;
     if (const auto found = oldest_copy(commons, side); found && (!own || found->since < own->since)) own = found;
     // Another loop may have copies that it has yet to tell of.
-    const std::pair next(commons.elsewhere.oldest_copy.at(static_cast<size_t>(side)), side);
+    const std::pair next(commons.elsewhere().oldest_copy.at(static_cast<size_t>(side)), side);
     if (commons.has_other_loops && unowed(side) > 0) others = std::min(others.value_or(next), next);
   }
   if (others && (!own || others->first < own->since)) {

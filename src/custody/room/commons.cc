@@ -20,21 +20,29 @@ std::shared_ptr<Commons> make_commons(std::shared_ptr<Budgets> budgets, std::fun
 
 Commons::~Commons() {
   const std::lock_guard lock(budgets->mutex);
-  budgets->loops.erase(this);
+  budgets->changes_of_loops += budgets->loops.erase(this);
 }
 
-void Commons::exchange(const LoopFindings& own) {
-  elsewhere = {};
+void Commons::publish(const LoopFindings& own) const {
   const std::lock_guard lock(budgets->mutex);
   budgets->loops.at(this).findings = own;
+  ++budgets->changes_of_loops;
+}
+
+const LoopFindings& Commons::elsewhere() {
+  if (changes_seen_ == budgets->changes_of_loops) return elsewhere_;
+  const std::lock_guard lock(budgets->mutex);
+  changes_seen_ = budgets->changes_of_loops;
+  elsewhere_ = {};
   for (const auto& [other, loop] : budgets->loops) {
     if (other == this) continue;
-    elsewhere.receives |= loop.findings.receives;
-    elsewhere.lasting_bytes += loop.findings.lasting_bytes;
-    elsewhere.large_first_batches += loop.findings.large_first_batches;
-    for (size_t side = 0; side < elsewhere.oldest_copy.size(); ++side)
-      elsewhere.oldest_copy.at(side) = std::min(elsewhere.oldest_copy.at(side), loop.findings.oldest_copy.at(side));
+    elsewhere_.receives |= loop.findings.receives;
+    elsewhere_.lasting_bytes += loop.findings.lasting_bytes;
+    elsewhere_.large_first_batches += loop.findings.large_first_batches;
+    for (size_t side = 0; side < elsewhere_.oldest_copy.size(); ++side)
+      elsewhere_.oldest_copy.at(side) = std::min(elsewhere_.oldest_copy.at(side), loop.findings.oldest_copy.at(side));
   }
+  return elsewhere_;
 }
 
 bool Commons::post_to_oldest(Side side, const std::set<const Commons*>& passed,

@@ -51,6 +51,7 @@ struct Budgets {
   /// Covers `loops`. No other lock is taken under it, but for that of a loop's queue.
   std::mutex mutex;
   std::map<const Commons*, Loop> loops;
+  std::atomic<uint64_t> changes_of_loops = 0;
 };
 
 /// It belongs to one thread.
@@ -60,8 +61,9 @@ struct Commons {
   Commons& operator=(const Commons&) = delete;
   ~Commons();
 
-  /// Tells the other loops, and brings `elsewhere` up to date.
-  void exchange(const LoopFindings& own);
+  void publish(const LoopFindings& own) const;
+  /// The other loops' findings together.
+  const LoopFindings& elsewhere();
   /// Runs the task on the loop with the oldest copy of that side, of those that are not `passed`. False if none is
   /// left.
   bool post_to_oldest(Side side, const std::set<const Commons*>& passed,
@@ -70,8 +72,6 @@ struct Commons {
   const std::shared_ptr<Budgets> budgets;
   /// Whether it is made to be one of several.
   bool has_other_loops = false;
-  /// The other loops' findings together.
-  LoopFindings elsewhere;
   /// Empty unless it is a member of a group.
   Task ask_for_room;
   std::vector<Context*> stores;
@@ -82,6 +82,10 @@ struct Commons {
   std::multiset<uint64_t> requests;
   /// By side.
   std::array<OldestCopies, 2> oldest{OldestCopies(Side::kOutbox), OldestCopies(Side::kInbox)};
+
+ private:
+  LoopFindings elsewhere_;
+  uint64_t changes_seen_ = 0;
 };
 
 }  // namespace relaymesh::custody

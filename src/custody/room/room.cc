@@ -39,7 +39,7 @@ uint64_t lasting_bytes(const Commons& commons) {
 uint64_t most_capacity(const Context& context, uint64_t capacity) {
   const uint64_t room = context.store->most_room_bytes();
   const uint64_t own = room / kPartForOtherFiles + context.budgets().lasting_file_bytes +
-                       lasting_bytes(*context.commons) + context.commons->elsewhere.lasting_bytes;
+                       lasting_bytes(*context.commons) + context.commons->elsewhere().lasting_bytes;
   return std::clamp(capacity, less(room, own), room);
 }
 
@@ -52,7 +52,7 @@ uint64_t steady(uint64_t bytes) {
 /// A spool empties only into its peers' inboxes, so banks that send to each other could each wait for the other's to
 /// empty. But the one of them with the largest disk keeps half of it free, and no other's batch is larger than that.
 uint64_t spool_capacity(const Context& context, uint64_t capacity, uint64_t LargestBatch::*when = &LargestBatch::now) {
-  if (!context.receives && !context.commons->elsewhere.receives) return capacity;
+  if (!context.receives && !context.commons->elsewhere().receives) return capacity;
   const uint64_t least = context.budgets().peers_disks.least().*when;
   // A peer's largest batch is three quarters of its disk.
   return std::clamp(least / 3 * 2, capacity / 2, capacity);
@@ -68,7 +68,7 @@ bool spool_is_shared(const Context& context) { return sessions_on(context, Side:
 uint64_t large_first_batches(const Context& context, const Book* beside) {
   const uint64_t own = beside != nullptr ? beside->bytes().used() - beside->retained_bytes().used() : 0;
   if (less(context.books->totals(Side::kInbox).uncollected_bytes(), own) <= context.options.inbox_bytes / 16) return 0;
-  uint64_t bytes = beside != nullptr ? context.commons->elsewhere.large_first_batches : 0;
+  uint64_t bytes = beside != nullptr ? context.commons->elsewhere().large_first_batches : 0;
   for (const Context* store : context.commons->stores) {
     for (const Book& book : store->books->all()) {
       const uint64_t uncollected = book.bytes().used() - book.retained_bytes().used();
@@ -175,7 +175,7 @@ void forget_elsewhere(const Commons& from, uint64_t names, std::set<const Common
 
 }  // namespace
 
-void exchange_findings(Commons& commons) {
+void publish_findings(Commons& commons) {
   if (!commons.has_other_loops || commons.stores.empty()) return;
   LoopFindings own{.receives = std::ranges::any_of(commons.stores, &Context::receives),
                    .lasting_bytes = lasting_bytes(commons),
@@ -183,7 +183,7 @@ void exchange_findings(Commons& commons) {
   for (const Side side : {Side::kOutbox, Side::kInbox}) {
     if (const auto oldest = oldest_copy(commons, side)) own.oldest_copy.at(static_cast<size_t>(side)) = oldest->since;
   }
-  commons.exchange(own);
+  commons.publish(own);
 }
 
 Lack make_room(Context& context, Book& book, uint64_t bytes, uint64_t counted, const Task& take) {

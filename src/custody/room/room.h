@@ -14,7 +14,7 @@ enum class Lack { kNothing, kDisk, kShare };
 Lack make_room(Context& context, Book& book, uint64_t bytes, uint64_t counted, const Task& take);
 
 /// Tells the process's other loops what they need to know of these books.
-void exchange_findings(Commons& commons);
+void publish_findings(Commons& commons);
 
 /// Whether the session's share has room for bytes that another outbox already holds.
 bool may_share(const Context& context, const Book& book, uint64_t bytes);
