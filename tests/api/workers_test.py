@@ -12,7 +12,7 @@ from itertools import permutations
 from pathlib import Path
 
 from banks import Bank, multipart
-from fixture import PATIENCE_S, PROGRAM, MeshTest, Workload, eventually
+from fixture import PATIENCE_S, PROGRAM, MeshTest, Workload, eventually, relaymesh
 from operator_tools import answers, metric, samples
 
 PEERS = [f"p{number}" for number in range(5)]
@@ -63,6 +63,17 @@ class WorkersTest(MeshTest):
         for workers, how in ((2, signal.SIGKILL), (1, signal.SIGTERM), (7, signal.SIGKILL), (3, signal.SIGTERM)):
             self.restart(workers, how)
             self.exchange()
+
+    def test_check_and_salvage_read_the_store_of_every_worker_after_a_kill(self) -> None:
+        self.exchange()
+        self.bank.kill()
+        report = relaymesh("store", "check", self.bank.data_dir).stdout
+        self.assertEqual(sorted(re.findall(r"(?m)^to (\S+)", report)), PEERS)
+        saved = self.folder() / "saved"
+        relaymesh("store", "salvage", self.bank.data_dir, saved)
+        self.assertEqual({path.name: path.read_bytes() for path in saved.iterdir()},
+                         {f"{way}-{peer}-{1:012}": random.Random(f"{peer}batch-1").randbytes(3000)
+                          for way in ("to", "from") for peer in PEERS})
 
     def test_what_is_said_of_all_peers_covers_every_worker(self) -> None:
         self.exchange()
