@@ -179,6 +179,60 @@ TEST_F(Logged, NoFailedSyncOrWriteThenAKillAndAPowerLossLosesWhatWasConfirmed) {
   }
 }
 
+TEST_F(Logged, AHomeWhoseSyncHasFailedIsNeverRetired) {
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    disk = testing::SimulatedDisk(seed);
+    const DiskPtr logged = mount().value();
+    const FilePtr file = logged->create("file").value();
+    ASSERT_TRUE(Journal::create(*logged, as_bytes("snapshot")));
+    disk.fail_sync(seed);
+    std::vector<uint64_t> offsets;
+    for (uint64_t offset = 0; offset < 60 * kPageBytes; offset += kPageBytes) {
+      if (logged->commit({}, std::array{Write{file, offset, {as_bytes("x")}}})) offsets.push_back(offset);
+    }
+    disk.lose_power();
+    const DiskPtr after = mount().value();
+    for (const uint64_t offset : offsets)
+      ASSERT_EQ(as_text(after->read_once("file", offset, 1).value_or(Buffer()).view()), "x") << seed;
+  }
+}
+
+TEST_F(Logged, NoWriteIsReplayedOntoAnotherFileOfItsNameOrOverALaterOne) {
+  std::set<std::string> outcomes;
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    disk = testing::SimulatedDisk(seed);
+    const DiskPtr logged = mount().value();
+    const auto commit = [&](const char* name, const char* text) {
+      return logged->commit({}, std::array{Write{logged->open(name).value(), 0, {as_bytes(text)}}});
+    };
+    for (const char* name : {"kept", "draft", "written over"}) ASSERT_TRUE(logged->create(name));
+    ASSERT_TRUE(Journal::create(*logged, as_bytes("snapshot")));
+    ASSERT_TRUE(commit("kept", "old file") && commit("draft", "new file") && commit("written over", "1"));
+    ASSERT_TRUE(commit_in_turn({}, std::array{Write{logged->open("written over").value(), 0, {as_bytes("2")}}}));
+    ASSERT_TRUE(logged->rename("draft", "kept") && commit("kept", "NEW"));
+    disk.lose_power();
+    ASSERT_TRUE(mount());
+    outcomes.emplace(as_text(disk.snapshot().at("kept")));
+    EXPECT_EQ(as_text(disk.snapshot().at("written over")), "2");
+  }
+  EXPECT_THAT(outcomes, ::testing::ElementsAre("NEW file", "old file"));
+}
+
+TEST_F(Logged, AnEntryThatWasTornInOneCopyHasBothBeforeAnyOfItIsReplayed) {
+  commit_and_lose_power();
+  const RedoContents contents = read_redo(*disk.mount()).value();
+  disk.flip_a_bit(kRedoName, contents.entries.back().first);
+  const testing::SimulatedDisk::Image torn = disk.snapshot();
+  for (uint64_t calls = 0; disk.snapshot().at("journal") == torn.at("journal"); ++calls) {
+    disk.restore(torn);
+    disk.end_mount_after(calls);
+    ASSERT_FALSE(mount());
+  }
+  disk.lose_power();
+  disk.flip_a_bit(kRedoName, kSmallHalfBytes + contents.entries.back().first);
+  EXPECT_EQ(read_redo(*disk.mount()).value().writes.size(), contents.writes.size());
+}
+
 TEST_F(Logged, AReaderThatKnowsNoLogRefusesACrashedStoreAndOpensOneThatWasStopped) {
   commit_and_lose_power();
   EXPECT_THAT(groups_on(*disk.mount()), HasSubstr("If a newer release wrote it"));

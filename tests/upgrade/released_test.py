@@ -1,7 +1,9 @@
 """What banks and the operator stored with the last release serves on with this one, and both work together."""
 
 import json
+import os
 import shutil
+import signal
 import subprocess
 import unittest
 from pathlib import Path
@@ -85,6 +87,19 @@ class ReleasedTest(TwoBanks):
 
     def test_cursors_ids_and_receipts_outlive_an_upgrade_of_the_receiver_first(self) -> None:
         self.carry_through("bank-b", "bank-a")
+
+    def test_the_last_release_refuses_a_store_after_a_kill_and_opens_it_after_a_stop(self) -> None:
+        def end(how: signal.Signals) -> "subprocess.CompletedProcess[str]":
+            node = self.lab.nodes()["bank-b"]
+            os.kill(node["pid"], how)
+            eventually(lambda: not self.lab.nodes()["bank-b"]["running"], "the gateway ends")
+            return subprocess.run([RELEASED, "store", "check", node["data_dir"]], capture_output=True, text=True)
+
+        self.upgrade("bank-b")
+        self.send_with(RELEASED, "first")
+        self.assertIn("If a newer release wrote it", end(signal.SIGKILL).stderr)
+        self.upgrade("bank-b")
+        self.assertRegex(end(signal.SIGTERM).stdout, r"(?s)from bank-a +1 .*is sound")
 
     def test_released_nodes_take_maps_with_tombstones_and_statements(self) -> None:
         self.upgrade("bank-a")
