@@ -185,7 +185,9 @@ TEST(Stalls, NoneForLongIfBothOtherMembersDisksAreVerySlow) {
   settle(group);
   for (const MemberId id : {2, 3}) group.set_disk_delay(id, 2700ms, 2700ms);
   group.run_traffic(30s);
-  known_bug("it stops", [&] { EXPECT_TRUE(confirms_within(group, 15s)) << "it stops"; });
+  group.longest_gap = {};
+  group.run_traffic(120s);
+  known_bug("it stops", [&] { EXPECT_TRUE(confirms_within(group, 15s) && group.longest_gap[0] < 15s) << "it stops"; });
 }
 
 TEST(Stalls, NoCopyCountsOnAMemberThatIsNoLongerListed) {
