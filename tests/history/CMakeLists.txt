@@ -12,8 +12,10 @@ add_history_test(history_lab $<TARGET_FILE:relaymesh> --resume-seconds 60)
 add_history_test(history_group $<TARGET_FILE:relaymesh> ${group})
 add_history_test(history_sites $<TARGET_FILE:relaymesh> --members 4 --sites 2 --witness --seconds 0 --resume-seconds 60)
 add_library(slow_disk MODULE slow_disk.cc)
-# It is loaded into etcd and the system's tools too.
-set_target_properties(slow_disk PROPERTIES COMPILE_OPTIONS "" LINK_OPTIONS "" LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
+add_library(unsynced MODULE unsynced.cc)
+# They are loaded into etcd and the system's tools too.
+set_target_properties(slow_disk unsynced
+                      PROPERTIES COMPILE_OPTIONS "" LINK_OPTIONS "" LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
 add_history_test(history_takeovers $<TARGET_FILE:relaymesh>
                  --members 4 --sites 2 --witness --takeovers --seconds 0 --resume-seconds 60)
 add_history_test(history_refill $<TARGET_FILE:relaymesh> ${group} --bystanders --only wipe --spared-seconds 60)
@@ -32,6 +34,8 @@ add_history_test(history_failovers $<TARGET_FILE:relaymesh> --members 3 --second
 set_tests_properties(history_failovers PROPERTIES RUN_SERIAL TRUE LABELS alone)
 set_property(TEST history_failovers APPEND PROPERTY ENVIRONMENT TMPDIR=/dev/shm)
 
+add_history_test(history_power_cuts $<TARGET_FILE:relaymesh> --power-cuts --seconds 0 --resume-seconds 60 --seed 2)
+add_history_test(history_group_power_cuts $<TARGET_FILE:relaymesh> ${group} --power-cuts --only kill blackout old-term)
 add_history_test(history_channels $<TARGET_FILE:relaymesh> --channels pay --seconds 0 --resume-seconds 60)
 add_history_test(history_group_channels $<TARGET_FILE:relaymesh> ${group} --channels pay --only kill wipe rollback)
 add_history_test(history_upgrade $<TARGET_FILE:relaymesh> --upgrade --channels pay --seconds 0 --resume-seconds 60)

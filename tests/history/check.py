@@ -164,8 +164,8 @@ def in_lab(options: argparse.Namespace) -> bool:
                 *(("--sites", options.sites, "--site-latency-ms", options.site_latency_ms) if options.sites else ()),
                 *(("--workers", options.workers) if options.workers and not earlier else ()),
                 *(("--witness",) if options.witness else ()))
-    if options.takeovers:
-        os.environ |= {"LD_PRELOAD": str(Path(PROGRAM).resolve().parent / "libslow_disk.so"),
+    if shims := ["libunsynced.so"] * options.power_cuts + ["libslow_disk.so"] * options.takeovers:
+        os.environ |= {"LD_PRELOAD": " ".join(str(Path(PROGRAM).resolve().parent / shim) for shim in shims),
                        "SLOW_DISKS": str(folder), "ASAN_OPTIONS": "verify_asan_link_order=0"}
     if earlier:
         lab = MixedLab(lab.dir)
@@ -225,6 +225,8 @@ def main() -> int:
     lab.add_argument("--bystanders", dest="load", action="store_const", const="light", default="mixed",
                      help="under a light load, measure what a member's failure costs other sessions and the links")
     lab.add_argument("--channels", nargs="+", metavar="NAME", help="give every session these too, each with clients")
+    lab.add_argument("--power-cuts", action="store_true",
+                     help="a gateway that dies loses or tears what it has not synced, and a bit of its log flips")
     lab.add_argument("--founding", action="store_true", help="turn each lone gateway into a group, under load")
     lab.add_argument("--upgrade", action="store_true", help="start on the last release, and upgrade each node in turn")
     lab.add_argument("--only", nargs="+", metavar="KIND", help="deal only these faults to the members")

@@ -21,6 +21,7 @@ from gateways import Gateways, Process
 from guests import Daemon
 from map_changes import HARMLESS, MapChanges
 from operator_tools import answers
+from power_cuts import cut_power
 from record import Bank, Fault, Recorder, Session
 from releases import MixedLab
 
@@ -162,6 +163,7 @@ class Faults(ABC):
 
     def _await_death(self, node: str) -> None:
         self._phases.until(lambda: not self._lab.nodes()[node]["running"], f"{node} died")
+        cut_power(self._data_dir(node), random.Random())
         if self.most_workers and node in self._banks:
             self._choose_workers(Path(self._nodes[node]["settings"]))
 
