@@ -4,6 +4,7 @@
 
 #include <boost/json.hpp>
 #include <set>
+#include <span>
 
 #include "ledger/days.h"
 

@@ -61,7 +61,8 @@ Slack SlackFinder::find(const Trouble& trouble) {
       return std::ranges::adjacent_find(
                  route, [&](NodeId from, NodeId to) { return is_closed(network, closed, from, to); }) != route.end();
     };
-    auto& [on_the_map, last] = known_[at];
+    const size_t on_the_map = known_[at].on_the_map;
+    Connectivity& last = known_[at].last;
     if (last.units < on_the_map || std::ranges::any_of(last.routes, is_broken)) last = count(closed, on_the_map);
     const int64_t spare = spare_failures(session.z, on_the_map, last.units);
     slack.spare_failures.push_back(std::min<int64_t>(spare, kMostSpare));
