@@ -89,6 +89,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Reading the protocol as an attacker would](protocol-review.md)
 - [Replay memory that cannot be flushed, and a share of each node for each bank](replay-and-budgets.md)
 - [A lease on the routes decides whether a batch is accepted](route-lease.md)
+- [What a session with no lease answers](verdict.md)
 
 ### Links and processor time
 
@@ -119,7 +120,11 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A session ends with a tombstone](tombstones.md)
 - [The time of acceptance in a receipt](time-of-acceptance.md)
 - [Workers and the log](workers-and-the-log.md)
+- [The switch](switch.md)
+- [A store for each worker](a-store-for-each-worker.md)
+- [Room across loops](room-across-loops.md)
 - [A commit in one sync, and a receipt in three](redo-log.md)
+- [No fixed waits for an awaited batch](awaited-batches.md)
 - [The formats for compression, properties, expiry, runs and early forwarding](next-formats.md)
 
 ### A bank's tools
@@ -160,6 +165,8 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [An audit log that follows the store](audit-log.md)
 - [A ledger that needs no relay's word](ledger.md)
 - [What the dashboard says](dashboard.md)
+- [Whether a relay may stop](may-stop.md)
+- [The operator's history](history.md)
 - [The package, and testing the deployment page](packaging.md)
 - [Refusing releases before 0.4.1](old-releases.md)
 - [What a signer must see](weaker-maps.md)
