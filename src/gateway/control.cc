@@ -6,6 +6,7 @@
 #include "group/election/pledges.h"
 #include "group/network/group_proof_file.h"
 #include "io/log.h"
+#include "io/processors.h"
 #include "ledger/keeping/last_pages.h"
 #include "node/api.h"
 #include "node/reporter.h"
@@ -104,7 +105,7 @@ Status Control::open_lone_stores(store::DiskPtr disk) {
   lone_disk_ = std::move(disk);
   const std::shared_ptr<custody::Budgets> budgets = custody::make_budgets();
   const size_t wanted =
-      settings_.workers.value_or(default_workers(front_.map().network, front_.self(), io::usable_processors()));
+      settings_.workers.value_or(default_workers(front_.map().network, front_.self(), io::granted_processors()));
   RM_ASSIGN(auto stores, custody::LoneStores::load(loop_, lone_disk_, front_.map(), front_.self(), wanted, *budgets));
   if (!stores.why_unchanged().empty())
     io::log_warning("workers_unchanged", {{"workers", stores.count()}, {"reason", stores.why_unchanged()}});

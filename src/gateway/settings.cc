@@ -1,5 +1,8 @@
 #include "gateway/settings.h"
 
+#include <cmath>
+#include <set>
+
 #include "io/log.h"
 #include "network/network_files.h"
 
@@ -11,6 +14,12 @@ constexpr int64_t kMinStoreBytes = 1024;
 constexpr int64_t kMaxStoreBytes = int64_t{1} << 50;
 constexpr size_t kDefaultLinkThreads = 3;
 constexpr int64_t kMostWorkers = 24;
+// Workers cost a tenth more processor time, so a bank has one until twice either of these.
+// journal/workers-and-the-log.md has the measurements.
+constexpr double kMbpsForAWorker = 1500;
+constexpr double kPeersForAWorker = 64;
+/// With more, the control loop is the limit.
+constexpr size_t kMostDefaultWorkers = 6;
 /// With the overhead, more could take the bill past 15% over the optimum.
 constexpr double kMostSpillPercent = 5;
 constexpr double kMostLingerMs = 1000;
@@ -67,7 +76,19 @@ protocol::EndpointOptions read_planning_options(node::SettingsFile& file) {
 
 }  // namespace
 
-size_t default_workers(const network::Network& /*network*/, NodeId /*self*/, size_t /*processors*/) { return 1; }
+size_t default_workers(const network::Network& network, NodeId self, size_t processors) {
+  std::set<NodeId> peers;
+  double mbps = 0;
+  for (const network::Session& session : network.sessions()) {
+    if (session.from != self && session.to != self) continue;
+    peers.insert(session.from == self ? session.to : session.from);
+    mbps += session.mbps;
+  }
+  const double needed =
+      std::max(std::round(mbps) / kMbpsForAWorker, static_cast<double>(peers.size()) / kPeersForAWorker);
+  const size_t possible = std::min({kMostDefaultWorkers, processors / 2, peers.size()});
+  return static_cast<size_t>(std::max(1.0, std::min(needed, static_cast<double>(possible))));
+}
 
 Result<Settings> load_settings(const std::filesystem::path& path) {
   RM_ASSIGN(auto file, node::SettingsFile::load(path));

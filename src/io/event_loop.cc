@@ -1,7 +1,6 @@
 #include "io/event_loop.h"
 
 #include <fcntl.h>
-#include <sched.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <unistd.h>
@@ -15,6 +14,7 @@
 
 #include "base/check.h"
 #include "base/descriptor.h"
+#include "io/processors.h"
 #include "io/timer_queue.h"
 #include "io/worker_pool.h"
 
@@ -111,11 +111,6 @@ int wait_for_events(int epoll, std::span<epoll_event> events, std::optional<Dura
 }
 
 }  // namespace
-
-size_t usable_processors() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
 
 struct EventLoop::State {
   struct Job {

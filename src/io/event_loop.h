@@ -8,9 +8,6 @@
 
 namespace relaymesh::io {
 
-/// How many this thread may run on.
-size_t usable_processors();
-
 /// Real time, descriptors and worker threads for one thread's cores and sockets. Only `post` and `stop` may be
 /// called from another thread. Workers start when they are first needed.
 class EventLoop final : public Runtime {
