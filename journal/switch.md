@@ -34,9 +34,31 @@ That is one run of `Workers.SendNoMoreProbesOrWatchesThanOne`. Four workers with
 - 664 seeds of the simulator passed with two or three workers in each gateway, 100 of them over real links and lossy packets.
 - The protocol's tests were run once with three workers in every gateway of `StreamMesh` and `VirtualLab`. Two failed. One expects a wait of zero and got 369 µs. One expects a ratio of control bytes under 2.5 and got 2.6, and passes with two workers or four.
 
-## Costs and limits
+## What it costs a gateway
+
+`rates.py bulk --both-ways --peers 8 --disk none`, in turn, on four cores of a busy machine. The cores were the limit.
+
+| Workers | Gbit/s | The hub's CPU-s a GB |
+|---|---|---|
+| 1 | 4.6, 4.2 | 2.6, 2.8 |
+| 2 | 3.8, 4.6 | 2.9, 2.5 |
+
+So the extra hand-over is lost in the noise for batches of 4 MB.
+
+We also profiled the 40 gateways of `close`, at a tenth of its rate on those cores, to see whether fewer hand-overs would reach the target of 8.4 CPU-s a GB. They took 18 at 670 Mbit/s. The profile was flat, and nothing was changed.
+
+| Of their samples, in two runs | % |
+|---|---|
+| The kernel: sleeping and waking in `epoll`, `sendmsg`, writing the store to memory | 35: 8, 7, 7 |
+| The kernel, waking another thread | Under 1 |
+| OpenSSL and libsodium: hashes and signatures | 13 |
+| `protocol`, `io`, `custody`, `planner`, `field` | 8, 7, 4, 3, 3 |
+
+At that rate no loop is overworked, so bytes change thread only for the disk. The full rate was not profiled, and may differ.
+
+## Limits
 
 - The switch wakes every 25 ms to publish its links' measures.
 - A byte changes thread once more each way. A link's thread still hands frames to the links' loop, and not straight to a worker.
-- Symbols of an unknown plan go to every worker, so the counts of rejected bytes and dropped frames have them several times. A request for a plan is likewise counted as unasked by the workers that lack it.
+- Symbols of an unknown plan go to every worker, and are counted as received by each. At first all but one then counted them as rejected, against an honest relay, so now the plan follows them to all. If it never comes, each worker counts them. A request for a plan is counted as unasked by the workers that lack it.
 - The simulator's workers share one thread and one clock. Only two tests of the switch use threads.

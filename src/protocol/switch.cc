@@ -8,6 +8,7 @@ namespace {
 /// Of one link's frames, with all workers. Further ones wait in the link, where they hold their sender back.
 constexpr size_t kMostBacklogBytes = 32 << 20;
 constexpr Duration kReadOnAfter = 1ms;
+constexpr size_t kMostUnknownPlans = 1024;
 /// Half as many are more than one worker keeps for a link.
 constexpr size_t kMostNotedPlans = 32768;
 
@@ -113,14 +114,19 @@ std::optional<size_t> Switch::worker_for(NodeId neighbour, Link& link, const Buf
   if (const auto symbols = wire::summarise(frame.view())) {
     // Any worker may be the one that needs to ask for an unknown plan.
     const std::optional<NodeId> sender = link.sender_of(symbols->plan);
-    return sender ? Choice(worker_of(*sender)) : std::nullopt;
+    if (sender) return worker_of(*sender);
+    if (link.unknown_plans.size() == kMostUnknownPlans) link.unknown_plans.clear();
+    link.unknown_plans.insert(symbols->plan);
+    return std::nullopt;
   }
   const std::optional<wire::ParsedFrame> parsed = wire::parse_frame(frame);
   if (!parsed) return 0;
   return std::visit(Overloaded{
                         [&](const wire::SignedPlan& signed_plan) -> Choice {
-                          link.note(wire::id_of(wire::hash_of(signed_plan.plan)), signed_plan.plan.vertices.front());
-                          return worker_of(signed_plan.plan.vertices.front());
+                          const wire::PlanId id = wire::id_of(wire::hash_of(signed_plan.plan));
+                          const NodeId sender = signed_plan.plan.vertices.front();
+                          link.note(id, sender);
+                          return link.unknown_plans.erase(id) == 0 ? Choice(worker_of(sender)) : std::nullopt;
                         },
                         [&](const wire::Envelope& envelope) -> Choice {
                           return envelope.cargo == wire::Cargo::kNews ? 0 : worker_of(envelope.route.front());

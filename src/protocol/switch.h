@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "protocol/hop/link_queues.h"
 #include "protocol/port.h"
 
@@ -40,6 +42,8 @@ class Switch final : public wire::LinkListener {
  private:
   struct Link {
     Instant heard;
+    /// Plans whose symbols have gone to every worker. Each must learn whose they were.
+    std::set<wire::PlanId> unknown_plans;
     /// The sender of each plan that has come by it: the newer half, and the older.
     std::array<boost::unordered_flat_map<wire::PlanId, NodeId>, 2> plans;
 

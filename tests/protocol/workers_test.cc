@@ -117,6 +117,35 @@ TEST(Workers, EachCarriesItsOwnPeersBothWaysAndGetsNoOthersFrames) {
   for (const char* reason : {"unasked", "unknown_plan", "misrouted", "shed"}) EXPECT_EQ(drops[reason], 0U) << reason;
 }
 
+/// Loses the first plan that each link brings.
+struct PlanLoser final : wire::LinkListener {
+  explicit PlanLoser(wire::LinkListener& core) : core(core) {}
+  void on_link_up(NodeId neighbour) override { core.on_link_up(neighbour); }
+  void on_link_down(NodeId neighbour, wire::LinkLoss loss) override { core.on_link_down(neighbour, loss); }
+  void on_writable(NodeId neighbour) override { core.on_writable(neighbour); }
+  void on_frame(NodeId neighbour, Buffer frame) override {
+    if (!wire::is_plan(frame.view()) || !lost.insert(neighbour).second) core.on_frame(neighbour, std::move(frame));
+  }
+
+  wire::LinkListener& core;
+  std::set<NodeId> lost;
+};
+
+TEST(Workers, AskForAnUnknownPlanAndHoldNoneOfItsSymbolsAgainstTheRelay) {
+  WorkersMesh net(4);
+  PlanLoser loser(net.hub());
+  net.nodes[WorkersMesh::kCentre]->start(loser);
+  const NodeId peer = WorkersMesh::peer(4);
+  net.mesh.time.run_for(1s);
+  net.write(peer, WorkersMesh::kCentre, 100'000);
+  net.mesh.time.run_for(10s);
+  EXPECT_GE(loser.lost.size(), 2U);
+  EXPECT_EQ(net.received(peer, WorkersMesh::kCentre), 100'000U);
+  EXPECT_EQ(net.sites[peer].endpoint->session(WorkersMesh::kCentre).resent_generations, 0U);
+  const protocol::NodeCounters counters = net.hub().counters();
+  for (const protocol::LinkCounters& link : counters.links) EXPECT_EQ(link.rejected_bytes, 0U);
+}
+
 TEST(Workers, ThoseThatSendNothingLearnOfABadRelayAndOfItsRepair) {
   WorkersMesh net(4);
   const auto run = [&](Duration time) {

@@ -171,6 +171,8 @@ void PlanTable::on_plan(NodeId neighbour, const wire::SignedPlan& signed_plan, s
   const crypto::Digest hash = wire::hash_of(plan);
   const wire::PlanId id = wire::id_of(hash);
   Sponsor& sponsor = sponsors_.obtain(neighbour);
+  if (context_.keyring.is_site(plan.vertices.front()) && !context_.is_own(plan.vertices.front()))
+    return void(take_early(sponsor, id));
   const auto known = plans_.find(id);
   Drop refusal{};
   auto installed = known != plans_.end() ? known->second.lock() : admit(sponsor, signed_plan, hash, refusal);
@@ -182,15 +184,20 @@ void PlanTable::on_plan(NodeId neighbour, const wire::SignedPlan& signed_plan, s
   for (Station& station : installed->stations) station.on_plan(neighbour);
   hold(sponsor, std::move(installed));
   sweep_timer_.set_within(std::min(wire::idle_time_of(plan), kLongestSweepGap));
+  for (const Early& early : take_early(sponsor, id)) on_symbols(neighbour, early.frame, early.bytes);
+}
 
+std::vector<PlanTable::Early> PlanTable::take_early(Sponsor& sponsor, wire::PlanId id) {
+  std::vector<Early> taken;
   for (Early& early : std::exchange(sponsor.early, {})) {
     if (early.frame.plan != id) {
       sponsor.early.push_back(std::move(early));
       continue;
     }
     sponsor.early_bytes -= early.bytes;
-    on_symbols(neighbour, early.frame, early.bytes);
+    taken.push_back(std::move(early));
   }
+  return taken;
 }
 
 void PlanTable::on_plan_wanted(NodeId neighbour, wire::PlanId id) {

@@ -74,6 +74,7 @@ class PlanTable {
   void sweep();
   [[nodiscard]] std::optional<crypto::PublicKey> signer_of(const wire::SignedPlan& plan, const crypto::Digest& hash);
   void hold_early(NodeId neighbour, const wire::SymbolsFrame& frame, size_t bytes);
+  static std::vector<Early> take_early(Sponsor& sponsor, wire::PlanId id);
   void drop_early(NodeId neighbour, Sponsor& sponsor);
   void retire(const InstalledPlan& plan);
 
