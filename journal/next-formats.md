@@ -6,7 +6,7 @@ Only the [rules for outcomes](redo-log.md#the-receipt-waits-for-the-third-sync) 
 | Feature | Store | Between gateways | Map | Relays |
 |---|---|---|---|---|
 | [The log](redo-log.md#the-format) | The file `redo`, and its fence | One extension | | |
-| [Workers](workers-and-the-log.md#splitting-a-lone-store) | Record 34, lone only | | | |
+| [Workers](a-store-for-each-worker.md) | Record 34, lone only | | | |
 | Properties | | Details, and longer records | | |
 | Expiry and withdrawal | Records 35 and 36 | Outcomes | One extension | |
 | Compression of markup | | A coding of chunks | | |

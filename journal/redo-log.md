@@ -108,7 +108,7 @@ A replay creates no file, since a store syncs a name before it commits to it.
 ### Starting, stopping and old releases
 
 The *fence* of L9 is version 5 in the header of both journals of a lone gateway, with the layout of version 4. Release 0.4.1 takes the second file if it cannot read the first, so one is not enough.
-The version is written in place, and a journal that is written afresh keeps it. A start that finds it in one file sets it in the other. In a [split store](workers-and-the-log.md#splitting-a-lone-store) only `journal` and its twin have it.
+The version is written in place, and a journal that is written afresh keeps it. A start that finds it in one file sets it in the other. In a [split store](a-store-for-each-worker.md) only `journal` and its twin have it.
 For a member it is `relaymesh group 3` in the file `group`, with the layout of 2. Its shards' journals stay at version 3, so a member of any release can be sent them.
 
 | At | Steps |
