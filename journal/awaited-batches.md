@@ -34,3 +34,5 @@ Several clients that each await their receipts on one channel overlap, so none o
 | The same: a group | 34.6 (35.0) ms | 13.2 (15.2) |
 
 The log alone stops at 15.0 ms in the lone case. So neither change shows its gain on a disk without the other.
+
+The bill of batches that come at random did not move. In two runs each of 12 s, with 3 kB batches over three relays, it was 1.046 of the optimum at 60 a second, and 1.070 to 1.071 at 20 a second over longer links, both before and after.

@@ -13,6 +13,15 @@ namespace relaymesh::custody {
 
 class CollectorLease;
 
+/// What the store needs of a short batch's bytes. Any thread can work them out ahead, which spares the loop.
+struct ShortSums {
+  crypto::Digest sha256{};
+  uint64_t checksum = 0;
+
+  /// Nothing for a longer batch, which is hashed off the loop anyway.
+  static std::optional<ShortSums> of(ByteView batch);
+};
+
 /// A batch on its way in. Destroying it before `Custody::submit` leaves no trace.
 class Upload {
  public:
@@ -23,7 +32,8 @@ class Upload {
   /// the declared size has room, which the peer may have to be asked about.
   virtual void write(Buffer bytes, Reply<void> ready) = 0;
   /// Optional, after the last `ready`. The last bytes then go to the store now, and do not wait in memory.
-  virtual void end() = 0;
+  /// `sums` are of all that was written.
+  virtual void end(const std::optional<ShortSums>& sums) = 0;
 };
 
 /// A stored batch on its way out. It stays readable even if it expires meanwhile.

@@ -14,6 +14,11 @@ constexpr size_t kLeastPieceBytes = 1024;
 
 }  // namespace
 
+std::optional<ShortSums> ShortSums::of(ByteView batch) {
+  if (batch.size() > kInlineBytes) return std::nullopt;
+  return ShortSums{crypto::sha256(batch), store::checksum(batch)};
+}
+
 void Intake::Hasher::run() {
   for (Chunk& chunk : chunks) {
     if (chunk.packed) {
@@ -80,9 +85,9 @@ void Intake::add_packed(store::Pieces frame, size_t size, Buffer dictionary) {
   start();
 }
 
-void Intake::end() {
+void Intake::end(const std::optional<ShortSums>& sums) {
   if (std::exchange(ended_, true)) return;
-  if (!hasher_ && filling_.size <= kInlineBytes) return store_short();
+  if (!hasher_ && filling_.size <= kInlineBytes) return store_short(sums);
   if (filling_.size > 0) enqueue(std::exchange(filling_, {}));
   start();
 }
@@ -96,13 +101,15 @@ std::optional<crypto::Digest> Intake::take_sha256() {
   return hasher_->sha256.finish();
 }
 
-void Intake::store_short() {
+void Intake::store_short(std::optional<ShortSums> sums) {
   store::Pieces& pieces = filling_.pieces;
   if (pieces.size() != 1) pieces = {flatten(pieces)};
   const ByteView bytes = pieces.front().view();
-  short_sha256_ = crypto::sha256(bytes);
+  if (!sums) sums = ShortSums::of(bytes);
+  RM_CHECK(sums.has_value());
+  short_sha256_ = sums->sha256;
   stored_bytes_ = bytes.size();
-  if (payload_ && !bytes.empty()) context_.store->put(*payload_, std::move(pieces), store::checksum(bytes));
+  if (payload_ && !bytes.empty()) context_.store->put(*payload_, std::move(pieces), sums->checksum);
   filling_ = {};
   expect(expected_bytes_);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "custody/custody.h"
 #include "custody/room/promise.h"
 
 namespace relaymesh::custody {
@@ -28,7 +29,7 @@ class Intake {
   void add(Buffer bytes);
   /// One whole chunk of `size` bytes, compressed. What came before it is whole chunks.
   void add_packed(store::Pieces frame, size_t size, Buffer dictionary);
-  void end();
+  void end(const std::optional<ShortSums>& sums = std::nullopt);
 
   [[nodiscard]] uint64_t bytes() const { return bytes_; }
   Promise& promise() { return promise_; }
@@ -65,7 +66,7 @@ class Intake {
   };
 
   void enqueue(Chunk chunk);
-  void store_short();
+  void store_short(std::optional<ShortSums> sums);
   void start();
   void store_hashed();
 

@@ -94,7 +94,7 @@ class Outbox::Incoming : public Upload {
     advance();
   }
 
-  void end() override { intake.end(); }
+  void end(const std::optional<ShortSums>& sums) override { intake.end(sums); }
 
   /// `placed` is told once the batch has its number, or is refused one.
   void submit(Instant wait_ends, Reply<Put> placed) {

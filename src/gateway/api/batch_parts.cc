@@ -78,7 +78,8 @@ custody::Outcome<BatchPart> parse_part(io::HttpHeaders headers, Buffer bytes) {
   }
   submission.id = std::move(*id);
   submission.bytes = bytes.size();
-  return BatchPart{std::move(submission), std::move(bytes)};
+  const auto sums = custody::ShortSums::of(bytes.view());
+  return BatchPart{std::move(submission), std::move(bytes), sums};
 }
 
 }  // namespace

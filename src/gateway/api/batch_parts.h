@@ -14,6 +14,7 @@ inline constexpr size_t kMaxManyBytes = 4 * 1024 * 1024;
 struct BatchPart {
   custody::Submission submission;
   Buffer bytes;
+  std::optional<custody::ShortSums> sums;
 };
 
 /// From any thread. It refuses all if any is malformed. The parts do not keep the body in memory.

@@ -157,8 +157,8 @@ class Arrivals : public Transfer, public std::enable_shared_from_this<Arrivals> 
         refusal_ = upload.error();
         return done(false);
       }
-      const auto on_written = [this, done](const custody::Outcome<void>& written) {
-        written ? uploads_[whole_uploads_++]->end() : void(refusal_ = written.error());
+      const auto on_written = [this, place, done](const custody::Outcome<void>& written) {
+        written ? uploads_[whole_uploads_++]->end(parts_[place].sums) : void(refusal_ = written.error());
         done(written.has_value());
       };
       uploads_.emplace_back(std::move(*upload))->write(std::move(parts_[place].bytes), on_written);
