@@ -46,7 +46,10 @@ class EndpointCore final : public Endpoint, private Site {
         services_{exchange_, health_, outlook_, detours_, calls_, meter_, uplinks_, auditor_, owner, options},
         refiner_(runtime, outlook_, senders_),
         reviewer_(services_, lookout_, senders_) {
-    on_health_changed_ = [this] { reviewer_.on_health_changed(); };
+    on_health_changed_ = [this] {
+      reviewer_.on_health_changed();
+      if (lookout_.is_on_duty()) tester_.on_health_changed();
+    };
     turns_.congestion = [this] { return health_.lag(); };
     services_.on_checked = [this](NodeId peer) { on_checked(peer); };
     if (options.refining && options.recoding) services_.mend = std::bind_front(&Refiner::mend, &refiner_);
@@ -62,6 +65,7 @@ class EndpointCore final : public Endpoint, private Site {
     exchange_.set_keyring({std::move(map), std::move(credentials)});
     health_.on_new_map();
     outlook_.on_new_map();
+    tester_.on_new_map();
     reviewer_.on_new_map();
     key_finder_.on_new_map();
     uplinks_.on_new_map();

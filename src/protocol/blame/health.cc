@@ -59,6 +59,7 @@ void Health::on_new_map() {
   leisure_ = banks < kManyBanks ? Duration{} : std::min(banks * kLeisureForEachBank, kMostLeisure);
   most_bad_ = 1;
   for (const network::Session& session : keyring_.network().sessions()) most_bad_ = std::max(most_bad_, session.z);
+  fates_.on_new_map(keyring_.network());
   suspects_.on_new_map(keyring_.network(), keyring_.self());
   boost::remove_erase_if(records_, [&](auto& entry) {
     return !is_in_service(entry.first) ||
@@ -172,7 +173,11 @@ void Health::pass(LinkEnds link, Instant sent) {
 
 void Health::crossed(NodeId relay, Instant sent) {
   crossed_[relay] = std::max(crossed_[relay], sent);
-  if (conditions().closed_relays.contains(relay)) on_change();
+  if (digest_.stale) return;
+  const auto names_it = [&](const SharedFates::Guess& guess) {
+    return std::ranges::binary_search(guess.relays, relay);
+  };
+  if (conditions().closed_relays.contains(relay) || std::ranges::any_of(guesses(), names_it)) on_change();
 }
 
 void Health::slow(LinkEnds link, bool overflows) {
@@ -366,20 +371,28 @@ const Health::Digest& Health::digest() const {
   if (!std::exchange(digest_.stale, false)) return digest_;
   const Instant now = runtime_.now();
   size_t grave_links = 0;
-  const LinkFilter weighs = [now](LinkEnds, const LinkRecord& record) {
-    return record.state(now) >= LinkState::kClosed;
+  std::vector<SharedFates::Guess> guesses = fates_.guesses(records_, crossed_, now);
+  std::set<NodeId> fallen;
+  for (const SharedFates::Guess& guess : guesses) {
+    // An attacker on the move leaves one more than z.
+    if (guess.failures > most_bad_ + 1) fallen.insert(guess.relays.begin(), guess.relays.end());
+  }
+  // A link of a carrier or a region that has failed says nothing against its other end.
+  const LinkFilter weighs = [&](LinkEnds link, const LinkRecord& record) {
+    return record.state(now) >= LinkState::kClosed && !fallen.contains(link.from) && !fallen.contains(link.to);
+  };
+  const LinkFilter closes = [&](LinkEnds link, const LinkRecord& record) {
+    return record.state(now) == LinkState::kClosed && weighs(link, record);
   };
   Neighbours troubles = troubled_neighbours(*keyring_.map(), records_, weighs);
-  const LinkFilter closes = [now](LinkEnds, const LinkRecord& record) {
-    return record.state(now) == LinkState::kClosed;
-  };
   planner::Conditions conditions{culprits(*keyring_.map(), records_, closes, crossed_, most_bad_)};
   for (const auto& [link, record] : records_) {
-    if (!weighs(link, record)) continue;
+    if (record.state(now) < LinkState::kClosed) continue;
     const LinkId id = *keyring_.network().find_link(link.from, link.to);
-    if (closes(link, record)) conditions.closed_links.insert(id);
+    if (record.state(now) == LinkState::kClosed) conditions.closed_links.insert(id);
     conditions.link_surcharges[id] = surcharge_of(record, now);
     grave_links += record.is_grave(now) ? 1 : 0;
+    if (!weighs(link, record)) continue;
     // The end that has more trouble elsewhere costs more too.
     for (const auto& [end, other] : {std::pair(link.from, link.to), std::pair(link.to, link.from)}) {
       if (troubles[end].empty() || troubles[end].size() < troubles[other].size()) continue;
@@ -389,8 +402,10 @@ const Health::Digest& Health::digest() const {
     }
   }
   conditions.closed_relays.insert(draining_.begin(), draining_.end());
+  conditions.closed_relays.merge(fallen);
   if (conditions != digest_.conditions) digest_ = {std::move(conditions), digest_.version + 1, false};
   digest_.grave_links = grave_links;
+  digest_.guesses = std::move(guesses);
   return digest_;
 }
 

@@ -4,6 +4,7 @@
 #include "planner/conditions.h"
 #include "protocol/blame/congestion.h"
 #include "protocol/blame/culprits.h"
+#include "protocol/blame/shared_fates.h"
 #include "protocol/hop/keyring.h"
 #include "protocol/pulse.h"
 
@@ -68,6 +69,8 @@ class Health {
   [[nodiscard]] uint64_t evidence_version() const { return evidence_version_; }
   /// What to plan around. The surcharges are in units of the session's usual cost.
   [[nodiscard]] const planner::Conditions& conditions() const { return digest().conditions; }
+  /// Carriers and regions that may have failed as a whole.
+  [[nodiscard]] const std::vector<SharedFates::Guess>& guesses() const { return digest().guesses; }
   /// The links on which this gateway's traces have failed since `since`, and that nothing has shown to work. With them
   /// go those that it has, if they failed since `answered_since`.
   [[nodiscard]] Findings breaks(Instant since, Instant answered_since = Instant::max()) const;
@@ -117,6 +120,7 @@ class Health {
     uint64_t version = 1;
     bool stale = true;
     size_t grave_links = 0;
+    std::vector<SharedFates::Guess> guesses;
   };
 
   struct Presence {
@@ -142,6 +146,7 @@ class Health {
   std::map<NodeId, Presence> banks_;
   std::set<NodeId> draining_;
   Suspects suspects_;
+  SharedFates fates_;
   Congestion congestion_;
   Pulse pulse_;
   uint32_t most_bad_ = 1;

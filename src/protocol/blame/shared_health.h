@@ -24,7 +24,8 @@ class SharedHealth final : public Health {
     learn(share && find(link) != nullptr, [=](Health& copy) { copy.Health::pass(link, sent); });
   }
   void crossed(NodeId relay, Instant sent) override {
-    learn(share && has_record_at(relay), [=](Health& copy) { copy.Health::crossed(relay, sent); });
+    learn(share && (has_record_at(relay) || !guesses().empty()),
+          [=](Health& copy) { copy.Health::crossed(relay, sent); });
   }
   void slow(LinkEnds link, bool overflows = false) override {
     learn(true, [=](Health& copy) { copy.Health::slow(link, overflows); });

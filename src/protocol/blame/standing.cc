@@ -36,6 +36,7 @@ class Assessor {
 
   Standing run(const Standing& before) {
     const planner::Conditions& closed = health_.conditions();
+    if (before.searched_version == health_.version()) earlier_ = before.searched;
     const Findings tested = health_.tested();
     Shortfall seeming = shortfall_of(closed);
     if (!seeming.exceeds_surplus) {
@@ -61,23 +62,32 @@ class Assessor {
     std::erase_if(out, [&](const auto& finding) { return health_.find(finding.first)->is_proved_wrong(); });
     standing.to_test =
         within_reach(network_, situation_.session, closures_of(network_, out), standing.to_test).closed_links;
+    standing.searched = std::move(searched_);
+    standing.searched_version = health_.version();
     return standing;
   }
 
  private:
   [[nodiscard]] LinkEnds ends_of(LinkId id) const { return {network_.link(id).from, network_.link(id).to}; }
 
+  const Shortfall& search(const planner::Conditions& failures) {
+    const auto is_it = [&](const auto& entry) { return entry.first == failures; };
+    if (const auto found = std::ranges::find_if(searched_, is_it); found != searched_.end()) return found->second;
+    if (const auto found = std::ranges::find_if(earlier_, is_it); found != earlier_.end())
+      return searched_.emplace_back(*found).second;
+    return searched_.emplace_back(failures, find_shortfall(whole_, situation_.session, failures, health_.conditions()))
+        .second;
+  }
+
   Shortfall shortfall_of(const planner::Conditions& failures) {
-    const auto found = std::ranges::find(known_, failures, &decltype(known_)::value_type::first);
-    if (found != known_.end()) return found->second;
-    Shortfall shortfall = find_shortfall(whole_, situation_.session, failures, health_.conditions());
+    Shortfall shortfall = search(failures);
     // Each of several failures may explain the shortfall alone, and together they may still let nothing through.
     if (!shortfall.exceeds_surplus && !shortfall.failures.closed_links.empty()) {
       std::set<LinkId> breaking = links_that_break(network_, situation_.plan, failures);
       shortfall.exceeds_surplus = !breaking.empty();
       shortfall.failures.closed_links.merge(breaking);
     }
-    return known_.emplace_back(failures, std::move(shortfall)).second;
+    return shortfall;
   }
 
   Shortfall shown_by(const Findings& findings) {
@@ -150,7 +160,8 @@ class Assessor {
   const Situation& situation_;
   const Health& health_;
   Instant now_;
-  std::vector<std::pair<planner::Conditions, Shortfall>> known_;
+  std::span<const std::pair<planner::Conditions, Shortfall>> earlier_;
+  std::vector<std::pair<planner::Conditions, Shortfall>> searched_;
 };
 
 }  // namespace

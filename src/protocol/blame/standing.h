@@ -23,6 +23,9 @@ struct Standing {
   bool has_spoilt_symbols = false;
   /// When the links that the refusal rests on were all out together.
   std::optional<Proof> proof;
+  /// What the assessment searched, on this map and this version of the health. Most tests only repeat what is known.
+  std::vector<std::pair<planner::Conditions, Shortfall>> searched;
+  uint64_t searched_version = 0;
 
   [[nodiscard]] bool refuses(const Health& health, Instant now) const;
 };

@@ -20,6 +20,12 @@ constexpr Duration kLongestLag = 3s;
 /// Lets a probe through the queues before its trace, which does not wait in them.
 constexpr Duration kHeadStart = 15ms;
 constexpr size_t kLeastProbeBytes = 300;
+/// A probe, with its plan and its trace, costs as much as 2 kB of batches.
+constexpr double kLeastProbesPerSecond = 6;
+constexpr double kProbesPerMegabit = 0.5;
+constexpr double kProbesAtOnce = 64;
+/// It has a tenth of the bytes, but takes half of the processor time.
+constexpr double kKnockInProbes = 0.5;
 
 }  // namespace
 
@@ -31,8 +37,20 @@ Tester::Tester(Exchange& exchange, Outlook& outlook, Auditor& auditor, Meter& me
       auditor_(auditor),
       meter_(meter),
       turns_(turns),
+      budget_(kLeastProbesPerSecond, kProbesAtOnce),
       timer_(context_.runtime, [this] { on_timer(); }),
-      audit_timer_(context_.runtime, [this] { audit_probes(); }) {}
+      audit_timer_(context_.runtime, [this] { audit_probes(); }),
+      sample_timer_(context_.runtime, [this] { sample(); }) {
+  on_new_map();
+}
+
+void Tester::on_new_map() {
+  double mbps = 0;
+  for (const network::Session& session : context_.network().sessions())
+    mbps += session.from == context_.self() ? session.mbps : 0;
+  budget_.raise_to(kLeastProbesPerSecond + kProbesPerMegabit * mbps);
+  sampled_.clear();
+}
 
 bool Tester::fails_tests(LinkEnds link) const {
   const LinkRecord* record = health_.find(link);
@@ -105,6 +123,31 @@ void Tester::explore(NodeId relay, LinkEnds link, NodeId peer, size_t count) {
   }
 }
 
+void Tester::sample() {
+  const Instant now = context_.now();
+  const network::Network& network = context_.network();
+  Random& random = context_.runtime.random();
+  next_sample_ = now + kRound / 4;
+  std::map<const NodeId*, BackOff> sampled;
+  for (const SharedFates::Guess& guess : health_.guesses()) {
+    sampled.insert(sampled_.extract(guess.relays.data()));
+    BackOff& turn = sampled.try_emplace(guess.relays.data(), kRound, kLongestGap / 4).first->second;
+    const bool is_due = !turn.is_on(now);
+    if (is_due) turn.start(now);
+    sample_timer_.set_by(turn.until());
+    for (size_t count = 0; is_due && count <= health_.most_bad(); ++count) {
+      const std::span<const LinkId> inputs = network.links_to(guess.relays[random.below(guess.relays.size())]);
+      if (inputs.empty()) continue;
+      const network::Link& input = network.link(inputs[random.below(inputs.size())]);
+      const LinkEnds link{input.from, input.to};
+      const std::optional<NodeId> peer = peer_that_may_test(network, context_.self(), link);
+      if (peer && (network.is_relay(link.from) || link.from == context_.self()) && health_.is_in_service(link))
+        schedule(link, {*peer, Instant(), {}, true, true});
+    }
+  }
+  sampled_ = std::move(sampled);
+}
+
 void Tester::hurry(LinkEnds link) {
   if (const auto test = tests_.find(link); test != tests_.end()) schedule(link, {.due = context_.now()});
 }
@@ -153,6 +196,11 @@ void Tester::on_timer() {
   const size_t most = health_.is_congested() ? kMostIfCongested : kMostOutstanding;
   for (const auto& [can_wait, since, link] : due) {
     if (outstanding_ >= (can_wait && !tests_.at(link).explores ? most : kMostOutstanding)) continue;
+    const double cost = takes_a_probe(link, tests_.at(link)) ? 1 : kKnockInProbes;
+    if (can_wait && is_needed(link) && !budget_.take(now, cost)) {
+      timer_.set_within(kRound / 4);
+      continue;
+    }
     const auto haste = can_wait ? PlanningTurns::Haste::kIdle : PlanningTurns::Haste::kBusy;
     turns_.run_or_wait(timer_, haste, std::bind_front(&Tester::send, this, link, can_wait));
   }
@@ -183,21 +231,27 @@ std::optional<planner::Route> Tester::route_for(LinkEnds link, NodeId& peer) {
   return route;
 }
 
-void Tester::send(LinkEnds link, bool can_wait) {
+bool Tester::is_needed(LinkEnds link) const {
   // While an end says that the link is down, it will also say when it is not.
-  const bool is_needed =
-      !can_wait || tests_.at(link).explores || (fails_tests(link) && !health_.find(link)->is_reported());
+  return tests_.at(link).explores || (fails_tests(link) && !health_.find(link)->is_reported());
+}
+
+void Tester::send(LinkEnds link, bool can_wait) {
+  const bool goes = !can_wait || is_needed(link);
   Test test = tests_.extract(link).mapped();
-  auto route = is_needed ? route_for(link, test.peer) : std::nullopt;
+  auto route = goes ? route_for(link, test.peer) : std::nullopt;
   if (fails_tests(link)) schedule_retest(link, test.peer);
   if (route) launch(link, std::move(*route), test);
+}
+
+bool Tester::takes_a_probe(LinkEnds link, const Test& test) const {
+  return test.probes || (fails_tests(link) && (answered_.contains(link) || !is_outage(health_.find(link)->fault())));
 }
 
 void Tester::launch(LinkEnds link, planner::Route route, Test test) {
   ++outstanding_;
   if (!fails_tests(link)) answered_.erase(link);
-  test.probes =
-      test.probes || answered_.contains(link) || (fails_tests(link) && !is_outage(health_.find(link)->fault()));
+  test.probes = takes_a_probe(link, test);
   test.was_failing = fails_tests(link);
   const auto listener = [this, link, test, place = route.size() - 2](const wire::Route&,
                                                                      std::span<const Verdict> verdicts) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/token_bucket.h"
 #include "protocol/back_off.h"
 #include "protocol/blame/auditor.h"
 #include "protocol/blame/outlook.h"
@@ -19,8 +20,12 @@ class Tester {
   /// Called when a link that had failed a test passes one.
   Task on_repair = [] {};
 
+  /// Tests may cost about a hundredth of what the sessions declare.
+  void on_new_map();
   /// The link has failed a test, or an audit on the way to `peer`.
   void on_failure(LinkEnds link, NodeId peer);
+  /// Health may have a new guess at a carrier or a region.
+  void on_health_changed() { sample_timer_.set_by(std::max(context_.now(), next_sample_)); }
   /// Tests it soon, if it is failing.
   void hurry(LinkEnds link);
   struct Want {
@@ -49,8 +54,12 @@ class Tester {
 
   void on_timer();
   void audit_probes();
+  /// Probes some relays of each such guess. One that works refutes it, and those that fail bear it out.
+  void sample();
   /// Probes are dear, and a dead relay has many links. So one relay must not be able to draw tests in every round.
   [[nodiscard]] bool was_tested_lately(LinkEnds link) const;
+  [[nodiscard]] bool takes_a_probe(LinkEnds link, const Test& test) const;
+  [[nodiscard]] bool is_needed(LinkEnds link) const;
   void begin_round();
   void schedule(LinkEnds link, const Test& test);
   void schedule_retest(LinkEnds link, NodeId peer);
@@ -79,6 +88,7 @@ class Tester {
   std::map<NodeId, BackOff> explored_;
   std::vector<Probe> probes_;  ///< That are yet to be traced.
   size_t outstanding_ = 0;
+  TokenBucket budget_;      ///< For links that no session falls short for.
   bool is_urgent_ = false;  ///< Some session holds or refuses batches, or is about to.
   Instant last_round_;
   Instant next_round_;
@@ -86,6 +96,9 @@ class Tester {
   std::set<LinkEnds> answered_;
   Timer timer_;
   Timer audit_timer_;
+  Instant next_sample_;
+  std::map<const NodeId*, BackOff> sampled_;  ///< By the guess's relays.
+  Timer sample_timer_;
 };
 
 }  // namespace relaymesh::protocol

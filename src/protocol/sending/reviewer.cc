@@ -7,6 +7,10 @@ namespace {
 constexpr Duration kIdleReviewDelay = 150ms;
 /// How soon the tester hears what a review found that had to wait for its turn.
 constexpr Duration kLateReviewDelay = 30ms;
+/// A carrier that goes dark brings thousands of reports, and to take in each costs time for every link in doubt. So
+/// beyond a few such links, reports wait for company.
+constexpr size_t kFewDoubts = 64;
+constexpr Duration kWaitForEachDoubt = 40us;
 
 }  // namespace
 
@@ -29,9 +33,12 @@ void Reviewer::review(std::span<const NodeId> peers) {
 }
 
 void Reviewer::take_in_health() {
-  if (context_.now() < services_.planning.free_at()) return busy_timer_.set(services_.planning.free_at());
+  if (const Instant due = std::max(services_.planning.free_at(), rests_until_); context_.now() < due)
+    return busy_timer_.set(due);
   services_.outlook.refresh();
   const planner::Conditions& doubts = services_.outlook.doubts();
+  const auto many = static_cast<int>(std::max(doubts.link_surcharges.size(), kFewDoubts) - kFewDoubts);
+  rests_until_ = context_.now() + many * kWaitForEachDoubt;
   const auto add = [this](const auto& peers) { due_.insert(peers.begin(), peers.end()); };
   for (const NodeId relay : doubts.closed_relays) {
     if (!closed_.closed_relays.contains(relay)) add(services_.concerns.crossing(relay));

@@ -31,6 +31,7 @@ class Reviewer {
   /// A busy session stays until the idle ones' turn, since its control routes may have had to wait.
   Concerns::Nodes due_;
   Instant learned_;
+  Instant rests_until_;
   Timer busy_timer_;
   Timer idle_timer_;
 };

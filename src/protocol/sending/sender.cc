@@ -66,6 +66,7 @@ void Sender::leave_old_map() {
   end_search();
   session_.standing.to_restore = {};
   session_.standing.to_test = {};
+  session_.standing.searched = {};
   stage_ = Stage::kPlans;
   assessed_version_ = 0;
 }
