@@ -26,7 +26,10 @@ class PartDisk : public store::Disk {
   }
   store::DiskResult<uint64_t> free_bytes() override { return folder_->free_bytes(); }
   [[nodiscard]] uint64_t aside_bytes() const override { return folder_->aside_bytes(); }
-  [[nodiscard]] uint64_t size_bytes() const override { return folder_->size_bytes(); }
+  /// Less the root journal and its twin, which no store counts.
+  [[nodiscard]] uint64_t size_bytes() const override {
+    return less(folder_->size_bytes(), 2 * store::Journal::kReservedBytes);
+  }
   [[nodiscard]] bool is_durable() const override { return folder_->is_durable(); }
   [[nodiscard]] bool takes_newest_format() const override { return folder_->takes_newest_format(); }
   store::DiskResult<store::FilePtr> create(const std::string& name) override { return folder_->create(full(name)); }

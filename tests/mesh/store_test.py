@@ -111,10 +111,16 @@ class StoreTest(MeshTest):
         self.assertEqual(sender.send("b", "third", bytes(2_000_000))["seq"], 3)
 
     def test_a_batch_of_the_size_that_413_names_fits_beside_a_large_ledger(self) -> None:
+        self.send_the_size_that_413_names()
+
+    def test_a_batch_of_the_size_that_413_names_fits_beside_the_journals_of_several_workers(self) -> None:
+        self.send_the_size_that_413_names("--workers", 3)
+
+    def send_the_size_that_413_names(self, *options: object) -> None:
         unshare = ["unshare", "--map-root-user", "--mount"]
         if subprocess.run([*unshare, "true"], capture_output=True).returncode != 0:
             self.skipTest("it needs a mount namespace")
-        lab = self.start(parallel_paths(2))
+        lab = self.start(parallel_paths(2), *options)
         node, sender = lab.nodes()["a"], lab.gateway("a")
         lab.fault("kill", "a")
         eventually(lambda: not is_running(node["pid"]), "the gateway ends")
