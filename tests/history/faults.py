@@ -22,7 +22,7 @@ from guests import Daemon
 from map_changes import HARMLESS, MapChanges
 from operator_tools import answers
 from power_cuts import cut_power
-from record import Bank, Fault, Recorder, Session
+from record import STATEMENTS, Bank, Fault, Recorder, Session
 from releases import MixedLab
 
 UNDO = {"kill": "start", "stop": "start", "pause": "resume", "cut": "heal"}
@@ -195,7 +195,15 @@ class Faults(ABC):
             with self._recorded(kind, session.receiver if kind == "close" else session.name):
                 with self._map.ended(kind, session):
                     time.sleep(chance.uniform(0, 1.5))
+                    if kind == "remove" and not self._phases.has_earlier_release:
+                        self._gather_statements(session)
         self._not_yet_seen.discard(kind)
+
+    def _gather_statements(self, session: Session) -> None:
+        """The end has been bare so far. A bank that cannot give one holds up nothing."""
+        asked = [self._gateways.state(channel, kind) for channel in self._channels if channel.name == session.name
+                 for kind in STATEMENTS]
+        self._map.publish_statements([each.answer for each in asked if each.status == 200])
 
     def _add_key(self, node: str, key: str) -> None:
         if node in self._banks:

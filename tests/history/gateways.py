@@ -12,7 +12,7 @@ from functools import cached_property
 from typing import Any, Literal
 from urllib.parse import quote, unquote, urlsplit
 
-from record import Exchange, Flaw, Label, Recorder, Session
+from record import Exchange, Flaw, Kind, Label, Recorder, Session
 
 TIMEOUT_S = 10
 
@@ -108,6 +108,10 @@ class Gateways:
         body = json.dumps({"collector": collector, "lease": lease, "through": through, "release": kind == "release"})
         exchange = Exchange(kind, session, seq=through, collector=collector, lease=lease)
         return self._make(exchange, "POST", f"/v1/inbox/{session.sender}/lease/renew", body.encode())
+
+    def state(self, session: Session, kind: Kind) -> Exchange:
+        peer = session.receiver if kind == "sent" else session.sender
+        return self._make(Exchange(kind, session), "POST", f"/v1/statements/{peer}/{kind}", b"{}")
 
     @staticmethod
     def _outbox(session: Session, batch_id: str, wait: float) -> str:

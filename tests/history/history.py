@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
 from itertools import accumulate
 
-from record import Bank, Exchange, Fault, Kind, Label, Record, Session
+from record import STATEMENTS, Bank, Exchange, Fault, Kind, Label, Record, Session
 
 
 @dataclass
@@ -35,7 +35,7 @@ class Watermark:
 
 def sightings_in(exchange: Exchange) -> list[Sighting]:
     answer = exchange.answer
-    if exchange.status != 200 or exchange.kind == "take":
+    if exchange.status != 200 or exchange.kind in ("take", *STATEMENTS):
         return []
     if exchange.kind == "read":
         return [Sighting(exchange.seq, Label.of(answer), exchange, answer["chain"], answer.get("accepted_at"))]
@@ -124,8 +124,8 @@ class History:
 
     def _may_be_empty(self, bank: str, time: float) -> bool:
         loss = max(self.losses(bank, -math.inf, time), key=lambda loss: loss.end, default=None)
-        if any(each.bank == bank and (not loss or loss.end < each.start) and each.end < time and each.kind != "collect"
-               and not each.collector and each.status in (200, 202, 204)
+        if any(each.bank == bank and (not loss or loss.end < each.start) and each.end < time
+               and each.kind not in ("collect", *STATEMENTS) and not each.collector and each.status in (200, 202, 204)
                and (sightings_in(each) or self.stored.before(each.start))
                for each in self.exchanges):
             return False

@@ -9,7 +9,7 @@ from itertools import count, pairwise, takewhile
 import chain
 from cuts import LONGEST_STALL_S, explains_refusal, only_stalled
 from history import History, Watermark
-from record import NO_ANSWER, Exchange, Label, Record, Session
+from record import NO_ANSWER, STATEMENTS, Exchange, Label, Record, Session
 from timing import GRACE_S, calm_waits, p99, pauses, resumptions, spared_waits
 
 Findings = Iterator[tuple[str, Exchange]]
@@ -20,6 +20,9 @@ LAWFUL_ERRORS = {
     "read": {(410, "expired")},
     "proof": {(404, "unknown_batch")},
     "take": {(409, "leased")},
+    # A gateway that was away may have yet to take the map that ends the session.
+    "sent": {(400, "bad_request")},
+    "received": {(400, "bad_request")},
 }
 FLAW_ERRORS = {"wrong_hash": (400, "bad_request"), "wrong_token": (401, "unauthorized"),
                "unknown_parameter": (400, "bad_request"), "far_ahead": (409, "forked"),
@@ -27,7 +30,8 @@ FLAW_ERRORS = {"wrong_hash": (400, "bad_request"), "wrong_token": (401, "unautho
 MAP_ERRORS = {"close": (409, "session_closing"), "remove": (404, "unknown_peer")}
 UNAVAILABLE = {(503, "catching_up"), (503, "displaced")}
 SUCCESSES = {"put": (200, 202), "ask": (200, 202), "outbox": (200,), "read": (200, 204), "proof": (200,),
-             "list": (200,), "collect": (204,), "take": (200,), "claim": (204,), "release": (204,)}
+             "list": (200,), "collect": (204,), "take": (200,), "claim": (204,), "release": (204,),
+             "sent": (200,), "received": (200,)}
 # One batch that is sent again crosses several links, so it comes to several times its size.
 MOST_RESENT_SHARE = 0.5
 # A time of acceptance is in whole milliseconds.
@@ -204,6 +208,18 @@ def collection_stands(history: History) -> Findings:
             yield f"the sender has {page.answer['collected_through']} as collected, and it is not", page
 
 
+def true_statements(history: History) -> Findings:
+    receipted = Watermark((s.source.end, s.seq) for s in history.sightings if s.source.bank == history.session.sender)
+    for statement in (each for kind in STATEMENTS for each in history.of(kind, 200)):
+        last, collected = statement.answer["receipted_through"], statement.answer["collected_through"]
+        # The receiver may have released a batch whose receipt was still on its way.
+        least = (receipted if statement.kind == "sent" else history.stored).before(statement.start)
+        if last < least:
+            yield f"{statement.bank} states that the session ended at batch {last}, after batch {least}", statement
+        if collected > min(last, history.collect_begun.before(statement.end)):
+            yield f"{statement.bank} states that batch {collected} is collected, and it is not", statement
+
+
 def one_collector(history: History) -> Findings:
     """The collectors of a record give back no claim when they release a lease."""
     grants = history.of("take", 200)
@@ -359,7 +375,7 @@ CHECKS: list[Callable[[History], Findings]] = [
     exact_bytes, one_history, no_duplicates, no_gaps, sound_receipts, numbers_stand, submission_order, after_order,
     never_lost, never_stale, collection_stands, one_collector, refusals_have_no_effect, ids_name_one_batch,
     lawful_answers, rightly_infeasible, fencing, delivered_in_the_end, receipts_resume, no_stop, others_keep_pace,
-    refill_is_free, true_acceptance,
+    refill_is_free, true_acceptance, true_statements,
 ]
 
 

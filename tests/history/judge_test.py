@@ -11,7 +11,8 @@ from cryptography.hazmat.primitives.serialization import Encoding, PublicFormat
 
 import chain
 from judge import judge
-from record import Bank, Exchange, Fault, Kind, Label, Record, Recorder, Refill, Resending, Routes, Session
+from record import (STATEMENTS, Bank, Exchange, Fault, Kind, Label, Record, Recorder, Refill, Resending, Routes,
+                    Session)
 
 SESSION = Session("a", "b")
 
@@ -272,6 +273,17 @@ class JudgeTest(unittest.TestCase):
         self.expect("collection_stands")
         self.fault("rollback", "b", 75, 76)
         self.expect()
+
+    def test_a_final_statement_hides_a_batch_or_invents_a_collection(self) -> None:
+        def state(at: float, kind: Kind, last: int, collected: int) -> Exchange:
+            return self.add(at, kind, 200, {"receipted_through": last, "collected_through": collected})
+
+        for kind in STATEMENTS:
+            state(60, kind, 3, 0)
+            state(80, kind, 3, 3)
+            self.expect()
+            self.expect_of(state(60, kind, 2, 0), "true_statements")
+            self.expect_of(state(60, kind, 3, 1), "true_statements")
 
     def test_a_refused_or_cut_short_batch_is_delivered(self) -> None:
         self.puts[2].status, self.puts[2].answer = 422, {"error": "infeasible"}

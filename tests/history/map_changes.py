@@ -1,12 +1,14 @@
 """The operator's changes to the map, as docs/operating.md lists them."""
 
 import http.client
+import json
 import random
 import shutil
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import Any
 
 from fixture import Lab, relaymesh
 from operator_tools import Operator, metric
@@ -64,6 +66,12 @@ class MapChanges:
             yield
             network.sessions, enrolment["state"] = sessions, "active"
             self._publish(everywhere=True)
+
+    def publish_statements(self, statements: list[dict[str, Any]]) -> None:
+        """Within `ended`."""
+        for statement in statements:
+            self._operator.add_statement(json.dumps(statement))
+        self._publish()
 
     def _new_key(self, node: str) -> str:
         first, *others = [Path(each["settings"]).with_name("key") for name, each in self._lab.nodes().items()

@@ -9,7 +9,9 @@ from typing import IO, Any, Literal
 VERSION = 2
 NO_ANSWER = 0
 IN_DOUBT = {(507, "disk_failed"), (504, "in_doubt")}
-Kind = Literal["put", "ask", "outbox", "read", "proof", "list", "collect", "take", "claim", "release"]
+Kind = Literal["put", "ask", "outbox", "read", "proof", "list", "collect", "take", "claim", "release", "sent", "received"]
+# The final statements of a session's sender and receiver.
+STATEMENTS: tuple[Kind, ...] = ("sent", "received")
 # What a client does wrong on purpose.
 Flaw = Literal["", "cut_short", "wrong_hash", "wrong_token", "unknown_parameter", "far_ahead", "no_chain"]
 ETCD = "etcd"
@@ -61,7 +63,7 @@ class Exchange:
 
     @property
     def bank(self) -> str:
-        return self.session.sender if self.kind in ("put", "ask", "outbox") else self.session.receiver
+        return self.session.sender if self.kind in ("put", "ask", "outbox", "sent") else self.session.receiver
 
     @property
     def error(self) -> str:
