@@ -15,7 +15,15 @@ class BatchChecker {
       : disk_(disk), readers_(readers), book_(book), report_(report) {}
 
   void add(uint64_t seq, const Entry& entry) {
-    for (const store::Extent& extent : entry.payload->extents()) {
+    const Extents& extents = entry.payload->extents();
+    if (extents.size() == 1 && extents.front().size < kLeastThreadBytes) {
+      small_.push_back(entry.info(seq));
+      small_extents_.push_back(extents.front());
+      if (small_.size() == kMostSmallBatches) read_small();
+      return;
+    }
+    read_small();
+    for (const store::Extent& extent : extents) {
       const bool is_worth_a_thread = readers_ > 1 && extent.size >= kLeastThreadBytes;
       const auto how = is_worth_a_thread ? std::launch::async | std::launch::deferred : std::launch::deferred;
       steps_.emplace_back(std::async(how, [this, extent] { return store::read_chunk(disk_, extent); }));
@@ -25,17 +33,37 @@ class BatchChecker {
     catch_up(2 * readers_);
   }
 
+  void finish() {
+    read_small();
+    catch_up(0);
+  }
+
+ private:
+  using Chunk = store::DiskResult<Buffer>;
+  using Reading = std::future<Chunk>;
+  static constexpr size_t kLeastThreadBytes = 64 * 1024;
+  static constexpr size_t kMostSmallBatches = 128;
+
+  /// Together, since a read for each would be most of the work. Only that tells which are damaged.
+  void read_small() {
+    const store::DiskResult<store::Pieces> chunks = store::read_each_chunk(disk_, small_extents_);
+    for (size_t i = 0; i < small_.size(); ++i) {
+      steps_.emplace_back(chunks ? Chunk((*chunks)[i]) : store::read_chunk(disk_, small_extents_[i]));
+      steps_.emplace_back(std::move(small_[i]));
+      catch_up(2 * readers_);
+    }
+    small_.clear();
+    small_extents_.clear();
+  }
+
   void catch_up(size_t steps_left) {
     for (; steps_.size() > steps_left; steps_.pop_front())
       std::visit([this](auto& step) { take(step); }, steps_.front());
   }
 
- private:
-  using Reading = std::future<store::DiskResult<Buffer>>;
-  static constexpr size_t kLeastThreadBytes = 64 * 1024;
+  void take(Reading& reading) { take(reading.get()); }
 
-  void take(Reading& reading) {
-    const store::DiskResult<Buffer> chunk = reading.get();
+  void take(const Chunk& chunk) {
     if (chunk) sha256_.update(chunk->view());
     if (!chunk && fault_.empty()) fault_ = chunk.error().message;
   }
@@ -51,7 +79,10 @@ class BatchChecker {
   const Book& book_;
   StoreReport& report_;
   /// Each batch follows its chunks.
-  std::deque<std::variant<Reading, BatchInfo>> steps_;
+  std::deque<std::variant<Reading, Chunk, BatchInfo>> steps_;
+  /// Batches of one short chunk that come after those, and are yet to be read.
+  std::vector<BatchInfo> small_;
+  Extents small_extents_;
   crypto::Sha256 sha256_;
   std::string fault_;
 };
@@ -80,7 +111,7 @@ Read<void> check_book(store::Disk& disk, size_t readers, const Book& book, const
     ++session.stored_batches;
     if (!lies_within(*entry->payload, unread)) checker.add(seq, *entry);
   }
-  checker.catch_up(0);
+  checker.finish();
   const auto check_chunks = [&](const store::Payload& payload, uint64_t last, std::string_view what) {
     if (lies_within(payload, unread)) return;
     for (const store::Extent& extent : payload.extents()) {
