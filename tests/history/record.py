@@ -9,7 +9,8 @@ from typing import IO, Any, Literal
 VERSION = 2
 NO_ANSWER = 0
 IN_DOUBT = {(507, "disk_failed"), (504, "in_doubt")}
-Kind = Literal["put", "ask", "outbox", "read", "proof", "list", "collect", "take", "claim", "release", "sent", "received"]
+Kind = Literal["put", "ask", "outbox", "read", "proof", "list", "collect", "take", "claim", "release", "sent",
+               "received"]
 # The final statements of a session's sender and receiver.
 STATEMENTS: tuple[Kind, ...] = ("sent", "received")
 # What a client does wrong on purpose.
