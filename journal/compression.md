@@ -1,5 +1,92 @@
 # Compression
 
+## The problem
+
+Settlement batches are mostly XML, and zstd makes them five times smaller. Coding had at most 9% left to give, so this was the one large saving.
+But [full compression](#full-compression) had to stay off: an outsider who writes one line of a payment can guess another's account from the sizes. In a prototype that recovered 9 of 50 accounts from 3,200 batches each.
+
+## Compress the markup, and never match values
+
+zstd sees only tags and blanks, and each value is packed by its length and class. [The manual](../docs/compression.md) has the rules. The same attack on a prototype of this recovered no account.
+
+Times smaller, on payments from a generator with varied names, addresses and optional elements, which shares no code with the lab's. One seed served for tuning, and these are of another.
+
+| Batches | Markup | Full zstd | Pack, GB/s | Unpack, GB/s |
+|---|---|---|---|---|
+| 5,000 pacs.008, unindented and indented | 3.75, 5.60 | 4.86, 6.93 | 1.20, 1.23 | 3.7, 4.0 |
+| The same with a namespace's prefix on each tag | 4.93 | 5.84 | 1.23 | 4.6 |
+| 5,000 pain.001 | 3.84, 6.28 | 5.09, 8.01 | 1.30, 1.80 | 3.6, 5.3 |
+| 5,000 camt.053 | 4.66, 9.10 | 8.30, 14.81 | 1.33, 1.93 | 4.1, 6.6 |
+| A stream of batches of ten | 3.84 | 3.36 | 1.14 | 3.5 |
+| A stream of single payments | 4.48, 6.40 | 1.90, 2.47 | 0.66, 0.86 | 2.9, 4.5 |
+| The same, signed, with a certificate | 2.32 | 1.78 | 1.08 | 3.3 |
+| Ten public samples, each alone with no dictionary | 1.98 to 4.12 | 2.36 to 4.65 | | |
+
+Speeds are medians of nine passes on one core of a shared AMD EPYC. With all its cores busy, the first row packed at 0.86 to 0.90 GB/s and unpacked at 2.6. Single payments miss the aim of 0.8: each takes 2.4 µs. The worst public sample has 110 lines with comments, which are values.
+`bench_compression` gives the same table for the lab's payloads, or for any files.
+
+The main job, scaled down to four cores: `bench/workloads/run.py small-hostile --mbps 600 --seconds 20`, seeds 6 and 7, one run each.
+
+| Payload | Compression | Of three uncompressed copies | p99, ms | CPU-s/GB |
+|---|---|---|---|---|
+| XML | None | 0.570, 0.576 | 807, 3,820 | 24.2, 30.9 |
+| XML | Markup | 0.151, 0.155 | 944, 3,794 | 21.9, 24.8 |
+| XML | Full | 0.127, 0.127 | 613, 3,723 | 21.8, 24.4 |
+| Random | None | 0.563, 0.566 | 831, 4,031 | 26.5, 28.3 |
+| Random | Markup | 0.581, 0.560 | 1,094, 3,706 | 25.4, 27.8 |
+
+Seed 5 gave 0.564 and 0.151 for the first two rows, with a p99 of 647 and 525 ms. The faults decide the p99 there, and two runs cannot show a small change in it. Random batches take the very same bytes on the stream, which a test checks.
+Three copies under full zstd, the fair peer, would be about 0.21 of three uncompressed ones for this XML.
+
+### What each choice gave
+
+On the tuning seed's bulk pacs.008, unless it says otherwise. The machine was busy, so speeds are of alternating runs.
+
+| Choice | Gave | Verdict |
+|---|---|---|
+| zstd's level for markup: -1, 1, 2, 3, 4, 5 | 3.67, 3.71, 3.75, 3.75, 3.79, 3.81 times | 3. From 4 on, packing fell by a third, in one run each |
+| A first test for tags of only letters | Packing from 0.75 to 0.90 GB/s when busy, and 1.03 to 1.06 otherwise | Kept |
+| Unpacking two characters with one look-up | 2.5 to 2.8 GB/s | Kept |
+| `std::copy_n` for `std::ranges::copy`, which GCC 12 made a loop of single bytes | That loop was 30% of the decoder's own time | Kept |
+| Blocks of 16 bytes, in the compiler's vector types | The aims are met with no choice of instruction set at run time | Kept. Wider ones were not tried |
+| A lesson if zstd leaves over 16 or 32 bytes, plus a 32nd | Single payments 4.52 and 4.50 times, with dictionaries of 16.5 and 2.4 kB | 32, which leaves room for later kinds of message |
+
+### The dictionary
+
+The plan was to send the markup of a stream's first eight batches in a record. Instead a flag in a frame tells both ends to append that frame's markup.
+That costs no bytes, serves the second batch already, and learns a kind of message that first comes after thousands of others. The sender sets it by the markup's compressed size alone.
+The receiver must then unpack lessons in order, so only batches that it unpacks on its loop anyway can be lessons.
+
+### Order
+
+A chunk may begin inside CDATA or a comment. If that is forgotten, text in there passes for tags, and a contrived attack on the prototype recovered 6 of 20 accounts.
+
+| Option | Verdict |
+|---|---|
+| Store the state of each chunk at intake | It changes the store, and leaves out batches that an older release accepted |
+| Scan in order, and pack side by side | A second pass and a second lexer, to go past 10 Gbit/s of XML in one channel |
+| Pack one stream's slots in turn | Chosen. Reads still run side by side, and so do streams |
+| Send the rest of a resumed batch uncompressed | Four times the price after any restart. Instead its first chunks are read and split again, and not sent |
+
+### Not done, on purpose
+
+| Idea | Would give | Why not |
+|---|---|---|
+| Certificates as markup | Signed single payments 5.7 times, in the prototype | A certificate is a value. An unescaped `<X509Certificate>` would open hundreds of bytes of any text to matching |
+| Four more classes | 4.35 times, by a count | Each tells a watcher more about a value |
+| Compressing the headers | At most 5% | An outsider could then test guesses about each value's length |
+
+### The hole that is left
+
+If a sender escapes nothing, an outsider can wrap a secret as a tag. No lexer can tell that from the sender's own tags, since the bytes are the same.
+The prototype kept account numbers out of names, but not out of `xmlns="urn:..."`. Now no markup has six digits in a row, and `CompressedSizes` wraps accounts both ways.
+
+That test, or its neighbours, failed for each of five planted faults: no state across chunks, none after a resumption, a class for a cut value, and either limit on digits lifted.
+
+Two ways to close the rest were weighed, and not built. A fixed vocabulary of tags would, but other XML would then gain nothing. To require that tags nest makes the end tag itself a test of the whole secret, and leaves empty elements and attributes open.
+
+## Full compression
+
 A byte saved is saved on eight links, but most of the reference traffic cannot shrink, and must not pay for the attempt.
 
 `bench_compression`, one core of a busy machine, zstd 1.5.4 at level 1 on chunks of 256 KiB:
@@ -11,12 +98,12 @@ A byte saved is saved on eight links, but most of the reference traffic cannot s
 | XML, 100 KB | 9.2 | 1.1 | 0.26 |
 | XML, 1 MB | 9.9 | 1.0 | 0.28 |
 
-The XML is made up: indented pacs.008 with a random reference, amount, names, addresses and accounts in each transfer.
+That XML was the lab's first, which flattered: indented pacs.008 with a random reference, amount, names, addresses and accounts in each transfer.
 Real files will differ, and ones with no indentation will shrink less. A 3 KB batch holds two transfers, so it misses
 the aim of five times. A shared dictionary should help there. It was not tried, since it must be versioned and agreed
 between banks. Compressing across batches would too, but then one batch's size would tell of another's text.
 
-## Why it is off
+### Why it is off
 
 A payment file mixes outsiders' text, such as a remittance line, with secrets. Whoever can submit payments and watch one
 relay can then test guesses by the size on the wire. Padding to coarse sizes only slows that down, and gives back part of the
@@ -27,7 +114,7 @@ first megabyte, and ever fewer down to one in 128. By the table, that costs 0.01
 of alternating text and noise is estimated within 15%. Taking every 128th chunk was rejected, since batches that alternate
 in kind would be sampled all of one kind.
 
-## Skipping random bytes
+### Skipping random bytes
 
 zstd gives up on random input by itself, so the first question was whether a probe is needed at all.
 

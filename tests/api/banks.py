@@ -136,7 +136,7 @@ class Bank:
         lines = "".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items())
         self.settings_file.write_text(self.settings_file.read_text().replace(f"[{table}]\n", f"[{table}]\n{lines}"))
 
-    def restart_with(self, **batch_settings: int) -> None:
+    def restart_with(self, **batch_settings: int | str) -> None:
         self.kill()
         self.add_settings("batches", **batch_settings)
         self.start()

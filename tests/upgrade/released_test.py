@@ -101,6 +101,29 @@ class ReleasedTest(TwoBanks):
         self.upgrade("bank-b")
         self.assertRegex(end(signal.SIGTERM).stdout, r"(?s)from bank-a +1 .*is sound")
 
+    def test_markup_is_compressed_only_once_the_receiver_is_upgraded_too(self) -> None:
+        xml = relaymesh("lab", "sample", "--transfers", 1000).stdout.encode()
+        self.upgrade("bank-a")
+        self.a.restart_with(compression="markup")
+        self.await_session()
+        self.send("plain", xml)
+        self.assertEqual((self.a.session()["compression"], self.a.session()["compression_saved_bytes"]), ("none", 0))
+        self.upgrade("bank-b")
+        self.await_session()
+        self.send("packed", xml)
+        self.assertEqual(self.a.session()["compression"], "markup")
+        self.assertGreater(self.a.session()["compression_saved_bytes"], len(xml) * 2 / 3)
+        self.b.command("receive", "bank-a", self.files / "incoming")
+        self.assertEqual(list(contents_of(self.files / "incoming").values()), [xml, xml])
+
+    def test_a_released_sender_that_cannot_hear_a_refusal_of_compression_is_served_and_reported(self) -> None:
+        self.upgrade("bank-b")
+        self.b.restart_with(accepted_compression="none")
+        self.a.restart_with(compression=True)
+        self.await_session()
+        self.send("text", b"x" * 100_000)
+        self.assertIn("compression_refused_in_vain", Path(self.lab.nodes()["bank-b"]["log"]).read_text())
+
     def test_released_nodes_take_maps_with_tombstones_and_statements(self) -> None:
         self.upgrade("bank-a")
         self.await_session()
