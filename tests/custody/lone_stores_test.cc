@@ -293,6 +293,21 @@ TEST_F(HubStores, AFileForManyPeersIsKeptOnceUntilTheLastStoreLetsGo) {
   EXPECT_LT(alpha.disk.used_bytes(), kLargeBytes / 4);
 }
 
+TEST_F(HubStores, ACollectedFileForManyPeersGivesWayInEveryStore) {
+  alpha.options = {.spool_bytes = 1'000'000};
+  ASSERT_TRUE(start_hub(4));
+  join();
+  ASSERT_THAT(send(hub(kBeta), kBeta, "report", kLargeBytes), HasReceipt(1));
+  for (const NodeId peer : std::span(kPeers).subspan(1)) {
+    time.run_for(1s);
+    ASSERT_THAT(share(peer, "report"), HasReceipt(1));
+  }
+  for (const NodeId peer : kPeers) collect_at(peer, 1);
+  ASSERT_THAT(send(hub(kBeta), kBeta, "next", kLargeBytes), HasReceipt(2));
+  time.run_for(2min);
+  EXPECT_LT(alpha.disk.used_bytes(), alpha.options.spool_bytes);
+}
+
 TEST_F(HubStores, NoStoreRemovesBytesThatAnothersJournalStillNeeds) {
   alpha.options.retention = 30s;
   ASSERT_TRUE(start_hub(4));

@@ -38,9 +38,13 @@ class Clearance::Debt {
       const auto oldest = oldest_copy(commons, side_);
       if (!oldest) return void(without_copies_.insert(&commons));
       if (!is_first && oldest->since > commons.elsewhere().oldest_copy.at(static_cast<size_t>(side_))) return;
+      const SharedBytes& shared = oldest->store->books->shared_bytes();
       const uint64_t before = oldest->book->retained_bytes().used();
+      const uint64_t excess = shared.excess().retained_bytes;
       oldest->book->expire_oldest();
-      change_to(less(bytes_, before - oldest->book->retained_bytes().used()));
+      // Bytes that another outbox still has are not gone.
+      const uint64_t still_held = less(excess, shared.excess().retained_bytes);
+      change_to(less(bytes_, less(before - oldest->book->retained_bytes().used(), still_held)));
     }
   }
 
