@@ -55,6 +55,9 @@ struct Stores {
   /// Those of them that it held, and whose files are all gone.
   std::vector<group::ShardId> lost;
   std::optional<Error> lost_log;
+  /// Of the journal that names a lone gateway's parts: both its files, or one.
+  std::optional<Error> lost_root;
+  std::optional<Error> root_damage;
 };
 
 bool has_no_peer(store::Disk& copy) {
@@ -63,8 +66,15 @@ bool has_no_peer(store::Disk& copy) {
 }
 
 Result<Stores> open_lone_stores(const store::DiskPtr& folder) {
-  RM_ASSIGN(const custody::Parts parts, custody::read_parts(*folder));
   Stores stores;
+  Result<custody::Parts> named = custody::read_parts(*folder);
+  if (const std::optional<custody::Parts> guessed = named ? std::nullopt : custody::guess_parts(*folder)) {
+    stores.lost_root =
+        fail("the parts were read without their root, so batches may be missing: {}", named.error().message).value();
+    named = *guessed;
+  }
+  RM_ASSIGN(const custody::Parts parts, named);
+  stores.root_damage = parts.damage;
   for (const store::DiskPtr& disk : parts.disks(folder))
     stores.copies.push_back({.disk = disk, .part = parts.id != 0 ? std::optional(stores.copies.size()) : std::nullopt});
   return stores;
@@ -130,6 +140,7 @@ Status salvage(const std::filesystem::path& data_dir, const std::filesystem::pat
   std::vector<std::string> gaps;
   if (!read) gaps.push_back(read.error().message);
   if (stores.lost_log) gaps.push_back(stores.lost_log->message);
+  if (stores.lost_root) gaps.push_back(stores.lost_root->message);
   for (const auto& [holders, shards] : stores.held_by_others) {
     const std::string whose =
         holders.first == 0 ? "the other members" : fmt::format("members {} and {}", holders.first, holders.second);
@@ -144,6 +155,12 @@ Status salvage(const std::filesystem::path& data_dir, const std::filesystem::pat
   return gaps.empty() ? Status() : fail("{}", fmt::join(gaps, "\n"));
 }
 
+Status check_both_files(const std::optional<Error>& damage) {
+  if (!damage) return {};
+  return fail("{}. The journal's other file is sound, so nothing is lost, and the next start mends it",
+              damage->message);
+}
+
 Status check_one(const Stored& stored) {
   if (stored.shard && stored.is_followers) {
     fmt::print("Shard {} is left out: this member only followed it, and is sent a new copy.\n\n", *stored.shard);
@@ -155,17 +172,15 @@ Status check_one(const Stored& stored) {
   print_report(report);
   if (report.fault) return fail("{}. {}", report.fault->message, store::kDamageAdvice);
   if (!report.damage.empty()) return fail("damaged batches: {}. {}", report.damage.size(), store::kDamageAdvice);
-  if (report.journal_damage) {
-    return fail("{}. The journal's other file is sound, so nothing is lost, and the next start mends it",
-                report.journal_damage->message);
-  }
-  return {};
+  return check_both_files(report.journal_damage);
 }
 
 Status check(const std::filesystem::path& data_dir) {
   RM_ASSIGN(const Stores stores, open_stores(data_dir));
   RM_TRY(for_each(stores.copies, check_one));
   if (stores.lost_log) return tl::unexpected(*stores.lost_log);
+  if (stores.lost_root) return tl::unexpected(*stores.lost_root);
+  RM_TRY(check_both_files(stores.root_damage));
   if (!stores.lost.empty()) {
     return fail("the stores of these shards are missing: {}. Start the member, and another's copies replace them",
                 fmt::join(stores.lost, ", "));

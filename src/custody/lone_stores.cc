@@ -136,6 +136,8 @@ Result<LoneStores> LoneStores::load(Runtime& runtime, const store::DiskPtr& fold
 
   RM_TRY(read.segments->survey(*folder));
   RM_ASSIGN(bool is_durable, read.parts.id != 0 ? renew_root(*folder, read.parts, store::JournalPlan(runtime)) : true);
+  // They watch the root that is there now.
+  read.disks = read.parts.disks(folder);
   const auto pool = std::make_shared<store::Pool>(read.segments, lone.count());
   const auto loans = lone.count() > 1 ? std::make_shared<Loans>() : nullptr;
   for (size_t number = 0; number < lone.count(); ++number) {

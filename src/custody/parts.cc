@@ -1,5 +1,7 @@
 #include "custody/parts.h"
 
+#include <charconv>
+
 namespace relaymesh::custody {
 namespace {
 
@@ -11,7 +13,8 @@ std::string prefix_of_set(uint64_t id) { return fmt::format("{}{:016x}-", kPartP
 /// The folder's segments, and those of its other files that have a prefix.
 class PartDisk : public store::Disk {
  public:
-  PartDisk(store::DiskPtr folder, std::string prefix) : folder_(std::move(folder)), prefix_(std::move(prefix)) {}
+  PartDisk(store::DiskPtr folder, std::string prefix, std::vector<store::FilePtr> root)
+      : folder_(std::move(folder)), prefix_(std::move(prefix)), root_(std::move(root)) {}
 
   [[nodiscard]] std::string path_of(const std::string& name) const override { return folder_->path_of(full(name)); }
   store::DiskResult<std::vector<std::string>> list() override {
@@ -39,7 +42,9 @@ class PartDisk : public store::Disk {
   store::DiskStatus remove(const std::string& name) override { return folder_->remove(full(name)); }
   store::DiskStatus sync_names() override { return folder_->sync_names(); }
   store::DiskStatus commit(std::span<const store::FilePtr> files, std::span<const store::Write> writes) override {
-    return folder_->commit(files, writes);
+    RM_TRY(folder_->commit(files, writes));
+    for (const store::FilePtr& file : root_) RM_TRY(file->check_in_place());
+    return {};
   }
   store::DiskResult<store::FilePtr> open_uncached(const std::string& name) override {
     return folder_->open_uncached(full(name));
@@ -56,6 +61,7 @@ class PartDisk : public store::Disk {
 
   store::DiskPtr folder_;
   std::string prefix_;
+  std::vector<store::FilePtr> root_;
 };
 
 std::string prefix_of_part(uint64_t id, size_t part) { return fmt::format("{}{}.", prefix_of_set(id), part); }
@@ -68,9 +74,15 @@ bool has_any(const std::vector<std::string>& names, std::string_view prefix) {
 
 std::vector<store::DiskPtr> Parts::disks(const store::DiskPtr& folder) const {
   if (id == 0) return {folder};
+  std::vector<store::FilePtr> root;
+  for (const std::string& name : folder->list().value_or(std::vector<std::string>())) {
+    // A disk that cannot be written needs no watching.
+    if (const store::FilePtr file = store::is_journal(name) ? folder->open(name).value_or(nullptr) : nullptr)
+      root.push_back(file);
+  }
   std::vector<store::DiskPtr> disks;
   for (size_t part = 0; part < count; ++part)
-    disks.push_back(std::make_shared<PartDisk>(folder, prefix_of_part(id, part)));
+    disks.push_back(std::make_shared<PartDisk>(folder, prefix_of_part(id, part), root));
   return disks;
 }
 
@@ -97,9 +109,23 @@ Result<Parts> read_parts(store::Disk& folder) {
   Reader record(root.groups.empty() ? ByteView() : root.groups.front().view());
   if (record.varint() != static_cast<uint8_t>(RecordKind::kParts)) return Parts{};
   Reader fields(record.blob(record.remaining()));
-  const Parts parts{fields.fixed<uint64_t>(), fields.varint(kMostParts)};
+  const Parts parts{fields.fixed<uint64_t>(), fields.varint(kMostParts), root.damage};
   if (!fields.ok() || parts.count == 0)
     return fail("{} makes no sense. {}", folder.path_of(root.name), store::kDamageAdvice);
+  return parts;
+}
+
+std::optional<Parts> guess_parts(store::Disk& folder) {
+  std::optional<Parts> parts;
+  for (const std::string& name : folder.list().value_or(std::vector<std::string>())) {
+    if (!name.starts_with(kPartPrefix) || name.size() < prefix_of_part(0, 0).size()) continue;
+    uint64_t id = 0;
+    size_t part = 0;
+    std::from_chars(name.data() + kPartPrefix.size(), name.data() + name.size(), id, 16);
+    std::from_chars(name.data() + prefix_of_set(id).size(), name.data() + name.size(), part);
+    if (id == 0 || part >= kMostParts || (parts && parts->id != id)) return std::nullopt;
+    parts = Parts{id, std::max(part + 1, parts ? parts->count : 0)};
+  }
   return parts;
 }
 

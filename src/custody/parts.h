@@ -12,8 +12,10 @@ struct Parts {
   /// Random, so that no files of an unfinished set pass for another's. Zero if the root is the only store.
   uint64_t id = 0;
   size_t count = 1;
+  /// What was wrong with one of the root's files, which the other made good.
+  std::optional<Error> damage;
 
-  /// Each as a folder of its own.
+  /// Each as a folder of its own. A commit to one fails once a file that the root has now is deleted or replaced.
   [[nodiscard]] std::vector<store::DiskPtr> disks(const store::DiskPtr& folder) const;
   /// Fails if one has no file left, which could pass for a new store.
   [[nodiscard]] Status check_present(store::Disk& folder) const;
@@ -23,6 +25,8 @@ struct Parts {
 
 /// Fails if the root is damaged.
 Result<Parts> read_parts(store::Disk& folder);
+/// For a salvage, when the root is lost. Nothing unless the folder has files of just one set, which may be stale.
+std::optional<Parts> guess_parts(store::Disk& folder);
 /// Those of any other set. No power loss may be able to bring back a root that names them.
 void remove_other_parts(store::Disk& folder, const Parts& kept);
 

@@ -75,6 +75,21 @@ class WorkersTest(MeshTest):
                          {f"{way}-{peer}-{1:012}": random.Random(f"{peer}batch-1").randbytes(3000)
                           for way in ("to", "from") for peer in PEERS})
 
+    def test_the_loss_of_the_journal_that_names_the_parts_is_noticed_and_leaves_them_to_salvage(self) -> None:
+        self.exchange()
+        self.restart(3, signal.SIGTERM)
+        self.exchange()
+        store = self.bank.data_dir / "store"
+        (store / "journal").unlink()
+        for peer in PEERS:
+            self.assertEqual(self.hub.put(peer, "late", b"1").status, 507)
+        self.bank.kill()
+        self.assertIn("other file is sound", relaymesh("store", "check", store, check=False).stderr)
+        (store / "second-journal").unlink()
+        saved = self.folder() / "saved"
+        self.assertIn("may be missing", relaymesh("store", "salvage", store, saved, check=False).stderr)
+        self.assertEqual(len(list(saved.glob(f"*-{1:012}"))), 2 * len(PEERS))
+
     def test_what_is_said_of_all_peers_covers_every_worker(self) -> None:
         self.exchange()
         self.assertEqual(self.hub.request("GET", "/readyz").status, 200)
