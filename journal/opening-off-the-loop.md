@@ -1,0 +1,33 @@
+# A shard opens off the loop
+
+## The problem
+
+A member read a shard's store on its loop. With 12 million names that outlasted the others' patience of 400 ms, so each new owner was deposed as it opened. After a pause of 0.7 s, no receipt came in the 31 and 46 s that were watched.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| More patience for a member that is opening | Its other shards would still stand still, and a true failure would be noticed late. Not built |
+| Store the index of ids | A new format, to save under half a second. Not built |
+| **Read the store in a disk job of the tenure** | Chosen. The tenure already holds back a job's end until both holders have its writes, and drops it if the shard closes |
+
+## Figures
+
+All are from stores in memory, on four cores of a busy machine.
+
+| | |
+|---|---|
+| Reading 32 million names whose bytes have expired, five times | 0.42 to 0.54 s. Closing them takes 8 to 14 ms, and stays on the loop |
+| 12 million names, and a pause of 0.7 s: the wait for a receipt | 1.3 s, and none over 0.3 s for another shard. In a run beside compilers it was 5.3 s, with a move back to the first owner |
+| Checking a copy with 1.5 million batches of one byte, three times in turn | 11.6 to 11.9 s with a read for each batch, and 2.3 to 2.6 s with neighbours read together |
+
+A failover with 32 million names was not run.
+
+## What is left
+
+A second pause, of the new owner 17 s after the first, stopped that shard for over a minute. It seems that no other copy could go on from the log by then, and a whole copy is taken only once the owner's has been checked.
+That check is the table's last row, and was made faster afterwards. The run was not repeated, and the wait still grows with the store.
+
+The group's tests on virtual time open a store within the call, as they did. Two of them passed by the luck of their seeds, and failed when opening took one more job: with 20 seeds each, about half failed either way.
+They were `Ailing.MembersWhoseDisksAreOverHalfFullComeBackFromARestart` and `LostSites.ComeBackWholeAfterTwoTakeoversOnStarvedMachines`. Slow openings have two tests of their own, and half of the simulator's seeds.
