@@ -238,6 +238,7 @@ TEST(RandomAnswers, AreRightAndInTimeWhenRelaysFail) {
       516,    666,  913,  11515,  // A check of the routes runs out of time.
       30455,                      // The same, where the dropper has said that symbols were queued.
       380,                        // Two droppers get honest relays closed.
+      700203,                     // A link that is only reported lies before an old failure.
       1258,                       // An old report keeps a dropper's link from being tested.
       1256,   2477, 6350, 10044,  // Old findings that no test can reach keep up a doubt.
       300810,                     // Two droppers pass for one bad relay behind them.

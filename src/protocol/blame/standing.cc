@@ -46,6 +46,9 @@ class Assessor {
     if (seeming.exceeds_surplus) {
       standing.exceeded_since = before.exceeded_since.value_or(now_);
       standing.to_test.merge(shown_by(tested).failures.closed_links);
+      // A link that is only reported may be in the way of every test of those behind it.
+      const planner::Conditions nearest = within_reach(network_, situation_.session, closed, closed.closed_links);
+      standing.to_test.merge(shortfall_of(nearest).failures.closed_links);
       weigh_doubt(standing, before, tested);
     }
     if (standing.in_doubt_since) {
