@@ -5,7 +5,7 @@ Only the [rules for outcomes](redo-log.md#the-receipt-waits-for-the-third-sync) 
 
 | Feature | Store | Between gateways | Map | Relays |
 |---|---|---|---|---|
-| [The log](redo-log.md#the-format) | The file `redo`, and its fence | One extension | | |
+| [The log](../docs/redo-log.md#format) | The file `redo`, and its fence | One extension | | |
 | [Workers](a-store-for-each-worker.md) | Record 34, lone only | | | |
 | Properties | | Details, and longer records | | |
 | Expiry and withdrawal | Records 35 and 36 | Outcomes | One extension | |
@@ -81,7 +81,7 @@ A batch through the position's `receipted` is never judged again (V2). After a r
 | Kind | Record | Needs |
 |---|---|---|
 | 0, Batch | Extension 4: varint upload whose staged chunks are its first ones, as many as extension 2 says. | Bit 3 |
-| 1, Sent | Extension 1, empty: a client [awaits this run](redo-log.md#no-fixed-waits) | Nothing. Old receivers skip it |
+| 1, Sent | Extension 1, empty: a client [awaits this run](awaited-batches.md) | Nothing. Old receivers skip it |
 | 7, Stopped | label, text name, varint 0 to ask, or in a refill the outcome that it had. No bytes follow | Bit 1 |
 | 8, Staged | varint upload, and then its next chunk, which is a whole one | Bit 3 |
 | 9, Unstaged | varint upload, whose chunks are dropped | Bit 3 |

@@ -1,18 +1,18 @@
 # A commit in one sync, and a receipt in three
 
-A design, not yet built. It is the first part of [workers and the log](workers-and-the-log.md), and needs no other. Figures are measured unless they are marked as estimates.
+Why a gateway has a redo log, and what it gained. [The manual](../docs/redo-log.md) has its rules and format. Figures are measured unless they are marked as estimates.
 
 ## The problem
 
 A receipt takes three commits in turn: the sender's of the batch, the receiver's, and the sender's of the signed head.
-A commit syncs its segment, then `journal`, then `second-journal`, and a member then syncs its `position`. The second holder hears of a small commit one sync late.
+A commit synced its segment, then `journal`, then `second-journal`, and a member then synced its `position`. The second holder heard of a small commit one sync late.
 
 | At 0.4.1, with a round trip of 2 ms and emulated syncs of 2 ms | Syncs in turn: lone, group | Receipt, ms |
 |---|---|---|
-| As it is | 8, 13 | 23, 36 |
+| As it was | 8, 13 | 23, 36 |
 | A prototype with one sync a commit, not safe against crashes | 3, 3 | 15, 15 |
 | The same with no fixed waits, and the receipt before the third | 2, 2 | 10, 11 |
-| **This design** (estimate): one sync a commit, no fixed waits | 3, 3 | 12, 13 |
+| The estimate for the log: one sync a commit, no fixed waits | 3, 3 | 12, 13 |
 | Its floor: the round trip and three syncs | 3, 3 | 8 |
 
 The last sync that was saved here [lost data](bugs/flipped-bit-after-a-power-loss.md): with one copy, damage to the newest commit reads as a torn write. So a commit must be in two places when its one sync ends, with its bytes.
@@ -41,103 +41,40 @@ The 24 stores shared 1,000 to 2,000 syncs of the log a second. Their ring had 8 
 With those synced only once a second, the third row had 17,900 to 24,000. So the ring may be what limits a busy member: measure its size, and sync the files side by side.
 The last row mixes cached and direct writes in one segment. Leave it until a profile asks for it.
 
-## The design
+## What was built
 
-The files of a store stay as they are, and are the *homes* of what the log holds. They are synced later, and off the path.
+`Disk` has one more call, `commit(files, writes)`, whose default syncs each in turn. `LoggedDisk` wraps any disk, the simulator's too. The first job to call writes the entry for all that have come, and the others wait for it.
 
-```
- shard 3 ── commit ──┐    1. write the entry twice     redo   [ 41 | 42 | 43 |  ..  ][ 41 | 42 | 43 |  ..  ]
- shard 9 ── commit ──┼──► 2. ONE sync                               first half              second half
- a copy  ── commit ──┘    3. write the homes, unsynced: journal, second-journal, position
-                          4. return.   Later: sync the homes, and say in a new entry that 41 to 43 are retired
-```
+In a group, `Recorder::commit` lists the same operations as before, all at once as it begins, and adds the position to the writes. The second holder makes a step of writes and syncs one commit, with its own position.
+The sixteen rules and the messages stand, so old and new members mix. A journal's header is written after the commit and outside the log, or it would set off L7 each time.
 
-`Disk` gains one call. Its default does what a commit does today, so every test's disk goes on working, and so does a gateway with no room for a log.
-
-```cpp
-struct Write { FilePtr file; uint64_t offset; std::vector<ByteView> parts; };
-/// Makes durable what has been written to `files`, and then `writes`. No crash leaves one of `writes` without the former.
-/// By default: sync each of `files`, and then make and sync each write in turn.
-virtual DiskStatus commit(std::span<const FilePtr> files, std::span<const Write> writes);
-```
-
-`LoggedDisk` wraps any disk, the simulator's too, and has no thread of its own. The first job to call writes the entry for all that have come, and the others wait for it.
-Each of its files keeps a copy of its unsynced writes until they pass 128 KiB. A commit puts those in the entry, and syncs any other file first. So a small commit takes one sync, and a large one two.
-A frame too large for an entry is written and synced at home, as today. While half of the ring is live, every commit counts as large, so that a burst of bytes cannot fill it.
-The gateway runs `settle` as a disk job each second, and when the log says that it is half full. That syncs the homes, and the next entry retires what it covered.
-
-| Rule | Says | Without it, the model finds |
+| The design on paper | As built | Why |
 |---|---|---|
-| L1 | An entry is written twice, half a file apart | One flip loses a confirmed commit, or makes a start refuse the store |
-| L2 | It holds a small commit's chunks, and the position. Other chunks are synced before it is written | A record with no chunk, or a position that denies a commit |
-| L3 | It is written only once the one before is synced | A torn entry passes for damage |
-| L4 | Frames and positions go home only once it is synced. Chunks may go at any time | A position or a frame that is ahead of the rest |
-| L5 | It is retired only by a sync of its homes that began after they were written | A confirmed commit is undone |
-| L6 | Its place is used again only once a synced entry says that it is retired, and there is always room for such an entry | A gap, or a log that is full for ever |
-| L7 | All is retired before a file with a live entry is created again, renamed, linked, removed or discarded in, or before a plain write overlaps that entry | Old frames are replayed onto a new journal |
-| L8 | A start writes the missing copy of each live entry, and syncs the log, before it replays | What a start showed is lost at the next |
-| L9 | While an entry may be live, a release that knows no log refuses the store, by both journals | That release opens the homes alone, and loses commits |
+| The fence is version 5 of the journal, and `group 3` | A few bytes that the log's own layer swaps on their way to and from the disk | The journal, the pledges and the split into parts know nothing of it. A reader of ours that forgets the log is refused too. One flipped bit cannot take it down |
+| L7 retires everything | It syncs one file, and logs that the file's writes are forgotten | A member has up to 96 live homes, and one journal's rewrite would have waited for them all. The model still has the first form |
+| The gateway runs `settle` as a disk job | The log has a thread. In simulations the commits do it | No loop has to own a log that all of them share |
+| A log goes on after a restart | A start replays it, removes it and makes another | One path for every start, for a write of 16 MiB |
+| On a full disk, commits wait until the replay fits | The replay takes the log's own dead space, and otherwise the disk opens as read-only | That needs no state in which a store is open and its homes are behind |
+| The log is written past the page cache | Through it | Both copies and a sync took 265 and 267 µs through it, and 287 and 278 past it |
+| An owner holds `naming_` through a commit | It holds a lock on each journal | A large commit would have held up every new segment and every filling |
+| An owner's position vouches for the journal's header | For the end of the commit's own frame | The header now lags by a commit, so a journal that was restored to one commit earlier would have passed |
+
+The chunk of a small commit is still written past the cache first, which takes about 100 µs of the 370.
+
+FIGURES
+
+## How it is tested
 
 `tests/models/commit.cc` searches three commits through two kills or power cuts and a flipped bit anywhere, with each unsynced write old, new or torn. That is 3.5 million states. Each rule has a search that fails without it.
-It has one store, entries of one size, and only the journal's rewrite for L7. It leaves out the journal's header, damage to `position`, a full disk and a failed sync. Those need the simulator's disk.
+It has one store and entries of one size. `logged_disk_test.cc` has the rest: a crash at every call, then a second in the recovery, with a flipped bit. It also fails each write and sync, and runs eight stores on threads.
 
-**What it does not survive** is what today's journals do not: damage to both copies of one entry. For the newest, that reads as a torn write. A flip in a chunk that has been retired is found by its checksum, as now.
-One thing is new. If the file `redo` is lost after a crash, the store counts as damaged, though `store salvage` still reads its homes.
+Nine rules and guards were then taken out of the code, one at a time. The random tests caught six, and L7 only in the run with threads. They missed the wait for a file's name, L8, and the finality of a failed sync, since a second journal or a rewrite hid each. Those four now have tests of their own.
 
-### The format
+## What it costs
 
-```text
-redo   = two halves of equal size, each: header, padded to a page, then entries
-header = "RMREDOLG", u32 version 1, u64 salt, u64 XXH3 of those
-entry  = u64 number, u64 number of the oldest live entry, u32 bytes of the body, u64 XXH3 of the body,
-         u64 XXH3 of those 28 bytes, seeded with the salt plus the entry's offset in its half. Then the body, padded to a page
-body   = for each write: varint kind, text file, varint offset. Kind 0 goes on with a varint length and the bytes.
-         Kind 1 has the bytes of the write before. A reader refuses any other kind
-```
-
-Both copies have the same offset in their halves. An entry that does not fit before the end goes to the first page after the header. The salt is random, so no batch can hold a false entry.
-A start tries every page, takes the sound entry with the highest number, and replays from the oldest that it names. A missing one in between is damage. An empty entry that names itself retires all.
-A replay creates no file, since a store syncs a name before it commits to it.
-
-| Constant (estimates) | Value |
-|---|---|
-| A half | 8 MiB, or 1 MiB on a disk that is not durable. It is written in full once, and past the page cache from then on |
-| An entry | At most a quarter of a half. Commits that do not fit take the next |
-| A small commit | Up to 128 KiB of chunks. One that finds the ring full waits for `settle` |
-
-### Starting, stopping and old releases
-
-The *fence* of L9 is version 5 in the header of both journals of a lone gateway, with the layout of version 4. Release 0.4.1 takes the second file if it cannot read the first, so one is not enough.
-The version is written in place, and a journal that is written afresh keeps it. A start that finds it in one file sets it in the other. In a [split store](a-store-for-each-worker.md) only `journal` and its twin have it.
-For a member it is `relaymesh group 3` in the file `group`, with the layout of 2. Its shards' journals stay at version 3, so a member of any release can be sent them.
-
-| At | Steps |
-|---|---|
-| A start with no fence | Open as today. Then make `redo` or give it a new salt and one empty entry, sync it and its name, set the fence and sync. A kill in between leaves no fence, and nothing that counts |
-| The same, with less than the 128 MiB reserve free | No log and no fence. Commits take today's path until a later start |
-| A start with the fence | L8, and replay. It needs room only for what is live, which the reserve has. Then the stores open as today |
-| The same on a disk that is full or read-only, and `store check` or `store salvage` | The live entries are laid over reads, in memory, and nothing is written. On a full disk, commits wait until the replay has fitted |
-| A stop in good order | Retire all, and take the fence away. The folder is then one of today's |
-
-So no store is migrated. A backup is whole on the same terms as now: a stopped gateway, or a snapshot of the volume.
-
-### In a group
-
-- **The owner.** `Recorder::commit` lists the same operations as today, all at once as it begins, and ships them. It adds the position to the writes, unless another job's sync is under way. It holds `naming_` meanwhile, or `read_part` could miss bytes that are listed and not yet home.
-- **The second holder.** A step of `Copy` that has only writes and syncs becomes one `commit`: its segments as `files`, and its frames and the position as `writes`. Any other step is made as today.
-- **Every position** is written by `commit`, under one lock for each copy, since two threads now write it.
-- **A journal's header** is written after the commit, and never through the log. It may lag, as now. Logged, it would set off L7 at each commit.
-- **Shortage.** What is shipped cannot be taken back. So with less than the reserve free, an owner takes today's path, where a shortage comes before the record.
-
-The group's sixteen rules stand, and so does `group.cc`: a holder still syncs its position with all that it counts. Old and new members mix freely, and a commit takes one sync once both holders are new.
-Each commit blocks a disk thread, so a member needs one for each of its copies, where `EventLoop` allows 16.
-
-### No fixed waits
-
-A client that awaits each receipt gets 65 a second on any disk, since acknowledgements are 15 ms apart. Other small batches should go on waiting for each other, which saves a quarter of their bill.
-
-A batch is *awaited* if a request waits for its receipt, its channel has no other pending, and it came within 15 ms of the last receipt. An [instant](next-formats.md#the-map) channel's always are.
-It then skips the sender's linger and both stores' intervals, and [its run says so](next-formats.md#the-stream). The receiver skips `kLeastSettleInterval`, `kLeastAckGap` and `kWaitForWhole` for it, for one run in each commit at most.
+- If `redo` is lost after a crash, the store counts as damaged, though `store salvage` still reads its homes.
+- A small commit's bytes are written three times.
+- A start after a crash syncs each live home in turn before it listens: three for a lone store, and up to 96 at a busy member.
 
 ## The receipt waits for the third sync
 
@@ -164,11 +101,12 @@ With three syncs the model holds, under these rules for a batch's [outcome](next
 
 V3 needs no new field: it is `offered` in the first position that the receiver hears. Its price is that a mere restart of the receiver, or a change of its owner, puts in doubt what was in flight and then expired.
 
-## What it deletes
+## `receive` still syncs for each file
 
-`File::sync_with`, `Recorder::sync` for two files, `kLeastEarlyBytes`, and the wait of `Copy::unmarked_` for all but the rare commit with no position. That is about 60 lines, against 450 new ones (estimates). The readers of old journals and trailers stay.
+It could print 1,000 paths for one sync of its folders. But it promises that no path comes twice, and that a power cut leaves at most one in doubt. So each path needs a sync before the next, and sharing them would put a whole group in doubt. The files' own bytes, and the hot folders, already share theirs.
 
 ## Wrong guesses
 
 - That the log should be a new format of the store. Under the disk's interface it needs no migration, and no agreement between members.
 - That L6's halves could be removed one at a time. With entries of one size, the room that is kept already protects live entries, so the first half's search removes both. Real entries differ in size, and need each.
+- That the log slowed large batches in memory. It was behind in the first three pairs of runs, by 4 to 12%. With the order reversed it was ahead by the median, and a whole run makes under 3,000 syncs.

@@ -120,8 +120,12 @@ DiskResult<RedoContents> read_redo(Disk& disk) {
 // has.
 DiskStatus secure_redo(Disk& disk, const RedoContents& contents) {
   RM_ASSIGN(const FilePtr file, disk.open(kRedoName));
-  for (const auto& [offset, entry] : contents.entries)
-    RM_TRY(write_twice(*file, contents.half_bytes, offset, entry.view()));
+  for (const auto& [offset, entry] : contents.entries) {
+    // Part of a page cannot be written where the rest cannot be read.
+    Bytes pages = to_bytes(entry.view());
+    pages.resize(round_up_to_page(pages.size()));
+    RM_TRY(write_twice(*file, contents.half_bytes, offset, pages));
+  }
   return file->sync();
 }
 

@@ -35,7 +35,8 @@ class Ailing : public ::testing::Test {
   }
 
   void leave_no_room_for_a_second_copy() {
-    for (const MemberId id : all) group.disk(id).set_capacity(group.disk(id).used_bytes() * 5 / 4);
+    for (const MemberId id : all)
+      group.disk(id).set_capacity(group.disk(id).used_bytes() * 5 / 4 - SimulatedDisk::kLogBytes / 4);
   }
 
   /// With no traffic, which would need room of its own.
