@@ -61,7 +61,28 @@ The sixteen rules and the messages stand, so old and new members mix. A journal'
 
 The chunk of a small commit is still written past the cache first, which takes about 100 µs of the 370.
 
-FIGURES
+## What it gained
+
+`bench/gateway/rates.py`, three runs of 2 s in turn, on four cores of a machine at a load of 50 to 110 whose disk others used too. Each cell is the median, and the worst.
+
+| | 0.5.0 | [No fixed waits](awaited-batches.md), whole commits shipped, and no log | With the log | Target |
+|---|---|---|---|---|
+| A receipt at a round trip and syncs of 2 ms, lone: p50, ms | 23.0, 23.1 | 23.1, 23.1 | 12.0, 12.1 | 15 |
+| The same in a group | 35.2, 35.3 | 30.7, 30.9 | 13.1, 13.2 | 15 |
+| Receipts in turn on disk, a second | 66, 65 | 141, 138 | 172, 143 | 200 |
+| A group accepts in turn on disk, a second | 285, 94 | 280, 162 | 361, 316 | 800 |
+
+With the log and the old waits, one run gave 15.0 ms for both receipts, which was the gap between acknowledgements.
+The last two rows miss. In memory that group accepted 1,594 a second, in one run. On the busy disk its one sync took 0.4 to 2.7 ms, and the direct write of the chunk comes before it. Neither row has been tried on a quiet disk.
+
+| Where it should change nothing | No log | With it |
+|---|---|---|
+| Batches of 4 MB in memory, a second: seven runs | 92 to 127 | 94 to 119 |
+| `PUT`s of 3 kB in memory, a second: lone | 24,700 to 28,100 | 23,200 to 26,800 |
+| The same in a group | 15,100 to 19,400 | 16,100 to 16,900 |
+| A group on disk at 0.5 Gbit/s, against 0.5.0: p50, ms | 60 to 94 | 52 to 99 |
+
+Those runs differ too much to show a loss of under 10%.
 
 ## How it is tested
 
