@@ -90,6 +90,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Replay memory that cannot be flushed, and a share of each node for each bank](replay-and-budgets.md)
 - [A lease on the routes decides whether a batch is accepted](route-lease.md)
 - [What a session with no lease answers](verdict.md)
+- [When a whole carrier fails](whole-carriers.md)
 
 ### Links and processor time
 
@@ -123,8 +124,10 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [The switch](switch.md)
 - [A store for each worker](a-store-for-each-worker.md)
 - [Room across loops](room-across-loops.md)
+- [A shard opens off the loop](opening-off-the-loop.md)
 - [A commit in one sync, and a receipt in three](redo-log.md)
 - [No fixed waits for an awaited batch](awaited-batches.md)
+- [A request's batches as one run](request-as-a-run.md)
 - [The formats for compression, properties, expiry, runs and early forwarding](next-formats.md)
 
 ### A bank's tools
