@@ -28,5 +28,7 @@ Counting the hub's frames by kind showed two causes. It called its peers at a fi
 | A restart on 1% of a core | | 178 after 14 s | 268 after 30 s, and 15 s behind |
 
 - **What is left:** at 1% the hub still never catches up. These peers started together, so their idle checks come in one burst, and those in a handshake repeat it at the usual pace. Busy peers are not slowed at all.
-- **Not measured:** real processes. The links' measure of unread frames has a test of its own, but no real hub was restarted with it. In `many_peers.py` every peer is busy and the hub has no time to spare, so expect more from workers there than from this.
+- **On real processes** nothing changed at `many_peers.py --peers 200 --batches-per-second 1500`, where the hub has time to spare. All sessions had receipts after 2.8 s in two runs, against 2.7 and 2.8 for 0.5.0.
+- **Tried:** all turns in 1 s, not 2. That took those runs from 2.9 and 3.0 s to 2.6 and 2.7. But the virtual hub on 2% then had only 509 sessions back after 8 s, so it was not kept.
+- **Not measured:** a real hub that is short of a processor, or that has 1,000 peers. In `many_peers.py` every peer is busy and the hub has no time to spare, so expect more from workers there than from this.
 - **Tests:** `Hub.ThatIsShortOfAProcessorReturnsAsFastAsItCanShakeHands` and `Hub.ThatFallsBehindIsNotKeptThereByItsIdlePeers`.
