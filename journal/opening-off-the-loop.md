@@ -26,8 +26,14 @@ A failover with 32 million names was not run.
 
 ## What is left
 
-A second pause, of the new owner 17 s after the first, stopped that shard for over a minute. It seems that no other copy could go on from the log by then, and a whole copy is taken only once the owner's has been checked.
-That check is the table's last row, and was made faster afterwards. The run was not repeated, and the wait still grows with the store.
+A second pause, of the new owner 17 s after the first, stopped that shard for over a minute. Virtual time shows the same on 30 seeds of 30, and the wait is one check of the store.
+The first owner's copy is still being mended. So the third member claims with no copy that can go on from its log, and a whole one is taken only once its own has been checked. Its claim deposes the paused owner, though that is back within a second.
+The check is the table's last row, and was made faster afterwards. To let the returning owner carry on would change the rules of a claim, and their model first. That was not tried.
 
-The group's tests on virtual time open a store within the call, as they did. Two of them passed by the luck of their seeds, and failed when opening took one more job: with 20 seeds each, about half failed either way.
-They were `Ailing.MembersWhoseDisksAreOverHalfFullComeBackFromARestart` and `LostSites.ComeBackWholeAfterTwoTakeoversOnStarvedMachines`. Slow openings have two tests of their own, and half of the simulator's seeds.
+The group's tests on virtual time open a store within the call, as they did. Slow openings have two tests of their own, and half of the simulator's seeds.
+Two older tests failed when opening took one more job, and on about half of 20 other seeds either way:
+
+| Test | Cause |
+|---|---|
+| `LostSites.ComeBackWholeAfterTwoTakeoversOnStarvedMachines` | Its second takeover is refused as needless. That is true: on the four such seeds that were followed, the survivors went on confirming on every busy shard |
+| `Ailing.MembersWhoseDisksAreOverHalfFullComeBackFromARestart` | Not found. Shards waited for a second copy on a member whose disk was full. Since members commit through the redo log, 30 seeds of 30 pass |

@@ -49,6 +49,25 @@ TEST(Stalls, NoOwnerIsDeposedWhileItReadsALargeShard) {
   EXPECT_EQ(group.violation, std::nullopt);
 }
 
+TEST(Stalls, NoneIfALargeShardsOwnerPausesWhileTheOneBeforeIsMended) {
+  VirtualGroup group(3, 1);
+  settle(group);
+  group.first_store_check_time = 1min;
+  const auto pause_owner = [&] {
+    const MemberId owner = group.member(3)->owner(0).value_or(1);
+    group.set_paused(owner, true);
+    group.run_traffic(700ms);
+    group.set_paused(owner, false);
+  };
+  pause_owner();
+  ASSERT_TRUE(confirms_within(group, 2s));
+  group.run_traffic(15s);
+  pause_owner();
+  known_bug("it stops", [&] { EXPECT_TRUE(confirms_within(group, 10s)) << "it stops"; });
+  EXPECT_TRUE(group.run_until_whole({1, 2, 3}, 5min));
+  EXPECT_EQ(group.violation, std::nullopt);
+}
+
 TEST(Stalls, NoneForGoodIfMembersFailWhileAShardIsRead) {
   for (const MemberId failed : {2, 3}) {
     for (const bool is_killed : {false, true}) {

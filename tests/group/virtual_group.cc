@@ -172,7 +172,9 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
         Work::kDisk, [=] { *verified = Ledger::read(*disk).map([](const auto&) {}); },
         [=, this] {
           if (group_.on_verified) group_.on_verified(id_, shard);
-          done(group_.no_copy_verifies ? fail("it is damaged") : *verified);
+          const Task answer = [=, this] { done(group_.no_copy_verifies ? fail("it is damaged") : *verified); };
+          const Duration delay = shard == 0 ? group_.first_store_check_time : Duration();
+          delay > Duration() ? void(schedule(now() + delay, answer)) : answer();
         });
   }
   void scrub(ShardId shard, store::DiskPtr disk, std::function<void(Status)> done) override {

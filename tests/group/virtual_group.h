@@ -134,6 +134,8 @@ class VirtualGroup {
   Task before_next_opening;
   /// How long each store takes to read. At zero it opens within the call.
   Duration opening_time{};
+  /// How long the first shard's store takes to verify.
+  Duration first_store_check_time{};
   Task before_first_search_for_flaws;
   /// How often a store has given up bytes.
   size_t flaws_dropped = 0;
