@@ -23,9 +23,12 @@ One kind of evidence counts: the gateway's own traces, dated by their sending, o
 |---|---|---|
 | `RandomAnswers`, 1,000 maps with failed relays: wrong or late answers | 0, and 4 in its known seeds | 0 |
 | The same maps with a dead peer: wrong `503`s | 4 | 0 |
-| 450 seeds of `moving-attack`: stalls of over 1 s, and over 2 s | 9, 4 | 7, 0 |
+| 450 seeds of `moving-attack`: stalls of over 1 s, and over 2 s | 9, 4 | 3, 0 |
 | 750 seeds with `--cut`: failures, and cuts that took over 2 s to turn batches away | 0, 11 | 0, 30 |
+| 750 overloaded seeds: failures, nearly all stalls of 2 s | 23 | 24 |
 | A cut that breaks after a lag: the `503`, and the `422` | 6 s, 44 s | 5.2 s, 15.6 s |
+
+The rows were taken on several late forms of the code. Of 480 later maps, one had no `422` (700203): a link that was only reported lay before an old failure, and was never tested. Such links now are, and 1,200 more maps gave no wrong or late answer.
 
 ## What was tried
 
@@ -46,4 +49,4 @@ Without the long allowance, only a link's own word excuses relays that answer no
 
 On a thin map, a session needs fresh failures for its excuse. If the way to the bad relay lags by a second a link, they come too late, and it has no lease where it once had one on an old excuse.
 
-The code is hardly smaller: the target was 6,500 lines in `sending/` and `blame/`, and the whole verdict was about 700 of their 8,585. The rest is plans, pacing, resends, handshakes and naming.
+The code is no smaller: the target was 6,500 lines in `sending/` and `blame/`, and the whole verdict was about 700 of their 8,585. The rest is plans, pacing, resends, handshakes and naming.
