@@ -308,25 +308,18 @@ TEST_F(HubStores, ACollectedFileForManyPeersGivesWayInEveryStore) {
   EXPECT_LT(alpha.disk.used_bytes(), alpha.options.spool_bytes);
 }
 
-TEST_F(HubStores, NoStoreRemovesBytesThatAnothersJournalStillNeeds) {
-  alpha.options.retention = 30s;
+/// The one that holds its space stands for any that has yet to commit.
+TEST_F(HubStores, NoSpaceIsGivenBackUntilEveryStoreHasJoinedTheSweep) {
+  alpha.options.retention = 1s;
   ASSERT_TRUE(start_hub(4));
   join();
-  for (const NodeId peer : kPeers) ASSERT_THAT(send(hub(peer), peer, "large", 3 * kLargeBytes), HasReceipt(1));
-  for (const NodeId peer : kPeers) {
-    ASSERT_TRUE(await<void>([&](auto reply) { peers.at(index(peer) - 1)->collect(kAlpha, 1, reply); }));
-    time.run_for(700ms);
-  }
-  // At every moment, each journal has all the bytes that it refers to.
-  uint64_t seen = 0;
-  for (const Instant end = time.now() + 2min; time.now() < end; time.run_for(200us)) {
-    if (alpha.disk.used_bytes() >> 20 == std::exchange(seen, alpha.disk.used_bytes() >> 20)) continue;
-    SimulatedDisk copy;
-    copy.restore(alpha.disk.snapshot());
-    const store::DiskPtr folder = copy.mount();
-    for (const store::DiskPtr& disk : custody::read_parts(*folder).value().disks(folder))
-      ASSERT_TRUE(custody::verify_store(*disk));
-  }
+  for (const NodeId peer : kPeers) ASSERT_THAT(send(hub(peer), peer, "large", kLargeBytes), HasReceipt(1));
+  hub(kBeta).hold_space([] {});
+  for (const NodeId peer : kPeers) collect_at(peer, 1);
+  time.run_for(2min);
+  EXPECT_GT(alpha.disk.used_bytes(), kPeers.size() * kLargeBytes);
+  hub(kBeta).release_space();
+  time.run_for(2min);
   EXPECT_LT(alpha.disk.used_bytes(), kLargeBytes);
 }
 
