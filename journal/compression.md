@@ -76,6 +76,15 @@ A chunk may begin inside CDATA or a comment. If that is forgotten, text in there
 | Four more classes | 4.35 times, by a count | Each tells a watcher more about a value |
 | Compressing the headers | At most 5% | An outsider could then test guesses about each value's length |
 
+### An attack on a running gateway
+
+It stayed off until an independent tester (a model) had tried to recover secrets from the exact size of each batch.
+
+| Trial | Full zstd | Markup |
+|---|---|---|
+| Guessing an account digit by digit, from an escaped line | 8 digits of 9 accounts in 12 | No signal for any |
+| Whether a right guess shows, for a surname and an IBAN in 25 shapes: other batches, raw markup on one side, attributes, CDATA across a chunk's edge, comments, entities, UTF-16, CSV | 47 of 50 | 1 of 50: a surname between a raw `<` and `>`, which is the hole below |
+
 ### The hole that is left
 
 If a sender escapes nothing, an outsider can wrap a secret as a tag. No lexer can tell that from the sender's own tags, since the bytes are the same.

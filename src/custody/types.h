@@ -58,9 +58,7 @@ struct Options {
   uint64_t max_names = 200'000'000;
   /// So many of the newest are in memory whole, in all sessions together.
   uint64_t recent_names = 65'536;
-  /// Of markup it is off until others have tried to recover a secret from its sizes. It makes XML about four times
-  /// cheaper to carry. See journal/compression.md.
-  CompressionChoice compression{Compression::kNone};
+  CompressionChoice compression{Compression::kMarkup};
   /// The most that a peer may use towards this bank.
   CompressionChoice accepted_compression{Compression::kFull};
   /// Null for a store that is alone. All that share one are on one thread, and have the same options.

@@ -99,11 +99,13 @@ class CommandsTest(TwoBanks):
 
     def test_status_says_whether_batches_wait_or_are_refused_and_what_compression_would_save(self) -> None:
         self.a.kill()
-        self.a.settings_file.write_text(self.a.settings_file.read_text().replace("compression = true\n", ""))
+        settings = self.a.settings_file
+        settings.write_text(settings.read_text().replace("compression = true", "compression = false"))
         self.a.start()
         self.await_session()
         self.send("text", b"<Amt Ccy='EUR'>12.50</Amt>" * 200_000)
         eventually(lambda: "would have saved" in self.a.command("status"), "the saving was shown")
+        self.assertEqual(self.a.session()["compression_saved_bytes"], 0)
         self.b.kill()
         self.assertEqual(self.a.put("held", b"1", wait=0).status, 202)
         self.await_session("peer_down")

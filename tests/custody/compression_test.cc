@@ -47,7 +47,7 @@ class CompressedStream : public ::testing::Test, public CompressingBanks {
       packed += send(batch);
     }
     // The rest is each batch's record and signature, and each chunk's length.
-    EXPECT_NEAR(channel->stream_bytes - before, packed, batches * 128 + 3 * bytes / store::kChunkBytes);
+    EXPECT_LE(channel->stream_bytes - before - packed, batches * 128 + 3 * bytes / store::kChunkBytes);
     EXPECT_EQ(channel->last_following, 0);
     return static_cast<double>(bytes) / static_cast<double>(packed);
   }

@@ -16,8 +16,8 @@ class Delivery : public ::testing::Test, public TwoBanks {
     return upload;
   }
 
-  void compress() {
-    alpha.options.compression = {custody::Compression::kFull};
+  void compress(custody::Compression compression = custody::Compression::kFull) {
+    alpha.options.compression = {compression};
     restart(alpha);
     connect();
   }
@@ -156,11 +156,12 @@ TEST_F(Delivery, ABankThatCollectsAfterEveryBatchWaitsOnlyForTheCommits) {
   EXPECT_LT(time.now() - began, 50 * 25ms);
 }
 
-TEST_F(Delivery, TextIsCompressedOnlyIfTheBankTurnsThatOn) {
+TEST_F(Delivery, TextIsCompressedAsTheBankChooses) {
   std::string text;
   for (int i = 0; i < 30'000; ++i) text += fmt::format("<Amt Ccy=\"EUR\">{}</Amt>\n", i);
   Bytes mixed = to_bytes(as_bytes(text));
   std::ranges::copy(content("noise", 400'000), std::back_inserter(mixed));
+  compress(custody::Compression::kNone);
   EXPECT_THAT(put({.id = "off"}, mixed), HasReceipt(1));
   EXPECT_GT(channel->stream_bytes, mixed.size());
   EXPECT_EQ(alpha->outbox_stats(kBeta).compression_saved_bytes, 0);

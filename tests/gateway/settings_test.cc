@@ -59,6 +59,7 @@ TEST_F(SettingsTest, SpillingCannotBreakThePromiseOnTheBill) {
 TEST_F(SettingsTest, CompressionIsChosenForEachChannelAndTheOldFlagKeepsItsMeaning) {
   using enum custody::Compression;
   const auto with = [this](const char* lines) { return load(edit(example(), "#compression = .*", lines)); };
+  EXPECT_EQ(with("").value().batches.compression.usual, kMarkup);
   EXPECT_EQ(with("compression = true").value().batches.compression.usual, kFull);
   EXPECT_EQ(with("compression = false").value().batches.compression.usual, kNone);
   EXPECT_THAT(with("compression = 'zip'").error().message, HasSubstr(R"(must be "none" or "markup" or "full")"));

@@ -158,8 +158,8 @@ def in_lab(options: argparse.Namespace) -> bool:
     if options.channels:
         network = Workload.network_in(network).set_channels(" ".join(options.channels)).write(folder / "network")
     retention_s = 1 if options.seed % 2 else LOADED_RETENTION_S if options.load == "heavy" else 3600
-    compression = "--compression" if earlier or options.seed % 3 == 0 else "--compression=markup"
-    settings = ("--retention", retention_s, compression, "--loss-percent", options.loss_percent,
+    compression = ("--compression",) if options.seed % 3 == 0 else ()
+    settings = ("--retention", retention_s, *compression, "--loss-percent", options.loss_percent,
                 *(("--members", options.members) if options.members else ()),
                 *(("--sites", options.sites, "--site-latency-ms", options.site_latency_ms) if options.sites else ()),
                 *(("--workers", options.workers) if options.workers and not earlier else ()),

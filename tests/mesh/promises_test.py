@@ -55,7 +55,7 @@ class BillTest(MeshTest):
     def test_xml_bills_far_less_than_its_size(self) -> None:
         workload = parallel_paths(3)
         workload.trace = steady_trace("a", "b", 5)
-        report = self.replay(workload, "--payload", "xml-indented", "--compression=markup")
+        report = self.replay(workload, "--payload", "xml-indented")
         self.assertGreater(report["compression"]["payload_over_stream"], 5)
         self.assertLess(report["dollars"]["billed"], report["dollars"]["optimum"] / 4)
         self.assertGreater(report["compression"]["of_optimum"], 1)

@@ -150,7 +150,7 @@ class LedgerTest(MeshTest):
         self.assertIn("'=HYPERLINK(\"x\")", [row["carrier"] for row in bill(lab)])
 
     def test_the_statement_gives_what_compression_saved(self) -> None:
-        lab = self.start(parallel_paths(3), "--compression=markup")
+        lab = self.start(parallel_paths(3))
         sender = lab.gateway("a")
         sender.send("b", "xml", b"".join(b"<Amount><Value>%d</Value></Amount>" % i for i in range(300_000)))
         saved = int(sum(samples(sender, "outbox_compression_saved_bytes_total").values()))
