@@ -13,8 +13,8 @@ constexpr Duration kShortPass = 200ms;
 constexpr Duration kLookInterval = 10ms;
 /// The final pass has little to copy if another ended this lately.
 constexpr Duration kPassInterval = 500ms;
-/// A download that is cut goes on from where it was, so it is not worth as long a wait.
-constexpr Duration kWaitForDownloads = 20s;
+/// A download that is cut goes on from where it was, and a collector asks again, so they are not worth as long a wait.
+constexpr Duration kWaitForCollectors = 20s;
 constexpr Duration kWaitForRequests = 10min;
 
 }  // namespace
@@ -101,7 +101,7 @@ void Founding::look_for_a_lull() {
   if (gateway_.is_displaced()) return end(fail("a newer process has taken this gateway's place"));
   const Instant now = gateway_.runtime().now();
   const Duration waited = now - ready_since_.value_or(now);
-  const bool is_lull = requests_.can_all_be_repeated() && (waited > kWaitForDownloads || !requests_.has_downloads());
+  const bool is_lull = requests_.can_all_be_repeated() && (waited > kWaitForCollectors || !requests_.would_disturb());
   if (!is_lull && waited < kWaitForRequests)
     return now < last_pass_ended_ + kPassInterval ? lull_timer_.set_after(kLookInterval) : make_pass();
   if (!is_lull)

@@ -15,7 +15,8 @@ class Founding {
     /// From now on each request is kept, so that it can be made again.
     Task keep;
     std::function<bool()> can_all_be_repeated;
-    std::function<bool()> has_downloads;
+    /// A download would be cut, or a collector told to ask again.
+    std::function<bool()> would_disturb;
     /// They must let go of the lone store.
     Task withdraw;
     /// The gateway has a group.

@@ -370,7 +370,10 @@ Founding::Requests Api::requests() {
                 start_router();
               },
           .can_all_be_repeated = [this] { return unrouted_.use_count() == 1 && router_->can_repeat_all(); },
-          .has_downloads = [this] { return state_.transfers.leases() > 0 || downloads_.use_count() > 1; },
+          .would_disturb =
+              [this] {
+                return state_.transfers.leases() > 0 || downloads_.use_count() > 1 || router_->has_collectors_request();
+              },
           .withdraw =
               [this] {
                 router_->withdraw();

@@ -79,6 +79,13 @@ bool Router::can_repeat_all() const {
   return std::ranges::all_of(trips_, [](const TripPtr& trip) { return trip->may_repeat() && trip->body.can_rewind(); });
 }
 
+bool Router::has_collectors_request() const {
+  return std::ranges::any_of(trips_, [](const TripPtr& trip) {
+    const io::HttpRequest& request = trip->request.exchange->request();
+    return request.method == "POST" && request.path.at(1) == "inbox" && trip->body.gave_end();
+  });
+}
+
 void Router::withdraw() {
   patient_until_ = Instant::max();
   for (group::ShardId shard = 0; shard < group::kShards; ++shard) on_closing(shard);

@@ -35,6 +35,8 @@ class Router {
 
   /// Whether `withdraw` would now lose no request.
   [[nodiscard]] bool can_repeat_all() const;
+  /// Whether a collector waits for an answer that may rightly be a refusal, which after a repeat could only be a doubt.
+  [[nodiscard]] bool has_collectors_request() const;
   /// Takes every request back from the lone store, to be made again.
   void withdraw();
   void join(Group& group);
