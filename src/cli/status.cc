@@ -111,10 +111,17 @@ void print_compression(const json::array& sessions) {
   double streamed = 0;
   double saved = 0;
   double saving = 0;
+  std::vector<std::string> limited;
   for (const json::value& session : sessions) {
     streamed += number_at(session, "/streamed_batch_bytes");
     saved += number_at(session, "/compression_saved_bytes");
     saving += number_at(session, "/compression_would_save_bytes");
+    if (bank::flag_at(session, "/compression_limited_by_peer")) limited.push_back(text_at(session, "/to"));
+  }
+  saving = std::min(saving, streamed - saved);
+  if (!limited.empty()) {
+    fmt::print("\nThese peers allow less compression than this bank chose, or must upgrade first: {:.300}\n",
+               fmt::to_string(fmt::join(limited, ", ")));
   }
   if (saved > 0) {
     fmt::print("\nCompression has saved {}, or {:.0f}% of the {} sent.\n", format_bytes(saved), 100 * saved / streamed,

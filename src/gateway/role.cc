@@ -22,6 +22,28 @@ void stop_once_quiet(io::EventLoop& loop, const Api& api, Instant deadline) {
   });
 }
 
+/// A misspelt key would leave its channel with the usual compression, which may reveal more.
+void report_stray_keys(const node::Membership& membership, const custody::CompressionChoice& choice, bool is_outbound) {
+  auto strays = choice.exceptions;
+  const network::Network& network = membership.map()->network;
+  for (const network::Session& session : network.sessions()) {
+    if (strays.empty()) return;
+    if ((is_outbound ? session.from : session.to) != membership.credentials().self) continue;
+    const std::string& peer = network.node(is_outbound ? session.to : session.from).name;
+    std::vector<std::string> channels = session.channels;
+    channels.emplace_back();
+    for (const std::string& channel : channels) {
+      for (const std::string& key : {peer + "@" + channel, "@" + channel, peer}) strays.erase(key);
+    }
+  }
+  for (const auto& [key, compression] : strays) {
+    io::log_error("setting_fits_no_channel",
+                  {{"setting", is_outbound ? "batches.compression_to" : "batches.accepted_compression_from"},
+                   {"key", key},
+                   {"action", "correct or remove it: the map has no such peer or channel, so it has no effect"}});
+  }
+}
+
 Status serve(io::EventLoop& loop, const Settings& settings, Control& control) {
   const Gateway& gateway = control.front();
   Api api(control, settings.node.api);
@@ -40,6 +62,12 @@ Status serve(io::EventLoop& loop, const Settings& settings, Control& control) {
     control.membership().reload();
     server->reload();
   });
+  const auto check_keys = [&membership = control.membership(), &batches = settings.batches] {
+    report_stray_keys(membership, batches.compression, true);
+    report_stray_keys(membership, batches.accepted_compression, false);
+  };
+  check_keys();
+  control.membership().on_change(check_keys);
   RM_TRY(control.workers().start());
   io::log_info("gateway_started", {{"name", settings.node.name},
                                    {"api", server->address()},

@@ -115,6 +115,19 @@ class CommandsTest(TwoBanks):
         self.await_session("peer_down")
         self.assertRegex(self.a.command("status"), r"does not answer.*new batches are refused \(catching_up\)")
 
+    def test_compression_is_chosen_by_peer_and_a_key_that_fits_no_channel_is_reported(self) -> None:
+        self.a.kill()
+        keys = ("bank-b", "bank-b@", "@", "Bank-B", "bank-b@pya", "@pya")
+        with self.a.settings_file.open("a") as file:
+            file.write("[batches.compression_to]\n" + "".join(f'"{key}" = "none"\n' for key in keys))
+        self.a.start()
+        self.await_session()
+        self.send("text", b"x" * 100_000)
+        self.assertEqual(self.a.session()["compression_saved_bytes"], 0)
+        lines = Path(self.lab.nodes()["bank-a"]["log"]).read_text().splitlines()
+        reported = {line.split(" key=")[1].split()[0].strip('"') for line in lines if "fits_no_channel" in line}
+        self.assertEqual(reported, set(keys[3:]))
+
     def test_a_store_in_memory_says_that_it_is_not_durable(self) -> None:
         in_memory = self.enterContext(tempfile.TemporaryDirectory(dir="/dev/shm"))
         self.a.kill()

@@ -108,6 +108,16 @@ TEST_F(CompressedStream, ItUsesTheMostThatBothBanksAllow) {
   }
 }
 
+TEST_F(CompressedStream, FullCompressionIsAdvisedOnlyForBytesThatItCouldHaveShrunk) {
+  const std::string text(100'000, 'x');
+  send(text);
+  beta.options.accepted_compression = {Compression::kMarkup};
+  restart(beta);
+  connect();
+  for (const std::string& batch : {text, text, lab::sample_xml(1, 500'000)}) send(batch);
+  EXPECT_NEAR(alpha->outbox_stats(kBeta).compression_would_save_bytes, 100'000, 1000);
+}
+
 TEST_F(CompressedStream, ALargeBatchResumesCompressedAfterEitherRestart) {
   times_smaller(5, 1, XmlStyle::kUnindented);
   const std::string batch = lab::sample_xml(1, 8'000'000);

@@ -59,6 +59,9 @@ class BillTest(MeshTest):
         self.assertGreater(report["compression"]["payload_over_stream"], 5)
         self.assertLess(report["dollars"]["billed"], report["dollars"]["optimum"] / 4)
         self.assertGreater(report["compression"]["of_optimum"], 1)
+        report = self.replay(workload, "--payload", "xml-indented", "--compression")
+        self.assertGreater(report["compression"]["payload_over_stream"], 6)
+        self.assertLess(report["dollars"]["billed"], report["dollars"]["optimum"] / 4)
 
 
 class AttackTest(MeshTest):

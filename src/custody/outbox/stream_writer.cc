@@ -89,6 +89,9 @@ StreamWriter::StreamWriter(Context& context, OutboxBook& book, protocol::SendCha
       compression_(agree(context.options.compression.of(book.key().with), start.receiver.progress.abilities)) {
   way_back_.writer = this;
   stats_.compression = compression_;
+  const uint64_t abilities = start.receiver.progress.abilities;
+  takes_samples_ = compression_ != Compression::kFull && agree(Compression::kFull, abilities) == Compression::kFull &&
+                   compression_ == context.options.compression.of(book.key().with);
   if (!start.restores_mark) return;
   const Mark& mark = book.mark();
   const Read<Head> collected = book.chain().head(mark.seq);
@@ -275,7 +278,7 @@ StreamWriter::Part StreamWriter::next_part() {
 }
 
 uint64_t StreamWriter::draw_sample_weight() {
-  if (compression_ == Compression::kFull) return 0;
+  if (!takes_samples_) return 0;
   // By chance, so that batches which alternate in kind are sampled in proportion.
   const uint64_t one_in =
       std::min(kMostChunksPerSample, 1 + (stats_.streamed_bytes + slot_bytes_) / kBytesPerStepOfSampling);
@@ -372,7 +375,9 @@ void StreamWriter::write_slot(const Slot& slot) {
     stats_.sending_bytes = part.end;
     const bool is_saved = part.compression == compression_;
     if (is_saved) saved_bytes += part.saved_bytes;
-    stats_.note_sample(part.sample_weight, part.extent->size, is_saved ? 0 : part.saved_bytes);
+    // A chunk that no sample could stand for counts as itself, with nothing more to save.
+    const bool is_exact = !takes_samples_ || part.compression == Compression::kMarkup;
+    stats_.note_sample(is_exact ? 1 : part.sample_weight, part.extent->size, is_saved ? 0 : part.saved_bytes);
   }
   stats_.compression_saved_bytes += saved_bytes;
   // The transport plans by the bytes that it will be given, and the rest is likely to shrink as these did.

@@ -150,6 +150,8 @@ class StreamWriter {
   size_t kept_chunks_ = 0;
 
   Compression compression_;
+  /// Full compression is not in use, and that is this bank's own choice.
+  bool takes_samples_ = false;
   /// It belongs to a job while `is_packing_`.
   std::shared_ptr<markup::Packer> packer_ = std::make_shared<markup::Packer>();
   bool is_packing_ = false;

@@ -55,6 +55,9 @@ json::object outbox_view(const ApiState& api, const protocol::SessionReport& rep
           {"spool_bytes", outbox.stored_bytes},
           {"receipted_bytes", outbox.receipted_bytes},
           {"compression", custody::kCompressionNames[static_cast<size_t>(outbox.compression)]},
+          {"compression_limited_by_peer",
+           outbox.streamed_bytes > 0 &&
+               outbox.compression < gateway.settings().batches.compression.of(gateway.names_of(to))},
           {"compression_saved_bytes", outbox.compression_saved_bytes},
           {"compression_would_save_bytes", outbox.compression_would_save_bytes},
           {"streamed_batch_bytes", outbox.streamed_bytes}};
