@@ -16,6 +16,11 @@ since each pause restarts the time that a failure must last. The coordinator sti
 | Keep each session's backlog and rate every minute | Not built. It is 43 million samples a day for 30,000 sessions |
 | Keep changes, and group them when they are read | Chosen. Each day begins with all that is not well, so the oldest can be deleted |
 
+The first grouping went by starts alone, so relays that were restarted in turn showed as an outage of their region. Now all in an episode were out at one moment.
+Grouping by ends too was not built: a carrier whose relays return one by one would fall into many rows. The row says how long all were out instead.
+
+A link is kept only if both its ends say that it is down. One end's word would list every link of a dead relay, until the relay was known to be down.
+
 A line of costs every two seconds is also the proof that the coordinator was looking. So a crash, a pause and a full disk all show as gaps, with no rule for each.
 
 ## What the coordinator's time went on

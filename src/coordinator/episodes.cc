@@ -41,56 +41,81 @@ void widen(TimeSpan& span, const TimeSpan& other) {
   span = {std::min(span.start, other.start), std::max(span.end, other.end), span.has_ended && other.has_ended};
 }
 
-Episode episode_of(std::string_view kind, const Spells& spells) {
-  Episode episode{*spells.front(), kind};
+std::string length_text(int64_t seconds) {
+  if (seconds < 120) return fmt::format("{} s", seconds);
+  return seconds < 7200 ? fmt::format("{} min", seconds / 60)
+                        : fmt::format("{} h {} min", seconds / 3600, seconds / 60 % 60);
+}
+
+/// The most spells that were under way at one moment.
+Spells at_worst(const Spells& spells) {
+  std::set<int64_t> moments;
+  for (const Spell* spell : spells) moments.insert(spell->start);
+  Spells most;
+  for (const int64_t moment : moments) {
+    Spells under_way = spells;
+    std::erase_if(under_way, [&](const Spell* spell) {
+      return moment < spell->start || (moment > spell->start && moment >= spell->end + (spell->has_ended ? 0 : 1));
+    });
+    if (under_way.size() > most.size()) most = std::move(under_way);
+  }
+  return most;
+}
+
+/// It lasts from the first failure to the last return, so it says if they were all out for much less.
+Episode episode_of(std::string_view kind, std::string what, const Spells& spells) {
+  Episode episode{*spells.front(), kind, std::move(what)};
   for (const Spell* spell : spells) {
     widen(episode, *spell);
     episode.nodes.insert(spell->name);
   }
+  const int64_t together = std::ranges::min(spells, {}, &Spell::end)->end - spells.back()->start;
+  if (episode.end - episode.start - together > std::min(together, kNoticedTogether))
+    episode.what += fmt::format(" (together for {})", length_text(together));
   return episode;
 }
 
-/// Takes the largest failure of one carrier or region out of the spells, with one spell for each relay.
-std::optional<Episode> take_family(Spells& spells) {
+/// The largest failure of one carrier or region, or else the most spells at one moment. It takes them out.
+Episode take_episode(Spells& spells) {
   std::map<std::pair<size_t, Spell::Family>, Spells> families;
   for (const Spell* spell : spells) {
     for (size_t kind = 0; kind < kFamilyKinds.size(); ++kind) {
       if (!spell->families.at(kind).first.empty()) families[{kind, spell->families.at(kind)}].push_back(spell);
     }
   }
-  std::optional<Episode> largest;
+  const Spell& first = *spells.front();
+  std::string_view kind = first.kind;
+  std::string what;
   Spells taken;
-  for (auto& [family, members] : families) {
-    const int64_t middle = members[members.size() / 2]->start;
-    std::ranges::stable_sort(members, {}, [&](const Spell* spell) { return std::abs(spell->start - middle); });
-    std::set<std::string_view> names;
-    std::erase_if(members, [&](const Spell* spell) { return !names.insert(spell->name).second; });
+  for (const auto& [family, all] : families) {
+    const Spells members = at_worst(all);
     const auto& [name, relays] = family.second;
     if (members.size() <= std::max<size_t>(taken.size(), 1) || kNotableShare * members.size() < relays) continue;
     taken = members;
-    largest = episode_of(kFamilyKinds.at(family.first), members);
-    largest->what =
-        fmt::format("{} {}: {} of {} relays {}", largest->kind, name, members.size(), relays, members.front()->state);
+    kind = kFamilyKinds.at(family.first);
+    what = fmt::format("{} {}: {} of {} relays {}", kind, name, members.size(), relays, first.state);
+  }
+  if (taken.empty()) {
+    taken = at_worst(spells);
+    std::set<std::string> names;
+    for (const Spell* spell : taken) names.insert(spell->name);
+    what = fmt::format("{}: {}", first.state == "silent" ? "not reporting" : first.state,
+                       first_few({names.begin(), names.end()}, ", "));
   }
   std::erase_if(spells, [&](const Spell* spell) { return std::ranges::count(taken, spell) > 0; });
-  return largest;
+  return episode_of(kind, std::move(what), taken);
 }
 
-/// The spells are all of banks or all of relays, in one state.
+/// The spells are all of one kind and in one state, and in the order of their starts.
 void add_burst(std::vector<Episode>& episodes, Spells spells) {
-  while (std::optional<Episode> family = take_family(spells)) episodes.push_back(std::move(*family));
-  if (spells.empty()) return;
-  const Spell& first = *spells.front();
-  Episode& rest = episodes.emplace_back(episode_of(first.is_bank ? "banks" : "relays", spells));
-  rest.what = fmt::format("{}: {}", first.state == "silent" ? "not reporting" : first.state,
-                          first_few({rest.nodes.begin(), rest.nodes.end()}, ", "));
+  while (!spells.empty()) episodes.push_back(take_episode(spells));
 }
 
 std::vector<Episode> group_failures(const Past& past) {
   std::vector<Episode> episodes;
-  std::map<std::pair<bool, std::string>, Spells> bursts;
+  std::map<std::pair<std::string, std::string>, Spells> bursts;
   for (const Spell& spell : past.spells) {
-    Spells& burst = bursts[{spell.is_bank, spell.state}];
+    Spells& burst = bursts[{spell.kind, spell.state}];
     const int64_t together = spell.state == "suspect" ? kSuspectedTogether : kNoticedTogether;
     if (!burst.empty() && spell.start - burst.front()->start > 2 * together)
       add_burst(episodes, std::exchange(burst, {}));
@@ -125,12 +150,6 @@ void add_waits(std::vector<Episode>& episodes, const Past& past) {
     unexplained.back().waits.push_back(&wait);
   }
   episodes.insert(episodes.end(), unexplained.begin(), unexplained.end());
-}
-
-std::string length_text(int64_t seconds) {
-  if (seconds < 120) return fmt::format("{} s", seconds);
-  return seconds < 7200 ? fmt::format("{} min", seconds / 60)
-                        : fmt::format("{} h {} min", seconds / 3600, seconds / 60 % 60);
 }
 
 /// A wait counts at both its banks. Those whose sessions waited longest in all come first.

@@ -74,6 +74,7 @@ void HistoryLog::note(const Overview& overview) {
     written_ = {day, overview.map.root};
   }
   note_nodes(overview, time, lines);
+  note_parts(overview, time, lines);
   note_sessions(overview, time, lines);
   const auto microdollars = [](double dollars) { return std::llround(std::max(dollars, 0.0) * 1e6); };
   add_line(lines,
@@ -119,6 +120,39 @@ void HistoryLog::note_nodes(const Overview& overview, int64_t time, std::string&
       add_line(lines, {time, "bank", node.name, *state});
     }
   }
+}
+
+void HistoryLog::note_parts(const Overview& overview, int64_t time, std::string& lines) {
+  const network::Network& network = overview.map.network;
+  auto before = std::exchange(written_->parts, {});
+  const auto note_down = [&](std::string_view kind, const std::string& name) {
+    if (written_->parts.emplace(kind, name).second && before.erase({kind, name}) == 0)
+      add_line(lines, {time, kind, name, "down"});
+  };
+  for (size_t place = 0; place < network.nodes().size(); ++place) {
+    const auto id = static_cast<NodeId>(place);
+    const WatchedNode* bank = overview.board.current(id, overview.now);
+    if (bank == nullptr || network.is_relay(id)) continue;
+    for (const uint32_t member : bank->status.group.listed_members) {
+      if (bank->state_of(member, overview.now) == MemberState::kDown)
+        note_down("member", fmt::format("member {} of {}", member, network.node(id).name));
+    }
+  }
+  // A dead node does not report its links, so one that both ends have lost has failed by itself.
+  std::map<Ends, std::set<NodeId>> witnesses;
+  for (const auto& [ends, link] : overview.health.failing_links) {
+    if (link.faults.contains(protocol::LinkFault::kDown))
+      witnesses[std::minmax(ends.first, ends.second)].insert(link.reporters.begin(), link.reporters.end());
+  }
+  for (const auto& link : witnesses) {
+    const auto attests = [&](NodeId end) {
+      return link.second.contains(end) && overview.health.state(end) != NodeState::kDown;
+    };
+    const auto [one, other] = link.first;
+    if (attests(one) && attests(other))
+      note_down("link", fmt::format("link between {} and {}", network.node(one).name, network.node(other).name));
+  }
+  for (const auto& [kind, name] : before) add_line(lines, {time, kind, name, "up"});
 }
 
 void HistoryLog::note_sessions(const Overview& overview, int64_t time, std::string& lines) {

@@ -9,7 +9,8 @@
 
 namespace relaymesh::coordinator {
 
-/// Appends each change of a node's, a session's or the map's state. What it cannot write is a gap.
+/// Appends each change of a node's, a member's, a link's, a session's or the map's state. What it cannot write is a
+/// gap.
 class HistoryLog {
  public:
   static constexpr size_t kMostDayBytes = 32 * 1024 * 1024;
@@ -29,11 +30,14 @@ class HistoryLog {
     node::Day day;
     crypto::Digest map_root{};
     std::map<NodeId, std::string_view> nodes;
+    /// The members and links that are down, by kind and name.
+    std::set<std::pair<std::string_view, std::string>> parts;
     /// With whether each keeps batches waiting.
     std::map<Ends, std::pair<Standing, bool>> sessions;
   };
 
   void note_nodes(const Overview& overview, int64_t time, std::string& lines);
+  void note_parts(const Overview& overview, int64_t time, std::string& lines);
   void note_sessions(const Overview& overview, int64_t time, std::string& lines);
 
   Runtime& runtime_;

@@ -41,10 +41,10 @@ class PastReader {
       total_.first += json::value_to<uint32_t>(line.at(2));
       total_.second += json::value_to<uint32_t>(line.at(3));
       past_.spent[time] = total_;
-    } else if (kind == "bank") {
-      change({{time}, text(2), text(3), true});
+    } else if (kind == "bank" || kind == "member" || kind == "link") {
+      change({{time}, text(2), text(3), kind + 's'});
     } else if (kind == "relay") {
-      change({{time}, text(2), text(3), false, {{{text(4), number(5)}, {text(6), number(7)}}}});
+      change({{time}, text(2), text(3), "relays", {{{text(4), number(5)}, {text(6), number(7)}}}});
     } else if (kind == "sessions") {
       for (const json::value& to : line.at(5).as_array())
         change({{time}, bank(text(2)), bank(json::value_to<std::string>(to))}, line.at(4).as_bool());

@@ -17,14 +17,14 @@ struct TimeSpan {
   bool has_ended = true;
 };
 
-/// A time for which one node was not well.
+/// A time for which one node, member or link was not well.
 struct Spell : TimeSpan {
   /// A carrier or a region, with its number of relays.
   using Family = std::pair<std::string, size_t>;
 
   std::string name;
   std::string state;
-  bool is_bank = false;
+  std::string kind;                ///< "relays", "banks", "members" or "links".
   std::array<Family, 2> families;  ///< Its carrier, then its region.
 };
 

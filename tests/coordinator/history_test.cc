@@ -73,6 +73,30 @@ TEST_F(EpisodesTest, ACarrierAndACityThatFailSecondsApartEachKeepTheirOwnTimesAn
                                                 "10 s), b (1 session, 10 s), a (1 session, 6 s).")));
 }
 
+TEST_F(EpisodesTest, RelaysThatRestartInTurnAreNoOutageOfTheirRegion) {
+  for (const std::string& relay : rome) {
+    relays({relay}, "down");
+    pass(4);
+    relays({relay}, "up");
+  }
+  EXPECT_THAT(episodes(), ElementsAre(HasSubstr("00:00:00|4 s|down: oak-rome|"), HasSubstr("|4 s|down: elm-rome|"),
+                                      HasSubstr("00:00:08|4 s|down: fir-rome|")));
+}
+
+TEST_F(EpisodesTest, ALongOutageDoesNotLendItsLengthToShortOnesBesideIt) {
+  relays({"oak-rome"}, "down");
+  for (const char* relay : {"elm-rome", "fir-rome"}) {
+    pass(4);
+    relays({relay}, "down");
+    pass(4);
+    relays({relay}, "up");
+  }
+  pass(64);
+  relays({"oak-rome"}, "up");
+  EXPECT_THAT(episodes(), ElementsAre(HasSubstr("00:00:00|80 s|region rome: 2 of 3 relays down (together for 4 s)|"),
+                                      HasSubstr("00:00:12|4 s|down: fir-rome|")));
+}
+
 TEST_F(EpisodesTest, ASuspectThatComesAndGoesIsOneEpisodeAndADeadRelaysAccusationIsNone) {
   relays({"elm-oslo"}, "suspect");
   pass(2);
@@ -101,8 +125,10 @@ struct HistoryLogTest : ::testing::Test, testing::EnrolledNetwork {
   void run(Duration length) {
     for (const Instant end = time.now() + length; time.now() < end; time.run_for(2s)) {
       for (const auto& [bank, peer] : {std::pair(kEast, kWest), std::pair(kWest, kEast)}) {
+        const bool reaches_oak = oak_is_up && (bank != kEast || east_reaches_oak);
         const node::NodeStatus status{.uptime = time.now() - Instant(),
-                                      .links = {{kOak, oak_is_up}, {kElm, true}, {kFir, true}},
+                                      .links = {{kOak, reaches_oak}, {kElm, true}, {kFir, true}},
+                                      .group = group,
                                       .sessions = {{.backlog = {.to = peer}}}};
         board.take(bank, false, status, time.now(), [](NodeId) { return Prices(); });
       }
@@ -121,6 +147,8 @@ struct HistoryLogTest : ::testing::Test, testing::EnrolledNetwork {
   std::filesystem::path path = folder.path() / "history";
   std::optional<HistoryLog> log{std::in_place, time, path};
   bool oak_is_up = true;
+  bool east_reaches_oak = true;
+  node::GroupStatus group;
   int64_t began = seconds();
 };
 
@@ -148,6 +176,30 @@ TEST_F(HistoryLogTest, ARestartIsAGapAndWhatItCutShortHasNoKnownEnd) {
   run(4s);
   EXPECT_THAT(episodes_since(began),
               ElementsAre(HasSubstr("09:00:00|over 8 s|down: oak-1"), HasSubstr("09:00:08|2 s|gap")));
+}
+
+TEST_F(HistoryLogTest, ADeadMemberIsNamedThoughItsGroupServesOn) {
+  group = {.member = 1, .listed_members = {1, 2}, .answering_members = {1}};
+  run(10s);
+  group.answering_members = {1, 2};
+  run(4s);
+  EXPECT_THAT(episodes_since(began), ElementsAre(HasSubstr("09:00:00|10 s|down: member 2 of east, member 2 of west|")));
+}
+
+TEST_F(HistoryLogTest, ALinkIsNamedWhileBothItsEndsRunAndSayThatItIsDown) {
+  const auto oak_says = [&](bool reaches_east) {
+    board.take(kOak, true, {.uptime = time.now() - Instant(), .links = {{kEast, reaches_east}, {kWest, true}}},
+               time.now(), [](NodeId) { return Prices(); });
+  };
+  oak_says(false);
+  run(4s);
+  east_reaches_oak = false;
+  oak_says(false);
+  run(8s);
+  east_reaches_oak = true;
+  oak_says(true);
+  run(4s);
+  EXPECT_THAT(episodes_since(began), ElementsAre(HasSubstr("09:00:04|8 s|down: link between east and oak-1|")));
 }
 
 TEST_F(HistoryLogTest, APauseIsAGap) {
