@@ -33,7 +33,7 @@ void report_stray_keys(const node::Membership& membership, const custody::Compre
     std::vector<std::string> channels = session.channels;
     channels.emplace_back();
     for (const std::string& channel : channels) {
-      for (const std::string& key : {peer + "@" + channel, "@" + channel, peer}) strays.erase(key);
+      for (const std::string& key : {fmt::format("{}@{}", peer, channel), "@" + channel, peer}) strays.erase(key);
     }
   }
   for (const auto& [key, compression] : strays) {
