@@ -42,6 +42,7 @@ The rows were taken on several late forms of the code. Of 480 later maps, one ha
 | The evidence at hand says which draining relays have stopped | Nothing retests those, so their proofs were old, and one seemed to offer a route. All that is known now says so |
 | A round's time is until it passes | An excused round waits for traces to fail. That lengthened the term, and one map in 1,000 accepted after 3.4 s. Only the answers are timed now |
 | A silent peer is given twice the remembered lag | That lasts up to 20 s after the last late answer. Batches for a dead peer waited 12 s and got `503`, in 4 to 6 maps of 1,000. Only a lag that is still being heard counts now |
+| Any answer that crossed a link begins its 10 s again | In seed 91000014, answers that had crossed before the cut came out of a nearer link's backlog 5 s after it, and the `422` was late. Those no longer count. One that was late on the link itself, or beyond it, still does |
 
 ## The price
 

@@ -190,7 +190,10 @@ void Auditor::weigh(const Inquiry& inquiry, const TraceResult& result) {
     if (verdict.fault == LinkFault::kSilent && verdict.is_catching_up) health_.catching_up(link);
     const bool lagged_beyond =
         result.late && std::ranges::any_of(std::span(verdicts).subspan(hop + 1), [](auto& on) { return on.lag > 0s; });
-    if (hop + 1 < result.hops.size()) health_.answered(link, inquiry.traced, lagged_beyond);
+    // It may have crossed before the link failed, and then waited in a nearer link's backlog on its way home.
+    const bool is_old_news = result.late && verdict.lag <= 0s && !lagged_beyond && health_.is_failing(link) &&
+                             inquiry.traced < health_.find(link)->failing_since();
+    if (hop + 1 < result.hops.size() && !is_old_news) health_.answered(link, inquiry.traced, lagged_beyond);
     if (verdict.carried) health_.pass(link, inquiry.sent);
     if (verdict.carried && hop > 0 && verdicts[hop - 1].carried) health_.crossed(link.from, inquiry.sent);
     if (verdict.fault == LinkFault::kSlow) {
