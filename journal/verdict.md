@@ -37,6 +37,8 @@ The rows were taken on several late forms of the code. Of 480 later maps, one ha
 | Each session's rounds retest the failed links, and no shared tests count | Not built. A hub whose uplink dies would send the same traces for each of 1,000 sessions, and spoilt symbols need the tester's probes anyway |
 | Spool whenever no route answers | Not built. A sender whose own relays are all dead is promised a `422` |
 | Delete the banks' warnings | Not built. The lab allows 2 s of sending after a cut breaks, and the lease alone allows 2.7 |
+| No guess at a relay counts | An independent tester (a model) got `202` for 5 to 8 s from flippers with many links, since few probes through one come back as proof. A closed relay that has spoilt symbols with over z neighbours now counts whole, and while over z relays spoil them no trace renews |
+| No trace renews while any spoilt link seems part of a broken cut | An old finding then kept a session within z at `503` for ever |
 | One trial at a time, of the links that were proved when it began | Two flippers were never refused. Each fails by turns on its way in and its way out, so the trial kept starting again |
 | Test no link behind one that fails | The same. Traces cross a link that spoils symbols half of the time, so it no longer counts as a barrier |
 | The evidence at hand says which draining relays have stopped | Nothing retests those, so their proofs were old, and one seemed to offer a route. All that is known now says so |

@@ -183,6 +183,35 @@ TEST(RouteLease, RestsOnNoFailureThatHasEnded) {
   }
 }
 
+/// Flippers let many traces through, so rounds pass by chance, and each has too many links to prove them all in time.
+TEST(RouteLease, EndsInTimeWhenFlippersWithManyLinksBreakTheCut) {
+  for (const uint64_t seed : {3, 4, 7, 10}) {
+    const uint32_t z = 1 + seed % 2;
+    std::string drawing;
+    for (int first = 1; first <= 7; ++first) {
+      drawing += fmt::format(" a-r1{0} r3{0}-b", first);
+      for (int step = 0; step < 4; ++step)
+        drawing += fmt::format(" r1{0}-r2{1} r2{0}-r3{1}", first, 1 + (first + step) % 7);
+    }
+    const DrawnNetwork id(drawing, 100, 5);
+    network::Session session = id.session();
+    session.z = z;
+    StreamMesh mesh(id.network(), session, {}, seed);
+    trickle(mesh, 1s);
+    for (uint32_t relay = z + 1; relay <= 7; ++relay)
+      mesh.misbehave(id[fmt::format("r1{}", relay)], Misbehaviour::kFlip);
+    Duration last_accepted{};
+    for (Duration since{}; since < 8s; since += 200ms) {
+      if (mesh.intake() == Intake::kOpen) {
+        last_accepted = since;
+        mesh.offer(40'000);
+      }
+      mesh.mesh.time.run_for(200ms);
+    }
+    EXPECT_LE(last_accepted / 1ms, 3000) << "seed " << seed;
+  }
+}
+
 /// A peer that hangs looks just the same.
 TEST(RouteLease, LapsesAndBatchesAreSpooledUnsentWhileThePeersOwnRelaysAllDrop) {
   const DrawnNetwork id(kThreeRoutes);

@@ -7,6 +7,7 @@
 #include <numeric>
 
 #include "protocol/drawn_network.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing::random_answers_test {
 namespace {
@@ -96,8 +97,10 @@ SmallMap draw_map(Random& random) {
 
 class Trial {
  public:
-  explicit Trial(uint64_t seed)
-      : random_(Random::from_seed(seed)),
+  /// With `flips`, every relay that fails for good rewrites what it forwards.
+  explicit Trial(uint64_t seed, bool flips = false)
+      : flips_(flips),
+        random_(Random::from_seed(seed)),
         map_(draw_map(random_)),
         mesh_({map_.nodes, map_.links, {}}, {NodeId{0}, NodeId{1}, 1, map_.z}, {}, seed, PacketFaults{}),
         story_(fmt::format("seed {}, z = {}, {}", seed, map_.z, map_.drawing)) {}
@@ -189,10 +192,11 @@ class Trial {
   }
 
   void fail(NodeId relay) {
-    const std::string_view kind = std::array{"kill", "pause", "cut", "drop"}.at(random_.below(4));
+    const std::string_view kind = flips_ ? "flip" : std::array{"kill", "pause", "cut", "drop"}.at(random_.below(4));
     story_ += fmt::format(" {} {}", kind, map_.nodes[index(relay)].name);
     if (kind == "kill") mesh_.kill(relay);
     if (kind == "pause") mesh_.process(relay).pause();
+    if (kind == "flip") mesh_.misbehave(relay, Misbehaviour::kFlip);
     if (kind == "drop") mesh_.misbehave(relay, Misbehaviour::kDrop);
     for (const network::Link& link : map_.links) {
       if (kind == "cut" && (link.from == relay || link.to == relay)) mesh_.mesh.cut(link.from, link.to);
@@ -214,6 +218,7 @@ class Trial {
     for (const std::string& fault : faults) ADD_FAILURE() << fault << ", " << story_ << "\n" << answers;
   }
 
+  bool flips_;
   Random random_;
   SmallMap map_;
   StreamMesh mesh_;
@@ -248,6 +253,10 @@ TEST(RandomAnswers, AreRightAndInTimeWhenRelaysFail) {
   for (const uint64_t seed : seeds_or(known)) Trial(seed).end_with_failed_relays();
 }
 
+TEST(RandomAnswers, AreRightAndInTimeWhenRelaysRewrite) {
+  for (const uint64_t seed : seeds_or({1, 2, 3, 4})) Trial(seed, true).end_with_failed_relays();
+}
+
 TEST(RandomAnswers, RefuseNothingWhenThePeerDiesBesideZRelays) {
   for (const uint64_t seed : seeds_or({36, 131, 199})) Trial(seed).end_with_a_dead_peer();
 }
@@ -255,6 +264,13 @@ TEST(RandomAnswers, RefuseNothingWhenThePeerDiesBesideZRelays) {
 TEST(RareAnswers, AreRefusalsInTimeForDroppersAfterALag) {
   for (const uint64_t seed : {63025, 64890, 202770, 202977, 500177, 600001, 600640})
     Trial(seed).end_with_failed_relays();
+}
+
+TEST(RareAnswers, AreInTimeForRelaysThatBeginToRewriteAfterALag) {
+  const auto run = [] {
+    for (const uint64_t seed : {39, 55, 60}) Trial(seed, true).end_with_failed_relays();
+  };
+  known_bug(", seed ", run, KnownBug::kByChance);
 }
 
 TEST(RareAnswers, AreNoAcceptanceAfterACheckThatRanOutOfTime) { Trial(232114).end_with_failed_relays(); }

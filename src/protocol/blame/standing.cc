@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "planner/failure_units.h"
+
 namespace relaymesh::protocol {
 namespace {
 
@@ -45,6 +47,7 @@ class Assessor {
     Standing standing{SessionState::kDegraded, seeming.failures, seeming.failures.closed_links};
     if (seeming.exceeds_surplus) {
       standing.exceeded_since = before.exceeded_since.value_or(now_);
+      standing.distrusts_traces = spoilers_among(seeming.failures) > situation_.session.z;
       standing.to_test.merge(shown_by(tested).failures.closed_links);
       // A link that is only reported may be in the way of every test of those behind it.
       const planner::Conditions nearest = within_reach(network_, situation_.session, closed, closed.closed_links);
@@ -95,8 +98,42 @@ class Assessor {
 
   Shortfall shown_by(const Findings& findings) {
     const planner::Conditions links = closures_of(network_, findings);
-    const planner::Conditions met = within_reach(network_, situation_.session, links, links.closed_links);
-    return met.closed_links.size() > situation_.session.z ? shortfall_of(met) : Shortfall{};
+    planner::Conditions met = within_reach(network_, situation_.session, links, links.closed_links);
+    if (met.closed_links.size() <= situation_.session.z) return {};
+    Shortfall by_links = shortfall_of(met);
+    if (by_links.exceeds_surplus) return by_links;
+    // A relay that spoils symbols spoils most probes' plans and traces too, so to prove all its links would take too
+    // long.
+    Neighbours wronged;
+    for (const auto& [link, failed] : findings) {
+      if (!health_.find(link)->is_proved_wrong()) continue;
+      wronged[link.from].insert(link.to);
+      wronged[link.to].insert(link.from);
+    }
+    for (const auto& [relay, neighbours] : wronged) {
+      if (neighbours.size() > health_.most_bad() && health_.conditions().closed_relays.contains(relay))
+        met.closed_relays.insert(relay);
+    }
+    return shortfall_of(met);
+  }
+
+  /// At least this many relays, or carriers, have just spoilt symbols on those links.
+  [[nodiscard]] size_t spoilers_among(const planner::Conditions& failures) const {
+    const std::vector<NodeId> unit_of = planner::failure_unit_of(network_, situation_.session.unit);
+    std::set<NodeId> blamed;
+    size_t spoilers = 0;
+    for (const LinkId id : failures.closed_links) {
+      const LinkEnds link = ends_of(id);
+      const LinkRecord* record = health_.find(link);
+      if (record == nullptr || !record->is_proved_wrong() || record->broke() < now_ - kLongestQueue ||
+          blamed.contains(unit_of[index(link.from)]) || blamed.contains(unit_of[index(link.to)]))
+        continue;
+      ++spoilers;
+      for (const NodeId end : {link.from, link.to}) {
+        if (network_.is_relay(end)) blamed.insert(unit_of[index(end)]);
+      }
+    }
+    return spoilers;
   }
 
   /// The findings from then on, without the links into a peer that may be down. No test could clear those.

@@ -16,6 +16,9 @@ struct Standing {
   std::set<LinkId> to_test;
   /// Since when more than z failures have seemed to break the cut, on any evidence.
   std::optional<Instant> exceeded_since;
+  /// More than z of those spoil symbols. Traces cross such links by chance, so only a whole generation renews the
+  /// lease.
+  bool distrusts_traces = false;
   std::optional<Instant> in_doubt_since;
   /// From then on the doubt has outlasted a moving attacker and a passing queue.
   Instant turns_away_from = Instant::max();

@@ -457,6 +457,7 @@ void Sender::on_presence() {
 }
 
 void Sender::on_answered_by_enough_routes(Instant sent) {
+  if (session_.standing.distrusts_traces) return;
   const bool had_lapsed = context_.now() >= session_.lease.until();
   session_.lease.on_traffic(sent, context_.now());
   if (had_lapsed) route_check_.on_passed();
