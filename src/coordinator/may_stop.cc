@@ -38,6 +38,15 @@ std::string_view doubt_about(const Overview& overview, NodeId id) {
 
 }  // namespace
 
+std::vector<NodeId> running_relays(const Overview& overview) {
+  std::vector<NodeId> relays;
+  for (size_t place = 0; place < overview.map.network.nodes().size(); ++place) {
+    const auto id = static_cast<NodeId>(place);
+    if (overview.map.network.is_relay(id) && overview.health.state(id) < NodeState::kStarting) relays.push_back(id);
+  }
+  return relays;
+}
+
 Result<StopQuestion> read_stop_question(std::string_view body, const Overview& overview) {
   const network::Network& network = overview.map.network;
   json::error_code error;
@@ -56,10 +65,7 @@ Result<StopQuestion> read_stop_question(std::string_view body, const Overview& o
   }
   if (!question.relays.empty()) return question;
   if (!question.most) return fail("name some relays, or give `max`");
-  for (size_t place = 0; place < network.nodes().size(); ++place) {
-    const auto id = static_cast<NodeId>(place);
-    if (network.is_relay(id) && overview.health.state(id) < NodeState::kStarting) question.relays.push_back(id);
-  }
+  question.relays = running_relays(overview);
   return question;
 }
 
@@ -78,10 +84,13 @@ std::string why_not_known(const Overview& overview) {
   return {};
 }
 
-std::string may_stop_json(const network::Map& map, const Tier& tier, const planner::Trouble& trouble,
-                          const StopQuestion& question, size_t threads) {
+Result<std::string> may_stop_json(const network::Map& map, const Tier& tier, const planner::Trouble& trouble,
+                                  std::span<const NodeId> unheard, const StopQuestion& question, size_t threads) {
   const network::Network& network = map.network;
   planner::StopPlanner stops(network, planner::conditions_of(map), tier.allocation, trouble, threads);
+  // As stopped, and not as failed, which would lower what their sessions must keep.
+  if (!unheard.empty() && !stops.try_stop(unheard).empty())
+    return fail("some relays have not answered just now: {:.500}", json::serialize(names(network, unheard)));
   std::vector<NodeId> may_stop;
   json::array must_wait;
   const auto add = [&](std::span<const NodeId> relays, const std::vector<planner::Harm>& harms) {

@@ -12,14 +12,18 @@ struct StopQuestion {
   std::optional<size_t> most;
 };
 
+/// Those that are not known to be out.
+std::vector<NodeId> running_relays(const Overview& overview);
+
 /// With `max` and no relays, it has every relay that runs.
 Result<StopQuestion> read_stop_question(std::string_view body, const Overview& overview);
 
 /// Why the overview is too old or too thin to judge a stop by. Empty if it is not.
 std::string why_not_known(const Overview& overview);
 
-/// It may take seconds, on any thread.
-std::string may_stop_json(const network::Map& map, const Tier& tier, const planner::Trouble& trouble,
-                          const StopQuestion& question, size_t threads);
+/// It may take seconds, on any thread. The `unheard` relays may have just failed, so no yes counts on them. If the
+/// sessions cannot do without them, the error says why the answer is not known.
+Result<std::string> may_stop_json(const network::Map& map, const Tier& tier, const planner::Trouble& trouble,
+                                  std::span<const NodeId> unheard, const StopQuestion& question, size_t threads);
 
 }  // namespace relaymesh::coordinator

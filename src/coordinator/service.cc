@@ -213,13 +213,20 @@ void Service::wait(const Call& call, Waiters::Answer answer) {
 void Service::get_map(const Call& call) {
   const auto after = query_number(*call.exchange, "after");
   if (!after) return;
-  wait(call, [this, is_node = call.node.has_value(), asked = loop_.wall_time(), after = *after](
+  const std::optional<NodeId> enrolled =
+      call.node && !call.node->withdrawn ? std::optional<NodeId>(call.node->id) : std::nullopt;
+  if (enrolled) roll_call_.on_new_poll(*enrolled);
+  wait(call, [this, is_node = call.node.has_value(), enrolled, asked = loop_.wall_time(), after = *after](
                  io::HttpExchange& exchange, bool) {
     const io::HttpRequest& request = exchange.request();
     const std::string root = to_hex(map().root);
     const bool conflicts = map().version == after && query_text(request, "root").value_or(root) != root;
     const bool may_widen = map().version == after && query_text(request, "outsider");
-    if (map().version <= after && !conflicts && !may_widen) return false;
+    if (map().version <= after && !conflicts && !may_widen) {
+      if (!enrolled || !roll_call_.should_end_poll(*enrolled)) return false;
+      exchange.respond({.status = 204});
+      return true;
+    }
     if (!is_node) {
       exchange.respond(binary(shelf_.bytes()));
       return true;

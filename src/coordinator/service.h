@@ -8,6 +8,7 @@
 #include "coordinator/ledger_store.h"
 #include "coordinator/map_shelf.h"
 #include "coordinator/overview.h"
+#include "coordinator/roll_call.h"
 #include "coordinator/slack_watch.h"
 #include "coordinator/waiters.h"
 #include "io/metrics.h"
@@ -123,6 +124,7 @@ class Service {
   std::map<NodeId, crypto::Digest> roots_in_use_;
   IncidentLog incidents_;
   Waiters waiters_;
+  RollCall roll_call_{loop_, [this] { waiters_.wake(); }};
   Adviser adviser_;
   SlackWatch slack_{loop_};
   HistoryLog history_{loop_, settings_.data_dir / "history"};

@@ -15,6 +15,8 @@ constexpr size_t kMostQuestionBytes = 1024 * 1024;
 constexpr long kMostQuestions = 2;
 constexpr long kMostHistoryReadings = 4;
 
+HttpResponse not_known(const std::string& why) { return HttpResponse::error(503, "not_known", why); }
+
 }  // namespace
 
 void Service::post_may_stop(const Call& call) {
@@ -22,16 +24,22 @@ void Service::post_may_stop(const Call& call) {
     const Overview now = overview();
     const Result<StopQuestion> question = read_stop_question(as_text(body.view()), now);
     if (!question) return exchange->respond(HttpResponse::error(400, "bad_request", question.error().message));
-    if (const std::string why = why_not_known(now); !why.empty())
-      return exchange->respond(HttpResponse::error(503, "not_known", why));
+    if (const std::string why = why_not_known(now); !why.empty()) return exchange->respond(not_known(why));
     if (asking_.use_count() > kMostQuestions)
       return exchange->respond(HttpResponse::error(429, "busy", "other such questions are being answered"));
-    answer_from_disk(
-        loop_, exchange,
-        [map = shelf_.map(), tier = adviser_.shared_tier(), trouble = trouble_in(map(), now.health),
-         question = *question, threads = settings_.planning.threads, turn = asking_]() -> Result<HttpResponse> {
-          return HttpResponse::json(200, may_stop_json(*map, *tier, trouble, question, threads));
-        });
+    roll_call_.ask(running_relays(now), [this, exchange, question = *question,
+                                         turn = asking_](const std::set<NodeId>& present) {
+      const Overview later = overview();
+      if (const std::string why = why_not_known(later); !why.empty()) return exchange->respond(not_known(why));
+      std::vector<NodeId> unheard = running_relays(later);
+      std::erase_if(unheard, [&](NodeId relay) { return present.contains(relay); });
+      answer_from_disk(loop_, exchange,
+                       [map = shelf_.map(), tier = adviser_.shared_tier(), trouble = trouble_in(map(), later.health),
+                        unheard, question, threads = settings_.planning.threads, turn]() -> Result<HttpResponse> {
+                         const auto answer = may_stop_json(*map, *tier, trouble, unheard, question, threads);
+                         return answer ? HttpResponse::json(200, *answer) : not_known(answer.error().message);
+                       });
+    });
   });
 }
 

@@ -41,8 +41,8 @@ class MayStopTest(MeshTest):
     def test_a_planned_restart_beside_a_dead_relay_waits_and_no_batch_is_refused(self) -> None:
         lab = self.start(parallel_paths(3))
         with Traffic(lab, "a", "b", 1000) as traffic:
+            eventually(lambda: ask(lab, "r1").returncode == 0, "r1 could stop", 0.2)
             lab.fault("kill", "r3")
-            await_down(lab, "r3")
             refusal = known(lab, "r1")
             self.assertEqual((refusal.returncode, refusal.stdout), (1, ""))
             self.assertIn("2 sessions would be refused: a>b, b>a", refusal.stderr)
@@ -50,6 +50,7 @@ class MayStopTest(MeshTest):
             self.assertEqual((none.returncode, none.stdout), (1, ""))
             self.assertRegex(none.stderr, "(?s)r1 must wait.*r2 must wait")
             self.assertEqual(known(lab, "r3").returncode, 0)
+            traffic.await_more()
 
             lab.fault("start", "r3")
             eventually(lambda: ask(lab, "r1").returncode == 0, "r1 could stop", 0.2)
@@ -57,6 +58,12 @@ class MayStopTest(MeshTest):
             self.assertEqual(known(lab, "--max", 2, "r1", "r2").stdout, "r1\n")
             restart_cleanly(lab, "r1")
             traffic.await_more()
+
+    def test_no_yes_counts_on_a_relay_that_has_just_paused(self) -> None:
+        lab = self.start(parallel_paths(3))
+        eventually(lambda: ask(lab, "r1").returncode == 0, "r1 could stop", 0.2)
+        lab.fault("pause", "r3")
+        self.assertEqual(known(lab, "r1").returncode, 1)
 
     def test_the_answer_is_not_known_without_a_fresh_view(self) -> None:
         lab = self.start(parallel_paths(3))
