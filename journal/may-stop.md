@@ -27,6 +27,20 @@ Stopped relays get no room instead of leaving the graph, so one graph and its sh
   For the same reason, one bank's evidence counts only for its own sessions.
 - **No lock.** A yes reserves nothing. Coordinators share no state, so a lock at one would promise what another could break.
 
+## Evidence from after the question
+
+The first version judged by the latest reports, and said yes for 1.4 to 6.0 s after a needed relay had died or paused (three trials, idle mesh).
+
+| Option | Adds | Why not |
+|---|---|---|
+| Wait for each relay's next report | Up to 10 s | Too slow |
+| Take an open poll as a sign of life | Nothing | A paused or unplugged relay keeps its connection |
+| A new request that makes a node report | A round trip | Earlier releases do not know it |
+| End each relay's poll for the map, and wait for its next one | A round trip, or 2 s if one is missing | Chosen |
+
+Calls are at least 1 s apart and questions share them, so a loop of questions costs about one empty request a second for each relay. This was not timed on 600 relays.
+A relay that does not answer is planned as stopped along with those asked about, so it blocks only the answers that need it. A relay stops polling when it begins to drain.
+
 ## What failed
 
 A thread for each core was started for each relay tried. On a busy machine the test of 200 waves took 6 to 11 s, and takes 0.5 s now that small batches stay on one thread.

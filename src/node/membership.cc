@@ -154,6 +154,8 @@ class Member final : public Membership {
                   std::ranges::any_of(polls_, &LongPoll::reachable) ? 1 : 0);
   }
 
+  void stop_polling() override { polls_.clear(); }
+
   void reload() override {
     ask_token();
     const Result<SignedMap> file = newer_map_file(settings_, known(), settings_.name);

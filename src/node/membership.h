@@ -43,6 +43,8 @@ class Membership {
   virtual void try_next_key() = 0;
   /// Reads the key files and `map_file` again, for SIGHUP. The keys are also read with every new map.
   virtual void reload() = 0;
+  /// Asks the coordinators for no more maps, so that they no longer count on this node.
+  virtual void stop_polling() = 0;
 };
 
 /// Whether a membership has stopped its loop since the last call, so that its role starts again on the map that it has

@@ -53,6 +53,7 @@ Status run(io::EventLoop& loop, const std::filesystem::path& settings_file, cons
   loop.on_signals({SIGINT, SIGTERM}, [&] {
     if (std::exchange(draining, true)) return loop.stop();
     io::log_info("relay_draining", {{"name", settings.name}});
+    membership->stop_polling();
     core->drain([&] { loop.stop(); });
   });
   io::log_info("relay_started",
