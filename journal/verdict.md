@@ -26,6 +26,7 @@ One kind of evidence counts: the gateway's own traces, dated by their sending, o
 | 450 seeds of `moving-attack`: stalls of over 1 s, and over 2 s | 9, 4 | 3, 0 |
 | 750 seeds with `--cut`: failures, and cuts that took over 2 s to turn batches away | 0, 11 | 0, 30 |
 | 750 overloaded seeds: failures, nearly all stalls of 2 s | 23 | 24 |
+| 400 maps whose relays begin to rewrite after a lag: a `202` after 3 s, and a late `422` | 39, 9 | 39, 2 |
 | A cut that breaks after a lag: the `503`, and the `422` | 6 s, 44 s | 5.2 s, 15.6 s |
 
 The rows were taken on several late forms of the code. Of 480 later maps, one had no `422` (700203): a link that was only reported lay before an old failure, and was never tested. Such links now are, and 1,200 more maps gave no wrong or late answer.
@@ -37,7 +38,7 @@ The rows were taken on several late forms of the code. Of 480 later maps, one ha
 | Each session's rounds retest the failed links, and no shared tests count | Not built. A hub whose uplink dies would send the same traces for each of 1,000 sessions, and spoilt symbols need the tester's probes anyway |
 | Spool whenever no route answers | Not built. A sender whose own relays are all dead is promised a `422` |
 | Delete the banks' warnings | Not built. The lab allows 2 s of sending after a cut breaks, and the lease alone allows 2.7 |
-| No guess at a relay counts | An independent tester (a model) got `202` for 5 to 8 s from flippers with many links, since few probes through one come back as proof. A closed relay that has spoilt symbols with over z neighbours now counts whole, and while over z relays spoil them no trace renews |
+| No guess at a relay counts | An independent tester (a model) got `202` for 5 to 8 s from flippers with many links, since few probes through one come back as proof. A closed relay that has spoilt symbols, and fails with over z neighbours, now counts whole, and while over z relays spoil them no trace renews |
 | No trace renews while any spoilt link seems part of a broken cut | An old finding then kept a session within z at `503` for ever |
 | One trial at a time, of the links that were proved when it began | Two flippers were never refused. Each fails by turns on its way in and its way out, so the trial kept starting again |
 | Test no link behind one that fails | The same. Traces cross a link that spoils symbols half of the time, so it no longer counts as a barrier |
@@ -51,5 +52,8 @@ The rows were taken on several late forms of the code. Of 480 later maps, one ha
 Without the long allowance, only a link's own word excuses relays that answer nothing for over 10 s. The virtual mesh's ideal links have no such word, so `FarBehind.NorIsASessionRefusedWhileTheirBacklogMoves` now runs on the real link's core.
 
 On a thin map, a session needs fresh failures for its excuse. If the way to the bad relay lags by a second a link, they come too late, and it has no lease where it once had one on an old excuse.
+
+Relays that begin to rewrite just after a lag still get batches accepted late, as in 0.5.0. The audits that would show them wait up to 4 s for their timeouts, while traces and acknowledgements cross by chance.
+Rounds of probes in place of traces should end that, and were not built.
 
 The code is no smaller: the target was 6,500 lines in `sending/` and `blame/`, and the whole verdict was about 700 of their 8,585. The rest is plans, pacing, resends, handshakes and naming.

@@ -47,7 +47,7 @@ class Assessor {
     Standing standing{SessionState::kDegraded, seeming.failures, seeming.failures.closed_links};
     if (seeming.exceeds_surplus) {
       standing.exceeded_since = before.exceeded_since.value_or(now_);
-      standing.distrusts_traces = spoilers_among(seeming.failures) > situation_.session.z;
+      standing.distrusts_traces = spoilers_among(closed) > situation_.session.z;
       standing.to_test.merge(shown_by(tested).failures.closed_links);
       // A link that is only reported may be in the way of every test of those behind it.
       const planner::Conditions nearest = within_reach(network_, situation_.session, closed, closed.closed_links);
@@ -104,14 +104,15 @@ class Assessor {
     if (by_links.exceeds_surplus) return by_links;
     // A relay that spoils symbols spoils most probes' plans and traces too, so to prove all its links would take too
     // long.
-    Neighbours wronged;
+    Neighbours accusers;
+    std::set<NodeId> wronged;
     for (const auto& [link, failed] : findings) {
-      if (!health_.find(link)->is_proved_wrong()) continue;
-      wronged[link.from].insert(link.to);
-      wronged[link.to].insert(link.from);
+      accusers[link.from].insert(link.to);
+      accusers[link.to].insert(link.from);
+      if (health_.find(link)->is_proved_wrong()) wronged.insert({link.from, link.to});
     }
-    for (const auto& [relay, neighbours] : wronged) {
-      if (neighbours.size() > health_.most_bad() && health_.conditions().closed_relays.contains(relay))
+    for (const NodeId relay : wronged) {
+      if (accusers[relay].size() > health_.most_bad() && health_.conditions().closed_relays.contains(relay))
         met.closed_relays.insert(relay);
     }
     return shortfall_of(met);
