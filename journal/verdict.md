@@ -26,7 +26,7 @@ One kind of evidence counts: the gateway's own traces, dated by their sending, o
 | 450 seeds of `moving-attack`: stalls of over 1 s, and over 2 s | 9, 4 | 3, 0 |
 | 750 seeds with `--cut`: failures, and cuts that took over 2 s to turn batches away | 0, 11 | 0, 30 |
 | 750 overloaded seeds: failures, nearly all stalls of 2 s | 23 | 24 |
-| 400 maps whose relays begin to rewrite after a lag: a `202` after 3 s, and a late `422` | 39, 9 | 39, 2 |
+| 400 maps whose relays begin to rewrite after a lag: a `202` after 3 s, and a late `422` | 39, 9 | 32, 5 |
 | A cut that breaks after a lag: the `503`, and the `422` | 6 s, 44 s | 5.2 s, 15.6 s |
 
 The rows were taken on several late forms of the code. Of 480 later maps, one had no `422` (700203): a link that was only reported lay before an old failure, and was never tested. Such links now are, and 1,200 more maps gave no wrong or late answer.
@@ -40,6 +40,8 @@ The rows were taken on several late forms of the code. Of 480 later maps, one ha
 | Delete the banks' warnings | Not built. The lab allows 2 s of sending after a cut breaks, and the lease alone allows 2.7 |
 | No guess at a relay counts | An independent tester (a model) got `202` for 5 to 8 s from flippers with many links, since few probes through one come back as proof. A closed relay that has spoilt symbols, and fails with over z neighbours, now counts whole, and while over z relays spoil them no trace renews |
 | No trace renews while any spoilt link seems part of a broken cut | An old finding then kept a session within z at `503` for ever |
+| That distrust lasts only while the cut seems broken | Flippers that share their neighbours get those accused, so it came and went, and real processes accepted for 3 to 6 s. It now ends the lease and lasts 1 s. Six runs then gave 1.6 to 3.6 s, and 0.5.0 gives 1.8 to 3.3 |
+| It counts every link that was spoilt in the last 2 s | A moving attacker stalled a session for 3.3 s. The links must have been bad at one time |
 | One trial at a time, of the links that were proved when it began | Two flippers were never refused. Each fails by turns on its way in and its way out, so the trial kept starting again |
 | Test no link behind one that fails | The same. Traces cross a link that spoils symbols half of the time, so it no longer counts as a barrier |
 | The evidence at hand says which draining relays have stopped | Nothing retests those, so their proofs were old, and one seemed to offer a route. All that is known now says so |

@@ -9,7 +9,7 @@ One carrier that rewrote, within z, held the bill at 1.17 to 1.20 of the optimum
 
 | Change | What it does |
 |---|---|
-| A budget for tests | Links that no session falls short for get 6 probes a second, and one more for each 2 Mbit/s that the gateway declares. A knock counts half |
+| A budget for tests | Links that no session falls short for get 6 probes a second, and one more for each 2 Mbit/s that the gateway declares. A knock counts half. 400 may go at once: 64, which the figures below had, ran out before five flippers were found |
 | `SharedFates` | A carrier or region is closed once more than z+1 of its relays have failed since anything crossed one. From two failures, probes sample its other relays. Its links then accuse none of their other ends |
 | Reports wait for company | Beyond 64 links in doubt, the gateway takes in changes every 40 µs for each further link. It had worked out all its closures again for each of thousands of reports |
 

@@ -212,6 +212,32 @@ TEST(RouteLease, EndsInTimeWhenFlippersWithManyLinksBreakTheCut) {
   }
 }
 
+/// The flippers' honest neighbours are accused as often as they are, so the guess at who is bad keeps changing.
+TEST(RouteLease, EndsInTimeWhenFlippersShareAllTheirNeighbours) {
+  std::string drawing;
+  for (int first = 1; first <= 7; ++first) {
+    drawing += fmt::format(" a-r1{0} r3{0}-b", first);
+    for (int middle = 1; middle <= 4; ++middle) drawing += fmt::format(" r1{0}-r2{1} r2{1}-r3{0}", first, middle);
+  }
+  const DrawnNetwork id(drawing, 100, 10);
+  network::Session session = id.session();
+  session.z = 2;
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    StreamMesh mesh(id.network(), session, {}, seed);
+    trickle(mesh, 1s);
+    for (int relay = 1; relay <= 5; ++relay) mesh.misbehave(id[fmt::format("r1{}", relay)], Misbehaviour::kFlip);
+    Duration last_accepted{};
+    for (Duration since{}; since < 8s; since += 200ms) {
+      if (mesh.intake() == Intake::kOpen) {
+        last_accepted = since;
+        mesh.offer(40'000);
+      }
+      mesh.mesh.time.run_for(200ms);
+    }
+    EXPECT_LE(last_accepted / 1ms, 3000) << "seed " << seed;
+  }
+}
+
 /// A peer that hangs looks just the same.
 TEST(RouteLease, LapsesAndBatchesAreSpooledUnsentWhileThePeersOwnRelaysAllDrop) {
   const DrawnNetwork id(kThreeRoutes);

@@ -47,7 +47,7 @@ class Assessor {
     Standing standing{SessionState::kDegraded, seeming.failures, seeming.failures.closed_links};
     if (seeming.exceeds_surplus) {
       standing.exceeded_since = before.exceeded_since.value_or(now_);
-      standing.distrusts_traces = spoilers_among(closed) > situation_.session.z;
+      standing.distrusts_traces = has_too_many_spoilers(tested);
       standing.to_test.merge(shown_by(tested).failures.closed_links);
       // A link that is only reported may be in the way of every test of those behind it.
       const planner::Conditions nearest = within_reach(network_, situation_.session, closed, closed.closed_links);
@@ -118,23 +118,32 @@ class Assessor {
     return shortfall_of(met);
   }
 
-  /// At least this many relays, or carriers, have just spoilt symbols on those links.
-  [[nodiscard]] size_t spoilers_among(const planner::Conditions& failures) const {
-    const std::vector<NodeId> unit_of = planner::failure_unit_of(network_, situation_.session.unit);
-    std::set<NodeId> blamed;
-    size_t spoilers = 0;
-    for (const LinkId id : failures.closed_links) {
-      const LinkEnds link = ends_of(id);
-      const LinkRecord* record = health_.find(link);
-      if (record == nullptr || !record->is_proved_wrong() || record->broke() < now_ - kLongestQueue ||
-          blamed.contains(unit_of[index(link.from)]) || blamed.contains(unit_of[index(link.to)]))
-        continue;
-      ++spoilers;
-      for (const NodeId end : {link.from, link.to}) {
-        if (network_.is_relay(end)) blamed.insert(unit_of[index(end)]);
-      }
+  /// Whether more than z relays, or carriers, have just been spoiling symbols at one time. Each such link must have
+  /// failed again after all were known to, which one attacker on the move does not bring about.
+  [[nodiscard]] bool has_too_many_spoilers(const Findings& tested) const {
+    std::map<LinkEnds, Proof> spoilt;
+    for (const auto& [link, failed] : tested) {
+      const LinkRecord& record = *health_.find(link);
+      if (record.is_proved_wrong() && record.proved() && failed >= now_ - kLongestQueue)
+        spoilt[link] = {record.proved()->from, failed};
     }
-    return spoilers;
+    if (spoilt.size() <= situation_.session.z) return false;
+    const std::vector<NodeId> unit_of = planner::failure_unit_of(network_, situation_.session.unit);
+    return std::ranges::any_of(spoilt, [&](const auto& newest) {
+      const Instant moment = newest.second.from;
+      std::set<NodeId> blamed;
+      size_t spoilers = 0;
+      for (const auto& [link, proof] : spoilt) {
+        if (proof.from > moment || proof.until < moment || blamed.contains(unit_of[index(link.from)]) ||
+            blamed.contains(unit_of[index(link.to)]))
+          continue;
+        ++spoilers;
+        for (const NodeId end : {link.from, link.to}) {
+          if (network_.is_relay(end)) blamed.insert(unit_of[index(end)]);
+        }
+      }
+      return spoilers > situation_.session.z;
+    });
   }
 
   /// The findings from then on, without the links into a peer that may be down. No test could clear those.

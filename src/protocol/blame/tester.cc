@@ -23,7 +23,7 @@ constexpr size_t kLeastProbeBytes = 300;
 /// A probe, with its plan and its trace, costs as much as 2 kB of batches.
 constexpr double kLeastProbesPerSecond = 6;
 constexpr double kProbesPerMegabit = 0.5;
-constexpr double kProbesAtOnce = 64;
+constexpr double kProbesAtOnce = 400;
 /// It has a tenth of the bytes, but takes half of the processor time.
 constexpr double kKnockInProbes = 0.5;
 

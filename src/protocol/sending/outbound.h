@@ -26,6 +26,9 @@ struct Outbound {
   std::optional<PlanBook> book;  ///< Made afresh for each map, and never empty in use.
   Standing standing;
   Lease lease;
+  /// Until then only a whole generation renews the lease. See `Standing::distrusts_traces`, which comes and goes with
+  /// each guess at who spoils the symbols.
+  Instant distrusts_traces_until;
   ControlRoutes routes;
   BackOff full_surplus{10s, 10min};  ///< Keeps a standby session on its full plan after any trouble.
   TopUpGuard topped_up;

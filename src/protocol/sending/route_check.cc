@@ -208,7 +208,7 @@ void RouteCheck::on_result(Round& round, const wire::Route& route, std::span<con
     if (is_awaited && spares_timer_.armed()) spares_timer_.set_by(now + (now - round.sent) + kLateRoute);
   }
   if (round.has_passed) return;
-  if (!session_.standing.distrusts_traces) {
+  if (now >= session_.distrusts_traces_until) {
     if (round.most_answered() > terms().z || (round.needs_them_all && round.has_all(round.first_choice)))
       return pass(round, round.sent);
     if (const std::optional<Instant> oldest = excuse(round)) return pass(round, *oldest);

@@ -14,6 +14,8 @@ constexpr Duration kBusyFor = 3s;
 /// For this long after an idle check, the session follows up on what it finds.
 constexpr Duration kFollowUpFor = 1500ms;
 constexpr Duration kWordInterval = 320ms;
+/// With the tests that clear a link, this still lets batches in within 2 s of a repair.
+constexpr Duration kDistrustFor = 1s;
 /// New batches wait this long for a round to pass before any is turned away. A silent peer has been judged by then.
 constexpr Duration kWaitForLease = kLongestStall + 2s;
 /// A batch that waits asks again sooner than this, and so first after any pause of the gateway.
@@ -243,6 +245,10 @@ void Sender::set_standing(Standing standing) {
     ++session_.totals.doubts;
     session_.lease.call_for_a_new_round(context_.now());
   }
+  if (standing.distrusts_traces) {
+    if (context_.now() >= session_.distrusts_traces_until) session_.lease.call_for_a_new_round(context_.now());
+    session_.distrusts_traces_until = context_.now() + kDistrustFor;
+  }
   if (since && !standing.in_doubt_since) {
     session_.totals.time_in_doubt += context_.now() - *since;
     lease_missed_since_.reset();
@@ -457,7 +463,7 @@ void Sender::on_presence() {
 }
 
 void Sender::on_answered_by_enough_routes(Instant sent) {
-  if (session_.standing.distrusts_traces) return;
+  if (context_.now() < session_.distrusts_traces_until) return;
   const bool had_lapsed = context_.now() >= session_.lease.until();
   session_.lease.on_traffic(sent, context_.now());
   if (had_lapsed) route_check_.on_passed();
