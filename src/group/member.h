@@ -108,7 +108,8 @@ class Member {
   /// after that moment (rule 2). It waits out a change of the second holder. `false` means that it is not the owner.
   virtual void confirm_owner(ShardId shard, std::function<void(bool)> done) = 0;
 
-  /// Another member that could own the shard reaches more relays just now, or others that have yet to be tried.
+  /// Another member that could own the shard reaches more relays just now, or others that have yet to be tried. Or one
+  /// may, but has only just started or fallen silent.
   [[nodiscard]] virtual bool is_outreached(ShardId shard) const = 0;
   /// The newest store format that every listed member is known to read. One that has not been heard counts as oldest.
   [[nodiscard]] virtual uint64_t common_store_format() const = 0;

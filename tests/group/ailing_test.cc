@@ -144,6 +144,51 @@ TEST_F(Ailing, NorDoesOneThatReachesFewerThanAnother) {
   EXPECT_TRUE(group.is_whole(all));
 }
 
+/// Only the first member reaches enough relays. One that is not outreached answers 422 for the whole bank.
+class Outreached : public Ailing {
+ protected:
+  void SetUp() override {
+    Ailing::SetUp();
+    group.time.run_for(10s);
+    for (const MemberId id : {2, 3}) lose_relays(id);
+    group.time.run_for(300ms);
+  }
+  void lose_relays(MemberId id) {
+    group.member(id)->set_reach(1);
+    group.member(id)->set_silent_relays({NodeId{1}, NodeId{2}});
+  }
+  bool refuses_within(Duration limit) {
+    return group.time.run_until([&] { return !group.member(2)->is_outreached(0); }, limit);
+  }
+};
+
+TEST_F(Outreached, AMemberRefusesNothingWhileTheBetterOneStalls) {
+  group.set_paused(1, true);
+  EXPECT_FALSE(refuses_within(9s));
+  EXPECT_TRUE(refuses_within(2s));
+}
+
+TEST_F(Outreached, NorWhileOneThatHasJustStartedDialsItsRelays) {
+  group.kill(1);
+  group.time.run_for(1s);
+  group.start(1);
+  group.member(1)->set_reach(0);
+  group.member(1)->set_silent_relays({NodeId{1}, NodeId{2}, NodeId{3}});
+  ASSERT_TRUE(group.run_until_whole(all));
+  EXPECT_FALSE(refuses_within(5s));
+  EXPECT_TRUE(refuses_within(6s));
+}
+
+TEST_F(Outreached, ItRefusesAtOnceWhenTheBetterOneLosesItsRelaysToo) {
+  lose_relays(1);
+  EXPECT_TRUE(refuses_within(300ms));
+}
+
+TEST_F(Outreached, OrHangsUp) {
+  group.member(2)->on_hung_up(1);
+  EXPECT_FALSE(group.member(2)->is_outreached(0));
+}
+
 TEST_F(Ailing, ItHandsOnThoughAThirdMemberIsAbsent) {
   group.kill(3);
   group.member(1)->set_reach(0);
