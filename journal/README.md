@@ -29,6 +29,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Testing upgrades from the real release](upgrade-tests.md)
 - [Running every check in about 15 minutes](ci-in-15-minutes.md)
 - [What removing the wrong answers cost](cost-of-0.5.0.md)
+- [What 0.6.0 gained and cost](cost-of-0.6.0.md)
 
 ### The code
 
@@ -184,7 +185,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A gateway that stands still for 30 s loses the surplus that its links held (open)](bugs/closed-links-lose-a-gateways-surplus.md)
 - [A group whose disks all have 0 bytes left cannot collect to make room (open)](bugs/full-group-cannot-collect.md)
 - [A holder with a damaged copy waits for the other holder (open)](bugs/damaged-holder-waits-for-the-other.md)
-- [A hub that is short of a processor is slow to return (open)](bugs/peers-traces-swamp-a-returning-hub.md)
+- [A hub that is short of a processor is slow to return](bugs/peers-traces-swamp-a-returning-hub.md)
 - [A link that was far narrower than rented lost its connection (partly open)](bugs/narrow-path-loses-its-connection.md)
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
 - [A member that restarts while a site is lost waits for it (open)](bugs/restart-while-a-site-is-lost.md)
