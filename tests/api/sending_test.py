@@ -271,6 +271,7 @@ class SendingTest(TwoBanks):
         self.assertEqual(self.a.curl("GET", "/v1/outbox/bank-b?id=pay").json["dropped"], [])
         folders = self.serve_folders(self.a)
         eventually((root / ".relaymesh/to/bank-b/keys").exists, "the folders knew the peer")
+        eventually(outbox.exists, "they made its outbox")
         folders.kill()
         folders.wait()
 
