@@ -12,7 +12,7 @@ find_package(Python3 REQUIRED COMPONENTS Interpreter)
 foreach(name prefix package deploying upkeep upgrading groups sites hardening)
   add_test(NAME install_${name} COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/${name}_test.py)
   set_tests_properties(install_${name} PROPERTIES
-    ENVIRONMENT "RELAYMESH_BUILD=${CMAKE_BINARY_DIR};RELAYMESH_PACKAGES=${package_folder}"
+    ENVIRONMENT "RELAYMESH_BUILD=${CMAKE_BINARY_DIR};RELAYMESH_PACKAGES=${package_folder};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/mesh"
     COST 100 SKIP_RETURN_CODE 77 FIXTURES_REQUIRED package)
 endforeach()
 

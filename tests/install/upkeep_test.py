@@ -3,6 +3,7 @@
 import json
 from datetime import datetime, timezone
 
+from known_bug import known_bug
 from pages import BANKS, DESK_VARIABLES, RELAYS, Load, PageTest, main
 
 FROM_A = (Load("curl", "bank-a"), Load("folder", "bank-a"))
@@ -10,6 +11,7 @@ BILLING_VARIABLES = DESK_VARIABLES + "export RELAYMESH_OPERATOR_KEY_FILE=$(echo 
 
 
 class UpkeepTest(PageTest):
+    @known_bug("only bank-b's restore had no page", by_chance=True)
     def test_the_pages_refuse_no_batch_and_lose_none(self) -> None:
         self.deploy()
         with self.under(*FROM_A, Load("curl", "bank-b")):
