@@ -282,10 +282,10 @@ struct EventLoop::State {
   std::atomic<bool> sleeping = false;
   std::atomic<bool> stopping = false;
 
-  WorkerPool compute_pool{std::min(usable_processors(), kMostComputeThreads), 0};
-  WorkerPool disk_pool{kMostDiskThreads, 0};
-  WorkerPool in_turn_pool{1, 0};
-  WorkerPool background_pool{usable_processors(), kBackgroundNiceness};
+  WorkerPool compute_pool{"compute", std::min(usable_processors(), kMostComputeThreads), 0};
+  WorkerPool disk_pool{"disk", kMostDiskThreads, 0};
+  WorkerPool in_turn_pool{"disk", 1, 0};
+  WorkerPool background_pool{"background", usable_processors(), kBackgroundNiceness};
 };
 
 EventLoop::EventLoop() : state_(std::make_unique<State>(*this)) {}

@@ -1,5 +1,6 @@
 #include "io/worker_pool.h"
 
+#include <pthread.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -61,6 +62,7 @@ void WorkerPool::drain() {
 }
 
 void WorkerPool::work(Worker& worker) {
+  pthread_setname_np(pthread_self(), name_);
   ask_for(TimeSlice::kUsual);
   if (niceness_ != 0) setpriority(PRIO_PROCESS, gettid(), niceness_);
   std::unique_lock lock(mutex_);

@@ -16,7 +16,9 @@ namespace relaymesh::io {
 /// since its cache is the warmest.
 class WorkerPool {
  public:
-  WorkerPool(size_t most_threads, int niceness) : most_threads_(most_threads), niceness_(niceness) {}
+  /// Its threads show under `name` in `top` and in profiles.
+  WorkerPool(const char* name, size_t most_threads, int niceness)
+      : name_(name), most_threads_(most_threads), niceness_(niceness) {}
   ~WorkerPool() { close(); }
 
   /// False if the pool has no thread, and the system has none to give. The job is then left as it was.
@@ -38,6 +40,7 @@ class WorkerPool {
   void call_worker(std::unique_lock<std::mutex>& lock);
   void work(Worker& worker);
 
+  const char* const name_;
   const size_t most_threads_;
   const int niceness_;
   std::mutex mutex_;

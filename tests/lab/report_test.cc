@@ -602,6 +602,32 @@ TEST(Report, JudgesADayOfChurn) {
   EXPECT_EQ(report.verdict.honest_relays_named, 0);
 }
 
+TEST_F(ReportTest, DividesTheWaitsBesideTheLeastThatTheMapAllows) {
+  record.submissions[1].receipt_ms = 7000;
+  record.seen.holds = {{0, 0, "in_flight"}, {5500, 0, "window"}, {7000, 0, "in_flight"}};
+  kill(1, 5200, 5300);
+  const TimeSpent spent = report().time_spent;
+  const double least_ms = kBatchBytes * 8 / 240e3 + 40;
+  EXPECT_DOUBLE_EQ(spent.least.p50, least_ms);
+  EXPECT_DOUBLE_EQ(spent.least_last_receipt_ms, 10'000 + least_ms);
+  EXPECT_DOUBLE_EQ(spent.receipted.last_ms, 10'100);
+  EXPECT_DOUBLE_EQ(spent.all.held_by.at("window"), 1500.0 / 2200);
+  EXPECT_DOUBLE_EQ(spent.slowest.mean_ms, 2000);
+  EXPECT_DOUBLE_EQ(spent.slowest.held_by.at("in_flight"), 0.25);
+  EXPECT_THAT(spent.slowest.by_faults, ElementsAre(0, 1, 0));
+}
+
+TEST_F(ReportTest, SumsEachRolesLoadAndNamesItsBusiestThread) {
+  record.hosts[0].load.nodes = {
+      {kA, 0.5, 0.25, 0.125, 1, 0.5, 0.25}, {kB, 1, 0.25, 0, 0, 0.75, 0}, {relay_id(2), 0.125, 0, 0, 0, 0.125}};
+  record = decode_record(encode(record)).value();
+  const TimeSpent spent = report().time_spent;
+  EXPECT_DOUBLE_EQ(spent.gateways.sum.computing, 1.5);
+  EXPECT_EQ(spent.gateways.busiest, "b");
+  EXPECT_DOUBLE_EQ(spent.gateways.sum.busiest_queued, 0);
+  EXPECT_EQ(spent.relays.busiest, "r2");
+}
+
 TEST_F(ReportTest, AHostsRecordSurvivesItsFileAndMergesOnce) {
   record.setup.hosts = 2;
   Record receiver{.setup = record.setup, .optima = record.optima, .hosts = {{.host = 1}}};

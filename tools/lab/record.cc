@@ -51,10 +51,12 @@ BOOST_DESCRIBE_STRUCT(MeterReading, (), (at_ms, wire_bytes, wire_dollars))
 BOOST_DESCRIBE_STRUCT(Holdings, (), (processes, rss_mb, heap_mb, descriptors, disk_mb, ledger_mb))
 BOOST_DESCRIBE_STRUCT(ResourceSample, (), (at_ms, relays, gateways, coordinator))
 BOOST_DESCRIBE_STRUCT(RoleUsage, (), (cpu_seconds, peak_rss_mb))
+BOOST_DESCRIBE_STRUCT(NodeLoad, (), (node, computing, sending, storing, queued, busiest_running, busiest_queued))
+BOOST_DESCRIBE_STRUCT(HostLoad, (), (cores, user, kernel, awaiting_disk, stolen, nodes))
 BOOST_DESCRIBE_STRUCT(HostTotals, (),
                       (host, processes, window_ms, closed_ms, links, kernel_bytes, relays, gateways,
                        honest_relay_peak_rss_mb, lab_cpu_seconds, idle_ms, idle_links, idle_cpu_seconds, resources,
-                       crashes, meter_readings, closed_while_sending))
+                       crashes, meter_readings, closed_while_sending, load))
 BOOST_DESCRIBE_STRUCT(Optimum, (), (feasible, per_gb, link_bytes))
 BOOST_DESCRIBE_STRUCT(Setup, (), (workload_digest, hosts, compressible, copies, surplus, recoding, exact_optimum))
 BOOST_DESCRIBE_STRUCT(Record, (), (setup, optima, hosts, spells, submissions, refusals, readings, seen, unread))
@@ -83,6 +85,8 @@ template <>
 constexpr size_t kFirstMembers<Trespass> = 3;
 template <>
 constexpr size_t kFirstMembers<Observations> = 9;
+template <>
+constexpr size_t kFirstMembers<HostTotals> = 17;
 template <>
 constexpr size_t kFirstMembers<Setup> = 5;
 template <>
@@ -222,6 +226,8 @@ Status check_belongs(const Record& record, const Workload& workload) {
           [&](const Activity& a) { return all(a.sending, is_session) && all(a.advancing, is_session); }) &&
       all(record.seen.trespasses, [&](const Trespass& t) { return of_session(t) && is_node(t.relay); }) &&
       all(record.seen.drops, [&](const Drops& d) { return is_node(d.node); }) &&
+      all(record.hosts,
+          [&](const HostTotals& h) { return all(h.load.nodes, [&](const NodeLoad& n) { return is_node(n.node); }); }) &&
       all(record.seen.accusations, [&](const Accusation& a) { return is_node(a.relay); });
   if (!fits) return fail("it is damaged: it names a session, node, link or batch that the workload lacks");
   return {};

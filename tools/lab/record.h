@@ -258,6 +258,28 @@ struct RoleUsage {
   double peak_rss_mb = 0;
 };
 
+/// What one node's threads did during the trace, in cores.
+struct NodeLoad {
+  NodeId node{};
+  double computing = 0;  ///< In its own code.
+  double sending = 0;    ///< In the kernel: sockets, wake-ups and memory.
+  double storing = 0;    ///< On the threads that use the disk.
+  double queued = 0;     ///< Ready to run, with no processor free.
+  /// Of the thread that ran most.
+  double busiest_running = 0;
+  double busiest_queued = 0;
+};
+
+/// What one host's processors did during the trace, in cores, whichever program they ran.
+struct HostLoad {
+  uint32_t cores = 0;
+  double user = 0;
+  double kernel = 0;
+  double awaiting_disk = 0;
+  double stolen = 0;  ///< By the hypervisor.
+  std::vector<NodeLoad> nodes;
+};
+
 /// One host's measures, from the first batch to the last receipt. Its meters run on until the last surplus.
 struct HostTotals {
   uint32_t host = 0;
@@ -277,6 +299,7 @@ struct HostTotals {
   std::vector<std::string> crashes;
   std::vector<MeterReading> meter_readings;
   bool closed_while_sending = false;
+  HostLoad load;
 
   [[nodiscard]] double idle_dollars_per_day() const { return idle_links.dollars * to_ms(24h) / idle_ms; }
 };

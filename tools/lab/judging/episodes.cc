@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "lab/judging/notes.h"
 #include "lab/judging/truth.h"
 
 namespace relaymesh::lab {
@@ -11,26 +12,10 @@ namespace {
 
 constexpr size_t kEpisodesOfEachKind = 10;
 
-/// The session's notes that were in force during the episode, in order of time.
-template <typename Note>
-std::vector<const Note*> in_force(const std::vector<Note>& notes, const Episode& episode) {
-  std::vector<const Note*> own;
-  for (const Note& note : notes) {
-    if (note.session == episode.session && note.at_ms < episode.from_ms + episode.ms) own.push_back(&note);
-  }
-  std::ranges::stable_sort(own, {}, &Note::at_ms);
-  const auto later = std::ranges::upper_bound(own, episode.from_ms, {}, &Note::at_ms);
-  if (later != own.begin()) own.erase(own.begin(), later - 1);
-  return own;
-}
-
-void add_holds(Episode& episode, const Record& record) {
-  std::map<std::string, double> held_ms;
-  const std::vector<const Hold*> holds = in_force(record.seen.holds, episode);
-  for (size_t i = 0; i < holds.size(); ++i) {
-    const double until_ms = i + 1 < holds.size() ? holds[i + 1]->at_ms : episode.from_ms + episode.ms;
-    held_ms[holds[i]->by] += until_ms - std::max(episode.from_ms, holds[i]->at_ms);
-  }
+void add_holds(Episode& episode, const Notes<Hold>& holds) {
+  const double until_ms = episode.from_ms + episode.ms;
+  const auto held_ms =
+      divide_time(holds.in_force(episode.session, episode.from_ms, until_ms), episode.from_ms, until_ms);
   episode.held_by_ms.assign(held_ms.begin(), held_ms.end());
   std::ranges::stable_sort(episode.held_by_ms, std::greater(), &std::pair<std::string, double>::second);
 }
@@ -41,8 +26,9 @@ std::string place_of(const network::Network& network, const Spell& spell) {
   return fmt::format("{}>{}", network.node(link.from).name, network.node(link.to).name);
 }
 
-void add_faults(Episode& episode, const network::Network& network, const Record& record, const Spells& spells) {
-  const std::vector<const SessionView*> views = in_force(record.seen.views, episode);
+void add_faults(Episode& episode, const network::Network& network, const Notes<SessionView>& all_views,
+                const Spells& spells) {
+  const auto views = all_views.in_force(episode.session, episode.from_ms, episode.from_ms + episode.ms);
   for (size_t i = 1; i < views.size(); ++i) episode.plan_changes += views[i]->plan != views[i - 1]->plan ? 1 : 0;
   spells.any_during(episode.from_ms - kGraceMs, episode.from_ms + episode.ms, [&](const Spell& spell) {
     if (std::ranges::any_of(views, [&](const SessionView* view) { return touches(network, spell, view->plan); }))
@@ -70,12 +56,14 @@ std::vector<Episode> WorstEpisodes::explain(const network::Network& network, con
   for (const auto& [session, episode] : by_session_) worst.push_back(episode);
   std::ranges::stable_sort(worst, std::greater(), &Episode::ms);
   worst.resize(std::min(worst.size(), kEpisodesOfEachKind));
+  const Notes holds(network, record.seen.holds);
+  const Notes views(network, record.seen.views);
   for (Episode& episode : worst) {
     const network::Session& session = network.sessions()[episode.session];
     episode.sender = network.node(session.from).name;
     episode.receiver = network.node(session.to).name;
-    add_holds(episode, record);
-    add_faults(episode, network, record, spells);
+    add_holds(episode, holds);
+    add_faults(episode, network, views, spells);
   }
   return worst;
 }

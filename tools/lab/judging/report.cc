@@ -88,7 +88,8 @@ Report Report::of(const Workload& workload, const Record& record) {
                 judge(workload, record),
                 measure_timings(workload, record),
                 draw_up_bill(workload, record),
-                measure_steady_state(workload, record)};
+                measure_steady_state(workload, record),
+                account_for_time(workload, record)};
   const double first_ms = workload.batches.empty() ? 0 : workload.batches.front().due_ms;
   const double busy_ms = std::max(0.0, report.timings.last_receipt_ms - first_ms);
   report.goodput_mbps = ratio(static_cast<double>(report.bill.payload_bytes) * 8 / 1e3, busy_ms);

@@ -3,6 +3,7 @@
 #include "lab/judging/bill.h"
 #include "lab/judging/checks.h"
 #include "lab/judging/steady.h"
+#include "lab/judging/time_spent.h"
 #include "lab/judging/timings.h"
 
 namespace relaymesh::lab {
@@ -15,6 +16,7 @@ struct Report {
   Timings timings;
   Bill bill;
   SteadyState steady;
+  TimeSpent time_spent;
   double goodput_mbps = 0;
   /// Until the last batch was due. It leaves out the draining of a backlog, which ends at one session's pace.
   double goodput_during_trace_mbps = 0;

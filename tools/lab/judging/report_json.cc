@@ -164,7 +164,46 @@ json::object object_of(const HostTotals& host) {
   return {{"processes", host.processes},
           {"cpu_seconds", host.relays.cpu_seconds + host.gateways.cpu_seconds},
           {"lab_cpu_seconds", host.lab_cpu_seconds},
+          {"cores",
+           {{"all", host.load.cores},
+            {"user", host.load.user},
+            {"kernel", host.load.kernel},
+            {"awaiting_disk", host.load.awaiting_disk},
+            {"stolen", host.load.stolen}}},
           {"resources", std::move(resources)}};
+}
+
+json::object object_of(const Breakdown& waits) {
+  return {{"mean_ms", waits.mean_ms},
+          {"least_mean_ms", waits.least_mean_ms},
+          {"held_by", json::value_from(waits.held_by)},
+          {"by_faults", json::value_from(waits.by_faults)},
+          {"busiest_sender", waits.busiest_sender},
+          {"from_that_sender", waits.from_that_sender}};
+}
+
+json::object object_of(const RoleLoad& role) {
+  return {{"computing", role.sum.computing},
+          {"sending", role.sum.sending},
+          {"storing", role.sum.storing},
+          {"queued", role.sum.queued},
+          {"busiest", role.busiest},
+          {"busiest_running", role.sum.busiest_running},
+          {"busiest_queued", role.sum.busiest_queued}};
+}
+
+json::object object_of(const Finishes& finishes) {
+  return {{"half_ms", finishes.half_ms},
+          {"nine_tenths_ms", finishes.nine_tenths_ms},
+          {"last_ms", finishes.last_ms},
+          {"last", finishes.last}};
+}
+
+json::object object_of(const TimeSpent& spent) {
+  return {{"least_ack_ms", object_of(spent.least)}, {"least_last_receipt_ms", spent.least_last_receipt_ms},
+          {"sent", object_of(spent.sent)},          {"receipted", object_of(spent.receipted)},
+          {"all_batches", object_of(spent.all)},    {"slowest_batches", object_of(spent.slowest)},
+          {"relays", object_of(spent.relays)},      {"gateways", object_of(spent.gateways)}};
 }
 
 void add_usage(json::object& out, const Report& report) {
@@ -197,6 +236,7 @@ std::string to_json(const Report& report) {
   add_bill(out, report);
   add_timings(out, report.timings);
   add_usage(out, report);
+  out["time_spent"] = object_of(report.time_spent);
   return json::serialize(out) + "\n";
 }
 

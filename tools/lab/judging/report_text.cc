@@ -118,6 +118,47 @@ void add_slowness(std::string& text, const Report& report) {
   if (!drops.empty()) row(text, "Dropped frames", "{}", fmt::join(drops, ", "));
 }
 
+void add_breakdown(std::string& text, std::string_view label, const Breakdown& waits) {
+  constexpr double kLeastShown = 0.005;
+  std::vector<std::string> shares;
+  for (const auto& [by, share] : waits.held_by) {
+    if (share >= kLeastShown) shares.push_back(fmt::format("{} {:.0f}%", by, 100 * share));
+  }
+  const auto [none, within, beyond] = waits.by_faults;
+  row(text, label,
+      "{:.0f} ms, least {:.0f}: {}; {:.0f}% met no fault, {:.0f}% at most z, {:.0f}% more; {:.0f}% from {}",
+      waits.mean_ms, waits.least_mean_ms, fmt::join(shares, ", "), 100 * none, 100 * within, 100 * beyond,
+      100 * waits.from_that_sender, waits.busiest_sender);
+}
+
+void add_time_spent(std::string& text, const Report& report) {
+  const TimeSpent& spent = report.time_spent;
+  if (spent.least.count == 0) return;
+  row(text, "Least possible", "p50 {:.0f} ms, p99 {:.0f}, and the last receipt at {:.0f}", spent.least.p50,
+      spent.least.p99, spent.least_last_receipt_ms);
+  for (const auto& [label, done] :
+       {std::pair("Banks had sent", &spent.sent), std::pair("  and receipts", &spent.receipted)}) {
+    row(text, label, "half at {:.0f} ms, 90% at {:.0f}, and {} last at {:.0f}", done->half_ms, done->nine_tenths_ms,
+        done->last, done->last_ms);
+  }
+  add_breakdown(text, "Mean batch", spent.all);
+  add_breakdown(text, "  slowest 1%", spent.slowest);
+  for (const auto& [label, role] :
+       {std::pair("Relays' cores", &spent.relays), std::pair("Gateways' cores", &spent.gateways)}) {
+    row(text, label,
+        "{:.1f} computing, {:.1f} sending, {:.1f} storing, {:.1f} queued; a thread of {} ran {:.0f}% and queued "
+        "{:.0f}%",
+        role->sum.computing, role->sum.sending, role->sum.storing, role->sum.queued, role->busiest,
+        100 * role->sum.busiest_running, 100 * role->sum.busiest_queued);
+  }
+  std::vector<double> percents;
+  percents.reserve(report.hosts.size());
+  for (const HostTotals& host : report.hosts)
+    percents.push_back(100 * ratio(host.load.user + host.load.kernel + host.load.stolen, host.load.cores));
+  const Spread busy = Spread::of(std::move(percents));
+  row(text, "Hosts were busy", "{:.0f}% of the trace at the median, and {:.0f}% at most", busy.p50, busy.max);
+}
+
 void add_usage(std::string& text, const HostTotals& all) {
   const double seconds = all.window_ms / 1e3;
   row(text, "Cores", "{:.2f} for relays, {:.2f} for gateways and {:.2f} for the lab, over {:.1f} s and {} processes",
@@ -145,6 +186,7 @@ std::string summarise(const Report& report) {
   }
   add_responses(text, report);
   add_slowness(text, report);
+  add_time_spent(text, report);
   add_usage(text, report.all_hosts());
   for (const std::string& example : report.verdict.examples) row(text, "Seen", "{}", example);
   for (const std::string& skipped : report.skipped) row(text, "Not judged", "{}", skipped);

@@ -6,6 +6,7 @@
 #include "lab/judging/receipts.h"
 #include "lab/running/fresh_memory.h"
 #include "lab/running/gauge.h"
+#include "lab/running/load_gauge.h"
 #include "lab/running/readiness.h"
 
 namespace relaymesh::lab {
@@ -97,6 +98,7 @@ class Replay {
     RM_TRY(mesh_.run_until([&] { return board.now_ms() >= first_ms - to_ms(kLeadTime); }));
     gauge_ =
         std::make_unique<Gauge>(mesh_, std::max<Duration>(5s, from_ms(workload_.trace_ms() / kMostResourceSamples)));
+    LoadGauge load(mesh_, workload_.trace_ms());
     // Only now, so that no byte is sent before the meters are read, however slow the machine.
     RM_ASSIGN(banks_, Banks::start({workload_, board, options_.payload, deadline_ms_}, mesh_.layout()));
     // A host cannot tell when the others are done with its relays, so it stays to the end.
@@ -105,6 +107,8 @@ class Replay {
     HostTotals totals = gauge_->close();
     totals.window_ms = std::max(0.0, totals.closed_ms - first_ms);
     banks_->stop_submitting(record_);
+    RM_TRY(mesh_.run_until([&] { return load.is_read(); }));
+    totals.load = load.load();
     return totals;
   }
 
