@@ -216,6 +216,8 @@ void compare_sessions(ChangeList& changes, const Weakening& weakening, const Net
     term(session.policy.only.empty(), "only", listed(old->policy.only), listed(session.policy.only));
     term(false, "avoid", listed(old->policy.avoid), listed(session.policy.avoid));
     term(false, "channels", listed(old->channels), listed(session.channels));
+    term(false, "stoppable", listed(old->stoppable), listed(session.stoppable));
+    term(false, "instant", listed(old->instant), listed(session.instant));
     if (old->closing != session.closing)
       changes.add(weight, "{} {} closing", subject, session.closing ? "starts" : "stops");
     changes.sum_up("the banks", "session", is_added ? "added" : "changed in rate or volume");

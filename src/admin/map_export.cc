@@ -74,6 +74,9 @@ TableWriter sessions_of(const Map& map) {
   const bool has_channels = network.has_named_channels();
   std::vector<std::string_view> header{"from", "to", "mbps", "z", "unit", "surplus"};
   if (has_channels) header.emplace_back("channels");
+  const bool has_marks = std::ranges::any_of(
+      network.sessions(), [](const network::Session& session) { return !session.stoppable.empty(); });
+  if (has_marks) header.insert(header.end(), {"stoppable", "instant"});
   const bool has_volumes = std::ranges::any_of(
       network.sessions(), [](const network::Session& session) { return session.gb_per_month.has_value(); });
   if (has_volumes) header.emplace_back("gb_per_month");
@@ -82,6 +85,7 @@ TableWriter sessions_of(const Map& map) {
     table.text(network.node(session.from).name).text(network.node(session.to).name).number(session.mbps);
     table.whole_number(session.z).text(name_of(session.unit)).text(name_of(session.surplus));
     if (has_channels) table.text(spaced(session.channels));
+    if (has_marks) table.text(spaced(session.stoppable)).text(spaced(session.instant));
     if (has_volumes) session.gb_per_month ? table.number(*session.gb_per_month) : table.text("");
     if (more) {
       table.text(closes_alone(session) ? "closing" : "active");

@@ -64,10 +64,18 @@ struct Session {
   std::vector<std::string> channels;
   /// The payload of a month, if the operator gave it. Money follows this, and capacity follows `mbps`.
   std::optional<double> gb_per_month;
+  /// Those of `channels` whose batches can expire or be withdrawn, sorted.
+  std::vector<std::string> stoppable;
+  /// Those of `stoppable` whose batches never wait for company, sorted.
+  std::vector<std::string> instant;
 
   [[nodiscard]] bool has_channel(std::string_view name) const {
     return name.empty() || std::ranges::find(channels, name) != channels.end();
   }
+  [[nodiscard]] bool is_stoppable(std::string_view channel) const {
+    return std::ranges::binary_search(stoppable, channel);
+  }
+  [[nodiscard]] bool is_instant(std::string_view channel) const { return std::ranges::binary_search(instant, channel); }
   bool operator==(const Session&) const = default;
 };
 
@@ -112,6 +120,10 @@ class Network {
   [[nodiscard]] bool has_channel(NodeId from, NodeId to, std::string_view name) const {
     const Session* session = find_session(from, to);
     return session != nullptr && session->has_channel(name);
+  }
+  [[nodiscard]] bool is_stoppable(NodeId from, NodeId to, std::string_view channel) const {
+    const Session* session = find_session(from, to);
+    return session != nullptr && session->is_stoppable(channel);
   }
   [[nodiscard]] bool has_named_channels() const {
     return std::ranges::any_of(sessions(), [](const Session& session) { return !session.channels.empty(); });

@@ -193,13 +193,25 @@ Result<std::vector<std::string>> channels_in(const Row& row, const Session& sess
   return names;
 }
 
+/// Those of the session's channels that the column names.
+Result<std::vector<std::string>> marked_in(const Row& row, std::string_view column, const Session& session) {
+  RM_ASSIGN(const std::vector<std::string> names, list_in(row, column, kMaxChannels));
+  for (const std::string& name : names) {
+    if (!session.has_channel(name)) return row.fault("{} has '{}'; list that in the column channels too", column, name);
+  }
+  std::vector<std::string> marked = session.channels;
+  std::erase_if(marked, [&](const std::string& name) { return std::ranges::count(names, name) == 0; });
+  return marked;
+}
+
 Result<std::vector<Session>> read_sessions(const std::filesystem::path& path, const Network& nodes) {
   std::map<Ends, size_t> lines;
   std::set<std::string> known_items;
-  const Columns columns{.required = {"from", "to", "mbps", "z"},
-                        .optional = {"unit", "surplus", "state", "only", "avoid", "channels", "gb_per_month"},
-                        .most_rows = kMaxSessions,
-                        .telltales = {"carrier", "standby", "closing", "revoked"}};
+  const Columns columns{
+      .required = {"from", "to", "mbps", "z"},
+      .optional = {"unit", "surplus", "state", "only", "avoid", "channels", "gb_per_month", "stoppable", "instant"},
+      .most_rows = kMaxSessions,
+      .telltales = {"carrier", "standby", "closing", "revoked"}};
   return read_items<Session>(path, columns, [&](const Row& row) -> Result<Session> {
     Session session;
     RM_ASSIGN(std::tie(session.from, session.to), new_ends(row, nodes, lines));
@@ -220,6 +232,9 @@ Result<std::vector<Session>> read_sessions(const std::filesystem::path& path, co
     RM_ASSIGN(session.policy.only, policy_items_in(row, "only", nodes, known_items));
     RM_ASSIGN(session.policy.avoid, policy_items_in(row, "avoid", nodes, known_items));
     RM_ASSIGN(session.channels, channels_in(row, session, nodes));
+    RM_ASSIGN(session.instant, marked_in(row, "instant", session));
+    RM_ASSIGN(const auto stoppable, marked_in(row, "stoppable", session));
+    std::ranges::set_union(stoppable, session.instant, std::back_inserter(session.stoppable));
     return session;
   });
 }

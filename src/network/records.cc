@@ -9,7 +9,8 @@ namespace relaymesh::network {
 namespace {
 
 enum NodeTag : uint8_t { kTags = 1 };
-enum SessionTag : uint8_t { kSessionClosing = 1, kPolicy = 2, kChannels = 3, kGbPerMonth = 4 };
+enum SessionTag : uint8_t { kSessionClosing = 1, kPolicy = 2, kChannels = 3, kGbPerMonth = 4, kMarks = 5 };
+enum ChannelMark : uint8_t { kStoppable = 1, kInstant = 2 };
 enum EnrolmentTag : uint8_t { kBankClosing = 1, kRevocations = 2, kPartingKeys = 3 };
 
 void write_keys(Writer& out, const std::vector<crypto::PublicKey>& keys) {
@@ -94,12 +95,32 @@ void write_more(Writer& out, const Session& session) {
   if (!session.channels.empty())
     write_extension(out, kChannels, [&](Writer& to) { write_items(to, session.channels); });
   if (session.gb_per_month) write_extension(out, kGbPerMonth, [&](Writer& to) { to.real(*session.gb_per_month); });
+  if (session.stoppable.empty()) return;
+  write_extension(out, kMarks, [&](Writer& marks) {
+    write_list(marks, session.stoppable, [&](Writer& to, const std::string& name) {
+      to.text(name).varint(session.is_instant(name) ? kStoppable | kInstant : kStoppable);
+    });
+  });
+}
+
+/// Passes over marks of later releases. The session's channels have been read.
+void read_marks(Reader& in, Session& session) {
+  std::string last;
+  for (size_t left = in.count(kMaxChannels); left > 0 && in.ok(); --left) {
+    const std::string name(in.text(kMaxListItemBytes));
+    const uint64_t marks = in.varint();
+    in.require(name > last && session.has_channel(name) && (marks & (kStoppable | kInstant)) != kInstant);
+    if ((marks & kStoppable) != 0) session.stoppable.push_back(name);
+    if ((marks & kInstant) != 0) session.instant.push_back(name);
+    last = name;
+  }
 }
 
 void read_more(uint64_t tag, Reader& in, Session& session) {
   if (tag == kSessionClosing) session.closing = true;
   if (tag == kPolicy) session.policy = {read_items(in), read_items(in)};
   if (tag == kGbPerMonth) session.gb_per_month = read_up_to(in, kMaxGbPerMonth);
+  if (tag == kMarks) read_marks(in, session);
   if (tag != kChannels) return;
   const std::vector<std::string>& names = session.channels = read_items(in);
   in.require(names.size() <= kMaxChannels && std::ranges::all_of(names, is_channel_name) &&

@@ -25,6 +25,8 @@ MeshTag tag_of(const std::string& mesh) { return short_hash<MeshTag>(as_bytes(me
 Session terms_of(Session session) {
   session.closing = false;
   session.channels.clear();
+  session.stoppable.clear();
+  session.instant.clear();
   session.gb_per_month.reset();
   return session;
 }

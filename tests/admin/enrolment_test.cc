@@ -200,6 +200,28 @@ TEST_F(EnrolmentTest, AVolumeIsSignedAndExportedButIsInNoEntryOrView) {
   EXPECT_THAT(list_changes(second, build_map(folder.path() / "copy", second).value()), IsEmpty());
 }
 
+TEST_F(EnrolmentTest, ChannelMarksAreSignedShownAndExportedButAreInNoEntry) {
+  const Map signed_first = network::inspect_map(sign(first).view()).value();
+  const auto build_with = [&](std::string_view marks) {
+    const std::string_view header = "from,to,mbps,z,channels,stoppable,instant";
+    std::ignore = write("sessions.csv", fmt::format("{}\neast,west,80,1,pay files logs,{}\n", header, marks));
+    return build_map(folder.path(), signed_first);
+  };
+  EXPECT_THAT(fault_of(build_with("files,cards")), HasSubstr("instant has 'cards'; list that in the column channels"));
+  const Buffer signed_second = sign(build_with("files,pay").value());
+  const Map second = network::inspect_map(signed_second.view()).value();
+  EXPECT_THAT(list_changes(first, second), Contains("session east>west: stoppable [] -> [files pay]"));
+  EXPECT_THAT(list_changes(first, second), Contains("session east>west: instant [] -> [pay]"));
+  EXPECT_EQ(second.entries.by_session.at({kEast, kWest}), signed_first.entries.by_session.at({kEast, kWest}));
+  const network::MapViews views(std::make_shared<const Map>(second), signed_second);
+  const network::Session seen = network::inspect_map(views.joined(kWest).view())->network.sessions().at(0);
+  EXPECT_EQ(seen.stoppable, (std::vector<std::string>{"files", "pay"}));
+  EXPECT_EQ(seen.instant, std::vector<std::string>{"pay"});
+  EXPECT_TRUE(network::check_nothing_is_hidden(signed_second.view()));
+  ASSERT_TRUE(export_map(second, folder.path() / "copy"));
+  EXPECT_THAT(list_changes(second, build_map(folder.path() / "copy", second).value()), IsEmpty());
+}
+
 TEST_F(EnrolmentTest, ForecastsCostAndFeasibility) {
   const Effect dearer = forecast_effect(first, build(first, 0.02).value(), false);
   EXPECT_NEAR(dearer.before.dollars_per_hour, 36 * 0.03, 1e-6);
