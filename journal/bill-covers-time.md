@@ -36,6 +36,7 @@ But a restore within five minutes hid 40 MB in one, and an honest carrier was ac
 - That a page's two times lie in its day. After a step of the clock it began 40 days back, and so covered a morning on which it had not run. A gateway now closes its page at a step.
 - That a witness could wait for its next save. An idle peer saves every 30 s, and until then a run of 5 s and 1 MB that a backup passed over was a `restart`. It now saves when it hears a new run.
 - That a backup shows by its last page's time. One of a stopped gateway has just the page that the coordinator has. It shows by a second page of the next number, or by a peer's proof.
+- That every restore leaves a gap. The upkeep test waited for one, and timed out by chance. With the rows printed, the gateway had stopped at 20.098 s and started at 20.748 s. Pages count whole seconds, and all four were in hand, so the bill was right to list none.
 - That a lost page may be of all the gap around it. A lost first run of 3 s then made six days before the first map unknown, at $77,230.
 - That a list of 56 currencies would do. It lacked the rouble and the lira, and is now ISO 4217.
 - That a version which no page names was never published. Its pages may be lost with it, so an absent version now makes every bank due, and the search for its first use is gone.

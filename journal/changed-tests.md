@@ -330,3 +330,11 @@ Independent testers (models) read the replaced tests. These check less than they
 | Test | Change |
 |---|---|
 | `HonestRelays.ThatAreStarvedAreNeitherRefusedNorNamed` | The virtual link now bounds a turn's work, as the real one does. That alone makes it pass, so [two harsher cases](bugs/narrow-relays-are-refused-and-named.md) were added that fail without the fix |
+
+## A restore's gap in the bill
+
+This verdict is by the change's author.
+
+| Change | Why | Verdict |
+|---|---|---|
+| `install_upkeep` keeps the gateway stopped until the clock's next second, before the page's restore | It demanded a gap of a restore that [can fit into one second](bill-covers-time.md) | Stricter: the one gap must also hold the stop, and no failure is excused |

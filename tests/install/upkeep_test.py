@@ -1,9 +1,9 @@
 """Follows the pages on renewing, backing up and replacing a machine, on the mesh of docs/deploying.md."""
 
 import json
+import time
 from datetime import datetime, timezone
 
-from known_bug import known_bug
 from pages import BANKS, DESK_VARIABLES, RELAYS, Load, PageTest, main
 
 FROM_A = (Load("curl", "bank-a"), Load("folder", "bank-a"))
@@ -11,7 +11,6 @@ BILLING_VARIABLES = DESK_VARIABLES + "export RELAYMESH_OPERATOR_KEY_FILE=$(echo 
 
 
 class UpkeepTest(PageTest):
-    @known_bug("only bank-b's restore had no page", by_chance=True)
     def test_the_pages_refuse_no_batch_and_lose_none(self) -> None:
         self.deploy()
         with self.under(*FROM_A, Load("curl", "bank-b")):
@@ -26,6 +25,7 @@ class UpkeepTest(PageTest):
             self.await_whole_mesh()
             self.on("bank-b", "echo late > late.txt; relaymesh send bank-a late.txt --json > /mnt/handover/late.json")
             self.on("bank-b", "cd /var/lib/relaymesh; mkdir -p gateway.damaged/ledger/of-an-earlier-restore")
+            stopped_in = self.stop_until_the_next_second()
             self.follow("backing-up", "Restoring")
             self.assertNotIn("of-an-earlier-restore", self.on("bank-b", "ls /var/lib/relaymesh/gateway/ledger"))
             self.await_whole_mesh()
@@ -34,7 +34,7 @@ class UpkeepTest(PageTest):
         with self.under(*FROM_A):
             for machine in ("A relay", "The coordinator", "A lone gateway"):
                 if machine == "A lone gateway":
-                    self.await_pages_since_the_restore(restored_by)
+                    self.await_pages_since_the_restore(stopped_in, restored_by)
                 self.follow("replacing", machine)
                 self.await_whole_mesh()
             settle = "relaymesh files settle /srv/relaymesh bank-a"
@@ -70,12 +70,21 @@ class UpkeepTest(PageTest):
             self.follow("renewing", *sections)
             self.await_certificate("coordinator.example:7700", self.handover / "coordinator.issued")
 
-    def await_pages_since_the_restore(self, restored_by: datetime) -> None:
+    def stop_until_the_next_second(self) -> datetime:
+        """Pages count whole seconds, so a restore that fitted into one would leave no gap. Gives the stop's second."""
+        self.on("bank-b", "systemctl stop relaymesh-gateway")
+        second = int(time.time())
+        self.eventually(lambda: time.time() >= second + 1, "the next second began")
+        return datetime.fromtimestamp(second, timezone.utc)
+
+    def await_pages_since_the_restore(self, stopped_in: datetime, restored_by: datetime) -> None:
         """The restored coordinator must have them before the disk goes, or the two gaps would be one."""
         def has_only_the_restores_gap() -> bool:
             rows = self.on("desk", BILLING_VARIABLES + "relaymesh bill --unknown --accept-incomplete").splitlines()
-            ends = [row.split(",")[3] for row in rows if row.startswith("bank-b,") and "no_page" in row]
-            return len(ends) == 1 and datetime.fromisoformat(ends[0]) <= restored_by
+            print(*rows, sep="\n")
+            gaps = [[datetime.fromisoformat(end) for end in row.split(",")[2:4]]
+                    for row in rows if row.startswith("bank-b,") and "no_page" in row]
+            return len(gaps) == 1 and gaps[0][0] <= stopped_in < gaps[0][1] <= restored_by
 
         self.eventually(has_only_the_restores_gap, "only bank-b's restore had no page")
 
