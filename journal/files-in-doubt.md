@@ -59,8 +59,24 @@ It is saved again only once all of those are judged.
   A bank that stops its folders for a fork pays the same: one `again --all`, which refuses a file that is listed as dropped.
 - **Two more,** found by an independent tester (a model). The count was saved while a found file still waited for its checksum, so a restart let that go. And a file that had been sent again was listed until its receipt, so `done` could call it unsent: the list now asks the gateway.
 - **A backup that is poured in while the folders run** still sent the file, once the list was lost. So did one of the outbox alone. The gateway knew of that loss already, for `trace`, and its pages now say so. A file that is dated before the folders heard the present count is then in doubt. They hear it only when they have a file, so the first one after a fork may be held for nothing.
-- **Not built:** the receiver could keep a filter of the dropped hashes beside the count. A fixed one fills up at a large drop, and then holds every file. A list needs paging on the wire and in the store.
-- **Still unknowable:** a copy with a new date is just what a bank's program writes. And if both gateways are from before the fork, no disk knows of it, which is the loss of both.
+
+## The receiver keeps the list
+
+A copy with a new date is just what a bank's program writes, so no date can tell it. Only a list can, and only the receiver has another disk.
+
+| Option | Verdict |
+|---|---|
+| Hold every file once the list is lost | Sound, and the smallest. But any lost disk after any fork would stop the outbox for the week of the names' retention |
+| The folders keep the list | They never see a drop of a file that is already in `sent`, or that `send` sent |
+| A filter that both sides join | It can never be cleared, so one large drop would hold every file after each later loss |
+| The whole list, in pages | Exact at any size. It needs two new questions, and a new wait before a resolution and after a start |
+| 8 bytes for each batch, up to 2,048, with a version | Chosen. Its 16 kB fit into the position that announces the resolution, which the receiver already syncs before anything is dropped. So there is no new question, wait or record |
+
+Only the last was built. A longer list becomes "every batch", which is the first option, but only until the ids of that time are forgotten.
+A fingerprint has the id as well as the bytes, or a dropped empty file would hold every empty file. A resolution that is announced and never ends leaves its batches listed, which can only hold a file.
+
+- **The rule of dates stays,** for a resolution under 0.6.0 or earlier.
+- **Still unknowable:** if both gateways are from before the fork, no disk knows of it, which is the loss of both.
 
 ## Markers
 

@@ -70,6 +70,7 @@ void Book::copy_marks(const Book& other) {
   has_missed_fork_ = other.has_missed_fork_;
   set_forked(other.forked_, other.forks_);
   set_doubted_after(other.doubted_after_);
+  set_drop_list(other.drop_list_);
 }
 
 void Book::set_firm(Firm firm) {
@@ -260,6 +261,13 @@ void Book::set_forked(bool forked, ForkCount forks) {
   forked_ = forked;
   forks_ = forks;
   write_forked(changes_);
+}
+
+bool Book::set_drop_list(const DropList& list) {
+  if (list.version() <= drop_list_.version()) return false;
+  drop_list_ = list;
+  write_forked(changes_);
+  return true;
 }
 
 void Book::set_doubted_after(uint64_t seq) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/time.h"
+#include "custody/drop_list.h"
 #include "custody/firm.h"
 #include "custody/fork_count.h"
 #include "custody/history/history.h"
@@ -76,6 +77,7 @@ class Book {
   /// Retention waits for as long as the session is forked.
   [[nodiscard]] bool forked() const { return forked_; }
   [[nodiscard]] const ForkCount& forks() const { return forks_; }
+  [[nodiscard]] const DropList& drop_list() const { return drop_list_; }
   /// While an outbox is forked, the last batch before those in doubt. Release 0.4.1 left it at zero.
   [[nodiscard]] uint64_t doubted_after() const { return doubted_after_; }
   /// This disk is older than the resolution of a fork, which may have dropped its batches.
@@ -119,6 +121,8 @@ class Book {
   virtual void collect(uint64_t through, Duration at);
   /// The count never falls.
   void set_forked(bool forked, ForkCount forks);
+  /// Takes the list if its version is higher, and returns whether it did.
+  bool set_drop_list(const DropList& list);
   /// Follows `set_forked`.
   void set_doubted_after(uint64_t seq);
   /// It is stored with the fork that follows, and ends with that.
@@ -214,6 +218,7 @@ class Book {
   bool forked_ = false;
   bool has_missed_fork_ = false;
   ForkCount forks_;
+  DropList drop_list_;
   uint64_t doubted_after_ = 0;
   Vault vault_{number_, changes_};
   std::function<void(uint64_t, uint64_t)> on_dropping_;

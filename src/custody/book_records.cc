@@ -13,6 +13,7 @@ constexpr uint64_t kForksTag = 1;
 constexpr uint64_t kMissedForkTag = 2;
 constexpr uint64_t kResolvedAtTag = 3;
 constexpr uint64_t kDoubtedAfterTag = 4;
+constexpr uint64_t kDropListTag = 5;
 constexpr uint64_t kEraTag = 1;
 constexpr uint64_t kMembersKeysTag = 2;
 
@@ -93,6 +94,8 @@ void Book::write_forked(Writer& writer) const {
     write_extension(fields, kResolvedAtTag, [&](Writer& value) { value.varint(forks_.resolved_at); });
     if (forked_ && doubted_after_ > 0)
       write_extension(fields, kDoubtedAfterTag, [&](Writer& value) { value.varint(doubted_after_); });
+    if (drop_list_.version() > 0)
+      write_extension(fields, kDropListTag, [&](Writer& value) { drop_list_.write(value); });
   });
 }
 
@@ -122,7 +125,7 @@ void Book::write_snapshot(Writer& writer) const {
   write_history(writer);
   for (const Collection& collection : collections_) write_collection(writer, collection);
   write_seq(writer, RecordKind::kExpire, expired());
-  if (forked_ || forks_.steps > 0) write_forked(writer);
+  if (forked_ || forks_.steps > 0 || drop_list_.version() > 0) write_forked(writer);
   write_side(writer);
   vault_.write_snapshot(writer);
 }
@@ -151,6 +154,7 @@ void Book::replay(RecordKind kind, RecordReader& record) {
         if (tag == kMissedForkTag) note_missed_fork();
         if (tag == kResolvedAtTag) forks.resolved_at = value.varint(forks.steps);
         if (tag == kDoubtedAfterTag) doubted_after_ = value.varint(kMaxSeq);
+        if (tag == kDropListTag) drop_list_ = DropList::read(value);
       });
       return set_forked(forked, forks);
     }

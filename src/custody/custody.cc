@@ -211,6 +211,10 @@ class GatewayCustody : public Custody {
     return outboxes_.contains(to) ? outboxes_.at(to).dropped(id) : std::vector<crypto::Digest>();
   }
 
+  [[nodiscard]] std::vector<std::string> perhaps_dropped(const ChannelId& to, std::string_view id) const override {
+    return outboxes_.contains(to) ? outboxes_.at(to).sender().perhaps_dropped(id) : std::vector<std::string>();
+  }
+
   [[nodiscard]] Outcome<SentBatch> find_sent(const ChannelId& to, std::string_view id) const override {
     return outboxes_.contains(to) ? outboxes_.at(to).find(id) : refuse_unknown(to);
   }

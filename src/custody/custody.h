@@ -161,6 +161,8 @@ class Custody {
   [[nodiscard]] virtual Outcome<SentBatch> find_sent(const ChannelId& to, std::string_view id) const = 0;
   /// The hashes of the batches of this id that `resolve` dropped, until later names have been forgotten.
   [[nodiscard]] virtual std::vector<crypto::Digest> dropped(const ChannelId& to, std::string_view id) const = 0;
+  /// What the receiver has kept of those, while `has_unlisted_drops`: as `DropList::prefixes_of`.
+  [[nodiscard]] virtual std::vector<std::string> perhaps_dropped(const ChannelId& to, std::string_view id) const = 0;
 
   /// A null download means that there is no such batch yet. `previous_chain` is the chain of `seq - 1`.
   virtual void read(const ChannelId& from, uint64_t seq, std::optional<crypto::Digest> previous_chain, const Wait& wait,

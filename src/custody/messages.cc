@@ -33,16 +33,24 @@ enum HeadAnswerTag : uint8_t {
   kReceiversEraTag = 5,
   kHeardResolvedAtTag = 6,
   kOppositeUncollectedTag = 7,
-  kOppositeCollectedTag = 8
+  kOppositeCollectedTag = 8,
+  kKeptDropListTag = 9
 };
-enum HeadQuestionTag : uint8_t { kSendersEraTag = 1, kHeardEraTag = 2, kWantsListsTag = 3, kDepartedTag = 4 };
+enum HeadQuestionTag : uint8_t {
+  kSendersEraTag = 1,
+  kHeardEraTag = 2,
+  kWantsListsTag = 3,
+  kDepartedTag = 4,
+  kDropListVersionTag = 5
+};
 enum PositionTag : uint8_t {
   kPositionForksTag = 1,
   kPositionResolvedAtTag = 2,
   kUncollectedTag = 3,
   kCollectedTag = 4,
   kPerhapsCollectedTag = 5,
-  kPositionTurnTag = 6
+  kPositionTurnTag = 6,
+  kPositionDropListTag = 7
 };
 enum EchoTag : uint8_t { kKeptTurnTag = 1 };
 enum NamesQuestionTag : uint8_t { kWantsHeadsTag = 1 };
@@ -69,6 +77,10 @@ void write_by_channel(Writer& writer, uint8_t tag, const ByChannel& numbers) {
   write_extension(writer, tag, [&](Writer& value) {
     write_list(value, numbers, [](Writer& out, const auto& item) { out.text(item.first).varint(item.second); });
   });
+}
+
+void write_drop_list(Writer& writer, uint8_t tag, const DropList& list) {
+  if (list.version() > 0) write_extension(writer, tag, [&](Writer& value) { list.write(value); });
 }
 
 void write_collections(Writer& writer, const Position& position) {
@@ -324,6 +336,7 @@ Bytes encode(const Question& question) {
                                             [&](Writer& value) { value.varint(head.receivers_era); });
                           if (head.wants_lists) write_extension(writer, kWantsListsTag, [](Writer&) {});
                           if (!head.departed.empty()) write_by_channel(writer, kDepartedTag, head.departed);
+                          if (head.drop_list_version) write_count(writer, kDropListVersionTag, *head.drop_list_version);
                         },
                         [&](const Position& position) {
                           writer.varint(position.round).varint(position.last).varint(position.receipted);
@@ -335,6 +348,7 @@ Bytes encode(const Question& question) {
                             write_count(writer, kPositionResolvedAtTag, position.forks.resolved_at);
                           }
                           write_collections(writer, position);
+                          write_drop_list(writer, kPositionDropListTag, position.drop_list);
                         },
                         [&](const NamesQuestion& names) {
                           writer.varint(names.after).varint(names.through).varint(names.within.count());
@@ -365,6 +379,7 @@ std::optional<Question> decode_question(ByteView bytes) {
     if (head != nullptr && tag == kHeardEraTag) head->receivers_era = value.varint();
     if (head != nullptr && tag == kWantsListsTag) head->wants_lists = true;
     if (head != nullptr && tag == kDepartedTag) head->departed = read_by_channel(value);
+    if (head != nullptr && tag == kDropListVersionTag) head->drop_list_version = value.varint();
     auto* position = std::get_if<Position>(&question);
     if (position != nullptr && tag == kPositionForksTag) position->forks = ForkCount::resolving(value.varint(kMaxSeq));
     if (position != nullptr && tag == kPositionResolvedAtTag)
@@ -372,6 +387,7 @@ std::optional<Question> decode_question(ByteView bytes) {
     if (position != nullptr && tag == kCollectedTag) position->unsigned_collected = read_by_channel(value);
     if (position != nullptr && tag == kPerhapsCollectedTag) position->perhaps_collected = value.varint(kMaxSeq);
     if (position != nullptr && tag == kPositionTurnTag) position->turn = CollectorTurn::read(value);
+    if (position != nullptr && tag == kPositionDropListTag) position->drop_list = DropList::read(value);
     auto* echo = std::get_if<Echo>(&question);
     if (echo != nullptr && tag == kKeptTurnTag) echo->kept_turn = value.varint();
     auto* names = std::get_if<NamesQuestion>(&question);
@@ -400,6 +416,7 @@ Bytes encode(const HeadAnswer& answer) {
     write_by_channel(writer, kOppositeUncollectedTag, answer.lists->uncollected);
     write_by_channel(writer, kOppositeCollectedTag, answer.lists->collected);
   }
+  write_drop_list(writer, kKeptDropListTag, answer.drop_list);
   return writer.take();
 }
 
@@ -419,6 +436,7 @@ std::optional<HeadAnswer> decode_head_answer(ByteView bytes) {
     if (tag == kHeardResolvedAtTag && answer.forks) answer.forks->resolved_at = value.varint(answer.forks->steps);
     if (tag == kReceiversEraTag) answer.era = read_era(value);
     if (tag == kAheadTag) answer.ahead = {value.varint(kMaxSeq), value.array<32>()};
+    if (tag == kKeptDropListTag) answer.drop_list = DropList::read(value);
   });
   return if_finished(reader, answer);
 }

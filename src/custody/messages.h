@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "custody/drop_list.h"
 #include "custody/fork_count.h"
 #include "custody/history/chain.h"
 #include "custody/inbox/lease_record.h"
@@ -82,6 +83,8 @@ struct HeadQuestion {
   bool wants_lists = false;
   /// Asks for the marks at these batches to be carried. Only if either side is of release 0.4.1.
   ByChannel departed;
+  /// The version of the sender's. Up to release 0.6.0, a sender keeps none.
+  std::optional<uint64_t> drop_list_version;
 };
 struct HeadAnswer {
   /// What the receiver holds of the batch after its head.
@@ -105,6 +108,8 @@ struct HeadAnswer {
   std::optional<Era> era;
   /// Of the opposite direction.
   std::optional<ChannelLists> lists;
+  /// Only if it is later than the sender's.
+  DropList drop_list;
 };
 
 inline constexpr size_t kMostHeadAnswerBytes = 1024;
@@ -139,6 +144,8 @@ struct Position {
   /// The last that the sender has synced. Up to release 0.5.0, a sender keeps none.
   std::optional<CollectorTurn> turn;
   std::optional<ChannelLists> lists;
+  /// Until it has lapsed.
+  DropList drop_list;
 
   [[nodiscard]] Cursor furthest() const { return {std::max(receipted, offered), link}; }
 };

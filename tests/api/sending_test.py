@@ -19,7 +19,6 @@ from urllib.parse import urlencode
 
 from banks import TwoBanks, drop_file
 from fixture import PATIENCE_S, PROGRAM, eventually
-from known_bug import known_bug
 from operator_tools import metric
 
 
@@ -593,7 +592,6 @@ class SendingTest(TwoBanks):
     def test_running_folders_hold_a_dropped_file_from_a_backup_after_the_gateway_lost_its_list(self) -> None:
         self.bring_a_dropped_file_back_after_the_gateway_lost_its_list(keeps_date=True)
 
-    @known_bug("a dropped file was sent")
     def test_running_folders_hold_an_unlisted_dropped_file_that_has_a_new_date(self) -> None:
         self.bring_a_dropped_file_back_after_the_gateway_lost_its_list(keeps_date=False)
 

@@ -92,6 +92,7 @@ io::HttpResponse FakeGateway::find(const json::array& ids) const {
                       {"peer_epoch", peer_epoch},
                       {"dropped", hashes},
                       {"unlisted_drops", has_unlisted_drops},
+                      {"perhaps_dropped", perhaps_dropped},
                       {"batches", batches},
                       {"accepted_through", outbox.size()},
                       {"collected_through", forgotten},

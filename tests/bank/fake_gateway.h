@@ -45,6 +45,7 @@ class FakeGateway {
   std::vector<Batch> dropped;
   std::string epoch = "first";
   bool has_unlisted_drops = false;
+  boost::json::array perhaps_dropped;
   std::string peer_epoch = "first";
 
   std::vector<Batch> inbox;

@@ -80,6 +80,27 @@ TEST_F(MissedFork, AFileFromBeforeTheForkIsInDoubtThoughTheBackupLeftThePosition
   EXPECT_THAT(doubts().unsettled(client_).value(), ElementsAre("old"));
 }
 
+TEST_F(MissedFork, AFileWithANewDateIsInDoubtIfThePeerListsItAsDropped) {
+  drop("a", "one");
+  ASSERT_TRUE(step());
+  gateway_.perhaps_dropped.emplace_back(to_hex(crypto::sha256(as_bytes("two"))).substr(0, 8));
+  drop("other", "three");
+  drop("returned", "two");
+  ASSERT_TRUE(step());
+  EXPECT_THAT(doubts().unsettled(client_).value(), ElementsAre("returned"));
+  EXPECT_THAT(sent_ids(), ElementsAre("daily", "a", "other"));
+}
+
+TEST_F(MissedFork, EveryFileIsInDoubtIfTooManyWereDroppedForThePeerToList) {
+  drop("a", "one");
+  ASSERT_TRUE(step());
+  gateway_.has_unlisted_drops = true;
+  gateway_.perhaps_dropped.emplace_back("");
+  drop_dated("new", 1min);
+  ASSERT_TRUE(step());
+  EXPECT_THAT(doubts().unsettled(client_).value(), ElementsAre("new"));
+}
+
 TEST_F(MissedFork, AFileFromBeforeTheForkGoesIfTheGatewayListsAllThatWasDropped) {
   drop_dated("old", -1h);
   ASSERT_TRUE(step());

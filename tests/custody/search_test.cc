@@ -169,6 +169,22 @@ TEST_F(SearchByName, SaysThatTheListOfDroppedBatchesWentWithADisk) {
   EXPECT_EQ(search(alpha).unlisted_drops_through, 2);
 }
 
+TEST_F(SearchByName, TheDropListOutlivesEachDiskInTurn) {
+  drop_tuesdays_file();
+  const std::string sha256 = to_hex(search(alpha).dropped.at(0).batch.sha256);
+  EXPECT_THAT(alpha->perhaps_dropped(kBeta, "tuesday"), IsEmpty()) << "its own record says more";
+  for (auto* bank : {&alpha, &beta, &alpha}) {
+    restart(beta);
+    restart(*bank, {});
+    connect();
+    time.run_for(2s);
+    restart(alpha);
+    EXPECT_THAT(alpha->perhaps_dropped(kBeta, "tuesday"), ElementsAre(sha256.substr(0, 8)));
+    EXPECT_THAT(alpha->perhaps_dropped(kBeta, "monday"), IsEmpty());
+    connect();
+  }
+}
+
 TEST_F(SearchByName, SaysThatTheListOfDroppedBatchesWentWithTheirNames) {
   drop_tuesdays_file();
   keep({.retention = 1s, .name_retention = 10s});

@@ -38,6 +38,11 @@ Result<Batch> parse_batch(const boost::json::value& batch) {
   return parsed;
 }
 
+bool Page::names_as_dropped(const std::string& sha256) const {
+  const auto matches = [&](const std::string& prefix) { return !prefix.empty() && sha256.starts_with(prefix); };
+  return dropped.contains(sha256) || std::ranges::any_of(perhaps_dropped, matches);
+}
+
 Result<Page> parse_page(const boost::json::value& page) {
   if (!has(page, "/batches") || !has(page, "/collected_through")) return not_a_gateway("a list of batches");
   Page parsed{.accepted_through = count_at(page, "/accepted_through"),
@@ -48,6 +53,8 @@ Result<Page> parse_page(const boost::json::value& page) {
               .has_unlisted_drops = flag_at(page, "/unlisted_drops")};
   if (has(page, "/name_retention_seconds")) parsed.name_retention_seconds = count_at(page, "/name_retention_seconds");
   for (const boost::json::value& sha256 : list_at(page, "/dropped")) parsed.dropped.insert(text_at(sha256, ""));
+  for (const boost::json::value& prefix : list_at(page, "/perhaps_dropped"))
+    parsed.perhaps_dropped.insert(text_at(prefix, ""));
   for (const boost::json::value& batch : list_at(page, "/batches")) {
     RM_ASSIGN(parsed.batches.emplace_back(), parse_batch(batch));
   }

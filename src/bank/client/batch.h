@@ -36,8 +36,13 @@ struct Page {
   std::set<std::string> dropped;
   /// The gateway has lost the list of what a resolution dropped, so `dropped` may lack some.
   bool has_unlisted_drops = false;
+  /// How the SHA-256 of each of those begins, by the peer's word. An empty one stands for too many to list.
+  std::set<std::string> perhaps_dropped;
   /// Of an outbox. A gateway of 0.4.0 does not say, and is taken to have the default.
   uint64_t name_retention_seconds = 7 * 86400;
+
+  /// Whether the gateway or its peer names these very bytes as dropped.
+  [[nodiscard]] bool names_as_dropped(const std::string& sha256) const;
 };
 
 /// The failure for an answer that is not what its request calls for, such as a proxy's own page.

@@ -213,6 +213,7 @@ Result<Page> Client::find_sent(const PeerChannel& peer, std::span<const std::str
     // The last page has the latest word on the rest.
     std::ranges::move(all.batches, std::back_inserter(page.batches));
     page.dropped.merge(all.dropped);
+    page.perhaps_dropped.merge(all.perhaps_dropped);
     all = std::move(page);
     ids = ids.subspan(asked.size());
   }

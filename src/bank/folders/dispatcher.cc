@@ -219,6 +219,15 @@ Dispatcher::Verdict Dispatcher::judge(const Parcel& parcel, const Page& page, co
         "it was here when the folders started, and there has been a fork since they last sent a file: if they are from "
         "a backup, `relaymesh fork resolve` may have dropped it");
   }
+  if (page.names_as_dropped(to_hex(parcel.content.sha256)) && !has_bytes_of(parcel, twin))
+    return in_doubt(
+        "the peer has it listed as dropped by `relaymesh fork resolve`, and this copy may be from a backup");
+  if (page.perhaps_dropped.contains("") && !has_bytes_of(parcel, twin)) {
+    return in_doubt(
+        "the gateway has lost its list of what `relaymesh fork resolve` dropped, which was too long for the peer to "
+        "keep");
+  }
+  // A peer of 0.6.0 or earlier keeps no such list.
   const bool may_be_restored = parcel.is_found || parcel.separator == kNoIdYet;
   if (page.has_unlisted_drops && may_be_restored && !is_put_back(parcel) && !has_bytes_of(parcel, twin) &&
       std::cmp_less(parcel.content.stamp.written_ns, forks_heard_ns_)) {

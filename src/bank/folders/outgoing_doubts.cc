@@ -56,7 +56,7 @@ Status OutgoingDoubts::send(Client& client, const std::set<std::string>& names, 
   for (Parcel& file : files) {
     RM_ASSIGN(const Page page, client.find_sent(to_, possible_ids(file)));
     if (!take_id_from(page, file)) {
-      if (!are_picked && page.dropped.contains(to_hex(file.content.sha256)))
+      if (!are_picked && page.names_as_dropped(to_hex(file.content.sha256)))
         return fail("`relaymesh fork resolve` has dropped {}: settle that one by its name first", file.path.string());
       if (!names.contains(file.path.filename()))
         return fail("{} is in doubt too, and comes first: settle it", file.path.string());

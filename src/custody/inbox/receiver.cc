@@ -387,11 +387,12 @@ void Receiver::take_head_question(const HeadQuestion& head, std::function<void(B
   keep_names_for_sender(head.names_kept_for);
   link_->departed = head.departed;
   if (link_->head_questions.size() >= kMostHeadQuestions) return;
-  link_->head_questions.emplace_back(
-      [this, wants_lists = head.wants_lists, answer = std::move(answer)](HeadAnswer given) {
-        if (wants_lists) given.lists = lists_for_old_peer(*context_.books, book_);
-        answer(encode(given));
-      });
+  link_->head_questions.emplace_back([this, wants_lists = head.wants_lists, version = head.drop_list_version,
+                                      answer = std::move(answer)](HeadAnswer given) {
+    if (wants_lists) given.lists = lists_for_old_peer(*context_.books, book_);
+    if (version && *version < book_.drop_list().version()) given.drop_list = book_.drop_list();
+    answer(encode(given));
+  });
   if (!link_->answering_heads) answer_heads();
 }
 
@@ -460,6 +461,7 @@ void Receiver::take_position(const Position& position) {
   if (lacks_receipted()) has_all_ = false;
   if (book_.forked() != position.forked || book_.forks() != position.forks) commit_timer_.set_within(0us);
   book_.set_forked(position.forked, position.forks);
+  if (book_.set_drop_list(position.drop_list)) commit_timer_.set_within(0us);
   if (book_.collected_ahead() > 0 && !position.forked) {
     const Cursor furthest = position.furthest();
     book_.set_collected_ahead(position.has_ahead ? std::min(book_.collected_ahead(), furthest.seq) : 0, furthest);

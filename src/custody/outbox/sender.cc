@@ -43,6 +43,7 @@ void Sender::on_open(protocol::SendChannel& channel) {
     }
     receivers_label_format_ = kPlainLabels;
     book_.set_firm(*firm);
+    book_.set_drop_list(head.drop_list);
     link_->head = head;
     // A run's epoch changes in part when a map first names the mesh.
     if (const Epoch run = in_mesh(head.epoch, {}); std::exchange(receivers_epoch_, run) != run)
@@ -139,7 +140,8 @@ void Sender::ask_head(std::function<void(const HeadAnswer&)> answered) {
   const HeadQuestion question{.names_kept_for = context_.options.names_kept_for(),
                               .era = context_.options.era,
                               .receivers_era = book_.firm().era,
-                              .departed = link_->departed};
+                              .departed = link_->departed,
+                              .drop_list_version = book_.drop_list().version()};
   link_->channel.ask(encode(question), kMostHeadAnswerBytes, [this, answered = std::move(answered)](ByteView answer) {
     if (is_in(Phase::kAborted)) return;
     const std::optional<HeadAnswer> head = decode_head_answer(answer);
@@ -379,6 +381,7 @@ void Sender::tell_position() {
   if (is_of_this_chain && position.collected < book_.collected())
     position.unsigned_collected[book_.channel()] = book_.collected();
   tell_of_last_end(position);
+  if (!book_.drop_list().has_lapsed(forgotten())) position.drop_list = book_.drop_list();
   if (has_old_receiver()) position.lists = lists_for_old_peer(*context_.books, book_);
   tell(position, position.forks.steps);
 }

@@ -54,6 +54,8 @@ class Sender : public protocol::StreamSource {
   [[nodiscard]] bool may_have_had_receipt(uint64_t seq) const { return seq > receipted_ && seq <= withheld_through_; }
   /// With up to `most` of the batches in doubt that follow `after`.
   [[nodiscard]] std::optional<Fork> fork(uint64_t after = 0, size_t most = SIZE_MAX) const;
+  /// As `Custody::perhaps_dropped`.
+  [[nodiscard]] std::vector<std::string> perhaps_dropped(std::string_view id) const;
   [[nodiscard]] uint64_t durable() const { return durable_; }
   /// Of `durable`.
   Tide& tide() { return tide_; }

@@ -339,6 +339,11 @@ std::optional<Fork> Sender::fork(uint64_t after, size_t most) const {
               fork_->ends_by_itself, fork_->ends_if_sent_again};
 }
 
+std::vector<std::string> Sender::perhaps_dropped(std::string_view id) const {
+  if (book_.unlisted_drops_through() <= forgotten()) return {};
+  return book_.drop_list().prefixes_of(id, forgotten());
+}
+
 void Sender::resolve(std::set<std::string> resend, Reply<void> reply) {
   const std::optional<Fork> listed = fork();
   if (!listed && !caught_up()) return reply(context_.refuse_catching_up(book_.label()));
@@ -352,6 +357,7 @@ void Sender::resolve(std::set<std::string> resend, Reply<void> reply) {
   if (awaits_old_batches()) return reply(refuse(Code::kForked, "there is nothing to resolve: {}", listed->reason));
   if (const Outcome<void> writable = context_.check_disk(); !writable) return reply(writable);
   if (const Outcome<void> valid = check_resend(*listed, resend); !valid) return reply(valid);
+  book_.set_drop_list(book_.drop_list().with(*listed, resend, forgotten()));
   link_->resolution = {std::move(resend), std::move(reply)};
   announce_resolution();
 }
@@ -406,6 +412,9 @@ void Sender::adopt(const Reconciliation& reconciliation, const std::set<std::str
   // With no batch from after the last end, this disk cannot tell which of the receiver's came before it.
   if (const OutboxBook::LastEnd end = book_.last_end(); end.version > 0 && book_.last() <= end.sent)
     book_.set_last_end({end.version, std::max(end.sent, link_->head.head.seq)});
+  // More may have come into doubt since the announcement.
+  if (reconciliation.has_doubts())
+    book_.set_drop_list(book_.drop_list().with(reconciliation.fork().value_or(Fork{}), resend, forgotten()));
   const Read<uint64_t> agreed = reconciliation.adopt(book_, *context_.store, resend);
   if (!agreed) return;
   durable_ = std::min(durable_, *agreed);

@@ -88,20 +88,24 @@ json::object page_view(const Call& call, const ChannelId& to, const std::vector<
   json::array batches;
   for (const custody::SentBatch& sent : page) batches.push_back(sent_view(sent));
   json::array dropped;
+  std::set<std::string> perhaps_dropped;
   for (const std::string& id : ids) {
     for (const crypto::Digest& sha256 : custody.dropped(to, id)) dropped.emplace_back(to_hex(sha256));
+    for (std::string& prefix : custody.perhaps_dropped(to, id)) perhaps_dropped.insert(std::move(prefix));
   }
   const custody::OutboxStats outbox = custody.outbox_stats(to);
-  json::object view = in_channel(to.name, {{"to", call.gateway().name_of(to.peer)},
-                                           {"batches", std::move(batches)},
-                                           {"epoch", outbox.epoch},
-                                           {"previous_epoch", outbox.previous_epoch},
-                                           {"peer_epoch", outbox.peer_epoch},
-                                           {"dropped", std::move(dropped)},
-                                           {"unlisted_drops", outbox.has_unlisted_drops},
-                                           {"accepted_through", outbox.last_seq},
-                                           {"collected_through", outbox.collected_seq},
-                                           {"forgotten_through", outbox.forgotten_seq}});
+  json::object view =
+      in_channel(to.name, {{"to", call.gateway().name_of(to.peer)},
+                           {"batches", std::move(batches)},
+                           {"epoch", outbox.epoch},
+                           {"previous_epoch", outbox.previous_epoch},
+                           {"peer_epoch", outbox.peer_epoch},
+                           {"dropped", std::move(dropped)},
+                           {"unlisted_drops", outbox.has_unlisted_drops},
+                           {"perhaps_dropped", json::array(perhaps_dropped.begin(), perhaps_dropped.end())},
+                           {"accepted_through", outbox.last_seq},
+                           {"collected_through", outbox.collected_seq},
+                           {"forgotten_through", outbox.forgotten_seq}});
   view["name_retention_seconds"] = outbox.names_kept_for / 1s;
   // A session that has left the map is listed from a disk that may be an old one, with nobody to ask.
   if ((outbox.catching_up || outbox.forked) && !call.accepts_stale()) view.erase("accepted_through");
