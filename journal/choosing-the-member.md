@@ -20,3 +20,27 @@ Shards were shared out by their declared rates alone, so two that were busier th
 Giving the placement measured weights would also move copies, and its greedy order changes with every small change of a weight. So the declared rates still say who has the copies, and the load only picks the owner among those.
 The measure is how far each shard's log has moved, which the heartbeats already had. One member decides, since members that measured for themselves would disagree and hand a shard to and fro.
 It looks once a minute, so a run of 30 s never meets it. It is tested on virtual time, and was not measured on a hub. One peer's sessions still cannot use more than one member.
+
+## When a member may refuse for the whole bank
+
+A `422` says that the bank lacks routes, but only a shard's owner tests any, and only its own. So an owner that lacks relays answers `503` while another member may do better.
+At first "may" meant what that member's last heartbeat said, if it was heard just then. Each of these gave a `422` for a bank that could carry the batch.
+
+| The other member | Why it was overlooked |
+|---|---|
+| Has just started | It had yet to dial its relays |
+| Reaches more, and stalls for 0.4 s | It was taken for dead |
+| Reaches more, and its links are silent for 0.8 s | Its heartbeat then showed no more relays than the owner's |
+| Reaches as many but others, and stalls, loses its links for a moment, or is slow | Only a higher count was remembered, and a member that goes last was no candidate |
+
+The first fix compared counts, and closed the first two rows. There is now one rule, on sets. The owner waits while a member that has not been tried had, within 10 s, as many relays, and one that every tried member lacks.
+Ten seconds are what a silence needs anywhere else before it justifies a `422`. The last two rows were reproduced on virtual time, and not on real processes.
+
+| To forgive a silence | Verdict |
+|---|---|
+| Remember each member's highest count for 10 s | It misses equal counts |
+| Forgive every silence for 10 s | When a relay really fails, the `422` is late, and each further failure turns a standing `422` into `503` |
+| Forgive only one that began over 3 s after the owner's own | Chosen, and the only one built. A relay that fails for all reaches them within that time, which the trials of dead ends already assume |
+
+- **The cost.** An untried member that stays slow is never given the shard, so the answer stays `503`, as it did already for a slow one that reaches more.
+- **Left.** A member with fewer relays is never tried, even if they are the right ones. The `422` is then true of what the group will do, but not of what it could. Trying it needs an order of owners for each shard.

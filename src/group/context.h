@@ -17,7 +17,6 @@ inline constexpr Duration kMostPatience = 800ms;
 struct Acquaintance {
   Heartbeat said;
   Instant heard;
-  Instant began_dialling = Instant::min();  ///< Its relays, at the latest: as it started, or once it had caught up.
   bool has_hung_up = false;
   bool is_given_up = false;  ///< Until its next heartbeat.
   /// The longest recent time between two of its messages. It fades.

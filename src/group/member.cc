@@ -30,8 +30,6 @@ constexpr Duration kLongestDrain = 3s;
 constexpr int kGapFading = 30;
 /// Later, its disk has bounded what the peers may send, and no peer's word should cost the group a copy.
 constexpr Duration kNewcomerFor = 1h;
-/// A process may get no processor for this long. No batch is refused for good on a shorter absence, or a slower start.
-constexpr Duration kLongestWaitForReach = 10s;
 constexpr uint64_t kRoomForPledges = 64 << 10;
 constexpr uint64_t kFirstCopy = 1;
 
@@ -172,7 +170,7 @@ class MemberCore final : public Member {
   }
 
   [[nodiscard]] bool is_outreached(ShardId shard) const override {
-    return reaches_fewer() || another_may_reach_more() || dead_ends_.has_another_to_try(shard);
+    return reaches_fewer() || dead_ends_.has_another_to_try(shard);
   }
 
   [[nodiscard]] uint64_t common_store_format() const override {
@@ -368,8 +366,7 @@ class MemberCore final : public Member {
     hear(other);
     if (other.said.health != heartbeat.health) unsettled_ = context_.now();
     const bool is_asking = asks_anew(other.said, heartbeat);
-    if (other.said.boot != heartbeat.boot || other.said.has_caught_up != heartbeat.has_caught_up)
-      other.began_dialling = context_.now();
+    dead_ends_.hear(from, heartbeat);
     balancer_.hear(heartbeat.balance);
     other.said = std::move(heartbeat);
     other.has_hung_up = other.is_given_up = false;
@@ -400,19 +397,6 @@ class MemberCore final : public Member {
 
   [[nodiscard]] bool reaches_fewer() const {
     return !context_.sites.is_witness(context_.self) && another_reaches_over(reach_);
-  }
-
-  /// One that is still dialling its relays, or that reached more and has just fallen silent. Neither can take a shard
-  /// yet, but this member's own lack of relays is not known to be the bank's.
-  [[nodiscard]] bool another_may_reach_more() const {
-    if (dead_ends_.silent_relays().empty()) return false;
-    const Instant lately = context_.now() - kLongestWaitForReach;
-    return std::ranges::any_of(context_.others, [&](const auto& entry) {
-      const auto& [member, other] = entry;
-      if (!context_.listed.contains(member) || context_.sites.is_witness(member) || other.has_hung_up) return false;
-      return other.began_dialling > lately ||
-             (context_.heard(member) == nullptr && other.heard > lately && other.said.reach > reach_);
-    });
   }
 
   [[nodiscard]] bool another_reaches_over(uint64_t relays) const {

@@ -109,7 +109,7 @@ class Member {
   virtual void confirm_owner(ShardId shard, std::function<void(bool)> done) = 0;
 
   /// Another member that could own the shard reaches more relays just now, or others that have yet to be tried. Or one
-  /// may, but has only just started or fallen silent.
+  /// may, but has only just started, fallen silent or lost its links.
   [[nodiscard]] virtual bool is_outreached(ShardId shard) const = 0;
   /// The newest store format that every listed member is known to read. One that has not been heard counts as oldest.
   [[nodiscard]] virtual uint64_t common_store_format() const = 0;

@@ -184,6 +184,62 @@ TEST_F(Outreached, ItRefusesAtOnceWhenTheBetterOneLosesItsRelaysToo) {
   EXPECT_TRUE(refuses_within(300ms));
 }
 
+TEST_F(Outreached, AMemberRefusesNothingUntilTheBetterOnesLinksHaveBeenSilentForTenSeconds) {
+  group.time.run_for(20s);
+  lose_relays(1);
+  EXPECT_FALSE(refuses_within(9s));
+  EXPECT_TRUE(refuses_within(2s));
+}
+
+TEST_F(Outreached, ARefusalStandsWhenAllLoseOneMoreRelay) {
+  lose_relays(1);
+  group.time.run_for(20s);
+  for (const MemberId id : {2, 3, 1}) {
+    group.member(id)->set_reach(0);
+    group.member(id)->set_silent_relays({NodeId{1}, NodeId{2}, NodeId{3}});
+    group.time.run_for(200ms);
+  }
+  EXPECT_FALSE(group.time.run_until([&] { return group.member(2)->is_outreached(0); }, 15s));
+}
+
+/// Each member reaches as many relays as the others, but the first has one that they lack.
+class EquallyOutreached : public Outreached {
+ protected:
+  void SetUp() override {
+    Outreached::SetUp();
+    lack_other_relays();
+    group.time.run_for(20s);
+  }
+  void lack_other_relays() {
+    group.member(1)->set_reach(1);
+    group.member(1)->set_silent_relays({NodeId{2}, NodeId{3}});
+  }
+};
+
+TEST_F(EquallyOutreached, AMemberRefusesNothingWhileTheUntriedOneStalls) {
+  group.set_paused(1, true);
+  EXPECT_FALSE(refuses_within(9s));
+  EXPECT_TRUE(refuses_within(2s));
+}
+
+TEST_F(EquallyOutreached, AMemberRefusesNothingWhileTheUntriedOneRecoversFromItsStalls) {
+  for (int stall = 0; stall < 5; ++stall) {
+    for (const bool is_paused : {true, false}) {
+      group.set_paused(1, is_paused);
+      ASSERT_FALSE(refuses_within(700ms));
+    }
+  }
+  EXPECT_FALSE(refuses_within(10s));
+}
+
+TEST_F(EquallyOutreached, AMemberRefusesNothingWhileTheUntriedOnesLinksAreBrieflySilent) {
+  group.member(1)->set_reach(0);
+  group.member(1)->set_silent_relays({NodeId{1}, NodeId{2}, NodeId{3}});
+  EXPECT_FALSE(refuses_within(8s));
+  lack_other_relays();
+  EXPECT_FALSE(refuses_within(5s));
+}
+
 TEST_F(Outreached, OrHangsUp) {
   group.member(2)->on_hung_up(1);
   EXPECT_FALSE(group.member(2)->is_outreached(0));

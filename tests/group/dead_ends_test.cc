@@ -74,6 +74,14 @@ TEST_P(UnequalRelays, ARefusalStandsWhileTheyTryAgain) {
   known_bug("in doubt again", [&] { EXPECT_FALSE(group.time.run_until(is_in_doubt, 1min)) << "in doubt again"; });
 }
 
+TEST_P(UnequalRelays, ARefusalStandsWhileAMemberThatHasBeenTriedStalls) {
+  let_only_carry(0);
+  group.time.run_for(18s);
+  const MemberId owner = group.member(1)->owner(0).value();
+  group.set_paused(owner == 1 ? 2 : 1, true);
+  EXPECT_FALSE(group.time.run_until([&] { return group.member(owner)->is_outreached(0); }, 5s));
+}
+
 TEST_P(UnequalRelays, AnOwnerThatThenLosesEveryRelayKeepsNoShard) {
   let_only_carry(0);
   group.time.run_for(18s);

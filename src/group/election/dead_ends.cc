@@ -9,13 +9,38 @@ constexpr Duration kFailsAfter = 3s;
 constexpr Duration kSucceedsAfter = 15s;
 constexpr Duration kLeastPause = 30s;
 constexpr Duration kMostPause = 10min;
+/// A process may get no processor for this long. No batch is refused for good on a shorter silence, or a slower start.
+constexpr Duration kLongestWaitForReach = 10s;
 
 }  // namespace
 
 void DeadEnds::set_silent_relays(std::vector<NodeId> relays) {
   std::ranges::sort(relays);
   if (!std::ranges::includes(relays, silent_relays_)) trials_ = {};
+  note_silences(own_silences_, relays);
   silent_relays_ = std::move(relays);
+}
+
+void DeadEnds::hear(MemberId member, const Heartbeat& heartbeat) {
+  const Heartbeat& last = context_.others.at(member).said;
+  Dialler& other = others_[member];
+  if (last.boot != heartbeat.boot || last.has_caught_up != heartbeat.has_caught_up) other.began = context_.now();
+  note_silences(other.silences, heartbeat.contacts.silent_relays);
+}
+
+void DeadEnds::note_silences(Silences& silences, const std::vector<NodeId>& relays) const {
+  std::erase_if(silences, [&](const auto& silence) { return !std::ranges::binary_search(relays, silence.first); });
+  for (const NodeId relay : relays) silences.try_emplace(relay, context_.now());
+}
+
+std::vector<NodeId> DeadEnds::lastingly_silent(const Silences& silences) const {
+  std::vector<NodeId> relays;
+  for (const auto& [relay, since] : silences) {
+    const auto own = own_silences_.find(relay);
+    const bool failed_here_too = own != own_silences_.end() && since <= own->second + kFailsAfter;
+    if (failed_here_too || since <= context_.now() - kLongestWaitForReach) relays.push_back(relay);
+  }
+  return relays;
 }
 
 std::map<MemberId, const std::vector<NodeId>*> DeadEnds::candidates() const {
@@ -79,9 +104,27 @@ Members DeadEnds::passed_over(ShardId shard) const {
 }
 
 bool DeadEnds::has_another_to_try(ShardId shard) const {
-  const Members tried = hopeless(shard);
-  return std::ranges::any_of(candidates(), [&](const auto& one) {
-    return !tried.contains(one.first) && !std::ranges::includes(*one.second, silent_relays_);
+  if (silent_relays_.empty()) return false;
+  const Instant lately = context_.now() - kLongestWaitForReach;
+  std::vector<std::vector<NodeId>> tried{silent_relays_};
+  std::vector<std::vector<NodeId>> untried;
+  for (const auto& [member, dialler] : others_) {
+    const auto other = context_.others.find(member);
+    if (other == context_.others.end() || !context_.listed.contains(member) || context_.sites.is_witness(member))
+      continue;
+    const Acquaintance& known = other->second;
+    if (known.has_hung_up || known.heard <= lately) continue;
+    if (dialler.began > lately) return true;
+    std::vector<NodeId> silent = lastingly_silent(dialler.silences);
+    if (std::ranges::count(known.said.dead_ends, shard) > 0) {
+      tried.push_back(std::move(silent));
+    } else if (silent.size() <= silent_relays_.size() &&
+               (context_.heard(member) == nullptr || context_.is_staying(member))) {
+      untried.push_back(std::move(silent));
+    }
+  }
+  return std::ranges::any_of(untried, [&](const auto& silent) {
+    return std::ranges::none_of(tried, [&](const auto& failed) { return std::ranges::includes(silent, failed); });
   });
 }
 

@@ -12,6 +12,8 @@ class DeadEnds {
 
   void set_silent_relays(std::vector<NodeId> relays);
   [[nodiscard]] const std::vector<NodeId>& silent_relays() const { return silent_relays_; }
+  /// Before the heartbeat replaces the member's last.
+  void hear(MemberId member, const Heartbeat& heartbeat);
   /// With each heartbeat.
   void tick(ShardId shard, std::optional<MemberId> owner);
 
@@ -19,7 +21,8 @@ class DeadEnds {
   [[nodiscard]] std::vector<ShardId> shards() const;
   /// The members that reach no relay but those of a dead end. Empty unless another is left to try.
   [[nodiscard]] Members passed_over(ShardId shard) const;
-  /// One that has a relay that this member lacks.
+  /// One that has a relay that this member lacks, or may have: it had one just now, or has yet to dial them. This
+  /// member's own lack is then not known to be the bank's.
   [[nodiscard]] bool has_another_to_try(ShardId shard) const;
 
  private:
@@ -29,6 +32,16 @@ class DeadEnds {
     Duration pause{};                       ///< Before it tries again, while the owner does no better.
   };
 
+  /// Since when each of a member's relays has been silent.
+  using Silences = std::map<NodeId, Instant>;
+  struct Dialler {
+    Silences silences;
+    Instant began = Instant::min();  ///< At the latest: as it started, or once it had caught up.
+  };
+
+  void note_silences(Silences& silences, const std::vector<NodeId>& relays) const;
+  /// Leaves out those that fell silent for that member alone, and may be back in a moment.
+  [[nodiscard]] std::vector<NodeId> lastingly_silent(const Silences& silences) const;
   /// The members that could own a shard, with the relays that each lacks.
   [[nodiscard]] std::map<MemberId, const std::vector<NodeId>*> candidates() const;
   [[nodiscard]] bool is_dead_end(MemberId member, ShardId shard) const;
@@ -36,6 +49,8 @@ class DeadEnds {
 
   const Context& context_;
   std::vector<NodeId> silent_relays_;  ///< Sorted.
+  Silences own_silences_;
+  std::map<MemberId, Dialler> others_;
   std::array<Trial, kShards> trials_;
 };
 
