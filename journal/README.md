@@ -98,6 +98,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 
 - [Links: paced datagrams in place of TCP](datagram-links.md)
 - [Links: the map's rate first, then CUBIC](link-congestion.md)
+- [A link that stalled for seconds after an outage](link-outages.md)
 - [Terse links](terse-links.md)
 - [Pacing between busy processors](pacing.md)
 - [Link security: a TLS handshake, then only heads are sealed](link-security.md)
@@ -190,7 +191,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A link that was far narrower than rented lost its connection (partly open)](bugs/narrow-path-loses-its-connection.md)
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
 - [A member that restarts while a site is lost waits for it (open)](bugs/restart-while-a-site-is-lost.md)
-- [A policer at a tenth of the rented rate closes a very short link (open)](bugs/policer-closes-a-short-link.md)
 - [A relay can use up the surplus unseen, with valid combinations (open)](bugs/repeated-combinations-go-unseen.md)
 - [A session paid for a fault long after it had ended (partly open)](bugs/stripes-outlast-their-fault.md)
 - [A session that cannot avoid all its bad relays pays to avoid some (open)](bugs/lab-counts-on-an-avoidable-relay.md)
@@ -328,6 +328,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A leading line break, or a whole URL, got `400`](bugs/leading-crlf-or-whole-url.md)
 - [A limit on threads aborted a gateway](bugs/thread-limit-aborts-gateway.md)
 - [A limited token saw other peers' files, and all metrics](bugs/limited-token-sees-too-much.md)
+- [A policer at a tenth of the rented rate closed a very short link](bugs/policer-closes-a-short-link.md)
 - [A link crawled once its repairs were spent](bugs/link-crawls-without-repairs.md)
 - [A link stayed closed on the word of a process that was gone](bugs/report-outlives-its-process.md)
 - [A link that was cut one way counted as starved](bugs/one-way-cut-counts-as-starved.md)

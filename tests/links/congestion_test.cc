@@ -94,13 +94,14 @@ TEST(Congestion, EvenAtTenTimesTheLoad) {
 }
 
 TEST(Congestion, ALinkOutlastsAPolicerAtATenthOfItsRate) {
-  TwoEnds link(20, 100us);
-  link.random = Random::from_seed(1);
-  link.run(2s, 1);
-  link.ways[0] = {100us, 2, 80ms, true};
-  link.carried_mbps(50s, 1e5, 125'000);
-  const auto ending = link.end(0).ending();
-  known_bug("it closed", [&] { EXPECT_FALSE(ending) << "it closed: " << ending->reason; });
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    TwoEnds link(20, 100us);
+    link.random = Random::from_seed(seed);
+    link.run(2s, 1);
+    link.ways[0] = {100us, 2, 80ms, true};
+    EXPECT_GT(link.carried_mbps(50s, 1e5, 125'000), 1.5) << seed;
+    EXPECT_EQ(link.end(0).ending().value_or(Connection::Ending{}).reason, "") << seed;
+  }
 }
 
 TEST(Congestion, DatagramsThatTakeASlowerPathAreNotLost) {

@@ -47,6 +47,55 @@ TEST(Outage, NorDoesOneThatStaysFullAndLostMoreThanItHadSaved) {
   }
 }
 
+/// Returns how long it then takes for all that was sent meanwhile to arrive, while the load goes on.
+Duration time_to_recover(TwoEnds& link, Duration outage, double mbps) {
+  for (Way& way : link.ways) way.tamper = [](const Bytes& datagram) { return datagram.size() <= 200; };
+  link.run(outage, mbps);
+  for (Way& way : link.ways) way.tamper = nullptr;
+  const Instant ended = link.now;
+  for (const uint64_t frames = link.sent_frames; link.arrived_frames < frames && link.now < ended + 10s;)
+    link.run(10ms, mbps);
+  return link.now - ended;
+}
+
+TEST(Outage, ALinkCarriesOnAtItsRateWithinAFewRoundTripsOfTheEnd) {
+  for (const Duration latency : {500us, 5000us, 40'000us}) {
+    for (const Duration outage : {1s, 5s}) {
+      for (const double mbps : {20, 300}) {
+        SCOPED_TRACE(fmt::format("{} ms away, out for {} ms at {} Mbit/s", to_ms(latency), to_ms(outage), mbps));
+        TwoEnds link(1000, latency);
+        link.waits_for_processor = 5ms;
+        link.run(100ms, mbps);
+        const double flight_seconds = 1.25 * to_seconds(2 * latency) + 0.035;
+        EXPECT_LT(time_to_recover(link, outage, mbps), 100ms + 6 * latency + from_seconds(flight_seconds));
+        EXPECT_NEAR(link.measures().mbps.value_or(0), 1000, 1);
+        EXPECT_EQ(link.end(0).mtu().datagram_bytes(), 1472);
+        EXPECT_TRUE(link.end(0).mtu().segments());
+      }
+    }
+  }
+}
+
+TEST(Outage, ALinkPaysOnlyOnceForWhatItLost) {
+  TwoEnds link(1000, 5ms);
+  link.run(100ms, 300);
+  const uint64_t before = link.sent_bytes;
+  link.ways[0].tamper = [](const Bytes& datagram) { return datagram.size() <= 200; };
+  link.run(3s, 300);
+  link.ways[0].tamper = nullptr;
+  ASSERT_TRUE(link.drain());
+  EXPECT_LT(link.measures().repair_ip_bytes, 1.05 * static_cast<double>(link.sent_bytes - before));
+}
+
+TEST(Outage, ALinkOnANarrowLineComesBackAtTheRateThatItHadFound) {
+  TwoEnds link(1000, 5ms);
+  link.ways[0].mbps = 50;
+  link.run(5s, 1e5);
+  EXPECT_LT(time_to_recover(link, 2s, 1e5), 1500ms);
+  EXPECT_LT(link.measures().mbps.value_or(1000), 100);
+  EXPECT_GT(link.carried_mbps(1s), 40);
+}
+
 TEST(Outage, ThatNeverEndsClosesTheLink) {
   TwoEnds link(2000, 1ms);
   link.ways[0].tamper = [](const Bytes& datagram) { return datagram.size() <= 200; };

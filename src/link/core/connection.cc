@@ -124,7 +124,7 @@ size_t Connection::room_bytes() const {
 }
 
 bool Connection::is_sound(Instant now) const {
-  return !ending_ && !asked_to_move_ && !silent(now) && !mtu_.in_doubt() && mtu_.segments();
+  return !ending_ && !asked_to_move_ && !silent(now) && !outage_.lasts() && !mtu_.in_doubt() && mtu_.segments();
 }
 
 void Connection::send(wire::Frame frame) {
@@ -195,9 +195,14 @@ Instant Connection::path_clears_at() const {
   return pacer_.holds_at(burst_bytes() - bytes_per_second(terms_.mbps) * to_seconds(kLongestBurst));
 }
 
+Instant Connection::outage_probe_at() const {
+  return std::max({outage_.probe_at(), pacer_.holds_at(0), account_.repairs.holds_at(0)});
+}
+
 Instant Connection::wake_at() const {
   if (ending_) return Instant::max();
   Instant when = control_at();
+  if (outage_.lasts()) return std::max(std::min(when, outage_probe_at()), path_clears_at());
   const auto paced = [&](uint64_t bytes) { return pacer_.holds_at(burst_for(bytes)); };
   const std::optional<SendWindow::Repair> repair = out_.next_repair();
   const uint64_t repair_bytes = repair ? repair->range.size() : 0;
@@ -223,7 +228,7 @@ std::optional<Datagrams> Connection::poll(Instant now, const Buffer& room) {
   ask_grace_ = 2 * liveness_.unread_for(now);
   pacer_.update(now, {.rate = rate_.rate(), .has_backlog = sendable_bytes() > 0, .is_troubled = is_troubled(now)});
   if (now < path_clears_at()) return std::nullopt;
-  const std::optional<SendWindow::Repair> repair = out_.next_repair();
+  const std::optional<SendWindow::Repair> repair = outage_.lasts() ? std::nullopt : out_.next_repair();
   if (repair && account_.repairs.share_left(now) < kShortOfRepairs && liveness_.silent_for(now) < 1s)
     rate_.on_dear_repairs(now);
   // An acknowledgement cannot say which sending of a repair came, so it takes pings to count their loss.
@@ -234,6 +239,11 @@ std::optional<Datagrams> Connection::poll(Instant now, const Buffer& room) {
   if (control_at() <= now) {
     const bool measures = !round_trip_.measured() || now - round_trip_.measured_at() > kMeasureEvery;
     return liveness_.ping_at() <= now || (measures && pings_.empty()) ? ping(now) : make_control(now, {});
+  }
+  if (outage_.lasts()) {
+    if (now < outage_probe_at()) return std::nullopt;
+    outage_.on_probe(now);
+    return make_probe({kLeastDatagramBytes}, now);
   }
   const bool may_repair = account_.repairs.level(now) > kept_from(repair);
   if (repair && account_.repairs.level(now) <= 0 && !starved_since_) starved_since_ = now;
@@ -291,7 +301,7 @@ Bytes Connection::report(Instant now, Control control) {
   control_sent_ = now;
   if (control.ping) {
     if (pings_.size() == kMostPings) pings_.pop_front();
-    pings_.push_back({controls_sent_, now, sent_bytes_});
+    pings_.push_back({controls_sent_, now, sent_bytes_, loaded_});
     repair_bytes_since_ping_ = 0;
     liveness_.on_ping(patience(), now);
     if (liveness_.silent_for(now) > patience() + kLongestOverflow) meter_.discard_count();
@@ -311,6 +321,7 @@ Datagrams Connection::make_control(Instant now, Control control) {
 Datagrams Connection::make_probe(PathMtu::Probe probe, Instant now) {
   const Bytes text = with_acknowledgement({.ping = out_.next()}).encode(probe.bytes - kPacketOverheadBytes);
   const size_t each = text.size() + kPacketOverheadBytes;
+  loaded_ = now;
   Datagrams made{Buffer::allocate(probe.count * each), each};
   for (size_t i = 0; i < probe.count; ++i) seal_control(text, made.bytes.writable().subspan(i * each, each));
   account_.repairs.spend(now, static_cast<double>(count_sent(made, now)));
@@ -370,6 +381,7 @@ Datagrams Connection::make_train(Range& range, uint8_t kind, bool cautious, cons
   views_.clear();
   out_.gather(range, views_);
   sealer_.seal_train({kind, range.begin}, views_, each, bytes.writable());
+  loaded_ = now;
   return {std::move(bytes), each};
 }
 

@@ -4,6 +4,7 @@
 
 #include "link/core/allowance.h"
 #include "link/core/liveness.h"
+#include "link/core/outage.h"
 #include "link/core/pacer.h"
 #include "link/core/path_mtu.h"
 #include "link/core/rate_control.h"
@@ -139,6 +140,7 @@ class Connection {
   void on_acknowledgement(const Control& control, Instant arrived);
   /// Follows a change in what the other end lacks.
   void reserve_repairs(uint64_t asked_before, Instant now);
+  void follow_outage(const Control& control, Instant arrived);
   void on_answer(const Control::Answer& answer, Instant arrived);
   void on_sample(const PathMeter::Sample& sample, Instant arrived);
   void on_timing(const Control& control, const SendWindow::Train& train, Instant arrived);
@@ -169,6 +171,7 @@ class Connection {
   [[nodiscard]] Instant ask_at() const;
   [[nodiscard]] Instant control_at() const;
   [[nodiscard]] Instant path_clears_at() const;
+  [[nodiscard]] Instant outage_probe_at() const;
   [[nodiscard]] Duration patience() const;
   [[nodiscard]] Duration ack_tick(Instant now) const;
   [[nodiscard]] Duration longest_ack_delay(Instant now) const;
@@ -200,6 +203,7 @@ class Connection {
   RateControl rate_;
   Pacer pacer_;
   PathMtu mtu_;
+  Outage outage_;
   Liveness liveness_;
   std::optional<Ending> ending_;
 
@@ -207,10 +211,12 @@ class Connection {
   uint64_t controls_sent_ = 0;
   uint64_t sent_bytes_ = 0;
   Instant control_sent_;
+  Instant loaded_;  ///< When a train or a probe last left.
   struct Ping {
     uint64_t number;
     Instant time;
     uint64_t ip_bytes;  ///< All that had been sent before it, or at the other end received.
+    Instant loaded;
   };
   std::deque<Ping> pings_;  ///< Unanswered.
   size_t repair_bytes_since_ping_ = 0;

@@ -147,12 +147,23 @@ void Connection::on_acknowledgement(const Control& control, Instant arrived) {
   mtu_.on_acknowledged(control.largest, round_trip_.timeout(), arrived);
   // It was their size that lost the datagrams, and not their rate.
   if (mtu_.datagram_bytes() < size_before) forget_path();
+  follow_outage(control, arrived);
   if (news == 0) return;
   while (!pings_.empty() && (control.answer ? pings_.front().number <= control.answer->ping
                                             : arrived - pings_.front().time > kPingMemory)) {
     pings_.pop_front();
   }
   liveness_.on_answer(answer_overdue_at(arrived), arrived);
+}
+
+void Connection::follow_outage(const Control& control, Instant arrived) {
+  const bool probe_passed = control.largest >= kLeastDatagramBytes;
+  if (!outage_.lasts() || (!probe_passed && out_.whole() < out_.next())) return;
+  if (std::optional<Outage::Lessons> before = outage_.end(arrived)) {
+    meter_.discard_count();
+    rate_ = before->rate;
+    mtu_ = std::move(before->mtu);
+  }
 }
 
 void Connection::reserve_repairs(uint64_t asked_before, Instant now) {
@@ -172,6 +183,7 @@ void Connection::on_answer(const Control::Answer& answer, Instant arrived) {
   if (ping == pings_.end()) return;
   const uint32_t since = static_cast<uint32_t>(peer_received_bytes_) - answer.received_bytes;
   on_sample({.sent = ping->time,
+             .loaded = ping->loaded,
              .round_trip = arrived - ping->time - answer.held,
              .held = answer.held,
              .sent_bytes = ping->ip_bytes,
@@ -181,6 +193,7 @@ void Connection::on_answer(const Control::Answer& answer, Instant arrived) {
 
 void Connection::on_sample(const PathMeter::Sample& sample, Instant arrived) {
   round_trip_.add(sample.round_trip, arrived);
+  if (outage_.has_begun(sample, datagram_bytes())) outage_.begin({rate_, mtu_}, std::max(arrived, checked_));
   if (const std::optional<Count> count = meter_.add(sample, datagram_bytes())) {
     // A cut acts on what leaves from now on, however long the acknowledgement has waited to be read.
     rate_.on_count(*count, account_.repairs.share_left(arrived) >= kShortOfRepairs, std::max(arrived, checked_));
@@ -196,6 +209,7 @@ void Connection::on_timing(const Control& control, const SendWindow::Train& trai
   const size_t payload = datagram_bytes() - kPacketOverheadBytes;
   const uint64_t headers = (rest + payload - 1) / payload * (kPacketOverheadBytes + terms_.ip_udp_bytes);
   on_sample({.sent = train.sent,
+             .loaded = train.sent,
              .arrived = peer_clock_,
              .round_trip = round_trip,
              .held = timing.held,

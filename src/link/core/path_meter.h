@@ -36,6 +36,7 @@ class PathMeter {
   /// What an acknowledgement says of one datagram.
   struct Sample {
     Instant sent;
+    Instant loaded;                   ///< When data or a probe last left, up to then.
     std::optional<Duration> arrived;  ///< On the receiver's clock. The answer to a ping does not say.
     Duration round_trip{};
     Duration held{};  ///< The receiver's word for how long it waited, which `round_trip` leaves out.

@@ -31,7 +31,8 @@ void add_faults(Episode& episode, const network::Network& network, const Notes<S
   const auto views = all_views.in_force(episode.session, episode.from_ms, episode.from_ms + episode.ms);
   for (size_t i = 1; i < views.size(); ++i) episode.plan_changes += views[i]->plan != views[i - 1]->plan ? 1 : 0;
   spells.any_during(episode.from_ms - kGraceMs, episode.from_ms + episode.ms, [&](const Spell& spell) {
-    if (std::ranges::any_of(views, [&](const SessionView* view) { return touches(network, spell, view->plan); }))
+    const auto is_touched = [&](const SessionView* view) { return touches(network, spell, view->plan); };
+    if (episode.plan != nullptr ? touches(network, spell, *episode.plan) : std::ranges::any_of(views, is_touched))
       episode.faults.push_back(fmt::format("{} {} at {:.0f}", spell.name, place_of(network, spell), spell.from_ms));
     return false;
   });

@@ -10,6 +10,8 @@ struct Episode {
   double from_ms = 0;
   double ms = 0;
   std::string what;
+  /// The one plan that it concerns, if not all of its session's. It is needed only until the episode is explained.
+  const wire::Plan* plan = nullptr;
 
   std::string sender;
   std::string receiver;

@@ -150,7 +150,7 @@ void measure_stripes(const network::Network& network, const Record& record, cons
     const auto is_met = [&](const Spell& spell) { return touches(network, spell, launch.plan); };
     if (!spells.any_during(launch.at_ms - kGraceMs, launch.at_ms + *delay_ms, is_met))
       without_faults_ms.push_back(*delay_ms);
-    latest.offer({launch.session, launch.at_ms, *delay_ms, journey.describe_slowest_leg()});
+    latest.offer({launch.session, launch.at_ms, *delay_ms, journey.describe_slowest_leg(), &launch.plan});
   }
   timings.last_stripe = Spread::of(std::move(all_ms));
   timings.last_stripe_without_faults = Spread::of(std::move(without_faults_ms));
