@@ -45,7 +45,13 @@ int run(int argc, char** argv) {
     fmt::print(stderr, "{}\n", workload.error().message);
     return 1;
   }
-  testing::VirtualLab lab(*workload, testing::allocation_for(workload->network, settings), seed, options);
+  // Channels change no advice, so a workload shares the cache with its copies that have some.
+  const network::Network& network = workload->network;
+  std::vector<network::Session> plain = network.sessions();
+  for (network::Session& session : plain) session.channels = session.stoppable = session.instant = {};
+  const planner::Allocation allocation =
+      testing::allocation_for({network.nodes(), network.links(), plain, network.contracts()}, settings);
+  testing::VirtualLab lab(*workload, allocation, seed, options);
   const lab::Record record = lab.run();
   const lab::Timings timings = lab::measure_timings(*workload, record);
   uint64_t generations = 0;

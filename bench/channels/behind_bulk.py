@@ -20,7 +20,8 @@ def describe(waits: list[float]) -> str:
 
 def measure(mesh: MeshTest, options: argparse.Namespace) -> None:
     network = parallel_paths(options.uplinks, mbps=options.mbps, latency_ms=options.latency_ms)
-    lab = mesh.start(network.set_channels("pay"), "--mtu", 1500, "--loss-percent", options.loss_percent)
+    network.set_channels("pay", "pay" if options.instant else "")
+    lab = mesh.start(network, "--mtu", 1500, "--loss-percent", options.loss_percent)
     gateway, file = lab.gateway("a"), mesh.folder() / "bulk"
     with open(file, "wb") as out:
         out.truncate(options.mb * 10**6)
@@ -57,6 +58,7 @@ if __name__ == "__main__":
     parser.add_argument("--latency-ms", type=float, default=10, help="of each link")
     parser.add_argument("--loss-percent", type=float, default=0.1)
     parser.add_argument("--gap", type=float, default=0.1, help="mean seconds between payments")
+    parser.add_argument("--instant", action="store_true", help="mark their channel so")
     test = MeshTest()
     try:
         measure(test, parser.parse_args())

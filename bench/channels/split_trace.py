@@ -24,8 +24,11 @@ if __name__ == "__main__":
     parser.add_argument("workload", type=Path)
     parser.add_argument("copy", type=Path)
     parser.add_argument("--under-bytes", type=int, default=64_000)
+    parser.add_argument("--instant", action="store_true", help="mark that channel so")
     options = parser.parse_args()
     shutil.copytree(options.workload, options.copy)
     add_column(options.copy / "sessions.csv", "channels", lambda _: "small")
+    if options.instant:
+        add_column(options.copy / "sessions.csv", "instant", lambda _: "small")
     add_column(options.copy / "trace.csv", "channel",
                lambda row: "small" if int(row["bytes"]) < options.under_bytes else "")

@@ -5,6 +5,7 @@
 #include "planner/billing.h"
 #include "planner/plan_json.h"
 #include "planner/thinnest_cut.h"
+#include "protocol/plans/layout.h"
 
 namespace relaymesh::cli {
 namespace {
@@ -15,6 +16,22 @@ void add_baselines(const planner::Baselines& baselines, json::object& out) {
   out["one_path_per_gb"] = baselines.one_path_per_gb;
   out["z_plus_1_copies_per_gb"] = baselines.z_plus_1_copies_per_gb;
   out["three_copies_per_gb"] = baselines.three_copies_per_gb;
+}
+
+json::object times_json(const network::Network& network, const network::Session& session, const planner::Plan& plan) {
+  const protocol::TimeToDecode time = protocol::time_to_decode(network, session, plan);
+  return {{"kind", name_of(plan.kind)}, {"usual_ms", to_ms(time.usual)}, {"worst_ms", to_ms(time.worst)}};
+}
+
+json::object instant_json(const network::Network& network, const network::Session& session,
+                          const planner::InstantPrice& price) {
+  json::object out = plan_json(network, price.stripes);
+  out.insert({{"survives_one_more", price.survives_one_more},
+              {"per_gb", price.each_byte.dollars * 1e9},
+              {"per_million_batches", price.each_batch.dollars * 1e6},
+              {"lease_dollars_per_month", price.lease_dollars_per_month()},
+              {"time_to_decode", times_json(network, session, price.stripes)}});
+  return out;
 }
 
 void add_advice(const network::Network& network, const planner::Finding& finding, json::object& out) {
@@ -37,6 +54,9 @@ void add_advice(const network::Network& network, const planner::Finding& finding
       {"uplinks", parts.uplinks}, {"between_relays", parts.between_relays}, {"downlinks", parts.downlinks}};
   add_baselines(finding.baselines, out);
   out["thinnest_cut"] = json::value_from(network.names(thinnest_cut(network, finding.session, plan).relays));
+  json::array& times = out["times_to_decode"].emplace_array();
+  for (const planner::Plan& each : advice.plans) times.push_back(times_json(network, finding.session, each));
+  if (finding.instant) out["instant"] = instant_json(network, finding.session, *finding.instant);
   for (auto& field : plan_json(network, plan)) out[field.key()] = std::move(field.value());
 }
 

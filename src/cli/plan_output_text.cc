@@ -6,6 +6,7 @@
 #include "cli/text_table.h"
 #include "planner/billing.h"
 #include "planner/thinnest_cut.h"
+#include "protocol/plans/layout.h"
 
 namespace relaymesh::cli {
 namespace {
@@ -77,8 +78,8 @@ std::string trouble(const Network& network, const Finding& finding) {
   return fmt::format("{}", fmt::join(notes, ", and "));
 }
 
-void print_routes(const Network& network, const Plan& plan) {
-  fmt::print("  Routes        {}, in symbols for every {} of payload\n", name_of(plan.kind), plan.source_symbols);
+void print_routes(const Network& network, const Plan& plan, std::string_view title = "Routes") {
+  fmt::print("  {:13} {}, in symbols for every {} of payload\n", title, name_of(plan.kind), plan.source_symbols);
   for (const planner::Stripe& stripe : plan.stripes) {
     fmt::print("    {:3}  {}\n", stripe.symbols, fmt::join(network.names(stripe.route), " > "));
   }
@@ -91,6 +92,22 @@ void print_routes(const Network& network, const Plan& plan) {
     if (sent.empty()) continue;
     fmt::print("    {} {} {}\n", network.node(node.id).name, node.recodes ? "recodes" : "sends", fmt::join(sent, ", "));
   }
+}
+
+void print_time(const Network& network, const network::Session& session, const Plan& plan, std::string_view which) {
+  const protocol::TimeToDecode time = protocol::time_to_decode(network, session, plan);
+  fmt::print("  Decodes       within {:.1f} ms, and {:.1f} ms after any {} {}{}\n", to_ms(time.usual),
+             to_ms(time.worst), session.z, session.z == 1 ? "failure" : "failures", which);
+}
+
+void print_instant(const Network& network, const network::Session& session, const planner::InstantPrice& instant) {
+  print_routes(network, instant.stripes, "Instant");
+  fmt::print("                {}\n", instant.survives_one_more ? "They survive one relay more than z"
+                                                               : "The map has no routes that survive one relay more");
+  print_time(network, session, instant.stripes, ", on the instant stripes");
+  fmt::print("  Instant cost  {} and ${:.4f} a million for small batches, and ${:.4f} a month for the lease\n",
+             price(instant.each_byte.dollars * 1e9), instant.each_batch.dollars * 1e6,
+             instant.lease_dollars_per_month());
 }
 
 void print_costs(double planned_per_gb, double optimum_per_gb, const planner::Baselines& baselines) {
@@ -114,6 +131,12 @@ void print_in_full(const Network& network, const Finding& finding) {
       fmt::print("  Thinnest cut  without {}, {} symbols arrive for every {}\n", listed(network, cut.relays),
                  cut.symbols_left, plan.source_symbols);
     }
+    const std::vector<Plan>& plans = finding.verdict.advice->plans;
+    print_time(network, session, plan, "");
+    for (const Plan& lesser : std::span(plans).subspan(1)) {
+      print_time(network, session, lesser,
+                 fmt::format(", for small generations: {}, {} links", name_of(lesser.kind), lesser.links.size()));
+    }
     const double cost = cost_per_gb(network, plan);
     print_costs(cost, finding.verdict.advice->optimum_per_gb, finding.baselines);
     const planner::CostParts parts = cost_parts(network, plan);
@@ -128,6 +151,7 @@ void print_in_full(const Network& network, const Finding& finding) {
     if (const auto& before = finding.before_per_gb) {
       fmt::print("  Change        {} from {}\n", change(*before, cost), price(*before));
     }
+    if (finding.instant) print_instant(network, session, *finding.instant);
   }
   if (finding.by_relay_per_gb) {
     fmt::print("  Stripes alone {} with z in relays, {} with z in carriers\n", price(*finding.by_relay_per_gb),
@@ -144,17 +168,19 @@ TextRow row_of(const Network& network, const Finding& finding) {
   if (finding.session.surplus == network::Surplus::kStandby) {
     notes += fmt::format(" (on standby {})", price(running_per_gb(network, finding.session, *finding.verdict.advice)));
   }
+  if (finding.instant) notes += fmt::format(" (instant {})", price(finding.instant->each_byte.dollars * 1e9));
   return {pair_of(network, finding.session),
           std::to_string(finding.session.z),
           fmt::format("{:.3f}", finding.verdict.advice->reserved_mbps),
           fmt::format("{}, {} links", name_of(plan.kind), plan.links.size()),
           fmt::format("{:.5f}{}", cost, finding.before_per_gb ? " " + change(*finding.before_per_gb, cost) : ""),
           ratio(cost, finding.baselines.three_copies_per_gb),
+          fmt::format("{:.0f}", to_ms(protocol::time_to_decode(network, finding.session, plan).worst)),
           notes};
 }
 
 void print_in_brief(const Network& network, const std::vector<Finding>& findings) {
-  std::vector<TextRow> rows{{"SESSION", "Z", "MBIT/S", "PLAN", "$/GB", "OF 3 COPIES", "THINNEST CUT"}};
+  std::vector<TextRow> rows{{"SESSION", "Z", "MBIT/S", "PLAN", "$/GB", "OF 3 COPIES", "WORST MS", "THINNEST CUT"}};
   std::string troubles;
   for (const Finding& finding : findings) {
     if (finding.verdict.advice) rows.push_back(row_of(network, finding));
@@ -173,6 +199,8 @@ void print_totals(const Network& network, const planner::Study& study) {
   if (totals.feasible > 0) print_costs(totals.planned_per_gb, totals.optimum_per_gb, totals.baselines);
   if (study.stripes_per_gb > 0) {
     fmt::print("  Running       ${:.4f} an hour at the reserved rates, while nothing fails\n", totals.dollars_per_hour);
+    if (totals.leases_dollars_per_month > 0)
+      fmt::print("  Instant       ${:.4f} a month more to keep the leases\n", totals.leases_dollars_per_month);
     fmt::print("  Lower bound   {} for the {} planned, and their optimum is {} from it: {}\n",
                price(study.lower_bound_per_gb), study.sessions_planned,
                change(study.lower_bound_per_gb, study.optimum_per_gb),

@@ -60,6 +60,13 @@ struct Context {
   [[nodiscard]] Budgets& budgets() const { return *commons->budgets; }
   [[nodiscard]] Duration clock() const { return runtime.now() - epoch; }
   [[nodiscard]] bool failed() const { return store->failure().has_value(); }
+  [[nodiscard]] bool is_instant(const Book& book) const {
+    const std::optional<NodeId> peer = book.channel().empty() ? std::nullopt : map->network.find_node(book.peer());
+    if (!peer) return false;
+    const network::Session* session = book.side() == Side::kOutbox ? map->network.find_session(credentials.self, *peer)
+                                                                   : map->network.find_session(*peer, credentials.self);
+    return session != nullptr && session->is_instant(book.channel());
+  }
 
   void reply_when_durable(Reply<void> reply, Duration patience = {}) const {
     store->when_durable([this, reply = std::move(reply)] { reply(failed() ? refuse_failed() : Outcome<void>()); },

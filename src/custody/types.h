@@ -12,6 +12,7 @@
 #include "crypto/hash.h"
 #include "custody/compression/choice.h"
 #include "custody/details.h"
+#include "custody/outbox/receipt_waits.h"
 
 namespace relaymesh::custody {
 
@@ -212,6 +213,7 @@ struct OutboxStats {
   /// The map gives the id of the firm that this outbox was for to another.
   bool peer_is_stranger = false;
   uint64_t pending_bytes = 0;  ///< Of the batches with no receipt.
+  Duration oldest_pending_for{};
   uint64_t stored_bytes = 0;
   /// Batches that only the receiver holds, still to be fetched back.
   uint64_t batches_to_fetch = 0;
@@ -228,6 +230,7 @@ struct OutboxStats {
   uint64_t accepted_batches = 0;
   uint64_t accepted_bytes = 0;
   uint64_t receipted_bytes = 0;
+  WaitCounts waits;
   /// The first of those, if an earlier run delivered them. It may have counted them too.
   Tally inherited;
   /// The latest of those.

@@ -14,24 +14,43 @@ std::string escape_label(std::string_view value) {
   return escaped;
 }
 
-}  // namespace
-
-void Metrics::counter(std::string_view name, std::string_view help, double value, Labels labels) {
-  add("counter", name, help, value, labels);
-}
-
-void Metrics::gauge(std::string_view name, std::string_view help, double value, Labels labels) {
-  add("gauge", name, help, value, labels);
-}
-
-void Metrics::add(std::string_view type, std::string_view name, std::string_view help, double value, Labels labels) {
-  Family& family = families_[std::string(name)];
-  if (family.heading.empty())
-    family.heading = fmt::format("# HELP relaymesh_{0} {1}\n# TYPE relaymesh_{0} {2}\n", name, help, type);
+/// `more` is written out already.
+std::string label_list(Metrics::Labels labels, std::string more = {}) {
   std::string list;
   for (const auto& [label, text] : labels)
     list += fmt::format("{}{}=\"{}\"", list.empty() ? '{' : ',', label, escape_label(text));
-  family.add(list.empty() ? list : list + '}', value);
+  if (!more.empty()) list += (list.empty() ? '{' : ',') + std::move(more);
+  return list.empty() ? list : list + '}';
+}
+
+}  // namespace
+
+void Metrics::counter(std::string_view name, std::string_view help, double value, Labels labels) {
+  family("counter", name, help).add(label_list(labels), value);
+}
+
+void Metrics::gauge(std::string_view name, std::string_view help, double value, Labels labels) {
+  family("gauge", name, help).add(label_list(labels), value);
+}
+
+void Metrics::histogram(std::string_view name, std::string_view help, std::span<const double> bounds,
+                        std::span<const uint64_t> counts, double sum, Labels labels) {
+  Family& samples = family("histogram", name, help);
+  double within = 0;
+  for (size_t place = 0; place < counts.size(); ++place) {
+    within += static_cast<double>(counts[place]);
+    const std::string bound = place < bounds.size() ? fmt::format("le=\"{}\"", bounds[place]) : "le=\"+Inf\"";
+    samples.add("_bucket" + label_list(labels, bound), within);
+  }
+  samples.add("_sum" + label_list(labels), sum);
+  samples.add("_count" + label_list(labels), within);
+}
+
+Metrics::Family& Metrics::family(std::string_view type, std::string_view name, std::string_view help) {
+  Family& found = families_[std::string(name)];
+  if (found.heading.empty())
+    found.heading = fmt::format("# HELP relaymesh_{0} {1}\n# TYPE relaymesh_{0} {2}\n", name, help, type);
+  return found;
 }
 
 void Metrics::Family::add(const std::string& labels, double value) {

@@ -2,6 +2,7 @@
 
 #include <initializer_list>
 #include <map>
+#include <span>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -18,6 +19,9 @@ class Metrics {
   /// The name ends in `_total`.
   void counter(std::string_view name, std::string_view help, double value, Labels labels = {});
   void gauge(std::string_view name, std::string_view help, double value, Labels labels = {});
+  /// `counts` has the samples by the first bound that each is within, and then the rest.
+  void histogram(std::string_view name, std::string_view help, std::span<const double> bounds,
+                 std::span<const uint64_t> counts, double sum, Labels labels = {});
 
   void add(const Metrics& other);
 
@@ -32,7 +36,7 @@ class Metrics {
     std::unordered_map<std::string, size_t> places;
   };
 
-  void add(std::string_view type, std::string_view name, std::string_view help, double value, Labels labels);
+  Family& family(std::string_view type, std::string_view name, std::string_view help);
 
   std::map<std::string, Family> families_;
 };

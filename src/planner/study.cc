@@ -61,6 +61,7 @@ std::optional<double> stripes_per_gb(const PricedGraph& graph, Session session, 
 
 void add_comparisons(const PricedGraph& graph, bool both_units, Finding& finding) {
   finding.baselines = baselines(graph, finding.session);
+  if (finding.verdict.advice) finding.instant = instant_price(graph, finding.session);
   if (!both_units && finding.session.unit == network::FailureUnit::kRelay) return;
   finding.by_relay_per_gb = stripes_per_gb(graph, finding.session, network::FailureUnit::kRelay);
   finding.by_carrier_per_gb = stripes_per_gb(graph, finding.session, network::FailureUnit::kCarrier);
@@ -93,6 +94,7 @@ Totals totals_of(const Network& network, const std::vector<Finding>& findings) {
     const Advice& advice = *finding.verdict.advice;
     totals.mbps += advice.reserved_mbps;
     totals.dollars_per_hour += dollars_per_hour(network, finding.session, advice);
+    if (finding.instant) totals.leases_dollars_per_month += finding.instant->lease_dollars_per_month();
   }
   totals.planned_per_gb = mean_of(findings, [&](const Finding& at) { return planned_per_gb(network, at.verdict); });
   totals.optimum_per_gb = mean_of(findings, [](const Finding& at) { return at.verdict.advice->optimum_per_gb; });

@@ -4,6 +4,7 @@
 #include "planner/allocation.h"
 #include "planner/baselines.h"
 #include "planner/growth.h"
+#include "planner/instant.h"
 #include "planner/losses.h"
 #include "planner/suggest.h"
 #include "planner/usage.h"
@@ -54,6 +55,7 @@ struct Finding {
   /// Whether the loss in question stops its present plan.
   bool stalls = false;
   VolumeSource volume_from = VolumeSource::kAssumed;
+  std::optional<InstantPrice> instant;
 };
 
 /// Costs are for the plans of full-size generations, and weighted by reserved rate.
@@ -64,7 +66,8 @@ struct Totals {
   double mbps = 0;
   double planned_per_gb = 0;
   double optimum_per_gb = 0;
-  double dollars_per_hour = 0;  ///< While nothing fails.
+  double dollars_per_hour = 0;          ///< While nothing fails.
+  double leases_dollars_per_month = 0;  ///< Of the sessions with instant channels.
   Baselines baselines;
 };
 

@@ -24,6 +24,14 @@ inline constexpr size_t kMaxLaneOverheadBytes = 64;
 /// One of the streams that share a transport. See protocol/lanes/lane_messages.h.
 using Lane = uint32_t;
 
+struct LaneFrame {
+  Lane lane = 0;
+  Buffer header;
+  Buffer bytes;
+  /// It is of a small batch in an instant channel, and leaves ahead of the other lanes' frames.
+  bool is_instant = false;
+};
+
 class SendChannel {
  public:
   virtual ~SendChannel() = default;
@@ -38,10 +46,12 @@ class SendChannel {
   /// In place of those two, for a stream that lanes share evenly. A frame stays whole, and may pass the unsent frames
   /// of other lanes. No `write` follows the first.
   [[nodiscard]] virtual size_t room_in(Lane /*lane*/) const { return room(); }
-  virtual void write_frame(Lane /*lane*/, Buffer header, Buffer bytes, uint64_t following) {
-    write(std::move(header), bytes.size() + following);
-    write(std::move(bytes), following);
+  virtual void write_frame(LaneFrame frame, uint64_t following) {
+    write(std::move(frame.header), frame.bytes.size() + following);
+    write(std::move(frame.bytes), following);
   }
+  /// By the map.
+  [[nodiscard]] virtual bool is_instant(std::string_view /*channel*/) const { return false; }
   /// Calls `task` once, just before the next new bytes leave, so that what it writes goes with them. It replaces any
   /// earlier task. False if this channel cannot.
   virtual bool before_leaving(const Task& /*task*/) { return false; }
@@ -112,6 +122,8 @@ class StreamSink {
   virtual void on_close() = 0;
   /// The next bytes of the stream, cut anywhere.
   virtual void on_data(Buffer bytes) = 0;
+  /// Whole frames from further on, whose lanes lack nothing before them. If it takes them, `on_data` leaves them out.
+  virtual bool on_frames(const Buffer& /*frames*/) { return false; }
   /// `answer` may be called later, or never. It does nothing once the channel has closed.
   virtual void on_question(ByteView question, std::function<void(Bytes)> answer) = 0;
 };

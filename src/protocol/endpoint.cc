@@ -209,6 +209,7 @@ class EndpointCore final : public Endpoint, private Site {
     std::erase_if(to_start_again_, [&](auto& entry) { return !serves(context_.self(), entry.first); });
     double declared_mbps = 0;
     size_t inbound = 0;
+    std::vector<NodeId> instant_peers;
     unstarted_.clear();
     for (const network::Session& session : context_.network().sessions()) {
       const bool sends = session.from == context_.self();
@@ -218,7 +219,9 @@ class EndpointCore final : public Endpoint, private Site {
       inbound += sends ? 0 : 1;
       declared_mbps += sends ? session.mbps : 0;
       if (sends && !senders_.contains(peer)) unstarted_.insert(peer);
+      if (sends && !session.instant.empty()) instant_peers.push_back(peer);
     }
+    checks_ahead_.set_instant_peers(std::move(instant_peers));
     services_.budgets->credit.change_senders(std::exchange(inbound_, inbound), inbound);
     const size_t outbound = senders_.size() + unstarted_.size();
     auditor_.set_sessions(outbound);

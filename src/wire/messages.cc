@@ -268,6 +268,13 @@ Bytes encode_fill_in_header(PlanId plan, uint64_t generation, size_t bytes) {
   return writer.take();
 }
 
+Bytes encode_segment_trailer(uint64_t segment_end, const InstantFrames& frames) {
+  Writer writer;
+  for (const uint64_t offset : {frames.offset, frames.usual_end, frames.instant_end})
+    writer.varint(segment_end - offset);
+  return writer.take();
+}
+
 std::optional<Segment> parse_segment(const Buffer& plain) {
   Reader reader(plain.view());
   const uint64_t place = reader.varint(kMaxOffset);
@@ -279,6 +286,10 @@ std::optional<Segment> parse_segment(const Buffer& plain) {
   if (!reader.require(size <= reader.remaining() && reader.remaining() - size < coding::kMaxSourceSymbols))
     return std::nullopt;
   segment.bytes = plain.slice(plain.size() - reader.remaining(), size);
+  Reader trailer(reader.rest().subspan(size));
+  const uint64_t end = segment.offset + size;
+  const InstantFrames frames{end - trailer.varint(size), end - trailer.varint(end), end - trailer.varint(end)};
+  if (trailer.ok() && frames.offset < end) segment.instant = frames;
   return segment;
 }
 

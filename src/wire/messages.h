@@ -170,6 +170,17 @@ std::optional<Note> parse_note(ByteView bytes);
 /// Cut to length and to printable ASCII, since the peer's logs and pages will show it.
 std::string printable_cause(std::string_view cause);
 
+/// The end of a segment, if that is whole frames of instant lanes. They may be delivered past a gap in the stream.
+struct InstantFrames {
+  uint64_t offset = 0;
+  /// Where the last frame ends that their lanes had sent in the usual way, and where the last instant frames do.
+  uint64_t usual_end = 0;
+  uint64_t instant_end = 0;
+};
+inline constexpr size_t kMaxSegmentTrailerBytes = 32;
+/// It begins the padding, which older releases skip. So the two together must be under `coding::kMaxSourceSymbols`.
+Bytes encode_segment_trailer(uint64_t segment_end, const InstantFrames& frames);
+
 /// A generation's plain text is this, then that part of the stream, then padding. `backlog` more bytes wait behind it.
 Bytes encode_segment_header(Range range, uint64_t backlog = 0);
 /// Or it is this, then the payloads that complete a partial generation, then padding.
@@ -180,6 +191,7 @@ struct Segment {
   uint64_t backlog = 0;
   /// The plan and number of the generation that the bytes fill in. They are then no part of the stream.
   std::optional<std::pair<PlanId, uint64_t>> fills_in;
+  std::optional<InstantFrames> instant;
 };
 std::optional<Segment> parse_segment(const Buffer& plain);
 

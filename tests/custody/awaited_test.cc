@@ -1,5 +1,7 @@
 // A batch whose client awaits its receipt waits for no company. Others still do.
 
+#include <numeric>
+
 #include "custody/two_banks.h"
 
 namespace relaymesh::testing {
@@ -48,6 +50,41 @@ TEST_F(AwaitedBatches, AreNoneIfNoRequestWaitsForReceipts) {
     ASSERT_TRUE(time.run_until([&] { return std::cmp_equal(alpha->outbox_stats(kBeta).receipted_seq, offered); }, 1s));
   }
   EXPECT_EQ(channel->hurries, 0);
+}
+
+TEST_F(AwaitedBatches, AreAllThoseOfAnInstantChannel) {
+  set_sessions({{.from = kAlpha, .to = kBeta, .channels = {"pay"}, .stoppable = {"pay"}, .instant = {"pay"}}});
+  time.run_for(2s);
+  in_channel = "pay";
+  while (offered < 10) {
+    offer(0s);
+    time.run_for(1s);
+  }
+  EXPECT_EQ(channel->awaited_statuses, 10);
+}
+
+using ReceiptWaits = AwaitedBatches;
+
+TEST_F(ReceiptWaits, AreCountedAndTheOldestPendingBatchKeepsItsAgeAcrossARestart) {
+  put_all({"prompt"});
+  kill(beta);
+  offer(0s);
+  time.run_for(20s);
+  offer(0s);
+  time.run_for(5s);
+  EXPECT_NEAR(to_seconds(alpha->outbox_stats(kBeta).oldest_pending_for), 25, 0.5);
+  restart(beta);
+  connect();
+  custody::OutboxStats stats = alpha->outbox_stats(kBeta);
+  EXPECT_EQ(stats.oldest_pending_for, 0s);
+  EXPECT_EQ(std::reduce(stats.waits.batches.begin(), stats.waits.batches.end()), 3);
+  EXPECT_NEAR(stats.waits.seconds, 30, 2);
+
+  kill(beta);
+  offer(0s);
+  time.run_for(20s);
+  restart(alpha);
+  EXPECT_NEAR(to_seconds(alpha->outbox_stats(kBeta).oldest_pending_for), 20, 0.5);
 }
 
 }  // namespace

@@ -43,7 +43,7 @@ LONGEST_SHOWN = 12
 def sessions_in(network: Path) -> list[Session]:
     """One for each channel."""
     return [Session(str(row[0]), str(row[1]), channel) for row in Workload.network_in(network).sessions
-            for channel in ["", *"".join(map(str, row[6:])).split()]]
+            for channel in ["", *"".join(map(str, row[6:7])).split()]]
 
 
 def routes_in(network: Path) -> Iterator[Routes]:
@@ -156,7 +156,8 @@ def in_lab(options: argparse.Namespace) -> bool:
     if options.workers and not options.network:
         network = hub_network(SPOKES[:2]).write(folder / "network")
     if options.channels:
-        network = Workload.network_in(network).set_channels(" ".join(options.channels)).write(folder / "network")
+        named = Workload.network_in(network).set_channels(" ".join(options.channels), " ".join(options.instant))
+        network = named.write(folder / "network")
     retention_s = 1 if options.seed % 2 else LOADED_RETENTION_S if options.load == "heavy" else 3600
     compression = ("--compression",) if options.seed % 3 == 0 else ()
     settings = ("--retention", retention_s, *compression, "--loss-percent", options.loss_percent,
@@ -225,6 +226,7 @@ def main() -> int:
     lab.add_argument("--bystanders", dest="load", action="store_const", const="light", default="mixed",
                      help="under a light load, measure what a member's failure costs other sessions and the links")
     lab.add_argument("--channels", nargs="+", metavar="NAME", help="give every session these too, each with clients")
+    lab.add_argument("--instant", nargs="+", metavar="NAME", default=[], help="those of the channels that are so")
     lab.add_argument("--power-cuts", action="store_true",
                      help="a gateway that dies loses or tears what it has not synced, and a bit of its log flips")
     lab.add_argument("--founding", action="store_true", help="turn each lone gateway into a group, under load")

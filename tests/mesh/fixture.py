@@ -79,14 +79,14 @@ class Workload:
             return list(csv.reader((folder / f"{name}.csv").read_text().splitlines()[1:]))
 
         header = (folder / "sessions.csv").read_text().splitlines()[0].split(",")
-        width = 7 if header[6:7] == ["channels"] else 6
+        width = 8 if header[6:8] == ["channels", "instant"] else 7 if header[6:7] == ["channels"] else 6
         return Workload(rows("nodes"), rows("links"), [row[:width] for row in rows("sessions")])
 
     def connect(self, a: str, b: str, price: float = 0.01, mbps: float = 1000, latency_ms: float = 1) -> None:
         self.links += [(a, b, price, mbps, latency_ms), (b, a, price, mbps, latency_ms)]
 
-    def set_channels(self, names: str) -> "Workload":
-        self.sessions = [[*row, "", ""][:6] + [names] for row in self.sessions]
+    def set_channels(self, names: str, instant: str = "") -> "Workload":
+        self.sessions = [[*row, "", ""][:6] + [names, instant] for row in self.sessions]
         return self
 
     def write(self, folder: Path) -> Path:
@@ -99,8 +99,8 @@ class Workload:
             "faults": ("at_ms,action,target,arg", self.faults),
         }
         if any(len(row) > 6 for row in self.sessions):
-            tables["sessions"] = ("from,to,mbps,z,unit,surplus,channels",
-                                  [[*row, "", "", ""][:7] for row in self.sessions])
+            tables["sessions"] = ("from,to,mbps,z,unit,surplus,channels,instant",
+                                  [[*row, "", "", "", ""][:8] for row in self.sessions])
         if self.real_links:
             tables["real_links"] = ("from,to,latency_ms,capacity_mbps", self.real_links)
         for name, (header, rows) in tables.items():

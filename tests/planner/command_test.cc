@@ -107,6 +107,25 @@ TEST_F(PlanCommand, PricesAndSlowsAStandbySessionByItsOneRoute) {
   }
 }
 
+TEST_F(PlanCommand, PricesAnInstantChannelOnRoutesThatSurviveOneRelayMore) {
+  std::ofstream(folder_.path() / "sessions.csv") << "from,to,mbps,z,channels,instant\neast,west,10,1,pay,pay\n";
+  const json::value instant = json::parse(plan({"--json"})).at_pointer("/sessions/0/instant");
+  EXPECT_TRUE(instant.at("survives_one_more").as_bool());
+  EXPECT_NEAR(instant.at("per_gb").as_double(), 0.07, 1e-9);
+  EXPECT_THAT(plan({}), AllOf(HasSubstr("Instant cost  $0.07000/GB"), HasSubstr("a month more to keep the leases")));
+  EXPECT_THAT(plan({"--z", "2"}), HasSubstr("no routes that survive one relay more"));
+}
+
+TEST_F(PlanCommand, GivesTheTimeToDecodeWithAndWithoutFailures) {
+  std::ofstream(folder_.path() / "links.csv")
+      << "from,to,price_per_gb,capacity_mbps,latency_ms\neast,oak-1,0.01,100,1\noak-1,west,0.01,100,2\n"
+         "east,oak-2,0.01,100,3\noak-2,west,0.01,100,4\neast,<b>&elm,0.01,100,10\n<b>&elm,west,0.01,100,20\n";
+  EXPECT_THAT(plan({"--to", "west"}), HasSubstr("within 7.0 ms, and 30.0 ms after any 1 failure"));
+  const json::value copies = json::parse(plan({"--json", "--to", "west", "--z", "2"}));
+  EXPECT_EQ(copies.at_pointer("/sessions/0/times_to_decode/0/usual_ms").to_number<double>(), 3);
+  EXPECT_EQ(copies.at_pointer("/sessions/0/times_to_decode/0/worst_ms").to_number<double>(), 30);
+}
+
 TEST_F(PlanCommand, WarnsOfAColumnThatItIgnoresAndRefusesOneThatMatters) {
   std::ofstream(folder_.path() / "sessions.csv") << "from,to,mbps,z,Owner\neast,west,10,1,Ann\n";
   EXPECT_THAT(plan({}), HasSubstr("sessions.csv: ignoring the column 'Owner'"));

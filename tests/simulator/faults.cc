@@ -209,6 +209,8 @@ void Faults::remove_channels(size_t session) {
   publish_map([&](network::Map& map) {
     std::vector<network::Session> sessions = map.network.sessions();
     sessions[session].channels.resize(kept);
+    for (auto* marked : {&sessions[session].stoppable, &sessions[session].instant})
+      std::erase_if(*marked, [&](const std::string& name) { return !sessions[session].has_channel(name); });
     map.network = {map.network.nodes(), map.network.links(), sessions};
   });
   undo_later([this] { publish_map(); });

@@ -80,7 +80,9 @@ Settings draw_settings(uint64_t seed, Scenario scenario, const World& world, Ran
 World world_of(uint64_t seed) {
   const World& world = worlds()[seed % worlds().size()];
   const World peopled = scenario_of(seed) == Scenario::kBadBank ? with_rogue(world) : world;
-  return seed >= kFirstSeedWithChannels ? with_channels(peopled) : peopled;
+  // Every second round of the four series, with workers and without.
+  const bool has_instant = seed < kFirstOverloadSeed && seed / (kSeries * kSeriesSeeds) % 2 == 1;
+  return seed >= kFirstSeedWithChannels ? with_channels(peopled, has_instant) : peopled;
 }
 
 /// The fourth series plays every scenario over the real link and lossy packets.

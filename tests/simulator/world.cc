@@ -93,9 +93,12 @@ World with_rogue(World world) {
   return world;
 }
 
-World with_channels(World world) {
+World with_channels(World world, bool has_instant) {
   std::vector<network::Session> sessions = world.network.sessions();
-  for (network::Session& session : sessions) session.channels = {"bulk", "cards"};
+  for (network::Session& session : sessions) {
+    session.channels = {"bulk", "cards"};
+    if (has_instant) session.instant = session.stoppable = {"cards"};
+  }
   world.channels = {"", "bulk", "cards"};
   world.network = {world.network.nodes(), world.network.links(), std::move(sessions)};
   return world;

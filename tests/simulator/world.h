@@ -29,6 +29,6 @@ const std::vector<World>& worlds();
 /// Adds a bank that has a session each way with both, and shares all their first relays over wider links.
 World with_rogue(World world);
 /// Gives every session two named channels.
-World with_channels(World world);
+World with_channels(World world, bool has_instant);
 
 }  // namespace relaymesh::simulator

@@ -6,6 +6,8 @@
 #include "coordinator/allocation_cache.h"
 #include "planner/baselines.h"
 #include "planner/thinnest_cut.h"
+#include "protocol/lanes/demultiplexer.h"
+#include "protocol/lanes/multiplexer.h"
 
 namespace relaymesh::testing {
 namespace {
@@ -39,10 +41,10 @@ planner::Allocation allocation_for(const network::Network& network, const coordi
   return std::move(priced.allocation);
 }
 
-/// Both ends of one session. A status counts the batches that have arrived whole, and stands for their receipts.
+/// Both ends of one channel. A status counts the batches that have arrived whole, and stands for their receipts.
 class VirtualLab::Stream : public protocol::StreamSource, public protocol::StreamSink {
  public:
-  explicit Stream(VirtualLab& lab) : lab_(lab) {}
+  Stream(VirtualLab& lab, bool is_named, bool is_instant) : lab_(lab), is_named_(is_named), is_instant_(is_instant) {}
 
   void submit(lab::BatchIndex batch) {
     offered_ += lab_.workload_.batches[batch].bytes;
@@ -55,6 +57,8 @@ class VirtualLab::Stream : public protocol::StreamSource, public protocol::Strea
   void on_open(protocol::SendChannel& channel) override {
     sending_ = &channel;
     written_ = delivered_;
+    // A lane opens with its first question.
+    if (is_named_) channel.ask({}, 0, [](ByteView) {});
     on_room();
   }
   void on_open(protocol::ReceiveChannel& channel) override { receiving_ = &channel; }
@@ -79,8 +83,10 @@ class VirtualLab::Stream : public protocol::StreamSource, public protocol::Strea
     while (arrived_ < batches_.size() && batches_[arrived_].second <= delivered_) ++arrived_;
     if (arrived_ == before) return;
     lab_.mesh_.time.schedule(lab_.mesh_.time.now() + kSync, [this, count = arrived_] {
+      using enum protocol::Urgency;
       if (receiving_ != nullptr)
-        receiving_->set_status(Writer().varint(count).raw(Bytes(kReceiptBytes)).take(), protocol::Urgency::kUrgent);
+        receiving_->set_status(Writer().varint(count).raw(Bytes(kReceiptBytes)).take(),
+                               is_instant_ ? kAwaited : kUrgent);
     });
   }
 
@@ -91,13 +97,12 @@ class VirtualLab::Stream : public protocol::StreamSource, public protocol::Strea
     sending_->await_status(!is_done());
   }
 
-  void on_question(ByteView /*question*/, std::function<void(Bytes)> /*answer*/) override {}
-
-  std::optional<lab::SessionView> view;
-  uint64_t acknowledged_bytes = 0;
+  void on_question(ByteView /*question*/, std::function<void(Bytes)> answer) override { answer({}); }
 
  private:
   VirtualLab& lab_;
+  bool is_named_;
+  bool is_instant_;
   protocol::SendChannel* sending_ = nullptr;
   protocol::ReceiveChannel* receiving_ = nullptr;
   std::vector<std::pair<lab::BatchIndex, uint64_t>> batches_;  ///< With where each ends.
@@ -106,6 +111,42 @@ class VirtualLab::Stream : public protocol::StreamSource, public protocol::Strea
   uint64_t delivered_ = 0;
   size_t arrived_ = 0;
   size_t receipts_ = 0;
+};
+
+/// With only its unnamed channel, the stream lies on the transport itself.
+class VirtualLab::Session {
+ public:
+  Session(VirtualLab& lab, const network::Session& terms) : terms_(terms) {
+    streams_.try_emplace("", lab, false, false);
+    for (const std::string& name : terms.channels) streams_.try_emplace(name, lab, true, terms.is_instant(name));
+  }
+
+  Stream& stream(const std::string& channel) { return streams_.at(channel); }
+  protocol::StreamSource& source(Runtime& runtime) {
+    if (terms_.channels.empty()) return stream("");
+    multiplexer_.emplace(runtime);
+    for (auto& [name, stream] : streams_) multiplexer_->set_source(name, &stream);
+    return *multiplexer_;
+  }
+  protocol::StreamSink& sink(Runtime& runtime) {
+    if (terms_.channels.empty()) return stream("");
+    demultiplexer_.emplace(runtime, parking_);
+    for (auto& [name, stream] : streams_) demultiplexer_->set_sink(name, &stream);
+    return *demultiplexer_;
+  }
+  [[nodiscard]] bool is_done() const {
+    return std::ranges::all_of(streams_, [](const auto& named) { return named.second.is_done(); });
+  }
+
+  std::optional<lab::SessionView> view;
+  uint64_t acknowledged_bytes = 0;
+
+ private:
+  const network::Session& terms_;
+  std::map<std::string, Stream> streams_;
+  protocol::SharedBudget parking_{0, 0};
+  std::optional<protocol::Multiplexer> multiplexer_;
+  std::optional<protocol::Demultiplexer> demultiplexer_;
 };
 
 class VirtualLab::Bank : public protocol::EndpointOwner {
@@ -119,8 +160,8 @@ class VirtualLab::Bank : public protocol::EndpointOwner {
     node.start(*endpoint);
   }
 
-  protocol::StreamSource& source_for(NodeId to) override { return stream(node.id(), to); }
-  protocol::StreamSink& sink_for(NodeId from) override { return stream(from, node.id()); }
+  protocol::StreamSource& source_for(NodeId to) override { return session(node.id(), to).source(node); }
+  protocol::StreamSink& sink_for(NodeId from) override { return session(from, node.id()).sink(node); }
   void on_session_state(NodeId /*to*/, protocol::SessionState /*state*/) override { look_timer_.set_within(kLookSoon); }
   void on_replanned(NodeId /*to*/, Duration /*took*/) override { look_timer_.set_within(kLookSoon); }
   void on_displaced() override {}
@@ -129,8 +170,8 @@ class VirtualLab::Bank : public protocol::EndpointOwner {
   std::unique_ptr<protocol::Endpoint> endpoint;
 
  private:
-  Stream& stream(NodeId from, NodeId to) {
-    return lab_.streams_[lab::find_session(lab_.workload_.network, from, to).value()];
+  Session& session(NodeId from, NodeId to) {
+    return lab_.sessions_[lab::find_session(lab_.workload_.network, from, to).value()];
   }
 
   VirtualLab& lab_;
@@ -144,7 +185,7 @@ VirtualLab::VirtualLab(const lab::Workload& workload, const planner::Allocation&
       mesh_(workload.network, seed, packets),
       start_(mesh_.time.now() + 2 * kSettle) {
   for (const planner::Verdict& verdict : allocation.verdicts) {
-    streams_.emplace_back(*this);
+    sessions_.emplace_back(*this, workload.network.sessions()[sessions_.size()]);
     record_.optima.push_back({.feasible = verdict.advice.has_value()});
   }
   const size_t nodes = workload.network.nodes().size();
@@ -209,10 +250,10 @@ lab::Record VirtualLab::run(Duration patience) {
   for (lab::BatchIndex batch = 0; batch < workload_.batches.size(); ++batch) {
     mesh_.time.run_for(start_ + from_ms(workload_.batches[batch].due_ms) - mesh_.time.now());
     record_.submissions.push_back({.batch = batch, .accepted = true});
-    streams_[workload_.batches[batch].session].submit(batch);
+    sessions_[workload_.batches[batch].session].stream(workload_.batches[batch].channel).submit(batch);
   }
   const Instant end = mesh_.time.now() + patience;
-  while (mesh_.time.now() < end && !std::ranges::all_of(streams_, &Stream::is_done)) mesh_.time.run_for(kLookEvery);
+  while (mesh_.time.now() < end && !std::ranges::all_of(sessions_, &Session::is_done)) mesh_.time.run_for(kLookEvery);
   record_.hosts.push_back({.closed_ms = now_ms()});
   return record_;
 }
@@ -268,7 +309,7 @@ void VirtualLab::pursue(lab::SessionIndex session, Pursuit& pursuit) {
   for (const NodeId relay : std::exchange(pursuit.victims, {})) act({ending.value_or(pursuit.fault.action)}, relay);
   pursuit.picked = mesh_.time.now();
   pursuit.stale = false;
-  const planner::Plan& plan = streams_[session].view->plan;
+  const planner::Plan& plan = sessions_[session].view->plan;
   if (!ending || plan.links.empty()) return;
   pursuit.victims = planner::thinnest_cut(mesh_.network(), mesh_.network().sessions()[session], plan).relays;
   for (const NodeId relay : pursuit.victims) act(pursuit.fault, relay);
@@ -278,12 +319,12 @@ void VirtualLab::look(NodeId bank) {
   lab::Activity activity{.until_ms = now_ms()};
   for (const protocol::SessionReport& report : banks_.at(bank)->endpoint->sessions()) {
     const lab::SessionIndex session = lab::find_session(workload_.network, bank, report.to).value();
-    Stream& stream = streams_[session];
-    if (report.delivered_bytes > stream.acknowledged_bytes) activity.advancing.push_back(session);
-    stream.acknowledged_bytes = report.delivered_bytes;
-    if (stream.view && stream.view->plan == report.plan) continue;
-    stream.view = {now_ms(), session, report.state, report.plan};
-    record_.seen.views.push_back(*stream.view);
+    Session& seen = sessions_[session];
+    if (report.delivered_bytes > seen.acknowledged_bytes) activity.advancing.push_back(session);
+    seen.acknowledged_bytes = report.delivered_bytes;
+    if (seen.view && seen.view->plan == report.plan) continue;
+    seen.view = {now_ms(), session, report.state, report.plan};
+    record_.seen.views.push_back(*seen.view);
     if (pursuits_.contains(session)) pursuits_[session].stale = true;
   }
   record_.seen.activity.push_back(std::move(activity));

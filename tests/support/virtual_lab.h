@@ -44,6 +44,7 @@ class VirtualLab {
 
  private:
   class Stream;
+  class Session;
   class Bank;
   struct Relay {
     VirtualNode* node = nullptr;
@@ -74,7 +75,7 @@ class VirtualLab {
   VirtualMesh mesh_;
   Instant start_;
   lab::Record record_;
-  std::deque<Stream> streams_;  ///< For each session.
+  std::deque<Session> sessions_;
   std::map<NodeId, Relay> relays_;
   std::map<NodeId, std::unique_ptr<Bank>> banks_;
   std::map<lab::SessionIndex, Pursuit> pursuits_;

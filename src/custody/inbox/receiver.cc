@@ -179,8 +179,8 @@ void Receiver::on_taken(const Status& taken) {
   if (!taken) return abort(taken.error().message);
   // A record that leaves the tail empty has changed the book.
   if (!link_->tail.has_signature() && !link_->tail.empty()) return;
-  const bool hurries =
-      link_->tail.awaited_seq() > book_.last() && hurried_seq_ <= durable_ && !link_->tail.is_settling();
+  const bool hurries = context_.is_instant(book_) || (link_->tail.awaited_seq() > book_.last() &&
+                                                      hurried_seq_ <= durable_ && !link_->tail.is_settling());
   if (hurries) hurried_seq_ = link_->tail.awaited_seq();
   commit_timer_.set_by(std::max(context_.runtime.now(), settled_at_ + (hurries ? 0us : kLeastSettleInterval)));
 }
@@ -245,13 +245,13 @@ void Receiver::sync(Duration patience) {
         publish(seq, collected);
       },
       patience);
-  if (hurried_seq_ > durable_ && hurried_seq_ <= book_.last()) context_.store->hurry();
+  if (hurries_through(book_.last())) context_.store->hurry();
 }
 
 void Receiver::publish(uint64_t seq, uint64_t collected) {
   if (seq <= durable_ && collected <= durable_collected_) return;
   const bool is_awaited = seq > durable_ || (progress_ && progress_->withholds_receipts());
-  const bool hurries = hurried_seq_ > durable_ && hurried_seq_ <= seq;
+  const bool hurries = hurries_through(seq);
   durable_ = seq;
   durable_collected_ = collected;
   owe_status(hurries ? Urgency::kAwaited : is_awaited ? Urgency::kUrgent : Urgency::kRoutine);

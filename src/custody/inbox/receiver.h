@@ -92,6 +92,9 @@ class Receiver : public protocol::StreamSink {
   [[nodiscard]] std::string doubt_of_end() const;
   /// Takes up one of the link's `departed` that is collected, unless the sender has yet to take the last.
   void carry_mark();
+  [[nodiscard]] bool hurries_through(uint64_t seq) const {
+    return seq > durable_ && (context_.is_instant(book_) || (hurried_seq_ > durable_ && hurried_seq_ <= seq));
+  }
   void on_taken(const Status& taken);
   /// As `commit`, once the signatures have been seen to off the loop.
   void check_and_commit();

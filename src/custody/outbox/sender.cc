@@ -266,7 +266,7 @@ void Sender::take_stored(const Progress& progress) {
   if (has_sent) sent.pop_front();
   stats_.problem.clear();
   commit(is_awaited_() ? Duration() : kReceiptPatience);
-  if (seq == awaited_seq_) context_.store->hurry();
+  if (hurries(seq)) context_.store->hurry();
 }
 
 void Sender::count(uint64_t bytes) {
@@ -444,7 +444,8 @@ void Sender::append(Label label, store::PayloadPtr payload, std::optional<uint64
   book_.append(std::move(label), std::move(payload));
   if (sharing_key) book_.share(book_.last(), *sharing_key, bytes);
   commit();
-  if (awaited_seq_ == book_.last()) context_.store->hurry();
+  waits_.on_accepted(book_.last(), context_.runtime.now());
+  if (hurries(book_.last())) context_.store->hurry();
 }
 
 void Sender::supply(uint64_t seq, store::PayloadPtr payload, std::shared_ptr<Reservation> room) {
@@ -506,6 +507,7 @@ void Sender::commit(Duration patience) {
     synced_forks_ = forks;
     if (std::exchange(durable_, seq) != seq) send_timer_.set_within(0us);
     const bool has_receipts = std::exchange(receipted_, receipted) < receipted;
+    waits_.on_receipts(receipted, context_.runtime.now());
     // An old disk has as pending what may have had its receipt since, until it holds the receiver's head.
     if (!caught_up_ && is_streaming() &&
         (receipted >= link_->head.head.seq ||
@@ -522,7 +524,7 @@ void Sender::commit(Duration patience) {
 
 void Sender::send() {
   if (!is_streaming()) return;
-  link_->writer->allow(durable_, awaited_seq_ == book_.last());
+  link_->writer->allow(durable_, hurries(book_.last()));
   await_status();
 }
 
@@ -548,6 +550,14 @@ uint64_t Sender::forgotten() const {
   return std::max(book_.chain().base().seq, std::min(due, learned_through_));
 }
 
+Duration Sender::oldest_pending_for() const {
+  if (receipted_ >= durable_ || !book_.chain().has(receipted_ + 1)) return {};
+  if (const auto accepted = waits_.accepted_at(receipted_ + 1)) return context_.runtime.now() - *accepted;
+  const Read<EntryPtr> entry = book_.chain().at(receipted_ + 1);
+  const std::optional<SigningTime> accepted = entry ? (*entry)->label.details.accepted_at : std::nullopt;
+  return std::max(Duration(), context_.runtime.wall_time() - (accepted ? WallTime(*accepted) : started_));
+}
+
 OutboxStats Sender::stats() const {
   OutboxStats stats = stats_;
   stats.catching_up = !caught_up() && !forked();
@@ -562,6 +572,8 @@ OutboxStats Sender::stats() const {
   if (previous_epoch_) stats.previous_epoch = to_hex(*previous_epoch_);
   stats.peer_full = link_ && link_->progress.full && book_.receipted() < book_.last();
   stats.pending_bytes = book_.pending_bytes();
+  stats.oldest_pending_for = oldest_pending_for();
+  stats.waits = waits_.counts();
   stats.stored_bytes = book_.bytes().used();
   if (link_ && link_->progress.seq > book_.receipted() && link_->progress.withholds_receipts())
     stats.problem =

@@ -120,6 +120,8 @@ class Sender : public protocol::StreamSource {
   void ask_head(std::function<void(const HeadAnswer&)> answered);
   void poll();
   void poll_if_awaited();
+  [[nodiscard]] bool hurries(uint64_t seq) const { return seq == awaited_seq_ || context_.is_instant(book_); }
+  [[nodiscard]] Duration oldest_pending_for() const;
   /// Has its signatures checked, and then offers it. One at a time, so that they keep their order.
   void check_next_status();
   void offer(const Progress& progress);
@@ -237,6 +239,8 @@ class Sender : public protocol::StreamSource {
   uint64_t batches_in_turn_ = 0;
   /// The last batch that waits for no company, on any disk or link. See journal/awaited-batches.md.
   uint64_t awaited_seq_ = 0;
+  ReceiptWaits waits_;
+  WallTime started_ = context_.runtime.wall_time();
   /// Renewed when batches are renumbered.
   Lifetime numbering_;
   /// Gathers all that one sync made durable.

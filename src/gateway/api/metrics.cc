@@ -39,6 +39,14 @@ class ByPeer {
   void add(std::string_view name, std::string_view help, double value, Label peer, Label more = {}) const {
     write(name, help, value, has_its_own(peer) ? peer : Label(peer.first, kOthers), more);
   }
+  /// Summed over all peers, since each would take a dozen series.
+  void add_waits(const custody::WaitCounts& waits, std::string_view channel) const {
+    std::array<double, custody::WaitCounts::kBounds.size()> bounds{};
+    std::ranges::transform(custody::WaitCounts::kBounds, bounds.begin(),
+                           [](Duration wait) { return to_seconds(wait); });
+    metrics_.histogram("outbox_receipt_wait_seconds", "From accepting a batch to having its receipt.", bounds,
+                       waits.batches, waits.seconds, {{"channel", channel}});
+  }
 
  private:
   io::Metrics& metrics_;
@@ -120,6 +128,9 @@ void write_outbox(ByPeer& metrics, const Gateway& gateway, const ChannelId& to) 
   const custody::OutboxStats stats = gateway.custody(to).outbox_stats(to);
   const PeerMetrics outbox(metrics, "to", gateway.name_of(to.peer), to.name);
   outbox.sign("outbox_pending_batches", "Accepted batches with no receipt.", gateway.backlog(to).pending_batches);
+  outbox.sign("outbox_oldest_pending_seconds", "For how long the first of those has waited.",
+              to_seconds(stats.oldest_pending_for));
+  metrics.add_waits(stats.waits, to.name);
   outbox.sum("outbox_pending_bytes", "Bytes of accepted batches with no receipt.", stats.pending_bytes);
   outbox.sum("outbox_stored_bytes", "Bytes in the spool.", stats.stored_bytes);
   outbox.sum("outbox_catching_up", "1 while the sender has not compared chains since its start.", stats.catching_up);

@@ -147,19 +147,30 @@ void Demultiplexer::on_data(Buffer bytes) {
     return channels_.begin()->second.lane->on_data(std::move(bytes));
   }
   if (stream_->bare_bytes < stream_->framed_from) {
-    stream_->frame = {0, std::min<uint64_t>(bytes.size(), stream_->framed_from - stream_->bare_bytes)};
-    stream_->bare_bytes += stream_->frame.bytes;
+    stream_->framing.frame = {0, std::min<uint64_t>(bytes.size(), stream_->framed_from - stream_->bare_bytes)};
+    stream_->bare_bytes += stream_->framing.frame.bytes;
   }
+  hand_out(std::move(bytes), stream_->framing);
+}
+
+bool Demultiplexer::on_frames(const Buffer& frames) {
+  if (!stream_ || !stream_->is_shared) return false;
+  Framing apart;
+  hand_out(frames, apart);
+  return true;
+}
+
+void Demultiplexer::hand_out(Buffer bytes, Framing& framing) {
   std::map<Lane, std::vector<Buffer>> pieces;
   const size_t whole_bytes = bytes.size();
   size_t dropped_bytes = whole_bytes;
   while (!bytes.empty()) {
-    LaneHeader& frame = stream_->frame;
+    LaneHeader& frame = framing.frame;
     if (const size_t size = std::min(bytes.size(), frame.bytes); size > 0) {
       if (find_open(frame.lane) != nullptr) pieces[frame.lane].push_back(bytes.slice(0, size));
       frame.bytes -= size;
       bytes = bytes.slice(size);
-    } else if (take_header_byte(bytes.view().front())) {
+    } else if (framing.take_header_byte(bytes.view().front())) {
       bytes = bytes.slice(1);
     } else {
       return stream_->transport.abort("the stream holds a frame that this release cannot read");
@@ -176,13 +187,13 @@ void Demultiplexer::on_data(Buffer bytes) {
   if (dropped_bytes > 0) stream_->transport.consumed(dropped_bytes);
 }
 
-bool Demultiplexer::take_header_byte(uint8_t byte) {
-  if (stream_->header.size() == kMaxLaneHeaderBytes) return false;
-  stream_->header.push_back(byte);
-  Reader reader(stream_->header);
+bool Demultiplexer::Framing::take_header_byte(uint8_t byte) {
+  if (header.size() == kMaxLaneHeaderBytes) return false;
+  header.push_back(byte);
+  Reader reader(header);
   if (const LaneHeader next = read_lane_header(reader); reader.ok()) {
-    stream_->frame = next;
-    stream_->header.clear();
+    frame = next;
+    header.clear();
   }
   return true;
 }

@@ -23,6 +23,7 @@ class Demultiplexer final : public StreamSink {
   void on_open(ReceiveChannel& transport) override;
   void on_close() override;
   void on_data(Buffer bytes) override;
+  bool on_frames(const Buffer& frames) override;
   void on_question(ByteView bytes, std::function<void(Bytes)> answer) override;
 
  private:
@@ -32,20 +33,25 @@ class Demultiplexer final : public StreamSink {
     /// Its newest in this handshake, which may have ended.
     std::unique_ptr<ReceiveLane> lane;
   };
+  /// What has come of the next header, and what is to come of the last one's frame.
+  struct Framing {
+    Bytes header;
+    LaneHeader frame;
+
+    /// False if no header is so long.
+    bool take_header_byte(uint8_t byte);
+  };
   /// All that lasts only as long as one handshake.
   struct Stream {
     ReceiveChannel& transport;
     bool is_shared = false;
     uint64_t bare_bytes = 0;
     uint64_t framed_from = UINT64_MAX;
-    /// What has come of the next header, and what is to come of the last one's frame.
-    Bytes header;
-    LaneHeader frame;
+    Framing framing;
     uint64_t stamp = 0;
   };
 
-  /// False if no header is so long.
-  bool take_header_byte(uint8_t byte);
+  void hand_out(Buffer bytes, Framing& framing);
   /// Null if it has ended, or never opened.
   [[nodiscard]] ReceiveLane* find_open(Lane number) const;
   void take_question(const LaneQuestion& question, const std::function<void(Bytes)>& answer);

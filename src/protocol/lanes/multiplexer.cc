@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/channel_id.h"
+#include "planner/instant.h"
 #include "wire/messages.h"
 
 namespace relaymesh::protocol {
@@ -32,7 +33,10 @@ class Multiplexer::SendLane final : public SendChannel {
       RM_CHECK(number_ == 0);
       stream_.held.push_back(std::move(bytes));
     } else if (!has_ended()) {
-      owner_.write_frames(number_, std::move(bytes));
+      const bool is_small = bytes.size() + following <= planner::kMostInstantBytes;
+      const bool is_instant = stream_.transport.is_instant(channel_);
+      if (is_instant && !is_small) stream_.transport.hurry();
+      owner_.write_frames(number_, std::move(bytes), is_instant && is_small);
     }
   }
   bool before_leaving(const Task& task) override {
@@ -43,7 +47,10 @@ class Multiplexer::SendLane final : public SendChannel {
       }
     });
   }
-  void hurry() override { stream_.transport.hurry(); }
+  void hurry() override {
+    // A small instant batch leaves by itself, and the other lanes' may go on waiting.
+    if (!stream_.transport.is_instant(channel_)) stream_.transport.hurry();
+  }
   void ask(Bytes question, size_t answer_bytes, Answered answered) override {
     pass_on(&SendChannel::ask, std::move(question), answer_bytes, std::move(answered));
   }
@@ -162,17 +169,18 @@ void Multiplexer::tend() {
 
 void Multiplexer::agree() {
   if (std::exchange(stream_->is_agreed, true)) return;
-  for (Buffer& bytes : std::exchange(stream_->held, {})) write_frames(0, std::move(bytes));
+  for (Buffer& bytes : std::exchange(stream_->held, {})) write_frames(0, std::move(bytes), false);
   on_room();
 }
 
-void Multiplexer::write_frames(Lane lane, Buffer bytes) {
+void Multiplexer::write_frames(Lane lane, Buffer bytes, bool is_instant) {
   uint64_t following = 0;
   for (const auto& [name, channel] : channels_) following += channel.lane ? channel.lane->following() : 0;
   while (!bytes.empty()) {
     const size_t size = std::min(bytes.size(), kMaxLaneFrameBytes);
-    stream_->transport.write_frame(lane, Buffer::copy_of(encode(LaneHeader{lane, size})), bytes.slice(0, size),
-                                   following + bytes.size() - size);
+    stream_->transport.write_frame(
+        {lane, Buffer::copy_of(encode(LaneHeader{lane, size})), bytes.slice(0, size), is_instant},
+        following + bytes.size() - size);
     bytes = bytes.slice(size);
   }
 }

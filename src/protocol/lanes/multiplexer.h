@@ -50,7 +50,7 @@ class Multiplexer final : public StreamSource {
   void tend();
   static void close(Channel& channel);
   void agree();
-  void write_frames(Lane lane, Buffer bytes);
+  void write_frames(Lane lane, Buffer bytes, bool is_instant);
   void take_bulletin(ByteView bytes);
   void await_status();
 

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "planner/failure_units.h"
+#include "planner/thinnest_cut.h"
 
 namespace relaymesh::protocol {
 namespace {
@@ -120,6 +121,16 @@ class Stagger {
   [[nodiscard]] Duration delay() const { return from_ms(sends_.front().back()); }
   [[nodiscard]] Duration repaired_delay() const { return from_ms(repaired_.back()); }
   [[nodiscard]] Duration worst_delay() const { return from_ms(deadline_); }
+  /// When the receiver has every input that comes, with no failure and with the worst.
+  [[nodiscard]] TimeToDecode last_input() const {
+    double worst = 0;
+    for (const std::vector<double>& sends : sends_) {
+      for (const Input& input : inputs_.back()) {
+        if (sends[input.from] < kNever) worst = std::max(worst, sends[input.from] + input.crossing_ms);
+      }
+    }
+    return {delay(), from_ms(worst)};
+  }
 
  private:
   struct Input {
@@ -202,6 +213,25 @@ class Stagger {
   double deadline_ = 0;
 };
 
+/// The latency of the slowest among the fewest quick stripes that survive the session's z.
+Duration time_for_stripes(const network::Network& network, const network::Session& session, const planner::Plan& plan) {
+  std::multimap<double, planner::Stripe> by_ms;
+  for (const planner::Stripe& stripe : plan.stripes) {
+    double ms = 0;
+    for (size_t hop = 1; hop < stripe.route.size(); ++hop)
+      ms += network.link(*network.find_link(stripe.route[hop - 1], stripe.route[hop])).latency_ms;
+    by_ms.emplace(ms, stripe);
+  }
+  std::vector<planner::Stripe> arrived;
+  for (const auto& [ms, stripe] : by_ms) {
+    arrived.push_back(stripe);
+    const uint32_t needed = plan.source_symbols;
+    if (thinnest_cut(network, session, planner::plan_of_stripes(needed, arrived), needed).symbols_left >= needed)
+      return from_ms(ms);
+  }
+  return from_ms(by_ms.rbegin()->first);
+}
+
 }  // namespace
 
 Layout lay_out(const network::Network& network, const network::Session& session, const planner::Plan& plan,
@@ -216,6 +246,17 @@ Layout lay_out(const network::Network& network, const network::Session& session,
   }
   const Stagger stagger(network, laid, generation_bytes, latency, failure_sets(network, session, laid));
   return {laid, stagger.delay(), stagger.repaired_delay(), stagger.worst_delay()};
+}
+
+TimeToDecode time_to_decode(const network::Network& network, const network::Session& session,
+                            const planner::Plan& plan) {
+  if (plan.kind == planner::PlanKind::kStripes) {
+    network::Session unharmed = session;
+    unharmed.z = 0;
+    return {time_for_stripes(network, unharmed, plan), time_for_stripes(network, session, plan)};
+  }
+  wire::Plan laid = lay_out(network, session, plan, 0).plan;
+  return Stagger(network, laid, 0, {}, failure_sets(network, session, laid)).last_input();
 }
 
 }  // namespace relaymesh::protocol

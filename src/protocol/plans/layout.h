@@ -27,4 +27,15 @@ using Latency = std::function<Duration(NodeId from, NodeId to)>;
 Layout lay_out(const network::Network& network, const network::Session& session, const planner::Plan& plan,
                size_t generation_bytes, const Latency& latency = {});
 
+/// From sending a small generation until the receiver can decode it, by the map's latencies.
+struct TimeToDecode {
+  Duration usual{};
+  /// Whichever z relays or carriers fail. For a recoded plan it is a bound, with each mixer that they can hold up
+  /// waiting out its deadline.
+  Duration worst{};
+};
+
+TimeToDecode time_to_decode(const network::Network& network, const network::Session& session,
+                            const planner::Plan& plan);
+
 }  // namespace relaymesh::protocol

@@ -28,11 +28,36 @@ std::vector<Buffer> Reassembly::add(wire::Segment segment) {
   }
 
   std::vector<Buffer> ready;
-  while (!waiting_.empty() && waiting_.begin()->first == received_) {
-    ready.push_back(std::move(waiting_.extract(waiting_.begin()).mapped()));
-    received_ += ready.back().size();
-  }
+  while (!waiting_.empty() && waiting_.begin()->first == received_)
+    release(std::move(waiting_.extract(waiting_.begin()).mapped()), ready);
   return ready;
+}
+
+void Reassembly::release(Buffer next, std::vector<Buffer>& ready) {
+  while (!passed_.empty() && passed_.begin()->first < received_ + next.size() && !next.empty()) {
+    const auto [begin, end] = *passed_.begin();
+    const size_t size = std::min<uint64_t>(next.size(), (received_ < begin ? begin : end) - received_);
+    received_ < begin ? ready.push_back(next.slice(0, size)) : void(passed_bytes_ -= size);
+    received_ += size;
+    next = next.slice(size);
+    if (received_ == end) passed_.erase(passed_.begin());
+  }
+  received_ += next.size();
+  if (!next.empty()) ready.push_back(std::move(next));
+}
+
+void Reassembly::pass_gap(const wire::Segment& segment, const std::function<bool(const Buffer&)>& take) {
+  if (!segment.instant || std::max(waiting_.size(), passed_.size()) >= kMaxWaitingPieces) return;
+  const auto& [offset, usual_end, instant_end] = *segment.instant;
+  const uint64_t delivered = passed_.empty() ? received_ : passed_.rbegin()->second;
+  if (offset < delivered || usual_end > received_ || instant_end > delivered) return;
+  const Buffer frames = segment.bytes.slice(offset - segment.offset);
+  // They count first, since the taker may consume them at once.
+  passed_[offset] = offset + frames.size();
+  passed_bytes_ += frames.size();
+  if (take(frames)) return;
+  passed_.erase(offset);
+  passed_bytes_ -= frames.size();
 }
 
 std::vector<wire::Range> Reassembly::beyond() const {

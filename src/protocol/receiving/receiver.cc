@@ -207,12 +207,16 @@ void Receiver::on_opened(wire::Trouble trouble, bool resent, const std::optional
   acknowledge_within(stream_->credit.covers_backlog() ? kAckDelay : 0ms);
   if (!stream_->credit.admit(end, stream_->consumed)) return context_.tally.drop(Drop::kOverBudget);
   const uint64_t known_bytes = stream_->reassembly.distinct_bytes();
+  const uint64_t passed_bytes = stream_->reassembly.passed_bytes();
   std::vector<Buffer> ready = stream_->reassembly.add(*segment);
   if (resent)
     ++(stream_->reassembly.distinct_bytes() > known_bytes ? stream_->needed_resends : stream_->needless_resends);
   for (Buffer& bytes : ready) {
     if (stream_ && !stream_->aborted) sink_.on_data(std::move(bytes));
   }
+  if (!stream_ || stream_->aborted) return;
+  if (stream_->reassembly.passed_bytes() < passed_bytes) consumed(0);
+  stream_->reassembly.pass_gap(*segment, [this](const Buffer& frames) { return sink_.on_frames(frames); });
 }
 
 void Receiver::on_trouble(const PlanFacts& plan, uint64_t generation, bool undecodable) {
@@ -252,7 +256,9 @@ void Receiver::on_top_up(const PlanFacts& plan) {
 }
 
 void Receiver::consumed(size_t bytes) {
-  stream_->consumed += bytes;
+  stream_->taken += bytes;
+  stream_->consumed =
+      std::max(stream_->consumed, stream_->taken - std::min(stream_->taken, stream_->reassembly.passed_bytes()));
   stream_->ack_is_awaited = true;
   RM_CHECK(stream_->consumed <= stream_->reassembly.received());
   acknowledge_within(stream_->consumed - stream_->consumed_told >= kAckEveryBytes ? 0ms : kAckDelay);

@@ -58,7 +58,8 @@ class Receiver final : public ReceiveChannel {
     Partials partials;
     std::optional<std::string> aborted;
     Reassembly reassembly;
-    uint64_t consumed = 0;
+    uint64_t taken = 0;     ///< What the sink has consumed.
+    uint64_t consumed = 0;  ///< The same, less what is still beyond a gap.
     uint64_t consumed_told = 0;
     uint64_t congestion_marks = 0;
     Landings landings;

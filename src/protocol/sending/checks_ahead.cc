@@ -10,6 +10,18 @@ constexpr Duration kTick = 200ms;
 
 }  // namespace
 
+void ChecksAhead::set_instant_peers(std::vector<NodeId> peers) {
+  instant_peers_ = std::move(peers);
+  if (!instant_peers_.empty()) instant_timer_.set_within(kTick);
+}
+
+void ChecksAhead::keep_leases() {
+  for (const NodeId peer : instant_peers_) {
+    if (const auto sender = senders_.find(peer); sender != senders_.end()) sender->second->keep_lease();
+  }
+  if (!instant_peers_.empty()) instant_timer_.set_after(kTick);
+}
+
 void ChecksAhead::on_sent(size_t bytes) {
   earned_bytes_ = std::min(earned_bytes_ + bytes, kMostSavedChecks * kBytesPerCheck);
   if (earned_bytes_ >= kBytesPerCheck) timer_.set_within(kTick);

@@ -9,6 +9,7 @@ Buffer Draft::seal(const Rope& body) const {
   RM_CHECK(body.size() == body_bytes);
   std::vector<ByteView> plain{prefix};
   for (const Buffer& piece : body.pieces()) plain.push_back(piece.view());
+  if (!trailer.empty()) plain.emplace_back(trailer);
   return coder->seal(header, std::move(plain), salt);
 }
 

@@ -14,6 +14,7 @@ struct Draft {
   crypto::SaltedAead::Salt salt{};
   Bytes prefix;
   size_t body_bytes = 0;
+  Bytes trailer;
 
   /// One entry for each edge that leaves the sender.
   [[nodiscard]] std::vector<coding::Symbols> code(const Rope& body, Random& random) const;

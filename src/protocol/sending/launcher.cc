@@ -11,14 +11,15 @@ std::shared_ptr<const Draft> Launcher::launch(const std::shared_ptr<LivePlan>& p
   const size_t bytes =
       generation.partial ? size_t{generation.fill_in} * generation.partial->header.geometry.symbol_bytes : body_bytes;
   const wire::GenerationHeader header{
-      plan->take_number(now), plan->coder->geometry_for(generation.prefix.size() + bytes), generation.patience,
-      generation.resent, static_cast<uint32_t>(plan->layout.plan.recoded ? (now - plan->signed_at) / 1ms : 0)};
+      plan->take_number(now), plan->coder->geometry_for(generation.prefix.size() + bytes + generation.trailer.size()),
+      generation.patience, generation.resent,
+      static_cast<uint32_t>(plan->layout.plan.recoded ? (now - plan->signed_at) / 1ms : 0)};
   session_.services.meter.count_generation(session_.peer, *plan, header, bytes,
                                            generation.resent ? Meter::Use::kResend : Meter::Use::kData);
   auto random = std::make_shared<Random>(runtime.random().fork());
   auto draft =
       std::make_shared<const Draft>(Draft{plan->coder, plan->id(), header, crypto::SaltedAead::draw_salt(*random),
-                                          std::exchange(generation.prefix, {}), bytes});
+                                          std::exchange(generation.prefix, {}), bytes, generation.trailer});
   coding_bytes_ += bytes;
   const auto coding = coding_.insert(coding_.end(), plan);
   run_coding(

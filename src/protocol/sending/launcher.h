@@ -18,6 +18,7 @@ class Launcher {
     /// If it only completes an earlier generation of the same body: that one, and the symbols that it lacks.
     std::shared_ptr<const Draft> partial;
     uint32_t fill_in = 0;
+    Bytes trailer;
   };
 
   explicit Launcher(Outbound& session) : session_(session) {}

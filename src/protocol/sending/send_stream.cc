@@ -1,5 +1,7 @@
 #include "protocol/sending/send_stream.h"
 
+#include "planner/instant.h"
+
 namespace relaymesh::protocol {
 
 void Rope::append(Buffer bytes) {
@@ -21,7 +23,13 @@ Rope Rope::take(size_t bytes) {
   return taken;
 }
 
-void Unsent::append_frame(Lane lane, Rope frame) {
+void Unsent::append_frame(Lane lane, Rope frame, bool is_instant) {
+  // A lane's frames keep their order, and one with a backlog takes turns like any other.
+  if (is_instant && !queues_.contains(lane) && instant_.size() < planner::kMostInstantBytes) {
+    for (const Buffer& piece : frame.pieces()) instant_.append(piece);
+    usual_end_ = std::max(usual_end_, usual_ends_[lane]);
+    return;
+  }
   Queue& queue = queues_.try_emplace(lane, Queue{.last_turn = turn_}).first->second;
   queue.bytes += frame.size();
   queue.last_turn += frame.size();
@@ -30,13 +38,20 @@ void Unsent::append_frame(Lane lane, Rope frame) {
 }
 
 Rope Unsent::take(size_t bytes) {
+  if (placed_.size() < bytes && instant_.size() > 0) {
+    const Rope instant = instant_.take(std::min(bytes - placed_.size(), instant_.size()));
+    for (const Buffer& piece : instant.pieces()) append(piece);
+    instant_end_ = placed_end_;
+    is_instant_cut_ = instant_.size() > 0;
+  }
   while (placed_.size() < bytes && !frames_.empty()) {
     const auto next = frames_.extract(frames_.begin());
     const auto& [lane, frame] = next.mapped();
     turn_ = next.key();
     frame_bytes_ -= frame.size();
     if ((queues_.at(lane).bytes -= frame.size()) == 0) queues_.erase(lane);
-    for (const Buffer& piece : frame.pieces()) placed_.append(piece);
+    for (const Buffer& piece : frame.pieces()) append(piece);
+    usual_ends_[lane] = placed_end_;
   }
   return placed_.take(bytes);
 }
@@ -48,9 +63,12 @@ size_t Unsent::room_in(Lane lane, size_t most_bytes) const {
   return share - std::min(share, queue->second.bytes);
 }
 
-void SendStream::write_frame(Lane lane, Rope frame, uint64_t following, Instant now) {
+void SendStream::write_frame(LaneFrame frame, uint64_t following, Instant now) {
   write({}, following, now);
-  unsent_.append_frame(lane, std::move(frame));
+  Rope whole;
+  whole.append(std::move(frame.header));
+  whole.append(std::move(frame.bytes));
+  unsent_.append_frame(frame.lane, std::move(whole), frame.is_instant);
 }
 
 void SendStream::write(Buffer bytes, uint64_t following, Instant now) {

@@ -27,15 +27,24 @@ class Rope {
 };
 
 /// The bytes that have yet to be sent. Frames get their places in the stream only as they are taken, by fair queueing:
-/// each lane that has some gets as many bytes as any other.
+/// each lane that has some gets as many bytes as any other. Instant frames go first, as long as they are few.
 class Unsent {
  public:
   /// Comes before any frame.
-  void append(Buffer bytes) { placed_.append(std::move(bytes)); }
-  void append_frame(Lane lane, Rope frame);
+  void append(Buffer bytes) {
+    placed_end_ += bytes.size();
+    placed_.append(std::move(bytes));
+  }
+  void append_frame(Lane lane, Rope frame, bool is_instant = false);
   Rope take(size_t bytes);
 
-  [[nodiscard]] size_t size() const { return placed_.size() + frame_bytes_; }
+  [[nodiscard]] size_t size() const { return placed_.size() + instant_.size() + frame_bytes_; }
+  /// How much must be taken for the instant frames to be through. Zero if there are none.
+  [[nodiscard]] size_t instant_bytes() const { return instant_.size() > 0 ? placed_.size() + instant_.size() : 0; }
+  /// Where they will then lie. Nothing if the first has been cut.
+  [[nodiscard]] std::optional<wire::InstantFrames> instant_frames() const {
+    return is_instant_cut_ ? std::nullopt : std::optional(wire::InstantFrames{placed_end_, usual_end_, instant_end_});
+  }
   /// What the lane lacks of an even share of `most_bytes`.
   [[nodiscard]] size_t room_in(Lane lane, size_t most_bytes) const;
 
@@ -46,6 +55,13 @@ class Unsent {
   };
 
   Rope placed_;
+  Rope instant_;  ///< Next after that.
+  bool is_instant_cut_ = false;
+  /// Offsets in the stream.
+  uint64_t placed_end_ = 0;
+  uint64_t instant_end_ = 0;
+  uint64_t usual_end_ = 0;  ///< The highest of `usual_ends_` among the lanes that have had instant frames.
+  std::map<Lane, uint64_t> usual_ends_;
   /// By their turns: how many bytes a lane that was always busy will have been given, when each is through.
   std::multimap<uint64_t, std::pair<Lane, Rope>> frames_;
   size_t frame_bytes_ = 0;
@@ -92,10 +108,12 @@ struct Arrival {
 class SendStream {
  public:
   void write(Buffer bytes, uint64_t following, Instant now);
-  void write_frame(Lane lane, Rope frame, uint64_t following, Instant now);
+  void write_frame(LaneFrame frame, uint64_t following, Instant now);
 
   [[nodiscard]] size_t room_in(Lane lane, size_t most_bytes) const { return unsent_.room_in(lane, most_bytes); }
   [[nodiscard]] size_t unsent_bytes() const { return unsent_.size(); }
+  [[nodiscard]] size_t instant_bytes() const { return unsent_.instant_bytes(); }
+  [[nodiscard]] std::optional<wire::InstantFrames> instant_frames() const { return unsent_.instant_frames(); }
   [[nodiscard]] uint64_t following_bytes() const { return following_; }
   [[nodiscard]] Instant unsent_since() const { return unsent_since_; }
   /// Sent, and not yet consumed.

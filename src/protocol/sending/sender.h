@@ -38,6 +38,10 @@ class Sender final : private Caller::Listener {
   [[nodiscard]] Instant idle_since() const { return std::max(checked_, session_.written); }
   /// The same for a far session, if a batch that came within `soon` would have to wait for it.
   bool check_ahead(Duration soon);
+  /// As if a batch were always about to come.
+  void keep_lease() {
+    if (transmitter_ && !spools() && !refuses()) renew_lease();
+  }
   /// Tests the routes that a busy session could turn to. Relays often go out together, and its traffic would find them
   /// only one at a time.
   void survey();

@@ -84,12 +84,12 @@ size_t Transmitter::room() const {
   return source_waits_ ? 0 : std::max<uint64_t>(1, most - std::min<uint64_t>(most, stream_.unsent_bytes()));
 }
 
-void Transmitter::note_write(size_t bytes, uint64_t following) {
+void Transmitter::note_write(size_t bytes, uint64_t following, bool is_instant) {
   const Instant now = context_.now();
   session_.on_write();
   if (!is_leaving_) {
     const Duration gap = now - std::exchange(session_.written, now);
-    if (stream_.following_bytes() == 0) {
+    if (stream_.following_bytes() == 0 && !is_instant) {
       linger_.on_batch(now, gap, has_traffic());
       session_.services.frame_price.on_batch(bytes + following);
     }
@@ -110,13 +110,14 @@ size_t Transmitter::room_in(Lane lane) const {
   return stream_.room_in(lane, std::min<uint64_t>(kMostAheadBytes, unsent_.most_bytes()));
 }
 
-void Transmitter::write_frame(Lane lane, Buffer header, Buffer bytes, uint64_t following) {
-  Rope frame;
-  frame.append(std::move(header));
-  frame.append(std::move(bytes));
-  note_write(frame.size(), following);
+void Transmitter::write_frame(LaneFrame frame, uint64_t following) {
+  note_write(frame.header.size() + frame.bytes.size(), following, frame.is_instant);
   has_lanes_ = true;
-  stream_.write_frame(lane, std::move(frame), following, context_.now());
+  // It may have to take its turn, and then waits for no company either.
+  const size_t ahead = stream_.instant_bytes();
+  const bool is_instant = frame.is_instant;
+  stream_.write_frame(std::move(frame), following, context_.now());
+  is_hurried_ = is_hurried_ || (is_instant && stream_.instant_bytes() == ahead);
   unsent_.hold(stream_.unsent_bytes());
   wake();
 }
@@ -206,6 +207,8 @@ std::optional<Hold> Transmitter::send_next() {
   if (session_.holds_batches()) return wait_until(now + kLateAfter / 2, Hold::kCut);
   if (now < session_.plans_due) return wait_until(*session_.plans_due, Hold::kNone);
 
+  if (lost == 0 && stream_.instant_bytes() > 0) return send_instant();
+
   // All that follows a lost part waits for it, so it may take the next slot early.
   const bool is_early = rate_.next_sending() > now + (lost > 0 ? kLongestSlot : 0s);
   const std::optional<Hold> hold = is_early ? wait_until(rate_.next_sending(), Hold::kPace) : send_on(nullptr);
@@ -215,6 +218,38 @@ std::optional<Hold> Transmitter::send_next() {
   if (spill == nullptr) return hold;
   if (spillway_.next_sending() > now) return wait_until(spillway_.next_sending(), *hold);
   return send_on(spill) ? hold : std::nullopt;
+}
+
+bool Transmitter::let_source_finish() {
+  if (!before_leaving_) return false;
+  is_leaving_ = true;
+  std::exchange(before_leaving_, {})();
+  is_leaving_ = false;
+  return true;
+}
+
+std::optional<Hold> Transmitter::send_instant() {
+  const Instant now = context_.now();
+  if (rate_.next_sending() > now + kLongestSlot) return wait_until(rate_.next_sending() - kLongestSlot, Hold::kPace);
+  if (let_source_finish()) return std::nullopt;
+  PlanBook& book = *session_.book;
+  Candidate& usual = book.plainest(stream_.instant_bytes());
+  Candidate* wide = instant_stripes_.find();
+  Candidate& candidate = wide != nullptr ? *wide : usual;
+  rate_.set_rates({book.least_mbps(usual), usual.bottleneck_mbps});
+  const size_t most = std::min(candidate.most_bytes, most_generation_bytes()) - wire::kMaxSegmentTrailerBytes;
+  const size_t bytes = even_part(stream_.instant_bytes(), most);
+  // Unless the mesh is slow, what is overdue is more likely lost, and they need not wait for it.
+  if (session_.services.health.is_congested() && is_throttled()) return Hold::kWindow;
+  if (const Hold hold = memory_hold(bytes); hold != Hold::kNone) return hold;
+  const Instant opens = opening_on(usual, false).from;
+  if (opens > now && window_.is_overdrawn()) return wait_until(opens, Hold::kWindow);
+  if (!seat_.take_turn()) return Hold::kGateway;
+  launch(plans_.signed_form(candidate), bytes, 0);
+  rate_.on_sent(bytes, recovery_.round_trip(), now);
+  if (wide != nullptr) instant_stripes_.on_sent(*wide, bytes);
+  session_.services.on_sent(bytes);
+  return std::nullopt;
 }
 
 std::optional<Hold> Transmitter::send_on(Candidate* spill) {
@@ -239,12 +274,7 @@ std::optional<Hold> Transmitter::send_on(Candidate* spill) {
     if (stake > 0 && session_.services.mend(session_.peer, stake) && now < stream_.unsent_since() + kMostWaitForMending)
       return wait_until(now + kLookAgain, Hold::kNone);
     if (const Instant ripe = ripe_at(bytes, most); ripe > now) return wait_until(ripe, Hold::kNone);
-    if (before_leaving_) {
-      is_leaving_ = true;
-      std::exchange(before_leaving_, {})();
-      is_leaving_ = false;
-      return std::nullopt;
-    }
+    if (let_source_finish()) return std::nullopt;
     const Window::Opening opening = opening_on(candidate, spill != nullptr);
     bytes = std::min({bytes, stream_.unsent_bytes(), opening.most_bytes});
     if (is_throttled()) return Hold::kWindow;
@@ -347,6 +377,10 @@ Hold Transmitter::memory_hold(size_t bytes) const {
 
 size_t Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t stream_bytes, uint32_t fill_in) {
   const Instant now = context_.now();
+  const bool ends_in_instant_frames =
+      stream_.lost_bytes() == 0 && stream_bytes == stream_.instant_bytes() &&
+      plan->layout.plan.source_symbols + wire::kMaxSegmentTrailerBytes <= coding::kMaxSourceSymbols;
+  const auto instant = ends_in_instant_frames ? stream_.instant_frames() : std::nullopt;
   auto& [offset, flight] = stream_.launch(stream_bytes);
   const bool resent = flight.sendings > 1;
   const bool recoded = plan->layout.plan.recoded;
@@ -368,7 +402,9 @@ size_t Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t stream_
   if (health.is_congested() || (health.lag() > 0s && session_.book->has_dear_stripes()))
     session_.topped_up.on_lag(recovery_.lateness(now), health.is_congested(), now);
   const uint8_t patience = std::max(patience_of(flight), session_.topped_up.patience(plan->layout, now));
-  const auto draft = launcher_.launch(plan, {std::move(prefix), flight.bytes, patience, resent, partial, fill_in});
+  const auto draft =
+      launcher_.launch(plan, {std::move(prefix), flight.bytes, patience, resent, partial, fill_in,
+                              instant ? wire::encode_segment_trailer(offset + bytes, *instant) : Bytes()});
   flight.generation = draft->header.number;
   if (!partial) flight.draft = draft;
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/sending/caller.h"
+#include "protocol/sending/instant_stripes.h"
 #include "protocol/sending/launcher.h"
 #include "protocol/sending/linger.h"
 #include "protocol/sending/rate_controller.h"
@@ -43,7 +44,10 @@ class Transmitter final : public SendChannel {
   [[nodiscard]] size_t room() const override;
   void write(Buffer bytes, uint64_t following) override;
   [[nodiscard]] size_t room_in(Lane lane) const override;
-  void write_frame(Lane lane, Buffer header, Buffer bytes, uint64_t following) override;
+  void write_frame(LaneFrame frame, uint64_t following) override;
+  [[nodiscard]] bool is_instant(std::string_view channel) const override {
+    return session_.book->session().is_instant(channel);
+  }
   bool before_leaving(const Task& task) override;
   void hurry() override { is_hurried_ = true; }
   void ask(Bytes question, size_t answer_bytes, std::function<void(ByteView answer)> answered) override;
@@ -52,12 +56,16 @@ class Transmitter final : public SendChannel {
   void abort(std::string_view cause) override { caller_.abort(cause); }
 
  private:
-  void note_write(size_t bytes, uint64_t following);
+  void note_write(size_t bytes, uint64_t following, bool is_instant = false);
   void pump();
   /// Sends one generation and returns nothing, or says why it must wait.
   std::optional<Hold> send_next();
   /// The same once its slot has come: on the spillway, or if that is null on the session's own plans.
   std::optional<Hold> send_on(Candidate* spill);
+  /// The same for small instant batches, which leave by themselves, between the slots of the rest.
+  std::optional<Hold> send_instant();
+  /// Runs what the source has left for the last moment. False if there is nothing.
+  bool let_source_finish();
   Hold wait_until(Instant when, Hold hold);
   /// The symbols of a fill-in, or none if the receiver will not have the rest when that comes.
   [[nodiscard]] uint32_t lacking(const Flight& lost, size_t most_bytes) const;
@@ -113,6 +121,7 @@ class Transmitter final : public SendChannel {
   Admission::Seat seat_;
   Launcher launcher_;
   WideStripes wide_stripes_;
+  InstantStripes instant_stripes_{session_};
   SharedBudget::Share unsent_;
   SharedBudget::Share unconsumed_;
   Hold held_by_ = Hold::kNone;

@@ -1,5 +1,6 @@
 #include "lab/judging/bill.h"
 
+#include "lab/judging/instant_premium.h"
 #include "planner/baselines.h"
 #include "planner/routes.h"
 
@@ -41,6 +42,9 @@ Bill draw_up_bill(const Workload& workload, const Record& record) {
     bill.payload_bytes += payload_bytes[session];
     add_session(bill, workload.network, record, session, static_cast<double>(payload_bytes[session]));
   }
+  const planner::LinkCost premium = InstantPremium(workload, record).during(0, kNever);
+  bill.optimum_bytes += premium.link_bytes;
+  bill.optimum_dollars += premium.dollars;
   for (const HostTotals& host : record.hosts) {
     bill.metered.add(host.links);
     bill.kernel_bytes += host.kernel_bytes;

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "lab/judging/departures.h"
+#include "lab/judging/instant_premium.h"
 #include "lab/judging/optima.h"
 #include "lab/judging/phases.h"
 
@@ -88,8 +89,13 @@ class Account {
   /// Those under which some payload left.
   [[nodiscard]] const std::set<Failures>& failures() const { return failures_; }
 
-  [[nodiscard]] Spending against(const std::map<Failures, Optima>& optima) const {
+  [[nodiscard]] Spending against(const std::map<Failures, Optima>& optima, const InstantPremium& premium) const {
     Spending spending = spending_;
+    for (const Phase& phase : phases_) {
+      const planner::LinkCost more = premium.during(phase.from_ms, phase.until_ms);
+      spending.optimum_bytes += more.link_bytes;
+      spending.optimum_dollars += more.dollars;
+    }
     share_out(departures_, phases_, [&](const Phase& phase, SessionIndex session, double bytes) {
       const Optimum& optimum = optima.at(phase.failed)[session];
       spending.optimum_bytes += bytes * optimum.link_bytes;
@@ -119,8 +125,9 @@ SteadyState measure_steady_state(const Workload& workload, const Record& record)
   std::set<Failures> sets = lasting.failures();
   if (prices_all) sets.insert(whole.failures().begin(), whole.failures().end());
   const std::map<Failures, Optima> optima = optima_without(workload.network, record, sets);
-  return {calm.against(optima), lasting.against(optima),
-          prices_all ? std::optional(whole.against(optima)) : std::nullopt};
+  const InstantPremium premium(workload, record);
+  return {calm.against(optima, premium), lasting.against(optima, premium),
+          prices_all ? std::optional(whole.against(optima, premium)) : std::nullopt};
 }
 
 }  // namespace relaymesh::lab
