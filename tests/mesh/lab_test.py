@@ -97,7 +97,8 @@ class ProcessTest(MeshTest):
     def play_on_hosts(self, processes: int, first_port: int, *options: object) -> None:
         workload, folder = parallel_paths(3), self.folder()
         workload.trace = [(at_ms, *pair, 300_000) for at_ms in range(0, 1000, 100) for pair in ("ab", "ba")]
-        workload.faults = [(500, "cut", "r1", "")]
+        workload.faults = [(0, "misbehave", "thinnest-cut:a>b", "flip"), (400, "behave", "thinnest-cut:a>b", "")]
+        workload.faults += [(500, "cut", "r1", "")]
         files = workload.write(folder / "workload")
         shared = ["--hosts", ",".join(HOSTS), "--key-seed", "test", "--first-port", first_port, *options]
         # Hosts cannot wait for each other, so the start leaves them as long to get ready as any other wait would.
@@ -114,6 +115,9 @@ class ProcessTest(MeshTest):
         report = json.loads((folder / "report.json").read_text())
         self.assertEqual((report["batches"]["acknowledged"], len(report["hosts"])), (20, 3))
         self.assertEqual(report["processes"], processes)
+        for record in records:
+            self.assertIn('"flip"', record.read_text(), "every host knows whom the attacker takes")
+        self.assertEqual((report["responses"]["cut"]["faults"], report["responses"]["flip"]["faults"]), (1, 1))
         self.assertAlmostEqual(report["kernel"]["meters_over_kernel"], 1, delta=0.02)
         self.assertIn("host 2 has 0 records", relaymesh("lab", "merge", files, *records[:2], check=False).stderr)
 

@@ -149,6 +149,22 @@ Result<T> decode_versioned(std::string_view text) {
   }
 }
 
+/// Each host notes every fault, by its own clock.
+std::vector<Spell> join_overlapping(std::vector<Spell> spells) {
+  const auto kind = [](const Spell& spell) { return std::tie(spell.on_link, spell.place, spell.member, spell.name); };
+  std::ranges::sort(spells, {},
+                    [&](const Spell& spell) { return std::tuple_cat(kind(spell), std::tie(spell.from_ms)); });
+  std::vector<Spell> joined;
+  for (Spell& spell : spells) {
+    if (!joined.empty() && kind(joined.back()) == kind(spell) && spell.from_ms <= joined.back().until_ms) {
+      joined.back().until_ms = std::max(joined.back().until_ms, spell.until_ms);
+    } else {
+      joined.push_back(std::move(spell));
+    }
+  }
+  return joined;
+}
+
 }  // namespace
 
 void LinkTotals::add(const LinkTotals& other) {
@@ -189,6 +205,7 @@ Result<Record> merge(std::vector<Record> parts) {
     append(whole.seen, std::move(part.seen));
     append(whole.unread, std::move(part.unread));
   }
+  whole.spells = join_overlapping(std::move(whole.spells));
   std::ranges::sort(whole.hosts, {}, &HostTotals::host);
   for (uint32_t host = 0; host < whole.setup.hosts; ++host) {
     if (const auto count = std::ranges::count(whole.hosts, host, &HostTotals::host); count != 1) {

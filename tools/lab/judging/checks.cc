@@ -232,6 +232,8 @@ class Judge {
     std::set<NodeId> named;
     std::set<NodeId> wronged;
     for (const Accusation& accusation : record_.seen.accusations) {
+      // The other hosts are stopping their relays by then.
+      if (record_.hosts.size() > 1 && accusation.at_ms > end_ms()) continue;
       const auto first = first_fault_ms.find(index(accusation.relay));
       if (first != first_fault_ms.end() && first->second <= accusation.at_ms) continue;
       named.insert(accusation.relay);

@@ -211,17 +211,12 @@ class ResponseList {
 void measure_responses(const Workload& workload, const Record& record, const std::vector<History>& histories,
                        Timings& timings) {
   std::map<std::string, ResponseList> lists;
-  std::map<std::pair<uint32_t, std::string>, double> counted_until_ms;
   Namings namings;
   for (const auto& [at_ms, relay] : record.seen.accusations) namings.emplace(index(relay), at_ms);
   const Spells spells(record.spells);
   for (const Spell& spell : spells.in_order()) {
     const auto node = static_cast<NodeId>(spell.place);
     if (spell.on_link || !workload.network.has(node) || !workload.network.is_relay(node)) continue;
-    // Each host notes the same spell.
-    double& counted = counted_until_ms.try_emplace({spell.place, spell.name}, -kNever).first->second;
-    if (spell.from_ms < counted) continue;
-    counted = spell.until_ms;
     lists.try_emplace(spell.name, workload, record).first->second.add(spell, histories, namings);
   }
   std::vector<double> dead_ms;

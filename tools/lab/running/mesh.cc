@@ -73,6 +73,15 @@ Status Mesh::set_up() {
   return launch(Role::kCoordinator);
 }
 
+Status Mesh::prepare_for(const Schedule& faults) {
+  if (options_.hosts.size() == 1) return {};
+  RM_ASSIGN(post_, PlanPost::open(loop_, network_, options_, *saboteur_));
+  for (const auto& [at_ms, fault] : faults) {
+    if (const auto* cut = std::get_if<ThinnestCutOf>(&fault.target)) post_->follow(cut->session);
+  }
+  return {};
+}
+
 Status Mesh::launch(Role role) {
   board_->header().has_every_node = std::ranges::all_of(layout_.berths, &Berth::local);
   for (const NodeId slot : layout_.local_slots()) {
@@ -101,7 +110,10 @@ void Mesh::hear_nodes() {
   if (size <= 0) return;
   Result<Observations> notes = decode_observations(std::string_view(message_).substr(0, size));
   RM_CHECK(notes);
-  for (const SessionView& view : notes->views) saboteur_->on_plan(view.session, view.plan);
+  for (const SessionView& view : notes->views) {
+    saboteur_->on_plan(view.session, view.plan);
+    if (post_) post_->on_view(view);
+  }
   if (recording_) append(seen_, std::move(*notes));
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "http/http_server.h"
+#include "lab/running/plan_post.h"
 #include "lab/running/run_folder.h"
 #include "lab/running/saboteur.h"
 
@@ -23,6 +24,9 @@ class Mesh {
   void abort(Error error);
   /// Supervises while it asks a node's API.
   Result<io::HttpResponse> get(NodeId slot, std::string target);
+
+  /// Lets the attackers among these follow plans across hosts.
+  Status prepare_for(const Schedule& faults);
 
   /// Keeps observations from now on.
   void start_recording() { recording_ = true; }
@@ -57,6 +61,7 @@ class Mesh {
   std::unique_ptr<io::Watch> hearing_;
   std::unique_ptr<Processes> processes_;
   std::unique_ptr<Saboteur> saboteur_;
+  std::unique_ptr<PlanPost> post_;
   std::unique_ptr<io::HttpServer> control_;
   Supervisor supervisor_;
   std::string message_;

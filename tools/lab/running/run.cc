@@ -175,7 +175,7 @@ class Replay {
 
 Result<Record> play(const Workload& workload, MeshOptions mesh_options, const RunOptions& options) {
   if (mesh_options.hosts.size() > 1 && options.start_at == 0) {
-    return fail("hosts have no channel between them, so give each the same --start-at");
+    return fail("hosts do not wait for each other, so give each the same --start-at");
   }
   Record record{.setup = {.workload_digest = workload.digest(),
                           .hosts = static_cast<uint32_t>(mesh_options.hosts.size()),
@@ -191,6 +191,7 @@ Result<Record> play(const Workload& workload, MeshOptions mesh_options, const Ru
   RM_TRY(touch_memory(stored_bytes / mesh_options.hosts.size()));
 
   RM_ASSIGN(std::unique_ptr<Mesh> mesh, Mesh::start(workload.network, std::move(mesh_options)));
+  RM_TRY(mesh->prepare_for(workload.faults));
   mesh->start_recording();
   RM_ASSIGN(record.optima, make_ready(*mesh));
   io::log_info("mesh_ready", {{"batches", workload.batches.size()}, {"faults", workload.faults.size()}});

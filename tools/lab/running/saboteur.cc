@@ -118,17 +118,7 @@ void Saboteur::on_exit(NodeId slot) { note({Action::kKill}, false, index(slot));
 std::vector<NodeId> Saboteur::pick_victims(SessionIndex session) const {
   const auto plan = plans_.find(session);
   if (plan == plans_.end()) return {};
-  std::vector<NodeId> victims = planner::thinnest_cut(network_, network_.sessions()[session], plan->second).relays;
-  // Only the sender's host knows the plan. For a victim elsewhere it takes the busiest relay of its own.
-  const size_t wanted = victims.size();
-  std::erase_if(victims, [&](NodeId relay) { return !layout_.berth(relay).local; });
-  std::vector<planner::PlanLink> links = plan->second.links;
-  std::ranges::stable_sort(links, std::greater(), &planner::PlanLink::symbols);
-  for (const planner::PlanLink& link : links) {
-    const bool eligible = network_.is_relay(link.to) && layout_.berth(link.to).local;
-    if (eligible && victims.size() < wanted && std::ranges::count(victims, link.to) == 0) victims.push_back(link.to);
-  }
-  return victims;
+  return planner::thinnest_cut(network_, network_.sessions()[session], plan->second).relays;
 }
 
 Result<std::vector<NodeId>> Saboteur::pursue(const Fault& fault, SessionIndex session) {
