@@ -32,6 +32,7 @@ class GatewayCustody : public Custody {
   ~GatewayCustody() override {
     context_.budgets().stores -= std::erase(context_.commons->stores, &context_);
     for (OldestCopies& copies : context_.commons->oldest) copies.forget();
+    publish_findings(*context_.commons);
   }
 
   void open(LoadedStore loaded) {

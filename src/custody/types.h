@@ -29,11 +29,13 @@ struct Budgets;
 /// For a process with several stores on one disk and one loop, which share their limits and their memory. A member of a
 /// group gives `ask_for_room`, which follows when a batch begins to wait for a grant.
 std::shared_ptr<Commons> make_commons(std::function<void()> ask_for_room = {});
-/// For a lone gateway with several loops: one `Budgets`, and a `Commons` for each loop. Any thread may call `post`, for
+/// For a gateway with several loops: one `Budgets`, and a `Commons` for each loop. Any thread may call `post`, for
 /// as long as that `Commons` lives. It queues a task for that loop, and never runs it at once.
 std::shared_ptr<Budgets> make_budgets();
-std::shared_ptr<Commons> make_commons(std::shared_ptr<Budgets> budgets,
-                                      std::function<void(std::function<void()>)> post);
+std::shared_ptr<Commons> make_commons(std::shared_ptr<Budgets> budgets, std::function<void(std::function<void()>)> post,
+                                      std::function<void()> ask_for_room = {});
+/// As in `store::RoomUse`, of all loops. Any thread may call it.
+uint64_t taken_bytes(Budgets& budgets);
 
 /// Ranks the processes that speak for one bank. A group begins an era when it is founded, and with each takeover.
 struct Era {
@@ -72,6 +74,8 @@ struct Options {
   bool takes_over_live_store = false;
   /// The newest format of labels that every member of this bank reads.
   std::function<uint64_t()> label_format = [] { return kNewestLabels; };
+  /// That of the latest grant, which may still be on its way to this store's loop.
+  std::function<uint64_t()> latest_limit = [] { return UINT64_MAX; };
   /// Whether that place is this store's to serve. Books go by name, and a name from a thief's map may return in another
   /// shard's place.
   std::function<bool(NodeId)> serves = [](NodeId) { return true; };

@@ -175,6 +175,7 @@ void BatchAudit::read_page(const std::string& path, Followed& followed) {
   const custody::Lookup lookup{
       .sent = true, .after = std::max(mark.through, extent.forgotten + 1) - 1, .count = custody::kMaxPageBatches + 1};
   const auto read = [list, lookup, channel = extent.channel](Gateway& gateway, const auto& reply) {
+    if (!gateway.stores().serves(channel.peer)) return reply({});
     gateway.custody(channel).prefetch(channel, lookup, [=, &gateway] { reply(list(gateway, channel)); });
   };
   const auto reading = std::make_shared<char>();

@@ -277,8 +277,7 @@ std::vector<std::string> gateway_problems(const Gateway& gateway) {
     problems.emplace_back(
         "the store is not durable, so a reboot loses batches that have receipts: put data_dir on a disk");
   }
-  if (gateway.group() != nullptr)
-    std::ranges::move(group_problems(gateway.group()->report()), std::back_inserter(problems));
+  std::ranges::move(gateway.ties().group_problems(), std::back_inserter(problems));
   return problems;
 }
 

@@ -56,6 +56,7 @@ Result<std::unique_ptr<Control>> Control::open(io::EventLoop& loop, const Settin
   RM_ASSIGN(auto membership, node::Membership::open(loop, settings.node, network::NodeKind::kSite));
   if (member != settings.group.member) RM_TRY(node::check_no_member_calls(settings.group, *membership));
   std::unique_ptr<Control> control(new Control(loop, running, parts, std::move(membership)));
+  if (member != 0) control->add_workers(control->wanted_workers());
   RM_TRY(member != 0 ? control->join_group(std::move(disk), group::Member::Origin::kUnknown)
                      : control->open_lone_stores(std::move(disk)));
   control->membership_->on_change([self = control.get()] { self->apply_map(); });
@@ -97,22 +98,27 @@ Gateway::Ties Control::ties() {
     const io::LinkStatistics links = links_ ? links_->statistics() : io::LinkStatistics();
     return links.udp_blocked || (links.up > 0 && links.answering == 0);
   };
-  return {[this] { return spreader_ && !spreader_->is_waiting(); }, hears_no_relay, clock_ahead,
+  return {[this] { return spreader_ && !spreader_->is_waiting(); },
+          hears_no_relay,
+          clock_ahead,
+          [this] { return !group_ || group_->member().has_newest_map(); },
+          [this](group::ShardId shard) { return group_ && group_->member().is_outreached(shard); },
+          [this] { return group_ ? group_->member().common_store_format() : custody::kPlainLabels; },
+          [this] { return group_ ? group_problems(group_->report()) : std::vector<std::string>(); },
           [this] { step_down(); }};
 }
 
 Status Control::open_lone_stores(store::DiskPtr disk) {
   lone_disk_ = std::move(disk);
   const std::shared_ptr<custody::Budgets> budgets = custody::make_budgets();
-  const size_t wanted =
-      settings_.workers.value_or(default_workers(front_.map().network, front_.self(), io::granted_processors()));
-  RM_ASSIGN(auto stores, custody::LoneStores::load(loop_, lone_disk_, front_.map(), front_.self(), wanted, *budgets));
+  RM_ASSIGN(auto stores,
+            custody::LoneStores::load(loop_, lone_disk_, front_.map(), front_.self(), wanted_workers(), *budgets));
   if (!stores.why_unchanged().empty())
     io::log_warning("workers_unchanged", {{"workers", stores.count()}, {"reason", stores.why_unchanged()}});
   worker_of_ = [placement = stores.placement()](const network::Network& network, NodeId peer) {
     return network.has(peer) ? placement->store_of(network.node(peer).name) : 0;
   };
-  while (stores.count() > 1 && heard_.size() < stores.count()) add_worker();
+  add_workers(stores.count());
   for (size_t worker = 0; worker < stores.count(); ++worker) {
     Gateway& gateway = workers_.at(worker);
     custody::Options options = settings_.batches;
@@ -126,14 +132,25 @@ Status Control::open_lone_stores(store::DiskPtr disk) {
   return {};
 }
 
-void Control::add_worker() {
-  const Surroundings& heard = heard_.emplace_back();
-  const Gateway::Ties copied{[&heard] { return heard.has_heard_neighbours; }, [&heard] { return heard.hears_no_relay; },
-                             [&heard] { return heard.coordinator_clock_ahead; },
-                             [this] { workers_.tell_control([this] { step_down(); }); }};
-  workers_.add([&](io::EventLoop& loop) {
-    return std::make_unique<Gateway>(loop, settings_, charter_of(*membership_), copied);
-  });
+size_t Control::wanted_workers() const {
+  return settings_.workers.value_or(default_workers(front_.map().network, front_.self(), io::granted_processors()));
+}
+
+void Control::add_workers(size_t count) {
+  while (count > 1 && heard_.size() < count) {
+    const Surroundings& heard = heard_.emplace_back();
+    const Gateway::Ties copied{[&heard] { return heard.has_heard_neighbours; },
+                               [&heard] { return heard.hears_no_relay; },
+                               [&heard] { return heard.coordinator_clock_ahead; },
+                               [&heard] { return heard.has_newest_map; },
+                               [&heard](group::ShardId shard) { return heard.outreached.test(shard); },
+                               [&heard] { return heard.common_store_format; },
+                               [&heard] { return heard.group_problems; },
+                               [this] { workers_.tell_control([this] { step_down(); }); }};
+    workers_.add([&](io::EventLoop& loop) {
+      return std::make_unique<Gateway>(loop, settings_, charter_of(*membership_), copied);
+    });
+  }
 }
 
 size_t Control::worker_of(NodeId peer) const {
@@ -141,20 +158,9 @@ size_t Control::worker_of(NodeId peer) const {
 }
 
 Status Control::join_group(store::DiskPtr disk, group::Member::Origin origin) {
-  const auto is_in_state = [this](NodeId to, protocol::SessionState state) {
-    return front_.has_endpoint() && front_.sends_to(to) && front_.endpoint().state(to) == state;
-  };
-  const auto session = [this](NodeId to) {
-    return front_.has_endpoint() ? front_.session(to) : protocol::SessionReport();
-  };
-  const Group::Owner owner{std::bind_front(&Gateway::watch, &front_),
-                           [this] { apply_peers(); },
-                           [this] { start_links(); },
-                           is_in_state,
-                           [session](NodeId to) { return session(to).checking_routes; },
-                           [session](NodeId to) { return session(to).aborts.last_cause; }};
-  RM_ASSIGN(group_,
-            Group::start(loop_, settings_, parts_, std::move(disk), origin, *membership_, front_.stores(), owner));
+  const Group::Owner owner{[this] { claim_peers(); }, [this] { start_links(); }, [this] { tell_workers(told_); }};
+  RM_ASSIGN(group_, Group::start(loop_, settings_, parts_, std::move(disk), origin, *membership_, workers_, owner));
+  worker_of_ = [deal = group_->deal()](const network::Network&, NodeId peer) { return deal[group::shard_of(peer)]; };
   front_.set_group(group_.get());
   return {};
 }
@@ -186,8 +192,7 @@ Status Control::start_as_founder(const node::GroupSettings& group, node::GroupDr
     briefing.inboxes.merge(part.inboxes);
   });
   stop_transport();
-  workers_.dissolve();
-  front_.take_store(nullptr, nullptr);
+  workers_.tell_all([](Gateway& gateway) { gateway.take_store(nullptr, nullptr); });
   const auto copy = [&] { return draft.copy(*lone_disk_, front_.map().network); };
   // The closed store's last job may still be writing what nobody was told of.
   RM_TRY(copy() ? Status() : copy());
@@ -198,7 +203,8 @@ Status Control::start_as_founder(const node::GroupSettings& group, node::GroupDr
   RM_ASSIGN(store::DiskPtr disk, open_store_folder(settings_.node.data_dir, true));
   RM_TRY(join_group(std::move(disk), group::Member::Origin::kJustFounded));
   group_->brief(briefing);
-  return start_transport();
+  RM_TRY(start_transport());
+  return workers_.start();
 }
 
 Status Control::start_transport() {
@@ -215,7 +221,7 @@ Status Control::start_transport() {
   wire::LinkListener& core = switch_ ? static_cast<wire::LinkListener&>(*switch_) : front_.endpoint();
   spreader_ = std::make_unique<node::KeySpreader>(loop_, *membership_, *links_, core, settings_.group.member);
   if (workers_.are_apart()) spreader_->on_heard_enough = [this] { tell_of_links(); };
-  if (group_ || workers_.are_apart()) link_timer_.set_after(kLinkInterval);
+  if (group_ || workers_.are_apart()) tell_of_links();
   // Started before its group is made, a member would displace the lone gateway at their relays.
   if (!group_ || !group_->report().members.empty()) start_links();
   return {};
@@ -232,7 +238,7 @@ void Control::start_endpoints(wire::Links& links) {
   switch_ = std::make_unique<protocol::Switch>(loop_, post_to(loop_), links, loops, membership_->map(), front_.self(),
                                                worker_of_);
   workers_.set_switch(switch_.get());
-  options.budgets = std::make_shared<protocol::Budgets>();
+  options.budgets = std::make_shared<protocol::Budgets>(options.member != 0);
   for (size_t worker = 0; worker < workers_.count(); ++worker) {
     protocol::Port& port = switch_->port(worker);
     options.port = &port;
@@ -274,11 +280,16 @@ void Control::stop_transport() {
   has_started_links_ = false;
 }
 
-void Control::apply_peers() {
-  if (!front_.has_endpoint() || !group_) return;
+void Control::claim_peers() {
+  // A session's usage goes with it.
   if (coordinator_) coordinator_->count();
-  front_.endpoint().set_peers(group_->terms());
-  loop_.post(lifetime_.guard([this] { front_.on_stored(); }));
+  if (switch_) switch_->claim({settings_.group.member, group_->terms()});
+}
+
+void Control::apply_peers() {
+  if (!group_) return;
+  claim_peers();
+  workers_.tell_all([terms = group_->terms()](Gateway& gateway) { gateway.set_peers(terms); });
 }
 
 void Control::apply_map() {
@@ -304,7 +315,18 @@ void Control::tell_of_links() {
   }
   if (!workers_.are_apart()) return;
   const Gateway::Ties& live = front_.ties();
-  const Surroundings now{live.has_heard_neighbours(), live.hears_no_relay(), live.coordinator_clock_ahead()};
+  tell_workers({.has_heard_neighbours = live.has_heard_neighbours(),
+                .hears_no_relay = live.hears_no_relay(),
+                .coordinator_clock_ahead = live.coordinator_clock_ahead(),
+                .group_problems = live.group_problems()});
+}
+
+void Control::tell_workers(Surroundings now) {
+  if (!workers_.are_apart()) return;
+  const Gateway::Ties& live = front_.ties();
+  now.has_newest_map = live.has_newest_map();
+  now.common_store_format = live.common_store_format();
+  for (group::ShardId shard = 0; shard < group::kShards; ++shard) now.outreached[shard] = live.is_outreached(shard);
   if (std::exchange(told_, now) == now) return;
   for (size_t worker = 0; worker < workers_.count(); ++worker)
     workers_.tell(worker, [&heard = heard_[worker], now](Gateway&) { heard = now; });

@@ -1,7 +1,7 @@
 #pragma once
 
+#include "gateway/group.h"
 #include "gateway/reporting/coordinator_link.h"
-#include "gateway/workers.h"
 #include "group/founding/founding.h"
 #include "node/key_spreader.h"
 
@@ -22,8 +22,9 @@ class Control {
   [[nodiscard]] Gateway& front() { return front_; }
   [[nodiscard]] Workers& workers() { return workers_; }
   [[nodiscard]] size_t worker_of(NodeId peer) const;
-  /// Whether any worker has its store.
-  [[nodiscard]] bool serves(NodeId peer) const { return workers_.are_apart() || front_.stores().serves(peer); }
+  /// Those whose stores a worker has, by the time that it hears of anything that it is told now.
+  [[nodiscard]] Shards served() const { return group_ ? group_->served() : Shards().set(); }
+  [[nodiscard]] bool serves(NodeId peer) const { return served()[group::shard_of(peer)]; }
   [[nodiscard]] node::Membership& membership() const { return *membership_; }
   /// Those that it runs by, which have no group until it is a member.
   [[nodiscard]] const Settings& settings() const { return settings_; }
@@ -54,6 +55,10 @@ class Control {
     bool has_heard_neighbours = false;
     bool hears_no_relay = false;
     std::chrono::seconds coordinator_clock_ahead{};
+    bool has_newest_map = false;
+    Shards outreached;
+    uint64_t common_store_format = 0;
+    std::vector<std::string> group_problems;
 
     bool operator==(const Surroundings&) const = default;
   };
@@ -62,7 +67,8 @@ class Control {
 
   [[nodiscard]] Gateway::Ties ties();
   Status open_lone_stores(store::DiskPtr disk);
-  void add_worker();
+  [[nodiscard]] size_t wanted_workers() const;
+  void add_workers(size_t count);
   Status join_group(store::DiskPtr disk, group::Member::Origin origin);
   Status start_as_founder(const node::GroupSettings& group, node::GroupDraft& draft);
   Status start_transport();
@@ -70,10 +76,13 @@ class Control {
   void start_coordinator_link();
   void start_links();
   void stop_transport();
+  void claim_peers();
   void apply_peers();
   void apply_map();
   void describe(node::NodeStatus& status) const;
   void tell_of_links();
+  /// Adds what it knows of the group.
+  void tell_workers(Surroundings now);
   void measure_files();
   void step_down();
 

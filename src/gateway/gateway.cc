@@ -76,14 +76,21 @@ void Gateway::start_backlogs() {
 
 void Gateway::apply_map() {
   if (lone_custody_) lone_custody_->set_map(charter_.map, charter_.credentials);
+  on_map();
   if (endpoint_) endpoint_->set_map(charter_.map, charter_.credentials);
+}
+
+void Gateway::set_peers(const std::map<NodeId, uint64_t>& terms) {
+  if (!endpoint_) return;
+  endpoint_->set_peers(terms);
+  stored_timer_.set_within(0s);
 }
 
 Readiness Gateway::readiness() const {
   if (is_displaced_) return {};
   Readiness own{.has_failed_disk = stores_.disk_stats().failure.has_value(),
                 .calling_since = endpoint_->calling_since().value_or(loop_.now())};
-  if (group_ != nullptr) return own;
+  if (!is_lone()) return own;
   const auto count = [&](bool is_behind) {
     ++own.sessions;
     own.catching_up += is_behind ? 1 : 0;
@@ -99,7 +106,7 @@ Readiness Gateway::readiness() const {
 
 bool Gateway::knows_all_sessions() const {
   if (is_displaced_ || !ties_.has_heard_neighbours()) return false;
-  return charter_.keys_version <= map().version && (group_ == nullptr || group_->member().has_newest_map());
+  return charter_.keys_version <= map().version && ties_.has_newest_map();
 }
 
 bool Gateway::may_have_returned(const ChannelId& channel, custody::Side side) const {
@@ -153,8 +160,8 @@ protocol::Intake Gateway::intake(NodeId to) {
   endpoint_->start_now(to);
   const protocol::Intake intake = endpoint_->intake(to);
   // The bank may well have the routes that this member lacks, and the shard is about to move.
-  const bool may_be_ours_alone = intake == kRefusing && group() != nullptr &&
-                                 group()->member().is_outreached(group::shard_of(to)) && session(to).cut_has_failed;
+  const bool may_be_ours_alone =
+      intake == kRefusing && ties_.is_outreached(group::shard_of(to)) && session(to).cut_has_failed;
   return may_be_ours_alone ? kChecking : intake;
 }
 

@@ -2,8 +2,10 @@
 
 #include <deque>
 
-#include "gateway/group.h"
 #include "gateway/reporting/reading.h"
+#include "gateway/role.h"
+#include "gateway/settings.h"
+#include "gateway/stores.h"
 
 namespace relaymesh::gateway {
 
@@ -34,6 +36,7 @@ struct Readiness {
 };
 
 struct ApiState;
+class Group;
 
 /// The state of a session that has left the map.
 inline constexpr std::string_view kRemovedName = "removed";
@@ -49,6 +52,11 @@ class Gateway final : private protocol::EndpointOwner {
     std::function<bool()> hears_no_relay;
     /// Zero unless a coordinator has told the time.
     std::function<std::chrono::seconds()> coordinator_clock_ahead;
+    /// These four are as in `group::Member` and `group_problems`. A lone gateway has the answers of a sound group.
+    std::function<bool()> has_newest_map;
+    std::function<bool(group::ShardId)> is_outreached;
+    std::function<uint64_t()> common_store_format;
+    std::function<std::vector<std::string>()> group_problems;
     Task on_displaced;
   };
 
@@ -67,9 +75,9 @@ class Gateway final : private protocol::EndpointOwner {
   [[nodiscard]] const Ties& ties() const { return ties_; }
   [[nodiscard]] const Stores& stores() const { return stores_; }
   [[nodiscard]] custody::Custody& custody(const ChannelId& channel) const { return stores_.of(channel.peer); }
-  /// Null for a bank of one gateway.
+  /// For the control loop. Null for a bank of one gateway.
   [[nodiscard]] Group* group() const { return group_; }
-  [[nodiscard]] bool is_lone() const { return group_ == nullptr; }
+  [[nodiscard]] bool is_lone() const { return settings_.group.member == 0; }
   [[nodiscard]] const Settings& settings() const { return settings_; }
   /// A newer process has taken this gateway's place.
   [[nodiscard]] bool is_displaced() const { return is_displaced_; }
@@ -112,6 +120,8 @@ class Gateway final : private protocol::EndpointOwner {
   Task on_stored = [] {};
   /// As `Endpoint::on_checked`.
   std::function<void(NodeId to)> on_checked = [](NodeId) {};
+  /// Runs when it has a new map, before the endpoint does.
+  Task on_map = [] {};
   /// This loop's part of the API, while there is one.
   ApiState* api = nullptr;
 
@@ -131,8 +141,10 @@ class Gateway final : private protocol::EndpointOwner {
   void start_backlogs();
   void stop_endpoint();
   void set_charter(Charter charter) { charter_ = std::move(charter); }
-  /// Gives the charter's to a lone gateway's store, and to the endpoint.
+  /// Gives the charter's to the stores and the endpoint.
   void apply_map();
+  /// As in `Endpoint`, if there is one.
+  void set_peers(const std::map<NodeId, uint64_t>& terms);
   void displace();
   [[nodiscard]] Readiness readiness() const;
   node::Reading read(node::Reading::Purpose purpose);
@@ -157,6 +169,7 @@ class Gateway final : private protocol::EndpointOwner {
   /// What was last logged, for each direction and channel.
   std::map<std::pair<std::string_view, ChannelId>, std::string> logged_causes_;
   Timer cause_timer_{loop_, [this] { log_causes(); }};
+  Timer stored_timer_{loop_, [this] { on_stored(); }};
   uint64_t lasting_file_bytes_ = 0;
   std::unique_ptr<custody::Custody> lone_custody_;
   Stores stores_;

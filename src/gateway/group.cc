@@ -1,6 +1,5 @@
 #include "gateway/group.h"
 
-#include "custody/loaded_store.h"
 #include "custody/recovery/damage.h"
 #include "custody/recovery/store_check.h"
 #include "gateway/leftovers.h"
@@ -19,8 +18,8 @@ constexpr Duration kLeftoversLookInterval = 1s;
 
 Result<std::unique_ptr<Group>> Group::start(io::EventLoop& loop, const Settings& settings, const Parts& parts,
                                             store::DiskPtr disk, group::Member::Origin origin,
-                                            node::Membership& membership, Stores& stores, Owner owner) {
-  std::unique_ptr<Group> made(new Group(loop, settings, membership, stores, std::move(owner)));
+                                            node::Membership& membership, Workers& workers, Owner owner) {
+  std::unique_ptr<Group> made(new Group(loop, settings, membership, workers, std::move(owner)));
   Group& group = *made;
   RM_ASSIGN(auto network, node::MemberNetwork::listen(loop, settings.group, membership));
   RM_ASSIGN(auto etcd, node::EtcdRegister::create(loop, settings.group.etcd));
@@ -42,24 +41,43 @@ Result<std::unique_ptr<Group>> Group::start(io::EventLoop& loop, const Settings&
     if (group.listener.on_hung_up) group.listener.on_hung_up(member);
   };
   connections.start({on_message, on_hung_up});
+  group.deal_ = group::deal_shards(group.member_->directory(), group.weights(), workers.count());
   group.apply_map();
   group.map_timer_.set_after(kMapLookInterval);
   group.look_for_leftovers();
   return made;
 }
 
-Group::Group(io::EventLoop& loop, const Settings& settings, node::Membership& membership, Stores& stores, Owner owner)
+Group::Group(io::EventLoop& loop, const Settings& settings, node::Membership& membership, Workers& workers, Owner owner)
     : loop_(loop),
       membership_(membership),
-      stores_(stores),
+      workers_(workers),
       owner_(std::move(owner)),
       self_(settings.group.member),
       options_(settings.batches),
       data_dir_(settings.node.data_dir) {
-  // Stores open and close while there is no member: as it starts, and as it ends.
   options_.is_member = true;
-  options_.commons = custody::make_commons([this] { member_ ? member_->ask_for_room() : void(); });
-  options_.label_format = [this] { return member_ ? member_->common_store_format() : custody::kPlainLabels; };
+  for (size_t worker = 0; worker < workers.count(); ++worker)
+    crew_.push_back({std::make_unique<ShardStores>(workers.at(worker), budgets_, owner_for(worker))});
+}
+
+ShardStores::Owner Group::owner_for(size_t worker) {
+  const auto on_job = [this](Opening opening, uint64_t number, Work kind, Task job, Bytes briefing) {
+    workers_.tell_control([=, this, job = std::move(job), briefing = std::move(briefing)]() mutable {
+      run_job(opening, number, kind, std::move(job), std::move(briefing));
+    });
+  };
+  const auto on_summary = [this, worker](WorkerSummary summary) {
+    workers_.tell_control([this, worker, summary = std::move(summary)]() mutable {
+      crew_[worker].room_use = summary.room_use;
+      for (ShardSummary& one : summary.shards) {
+        if (Shard* shard = find(one.opening)) shard->summary = std::move(one);
+      }
+    });
+  };
+  // Stores close while there is no member, as it ends.
+  return {on_job, on_summary,
+          [this] { workers_.tell_control([this] { member_ ? member_->ask_for_room() : void(); }); }};
 }
 
 // The member closes its shards as it ends, which needs the rest of this.
@@ -67,12 +85,6 @@ Group::~Group() { member_.reset(); }
 
 void Group::brief(const custody::Briefing& briefing) {
   for (auto& shard : shards_) shard.first_briefing = briefing;
-}
-
-std::optional<NodeId> Group::peer_of(const network::Session& session) const {
-  const NodeId bank = membership_.credentials().self;
-  if (session.from != bank && session.to != bank) return std::nullopt;
-  return session.from == bank ? session.to : session.from;
 }
 
 std::vector<NodeId> Group::peers_in(group::ShardId shard) const {
@@ -83,32 +95,17 @@ std::vector<NodeId> Group::peers_in(group::ShardId shard) const {
   return {peers.begin(), peers.end()};
 }
 
-network::MapPtr Group::map_for(group::ShardId shard) const {
-  const network::Map& whole = *membership_.map();
-  std::vector<network::Session> sessions;
-  for (const network::Session& session : whole.network.sessions()) {
-    if (const auto peer = peer_of(session); peer && group::shard_of(*peer) == shard) sessions.push_back(session);
-  }
-  // A custody needs no links, which are most of a map.
-  return std::make_shared<network::Map>(network::Map{.version = whole.version,
-                                                     .network = {whole.network.nodes(), {}, std::move(sessions)},
-                                                     .enrolments = whole.enrolments,
-                                                     .mesh = whole.mesh,
-                                                     .signed_at = whole.signed_at,
-                                                     .wire_version = whole.wire_version,
-                                                     .tombstones = whole.tombstones});
-}
-
-void Group::apply_map() {
+std::array<double, group::kShards> Group::weights() const {
   std::array<double, group::kShards> weights{};
   for (const network::Session& session : membership_.map()->network.sessions()) {
     if (const auto peer = peer_of(session)) weights[group::shard_of(*peer)] += session.mbps;
   }
-  member_->set_weights(weights);
+  return weights;
+}
+
+void Group::apply_map() {
+  member_->set_weights(weights());
   member_->set_map_version(membership_.map()->version);
-  for (group::ShardId shard = 0; shard < group::kShards; ++shard) {
-    if (shards_[shard].custody) shards_[shard].custody->set_map(map_for(shard), membership_.credentials());
-  }
 }
 
 void Group::pass_map_on() {
@@ -140,6 +137,12 @@ std::map<NodeId, uint64_t> Group::terms() const {
   return terms;
 }
 
+Shards Group::served() const {
+  Shards served;
+  for (group::ShardId shard = 0; shard < group::kShards; ++shard) served[shard] = shards_[shard].term.has_value();
+  return served;
+}
+
 group::GroupReport Group::report() const { return member_->report(); }
 
 Status Group::check_ready() const {
@@ -156,51 +159,70 @@ Status Group::check_ready() const {
   return {};
 }
 
-void Group::open(group::ShardId shard, Runtime& runtime, store::DiskPtr disk, ByteView briefing,
-                 std::function<void(Status)> done) {
-  const custody::Briefing first_briefing = std::exchange(shards_[shard].first_briefing, {});
-  options_.era = {group::era_at_peers(member_->directory()), member_->directory().era > 0};
-  options_.takes_over_live_store = shards_[shard].was_served || !briefing.empty();
-  options_.serves = [shard](NodeId peer) { return group::shard_of(peer) == shard; };
-  const custody::Loader loader(runtime, membership_.map()->network.node(membership_.credentials().self).name, options_);
-  const auto loaded = std::make_shared<Result<custody::LoadedStore>>(fail("it has not been read"));
-  runtime.offload(
-      Work::kDisk, [loaded, loader, disk = std::move(disk)] { *loaded = loader.load(disk); },
-      [this, shard, &runtime, loaded, options = options_, done = std::move(done),
-       heard = briefing.empty() ? first_briefing : custody::decode_briefing(briefing)] {
-        if (!*loaded) return done(tl::unexpected(loaded->error()));
-        std::unique_ptr<custody::Custody>& custody = shards_[shard].custody;
-        custody =
-            custody::open_loaded(runtime, std::move(**loaded), map_for(shard), membership_.credentials(), options);
-        custody->take_briefing(heard);
-        owner_.on_opened(*custody);
-        if (shards_[shard].verifications > 0) custody->hold_space([] {});
-        done({});
-      });
-}
-
-Bytes Group::briefing(group::ShardId shard) const { return encode(shards_[shard].custody->briefing()); }
-
-bool Group::has_cut_off_peer(group::ShardId shard) const {
-  return std::ranges::any_of(shards_[shard].custody->outbox_peers(), [&](NodeId to) {
-    return owner_.is_in_state(to, protocol::SessionState::kInfeasible) || owner_.is_checking_routes(to);
+void Group::tell(group::ShardId shard, std::function<void(ShardStores&, Gateway&)> task) {
+  workers_.tell(deal_[shard], [&stores = *crew_[deal_[shard]].stores, task = std::move(task)](Gateway& gateway) {
+    task(stores, gateway);
   });
 }
 
-bool Group::is_fenced() const {
-  if (loop_.now() < next_look_for_fences_) return is_fenced_;
-  next_look_for_fences_ = loop_.now() + 1s;
-  const std::string cause = custody::fenced_cause(membership_.map()->network.node(membership_.credentials().self).name);
-  return is_fenced_ = std::ranges::any_of(shards_, [&](const Shard& shard) {
-           const auto refuses_to_take = [&](NodeId to) {
-             // A session with several channels tells their outboxes of a refusal. Any other keeps the cause.
-             return shard.custody->outbox_stats(to).problem.ends_with(cause) ||
-                    owner_.last_abort_cause(to).ends_with(cause);
-           };
-           const auto refuses_to_give = [&](NodeId from) { return shard.custody->inbox_stats(from).problem == cause; };
-           return shard.term && (std::ranges::any_of(shard.custody->outbox_peers(), refuses_to_take) ||
-                                 std::ranges::any_of(shard.custody->inbox_peers(), refuses_to_give));
-         });
+Group::Shard* Group::find(Opening opening) {
+  Shard& shard = shards_[opening.shard];
+  return shard.tenure != nullptr && shard.summary.opening.number == opening.number ? &shard : nullptr;
+}
+
+void Group::open(group::ShardId shard, Runtime& runtime, store::DiskPtr disk, ByteView briefing,
+                 std::function<void(Status)> done) {
+  const Opening opening{shard, ++last_opening_};
+  shards_[shard].tenure = &runtime;
+  shards_[shard].summary.opening = opening;
+  custody::Briefing heard = std::exchange(shards_[shard].first_briefing, {});
+  if (!briefing.empty()) heard = custody::decode_briefing(briefing);
+  custody::Options options = options_;
+  options.era = {group::era_at_peers(member_->directory()), member_->directory().era > 0};
+  options.takes_over_live_store = shards_[shard].was_served || !briefing.empty();
+  options.serves = [shard](NodeId peer) { return group::shard_of(peer) == shard; };
+  options.latest_limit = [&limit = shards_[shard].limit] { return limit.load(); };
+  const auto open = [=, &stores = *crew_[deal_[shard]].stores](Gateway&, Workers::Reply<Status> reply) {
+    stores.open(opening, disk, options, heard, std::move(reply));
+  };
+  workers_.ask<Status>(deal_[shard], open, [this, opening, done = std::move(done)](const Status& opened) {
+    if (find(opening) != nullptr) done(opened);
+  });
+}
+
+void Group::run_job(Opening opening, uint64_t number, Work kind, Task job, Bytes briefing) {
+  Shard* shard = find(opening);
+  if (shard == nullptr) return;
+  shard->summary.briefing = std::move(briefing);
+  shard->tenure->offload(kind, std::move(job), [this, id = opening.shard, number] {
+    tell(id, [=](ShardStores& stores, Gateway&) { stores.end_job(id, number); });
+  });
+}
+
+void Group::look_at_stores() {
+  for (size_t worker = 0; worker < crew_.size(); ++worker)
+    workers_.tell(worker, [&stores = *crew_[worker].stores](Gateway&) { stores.summarise(); });
+}
+
+store::RoomUse Group::room_use() const {
+  store::RoomUse use{.taken = custody::taken_bytes(*budgets_)};
+  // What a worker has taken since its summary counts as unwritten.
+  use.unwritten = use.taken;
+  for (const auto& [stores, part] : crew_) {
+    use.unwritten = use.unwritten + part.unwritten - part.taken;
+    if (part.asked > 0 && (use.asked == 0 || part.asked < use.asked)) use.asked = part.asked;
+    use.oversized = std::max(use.oversized, part.oversized);
+  }
+  return use;
+}
+
+void Group::set_grant(group::ShardId shard, const store::Grant& grant) {
+  shards_[shard].limit = grant.limit;
+  store::Grant own = grant;
+  // A store sees only what its own worker's stores are giving back.
+  for (group::ShardId other = 0; other < group::kShards; ++other)
+    own.others_yield += deal_[other] != deal_[shard] ? shards_[other].summary.yield.returning : 0;
+  tell(shard, [=](ShardStores& stores, Gateway&) { stores.set_grant(shard, own); });
 }
 
 void Group::verify(group::ShardId shard, store::DiskPtr disk, store::SegmentLengths unread,
@@ -212,15 +234,18 @@ void Group::verify(group::ShardId shard, store::DiskPtr disk, store::SegmentLeng
         Work::kDisk, [verified, disk, unread = std::move(unread)] { *verified = custody::verify_store(*disk, unread); },
         [verified, done = std::move(done)] { done(*verified); });
   }
-  ++shards_[shard].verifications;
-  if (shards_[shard].custody) shards_[shard].custody->hold_space([] {});
+  const auto hold = [shard, &stores = *crew_[deal_[shard]].stores](Gateway&, const Workers::Reply<Status>& reply) {
+    stores.hold_space(shard);
+    reply({});
+  };
+  const auto release = [this, shard, done = std::move(done)](const Status& verified) {
+    tell(shard, [=](ShardStores& stores, Gateway&) { stores.release_space(shard); });
+    done(verified);
+  };
   // Space that was already on its way out may go during the first reading. That cannot be waited for, since the
   // store's commits may be waiting for this.
-  read_in_turn({[disk] { return custody::verify_store(*disk) ? Status() : custody::verify_store(*disk); },
-                [&shard = shards_[shard], done = std::move(done)](const Status& verified) {
-                  if (--shard.verifications == 0 && shard.custody) shard.custody->release_space();
-                  done(verified);
-                }});
+  const auto read = [disk] { return custody::verify_store(*disk) ? Status() : custody::verify_store(*disk); };
+  workers_.ask<Status>(deal_[shard], hold, [=, this](const Status&) { read_in_turn({read, release}); });
 }
 
 void Group::scrub(group::ShardId /*shard*/, store::DiskPtr disk, std::function<void(Status)> done) {
@@ -289,24 +314,25 @@ void Group::read_next() {
       }));
 }
 
-Status Group::condition(group::ShardId shard) const {
-  if (const std::optional<std::string> failure = shards_[shard].custody->disk_stats().failure)
-    return fail("{}", *failure);
-  return {};
-}
-
 void Group::on_serving(group::ShardId shard, const group::Term& term) {
   if (!std::exchange(shards_[shard].term, term.number)) shards_[shard].served_since = loop_.now();
-  stores_.set(shard, shards_[shard].custody.get());
-  owner_.on_peers_changed();
+  owner_.on_peers_changing();
+  tell(shard, [shard, terms = terms()](ShardStores& stores, Gateway& gateway) {
+    stores.serve(shard);
+    gateway.set_peers(terms);
+  });
 }
 
 void Group::close(group::ShardId shard) {
   if (listener.on_closing) listener.on_closing(shard);
   shards_[shard].term.reset();
-  owner_.on_peers_changed();
-  stores_.set(shard, nullptr);
-  shards_[shard].custody.reset();
+  shards_[shard].tenure = nullptr;
+  shards_[shard].summary = {};
+  owner_.on_peers_changing();
+  tell(shard, [shard, terms = terms()](ShardStores& stores, Gateway& gateway) {
+    gateway.set_peers(terms);
+    stores.close(shard);
+  });
 }
 
 void Group::on_caught_up() {

@@ -3,13 +3,12 @@
 #include <deque>
 
 #include "custody/recovery/scrub.h"
-#include "gateway/role.h"
-#include "gateway/settings.h"
-#include "gateway/stores.h"
+#include "gateway/shard_stores.h"
+#include "gateway/workers.h"
+#include "group/election/placement.h"
 #include "group/member.h"
 #include "group/network/member_network.h"
 #include "node/status.h"
-#include "protocol/reports.h"
 
 namespace relaymesh::gateway {
 
@@ -20,20 +19,17 @@ inline constexpr uint8_t kMapMessage = 0x81;
 /// And for how far an owner's audit log has its sessions.
 inline constexpr uint8_t kAuditMessage = 0x82;
 
-/// A gateway's part in its bank's group. It keeps a custody for each shard that this member owns, and puts those that
-/// are served in `stores`.
+/// A gateway's part in its bank's group. It runs on the control loop, and has the store of each shard that this member
+/// owns kept by that shard's worker. It is made and destroyed while no worker's thread runs.
 class Group final : private group::Host {
  public:
   /// The gateway's.
   struct Owner {
-    std::function<void(custody::Custody&)> on_opened;
-    /// The transport must have let go of a peer that is no longer in `terms()` when this returns.
-    Task on_peers_changed;
+    /// `terms()` has changed, and the shard's worker is about to be told.
+    Task on_peers_changing;
     Task on_caught_up;
-    /// Whether the session to a peer that this member serves is in that state.
-    std::function<bool(NodeId, protocol::SessionState)> is_in_state;
-    std::function<bool(NodeId)> is_checking_routes;
-    std::function<std::string(NodeId)> last_abort_cause;
+    /// What the member says of its group may have changed.
+    Task on_reviewed;
   };
   /// The API's. Any may be empty.
   struct Listener {
@@ -47,7 +43,7 @@ class Group final : private group::Host {
 
   static Result<std::unique_ptr<Group>> start(io::EventLoop& loop, const Settings& settings, const Parts& parts,
                                               store::DiskPtr disk, group::Member::Origin origin,
-                                              node::Membership& membership, Stores& stores, Owner owner);
+                                              node::Membership& membership, Workers& workers, Owner owner);
   ~Group() override;
 
   /// For a founder, before its shards open: what its lone store knew of the peers (rule 12).
@@ -61,6 +57,9 @@ class Group final : private group::Host {
   [[nodiscard]] group::Network& network() const { return *network_; }
   /// The peers that this member serves, with the numbers of their terms.
   [[nodiscard]] std::map<NodeId, uint64_t> terms() const;
+  [[nodiscard]] Shards served() const;
+  /// It does not change while the process runs.
+  [[nodiscard]] const group::Deal& deal() const { return deal_; }
   [[nodiscard]] Instant served_since(group::ShardId shard) const { return shards_[shard].served_since; }
   /// The peers that have a session with this bank.
   [[nodiscard]] std::vector<NodeId> peers_in(group::ShardId shard) const;
@@ -73,19 +72,25 @@ class Group final : private group::Host {
 
  private:
   struct Shard {
-    std::unique_ptr<custody::Custody> custody;
+    Runtime* tenure = nullptr;  ///< Null while it is closed.
+    ShardSummary summary;
+    /// The latest grant's. The store reads it at once, since the member tells the others that it has.
+    std::atomic<uint64_t> limit = 0;
     std::optional<uint64_t> term;  ///< Nothing until it is served.
     Instant served_since;
-    size_t verifications = 0;
     bool was_served = false;           ///< By any member, since this one started.
     custody::Briefing first_briefing;  ///< Until it has been opened.
+  };
+  struct Worker {
+    std::unique_ptr<ShardStores> stores;  ///< Only for tasks on that worker.
+    store::RoomUse room_use;
   };
   struct Reading {
     std::function<Status()> read;
     std::function<void(Status)> done;
   };
 
-  Group(io::EventLoop& loop, const Settings& settings, node::Membership& membership, Stores& stores, Owner owner);
+  Group(io::EventLoop& loop, const Settings& settings, node::Membership& membership, Workers& workers, Owner owner);
 
   void open(group::ShardId shard, Runtime& runtime, store::DiskPtr disk, ByteView briefing,
             std::function<void(Status)> done) override;
@@ -93,19 +98,22 @@ class Group final : private group::Host {
   [[nodiscard]] bool is_busy(group::ShardId shard) const override {
     return listener.is_busy && listener.is_busy(shard);
   }
-  [[nodiscard]] Bytes briefing(group::ShardId shard) const override;
-  [[nodiscard]] bool has_cut_off_peer(group::ShardId shard) const override;
-  [[nodiscard]] bool is_fenced() const override;
+  void look_at_stores() override;
+  [[nodiscard]] Bytes briefing(group::ShardId shard) const override { return shards_[shard].summary.briefing; }
+  [[nodiscard]] bool has_cut_off_peer(group::ShardId shard) const override {
+    return shards_[shard].summary.has_cut_off_peer;
+  }
+  [[nodiscard]] bool is_fenced() const override {
+    return std::ranges::any_of(shards_, [](const Shard& shard) { return shard.summary.is_fenced; });
+  }
   [[nodiscard]] uint64_t store_format(group::ShardId shard) const override {
-    return shards_[shard].custody->label_format();
+    return shards_[shard].summary.store_format;
   }
   [[nodiscard]] uint64_t newest_store_format() const override { return custody::kNewestLabels; }
-  [[nodiscard]] uint64_t batch_bytes(group::ShardId shard) const override {
-    return shards_[shard].custody->batch_bytes();
-  }
-  [[nodiscard]] store::RoomUse room_use() const override { return custody::room_use(*options_.commons); }
-  [[nodiscard]] store::Yield yield(group::ShardId shard) const override { return shards_[shard].custody->yield(); }
-  void set_grant(group::ShardId shard, const store::Grant& grant) override { shards_[shard].custody->set_grant(grant); }
+  [[nodiscard]] uint64_t batch_bytes(group::ShardId shard) const override { return shards_[shard].summary.batch_bytes; }
+  [[nodiscard]] store::RoomUse room_use() const override;
+  [[nodiscard]] store::Yield yield(group::ShardId shard) const override { return shards_[shard].summary.yield; }
+  void set_grant(group::ShardId shard, const store::Grant& grant) override;
   void verify(group::ShardId shard, store::DiskPtr disk, store::SegmentLengths unread,
               std::function<void(Status)> done) override;
   void scrub(group::ShardId shard, store::DiskPtr disk, std::function<void(Status)> done) override;
@@ -113,11 +121,12 @@ class Group final : private group::Host {
   void drop_flaws(store::DiskPtr disk, std::function<void(Status)> done) override;
   void keep_leftovers(store::DiskPtr disk, bool is_whole, std::function<void(Status)> done) override;
   [[nodiscard]] bool has_leftovers() const override { return has_leftovers_; }
-  [[nodiscard]] Status condition(group::ShardId shard) const override;
+  [[nodiscard]] Status condition(group::ShardId shard) const override { return shards_[shard].summary.condition; }
   void close(group::ShardId shard) override;
   void on_caught_up() override;
   void post(Task task) override { loop_.post(std::move(task)); }
   void on_owners_changed() override;
+  void on_reviewed() override { owner_.on_reviewed(); }
   void on_event(std::string_view name, std::optional<group::ShardId> shard, const std::string& detail) override;
 
   void scrub_on(const std::shared_ptr<custody::Scrub>& scrub, const std::function<void(Status)>& done);
@@ -126,25 +135,33 @@ class Group final : private group::Host {
   /// Again and again while there are any, since the staff's command removes them behind its back.
   void look_for_leftovers();
   void pass_map_on();
-  /// Nothing for a session of two other banks.
-  [[nodiscard]] std::optional<NodeId> peer_of(const network::Session& session) const;
-  [[nodiscard]] network::MapPtr map_for(group::ShardId shard) const;
+  [[nodiscard]] std::optional<NodeId> peer_of(const network::Session& session) const {
+    return other_end(session, membership_.credentials().self);
+  }
+  [[nodiscard]] std::array<double, group::kShards> weights() const;
+  [[nodiscard]] ShardStores::Owner owner_for(size_t worker);
+  /// Runs the task on the shard's worker.
+  void tell(group::ShardId shard, std::function<void(ShardStores&, Gateway&)> task);
+  /// Null if that one has closed.
+  Shard* find(Opening opening);
+  void run_job(Opening opening, uint64_t number, Work kind, Task job, Bytes briefing);
 
   io::EventLoop& loop_;
   node::Membership& membership_;
-  Stores& stores_;
+  Workers& workers_;
   Owner owner_;
   group::MemberId self_;
   custody::Options options_;
+  std::shared_ptr<custody::Budgets> budgets_ = custody::make_budgets();
+  group::Deal deal_{};
   std::array<Shard, group::kShards> shards_;
+  std::deque<Worker> crew_;
+  uint64_t last_opening_ = 0;
   /// Those of whole stores go one at a time, so that they leave the disk and its threads to the stores.
   std::deque<Reading> readings_;
   std::filesystem::path data_dir_;
   bool has_leftovers_ = false;
   Timer leftovers_timer_{loop_, [this] { look_for_leftovers(); }};
-  /// A look goes through every session.
-  mutable Instant next_look_for_fences_;
-  mutable bool is_fenced_ = false;
   bool draining_ = false;
   std::map<group::MemberId, Instant> next_map_at_;
   Timer map_timer_{loop_, [this] { pass_map_on(); }};

@@ -42,7 +42,7 @@ void Workers::halt() {
   take_replies();
 }
 
-void Workers::dissolve() {
+Workers::~Workers() {
   halt();
   std::exchange(awaited_, {});
   // One worker's store may post to another's loop as it closes.

@@ -18,14 +18,15 @@ class Workers {
  public:
   template <typename T>
   using Reply = std::function<void(T)>;
-  /// Runs on a worker, so it holds only values. It replies at most once, now or later.
+  /// Runs on a worker, so it holds only values. It replies at most once, now or later. If it drops the reply, `done` is
+  /// dropped too.
   template <typename T>
   using Question = std::function<void(Gateway&, Reply<T>)>;
 
   Workers(io::EventLoop& loop, Gateway& front) : loop_(loop), front_(front) {}
   Workers(const Workers&) = delete;
   Workers& operator=(const Workers&) = delete;
-  ~Workers() { dissolve(); }
+  ~Workers();
 
   void add(const std::function<std::unique_ptr<Gateway>(io::EventLoop&)>& make);
   /// Tasks go through the switch while there is one, so that no frame overtakes the map that it needs.
@@ -35,8 +36,6 @@ class Workers {
   void settle();
   /// The same, and then ends their threads.
   void halt();
-  /// The control loop is the only worker again. Questions that are open get no answer.
-  void dissolve();
 
   [[nodiscard]] bool are_apart() const { return !workers_.empty(); }
   [[nodiscard]] size_t count() const { return std::max<size_t>(workers_.size(), 1); }
@@ -57,13 +56,14 @@ class Workers {
   void ask(size_t worker, Question<T> question, Reply<T> done) {
     if (!is_running_) return question(at(worker), std::move(done));
     awaited_[++last_question_] = std::make_shared<Reply<T>>(std::move(done));
-    const auto reply = [this, number = last_question_](T answer) {
-      tell_control([this, number, answer = std::move(answer)]() mutable {
+    auto reply = [this, open = std::make_shared<OpenQuestion>(*this, last_question_)](T answer) {
+      tell_control([this, number = std::exchange(open->number, 0), answer = std::move(answer)]() mutable {
         if (const auto awaited = awaited_.extract(number))
           (*std::static_pointer_cast<Reply<T>>(awaited.mapped()))(std::move(answer));
       });
     };
-    tell(worker, [question = std::move(question), reply](Gateway& gateway) { question(gateway, reply); });
+    tell(worker,
+         [question = std::move(question), reply = std::move(reply)](Gateway& gateway) { question(gateway, reply); });
   }
 
   /// Gives the first worker's answer, to which `T::add` has added the others in their order.
@@ -96,6 +96,18 @@ class Workers {
     io::EventLoop loop;
     std::unique_ptr<Gateway> gateway;
     std::jthread thread;
+  };
+
+  struct OpenQuestion {
+    OpenQuestion(Workers& workers, uint64_t number) : workers(workers), number(number) {}
+    OpenQuestion(const OpenQuestion&) = delete;
+    OpenQuestion& operator=(const OpenQuestion&) = delete;
+    ~OpenQuestion() {
+      if (number != 0) workers.tell_control([&all = workers.awaited_, number = number] { all.extract(number); });
+    }
+
+    Workers& workers;
+    uint64_t number;  ///< Zero once it is answered.
   };
 
   void take_replies();

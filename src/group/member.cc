@@ -469,6 +469,7 @@ class MemberCore final : public Member {
   }
 
   void review_and_tell() {
+    context_.host.look_at_stores();
     steward_.allot(disk_->last_free_bytes(), stakes());
     review();
     news_timer_.cancel();
@@ -502,6 +503,7 @@ class MemberCore final : public Member {
     }
     steward_.tell_stores(stakes());
     if (std::exchange(owners_, owners) != owners) context_.host.on_owners_changed();
+    context_.host.on_reviewed();
     if (drained_ && (context_.now() > drained_->first || std::ranges::none_of(shards_, &Shard::is_held))) {
       context_.post(std::exchange(drained_, std::nullopt)->second);
     }

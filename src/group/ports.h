@@ -94,7 +94,10 @@ class Host {
   virtual void on_serving(ShardId shard, const Term& term) = 0;
   /// Closing the store now would cut off a request that cannot be made again. A move that is in no hurry then waits.
   [[nodiscard]] virtual bool is_busy(ShardId shard) const = 0;
-  /// What the open store has learned from its peers, and its next owner should know (rule 12).
+  /// Comes before each heartbeat. What the host says of its stores may be as old as the call before.
+  virtual void look_at_stores() {}
+  /// What the open store has learned from its peers, and its next owner should know (rule 12). It is at least as
+  /// new as the store's last job.
   [[nodiscard]] virtual Bytes briefing(ShardId shard) const = 0;
   /// This member's relays do not meet the cut condition of one of the shard's sessions.
   [[nodiscard]] virtual bool has_cut_off_peer(ShardId shard) const = 0;
@@ -109,7 +112,8 @@ class Host {
   /// Of all the open stores.
   [[nodiscard]] virtual store::RoomUse room_use() const = 0;
   [[nodiscard]] virtual store::Yield yield(ShardId shard) const = 0;
-  /// For an open store, with each heartbeat that is sent or heard.
+  /// For an open store, with each heartbeat that is sent or heard. Its limit holds for all that `room_use` has yet to
+  /// count.
   virtual void set_grant(ShardId shard, const store::Grant& grant) = 0;
   /// Reads the store, which may be open or not, but for the batches within `unread`. It does so off the runtime's
   /// thread. `done` is told of any damage.
@@ -126,7 +130,7 @@ class Host {
   [[nodiscard]] virtual bool has_leftovers() const = 0;
   /// What the open store has found wrong with its disk, if anything.
   [[nodiscard]] virtual Status condition(ShardId shard) const = 0;
-  /// Destroys the store at once, if it has opened. Requests that wait on it are in doubt.
+  /// Ends the store's requests, and destroys it if it has opened. Requests that wait on it are in doubt.
   virtual void close(ShardId shard) = 0;
 
   /// Runs the task on the runtime's thread. Unlike all else here, a disk job may call it.
@@ -136,6 +140,8 @@ class Host {
   virtual void on_caught_up() = 0;
   /// `Member::owner` may have changed, for some shard.
   virtual void on_owners_changed() = 0;
+  /// Anything that the member says may have changed.
+  virtual void on_reviewed() {}
   /// For the log.
   virtual void on_event(std::string_view name, std::optional<ShardId> shard, const std::string& detail) = 0;
 };

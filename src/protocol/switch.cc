@@ -37,6 +37,17 @@ void Switch::set_map(network::MapPtr map) {
   publish();
 }
 
+void Switch::claim(wire::Claims claims) {
+  if (claims.member == claims_.member && claims.terms == claims_.terms) return;
+  claims_ = std::move(claims);
+  for (const NodeId relay : map_->network.neighbours(self_)) send_claims(relay);
+}
+
+void Switch::send_claims(NodeId relay) {
+  if (claims_.member != 0 && queues_.connection(relay) != 0)
+    queues_.send_control(relay, wire::encode(claims_), {relay, relay});
+}
+
 NodeCounters Switch::counters() const {
   NodeCounters counters = tally_.snapshot();
   for (LinkCounters& link : counters.links) link.sent_bytes = 0;
@@ -59,6 +70,7 @@ void Switch::on_link_up(NodeId neighbour) {
   const auto link = map_->network.link_between(self_, neighbour);
   queues_.on_link_up(neighbour, link ? map_->network.link(*link).capacity_mbps : 0);
   up_.obtain(neighbour);
+  send_claims(neighbour);
   const auto number = [neighbour, connection = queues_.connection(neighbour)](Port& port) {
     port.connections_.obtain(neighbour) = connection;
   };

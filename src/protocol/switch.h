@@ -27,6 +27,8 @@ class Switch final : public wire::LinkListener {
   void post(size_t worker, Task task);
   /// Post the map to every worker first, and give it to the links afterwards.
   void set_map(network::MapPtr map);
+  /// For a member, before its workers hear of them. Claims from several workers could overtake each other.
+  void claim(wire::Claims claims);
   /// Queues all that the workers have handed over.
   void flush();
   /// What waits in its queues and what they have dropped, which no worker counts.
@@ -56,6 +58,7 @@ class Switch final : public wire::LinkListener {
   [[nodiscard]] size_t worker_of(NodeId origin) const;
   void tell_all(const std::function<void(wire::LinkListener&)>& event);
   void add(size_t worker, Port::Incoming item);
+  void send_claims(NodeId relay);
   void hand_over();
   void publish();
   void read_on();
@@ -65,6 +68,7 @@ class Switch final : public wire::LinkListener {
   NodeId self_;
   network::MapPtr map_;
   std::vector<size_t> workers_;  ///< By node.
+  wire::Claims claims_;
   Tally tally_;
   LinkQueues queues_{runtime_, links_, tally_};
   NodeTable<Link> up_;

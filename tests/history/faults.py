@@ -164,7 +164,7 @@ class Faults(ABC):
     def _await_death(self, node: str) -> None:
         self._phases.until(lambda: not self._lab.nodes()[node]["running"], f"{node} died")
         cut_power(self._data_dir(node), random.Random())
-        if self.most_workers and node in self._banks:
+        if self.most_workers and self._nodes[node]["role"] == "gateway":
             self._choose_workers(Path(self._nodes[node]["settings"]))
 
     def _choose_workers(self, settings: Path) -> None:

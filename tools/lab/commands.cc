@@ -75,7 +75,7 @@ void add_mesh_options(CLI::App& command, MeshOptions& options) {
       ->check(CLI::IsMember({"z+1", "3"}));
   command.add_option("--link-threads", options.link_threads, "Threads for each gateway's links")
       ->check(CLI::Range(0, 64));
-  command.add_option("--workers", options.workers, "Workers for each lone gateway")
+  command.add_option("--workers", options.workers, "Workers for each gateway")
       ->check(CLI::Range(1, 24))
       ->envname("RELAYMESH_LAB_WORKERS");
   command.add_option("--members", options.members, "Make each bank a group of this many gateways. It needs etcd")

@@ -10,12 +10,19 @@ std::shared_ptr<Commons> make_commons(Task ask_for_room) {
   return commons;
 }
 
-std::shared_ptr<Commons> make_commons(std::shared_ptr<Budgets> budgets, std::function<void(Task)> post) {
+std::shared_ptr<Commons> make_commons(std::shared_ptr<Budgets> budgets, std::function<void(Task)> post,
+                                      Task ask_for_room) {
   auto commons = std::make_shared<Commons>(std::move(budgets));
   commons->has_other_loops = true;
+  commons->ask_for_room = std::move(ask_for_room);
   const std::lock_guard lock(commons->budgets->mutex);
   commons->budgets->loops[commons.get()] = {commons, std::move(post)};
   return commons;
+}
+
+uint64_t taken_bytes(Budgets& budgets) {
+  const std::lock_guard lock(budgets.granting);
+  return budgets.taken_bytes;
 }
 
 Commons::~Commons() {

@@ -42,6 +42,9 @@ struct Budgets {
   std::atomic<Instant> next_answer_at;
   /// Covers a check of room, the copies that give way, and the taking of that room.
   std::mutex admission;
+  /// Covers `taken_bytes` and the look at a limit on them. No other lock is taken under it.
+  std::mutex granting;
+  uint64_t taken_bytes = 0;  ///< By all `Commons`.
 
   struct Loop {
     std::weak_ptr<Commons> commons;

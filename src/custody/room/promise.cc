@@ -10,23 +10,27 @@ void Promise::set(uint64_t bytes) {
 }
 
 bool Promise::obtain() {
-  const uint64_t lacking = bytes_ - granted_;
-  if (lacking == 0 || commons_.taken_bytes + lacking <= context_.grant.limit) {
-    take();
-    return true;
-  }
+  if (take_within(context_.grant.limit)) return true;
   if (request_) return false;
-  request_ = commons_.requests.insert(lacking);
+  request_ = commons_.requests.insert(bytes_ - granted_);
   asked_at_ = context_.runtime.now();
   commons_.ask_for_room();
   return false;
 }
 
-void Promise::take() {
+bool Promise::take_within(std::optional<uint64_t> limit) {
+  const uint64_t lacking = bytes_ - granted_;
+  if (lacking > 0 && commons_.ask_for_room) {
+    Budgets& budgets = context_.budgets();
+    const std::lock_guard lock(budgets.granting);
+    if (limit && budgets.taken_bytes + lacking > std::min(*limit, context_.options.latest_limit())) return false;
+    budgets.taken_bytes += lacking;
+  }
   withdraw_request();
-  const uint64_t lacking = bytes_ - std::exchange(granted_, bytes_);
+  granted_ = bytes_;
   commons_.taken_bytes += lacking;
   commons_.granted_bytes += lacking;
+  return true;
 }
 
 bool Promise::is_denied() const {

@@ -17,11 +17,12 @@ class Promise {
   /// Whether it is granted. Otherwise it has been asked for, and `Context::awaiting_grant` says when to try again.
   bool obtain();
   /// For a small batch that cannot wait. It is taken from the reserve if need be.
-  void take();
+  void take() { take_within(std::nullopt); }
   /// It has been asked for for so long that no room is on its way.
   [[nodiscard]] bool is_denied() const;
 
  private:
+  bool take_within(std::optional<uint64_t> limit);
   void withdraw_request();
 
   Context& context_;

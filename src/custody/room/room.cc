@@ -176,7 +176,8 @@ void forget_elsewhere(const Commons& from, uint64_t names, std::set<const Common
 }  // namespace
 
 void publish_findings(Commons& commons) {
-  if (!commons.has_other_loops || commons.stores.empty()) return;
+  if (!commons.has_other_loops) return;
+  if (commons.stores.empty()) return commons.publish({});
   LoopFindings own{.receives = std::ranges::any_of(commons.stores, &Context::receives),
                    .lasting_bytes = lasting_bytes(commons),
                    .large_first_batches = large_first_batches(*commons.stores.front(), nullptr)};
@@ -232,22 +233,20 @@ bool make_room_for_learned_names(Context& context, uint64_t names) {
 }
 
 uint64_t limit_retention(Context& context) {
-  uint64_t own = 0;
+  const auto kept = [](const Book& book) { return book.retained_bytes().used() + book.retained_padding().used(); };
+  uint64_t in_books = 0;
   // A forked session's copies may be the only ones.
-  for (const Book& book : context.books->all())
-    own += book.forked() ? 0 : book.retained_bytes().used() + book.retained_padding().used();
-  own = less(own, context.books->shared_bytes().excess().retained_bytes);
-  const auto all = [&] {
-    return on_both_sides(context, &Totals::retained_bytes) + on_both_sides(context, &Totals::retained_padding);
-  };
-  const uint64_t rest = all() - own;
+  for (const Book& book : context.books->all()) in_books += book.forked() ? 0 : kept(book);
+  const auto own = [&] { return less(in_books, context.books->shared_bytes().excess().retained_bytes); };
   OldestCopies copies;
-  while (all() - rest > context.grant.most_retained) {
+  while (own() > context.grant.most_retained) {
     const auto oldest = copies.find(std::array{&context}, context.runtime.now());
     if (!oldest || oldest->book->forked()) break;
+    in_books -= kept(*oldest->book);
     oldest->book->expire_oldest();
+    in_books += kept(*oldest->book);
   }
-  return all() - rest;
+  return own();
 }
 
 bool names_fit(const Context& context, const Book& book, uint64_t names) {

@@ -34,6 +34,7 @@ struct InboxFindings {
     report.add(std::move(other.report));
     if (!doubt) doubt = std::move(other.doubt);
     has_inboxes |= other.has_inboxes;
+    shards |= other.shards;
   }
 };
 
@@ -102,7 +103,7 @@ InboxFindings find_new_batches(const Gateway& gateway, const InboxQuery& query, 
     if (!doubt && gateway.is_lone()) doubt = doubt_of_unknown(gateway, query, inboxes);
   }
   // A group's answer is gathered from its members, and judged there.
-  if (gateway.group() == nullptr && !gateway.knows_all_sessions()) doubt = old_map_refusal();
+  if (gateway.is_lone() && !gateway.knows_all_sessions()) doubt = old_map_refusal();
   for (const ChannelId& from : inboxes) {
     custody::Custody& custody = gateway.custody(from);
     const custody::InboxStats inbox = custody.inbox_stats(from);

@@ -17,7 +17,7 @@ enum class Direction { kOutbound, kInbound, kEither, kEitherOrNone };
 
 void deny_peer(const Call& call, std::string_view message, std::string_view code = "unknown_peer") {
   if (call.gateway().knows_all_sessions()) return call.refuse(404, code, message);
-  call.gateway().group() != nullptr ? call.exchange().respond(no_owner()) : call.refuse(old_map_refusal());
+  call.gateway().is_lone() ? call.refuse(old_map_refusal()) : call.exchange().respond(no_owner());
 }
 
 /// Refuses the request if the map has no such session.
@@ -94,8 +94,9 @@ void take_folder_report(const Call& request) {
 }
 
 void get_peers(const Call& call) {
-  call.api().control.workers().sum(
-      peers_report, [call](const PeersReport& all) { call.answer_for(call.gateway().stores().served(), all.view()); });
+  Control& control = call.api().control;
+  control.workers().sum(
+      peers_report, [call, shards = control.served()](const PeersReport& all) { call.answer_for(shards, all.view()); });
 }
 
 /// A guess will do, since the handler checks the request and reads whatever this leaves out.
@@ -252,15 +253,17 @@ std::optional<NodeId> peer_of(const Gateway& gateway, const io::HttpRequest& req
   return name ? gateway.map().network.find_node(*name) : std::nullopt;
 }
 
-bool is_catching_up(const Gateway& gateway, const io::HttpRequest& request, NodeId peer) {
-  const Route* route = find_route(request);
-  const auto uses = [route](Subject box) {
-    return route != nullptr && (route->subject == box || route->subject == Subject::kBothBoxes);
+void ask_if_catching_up(Control& control, const io::HttpRequest& request, NodeId peer, Workers::Reply<bool> done) {
+  const auto look = [route = find_route(request), channel = ChannelId(peer, channel_of(request))](
+                        const Gateway& gateway, const Workers::Reply<bool>& reply) {
+    const auto uses = [route](Subject box) {
+      return route != nullptr && (route->subject == box || route->subject == Subject::kBothBoxes);
+    };
+    const custody::Custody& custody = gateway.custody(channel);
+    reply((uses(Subject::kOutbox) && gateway.sends_to(channel) && custody.outbox_stats(channel).catching_up) ||
+          (uses(Subject::kInbox) && gateway.receives_from(channel) && custody.inbox_stats(channel).catching_up));
   };
-  const ChannelId channel(peer, channel_of(request));
-  const custody::Custody& custody = gateway.custody(peer);
-  return (uses(Subject::kOutbox) && gateway.sends_to(channel) && custody.outbox_stats(channel).catching_up) ||
-         (uses(Subject::kInbox) && gateway.receives_from(channel) && custody.inbox_stats(channel).catching_up);
+  control.workers().ask<bool>(control.worker_of(peer), look, std::move(done));
 }
 
 /// `group create` waits for the requests that have no router to repeat them, and could not wait for this one.
@@ -346,7 +349,9 @@ void Api::join_group() {
 void Api::start_router() {
   if (router_) return;
   const auto end_transfers = [this](group::ShardId shard) {
-    state_.transfers.end_those_with([shard](NodeId peer) { return group::shard_of(peer) == shard; });
+    state_.control.workers().tell_all([shard](Gateway& gateway) {
+      gateway.api->transfers.end_those_with([shard](NodeId peer) { return group::shard_of(peer) == shard; });
+    });
   };
   const auto reserve = [this](const Admitted& request, uint64_t bytes) {
     const Call call(state_, request.exchange, request.admission);
@@ -357,10 +362,10 @@ void Api::start_router() {
     call.refuse(busy_refusal());
     return false;
   };
-  router_ =
-      std::make_unique<Router>(state_.gateway, Router::Api{std::bind_front(peer_of, std::cref(state_.gateway)),
-                                                           std::bind_front(is_catching_up, std::cref(state_.gateway)),
-                                                           std::bind_front(&Api::serve, this), end_transfers, reserve});
+  router_ = std::make_unique<Router>(state_.gateway,
+                                     Router::Api{std::bind_front(peer_of, std::cref(state_.gateway)),
+                                                 std::bind_front(ask_if_catching_up, std::ref(state_.control)),
+                                                 std::bind_front(&Api::serve, this), end_transfers, reserve});
 }
 
 Founding::Requests Api::requests() {
@@ -374,11 +379,7 @@ Founding::Requests Api::requests() {
               [this] {
                 return state_.transfers.leases() > 0 || downloads_.use_count() > 1 || router_->has_collectors_request();
               },
-          .withdraw =
-              [this] {
-                router_->withdraw();
-                leave_workers();
-              },
+          .withdraw = [this] { router_->withdraw(); },
           .join = [this] { join_group(); }};
 }
 

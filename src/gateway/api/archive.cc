@@ -77,8 +77,7 @@ bool may_lack_receipts(const Gateway& gateway, const ChannelId& channel, bool se
 void get_archive(const Call& call) {
   const Gateway& gateway = call.gateway();
   // The bundle covers this map's banks, and their pages may come from members that are sure of a later one.
-  if (gateway.group() != nullptr && !gateway.group()->member().has_newest_map())
-    return call.exchange().respond(no_owner());
+  if (!gateway.ties().has_newest_map()) return call.exchange().respond(no_owner());
   if (!gateway.map().salted_planning_digest) {
     return call.refuse_as_invalid("this map cannot be shown without its prices: ask the operator for the next version");
   }

@@ -133,7 +133,7 @@ void Call::answer(int status, const json::value& body) const {
 
 void Call::answer_for(Shards shards, const json::value& body) const {
   io::HttpResponse response = io::HttpResponse::json(200, json::serialize(body) + "\n");
-  if (gateway().group() != nullptr) response.headers.add(std::string(kShardsHeader), std::to_string(shards.to_ulong()));
+  if (!gateway().is_lone()) response.headers.add(std::string(kShardsHeader), std::to_string(shards.to_ulong()));
   exchange_->respond(std::move(response));
 }
 

@@ -15,6 +15,13 @@ class Crossing : public std::enable_shared_from_this<Crossing> {
     client->on_gone([weak = weak_from_this()] {
       if (const auto self = weak.lock()) self->there([self] { self->leave(); });
     });
+    // As when its shard closes. The worker hears of that before it does of the shard.
+    client->on_answer([weak = weak_from_this()](int /*status*/) {
+      const auto self = weak.lock();
+      if (!self || !self->near_.exchange || self->workers_exist_.expired()) return;
+      self->is_dismissed_ = true;
+      self->there([self] { self->dismiss(); });
+    });
     // The request does not change, and lasts until the worker has answered.
     workers_.tell(worker_,
                   [self = shared_from_this(), &request = client->request(), serve, reach = near_.admission->reach](
@@ -72,6 +79,10 @@ class Crossing : public std::enable_shared_from_this<Crossing> {
     if (const auto exchange = far_.lock()) exchange->leave();
   }
 
+  void dismiss() {
+    if (const auto exchange = far_.lock()) exchange->respond(no_owner());
+  }
+
   void pass_answer(io::HttpResponse head, std::optional<io::StreamedBody> body, std::string detail) {
     if (body) next_piece_ = std::move(body->next);
     workers_.tell_control([self = shared_from_this(), head = std::move(head), detail = std::move(detail),
@@ -100,7 +111,7 @@ class Crossing : public std::enable_shared_from_this<Crossing> {
   void answer_client(io::HttpResponse head, std::optional<uint64_t> bytes, std::string detail) {
     const Admitted request = std::exchange(near_, {});
     std::shared_ptr<void> download = std::move(download_);
-    request.admission->detail = std::move(detail);
+    if (!is_dismissed_) request.admission->detail = std::move(detail);
     if (!bytes) return request.exchange->respond(std::move(head));
     const auto stream = std::make_shared<Stream>(shared_from_this(), std::move(download));
     request.exchange->respond(std::move(head), {*bytes, [stream](io::PieceCallback give) {
@@ -118,6 +129,7 @@ class Crossing : public std::enable_shared_from_this<Crossing> {
   Admitted near_;
   std::shared_ptr<void> download_;
   io::PieceCallback on_piece_;
+  bool is_dismissed_ = false;
 
   // The worker's.
   std::weak_ptr<io::RelayedExchange> far_;

@@ -241,7 +241,7 @@ void Router::serve(Admitted request) {
 }
 
 void Router::serve_all_inboxes(const Admitted& request) {
-  const Shards served = gateway_.stores().served();
+  const Shards served = group_->served();
   if (served.none()) return api_.serve(request);
   const auto open = std::make_shared<size_t>(served.count());
   for (group::ShardId shard = 0; shard < group::kShards; ++shard) {
@@ -281,15 +281,16 @@ Admitted Router::answered_once_confirmed(const Admitted& request, group::ShardId
 }
 
 void Router::serve_once_caught_up(Admitted request, NodeId peer, std::shared_ptr<bool> is_open) {
-  if (!*is_open || !gateway_.stores().serves(peer)) return request.exchange->respond(no_owner());
-  const Instant now = gateway_.runtime().now();
-  if (now < std::max(group_->served_since(group::shard_of(peer)) + kCatchingUpTime, patient_until_) &&
-      api_.is_catching_up(request.exchange->request(), peer)) {
-    gateway_.runtime().schedule(now + kRetryInterval,
+  const group::ShardId shard = group::shard_of(peer);
+  if (!*is_open || !group_->served()[shard]) return request.exchange->respond(no_owner());
+  if (gateway_.runtime().now() >= std::max(group_->served_since(shard) + kCatchingUpTime, patient_until_))
+    return api_.serve(std::move(request));
+  const auto go_on = [=, this](bool is_catching_up) {
+    if (*is_open && !is_catching_up) return api_.serve(request);
+    gateway_.runtime().schedule(gateway_.runtime().now() + kRetryInterval,
                                 lifetime_.guard([=, this] { serve_once_caught_up(request, peer, is_open); }));
-    return;
-  }
-  api_.serve(std::move(request));
+  };
+  api_.ask_if_catching_up(request.exchange->request(), peer, lifetime_.guard(go_on));
 }
 
 void Router::on_closing(group::ShardId shard) {

@@ -4,7 +4,7 @@
 
 #include "custody/waiters.h"
 #include "gateway/forwarding/tunnels.h"
-#include "gateway/gateway.h"
+#include "gateway/group.h"
 
 namespace relaymesh::gateway {
 
@@ -19,8 +19,8 @@ class Router {
   struct Api {
     /// The peer that a request is about, if it is one that the map has.
     std::function<std::optional<NodeId>(const io::HttpRequest&)> peer_of;
-    /// Whether it needs a chain that has yet to be compared with that peer's.
-    std::function<bool(const io::HttpRequest&, NodeId)> is_catching_up;
+    /// Tells, now or later, whether it needs a chain that has yet to be compared with that peer's.
+    std::function<void(const io::HttpRequest&, NodeId, std::function<void(bool)>)> ask_if_catching_up;
     /// Answers from this member's own stores.
     std::function<void(Admitted)> serve;
     std::function<void(group::ShardId)> end_transfers;

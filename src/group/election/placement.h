@@ -10,6 +10,12 @@ using Placement = std::array<std::vector<MemberId>, kShards>;
 
 Placement place_shards(const Members& members, const std::array<double, kShards>& weights, const Sites& sites = {});
 
+/// For each shard, which of a member's workers keeps its store.
+using Deal = std::array<size_t, kShards>;
+
+/// The shards that one member is meant to own are spread evenly, and so are those that it may take from another.
+Deal deal_shards(const Directory& directory, const std::array<double, kShards>& weights, size_t workers);
+
 /// Twice what the stores keep free, since batches go on arriving while the copies are made.
 inline constexpr uint64_t kLeastRoomAfterCopies = 256 << 20;
 

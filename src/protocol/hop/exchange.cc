@@ -30,7 +30,8 @@ void Exchange::claim(wire::Claims claims) {
 }
 
 void Exchange::send_claims(NodeId relay) {
-  if (claims_.member != 0 && context.queues.connection(relay) != 0)
+  // The switch claims for all workers.
+  if (claims_.member != 0 && context.port == nullptr && context.queues.connection(relay) != 0)
     context.queues.send_control(relay, wire::encode(claims_), {relay, relay});
 }
 
