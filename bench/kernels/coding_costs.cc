@@ -79,4 +79,5 @@ int main() {
   fmt::print("new tag key: {:.2f} us\n", bench::median_seconds({[&] { coding::TagKey{key}; }})[0] * 1e6);
   bench::measure_gcm("OpenSSL", crypto::Gcm::from_openssl(key).get(), random);
   bench::measure_gcm("ipsec-mb", crypto::Gcm::from_ipsec_mb(key).get(), random);
+  bench::measure_gcm("VAES-256", crypto::Gcm::from_vaes(key).get(), random);
 }

@@ -4,12 +4,9 @@
 
 namespace relaymesh::crypto {
 
-std::unique_ptr<Gmac> Gmac::fastest(const Key& key) {
-  return aes_width() == AesWidth::k256 ? from_vaes(key) : Gcm::fastest(key);
-}
-
 std::unique_ptr<Gcm> Gcm::fastest(const Key& key) {
-  return aes_width() == AesWidth::kNone ? from_openssl(key) : from_ipsec_mb(key);
+  if (aes_width() == AesWidth::kNone) return from_openssl(key);
+  return aes_width() == AesWidth::k256 ? from_vaes(key) : from_ipsec_mb(key);
 }
 
 std::unique_ptr<Ctr> Ctr::fastest(const Key& key) {

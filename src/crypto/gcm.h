@@ -16,8 +16,6 @@ class Gmac {
   using Iv = std::array<uint8_t, 12>;
   using Tag = std::array<uint8_t, 16>;
 
-  static std::unique_ptr<Gmac> from_vaes(const Key& key);
-  static std::unique_ptr<Gmac> fastest(const Key& key);
   static Iv iv_of(uint64_t nonce) {
     static_assert(std::endian::native == std::endian::little);
     Iv iv{};
@@ -36,6 +34,7 @@ class Gcm : public Gmac {
  public:
   static std::unique_ptr<Gcm> from_openssl(const Key& key);
   static std::unique_ptr<Gcm> from_ipsec_mb(const Key& key);
+  static std::unique_ptr<Gcm> from_vaes(const Key& key);
   static std::unique_ptr<Gcm> fastest(const Key& key);
 
   virtual Tag encrypt(const Iv& iv, ByteView associated, std::span<const ByteView> pieces, uint8_t* out) const = 0;

@@ -19,7 +19,7 @@ Ctr::Block first_counter(uint64_t nonce, uint64_t tag) {
 class TwoPasses final : public SivKernel {
  public:
   explicit TwoPasses(const Keys& keys)
-      : hash_(Gmac::fastest(keys.hash)), tag_cipher_(Ctr::fastest(keys.tag)), text_cipher_(Ctr::fastest(keys.text)) {}
+      : hash_(Gcm::fastest(keys.hash)), tag_cipher_(Ctr::fastest(keys.tag)), text_cipher_(Ctr::fastest(keys.text)) {}
 
   void seal(std::span<const Message> messages) override {
     for (const auto& [nonce, text, out] : messages) {

@@ -34,24 +34,28 @@ TEST_F(Crypto, SealMatchesTheStandard) {
   EXPECT_EQ(to_hex(sealed), "cea7403d4d606b6e074ec5d3baf39d18d0d1c8a799996bf0265b98b5d48ab919");
 }
 
-TEST_F(Crypto, BothGcmLibrariesAgreeAtEveryLengthAndSplit) {
-  const auto fast = Gcm::from_ipsec_mb(key_);
+TEST_F(Crypto, EveryGcmAgreesAtEveryLengthAndSplit) {
   const auto plain = Gcm::from_openssl(key_);
-  if (!fast) GTEST_SKIP() << "this CPU runs only OpenSSL's";
-  for (size_t size = 0; size < 4200; ++size) {
-    const Bytes text = noise(size);
-    const Bytes associated = noise(size % 40);
-    const auto iv = random_.array<12>();
-    const size_t cut = random_.below(size + 1);
-    const std::array pieces{ByteView(text).first(cut), ByteView(text).subspan(cut)};
-    Bytes a(size);
-    Bytes b(size);
-    const Gcm::Tag tag = fast->encrypt(iv, associated, pieces, a.data());
-    ASSERT_EQ(tag, plain->encrypt(iv, associated, pieces, b.data())) << size;
-    ASSERT_EQ(a, b);
-    ASSERT_FALSE(plain->decrypt(iv, associated, a, Gcm::Tag{}, Bytes(size).data()));
-    ASSERT_TRUE(fast->decrypt(iv, associated, a, tag, a.data()) && plain->decrypt(iv, associated, b, tag, b.data()));
-    ASSERT_TRUE(a == text && b == text);
+  if (!Gcm::from_ipsec_mb(key_)) GTEST_SKIP() << "this CPU runs only OpenSSL's";
+  for (const auto& fast : {Gcm::from_ipsec_mb(key_), Gcm::from_vaes(key_)}) {
+    for (size_t size = 0; fast && size < 4200; ++size) {
+      const Bytes text = noise(size);
+      const Bytes associated = noise(size % 40);
+      const auto iv = random_.array<12>();
+      const size_t cut = random_.below(size + 1);
+      const size_t short_piece = std::min<size_t>(size - cut, random_.below(20));
+      const std::array pieces{ByteView(text).first(cut), ByteView(text).subspan(cut, short_piece),
+                              ByteView(text).subspan(cut + short_piece)};
+      Bytes a(size);
+      Bytes b(size);
+      const Gcm::Tag tag = fast->encrypt(iv, associated, pieces, a.data());
+      ASSERT_EQ(tag, plain->encrypt(iv, associated, pieces, b.data())) << size;
+      ASSERT_EQ(a, b);
+      ASSERT_FALSE(fast->decrypt(iv, associated, a, Gcm::Tag{}, Bytes(size).data()));
+      ASSERT_FALSE(plain->decrypt(iv, associated, a, Gcm::Tag{}, Bytes(size).data()));
+      ASSERT_TRUE(fast->decrypt(iv, associated, a, tag, a.data()) && plain->decrypt(iv, associated, b, tag, b.data()));
+      ASSERT_TRUE(a == text && b == text);
+    }
   }
 }
 

@@ -89,7 +89,7 @@ TEST(Siv, EveryKernelAgreesWithOpenssl) {
     const size_t cut = random.below(size / 16 + 1) * 16;
     const std::array runs{ByteView(text).first(cut), ByteView(text).subspan(cut)};
     const Gmac::Tag tag = Gcm::from_openssl(key)->authenticate(iv, runs);
-    for (const auto& gmac : {Gmac::from_vaes(key), std::unique_ptr<Gmac>(Gcm::from_ipsec_mb(key))}) {
+    for (const auto& gmac : {Gcm::from_vaes(key), Gcm::from_ipsec_mb(key)}) {
       ASSERT_TRUE(!gmac || gmac->authenticate(iv, runs) == tag) << size;
       ASSERT_TRUE(!gmac || gmac->authenticate(iv, std::array{ByteView(text)}) == tag) << size;
     }
