@@ -97,6 +97,12 @@ class PosixFile : public File {
     return status.st_size;
   }
 
+ protected:
+  DiskStatus set_flags(int flags) {
+    if (::fcntl(file_.get(), F_SETFL, flags) != 0) return failed_to("write", path_);
+    return {};
+  }
+
  private:
   static std::span<iovec> skip(std::span<iovec> vectors, size_t bytes) {
     for (; !vectors.empty() && bytes >= vectors.front().iov_len; vectors = vectors.subspan(1)) {
@@ -127,6 +133,9 @@ class DirectFile : public PosixFile {
 
   DiskStatus write(uint64_t offset, std::span<const ByteView> parts) override {
     const std::vector<Run> runs = runs_of(parts);
+    size_t all_bytes = 0;
+    for (const Run& run : runs) all_bytes += run.bytes.size();
+    RM_TRY(set_direct(all_bytes >= kLeastDirectBytes));
     size_t bytes_to_copy = 0;
     for (const Run& run : runs) bytes_to_copy += run.in_place ? 0 : run.bytes.size();
     Buffer stage = allocate_pages(std::min(bytes_to_copy, kMostStagedBytes));
@@ -152,6 +161,8 @@ class DirectFile : public PosixFile {
 
  private:
   static constexpr size_t kMostStagedBytes = 2 * 1024 * 1024;
+  /// Fewer are made durable by the redo log, whose sync would wait behind a direct write. See journal/redo-log.md.
+  static constexpr size_t kLeastDirectBytes = 64 * 1024;
 
   struct Run {
     ByteView bytes;
@@ -182,6 +193,13 @@ class DirectFile : public PosixFile {
     if (vectors.empty() || std::to_address(vectors.back().end()) != bytes.data()) return vectors.push_back(bytes);
     vectors.back() = {vectors.back().data(), vectors.back().size() + bytes.size()};
   }
+
+  DiskStatus set_direct(bool is_direct) {
+    if (is_direct == is_direct_) return {};
+    return set_flags(is_direct ? O_DIRECT : 0).map([&] { is_direct_ = is_direct; });
+  }
+
+  bool is_direct_ = true;
 };
 
 bool is_in_memory(const Descriptor& file) {
