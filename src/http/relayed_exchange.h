@@ -13,6 +13,8 @@ class RelayedExchange final : public HttpExchange, public std::enable_shared_fro
     std::function<void(BodyWant, PartCallback)> read;
     /// Runs once.
     std::function<void(HttpResponse, std::optional<StreamedBody>)> take_answer;
+    /// May be empty.
+    std::function<Buffer()> take_early_body;
   };
 
   RelayedExchange(Runtime& runtime, HttpRequest request, Client client)
@@ -21,6 +23,7 @@ class RelayedExchange final : public HttpExchange, public std::enable_shared_fro
 
   [[nodiscard]] const HttpRequest& request() const override { return request_; }
   void read_part(BodyWant want, PartCallback callback) override;
+  Buffer take_early_body() override { return client_.take_early_body ? client_.take_early_body() : Buffer(); }
   void respond(HttpResponse response) override { answer(std::move(response), std::nullopt); }
   void respond(HttpResponse head, StreamedBody body) override { answer(std::move(head), std::move(body)); }
   void on_gone(Task task) override;

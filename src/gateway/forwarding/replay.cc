@@ -16,6 +16,15 @@ void Replay::read(io::BodyWant want, io::PartCallback callback) {
   timer_.set_within(0s);
 }
 
+Buffer Replay::take_early_body() {
+  if (has_given_ || fetching_ || has_fetched_) return {};
+  Buffer body = exchange_->take_early_body();
+  if (body.empty()) return {};
+  ungiven_.push_back(std::move(body));
+  ended_ = true;
+  return give(SIZE_MAX).bytes;
+}
+
 bool Replay::rewind() {
   callback_ = nullptr;
   gave_end_ = false;
@@ -41,9 +50,12 @@ void Replay::serve() {
     return exchange_->read_part({want_.most_bytes - ready, want_.least_bytes - ready, want_.within},
                                 lifetime_.guard([this](Result<io::BodyPart> part) { take(std::move(part)); }));
   }
+  std::exchange(callback_, nullptr)(give(want_.most_bytes));
+}
 
+io::BodyPart Replay::give(size_t most_bytes) {
   std::vector<Buffer> pieces;
-  for (size_t room = want_.most_bytes; room > 0 && !ungiven_.empty(); room -= pieces.back().size()) {
+  for (size_t room = most_bytes; room > 0 && !ungiven_.empty(); room -= pieces.back().size()) {
     pieces.push_back(ungiven_.front().slice(0, std::min(room, ungiven_.front().size())));
     ungiven_.front() = ungiven_.front().slice(pieces.back().size());
     if (ungiven_.front().empty()) ungiven_.pop_front();
@@ -52,7 +64,7 @@ void Replay::serve() {
   keep(bytes);
   gave_end_ = ended_ && ungiven_.empty();
   if (gave_end_ && !first_gave_end_at_) first_gave_end_at_ = runtime_.now();
-  std::exchange(callback_, nullptr)(io::BodyPart{bytes, gave_end_});
+  return {bytes, gave_end_};
 }
 
 void Replay::keep(const Buffer& bytes) {

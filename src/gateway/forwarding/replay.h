@@ -18,8 +18,9 @@ class Replay {
   Replay& operator=(const Replay&) = delete;
   ~Replay() { *kept_by_all_ -= kept_bytes_; }
 
-  /// As `io::HttpExchange::read_part`.
+  /// These two are as in `io::HttpExchange`.
   void read(io::BodyWant want, io::PartCallback callback);
+  Buffer take_early_body();
   /// Drops a callback that waits. False if some of the body is gone.
   bool rewind();
   [[nodiscard]] bool can_rewind() const { return !forgets_ || !has_given_; }
@@ -30,6 +31,7 @@ class Replay {
 
  private:
   void serve();
+  io::BodyPart give(size_t most_bytes);
   void keep(const Buffer& bytes);
   void take(Result<io::BodyPart> part);
 

@@ -150,8 +150,10 @@ void Router::set_out(const TripPtr& trip) {
   const auto take = [this, weak](io::HttpResponse head, std::optional<io::StreamedBody> body) {
     if (const TripPtr going = weak.lock()) on_answer(going, std::move(head), std::move(body));
   };
-  const auto attempt = std::make_shared<io::RelayedExchange>(gateway_.runtime(), trip->as_of(gateway_.runtime().now()),
-                                                             io::RelayedExchange::Client{read, lifetime_.guard(take)});
+  const auto take_early_body = [weak] { return weak.expired() ? Buffer() : weak.lock()->body.take_early_body(); };
+  const auto attempt =
+      std::make_shared<io::RelayedExchange>(gateway_.runtime(), trip->as_of(gateway_.runtime().now()),
+                                            io::RelayedExchange::Client{read, lifetime_.guard(take), take_early_body});
   trip->attempt = attempt;
   trip->attempt_began = gateway_.runtime().now();
   trip->target = *owner;
@@ -265,7 +267,8 @@ Admitted Router::answered_once_confirmed(const Admitted& request, group::ShardId
   };
   const auto inner = std::make_shared<io::RelayedExchange>(
       gateway_.runtime(), outer->request(),
-      io::RelayedExchange::Client{std::bind_front(&io::HttpExchange::read_part, outer), take});
+      io::RelayedExchange::Client{std::bind_front(&io::HttpExchange::read_part, outer), take,
+                                  std::bind_front(&io::HttpExchange::take_early_body, outer)});
   outer->on_gone([weak = std::weak_ptr(inner)] {
     if (const auto served = weak.lock()) served->leave();
   });
