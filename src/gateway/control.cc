@@ -133,7 +133,8 @@ Status Control::open_lone_stores(store::DiskPtr disk) {
 }
 
 size_t Control::wanted_workers() const {
-  return settings_.workers.value_or(default_workers(front_.map().network, front_.self(), io::granted_processors()));
+  return settings_.workers.value_or(
+      default_workers(front_.map().network, front_.self(), io::granted_processors(), !front_.is_lone()));
 }
 
 void Control::add_workers(size_t count) {

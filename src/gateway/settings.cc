@@ -20,6 +20,8 @@ constexpr double kMbpsForAWorker = 1500;
 constexpr double kPeersForAWorker = 64;
 /// With more, the control loop is the limit.
 constexpr size_t kMostDefaultWorkers = 6;
+/// A member's also has the copies, and routes every request.
+constexpr size_t kMostDefaultWorkersOfAMember = 2;
 /// With the overhead, more could take the bill past 15% over the optimum.
 constexpr double kMostSpillPercent = 5;
 constexpr double kMostLingerMs = 1000;
@@ -76,7 +78,7 @@ protocol::EndpointOptions read_planning_options(node::SettingsFile& file) {
 
 }  // namespace
 
-size_t default_workers(const network::Network& network, NodeId self, size_t processors) {
+size_t default_workers(const network::Network& network, NodeId self, size_t processors, bool is_member) {
   std::set<NodeId> peers;
   double mbps = 0;
   for (const network::Session& session : network.sessions()) {
@@ -86,7 +88,8 @@ size_t default_workers(const network::Network& network, NodeId self, size_t proc
   }
   const double needed =
       std::max(std::round(mbps) / kMbpsForAWorker, static_cast<double>(peers.size()) / kPeersForAWorker);
-  const size_t possible = std::min({kMostDefaultWorkers, processors / 2, peers.size()});
+  const size_t possible =
+      std::min({is_member ? kMostDefaultWorkersOfAMember : kMostDefaultWorkers, processors / 2, peers.size()});
   return static_cast<size_t>(std::max(1.0, std::min(needed, static_cast<double>(possible))));
 }
 

@@ -22,7 +22,7 @@ struct Settings {
 };
 
 /// So many keep up with what the map declares for the bank, and leave processors for its links and its disk.
-size_t default_workers(const network::Network& network, NodeId self, size_t processors);
+size_t default_workers(const network::Network& network, NodeId self, size_t processors, bool is_member);
 
 Result<Settings> load_settings(const std::filesystem::path& path);
 

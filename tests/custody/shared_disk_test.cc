@@ -56,6 +56,26 @@ TEST_F(SharedDisk, AnUploadWaitsForItsGrantAndIsThenRefused) {
   EXPECT_THAT(banks.put_sized("large", 3'000'000), HasReceipt(1));
 }
 
+TEST_F(SharedDisk, StoresOnTwoLoopsTakeFromOneGrant) {
+  const auto budgets = custody::make_budgets();
+  grant.limit = 5'000'000;
+  for (TwoBanks::Bank* bank : {&banks.alpha, &banks.beta}) {
+    commons = custody::make_commons(
+        budgets, [this](Task task) { banks.time.schedule(banks.time.now(), std::move(task)); }, [] {});
+    share(*bank);
+  }
+  EXPECT_THAT(banks.put_sized("large", 3'000'000, 2s), IsNotYet());
+  EXPECT_EQ(custody::taken_bytes(*budgets), 3'000'000);
+  grant.limit = 6'000'000;
+  EXPECT_THAT(banks.receipt("large"), HasReceipt(1));
+}
+
+TEST_F(SharedDisk, ALowerLimitHoldsBeforeItsGrantHasReachedTheStore) {
+  banks.alpha.options.latest_limit = [] { return 500'000; };
+  share(banks.alpha);
+  EXPECT_THAT(banks.put_sized("large", 1'000'000), IsRefused(Code::kSpoolFull));
+}
+
 TEST_F(SharedDisk, ASmallBatchIsNotHeldUpBehindIt) {
   share(banks.alpha);
   const auto large = banks.alpha->begin_upload(TwoBanks::kBeta, {.id = "large", .bytes = 3'000'000}).value();

@@ -87,14 +87,14 @@ TEST_F(SettingsTest, NamesAreNeverForgottenBeforeTheirBytes) {
   EXPECT_THAT(load(edit(month, "#name_retention", "name_retention")).error().message, HasSubstr("must not be less"));
 }
 
-size_t workers_of_hub(size_t peers, double mbps, size_t processors) {
+size_t workers_of_hub(size_t peers, double mbps, size_t processors, bool is_member = false) {
   std::vector<network::Node> nodes;
   std::vector<network::Session> sessions;
   for (size_t bank = 0; bank <= peers; ++bank) {
     nodes.push_back({std::to_string(bank), network::NodeKind::kSite, "", "london", 10'000});
     if (bank > 0) sessions.push_back({NodeId{0}, static_cast<NodeId>(bank), mbps / static_cast<double>(peers), 0});
   }
-  return default_workers({std::move(nodes), {}, std::move(sessions)}, NodeId{0}, processors);
+  return default_workers({std::move(nodes), {}, std::move(sessions)}, NodeId{0}, processors, is_member);
 }
 
 TEST(DefaultWorkers, FollowTheRateAndThePeersWithinHalfOfTheProcessors) {
@@ -106,6 +106,8 @@ TEST(DefaultWorkers, FollowTheRateAndThePeersWithinHalfOfTheProcessors) {
   EXPECT_EQ(workers_of_hub(1000, 100, 32), 6);
   EXPECT_EQ(workers_of_hub(1000, 100, 4), 2);
   EXPECT_EQ(workers_of_hub(1000, 100, 1), 1);
+  EXPECT_EQ(workers_of_hub(39, 2400, 32, true), 1);
+  EXPECT_EQ(workers_of_hub(1000, 100, 32, true), 2);
 }
 
 }  // namespace

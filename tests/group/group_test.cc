@@ -414,5 +414,18 @@ TEST(Placement, GivesEachMemberAboutTheSameWeightInEachRank) {
   for (const auto& order : placement) EXPECT_THAT(order, ::testing::UnorderedElementsAre(1, 2, 3, 5, 8, 9));
 }
 
+TEST(Placement, SpreadsEachMembersShardsOverItsWorkers) {
+  std::array<double, group::kShards> weights{};
+  weights.fill(1);
+  const group::Placement placement = group::place_shards({1, 2, 3}, weights);
+  for (const size_t workers : {1, 2, 3, 4}) {
+    const group::Deal deal = group::deal_shards({}, weights, workers);
+    std::map<std::pair<MemberId, size_t>, double> shards;
+    for (size_t shard = 0; shard < weights.size(); ++shard) ++shards[{placement[shard].front(), deal[shard]}];
+    EXPECT_EQ(shards.size(), 3 * workers);
+    for (const auto& [place, count] : shards) EXPECT_NEAR(count, 8.0 / static_cast<double>(workers), 0.9) << workers;
+  }
+}
+
 }  // namespace
 }  // namespace relaymesh::testing

@@ -22,6 +22,7 @@ add_history_test(history_refill $<TARGET_FILE:relaymesh> ${group} --bystanders -
 add_history_test(history_founding $<TARGET_FILE:relaymesh> --founding --seconds 0 --resume-seconds 60)
 add_history_test(history_workers $<TARGET_FILE:relaymesh> --workers 4 --seconds 0 --resume-seconds 60)
 add_history_test(history_workers_founding $<TARGET_FILE:relaymesh> --workers 4 --founding --seconds 0 --resume-seconds 60)
+add_history_test(history_workers_group $<TARGET_FILE:relaymesh> ${group} --workers 4 --only kill stop pause wipe)
 add_test(NAME history_crash COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/crash_test.py)
 set_tests_properties(history_crash PROPERTIES ENVIRONMENT RELAYMESH=$<TARGET_FILE:relaymesh> PROCESSORS 2 TIMEOUT 900)
 if(RELAYMESH_SANITIZE)
