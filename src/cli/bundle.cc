@@ -111,6 +111,7 @@ void print_report(const custody::BundleReport& report) {
   for (const custody::BundleReport::Session& session : report.sessions) {
     fmt::print("  {} to {}{}: {}", session.from, session.to, part("in channel", session.channel), session.receipts);
     if (session.receipts > 0) fmt::print(", from batch {} to {}", session.first_seq, session.last_seq);
+    if (session.stopped > 0) fmt::print(". Void or in doubt, with no receipt: {}", session.stopped);
     if (session.breaks > 0 && scope.id.empty()) fmt::print(". Breaks in their numbers: {}", session.breaks);
     fmt::print("{}\n", session.catching_up ? doubt : "");
   }

@@ -21,6 +21,7 @@ inline constexpr const char* kLabDescription = "Run a whole mesh on this machine
 // Each adds its subcommands to the program, from the file of the same name.
 void add_plan(CLI::App& app);
 void add_send(CLI::App& app);
+void add_withdraw(CLI::App& app);
 void add_receive(CLI::App& app);
 void add_status(CLI::App& app);
 void add_trace(CLI::App& app);

@@ -48,6 +48,9 @@ Status verify_receipt(const ReceiptOptions& options) {
              receipt.from, receipt.id, receipt.bytes, to_hex(receipt.sha256));
   if (!receipt.channel.empty()) fmt::print("It is in the channel {}.\n", receipt.channel);
   if (!receipt.name.empty()) fmt::print("Its file is named {:?}.\n", receipt.name);
+  for (const auto& [name, value] : receipt.details.properties()) fmt::print("Its property {} is {:?}.\n", name, value);
+  if (const auto time = receipt.details.expires_at())
+    fmt::print("It was to be void unless it was stored by {}.\n", custody::to_text(*time));
   if (const auto& time = receipt.details.accepted_at) {
     fmt::print("The gateway of {} accepted it at {}, by its own clock.\n", receipt.from, custody::to_text(*time));
   } else {

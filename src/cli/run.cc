@@ -161,6 +161,7 @@ int run(int argc, char** argv) {
   add_bundle(app);
   add_audit(app);
   add_send(app);
+  add_withdraw(app);
   add_receive(app);
   add_status(app);
   add_trace(app);

@@ -9,6 +9,7 @@
 #include "cli/progress.h"
 #include "cli/run.h"
 #include "cli/send_to_many.h"
+#include "custody/receipts/receipt.h"
 
 namespace relaymesh::cli {
 namespace {
@@ -30,6 +31,8 @@ struct SendOptions {
   std::string id;
   std::string name;
   std::string after;
+  std::vector<std::string> properties;
+  std::string expires;
   double wait_seconds = 600;
   bool all = false;
   std::vector<std::string> many_peers;
@@ -38,10 +41,30 @@ struct SendOptions {
   bool as_is = false;
 };
 
+/// What all the batches have in common.
+Result<bank::Submission> common_details(const SendOptions& options) {
+  bank::Submission common{.name = options.name};
+  for (const std::string& given : options.properties) {
+    const size_t equals = given.find('=');
+    if (equals == std::string::npos ||
+        !common.properties.emplace(given.substr(0, equals), given.substr(equals + 1)).second)
+      return fail("--property takes NAME=VALUE, and each name once");
+  }
+  RM_TRY(custody::check_properties(common.properties));
+  if (options.expires.empty()) return common;
+  common.expires_at = custody::parse_rfc3339(options.expires);
+  if (double seconds = 0; CLI::detail::lexical_cast(options.expires, seconds) && seconds >= 0 && seconds <= 1e9)
+    common.expires_at =
+        std::chrono::floor<custody::SigningTime::duration>(std::chrono::system_clock::now() + from_seconds(seconds));
+  if (!common.expires_at) return fail("--expires takes seconds from now, or a time such as 2027-01-06T17:00:00+01:00");
+  return common;
+}
+
 /// The batches to submit, with every fault found before anything is sent.
 Result<std::vector<bank::Submission>> plan_submissions(const SendOptions& options) {
   if (!options.id.empty() && options.files.size() > 1) return fail("--id names one batch: give it one file");
   if (!options.name.empty() && options.files.size() > 1) return fail("--name names one batch: give it one file");
+  RM_ASSIGN(bank::Submission next, common_details(options));
   std::vector<bank::Submission> submissions;
   std::set<std::string> ids;
   for (const fs::path file : options.files) {
@@ -51,7 +74,10 @@ Result<std::vector<bank::Submission>> plan_submissions(const SendOptions& option
     }
     const std::string id = options.id.empty() ? file.filename().string() : options.id;
     if (!ids.insert(id).second) return fail("two files are named {}, and a name is a batch's id: rename one", id);
-    submissions.push_back({.id = id, .file = file, .name = options.name});
+    next.id = id;
+    next.file = file;
+    next.needs_predecessor = submissions.empty();
+    submissions.push_back(next);
   }
   return submissions;
 }
@@ -168,7 +194,9 @@ class Sender {
     for (const auto deadline = next_deadline();;) {
       RM_ASSIGN(const auto answers, client_.receipts(options_.peer, rest, options_.no_wait ? 0ms : 500ms));
       const bank::Answer& answer = answers.front();
-      const size_t printed = answer.status == 200 || (answer.succeeded() && options_.no_wait) ? answers.size() : 0;
+      if (answer.is_stopped()) ++stopped_;
+      const size_t printed =
+          answer.status == 200 || answer.is_stopped() || (answer.succeeded() && options_.no_wait) ? answers.size() : 0;
       if (answer.status == 200) {
         // A gateway that was catching up has only now been able to tell.
         const auto in_doubt = client_.in_doubt(options_.peer);
@@ -208,6 +236,7 @@ class Sender {
 
   /// So many files after the accepted ones may have been too.
   [[nodiscard]] size_t unsure() const { return unsure_; }
+  [[nodiscard]] size_t stopped() const { return stopped_; }
 
  private:
   Status pause_to_ask_again(const std::string& id, const std::string& why, Clock::time_point deadline) {
@@ -269,6 +298,8 @@ class Sender {
     progress_.clear();
     if (options_.json) {
       fmt::print("{}\n", boost::json::serialize(answer.body));
+    } else if (answer.is_stopped()) {
+      fmt::print("{}: {}\n", id, bank::text_at(answer.body, "/message"));
     } else if (answer.status == 202) {
       fmt::print("{}: spooled for {}, with no receipt yet\n", id, options_.peer.label());
     } else {
@@ -287,6 +318,7 @@ class Sender {
   size_t read_ = 0;
   size_t unsure_ = 0;
   size_t perhaps_taken_ = 0;
+  size_t stopped_ = 0;
 };
 
 /// The bytes that a fork lacks count only under the batch's own file name, as the hot folders give a daily file.
@@ -329,6 +361,8 @@ Status send(const SendOptions& options) {
     RM_ASSIGN(const size_t count, sender.await_receipts(std::span(submissions).subspan(printed, accepted - printed)));
     printed += count;
   }
+  if (submitted && sender.stopped() > 0)
+    return fail("{} of {} files were stopped, and have no receipt", sender.stopped(), submissions.size());
   if (submitted || accepted + 1 == submissions.size()) return submitted;
   if (sender.unsure() > 0) {
     return fail("{}. Some of the files from {} on may have been accepted: run this again", submitted.error().message,
@@ -356,6 +390,12 @@ void add_send(CLI::App& app) {
   command.add_option("--after", options->after, "Send only behind the batch with this id")
       ->type_name("ID")
       ->excludes(all, to);
+  command
+      .add_option("--property", options->properties, "A signed name and value for each batch: give it once for each")
+      ->allow_extra_args(false)
+      ->type_name("NAME=VALUE");
+  command.add_option("--expires", options->expires, "Void the batches unless they are stored by then")
+      ->type_name("SECONDS|TIME");
   CLI::Option* wait = command.add_option("--wait", options->wait_seconds, "How long to wait for each receipt")
                           ->check(CLI::Range(0.0, 1e6).description(""))
                           ->type_name("SECONDS")

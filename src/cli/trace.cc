@@ -14,6 +14,7 @@ struct TraceOptions {
   GatewayAccess gateway;
   PeerChannel peer;
   std::string id;
+  std::string property;
   bool json = false;
 };
 
@@ -27,6 +28,9 @@ void print_batch(const std::string& peer, const json::value& batch) {
   const std::string accepted = text_at(batch, "/accepted_at");
   fmt::print("  Accepted:  {}\n", accepted.empty() ? "not known" : accepted);
   if (bank::has(batch, "/stored_at")) fmt::print("  Stored:    {}\n", text_at(batch, "/stored_at"));
+  if (bank::has(batch, "/expires_at")) fmt::print("  Expires:   {}\n", text_at(batch, "/expires_at"));
+  if (bank::has(batch, "/properties")) fmt::print("  Properties: {}\n", json::serialize(batch.at("properties")));
+  if (bank::has(batch, "/withdrawn")) fmt::print("  Withdrawn: asked for, and {} has yet to decide\n", peer);
   if (state == "pending") fmt::print("  Sent:      {}\n", format_bytes(bank::number_at(batch, "/sent_bytes")));
   if (bank::has(batch, "/delivery")) fmt::print("  Delivery:  not known, since {} has not answered\n", peer);
   fmt::print("  Cause:     {} ({})\n", text_at(batch, "/explanation"), text_at(batch, "/cause"));
@@ -35,8 +39,10 @@ void print_batch(const std::string& peer, const json::value& batch) {
 
 Status trace(const TraceOptions& options) {
   RM_ASSIGN(bank::Client client, options.gateway.client());
-  RM_ASSIGN(const json::value found,
-            client.get(bank::peer_path("trace", options.peer, "/" + io::percent_encode(options.id)), "/batches"));
+  const std::string query = options.property.empty() ? "" : "?property=" + io::percent_encode(options.property);
+  RM_ASSIGN(
+      const json::value found,
+      client.get(bank::peer_path("trace", options.peer, "/" + io::percent_encode(options.id) + query), "/batches"));
   if (options.json) {
     fmt::print("{}\n", json::serialize(found));
     return {};
@@ -55,13 +61,16 @@ void add_trace(CLI::App& app) {
   command.add_option("PEER", options->peer.peer, "The other bank, in either direction")->required();
   add_channel_option(command, options->peer.channel, "Only this channel, and not all");
   command.add_option("ID", options->id, "The batch's id, or its file's name")->required();
+  command.add_option("--property", options->property, "Look for batches with ID as the value of this property")
+      ->type_name("NAME");
   command.add_flag("--json", options->json, "Print the answer of GET /v1/trace/PEER/ID");
   options->gateway.add_options(command);
   command.footer(
       "The latest batch of that name comes first. It exits with status 1 if the gateway knows none,\n"
       "or the latest is in doubt or was dropped.\n\n"
-      "Example:\n"
-      "  relaymesh trace bank-02 close-0105-7.xml");
+      "Examples:\n"
+      "  relaymesh trace bank-02 close-0105-7.xml\n"
+      "  relaymesh trace bank-02 --property correlation-id 8a562c67");
   on_run(command, [options] { return trace(*options); });
 }
 

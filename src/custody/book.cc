@@ -28,12 +28,42 @@ Book::Book(uint64_t number, BookKey key, History history, Writer& changes, Total
 }
 
 uint64_t Book::label_format() const {
+  if (stored_format_ > 0) return stored_format_;
   if (history_.size() == 0) return kPlainLabels;
   if (const crypto::Digest link = history_.end().links[0]; link != known_format_.first) {
     if (const Read<EntryPtr> entry = history_.at(last()))
       known_format_ = {link, (*entry)->label.details.empty() ? kPlainLabels : kDatedLabels};
   }
   return known_format_.second;
+}
+
+void Book::raise_label_format(uint64_t format) {
+  if (format <= std::max(stored_format_, kDatedLabels)) return;
+  stored_format_ = format;
+  write_seq(changes_, RecordKind::kLabelFormat, format);
+}
+
+bool Book::is_stopped(uint64_t seq) const {
+  return history_.has(seq) && history_.stops(seq).value_or(Stops{}).last == seq;
+}
+
+Read<bool> Book::must_stop(const Label& label, SigningTime now) const {
+  const std::optional<StopTerms> terms = label.details.stop_terms();
+  if (!terms) return false;
+  if (terms->expires_at && now >= *terms->expires_at) return true;
+  if (terms->after.empty()) return false;
+  RM_ASSIGN(const std::optional<uint64_t> predecessor, find(terms->after));
+  return is_stopped(predecessor.value_or(0));
+}
+
+Read<void> Book::set_fate(uint64_t seq, Fate fate) {
+  RM_ASSIGN(const EntryPtr entry, history_.at(seq));
+  if (entry->label.fate == fate) return {};
+  if (seq <= history_.archived()) RM_TRY(unarchive(seq));
+  history_.set_fate(seq, fate);
+  write_own(changes_, RecordKind::kFate,
+            [&](Writer& fields) { fields.varint(seq).varint(static_cast<uint8_t>(fate)); });
+  return {};
 }
 
 uint64_t Book::receipted() const {
@@ -48,11 +78,13 @@ Duration Book::retained_since() const {
 
 bool Book::lacks_bytes(uint64_t seq) const {
   return seq > collected() &&
-         (unreadable_.contains(seq) || (seq > history_.archived() && !history_.recent(seq).payload));
+         (unreadable_.contains(seq) || (seq > history_.archived() && !history_.recent(seq).payload)) &&
+         !is_stopped(seq);
 }
 
 std::optional<uint64_t> Book::next_without_bytes(uint64_t seq, uint64_t through) const {
-  const auto unreadable = unreadable_.upper_bound(std::max(seq, collected()));
+  const auto unreadable = std::find_if(unreadable_.upper_bound(std::max(seq, collected())), unreadable_.end(),
+                                       [this](uint64_t one) { return !is_stopped(one); });
   if (unreadable != unreadable_.end() && *unreadable <= std::min(through, history_.archived())) return *unreadable;
   for (seq = std::max({seq, collected(), history_.archived()}) + 1; seq <= std::min(through, last()); ++seq) {
     if (lacks_bytes(seq)) return seq;
@@ -60,10 +92,15 @@ std::optional<uint64_t> Book::next_without_bytes(uint64_t seq, uint64_t through)
   return std::nullopt;
 }
 
-uint64_t Book::last_archivable(uint64_t most) const { return next_without_bytes(0, most).value_or(most + 1) - 1; }
+uint64_t Book::last_archivable(uint64_t most) const {
+  // A slice cannot be changed, and a pending batch's fate can.
+  if (stored_format_ >= kStoppableLabels) most = std::min(most, receipted());
+  return next_without_bytes(0, most).value_or(most + 1) - 1;
+}
 
 void Book::copy_marks(const Book& other) {
   set_firm(other.firm_);
+  raise_label_format(other.stored_format_);
   if (const SignedHead* head = other.newest_head()) add_head(*head);
   for (const Collection& collection : other.collections_) collect(collection.seq, collection.at);
   expire(other.expired());
@@ -118,6 +155,7 @@ void Book::replace(History history) {
   const bool continues = on_dropping_ && history.has(seq) && agree_at(seq, history, history_).value_or(false);
   announce_dropping(history_.base().seq, continues ? history.base().seq : seq);
   history_.expire(last());
+  raise_label_format(history.base().stops.last > 0 ? kStoppableLabels : history.appended_format());
   history_ = std::move(history);
   history_.drop_drafts();
   unreadable_.clear();
@@ -128,6 +166,7 @@ void Book::replace(History history) {
 
 void Book::append(Label label, store::PayloadPtr payload) {
   const Entry& entry = history_.append(std::move(label), std::move(payload));
+  raise_label_format(history_.appended_format());
   write_append(changes_, entry);
   count_held(entry);
   listed_.set(history_.size());

@@ -43,8 +43,12 @@ class Book {
   [[nodiscard]] const History& chain() const { return history_; }
   [[nodiscard]] uint64_t last() const { return history_.last(); }
   [[nodiscard]] Read<std::optional<uint64_t>> find(std::string_view id) const { return history_.find(id); }
-  /// That of its last entry. An honest sender's never falls.
+  /// The newest that it has had.
   [[nodiscard]] uint64_t label_format() const;
+  /// False for a number that it does not have. At a sender, it counts only for a batch with a signed head.
+  [[nodiscard]] bool is_stopped(uint64_t seq) const;
+  /// Whether that batch has expired, or was put after one of these that is stopped.
+  [[nodiscard]] Read<bool> must_stop(const Label& label, SigningTime now) const;
   [[nodiscard]] uint64_t receipted() const;
   [[nodiscard]] Read<std::optional<SignedHead>> head_over(uint64_t seq) const { return history_.head_over(seq); }
   [[nodiscard]] const SignedHead* newest_head(uint64_t seq = kMaxSeq) const { return history_.newest_head(seq); }
@@ -100,6 +104,8 @@ class Book {
   /// The same, for a history whose slices are synced.
   virtual void replace(History history);
   virtual void append(Label label, store::PayloadPtr payload);
+  /// For an entry with no signed head.
+  Read<void> set_fate(uint64_t seq, Fate fate);
   /// For an entry that lacks its bytes.
   virtual void attach(uint64_t seq, store::PayloadPtr payload);
   /// Drops the slices that have the entries after this one, and keeps those in memory. Only a snapshot stores that.
@@ -181,6 +187,7 @@ class Book {
   std::optional<Checkpoint> read_cut(uint64_t seq, RecordReader& record) const;
   void replay_slice(RecordReader& record);
 
+  void raise_label_format(uint64_t format);
   void count_padding();
   /// Brings the entries from this one on, which are not collected, back into memory.
   Read<void> unarchive(uint64_t first);
@@ -212,6 +219,8 @@ class Book {
   History history_;
   /// The link of the entry that `label_format` last read, which may be on the disk, and its answer.
   mutable std::pair<crypto::Digest, uint64_t> known_format_;
+  /// Zero until it is past `kDatedLabels`, which the last entry shows.
+  uint64_t stored_format_ = 0;
   std::deque<Collection> collections_;
   std::set<uint64_t> unreadable_;
   bool names_held_ = false;

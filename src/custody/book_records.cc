@@ -122,6 +122,7 @@ void Book::write_history(Writer& writer) const {
 
 void Book::write_snapshot(Writer& writer) const {
   write_firm(writer);
+  if (stored_format_ > 0) write_seq(writer, RecordKind::kLabelFormat, stored_format_);
   write_history(writer);
   for (const Collection& collection : collections_) write_collection(writer, collection);
   write_seq(writer, RecordKind::kExpire, expired());
@@ -143,6 +144,8 @@ void Book::replay(RecordKind kind, RecordReader& record) {
       });
       return append(std::move(label), std::move(payload));
     }
+    case RecordKind::kLabelFormat:
+      return raise_label_format(reader.varint(kNewestLabels));
     case RecordKind::kDropHeads:
       return drop_heads(reader.varint(history_.recent_heads().size()));
     case RecordKind::kForked: {
@@ -191,6 +194,9 @@ void Book::replay_at(uint64_t seq, RecordKind kind, RecordReader& record) {
     case RecordKind::kAttach:
       if (!reader.require(seq > std::max(expired(), history_.archived()))) return;
       return attach(seq, hold(read_payload(reader, history_.recent(seq).label.bytes), segments()));
+    case RecordKind::kFate:
+      if (!reader.require(seq > history_.archived())) return;
+      return history_.set_fate(seq, static_cast<Fate>(reader.varint(static_cast<uint8_t>(Fate::kWithdrawn))));
     case RecordKind::kTruncate:
       if (const std::optional<Checkpoint> last = read_cut(seq, record)) truncate(*last);
       return;

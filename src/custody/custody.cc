@@ -204,6 +204,11 @@ class GatewayCustody : public Custody {
     outbox(to).receipt(id, wait.from(context_.runtime.now()), std::move(reply));
   }
 
+  void withdraw(const ChannelId& to, std::string id, const Wait& wait, ReceiptReply reply) override {
+    if (!outboxes_.contains(to)) return reply(refuse_unknown(to));
+    outbox(to).withdraw(id, wait.from(context_.runtime.now()), std::move(reply));
+  }
+
   [[nodiscard]] Outcome<std::vector<SentBatch>> list_sent(const ChannelId& to, uint64_t after) const override {
     return outboxes_.contains(to) ? outboxes_.at(to).list(after) : refuse_unknown(to);
   }
@@ -254,11 +259,11 @@ class GatewayCustody : public Custody {
 
   CollectorLease& collector_lease(const ChannelId& from) override { return inbox(from).lease(); }
 
-  void search(const ChannelId& peer, Side side, const std::string& name, SearchDeadline deadline,
+  void search(const ChannelId& peer, Side side, const Sought& sought, SearchDeadline deadline,
               std::function<void(Namesakes)> reply) override {
-    if (side == Side::kOutbox && outboxes_.contains(peer)) return outbox(peer).search(name, deadline, reply);
+    if (side == Side::kOutbox && outboxes_.contains(peer)) return outbox(peer).search(sought, deadline, reply);
     if (side == Side::kInbox && inboxes_.contains(peer))
-      return search_book(context_, inbox(peer).book(), name, deadline, reply);
+      return search_book(context_, inbox(peer).book(), sought, deadline, reply);
     reply({});
   }
 

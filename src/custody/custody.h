@@ -77,7 +77,7 @@ struct Extent {
 
 struct Namesakes;
 
-/// Nothing stands for a batch that is synced here and has no receipt yet.
+/// Nothing stands for a batch that is synced here and has no receipt yet. Look at a receipt's `fate`.
 using Verdict = Outcome<std::optional<Receipt>>;
 using ReceiptReply = std::function<void(Verdict)>;
 using VerdictsReply = std::function<void(std::vector<Verdict>)>;
@@ -153,6 +153,8 @@ class Custody {
   /// wait. The rest leave no trace.
   virtual void submit_all(std::vector<std::unique_ptr<Upload>> uploads, const Wait& wait, VerdictsReply reply) = 0;
   virtual void receipt(const ChannelId& to, std::string id, const Wait& wait, ReceiptReply reply) = 0;
+  /// Syncs the bank's wish that the batch be stopped, and then goes on as `receipt`. The receiver decides.
+  virtual void withdraw(const ChannelId& to, std::string id, const Wait& wait, ReceiptReply reply) = 0;
   /// Up to kMaxPageBatches of those whose names are kept. It waits for the first, and none means not yet.
   virtual void receipts(const ChannelId& to, uint64_t after, const Wait& wait, Reply<std::vector<Receipt>> reply) = 0;
   /// Up to kMaxPageBatches of the synced batches whose names are kept. Both are refused until the gateway has caught
@@ -183,8 +185,8 @@ class Custody {
   /// Of one of its inboxes.
   virtual CollectorLease& collector_lease(const ChannelId& from) = 0;
 
-  /// All that one side holds under an id or a file's name, until the deadline: see custody/namesakes.h.
-  virtual void search(const ChannelId& peer, Side side, const std::string& name, std::shared_ptr<Instant> deadline,
+  /// All such batches that one side holds, until the deadline: see custody/namesakes.h.
+  virtual void search(const ChannelId& peer, Side side, const Sought& sought, std::shared_ptr<Instant> deadline,
                       std::function<void(Namesakes)> reply) = 0;
   /// A page of the receipts for what was sent to the peer, or received from it, whether or not their names are kept.
   virtual void all_receipts(const ChannelId& peer, bool sent, ReceiptCursor after, const ReceiptFilter& filter,

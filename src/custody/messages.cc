@@ -23,6 +23,7 @@ enum ProgressTag : uint8_t {
   kCarriedMarkTag = 6,
   kLabelFormatTag = 7,
   kAbilitiesTag = 8,
+  kStopsTag = 9,
   kStatusTurnTag = 16
 };
 enum HeadAnswerTag : uint8_t {
@@ -55,7 +56,7 @@ enum PositionTag : uint8_t {
 enum EchoTag : uint8_t { kKeptTurnTag = 1 };
 enum NamesQuestionTag : uint8_t { kWantsHeadsTag = 1 };
 enum NamesAnswerTag : uint8_t { kCollectionsTag = 1, kFollowsDamageTag = 2, kHeadsTag = 3 };
-enum BatchTag : uint8_t { kNameTag = 1, kFirstChunkTag = 2, kDetailsTag = 3 };
+enum BatchTag : uint8_t { kNameTag = 1, kFirstChunkTag = 2, kDetailsTag = 3, kPassageTag = 5 };
 enum SentRecordTag : uint8_t { kAwaitedTag = 1 };
 enum RecallTag : uint8_t { kAnyChannelTag = 1 };
 enum ReturnedTag : uint8_t { kChannelTag = 1 };
@@ -153,6 +154,10 @@ Question read_question(Reader& reader) {
       return Echo{reader.varint()};
     case 7:
       return read_dates(reader);
+    case 8:
+      return StopsQuestion{.after = reader.varint(kMaxSeq), .through = reader.varint(kMaxSeq)};
+    case 9:
+      return Correction{std::string(reader.text(reader.remaining()))};
     default:
       return HeadQuestion{Duration(reader.varint(kMaxSeq))};
   }
@@ -189,12 +194,10 @@ std::string read_name(Reader& reader) {
   return name;
 }
 
-/// A peer gets no more of this gateway's memory and disk than the format that it was told allows.
-bool is_known_format(const Details& details) { return details.more.empty(); }
-
 Label read_label(Reader& reader) {
   Label label = read_without_name(reader);
-  reader.require(is_valid_id(label.id) && is_known_format(label.details));
+  reader.require(is_valid_id(label.id) && label.details.is_known_format());
+  reader.require(label.fate == Fate::kStored || (is_stopped(label.fate) && label.details.stop_terms()));
   label.name = read_name(reader);
   return label;
 }
@@ -255,12 +258,13 @@ Details read_change(Reader& reader, const Details& previous) {
   const SigningTime time =
       previous.accepted_at.value_or(SigningTime()) + SigningTime::duration(code % 2 == 0 ? -code / 2 : code / 2);
   Details details{time, to_bytes(reader.rest())};
-  reader.require(time >= SigningTime() && time <= kLatestSigningTime && is_known_format(details));
+  reader.require(time >= SigningTime() && time <= kLatestSigningTime && details.is_known_format());
   return details;
 }
 
 Bytes extensions_of(const BatchRecord& batch, const Details& previous) {
-  if (batch.name.empty() && batch.first_chunk == 0 && batch.details == previous) return {};
+  if (batch.name.empty() && batch.first_chunk == 0 && batch.details == previous && batch.passage == Passage::kFirst)
+    return {};
   Writer writer;
   if (!batch.name.empty()) write_extension(writer, kNameTag, [&](Writer& value) { value.text(batch.name); });
   if (batch.first_chunk > 0) {
@@ -268,6 +272,12 @@ Bytes extensions_of(const BatchRecord& batch, const Details& previous) {
   }
   if (batch.details != previous)
     write_extension(writer, kDetailsTag, [&](Writer& value) { write_change(value, batch.details, previous); });
+  if (batch.passage != Passage::kFirst) {
+    write_extension(writer, kPassageTag, [&](Writer& value) {
+      value.varint(static_cast<uint8_t>(batch.passage));
+      if (!batch.has_bytes()) value.raw(batch.sha256);
+    });
+  }
   return writer.take();
 }
 
@@ -300,6 +310,7 @@ Bytes encode(const Progress& progress, const Epoch& usual) {
   }
   if (progress.label_format) write_count(writer, kLabelFormatTag, *progress.label_format);
   if (progress.abilities != 0) write_count(writer, kAbilitiesTag, progress.abilities);
+  if (progress.stops.last > 0) write_extension(writer, kStopsTag, [&](Writer& value) { write(value, progress.stops); });
   if (progress.turn.number > 0)
     write_extension(writer, kStatusTurnTag, [&](Writer& value) { progress.turn.write(value); });
   return writer.take();
@@ -313,6 +324,7 @@ std::optional<Progress> decode_progress(ByteView bytes, const Epoch& usual) {
     if (tag == kLargestBatchTag) progress.largest_batch = {value.varint(kMaxBatchBytes), value.varint(kMaxBatchBytes)};
     if (tag == kLabelFormatTag) progress.label_format = value.varint();
     if (tag == kAbilitiesTag) progress.abilities = value.varint();
+    if (tag == kStopsTag) progress.stops = read_stops(value);
     if (tag == kCarriedMarkTag) {
       progress.carried.channel = value.text(kMaxChannelNameBytes);
       progress.carried.mark = {value.varint(kMaxSeq), read_signed(value, usual)};
@@ -364,7 +376,9 @@ Bytes encode(const Question& question) {
                           writer.varint(echo.challenge);
                           if (echo.kept_turn > 0) write_count(writer, kKeptTurnTag, echo.kept_turn);
                         },
-                        [&](const Dates& dates) { write_dates(writer, dates); }},
+                        [&](const Dates& dates) { write_dates(writer, dates); },
+                        [&](const Correction& correction) { writer.text(correction.proof); },
+                        [&](const StopsQuestion& stops) { writer.varint(stops.after).varint(stops.through); }},
              question);
   return writer.take();
 }
@@ -427,7 +441,8 @@ std::optional<HeadAnswer> decode_head_answer(ByteView bytes) {
   const std::optional<Progress> progress = decode_progress(reader.blob(reader.remaining()), answer.epoch);
   if (!progress) return std::nullopt;
   answer.progress = *progress;
-  answer.head = {.seq = progress->seq, .link = reader.array<32>(), .other_links = reader.array<32>()};
+  answer.head = {
+      .seq = progress->seq, .link = reader.array<32>(), .other_links = reader.array<32>(), .stops = progress->stops};
   answer.most_run_weight = reader.varint(kMaxRunWeight);
   read_extensions(reader, [&](uint64_t tag, Reader& value) {
     if (tag == kSentTag) answer.sent = read_signed(value);
@@ -503,7 +518,7 @@ Record RecordCodec::read(Reader& reader) const {
   Record record = read_fields(reader, kind_and_flag / 2, id_, epoch_);
   if (auto* const batch = std::get_if<BatchRecord>(&record)) batch->details = details_;
   if (kind_and_flag % 2 == 0) return record;
-  Reader extensions(reader.blob(kMaxRecordBytes));
+  Reader extensions(reader.blob(kMaxDetailedRecordBytes));
   read_extensions(extensions, [&](uint64_t tag, Reader& value) {
     auto* const batch = std::get_if<BatchRecord>(&record);
     auto* const returned = std::get_if<ReturnedRecord>(&record);
@@ -513,6 +528,10 @@ Record RecordCodec::read(Reader& reader) const {
     if (batch != nullptr && tag == kNameTag) batch->name = read_name(value);
     if (batch != nullptr && tag == kFirstChunkTag) batch->first_chunk = value.varint(kMaxChunks);
     if (batch != nullptr && tag == kDetailsTag) batch->details = read_change(value, details_);
+    if (batch != nullptr && tag == kPassageTag && value.require(batch->details.stop_terms().has_value())) {
+      batch->passage = static_cast<Passage>(value.varint(static_cast<uint8_t>(Passage::kInDoubt)));
+      if (!batch->has_bytes()) batch->sha256 = value.array<sizeof(crypto::Digest)>();
+    }
   });
   reader.require(extensions.ok());
   return record;

@@ -21,7 +21,7 @@ struct CarriedMark {
 };
 
 /// The bits of what a receiver states for one stream. journal/next-formats.md gives out the others.
-enum Ability : uint8_t { kUnpacksMarkup = 1 << 2, kRefusesFullCompression = 1 << 4 };
+enum Ability : uint8_t { kReadsProperties = 1 << 0, kUnpacksMarkup = 1 << 2, kRefusesFullCompression = 1 << 4 };
 
 constexpr uint64_t abilities_for(Compression accepted) {
   return (accepted >= Compression::kMarkup ? kUnpacksMarkup : 0) |
@@ -37,6 +37,8 @@ constexpr Compression agree(Compression wanted, uint64_t abilities) {
 struct Progress {
   uint64_t seq = 0;
   Signed stored;
+  /// Through that batch. The sender asks which they are.
+  Stops stops;
   /// A status leaves it out once it has been told.
   Mark mark;
   LargestBatch largest_batch;
@@ -219,9 +221,26 @@ struct Dates {
 };
 inline constexpr size_t kMostDates = 2049;
 
+/// These fit in one answer however their fates alternate.
+inline constexpr uint64_t kMostBatchesInStopsQuestion = 8192;
+/// Answered with how far the answer goes, and the ranges of the stopped batches in (after, through] up to there. Or
+/// with no bytes, if not even the vault has the first.
+struct StopsQuestion {
+  uint64_t after = 0;
+  uint64_t through = 0;
+
+  bool operator==(const StopsQuestion&) const = default;
+};
+
+/// The receiver's own proof, as JSON, that a batch is in doubt which its present disk has otherwise. Answered with no
+/// bytes, once it has put that right.
+struct Correction {
+  std::string proof;
+};
+
 /// Its place is a question's kind on the wire, so new ones go last.
-using Question =
-    std::variant<HeadQuestion, Position, NamesQuestion, BytesQuestion, SmallBatchesQuestion, Recall, Echo, Dates>;
+using Question = std::variant<HeadQuestion, Position, NamesQuestion, BytesQuestion, SmallBatchesQuestion, Recall, Echo,
+                              Dates, StopsQuestion, Correction>;
 
 Bytes encode(const Progress& progress, const Epoch& usual = {});
 Bytes encode(const Question& question);
@@ -234,6 +253,23 @@ std::optional<NamesAnswer> decode_names_answer(ByteView bytes);
 
 // The stream carries on from the head that the receiver gave, so its records need no numbers.
 
+/// What the sender knows of a batch that can be stopped. The numbers are on the wire.
+enum class Passage : uint8_t {
+  /// No other run of the receiver can have had it, so its bank cannot have read it. It is void if it is stopped.
+  kFirst,
+  /// It is in doubt if it is stopped.
+  kOfferedBefore,
+  /// It has had its receipt, and is not judged again.
+  kStored,
+  /// The sender stops it, or it was stopped before. These two bring no bytes.
+  kVoid,
+  kInDoubt,
+};
+constexpr bool brings_bytes(Passage passage) { return passage < Passage::kVoid; }
+constexpr Fate fate_if_stopped(Passage passage) {
+  return passage == Passage::kFirst || passage == Passage::kVoid ? Fate::kVoid : Fate::kInDoubt;
+}
+
 /// Its chunks follow, each after the length of its frame, or after a zero if it is not compressed.
 struct BatchRecord {
   std::string id;
@@ -243,6 +279,11 @@ struct BatchRecord {
   /// The receiver said that it has those before this one.
   uint64_t first_chunk = 0;
   Details details;
+  Passage passage = Passage::kFirst;
+  /// It is sent only in place of the bytes.
+  crypto::Digest sha256{};
+
+  [[nodiscard]] bool has_bytes() const { return brings_bytes(passage); }
 };
 /// The sender's signature of all so far.
 struct SentRecord {
@@ -280,7 +321,9 @@ struct OldHeadRecord {
 /// Its place is a record's kind on the wire, so new ones go last.
 using Record =
     std::variant<BatchRecord, SentRecord, CollectedRecord, CheckpointRecord, NameRecord, ReturnedRecord, OldHeadRecord>;
+/// Apart from a batch's details, and with them.
 inline constexpr size_t kMaxRecordBytes = 1024;
+inline constexpr size_t kMaxDetailedRecordBytes = kMaxRecordBytes + kMaxDetailsBytes;
 
 /// One stream's records, each of which leaves out what it shares with those before.
 class RecordCodec {

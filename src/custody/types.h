@@ -12,17 +12,18 @@
 #include "crypto/hash.h"
 #include "custody/compression/choice.h"
 #include "custody/details.h"
+#include "custody/fate.h"
 #include "custody/outbox/receipt_waits.h"
 
 namespace relaymesh::custody {
 
-/// A batch's name is 1 to this many bytes of UTF-8, with no control characters.
-inline constexpr size_t kMaxIdBytes = 255;
 inline constexpr uint64_t kMaxBatchBytes = uint64_t{64} << 30;
 /// A smaller batch is stored once for each peer, so that no block of the disk has more holders than can be counted.
 inline constexpr uint64_t kLeastSharedBytes = 16 * 1024;
 inline constexpr uint64_t kMaxSeq = uint64_t{1} << 62;
 inline constexpr size_t kMaxPageBatches = 1000;
+/// In a channel whose batches can be stopped. Their names stay in memory until their fates are known.
+inline constexpr uint64_t kMaxPendingStoppable = 100'000;
 
 struct Commons;
 struct Budgets;
@@ -104,7 +105,9 @@ struct Refusal {
     kForked,              ///< 409
     kClosing,             ///< 409
     kExpired,             ///< 410
+    kStopped,             ///< 410
     kPredecessorMissing,  ///< 412
+    kPredecessorStopped,  ///< 412
     kTooLarge,            ///< 413
     kSpoolFull,           ///< 429
     kCatchingUp,          ///< 503
@@ -143,6 +146,13 @@ struct Submission {
   std::string name;
   /// If given, other bytes are refused.
   std::optional<crypto::Digest> sha256;
+  /// The batch is refused if it cannot have these.
+  Properties properties;
+  /// From headers that clients send unasked. The batch goes without those that it cannot have.
+  Properties incidental;
+  std::optional<SigningTime> expires_at;
+  /// `after` fixes only the order, so the batch goes even if that one is stopped.
+  bool follows_any_fate = false;
 };
 
 struct BatchInfo {
@@ -154,9 +164,29 @@ struct BatchInfo {
   /// Empty unless it was submitted with one.
   std::string name;
   Details details;
+  Fate fate = Fate::kStored;
+};
+
+/// What a search looks for: an id or a file's name, or the value of one property.
+struct Sought {
+  Sought(std::string text = {}, std::string property = {}) : text(std::move(text)), property(std::move(property)) {}
+
+  std::string text;
+  std::string property;
+
+  /// Of anything with an id, a name and details.
+  [[nodiscard]] bool matches(const auto& batch) const {
+    if (property.empty()) return batch.id == text || batch.name == text;
+    return is_among(batch.details.properties());
+  }
+  [[nodiscard]] bool is_among(const Properties& properties) const {
+    const auto found = properties.find(property);
+    return found != properties.end() && found->second == text;
+  }
 };
 
 struct SentBatch {
+  /// One that is stopped has a signed head too, and is collected like any other.
   enum class State { kPending, kReceipted, kCollected };
 
   BatchInfo batch;

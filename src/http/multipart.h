@@ -26,7 +26,7 @@ class MultipartWriter {
 /// Takes a body in pieces of any size, and keeps no more than one part's head.
 class MultipartReader {
  public:
-  static constexpr size_t kMaxHeadBytes = 4096;
+  static constexpr size_t kMaxHeadBytes = 16 * 1024;
 
   /// An error from any of them ends the reading.
   struct Listener {

@@ -10,6 +10,8 @@ TYPES: dict[str, tuple[type, ...]] = {"object": (dict,), "array": (list,), "stri
                                       "number": (int, float), "boolean": (bool,), "null": (type(None),)}
 KEYWORDS = {"$ref", "description", "type", "format", "enum", "pattern", "items", "properties", "required"}
 
+#: stopping_test.py draws these, and errors_test.py the rest.
+OF_STOPPING = {"withdrawBatch", "void", "stopped_in_doubt", "too_late", "predecessor_stopped"}
 #: The operations that have succeeded, and the error codes that were answered, in this process.
 seen: set[str] = set()
 

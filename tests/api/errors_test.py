@@ -79,7 +79,7 @@ class ErrorsTest(TwoBanks):
             ("PUT", "/v1/outbox/bank-b/a/b", "404 not_found"),
             ("GET", "/v1/group", "404 no_group"),
             ("GET", "/v1/group/self", "404 no_group"),
-            ("DELETE", "/v1/outbox/bank-b/x", "405 method_not_allowed"),
+            ("POST", "/v1/outbox/bank-b/x", "405 method_not_allowed"),
             *(("PUT", f"/v1/outbox/bank-b/{bad}", "400 bad_request")
               for bad in ("", "a%0d%0aX:%20y", "%00", "%ff", "%zz", "x" * 256, "x?wait=-1", "x?wait=nan", "x?wait=y")),
             *(("GET", f"/v1/inbox/bank-b{bad}", "400 bad_request")
@@ -374,7 +374,7 @@ class ErrorsTest(TwoBanks):
 
 if __name__ == "__main__":
     result = unittest.main(exit=False).result
-    unseen = contract.described() - GROUPS_ONLY - contract.seen if len(sys.argv) == 1 else set()
+    unseen = contract.described() - GROUPS_ONLY - contract.OF_STOPPING - contract.seen if len(sys.argv) == 1 else set()
     if unseen:
         print(f"described, but never answered: {sorted(unseen)}")
     sys.exit(0 if result.wasSuccessful() and not unseen else 1)

@@ -17,7 +17,8 @@ OPEN_TO_ANY = {"getHealth", "getReadiness", "getMemberNumber"}
 DENIALS = {"putBatch": "412 predecessor_missing", "postBatches": "412 predecessor_missing",
            "getReceipt": "404 unknown_batch", "getProof": "404 unknown_batch", "traceBatch": "404 unknown_batch",
            "getBatch": "204", "getBatches": "204", "markCollected": "409 forked", "getReceipts": "200",
-           "listSent": "200", "lookUpSent": "200", "listBatches": "200", "listAllBatches": "200"}
+           "listSent": "200", "lookUpSent": "200", "listBatches": "200", "listAllBatches": "200",
+           "withdrawBatch": "404 unknown_batch"}
 #: These tell of the gateway's own state, and deny no batch.
 OTHERS = OPEN_TO_ANY | {"getCollected", "getFork", "resolveFork", "getSessions", "getPeers", "getMetrics",
                         "getArchive", "getSentArchive", "getReceivedArchive", "reportFolders", "getGroup",

@@ -47,10 +47,24 @@ class DatedTest(TwoBanks):
         done = subprocess.run([program, *words], capture_output=True, text=True, timeout=PATIENCE_S)
         self.assertEqual(done.returncode, 0, done)
 
+    def test_no_property_is_dropped_in_silence_and_the_last_release_verifies_a_receipt_that_has_some(self) -> None:
+        self.start_released()
+        (self.files / "file").write_text("1")
+        self.assertIn("without its properties",
+                      self.a.command("send", "bank-b", self.files / "file", "--property", "a=b", status=1))
+        self.upgrade("bank-a")
+        self.is_dated("heard")
+        typed = self.a.put("typed", b"1", "-H", "Content-Type: text/xml")
+        self.assertEqual((typed.status, typed.headers["batch-properties-dropped"]), (200, "content-type"))
+        self.upgrade("bank-b")
+        eventually(lambda: self.a.put("x", b"1", "-H", "Batch-Properties: a=b").status == 200, "it was accepted")
+        self.assertTrue(self.is_dated("x"))
+
     def test_batches_are_dated_once_both_gateways_are_upgraded_and_the_last_release_verifies_them(self) -> None:
         self.start_released()
         self.upgrade("bank-a")
         self.assertFalse(self.is_dated("early"))
+        self.assertEqual(self.a.put("x", b"1", "-H", "Batch-Properties: a=b").outcome, "400 bad_request")
         self.upgrade("bank-b")
         eventually(lambda: self.b.read(2, wait=0).status == 204, "the gateways had compared chains")
         self.assertTrue(self.is_dated("late"))

@@ -20,6 +20,8 @@ struct Batch {
   uint64_t bytes = 0;
   std::string sha256;  ///< In hexadecimal, as is the chain.
   std::string chain;
+  /// `void` or `in_doubt` if it was stopped, and so has no bytes. Otherwise empty.
+  std::string outcome;
 };
 
 struct Page {

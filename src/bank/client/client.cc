@@ -40,14 +40,21 @@ bool is_to(const PeerChannel& peer, const json::value& body) {
   return text_at(body, "/to") == peer.peer && text_at(body, "/channel") == peer.channel;
 }
 
-/// Whether it is a whole receipt, or word of a pending batch, for exactly this file.
+/// Whether it is a whole receipt, or word of a pending or stopped batch, for exactly this file.
 bool is_about(const PeerChannel& peer, const Submission& file, const Answer& answer) {
-  const json::value& body = answer.body;
-  const bool is_whole = answer.status == 200 ? custody::parse_receipt(json::serialize(body)).has_value()
-                                             : answer.status == 202 && has(body, "/state");
+  const json::value& body = answer.is_stopped() ? answer.body.at("proof") : answer.body;
+  const bool is_whole = answer.status == 200 || answer.is_stopped() ? has(body, "/outcome") == answer.is_stopped() &&
+                                                                          custody::parse_receipt(json::serialize(body))
+                                                                    : answer.status == 202 && has(body, "/state");
   return is_whole && is_to(peer, body) && text_at(body, "/id") == file.id &&
          count_at(body, "/bytes") == file.content.stamp.bytes &&
          text_at(body, "/sha256") == to_hex(file.content.sha256);
+}
+
+/// A gateway of 0.6.0 or earlier ignores those headers.
+bool lacks_details(const Submission& file, const json::value& batch) {
+  return has(batch, "/sha256") && has(batch, "/seq") &&
+         ((!file.properties.empty() && !has(batch, "/properties")) || (file.expires_at && !has(batch, "/expires_at")));
 }
 
 tl::unexpected<Error> not_a_receipt(const Submission& file) {
@@ -73,6 +80,8 @@ bool will_pass(std::string_view code) {
 }
 
 std::string Answer::code() const { return text_at(body, "/error"); }
+
+bool Answer::is_stopped() const { return status == 410 && has(body, "/proof/outcome"); }
 
 tl::unexpected<Error> Answer::refusal() const {
   if (code().empty()) return fail("the server answered {}: check that the URL is a gateway's", status);
@@ -104,6 +113,7 @@ Submitted Client::submit(const PeerChannel& peer, std::span<const Submission> fi
     upload = Upload(files, progress);
     io::HttpCall call = upload.call(peer);
     if (!after.empty()) call.headers.add("After", io::percent_encode(after));
+    if (!after.empty() && !files[0].needs_predecessor) call.headers.add("After-Outcome", "any");
     if (!peer_keys.empty()) call.headers.add("Peer-Keys", peer_keys);
     return perhaps_stale(std::move(call), accepts_stale_);
   };
@@ -146,16 +156,34 @@ Result<std::vector<Answer>> Client::receipts(const PeerChannel& peer, std::span<
   const std::string first = peer_path("outbox", peer, "/" + io::percent_encode(files[0].id));
   RM_ASSIGN(answers.emplace_back(), answer_from(call({.target = first}, wait)));
   if (answers[0].succeeded() && !is_about(peer, files[0], answers[0])) return not_a_receipt(files[0]);
+  if (answers[0].is_stopped() && !is_about(peer, files[0], answers[0])) return not_a_receipt(files[0]);
+  if (answers[0].succeeded() && lacks_details(files[0], answers[0].body)) {
+    return fail(
+        "{} was accepted without its properties or expiry: this gateway is too old for them, or it had that batch "
+        "already",
+        files[0].id);
+  }
   if (answers[0].status != 200 || files.size() == 1) return answers;
 
   const std::string next = peer_path("receipts", peer, fmt::format("?after={}", count_at(answers[0].body, "/seq")));
   const json::value page = parse_json(call(perhaps_stale({.target = next})).value_or(io::HttpResponse()).body_text());
   for (const json::value& receipt : list_at(page, "/receipts")) {
     if (answers.size() == files.size() || text_at(receipt, "/id") != files[answers.size()].id) continue;
-    if (Answer answer{200, receipt}; is_about(peer, files[answers.size()], answer))
+    if (Answer answer{200, receipt};
+        is_about(peer, files[answers.size()], answer) && !lacks_details(files[answers.size()], receipt))
       answers.push_back(std::move(answer));
   }
   return answers;
+}
+
+Result<Answer> Client::withdraw(const PeerChannel& peer, const std::string& id, Duration wait) {
+  const io::HttpCall request{.method = "DELETE", .target = peer_path("outbox", peer, "/" + io::percent_encode(id))};
+  RM_ASSIGN(Answer answer, answer_from(call(request, wait)));
+  const bool is_about_it =
+      answer.status == 200 ? text_at(answer.body, "/proof/outcome") == "void" : answer.status == 202;
+  if (answer.succeeded() && (!is_about_it || text_at(answer.body, "/id") != id))
+    return not_a_gateway("about that batch");
+  return answer;
 }
 
 Result<Downloaded> Client::download(Download download) {

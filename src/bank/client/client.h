@@ -15,6 +15,8 @@ struct Answer {
   [[nodiscard]] bool succeeded() const { return status / 100 == 2; }
   /// The `error` code of a refusal.
   [[nodiscard]] std::string code() const;
+  /// Whether it says that its batch is void or in doubt. That is final.
+  [[nodiscard]] bool is_stopped() const;
   /// The refusal in words.
   [[nodiscard]] tl::unexpected<Error> refusal() const;
 };
@@ -55,6 +57,8 @@ class Client {
                    const std::string& peer_keys = "", const Progress& progress = {});
   /// The answer about the first. If that is its receipt, those of some of the next follow.
   Result<std::vector<Answer>> receipts(const PeerChannel& peer, std::span<const Submission> files, Duration wait);
+  /// The answer of `DELETE /v1/outbox/PEER/ID`.
+  Result<Answer> withdraw(const PeerChannel& peer, const std::string& id, Duration wait);
   /// If an answer is cut short, it asks for the rest.
   Result<Downloaded> download(Download download);
   /// A `POST` that earlier releases do not know. If one member turns it down, the others are asked.

@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include "custody/receipts/receipt.h"
+
 namespace relaymesh::bank {
 namespace {
 
@@ -9,8 +11,8 @@ constexpr uint64_t kPieceBytes = 256 * 1024;
 // The gateway's limits.
 constexpr size_t kMostParts = 1000;
 constexpr uint64_t kMostBodyBytes = 4 * 1024 * 1024;
-/// Apart from its id and name.
-constexpr uint64_t kMostPartHeadBytes = 256;
+/// Apart from its id, name and properties.
+constexpr uint64_t kMostPartHeadBytes = 320;
 
 tl::unexpected<Error> not_the_batch(uint64_t seq, const PeerChannel& peer) {
   return not_a_gateway(fmt::format("batch {} from {}, with the bytes that it should have", seq, peer.label()));
@@ -23,6 +25,7 @@ size_t Upload::most_together(std::span<const Submission> files) {
   for (uint64_t bytes = 0; count < std::min(files.size(), kMostParts); ++count) {
     const Submission& one = files[count];
     bytes += one.content.stamp.bytes + kMostPartHeadBytes + 3 * (one.id.size() + one.name.size());
+    for (const auto& [name, value] : one.properties) bytes += name.size() + 3 * value.size() + 2;
     if (bytes > kMostBodyBytes) break;
   }
   return std::max<size_t>(count, 1);
@@ -37,6 +40,11 @@ io::HttpCall Upload::call(const PeerChannel& to) {
     io::HttpHeaders headers;
     headers.add("Batch-Sha256", to_hex(one.content.sha256));
     if (!one.name.empty()) headers.add("Batch-Name", io::percent_encode(one.name));
+    std::string list;
+    for (const auto& [name, value] : one.properties)
+      list += fmt::format("{}{}={}", list.empty() ? "" : ",", name, io::percent_encode(value));
+    if (!list.empty()) headers.add("Batch-Properties", list);
+    if (one.expires_at) headers.add("Batch-Expires", custody::to_text(*one.expires_at));
     if (one.is_spooled) {
       return {"PUT", peer_path("outbox", to, fmt::format("/{}?wait=0&body=spooled", io::percent_encode(one.id))),
               std::move(headers)};

@@ -4,6 +4,7 @@
 
 #include "bank/client/batch.h"
 #include "bank/client/local_files.h"
+#include "custody/details.h"
 #include "http/http_client.h"
 #include "http/multipart.h"
 
@@ -22,6 +23,10 @@ struct Submission {
   std::string name;
   /// The gateway is to take the bytes that it has for another peer. Such a file goes alone.
   bool is_spooled = false;
+  custody::Properties properties;
+  std::optional<custody::SigningTime> expires_at;
+  /// It is stopped if the batch that it is put after is. Otherwise that only fixes its place.
+  bool needs_predecessor = false;
 };
 
 /// Files on their way up. Each is open only while it is read.

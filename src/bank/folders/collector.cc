@@ -238,6 +238,7 @@ Status Collector::hold(Cursor from, uint64_t through) {
   const uint64_t first = from.seq + 1;
   std::vector<fs::path> files;
   RM_ASSIGN(const Downloaded done, client_.download({peer_, first, from.chain, through - from.seq, staging_.drafts()}));
+  if (done.answer.is_stopped()) return post_collection({.seq = first, .chain = text_at(done.answer.body, "/chain")});
   if (done.batches.empty()) return done.answer.refusal();
   for (const SavedBatch& batch : done.batches) {
     RM_ASSIGN(fs::path file, staging_.hold(batch));
@@ -275,7 +276,7 @@ Result<Answer> Collector::fetch(Duration wait, const Progress& progress, size_t 
   const bool is_gone = done.answer.code() == "expired";
   if (done.answer.status == 204 && !next.missing.empty())
     return fail("the gateway no longer has batch {}", download.seq);
-  if (done.batches.empty() && !is_gone) return done.answer;
+  if (done.batches.empty() && !is_gone && !done.answer.is_stopped()) return done.answer;
   RM_ASSIGN(const Page page, client_.list_received(peer_, download.seq - 1));
   // The bank has removed such a file once already, and these folders have come back from a backup.
   if (is_gone || (when_ != Collected::kOnceSaved && page.collected_through >= download.seq)) {
@@ -283,6 +284,7 @@ Result<Answer> Collector::fetch(Duration wait, const Progress& progress, size_t 
     if (is_gone || next != cursor_) return done.answer;
   }
   for (const SavedBatch& batch : done.batches) RM_TRY(stage(batch, group));
+  pass_stopped(done.answer, page, next);
 
   // A later fault ends the group early, and comes up again at the start of the next.
   uint64_t bytes = 0;
@@ -295,6 +297,7 @@ Result<Answer> Collector::fetch(Duration wait, const Progress& progress, size_t 
     done =
         client_.download({peer_, listed.seq, next.chain, end - listed.seq, staging_.drafts()}).value_or(Downloaded());
     for (const SavedBatch& batch : done.batches) RM_TRY(stage(batch, group));
+    pass_stopped(done.answer, page, next);
   }
   return Answer{200};
 }
@@ -306,6 +309,24 @@ Status Collector::pass_collected(uint64_t first, const Page& kept, Cursor& next)
     mark = {.seq = kept.batches.front().seq - 1};
   if (mark.seq >= first) pass_through(mark, first, next);
   return {};
+}
+
+void Collector::pass_stopped(const Answer& answer, const Page& page, Cursor& next) const {
+  if (!answer.is_stopped()) return;
+  std::vector<Batch> stopped{parse_batch(answer.body.at("proof")).value_or(Batch())};
+  // The page was not asked for with a chain, so it counts only from where it agrees.
+  auto listed = std::ranges::find(page.batches, stopped.front().chain, &Batch::chain);
+  while (listed != page.batches.end() && ++listed != page.batches.end() && !listed->outcome.empty() &&
+         listed->seq == stopped.back().seq + 1) {
+    stopped.push_back(*listed);
+  }
+  for (const Batch& batch : stopped) {
+    if (!next.wants(batch.seq)) continue;
+    io::log_warning("stopped_batch_passed",
+                    {{"peer", peer_.label()}, {"seq", batch.seq}, {"id", batch.id}, {"outcome", batch.outcome}});
+    for (SeqSet* set : {&next.missing, &next.in_doubt}) *set -= batch.seq;
+    if (batch.seq > next.seq) std::tie(next.seq, next.chain) = std::pair(batch.seq, batch.chain);
+  }
 }
 
 void Collector::pass_through(const Cursor& mark, uint64_t first, Cursor& next) const {

@@ -70,6 +70,8 @@ class Collector {
   Result<Answer> fetch(Duration wait, const Progress& progress, size_t most_files, Group& group);
   /// Moves past the batches that are collected, and are gone or not to be handed over again.
   Status pass_collected(uint64_t first, const Page& kept, Cursor& next);
+  /// Moves past the batch that the answer says was stopped, and those of the page that follow it and were too.
+  void pass_stopped(const Answer& answer, const Page& page, Cursor& next) const;
   void pass_through(const Cursor& mark, uint64_t first, Cursor& next) const;
   Status stage(const SavedBatch& batch, Group& group);
   Status commit(Group group);

@@ -237,6 +237,12 @@ Dispatcher::Verdict Dispatcher::judge(const Parcel& parcel, const Page& page, co
   }
   if (parcel.is_rewritten) return {given_up(parcel, "it was written to after it was taken, so it may be half written")};
   if (!has_bytes_of(parcel, twin)) return {};
+  if (!twin->outcome.empty()) {
+    return {
+        fmt::format("not sent, since batch {} to {} had this name and these very bytes, and was stopped ({}). To "
+                    "send it again, give it another name",
+                    twin->seq, folder_.peer(), twin->outcome)};
+  }
   return {
       fmt::format("a duplicate, so it was not sent: batch {} to {} has this name and these very bytes. To send it all "
                   "the same, give it another name",
@@ -300,6 +306,10 @@ Result<std::vector<Answer>> Dispatcher::fetch_receipts(std::span<const Parcel> a
     submissions.push_back(submission_of(parcel));
   Result<std::vector<Answer>> answers = client_.receipts(to_, submissions, wait);
   if (answers && answers->front().status == 200) return answers;
+  if (answers && answers->front().is_stopped()) {
+    RM_TRY(folder_.file_as_failed(accepted.front(), text_at(answers->front().body, "/message")));
+    return {};
+  }
   if (answers && answers->front().succeeded() && text_at(answers->front().body, "/state") != "forked") {
     problem = text_at(answers->front().body, "/problem");
     return {};

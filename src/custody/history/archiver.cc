@@ -9,6 +9,12 @@ constexpr uint64_t kMostSlicesBehind = 4;
 
 uint64_t recent_names(const Book& book) { return book.last() - book.chain().archived(); }
 
+/// What they take of the memory, counted in names with no properties.
+uint64_t weight_in_memory(const Book& book) {
+  constexpr uint64_t kPlainNameBytes = 300;
+  return recent_names(book) + book.chain().recent_detail_bytes() / kPlainNameBytes;
+}
+
 }  // namespace
 
 bool Archiver::may_start() const { return !draft_ && context_.check_disk() && !context_.store->is_full(); }
@@ -22,11 +28,11 @@ void Archiver::tend_books() {
   uint64_t total = 0;
   std::vector<Book*> books;
   for (Book& book : context_.books->all()) {
-    total += recent_names(book);
-    if (recent_names(book) > most / kMostBooksWorthTending) books.push_back(&book);
+    total += weight_in_memory(book);
+    if (weight_in_memory(book) > most / kMostBooksWorthTending) books.push_back(&book);
   }
   if (!may_start() || total <= most / context_.budgets().stores) return;
-  std::ranges::stable_sort(books, std::greater(), [](const Book* book) { return recent_names(*book); });
+  std::ranges::stable_sort(books, std::greater(), [](const Book* book) { return weight_in_memory(*book); });
   for (Book* book : books) {
     // The newest are the likeliest to be asked for.
     const uint64_t wanted = std::min(recent_names(*book) - recent_names(*book) / 4, slice_entries());

@@ -10,6 +10,10 @@ constexpr uint64_t stride(size_t level) { return uint64_t{1} << (3 * level); }
 
 /// Where a label's id would have its length, this and more stand for details of so many bytes, which come first.
 constexpr uint64_t kDetailsFollow = kMaxIdBytes + 1;
+/// Above those, this and a fate come before all else.
+constexpr uint64_t kFateComesFirst = kDetailsFollow + kMaxDetailsBytes;
+/// Is added to a checkpoint's number if its stops follow. Earlier releases refuse both.
+constexpr uint64_t kStopsFollow = kMaxSeq + 1;
 
 void write_bare(Writer& writer, const Label& label) { writer.text(label.id).varint(label.bytes).raw(label.sha256); }
 
@@ -34,7 +38,7 @@ Head Checkpoint::head() const {
   std::array<uint8_t, (kChainLevels - 1) * sizeof(crypto::Digest)> others{};
   auto* out = others.data();
   for (const crypto::Digest& link : std::span(links).subspan(1)) out = std::ranges::copy(link, out).out;
-  return {.seq = seq, .link = links[0], .other_links = crypto::sha256(others)};
+  return {.seq = seq, .link = links[0], .other_links = crypto::sha256(others), .stops = stops};
 }
 
 void write(Writer& writer, const Details& details) {
@@ -47,6 +51,7 @@ Details read_details(Reader& reader) {
 }
 
 void write_without_name(Writer& writer, const Label& label) {
+  if (label.fate != Fate::kStored) writer.varint(kFateComesFirst + static_cast<uint8_t>(label.fate));
   if (!label.details.empty()) {
     Writer details;
     write(details, label.details);
@@ -56,13 +61,18 @@ void write_without_name(Writer& writer, const Label& label) {
 }
 
 void write(Writer& writer, const Checkpoint& checkpoint) {
-  writer.varint(checkpoint.seq);
+  writer.varint(checkpoint.seq + (checkpoint.stops.last > 0 ? kStopsFollow : 0));
   for (const crypto::Digest& link : checkpoint.links) writer.raw(link);
+  if (checkpoint.stops.last > 0) write(writer, checkpoint.stops);
 }
 
 Label read_without_name(Reader& reader) {
   Label label;
-  uint64_t length = reader.varint(kDetailsFollow + kMaxDetailsBytes);
+  uint64_t length = reader.varint(kFateComesFirst + static_cast<uint8_t>(Fate::kWithdrawn));
+  if (length > kFateComesFirst) {
+    label.fate = static_cast<Fate>(length - kFateComesFirst);
+    length = reader.varint(kFateComesFirst);
+  }
   if (length >= kDetailsFollow) {
     Reader details(reader.raw(length - kDetailsFollow));
     label.details = read_details(details);
@@ -81,8 +91,11 @@ Duration read_clock(Reader& reader) {
 }
 
 Checkpoint read_checkpoint(Reader& reader) {
-  Checkpoint checkpoint{.seq = reader.varint(kMaxSeq)};
+  const uint64_t number = reader.varint(kStopsFollow + kMaxSeq);
+  Checkpoint checkpoint{.seq = number % kStopsFollow};
   for (crypto::Digest& link : checkpoint.links) link = reader.array<32>();
+  if (number >= kStopsFollow) checkpoint.stops = read_stops(reader);
+  reader.require(checkpoint.stops.last <= checkpoint.seq);
   return checkpoint;
 }
 
@@ -119,8 +132,22 @@ crypto::Digest Chain::fold(uint64_t seq, const Label& label, size_t levels) cons
   return hash;
 }
 
+const Stops& Chain::stops(uint64_t seq) const {
+  const auto later = std::ranges::upper_bound(stops_, seq, {}, &Stops::last);
+  return later == stops_.begin() ? base_.stops : *std::prev(later);
+}
+
+StoppedRanges Chain::stopped(uint64_t after, uint64_t through) const {
+  StoppedRanges ranges;
+  for (auto next = std::ranges::upper_bound(stops_, after, {}, &Stops::last);
+       next != stops_.end() && next->last <= through; ++next) {
+    extend(ranges, {next->last, 1, at(next->last).label.fate});
+  }
+  return ranges;
+}
+
 Checkpoint Chain::checkpoint(uint64_t seq) const {
-  Checkpoint checkpoint{.seq = seq};
+  Checkpoint checkpoint{.seq = seq, .stops = stops(seq)};
   for (size_t level = 0; level < kChainLevels; ++level) checkpoint.links[level] = at_level(seq, level);
   return checkpoint;
 }
@@ -129,12 +156,30 @@ crypto::Digest Chain::next_link(const Label& label) const { return fold(last() +
 
 Entry& Chain::append(Label label) {
   const crypto::Digest chain = next_link(label);
+  if (is_stopped(label.fate)) stops_.push_back(stops(last()).then(last() + 1, label.fate));
+  detail_bytes_ += label.details.more.size();
   return entries_.emplace_back(Entry{.label = std::move(label), .chain = chain});
+}
+
+void Chain::set_fate(uint64_t seq, Fate fate) {
+  const Fate before = std::exchange(at(seq).label.fate, fate);
+  if (!is_stopped(before) && !is_stopped(fate)) return;
+  auto next = std::ranges::lower_bound(stops_, seq, {}, &Stops::last);
+  if (is_stopped(before)) next = stops_.erase(next);
+  if (is_stopped(fate)) next = stops_.insert(next, {seq});
+  for (; next != stops_.end(); ++next) *next = stops(next->last - 1).then(next->last, at(next->last).label.fate);
+}
+
+void Chain::keep_through(uint64_t seq) {
+  for (; last() > seq; entries_.pop_back()) detail_bytes_ -= entries_.back().label.details.more.size();
+  stops_.erase(std::ranges::upper_bound(stops_, seq, {}, &Stops::last), stops_.end());
 }
 
 void Chain::forget_through(uint64_t seq) {
   const Checkpoint base = checkpoint(seq);
-  entries_.erase(entries_.begin(), entries_.begin() + (seq - base_.seq));
+  for (; base_.seq < seq; ++base_.seq, entries_.pop_front())
+    detail_bytes_ -= entries_.front().label.details.more.size();
+  stops_.erase(stops_.begin(), std::ranges::upper_bound(stops_, seq, {}, &Stops::last));
   base_ = base;
 }
 

@@ -23,6 +23,8 @@ struct Label {
   /// Of its file. Usually empty.
   std::string name;
   Details details;
+  /// It is no part of the chain, and travels with it.
+  Fate fate = Fate::kStored;
 
   bool operator==(const Label&) const = default;
   /// Whenever each was accepted.
@@ -42,7 +44,7 @@ struct Entry {
   store::PayloadPtr payload;
 
   [[nodiscard]] BatchInfo info(uint64_t seq) const {
-    return {seq, label.id, label.bytes, label.sha256, chain, label.name, label.details};
+    return {seq, label.id, label.bytes, label.sha256, chain, label.name, label.details, label.fate};
   }
 };
 
@@ -51,6 +53,7 @@ struct Checkpoint {
   uint64_t seq = 0;
   /// For each level, the link at the last multiple of 8^level.
   std::array<crypto::Digest, kChainLevels> links{};
+  Stops stops;
 
   static Checkpoint first(std::string_view from, std::string_view to, std::string_view channel = {});
   [[nodiscard]] Head head() const;
@@ -107,15 +110,22 @@ class Chain {
   [[nodiscard]] const Entry& at(uint64_t seq) const { return entries_.at(seq - base_.seq - 1); }
   Entry& at(uint64_t seq) { return entries_.at(seq - base_.seq - 1); }
 
-  /// These three take the base's number too.
+  /// These four take the base's number too.
   [[nodiscard]] const crypto::Digest& link(uint64_t seq) const { return at_level(seq, 0); }
   [[nodiscard]] Checkpoint checkpoint(uint64_t seq) const;
   [[nodiscard]] Head head(uint64_t seq) const { return checkpoint(seq).head(); }
+  [[nodiscard]] const Stops& stops(uint64_t seq) const;
+  /// Those in (after, through].
+  [[nodiscard]] StoppedRanges stopped(uint64_t after, uint64_t through) const;
+  /// Of the entries' properties and the like.
+  [[nodiscard]] uint64_t detail_bytes() const { return detail_bytes_; }
 
   /// The link that this batch would make as the next.
   [[nodiscard]] crypto::Digest next_link(const Label& label) const;
   Entry& append(Label label);
-  void keep_through(uint64_t seq) { entries_.resize(seq - base_.seq); }
+  /// It takes a hash for each later entry that is stopped.
+  void set_fate(uint64_t seq, Fate fate);
+  void keep_through(uint64_t seq);
   void forget_through(uint64_t seq);
 
   /// The steps from the digest of the batch at `seq` to the link at `head`.
@@ -139,6 +149,9 @@ class Chain {
 
   Checkpoint base_;
   std::deque<Entry> entries_;
+  /// Through each entry that is stopped.
+  std::vector<Stops> stops_;
+  uint64_t detail_bytes_ = 0;
 };
 
 }  // namespace relaymesh::custody

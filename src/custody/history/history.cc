@@ -65,6 +65,25 @@ Read<crypto::Digest> History::link(uint64_t seq) const {
   return found.links[0];
 }
 
+Read<Stops> History::stops(uint64_t seq) const {
+  if (seq == base_.seq) return base_.stops;
+  // A chain that has had none reads nothing for this.
+  if (seq >= archived() || archive_end().stops.last <= seq) return recent_.stops(seq);
+  RM_ASSIGN(const auto chain, chain_with(seq));
+  return chain->stops(seq);
+}
+
+Read<StoppedRanges> History::stopped(uint64_t after, uint64_t through) const {
+  StoppedRanges ranges;
+  RM_ASSIGN(const Stops latest, stops(std::max(through, base_.seq)));
+  while (after < latest.last && after < through) {
+    RM_ASSIGN(const auto chain, chain_with(after + 1));
+    const uint64_t end = std::min(latest.last, after < archived() ? page_at(after + 1)->last() : last());
+    for (const StoppedRange& range : chain->stopped(std::exchange(after, end), end)) extend(ranges, range);
+  }
+  return ranges;
+}
+
 Read<std::vector<ProofStep>> History::prove(uint64_t seq, uint64_t head) const {
   LastProof proof{.way = Chain::way(seq, head)};
   RM_ASSIGN(proof.head_link, link(head));
@@ -181,6 +200,7 @@ const SignedHead* History::newest_head(uint64_t seq) const {
 }
 
 const Entry& History::append(Label label, store::PayloadPtr payload) {
+  appended_format_ = std::max(appended_format_, label.details.format());
   Entry& entry = recent_.append(std::move(label));
   entry.payload = std::move(payload);
   // A receiver may remember a name that its sender forgot and used again. The newer use counts.
@@ -323,7 +343,7 @@ bool History::replay_slice(Slice slice, size_t heads, const Checkpoint& end) {
   if (slice.last <= last()) {
     drop_archived(slice.last, heads);
   } else {
-    recent_ = Chain({.seq = slice.last, .links = end.links});
+    recent_ = Chain({.seq = slice.last, .links = end.links, .stops = end.stops});
   }
   slices_.push_back(std::move(slice));
   return true;

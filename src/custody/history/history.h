@@ -39,6 +39,12 @@ class History {
   [[nodiscard]] Read<Checkpoint> checkpoint(uint64_t seq) const;
   [[nodiscard]] Read<crypto::Digest> link(uint64_t seq) const;
   [[nodiscard]] Read<Head> head(uint64_t seq) const { return checkpoint(seq).map(&Checkpoint::head); }
+  [[nodiscard]] Read<Stops> stops(uint64_t seq) const;
+  /// Those in (after, through].
+  [[nodiscard]] Read<StoppedRanges> stopped(uint64_t after, uint64_t through) const;
+  /// The newest of any label that was appended to this object.
+  [[nodiscard]] uint64_t appended_format() const { return appended_format_; }
+  [[nodiscard]] uint64_t recent_detail_bytes() const { return recent_.detail_bytes(); }
   /// The checkpoints at `archived` and at `last`.
   [[nodiscard]] const Checkpoint& archive_end() const { return recent_.base(); }
   [[nodiscard]] Checkpoint end() const { return recent_.checkpoint(last()); }
@@ -68,8 +74,9 @@ class History {
   [[nodiscard]] const SignedHead* newest_head(uint64_t seq) const;
 
   const Entry& append(Label label, store::PayloadPtr payload = nullptr);
-  /// For an entry that is not archived.
+  /// Both are for an entry that is not archived.
   void attach(uint64_t seq, store::PayloadPtr payload) { recent_.at(seq).payload = std::move(payload); }
+  void set_fate(uint64_t seq, Fate fate) { recent_.set_fate(seq, fate); }
   /// Not before the newest. Of those for one number, the first and the last are kept.
   void add_head(const SignedHead& head);
   /// How many of the newest heads were stored after this time, and could be dropped.
@@ -144,6 +151,7 @@ class History {
   uint64_t unindexed_pages_ = 0;
 
   Chain recent_;
+  uint64_t appended_format_ = kPlainLabels;
   std::deque<SignedHead> heads_;
   /// The keys point into the recent entries.
   boost::unordered_flat_map<std::string_view, uint64_t, std::hash<std::string_view>> seq_by_id_;

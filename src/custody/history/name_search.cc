@@ -31,11 +31,11 @@ struct PageToSift {
 
 class BookSearch : public std::enable_shared_from_this<BookSearch> {
  public:
-  BookSearch(Context& context, const Book& book, std::string name, SearchDeadline deadline,
+  BookSearch(Context& context, const Book& book, Sought sought, SearchDeadline deadline,
              std::function<void(Namesakes)> reply)
       : context_(context),
         book_(book),
-        name_(std::move(name)),
+        sought_(std::move(sought)),
         deadline_(std::move(deadline)),
         reply_(std::move(reply)) {}
 
@@ -74,7 +74,7 @@ class BookSearch : public std::enable_shared_from_this<BookSearch> {
       pages->push_back({info.after, std::min(info.last(), through), info.checksum,
                         stretches_of(*info.slice, info.offset, info.size)});
     }
-    const auto sift = [pages, name = name_] {
+    const auto sift = [pages, name = sought_.text] {
       std::erase_if(*pages, [&](const PageToSift& page) { return !page.may_have(name); });
     };
     read_step(sift, infos.front().slice->payload, [this, pages, after = infos.back().after] {
@@ -89,7 +89,7 @@ class BookSearch : public std::enable_shared_from_this<BookSearch> {
     for (uint64_t seq = std::min(through, chain.last()); seq > std::max(after, chain.base().seq); --seq) {
       const Read<EntryPtr> entry = chain.at(seq);
       if (!entry) return fall_short(entry.error().message);
-      if ((*entry)->label.id != name_ && (*entry)->label.name != name_) continue;
+      if (!sought_.matches((*entry)->label)) continue;
       const std::optional<SignedHead> head = chain.head_over(seq).value_or(std::nullopt);
       const auto stored_at = head && head->sent ? std::optional(head->stored.time) : std::nullopt;
       if (!take({(*entry)->info(seq), Namesake::Place::kBook, stored_at})) return false;
@@ -113,7 +113,8 @@ class BookSearch : public std::enable_shared_from_this<BookSearch> {
       return end();
     }
     const bool is_former = volume->era != vault.era_after(book_.chain().base().seq);
-    sift_volume(context_, vault, *volume, {.filter = {.id = name_}, .most = SIZE_MAX},
+    sift_volume(context_, vault, *volume,
+                {.filter = {.id = sought_.text, .property = sought_.property}, .most = SIZE_MAX},
                 [this, self = shared_from_this(), place = volume->end(), is_former](const Outcome<RunReceipts>& read) {
                   if (!read) fall_short(read.error().message);
                   !read || take_receipts(*read, is_former) ? search_vault(place) : end();
@@ -125,8 +126,7 @@ class BookSearch : public std::enable_shared_from_this<BookSearch> {
     found_.lacks_through = std::max(found_.lacks_through, std::min(read.lacks_through, searched_after_));
     searched_after_ = std::min(searched_after_, read.start);
     return std::all_of(read.receipts.rbegin(), read.receipts.rend(), [&](const Receipt& one) {
-      return take({{one.seq, one.id, one.bytes, one.sha256, one.chain, one.name, one.details},
-                   is_former ? Namesake::Place::kFormerChain : Namesake::Place::kVault,
+      return take({one.info(), is_former ? Namesake::Place::kFormerChain : Namesake::Place::kVault,
                    one.sent ? std::optional(one.filed_at()) : std::nullopt});
     });
   }
@@ -152,7 +152,7 @@ class BookSearch : public std::enable_shared_from_this<BookSearch> {
 
   Context& context_;
   const Book& book_;
-  std::string name_;
+  Sought sought_;
   SearchDeadline deadline_;
   std::function<void(Namesakes)> reply_;
   Namesakes found_;
@@ -161,9 +161,9 @@ class BookSearch : public std::enable_shared_from_this<BookSearch> {
 
 }  // namespace
 
-void search_book(Context& context, const Book& book, std::string name, SearchDeadline deadline,
+void search_book(Context& context, const Book& book, Sought sought, SearchDeadline deadline,
                  std::function<void(Namesakes)> reply) {
-  std::make_shared<BookSearch>(context, book, std::move(name), std::move(deadline), std::move(reply))
+  std::make_shared<BookSearch>(context, book, std::move(sought), std::move(deadline), std::move(reply))
       ->search_names(kMaxSeq);
 }
 

@@ -38,6 +38,8 @@ enum class RecordKind : uint8_t {
   kSendersDates = 27,
   kDropped = 30,
   kShared = 33,
+  kFate = 35,
+  kLabelFormat = 36,
   // Like kOpen, these two have no number of a book.
   kOpenRemnant = 31,
   kOpenChannel = 32,

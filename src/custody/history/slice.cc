@@ -11,6 +11,8 @@ namespace {
 constexpr uint64_t kMostPageHeldBytes = 4 * 1024 * 1024;
 /// Large batches have many extents.
 constexpr size_t kEnoughSliceBytes = 1024 * 1024;
+/// Only long properties fill so many, and they must not make the cached pages large.
+constexpr size_t kEnoughPageBytes = 128 * 1024;
 constexpr size_t kCachedPages = 256;
 
 void add_ranges(Extents& ranges, std::span<const store::Extent> extents) {
@@ -117,6 +119,7 @@ Draft draft_slice(const Chain& chain, const std::deque<SignedHead>& heads, uint6
     for (; seq < through && page.keys.size() < page_entries; ++seq) {
       const auto& [label, link, payload] = chain.at(seq + 1);
       if (payload && sums.held_bytes > 0 && sums.held_bytes + label.bytes > kMostPageHeldBytes) break;
+      if (pages.view().size() - page.info.offset > kEnoughPageBytes && !label.details.more.empty()) break;
       write_entry(pages, chain.at(seq + 1));
       page.keys.push_back(IdIndex::key_of(label.id));
       sums.bytes += label.bytes;

@@ -17,10 +17,10 @@ Read<void> fill_page(const Book& book, uint64_t after, uint64_t through, std::ve
   for (uint64_t seq = std::max(after, book.expired()); seq < through && page.size() < kMaxPageBatches;) {
     ++seq;
     RM_ASSIGN(const EntryPtr entry, book.chain().at(seq));
-    if (entry->payload) {
+    if (entry->payload || is_stopped(entry->label.fate)) {
       page.push_back(entry->info(seq));
     } else {
-      seq = book.chain().skip_names(seq);
+      seq = std::clamp(book.collected(), seq, book.chain().skip_names(seq));
     }
   }
   return {};
@@ -108,6 +108,7 @@ void Inbox::read(uint64_t seq, std::optional<crypto::Digest> previous_chain, con
     const Read<EntryPtr> read = seq > book_.expired() ? book_.chain().at(seq) : EntryPtr();
     if (!read) return reply(tl::unexpected(read.error()));
     const EntryPtr& entry = *read;
+    if (book_.is_stopped(seq)) return reply(refuse(Code::kStopped, "batch {} was stopped", seq));
     if (!entry || !entry->payload) {
       return reply(refuse(Code::kExpired,
                           "batch {} from {} was collected, and this gateway no longer has its bytes. They go at the "

@@ -18,6 +18,12 @@ void InboxBook::restore_head(const SignedHead& head) {
   add_head(head);
 }
 
+Read<void> InboxBook::put_in_doubt(uint64_t seq) {
+  RM_TRY(set_fate(seq, Fate::kInDoubt));
+  drop_heads(std::ranges::count_if(chain().recent_heads(), [seq](const SignedHead& head) { return head.seq >= seq; }));
+  return {};
+}
+
 void InboxBook::keep_names_longer(Duration by) {
   if (std::exchange(names_longer_, by) != by) write_terms(changes());
 }

@@ -49,6 +49,8 @@ class InboxBook final : public Book {
 
   /// It takes the place of those that a refill had to sign before it came.
   void restore_head(const SignedHead& head);
+  /// Drops the heads over that batch too, since they were signed for its old fate.
+  Read<void> put_in_doubt(uint64_t seq);
   void keep_names_longer(Duration by);
   void set_certainty(const std::optional<Certainty>& certainty);
   void set_settled_after_end(uint64_t version);

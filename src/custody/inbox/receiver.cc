@@ -207,6 +207,7 @@ void Receiver::note_settled(uint64_t before, const Status& settled) {
   if (!settled) return abort(settled.error().message);
   stats_.problem.clear();
   for (uint64_t seq = before + 1; seq <= book_.last(); ++seq) {
+    if (book_.is_stopped(seq)) continue;
     ++stats_.received_batches;
     stats_.received_bytes += book_.chain().recent(seq).label.bytes;
   }
@@ -267,6 +268,7 @@ Read<Progress> Receiver::progress() {
   } else if (!progress_ || next.seq != durable_ || next.withholds_receipts()) {
     next.seq = durable_;
     RM_ASSIGN(const Head stored, book_.chain().head(durable_));
+    next.stops = stored.stops;
     const SignedHead* head = book_.newest_head(durable_);
     const bool is_usable = head != nullptr && head->seq == durable_ &&
                            (durable_ > other_keys_through_ || notary_.is_current(Claim::kStored, stored, head->stored));
@@ -360,6 +362,10 @@ void Receiver::on_question(ByteView bytes, std::function<void(Bytes)> answer) {
                           answer({});
                           take_dates(dates);
                         },
+                        [&](const Correction& correction) {
+                          const Status taken = take_correction(correction);
+                          taken ? answer_once_synced(std::move(answer)) : abort(taken.error().message);
+                        },
                         [&](const auto& wanted) { answerer_.ask(wanted, std::move(answer)); }},
              *question);
 }
@@ -401,6 +407,27 @@ void Receiver::keep_names_for_sender(Duration wanted) {
   book_.keep_names_longer(std::max(std::min(wanted, kLongestKeptForSender) - covered, Duration()));
 }
 
+Status Receiver::take_correction(const Correction& correction) {
+  RM_ASSIGN(const Receipt proof, parse_receipt(correction.proof));
+  // The first link of a chain names both banks and the channel.
+  if (!book_.chain().has(proof.seq) || book_.chain().link(proof.seq) != proof.chain ||
+      proof.to != context_.books->owner() || proof.fate() != Fate::kInDoubt ||
+      proof.head_seq - proof.seq > kMaxPendingStoppable)
+    return fail("a proof came that puts none of these batches in doubt");
+  RM_ASSIGN(const BatchInfo own, book_.chain().info(proof.seq));
+  if (own.fate == Fate::kInDoubt) return {};
+  RM_TRY(verify_fate(proof, *context_.map));
+  const std::optional<Signed> sent = book_.receipted() == book_.last() ? book_.newest_head()->sent : std::nullopt;
+  RM_TRY(book_.put_in_doubt(proof.seq));
+  notary_.renew_epoch();
+  if (sent) book_.add_head({book_.last(), notary_.sign(Claim::kStored, book_.chain().end().head()), sent});
+  progress_.reset();
+  context_.on_event({Event::Level::kWarning, "batch_put_in_doubt", book_.label(),
+                     fmt::format("this disk had batch {} as {}, but this bank has signed that it is in doubt",
+                                 proof.seq, name_of(own.fate))});
+  return {};
+}
+
 void Receiver::take_dates(Dates dates) {
   // Once is all that a sender needs, and bounds what it can have written here.
   if (std::exchange(link_->has_dates, true)) return;
@@ -433,7 +460,8 @@ Read<HeadAnswer> Receiver::head_answer() {
   if (progress_ && progress_->full != full()) owe_status(Urgency::kUrgent);
   RM_ASSIGN(answer.progress, progress());
   answer.progress.label_format = link_->label_format = context_.options.label_format();
-  answer.progress.abilities = abilities_for(context_.options.accepted_compression.of(book_.key().with));
+  answer.progress.abilities =
+      kReadsProperties | abilities_for(context_.options.accepted_compression.of(book_.key().with));
   RM_ASSIGN(answer.head, book_.chain().head(durable_));
   if (const SignedHead* head = book_.newest_head(durable_); head != nullptr && head->seq == durable_) {
     answer.sent = head->sent;

@@ -112,6 +112,8 @@ class Receiver : public protocol::StreamSink {
   void owe_status(protocol::Urgency urgency);
   /// For as long as the vault would not.
   void keep_names_for_sender(Duration wanted);
+  /// A backup may hold a decision that the sender never heard, and that a later disk of this bank's made otherwise.
+  Status take_correction(const Correction& correction);
   void take_dates(Dates dates);
   /// The sender may drop batches on that answer, so no crash here may take the count of forks back.
   void answer_once_synced(std::function<void(Bytes)> answer);

@@ -22,7 +22,9 @@ void StoredDownload::extend(size_t most_batches, uint64_t most_bytes) {
   for (uint64_t seq = info().seq + 1; seq <= durable_ && batches_.size() < most_batches; ++seq) {
     // Whatever keeps a batch out is told to the reader that asks for it first.
     const EntryPtr entry = book_.chain().at(seq).value_or(nullptr);
-    if (!entry || !entry->payload || book_.lacks_bytes(seq) || bytes + entry->label.bytes > most_bytes) break;
+    if (!entry || !entry->payload || book_.lacks_bytes(seq) || is_stopped(entry->label.fate) ||
+        bytes + entry->label.bytes > most_bytes)
+      break;
     bytes += entry->label.bytes;
     batches_.push_back(entry->info(seq));
     for (const store::Extent& extent : entry->payload->extents()) all->add(extent);

@@ -88,7 +88,7 @@ void StreamReader::set_full(bool is_full) {
 bool StreamReader::read_record() {
   Pending pending;
   Record& record = pending.arrival.record;
-  const size_t size = peek(kMaxRecordBytes, [&](Reader& reader) { record = codec_.read(reader); });
+  const size_t size = peek(kMaxDetailedRecordBytes, [&](Reader& reader) { record = codec_.read(reader); });
   if (size == 0) return false;
   if (const auto* batch = std::get_if<BatchRecord>(&record); batch != nullptr && !begin_batch(*batch, pending)) {
     return false;
@@ -104,36 +104,37 @@ bool StreamReader::read_record() {
 bool StreamReader::begin_batch(const BatchRecord& batch, Pending& pending) {
   const std::optional<InboxBook::Part>& part = book_.part();
   const bool resumes = batch.first_chunk > 0;
-  if (resumes && (has_read_a_batch_ || !part || part->bytes != batch.bytes || part->check != batch.check ||
+  const uint64_t bytes = batch.has_bytes() ? batch.bytes : 0;
+  if (resumes && (has_read_a_batch_ || !part || part->bytes != bytes || part->check != batch.check ||
                   part->chunks != batch.first_chunk)) {
     return refuse_stream(fail("a batch resumes from chunks that are not here"));
   }
   if (!resumes && !has_read_a_batch_) book_.drop_part();
   const uint64_t kept_bytes = batch.first_chunk * store::kChunkBytes;
-  batch_bytes_ = batch.bytes;
+  batch_bytes_ = bytes;
   const auto take = [&] {
     has_read_a_batch_ = true;
-    batch_bytes_left_ = batch.bytes - kept_bytes;
+    batch_bytes_left_ = bytes - kept_bytes;
     pending.arrival.room = std::make_unique<Reservation>(book_.bytes());
     pending.arrival.room->set(batch_bytes_left_);
     pending.intake = std::make_unique<Intake>(context_, true, [this] { advance(); });
     if (resumes && part) pending.intake->resume(*part);
-    pending.intake->expect(batch.bytes);
+    pending.intake->expect(bytes);
   };
   if (run_weight_ == 0) {
     lacks_names_ = !make_room_for_inbox_names(context_, book_, pending_.size() + 1);
     full_ = lacks_names_;
-    if (!full_) set_full(make_room(context_, book_, batch.bytes, kept_bytes, std::cref(take)) != Lack::kNothing);
+    if (!full_) set_full(make_room(context_, book_, bytes, kept_bytes, std::cref(take)) != Lack::kNothing);
     if (full_) return false;
-  } else if (run_weight_ + run_weight(batch.bytes) > most_run_weight(context_.options)) {
+  } else if (run_weight_ + run_weight(bytes) > most_run_weight(context_.options)) {
     return refuse_stream(fail("too many batches came without the sender's signature"));
   } else {
     take();
     // Those before it in the run cannot be collected until its signature has come.
     pending.intake->promise().take();
   }
-  run_weight_ += run_weight(batch.bytes);
-  if (batch.bytes == 0) pending.intake->end();
+  run_weight_ += run_weight(bytes);
+  if (bytes == 0) pending.intake->end();
   return true;
 }
 
@@ -195,6 +196,10 @@ size_t StreamReader::peek(size_t most_bytes, const std::function<void(Reader&)>&
   Bytes joined;
   ByteView front = unread_.front().view();
   if (front.size() < most_bytes && unread_.size() > 1) {
+    // Most records are far shorter than they may be.
+    Reader first(front);
+    parse(first);
+    if (first.ok()) return front.size() - first.remaining();
     for (auto piece = unread_.begin(); piece != unread_.end() && joined.size() < most_bytes; ++piece) {
       joined.insert(joined.end(), piece->data(), piece->data() + std::min(piece->size(), most_bytes));
     }

@@ -47,12 +47,18 @@ Status Tail::take(Arrival arrival) {
 
 Status Tail::take_batch(BatchRecord batch, Arrival& arrival) {
   if (refill_) return fail("a batch came among the names of collected ones");
-  Label label{std::move(batch.id), batch.bytes, arrival.sha256, std::move(batch.name), std::move(batch.details)};
+  Label label{std::move(batch.id),
+              batch.bytes,
+              batch.has_bytes() ? arrival.sha256 : batch.sha256,
+              std::move(batch.name),
+              std::move(batch.details),
+              fate_if_stopped(batch.passage)};
+  if (batch.has_bytes()) label.fate = Fate::kStored;
   if (check_of(chain_.next_link(label)) != batch.check) {
     return fail("batch {} does not match the sender's chain", chain_.last() + 1);
   }
   chain_.append(std::move(label)).payload = std::move(arrival.payload);
-  rooms_.push_back(std::move(arrival.room));
+  arrivals_.emplace_back(std::move(arrival.room), batch.passage);
   return {};
 }
 
@@ -189,11 +195,21 @@ void Tail::settle_later(std::function<void(const Status&)> done) {
   }));
 }
 
+Read<void> Tail::judge_next(Passage passage) {
+  if (passage != Passage::kFirst && passage != Passage::kOfferedBefore) return {};
+  const uint64_t seq = book_.last() + 1;
+  RM_ASSIGN(const bool stops, book_.must_stop(chain_.at(seq).label, signing_time(context_.runtime.wall_time())));
+  if (stops) chain_.set_fate(seq, fate_if_stopped(passage));
+  return {};
+}
+
 Status Tail::settle_through(const Sent& sent) {
   RM_TRY(check_sent(chain_.head(sent.seq), sent.signed_by));
-  for (; book_.last() < sent.seq; rooms_.pop_front()) {
+  for (; book_.last() < sent.seq; arrivals_.pop_front()) {
+    RM_TRY(judge_next(arrivals_.front().second));
     Entry& entry = chain_.at(book_.last() + 1);
-    book_.append(std::move(entry.label), std::move(entry.payload));
+    if (is_stopped(entry.label.fate)) entry.payload.reset();
+    book_.append(entry.label, std::move(entry.payload));
   }
   for (; !old_heads_.empty() && old_heads_.front().seq <= sent.seq; old_heads_.pop_front())
     book_.restore_head(old_heads_.front());

@@ -57,6 +57,8 @@ class Tail {
 
   Status check_sent(const Head& head, const Signed& sent) const;
   Status settle_through(const Sent& sent);
+  /// Decides the fate of the book's next batch, unless it came with one.
+  Read<void> judge_next(Passage passage);
   Status finish_refill(Refill& refill, const Signed& sent);
   /// A slice of them in each turn of the loop.
   void copy_names(Refill& refill);
@@ -79,7 +81,7 @@ class Tail {
   Chain chain_;
   Reservation names_;
   /// For each batch in the chain.
-  std::deque<std::unique_ptr<Reservation>> rooms_;
+  std::deque<std::pair<std::unique_ptr<Reservation>, Passage>> arrivals_;
   uint64_t awaited_seq_ = 0;
   std::optional<Sent> sent_;
   /// An earlier one, for as long as `checking_` lasts.

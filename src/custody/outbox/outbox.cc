@@ -210,6 +210,65 @@ Outcome<void> Outbox::check_open() const {
   return check_current();
 }
 
+Outcome<void> Outbox::check_details(const Submission& submission) const {
+  if (book_.label_format() >= kStoppableLabels && book_.last() - book_.receipted() >= kMaxPendingStoppable) {
+    return refuse(Code::kSpoolFull, "a channel whose batches can be stopped holds {} that are pending, and {} has them",
+                  kMaxPendingStoppable, book_.label());
+  }
+  if (submission.expires_at && !sender_.is_stoppable_by_map()) {
+    return refuse(Code::kInvalid, "a batch to {} cannot expire, since the map does not mark that channel as stoppable",
+                  book_.label());
+  }
+  if ((submission.properties.empty() && !submission.expires_at) || sender_.label_format() >= kLabelsWithProperties)
+    return {};
+  if (!sender_.knows_label_format()) return context_.refuse_catching_up(book_.label());
+  return refuse(Code::kInvalid,
+                "a batch to {} can have no {} until every gateway of both banks runs a release after 0.6.0, and has "
+                "been heard to",
+                book_.label(), submission.expires_at ? "expiry" : "properties");
+}
+
+Outcome<void> Outbox::check_same_properties(uint64_t seq, const Properties& stated) const {
+  if (stated.empty()) return {};
+  RM_ASSIGN(const EntryPtr entry, book_.chain().at(seq));
+  const Properties kept = entry->label.details.properties();
+  for (const auto& [name, value] : stated) {
+    // Each try of a request has a place of its own in a trace.
+    if (name == "traceparent" || name == "tracestate" || Sought(value, name).is_among(kept)) continue;
+    if (!is_cut_off()) RM_TRY(check_current());
+    return custody::deny(Code::kIdConflict,
+                         "batch {} to {} has this name and these bytes, but not this value of the property {}. If this "
+                         "is that batch, repeat it as it was. A new name would deliver the bytes again",
+                         seq, book_.label(), name);
+  }
+  return {};
+}
+
+Outcome<Bytes> Outbox::details_for(const Submission& submission) const {
+  RM_TRY(check_details(submission));
+  std::optional<StopTerms> terms;
+  const bool has_format = sender_.label_format() >= kLabelsWithProperties;
+  if (has_format && sender_.is_stoppable_by_map()) terms.emplace().expires_at = submission.expires_at;
+  if (submission.after && !submission.follows_any_fate && book_.label_format() >= kStoppableLabels) {
+    RM_ASSIGN(const std::optional<uint64_t> found, seq_of(*submission.after));
+    const uint64_t seq = found.value_or(0);
+    if (seq <= sender_.receipted() && book_.is_stopped(seq)) {
+      return refuse(Code::kPredecessorStopped, "batch {:?} to {} was stopped, so none can be put after it",
+                    *submission.after, book_.label());
+    }
+    // That holds even if the map has dropped its mark since.
+    if (seq > std::max(sender_.receipted(), book_.chain().archived()) &&
+        book_.chain().recent(seq).label.details.stop_terms())
+      terms = StopTerms{submission.expires_at, *submission.after};
+  }
+  if (!has_format) return {};
+  Properties all = submission.properties;
+  for (const auto& property : submission.incidental) {
+    if (const auto [place, is_new] = all.insert(property); is_new && !check_properties(all)) all.erase(place);
+  }
+  return encode_details(all, terms);
+}
+
 Outcome<void> Outbox::check_disks(uint64_t bytes, bool is_new) const {
   RM_TRY(check_fits_disk(bytes, largest_batch(context_, Side::kOutbox), "this gateway"));
   return is_new ? check_fits_disk(bytes, sender_.largest_batch(), book_.peer()) : Outcome<void>();
@@ -272,6 +331,8 @@ Outcome<std::unique_ptr<Upload>> Outbox::begin_upload(Submission submission) {
     return refuse(Code::kInvalid, "a batch's name must be 1 to {} bytes of UTF-8, with no control characters",
                   kMaxIdBytes);
   }
+  if (const Status sound = check_properties(submission.properties); !sound)
+    return refuse(Code::kInvalid, "{}", sound.error().message);
   Outcome<std::unique_ptr<Upload>> upload = admit(submission);
   if (!upload && !knows(submission.id)) note_refused(submission, upload.error().message);
   return upload;
@@ -282,7 +343,7 @@ Outcome<std::unique_ptr<Upload>> Outbox::admit(const Submission& submission) {
   const uint64_t bytes = submission.bytes.value_or(0);
   RM_TRY(check_size(submission.id, bytes));
   RM_ASSIGN(const std::optional<uint64_t> known, seq_of(submission.id));
-  if (!known) RM_TRY(check_open());
+  if (!known) RM_TRY(check_open().and_then([&] { return check_details(submission); }));
   if (!known && !names_fit(context_, book_, arriving_.size() + 1)) {
     return refuse(Code::kSpoolFull, "the spool has no room for more batches to {} until older names are forgotten",
                   book_.label());
@@ -399,7 +460,8 @@ void Outbox::submit_all(std::vector<std::unique_ptr<Upload>> uploads, const Dead
 }
 
 void Outbox::place(Incoming& incoming) {
-  const auto& [id, after, bytes, name, sha256] = incoming.submission;
+  const std::string& id = incoming.submission.id;
+  const std::optional<std::string>& after = incoming.submission.after;
   const bool waits = lacks_predecessor(incoming.submission);
   if (waits && after && !turning_away_) {
     Instant patience = incoming.submitted_at + kLeastPredecessorWait;
@@ -445,7 +507,9 @@ Outcome<void> Outbox::check_same(uint64_t seq, const Label& label) const {
 
 Outcome<Label> Outbox::number(Incoming& incoming) {
   if (context_.failed()) return context_.refuse_failed();
-  const auto& [id, after, declared_bytes, name, declared_sha256] = incoming.submission;
+  const Submission& asked = incoming.submission;
+  const auto& [id, after, declared_bytes, name, declared_sha256] =
+      std::tie(asked.id, asked.after, asked.bytes, asked.name, asked.sha256);
   Intake& intake = incoming.intake;
   if (declared_bytes.value_or(intake.bytes()) != intake.bytes()) {
     return refuse(Code::kInvalid, "the batch has {} bytes, not the {} that were declared", intake.bytes(),
@@ -460,6 +524,7 @@ Outcome<Label> Outbox::number(Incoming& incoming) {
   RM_ASSIGN(const std::optional<uint64_t> seq, seq_of(id));
   if (seq) {
     RM_TRY(check_same(*seq, label));
+    RM_TRY(check_same_properties(*seq, asked.properties));
     if (intake.payload() && book_.lacks_bytes(*seq)) sender_.supply(*seq, intake.payload());
     return label;
   }
@@ -470,6 +535,7 @@ Outcome<Label> Outbox::number(Incoming& incoming) {
     return custody::deny(Code::kPredecessorMissing, "no batch to {} is named {:?}. Send that one first", book_.label(),
                          *after);
   }
+  RM_ASSIGN(label.details.more, details_for(asked));
   if (context_.loans && !incoming.sharing_key && label.bytes >= kLeastSharedBytes) {
     Loans::Offer offer{context_.store->seat().number, book_.key().with, book_.last() + 1, label, intake.payload()};
     // It shares the batch's own commit, and so comes before any answer.
@@ -528,6 +594,26 @@ void Outbox::receipt(const std::string& id, const Deadline& deadline, ReceiptRep
   context_.store->when_durable(std::move(again));
 }
 
+void Outbox::withdraw(const std::string& id, const Deadline& deadline, ReceiptReply reply) {
+  const Read<std::optional<uint64_t>> found = seq_of(id);
+  if (!found) return reply(tl::unexpected(found.error()));
+  const uint64_t seq = found->value_or(0);
+  if (seq == 0) return receipt(id, deadline, std::move(reply));
+  const Read<EntryPtr> entry = book_.chain().at(seq);
+  if (!entry) return reply(tl::unexpected(entry.error()));
+  if (!(*entry)->label.details.stop_terms()) {
+    return reply(refuse(Code::kInvalid,
+                        "batch {} to {} cannot be withdrawn. That needs a channel that the map marks as stoppable, and "
+                        "a release after 0.6.0 at both banks, when the batch is accepted",
+                        seq, book_.label()));
+  }
+  if (seq <= book_.receipted()) return receipt(id, deadline, std::move(reply));
+  if (context_.displaced) return reply(context_.refuse_catching_up(book_.label()));
+  if (const Outcome<void> writable = context_.check_disk(); !writable) return reply(tl::unexpected(writable.error()));
+  sender_.withdraw(seq);
+  context_.store->when_durable([=, this, reply = std::move(reply)] { receipt(id, deadline, reply); });
+}
+
 void Outbox::await_receipt(uint64_t seq, const Deadline& deadline, Task task) {
   awaiting_receipt_.add(seq, deadline, std::move(task));
   // Its commit may be waiting for another to share.
@@ -555,6 +641,7 @@ bool Outbox::is_cut_off() const { return !context_.displaced && sender_.has_no_r
 Read<SentBatch> Outbox::describe(uint64_t seq) const {
   using enum SentBatch::State;
   RM_ASSIGN(BatchInfo info, book_.chain().info(seq));
+  if (seq > sender_.receipted() && !sender_.is_withdrawn(seq)) info.fate = Fate::kStored;
   return SentBatch{std::move(info), seq > sender_.receipted() ? kPending
                                     : seq > book_.collected() ? kReceipted
                                                               : kCollected};
@@ -596,21 +683,26 @@ Outcome<SentBatch> Outbox::find(std::string_view id) const {
   return deny();
 }
 
-void Outbox::search(const std::string& name, const SearchDeadline& deadline,
-                    const std::function<void(Namesakes)>& reply) {
+void Outbox::search(const Sought& sought, const SearchDeadline& deadline, const std::function<void(Namesakes)>& reply) {
   // One that gets its number during the search may be missed by it.
   std::vector<std::string> arriving;
-  const auto is_named = [&](const Incoming* one) { return one->submission.id == name || one->submission.name == name; };
+  const auto is_named = [&](const Incoming* one) {
+    const Submission& asked = one->submission;
+    if (sought.property.empty()) return asked.id == sought.text || asked.name == sought.text;
+    return sought.is_among(asked.properties) || sought.is_among(asked.incidental);
+  };
   for (const auto& [id, uploads] : arriving_) {
     if (std::ranges::any_of(uploads, is_named) && !knows(id)) arriving.push_back(id);
   }
   std::ranges::sort(arriving);
-  search_book(context_, book_, name, deadline, [this, name, arriving, reply](Namesakes found) {
+  search_book(context_, book_, sought, deadline, [this, sought, arriving, reply](Namesakes found) {
+    const std::string& name = sought.text;
     found.arriving = arriving;
-    found.dropped = book_.dropped_as(name);
+    found.dropped = book_.dropped_as(sought);
     found.unlisted_drops_through = book_.unlisted_drops_through();
-    std::ranges::copy_if(refused_, std::back_inserter(found.refused),
-                         [&](const RefusedUpload& one) { return one.id == name || one.name == name; });
+    std::ranges::copy_if(refused_, std::back_inserter(found.refused), [&](const RefusedUpload& one) {
+      return sought.property.empty() && (one.id == name || one.name == name);
+    });
     const auto awaits_collection = [this](uint64_t seq) { return seq > book_.collected(); };
     const std::optional<uint64_t> exact = seq_of(name).value_or(std::nullopt);
     if (!awaits_collection(exact.value_or(0)) &&

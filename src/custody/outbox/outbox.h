@@ -39,13 +39,14 @@ class Outbox {
     bool gave_number = false;
   };
   void receipt(const std::string& id, const Deadline& deadline, ReceiptReply reply, const std::optional<Put>& put = {});
+  void withdraw(const std::string& id, const Deadline& deadline, ReceiptReply reply);
   void receipts(uint64_t after, const Deadline& deadline, Reply<std::vector<Receipt>> reply);
 
   [[nodiscard]] Outcome<std::vector<SentBatch>> list(uint64_t after) const;
   [[nodiscard]] std::vector<BatchInfo> list_synced(uint64_t after) const;
   [[nodiscard]] Outcome<SentBatch> find(std::string_view id) const;
   /// As `Custody::search`.
-  void search(const std::string& name, const SearchDeadline& deadline, const std::function<void(Namesakes)>& reply);
+  void search(const Sought& sought, const SearchDeadline& deadline, const std::function<void(Namesakes)>& reply);
 
   /// Makes every waiting request look again.
   void wake() { awaiting_receipt_.wake(); }
@@ -62,6 +63,11 @@ class Outbox {
   [[nodiscard]] Outcome<void> check_current(uint64_t seq = 0) const;
   /// Why no batch can be numbered now, if none can.
   [[nodiscard]] Outcome<void> check_open() const;
+  /// Why a new batch cannot have the properties or the expiry that it states, if it cannot.
+  [[nodiscard]] Outcome<void> check_details(const Submission& submission) const;
+  [[nodiscard]] Outcome<void> check_same_properties(uint64_t seq, const Properties& stated) const;
+  /// `Details::more` for a new batch, whose predecessor is known.
+  [[nodiscard]] Outcome<Bytes> details_for(const Submission& submission) const;
   [[nodiscard]] Outcome<void> check_disks(uint64_t bytes, bool is_new) const;
   [[nodiscard]] Outcome<void> check_size(std::string_view id, uint64_t bytes) const;
   [[nodiscard]] bool lacks_predecessor(const Submission& submission) const;

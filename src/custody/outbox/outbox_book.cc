@@ -43,10 +43,10 @@ std::vector<crypto::Digest> OutboxBook::dropped(std::string_view id) const {
   return hashes;
 }
 
-std::vector<DroppedBatch> OutboxBook::dropped_as(std::string_view name) const {
+std::vector<DroppedBatch> OutboxBook::dropped_as(const Sought& sought) const {
   std::vector<DroppedBatch> named;
   for (const auto& [id, dropped] : dropped_) {
-    if (id == name || dropped.batch.name == name) named.push_back(dropped);
+    if (sought.matches(dropped.batch)) named.push_back(dropped);
   }
   return named;
 }

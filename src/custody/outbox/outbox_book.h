@@ -32,8 +32,7 @@ class OutboxBook final : public Book {
   [[nodiscard]] uint64_t pending_bytes() const { return pending_bytes_; }
   /// The hashes of the batches of this id that the operator dropped after a fork.
   [[nodiscard]] std::vector<crypto::Digest> dropped(std::string_view id) const;
-  /// Those with this id or file name.
-  [[nodiscard]] std::vector<DroppedBatch> dropped_as(std::string_view name) const;
+  [[nodiscard]] std::vector<DroppedBatch> dropped_as(const Sought& sought) const;
   /// As in `Namesakes`.
   [[nodiscard]] uint64_t unlisted_drops_through() const { return unlisted_drops_through_; }
 

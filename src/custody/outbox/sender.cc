@@ -37,7 +37,8 @@ void Sender::on_open(protocol::SendChannel& channel) {
   ask_head([this](const HeadAnswer& head) {
     const std::optional<Firm> firm = book_.firm().follow(head.era, link_->channel.receivers_key());
     if (!firm) return abort(fenced_cause(book_.peer()));
-    if (!head.progress.label_format && book_.label_format() > kPlainLabels) {
+    if ((!head.progress.label_format && book_.label_format() > kPlainLabels) ||
+        ((head.progress.abilities & kReadsProperties) == 0 && book_.label_format() > kDatedLabels)) {
       return abort(fmt::format(
           "{} has gone back to a release that cannot read this session's batches, and must upgrade", book_.peer()));
     }
@@ -95,8 +96,9 @@ void Sender::check_next_status() {
   if (!status) return;
   std::vector<Notary::Claimed> claims;
   const auto add = [&](Claim claim, uint64_t seq, const Signed& signed_by) {
-    if (seq > book_.chain().archived() && seq <= book_.last())
-      claims.push_back({claim, book_.chain().head(seq).value(), signed_by});
+    if (seq <= book_.chain().archived() || seq > book_.last()) return;
+    claims.push_back({claim, book_.chain().head(seq).value(), signed_by});
+    claims.back().head.stops = status->stops;
   };
   if (status->seq > book_.receipted() && status->stored != link_->checked.stored)
     add(Claim::kStored, status->seq, status->stored);
@@ -112,6 +114,9 @@ void Sender::check_next_status() {
 
 void Sender::set_standing(Standing standing) {
   standing_ = standing;
+  const network::Network& network = context_.map->network;
+  const std::optional<NodeId> peer = network.find_node(book_.peer());
+  is_stoppable_by_map_ = peer && network.is_stoppable(context_.credentials.self, *peer, book_.channel());
   if (standing == Standing::kStranger) {
     abort(stranger_cause(book_.peer()));
     if (link_) link_->writer.reset();
@@ -217,6 +222,7 @@ void Sender::offer(const Progress& progress) {
   if (progress.seq >= newest.seq) {
     newest.seq = progress.seq;
     newest.stored = progress.stored;
+    newest.stops = progress.stops;
     newest.full = progress.full;
     newest.cursor = progress.cursor;
     largest_batch_ = progress.largest_batch;
@@ -232,7 +238,8 @@ void Sender::offer(const Progress& progress) {
 void Sender::take_progress() {
   if (!is_streaming()) return;
   const Progress& progress = link_->progress;
-  if (std::exchange(link_->checked.stored, progress.stored) != progress.stored) take_stored(progress);
+  if (!link_->is_asking_for_stops && std::exchange(link_->checked.stored, progress.stored) != progress.stored)
+    take_stored(progress);
   if (progress.mark.seq <= book_.receipted() && std::exchange(link_->checked.mark, progress.mark) != progress.mark) {
     take_mark(progress.mark);
   }
@@ -246,8 +253,9 @@ void Sender::take_stored(const Progress& progress) {
   const uint64_t seq = progress.seq;
   if (progress.withholds_receipts()) return;
   if (seq < std::max<uint64_t>(book_.receipted(), 1) || seq > std::max(durable_, link_->head.head.seq)) return;
-  const Read<Head> head = book_.chain().head(seq);
+  Read<Head> head = book_.chain().head(seq);
   if (!head) return;
+  head->stops = progress.stops;
   // A head that is signed again matters only if the one in the book no longer counts.
   const SignedHead* newest = book_.newest_head();
   if (newest != nullptr && newest->seq == seq && notary_.is_genuine(*head, *newest)) return;
@@ -255,12 +263,19 @@ void Sender::take_stored(const Progress& progress) {
     stats_.problem = fmt::format("no key that the map lists for {} signed its head", book_.peer());
     return;
   }
-  count(book_.chain().sums(std::max(book_.receipted(), learned_through_), seq).bytes);
+  if (!take_fates(progress)) return;
+  const uint64_t counted = std::max(book_.receipted(), learned_through_);
+  uint64_t bytes = book_.chain().sums(counted, seq).bytes;
+  for (const StoppedRange& range : book_.chain().stopped(counted, seq).value_or(StoppedRanges()))
+    bytes -= book_.chain().sums(range.first - 1, range.last()).bytes;
+  count(bytes);
   for (const SignedHead& old : std::exchange(link_->old_heads, {})) {
     if (old.seq > book_.receipted()) book_.add_head(old);
   }
   auto& sent = link_->sent;
   while (!sent.empty() && sent.front().first < seq) sent.pop_front();
+  // The signature that the receiver showed may be under the very key that has just been revoked.
+  while (seq == book_.receipted() && sent.size() > 1 && sent[1].first == seq) sent.pop_front();
   const bool has_sent = !sent.empty() && sent.front().first == seq;
   book_.add_head({seq, progress.stored, has_sent ? sent.front().second : notary_.sign(Claim::kSent, *head)});
   if (has_sent) sent.pop_front();
@@ -334,7 +349,8 @@ void Sender::start_stream() {
   if (head.sent && head.sent->epoch != book_.epoch().value_or(head.sent->epoch))
     learned_through_ = std::max(learned_through_, head.head.seq);
   if (head.sent) link_->sent.emplace_back(head.head.seq, *head.sent);
-  const StreamWriter::Start start{head, book_.collected() > link_->progress.mark.seq && has_mark()};
+  const StreamWriter::Start start{head, book_.collected() > link_->progress.mark.seq && has_mark(),
+                                  std::bind_front(&Sender::passage_of, this)};
   StreamWriter& writer = link_->writer.emplace(context_, book_, link_->channel, start, stats_,
                                                std::bind_front(&Sender::sign, this), [this](const std::string& cause) {
                                                  damage_search_.start();
@@ -431,15 +447,17 @@ bool Sender::comes_in_turn() {
   return batches_in_turn_ >= kLeastBatchesInTurn;
 }
 
+uint64_t Sender::label_format() const {
+  // A chain that has a format can be carried on only by those that read it, whatever has been heard since the start.
+  const uint64_t agreed = std::min(receivers_label_format_, context_.options.label_format());
+  return agreed >= kNewestLabels ? agreed : std::max(agreed, book_.label_format());
+}
+
 void Sender::append(Label label, store::PayloadPtr payload, std::optional<uint64_t> sharing_key) {
   const uint64_t bytes = label.bytes;
   ++stats_.accepted_batches;
   stats_.accepted_bytes += bytes;
-  // A chain that has a format can be carried on only by those that read it, whatever has been heard since the start.
-  if (std::min(receivers_label_format_, context_.options.label_format()) >= kDatedLabels ||
-      book_.label_format() >= kDatedLabels) {
-    label.details.accepted_at = signing_time(context_.runtime.wall_time());
-  }
+  if (label_format() >= kDatedLabels) label.details.accepted_at = signing_time(context_.runtime.wall_time());
   if (comes_in_turn()) awaited_seq_ = book_.last() + 1;
   book_.append(std::move(label), std::move(payload));
   if (sharing_key) book_.share(book_.last(), *sharing_key, bytes);

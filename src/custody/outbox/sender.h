@@ -12,7 +12,7 @@ namespace relaymesh::custody {
 
 /// The sending side of one session, towards its receiver. On each channel it first brings the book into agreement
 /// with the receiver's chain (sender_recovery.cc), then streams what is synced and records the signed heads.
-/// sender_ending.cc has what it does as its channel leaves the map.
+/// sender_ending.cc has what it does as its channel leaves the map, and sender_stopping.cc how batches are stopped.
 class Sender : public protocol::StreamSource {
  public:
   /// `on_news(seq)` follows a change for the batches through `seq`: a receipt, a new number, or a fork.
@@ -67,6 +67,14 @@ class Sender : public protocol::StreamSource {
   [[nodiscard]] const LargestBatch& largest_batch() const { return largest_batch_; }
   [[nodiscard]] const Notary& notary() const { return notary_; }
   [[nodiscard]] OutboxStats stats() const;
+
+  /// The newest that a new batch may have. It may be too low unless `knows_label_format`.
+  [[nodiscard]] uint64_t label_format() const;
+  [[nodiscard]] bool knows_label_format() const { return receivers_epoch_.has_value(); }
+  [[nodiscard]] bool is_stoppable_by_map() const { return is_stoppable_by_map_; }
+  /// For a pending batch that can be stopped. It counts from the next sync.
+  void withdraw(uint64_t seq);
+  [[nodiscard]] bool is_withdrawn(uint64_t seq) const;
 
   /// Numbers and dates the batch, and sends it once it is synced.
   void append(Label label, store::PayloadPtr payload, std::optional<uint64_t> sharing_key);
@@ -128,6 +136,20 @@ class Sender : public protocol::StreamSource {
   /// Records the newest head and collection, if the map has a key for them.
   void take_progress();
   void take_stored(const Progress& progress);
+  /// Whether the book now has the fates that this genuine head stands for. If not, it asks for them.
+  bool take_fates(const Progress& progress);
+  void ask_for_stops(const Progress& progress, uint64_t after, StoppedRanges ranges);
+  /// Of all the pending batches through this one. False if the receiver had no right to stop one.
+  Read<bool> set_fates(uint64_t through, const StoppedRanges& ranges);
+  /// They count only once the receiver's signature has been found to cover them.
+  void note_fates(const History& theirs);
+  /// The receiver's disk has other fates for some batches through this one than its bank has signed for. It is shown
+  /// the proofs, and then the channel starts again.
+  void correct_receiver(uint64_t through);
+  void send_corrections(std::vector<uint64_t> batches);
+  /// With no error.
+  void reopen(const std::string& cause);
+  [[nodiscard]] Passage passage_of(uint64_t seq, const Label& label) const;
   /// Of batches that have just got their receipts.
   void count(uint64_t bytes);
   void take_cursor(const Cursor& cursor);
@@ -234,6 +256,11 @@ class Sender : public protocol::StreamSource {
   LargestBatch largest_batch_;
   /// As the receiver last said.
   uint64_t receivers_label_format_ = kPlainLabels;
+  bool is_stoppable_by_map_ = false;
+  /// A receiver must not act on a wish that a crash here could take back.
+  std::set<uint64_t> unsynced_withdrawals_;
+  /// Pending batches through this one may have been offered under other numbers.
+  uint64_t renumbered_through_ = 0;
   /// When a receipt that a request waited for was last given, and how many batches in a row have followed one at once.
   Instant answered_at_ = Instant::min();
   uint64_t batches_in_turn_ = 0;
@@ -262,6 +289,7 @@ class Sender : public protocol::StreamSource {
     Bytes early_status;
     std::optional<Progress> next_status;
     bool is_checking_status = false;
+    bool is_asking_for_stops = false;
     Progress progress;
     /// The signatures that have been looked at under this map.
     Progress checked;

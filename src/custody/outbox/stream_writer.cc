@@ -80,6 +80,7 @@ StreamWriter::StreamWriter(Context& context, OutboxBook& book, protocol::SendCha
       stats_(stats),
       sign_(std::move(sign)),
       abort_(std::move(abort)),
+      passage_of_(start.passage_of),
       seq_(start.receiver.head.seq),
       old_heads_after_(seq_),
       old_heads_through_(book.receipted()),
@@ -321,7 +322,7 @@ Read<std::optional<Record>> StreamWriter::next_record() {
     look_for_recalled();
     return record;
   }
-  if (!next || !next->payload) return std::nullopt;
+  if (!next || (!next->payload && !is_stopped(next->label.fate))) return std::nullopt;
   return begin_batch(*next);
 }
 
@@ -344,10 +345,12 @@ Read<std::optional<OldHeadRecord>> StreamWriter::take_old_head() {
 Record StreamWriter::begin_batch(const Entry& entry) {
   ++seq_;
   const HeadAnswer::Part part = std::exchange(part_, {});
-  const bool resumes = part.check == check_of(entry.chain) && part.chunks < entry.payload->extents().size();
+  const Passage passage = entry.label.details.stop_terms() ? passage_of_(seq_, entry.label) : Passage::kFirst;
+  const bool resumes =
+      brings_bytes(passage) && part.check == check_of(entry.chain) && part.chunks < entry.payload->extents().size();
   kept_chunks_ = resumes ? part.chunks : 0;
   next_chunk_ = compression_ == Compression::kMarkup ? 0 : kept_chunks_;
-  if (entry.label.bytes > 0) payload_ = entry.payload;
+  if (entry.label.bytes > 0 && brings_bytes(passage)) payload_ = entry.payload;
   run_weight_ += run_weight(entry.label.bytes);
   if (is_awaited_ && seq_ == allowed_) channel_.hurry();
   signs_later_ = signs_later_ || channel_.before_leaving(lifetime_.guard([this] {
@@ -359,7 +362,9 @@ Record StreamWriter::begin_batch(const Entry& entry) {
                      .check = check_of(entry.chain),
                      .name = entry.label.name,
                      .first_chunk = kept_chunks_,
-                     .details = entry.label.details};
+                     .details = entry.label.details,
+                     .passage = passage,
+                     .sha256 = entry.label.sha256};
 }
 
 void StreamWriter::write_slot(const Slot& slot) {

@@ -16,6 +16,8 @@ class StreamWriter {
     const HeadAnswer& receiver;
     /// Whether to give the receiver the book's mark, which is then its own genuine one.
     bool restores_mark = false;
+    /// Is asked as each batch that can be stopped is begun.
+    std::function<Passage(uint64_t seq, const Label&)> passage_of;
   };
 
   /// Carries on from where the receiver is. `sign` gives the signature of the batches through a head.
@@ -31,6 +33,7 @@ class StreamWriter {
   /// Batches through `seq` are synced, and may be sent. If the last `is_awaited`, it waits for no company.
   void allow(uint64_t seq, bool is_awaited = false);
   void pump();
+  [[nodiscard]] uint64_t last_begun() const { return seq_; }
 
  private:
   /// Records, and perhaps one chunk after them.
@@ -101,6 +104,7 @@ class StreamWriter {
   OutboxStats& stats_;
   std::function<Signed(const Head&)> sign_;
   std::function<void(const std::string&)> abort_;
+  std::function<Passage(uint64_t, const Label&)> passage_of_;
   bool aborted_ = false;
 
   uint64_t allowed_ = 0;

@@ -130,7 +130,7 @@ class Verifier {
       seal.after = seal.next;
       page.emplace();
     }
-    if (session.receipts > 0 || session.catching_up) report_.sessions.push_back(std::move(session));
+    if (session.is_worth_telling()) report_.sessions.push_back(std::move(session));
     return {};
   }
 
@@ -138,21 +138,22 @@ class Verifier {
     RM_ASSIGN(const Receipt receipt, parse_receipt(line_));
     if (receipt.from != session.from || receipt.to != session.to)
       return fail("this receipt is out of place, among those from {} to {}", session.from, session.to);
-    if (const Status sound = verify(receipt, map_); !sound) {
-      RM_TRY(verify(receipt, forgiving_map_));
+    if (const Status sound = verify_fate(receipt, map_); !sound) {
+      RM_TRY(verify_fate(receipt, forgiving_map_));
       note_revoked(sound.error().message);
     }
     if (receipt.channel != session.channel) {
-      if (session.receipts > 0 || session.catching_up) report_.sessions.push_back(session);
+      if (session.is_worth_telling()) report_.sessions.push_back(session);
       session = {.from = receipt.from, .to = receipt.to, .channel = receipt.channel};
     }
-    if (session.receipts++ == 0) {
+    if (session.receipts + session.stopped == 0) {
       session.first_seq = receipt.seq;
     } else if (receipt.seq != session.last_seq + 1) {
       ++session.breaks;
     }
     session.last_seq = receipt.seq;
-    on_receipt_(receipt);
+    ++(is_stopped(receipt.fate()) ? session.stopped : session.receipts);
+    if (!is_stopped(receipt.fate())) on_receipt_(receipt);
     return {};
   }
 

@@ -63,6 +63,10 @@ struct BundleReport {
     uint64_t breaks = 0;
     bool catching_up = false;
     std::string channel;
+    /// Batches that are void or in doubt. They have no receipts, and leave no breaks.
+    uint64_t stopped = 0;
+
+    [[nodiscard]] bool is_worth_telling() const { return receipts > 0 || stopped > 0 || catching_up; }
   };
 
   BundleHeader header;

@@ -25,7 +25,7 @@ const network::Enrolment& Notary::enrolment(std::string_view bank) const {
 
 Signed Notary::sign(Claim claim, const Head& head) const {
   if (const std::optional<Claimed>& ready = prepared_.stored;
-      ready && ready->claim == claim && ready->head == head && ready->signed_by.epoch == epoch()) {
+      ready && *ready == Claimed{claim, head, ready->signed_by} && ready->signed_by.epoch == epoch()) {
     return ready->signed_by;
   }
   return statement(claim, head).sign(key(), epoch(), context_.runtime.wall_time());
@@ -92,6 +92,8 @@ Read<std::optional<Receipt>> Notary::receipt(uint64_t seq, uint64_t through) con
   const Statement said = statement(Claim::kStored, signed_for);
   RM_ASSIGN(const EntryPtr entry, chain.at(seq));
   RM_ASSIGN(std::vector<ProofStep> proof, chain.prove(seq, head->seq));
+  RM_ASSIGN(const Stops earlier_stops, chain.stops(seq - 1));
+  RM_ASSIGN(StoppedRanges stopped, chain.stopped(seq - 1, head->seq));
   return Receipt{.from = std::string(said.from),
                  .to = std::string(said.to),
                  .id = entry->label.id,
@@ -107,7 +109,9 @@ Read<std::optional<Receipt>> Notary::receipt(uint64_t seq, uint64_t through) con
                  .sent = head->sent,
                  .first_stored_at = first_stored_at,
                  .channel = book_.channel(),
-                 .details = entry->label.details};
+                 .details = entry->label.details,
+                 .earlier_stops = earlier_stops,
+                 .stopped = std::move(stopped)};
 }
 
 }  // namespace relaymesh::custody

@@ -29,7 +29,10 @@ class Notary {
     Head head;
     Signed signed_by;
 
-    bool operator==(const Claimed&) const = default;
+    bool operator==(const Claimed& other) const {
+      return claim == other.claim && head == other.head && signed_by == other.signed_by &&
+             (claim != Claim::kStored || head.stops == other.head.stops);
+    }
   };
   /// Checks these, off the loop if that is busy, and signs `to_store` as stored if there is one. While `then` runs,
   /// `is_genuine` and `sign` have those answers ready. No answer depends on it.

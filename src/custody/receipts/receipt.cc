@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <boost/json.hpp>
+#include <regex>
 
 #include "base/extensions.h"
 #include "custody/history/chain.h"
@@ -17,6 +18,10 @@ constexpr uint64_t kOldVersion = 1;
 constexpr uint64_t kVersion = 2;
 /// The same, in a named channel.
 constexpr uint64_t kChannelVersion = 3;
+/// The same, once a batch of the channel has been stopped.
+constexpr uint64_t kVersionWithStops = 4;
+/// Each takes a hash to check.
+constexpr uint64_t kMostStoppedInReceipt = 20'000'000;
 
 Result<std::string> text_in(const json::object& object, std::string_view key) {
   const json::value* value = object.if_contains(key);
@@ -79,6 +84,64 @@ Result<Details> details_in(const json::object& object) {
   return details;
 }
 
+/// A reader sees these, and no signature covers them. So they must say just what the details do.
+json::object plain_words(const Receipt& receipt) {
+  json::object words;
+  if (const Properties properties = receipt.details.properties(); !properties.empty())
+    words["properties"] = json::value_from(properties);
+  if (const std::optional<SigningTime> time = receipt.details.expires_at()) words["expires_at"] = to_text(*time);
+  if (is_stopped(receipt.fate())) words["outcome"] = name_of(receipt.fate());
+  return words;
+}
+
+Status check_plain_words(const json::object& object, const Receipt& receipt) {
+  json::object words = plain_words(receipt);
+  for (const std::string_view key : {"properties", "expires_at", "outcome"}) {
+    if ((object.contains(key) ? object.at(key) : json::value()) != words[key])
+      return fail("the receipt's \"{}\" is not what was signed", key);
+  }
+  return {};
+}
+
+json::object exceptions_of(const Receipt& receipt) {
+  json::array ranges;
+  for (const auto& [first, count, fate] : receipt.stopped)
+    ranges.push_back({{"first", first}, {"count", count}, {"outcome", name_of(fate)}});
+  return {{"last", receipt.earlier_stops.last}, {"hash", to_hex(receipt.earlier_stops.hash)}, {"ranges", ranges}};
+}
+
+Status read_exceptions(const json::object& object, Receipt& receipt) {
+  const json::object* given = object.contains("exceptions") ? object.at("exceptions").if_object() : nullptr;
+  const json::array* ranges = given != nullptr && given->contains("ranges") ? given->at("ranges").if_array() : nullptr;
+  if (ranges == nullptr) return fail(R"(the receipt has no "exceptions" with a list "ranges")");
+  RM_ASSIGN(receipt.earlier_stops.last, number_in(*given, "last"));
+  RM_ASSIGN(receipt.earlier_stops.hash, hex_in<32>(*given, "hash"));
+  for (const json::value& one : *ranges) {
+    if (!one.is_object()) return fail("one of the receipt's \"ranges\" is not an object");
+    StoppedRange& range = receipt.stopped.emplace_back();
+    RM_ASSIGN(range.first, number_in(one.get_object(), "first"));
+    RM_ASSIGN(range.count, number_in(one.get_object(), "count"));
+    RM_ASSIGN(const std::string outcome, text_in(one.get_object(), "outcome"));
+    range.fate = outcome == name_of(Fate::kVoid) ? Fate::kVoid : Fate::kInDoubt;
+    if (outcome != name_of(range.fate)) return fail("the receipt has the unknown outcome {:?}", outcome);
+  }
+  return {};
+}
+
+/// The ranges must show all that was stopped from the batch to the head, or the batch itself could be among the rest.
+Result<Stops> stops_at_head(const Receipt& receipt) {
+  uint64_t last = receipt.earlier_stops.last;
+  uint64_t count = 0;
+  bool is_sound = last < receipt.seq;
+  for (const StoppedRange& range : receipt.stopped) {
+    count += std::min(range.count, kMostStoppedInReceipt + 1);
+    is_sound = is_sound && range.first > last && range.count > 0 && range.last() <= receipt.head_seq;
+    last = range.last();
+  }
+  if (!is_sound || count > kMostStoppedInReceipt) return fail("the receipt's \"exceptions\" do not cover its batch");
+  return stops_after(receipt.earlier_stops, receipt.stopped);
+}
+
 /// The proof of a batch with details has one step more, so they can be neither altered nor left out.
 Status check_details(const Receipt& receipt, size_t own_steps) {
   const Details& details = receipt.details;
@@ -92,6 +155,7 @@ Status check_details(const Receipt& receipt, size_t own_steps) {
 }
 
 uint64_t version_of(const Receipt& receipt) {
+  if (receipt.earlier_stops.last > 0 || !receipt.stopped.empty()) return kVersionWithStops;
   return !receipt.sent ? kOldVersion : receipt.channel.empty() ? kVersion : kChannelVersion;
 }
 
@@ -119,6 +183,32 @@ std::optional<SigningTime> parse_signing_time(const std::string& text) {
   return time >= SigningTime() && to_text(time) == text ? std::optional(time) : std::nullopt;
 }
 
+std::optional<SigningTime> parse_rfc3339(std::string_view text) {
+  static const std::regex form(
+      R"((\d{4}-\d\d-\d\d)[Tt ](\d\d:\d\d):([0-5]\d|60)(?:\.(\d{1,30}))?(?:[Zz]|([+-])([01]\d|2[0-3]):([0-5]\d)))");
+  std::cmatch parts;
+  if (!std::regex_match(text.begin(), text.end(), parts, form)) return std::nullopt;
+  const std::optional<SigningTime> minute =
+      parse_signing_time(fmt::format("{}T{}:00.{:0<3.3}Z", parts.str(1), parts.str(2), parts.str(4)));
+  if (!minute) return std::nullopt;
+  SigningTime time = *minute + std::chrono::seconds(std::stoi(parts[3]));
+  if (parts[5].matched)
+    time -= (parts[5] == "+" ? 1 : -1) * std::chrono::minutes(60 * std::stoi(parts[6]) + std::stoi(parts[7]));
+  return std::clamp(time, SigningTime(), kLatestSigningTime);
+}
+
+std::string describe_stop(Fate fate, std::string_view to) {
+  if (fate == Fate::kVoid) {
+    return fmt::format(
+        "void: it expired, was withdrawn, or was put after a batch that was stopped. {} has not had it, and never will",
+        to);
+  }
+  return fmt::format(
+      "stopped, but in doubt: {} will not get it now, but may have read it on a disk that is lost. Only that bank's "
+      "own records can tell",
+      to);
+}
+
 std::string to_text(SigningTime time) {
   const auto milliseconds = time.time_since_epoch().count();
   const std::tm parts = fmt::gmtime(static_cast<std::time_t>(milliseconds / 1000));
@@ -142,6 +232,12 @@ std::string to_json(const Receipt& receipt) {
     fmt::format_to(fmt::appender(text), R"("accepted_at":"{}",)", to_text(*accepted_at));
     if (!more.empty()) fmt::format_to(fmt::appender(text), R"("more_details":"{}",)", to_hex(more));
   }
+  if (!receipt.details.more.empty()) {
+    for (const auto& [key, value] : plain_words(receipt))
+      fmt::format_to(fmt::appender(text), "{}:{},", quoted(key), json::serialize(value));
+  }
+  if (version_of(receipt) == kVersionWithStops)
+    fmt::format_to(fmt::appender(text), R"("exceptions":{},)", json::serialize(exceptions_of(receipt)));
   if (receipt.sent) {
     fmt::format_to(fmt::appender(text),
                    R"("other_links":"{}","stored_at":"{}","stored_epoch":"{}","sent_at":"{}","sent_epoch":"{}",)"
@@ -170,12 +266,12 @@ Result<Receipt> parse_receipt(std::string_view text) {
   Receipt receipt;
   RM_ASSIGN(receipt.stored.signature, hex_in<64>(object, "signature"));
   RM_ASSIGN(const uint64_t version, number_in(object, "version"));
-  if (version < kOldVersion || version > kChannelVersion) {
-    return fail("the receipt has version {}, and this program reads {} to {}", version, kOldVersion, kChannelVersion);
+  if (version < kOldVersion || version > kVersionWithStops) {
+    return fail("the receipt has version {}, and this program reads {} to {}", version, kOldVersion, kVersionWithStops);
   }
   if (version == kChannelVersion || object.contains("channel")) {
     RM_ASSIGN(receipt.channel, text_in(object, "channel"));
-    if (version != kChannelVersion || !is_channel_name(receipt.channel))
+    if (version < kChannelVersion || !is_channel_name(receipt.channel))
       return fail("a receipt of version {} cannot have the channel {:?}", version, receipt.channel);
   }
   if (version != kOldVersion) {
@@ -199,10 +295,19 @@ Result<Receipt> parse_receipt(std::string_view text) {
   RM_ASSIGN(receipt.chain, hex_in<32>(object, "chain"));
   RM_ASSIGN(receipt.head_seq, number_in(object, "head_seq"));
   RM_ASSIGN(receipt.proof, proof_in(object));
+  if (version == kVersionWithStops) RM_TRY(read_exceptions(object, receipt));
+  RM_TRY(check_plain_words(object, receipt));
   return receipt;
 }
 
 Status verify(const Receipt& receipt, const network::Map& map) {
+  RM_TRY(verify_fate(receipt, map));
+  if (!is_stopped(receipt.fate())) return {};
+  return fail("this is no receipt. It proves that batch {} from {}, named {:?}, is {}", receipt.seq, receipt.from,
+              receipt.id, describe_stop(receipt.fate(), receipt.to));
+}
+
+Status verify_fate(const Receipt& receipt, const network::Map& map) {
   crypto::Digest hash = batch_digest(receipt.seq, {receipt.id, receipt.bytes, receipt.sha256, receipt.name});
   // The batch's own link is made of the steps before the first hash on the right.
   auto step = receipt.proof.begin();
@@ -210,7 +315,10 @@ Status verify(const Receipt& receipt, const network::Map& map) {
   if (hash != receipt.chain) return fail("the batch's name, number, size or SHA-256 does not match its chain");
   RM_TRY(check_details(receipt, step - receipt.proof.begin()));
   for (; step != receipt.proof.end(); ++step) hash = step->on_left ? join(step->hash, hash) : join(hash, step->hash);
-  const Head head{.seq = receipt.head_seq, .link = hash, .other_links = receipt.other_links};
+  if (is_stopped(receipt.fate()) && !receipt.details.stop_terms())
+    return fail("the receipt says that its batch was stopped, which its sender did not allow");
+  RM_ASSIGN(const Stops stops, stops_at_head(receipt));
+  const Head head{.seq = receipt.head_seq, .link = hash, .other_links = receipt.other_links, .stops = stops};
   const Statement stored{Claim::kStored, receipt.from, receipt.to, head, receipt.channel};
   if (!receipt.sent) return check_signer(map, receipt.to, stored.old_signer(map, receipt.stored.signature));
   const std::optional<crypto::PublicKey> sender =

@@ -2,6 +2,7 @@
 
 #include "base/result.h"
 #include "custody/receipts/signed_head.h"
+#include "custody/types.h"
 
 namespace relaymesh::custody {
 
@@ -12,6 +13,7 @@ struct ProofStep {
 };
 
 /// The sending bank's signed word that it sent a batch, and the receiving bank's that it stored it.
+/// If the batch was stopped, the same document is the proof of that, and no receipt.
 struct Receipt {
   std::string from;
   std::string to;
@@ -34,7 +36,12 @@ struct Receipt {
   /// Both signatures cover it.
   std::string channel;
   Details details;
+  /// Before this batch, and then all from it through the head.
+  Stops earlier_stops;
+  StoppedRanges stopped;
 
+  [[nodiscard]] Fate fate() const { return fate_in(stopped, seq); }
+  [[nodiscard]] BatchInfo info() const { return {seq, id, bytes, sha256, chain, name, details, fate()}; }
   /// Which period it belongs to.
   [[nodiscard]] SigningTime filed_at() const { return first_stored_at.value_or(stored.time); }
 };
@@ -47,8 +54,14 @@ Result<Receipt> parse_receipt(std::string_view json);
 std::string to_text(SigningTime time);
 /// Takes only what `to_text` gives.
 std::optional<SigningTime> parse_signing_time(const std::string& text);
+/// Any time of RFC 3339, from 1970 on. It drops what is under a millisecond.
+std::optional<SigningTime> parse_rfc3339(std::string_view text);
 
 /// Needs no gateway. Accepts keys that were retired since. If a revoked key signed it, it fails and says so.
+Status verify_fate(const Receipt& receipt, const network::Map& map);
+/// The same, and it fails unless the batch was stored.
 Status verify(const Receipt& receipt, const network::Map& map);
+/// In words, for a batch that is stopped. `to` is its receiver.
+std::string describe_stop(Fate fate, std::string_view to);
 
 }  // namespace relaymesh::custody

@@ -15,6 +15,8 @@ struct ReceiptCursor {
 struct ReceiptFilter {
   /// A batch's id, or its file's name. Empty for any.
   std::string id;
+  /// If given, `id` is the value of this property instead.
+  std::string property;
   /// Of `Receipt::filed_at`, which is zero in a receipt of version 1. The end is left out.
   SigningTime from;
   SigningTime until = SigningTime::max();

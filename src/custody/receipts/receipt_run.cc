@@ -7,12 +7,14 @@ namespace {
 
 constexpr uint64_t kCollectionsTag = 1;
 constexpr uint64_t kFirstHeadsTag = 2;
+constexpr uint64_t kStoppedTag = 3;
 
 /// The batches that came under one signed head.
 struct Span {
   uint64_t last = 0;
   /// That head. The proof leads to a later one if a key was revoked.
   SignedHead first_head;
+  /// It starts after the last batch.
   Receipt proof;
 };
 
@@ -53,6 +55,9 @@ Receipt receipt_of(const Chain& chain, uint64_t seq, const Span& span) {
   receipt.bytes = entry.label.bytes;
   receipt.sha256 = entry.label.sha256;
   receipt.chain = entry.chain;
+  receipt.earlier_stops = chain.stops(seq - 1);
+  receipt.stopped = chain.stopped(seq - 1, span.last);
+  for (const StoppedRange& range : span.proof.stopped) extend(receipt.stopped, range);
   const std::vector<ProofStep> first_steps = chain.prove(seq, span.last);
   receipt.proof.insert(receipt.proof.begin(), first_steps.begin(), first_steps.end());
   return receipt;
@@ -81,6 +86,10 @@ std::vector<Span> read_spans(Reader& reader, uint64_t start, std::vector<Collect
       span.first_head = read_head(value);
       span.proof.first_stored_at = span.first_head.stored.time;
     }
+    while (tag == kStoppedTag && value.remaining() > 0 && value.require(value.ok() && !spans.empty())) {
+      Span& span = spans[value.varint(spans.size() - 1)];
+      span.proof.stopped = read_ranges(value, span.last, span.proof.head_seq);
+    }
   });
   return spans;
 }
@@ -88,8 +97,8 @@ std::vector<Span> read_spans(Reader& reader, uint64_t start, std::vector<Collect
 /// Returns the number of its last batch.
 uint64_t read_run(Reader& reader, const Checkpoint& start, const RunQuery& query, std::vector<Receipt>& receipts) {
   const ReceiptFilter& filter = query.filter;
-  const auto is_wanted = [&](const Label& label) {
-    return filter.id.empty() || label.id == filter.id || label.name == filter.id;
+  const auto is_wanted = [sought = Sought(filter.id, filter.property)](const Label& label) {
+    return sought.text.empty() || sought.matches(label);
   };
   std::vector<Label> labels;
   std::vector<Collection> collections;
@@ -119,6 +128,7 @@ Read<ReceiptRun> make_run(const Book& book, const Notary& notary, uint64_t after
   RM_ASSIGN(const Checkpoint start, book.chain().checkpoint(after));
   write(fields, start);
   Writer first_heads;
+  Writer stopped;
   for (size_t span = 0; run.last < through; ++span) {
     RM_ASSIGN(const std::optional<SignedHead> head, book.head_over(run.last + 1));
     if (!head) break;
@@ -132,6 +142,8 @@ Read<ReceiptRun> make_run(const Book& book, const Notary& notary, uint64_t after
       fields.text(entry->label.name);
     }
     write_proof(fields, *receipt);
+    RM_ASSIGN(const StoppedRanges onward, book.chain().stopped(run.last, receipt->head_seq));
+    if (!onward.empty()) write_ranges(stopped.varint(span), onward, run.last);
     run.earliest = std::min(run.earliest, receipt->filed_at());
     run.latest = std::max(run.latest, receipt->filed_at());
   }
@@ -145,6 +157,7 @@ Read<ReceiptRun> make_run(const Book& book, const Notary& notary, uint64_t after
   }
   if (!first_heads.view().empty())
     write_extension(fields, kFirstHeadsTag, [&](Writer& value) { value.raw(first_heads.view()); });
+  if (!stopped.view().empty()) write_extension(fields, kStoppedTag, [&](Writer& value) { value.raw(stopped.view()); });
   run.bytes = Writer().blob(fields.view()).take();
   return run;
 }

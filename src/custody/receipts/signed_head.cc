@@ -5,6 +5,8 @@ namespace {
 
 constexpr std::array<std::string_view, 3> kPurposes{"relaymesh sent 2", "relaymesh stored 2", "relaymesh collected 2"};
 constexpr std::string_view kOldPurpose = "relaymesh head 1";
+/// No earlier verifier takes this, so none takes a stopped batch for a stored one.
+constexpr std::string_view kPurposeWithStops = "relaymesh stored 3";
 constexpr size_t kMeshTagBytes = 8;
 
 Writer old_message(const Statement& statement) {
@@ -13,10 +15,19 @@ Writer old_message(const Statement& statement) {
   return writer;
 }
 
+bool has_stops(const Statement& statement) {
+  return statement.claim == Claim::kStored && statement.head.stops.last > 0;
+}
+
+std::string_view purpose(const Statement& statement) {
+  return has_stops(statement) ? kPurposeWithStops : kPurposes.at(static_cast<size_t>(statement.claim));
+}
+
 Bytes message(const Statement& statement, const Epoch& epoch, SigningTime time) {
   Writer writer = old_message(statement);
   writer.raw(statement.head.other_links).raw(epoch).varint(time.time_since_epoch().count());
-  if (!statement.channel.empty()) writer.text(statement.channel);
+  if (!statement.channel.empty() || has_stops(statement)) writer.text(statement.channel);
+  if (has_stops(statement)) write(writer, statement.head.stops);
   return writer.take();
 }
 
@@ -58,12 +69,11 @@ Signed read_signed(Reader& reader, const Epoch& usual) {
 
 Signed Statement::sign(const crypto::Identity& key, const Epoch& epoch, WallTime now) const {
   const SigningTime time = signing_time(now);
-  return {epoch, time, key.sign(kPurposes.at(static_cast<size_t>(claim)), message(*this, epoch, time))};
+  return {epoch, time, key.sign(purpose(*this), message(*this, epoch, time))};
 }
 
 bool Statement::is_signed_by(const crypto::PublicKey& key, const Signed& signed_by) const {
-  return crypto::verify(key, kPurposes.at(static_cast<size_t>(claim)), message(*this, signed_by.epoch, signed_by.time),
-                        signed_by.signature);
+  return crypto::verify(key, purpose(*this), message(*this, signed_by.epoch, signed_by.time), signed_by.signature);
 }
 
 std::optional<crypto::PublicKey> Statement::signer(const network::Map& map, const Signed& signed_by) const {
@@ -75,7 +85,7 @@ std::optional<crypto::PublicKey> Statement::signer(const network::Map& map, cons
 
 std::optional<crypto::PublicKey> Statement::old_signer(const network::Map& map,
                                                        const crypto::Signature& signature) const {
-  if (!channel.empty()) return std::nullopt;
+  if (!channel.empty() || has_stops(*this)) return std::nullopt;
   const Writer signed_bytes = old_message(*this);
   return find_key(map, to, [&](const crypto::PublicKey& key) {
     return crypto::verify(key, kOldPurpose, signed_bytes.view(), signature);

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "custody/details.h"
+#include "custody/fate.h"
 #include "network/map.h"
 
 // What the two banks of a session sign. docs/storage.md gives the bytes.
@@ -14,8 +15,13 @@ struct Head {
   crypto::Digest link{};
   /// The SHA-256 of the checkpoint's other links.
   crypto::Digest other_links{};
+  /// Only `Claim::kStored` covers them, since the others are made without them.
+  Stops stops;
 
-  bool operator==(const Head&) const = default;
+  /// Whether they are of one chain, whatever has become of its batches.
+  bool operator==(const Head& other) const {
+    return std::tie(seq, link, other_links) == std::tie(other.seq, other.link, other.other_links);
+  }
 };
 
 /// The sender signs the first, and the receiver the others.

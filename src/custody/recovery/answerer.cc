@@ -56,7 +56,7 @@ Read<NamesAnswer> answer_from(const Names& chain, const Source& source, const st
   RM_ASSIGN(SignedHead next, head_over(seq + 1));
   for (size_t bytes = kMaxRecordBytes; seq < std::min(question.through, chain.last());) {
     RM_ASSIGN(Label label, label_of(chain, ++seq));
-    bytes += label.id.size() + label.name.size() + kLabelBytesBesideNames;
+    bytes += label.id.size() + label.name.size() + label.details.more.size() + kLabelBytesBesideNames;
     if (bytes > protocol::kMaxAnswerBytes) break;
     answer.labels.push_back(std::move(label));
     if (next.seq != seq) continue;
@@ -132,6 +132,7 @@ void Answerer::start_next() {
   if (queue_.empty()) return;
   if (is_overdrawn()) return start_timer_.set(paid_at_ - kAllowancePeriod);
   std::visit(Overloaded{[this](const NamesQuestion& question) { answer_names(question); },
+                        [this](const StopsQuestion& question) { answer_stops(question); },
                         [this](const BytesQuestion& question) { answer_piece(question); },
                         [this](const SmallBatchesQuestion& question) { answer_small_batches(question); }},
              Wanted(queue_.front().wanted));
@@ -156,6 +157,23 @@ void Answerer::answer_names(NamesQuestion question) {
   };
   if (!is_forgotten) return answer(nullptr);
   charge(forgotten_.find(through > after ? after + 1 : after, context_.clock() - question.within, answer));
+}
+
+void Answerer::answer_stops(const StopsQuestion& question) {
+  const uint64_t through = std::min({question.through, durable_, question.after + kMostBatchesInStopsQuestion});
+  const auto answer = [this, after = question.after](uint64_t last, const StoppedRanges& ranges) {
+    Writer writer;
+    write_ranges(writer.varint(last), ranges, after);
+    finish(writer.take());
+  };
+  if (question.after >= book_.chain().base().seq) {
+    if (const auto ranges = book_.chain().stopped(question.after, through)) answer(through, *ranges);
+    return;
+  }
+  charge(forgotten_.find(question.after + 1, context_.clock() - kWithinAnyTime, [=, this](const Chain* stretch) {
+    if (stretch == nullptr || !stretch->has(question.after + 1)) return finish({});
+    answer(std::min(through, stretch->last()), stretch->stopped(question.after, std::min(through, stretch->last())));
+  }));
 }
 
 EntryPtr Answerer::with_bytes(uint64_t seq) const {

@@ -10,7 +10,7 @@ namespace relaymesh::custody {
 /// has one in hand at a time, and in an hour it can draw only a few times what it has here.
 class Answerer {
  public:
-  using Wanted = std::variant<NamesQuestion, BytesQuestion, SmallBatchesQuestion>;
+  using Wanted = std::variant<NamesQuestion, BytesQuestion, SmallBatchesQuestion, StopsQuestion>;
 
   /// Batches through `durable` are synced.
   Answerer(Context& context, const InboxBook& book, const uint64_t& durable);
@@ -44,6 +44,7 @@ class Answerer {
 
   void start_next();
   void answer_names(NamesQuestion question);
+  void answer_stops(const StopsQuestion& question);
   void answer_piece(const BytesQuestion& question);
   void answer_small_batches(const SmallBatchesQuestion& question);
   /// Null unless the batch is synced, and its bytes can be found.

@@ -33,7 +33,9 @@ Result<Volume> copy_volume(store::Disk& from, Volume volume, Packer& packer) {
 
 /// Whether the book has only grown and aged since the copy was level with it.
 bool goes_on_from(const Book& book, const Book& copy) {
-  return book.chain().base().seq <= copy.last() && copy.last() <= book.last() &&
+  // The fates of the copy's pending batches are yet to be read.
+  const uint64_t level = book.label_format() >= kStoppableLabels ? copy.receipted() : copy.last();
+  return book.chain().base().seq <= level && copy.last() <= book.last() &&
          book.chain().link(copy.last()) == copy.chain().end().links[0] && book.collected() >= copy.collected() &&
          book.receipted() >= copy.receipted() && book.vault().open_volume().era == copy.vault().open_volume().era;
 }
@@ -49,9 +51,13 @@ Status begin_book(store::Disk& from, const Book& book, Book& copy, Packer& packe
   return {};
 }
 
-/// Gives the entries that the copy already has the bytes and the heads that they have gained.
+/// Gives the entries that the copy already has the fates, the bytes and the heads that they have gained.
 Status revisit_entries(store::Disk& from, const Book& book, Book& copy, Packer& packer) {
   const uint64_t base = book.chain().base().seq;
+  for (uint64_t seq = copy.receipted() + 1; book.label_format() >= kStoppableLabels && seq <= copy.last(); ++seq) {
+    RM_ASSIGN(const EntryPtr entry, book.chain().at(seq));
+    RM_TRY(copy.set_fate(seq, entry->label.fate));
+  }
   for (auto seq = copy.next_without_bytes(base); seq; seq = copy.next_without_bytes(*seq)) {
     RM_ASSIGN(const EntryPtr entry, book.chain().at(*seq));
     RM_ASSIGN(store::PayloadPtr payload, copy_payload(from, entry->payload, packer));

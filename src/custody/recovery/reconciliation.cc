@@ -5,7 +5,7 @@ namespace {
 
 constexpr uint64_t kNamesInQuestion = 400;
 constexpr size_t kMostCheckpointBytes = sizeof(Checkpoint) + 32;
-constexpr size_t kMostLabelBytes = 2 * kMaxIdBytes + 80 + kMostHeadBytes;
+constexpr size_t kMostLabelBytes = 2 * kMaxIdBytes + 80 + kMaxDetailsBytes + kMostHeadBytes;
 constexpr size_t kMostOpenQuestions = 12;
 constexpr size_t kMostWaitingPages = 4 * kMostOpenQuestions;
 /// Bounds the collections that a survey keeps. A learned name may outlast its retention by this part of it.

@@ -73,6 +73,8 @@ class Salvager {
       return Status();
     };
     if (!entry.payload && book_.is_remnant()) return {};
+    // Whoever sent or imported it from here would deliver what the banks have agreed is not delivered.
+    if (is_stopped(entry.label.fate) && seq <= book_.receipted()) return {};
     if (!entry.payload) return end(fail("only the receiver had its bytes"));
     RM_ASSIGN(const store::FilePtr draft, folder_.create(kDraftName));
     uint64_t offset = 0;

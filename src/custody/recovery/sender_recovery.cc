@@ -103,6 +103,9 @@ void Sender::compare() {
   const Head& head = link_->head.head;
   std::optional<Signed>& sent = link_->head.sent;
   if (sent && !notary_.is_genuine(Claim::kSent, head, *sent)) sent.reset();
+  if (head.seq <= book_.receipted() && is_on_our_chain(head) && !link_->head.progress.withholds_receipts() &&
+      book_.chain().stops(head.seq) != head.stops)
+    return correct_receiver(head.seq);
   const bool missed_one = link_->head.forks.value_or(ForkCount{}).resolved_at > book_.forks().steps;
   if (missed_one) book_.note_unlisted_drops(std::max<uint64_t>(head.seq, 1));
   if (missed_one) book_.note_missed_fork();
@@ -172,6 +175,7 @@ void Sender::ask_for_old_heads() {
 
 void Sender::note_old_heads(const History& theirs) {
   if (theirs.end().head() != link_->head.head) return;
+  note_fates(theirs);
   const uint64_t first = std::max(book_.receipted(), theirs.base().seq) + 1;
   if (const auto heads = theirs.heads_from(first)) std::ranges::copy(*heads, std::back_inserter(link_->old_heads));
 }
@@ -428,6 +432,8 @@ void Sender::adopt(const Reconciliation& reconciliation, const std::set<std::str
   }
   link_->kinship.emplace();
   numbering_.renew();
+  unsynced_withdrawals_.clear();
+  renumbered_through_ = book_.last();
   ++adoptions_;
   notary_.renew_epoch();
   previous_epoch_.reset();

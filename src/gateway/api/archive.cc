@@ -117,7 +117,7 @@ void get_archive_page(const Call& call, const ChannelId& channel, const std::str
     if (page->next) seal.next = fmt::format("{}{}.{}", prefix, page->next->era, page->next->seq);
     const crypto::Identity& key = call.gateway().charter().credentials.current(call.gateway().map());
     call.answer(200, {{"lines", custody::bundle_page(page->receipts, seal, key)},
-                      {"receipts", page->receipts.size()},
+                      {"receipts", std::ranges::count(page->receipts, custody::Fate::kStored, &custody::Receipt::fate)},
                       {"next", seal.next},
                       {"by_name", true},
                       {"may_lack_some", seal.catching_up}});

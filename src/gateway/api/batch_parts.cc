@@ -5,6 +5,7 @@
 
 #include "custody/in_turn.h"
 #include "gateway/api/meaning.h"
+#include "gateway/api/properties.h"
 #include "gateway/api/submitting.h"
 
 namespace relaymesh::gateway {
@@ -63,7 +64,8 @@ std::optional<std::string> id_of(const io::HttpHeaders& headers) {
 }
 
 custody::Outcome<BatchPart> parse_part(io::HttpHeaders headers, Buffer bytes) {
-  static const Honoured honoured{{}, {"Batch-Id", "Batch-Name", "Content-Disposition"}, true};
+  static const Honoured honoured{
+      {}, {"Batch-Id", "Batch-Name", "Batch-Properties", "Batch-Expires", "Content-Disposition"}, true};
   const io::HttpRequest part{.method = "PUT", .headers = std::move(headers)};
   if (const Status meant = check_meaning(part, honoured); !meant)
     return custody::refuse(Code::kInvalid, "{}", meant.error().message);
@@ -125,6 +127,10 @@ void add_batch_headers(std::string_view from, const custody::BatchInfo& batch, i
       .add("Chain", to_hex(batch.chain));
   if (!batch.name.empty()) headers.add("Batch-Name", as_header(batch.name));
   if (const auto& time = batch.details.accepted_at) headers.add("Batch-Accepted-At", custody::to_text(*time));
+  if (batch.details.more.empty()) return;
+  add_properties(batch.details.properties(), headers);
+  if (const auto time = batch.details.expires_at()) headers.add("Batch-Expires", custody::to_text(*time));
+  if (is_stopped(batch.fate)) headers.add("Batch-Outcome", std::string(name_of(batch.fate)));
 }
 
 MultipartBody::MultipartBody(custody::Download& download, const io::MultipartWriter& writer) : download_(download) {

@@ -43,6 +43,10 @@ std::pair<int, std::string_view> status_and_name(Code code) {
       return {409, "session_closing"};
     case Code::kExpired:
       return {410, "expired"};
+    case Code::kStopped:
+      return {410, "void"};
+    case Code::kPredecessorStopped:
+      return {412, "predecessor_stopped"};
     case Code::kPredecessorMissing:
       return {412, "predecessor_missing"};
     case Code::kTooLarge:
@@ -57,7 +61,24 @@ std::pair<int, std::string_view> status_and_name(Code code) {
   return {507, "disk_failed"};
 }
 
+io::HttpResponse json_response(int status, std::string_view body, const io::HttpHeaders& headers) {
+  io::HttpResponse response = io::HttpResponse::json(status, body);
+  for (const auto& [name, value] : headers.fields) response.headers.add(name, value);
+  return response;
+}
+
 }  // namespace
+
+Rejection Rejection::stopped(const custody::Receipt& proof) {
+  return {410,
+          proof.fate() == custody::Fate::kVoid ? "void" : "stopped_in_doubt",
+          fmt::format("batch {} is {}", proof.seq, custody::describe_stop(proof.fate(), proof.to)),
+          {{"outcome", name_of(proof.fate())},
+           {"id", proof.id},
+           {"seq", proof.seq},
+           {"chain", to_hex(proof.chain)},
+           {"proof", json::parse(custody::to_json(proof))}}};
+}
 
 Rejection Rejection::of(const custody::Refusal& refusal) {
   const auto [status, name] = status_and_name(refusal.code);
@@ -127,8 +148,8 @@ void Call::read_object(std::function<void(const Call&, const json::object&)> the
   });
 }
 
-void Call::answer(int status, const json::value& body) const {
-  exchange_->respond(io::HttpResponse::json(status, json::serialize(body) + "\n"));
+void Call::answer(int status, const json::value& body, const io::HttpHeaders& headers) const {
+  exchange_->respond(json_response(status, json::serialize(body) + "\n", headers));
 }
 
 void Call::answer_for(Shards shards, const json::value& body) const {
@@ -137,17 +158,21 @@ void Call::answer_for(Shards shards, const json::value& body) const {
   exchange_->respond(std::move(response));
 }
 
-void Call::answer_with(const custody::Receipt& receipt) const {
-  exchange_->respond(io::HttpResponse::json(200, custody::to_json(receipt) + "\n"));
+void Call::answer_with(const custody::Receipt& receipt, const io::HttpHeaders& headers) const {
+  if (!is_stopped(receipt.fate()))
+    return exchange_->respond(json_response(200, custody::to_json(receipt) + "\n", headers));
+  Rejection stopped = Rejection::stopped(receipt);
+  refuse(stopped.status, stopped.code, stopped.message, std::move(stopped.details), headers);
 }
 
-void Call::answer_with_text(int status, size_t batches, std::function<std::string()> write) const {
-  if (batches <= kMostBatchesInline) return exchange_->respond(io::HttpResponse::json(status, write()));
+void Call::answer_with_text(int status, size_t batches, std::function<std::string()> write,
+                            const io::HttpHeaders& headers) const {
+  if (batches <= kMostBatchesInline) return exchange_->respond(json_response(status, write(), headers));
   const auto response = std::make_shared<io::HttpResponse>();
   gateway().runtime().offload(
       Work::kCompute,
-      [status, response, write = std::move(write)]() mutable {
-        *response = io::HttpResponse::json(status, std::exchange(write, nullptr)());
+      [status, response, headers, write = std::move(write)]() mutable {
+        *response = json_response(status, std::exchange(write, nullptr)(), headers);
       },
       [call = *this, response] { call.exchange().respond(std::move(*response)); });
 }
@@ -158,8 +183,7 @@ void Call::refuse(int status, std::string_view code, std::string_view message, j
   note(std::string(code));
   json::object body{{"error", code}, {"message", message}};
   body.insert(details.begin(), details.end());
-  io::HttpResponse response = io::HttpResponse::json(status, json::serialize(body) + "\n");
-  for (const auto& [name, value] : headers.fields) response.headers.add(name, value);
+  io::HttpResponse response = json_response(status, json::serialize(body) + "\n", headers);
   if (status == 429 || status == 503) response.headers.add("Retry-After", "1");
   exchange_->respond(std::move(response));
 }

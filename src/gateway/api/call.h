@@ -64,6 +64,8 @@ custody::Outcome<Duration> parse_wait(const io::HttpRequest& request, Duration f
 struct Rejection {
   static Rejection of(const custody::Refusal& refusal);
   static Rejection displaced();
+  /// From the proof that a batch is void or in doubt.
+  static Rejection stopped(const custody::Receipt& proof);
 
   int status = 0;
   /// A literal.
@@ -115,12 +117,14 @@ class Call {
 
   /// For the audit log, before the answer.
   void note(std::string detail) const { admission_->detail = std::move(detail); }
-  void answer(int status, const boost::json::value& body) const;
+  void answer(int status, const boost::json::value& body, const io::HttpHeaders& headers = {}) const;
   /// About all peers. A member says which shards that covers.
   void answer_for(Shards shards, const boost::json::value& body) const;
-  void answer_with(const custody::Receipt& receipt) const;
+  /// If its batch was stopped, the answer is a refusal.
+  void answer_with(const custody::Receipt& receipt, const io::HttpHeaders& headers = {}) const;
   /// For JSON about so many batches. If they are many, `write` runs on another thread.
-  void answer_with_text(int status, size_t batches, std::function<std::string()> write) const;
+  void answer_with_text(int status, size_t batches, std::function<std::string()> write,
+                        const io::HttpHeaders& headers = {}) const;
   void answer_no_content() const { exchange_->respond({.status = 204}); }
   /// `code` is a literal. `details` join the error's members.
   void refuse(int status, std::string_view code, std::string_view message, boost::json::object details = {},

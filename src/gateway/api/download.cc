@@ -146,6 +146,14 @@ void send_batches(size_t most, const Call& call, const ChannelId& from, std::uni
   stream(call, from, std::move(head), reading, bytes, reading->download->batches().size() > 1 ? first_alone : nullptr);
 }
 
+void refuse_as_stopped(const Call& call, const ChannelId& from, uint64_t seq) {
+  const custody::Outcome<custody::Receipt> proof = call.gateway().custody(from).proof(from, seq);
+  if (!proof) return call.refuse(proof.error());
+  io::HttpHeaders headers;
+  add_batch_headers(call.gateway().name_of(from.peer), proof->info(), headers);
+  call.answer_with(*proof, headers);
+}
+
 /// Answers the request itself, unless the batch is there to `send`.
 template <typename Send>
 void find_batch(const Call& call, const ChannelId& from, const std::string& seq_text, Send send) {
@@ -156,11 +164,14 @@ void find_batch(const Call& call, const ChannelId& from, const std::string& seq_
   const auto chain = previous_chain(call.request());
   if (!chain) return call.refuse(chain.error());
 
-  call.gateway().custody(from).read(from, *seq, *chain, call.while_here(*wait), [call, from, send](auto download) {
-    if (!download) return call.refuse(session_from(from), download.error());
-    if (*download) return send(call, from, std::move(*download));
-    call.once_confirmed({session_from(from)}, [call] { call.answer_no_content(); });
-  });
+  call.gateway().custody(from).read(from, *seq, *chain, call.while_here(*wait),
+                                    [call, from, send, seq = *seq](auto download) {
+                                      if (!download && download.error().code == custody::Refusal::Code::kStopped)
+                                        return refuse_as_stopped(call, from, seq);
+                                      if (!download) return call.refuse(session_from(from), download.error());
+                                      if (*download) return send(call, from, std::move(*download));
+                                      call.once_confirmed({session_from(from)}, [call] { call.answer_no_content(); });
+                                    });
 }
 
 }  // namespace

@@ -9,6 +9,7 @@ namespace relaymesh::gateway {
 // outbox.cc
 void put_batch(const Call& call, const ChannelId& to, const std::string& id);
 void get_receipt(const Call& call, const ChannelId& to, const std::string& id);
+void withdraw_batch(const Call& call, const ChannelId& to, const std::string& id);
 void get_receipts(const Call& call, const ChannelId& to);
 void list_sent(const Call& call, const ChannelId& to);
 void look_up_sent(const Call& request, const ChannelId& to);

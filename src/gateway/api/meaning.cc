@@ -4,6 +4,8 @@
 
 #include <boost/beast/core/string.hpp>
 
+#include "gateway/api/properties.h"
+
 namespace relaymesh::gateway {
 namespace {
 
@@ -25,6 +27,7 @@ struct Rule {
 constexpr std::string_view kWhole = "a batch is sent whole, in one request, so send it again from its start";
 constexpr std::string_view kPlain = "a receipt is for the bytes as they come, so send the file itself";
 constexpr std::string_view kNotHere = "this operation does not take it";
+constexpr std::string_view kOfOneBatch = "it goes on a PUT, or on each part of a request for many batches";
 
 constexpr auto kRules = std::to_array<Rule>({
     {"Content-Range", "", kWhole},
@@ -51,6 +54,9 @@ constexpr auto kRules = std::to_array<Rule>({
     {"Batch-Id", "", "the id is in the path"},
     {"Batch-Name", "", kNotHere},
     {"Peer-Keys", "", kNotHere},
+    {"After-Outcome", "", kNotHere},
+    {kPropertiesHeader, "", kOfOneBatch},
+    {"Batch-Expires", "", kOfOneBatch},
 });
 
 bool has_body(const io::HttpRequest& request) { return request.method == "PUT" || request.method == "POST"; }
@@ -59,7 +65,8 @@ Status check_header(const io::HttpRequest& request, const Honoured& honoured, st
                     std::string_view value) {
   const auto is_named = [name](std::string_view other) { return iequals(name, other); };
   if (std::ranges::any_of(honoured.headers, is_named)) {
-    if (request.headers.count(name) > 1) return fail("the header {} is given twice", name);
+    if (request.headers.count(name) > 1 && !is_named(kPropertiesHeader))
+      return fail("the header {} is given twice", name);
     return {};
   }
   const auto* rule = std::ranges::find_if(kRules, is_named, &Rule::header);

@@ -1,5 +1,8 @@
+#include <boost/json/parse.hpp>
+
 #include "gateway/api/body_reader.h"
 #include "gateway/api/handlers.h"
+#include "gateway/api/properties.h"
 #include "gateway/api/submitting.h"
 #include "gateway/api/views.h"
 
@@ -23,11 +26,17 @@ void refuse_batch(const Call& call, const ChannelId& to, std::string_view id, co
 
 void answer_with_receipt(const Call& call, const ChannelId& to, const std::string& id,
                          const std::optional<custody::Receipt>& receipt) {
-  if (receipt) return call.answer_with(*receipt);
+  DroppedProperties dropped;
+  const auto compare = [&, &request = call.request()](const custody::Details& kept) {
+    if (request.method == "PUT") dropped.compare(incidental_properties(request.headers), kept);
+    return dropped.headers();
+  };
+  if (receipt) return call.answer_with(*receipt, compare(receipt->details));
   const Gateway& gateway = call.gateway();
   json::object body{{"id", id}};
   if (const auto sent = gateway.custody(to).find_sent(to, id)) {
     const custody::OutboxStats outbox = gateway.custody(to).outbox_stats(to);
+    compare(sent->batch.details);
     body = batch_view(sent->batch);
     body["sent_bytes"] = sent_bytes(outbox, *sent);
     body["batches_ahead"] = sent->batch.seq - std::min(sent->batch.seq, outbox.receipted_seq + 1);
@@ -41,7 +50,7 @@ void answer_with_receipt(const Call& call, const ChannelId& to, const std::strin
   // The peer has not been asked, and a clone of this gateway may have delivered it.
   body["delivery"] = "unknown";
   describe_session(call, to, body);
-  call.answer(202, std::move(body));
+  call.answer(202, std::move(body), dropped.headers());
 }
 
 /// An upload that is being read, or waits in the lobby. The API owns it until it is submitted.
@@ -174,6 +183,19 @@ void get_receipt(const Call& call, const ChannelId& to, const std::string& id) {
   });
 }
 
+void withdraw_batch(const Call& call, const ChannelId& to, const std::string& id) {
+  const custody::Outcome<Duration> wait = call.wait(kDefaultPutWait);
+  if (!wait) return call.refuse(wait.error());
+  call.gateway().custody(to).withdraw(to, id, call.while_here(*wait), [call, to, id](const custody::Verdict& verdict) {
+    if (!verdict) return call.refuse(session_to(to), verdict.error());
+    const std::optional<custody::Receipt>& receipt = *verdict;
+    if (!receipt || receipt->fate() == custody::Fate::kInDoubt) return answer_with_receipt(call, to, id, receipt);
+    if (receipt->fate() == custody::Fate::kVoid) return call.answer(200, Rejection::stopped(*receipt).details);
+    call.refuse(409, "too_late", fmt::format("{} has stored batch {} already", receipt->to, receipt->seq),
+                {{"receipt", json::parse(custody::to_json(*receipt))}});
+  });
+}
+
 void get_receipts(const Call& call, const ChannelId& to) {
   const custody::Outcome<Duration> wait = call.wait(0s);
   if (!wait) return call.refuse(wait.error());
@@ -187,10 +209,13 @@ void get_receipts(const Call& call, const ChannelId& to) {
     if (!call.reserve(to.peer, custody::Side::kOutbox, count * RequestBudget::kBatchBytes))
       return call.refuse(busy_refusal());
     call.answer_with_text(200, count, [receipts = std::move(*page)] {
-      std::string text = R"({"receipts":[)";
-      for (const custody::Receipt& receipt : receipts)
-        text.append(&receipt == receipts.data() ? "" : ",").append(custody::to_json(receipt));
-      return text.append("]}\n");
+      std::string stored = R"({"receipts":[)";
+      std::string stopped;
+      for (const custody::Receipt& receipt : receipts) {
+        std::string& text = is_stopped(receipt.fate()) ? stopped : stored;
+        text.append(text.ends_with('}') ? "," : "").append(custody::to_json(receipt));
+      }
+      return stored.append(stopped.empty() ? "" : R"(],"stopped":[)").append(stopped).append("]}\n");
     });
   });
 }

@@ -8,6 +8,7 @@
 #include "gateway/api/batch_parts.h"
 #include "gateway/api/body_reader.h"
 #include "gateway/api/handlers.h"
+#include "gateway/api/properties.h"
 #include "gateway/api/submitting.h"
 #include "gateway/api/views.h"
 
@@ -28,9 +29,23 @@ struct Report {
   std::map<size_t, custody::BatchInfo> pending;
   std::optional<Rejection> rejected;
   json::object session;
+  /// Of those that have any, by their place.
+  std::map<size_t, custody::Properties> incidental;
+
+  [[nodiscard]] io::HttpHeaders headers() const {
+    DroppedProperties dropped;
+    for (const auto& [place, properties] : incidental) {
+      if (place >= verdicts.size() || !verdicts[place]) break;
+      if (const std::optional<custody::Receipt>& receipt = *verdicts[place])
+        dropped.compare(properties, receipt->details);
+      if (pending.contains(place)) dropped.compare(properties, pending.at(place).details);
+    }
+    return dropped.headers();
+  }
 
   [[nodiscard]] int status() const {
-    if (rejected || !std::ranges::all_of(verdicts, &custody::Verdict::has_value)) return 207;
+    const auto is_refused = [](const custody::Verdict& one) { return !one || (*one && is_stopped((*one)->fate())); };
+    if (rejected || std::ranges::any_of(verdicts, is_refused)) return 207;
     return std::ranges::all_of(verdicts, [](const custody::Verdict& one) { return one->has_value(); }) ? 200 : 202;
   }
 
@@ -47,6 +62,7 @@ struct Report {
     const custody::Verdict& verdict = verdicts[place];
     if (!verdict) return refusal(Rejection::of(verdict.error()));
     if (const std::optional<custody::Receipt>& receipt = *verdict) {
+      if (is_stopped(receipt->fate())) return refusal(Rejection::stopped(*receipt));
       return fmt::format(R"({{"id":{},"status":200,"receipt":{}}})", json::serialize(json::string_view(ids[place])),
                          custody::to_json(*receipt));
     }
@@ -73,7 +89,8 @@ void answer(const Call& call, const ChannelId& to, const std::shared_ptr<Report>
   for (size_t place = 0; place < report->verdicts.size(); ++place)
     taken.append(" ").append(io::percent_encode(report->ids[place]));
   call.note(std::move(taken));
-  call.answer_with_text(report->status(), report->ids.size(), [report] { return report->text(); });
+  call.answer_with_text(
+      report->status(), report->ids.size(), [report] { return report->text(); }, report->headers());
 }
 
 /// Stands in for a denial that is too old to be confirmed.
@@ -115,11 +132,11 @@ void explain_and_answer(const Call& call, const ChannelId& to, const std::shared
 /// A request that is being read, or waits in the lobby. The API owns it until it is submitted.
 class Arrivals : public Transfer, public std::enable_shared_from_this<Arrivals> {
  public:
-  Arrivals(const Call& call, const ChannelId& to, Duration wait, std::optional<std::string> after)
+  Arrivals(const Call& call, const ChannelId& to, Duration wait, custody::Submission order)
       : call_(call),
         to_(to),
         wait_(wait),
-        after_(std::move(after)),
+        order_(std::move(order)),
         reader_(call, to.peer, kMaxManyBytes, std::bind_front(&Arrivals::parse, this),
                 std::bind_front(&Arrivals::on_read, this)) {}
 
@@ -139,8 +156,13 @@ class Arrivals : public Transfer, public std::enable_shared_from_this<Arrivals> 
         return taken(tl::unexpected(busy_refusal()));
       parts_ = std::move(**parsed);
       // The first may be a repeat, which passes without its predecessor.
-      for (BatchPart& part : parts_) part.submission.after = after_;
-      for (const BatchPart& part : parts_) report_->ids.push_back(part.submission.id);
+      for (BatchPart& part : parts_) {
+        custody::Submission& one = part.submission;
+        one.after = order_.after;
+        one.follows_any_fate = order_.follows_any_fate;
+        if (!one.incidental.empty()) report_->incidental[report_->ids.size()] = one.incidental;
+        report_->ids.push_back(one.id);
+      }
       custody().prefetch(to_, {.sent = true, .ids = report_->ids}, lifetime_.guard([this, taken] { store(taken); }));
     });
     if (!is_short) return call_.gateway().runtime().offload(Work::kCompute, job, go_on);
@@ -210,7 +232,8 @@ class Arrivals : public Transfer, public std::enable_shared_from_this<Arrivals> 
   Call call_;
   ChannelId to_;
   Duration wait_;
-  std::optional<std::string> after_;
+  /// What the request says of all its batches.
+  custody::Submission order_;
   std::shared_ptr<Report> report_ = std::make_shared<Report>();
   std::vector<BatchPart> parts_;
   std::string epoch_;
@@ -239,7 +262,7 @@ void post_batches(const Call& call, const ChannelId& to) {
                                    "alone with PUT",
                                    kMaxManyBytes));
   }
-  call.api().transfers.add_upload(to.peer, std::make_shared<Arrivals>(call, to, *wait, first->after), call.exchange());
+  call.api().transfers.add_upload(to.peer, std::make_shared<Arrivals>(call, to, *wait, *first), call.exchange());
 }
 
 }  // namespace relaymesh::gateway

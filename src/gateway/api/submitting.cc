@@ -1,5 +1,6 @@
 #include "gateway/api/submitting.h"
 
+#include "gateway/api/properties.h"
 #include "gateway/api/views.h"
 #include "gateway/causes.h"
 
@@ -46,6 +47,18 @@ custody::Outcome<custody::Submission> parse_submission(const io::HttpHeaders& he
     if (submission.name.empty())
       return custody::refuse(Code::kInvalid, "Batch-Name must be percent-encoded, and not empty");
   }
+  if (const auto outcome = headers.find("After-Outcome")) {
+    submission.follows_any_fate = outcome == "any";
+    if (!submission.follows_any_fate && outcome != "stored")
+      return custody::refuse(Code::kInvalid, "After-Outcome must be `stored` or `any`");
+  }
+  if (const auto time = headers.find("Batch-Expires")) {
+    submission.expires_at = custody::parse_rfc3339(*time);
+    if (!submission.expires_at)
+      return custody::refuse(Code::kInvalid, "Batch-Expires must be a time of RFC 3339, such as 2027-01-06T09:30:05Z");
+  }
+  RM_ASSIGN(submission.properties, stated_properties(headers));
+  submission.incidental = incidental_properties(headers);
   return submission;
 }
 

@@ -7,7 +7,7 @@
 
 namespace relaymesh::gateway {
 
-/// From `Batch-Name` and `After`. It has no id or size yet.
+/// From `Batch-Name`, `After`, and the headers of its properties and expiry. It has no id or size yet.
 custody::Outcome<custody::Submission> parse_submission(const io::HttpHeaders& headers, const StatedDigests& digests);
 
 /// For any batch once the gateway is displaced or if it is for another firm, and for a new one while its session is

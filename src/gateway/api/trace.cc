@@ -17,7 +17,7 @@ struct Trace {
   Call call;
   /// With no name, it stands for every channel.
   ChannelId asked;
-  std::string name;
+  custody::Sought sought;
   std::vector<TraceFindings> sides;
 
   [[nodiscard]] bool covers(const TraceFindings& side) const {
@@ -101,7 +101,7 @@ std::vector<std::string> remarks_on(const Trace& trace, const json::array& shown
       add_new(remarks, {fmt::format("a {}file {} {} may be held up, since {}", shown.empty() ? "" : "later ",
                                     is_sent ? "to" : "from", gateway.name_of(channel.peer), cause->text())});
     }
-    if (is_sent) add_new(remarks, in_hot_folders(trace.call, channel, trace.name, !shown.empty()));
+    if (is_sent) add_new(remarks, in_hot_folders(trace.call, channel, trace.sought.text, !shown.empty()));
   }
   if (const auto clock = peer_clock_warning(gateway, trace.asked.peer)) remarks.push_back(clock->text());
   return remarks;
@@ -119,8 +119,9 @@ void refuse_trace(const Trace& trace, const std::vector<const TraceFindings::Bat
     if (trace.has_lost_latest(side)) return call.refuse({side.lost->code, side.lost->message + remarks});
     sessions.push_back(side.session);
   }
-  const std::string batch =
-      fmt::format("batch {:?} to or from {}", trace.name, call.gateway().names_of(trace.asked).label());
+  const std::string batch = fmt::format("batch {}{:?} to or from {}",
+                                        trace.sought.property.empty() ? "" : "whose " + trace.sought.property + " is ",
+                                        trace.sought.text, call.gateway().names_of(trace.asked).label());
   const std::string message = "this gateway knows no " + batch + remarks;
   for (const TraceFindings& side : trace.sides) {
     if (!side.unsure || !trace.covers(side)) continue;
@@ -171,7 +172,7 @@ void finish_trace(Trace trace, std::vector<SideSearch> searches) {
   for (auto& [session, doubt, found] : searches) {
     // So that the next `202` does not contradict what the peer has just said.
     if (found.peer_answered) trace.call.api().recent_problems.erase(session.channel);
-    trace.sides.push_back(interpret(gateway, session, trace.name, std::move(found), std::move(doubt)));
+    trace.sides.push_back(interpret(gateway, session, trace.sought, std::move(found), std::move(doubt)));
   }
   answer_trace(trace);
 }
@@ -179,6 +180,10 @@ void finish_trace(Trace trace, std::vector<SideSearch> searches) {
 }  // namespace
 
 void trace_batch(const Call& call, const ChannelId& channel, const std::string& id) {
+  const std::optional<std::string_view> property = call.request().parameter("property");
+  const custody::Sought sought(id, std::string(property.value_or("")));
+  if (const Status sound = property ? custody::check_properties({{sought.property, id}}) : Status(); !sound)
+    return call.refuse_as_invalid(sound.error().message);
   custody::Custody& custody = call.gateway().custody(channel);
   const auto searches = std::make_shared<std::vector<SideSearch>>();
   for (const custody::Side side : {custody::Side::kOutbox, custody::Side::kInbox}) {
@@ -187,16 +192,16 @@ void trace_batch(const Call& call, const ChannelId& channel, const std::string& 
     add_new(names, {channel.name});
     for (std::string& name : names) {
       const Session session{{channel.peer, std::move(name)}, side};
-      searches->push_back({session, doubt_about(call.gateway(), session, id)});
+      searches->push_back({session, doubt_about(call.gateway(), session, sought)});
     }
   }
   const auto deadline = std::make_shared<Instant>(call.gateway().runtime().now() + kLongestSearch);
   const auto open = std::make_shared<size_t>(searches->size());
   for (size_t i = 0, count = searches->size(); i < count; ++i) {
     const Session session = (*searches)[i].session;
-    custody.search(session.channel, session.side, id, deadline, [=](custody::Namesakes found) {
+    custody.search(session.channel, session.side, sought, deadline, [=](custody::Namesakes found) {
       (*searches)[i].found = std::move(found);
-      if (--*open == 0) finish_trace({call, channel, id}, std::move(*searches));
+      if (--*open == 0) finish_trace({call, channel, sought}, std::move(*searches));
     });
   }
 }

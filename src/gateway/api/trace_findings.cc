@@ -26,17 +26,18 @@ bool cannot_tell(const custody::Refusal& refusal) {
 
 class FindingsWriter {
  public:
-  FindingsWriter(const Gateway& gateway, const Session& session, const std::string& name, custody::Namesakes found)
+  FindingsWriter(const Gateway& gateway, const Session& session, const custody::Sought& sought,
+                 custody::Namesakes found)
       : gateway_(gateway),
         channel_(session.channel),
         is_sent_(session.side == custody::Side::kOutbox),
-        name_(name),
+        sought_(sought),
         found_(std::move(found)),
         findings_{.session = session} {}
 
   TraceFindings run(std::optional<custody::Refusal> doubt) && {
-    findings_.unsure = doubt ? std::move(doubt) : doubt_about(gateway_, findings_.session, name_);
-    add_exact_match();
+    findings_.unsure = doubt ? std::move(doubt) : doubt_about(gateway_, findings_.session, sought_);
+    if (sought_.property.empty()) add_exact_match();
     for (const Namesake& one : found_.batches) {
       if (add(one)) continue;
       findings_.warnings.push_back(fmt::format("its disk has {}, which may have changed since", summary_of(one)));
@@ -57,7 +58,7 @@ class FindingsWriter {
 
   /// An index finds it, however soon the search ended.
   void add_exact_match() {
-    const auto exact = find_by_id(gateway_, findings_.session, name_);
+    const auto exact = find_by_id(gateway_, findings_.session, sought_.text);
     const auto is_listed = [&](const Namesake& one) { return one.batch.chain == exact->batch.chain; };
     if (!exact || std::ranges::any_of(found_.batches, is_listed)) return;
     const auto is_older = [&](const Namesake& one) { return one.batch.seq < exact->batch.seq; };
@@ -102,8 +103,22 @@ class FindingsWriter {
          forgotten_batch_cause(gateway_, channel_, is_sent_, one.place == Namesake::Place::kFormerChain));
   }
 
-  void show(const Namesake& one, boost::json::object view, const Cause& cause) {
-    if (one.stored_at && view["state"] != "pending") view["stored_at"] = custody::to_text(*one.stored_at);
+  void show(const Namesake& one, boost::json::object view, Cause cause) {
+    // An outbox's view leaves out an outcome that is not yet synced.
+    const boost::json::value* outcome = view.if_contains("outcome");
+    const bool is_stopped = outcome != nullptr;
+    if (is_stopped) {
+      const custody::Fate fate = *outcome == "void" ? custody::Fate::kVoid : custody::Fate::kInDoubt;
+      const std::string& to = gateway_.name_of(is_sent_ ? channel_.peer : gateway_.self());
+      view["state"] = name_of(fate);
+      cause =
+          fate == custody::Fate::kVoid
+              ? Cause{"void", "", "if it is still wanted, the sender gives it a new id"}
+              : Cause{"stopped_in_doubt", "", "look for it in the receiving bank's records before it is sent again"};
+      cause.what = "it is " + custody::describe_stop(fate, to);
+    }
+    if (one.stored_at && !is_stopped && view["state"] != "pending")
+      view["stored_at"] = custody::to_text(*one.stored_at);
     view["direction"] = is_sent_ ? "sent" : "received";
     view["cause"] = cause.code;
     view["explanation"] = cause.what;
@@ -146,11 +161,11 @@ class FindingsWriter {
       findings_.warnings.push_back(
           fmt::format("a later upload {}, {:?}, is under way, and has not been accepted yet", way(), id));
     }
-    const auto is_named = [&](const custody::Doubt& one) { return one.batch.id == name_ || one.batch.name == name_; };
+    const auto is_named = [&](const custody::Doubt& one) { return sought_.matches(one.batch); };
     // Out of the map, an outbox gives its batches even if it has forked.
     if (const auto fork = gateway_.custody(channel_).fork(channel_);
         fork && std::ranges::any_of(fork->in_doubt, is_named)) {
-      findings_.lost = {Code::kForked, fmt::format("batch {:?} {} is in doubt", name_, way())};
+      findings_.lost = {Code::kForked, fmt::format("batch {:?} {} is in doubt", sought_.text, way())};
       findings_.lost_at = custody::SigningTime::max();
     }
   }
@@ -178,7 +193,7 @@ class FindingsWriter {
   const Gateway& gateway_;
   ChannelId channel_;
   bool is_sent_;
-  const std::string& name_;
+  const custody::Sought& sought_;
   custody::Namesakes found_;
   TraceFindings findings_;
   /// Of those that are shown.
@@ -187,14 +202,15 @@ class FindingsWriter {
 
 }  // namespace
 
-std::optional<custody::Refusal> doubt_about(const Gateway& gateway, const Session& session, const std::string& name) {
-  const auto found = find_by_id(gateway, session, name);
+std::optional<custody::Refusal> doubt_about(const Gateway& gateway, const Session& session,
+                                            const custody::Sought& sought) {
+  const auto found = find_by_id(gateway, session, sought.property.empty() ? sought.text : "");
   return !found && cannot_tell(found.error()) ? std::optional(found.error()) : std::nullopt;
 }
 
-TraceFindings interpret(const Gateway& gateway, const Session& session, const std::string& name,
+TraceFindings interpret(const Gateway& gateway, const Session& session, const custody::Sought& sought,
                         custody::Namesakes found, std::optional<custody::Refusal> doubt) {
-  return FindingsWriter(gateway, session, name, std::move(found)).run(std::move(doubt));
+  return FindingsWriter(gateway, session, sought, std::move(found)).run(std::move(doubt));
 }
 
 }  // namespace relaymesh::gateway

@@ -31,10 +31,11 @@ struct TraceFindings {
 };
 
 /// Why that side cannot tell what it has under the name, if it cannot.
-std::optional<custody::Refusal> doubt_about(const Gateway& gateway, const Session& session, const std::string& name);
+std::optional<custody::Refusal> doubt_about(const Gateway& gateway, const Session& session,
+                                            const custody::Sought& sought);
 
 /// `doubt` is as the search began, since a disk that caught up meanwhile may have gained batches behind it.
-TraceFindings interpret(const Gateway& gateway, const Session& session, const std::string& name,
+TraceFindings interpret(const Gateway& gateway, const Session& session, const custody::Sought& sought,
                         custody::Namesakes found, std::optional<custody::Refusal> doubt);
 
 }  // namespace relaymesh::gateway

@@ -1,5 +1,7 @@
 #include "gateway/api/views.h"
 
+#include <boost/json/value_from.hpp>
+
 #include "gateway/causes.h"
 #include "node/report_names.h"
 #include "planner/plan_json.h"
@@ -233,13 +235,19 @@ json::object batch_view(const custody::BatchInfo& batch) {
                     {"chain", to_hex(batch.chain)}};
   if (!batch.name.empty()) view["name"] = batch.name;
   if (const auto& time = batch.details.accepted_at) view["accepted_at"] = custody::to_text(*time);
+  if (batch.details.more.empty()) return view;
+  if (const auto properties = batch.details.properties(); !properties.empty())
+    view["properties"] = json::value_from(properties);
+  if (const auto time = batch.details.expires_at()) view["expires_at"] = custody::to_text(*time);
+  if (is_stopped(batch.fate)) view["outcome"] = name_of(batch.fate);
+  if (batch.fate == custody::Fate::kWithdrawn) view["withdrawn"] = true;
   return view;
 }
 
 json::object sent_view(const custody::SentBatch& sent) {
   constexpr std::array<std::string_view, 3> kStates{"pending", "receipted", "collected"};
   json::object view = batch_view(sent.batch);
-  view["state"] = kStates.at(static_cast<size_t>(sent.state));
+  view["state"] = is_stopped(sent.batch.fate) ? name_of(sent.batch.fate) : kStates.at(static_cast<size_t>(sent.state));
   return view;
 }
 

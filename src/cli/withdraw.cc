@@ -1,0 +1,75 @@
+#include <boost/json/serialize.hpp>
+#include <thread>
+
+#include "bank/client/fields.h"
+#include "cli/gateway_access.h"
+#include "cli/run.h"
+
+namespace relaymesh::cli {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+constexpr Duration kLongestRequest = 10s;
+
+struct WithdrawOptions {
+  GatewayAccess gateway;
+  PeerChannel peer;
+  std::string id;
+  double wait_seconds = 60;
+  bool json = false;
+};
+
+/// The last answer, once it is final or the time is up.
+Result<bank::Answer> await_decision(bank::Client& client, const WithdrawOptions& options) {
+  for (const auto deadline = Clock::now() + from_seconds(options.wait_seconds);;) {
+    const auto left = std::chrono::duration_cast<Duration>(deadline - Clock::now());
+    Result<bank::Answer> answer =
+        client.withdraw(options.peer, options.id, std::clamp<Duration>(left, 0s, kLongestRequest));
+    if (!answer || Clock::now() >= deadline || (answer->status != 202 && !bank::will_pass(answer->code())))
+      return answer;
+    if (answer->status != 202) std::this_thread::sleep_for(500ms);
+  }
+}
+
+Status withdraw(const WithdrawOptions& options) {
+  RM_ASSIGN(bank::Client client, options.gateway.client());
+  RM_ASSIGN(const bank::Answer answer, await_decision(client, options));
+  if (options.json) fmt::print("{}\n", boost::json::serialize(answer.body));
+  if (answer.status == 202) {
+    return fail(
+        "{} is not known to be void yet. The gateway has stored your wish, and {} decides once it is reached: run the "
+        "same command again for the answer",
+        options.id, options.peer.peer);
+  }
+  if (answer.status == 405) return fail("this gateway is too old to withdraw a batch");
+  if (!answer.succeeded()) return fail("{} is not void: {}", options.id, answer.refusal().value().message);
+  if (!options.json) {
+    fmt::print("{}: void. {} has not had batch {}, and never will\n", options.id, options.peer.label(),
+               bank::count_at(answer.body, "/seq"));
+  }
+  return flush_output();
+}
+
+}  // namespace
+
+void add_withdraw(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("withdraw", "Ask for a batch to be stopped before the other bank has it");
+  const auto options = std::make_shared<WithdrawOptions>();
+  command.add_option("PEER", options->peer.peer, "The receiving bank")->required();
+  add_channel_option(command, options->peer.channel, "The batch's channel, which the map marks as stoppable");
+  command.add_option("ID", options->id, "The batch's id")->required();
+  command.add_option("--wait", options->wait_seconds, "How long to wait for the other bank's decision")
+      ->check(CLI::Range(0.0, 1e6).description(""))
+      ->type_name("SECONDS")
+      ->capture_default_str();
+  command.add_flag("--json", options->json, "Print the answer, with its signed proof or receipt");
+  options->gateway.add_options(command);
+  command.footer(
+      "It exits with status 0 only if the other bank has signed that the batch is void. It is safe to run again.\n\n"
+      "Example:\n"
+      "  relaymesh withdraw bank-02 --channel files close-0105-7.xml");
+  on_run(command, [options] { return withdraw(*options); });
+}
+
+}  // namespace relaymesh::cli

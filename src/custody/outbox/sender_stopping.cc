@@ -1,0 +1,148 @@
+// How a sender asks for a batch to be stopped, and learns which were. journal/outcomes.md has the rules.
+
+#include "custody/outbox/sender.h"
+
+namespace relaymesh::custody {
+namespace {
+
+/// A batch that has left is soon stored, and a new stream would only hold up the others.
+constexpr Duration kWithdrawalPatience = 1s;
+
+}  // namespace
+
+bool Sender::is_withdrawn(uint64_t seq) const {
+  const Read<EntryPtr> entry = book_.chain().at(seq);
+  return entry && (*entry)->label.fate == Fate::kWithdrawn && !unsynced_withdrawals_.contains(seq);
+}
+
+void Sender::withdraw(uint64_t seq) {
+  if (book_.is_stopped(seq) || is_withdrawn(seq) || !unsynced_withdrawals_.insert(seq).second) return;
+  std::ignore = book_.set_fate(seq, Fate::kWithdrawn);
+  context_.store->when_durable(numbering_.guard([this, seq] {
+    if (context_.failed()) return;
+    unsynced_withdrawals_.erase(seq);
+    if (!is_streaming() || link_->writer->last_begun() < seq) return;
+    context_.runtime.schedule(context_.runtime.now() + kWithdrawalPatience, link_->lifetime.guard([this, seq] {
+      if (is_streaming() && seq > link_->progress.seq) reopen(fmt::format("batch {} was withdrawn on its way", seq));
+    }));
+  }));
+}
+
+void Sender::reopen(const std::string& cause) {
+  enter(Phase::kAborted);
+  link_->writer.reset();
+  link_->channel.abort(cause);
+}
+
+Passage Sender::passage_of(uint64_t seq, const Label& label) const {
+  if (is_stopped(label.fate)) return label.fate == Fate::kVoid ? Passage::kVoid : Passage::kInDoubt;
+  if (seq <= book_.receipted()) return Passage::kStored;
+  // Only a receiver that runs now has said that it lacks this batch.
+  const bool may_have_been_read = seq <= std::max(offered_to_others_, renumbered_through_);
+  if (is_withdrawn(seq) || book_.must_stop(label, signing_time(context_.runtime.wall_time())).value_or(false))
+    return may_have_been_read ? Passage::kInDoubt : Passage::kVoid;
+  return may_have_been_read ? Passage::kOfferedBefore : Passage::kFirst;
+}
+
+bool Sender::take_fates(const Progress& progress) {
+  if (book_.label_format() < kStoppableLabels && progress.stops.last == 0) return true;
+  const uint64_t receipted = book_.receipted();
+  const Read<Stops> own = book_.chain().stops(progress.seq);
+  if (!own) return false;
+  if (*own == progress.stops) {
+    // That ends the wishes that came too late.
+    const auto set = [&](const StoppedRanges& ranges) { return set_fates(progress.seq, ranges); };
+    return book_.chain().stopped(receipted, progress.seq).and_then(set).value_or(false);
+  }
+  ask_for_stops(progress, receipted, {});
+  return false;
+}
+
+void Sender::ask_for_stops(const Progress& progress, uint64_t after, StoppedRanges ranges) {
+  const uint64_t last = std::min(progress.stops.last, progress.seq);
+  link_->is_asking_for_stops = after < last;
+  if (!link_->is_asking_for_stops) {
+    const Read<Stops> before = book_.chain().stops(book_.receipted());
+    if (!before) return;
+    if (stops_after(*before, ranges) != progress.stops) return correct_receiver(book_.receipted());
+    if (set_fates(progress.seq, ranges).value_or(false)) take_stored(progress);
+    return;
+  }
+  const StopsQuestion question{after, std::min(last, after + kMostBatchesInStopsQuestion)};
+  const auto answered = [this, progress, question, ranges = std::move(ranges)](ByteView answer) mutable {
+    if (!is_streaming()) return;
+    Reader reader(answer);
+    const uint64_t through = reader.varint(question.through);
+    for (const StoppedRange& range : read_ranges(reader, question.after, through)) extend(ranges, range);
+    if (!reader.ok() || through <= question.after) {
+      return abort(fmt::format(
+          "{} no longer knows whether batch {} was stopped, which this disk has as pending. Move this store aside",
+          book_.peer(), question.after + 1));
+    }
+    ask_for_stops(progress, through, std::move(ranges));
+    take_progress();
+  };
+  link_->channel.ask(encode(question), std::min<size_t>(16 + 4 * (question.through - after), protocol::kMaxAnswerBytes),
+                     answered);
+}
+
+Read<bool> Sender::set_fates(uint64_t through, const StoppedRanges& ranges) {
+  for (uint64_t seq = book_.receipted() + 1; seq <= through; ++seq) {
+    const Fate fate = fate_in(ranges, seq);
+    RM_ASSIGN(const EntryPtr entry, book_.chain().at(seq));
+    if (is_stopped(fate) && !entry->label.details.stop_terms()) {
+      abort(fmt::format("{} says that it has stopped batch {}, which cannot be stopped", book_.peer(), seq));
+      return false;
+    }
+    if (is_stopped(fate)) cross_off(seq, seq);
+    RM_TRY(book_.set_fate(seq, fate));
+  }
+  return true;
+}
+
+void Sender::note_fates(const History& theirs) {
+  if (book_.label_format() < kStoppableLabels || theirs.last() > book_.last()) return;
+  for (uint64_t seq = std::max(book_.receipted(), theirs.base().seq) + 1; seq <= theirs.last(); ++seq) {
+    const Read<EntryPtr> entry = theirs.at(seq);
+    if (!entry || (is_stopped((*entry)->label.fate) && !book_.set_fate(seq, (*entry)->label.fate))) return;
+  }
+}
+
+void Sender::correct_receiver(uint64_t through) {
+  link_->is_asking_for_stops = true;
+  // It can differ only in the last batches that it took, whose heads the sender never heard.
+  const uint64_t after = std::max(book_.chain().base().seq, through - std::min(through, kMostBatchesInStopsQuestion));
+  link_->channel.ask(encode(StopsQuestion{after, through}), protocol::kMaxAnswerBytes, [=, this](ByteView answer) {
+    if (is_in(Phase::kAborted)) return;
+    Reader reader(answer);
+    const uint64_t last = reader.varint(through);
+    const StoppedRanges theirs = read_ranges(reader, after, last);
+    const StoppedRanges ours =
+        book_.chain().stopped(std::max(after, book_.chain().base().seq), last).value_or(StoppedRanges());
+    std::vector<uint64_t> batches;
+    for (uint64_t seq = after + 1; seq <= last; ++seq) {
+      if (fate_in(ours, seq) == Fate::kInDoubt && fate_in(theirs, seq) != Fate::kInDoubt) batches.push_back(seq);
+    }
+    if (!batches.empty()) return send_corrections(std::move(batches));
+    abort(fmt::format(
+        "the disk of {} has stopped other batches than that bank has signed for. It must move its store aside, and is "
+        "then refilled from here",
+        book_.peer()));
+  });
+}
+
+void Sender::send_corrections(std::vector<uint64_t> batches) {
+  if (is_in(Phase::kAborted)) return;
+  if (batches.empty()) return reopen("the receiver's disk was from before some batches were put in doubt");
+  const uint64_t seq = batches.back();
+  batches.pop_back();
+  const std::optional<Receipt> proof =
+      book_.chain().has(seq) ? notary_.receipt(seq).value_or(std::nullopt) : std::nullopt;
+  const Bytes question = proof ? encode(Correction{to_json(*proof)}) : Bytes();
+  if (!proof || question.size() > protocol::kMaxQuestionBytes - protocol::kMaxLaneOverheadBytes)
+    return abort(
+        fmt::format("{} cannot be shown that batch {} is in doubt, and must move its store aside", book_.peer(), seq));
+  link_->channel.ask(question, 0, [this, batches = std::move(batches)](ByteView) { send_corrections(batches); });
+}
+
+}  // namespace relaymesh::custody

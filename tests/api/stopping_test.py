@@ -1,0 +1,136 @@
+"""Batches that expire or are withdrawn, by HTTP, by command and by hot folder."""
+
+import json
+import sys
+import unittest
+from datetime import UTC, datetime, timedelta
+
+import contract
+from banks import Bank, Transfer, TwoBanks, contents_of, drop_file, multipart
+from fixture import PATIENCE_S, eventually, parallel_paths
+
+PAST = "Batch-Expires: 2020-01-01T01:00:00+01:00"
+
+
+class StoppingTest(TwoBanks):
+    def setUp(self) -> None:
+        self.files = self.folder()
+        self.lab = self.start(parallel_paths(3).set_channels("pay", "pay"))
+        self.a, self.b = Bank(self.lab, "a", "b"), Bank(self.lab, "b", "a")
+        self.assertEqual(self.pay("first").status, 200)
+
+    def pay(self, batch_id: str, *headers: str, wait: float = PATIENCE_S) -> Transfer:
+        return self.a.curl("PUT", f"/v1/outbox/b/{batch_id}?channel=pay&wait={wait}", "--data-binary", batch_id,
+                           *(word for header in headers for word in ("-H", header)))
+
+    def ask(self, method: str, batch_id: str, wait: float = PATIENCE_S) -> Transfer:
+        return self.a.curl(method, f"/v1/outbox/b/{batch_id}?channel=pay&wait={wait}")
+
+    def verify(self, what: str, text: str, *options: object, status: int = 0) -> str:
+        (self.files / what).write_text(text)
+        return self.a.command(what, "verify", self.files / what, "--map", self.lab.dir / "map", *map(str, options),
+                              "--operator-key", self.lab.dir / "operator.pub", status=status)
+
+    def stop_receiver(self) -> None:
+        """Returns once the sender knows, so that no later batch leaves."""
+        self.b.kill()
+        self.pay("in-flight", wait=0)
+        self.await_session("peer_down")
+
+    def test_a_void_batch_keeps_its_number_and_never_passes_for_a_stored_one(self) -> None:
+        void = self.pay("late", PAST)
+        self.assertEqual((void.outcome, void.json["seq"]), ("410 void", 2))
+        self.assertEqual(self.pay("late").json, void.json)
+        self.assertEqual(self.pay("next", "After: late").outcome, "412 predecessor_stopped")
+        receipt = self.pay("next", "After: late", "After-Outcome: any", "Batch-Expires: 2999-01-01T00:00:00Z").json
+        self.assertEqual((receipt["seq"], receipt["version"]), (3, 4))
+        many = self.a.curl("POST", "/v1/outbox/b?channel=pay", "--data-binary", "@-",
+                           "-H", "Content-Type: multipart/mixed; boundary=frontier",
+                           stdin=multipart([(f"Batch-Id: p1\r\n{PAST}", b"p1"), ("Batch-Id: p2", b"p2")]))
+        self.assertEqual([many.status, *(each["status"] for each in many.json["batches"])], [207, 410, 200])
+
+        for rest in ("", "/onward", "/receipt"):
+            read = self.b.curl("GET", f"/v1/inbox/a/2{rest}?channel=pay")
+            self.assertEqual((read.outcome, read.json["chain"]), ("410 void", void.json["chain"]))
+        self.assertEqual(self.b.curl("GET", "/v1/inbox/a/1/onward?channel=pay").body.count(b"Batch-Seq"), 1)
+        for bank, target in ((self.a, "/v1/outbox/b"), (self.b, "/v1/inbox/a"), (self.b, "/v1/inbox")):
+            listed = bank.curl("GET", f"{target}?channel=pay").json["batches"]
+            self.assertEqual([each.get("outcome") for each in listed], [None, "void", None, "void", None])
+        page = self.a.curl("GET", "/v1/receipts/b?channel=pay").json
+        self.assertEqual([[each["seq"] for each in page[key]] for key in ("receipts", "stopped")], [[1, 3, 5], [2, 4]])
+        for bank in (self.a, self.b):
+            self.assertEqual(bank.curl("GET", f"/v1/trace/{bank.peer}/late").json["batches"][0]["cause"], "void")
+
+        self.assertIn("Valid", self.verify("receipt", json.dumps(receipt)))
+        self.assertIn("this is no receipt", self.verify("receipt", json.dumps(void.json["proof"]), status=1))
+        self.a.command("bundle", "export", "--output", self.files / "exported")
+        bundle = (self.files / "exported").read_text()
+        self.assertIn("3, from batch 1 to 5. Void or in doubt, with no receipt: 2\n", self.verify("bundle", bundle))
+        (self.files / "late").write_text("late")
+        self.assertIn("has no receipt", self.verify("bundle", bundle, "--batch", self.files / "late", status=1))
+
+        self.assertIn("1 of 1 files were stopped", self.a.command(
+            "send", "b", self.files / "late", "--id", "last", "--channel", "pay", "--expires", "0", status=1))
+        self.b.command("receive", "a", self.files / "in", "--channel", "pay")
+        self.assertEqual(list(contents_of(self.files / "in").values()), [b"first", b"next", b"p2"])
+        self.assertEqual(self.b.curl("GET", "/v1/inbox/a/collected?channel=pay").json["through"], 6)
+
+        self.assertEqual(self.a.put("x", b"x", "-H", PAST).outcome, "400 bad_request")
+        self.assertEqual(self.pay("x", "Batch-Expires: tomorrow").outcome, "400 bad_request")
+        self.send("x", b"x")
+        self.assertEqual(self.a.curl("DELETE", "/v1/outbox/b/x").outcome, "400 bad_request")
+
+    def test_what_expires_or_is_withdrawn_while_the_peer_is_down_is_never_read(self) -> None:
+        self.stop_receiver()
+        expiry = datetime.now(UTC) + timedelta(seconds=1)
+        for batch_id, header in (("late", f"Batch-Expires: {expiry.isoformat()}"), ("wrong", "After: first"),
+                                 ("follows", "After: wrong"), ("right", "After: first")):
+            self.assertEqual(self.pay(batch_id, header, wait=0).status, 202)
+        self.assertTrue(self.ask("DELETE", "wrong", 0).json["withdrawn"])
+        self.assertIn("not known to be void", self.a.command("withdraw", "b", "wrong", "--channel", "pay",
+                                                             "--wait", "0", status=1))
+        eventually(lambda: datetime.now(UTC) > expiry, "it expired")
+        self.b.start()
+        self.assertIn("wrong: void", self.a.command("withdraw", "b", "wrong", "--channel", "pay"))
+        self.assertEqual(self.ask("DELETE", "wrong").json["outcome"], "void")
+        self.assertEqual([self.ask("GET", each).outcome for each in ("late", "follows", "right")],
+                         ["410 void", "410 void", "200"])
+        self.assertEqual(self.ask("DELETE", "right").outcome, "409 too_late")
+        self.assertEqual(self.ask("DELETE", "unknown").outcome, "404 unknown_batch")
+        self.b.command("receive", "a", self.files / "in", "--channel", "pay")
+        self.assertEqual(list(contents_of(self.files / "in").values()), [b"first", b"in-flight", b"right"])
+
+    def test_a_batch_that_a_restarted_sender_may_have_sent_is_in_doubt(self) -> None:
+        self.stop_receiver()
+        self.assertEqual(self.pay("late", PAST, wait=0).status, 202)
+        self.a.kill()
+        self.a.start()
+        self.b.start()
+        self.assertEqual(self.ask("DELETE", "late").outcome, "410 stopped_in_doubt")
+        self.assertEqual(self.b.curl("GET", "/v1/inbox/a/3?channel=pay").json["outcome"], "in_doubt")
+
+    def test_hot_folders_fail_a_withdrawn_file_and_carry_the_others(self) -> None:
+        self.serve_folders(self.a)
+        outbox = self.files / "a" / "outbox" / "b@pay"
+        eventually(outbox.exists, "the folders started")
+        self.stop_receiver()
+        for name in ("wrong", "right"):
+            drop_file(outbox / name, name.encode())
+            eventually(lambda: self.ask("GET", name, 0).status == 202, f"{name} was accepted")
+        self.assertEqual(self.ask("DELETE", "wrong", 0).status, 202)
+        self.b.start()
+        self.serve_folders(self.b)
+        inbox = self.files / "b" / "inbox" / "a@pay"
+        eventually(lambda: list(contents_of(inbox).values()) == [b"first", b"in-flight", b"right"], "the rest came")
+        sent = self.files / "a" / "sent" / "b@pay"
+        eventually(lambda: list(contents_of(sent).values()) == [b"right"], "it was filed")
+        self.assertIn(b"wrong", contents_of(self.files / "a" / "failed" / "b@pay").values())
+        self.assertIn(b"is void", b"".join(contents_of(self.files / "a" / "reasons" / "b@pay").values()))
+
+
+if __name__ == "__main__":
+    result = unittest.main(exit=False).result
+    unseen = contract.OF_STOPPING - contract.seen if len(sys.argv) == 1 else set()
+    if unseen:
+        print(f"described, but never answered: {sorted(unseen)}")
+    sys.exit(0 if result.wasSuccessful() and not unseen else 1)

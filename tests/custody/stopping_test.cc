@@ -1,0 +1,375 @@
+#include <boost/json.hpp>
+
+#include "custody/exporting.h"
+#include "custody/two_banks.h"
+
+namespace relaymesh::testing {
+namespace {
+
+using custody::Fate;
+using custody::Receipt;
+using ::testing::HasSubstr;
+using enum custody::Refusal::Code;
+
+class StoppableChannel : public TwoBanks {
+ public:
+  explicit StoppableChannel(uint64_t seed = 1) : TwoBanks(seed) {
+    set_sessions({{.from = kAlpha, .to = kBeta, .channels = {"pay"}, .stoppable = {"pay"}}});
+    in_channel = "pay";
+    connect();
+  }
+
+  const ChannelId to_beta{kBeta, "pay"};
+  const ChannelId from_alpha{kAlpha, "pay"};
+
+  Answer put_expiring(const std::string& id, Duration life, Duration wait = 0s) {
+    return put({.id = id, .expires_at = custody::signing_time(time.wall_time() + life)}, content(id), wait);
+  }
+  Answer withdraw(const std::string& id, Duration wait = 60s) {
+    return await<std::optional<Receipt>>([&](auto reply) { alpha->withdraw(to_beta, id, wait, reply); });
+  }
+
+  /// What a document proves after a round trip through JSON. Only a stored batch's may pass for a receipt.
+  Fate proved_by(const Receipt& given) {
+    const Receipt parsed = custody::parse_receipt(custody::to_json(given)).value();
+    const Status genuine = custody::verify_fate(parsed, *map);
+    EXPECT_TRUE(genuine) << given.id << ": " << genuine.error().message;
+    EXPECT_EQ(custody::verify(parsed, *map).has_value(), parsed.fate() == Fate::kStored) << given.id;
+    return parsed.fate();
+  }
+
+  /// The one on which both banks and the reader agree.
+  Fate fate_of(const std::string& id) {
+    const Receipt senders = value_of(receipt(id));
+    const Fate fate = proved_by(senders);
+    EXPECT_EQ(proved_by(beta->proof(from_alpha, senders.seq).value()), fate) << id;
+    EXPECT_EQ(alpha->find_sent(to_beta, id).value().batch.fate, fate) << id;
+    const auto read = get(senders.seq);
+    EXPECT_EQ(!read && read.error().code == kStopped, is_stopped(fate)) << id;
+    return fate;
+  }
+};
+
+class Stopping : public ::testing::Test, public StoppableChannel {};
+
+TEST_F(Stopping, NoPaymentThatExpiresWhileThePeerIsDownCanBeRead) {
+  EXPECT_THAT(put_expiring("in time", 5s, 60s), HasReceipt(1));
+  kill(beta);
+  const std::vector<std::string> ids = numbered("late-", 50);
+  for (const std::string& id : ids) {
+    ASSERT_THAT(put_expiring(id, 5s), IsNotYet());
+    time.run_for(500ms);
+  }
+  ASSERT_THAT(put("lasting", 0s), IsNotYet());
+  time.run_for(5s);
+  ASSERT_TRUE(start(beta));
+  connect();
+  for (const std::string& id : ids) EXPECT_EQ(fate_of(id), Fate::kVoid);
+  EXPECT_EQ(fate_of("in time"), Fate::kStored);
+  EXPECT_EQ(fate_of("lasting"), Fate::kStored);
+  EXPECT_EQ(proved_by(value_of(put(ids[0]))), Fate::kVoid);
+  EXPECT_EQ(beta->list(from_alpha, 0).value().size(), 52);
+  EXPECT_EQ(beta->inbox_stats(from_alpha).stored_bytes, 200);
+  EXPECT_EQ(alpha->outbox_stats(to_beta).receipted_bytes, 200);
+}
+
+TEST_F(Stopping, TheReceiverVoidsABatchThatExpiresOnItsWay) {
+  EXPECT_THAT(put_expiring("late", FakeChannel::kDelay, 60s), HasReceipt(1));
+  EXPECT_GT(channel->stream_bytes, content("late").size());
+  EXPECT_EQ(fate_of("late"), Fate::kVoid);
+}
+
+TEST_F(Stopping, AWishOutlastsARestartAndComesTooLateOnceTheBatchIsStored) {
+  EXPECT_THAT(put("stored"), HasReceipt(1));
+  EXPECT_EQ(proved_by(value_of(withdraw("stored"))), Fate::kStored);
+  channel.reset();
+  ASSERT_THAT(put("wrong", 0s), IsNotYet());
+  ASSERT_THAT(withdraw("wrong", 0s), IsNotYet());
+  EXPECT_EQ(alpha->find_sent(to_beta, "wrong").value().batch.fate, Fate::kWithdrawn);
+  alpha.disk.lose_power();
+  restart(alpha);
+  connect();
+  // A sender that starts cannot tell which of its batches had left.
+  EXPECT_EQ(fate_of("wrong"), Fate::kInDoubt);
+}
+
+TEST_F(Stopping, ALargeBatchIsWithdrawnOnItsWay) {
+  ASSERT_THAT(put_sized("large", 20'000'000, 0s), IsNotYet());
+  ASSERT_THAT(put("next", 0s), IsNotYet());
+  time.run_for(1s);
+  ASSERT_GT(alpha->outbox_stats(to_beta).sending_bytes, 0);
+  EXPECT_EQ(proved_by(value_of(withdraw("large"))), Fate::kVoid);
+  EXPECT_LT(channel->stream_bytes, 15'000'000);
+  EXPECT_EQ(fate_of("next"), Fate::kStored);
+  EXPECT_EQ(beta->inbox_stats(from_alpha).stored_bytes, 100);
+}
+
+TEST_F(Stopping, IsRefusedInAChannelThatTheMapDoesNotMark) {
+  in_channel = "";
+  EXPECT_THAT(put_expiring("a", 1h), IsRefused(kInvalid));
+  EXPECT_THAT(put("a"), HasReceipt(1));
+  EXPECT_THAT(await<std::optional<Receipt>>([&](auto reply) { alpha->withdraw(kBeta, "a", 0s, reply); }),
+              IsRefused(kInvalid));
+}
+
+TEST_F(Stopping, IsRefusedUntilThePeerIsUpgraded) {
+  beta.options.label_format = [] { return custody::kDatedLabels; };
+  restart(beta);
+  connect();
+  EXPECT_THAT(put_expiring("a", 1h), IsRefused(kInvalid));
+  EXPECT_THAT(put("a"), HasReceipt(1));
+  EXPECT_THAT(withdraw("a"), IsRefused(kInvalid));
+}
+
+TEST_F(Stopping, ABatchAfterAStoppedOneIsRefusedOrStoppedToo) {
+  ASSERT_THAT(put_expiring("first", FakeChannel::kDelay), IsNotYet());
+  ASSERT_THAT(put({.id = "second", .after = "first"}, content("second"), 0s), IsNotYet());
+  ASSERT_THAT(put({.id = "third", .after = "second"}, content("third"), 0s), IsNotYet());
+  ASSERT_THAT(put({.id = "free", .after = "third", .follows_any_fate = true}, content("free"), 0s), IsNotYet());
+  for (const char* id : {"first", "second", "third"}) EXPECT_EQ(fate_of(id), Fate::kVoid);
+  EXPECT_EQ(fate_of("free"), Fate::kStored);
+  EXPECT_THAT(put({.id = "later", .after = "first"}, content("later")), IsRefused(kPredecessorStopped));
+  EXPECT_THAT(put({.id = "later", .after = "free"}, content("later")), HasReceipt(5));
+}
+
+TEST_F(Stopping, AfterALostDiskABatchThatMayHaveBeenReadIsInDoubt) {
+  ASSERT_THAT(put_expiring("receipted", 5s, 60s), HasReceipt(1));
+  channel->loses_statuses = channel->loses_questions = true;
+  ASSERT_THAT(put_expiring("read", 5s), IsNotYet());
+  ASSERT_EQ(value_of(get(2, 1s)).info.id, "read");
+  kill(beta);
+  ASSERT_THAT(put_expiring("unsent", 5s), IsNotYet());
+  time.run_for(30s);
+  restart(beta, {});
+  connect();
+  EXPECT_EQ(fate_of("receipted"), Fate::kStored);
+  EXPECT_EQ(fate_of("read"), Fate::kInDoubt);
+  EXPECT_EQ(fate_of("unsent"), Fate::kVoid);
+}
+
+TEST_F(Stopping, ABackupWithADecisionThatTheSenderNeverHeardIsPutRight) {
+  channel->loses_statuses = channel->loses_questions = true;
+  for (const char* id : {"stored", "void", "lasting"})
+    put_expiring(id, id[0] == 's' ? 5s : id[0] == 'v' ? 0s : 1h).value();
+  ASSERT_EQ(value_of(get(3, 1s)).info.id, "lasting");
+  const SimulatedDisk::Image unheard = beta.disk.snapshot();
+  kill(beta);
+  time.run_for(30s);
+  for (const SimulatedDisk::Image& image : {SimulatedDisk::Image{}, unheard}) {
+    restart(beta, image);
+    connect();
+    connect();
+    EXPECT_EQ(fate_of("stored"), Fate::kInDoubt);
+    EXPECT_EQ(fate_of("void"), Fate::kInDoubt);
+    EXPECT_EQ(fate_of("lasting"), Fate::kStored);
+  }
+  restart(beta);
+  connect();
+  EXPECT_THAT(put("next"), HasReceipt(4));
+  EXPECT_EQ(fate_of("stored"), Fate::kInDoubt);
+}
+
+TEST_F(Stopping, TheProofOfAVoidBatchCannotBeMadeIntoAReceipt) {
+  channel.reset();
+  for (const char* id : {"a", "b", "c"}) ASSERT_THAT(put_expiring(id, id[0] == 'b' ? 0s : 1h), IsNotYet());
+  connect();
+  const Receipt proof = value_of(receipt("b"));
+  EXPECT_THAT(custody::verify(proof, *map).error().message, HasSubstr("this is no receipt"));
+  Receipt forged = proof;
+  forged.stopped.clear();
+  EXPECT_FALSE(custody::verify(forged, *map));
+  // As the next batch's receipt has them.
+  forged.earlier_stops = value_of(receipt("c")).earlier_stops;
+  EXPECT_THAT(custody::verify(forged, *map).error().message, HasSubstr("do not cover"));
+  forged.earlier_stops = {};
+  forged.stopped = {{.first = 1, .count = uint64_t{1} << 60}};
+  EXPECT_FALSE(custody::verify_fate(forged, *map));
+  boost::json::object plain = boost::json::parse(custody::to_json(proof)).as_object();
+  plain.erase("outcome");
+  EXPECT_FALSE(custody::parse_receipt(boost::json::serialize(plain)));
+}
+
+TEST_F(Stopping, FatesSurviveLostDisksARevocationAnExportAndTheVault) {
+  const std::vector<std::string> ids = numbered("pay-", 40);
+  const auto expected = [](size_t place) { return place % 3 == 0 || place > 37 ? Fate::kVoid : Fate::kStored; };
+  Exporting exporting("beta");
+  channel.reset();
+  for (size_t i = 0; i < ids.size(); ++i) put_expiring(ids[i], is_stopped(expected(i)) ? 0s : 10s).value();
+  exporting.pass(alpha.disk.snapshot());
+  connect();
+  ASSERT_TRUE(collect(20));
+  exporting.pass(alpha.disk.snapshot());
+  const SimulatedDisk::Image copy = exporting.finish();
+  for (const auto& [bank, image] : {std::pair(&alpha, copy), {&alpha, {}}, {&beta, {}}}) {
+    time.run_for(1min);
+    restart(*bank, image);
+    connect(20s);
+    replace_key(*bank);
+    time.run_for(3s);
+    revoke_former_keys(*bank);
+    for (size_t i = 0; i < ids.size(); ++i) EXPECT_EQ(fate_of(ids[i]), expected(i));
+    EXPECT_EQ(alpha->outbox_stats(to_beta).batches_to_fetch, 0);
+  }
+  alpha.options = {.retention = 1s, .name_retention = 1s};
+  restart(alpha);
+  connect(2min);
+  ASSERT_FALSE(alpha->knows(to_beta, ids[0]));
+  const auto page = await<custody::ReceiptPage>([&](auto reply) { alpha->all_receipts(to_beta, true, {}, {}, reply); });
+  ASSERT_GE(page.value().receipts.size(), 20);
+  for (const Receipt& kept : page->receipts) EXPECT_EQ(proved_by(kept), expected(kept.seq - 1));
+}
+
+TEST_F(Stopping, AnOldSenderLearnsFatesThatOnlyTheReceiversVaultHas) {
+  beta.options = {.retention = 1s, .name_retention = 1s};
+  restart(beta);
+  for (const char* id : {"void", "stored", "last"}) ASSERT_THAT(put_expiring(id, id[0] == 'v' ? 0s : 1h), IsNotYet());
+  const SimulatedDisk::Image old = alpha.disk.snapshot();
+  connect();
+  ASSERT_TRUE(collect(3));
+  time.run_for(2min);
+  ASSERT_THAT(beta->proof(from_alpha, 1), IsRefused(kExpired));
+  restart(alpha, old);
+  connect();
+  EXPECT_EQ(proved_by(value_of(receipt("void"))), Fate::kVoid);
+  EXPECT_EQ(proved_by(value_of(receipt("stored"))), Fate::kStored);
+}
+
+TEST_F(Stopping, ALongBacklogIsVoidedInRangesThatTakeSeveralAnswers) {
+  alpha.recent_names = beta.recent_names = 4096;
+  restart(alpha);
+  restart(beta);
+  connect();
+  channel.reset();
+  const std::vector<std::string> ids = numbered("pay-", 10'000);
+  for (size_t i = 0; i < ids.size(); ++i) {
+    const auto expiry = custody::signing_time(time.wall_time() + (i % 2 == 0 ? 0s : 1h));
+    start_put({.id = ids[i], .expires_at = expiry}, {}, 0s, [](const Answer&) {});
+  }
+  connect(0s);
+  channel->loses_statuses = true;
+  ASSERT_TRUE(time.run_until([&] { return beta->inbox_stats(from_alpha).last_seq == ids.size(); }, 1min));
+  connect();
+  for (const size_t i : {0, 1, 8190, 8193, 9998, 9999})
+    EXPECT_EQ(fate_of(ids[i]), i % 2 == 0 ? Fate::kVoid : Fate::kStored);
+}
+
+/// Withdrawals and expiries race a reader, while one gateway at a time is killed, loses power, is rolled back or wiped.
+class Race : public StoppableChannel {
+ public:
+  explicit Race(uint64_t seed) : StoppableChannel(seed), random_(Random::from_seed(seed)) {}
+
+  void play(size_t batches, std::map<Fate, size_t>& counts) {
+    for (const std::string& id : numbered("pay-", batches)) {
+      expiries_[id] = custody::signing_time(time.wall_time() + (random_.below(4) == 0 ? 30ms : 1h));
+      submit(id);
+      pause();
+      if (random_.below(3) == 0) strike(random_.below(2) == 0 ? alpha : beta);
+      note(withdraw(id, 0s));
+      pause();
+    }
+    settle();
+    read();
+    for (const auto& [id, expiry] : expiries_) {
+      const Fate fate = fate_of(id);
+      ++counts[fate];
+      EXPECT_EQ(told_.at(id), fate) << id;
+      if (fate != Fate::kInDoubt) {
+        EXPECT_EQ(read_.contains(id), fate == Fate::kStored) << id;
+      }
+    }
+    EXPECT_EQ(position_.seq, batches);
+  }
+
+ private:
+  void submit(const std::string& id) { note(put({.id = id, .expires_at = expiries_.at(id)}, content(id), 0s)); }
+
+  void note(const Answer& answer) {
+    if (!answer || !*answer) return;
+    const Receipt given = value_of(answer);
+    EXPECT_EQ(told_.emplace(given.id, given.fate()).first->second, given.fate()) << given.id;
+  }
+
+  void pause() {
+    time.run_for(Duration(random_.below(random_.below(2) == 0 ? 2000 : 100'000)));
+    read();
+  }
+
+  void read() {
+    for (;;) {
+      const auto batch = get(position_.seq + 1, 0s, position_.link);
+      if (!batch && batch.error().code == kStopped) {
+        position_.link = beta->proof(from_alpha, ++position_.seq).value().chain;
+        continue;
+      }
+      EXPECT_TRUE(batch || batch.error().code == kCatchingUp) << batch.error().message;
+      if (!batch || !*batch) break;
+      const Batch got = value_of(batch);
+      EXPECT_TRUE(read_.insert(got.info.id).second);
+      position_ = {got.info.seq, got.info.chain};
+    }
+    if (random_.below(8) == 0) beta->collect(from_alpha, position_.seq, [](const custody::Outcome<void>&) {});
+  }
+
+  void strike(Bank& bank) {
+    std::optional<SimulatedDisk::Image>& backup = backups_[index(bank.id)];
+    const uint64_t fault = random_.below(6);
+    if (fault == 0) backup = bank.disk.snapshot();
+    if (fault == 1) bank.disk.lose_power();
+    // A disk is lost only while the other holds a whole copy.
+    if (fault >= 4 && std::exchange(last_lost_, bank.id) != bank.id) settle();
+    if (fault >= 4) {
+      SimulatedDisk::Image lost = bank.disk.snapshot();
+      bank.disk.restore(fault == 4 ? backup.value_or(SimulatedDisk::Image{}) : SimulatedDisk::Image{});
+      // It may come back, with decisions that nobody has heard of.
+      if (bank.id == kBeta && random_.below(2) == 0) backup = std::move(lost);
+      if (bank.id == kAlpha) backup.reset();
+    }
+    if (fault > 0) restart(bank);
+    connect(0s);
+  }
+
+  void settle() {
+    for (int round = 0; round < 2; ++round) {
+      connect(10s);
+      for (const auto& [id, expiry] : expiries_) {
+        if (!told_.contains(id)) submit(id);
+      }
+    }
+    connect(10s);
+    for (const auto& [id, expiry] : expiries_) {
+      if (!told_.contains(id)) note(receipt(id));
+    }
+  }
+
+  Random random_;
+  std::map<std::string, custody::SigningTime> expiries_;
+  std::map<std::string, Fate> told_;
+  std::set<std::string> read_;
+  custody::Cursor position_;
+  std::array<std::optional<SimulatedDisk::Image>, 2> backups_;
+  NodeId last_lost_ = kAlpha;
+};
+
+TEST(StoppingRace, OfAThousandWithdrawalsNoneIsBothReadAndVoid) {
+  std::map<Fate, size_t> counts;
+  for (uint64_t seed = 1; seed <= 25 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Race(seed).play(40, counts);
+  }
+  for (const Fate fate : {Fate::kStored, Fate::kVoid, Fate::kInDoubt}) EXPECT_GT(counts[fate], 20) << name_of(fate);
+}
+
+TEST(Rfc3339, TakesOffsetsAndFractionsAndNothingElse) {
+  const auto parsed = [](std::string_view text) {
+    const std::optional<custody::SigningTime> time = custody::parse_rfc3339(text);
+    return time ? custody::to_text(*time) : "";
+  };
+  EXPECT_EQ(parsed("2027-01-06T09:30:05Z"), "2027-01-06T09:30:05.000Z");
+  EXPECT_EQ(parsed("2027-01-06t09:30:05.123456789+01:30"), "2027-01-06T08:00:05.123Z");
+  EXPECT_EQ(parsed("2026-12-31T18:59:60.5-05:00"), "2027-01-01T00:00:00.500Z");
+  for (const char* bad : {"", "5", "2027-01-06T09:30:05", "2027-02-30T09:30:05Z", "2027-01-06T24:00:00Z"})
+    EXPECT_EQ(parsed(bad), "") << bad;
+}
+
+}  // namespace
+}  // namespace relaymesh::testing
