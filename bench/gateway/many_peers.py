@@ -99,6 +99,11 @@ def print_receipts(rates: Rates, trace: Trace, submissions: list[Any]) -> None:
     print(f"Before the kill: p99 {sorted(waits)[len(waits) * 99 // 100]:.0f} ms")
     print(f"After the start: receipts for its {len(busy)} busy sessions in {max(busy, default=0):.0f} ms,"
           f" and for all {len(resumed)} in {max(resumed.values()):.0f} ms")
+    for end, direction in enumerate(("from", "to")):
+        times = sorted(ms for session, ms in resumed.items() if session[end] == "hub")
+        first, half, most = (times[len(times) * percent // 100] for percent in (0, 50, 90))
+        print(f"  {direction} the hub: the first in {first:.0f} ms, half in {half:.0f}, 90% in {most:.0f},"
+              f" the last in {times[-1]:.0f}")
 
 
 def main() -> int:

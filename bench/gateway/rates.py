@@ -74,11 +74,13 @@ def ticks_of(pids: list[int]) -> Ticks:
     return ticks
 
 
-def cores_between(before: Ticks, after: Ticks, seconds: float) -> tuple[float, float]:
-    """Of the processes together, and of their busiest thread."""
+def cores_between(before: Ticks, after: Ticks, seconds: float) -> tuple[float, list[float]]:
+    """Of the processes together, and of each thread: the first process's main one, then the rest from the busiest."""
     cores = {task: (ticks - before.get(task, 0)) / os.sysconf("SC_CLK_TCK") / seconds for task, ticks in after.items()}
-    return (sum(used for task, used in cores.items() if task.parent.name == "proc"),
-            max(used for task, used in cores.items() if task.parent.name == "task"))
+    main = next(task for task in cores if task.parent.name == "task" and task.name == task.parent.parent.name)
+    others = [used for task, used in cores.items() if task.parent.name == "task" and task != main]
+    whole = sum(used for task, used in cores.items() if task.parent.name == "proc")
+    return whole, [cores[main], *sorted(others, reverse=True)]
 
 
 def job_for(mesh: Mesh, load: Load) -> dict[str, Any]:
@@ -107,8 +109,8 @@ def measure(mesh: Mesh, load: Load) -> Any:
     figures = json.loads(printed)
     figures["per_second"] = figures["batches"] / figures["seconds"]
     for who in watched:
-        figures[f"{who}_cores"], figures[f"{who}_thread"] = cores_between(samples[0][who], samples[1][who],
-                                                                          figures["seconds"])
+        figures[f"{who}_cores"], figures[f"{who}_threads"] = cores_between(samples[0][who], samples[1][who],
+                                                                           figures["seconds"])
     return figures
 
 
@@ -117,11 +119,13 @@ def describe(figures: Any) -> str:
     hub = figures["hub_cores"]
     cost = (f"{hub / gb_per_second:.1f} CPU-s/GB" if figures["bytes"] / figures["batches"] > 64_000
             else f"{hub / figures['per_second'] * 1e6:.0f} CPU-us a batch")
+    main, *others = (f"{cores:.2f}" for cores in figures["hub_threads"][:5])
     return (f"{figures['per_second']:.0f} a second, {8 * gb_per_second:.2f} Gbit/s; "
             f"p50 {figures['p50_ms']:.1f} ms, p99 {figures['p99_ms']:.1f}; hub {cost}; "
-            f"cores (busiest thread): hub {hub:.1f} ({figures['hub_thread']:.2f}), "
-            f"clients {figures['client_cores']:.1f} ({figures['client_thread']:.2f}), "
-            f"all {figures['mesh_cores'] + figures['client_cores']:.1f} of {len(os.sched_getaffinity(0))}; "
+            f"cores (busiest threads): hub {hub:.1f} (main {main}, others {' '.join(others)}), "
+            f"clients {figures['client_cores']:.1f} ({max(figures['client_threads']):.2f}), "
+            f"all {figures['mesh_cores'] + figures['client_cores']:.1f} of {len(os.sched_getaffinity(0))} "
+            f"({max(figures['mesh_threads']):.2f}); "
             f"{figures['repeated_requests']} repeats, all read {figures['drain_seconds']:.1f} s after the end")
 
 

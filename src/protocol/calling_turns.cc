@@ -11,6 +11,8 @@ constexpr Duration kAllTurns = 2s;
 constexpr Duration kCallingTick = 20ms;
 /// For each turn: one in each direction, and one to catch up.
 constexpr int kCallsInATurn = 3;
+/// About as many as a loop can shake hands with in that time.
+constexpr int64_t kCallsForBatchesInATick = 32;
 constexpr Duration kLongUnread = 50ms;
 
 }  // namespace
@@ -32,18 +34,22 @@ Duration CallingTurns::turn_of(NodeId peer, NodeId network::Session::*own_end) {
   return ahead * turn;
 }
 
-bool CallingTurns::admits(Timer& again) {
+bool CallingTurns::admits(Timer& again, std::optional<Duration> turn) {
   if (!timer_.armed()) timer_.set(ticks_at_ = context_.now() + kCallingTick);
-  if (calls_ >= calls_in_a_tick_) {
-    again.set_by(ticks_at_ + 1us);
+  // Some calls always go, since bad relays can keep their links full.
+  const int64_t most = was_behind_ ? 1 : std::max(calls_in_a_tick_, turn ? kCallsForBatchesInATick : 0);
+  if (calls_ >= most) {
+    again.set_by(ticks_at_ + 1us + short_turn(turn.value_or(kAllTurns)));
     return false;
   }
   ++calls_;
   return true;
 }
 
-/// Some calls always go, since bad relays can keep their links full.
-void CallingTurns::on_tick() { calls_ = is_behind() ? calls_in_a_tick_ - 1 : 0; }
+void CallingTurns::on_tick() {
+  calls_ = 0;
+  was_behind_ = is_behind();
+}
 
 /// Answers come by several links, so one alone shows nothing.
 bool CallingTurns::is_behind() const {

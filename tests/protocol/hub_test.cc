@@ -111,6 +111,13 @@ TEST_F(Hub, ReturnsWithinThreeSecondsAndSoonerForTheBusy) {
   EXPECT_EQ(connected_sessions(), 2 * kPeers);
 }
 
+TEST_F(Hub, CallsEverySessionThatHasBatchesAtOnce) {
+  start(kHub);
+  for (size_t rank = kPeers / 3; rank < kPeers; ++rank) hub().start_now(peer(rank));
+  mesh.time.run_for(600ms);
+  for (size_t rank = kPeers / 3; rank < kPeers; ++rank) ASSERT_TRUE(hub().session(peer(rank)).connected) << rank;
+}
+
 /// With 5% of a core it is back in 3 s, so 2% must do in 8 s.
 TEST_F(Hub, ThatIsShortOfAProcessorReturnsAsFastAsItCanShakeHands) {
   start(kHub);

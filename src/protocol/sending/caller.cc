@@ -42,17 +42,20 @@ Caller::Caller(Services& services, NodeId peer, ControlRoutes& routes, PlanningT
       routes_(routes),
       turns_(turns),
       listener_(listener),
+      turn_(services.calls.turn_of(peer, &network::Session::from)),
       try_timer_(context_.runtime,
                  [this] {
                    using enum PlanningTurns::Haste;
-                   turns_.run_or_wait(try_timer_, listener_.has_work() ? kBusy : kIdle, [this] { try_again(); });
+                   turns_.run_or_wait(try_timer_,
+                                      listener_.has_work() || (has_skipped_turn_ && !confirmed_) ? kBusy : kIdle,
+                                      [this] { try_again(); });
                  }),
       question_timer_(context_.runtime, [this] { send_questions(); }),
       abort_timer_(context_.runtime, [this] {
         restart();
         listener_.on_presence();
       }) {
-  try_timer_.set_after(kLeastTryGap + services.calls.turn_of(peer, &network::Session::from));
+  try_timer_.set_after(kLeastTryGap + turn_);
 }
 
 void Caller::send(std::span<const wire::Route> routes, const wire::Message& message) {
@@ -96,9 +99,8 @@ void Caller::poll(bool by_every_way) {
 }
 
 void Caller::skip_turn() {
-  if (last_try_ != Instant() || has_skipped_turn_ || !services_.skipped_turns.take(context_.now())) return;
-  has_skipped_turn_ = true;
-  try_timer_.set_within(kLeastTryGap);
+  if (last_try_ == Instant() && !std::exchange(has_skipped_turn_, true))
+    try_timer_.set_within(kLeastTryGap + CallingTurns::short_turn(turn_));
 }
 
 void Caller::hurry() {
@@ -137,7 +139,9 @@ void Caller::send_try(bool by_every_way) {
 }
 
 void Caller::try_again() {
-  if (last_try_ == Instant() && !has_skipped_turn_ && !services_.calls.admits(try_timer_)) return;
+  if (last_try_ == Instant() &&
+      !services_.calls.admits(try_timer_, has_skipped_turn_ ? std::optional(turn_) : std::nullopt))
+    return;
   if (tries_ > 0 && !services_.retries.take(context_.now())) return try_timer_.set_after(interval(0));
   // A receiver says nothing of a confirmation that it cannot accept. But it may only be slow.
   if (epoch_ && !confirmed_ && tries_ >= kConfirmTries << std::min(abandoned_handshakes_, 8U)) {

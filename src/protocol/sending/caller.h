@@ -118,6 +118,7 @@ class Caller {
   ControlRoutes& routes_;
   PlanningTurns& turns_;
   Listener& listener_;
+  const Duration turn_;
 
   std::optional<Offer> offer_;  ///< Until the handshake is confirmed.
   Instant offered_;

@@ -40,8 +40,6 @@ struct Services {
   std::map<NodeId, wire::Incarnation> incarnations;
   /// Repeats of unanswered messages, which would otherwise add to the overload that delays the answers.
   TokenBucket retries{60, 120};
-  /// When every session of a hub has batches at its start, the busiest must still come first.
-  TokenBucket skipped_turns{20, 20};
   /// For sessions that have lost a plan. One dead relay takes many off theirs, and a few of them can look for more.
   TokenBucket surveys{1.0 / exchange.context.workers(), std::max(4.0 / exchange.context.workers(), 1.0)};
   DutyLimit planning = planning_duty();
