@@ -1,6 +1,5 @@
 #include "gateway/control.h"
 
-#include "custody/lone_stores.h"
 #include "gateway/lasting_files.h"
 #include "gateway/reporting/ledger_members.h"
 #include "group/election/pledges.h"
@@ -115,7 +114,8 @@ Status Control::open_lone_stores(store::DiskPtr disk) {
             custody::LoneStores::load(loop_, lone_disk_, front_.map(), front_.self(), wanted_workers(), *budgets));
   if (!stores.why_unchanged().empty())
     io::log_warning("workers_unchanged", {{"workers", stores.count()}, {"reason", stores.why_unchanged()}});
-  worker_of_ = [placement = stores.placement()](const network::Network& network, NodeId peer) {
+  placement_ = stores.placement();
+  worker_of_ = [placement = placement_](const network::Network& network, NodeId peer) {
     return network.has(peer) ? placement->store_of(network.node(peer).name) : 0;
   };
   add_workers(stores.count());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "custody/lone_stores.h"
 #include "gateway/group.h"
 #include "gateway/reporting/coordinator_link.h"
 #include "group/founding/founding.h"
@@ -40,6 +41,7 @@ class Control {
   void check_ready(std::function<void(Status)> reply);
 
   // These are for a lone gateway.
+  [[nodiscard]] const std::shared_ptr<const custody::Placement>& placement() const { return placement_; }
   [[nodiscard]] const store::DiskPtr& lone_disk() const { return lone_disk_; }
   /// As in `custody::Custody`, for all its stores.
   void hold_space(Task held);
@@ -95,6 +97,7 @@ class Control {
   Timer file_timer_{loop_, [this] { measure_files(); }};
   std::unique_ptr<node::Membership> membership_;
   store::DiskPtr lone_disk_;
+  std::shared_ptr<const custody::Placement> placement_;
   Gateway front_;
   Workers workers_{loop_, front_};
   protocol::WorkerOf worker_of_;

@@ -3,15 +3,12 @@
 #include <csignal>
 
 #include "gateway/api/api.h"
-#include "gateway/api/metrics.h"
 #include "io/log.h"
 #include "io/warm_heap.h"
-#include "node/api.h"
 
 namespace relaymesh::gateway {
 namespace {
 
-constexpr size_t kLeastApiThreads = 2;
 /// After a member has handed its peers on, for the requests that it has passed to their owners.
 constexpr Duration kLastRequestsTime = 3s;
 
@@ -47,11 +44,7 @@ void report_stray_keys(const node::Membership& membership, const custody::Compre
 Status serve(io::EventLoop& loop, const Settings& settings, Control& control) {
   const Gateway& gateway = control.front();
   Api api(control, settings.node.api);
-  node::ApiRoutes routes{.handler = [&](io::HttpExchangePtr exchange) { api.handle(std::move(exchange)); },
-                         .threads = std::max(kLeastApiThreads, control.workers().count()),
-                         .gather_metrics = std::bind_front(gather_metrics, std::ref(control)),
-                         .ask_if_ready = std::bind_front(&Control::check_ready, &control)};
-  RM_ASSIGN(const auto server, node::ApiServer::listen(loop, api.access(), std::move(routes)));
+  RM_TRY(api.listen());
 
   loop.on_signals({SIGINT, SIGTERM}, [&] {
     api.on_stopping();
@@ -60,7 +53,7 @@ Status serve(io::EventLoop& loop, const Settings& settings, Control& control) {
   });
   loop.on_signals({SIGHUP}, [&] {
     control.membership().reload();
-    server->reload();
+    api.server().reload();
   });
   const auto check_keys = [&membership = control.membership(), &batches = settings.batches] {
     report_stray_keys(membership, batches.compression, true);
@@ -70,7 +63,7 @@ Status serve(io::EventLoop& loop, const Settings& settings, Control& control) {
   control.membership().on_change(check_keys);
   RM_TRY(control.workers().start());
   io::log_info("gateway_started", {{"name", settings.node.name},
-                                   {"api", server->address()},
+                                   {"api", api.server().address()},
                                    {"map_version", gateway.map().version},
                                    {"workers", control.workers().count()}});
   loop.run();

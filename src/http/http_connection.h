@@ -10,7 +10,7 @@ namespace relaymesh::io {
 /// The server's end of one connection, on whichever loop does its I/O. It serves one request at a time.
 class HttpConnection final : private StreamListener {
  public:
-  /// No call to the connection may be made from inside these.
+  /// No call to the connection but `retire` may be made from inside these.
   class Listener {
    public:
     virtual ~Listener() = default;

@@ -50,7 +50,7 @@ struct BodyWant {
 BodyPart cut_part(Buffer& rest, BodyWant want);
 
 /// One request and its answer, for as long as the handler cares to keep it. Calls and callbacks are on the
-/// server's loop, and no callback runs inside a call. Dropping it unanswered answers 500.
+/// handler's loop, and no callback runs inside a call. Dropping it unanswered answers 500.
 class HttpExchange {
  public:
   virtual ~HttpExchange() = default;
@@ -95,6 +95,14 @@ class HttpExchange {
 using HttpExchangePtr = std::shared_ptr<HttpExchange>;
 using HttpHandler = std::function<void(HttpExchangePtr)>;
 
+/// Has a request handled on one of `HttpServerOptions::other_loops`, with no call on the server's own.
+struct HttpDiversion {
+  size_t loop = 0;
+  HttpHandler handler;
+};
+/// Each thread that reads requests runs its own copy.
+using HttpDiverter = std::function<std::optional<HttpDiversion>(const HttpRequest&)>;
+
 struct HttpServerOptions {
   /// `host:port`. With port 0 the kernel picks one.
   std::string listen;
@@ -107,7 +115,10 @@ struct HttpServerOptions {
   /// Threads for sockets and parsing. They start when needed, and take the connections that arrive while the loop
   /// is overworked or has hundreds. A connection that keeps finding it overworked is closed after an answer, so that
   /// its successor gets one.
+  /// While there is a diverter, they take every new connection.
   size_t threads = 0;
+  /// None may be running when the server leaves them or is destroyed.
+  std::vector<EventLoop*> other_loops;
   /// Or a third of the process's descriptors, if that is fewer. One more closes the one that has been idle longest.
   size_t max_connections = 16384;
   /// How long a client may take over a request's head, or stay silent in mid-body or between requests.
@@ -129,8 +140,13 @@ class HttpServer {
   [[nodiscard]] virtual std::string address() const = 0;
   /// Reads the certificate and its key again, for the connections to come. After an error the old ones stay.
   virtual Status reload_certificate(std::string_view key_text) = 0;
-  /// Closes each connection whose request is under way and meets the condition.
+  /// Closes each connection whose request is under way and meets the condition. The call waits while that runs on
+  /// the connection's thread.
   virtual void hang_up_on(const std::function<bool(const HttpRequest&)>& condition) = 0;
+  /// It may be null. No copy of the former one is left when this returns.
+  virtual void set_diverter(HttpDiverter diverter) = 0;
+  /// For good. Closes the connections whose requests are under way there.
+  virtual void leave_other_loops() = 0;
   /// Nothing without TLS.
   [[nodiscard]] virtual std::optional<WallTime> certificate_expiry() const = 0;
 };

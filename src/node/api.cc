@@ -15,9 +15,11 @@ Result<std::unique_ptr<ApiServer>> ApiServer::listen(io::EventLoop& loop, Access
                                       .key_file = settings.tls_key_file,
                                       .key_text = key_text,
                                       .asks_for_certificates = !settings.client_ca_file.empty(),
-                                      .threads = routes.threads};
+                                      .threads = routes.threads,
+                                      .other_loops = routes.other_loops};
   std::unique_ptr<ApiServer> server(new ApiServer(loop, access, std::move(routes)));
   RM_ASSIGN(server->http_, io::HttpServer::listen(loop, options, std::bind_front(&ApiServer::handle, server.get())));
+  server->http_->set_diverter(server->routes_.make_diverter());
   return server;
 }
 
@@ -36,6 +38,7 @@ void ApiServer::reload(const Status& others) {
   reload_failed_ = false;
   note_reload(others);
   note_reload(access_.reload());
+  http_->set_diverter(routes_.make_diverter());
   // A 401 would promise that nothing has changed, and an upload may have been accepted.
   http_->hang_up_on(std::bind_front(&Access::was_withdrawn, &access_));
   is_token_uri(access_.settings().tls_key_file) ? unwrapper_.ask() : reload_certificate(std::string());

@@ -19,6 +19,9 @@ struct ApiRoutes {
   std::function<Status()> check_ready;
   /// As in `io::HttpServerOptions`.
   size_t threads = 0;
+  std::vector<io::EventLoop*> other_loops;
+  /// Asked again whenever the tokens may have changed.
+  std::function<io::HttpDiverter()> make_diverter = [] { return nullptr; };
   /// A role that must ask other loops has these in place of `write_metrics` and `check_ready`.
   std::function<void(std::function<void(io::Metrics)>)> gather_metrics;
   std::function<void(std::function<void(Status)>)> ask_if_ready;
@@ -33,6 +36,7 @@ class ApiServer {
   /// Reads the tokens and the certificate again, for SIGHUP. What is unusable is logged, and its predecessor stays.
   /// `others` is how the role's own credentials fared.
   void reload(const Status& others = {});
+  [[nodiscard]] io::HttpServer& http() const { return *http_; }
 
  private:
   ApiServer(Runtime& runtime, Access& access, ApiRoutes routes);

@@ -5,6 +5,7 @@
 #include "gateway/api/collector_lease.h"
 #include "gateway/api/handlers.h"
 #include "gateway/api/meaning.h"
+#include "gateway/api/metrics.h"
 #include "gateway/api/reach.h"
 #include "gateway/api/views.h"
 #include "gateway/forwarding/crossing.h"
@@ -12,6 +13,8 @@
 
 namespace relaymesh::gateway {
 namespace {
+
+constexpr size_t kLeastApiThreads = 2;
 
 enum class Direction { kOutbound, kInbound, kEither, kEitherOrNone };
 
@@ -279,6 +282,16 @@ bool is_long_poll(const io::HttpRequest& request) {
   return request.method == "GET" && parse_wait(request, 0s).value_or(0s) > kDefaultPutWait;
 }
 
+/// For what it means, or because it lies outside its token's reach.
+std::optional<Rejection> find_fault(const io::HttpRequest& request, const Route& route,
+                                    const node::Admission& admission) {
+  const std::optional<std::string_view> peer = peer_named(request);
+  if (const Status meant = check_meaning(request, route.honoured, peer.has_value()); !meant)
+    return Rejection::of({custody::Refusal::Code::kInvalid, meant.error().message});
+  const Status within = admission.reach ? check_reach(*admission.reach, route.subject, request, peer) : Status();
+  return within ? std::nullopt : std::optional(Rejection{403, "forbidden", within.error().message});
+}
+
 void refuse_unrouted(const Call& call) {
   std::string allowed;
   for (const Route& route : routes()) {
@@ -328,6 +341,65 @@ Api::Api(Control& control, const node::ApiSettings& settings)
   join_group();
 }
 
+Api::~Api() {
+  state_.control.workers().halt();
+  server_.reset();
+  worker_audits_.clear();
+  for (const std::unique_ptr<ApiState>& state : worker_states_) {
+    state->gateway.on_stored = [] {};
+    state->gateway.on_checked = [](NodeId) {};
+  }
+  worker_states_.clear();
+}
+
+Status Api::listen() {
+  Control& control = state_.control;
+  Workers& workers = control.workers();
+  node::ApiRoutes routes{.handler = std::bind_front(&Api::handle, this),
+                         .threads = std::max(kLeastApiThreads, workers.count()),
+                         .make_diverter = std::bind_front(&Api::make_diverter, this),
+                         .gather_metrics = std::bind_front(gather_metrics, std::ref(control)),
+                         .ask_if_ready = std::bind_front(&Control::check_ready, &control)};
+  const auto add_lines = [this](std::vector<node::AuditLine>& lines) {
+    for (node::AuditLine& line : lines) access_.audit().add(std::move(line));
+    batch_audit_.look_soon();
+  };
+  for (size_t worker = 0; !routes_all_ && worker < worker_states_.size(); ++worker) {
+    routes.other_loops.push_back(&workers.at(worker).loop());
+    worker_audits_.emplace_back(workers, workers.at(worker).loop(), add_lines);
+  }
+  RM_ASSIGN(server_, node::ApiServer::listen(state_.gateway.loop(), access_, std::move(routes)));
+  return {};
+}
+
+io::HttpDiverter Api::make_diverter() {
+  if (routes_all_ || worker_audits_.empty()) return nullptr;
+  // Of this object's members, a handler reads only those that stay as they are while the workers run.
+  return [this, gate = access_.gate(), placement = state_.control.placement(), unrouted = unrouted_,
+          &clock = state_.gateway.loop()](const io::HttpRequest& request) -> std::optional<io::HttpDiversion> {
+    const Route* route = find_route(request);
+    const std::optional<std::string_view> peer = route != nullptr ? peer_named(request) : std::nullopt;
+    if (!peer || route->is_rare_change() || is_long_poll(request)) return std::nullopt;
+    std::shared_ptr<node::Admission> admission = gate.admit(request, route->permission, clock.wall_time());
+    if (!admission || find_fault(request, *route, *admission)) return std::nullopt;
+    const size_t worker = placement->store_of(std::string(*peer));
+    auto serve = [this, worker, route,
+                  admission = holding(std::move(admission), unrouted)](io::HttpExchangePtr exchange) {
+      worker_audits_[worker].lines().follow(*exchange, admission, route->permission.action);
+      if (route->permission.action == "read") exchange->keep(downloads_);
+      const Call call(*worker_states_[worker], std::move(exchange), admission);
+      call.gateway().is_displaced() ? call.refuse_as_displaced() : route->handler(call);
+    };
+    return io::HttpDiversion{worker, std::move(serve)};
+  };
+}
+
+void Api::stop_diverting() {
+  state_.control.workers().halt();
+  server_->http().leave_other_loops();
+  worker_audits_.clear();
+}
+
 void Api::attach(ApiState& state) {
   const Task wake_polls = lifetime_.guard([this] {
     ++state_.inbox_news;
@@ -338,15 +410,6 @@ void Api::attach(ApiState& state) {
     if (std::exchange(state.is_polled, false)) state.control.workers().tell_control(wake_polls);
   });
   state.gateway.on_checked = lifetime_.guard([&state](NodeId to) { state.lobby.wake(to); });
-}
-
-void Api::leave_workers() {
-  state_.control.workers().halt();
-  for (const std::unique_ptr<ApiState>& state : worker_states_) {
-    state->gateway.on_stored = [] {};
-    state->gateway.on_checked = [](NodeId) {};
-  }
-  worker_states_.clear();
 }
 
 void Api::join_group() {
@@ -380,6 +443,7 @@ Founding::Requests Api::requests() {
   return {.keep =
               [this] {
                 routes_all_ = true;
+                server_->http().set_diverter(nullptr);
                 start_router();
               },
           .can_all_be_repeated = [this] { return unrouted_.use_count() == 1 && router_->can_repeat_all(); },
@@ -387,7 +451,11 @@ Founding::Requests Api::requests() {
               [this] {
                 return state_.transfers.leases() > 0 || downloads_.use_count() > 1 || router_->has_collectors_request();
               },
-          .withdraw = [this] { router_->withdraw(); },
+          .withdraw =
+              [this] {
+                router_->withdraw();
+                stop_diverting();
+              },
           .join = [this] { join_group(); }};
 }
 
@@ -412,13 +480,7 @@ void Api::dispatch(const io::HttpExchangePtr& exchange, const std::shared_ptr<no
   const Call call(state_, exchange, admission);
   if (state_.gateway.is_displaced()) return call.refuse_as_displaced();
   if (route == nullptr) return refuse_unrouted(call);
-  if (const Status meant = check_meaning(request, route->honoured, peer_named(request).has_value()); !meant) {
-    return call.refuse_as_invalid(meant.error().message);
-  }
-  if (const Status within =
-          admission->reach ? check_reach(*admission->reach, route->subject, request, peer_named(request)) : Status();
-      !within)
-    return call.refuse(403, "forbidden", within.error().message);
+  if (const auto fault = find_fault(request, *route, *admission)) return call.refuse(*fault);
   if (request.path[1] == "group") return route->handler(call);
   if (!routes_all_ && !is_long_poll(request)) {
     Admitted held{exchange, holding(admission, unrouted_)};

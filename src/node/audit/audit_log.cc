@@ -1,18 +1,21 @@
 #include "node/audit/audit_log.h"
 
-#include <fmt/chrono.h>
+#include <fmt/format.h>
 
 #include <boost/algorithm/string/replace.hpp>
 #include <boost/json.hpp>
 
 #include <mutex>
 
+#include "base/utc_text.h"
 #include "io/log.h"
 
 namespace relaymesh::node {
 namespace {
 
 constexpr size_t kMostUnwrittenBytes = 16 * 1024 * 1024;
+constexpr std::string_view kBeforeTime = R"({"time":")";
+constexpr size_t kUsualLineBytes = 220;
 constexpr Duration kSyncPatience = 2s;
 constexpr Duration kRetryDelay = 1s;
 
@@ -55,6 +58,23 @@ void append_json_text(std::string& out, std::string_view text) {
   out += quoted;
 }
 
+AuditLine::AuditLine(const AuditEvent& event) {
+  text.reserve(kUsualLineBytes + event.path.size() + event.detail.size() + event.more.size());
+  text.append(kBeforeTime).append(sizeof(UtcText), '"').push_back('"');
+  append_json_text(text.append(R"(,"token":)"), event.token);
+  append_json_text(text.append(R"(,"client":)"), event.client);
+  append_json_text(text.append(R"(,"action":)"), event.action);
+  append_json_text(text.append(R"(,"outcome":)"), event.outcome);
+  text.append(R"(,"status":)").append(fmt::format_int(event.status).c_str());
+  append_json_text(text.append(R"(,"method":)"), event.method);
+  append_json_text(text.append(R"(,"path":)"), event.path);
+  append_json_text(text.append(R"(,"detail":)"), event.detail);
+  text.append(R"(,"map_version":)");
+  if (event.through) rest = fmt::format(R"(,"through":{})", *event.through);
+  if (event.through && event.fingerprint != 0) rest += fmt::format(R"(,"fingerprint":{})", event.fingerprint);
+  rest += event.more;
+}
+
 AuditLog::AuditLog(Runtime& runtime, const AuditSettings& settings, AuditAuthor author, uint64_t map_version)
     : runtime_(runtime), author_(std::make_shared<AuditAuthor>(std::move(author))), map_version_(map_version) {
   if (settings.file.empty()) return;
@@ -78,40 +98,28 @@ void AuditLog::set_author(AuditAuthor author, uint64_t map_version) {
   map_version_ = map_version;
 }
 
-AuditEntry AuditLog::entry_of(const AuditEvent& event) const {
-  const WallTime now = runtime_.wall_time();
-  const auto second = std::chrono::floor<std::chrono::seconds>(now);
-  const std::tm time = fmt::gmtime(static_cast<std::time_t>(second.time_since_epoch().count()));
-  AuditEntry entry{fmt::format(R"({{"time":"{:%FT%T}.{:03}Z")", time, (now - second) / 1ms)};
-  std::string& out = entry.opening;
-  const auto name = [&](std::string_view field) -> std::string& {
-    return out.append(",\"").append(field).append("\":");
-  };
-  append_json_text(name("token"), event.token);
-  append_json_text(name("client"), event.client);
-  append_json_text(name("action"), event.action);
-  append_json_text(name("outcome"), event.outcome);
-  name("status") += std::to_string(event.status);
-  append_json_text(name("method"), event.method);
-  append_json_text(name("path"), event.path);
-  append_json_text(name("detail"), event.detail);
-  name("map_version") += std::to_string(map_version_);
-  if (event.through) {
-    name("through") += std::to_string(*event.through);
-    if (event.fingerprint != 0) name("fingerprint") += std::to_string(event.fingerprint);
-    entry.subject = event.path;
-    entry.mark = {*event.through, event.fingerprint};
-  }
-  out += event.more;
-  return entry;
+AuditEntry AuditLog::entry_of(AuditLine line) const {
+  std::ranges::copy(utc_text(runtime_.wall_time()), line.text.begin() + kBeforeTime.size());
+  line.text.append(fmt::format_int(map_version_).c_str()).append(line.rest);
+  return {std::move(line.text)};
 }
 
 void AuditLog::add(const AuditEvent& event) {
   if (!files_) return;
-  if (unwritten_bytes_ > kMostUnwrittenBytes && !event.through) return void(++lost_lines_);
-  const AuditEntry& entry = unwritten_.emplace_back(entry_of(event));
-  unwritten_bytes_ += entry.opening.size();
-  if (event.through) marks_[entry.subject] = entry.mark;
+  if (!event.through) return add(AuditLine(event));
+  AuditEntry entry = entry_of(AuditLine(event));
+  entry.subject = event.path;
+  marks_[entry.subject] = entry.mark = {*event.through, event.fingerprint};
+  append(std::move(entry));
+}
+
+void AuditLog::add(AuditLine line) {
+  if (!files_) return;
+  unwritten_bytes_ > kMostUnwrittenBytes ? void(++lost_lines_) : append(entry_of(std::move(line)));
+}
+
+void AuditLog::append(AuditEntry entry) {
+  unwritten_bytes_ += unwritten_.emplace_back(std::move(entry)).opening.size();
   write_timer_.set_within(unwritten_bytes_ < kMostUnwrittenBytes / 16 ? kWriteDelay : 0s);
 }
 
@@ -155,7 +163,8 @@ std::shared_ptr<AuditLog::Round> AuditLog::next_round() {
   unwritten_bytes_ = 0;
   round->admitted_losses = lost_lines_ - admitted_losses_;
   if (round->admitted_losses > 0) {
-    round->entries.push_back(entry_of({.action = kLostLinesAction, .detail = std::to_string(round->admitted_losses)}));
+    round->entries.push_back(
+        entry_of(AuditLine({.action = kLostLinesAction, .detail = std::to_string(round->admitted_losses)})));
   }
   round->syncs = !awaiting_sync_.empty();
   return round;

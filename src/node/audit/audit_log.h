@@ -23,6 +23,15 @@ struct AuditEvent {
   std::string_view more;
 };
 
+/// An event as text, but for what the log knows: its time and the map's version. Any thread can make one.
+struct AuditLine {
+  explicit AuditLine(const AuditEvent& event);
+
+  /// With room for the time, and then the members that come before the version.
+  std::string text;
+  std::string rest;
+};
+
 /// Appends it in quotes.
 void append_json_text(std::string& out, std::string_view text);
 
@@ -43,6 +52,8 @@ class AuditLog {
 
   void set_author(AuditAuthor author, uint64_t map_version);
   void add(const AuditEvent& event);
+  /// For one that moves no mark.
+  void add(AuditLine line);
   /// For a rare change, which must not outlive its line. Runs the task once all lines are synced, or after 2 s.
   void when_synced(Task task);
   void sync_soon() {
@@ -64,7 +75,8 @@ class AuditLog {
  private:
   struct Round;
 
-  [[nodiscard]] AuditEntry entry_of(const AuditEvent& event) const;
+  [[nodiscard]] AuditEntry entry_of(AuditLine line) const;
+  void append(AuditEntry entry);
   std::shared_ptr<Round> next_round();
   void flush();
   void stop_waiting();
