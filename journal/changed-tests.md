@@ -338,3 +338,11 @@ This verdict is by the change's author.
 | Change | Why | Verdict |
 |---|---|---|
 | `install_upkeep` keeps the gateway stopped until the clock's next second, before the page's restore | It demanded a gap of a restore that [can fit into one second](bill-covers-time.md) | Stricter: the one gap must also hold the stop, and no failure is excused |
+
+## One bound on answers
+
+This verdict is by the change's author.
+
+| Change | Why | Verdict |
+|---|---|---|
+| `BadBank.ChargesItsPeerOnlyOnRoutesThatThePeerNamedAndOnlyALittle` first tells the meter to expect 60 MB | The meter has taken over the caller's count of what was asked for, so it starts with no credit | Stricter: the same cap holds, and nothing counts before that |

@@ -211,6 +211,8 @@ TEST_F(BadBank, ChargesItsPeerOnlyOnRoutesThatThePeerNamedAndOnlyALittle) {
     return bytes;
   };
   meter.name_route({kBystander, kFirst, kBad});
+  EXPECT_EQ(charge({kBad, kFirst, kBystander}), 0U) << "nothing was asked for";
+  meter.expect(kBad, 60'000'000);
   EXPECT_EQ(charge({kBad, kThird, kFirst, kBystander}), 0U);
   const uint64_t named = charge({kBad, kFirst, kBystander});
   EXPECT_GT(named, 0U);

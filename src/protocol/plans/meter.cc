@@ -6,8 +6,8 @@ namespace relaymesh::protocol {
 namespace {
 
 constexpr size_t kMostNamedRoutes = 8192;
-/// What the peer's answers to one generation or envelope may count for, several times what they take.
-constexpr size_t kAnswerBytes = 4 << 10;
+/// What relays' news may count for, for each message that is no session's. It is several times what they take.
+constexpr size_t kNewsBytes = 4 << 10;
 constexpr size_t kMostAnswerCredit = 1 << 20;
 /// A relay's word may overtake the acknowledgement that has the promise.
 constexpr uint64_t kTopUpsOnTrust = 16;
@@ -47,7 +47,9 @@ void add(BillParts& parts, const Sums& sums, const Shape& shape, Meter::Use use)
 
 }  // namespace
 
-Meter::Meter(const Keyring& keyring, const Health& health) : keyring_(keyring), health_(health) {}
+Meter::Meter(const Keyring& keyring, const Health& health) : keyring_(keyring), health_(health) {
+  expect(keyring.self(), kMostAnswerCredit);
+}
 
 double Meter::count_link(NodeId peer, NodeId from, NodeId to, size_t bytes, bool rejected, size_t frames) {
   // A route may be older than the map.
@@ -81,7 +83,6 @@ void Meter::count_generation(NodeId peer, const LivePlan& plan, const wire::Gene
   Shape shape{static_cast<double>(stream_bytes), static_cast<double>(header.geometry.symbol_bytes),
               static_cast<double>(frame_bytes)};
   shape.symbols_needed = laid.source_symbols;
-  earn(peer, kAnswerBytes);
   Sums bytes;
   Sums dollars;
   for (size_t number = 0; number < laid.edges.size(); ++number) {
@@ -143,9 +144,9 @@ void Meter::name_route(const wire::Route& route) {
 
 bool Meter::is_named(const wire::Route& route) const { return named_[0].contains(route) || named_[1].contains(route); }
 
-size_t& Meter::earn(NodeId peer, size_t bytes) {
-  size_t& credit = answer_credit_.try_emplace(peer, kMostAnswerCredit).first->second;
-  return credit = std::min(credit + bytes, kMostAnswerCredit);
+void Meter::expect(NodeId peer, size_t bytes) {
+  size_t& credit = answer_credit_[peer];
+  credit = std::min(credit + bytes, kMostAnswerCredit);
 }
 
 void Meter::count_envelope(NodeId peer, const wire::Envelope& envelope) {
@@ -153,13 +154,13 @@ void Meter::count_envelope(NodeId peer, const wire::Envelope& envelope) {
   const wire::Route& route = envelope.route;
   if (route.front() == keyring_.self()) {
     name_route(route);
-    earn(peer, kAnswerBytes);
+    if (peer == keyring_.self()) expect(peer, kNewsBytes);
   } else {
     const wire::Route outward(route.rbegin(), route.rend());
-    size_t& credit = earn(peer, 0);
-    if (!is_named(outward) || bare_bytes > credit) return;
+    size_t& credit = answer_credit_[peer];
+    if (!is_named(outward) || envelope.body.size() > credit) return;
     name_route(outward);
-    credit -= bare_bytes;
+    credit -= envelope.body.size();
   }
   for (size_t hop = 1; hop < route.size(); ++hop) {
     count_control(peer, route[hop - 1], route[hop], bare_bytes + (route.size() - hop) * sizeof(crypto::ShortMac));

@@ -32,12 +32,12 @@ class Meter {
   /// What those have cost the session since the last call.
   double take_top_up_dollars(NodeId peer);
   /// The envelope is as it left here, or as it arrived. One that arrived counts only if this gateway has lately named
-  /// its route, and only in proportion to what this gateway has sent. So no peer can run up this bank's bill.
+  /// its route, and only as far as it is expected. So no peer can run up this bank's bill.
   void count_envelope(NodeId peer, const wire::Envelope& envelope);
   /// The route runs from here, and is for answers. Sending on a route names it too.
   void name_route(const wire::Route& route);
-  /// This gateway has asked for so many bytes more. Returns what answers from the peer may still count for.
-  size_t& earn(NodeId peer, size_t bytes);
+  /// This gateway has asked the peer for so many bytes more.
+  void expect(NodeId peer, size_t bytes);
   void count_trace_reply(NodeId peer, const wire::Route& route, const TraceResult& result);
 
   [[nodiscard]] Account account(NodeId peer) const;

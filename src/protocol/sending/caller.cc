@@ -69,17 +69,13 @@ void Caller::send_notice(const wire::Route& route, const wire::Message& notice) 
   if (notices_.take(context_.now())) send({&route, 1}, notice);
 }
 
-void Caller::expect_replies(size_t count, size_t bytes) {
-  expected_bytes_ = std::min(expected_bytes_ + count * bytes, wire::kMaxAckRoutes * kMaxAnswerBytes);
-}
+void Caller::expect_replies(size_t count, size_t bytes) { services_.meter.expect(peer_, count * bytes); }
 
 // One for its arrival, and one for its storing.
 void Caller::on_generation() { expect_replies(2 * routes_.usual().size(), kReplyBytes); }
 
 void Caller::account_for(const wire::Envelope& envelope) {
-  if (envelope.body.size() > std::min(expected_bytes_, 2 * kReplyBytes + longest_answer_bytes_)) return;
-  expected_bytes_ -= envelope.body.size();
-  services_.meter.count_envelope(peer_, envelope);
+  if (envelope.body.size() <= 2 * kReplyBytes + longest_answer_bytes_) services_.meter.count_envelope(peer_, envelope);
 }
 
 Duration Caller::interval(uint32_t tries) const {
@@ -332,7 +328,6 @@ void Caller::send_questions() {
       // A slow disk delays an answer too, so only a second silence widens the routes.
       const std::vector<wire::Route> routes = routes_.for_try(asking.tries / 2);
       expect_replies(routes.size(), asking.answer_bytes);
-      services_.meter.earn(peer_, routes.size() * asking.answer_bytes);
       send(routes, epoch_->seal(wire::Question{id, asking.question}, context_.runtime.random()));
       if (asking.tries > 0) poll();
       asking.next = context_.now() + 2 * interval(asking.tries++);

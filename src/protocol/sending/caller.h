@@ -69,8 +69,7 @@ class Caller {
   void on_generation();
   /// The acknowledgement that is being handled tells of one that left then.
   void on_arrival(Instant sent);
-  /// Puts a message from the peer on the session's account, as far as this gateway has asked for it. Otherwise a bad
-  /// peer could spend this bank's money.
+  /// Puts a message from the peer on the session's account, unless it is longer than any that was asked for.
   void account_for(const wire::Envelope& envelope);
 
   /// `route` is the one that the message came by, reversed, so it starts here.
@@ -133,8 +132,7 @@ class Caller {
   uint64_t ack_nonce_ = 0;
   uint64_t status_nonce_ = 0;
 
-  size_t expected_bytes_ = 0;  ///< Of replies.
-  uint32_t tries_ = 0;         ///< Unanswered.
+  uint32_t tries_ = 0;  ///< Unanswered.
   Instant first_try_;
   Instant last_try_;
   bool has_skipped_turn_ = false;
