@@ -177,9 +177,11 @@ Status check_one(const Stored& stored) {
 
 Status check(const std::filesystem::path& data_dir) {
   RM_ASSIGN(const Stores stores, open_stores(data_dir));
-  RM_TRY(for_each(stores.copies, check_one));
-  if (stores.lost_log) return tl::unexpected(*stores.lost_log);
-  if (stores.lost_root) return tl::unexpected(*stores.lost_root);
+  const Status copies = for_each(stores.copies, check_one);
+  // Either of these keeps the gateway from starting, so no lesser damage may hide it.
+  if (const std::optional<Error>& lost = stores.lost_log ? stores.lost_log : stores.lost_root)
+    return copies ? fail("{}", lost->message) : fail("{}\n{}", lost->message, copies.error().message);
+  RM_TRY(copies);
   RM_TRY(check_both_files(stores.root_damage));
   if (!stores.lost.empty()) {
     return fail("the stores of these shards are missing: {}. Start the member, and another's copies replace them",

@@ -17,7 +17,13 @@ class StoreTest(MeshTest):
         return done.stdout + done.stderr
 
     def test_damage_is_found_and_an_empty_store_is_refilled(self) -> None:
-        lab = self.start(parallel_paths(2))
+        self.damage_and_refill()
+
+    def test_damage_is_found_in_the_stores_of_several_workers(self) -> None:
+        self.damage_and_refill("--workers", "3")
+
+    def damage_and_refill(self, *options: str) -> None:
+        lab = self.start(parallel_paths(2), *options)
         batch = os.urandom(600_000)
         lab.gateway("a").send("b", "payments", batch)
         node = lab.nodes()["b"]
