@@ -118,3 +118,25 @@ The last collector and an inbox's first go on without the sender, as 0.4.1 promi
 So what happens while the sender is away is on one disk only, as collections are. After a start, claims wait up to 5 s for the sender, or a former collector would usually beat it to a restored disk.
 
 The marks for a refill and a takeover stay. They are all that there is with a sender of 0.5.0 or earlier, and they cover a first collector that the sender never heard of.
+
+## Holding when the sender is away
+
+Two doubles are left, and in each two histories look the same. The rule elsewhere is then to hold, so we built that: no turn begins until the sender has stored it, and after a start no claim is taken until the sender is heard.
+It is two conditions in `needs_sender`, and `files take-over` is the staff's way round. Each history ran once on real processes, with `receive`.
+
+| History | Today | With the hold |
+|---|---|---|
+| A collector runs while the sender is away. The disk goes back, and another starts | Both show files 1 and 2 | Only the second does |
+| A new collector runs after the backup. The disk goes back, and the old one starts while the sender is away | Both show 2 and 3 | Only the new one does |
+| **No restore, and one collector.** It runs again while the sender is away | It shows the waiting files | It shows nothing, until the sender returns or the staff take over |
+
+So the hold removes the doubles, and is not kept. The third history is every outage of a peer, and to the gateway it is the first one's beginning and the second one's end.
+A bank could not collect payments that already have receipts, which 0.4.1 allows, and the same collector would not resume at once. Four tests of the leases state those promises, and failed.
+A double needs that outage, a restore and the wrong collector together.
+
+| Narrower hold, not built | Why it leaves the bug |
+|---|---|
+| After each start, any collector but the last has a doubt | It mends only the first history. A bank's first `receive` after any reboot would stop |
+| Tell a copy of `data_dir` by its inode and birth, as a collector's folder is told, and hold only then | It would cover the manual's restore by `tar`, and spare plain restarts. A volume's snapshot keeps both, so it still looks like a reboot. This is the next thing to try |
+
+To remove it at no such cost, the turn needs a third disk that is there when the sender is not. A group has one, and meets this only if it is taken over or restored whole.

@@ -347,6 +347,21 @@ class LoneGatewayTest(Collectors):
         self.a.start()
         self.assert_shows_nothing("second")
 
+    @known_bug("shown twice")
+    def test_a_backups_own_last_collector_has_a_doubt_while_the_sender_is_away(self) -> None:
+        self.send_some(1)
+        self.receive("former")
+        self.send_some(1)
+        self.b.back_up("old")
+        eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a/collected").status == 200, "it had caught up")
+        self.receive("holder")
+        self.a.kill()
+        self.b.kill()
+        self.b.restore("old")
+        self.b.start()
+        self.run_collector("receive", "bank-a", self.files / "former").process.wait(PATIENCE_S)
+        self.assertEqual(numbers_in(self.files / "former"), [1], "shown twice")
+
     def assert_shows_nothing(self, name: str) -> None:
         before = numbers_in(self.files / name)
         eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a/collected").status == 200, "it had caught up")
