@@ -346,3 +346,12 @@ This verdict is by the change's author.
 | Change | Why | Verdict |
 |---|---|---|
 | `BadBank.ChargesItsPeerOnlyOnRoutesThatThePeerNamedAndOnlyALittle` first tells the meter to expect 60 MB | The meter has taken over the caller's count of what was asked for, so it starts with no credit | Stricter: the same cap holds, and nothing counts before that |
+
+## Rounds of probes
+
+| Test | Change |
+|---|---|
+| `RouteLease.ComesWithAHandshakeThatEnoughRoutesAnswer` | That rule gave a restarted sender a wrong `202`. `ComesOneRoundTripAfterAHandshake` bounds the wait, and `IsNeverGivenToASenderThatStartsBehindFlippers` fails on 0.6.0 |
+| `Secrecy.NorDoesAResend` | It sends one batch first. It had counted on the handshake's lease to get a generation past its droppers |
+| `LateRelay.IsLeftOnceItStaysSilent` | Its last 300 ms have a broken cut, which a round can now find in that time. It demands that all that was sent has arrived, and that some was, in place of all that was offered |
+| `await_agreement` in `api_sending` | It also waits until a restored sender has fetched its copies back. That now begins a round trip later, and the test could wipe the other disk first |

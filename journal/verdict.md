@@ -56,6 +56,6 @@ Without the long allowance, only a link's own word excuses relays that answer no
 On a thin map, a session needs fresh failures for its excuse. If the way to the bad relay lags by a second a link, they come too late, and it has no lease where it once had one on an old excuse.
 
 Relays that begin to rewrite just after a lag still get batches accepted late, as in 0.5.0. The audits that would show them wait up to 4 s for their timeouts, while traces and acknowledgements cross by chance.
-Rounds of probes in place of traces should end that, and were not built.
+[Rounds of probes](rounds-of-probes.md) have since ended that.
 
 The code is no smaller: the target was 6,500 lines in `sending/` and `blame/`, and the whole verdict was about 700 of their 8,585. The rest is plans, pacing, resends, handshakes and naming.

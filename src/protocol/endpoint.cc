@@ -39,7 +39,7 @@ class EndpointCore final : public Endpoint, private Site {
         key_finder_(exchange_, meter_),
         uplinks_(exchange_, outlook_, meter_, std::bind_front(&EndpointCore::on_uplink_silent, this)),
         auditor_(exchange_, health_, meter_, std::bind_front(&EndpointCore::on_failure, this)),
-        tester_(exchange_, outlook_, auditor_, meter_, turns_),
+        tester_(exchange_.context, outlook_, auditor_, turns_),
         lookout_(
             exchange_, health_, meter_, tester_, uplinks_,
             {std::bind_front(&EndpointCore::on_repair, this), std::bind_front(&EndpointCore::count_top_ups, this)}),

@@ -537,6 +537,7 @@ class SendingTest(TwoBanks):
     def await_agreement(self) -> None:
         eventually(lambda: self.b.read(1).status == 200, "the receiver had the first")
         eventually(lambda: self.a.curl("GET", self.a.outbox("unknown")).status == 404, "the gateways had agreed")
+        eventually(lambda: self.a.session()["batches_to_fetch"] == 0, "the sender had its copies back")
 
     def check_that_the_dropped_file_is_held(self) -> None:
         root = self.files / "bank-a"

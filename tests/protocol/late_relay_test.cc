@@ -51,8 +51,11 @@ TEST_F(LateRelay, IsLeftOnceItStaysSilent) {
   mesh.process(id["r1"]).pause();
   send_for(2s);
   mesh.process(id["r2"]).pause();
+  const uint64_t before = mesh.delivered_bytes;
   send_for(300ms);
-  EXPECT_EQ(mesh.delivered_bytes, mesh.offered_bytes);
+  // The cut is now broken, so the session may stop at any time. All that it has sent must have come.
+  EXPECT_GT(mesh.delivered_bytes, before);
+  EXPECT_EQ(mesh.report().in_flight_bytes, 0U);
   EXPECT_EQ(mesh.report().resent_generations, 0U);
 }
 

@@ -134,10 +134,31 @@ TEST(RouteLease, DoesNotGrowWithTheGatewaysOwnPausesAndBatchesGetAnAnswer) {
   EXPECT_TRUE(mesh.mesh.time.run_until([&] { return answer == Intake::kOpen; }, 2s));
 }
 
-TEST(RouteLease, ComesWithAHandshakeThatEnoughRoutesAnswer) {
+TEST(RouteLease, ComesOneRoundTripAfterAHandshake) {
   const DrawnNetwork id(kThreeRoutes, 1000, 20);
   StreamMesh mesh(id.network(), id.session());
-  EXPECT_EQ(mesh.intake(), Intake::kOpen);
+  EXPECT_LE(wait_of_a_batch(mesh) / 1ms, 2 * 3 * 20 + 5);
+}
+
+/// Flippers let half of all handshakes and traces through, and the new run has not seen them spoil anything.
+TEST(RouteLease, IsNeverGivenToASenderThatStartsBehindFlippers) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    const DrawnNetwork id("a-r1 r1-b a-r2 r2-b a-r3 r3-b");
+    StreamMesh mesh(id.network(), id.session(), {}, seed);
+    for (const char* relay : {"r1", "r2"}) mesh.misbehave(id[relay], Misbehaviour::kFlip);
+    mesh.kill(id["a"]);
+    mesh.start(id["a"]);
+    EXPECT_FALSE(mesh.mesh.time.run_until([&] { return mesh.intake() == Intake::kOpen; }, 8s)) << "seed " << seed;
+  }
+}
+
+TEST(RouteLease, RunsFromATroubleUntilSomethingAccountsForIt) {
+  Lease lease;
+  lease.on_trouble(kStart);
+  pass(lease, kStart + 2s, kStart + 2s);
+  EXPECT_EQ(lease.until(), kStart + Lease::kShortestTerm);
+  lease.clear_trouble(kStart + 2s);
+  EXPECT_EQ(lease.until(), kStart + 2s + Lease::kShortestTerm);
 }
 
 TEST(RouteLease, IsNeededByTheBacklogOfASenderThatStartsBehindABrokenCut) {

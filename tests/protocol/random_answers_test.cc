@@ -267,10 +267,12 @@ TEST(RareAnswers, AreRefusalsInTimeForDroppersAfterALag) {
 }
 
 TEST(RareAnswers, AreInTimeForRelaysThatBeginToRewriteAfterALag) {
-  const auto run = [] {
-    for (const uint64_t seed : {39, 55, 60}) Trial(seed, true).end_with_failed_relays();
-  };
-  known_bug(", seed ", run, KnownBug::kByChance);
+  for (const uint64_t seed : {13, 18, 39, 55, 60, 66, 116}) Trial(seed, true).end_with_failed_relays();
+}
+
+TEST(RareAnswers, AreLastingRefusalsForRelaysThatRewrite) {
+  known_bug(
+      "a late 422", [] { Trial(148, true).end_with_failed_relays(); }, KnownBug::kByChance);
 }
 
 TEST(RareAnswers, AreNoAcceptanceAfterACheckThatRanOutOfTime) { Trial(232114).end_with_failed_relays(); }

@@ -96,6 +96,9 @@ TEST_P(Secrecy, NoFrameOrDecodedGenerationShowsTheStream) {
 }
 
 TEST_P(Secrecy, NorDoesAResend) {
+  // Nothing leaves before the session has a lease.
+  write(100);
+  ASSERT_TRUE(all_arrives());
   const std::vector<NodeId> uplinks = mesh.mesh.network().neighbours(mesh.session.to);
   for (NodeId relay : uplinks) mesh.misbehave(relay, adversary::Misbehaviour::kDrop);
   write(500'000);

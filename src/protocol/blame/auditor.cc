@@ -16,6 +16,9 @@ constexpr size_t kMostOpenTraces = 64;
 constexpr size_t kMostForEachSession = 2;
 /// A silent relay holds every trace that meets it until its timeout, and must not keep losses from being audited.
 constexpr size_t kMostIfUrgent = 4 * kMostOpenTraces;
+/// Lets a probe through the queues before its trace, which does not wait in them.
+constexpr Duration kHeadStart = 15ms;
+constexpr size_t kLeastProbeBytes = 300;
 
 wire::Route route_of(const wire::Plan& plan, std::span<const uint16_t> path) {
   wire::Route route{plan.vertices.front()};
@@ -53,7 +56,13 @@ Duration time_across(const Exchange& exchange, LinkEnds link) {
 }
 
 Auditor::Auditor(Exchange& exchange, Health& health, Meter& meter, Alarm alarm)
-    : exchange_(exchange), health_(health), meter_(meter), alarm_(std::move(alarm)) {}
+    : exchange_(exchange),
+      health_(health),
+      meter_(meter),
+      alarm_(std::move(alarm)),
+      probe_timer_(exchange.context.runtime, [this] {
+        for (Probe& probe : std::exchange(probes_, {})) audit_probe(std::move(probe));
+      }) {}
 
 std::vector<std::vector<uint16_t>> Auditor::covering_paths(const wire::Plan& plan, uint64_t sound_inputs) const {
   std::vector<bool> covered = sound_edges(plan, sound_inputs);
@@ -108,9 +117,17 @@ bool Auditor::has_room(bool is_urgent) const {
 }
 
 bool Auditor::trace_routes(NodeId peer, std::span<const wire::Route> routes, bool is_urgent, const Listener& listener,
-                           const Listener& late_listener) {
+                           const Listener& late_listener, bool probes) {
   if (!has_room(is_urgent) || (health_.is_congested() && !is_urgent)) return false;
-  for (const wire::Route& route : routes) knock(peer, route, counted(listener), late_listener);
+  for (const wire::Route& route : routes) {
+    if (probes && route.back() == peer) {
+      audit_probe({{.peer = peer, .listener = counted(listener), .late_listener = late_listener, .is_of_a_round = true},
+                   send_probe(peer, route, 1),
+                   route.size()});
+    } else {
+      knock(peer, route, counted(listener), late_listener);
+    }
+  }
   return true;
 }
 
@@ -121,12 +138,34 @@ bool Auditor::retest(NodeId peer, const wire::Route& route, const Listener& list
   return true;
 }
 
-void Auditor::audit_probe(NodeId peer, const LivePlan& probe, size_t links, const Listener& listener) {
-  const auto sent = probe.sent_at(0, exchange_.context.now());
-  if (!sent) return listener({}, {});
-  std::vector<uint16_t> path = covering_paths(probe.layout.plan).front();
-  path.resize(std::min(links, path.size()));
-  trace_path({.peer = peer, .listener = listener, .sent = *sent}, probe, 0, std::move(path));
+void Auditor::probe(NodeId peer, const wire::Route& route, size_t links, const Listener& listener) {
+  const size_t bytes = kLeastProbeBytes + exchange_.context.runtime.random().below(4 * kLeastProbeBytes);
+  probes_.push_back({{.peer = peer, .listener = listener}, send_probe(peer, route, bytes), links});
+  probe_timer_.set_within(kHeadStart);
+}
+
+std::unique_ptr<LivePlan> Auditor::send_probe(NodeId peer, const wire::Route& route, size_t bytes) {
+  Context& context = exchange_.context;
+  // The session that found the failure may have left the map, and others still need the link.
+  const network::Session* session = context.network().find_session(context.self(), route.back());
+  auto plan = std::make_unique<LivePlan>(exchange_, session != nullptr ? *session : network::Session{},
+                                         planner::plan_of_stripes(1, {{route, 1}}), nullptr);
+  Random& random = context.runtime.random();
+  const Bytes nothing(bytes);
+  const wire::GenerationHeader header{plan->take_number(context.now()), plan->coder->geometry_for(nothing.size())};
+  plan->station().emit(header, plan->coder->code(header, {nothing}, random));
+  meter_.count_plan(peer, *plan);
+  meter_.count_generation(peer, *plan, header, 0, Meter::Use::kControl);
+  return plan;
+}
+
+void Auditor::audit_probe(Probe probe) {
+  const auto sent = probe.plan->sent_at(0, exchange_.context.now());
+  if (!sent) return probe.inquiry.listener({}, {});
+  probe.inquiry.sent = *sent;
+  std::vector<uint16_t> path = covering_paths(probe.plan->layout.plan).front();
+  path.resize(std::min(probe.links, path.size()));
+  trace_path(std::move(probe.inquiry), *probe.plan, 0, std::move(path));
 }
 
 void Auditor::trace_path(Inquiry inquiry, const LivePlan& plan, uint64_t generation, std::vector<uint16_t> path) {
@@ -194,10 +233,11 @@ void Auditor::weigh(const Inquiry& inquiry, const TraceResult& result) {
     const bool is_old_news = result.late && verdict.lag <= 0s && !lagged_beyond && health_.is_failing(link) &&
                              inquiry.traced < health_.find(link)->failing_since();
     if (hop + 1 < result.hops.size() && !is_old_news) health_.answered(link, inquiry.traced, lagged_beyond);
-    if (verdict.carried) health_.pass(link, inquiry.sent);
-    if (verdict.carried && hop > 0 && verdicts[hop - 1].carried) health_.crossed(link.from, inquiry.sent);
+    const bool is_cleared = verdict.carried && !inquiry.is_of_a_round;
+    if (is_cleared) health_.pass(link, inquiry.sent);
+    if (is_cleared && hop > 0 && verdicts[hop - 1].carried) health_.crossed(link.from, inquiry.sent);
     if (verdict.fault == LinkFault::kSlow) {
-      health_.slow(link);
+      if (!inquiry.is_of_a_round || !verdict.congested) health_.slow(link);
     } else if (verdict.fault &&
                health_.fail(link, *verdict.fault, hop + 1 == result.hops.size() ? inquiry.traced : inquiry.sent,
                             verdict.seen)) {

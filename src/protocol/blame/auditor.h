@@ -20,19 +20,19 @@ class Auditor {
 
   /// These two are for sessions, and do nothing while too many of their traces are out. The first asks every node of
   /// the plan what became of one generation. The second asks only how far routes answer, and in a congested mesh only
-  /// if that is urgent. Each returns whether it did.
+  /// if that is urgent. With `probes` it sends one along each route to the peer. Each returns whether it did.
   /// It leaves out what leads to `sound_inputs`, which are as in `wire::Trouble`. `late_listener` hears of each
   /// answer that comes after a hop has given up.
   bool audit(NodeId peer, const LivePlan& plan, uint64_t generation, bool is_urgent, const Listener& listener,
              uint64_t sound_inputs = 0);
   bool trace_routes(NodeId peer, std::span<const wire::Route> routes, bool is_urgent = false,
-                    const Listener& listener = {}, const Listener& late_listener = {});
+                    const Listener& listener = {}, const Listener& late_listener = {}, bool probes = false);
 
   /// For a session. The route's last link has failed already, so it gets no time for queues.
   bool retest(NodeId peer, const wire::Route& route, const Listener& listener, const Listener& late_listener);
 
-  /// These two are for the tester. The first asks about a probe's first `links` links.
-  void audit_probe(NodeId peer, const LivePlan& probe, size_t links, const Listener& listener);
+  /// These two are for the tester. The first sends a small generation, and asks about its first `links` links.
+  void probe(NodeId peer, const wire::Route& route, size_t links, const Listener& listener);
   void knock(NodeId peer, const wire::Route& route, const Listener& listener, const Listener& late_listener = {});
 
   void set_sessions(size_t sessions) { sessions_ = sessions; }
@@ -48,6 +48,14 @@ class Auditor {
     Duration timeout{};
     Listener late_listener;
     bool is_retest = false;
+    /// It leaves with its probe, which any relay can tell from a session's generation. So it can only show failures.
+    bool is_of_a_round = false;
+  };
+
+  struct Probe {
+    Inquiry inquiry;
+    std::unique_ptr<LivePlan> plan;
+    size_t links = 0;
   };
 
   [[nodiscard]] std::vector<std::vector<uint16_t>> covering_paths(const wire::Plan& plan,
@@ -55,6 +63,8 @@ class Auditor {
   [[nodiscard]] bool has_room(bool is_urgent) const;
   Listener counted(Listener listener);
   void trace_path(Inquiry inquiry, const LivePlan& plan, uint64_t generation, std::vector<uint16_t> path);
+  std::unique_ptr<LivePlan> send_probe(NodeId peer, const wire::Route& route, size_t bytes);
+  void audit_probe(Probe probe);
   void launch_knock(Inquiry inquiry);
   void launch(Inquiry inquiry, wire::TraceQuery query);
   void weigh(const Inquiry& inquiry, const TraceResult& result);
@@ -64,7 +74,9 @@ class Auditor {
   Meter& meter_;
   Alarm alarm_;
   size_t sessions_ = 0;
-  size_t outstanding_ = 0;  ///< Of the sessions' traces.
+  size_t outstanding_ = 0;     ///< Of the sessions' traces.
+  std::vector<Probe> probes_;  ///< That are yet to be traced.
+  Timer probe_timer_;
 };
 
 }  // namespace relaymesh::protocol

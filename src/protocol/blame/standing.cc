@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "planner/failure_units.h"
-
 namespace relaymesh::protocol {
 namespace {
 
@@ -47,7 +45,9 @@ class Assessor {
     Standing standing{SessionState::kDegraded, seeming.failures, seeming.failures.closed_links};
     if (seeming.exceeds_surplus) {
       standing.exceeded_since = before.exceeded_since.value_or(now_);
-      standing.distrusts_traces = has_too_many_spoilers(tested);
+      standing.suspects_rewriting = std::ranges::any_of(seeming.failures.closed_links, [&](LinkId id) {
+        return tested.contains(ends_of(id)) && health_.find(ends_of(id))->is_proved_wrong();
+      });
       standing.to_test.merge(shown_by(tested).failures.closed_links);
       // A link that is only reported may be in the way of every test of those behind it.
       const planner::Conditions nearest = within_reach(network_, situation_.session, closed, closed.closed_links);
@@ -56,6 +56,11 @@ class Assessor {
     }
     if (standing.in_doubt_since) {
       weigh_proof(standing);
+      // Traces cross rewriting relays by chance, and so withdraw the proof of one link after another.
+      if (!standing.proof && standing.suspects_rewriting && before.refuses(health_, now_)) {
+        standing.proof = before.proof;
+        standing.state = SessionState::kInfeasible;
+      }
     } else if (standing.exceeded_since) {
       // A guess at a relay holds only if all of its links fail.
       for (const NodeId relay : seeming.failures.closed_relays) {
@@ -116,34 +121,6 @@ class Assessor {
         met.closed_relays.insert(relay);
     }
     return shortfall_of(met);
-  }
-
-  /// Whether more than z relays, or carriers, have just been spoiling symbols at one time. Each such link must have
-  /// failed again after all were known to, which one attacker on the move does not bring about.
-  [[nodiscard]] bool has_too_many_spoilers(const Findings& tested) const {
-    std::map<LinkEnds, Proof> spoilt;
-    for (const auto& [link, failed] : tested) {
-      const LinkRecord& record = *health_.find(link);
-      if (record.is_proved_wrong() && record.proved() && failed >= now_ - kLongestQueue)
-        spoilt[link] = {record.proved()->from, failed};
-    }
-    if (spoilt.size() <= situation_.session.z) return false;
-    const std::vector<NodeId> unit_of = planner::failure_unit_of(network_, situation_.session.unit);
-    return std::ranges::any_of(spoilt, [&](const auto& newest) {
-      const Instant moment = newest.second.from;
-      std::set<NodeId> blamed;
-      size_t spoilers = 0;
-      for (const auto& [link, proof] : spoilt) {
-        if (proof.from > moment || proof.until < moment || blamed.contains(unit_of[index(link.from)]) ||
-            blamed.contains(unit_of[index(link.to)]))
-          continue;
-        ++spoilers;
-        for (const NodeId end : {link.from, link.to}) {
-          if (network_.is_relay(end)) blamed.insert(unit_of[index(end)]);
-        }
-      }
-      return spoilers > situation_.session.z;
-    });
   }
 
   /// The findings from then on, without the links into a peer that may be down. No test could clear those.

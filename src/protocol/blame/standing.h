@@ -16,13 +16,12 @@ struct Standing {
   std::set<LinkId> to_test;
   /// Since when more than z failures have seemed to break the cut, on any evidence.
   std::optional<Instant> exceeded_since;
-  /// More than z of those spoil symbols. Traces cross such links by chance, so only a whole generation renews the
-  /// lease.
-  bool distrusts_traces = false;
+  /// Some of those have spoilt symbols, so lateness accounts for no trouble.
+  bool suspects_rewriting = false;
   std::optional<Instant> in_doubt_since;
   /// From then on the doubt has outlasted a moving attacker and a passing queue.
   Instant turns_away_from = Instant::max();
-  /// The doubt rests in part on symbols that were lost or corrupt, which no round of traces would notice.
+  /// The doubt rests in part on symbols that were lost or corrupt, which a trace that overtakes its probe would miss.
   bool has_spoilt_symbols = false;
   /// When the links that the refusal rests on were all out together.
   std::optional<Proof> proof;

@@ -17,9 +17,6 @@ constexpr Duration kLongestGap = 8s;
 constexpr int kAgePerGap = 12;
 /// A late answer would have withdrawn a silence by then.
 constexpr Duration kLongestLag = 3s;
-/// Lets a probe through the queues before its trace, which does not wait in them.
-constexpr Duration kHeadStart = 15ms;
-constexpr size_t kLeastProbeBytes = 300;
 /// A probe, with its plan and its trace, costs as much as 2 kB of batches.
 constexpr double kLeastProbesPerSecond = 6;
 constexpr double kProbesPerMegabit = 0.5;
@@ -29,17 +26,14 @@ constexpr double kKnockInProbes = 0.5;
 
 }  // namespace
 
-Tester::Tester(Exchange& exchange, Outlook& outlook, Auditor& auditor, Meter& meter, PlanningTurns& turns)
-    : context_(exchange.context),
-      exchange_(exchange),
+Tester::Tester(Context& context, Outlook& outlook, Auditor& auditor, PlanningTurns& turns)
+    : context_(context),
       outlook_(outlook),
       health_(outlook.health()),
       auditor_(auditor),
-      meter_(meter),
       turns_(turns),
       budget_(kLeastProbesPerSecond, kProbesAtOnce),
       timer_(context_.runtime, [this] { on_timer(); }),
-      audit_timer_(context_.runtime, [this] { audit_probes(); }),
       sample_timer_(context_.runtime, [this] { sample(); }) {
   on_new_map();
 }
@@ -262,27 +256,7 @@ void Tester::launch(LinkEnds link, planner::Route route, Test test) {
   const size_t traced_links = route.size();
   const planner::Route rest = onward_to_a_peer(outlook_, test.peer, route);
   if (route.size() + rest.size() <= wire::kMaxRouteNodes) route.insert(route.end(), rest.begin(), rest.end());
-  probe(std::move(route), traced_links, test.peer, listener);
-}
-
-void Tester::probe(planner::Route route, size_t traced_links, NodeId peer, const Auditor::Listener& listener) {
-  // The session that found the failure may have left the map, and others still need the link.
-  const network::Session* session = context_.network().find_session(context_.self(), route.back());
-  auto plan = std::make_unique<LivePlan>(exchange_, session != nullptr ? *session : network::Session{},
-                                         planner::plan_of_stripes(1, {{std::move(route), 1}}), nullptr);
-  Random& random = context_.runtime.random();
-  const Bytes nothing(kLeastProbeBytes + random.below(4 * kLeastProbeBytes));
-  const wire::GenerationHeader header{plan->take_number(context_.now()), plan->coder->geometry_for(nothing.size())};
-  plan->station().emit(header, plan->coder->code(header, {nothing}, random));
-  meter_.count_plan(peer, *plan);
-  meter_.count_generation(peer, *plan, header, 0, Meter::Use::kControl);
-  probes_.push_back({peer, std::move(plan), traced_links, listener});
-  audit_timer_.set_within(kHeadStart);
-}
-
-void Tester::audit_probes() {
-  for (const Probe& sent : std::exchange(probes_, {}))
-    auditor_.audit_probe(sent.peer, *sent.plan, sent.traced_links, sent.listener);
+  auditor_.probe(test.peer, route, traced_links, listener);
 }
 
 void Tester::on_result(LinkEnds link, const Test& test, const std::optional<Verdict>& verdict) {

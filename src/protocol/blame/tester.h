@@ -15,7 +15,7 @@ namespace relaymesh::protocol {
 /// Only so many tests are out at once, so a mesh that answers slowly is tested slowly.
 class Tester {
  public:
-  Tester(Exchange& exchange, Outlook& outlook, Auditor& auditor, Meter& meter, PlanningTurns& turns);
+  Tester(Context& context, Outlook& outlook, Auditor& auditor, PlanningTurns& turns);
 
   /// Called when a link that had failed a test passes one.
   Task on_repair = [] {};
@@ -45,15 +45,8 @@ class Tester {
     bool explores = false;     ///< It goes even if the link is not failing.
     bool was_failing = false;  ///< When it was sent.
   };
-  struct Probe {
-    NodeId peer{};
-    std::unique_ptr<LivePlan> plan;
-    size_t traced_links = 0;
-    Auditor::Listener listener;
-  };
 
   void on_timer();
-  void audit_probes();
   /// Probes some relays of each such guess. One that works refutes it, and those that fail bear it out.
   void sample();
   /// Probes are dear, and a dead relay has many links. So one relay must not be able to draw tests in every round.
@@ -71,22 +64,18 @@ class Tester {
   std::optional<planner::Route> route_for(LinkEnds link, NodeId& peer);
   void send(LinkEnds link, bool can_wait);
   void launch(LinkEnds link, planner::Route route, Test test);
-  void probe(planner::Route route, size_t traced_links, NodeId peer, const Auditor::Listener& listener);
   void on_result(LinkEnds link, const Test& test, const std::optional<Verdict>& verdict);
   [[nodiscard]] bool fails_tests(LinkEnds link) const;
   [[nodiscard]] bool is_closed(NodeId relay) const { return health_.conditions().closed_relays.contains(relay); }
 
   Context& context_;
-  Exchange& exchange_;
   Outlook& outlook_;
   const Health& health_;
   Auditor& auditor_;
-  Meter& meter_;
   PlanningTurns& turns_;
   std::map<LinkEnds, Test> tests_;  ///< That are yet to be sent.
   std::map<LinkEnds, Want> wanted_;
   std::map<NodeId, BackOff> explored_;
-  std::vector<Probe> probes_;  ///< That are yet to be traced.
   size_t outstanding_ = 0;
   TokenBucket budget_;      ///< For links that no session falls short for.
   bool is_urgent_ = false;  ///< Some session holds or refuses batches, or is about to.
@@ -95,7 +84,6 @@ class Tester {
   /// Failing links that have answered a knock. One that answers only now and then would seldom answer the probe too.
   std::set<LinkEnds> answered_;
   Timer timer_;
-  Timer audit_timer_;
   Instant next_sample_;
   std::map<const NodeId*, BackOff> sampled_;  ///< By the guess's relays.
   Timer sample_timer_;

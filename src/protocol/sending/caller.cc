@@ -121,10 +121,7 @@ void Caller::send_try(bool by_every_way) {
     send_poll(routes);
   } else {
     const Party party{services_.incarnations.at(peer_), retirements_.current()};
-    if (!offer_) {
-      offer_.emplace(context_.keyring, peer_, party, context_.runtime.random());
-      offered_ = last_try_;
-    }
+    if (!offer_) offer_.emplace(context_.keyring, peer_, party, context_.runtime.random());
     send(routes, offer_->hello());
   }
   // A first handshake often meets links that are still coming up, which is no evidence against them.
@@ -220,16 +217,12 @@ void Caller::on_new_map() {
 
 void Caller::on_welcome(const wire::Welcome& welcome, const wire::Route& route) {
   if (const auto notice = retirements_.notice_for(welcome.receiver)) return send_notice(route, *notice);
-  if (echo_ && echo_->first_nonce == 0 && welcome.signature == welcome_) count_answer(route);
   if (!offer_ || epoch_) return;
   epoch_ = offer_->accept(context_.keyring, welcome);
   if (!epoch_) return context_.tally.drop(Drop::kBadMac);
   own_succession_ = sign_succession(context_.keyring, services_.incarnations.at(peer_), welcome.last_peer);
   peer_succession_ = welcome.succession;
   ack_nonce_ = status_nonce_ = 0;
-  welcome_ = welcome.signature;
-  echo_ = {offered_};
-  count_answer(route);
   routes_.on_new_epoch();
   services_.health.excuse_links_to(peer_);
   heard();
@@ -318,6 +311,12 @@ void Caller::ask(Bytes question, size_t answer_bytes, std::function<void(ByteVie
   asking_[++questions_] = {std::move(question), answer_bytes, std::move(answered), std::move(must_wait),
                            context_.now()};
   question_timer_.set_within(0ms);
+}
+
+void Caller::wake_questions() {
+  for (auto& [id, asking] : asking_) {
+    if (asking.tries == 0) question_timer_.set_by(asking.next = context_.now());
+  }
 }
 
 void Caller::send_questions() {

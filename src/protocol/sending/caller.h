@@ -21,7 +21,7 @@ class Caller {
   class Listener {
    public:
     virtual ~Listener() = default;
-    /// A handshake or a generation that left then has been answered by z+1 disjoint routes.
+    /// A generation that left then has been answered by z+1 disjoint routes.
     virtual void on_answered_by_enough_routes(Instant sent) = 0;
     virtual void on_connected() = 0;
     virtual void on_disconnected() = 0;
@@ -59,6 +59,8 @@ class Caller {
   /// The question is not sent while `must_wait`, if there is one.
   void ask(Bytes question, size_t answer_bytes, std::function<void(ByteView)> answered,
            std::function<bool()> must_wait = {});
+  /// Such questions may be free to go.
+  void wake_questions();
   /// Ends the handshake, and starts another.
   void restart();
   /// The same, but not inside this call, and with a wait that doubles while aborts go on.
@@ -87,7 +89,7 @@ class Caller {
     uint32_t tries = 0;
   };
 
-  /// Something that was sent, and those of the usual routes that have answered it.
+  /// A generation, and those of the usual routes that have answered it.
   struct Echo {
     Instant sent;
     uint64_t first_nonce = 0;  ///< Of the acknowledgements that answer it.
@@ -120,8 +122,6 @@ class Caller {
   const Duration turn_;
 
   std::optional<Offer> offer_;  ///< Until the handshake is confirmed.
-  Instant offered_;
-  crypto::Signature welcome_{};  ///< That was accepted.
   std::optional<Echo> echo_;
   std::optional<Epoch> epoch_;
   bool confirmed_ = false;

@@ -10,6 +10,10 @@ namespace relaymesh::protocol {
 /// For how long a session may accept and send batches. The time runs from the *sending* of the last round of traces
 /// that passed, or of the last traffic that showed as much. So an answer that was held up, in a queue or by a pause
 /// of the gateway, proves no more than it should.
+///
+/// A relay that spoils symbols may still let traces and acknowledgements through. So from the first sign of trouble
+/// only what accounts for it renews the lease: probes, a generation that arrives whole, or answers that are themselves
+/// late. Probes would only add to the overload that makes them so.
 class Lease {
  public:
   /// The promised 3 s, less a tenth for a clock that runs slow.
@@ -32,30 +36,40 @@ class Lease {
     released_until_ = now + kRelease;
   }
 
-  /// A generation has arrived whole, or z+1 routes have answered one or a handshake.
+  /// A generation has arrived whole, or z+1 routes have answered one.
   void on_traffic(Instant sent, Instant now) {
     if (now - sent < round_trip()) measure(sent, now);
     extend(sent, kShortestTerm);
   }
 
+  /// A generation or a round that left then was short, late or lost.
+  void on_trouble(Instant sent) { troubled_since_ = std::min(troubled_since_, std::max(sent, cleared_)); }
+  /// What left then accounts for the trouble before it.
+  void clear_trouble(Instant sent) {
+    cleared_ = std::max(cleared_, sent);
+    if (sent >= troubled_since_) troubled_since_ = Instant::max();
+  }
+  [[nodiscard]] bool is_troubled() const { return troubled_since_ != Instant::max(); }
+
   /// What has passed so far may have missed something, so it takes a new round.
   void call_for_a_new_round(Instant now) {
     until_ = std::min(until_, now);
     valid_from_ = now;
+    on_trouble(now);
   }
 
   /// Long enough for the next round to come back.
   [[nodiscard]] Duration term() const { return std::clamp(2 * round_trip(), kShortestTerm, kLongestTerm); }
-  [[nodiscard]] Instant until() const { return until_; }
+  [[nodiscard]] Instant until() const { return is_troubled() ? std::min(until_, troubled_since_ + term()) : until_; }
   /// From then on, a session that is in use starts its next round.
-  [[nodiscard]] Instant renew_from() const { return until_ - std::max(kLeastLead, 3 * round_trip() / 2); }
+  [[nodiscard]] Instant renew_from() const { return until() - std::max(kLeastLead, 3 * round_trip() / 2); }
 
   /// Relays can answer traces and drop data, so no round counts from when generations began to fail.
   [[nodiscard]] bool lets_accept(Instant now, Instant failing_since) const {
-    return now < until_ && now - term() < failing_since;
+    return now < until() && now - term() < failing_since;
   }
   /// Any pass, however late, lets some of the backlog go. So what was accepted is delivered in the end.
-  [[nodiscard]] bool lets_send(Instant now) const { return now < std::max(until_, released_until_); }
+  [[nodiscard]] bool lets_send(Instant now) const { return now < std::max(until(), released_until_); }
 
  private:
   static constexpr Duration kLeastLead = 800ms;
@@ -79,6 +93,8 @@ class Lease {
   Instant valid_from_;
   Instant until_;
   Instant released_until_;
+  Instant cleared_;
+  Instant troubled_since_ = Instant::max();
   std::array<Duration, 3> round_trips_{};
   Instant measured_;
 };

@@ -12,7 +12,10 @@ namespace relaymesh::protocol {
 /// What a session's sending end keeps from one handshake to the next.
 struct Outbound {
   Outbound(Services& services, const network::Session& session)
-      : services(services), context(services.exchange.context), peer(session.to), routes(services, session.to) {}
+      : services(services), context(services.exchange.context), peer(session.to), routes(services, session.to) {
+    // An earlier run may have known of some.
+    lease.on_trouble(Instant());
+  }
 
   [[nodiscard]] bool stands_by() const {
     return book->session().surplus == network::Surplus::kStandby && !full_surplus.is_on(context.now()) &&
@@ -26,9 +29,6 @@ struct Outbound {
   std::optional<PlanBook> book;  ///< Made afresh for each map, and never empty in use.
   Standing standing;
   Lease lease;
-  /// Until then only a whole generation renews the lease. See `Standing::distrusts_traces`, which comes and goes with
-  /// each guess at who spoils the symbols.
-  Instant distrusts_traces_until;
   ControlRoutes routes;
   BackOff full_surplus{10s, 10min};  ///< Keeps a standby session on its full plan after any trouble.
   TopUpGuard topped_up;

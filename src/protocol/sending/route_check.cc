@@ -19,9 +19,12 @@ constexpr Duration kExcusesFor = 1s;
 /// A relay can answer tests and stop every round, so rounds keep off a link for this long though it has answered.
 constexpr Duration kAvoidedFor = 2s;
 
-bool has_answered(const wire::Route& route, std::span<const Verdict> verdicts) {
-  return !verdicts.empty() && verdicts.size() + 1 == route.size() &&
-         verdicts.back().fault.value_or(LinkFault::kSlow) == LinkFault::kSlow;
+bool has_answered(const wire::Route& route, std::span<const Verdict> verdicts, bool probes) {
+  const auto is_sound = [](const Verdict& link) { return link.fault.value_or(LinkFault::kSlow) == LinkFault::kSlow; };
+  if (verdicts.empty() || verdicts.size() + 1 != route.size() || !is_sound(verdicts.back())) return false;
+  // A trace passes the queues, so on a full link it overtakes its probe.
+  const auto stop = std::ranges::find(verdicts, false, &Verdict::carried);
+  return !probes || stop == verdicts.end() || (is_sound(*stop) && stop->congested);
 }
 
 }  // namespace
@@ -80,8 +83,12 @@ void RouteCheck::on_timer() {
 void RouteCheck::begin_round() {
   const PlanBook& book = *session_.book;
   const Instant now = session_.context.now();
+  // While all is late or silent, traces show that as well as probes would.
+  const bool may_be_overloaded = health_.is_congested() || (failures_ > 0 && newest_->answered.empty());
   Round& round = *(newest_ = std::make_shared<Round>(Round{now, session_.routes.usual()}));
   round.meets_failures = failures_ > 0 || book.falls_short();
+  if (round.meets_failures) session_.lease.on_trouble(now);
+  round.probes = session_.lease.is_troubled() && (was_prompt_ || !may_be_overloaded);
   launch_disjoint(round.first_choice);
   if (round.first_choice.size() <= terms().z && !book.usable().empty()) {
     round.first_choice.clear();
@@ -109,7 +116,8 @@ void RouteCheck::launch(Routes routes) {
   std::erase_if(routes, [&](const wire::Route& route) {
     return route.size() > wire::kMaxRouteNodes || newest_->traced.contains(route);
   });
-  if (!session_.services.auditor.trace_routes(session_.peer, routes, is_renewing_, listener(false), listener(true)))
+  if (!session_.services.auditor.trace_routes(session_.peer, routes, is_renewing_, listener(false), listener(true),
+                                              newest_->probes))
     return;
   newest_->traced.insert(routes.begin(), routes.end());
   newest_->traces_out += routes.size();
@@ -199,20 +207,20 @@ void RouteCheck::on_result(Round& round, const wire::Route& route, std::span<con
   const Instant now = session_.context.now();
   const bool is_awaited = is_renewing_ && &round == newest_.get();
   round.traces_out -= is_late ? 0 : 1;
-  if (!has_answered(route, verdicts)) {
+  if (!has_answered(route, verdicts, round.probes)) {
     round.meets_failures = true;
+    if (!round.has_passed) session_.lease.on_trouble(round.sent);
   } else if (route.back() == session_.peer && round.answered.insert(route).second) {
     ++session_.totals.answered_traces;
     round.last_answer = now;
+    round.is_late = round.is_late || std::ranges::any_of(verdicts, [](const Verdict& link) { return link.lag > 0s; });
     // A route of over twice the shortest's round trip is late too.
     if (is_awaited && spares_timer_.armed()) spares_timer_.set_by(now + (now - round.sent) + kLateRoute);
   }
   if (round.has_passed) return;
-  if (now >= session_.distrusts_traces_until) {
-    if (round.most_answered() > terms().z || (round.needs_them_all && round.has_all(round.first_choice)))
-      return pass(round, round.sent);
-    if (const std::optional<Instant> oldest = excuse(round)) return pass(round, *oldest);
-  }
+  if (round.most_answered() > terms().z || (round.needs_them_all && round.has_all(round.first_choice)))
+    return pass(round, round.sent);
+  if (const std::optional<Instant> oldest = excuse(round)) return pass(round, *oldest);
   if (!is_awaited || is_late || round.traces_out > 0) return;
   try_again();
   if (round.answered.empty()) on_unanswered();
@@ -222,6 +230,9 @@ void RouteCheck::pass(Round& round, Instant rests_on) {
   round.has_passed = true;
   const bool is_timed = is_renewing_ && round.sent >= std::max(renewing_since_, pulse_.awake_since());
   session_.lease.on_round_passed({round.sent, round.last_answer, is_timed, rests_on}, session_.context.now());
+  const bool accounts = round.probes || (round.is_late && !session_.standing.suspects_rewriting);
+  if (accounts) session_.lease.clear_trouble(rests_on);
+  was_prompt_ = !accounts && session_.lease.is_troubled();
   if (&round == newest_.get()) stop_renewing();
   on_passed();
 }

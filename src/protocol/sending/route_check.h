@@ -9,6 +9,8 @@ namespace relaymesh::protocol {
 /// answer. On a map so thin that z failures leave fewer, it passes on an *excuse*: traces have just failed on links
 /// that break the cut condition, z relays explain them, and every route that they leave answers.
 ///
+/// Once there is any sign of a failure, the traces follow probes, and a route answers only if it has carried its probe.
+///
 /// Blame only suggests which routes and links to try. No round passes on a report or a guess, or for taking too long.
 class RouteCheck {
  public:
@@ -42,6 +44,8 @@ class RouteCheck {
     Instant last_answer;
     size_t traces_out = 0;
     bool meets_failures = false;  ///< Or is expected to.
+    bool probes = false;
+    bool is_late = false;  ///< On some link that has answered.
     bool has_passed = false;
 
     [[nodiscard]] bool has_all(const Routes& routes) const;
@@ -76,6 +80,7 @@ class RouteCheck {
   Instant began_;
   Instant renewing_since_;
   bool is_renewing_ = false;  ///< A round for batches is out, or its timer is set.
+  bool was_prompt_ = false;   ///< The last round to pass, which was of traces alone and left the lease troubled.
   uint32_t failures_ = 0;     ///< Of such rounds, in a row.
   std::shared_ptr<Round> newest_;
   Pulse pulse_;  ///< Runs while it is renewing.

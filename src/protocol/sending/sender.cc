@@ -14,8 +14,6 @@ constexpr Duration kBusyFor = 3s;
 /// For this long after an idle check, the session follows up on what it finds.
 constexpr Duration kFollowUpFor = 1500ms;
 constexpr Duration kWordInterval = 320ms;
-/// With the tests that clear a link, this still lets batches in within 2 s of a repair.
-constexpr Duration kDistrustFor = 1s;
 /// New batches wait this long for a round to pass before any is turned away. A silent peer has been judged by then.
 constexpr Duration kWaitForLease = kLongestStall + 2s;
 /// A batch that waits asks again sooner than this, and so first after any pause of the gateway.
@@ -49,6 +47,7 @@ Sender::Sender(Services& services, PlanningTurns& turns, const network::Session&
   route_check_.on_unanswered = [this] { caller_.poll(); };
   route_check_.on_passed = [this] {
     session_.services.on_checked(session_.peer);
+    caller_.wake_questions();
     if (transmitter_) transmitter_->wake();
   };
   on_new_map(session);
@@ -245,10 +244,6 @@ void Sender::set_standing(Standing standing) {
     ++session_.totals.doubts;
     session_.lease.call_for_a_new_round(context_.now());
   }
-  if (standing.distrusts_traces) {
-    if (context_.now() >= session_.distrusts_traces_until) session_.lease.call_for_a_new_round(context_.now());
-    session_.distrusts_traces_until = context_.now() + kDistrustFor;
-  }
   if (since && !standing.in_doubt_since) {
     session_.totals.time_in_doubt += context_.now() - *since;
     lease_missed_since_.reset();
@@ -328,6 +323,7 @@ void Sender::review_for_check() {
 }
 
 void Sender::renew_lease() {
+  if (transmitter_) transmitter_->note_overdue();
   // A first round would meet links that are still coming up, and blame them.
   const bool has_links = transmitter_ || context_.now() >= session_.services.started + kFirstConnectTime;
   if (has_links && session_.services.options.replanning) route_check_.renew();
@@ -463,7 +459,6 @@ void Sender::on_presence() {
 }
 
 void Sender::on_answered_by_enough_routes(Instant sent) {
-  if (context_.now() < session_.distrusts_traces_until) return;
   const bool had_lapsed = context_.now() >= session_.lease.until();
   session_.lease.on_traffic(sent, context_.now());
   if (had_lapsed) route_check_.on_passed();

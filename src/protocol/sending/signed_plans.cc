@@ -30,6 +30,13 @@ void SignedPlans::renew(wire::PlanId id, Duration least_age) {
     plan->second->is_retired = true;
 }
 
+Instant SignedPlans::sent_at(wire::PlanId id, uint64_t generation) const {
+  const Instant now = session_.context.now();
+  const auto plan = plans_.find(id);
+  const auto sent = plan != plans_.end() ? plan->second->sent_at(generation, now) : std::nullopt;
+  return sent.value_or(now - wire::kGenerationMemory / 2);
+}
+
 bool SignedPlans::crosses(wire::PlanId id, const std::function<bool(const LinkRecord&)>& is_such) const {
   const auto plan = plans_.find(id);
   if (plan == plans_.end()) return false;

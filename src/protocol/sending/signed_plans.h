@@ -22,6 +22,8 @@ class SignedPlans {
   void on_new_map() { plans_.clear(); }
 
   [[nodiscard]] bool has(wire::PlanId id) const { return plans_.contains(id); }
+  /// If that is forgotten, the latest that it can have been.
+  [[nodiscard]] Instant sent_at(wire::PlanId id, uint64_t generation) const;
   /// Whether it crosses a link that is known to fail.
   [[nodiscard]] bool has_failed(wire::PlanId id) const;
   /// The same, if it is down or has spoilt symbols. A link that is only silent may be slow.

@@ -29,6 +29,8 @@ constexpr Duration kProbeAfter = 100ms;
 /// Nothing follows a generation until its time at the session's pace is over, so a slow session sends small ones.
 constexpr Duration kLongestSlot = 500ms;
 constexpr size_t kLeastSlotBytes = 8 << 10;
+/// Word of a trouble is sent once, so the first that comes may be of a later generation than the first that had one.
+constexpr Duration kUntoldTrouble = 700ms;
 constexpr uint8_t kMostPatience = 32;
 
 /// The size of each of the fewest equal parts that are no larger than `most`.
@@ -162,6 +164,13 @@ void Transmitter::on_plan_lost() {
   find_losses();
   if (const Flight* first = stream_.first_flight(); first != nullptr && probe_at(*first) <= context_.now())
     caller_.poll();
+}
+
+void Transmitter::note_overdue() {
+  for (const Flight* flight : {stream_.first_flight(), stream_.first_lost()}) {
+    if (flight != nullptr && context_.now() > flight->first_expected + kLateAfter)
+      session_.lease.on_trouble(flight->first_sent - kUntoldTrouble);
+  }
 }
 
 void Transmitter::pump() {
@@ -461,10 +470,14 @@ void Transmitter::on_ack(const wire::Ack& ack) {
   const uint64_t unconsumed = stream_.window_bytes();
   if (auto arrival = stream_.acknowledge(ack, now, session_.routes.least_latency())) {
     // A standby session's one route says nothing of the rest.
-    if (ack.alone && !session_.stands_by()) session_.lease.on_traffic(arrival->sent - wire::kWholeFor, now);
+    if (ack.alone && !session_.stands_by()) {
+      session_.lease.on_traffic(arrival->sent - wire::kWholeFor, now);
+      session_.lease.clear_trouble(arrival->sent - wire::kWholeFor);
+    }
     if (!ack.alone) caller_.on_arrival(arrival->sent);
     allow_for_one_route(ack, *arrival);
     const bool is_late = now > arrival->expected + kLateAfter;
+    if (is_late && !session_.standing.suspects_rewriting) session_.lease.clear_trouble(arrival->sent);
     arrived_ = now;
     recovery_.on_arrival(now - arrival->sent, now - arrival->first_expected, now);
     session_.services.stragglers.on_arrival(now - arrival->first_expected, session_.services.health.lag(), now);
@@ -546,6 +559,7 @@ void Transmitter::on_trouble(const wire::Trouble& trouble) {
   };
   using enum SignedPlans::Cause;
   const bool is_loss = trouble.undecodable || std::ranges::any_of(partials_, is_it);
+  session_.lease.on_trouble(plans_.sent_at(trouble.plan, trouble.generation) - kUntoldTrouble);
   // While the mesh queues, most generations are late on some route, and tracing them would add to the queues.
   if (trouble.undecodable || !session_.services.health.is_swamped())
     plans_.audit(trouble.plan, trouble.generation, is_loss ? kLoss : kLateness, trouble.sound_inputs);

@@ -28,6 +28,8 @@ class Transmitter final : public SendChannel {
   void start_afresh();
   /// The same, and what is missing on that plan goes again.
   void on_plan_lost();
+  /// Tells the lease of a generation whose acknowledgement is overdue, however much the mesh lags.
+  void note_overdue();
   SignedPlans& plans() { return plans_; }
 
   [[nodiscard]] bool has_work() const;
