@@ -124,6 +124,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Why `batches.settled_peers` exists](settled-peers.md)
 - [A session ends with a tombstone](tombstones.md)
 - [The time of acceptance in a receipt](time-of-acceptance.md)
+- [Properties, expiry and withdrawal](outcomes.md)
 - [Workers and the log](workers-and-the-log.md)
 - [The switch](switch.md)
 - [A store for each worker](a-store-for-each-worker.md)

@@ -355,3 +355,13 @@ This verdict is by the change's author.
 | `Secrecy.NorDoesAResend` | It sends one batch first. It had counted on the handshake's lease to get a generation past its droppers |
 | `LateRelay.IsLeftOnceItStaysSilent` | Its last 300 ms have a broken cut, which a round can now find in that time. It demands that all that was sent has arrived, and that some was, in place of all that was offered |
 | `await_agreement` in `api_sending` | It also waits until a restored sender has fetched its copies back. That now begins a round trip later, and the test could wipe the other disk first |
+
+## With properties and withdrawal
+
+These verdicts are by the change's author.
+
+| Change | Why | Verdict |
+|---|---|---|
+| `api_errors` expects `405` of a `POST` to a batch, and not of a `DELETE` | That now withdraws it | As strict |
+| `api_errors` leaves one operation and four codes to `api_stopping`, which demands them all | They need a stoppable channel | As strict |
+| `Multipart.RefusesWhatCouldBeReadInTwoWays` takes its overlong header from the limit | That rose from 4 to 16 KiB, for a part's properties | As strict |

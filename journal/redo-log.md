@@ -112,7 +112,7 @@ Both disks have the batch before the sender syncs the head, so that sync looked 
 The sender cannot tell a batch whose receipt it forgot from one that never had one, and expiry needs them treated in opposite ways. So the target is three syncs.
 Sending a batch before the sender's first sync would also save one. It is not modelled, and stays out: a briefed owner could give that number to another batch.
 
-With three syncs the model holds, under these rules for a batch's [outcome](next-formats.md#outcomes). Each has a search that fails without it.
+With three syncs the model holds, under these rules for a batch's [outcome](outcomes.md). Each has a search that fails without it.
 
 | Rule | Says |
 |---|---|

@@ -92,7 +92,7 @@ def timings_of(record: Record) -> dict[str, Any]:
     return timings
 
 
-def report(path: Path, expected: str | None = None, is_whole: bool = True) -> bool:
+def report(path: Path, expected: list[str] | None = None, is_whole: bool = True) -> bool:
     record = Record.load(path)
     violations = [each for each in judge(record) if is_whole or each.check != "delivered_in_the_end"]
     shown: Counter[str] = Counter()
@@ -110,11 +110,14 @@ def report(path: Path, expected: str | None = None, is_whole: bool = True) -> bo
         "megabytes": bytes_by_second.total() // 10**6,
         "peak_mbps": max(bytes_by_second.values(), default=0) * 8 // 10**6,
         "answers": Counter(e.error or str(e.status or "none") for e in record.exchanges),
+        "withdrawn": len({e.label for e in record.exchanges if e.withdraws and e.plain().status in (200, 202)}),
+        "stopped": Counter({(e.session, e.label): e.answer["outcome"]
+                            for e in record.exchanges if e.label and "outcome" in e.answer}.values()),
         "gateway_faults": Counter(fault.action for fault in record.faults
                                   if fault.target not in relays and not fault.planned),
         "changes": Counter(fault.action for fault in record.faults if fault.planned),
         "relay_faults": sum(fault.target in relays for fault in record.faults), **timings_of(record)}))
-    return expected in shown if expected else bool(receipts) and not violations
+    return set(expected) <= set(shown) if expected else bool(receipts) and not violations
 
 
 def record_in_lab(lab: Lab, network: Path, path: Path, options: argparse.Namespace) -> None:
@@ -129,8 +132,11 @@ def record_in_lab(lab: Lab, network: Path, path: Path, options: argparse.Namespa
         for bank in banks_in(exported / "enrolments.csv", gateways.originals, options.resume_seconds,
                              options.spared_seconds):
             recorder.add(bank)
-        clients = {each: Clients(gateways, each, options.seed, phases, options.load) for each in sessions}
+        clients = {each: Clients(gateways, each, options.seed, phases, options.load, each.channel in options.instant)
+                   for each in sessions}
         faults = faults_for(options)(lab, clients, gateways, recorder, options.seed, phases, options.only)
+        if options.upgrade and options.instant:
+            faults.mark_channels(options.channels, options.instant)
         faults.most_workers = options.workers
         drive(clients.values(), phases, options.seconds, faults)
 
@@ -156,7 +162,8 @@ def in_lab(options: argparse.Namespace) -> bool:
     if options.workers and not options.network:
         network = hub_network(SPOKES[:2]).write(folder / "network")
     if options.channels:
-        named = Workload.network_in(network).set_channels(" ".join(options.channels), " ".join(options.instant))
+        marked = "" if earlier else " ".join(options.instant)
+        named = Workload.network_in(network).set_channels(" ".join(options.channels), marked)
         network = named.write(folder / "network")
     retention_s = 1 if options.seed % 2 else LOADED_RETENTION_S if options.load == "heavy" else 3600
     compression = ("--compression",) if options.seed % 3 == 0 else ()
@@ -226,13 +233,14 @@ def main() -> int:
     lab.add_argument("--bystanders", dest="load", action="store_const", const="light", default="mixed",
                      help="under a light load, measure what a member's failure costs other sessions and the links")
     lab.add_argument("--channels", nargs="+", metavar="NAME", help="give every session these too, each with clients")
-    lab.add_argument("--instant", nargs="+", metavar="NAME", default=[], help="those of the channels that are so")
+    lab.add_argument("--instant", nargs="+", metavar="NAME", default=[],
+                     help="those of the channels that are so. Their batches also expire and are withdrawn")
     lab.add_argument("--power-cuts", action="store_true",
                      help="a gateway that dies loses or tears what it has not synced, and a bit of its log flips")
     lab.add_argument("--founding", action="store_true", help="turn each lone gateway into a group, under load")
     lab.add_argument("--upgrade", action="store_true", help="start on the last release, and upgrade each node in turn")
     lab.add_argument("--only", nargs="+", metavar="KIND", help="deal only these faults to the members")
-    lab.add_argument("--expect", metavar="CHECK", help="pass only if this check fails, as it must for a planted bug")
+    lab.add_argument("--expect", nargs="+", metavar="CHECK", help="pass only if these fail, as for a planted bug")
     clients = commands.add_parser("clients", help="run clients on a test mesh with empty stores; you apply the faults")
     clients.set_defaults(run=on_running_mesh)
     clients.add_argument("gateways", type=Path, help="each gateway's api and token, in the form of lab.json")

@@ -14,6 +14,7 @@ from typing import Literal
 from collectors import NAMES, Rival
 from fixture import PATIENCE_S, eventually
 from gateways import Batch, Gateways, Process
+from payments import add_terms, withdraw
 from record import Flaw, Label, Session
 
 WRITERS = 3
@@ -29,6 +30,7 @@ BULK_BYTES = range(1_000_000, 24_000_000)
 MOST_UNCOLLECTED_BYTES = 150_000_000
 BALLAST, BALLAST_BYTES = "-ballast", 8_000_000
 PULSE_S = 0.05
+PAYER = "payer"
 # `light` has only the small batches that time a session, and collects nothing until the end.
 Load = Literal["light", "mixed", "heavy"]
 
@@ -88,14 +90,16 @@ def make_batch(batch_id: str, after: str | None = None) -> Batch:
 
 
 class Clients:
-    def __init__(self, gateways: Gateways, session: Session, seed: int, phases: Phases, load: Load) -> None:
+    def __init__(self, gateways: Gateways, session: Session, seed: int, phases: Phases, load: Load,
+                 is_stoppable: bool = False) -> None:
+        self._is_stoppable = is_stoppable
         self._gateways, self._session, self._phases, self._load = gateways, session, phases, load
         self._prefix = f"{seed}/{session.sender}>{session.receiver}{session.channel} é%"
         self._receipted: list[tuple[int, str, str | None]] = []
         self._writers = [] if load == "light" else [*map(str, range(WRITERS))]
         self._writers += BULK_WRITERS if load == "heavy" else ()
         self._senders = list(gateways.originals[session.sender])
-        self._writing = {*self._writers, *(process.name for process in self._senders)}
+        self._writing = {*self._writers, *(process.name for process in self._senders), *[PAYER] * (load != "light")}
         self._sizes: dict[int, int] = {}
         self._extra_ids = map(f"{self._prefix}extra-{{}}".format, count())
         self._collected = 0
@@ -107,6 +111,7 @@ class Clients:
         tasks: list[Callable[[], None]] = [self._collect, *(partial(self._pulse, each) for each in self._senders)]
         if self._load != "light":
             tasks += [*(partial(self._write, writer) for writer in self._writers), self._follow, self._audit,
+                      self._pay,
                       *(partial(self._watch, member) for member in members if len(members) > 1),
                       *(partial(self._vie, name) for name in NAMES)]
         return tasks
@@ -147,6 +152,30 @@ class Clients:
                         time.sleep(RETRY_S)
                     group = [submission for submission in group if not submission.done]
         self._writing.remove(writer)
+
+    def _pay(self) -> None:
+        """Submits groups of batches with terms, whose second may be after the first, and withdraws some meanwhile."""
+        chance = self._chance(PAYER)
+        ids = (f"{self._prefix}{PAYER}-{number}{SMALL}" for number in count())
+        was_mixed = self._phases.has_earlier_release
+        with ThreadPoolExecutor() as pool:
+            while not self._phases.closing.wait(chance.uniform(0, 0.05 if self._is_stoppable else 0.5)):
+                is_mixed = self._phases.has_earlier_release
+                group = [Submission(make_batch(next(ids)), may_give_up=False) for _ in range(chance.choice((1, 3, 6)))]
+                for submission in group:
+                    add_terms(submission.batch, chance, self._is_stoppable)
+                    submission.batch.releases = "mixed" if is_mixed else "upgraded" if was_mixed else ""
+                if len(group) > 1:
+                    group[1].batch.after = group[0].batch.id
+                wishes = [pool.submit(withdraw, self._gateways, self._session, each.batch, chance.choice((0, 0, 0.03)))
+                          for each in group if self._is_stoppable and not is_mixed and chance.random() < 0.7]
+                while group and not self._phases.over.is_set():
+                    list(pool.map(partial(self._advance, wait=0), group))
+                    time.sleep(RETRY_S)
+                    group = [submission for submission in group if not submission.done]
+                for wish in wishes:
+                    wish.result()
+        self._writing.remove(PAYER)
 
     def _pulse(self, process: Process) -> None:
         """Sends one small batch after another through one process, past the last fault, so that any pause shows.
@@ -209,7 +238,10 @@ class Clients:
             exchange = self._gateways.put(self._session, batch, wait, process=submission.process, hold=hold)
             submission.accepted = exchange.status == 202
             submission.may_give_up &= exchange.refused
-            submission.done = submission.may_give_up
+            submission.done = submission.may_give_up or exchange.error == "predecessor_stopped"
+            # An earlier release may have taken it without them, and a repeat with them would then conflict.
+            if exchange.status == 400 or batch.releases == "mixed":
+                batch.properties, batch.expires_at = {}, None
         if exchange.status == 200:
             submission.done = True
             self._sizes[exchange.answer["seq"]] = len(batch.body)

@@ -71,6 +71,10 @@ class Faults(ABC):
     def tasks(self) -> list[Callable[[], None]]:
         """Each needs a thread, and ends with its last fault undone."""
 
+    def mark_channels(self, channels: list[str], instant: list[str]) -> None:
+        """An earlier release's map has no marks."""
+        self._map.set_channels(" ".join(channels), " ".join(instant))
+
     def upgrade_tasks(self) -> list[Callable[[], None]]:
         """A run that began on an earlier release lasts until every node has this one."""
         if not isinstance(self._lab, MixedLab):

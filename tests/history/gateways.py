@@ -1,4 +1,6 @@
-"""The banks' HTTP requests. Each is recorded with its answer, and none is retried here."""
+"""The banks' HTTP requests. Each is recorded with its answer, and none is retried here.
+
+The caller gets a stopped batch's proof as it would a receipt, and so steps over that number."""
 
 import hashlib
 import http.client
@@ -7,7 +9,7 @@ import random
 import ssl
 import time
 from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from typing import Any, Literal
 from urllib.parse import quote, unquote, urlsplit
@@ -30,6 +32,9 @@ class Batch:
     body: bytes
     after: str | None = None
     name: str | None = None
+    properties: dict[str, str] = field(default_factory=dict)
+    expires_at: str | None = None
+    releases: Literal["", "mixed", "upgraded"] = ""
 
     @cached_property
     def label(self) -> Label:
@@ -37,12 +42,15 @@ class Batch:
 
 
 def _answer_in(response: http.client.HTTPResponse, body: bytes) -> dict[str, Any]:
-    if "Batch-Id" not in response.headers:
+    if "Batch-Id" not in response.headers or response.status != 200:
         return dict(json.loads(body)) if body else {}
     name = response.headers["Batch-Name"]
+    properties = [each.split("=", 1) for each in response.headers.get("Batch-Properties", "").split(",") if each]
     return {"id": unquote(response.headers["Batch-Id"]), "chain": response.headers["Chain"], "bytes": len(body),
             "sha256": hashlib.sha256(body).hexdigest(), "stated_sha256": response.headers["Batch-Sha256"],
-            "name": name and unquote(name), "accepted_at": response.headers["Batch-Accepted-At"]}
+            "name": name and unquote(name), "accepted_at": response.headers["Batch-Accepted-At"],
+            "properties": {key: unquote(value) for key, value in properties},
+            "expires_at": response.headers["Batch-Expires"]}
 
 
 def _held_back(body: bytes, hold: Callable[[], object]) -> Iterator[bytes]:
@@ -63,10 +71,15 @@ class Gateways:
     def put(self, session: Session, batch: Batch, wait: float, flaw: Flaw = "", process: Process | None = None,
             hold: Callable[[], object] | None = None) -> Exchange:
         """The last byte is sent only once `hold` has returned."""
-        exchange = Exchange("put", session, batch.label, batch.after, flaw)
+        exchange = Exchange("put", session, batch.label, batch.after, flaw, properties=batch.properties,
+                            expires_at=batch.expires_at, releases=batch.releases)
         texts = {"Content-Length": str(len(batch.body)), "After": batch.after, "Batch-Name": batch.name,
                  "Batch-Sha256": "0" * 64 if flaw == "wrong_hash" else None}
         headers = {header: quote(text) for header, text in texts.items() if text}
+        if batch.properties:
+            headers["Batch-Properties"] = ",".join(f"{key}={quote(value)}" for key, value in batch.properties.items())
+        if batch.expires_at:
+            headers["Batch-Expires"] = batch.expires_at
         body = batch.body[:-1] if flaw == "cut_short" else batch.body
         target = self._outbox(session, batch.id, wait) + ("&partNumber=1" if flaw == "unknown_parameter" else "")
         return self._make(exchange, "PUT", target, _held_back(body, hold) if hold else body, headers, process)
@@ -74,6 +87,10 @@ class Gateways:
     def ask(self, session: Session, label: Label, wait: float, process: Process | None = None) -> Exchange:
         return self._make(Exchange("ask", session, label), "GET", self._outbox(session, label.id, wait),
                           process=process)
+
+    def withdraw(self, session: Session, label: Label, wait: float) -> Exchange:
+        exchange = Exchange("ask", session, label, withdraws=True)
+        return self._make(exchange, "DELETE", self._outbox(session, label.id, wait))
 
     def outbox(self, session: Session, after: int) -> Exchange:
         target = f"/v1/outbox/{session.receiver}?after={after}"
@@ -146,4 +163,4 @@ class Gateways:
             connection.close()
         exchange.end = time.monotonic()
         self._recorder.add(exchange)
-        return exchange
+        return exchange.plain()

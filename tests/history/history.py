@@ -6,19 +6,25 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, replace
 from itertools import accumulate
+from typing import Any
 
 from record import STATEMENTS, Bank, Exchange, Fault, Kind, Label, Record, Session
 
 
 @dataclass
 class Sighting:
-    """An answer's word that the receiver has stored this batch under this number."""
+    """An answer's word that the receiver has stored or stopped this batch under this number."""
 
     seq: int
     label: Label
     source: Exchange
     chain: str
     accepted_at: str | None
+    entry: dict[str, Any]
+
+    @property
+    def outcome(self) -> str:
+        return str(self.entry.get("outcome", "stored"))
 
 
 class Watermark:
@@ -38,15 +44,16 @@ def sightings_in(exchange: Exchange) -> list[Sighting]:
     if exchange.status != 200 or exchange.kind in ("take", *STATEMENTS):
         return []
     if exchange.kind == "read":
-        return [Sighting(exchange.seq, Label.of(answer), exchange, answer["chain"], answer.get("accepted_at"))]
-    return [Sighting(entry["seq"], Label.of(entry), exchange, entry["chain"], entry.get("accepted_at"))
+        return [Sighting(exchange.seq, Label.of(answer), exchange, answer["chain"], answer.get("accepted_at"),
+                         answer)]
+    return [Sighting(entry["seq"], Label.of(entry), exchange, entry["chain"], entry.get("accepted_at"), entry)
             for entry in answer.get("batches", [answer]) if entry.get("state") != "pending"]
 
 
 class History:
     def __init__(self, record: Record, session: Session) -> None:
         self.session = session
-        self.exchanges = sorted((e for e in record.exchanges if e.session == session), key=lambda e: e.end)
+        self.exchanges = sorted((e.plain() for e in record.exchanges if e.session == session), key=lambda e: e.end)
         self.routes = next((routes for routes in record.routes if routes.session.name == session.name), None)
         self.refills = record.refills
         self.resendings = [resending for resending in record.resendings if resending.session == session]
@@ -62,6 +69,8 @@ class History:
         self.sightings = [sighting for exchange in self.exchanges for sighting in sightings_in(exchange)]
         self.first_at_seq = {s.seq: s for s in reversed(self.sightings)}
         self.first_of_id = {s.label.id: s for s in reversed(self.sightings)}
+        #: As the receipts have them, in hexadecimal.
+        self.more_details = {s.seq: s.entry.get("more_details", "") for s in self.sightings if "signature" in s.entry}
         self.stored = Watermark((s.source.end, s.seq) for s in self.first_at_seq.values())
         self.collect_begun = Watermark((e.start, e.seq) for e in self.of("collect") if not e.refused)
 

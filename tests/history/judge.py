@@ -9,13 +9,14 @@ from itertools import count, pairwise, takewhile
 import chain
 from cuts import LONGEST_STALL_S, explains_refusal, only_stalled
 from history import History, Watermark
+from outcomes import may_refuse_terms, one_outcome, rightly_stopped, true_expiry, true_properties
 from record import NO_ANSWER, STATEMENTS, Exchange, Label, Record, Session
 from timing import GRACE_S, calm_waits, p99, pauses, resumptions, spared_waits
 
 Findings = Iterator[tuple[str, Exchange]]
 LAWFUL_ERRORS = {
     "put": {(409, "id_conflict"), (412, "predecessor_missing"), (422, "infeasible"), (429, "spool_full"),
-            (503, "checking_routes")},
+            (503, "checking_routes"), (412, "predecessor_stopped")},
     "ask": {(404, "unknown_batch")},
     "read": {(410, "expired")},
     "proof": {(404, "unknown_batch")},
@@ -84,8 +85,10 @@ def no_gaps(history: History) -> Findings:
 def sound_receipts(history: History) -> Findings:
     unbroken = takewhile(lambda seq: seq in history.first_at_seq, count(1))
     accepted = {seq: sighting.accepted_at for seq, sighting in history.first_at_seq.items()}
+    more = {seq: history.more_details.get(seq) or chain.more_details(sighting.entry)
+            for seq, sighting in history.first_at_seq.items()}
     labels = (history.first_at_seq[seq].label for seq in unbroken)
-    links = dict(enumerate(chain.links(history.session, labels, accepted)))
+    links = dict(enumerate(chain.links(history.session, labels, accepted, more)))
     for sighting in history.sightings:
         seq, source, answer = sighting.seq, sighting.source, sighting.source.answer
         if seq in links and sighting.chain != links[seq]:
@@ -97,7 +100,7 @@ def sound_receipts(history: History) -> Findings:
             yield "the receipt is for another batch", source
         if chain.proven_head(seq, sighting.label, answer["proof"]) != links.get(answer["head_seq"]):
             yield "the receipt's proof does not lead to the chain's head", source
-        elif (answer["version"] != (3 if history.session.channel else 2)
+        elif (answer["version"] != (4 if "exceptions" in answer else 3 if history.session.channel else 2)
               or answer["other_links"] != chain.other_links(links, answer["head_seq"])):
             yield "the receipt does not hold the chain's checkpoint", source
         else:
@@ -270,6 +273,8 @@ def lawful_answers(history: History) -> Findings:
             lawful.add((409, "lease_lost"))
         if exchange.flaw in FLAW_ERRORS:
             lawful.add(FLAW_ERRORS[exchange.flaw])
+        if exchange.status == 400 and may_refuse_terms(history, exchange):
+            lawful.add((400, "bad_request"))
         if history.bank(exchange.bank).members:
             lawful |= {(503, "no_owner"), (504, "in_doubt")}
         if exchange.kind == "put":
@@ -375,7 +380,7 @@ CHECKS: list[Callable[[History], Findings]] = [
     exact_bytes, one_history, no_duplicates, no_gaps, sound_receipts, numbers_stand, submission_order, after_order,
     never_lost, never_stale, collection_stands, one_collector, refusals_have_no_effect, ids_name_one_batch,
     lawful_answers, rightly_infeasible, fencing, delivered_in_the_end, receipts_resume, no_stop, others_keep_pace,
-    refill_is_free, true_acceptance, true_statements,
+    refill_is_free, true_acceptance, true_statements, true_properties, true_expiry, one_outcome, rightly_stopped,
 ]
 
 

@@ -129,6 +129,37 @@ class JudgeTest(unittest.TestCase):
         self.expect_of(self.add(60, "read", 200, batch(2) | {"stated_sha256": "00"}, seq=2), "exact_bytes")
         self.expect_of(self.add(25, "read", 200, batch(3), seq=3), "exact_bytes", "refusals_have_no_effect")
 
+    def test_a_property_or_an_expiry_that_is_dropped(self) -> None:
+        self.puts[1].properties = {"a": "b"}
+        self.puts[2].expires_at = "2027-01-06T09:30:05.000Z"
+        self.expect("true_properties", "true_expiry")
+        self.puts[1].releases = self.puts[2].releases = "mixed"
+        self.expect()
+
+    def test_a_batch_that_is_stored_after_its_expiry(self) -> None:
+        for expiry, checks in (("2027-01-06T09:30:05.000Z", set()), ("2027-01-06T09:29:55.000Z", {"true_expiry"})):
+            self.puts[1].expires_at = self.asks[1].answer["expires_at"] = self.reads[1].answer["expires_at"] = expiry
+            self.assertEqual({each.check for each in judge(self.record)} & {"true_expiry"}, checks)
+
+    def test_a_batch_that_is_read_and_stopped_or_is_stopped_for_no_cause(self) -> None:
+        def expect(*checks: str) -> None:
+            """The sender never shows the proof here."""
+            self.expect("delivered_in_the_end", *checks)
+
+        self.record.exchanges.remove(self.asks[3])
+        listed = self.add(43, "outbox", 200, outbox("receipted", "receipted", "void")).answer["batches"][2]
+        listed["outcome"] = self.reads[3].answer["outcome"] = "void"
+        expect("rightly_stopped")
+        self.add(35, "ask", 202, batch(3), label=THREE, withdraws=True)
+        expect()
+        self.add(60, "read", 200, batch(3), seq=3)
+        self.fault("wipe", "b", 61, 62)
+        expect("one_outcome")
+        listed["outcome"] = "in_doubt"
+        expect()
+        self.record.faults.clear()
+        expect("one_outcome")
+
     def test_a_number_given_twice(self) -> None:
         self.add(35, "put", 0, label=label_of("other"))
         self.add(60, "read", 200, batch(3, label_of("other")), seq=3)

@@ -67,6 +67,11 @@ class MapChanges:
             network.sessions, enrolment["state"] = sessions, "active"
             self._publish(everywhere=True)
 
+    def set_channels(self, names: str, instant: str) -> None:
+        with self.lock:
+            self._operator.network.set_channels(names, instant)
+            self._publish()
+
     def publish_statements(self, statements: list[dict[str, Any]]) -> None:
         """Within `ended`."""
         for statement in statements:

@@ -2,7 +2,7 @@
 
 import json
 import threading
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 from typing import IO, Any, Literal
 
@@ -61,6 +61,17 @@ class Exchange:
     # The JSON body. For a batch read: its headers, and the `bytes` and `sha256` of what came.
     answer: dict[str, Any] = field(default_factory=dict)
     unix_start: float = 0  # `start`, by the wall clock that the gateways share.
+    properties: dict[str, str] = field(default_factory=dict)  # put
+    expires_at: str | None = None  # put
+    withdraws: bool = False  # ask
+    # put: whether some gateway ran an earlier release, or had in this run.
+    releases: Literal["", "mixed", "upgraded"] = ""
+
+    def plain(self) -> "Exchange":
+        """With the proof of a stopped batch, or the receipt that a withdrawal came too late for, as its answer."""
+        if isinstance(self.answer.get("proof"), dict):
+            return replace(self, status=200, answer=self.answer["proof"] | {"outcome": self.answer["outcome"]})
+        return replace(self, status=200, answer=self.answer["receipt"]) if self.error == "too_late" else self
 
     @property
     def bank(self) -> str:

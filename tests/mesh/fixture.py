@@ -79,8 +79,9 @@ class Workload:
             return list(csv.reader((folder / f"{name}.csv").read_text().splitlines()[1:]))
 
         header = (folder / "sessions.csv").read_text().splitlines()[0].split(",")
-        width = 8 if header[6:8] == ["channels", "instant"] else 7 if header[6:7] == ["channels"] else 6
-        return Workload(rows("nodes"), rows("links"), [row[:width] for row in rows("sessions")])
+        named = [header.index(column) for column in ("channels", "instant") if column in header[6:]]
+        sessions: list[Row] = [[*row[:6], *(row[place] for place in named)] for row in rows("sessions")]
+        return Workload(rows("nodes"), rows("links"), sessions)
 
     def connect(self, a: str, b: str, price: float = 0.01, mbps: float = 1000, latency_ms: float = 1) -> None:
         self.links += [(a, b, price, mbps, latency_ms), (b, a, price, mbps, latency_ms)]
