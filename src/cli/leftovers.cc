@@ -72,6 +72,7 @@ Result<Hashes> find_received(bank::Client& client, std::span<const Leftover> ses
 std::string obstacle_to(const Leftover& one, const Result<std::string>& groups_hash) {
   if (!groups_hash) return "the group may have it: " + groups_hash.error().message;
   if (!groups_hash->empty()) return "the group has other bytes under its id";
+  if (one.is_withdrawn) return "it was withdrawn";
   return is_outbound(one) || !one.problem.empty() ? one.problem : "only its sender can";
 }
 
@@ -207,8 +208,15 @@ Status send_one(bank::Client& client, const Doubt& doubt) {
   if (!doubt.obstacle.empty()) return fail("{}", doubt.obstacle);
   RM_ASSIGN(const bank::Content content, bank::hash_file(doubt.file));
   if (to_hex(content.sha256) != doubt.sha256) return fail("{} has changed", doubt.file.string());
-  const bank::Submitted submitted =
-      client.submit(doubt.with, std::array{bank::Submission{doubt.id, doubt.file, content, doubt.name}});
+  const custody::StopTerms terms = doubt.details.stop_terms().value_or(custody::StopTerms{});
+  const bank::Submission submission{.id = doubt.id,
+                                    .file = doubt.file,
+                                    .content = content,
+                                    .name = doubt.name,
+                                    .properties = doubt.details.properties(),
+                                    .expires_at = terms.expires_at,
+                                    .needs_predecessor = true};
+  const bank::Submitted submitted = client.submit(doubt.with, {&submission, 1}, terms.after);
   // The fork lasts until the last of them has come.
   if (!doubt.is_awaited() || submitted.code != "forked") RM_TRY(submitted.stop);
   // The answer to a repeat does not show that its bytes were taken.

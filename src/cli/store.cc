@@ -119,6 +119,14 @@ Status for_each(const std::vector<Stored>& stores, const std::function<Status(co
   return failures.empty() ? Status() : fail("{}", fmt::join(failures, "\n"));
 }
 
+/// All that must be given again with its bytes.
+std::string describe_terms(const custody::Label& label) {
+  std::string terms = label.name.empty() ? "" : fmt::format(", with the file name {:?}", label.name);
+  for (const auto& [name, value] : label.details.properties()) terms += fmt::format(", with {}={:?}", name, value);
+  if (const auto time = label.details.expires_at()) terms += ", expiring at " + custody::to_text(*time);
+  return label.fate == custody::Fate::kStored ? terms : terms + ", withdrawn";
+}
+
 Status salvage(const std::filesystem::path& data_dir, const std::filesystem::path& folder, custody::Salvage wanted) {
   RM_ASSIGN(const Stores stores, open_stores(data_dir));
   RM_ASSIGN(const store::DiskPtr to, store::open_directory(folder));
@@ -130,8 +138,7 @@ Status salvage(const std::filesystem::path& data_dir, const std::filesystem::pat
     const std::string batches = one.label.id.empty()
                                     ? fmt::format("Batches {} to {} {}", one.first_seq, one.last_seq, session)
                                     : fmt::format("Batch {} {}, {:?}", one.first_seq, session, one.label.id);
-    const std::string name = one.label.name.empty() ? "" : fmt::format(", with the file name {:?}", one.label.name);
-    fmt::print("{}{}: {}\n", batches, name,
+    fmt::print("{}{}: {}\n", batches, describe_terms(one.label),
                one.file ? "saved as " + *one.file : "not saved: " + one.file.error().message);
     if (!one.file) lost += one.last_seq - one.first_seq + 1;
   };

@@ -35,6 +35,9 @@ Status note(const fs::path& folder, const custody::Salvaged& one, json::array& i
                    {"had_receipt", one.has_receipt},
                    {"file", file},
                    {"problem", one.file ? "" : one.file.error().message + more}});
+  json::object& entry = index.back().as_object();
+  if (!one.label.details.more.empty()) entry["more_details"] = to_hex(one.label.details.more);
+  if (one.label.fate != custody::Fate::kStored) entry["withdrawn"] = true;
   return one.file ? Status() : replace_file(folder / file, {});
 }
 
@@ -55,6 +58,8 @@ Status read_index(const fs::path& folder, std::vector<Leftover>& all) try {
                    entry.at("had_receipt").as_bool(),
                    folder / fs::path(text("file")).filename(),
                    text("problem")});
+    if (entry.as_object().contains("more_details")) all.back().details.more = from_hex(text("more_details")).value();
+    all.back().is_withdrawn = entry.as_object().contains("withdrawn");
   }
   return {};
 } catch (const std::exception& error) {

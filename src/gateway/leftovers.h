@@ -21,6 +21,9 @@ struct Leftover {
   bool had_receipt = false;
   std::filesystem::path file;
   std::string problem;  ///< Why the file is empty, if its bytes could not be read.
+  /// Without the time of acceptance.
+  custody::Details details;
+  bool is_withdrawn = false;
 };
 
 /// As `group::Host::keep_leftovers`. A crash leaves all of a store's or none.

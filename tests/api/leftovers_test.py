@@ -15,20 +15,20 @@ BATCH = {"id": "x", "sha256": hashlib.sha256(b"sound").hexdigest(), "chain": "cd
 
 
 class LeftoversTest(MeshTest):
-    def keep(self, is_sent: bool, answer: dict[str, Any]) -> None:
+    def keep(self, is_sent: bool, answer: dict[str, Any], **more: object) -> None:
         """Makes one leftover, and a group that answers every request alike, but for look-ups in a fork."""
         class Group(BaseHTTPRequestHandler):
             def do_GET(self) -> None:
                 self.send_response(409 if answer.get("forked") and "/lookups/" in self.path else 200)
                 self.end_headers()
-                self.wfile.write(json.dumps(answer | {"batches": [BATCH]}).encode())
+                self.wfile.write(json.dumps({"batches": [BATCH]} | answer).encode())
 
             def do_POST(self) -> None:
                 self.rfile.read(int(self.headers["Content-Length"]))
                 self.do_GET()
 
             def do_PUT(self) -> None:
-                answer["forked"] = False
+                answer["forked"], answer["headers"] = False, dict(self.headers)
                 self.do_POST()
 
         server = self.enterContext(HTTPServer(("127.0.0.1", 0), Group))
@@ -42,7 +42,7 @@ class LeftoversTest(MeshTest):
         (kept / "file").write_text("sound")
         (kept / "index.json").write_text(json.dumps([{
             **BATCH, "sent": is_sent, "peer": "b", "channel": "", "name": "", "had_receipt": True,
-            "file": "file", "problem": ""}]))
+            "file": "file", "problem": "", **more}]))
         self.file = kept / "file"
         self.options = ("--data-dir", data, "--gateway", f"http://127.0.0.1:{server.server_port}")
 
@@ -76,6 +76,15 @@ class LeftoversTest(MeshTest):
         self.assertIn("Run this again", relaymesh("leftovers", "send", "--all", *self.options, check=False).stderr)
         self.assertFalse(answer["forked"])
         self.assertTrue(self.file.exists())
+
+    def test_one_keeps_its_properties_and_expiry_and_is_not_sent_if_it_was_withdrawn(self) -> None:
+        answer: dict[str, Any] = {"shards": [], "to": "b", "collected_through": 0, "batches": []}
+        self.keep(True, answer, withdrawn=True)
+        self.assertEqual(self.obstacles(), ["it was withdrawn"])
+        self.keep(True, answer, more_details="010501016101620304e8070177")
+        relaymesh("leftovers", "send", "--all", *self.options, check=False)
+        self.assertEqual([answer["headers"].get(name) for name in ("Batch-Properties", "Batch-Expires", "After")],
+                         ["a=b", "1970-01-01T00:00:01.000Z", "w"])
 
 
 if __name__ == "__main__":

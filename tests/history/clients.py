@@ -31,6 +31,8 @@ MOST_UNCOLLECTED_BYTES = 150_000_000
 BALLAST, BALLAST_BYTES = "-ballast", 8_000_000
 PULSE_S = 0.05
 PAYER = "payer"
+# Only then can a batch be withdrawn, and the run may end there.
+GROUPS_AFTER_UPGRADE = 10
 # `light` has only the small batches that time a session, and collects nothing until the end.
 Load = Literal["light", "mixed", "heavy"]
 
@@ -92,7 +94,7 @@ def make_batch(batch_id: str, after: str | None = None) -> Batch:
 class Clients:
     def __init__(self, gateways: Gateways, session: Session, seed: int, phases: Phases, load: Load,
                  is_stoppable: bool = False) -> None:
-        self._is_stoppable = is_stoppable
+        self._is_stoppable, self._was_mixed = is_stoppable, False
         self._gateways, self._session, self._phases, self._load = gateways, session, phases, load
         self._prefix = f"{seed}/{session.sender}>{session.receiver}{session.channel} é%"
         self._receipted: list[tuple[int, str, str | None]] = []
@@ -107,6 +109,7 @@ class Clients:
 
     def tasks(self) -> list[Callable[[], None]]:
         """Each needs a thread. All end once every batch is collected, or when the run is over."""
+        self._was_mixed = self._phases.has_earlier_release
         members = self._gateways.originals[self._session.receiver]
         tasks: list[Callable[[], None]] = [self._collect, *(partial(self._pulse, each) for each in self._senders)]
         if self._load != "light":
@@ -157,10 +160,13 @@ class Clients:
         """Submits groups of batches with terms, whose second may be after the first, and withdraws some meanwhile."""
         chance = self._chance(PAYER)
         ids = (f"{self._prefix}{PAYER}-{number}{SMALL}" for number in count())
-        was_mixed = self._phases.has_earlier_release
+        was_mixed = self._was_mixed
+        owed = GROUPS_AFTER_UPGRADE * was_mixed
         with ThreadPoolExecutor() as pool:
-            while not self._phases.closing.wait(chance.uniform(0, 0.05 if self._is_stoppable else 0.5)):
+            while not self._phases.closing.wait(chance.uniform(0, 0.05 if self._is_stoppable else 0.5)) or (
+                    owed > 0 and not self._phases.over.is_set()):
                 is_mixed = self._phases.has_earlier_release
+                owed -= not is_mixed
                 group = [Submission(make_batch(next(ids)), may_give_up=False) for _ in range(chance.choice((1, 3, 6)))]
                 for submission in group:
                     add_terms(submission.batch, chance, self._is_stoppable)
@@ -215,7 +221,10 @@ class Clients:
 
     def _chain(self, length: int) -> list[Submission]:
         names = [next(self._extra_ids) for _ in range(length)]
-        return [Submission(make_batch(name, before), may_give_up=False) for before, name in zip([None, *names], names)]
+        batches = [make_batch(name, before) for before, name in zip([None, *names], names)]
+        for batch in batches if not self._was_mixed else ():
+            batch.properties = {"id": batch.id}
+        return [Submission(batch, may_give_up=False) for batch in batches]
 
     def _see_through(self, chain: list[Submission]) -> None:
         for submission in chain:
