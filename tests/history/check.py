@@ -110,7 +110,7 @@ def report(path: Path, expected: list[str] | None = None, is_whole: bool = True)
         "megabytes": bytes_by_second.total() // 10**6,
         "peak_mbps": max(bytes_by_second.values(), default=0) * 8 // 10**6,
         "answers": Counter(e.error or str(e.status or "none") for e in record.exchanges),
-        "withdrawn": len({e.label for e in record.exchanges if e.withdraws and e.plain().status in (200, 202)}),
+        "withdrawn": len({e.label for e in record.exchanges if e.withdraws and e.status in (200, 202)}),
         "stopped": Counter({(e.session, e.label): e.answer["outcome"]
                             for e in record.exchanges if e.label and "outcome" in e.answer}.values()),
         "gateway_faults": Counter(fault.action for fault in record.faults

@@ -175,12 +175,15 @@ class Clients:
                     group[1].batch.after = group[0].batch.id
                 wishes = [pool.submit(withdraw, self._gateways, self._session, each.batch, chance.choice((0, 0, 0.03)))
                           for each in group if self._is_stoppable and not is_mixed and chance.random() < 0.7]
+                first = group[0].batch
                 while group and not self._phases.over.is_set():
                     list(pool.map(partial(self._advance, wait=0), group))
                     time.sleep(RETRY_S)
                     group = [submission for submission in group if not submission.done]
                 for wish in wishes:
                     wish.result()
+                if wishes:
+                    self._gateways.withdraw(self._session, first.label, 0)
         self._writing.remove(PAYER)
 
     def _pulse(self, process: Process) -> None:
