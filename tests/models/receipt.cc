@@ -38,7 +38,7 @@ struct Sender {
 struct Receiver {
   Outcome outcome, synced;
   u8 has_heard;  // from the sender, since its start
-  u8 doubts;     // the batch had been offered by then
+  u8 doubts;     // the batch had been offered by then, or by the sender's start
   u8 is_late;    // by its clock
 };
 
@@ -53,7 +53,7 @@ struct State {
   bool connect() {
     if (connected) return false;
     SAY("the gateways compare chains");
-    if (!receiver.has_heard) receiver.doubts = sender.offered;
+    if (!receiver.has_heard || !sender.compared) receiver.doubts = sender.offered;
     receiver.has_heard = sender.compared = connected = true;
     if (receiver.synced != kPending) sender.has_batch = sender.offered = true;
     if (sender.outcome == kPending) sender.outcome = receiver.synced;
