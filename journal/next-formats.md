@@ -62,4 +62,4 @@ Staged chunks have no record, and go with the stream. Once their batch has begun
 | 5 | varint count, and for each in rising order: text channel, varint flags. 1: its batches can be stopped. 2: it is instant, which needs 1 |
 | 6 | real `max_ms` |
 
-Old nodes skip both, and abilities decide what a pair of banks may use. So the map's wire version stays. Each bank's choice of compression is in its own settings.
+Both are [built](instant-channels.md). Old nodes skip them, and abilities decide what a pair of banks may use. So the map's wire version stays. Each bank's choice of compression is in its own settings.

@@ -180,9 +180,7 @@ void compare_node(ChangeList& changes, const Weakening& weakening, NodeId id, co
   changes.sum_up(heading_of(node.carrier), "relay", joins ? "added" : leaves ? "removed" : "changed");
 }
 
-std::string volume_of(const network::Session& session) {
-  return session.gb_per_month ? fmt::to_string(*session.gb_per_month) : "not given";
-}
+std::string shown(const std::optional<double>& figure) { return figure ? fmt::to_string(*figure) : "not given"; }
 
 void compare_sessions(ChangeList& changes, const Weakening& weakening, const Network& before, const Network& after) {
   for (const network::Session& session : after.sessions()) {
@@ -209,7 +207,8 @@ void compare_sessions(ChangeList& changes, const Weakening& weakening, const Net
       changes.compare(weaker_if(is_weaker && !is_new, weight), subject, field, was, is);
     };
     changes.compare(Weight::kRoutine, subject, "mbps", old->mbps, session.mbps);
-    changes.compare(Weight::kRoutine, subject, "gb_per_month", volume_of(*old), volume_of(session));
+    changes.compare(Weight::kRoutine, subject, "gb_per_month", shown(old->gb_per_month), shown(session.gb_per_month));
+    term(false, "max_ms", shown(old->max_ms), shown(session.max_ms));
     term(session.z < old->z, "z", old->z, session.z);
     term(stops_counting_carriers(*old, session), "unit", name_of(old->unit), name_of(session.unit));
     term(stops_sending_surplus(*old, session), "surplus", name_of(old->surplus), name_of(session.surplus));

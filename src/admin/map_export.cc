@@ -80,6 +80,9 @@ TableWriter sessions_of(const Map& map) {
   const bool has_volumes = std::ranges::any_of(
       network.sessions(), [](const network::Session& session) { return session.gb_per_month.has_value(); });
   if (has_volumes) header.emplace_back("gb_per_month");
+  const bool has_bounds = std::ranges::any_of(
+      network.sessions(), [](const network::Session& session) { return session.max_ms.has_value(); });
+  if (has_bounds) header.emplace_back("max_ms");
   TableWriter table = table_with(std::move(header), {"state", "only", "avoid"}, more);
   for (const network::Session& session : network.sessions()) {
     table.text(network.node(session.from).name).text(network.node(session.to).name).number(session.mbps);
@@ -87,6 +90,7 @@ TableWriter sessions_of(const Map& map) {
     if (has_channels) table.text(spaced(session.channels));
     if (has_marks) table.text(spaced(session.stoppable)).text(spaced(session.instant));
     if (has_volumes) session.gb_per_month ? table.number(*session.gb_per_month) : table.text("");
+    if (has_bounds) session.max_ms ? table.number(*session.max_ms) : table.text("");
     if (more) {
       table.text(closes_alone(session) ? "closing" : "active");
       table.text(spaced(session.policy.only)).text(spaced(session.policy.avoid));

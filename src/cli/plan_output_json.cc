@@ -56,6 +56,7 @@ void add_advice(const network::Network& network, const planner::Finding& finding
   out["thinnest_cut"] = json::value_from(network.names(thinnest_cut(network, finding.session, plan).relays));
   json::array& times = out["times_to_decode"].emplace_array();
   for (const planner::Plan& each : advice.plans) times.push_back(times_json(network, finding.session, each));
+  if (finding.quickest_ms) out["over_max_ms"] = {{"quickest_ms", *finding.quickest_ms}};
   if (finding.instant) out["instant"] = instant_json(network, finding.session, *finding.instant);
   for (auto& field : plan_json(network, plan)) out[field.key()] = std::move(field.value());
 }

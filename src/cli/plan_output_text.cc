@@ -73,6 +73,17 @@ std::string trouble(const Network& network, const Finding& finding) {
     notes.push_back(fmt::format("slowed to {:g} of {:g} Mbit/s, because {} is full", advice->reserved_mbps,
                                 finding.session.mbps, planner::name_of(network, *place)));
   }
+  if (const double most = finding.session.max_ms.value_or(0); finding.quickest_ms > most) {
+    notes.push_back(
+        fmt::format("over its max_ms of {:g}: it needs {} disjoint routes, and the quickest found take up to "
+                    "{:g} ms. Raise max_ms, lower z, or add shorter links",
+                    most, finding.session.z + 1, *finding.quickest_ms));
+  } else if (finding.quickest_ms) {
+    notes.push_back(
+        fmt::format("over its max_ms of {:g}: routes of {:g} ms exist, but none that quick were found with "
+                    "room for its rate. Add capacity, or lower the rate",
+                    most, *finding.quickest_ms));
+  }
   if (!finding.draining_in_use.empty())
     notes.push_back("still needs the draining " + listed(network, finding.draining_in_use));
   return fmt::format("{}", fmt::join(notes, ", and "));

@@ -68,6 +68,8 @@ struct Session {
   std::vector<std::string> stoppable;
   /// Those of `stoppable` whose batches never wait for company, sorted.
   std::vector<std::string> instant;
+  /// No route of a plan should take longer. Such a session is not recoded, since a mixer can be made to wait.
+  std::optional<double> max_ms;
 
   [[nodiscard]] bool has_channel(std::string_view name) const {
     return name.empty() || std::ranges::find(channels, name) != channels.end();

@@ -207,11 +207,11 @@ Result<std::vector<std::string>> marked_in(const Row& row, std::string_view colu
 Result<std::vector<Session>> read_sessions(const std::filesystem::path& path, const Network& nodes) {
   std::map<Ends, size_t> lines;
   std::set<std::string> known_items;
-  const Columns columns{
-      .required = {"from", "to", "mbps", "z"},
-      .optional = {"unit", "surplus", "state", "only", "avoid", "channels", "gb_per_month", "stoppable", "instant"},
-      .most_rows = kMaxSessions,
-      .telltales = {"carrier", "standby", "closing", "revoked"}};
+  const Columns columns{.required = {"from", "to", "mbps", "z"},
+                        .optional = {"unit", "surplus", "state", "only", "avoid", "channels", "gb_per_month",
+                                     "stoppable", "instant", "max_ms"},
+                        .most_rows = kMaxSessions,
+                        .telltales = {"carrier", "standby", "closing", "revoked"}};
   return read_items<Session>(path, columns, [&](const Row& row) -> Result<Session> {
     Session session;
     RM_ASSIGN(std::tie(session.from, session.to), new_ends(row, nodes, lines));
@@ -221,6 +221,9 @@ Result<std::vector<Session>> read_sessions(const std::filesystem::path& path, co
     RM_ASSIGN(session.mbps, row.number("mbps", 0, kMaxMbps));
     if (!row.text("gb_per_month").empty()) {
       RM_ASSIGN(session.gb_per_month, row.number("gb_per_month", 0, kMaxGbPerMonth));
+    }
+    if (!row.text("max_ms").empty()) {
+      RM_ASSIGN(session.max_ms, row.number("max_ms", 0, kMaxLatencyMs));
     }
     RM_ASSIGN(session.z, row.whole_number("z", kMaxZ));
     RM_ASSIGN(const size_t unit, row.choice("unit", {"relay", "carrier"}));

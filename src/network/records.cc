@@ -9,7 +9,7 @@ namespace relaymesh::network {
 namespace {
 
 enum NodeTag : uint8_t { kTags = 1 };
-enum SessionTag : uint8_t { kSessionClosing = 1, kPolicy = 2, kChannels = 3, kGbPerMonth = 4, kMarks = 5 };
+enum SessionTag : uint8_t { kSessionClosing = 1, kPolicy = 2, kChannels = 3, kGbPerMonth = 4, kMarks = 5, kMaxMs = 6 };
 enum ChannelMark : uint8_t { kStoppable = 1, kInstant = 2 };
 enum EnrolmentTag : uint8_t { kBankClosing = 1, kRevocations = 2, kPartingKeys = 3 };
 
@@ -95,12 +95,12 @@ void write_more(Writer& out, const Session& session) {
   if (!session.channels.empty())
     write_extension(out, kChannels, [&](Writer& to) { write_items(to, session.channels); });
   if (session.gb_per_month) write_extension(out, kGbPerMonth, [&](Writer& to) { to.real(*session.gb_per_month); });
-  if (session.stoppable.empty()) return;
-  write_extension(out, kMarks, [&](Writer& marks) {
-    write_list(marks, session.stoppable, [&](Writer& to, const std::string& name) {
-      to.text(name).varint(session.is_instant(name) ? kStoppable | kInstant : kStoppable);
-    });
-  });
+  const auto write_marks = [&](Writer& to, const std::string& name) {
+    to.text(name).varint(session.is_instant(name) ? kStoppable | kInstant : kStoppable);
+  };
+  if (!session.stoppable.empty())
+    write_extension(out, kMarks, [&](Writer& to) { write_list(to, session.stoppable, write_marks); });
+  if (session.max_ms) write_extension(out, kMaxMs, [&](Writer& to) { to.real(*session.max_ms); });
 }
 
 /// Passes over marks of later releases. The session's channels have been read.
@@ -120,6 +120,7 @@ void read_more(uint64_t tag, Reader& in, Session& session) {
   if (tag == kSessionClosing) session.closing = true;
   if (tag == kPolicy) session.policy = {read_items(in), read_items(in)};
   if (tag == kGbPerMonth) session.gb_per_month = read_up_to(in, kMaxGbPerMonth);
+  if (tag == kMaxMs) session.max_ms = read_up_to(in, kMaxLatencyMs);
   if (tag == kMarks) read_marks(in, session);
   if (tag != kChannels) return;
   const std::vector<std::string>& names = session.channels = read_items(in);

@@ -21,12 +21,13 @@ Short short_hash(ByteView bytes) {
 SessionEntries::Digest digest_of(ByteView entry) { return short_hash<SessionEntries::Digest>(entry); }
 MeshTag tag_of(const std::string& mesh) { return short_hash<MeshTag>(as_bytes(mesh)); }
 
-/// Closing, channels and volume are no relay's business, and call for no new plan.
+/// Closing, channels, volume and time are no relay's business.
 Session terms_of(Session session) {
   session.closing = false;
   session.channels.clear();
   session.stoppable.clear();
   session.instant.clear();
+  session.max_ms.reset();
   session.gb_per_month.reset();
   return session;
 }

@@ -203,6 +203,7 @@ class Allocator {
     const size_t first_short = start_of_tail(kBillSearchedShortly);
     std::vector<size_t> ranks(start_of_tail(kBillNotSearched));
     std::iota(ranks.begin(), ranks.end(), 0);
+    std::erase_if(ranks, [&](size_t rank) { return network_.sessions()[ranked_[rank]].max_ms.has_value(); });
     const auto ends = [&](size_t rank) { return std::pair(advice(rank).from, advice(rank).to); };
     Trails trails;
     for (size_t rank = 0; rank < ranked_.size() && options_.trails != nullptr; ++rank)

@@ -49,6 +49,13 @@ double link_bytes(const Plan& plan) {
   return symbols / plan.source_symbols;
 }
 
+double latency_ms(const network::Network& network, const Route& route) {
+  double ms = 0;
+  for (size_t hop = 1; hop < route.size(); ++hop)
+    ms += network.link(link_id(network, {route[hop - 1], route[hop]})).latency_ms;
+  return ms;
+}
+
 double bottleneck_mbps(const network::Network& network, const Plan& plan) {
   double symbol_mbps = std::numeric_limits<double>::infinity();
   std::map<NodeId, uint32_t> sent;

@@ -64,6 +64,9 @@ double cost_per_gb(const network::Network& network, const Plan& plan);
 /// Bytes on all links for each byte of payload, before overhead.
 double link_bytes(const Plan& plan);
 
+/// One way, by the map.
+double latency_ms(const network::Network& network, const Route& route);
+
 /// The highest payload rate that the plan's links and nodes carry on an idle network.
 double bottleneck_mbps(const network::Network& network, const Plan& plan);
 

@@ -5,6 +5,7 @@
 #include "base/result.h"
 #include "planner/billing.h"
 #include "planner/ceiling.h"
+#include "planner/routes.h"
 #include "planner/stripe_search.h"
 
 namespace relaymesh::planner {
@@ -16,12 +17,62 @@ using Counts = StripeSearch::Counts;
 constexpr int64_t kStepsForProof = 8'000'000;
 constexpr int kSlowingSteps = 10;
 constexpr double kStripesNearEnough = 0.995;
+/// What time is priced at, beside the cheapest stripes' money, in the search for quicker ones.
+constexpr double kLeastWorthOfTime = 1.0 / 16;
+constexpr double kMostWorthOfTime = 256;
+constexpr uint32_t kMostFewRoutes = 8;
 
-tl::expected<Plan, Refusal> search(const PricedGraph& graph, const Session& session, const Room& room, Counts counts) {
+tl::expected<Plan, Refusal> cheapest(const PricedGraph& graph, const Session& session, const Room& room,
+                                     Counts counts) {
   if (!graph.draining().empty()) {
     if (auto plan = StripeSearch(graph, session, {.room = &room, .spares_draining = true}).run(counts)) return plan;
   }
   return StripeSearch(graph, session, {.room = &room}).run(counts);
+}
+
+PricedGraph with_price_of_time(const PricedGraph& graph, double dollars_per_ms) {
+  Conditions delays;
+  for (size_t link = 0; link < graph.network().links().size(); ++link) {
+    delays.link_surcharges.emplace_hint(delays.link_surcharges.end(), static_cast<LinkId>(link),
+                                        dollars_per_ms * graph.network().links()[link].latency_ms);
+  }
+  return {graph, delays};
+}
+
+/// Dollars a GB for each millisecond, at which a route of the session's `max_ms` costs as much again as the dearest
+/// link.
+double price_of_time(const PricedGraph& graph, const Session& session) {
+  const double dearest = std::ranges::max(graph.network().links(), {}, &network::Link::price_per_gb).price_per_gb;
+  return std::max(dearest, 1e-6) / std::max(session.max_ms.value_or(0), 1.0);
+}
+
+/// Disjoint routes of bounded length are NP-hard to find, so this raises the price of time until the cheapest stripes
+/// are quick enough. At each price, fewer routes may be so already.
+std::optional<Plan> cheapest_in_time(const PricedGraph& graph, const Session& session, const Room& room) {
+  const FlowLimits limits{.room = &room, .spares_draining = true};
+  StripeSearch found(graph, session, limits);
+  const auto offer = [&](uint32_t source_symbols, std::vector<Stripe> stripes) {
+    if (!is_in_time(graph.network(), session, stripes)) return false;
+    double cost = 0;
+    for (const Stripe& stripe : stripes) cost += static_cast<double>(graph.cost_of(stripe.route)) * stripe.symbols;
+    found.offer(source_symbols, std::move(stripes), cost);
+    return true;
+  };
+  const double price = price_of_time(graph, session);
+  for (double worth = kLeastWorthOfTime; worth <= kMostWorthOfTime; worth *= graph.is_hurried() ? 8 : 2) {
+    const PricedGraph timed = with_price_of_time(graph, worth * price);
+    RouteFlow flow(timed, session.from, session.to, limits);
+    for (uint32_t k = 1; k <= kMostFewRoutes && flow.grow_to(k + session.z); ++k) offer(k, flow.stripes());
+    auto plan = StripeSearch(timed, session, limits).run(Counts::kUsual);
+    if (!plan || offer(plan->source_symbols, std::move(plan->stripes))) break;
+  }
+  return std::move(found.best());
+}
+
+tl::expected<Plan, Refusal> search(const PricedGraph& graph, const Session& session, const Room& room, Counts counts) {
+  auto plan = cheapest(graph, session, room, counts);
+  if (!plan || is_in_time(graph.network(), session, plan->stripes)) return plan;
+  return cheapest_in_time(graph, session, room).value_or(*plan);
 }
 
 PacedPlan fastest(const PricedGraph& graph, const Session& session, const Room& room, Plan known) {
@@ -95,8 +146,24 @@ std::optional<Plan> short_stripes(const PricedGraph& graph, const Session& sessi
   const SessionGraph allowed(graph, session.policy);
   RouteFlow flow(*allowed, session.from, session.to, limits);
   StripeSearch checked(graph, session, limits);
-  if (flow.grow_to(routes)) checked.offer(brevity.source_symbols, flow.stripes(), flow.cost());
+  if (flow.grow_to(routes) && is_in_time(graph.network(), session, flow.stripes()))
+    checked.offer(brevity.source_symbols, flow.stripes(), flow.cost());
   return std::move(checked.best());
+}
+
+bool is_in_time(const network::Network& network, const Session& session, std::span<const Stripe> stripes) {
+  return !session.max_ms || std::ranges::all_of(stripes, [&](const Stripe& stripe) {
+    return latency_ms(network, stripe.route) <= *session.max_ms * kFitTolerance;
+  });
+}
+
+double quickest_ms(const PricedGraph& graph, const Session& session) {
+  const SessionGraph allowed(graph, session.policy);
+  const PricedGraph timed = with_price_of_time(*allowed, kMostWorthOfTime * price_of_time(graph, session));
+  double ms = 0;
+  for (const Route& route : disjoint_routes(timed, {session.from, session.to, session.z + 1, session.unit}))
+    ms = std::max(ms, latency_ms(graph.network(), route));
+  return ms;
 }
 
 double least_stripes_per_gb(const PricedGraph& graph, const Session& session) {

@@ -18,7 +18,8 @@ struct Brevity {
 
 /// The cheapest stripes that carry the session's rate alone, survive its z and obey its policy. If the search finds
 /// none, and no proof that there are none, it gives the fastest that it did find, and the session must slow. So
-/// kNotFound means no stripes at any rate.
+/// kNotFound means no stripes at any rate. They keep to its `max_ms` if any are found that do, and that refuses
+/// nothing.
 tl::expected<Plan, Refusal> plan_stripes(const network::Network& network, const network::Session& session,
                                          const Conditions& conditions = {});
 
@@ -40,6 +41,12 @@ PacedPlan fastest_stripes(const PricedGraph& graph, const network::Session& sess
 /// counts carriers.
 std::optional<Plan> short_stripes(const PricedGraph& graph, const network::Session& session, const Room& room,
                                   const Brevity& brevity);
+
+/// Whether none of the routes is over the session's `max_ms`.
+bool is_in_time(const network::Network& network, const network::Session& session, std::span<const Stripe> stripes);
+
+/// The slowest of the z+1 disjoint routes that are quickest together, whatever they carry. The session has so many.
+double quickest_ms(const PricedGraph& graph, const network::Session& session);
 
 /// What no stripes for a feasible session beat, at the graph's prices: their cost with z counted in relays, and no
 /// limit on capacity or the plan's size.

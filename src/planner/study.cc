@@ -4,6 +4,7 @@
 #include "planner/by_name.h"
 #include "planner/lower_bound.h"
 #include "planner/parallel.h"
+#include "planner/stripes.h"
 
 namespace relaymesh::planner {
 namespace {
@@ -62,6 +63,8 @@ std::optional<double> stripes_per_gb(const PricedGraph& graph, Session session, 
 void add_comparisons(const PricedGraph& graph, bool both_units, Finding& finding) {
   finding.baselines = baselines(graph, finding.session);
   if (finding.verdict.advice) finding.instant = instant_price(graph, finding.session);
+  if (finding.verdict.advice && !is_in_time(graph.network(), finding.session, finding.verdict.advice->plans[0].stripes))
+    finding.quickest_ms = quickest_ms(graph, finding.session);
   if (!both_units && finding.session.unit == network::FailureUnit::kRelay) return;
   finding.by_relay_per_gb = stripes_per_gb(graph, finding.session, network::FailureUnit::kRelay);
   finding.by_carrier_per_gb = stripes_per_gb(graph, finding.session, network::FailureUnit::kCarrier);

@@ -56,6 +56,8 @@ struct Finding {
   bool stalls = false;
   VolumeSource volume_from = VolumeSource::kAssumed;
   std::optional<InstantPrice> instant;
+  /// If its plan is over its `max_ms`: what the quickest routes would take.
+  std::optional<double> quickest_ms;
 };
 
 /// Costs are for the plans of full-size generations, and weighted by reserved rate.

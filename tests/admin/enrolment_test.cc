@@ -200,11 +200,11 @@ TEST_F(EnrolmentTest, AVolumeIsSignedAndExportedButIsInNoEntryOrView) {
   EXPECT_THAT(list_changes(second, build_map(folder.path() / "copy", second).value()), IsEmpty());
 }
 
-TEST_F(EnrolmentTest, ChannelMarksAreSignedShownAndExportedButAreInNoEntry) {
+TEST_F(EnrolmentTest, ChannelMarksAndMaxMsAreSignedShownAndExportedButAreInNoEntry) {
   const Map signed_first = network::inspect_map(sign(first).view()).value();
   const auto build_with = [&](std::string_view marks) {
-    const std::string_view header = "from,to,mbps,z,channels,stoppable,instant";
-    std::ignore = write("sessions.csv", fmt::format("{}\neast,west,80,1,pay files logs,{}\n", header, marks));
+    const std::string_view header = "from,to,mbps,z,max_ms,channels,stoppable,instant";
+    std::ignore = write("sessions.csv", fmt::format("{}\neast,west,80,1,45,pay files logs,{}\n", header, marks));
     return build_map(folder.path(), signed_first);
   };
   EXPECT_THAT(fault_of(build_with("files,cards")), HasSubstr("instant has 'cards'; list that in the column channels"));
@@ -216,6 +216,8 @@ TEST_F(EnrolmentTest, ChannelMarksAreSignedShownAndExportedButAreInNoEntry) {
   const network::MapViews views(std::make_shared<const Map>(second), signed_second);
   const network::Session seen = network::inspect_map(views.joined(kWest).view())->network.sessions().at(0);
   EXPECT_EQ(seen.stoppable, (std::vector<std::string>{"files", "pay"}));
+  EXPECT_EQ(seen.max_ms, 45);
+  EXPECT_THAT(list_changes(first, second), Contains("session east>west: max_ms not given -> 45"));
   EXPECT_EQ(seen.instant, std::vector<std::string>{"pay"});
   EXPECT_TRUE(network::check_nothing_is_hidden(signed_second.view()));
   ASSERT_TRUE(export_map(second, folder.path() / "copy"));

@@ -126,6 +126,22 @@ TEST_F(PlanCommand, GivesTheTimeToDecodeWithAndWithoutFailures) {
   EXPECT_EQ(copies.at_pointer("/sessions/0/times_to_decode/0/worst_ms").to_number<double>(), 30);
 }
 
+TEST_F(PlanCommand, KeepsToMaxMsOrSaysWhyItCannot) {
+  std::ofstream(folder_.path() / "links.csv")
+      << "from,to,price_per_gb,capacity_mbps,latency_ms\neast,oak-1,0.01,100,1\noak-1,west,0.01,100,2\n"
+         "east,oak-2,0.01,100,3\noak-2,west,0.02,100,4\neast,<b>&elm,0.01,100,10\n<b>&elm,west,0.01,100,20\n";
+  const auto planned = [&](std::string_view mbps_and_bound) {
+    std::ofstream(folder_.path() / "sessions.csv") << "from,to,z,mbps,max_ms\neast,west,1," << mbps_and_bound;
+    return plan({});
+  };
+  EXPECT_THAT(planned("10,30"), AllOf(HasSubstr("Cost          $0.03500/GB"), Not(HasSubstr("max_ms"))));
+  EXPECT_THAT(planned("10,29"),
+              AllOf(HasSubstr("Cost          $0.05000/GB"), HasSubstr("and 7.0 ms after"), Not(HasSubstr("max_ms"))));
+  EXPECT_THAT(planned("10,6"),
+              HasSubstr("over its max_ms of 6: it needs 2 disjoint routes, and the quickest found take up to 7"));
+  EXPECT_THAT(planned("150,29"), HasSubstr("routes of 7 ms exist"));
+}
+
 TEST_F(PlanCommand, WarnsOfAColumnThatItIgnoresAndRefusesOneThatMatters) {
   std::ofstream(folder_.path() / "sessions.csv") << "from,to,mbps,z,Owner\neast,west,10,1,Ann\n";
   EXPECT_THAT(plan({}), HasSubstr("sessions.csv: ignoring the column 'Owner'"));

@@ -4,6 +4,8 @@
 
 #include <gtest/gtest.h>
 
+#include "planner/stripes.h"
+#include "protocol/small_mesh.h"
 #include "support/virtual_lab.h"
 
 namespace relaymesh::testing {
@@ -148,6 +150,20 @@ TEST_F(InstantChannel, CostsWhatThePlannerSays) {
     EXPECT_NEAR(billed.link_bytes / expected.link_bytes, 1, 0.07) << bytes;
     EXPECT_NEAR(billed.dollars / expected.dollars, 1, 0.07) << bytes;
   }
+}
+
+TEST(SessionWithMaxMs, TakesQuickStripesAndGoesOnUnrecodedWhenARelayFails) {
+  network::Session session = small_session(1);
+  const planner::PricedGraph graph(small_network());
+  session.max_ms = planner::quickest_ms(graph, session);
+  ASSERT_FALSE(is_in_time(small_network(), session, planner::plan_stripes(graph, small_session(1))->stripes));
+  StreamMesh mesh(small_network(), session);
+  mesh.run_traffic(2s, 20);
+  EXPECT_TRUE(is_in_time(small_network(), session, mesh.report().plan.stripes));
+  mesh.kill(mesh.thinnest_cut().front());
+  mesh.run_traffic(5s, 20);
+  EXPECT_TRUE(mesh.drain());
+  EXPECT_EQ(mesh.report().recoded_generations, 0U);
 }
 
 }  // namespace

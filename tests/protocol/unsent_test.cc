@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "base/codec.h"
+#include "base/random.h"
 #include "protocol/receiving/reassembly.h"
 #include "protocol/sending/send_stream.h"
 

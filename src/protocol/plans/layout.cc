@@ -216,12 +216,7 @@ class Stagger {
 /// The latency of the slowest among the fewest quick stripes that survive the session's z.
 Duration time_for_stripes(const network::Network& network, const network::Session& session, const planner::Plan& plan) {
   std::multimap<double, planner::Stripe> by_ms;
-  for (const planner::Stripe& stripe : plan.stripes) {
-    double ms = 0;
-    for (size_t hop = 1; hop < stripe.route.size(); ++hop)
-      ms += network.link(*network.find_link(stripe.route[hop - 1], stripe.route[hop])).latency_ms;
-    by_ms.emplace(ms, stripe);
-  }
+  for (const planner::Stripe& stripe : plan.stripes) by_ms.emplace(planner::latency_ms(network, stripe.route), stripe);
   std::vector<planner::Stripe> arrived;
   for (const auto& [ms, stripe] : by_ms) {
     arrived.push_back(stripe);

@@ -58,7 +58,7 @@ double likely_uses(const Backlog& backlog, bool is_advised) {
 }  // namespace
 
 PlanBook::PlanBook(Outlook& outlook, const network::Session& session, bool recoding)
-    : outlook_(outlook), session_(session), recoding_(recoding) {
+    : outlook_(outlook), session_(session), recoding_(recoding && !session.max_ms) {
   auto stripes = planner::plan_stripes(outlook.whole(), session);
   if (!stripes) {
     map_cut_ = stripes.error().cut;
