@@ -199,7 +199,7 @@ def on_running_mesh(options: argparse.Namespace) -> bool:
     with open(options.record, "w") as file:
         processes = processes_in(json.loads(options.gateways.read_text())["nodes"], sessions)
         recorder = Recorder(file)
-        for bank in banks_in(options.network / "enrolments.csv", processes):
+        for bank in banks_in(options.network / "enrolments.csv", processes, 0, 0, options.clock_error_ms / 1000):
             recorder.add(bank)
         gateways = Gateways(processes, recorder, options.ca_file)
         phases = Phases()
@@ -245,6 +245,7 @@ def main() -> int:
     clients.set_defaults(run=on_running_mesh)
     clients.add_argument("gateways", type=Path, help="each gateway's api and token, in the form of lab.json")
     clients.add_argument("record", type=Path, help="the file to write")
+    clients.add_argument("--clock-error-ms", type=float, default=0, help="how far the machines' clocks may differ")
     clients.add_argument("--ca-file", help="the certificates to trust")
     for command in (lab, clients):
         command.add_argument("--network", type=Path, default=OCEAN if command is clients else None,

@@ -59,14 +59,18 @@ class Layout:
         if options.members:
             self._add_etcd()
         gateway_hosts, relay_hosts = cycle(options.gateway_hosts), cycle(options.relay_hosts)
+        peer_hosts = cycle(options.peer_hosts)
         enrolments = [("id", "address", "public_keys")]
         for name, kind in ((str(row[0]), row[1]) for row in network.nodes):
             if kind == "relay":
                 places = [self._place(next(relay_hosts))]
                 self._add_node("relay", name, name, places[0], f"listen = '{places[0].address('api', '127.0.0.1')}'\n")
+            elif options.peer_hosts and self._apis:
+                places = [self._place(next(peer_hosts))]
+                self._add_bank(name, places, is_group=False)
             else:
                 places = [self._place(next(gateway_hosts)) for _ in range((options.members or 1) + options.witness)]
-                self._add_bank(name, places)
+                self._add_bank(name, places, is_group=bool(self._etcd))
             key = relaymesh("key", "new", folder / f"{name}.key").stdout.strip()
             enrolments.append((name, places[0].address("links"), key))
         with open(folder / "network" / "enrolments.csv", "w", newline="") as file:
@@ -90,7 +94,7 @@ class Layout:
             except ValueError:
                 return f"DNS:{host}"
 
-        names = ",".join(map(alternative_name, self._options.gateway_hosts))
+        names = ",".join(map(alternative_name, self._options.gateway_hosts + self._options.peer_hosts))
         subprocess.run(["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-noenc",
                         "-subj", "/CN=gateways", "-addext", f"subjectAltName={names}", "-out", CERTIFICATE,
                         "-keyout", CERTIFICATE_KEY], cwd=self._folder, check=True, capture_output=True)
@@ -115,18 +119,18 @@ class Layout:
             f"data_dir = '{self._options.data_dir / name}'\nlisten = '{place.listen('links')}'\n"
             f"[api]\n{api_and_after}"))
 
-    def _add_bank(self, bank: str, places: list[Place]) -> None:
+    def _add_bank(self, bank: str, places: list[Place], is_group: bool) -> None:
         token = secrets.token_hex(24)
         for number, place in enumerate(places, 1):
-            name = f"{bank}.{number}" if self._etcd else bank
+            name = f"{bank}.{number}" if is_group else bank
             text = (f"listen = '{place.listen('api')}'\ntoken = '{token}'\ntls_certificate_file = '{CERTIFICATE}'\n"
                     f"tls_key_file = '{CERTIFICATE_KEY}'\n")
-            if self._etcd:
+            if is_group:
                 text += (f"[group]\nmember = {number}\nlisten = '{place.listen('peers')}'\netcd = {self._etcd}\n"
                          "allow_plain_etcd = true\n")
             file = self._add_node("gateway", bank, name, place, text)
             self._apis[name] = {"api": f"https://{place.address('api')}", "token": token}
-            if self._etcd and number == 1:
+            if is_group and number == 1:
                 self._founders[file] = [self._listing(*each) for each in enumerate(places, 1)]
 
     def _listing(self, number: int, place: Place) -> str:
@@ -163,6 +167,7 @@ def main() -> None:
     write.set_defaults(run=lambda options: Layout(options).write())
     write.add_argument("folder", type=Path)
     write.add_argument("--gateway-hosts", nargs="+", required=True, help="gateways or members take these in turn")
+    write.add_argument("--peer-hosts", nargs="+", default=[], help="make all banks but the first lone, on these")
     write.add_argument("--relay-hosts", nargs="+", required=True)
     write.add_argument("--data-dir", type=Path, required=True, help="an absolute path, the same on each machine")
     write.add_argument("--members", type=int, default=0, help="make each bank a group, with etcd on three of the hosts")

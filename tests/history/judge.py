@@ -111,10 +111,12 @@ def sound_receipts(history: History) -> Findings:
 
 
 def true_acceptance(history: History) -> Findings:
+    error_s = CLOCK_STEP_S + history.bank(history.session.sender).clock_error_s
+
     def was_open(put: Exchange, at: float) -> bool:
         since_start = at - put.unix_start
-        return -CLOCK_STEP_S <= since_start and (put.status == NO_ANSWER or put.status >= 500
-                                                 or since_start <= put.end - put.start + CLOCK_STEP_S)
+        return -error_s <= since_start and (put.status == NO_ANSWER or put.status >= 500
+                                            or since_start <= put.end - put.start + error_s)
 
     for sighting in history.sightings:
         first, label = history.first_at_seq[sighting.seq], sighting.label

@@ -143,6 +143,7 @@ class Bank:
     members: list[str] = field(default_factory=list)
     resume_s: float = 0  # How soon receipts must come again after a member fails.
     spared_s: float = 0  # How much that may add to the 99th percentile of a session that other members own.
+    clock_error_s: float = 0  # How far its clock may be from the clients'.
 
 
 @dataclass
