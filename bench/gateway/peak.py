@@ -71,7 +71,8 @@ class Bank:
             try:
                 if connection.sock is None:
                     connection.connect()
-                    connection.sock.settimeout(PATIENCE_S)
+                assert connection.sock is not None
+                connection.sock.settimeout(PATIENCE_S)
                 connection.request(method, target, body, {"Authorization": f"Bearer {self._nodes[member]['token']}",
                                                           "Content-Type": content_type})
                 answer = connection.getresponse()
