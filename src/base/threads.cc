@@ -1,5 +1,7 @@
 #include "base/threads.h"
 
+#include <sched.h>
+
 #include <atomic>
 #include <list>
 #include <memory>
@@ -53,6 +55,11 @@ LooseThreads& loose_threads() {
 }
 
 }  // namespace
+
+size_t usable_processors() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
 
 Status start_loose_thread(std::string_view purpose, std::function<void()> body) {
   return loose_threads().start(purpose, std::move(body));

@@ -9,6 +9,9 @@
 
 namespace relaymesh {
 
+/// How many this thread may run on.
+size_t usable_processors();
+
 /// Fails if the system has no thread to give, which a node must outlive.
 template <typename Body>
 Result<std::jthread> start_thread(std::string_view purpose, Body body) {

@@ -87,7 +87,14 @@ CurlTransfer::CurlTransfer(Runtime& runtime, const HttpClientOptions& server, Ht
 
 void CurlTransfer::set_connection(const HttpClientOptions& server) {
   set(CURLOPT_HTTP_VERSION, long{CURL_HTTP_VERSION_1_1});
-  set(CURLOPT_PROXY, "");
+  // Set even if they are empty, or libcurl would follow the environment.
+  set(CURLOPT_PROXY, server.proxy.c_str());
+  set(CURLOPT_NOPROXY, "");
+  set(CURLOPT_SUPPRESS_CONNECT_HEADERS, 1L);
+  if (const size_t colon = server.proxy_login.find(':'); colon != std::string::npos) {
+    set(CURLOPT_PROXYUSERNAME, server.proxy_login.substr(0, colon).c_str());
+    set(CURLOPT_PROXYPASSWORD, server.proxy_login.substr(colon + 1).c_str());
+  }
   set(CURLOPT_NOSIGNAL, 1L);
   // Or giving up a call would wait, on the loop, for its name lookup to end.
   set(CURLOPT_QUICK_EXIT, 1L);

@@ -149,7 +149,9 @@ std::string read_again(const std::string& file, size_t most_bytes) {
 
 class Client final : public HttpClient {
  public:
-  Client(EventLoop& loop, HttpClientOptions options) : loop_(loop), options_(std::move(options)) {}
+  Client(EventLoop& loop, HttpClientOptions options) : loop_(loop), options_(std::move(options)) {
+    renew_certificate();
+  }
 
   void call(HttpCall call, Callback done) override {
     waiting_.emplace_back(std::move(call), std::move(done));
@@ -169,7 +171,9 @@ class Client final : public HttpClient {
       pool.start(options_, std::move(call), [this, done = std::move(done)](Result<HttpResponse> outcome) {
         --running_;
         dispatch();
-        done(outcome ? std::move(outcome) : fail("{}: {}", options_.url, outcome.error().message));
+        if (outcome) return done(std::move(outcome));
+        const std::string way = options_.proxy.empty() ? "" : " through " + options_.proxy;
+        done(fail("{}{}: {}", options_.url, way, outcome.error().message));
       });
     }
   }
@@ -192,11 +196,18 @@ class Client final : public HttpClient {
     credentials_read_ = loop_.now();
     std::string token = boost::trim_copy(read_again(options_.token_file, kMaxTokenFileBytes));
     if (!token.empty()) options_.token = std::move(token);
+    renew_certificate();
+  }
+
+  void renew_certificate() {
     std::string certificate = read_again(options_.certificate_file, kMaxCertificateFileBytes);
     if (certificate.empty() || certificate == options_.certificate_text) return;
     const std::string& key_file = options_.key_file.empty() ? options_.certificate_file : options_.key_file;
     std::string key = given_key_.empty() ? read_again(key_file, kMaxCertificateFileBytes) : given_key_;
-    if (key.empty() || !TlsContext::for_server(options_.certificate_file, key_file, key)) return;
+    if (key.empty()) return;
+    const Result<TlsContext> renewed = TlsContext::for_server(options_.certificate_file, key_file, key);
+    // An authority may issue a certificate before it begins, and the old one serves until then.
+    if (!renewed || (renewed->beginning() > loop_.wall_time() && !options_.certificate_text.empty())) return;
     options_.certificate_text = std::move(certificate);
     options_.key_text = std::move(key);
   }

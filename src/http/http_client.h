@@ -44,6 +44,9 @@ struct HttpClientOptions {
   std::string key_text;
   /// The same for the certificate, as the client last read it.
   std::string certificate_text;
+  /// `http://host:port` of a proxy that tunnels each connection by `CONNECT`, and any `user:password` for it.
+  std::string proxy;
+  std::string proxy_login;
 };
 
 /// HTTP/1.1 calls to one server by libcurl, each on a connection of its own, which is kept for later calls. Used on the

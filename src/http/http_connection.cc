@@ -1,5 +1,7 @@
 #include "http/http_connection.h"
 
+#include <fmt/chrono.h>
+
 #include <boost/beast/core/string.hpp>
 
 namespace relaymesh::io {
@@ -53,6 +55,15 @@ Result<HttpRequest> decode_request(HttpHead head) {
   if (!valid) return fail("the path must start with /, and each % must be followed by two hex digits");
   if (repeated) return fail("a query parameter is given twice");
   return request;
+}
+
+/// It is written once a second, and not for each answer.
+const std::string& http_date(WallTime now) {
+  thread_local std::time_t second = -1;
+  thread_local std::string text;
+  if (const std::time_t latest = now.time_since_epoch() / 1s; std::exchange(second, latest) != latest)
+    text = fmt::format("{:%a, %d %b %Y %H:%M:%S} GMT", fmt::gmtime(latest));
+  return text;
 }
 
 }  // namespace
@@ -184,6 +195,7 @@ void HttpConnection::respond(HttpResponse response, uint64_t body_bytes) {
   if (response.status != 204 && response.status != 304) {
     response.headers.add("Content-Length", std::to_string(body_bytes));
   }
+  response.headers.add("Date", http_date(loop_.wall_time()));
   if (!keep_alive_) response.headers.add("Connection", "close");
   if (std::exchange(owes_continue_, false) && hangs_without_continue_)
     stream_->write(encode_head(status_line(100), {}));

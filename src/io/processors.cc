@@ -1,16 +1,9 @@
 #include "io/processors.h"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <fstream>
 
 namespace relaymesh::io {
-
-size_t usable_processors() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
 
 size_t granted_processors(const std::filesystem::path& own_groups, const std::filesystem::path& root) {
   size_t least = usable_processors();

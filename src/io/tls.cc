@@ -54,6 +54,12 @@ int use_key(SSL_CTX* context, const std::string& file, std::string_view text) {
   return key ? SSL_CTX_use_PrivateKey(context, key.get()) : 0;
 }
 
+WallTime wall_time_of(const ASN1_TIME* time) {
+  std::tm parts{};
+  ASN1_TIME_to_tm(time, &parts);
+  return WallTime(std::chrono::seconds(::timegm(&parts)));
+}
+
 }  // namespace
 
 bool is_private_key(std::string_view pem) { return parse_key(pem) != nullptr; }
@@ -114,12 +120,12 @@ void TlsContext::ask_for_certificates() {
   take_any_certificate(context_.get());
 }
 
+WallTime TlsContext::beginning() const {
+  return wall_time_of(X509_get0_notBefore(SSL_CTX_get0_certificate(context_.get())));
+}
+
 WallTime TlsContext::expiry() const {
-  const auto end_of = [](const X509* certificate) {
-    std::tm time{};
-    ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &time);
-    return WallTime(std::chrono::seconds(::timegm(&time)));
-  };
+  const auto end_of = [](const X509* certificate) { return wall_time_of(X509_get0_notAfter(certificate)); };
   WallTime first = end_of(SSL_CTX_get0_certificate(context_.get()));
   STACK_OF(X509)* chain = nullptr;
   SSL_CTX_get0_chain_certs(context_.get(), &chain);

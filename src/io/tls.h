@@ -31,6 +31,8 @@ class TlsContext {
   void ask_for_certificates();
   /// Of a server: when the first certificate of its chain to expire does so.
   [[nodiscard]] WallTime expiry() const;
+  /// When its own certificate begins.
+  [[nodiscard]] WallTime beginning() const;
 
  private:
   friend class TlsStream;

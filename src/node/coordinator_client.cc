@@ -25,9 +25,12 @@ Result<Buffer> successful_body(Result<io::HttpResponse> response) {
 Result<CoordinatorClient::List> CoordinatorClient::create(io::EventLoop& loop, const CoordinatorAddress& address,
                                                           const std::vector<crypto::Identity>& keys) {
   List clients;
-  RM_ASSIGN(io::HttpClientOptions options,
-            with_proof({.token = address.token, .ca_file = address.ca_file, .token_file = address.token_file},
-                       address.proof));
+  RM_ASSIGN(io::HttpClientOptions options, with_proof({.token = address.token,
+                                                       .ca_file = address.ca_file,
+                                                       .token_file = address.token_file,
+                                                       .proxy = address.proxy,
+                                                       .proxy_login = address.proxy_login},
+                                                      address.proof));
   for (const std::string& url : address.urls) {
     options.url = url;
     RM_ASSIGN(auto http, io::HttpClient::create(loop, options));

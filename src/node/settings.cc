@@ -9,6 +9,7 @@
 namespace relaymesh::node {
 namespace {
 
+constexpr std::string_view kPlain = "http://";
 constexpr size_t kMaxTokenFileBytes = 4096;
 
 std::string read_address(SettingsFile& file, std::string_view key, std::string_view fallback) {
@@ -19,17 +20,29 @@ std::string read_address(SettingsFile& file, std::string_view key, std::string_v
 }
 
 CoordinatorAddress read_coordinator_address(SettingsFile& file) {
-  return {.urls = read_coordinator_urls(file, "coordinator.url"),
-          .token = read_token(file, "coordinator.token"),
-          .ca_file = file.path("coordinator.ca_file", ""),
-          .token_file = file.path("coordinator.token_file", ""),
-          .proof = {file.path("coordinator.certificate_file", ""), file.path("coordinator.key_file", "")}};
+  CoordinatorAddress address{
+      .urls = read_coordinator_urls(file, "coordinator.url"),
+      .token = read_token(file, "coordinator.token"),
+      .ca_file = file.path("coordinator.ca_file", ""),
+      .token_file = file.path("coordinator.token_file", ""),
+      .proof = {file.path("coordinator.certificate_file", ""), file.path("coordinator.key_file", "")},
+      .proxy = file.text("coordinator.proxy", ""),
+      .proxy_login = read_token(file, "coordinator.proxy_login")};
+  const auto is_plain = [](const std::string& url) { return url.starts_with(kPlain); };
+  const std::string& proxy = address.proxy;
+  if (!proxy.empty() &&
+      (!is_plain(proxy) || proxy.find('@') != std::string::npos || !io::parse_host_port(proxy.substr(kPlain.size()))))
+    file.reject("coordinator.proxy", "must be http://host:port");
+  if (!proxy.empty() && std::ranges::any_of(address.urls, is_plain))
+    file.reject("coordinator.proxy", "needs an https:// coordinator, or the proxy would read the tokens");
+  if (!address.proxy_login.empty() && (proxy.empty() || address.proxy_login.find(':') == std::string::npos))
+    file.reject("coordinator.proxy_login", "must be user:password, and needs `coordinator.proxy`");
+  return address;
 }
 
 }  // namespace
 
 std::vector<std::string> read_coordinator_urls(SettingsFile& file, std::string_view key) {
-  constexpr std::string_view kPlain = "http://";
   std::vector<std::string> urls = file.texts(key);
   for (const std::string& url : urls) {
     const bool is_local = url.starts_with(kPlain) &&

@@ -53,6 +53,8 @@ struct CoordinatorAddress {
   std::filesystem::path ca_file;
   std::filesystem::path token_file;  ///< Where `token` came from, if from a file.
   ClientProof proof;
+  std::string proxy;
+  std::string proxy_login;
 };
 
 /// A relay's or a gateway's.

@@ -16,7 +16,7 @@ void parallel_for(size_t count, size_t threads, const Job& job) {
   const auto work = [&] {
     for (size_t item = next++; item < count; item = next++) job(item);
   };
-  const size_t wanted = std::min<size_t>(count, threads > 0 ? threads : std::thread::hardware_concurrency());
+  const size_t wanted = std::min<size_t>(count, threads > 0 ? threads : usable_processors());
   std::vector<std::jthread> others;
   while (others.size() + 1 < wanted && next < count) {
     auto other = start_thread("planning", work);

@@ -21,7 +21,7 @@ Conditions joined(Conditions by_map, const Conditions& failed) {
 StopPlanner::StopPlanner(const network::Network& network, const Conditions& by_map, const Allocation& allocation,
                          const Trouble& trouble, size_t threads)
     : network_(network),
-      threads_(threads > 0 ? threads : std::max(1U, std::thread::hardware_concurrency())),
+      threads_(threads > 0 ? threads : usable_processors()),
       whole_(network, by_map),
       working_(network, joined(by_map, trouble.shared)),
       reservations_(network, network.sessions().size()) {

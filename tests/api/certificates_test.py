@@ -7,6 +7,7 @@ import os
 import signal
 import ssl
 import subprocess
+import time
 import unittest
 from collections.abc import Sequence
 from contextlib import suppress
@@ -279,6 +280,15 @@ class CertificatesTest(MeshTest):
             return certificate.sha256.hex() in log.read_text()
 
         eventually(lambda: collects_with(old), "it showed the old certificate")
+        Issued(self.files, "app", self.authority, since=1).file.replace(old.file)
+        # It reads the file once a second.
+        for _ in range(3):
+            time.sleep(0.6)
+            collects_with(old)
+        last = next(ids) - 1
+        eventually(lambda: follower.poll() is not None or list(inbox.glob(f"*-{last}")), "it went on or failed")
+        self.assertNotIn("not yet valid", log.read_text())
+        self.assertIsNone(follower.poll())
         renewed.file.replace(old.file)
         eventually(lambda: collects_with(renewed), "it showed the renewed certificate")
 

@@ -9,6 +9,7 @@ import threading
 import time
 import unittest
 from collections.abc import Callable
+from email.utils import parsedate_to_datetime
 from urllib.parse import urlsplit
 
 from banks import Bank, TwoBanks, contents_of, multipart
@@ -220,6 +221,12 @@ class StockClientsTest(TwoBanks):
                         "filename*=utf-8''a; filename*=utf-8''b", "filename*0=a; filename*1=b", "filename*=utf-8'a"):
             self.assertEqual(self.post_named(unclear), "400 bad_request", unclear)
         self.assertEqual([batch["id"] for batch in self.b.curl("GET", "/v1/inbox/bank-a").json["batches"]], list(forms))
+
+    def test_methods_and_dates_are_as_rfc_9110_has_them(self) -> None:
+        refusal = self.b.curl("PATCH", "/v1/inbox/bank-a/1")
+        self.assertEqual((refusal.status, refusal.headers["allow"]), (405, "GET, HEAD"))
+        self.assertAlmostEqual(parsedate_to_datetime(refusal.headers["date"]).timestamp(), time.time(),
+                               delta=PATIENCE_S)
 
     def test_only_a_java_that_hangs_without_it_gets_100_before_a_refusal(self) -> None:
         for agent, statuses in (("Java-http-client/17.0.9", [b"100", b"401"]), ("Java-http-client/21.0.1", [b"401"]),

@@ -9,7 +9,7 @@ add_test(NAME install_cpack COMMAND sh -c [[rm -rf "$3" && "$1" --config "$2" -B
 set_tests_properties(install_cpack PROPERTIES FIXTURES_SETUP package COST 300)
 
 find_package(Python3 REQUIRED COMPONENTS Interpreter)
-foreach(name prefix package deploying upkeep upgrading groups sites hardening)
+foreach(name prefix package deploying upkeep upgrading groups sites hardening bank_network)
   add_test(NAME install_${name} COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/${name}_test.py)
   set_tests_properties(install_${name} PROPERTIES
     ENVIRONMENT "RELAYMESH_BUILD=${CMAKE_BINARY_DIR};RELAYMESH_PACKAGES=${package_folder};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/mesh"

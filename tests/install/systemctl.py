@@ -1,6 +1,6 @@
 """Stands in for `systemctl` on a machine where systemd is not the first process.
 
-It honours a unit's command, environment, user, state folder, umask, ambient capabilities and restarts, and not its
+It honours a unit's command, environment, user, folders, umask, ambient capabilities and restarts, and not its
 sandbox. A unit's output goes to /var/log/UNIT.log.
 """
 
@@ -37,7 +37,9 @@ def environment_of(unit: str) -> dict[str, str]:
 
 def launch(unit: str) -> "subprocess.Popen[bytes]":
     service = dict(settings_of(unit))
-    user = service["User"]
+    user = service.get("User", "root")
+    if "RuntimeDirectory" in service:
+        Path("/run", service["RuntimeDirectory"]).mkdir(exist_ok=True)
     if "StateDirectory" in service:
         subprocess.run(["install", "-d", "-o", user, "-g", user, "-m", service["StateDirectoryMode"],
                         f"/var/lib/{service['StateDirectory']}"], check=True)

@@ -75,6 +75,17 @@ TEST_F(SettingsTest, TheNodesTokenLeavesTheMachineOnlyOverTls) {
   EXPECT_EQ(fault_with("[coordinator]\nurl = 'https://ops.example:7700'\n"), "no error");
 }
 
+TEST_F(SettingsTest, AProxySeesOnlyTls) {
+  const std::string secure = "[coordinator]\nurl = 'https://ops.example:7700'\n";
+  const std::string proxy = "proxy = 'http://proxy.example:3128'\n";
+  EXPECT_EQ(fault_with(secure + proxy + "proxy_login = 'gateway:secret'\n"), "no error");
+  EXPECT_THAT(fault_with("[coordinator]\nurl = 'http://localhost:7700'\n" + proxy), HasSubstr("needs an https://"));
+  for (const std::string wrong : {"proxy:3128", "http://proxy", "socks5://proxy:1080", "http://a:b@proxy:3128"})
+    EXPECT_THAT(fault_with(fmt::format("{}proxy = '{}'\n", secure, wrong)), HasSubstr("must be http://host:port"));
+  EXPECT_THAT(fault_with(secure + proxy + "proxy_login = 'secret'\n"), HasSubstr("must be user:password"));
+  EXPECT_THAT(fault_with(secure + "proxy_login = 'gateway:secret'\n"), HasSubstr("needs `coordinator.proxy`"));
+}
+
 TEST_F(SettingsTest, PrivateKeysStayPrivate) {
   using std::filesystem::perms;
   const std::filesystem::path path = folder.path() / "node.key";

@@ -295,8 +295,8 @@ std::optional<Rejection> find_fault(const io::HttpRequest& request, const Route&
 void refuse_unrouted(const Call& call) {
   std::string allowed;
   for (const Route& route : routes()) {
-    if (!route.matches(call.request().path) || allowed.ends_with(route.method)) continue;
-    allowed.append(allowed.empty() ? "" : ", ").append(route.method);
+    if (!route.matches(call.request().path) || allowed.find(route.method) != std::string::npos) continue;
+    allowed.append(allowed.empty() ? "" : ", ").append(route.method == "GET" ? "GET, HEAD" : route.method);
   }
   if (allowed.empty()) {
     return call.refuse(404, "not_found",
