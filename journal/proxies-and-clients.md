@@ -13,3 +13,14 @@ The commands assumed that a connection lasts as long as its request, and the gat
 | A client that wrote for over 10 s never saw its refusal | Each piece renews the 10 s, up to 10 minutes. Such a connection counts as idle, so it gives way when the server is full | No bound |
 
 A poll is repeated only if it had lasted 0.5 s, and nothing is repeated that the client itself gave up on. So a silent member is left as soon as before.
+
+## The rest of the RFCs
+
+| Problem | Chosen | Not chosen |
+|---|---|---|
+| No `Date`, no `HEAD` in `Allow`, and `416` for `Bytes=` or another unit | As RFC 9110 says | |
+| Text after a form's last boundary got `400`, though RFC 2046 has it ignored | Ignore it if every part states its length | Ignoring it always. A part that holds the closing boundary would be cut there, and get a receipt |
+| An expired delta list, or list of the root, went unnoticed | Refuse the client, as an expired list of its issuer does. Only each authority's latest list counts | A warning, which leaves a revoked authority trusted |
+| A certificate that was renewed ahead of its start stopped the hot folders | Show the old one until the new one begins | |
+| A gateway could not call the coordinator through a proxy | A setting, and always a tunnel, so that TLS and the client's certificate run from end to end | `https_proxy`, which a machine may have set for other programs |
+| An SFTP upload may be cut | OpenSSH on the hot folders, with their checksums | A server of our own. `--settle` with a rename, which nothing can enforce |

@@ -112,8 +112,11 @@ Result<bool> MultipartReader::read(std::string_view& text) {
     case Stage::kEpilogue:
       break;
   }
-  // The last boundary might otherwise be a piece of a part, which would be cut there.
-  if (text.find_first_not_of(" \t\r\n") != std::string_view::npos) return fail("bytes follow the last boundary");
+  // An epilogue begins a line. And the last boundary might be a piece of an uncounted part, which would be cut there.
+  const size_t epilogue = text.find_first_not_of(" \t\r\n");
+  is_at_line_start_ = is_at_line_start_ || text.find('\n') < epilogue;
+  if (epilogue != std::string_view::npos && !(is_at_line_start_ && are_all_counted_))
+    return fail("bytes follow the last boundary. They need a line of their own, and a Content-Length in every part");
   text = {};
   return false;
 }
@@ -176,6 +179,7 @@ Result<bool> MultipartReader::read_head(std::string_view& text) {
       return fail("a part's Content-Length must be one whole number");
     stage_ = Stage::kCountedBytes;
   }
+  are_all_counted_ = are_all_counted_ && stage_ == Stage::kCountedBytes;
   is_in_part_ = true;
   is_at_line_start_ = bytes_left_ == 0;
   RM_TRY(listener_.on_head(std::move(headers)));

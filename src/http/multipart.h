@@ -73,6 +73,8 @@ class MultipartReader {
   /// A boundary needs no line break of its own at the start of the body, or after the head of an empty part.
   bool is_at_line_start_ = true;
   bool is_in_part_ = false;
+  /// Whether every part so far has stated its length, so that no boundary can have been a piece of one.
+  bool are_all_counted_ = true;
   uint64_t bytes_left_ = 0;
   std::string unread_;
 };

@@ -42,21 +42,25 @@ X509* find_issuer(X509_STORE_CTX* context, X509* certificate) {
 }
 
 /// The verified chain ends at the first authority that is trusted. Those above it may have revoked it too.
-bool has_revoked_link(X509_STORE_CTX* context, const RevocationLists& lists, WallTime now) {
+/// Gives OpenSSL's code for what the lists hold against the chain.
+int judge_by_lists(X509_STORE_CTX* context, const RevocationLists& lists, WallTime now) {
+  bool is_stale = false;
   const STACK_OF(X509)* chain = X509_STORE_CTX_get0_chain(context);
   X509* link = nullptr;
   for (int place = 0; place < sk_X509_num(chain); ++place) {
     link = sk_X509_value(chain, place);
     X509* issuer = place + 1 < sk_X509_num(chain) ? sk_X509_value(chain, place + 1) : nullptr;
-    if (lists.revoke(context, link, issuer, now)) return true;
+    if (lists.revoke(context, link, issuer, now)) return X509_V_ERR_CERT_REVOKED;
+    is_stale = is_stale || lists.are_stale_for(link, now);
   }
   // Authorities may have signed each other.
   std::set<X509*> seen{link};
   for (link = find_issuer(context, link); link != nullptr && seen.insert(link).second;
        link = find_issuer(context, link)) {
-    if (lists.revoke(context, link, nullptr, now)) return true;
+    if (lists.revoke(context, link, nullptr, now)) return X509_V_ERR_CERT_REVOKED;
+    is_stale = is_stale || lists.are_stale_for(link, now);
   }
-  return false;
+  return is_stale ? X509_V_ERR_CRL_HAS_EXPIRED : X509_V_OK;
 }
 
 bool has_short_key(X509_STORE_CTX* context) {
@@ -87,8 +91,9 @@ Status verify(X509_STORE* store, RevocationLists& lists, const std::vector<std::
   });
   if (X509_verify_cert(context.get()) == 1) {
     if (has_short_key(context.get())) return fail("its key or an authority's is too weak: RSA needs 2,048 bits");
-    if (!has_revoked_link(context.get(), lists, now)) return {};
-    X509_STORE_CTX_set_error(context.get(), X509_V_ERR_CERT_REVOKED);
+    const int verdict = judge_by_lists(context.get(), lists, now);
+    if (verdict == X509_V_OK) return {};
+    X509_STORE_CTX_set_error(context.get(), verdict);
   }
   ERR_clear_error();
   switch (const int cause = X509_STORE_CTX_get_error(context.get())) {

@@ -180,4 +180,13 @@ bool RevocationLists::revoke(X509_STORE_CTX* context, X509* certificate, X509* i
   return !holders.empty();
 }
 
+bool RevocationLists::are_stale_for(const X509* certificate, WallTime now) const {
+  const time_t second = now.time_since_epoch() / 1s;
+  const auto latest = std::find_if(lists_.rbegin(), lists_.rend(), [&](const auto& list) {
+    return X509_NAME_cmp(X509_CRL_get_issuer(list.get()), X509_get_issuer_name(certificate)) == 0 &&
+           ASN1_TIME_cmp_time_t(X509_CRL_get0_lastUpdate(list.get()), second) <= 0;
+  });
+  return latest != lists_.rend() && !is_current(latest->get(), second);
+}
+
 }  // namespace relaymesh::io

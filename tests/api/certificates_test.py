@@ -182,6 +182,9 @@ class CertificatesTest(MeshTest):
                 ("another key's full list", (clean, above_held, renewed.list(2, {})), "401 .*revoked"),
                 ("another key's hold ends", (clean, above_held, renewed.list(2, {issuer: "certificateHold"}),
                                              renewed.list(3, {issuer: "removeFromCRL"}, base=2)), "401 .*revoked"),
+                ("an old delta list", (clean, issuer.list(2, {}, base=1, days=-1)), "401 .*expired"),
+                ("since replaced", (issuer.list(2, {}, base=1, days=-1), issuer.list(3, {})), "200"),
+                ("an old list of the root", (clean, root.list(1, {}, days=-1)), "401 .*expired"),
                 ("an old full list", (issuer.list(1, {}, days=-1), issuer.list(2, {}, base=1)), "401 .*expired")):
             with self.subTest(case):
                 self.assertRegex(answer_with(*lists), answer)

@@ -222,11 +222,20 @@ class StockClientsTest(TwoBanks):
             self.assertEqual(self.post_named(unclear), "400 bad_request", unclear)
         self.assertEqual([batch["id"] for batch in self.b.curl("GET", "/v1/inbox/bank-a").json["batches"]], list(forms))
 
-    def test_methods_and_dates_are_as_rfc_9110_has_them(self) -> None:
+    def test_ranges_methods_and_dates_are_as_rfc_9110_has_them(self) -> None:
+        self.send("x", b"0123456789")
+        for asked, status, body in (("Bytes=1-2", 206, b"12"), ("items=1-2", 200, b"0123456789")):
+            answer = self.b.read(1, "--header", f"Range: {asked}")
+            self.assertEqual((answer.status, answer.body), (status, body))
         refusal = self.b.curl("PATCH", "/v1/inbox/bank-a/1")
         self.assertEqual((refusal.status, refusal.headers["allow"]), (405, "GET, HEAD"))
         self.assertAlmostEqual(parsedate_to_datetime(refusal.headers["date"]).timestamp(), time.time(),
                                delta=PATIENCE_S)
+
+    def test_an_epilogue_is_ignored_unless_it_could_be_the_rest_of_a_part(self) -> None:
+        self.await_session()
+        for head, outcome in (("Batch-Id: x\r\nContent-Length: 1", "200"), ("Batch-Id: y", "400 bad_request")):
+            self.assertEqual(self.a.post(multipart([(head, b"1")]) + b"An epilogue.\r\n").outcome, outcome)
 
     def test_only_a_java_that_hangs_without_it_gets_100_before_a_refusal(self) -> None:
         for agent, statuses in (("Java-http-client/17.0.9", [b"100", b"401"]), ("Java-http-client/21.0.1", [b"401"]),

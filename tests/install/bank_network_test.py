@@ -82,8 +82,8 @@ class BankNetworkTest(PageTest):
         self.eventually(lambda: self.on("bank-a", "ls /srv/relaymesh/inbox/bank-b"), "the reply had come")
         self.follow("sftp", "3. ")
         self.assertEqual(self.on("mainframe", "cat 0*reply"), "reply\n")
-        self.eventually(lambda: '"collected"' in self.on("bank-b", """relaymesh trace bank-a "it's [a] reply" --json"""),
-                        "it was collected")
+        trace = """relaymesh trace bank-a "it's [a] reply" --json"""
+        self.eventually(lambda: '"collected"' in self.on("bank-b", trace), "it was collected")
 
 
 if __name__ == "__main__":

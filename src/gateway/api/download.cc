@@ -1,3 +1,5 @@
+#include <boost/algorithm/string/predicate.hpp>
+
 #include "gateway/api/batch_parts.h"
 #include "gateway/api/handlers.h"
 #include "io/log.h"
@@ -16,12 +18,13 @@ struct Span {
   uint64_t bytes = 0;
 };
 
+constexpr std::string_view kRangeUnit = "bytes=";
+
 /// Nothing unless it is one range of bytes, with at least one of them in the batch.
 std::optional<Span> parse_range(std::string_view text, uint64_t size) {
-  constexpr std::string_view kUnit = "bytes=";
   const size_t dash = text.find('-');
-  if (!text.starts_with(kUnit) || dash == std::string_view::npos || size == 0) return std::nullopt;
-  const std::string_view from = text.substr(kUnit.size(), dash - kUnit.size());
+  if (dash == std::string_view::npos || size == 0) return std::nullopt;
+  const std::string_view from = text.substr(kRangeUnit.size(), dash - kRangeUnit.size());
   const std::string_view to = text.substr(dash + 1);
   if (from.empty()) {
     const uint64_t bytes = std::min(parse_seq(to, "").value_or(0), size);
@@ -108,7 +111,9 @@ void send_batch(const Call& call, const ChannelId& from, std::unique_ptr<custody
   if (call.request().method == "HEAD") return call.exchange().respond(std::move(head), {batch.bytes, nullptr});
 
   Span span{0, batch.bytes};
-  if (const auto range = asked.find("Range"); range && asked.find("If-Range").value_or(tag) == tag) {
+  // RFC 9110 has a range of any other unit ignored.
+  if (const auto range = asked.find("Range");
+      range && boost::istarts_with(*range, kRangeUnit) && asked.find("If-Range").value_or(tag) == tag) {
     const std::optional<Span> part = parse_range(*range, batch.bytes);
     if (!part) {
       return call.refuse(416, "bad_range", fmt::format("Range must be one range within {} bytes", batch.bytes), {},
