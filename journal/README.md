@@ -151,6 +151,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A file in doubt waits for a person](files-in-doubt.md)
 - [Tracing a name](tracing-a-name.md)
 - [Proxies and stock clients](proxies-and-clients.md)
+- [A Java client and a JMS bridge](java-bridge.md)
 
 ### Groups
 

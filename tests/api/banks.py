@@ -155,9 +155,12 @@ class Bank:
 class TwoBanks(MeshTest):
     """Each test has a mesh of its own, in which `a` sends to `b`."""
 
+    def network(self) -> Workload:
+        return Workload.network_in(ROOT / "packaging" / "examples" / "network")
+
     def setUp(self) -> None:
         self.files = self.folder()
-        self.lab = self.start(Workload.network_in(ROOT / "packaging" / "examples" / "network"), "--compression")
+        self.lab = self.start(self.network(), "--compression")
         self.a = Bank(self.lab, "bank-a", "bank-b")
         self.b = Bank(self.lab, "bank-b", "bank-a")
 

@@ -1,0 +1,31 @@
+package org.relaymesh;
+
+import java.io.IOException;
+
+/** What ends a call, once repeating it is of no more use. The codes of the gateway's refusals are in docs/api.md. */
+public final class GatewayException extends IOException {
+  /** The call's patience ran out. It may have had its effect, and is safe to repeat. */
+  public static final String UNAVAILABLE = "unavailable";
+  /** The answer does not fit the request, or a receipt fails its check. */
+  public static final String BAD_ANSWER = "bad_answer";
+  /** Only the staff can say whether going on would double a batch. */
+  public static final String NEEDS_DECISION = "needs_decision";
+
+  private static final long serialVersionUID = 1;
+
+  private final String code;
+
+  public GatewayException(String code, String message) {
+    super(code + ": " + message);
+    this.code = code;
+  }
+
+  /** One of this class's, or the gateway's, such as {@code forked} or {@code lease_lost}. */
+  public String code() {
+    return code;
+  }
+
+  static GatewayException badAnswer(String message) {
+    return new GatewayException(BAD_ANSWER, message);
+  }
+}

@@ -1,0 +1,235 @@
+package org.relaymesh;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import org.relaymesh.Request.Answer;
+
+/**
+ * Sends to one channel of one peer. Batches arrive in the order of a call's list, and after those of every call that
+ * has returned. After an exception, some may have arrived: make the same call again, or keep them for the staff.
+ */
+public final class Outbox {
+  private static final int MOST_PARTS = 1000;
+  private static final int MOST_BODY_BYTES = (4 << 20) - 1024;
+  /** Larger batches go alone, so that asking again for the receipt uploads nothing. */
+  private static final int LARGEST_PART = 1 << 20;
+  private static final Duration WAIT = Duration.ofSeconds(10);
+  private static final Set<String> WITHOUT_EFFECT =
+      Set.of("infeasible", "spool_full", "catching_up", "checking_routes");
+
+  private final Channel channel;
+  private final Gateway gateway;
+  private final Verdicts verdicts;
+
+  Outbox(Channel channel) {
+    this.channel = channel;
+    this.gateway = channel.gateway();
+    this.verdicts = new Verdicts(channel);
+  }
+
+  public Outcome send(Batch batch) throws IOException, InterruptedException {
+    return send(List.of(batch)).get(0);
+  }
+
+  /** Gives each one's outcome. One that is stopped or refused holds back no other. */
+  public List<Outcome> send(List<Batch> batches) throws IOException, InterruptedException {
+    Map<Batch, Outcome> outcomes = new IdentityHashMap<>();
+    for (int next = 0; next < batches.size(); ) {
+      List<Batch> some = firstRequest(batches.subList(next, batches.size()));
+      new Sending(some, outcomes).finish();
+      next += some.size();
+    }
+    return batches.stream().map(outcomes::get).toList();
+  }
+
+  /** Asks the peer to stop a batch, in a channel that allows it. If that comes too late, the batch is stored. */
+  public Outcome withdraw(Batch batch) throws IOException, InterruptedException {
+    for (Gateway.Tries tries = gateway.tries(); ; tries.pause("the peer has yet to decide", 0)) {
+      Answer answer = tries.untilFinal(about("DELETE", batch));
+      Optional<Outcome> outcome = verdicts.outcome(batch, answer.status(), answer.json());
+      if (outcome.isPresent()) return outcome.get();
+    }
+  }
+
+  private Request about(String method, Batch batch) {
+    // Proxies take a path's dots for folders.
+    return channel.request(method, "outbox", "/" + Encoding.escape(batch.id()).replace(".", "%2E")).waiting(WAIT);
+  }
+
+  private static boolean goesAlone(Batch batch) {
+    return batch.bytes() == null || batch.size() > LARGEST_PART;
+  }
+
+  private static List<Batch> firstRequest(List<Batch> batches) {
+    int count = 0;
+    for (long bytes = 0; count < Math.min(batches.size(), MOST_PARTS) && !goesAlone(batches.get(count)); ++count) {
+      bytes += partHead(batches.get(count), new UUID(0, 0)).length + batches.get(count).size();
+      if (bytes > MOST_BODY_BYTES) break;
+    }
+    return batches.subList(0, Math.max(count, 1));
+  }
+
+  private static byte[] partHead(Batch batch, UUID boundary) {
+    StringBuilder head = new StringBuilder("\r\n--" + boundary + "\r\nBatch-Id: " + Encoding.escape(batch.id()));
+    batch.headers().forEach((name, value) -> head.append("\r\n").append(name).append(": ").append(value));
+    return head.append("\r\nContent-Length: ").append(batch.size()).append("\r\n\r\n").toString().getBytes(US_ASCII);
+  }
+
+  /**
+   * The batches of one request, until all are decided. Each try offers all the undecided ones, in order, so a gateway
+   * that has lost some with its disk gets them back in order.
+   */
+  private final class Sending {
+    private final List<Batch> undecided;
+    private final Map<Batch, Outcome> outcomes;
+    private final Gateway.Tries tries = gateway.tries();
+    private boolean mayBeAccepted;
+    /** The ids that the gateway had at the last look-up. */
+    private Set<String> known = Set.of();
+    private long sentBytes;
+
+    Sending(List<Batch> batches, Map<Batch, Outcome> outcomes) {
+      this.undecided = new ArrayList<>(batches);
+      this.outcomes = outcomes;
+    }
+
+    void finish() throws IOException, InterruptedException {
+      while (!undecided.isEmpty()) {
+        try {
+          leaveOutDropped();
+        } catch (GatewayException e) {
+          if (!e.code().equals("forked")) throw e;
+          JsonNode fork = gateway.call(channel.request("GET", "forks", "")).json();
+          known = Set.of();
+          if (!fork.path("ends_if_sent_again").asBoolean()) {
+            if (fork.path("forked").asBoolean() && !fork.path("ends_by_itself").asBoolean()) throw e;
+            tries.pause(e.getMessage(), 0);
+            continue;
+          }
+        }
+        if (!undecided.isEmpty()) offer();
+      }
+    }
+
+    /** The staff drop a batch after a fork because the peer has processed it, so sending it again would double it. */
+    private void leaveOutDropped() throws IOException, InterruptedException {
+      JsonNode page = lookUp(undecided);
+      known = new HashSet<>();
+      page.path("batches").forEach(batch -> known.add(batch.path("id").asText()));
+      List<Batch> missing = undecided.stream().filter(batch -> !known.contains(batch.id())).toList();
+      for (Batch batch : missing) {
+        // The page does not say which id each hash was dropped under.
+        if (listsAsDropped(page, batch) && listsAsDropped(lookUp(List.of(batch)), batch)) {
+          outcomes.put(batch, new Outcome.Refused("dropped", "the staff dropped it when they resolved a fork"));
+        }
+      }
+      undecided.removeIf(outcomes::containsKey);
+      if (!page.path("unlisted_drops").asBoolean()) return;
+      String inDoubt = missing.stream().filter(batch -> !outcomes.containsKey(batch) && mayBeDropped(page, batch))
+          .map(Batch::id).collect(Collectors.joining(" "));
+      if (!inDoubt.isEmpty()) {
+        throw new GatewayException(GatewayException.NEEDS_DECISION,
+            "a fork may have dropped these, so ask " + channel.peer() + " whether it has them: " + inDoubt);
+      }
+    }
+
+    /** The gateway has lost its list. The peer's copy, if it has one, gives the start of each hash. */
+    private boolean mayBeDropped(JsonNode page, Batch batch) {
+      if (batch.past() == Batch.Past.PEER_LACKS_IT) return false;
+      for (JsonNode start : page.path("perhaps_dropped")) {
+        if (!start.asText().isEmpty() && batch.sha256().startsWith(start.asText())) return true;
+      }
+      return mayBeAccepted || batch.past() == Batch.Past.TRIED;
+    }
+
+    private JsonNode lookUp(List<Batch> batches) throws IOException, InterruptedException {
+      Request request = channel.request("POST", "lookups", "").fromOwnDisk();
+      Answer answer = tries.untilFinal(request.json(Map.of("ids", batches.stream().map(Batch::id).toList())));
+      if (answer.status() != 200) throw answer.refusal();
+      JsonNode page = answer.json();
+      if (!page.path("batches").isArray()) throw GatewayException.badAnswer("a look-up gave no list");
+      return page;
+    }
+
+    private boolean listsAsDropped(JsonNode page, Batch batch) {
+      for (JsonNode hash : page.path("dropped")) {
+        if (hash.asText().equals(batch.sha256())) return true;
+      }
+      return false;
+    }
+
+    private void offer() throws IOException, InterruptedException {
+      Batch first = undecided.get(0);
+      boolean isAlone = undecided.size() == 1;
+      Answer answer = isAlone ? offerAlone(first) : gateway.send(multipart());
+      int status = answer.status();
+      JsonNode json = answer.json();
+      // A proxy's refusal may follow the gateway's acceptance.
+      mayBeAccepted |= !WITHOUT_EFFECT.contains(answer.code());
+      if (isAlone || status / 100 != 2) {
+        decide(first, status, json);
+      } else if (json.path("batches").size() != undecided.size()) {
+        throw GatewayException.badAnswer("the answer does not have a verdict for each batch");
+      } else {
+        for (int i = 0; i < undecided.size(); ++i) {
+          JsonNode verdict = json.get("batches").path(i);
+          decide(undecided.get(i), verdict.path("status").asInt(), verdict);
+        }
+      }
+      if (undecided.removeIf(outcomes::containsKey) || json.path("sent_bytes").asLong() > sentBytes) {
+        sentBytes = json.path("sent_bytes").asLong();
+        tries.gotFurther();
+      } else if (status / 100 != 2) {
+        tries.pause(answer);
+      } else {
+        tries.pause(first.id() + " has no receipt yet. " + json.path("problem").asText(""), 0);
+      }
+    }
+
+    private void decide(Batch batch, int status, JsonNode verdict) throws IOException, InterruptedException {
+      verdicts.outcome(batch, status, verdict).ifPresent(outcome -> outcomes.put(batch, outcome));
+    }
+
+    private Answer offerAlone(Batch batch) throws IOException, InterruptedException {
+      if (goesAlone(batch) && known.contains(batch.id())) {
+        Answer answer = gateway.send(about("GET", batch));
+        JsonNode json = answer.json();
+        String hash = (json.has("outcome") ? json.path("proof") : json).path("sha256").asText();
+        if (hash.equals(batch.sha256()) || Gateway.mayPass(answer.status())) return answer;
+      }
+      Request request = about("PUT", batch).body(batch.body());
+      batch.headers().forEach(request::header);
+      Answer answer = gateway.send(request);
+      // The upload itself may have outlasted the patience.
+      if (answer.status() == 202 && !known.contains(batch.id())) tries.gotFurther();
+      return answer;
+    }
+
+    private Request multipart() {
+      UUID boundary = UUID.randomUUID();
+      ByteArrayOutputStream body = new ByteArrayOutputStream();
+      for (Batch batch : undecided) {
+        body.writeBytes(partHead(batch, boundary));
+        body.writeBytes(batch.bytes());
+      }
+      body.writeBytes(("\r\n--" + boundary + "--\r\n").getBytes(US_ASCII));
+      return channel.request("POST", "outbox", "").waiting(WAIT)
+          .header("Content-Type", "multipart/mixed; boundary=" + boundary)
+          .body(BodyPublishers.ofByteArray(body.toByteArray()));
+    }
+  }
+}

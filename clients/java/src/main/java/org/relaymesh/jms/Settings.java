@@ -1,0 +1,104 @@
+package org.relaymesh.jms;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Hashtable;
+import java.util.List;
+import java.util.Properties;
+import org.relaymesh.Gateway;
+
+/** A bridge's settings file. docs/java.md describes each key. */
+record Settings(boolean isOutbound, Gateway gateway, String peer, String channel, String queue, String failedQueue,
+                String positionQueue, String name, Duration leaseTerm, int maxBytes, boolean stoppable,
+                Broker broker) {
+  static Settings read(Path path) throws IOException {
+    Keys keys = new Keys(path);
+    boolean isOutbound = keys.choice("direction", null, "out", "in").equals("out");
+    Path tokenFile = keys.path("token_file", "/etc/relaymesh/gateway.token");
+    String urls = keys.text("gateway", "http://127.0.0.1:7480");
+    Gateway gateway = new Gateway(Arrays.stream(urls.split(",")).map(String::strip).toList(), () -> secret(tokenFile));
+    String peer = keys.text("peer", null);
+    String channel = keys.text("channel", "");
+    String queue = keys.text("queue", null);
+    String name = keys.text("name", "");
+    Settings settings = new Settings(isOutbound, gateway, peer, channel, queue,
+        keys.text("failed_queue", queue + ".failed"),
+        keys.text("position_queue", "relaymesh.position." + peer + (channel.isEmpty() ? "" : "@" + channel)),
+        name.isEmpty() && !isOutbound ? InetAddress.getLocalHost().getHostName() + ":" + path.toRealPath() : name,
+        Duration.ofSeconds(keys.number("lease_seconds", 10, 3600)), keys.number("max_bytes", 64 << 20, 1 << 30),
+        keys.flag("stoppable"),
+        new Broker(keys.jndi(), keys.text("connection_factory", "ConnectionFactory"), keys.text("user", ""),
+            secret(keys.path("password_file", "")), keys.flag("queues_are_exclusive")));
+    keys.refuseTheRest();
+    return settings;
+  }
+
+  private static String secret(Path file) throws IOException {
+    return file == null ? "" : Files.readString(file).strip();
+  }
+
+  /** Each key is taken once, so those that are left are unknown. */
+  private static final class Keys {
+    private final Path file;
+    private final Properties left = new Properties();
+
+    Keys(Path file) throws IOException {
+      this.file = file;
+      try (Reader in = Files.newBufferedReader(file)) {
+        left.load(in);
+      }
+    }
+
+    /** It is required if {@code fallback} is null. */
+    String text(String key, String fallback) {
+      String value = left.remove(key) instanceof String given ? given.strip() : fallback;
+      if (fallback == null && (value == null || value.isEmpty())) throw wrong(key, "is required");
+      return value;
+    }
+
+    String choice(String key, String fallback, String... choices) {
+      String value = text(key, fallback);
+      if (!List.of(choices).contains(value)) throw wrong(key, "must be " + String.join(" or ", choices));
+      return value;
+    }
+
+    boolean flag(String key) {
+      return choice(key, "false", "true", "false").equals("true");
+    }
+
+    int number(String key, int fallback, int most) {
+      String text = text(key, Integer.toString(fallback));
+      if (!text.matches("[1-9]\\d{0,9}") || Long.parseLong(text) > most) throw wrong(key, "must be 1 to " + most);
+      return Integer.parseInt(text);
+    }
+
+    /** Null if it is empty. */
+    Path path(String key, String fallback) {
+      String text = text(key, fallback);
+      return text.isEmpty() ? null : file.toAbsolutePath().resolveSibling(text);
+    }
+
+    Hashtable<String, String> jndi() {
+      Hashtable<String, String> environment = new Hashtable<>();
+      environment.put("java.naming.factory.initial", "org.apache.activemq.jndi.ActiveMQInitialContextFactory");
+      environment.put("java.naming.provider.url", text("broker", null));
+      for (String key : left.stringPropertyNames()) {
+        if (key.startsWith("java.naming.")) environment.put(key, text(key, ""));
+      }
+      return environment;
+    }
+
+    void refuseTheRest() {
+      for (String key : left.stringPropertyNames()) throw wrong(key, "is not a setting");
+    }
+
+    private IllegalArgumentException wrong(String key, String fault) {
+      return new IllegalArgumentException(file + ": `" + key + "` " + fault);
+    }
+  }
+}

@@ -1,0 +1,106 @@
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.Enumeration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import javax.jms.BytesMessage;
+import javax.jms.Connection;
+import javax.jms.DeliveryMode;
+import javax.jms.JMSException;
+import javax.jms.Message;
+import javax.jms.MessageConsumer;
+import javax.jms.MessageProducer;
+import javax.jms.Session;
+import javax.jms.TextMessage;
+import org.apache.activemq.ActiveMQConnectionFactory;
+import org.apache.activemq.broker.BrokerService;
+import org.apache.activemq.command.ActiveMQQueue;
+
+/** A bank's hub, for the bridge's tests: ActiveMQ on loopback with its store in a folder, and a user of its queues. */
+final class Hub {
+  private final BrokerService broker = new BrokerService();
+  private final Session session;
+
+  /** PORT FOLDER */
+  public static void main(String[] words) throws Exception {
+    Driver.serve(new Hub("tcp://127.0.0.1:" + words[0], words[1])::answer);
+  }
+
+  private Hub(String url, String folder) throws Exception {
+    broker.setUseJmx(false);
+    broker.setDataDirectory(folder);
+    broker.addConnector(url);
+    broker.start();
+    Connection connection = new ActiveMQConnectionFactory(url).createConnection();
+    connection.start();
+    session = connection.createSession(true, Session.SESSION_TRANSACTED);
+  }
+
+  private Object answer(String name, JsonNode call) throws Exception {
+    ActiveMQQueue queue = new ActiveMQQueue(call.get("queue").asText());
+    return switch (name) {
+      case "put" -> put(queue, call.get("messages"));
+      case "take" -> take(queue, call.get("count").asInt());
+      case "depth" -> broker.getDestination(queue).getDestinationStatistics().getMessages().getCount();
+      case "consumers" -> broker.getDestination(queue).getConsumers().size();
+      default -> throw new IllegalArgumentException(name);
+    };
+  }
+
+  private List<String> put(ActiveMQQueue queue, JsonNode messages) throws JMSException {
+    List<String> ids = new ArrayList<>();
+    MessageProducer producer = session.createProducer(queue);
+    for (JsonNode given : messages) {
+      Message message = given.has("text") ? session.createTextMessage(given.get("text").asText())
+          : given.has("bytes") ? session.createBytesMessage() : session.createMapMessage();
+      if (message instanceof BytesMessage bytes) bytes.writeBytes(given.get("bytes").asText().getBytes(UTF_8));
+      message.setJMSCorrelationID(given.path("correlation").textValue());
+      message.setJMSType(given.path("type").textValue());
+      for (var fields = given.path("properties").fields(); fields.hasNext(); ) {
+        var field = fields.next();
+        message.setObjectProperty(field.getKey(), Driver.JSON.convertValue(field.getValue(), Object.class));
+      }
+      producer.send(message, DeliveryMode.PERSISTENT, Message.DEFAULT_PRIORITY, given.path("life_ms").asLong());
+      ids.add(message.getJMSMessageID());
+    }
+    session.commit();
+    producer.close();
+    return ids;
+  }
+
+  /** Fewer only after two minutes with none. */
+  private List<Object> take(ActiveMQQueue queue, int count) throws JMSException {
+    List<Object> taken = new ArrayList<>();
+    MessageConsumer consumer = session.createConsumer(queue);
+    for (Message message; taken.size() < count && (message = consumer.receive(120_000)) != null; ) {
+      taken.add(view(message));
+      // ActiveMQ stalls a transaction that takes thousands.
+      if (taken.size() % 100 == 0) session.commit();
+    }
+    session.commit();
+    consumer.close();
+    return taken;
+  }
+
+  private static Map<String, Object> view(Message message) throws JMSException {
+    Map<String, Object> properties = new HashMap<>();
+    for (Enumeration<?> names = message.getPropertyNames(); names.hasMoreElements(); ) {
+      String name = (String) names.nextElement();
+      properties.put(name, message.getObjectProperty(name));
+    }
+    Map<String, Object> view = new HashMap<>(Map.of("properties", properties));
+    if (message instanceof TextMessage text) view.put("text", text.getText());
+    if (message instanceof BytesMessage binary) {
+      byte[] bytes = new byte[(int) binary.getBodyLength()];
+      binary.readBytes(bytes);
+      view.put("bytes", new String(bytes, UTF_8));
+    }
+    if (message.getJMSCorrelationID() != null) view.put("correlation", message.getJMSCorrelationID());
+    if (message.getJMSType() != null) view.put("type", message.getJMSType());
+    if (message.getJMSExpiration() != 0) view.put("expiration", message.getJMSExpiration());
+    return view;
+  }
+}

@@ -1,0 +1,124 @@
+"""The JMS bridge, where messages or positions are out of the ordinary."""
+
+import re
+import time
+import unittest
+
+from banks import TwoBanks
+from fixture import PATIENCE_S, Workload, eventually
+from forking import fork
+from jvm import Bridge, Hub
+
+POSITION = "relaymesh.position.bank-a"
+
+
+class BridgeTest(TwoBanks):
+    def network(self) -> Workload:
+        return super().network().set_channels("pay", "pay")
+
+    def setUp(self) -> None:
+        self.hub = Hub(self)
+        super().setUp()
+
+    def await_collected(self, through: int) -> None:
+        eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a/collected").json.get("through") == through,
+                   f"{through} were collected")
+
+    def check_stops(self, bridge: Bridge, cause: str) -> None:
+        self.assertEqual(bridge.process.wait(PATIENCE_S), 1)
+        self.assertIn(cause, bridge.log())
+
+    def test_unfit_messages_are_set_aside_and_a_peer_cannot_steer_the_broker(self) -> None:
+        self.send("plain", b"plain")
+        steering = ("JMSExpiration=1,AMQ_SCHEDULED_REPEAT=9,relaymesh_id=x,n=many,jms.types=n:Long m:Odd,m=1,"
+                    "jms.body=text,jms.expiration=soon").replace(" ", "%20")
+        self.lab.gateway("bank-a").request("PUT", self.a.outbox("steering"), b"\xff", {"Batch-Properties": steering})
+        began_ms = time.time() * 1000
+        ids = self.hub.put("out", [{}, {"text": "", "properties": {"long": "x" * 5000}},
+                                   {"text": "mortal", "life_ms": 3_600_000, "properties": {"JMSXGroupID": "g"}}])
+        Bridge(self, "out", self.a, self.hub, queue="out")
+        Bridge(self, "in", self.b, self.hub)
+
+        plain, steered, mortal = self.hub.take("payments", 3)
+        self.assertEqual(plain["bytes"], "plain")
+        self.assertEqual(steered, {"bytes": "\ufffd", "properties": {
+            "peer_JMSExpiration": "1", "peer_AMQ_SCHEDULED_REPEAT": "9", "peer_relaymesh_id": "x", "n": "many",
+            "m": "1", "relaymesh_from": "bank-a", "relaymesh_id": "steering", "relaymesh_seq": 2}})
+        self.assertEqual((mortal["text"], mortal["properties"]["JMSXGroupID"]), ("mortal", "g"))
+        self.assertTrue(began_ms <= mortal["expiration"] - 3_600_000 <= time.time() * 1000)
+        failed = [message["properties"] for message in self.hub.take("out.failed", 2)]
+        self.assertEqual([(one["relaymesh_id"], one["relaymesh_error"]) for one in failed],
+                         [(ids[0], "unfit"), (ids[1], "unfit")])
+        self.assertEqual(failed[1]["long"], "x" * 5000)
+
+    def test_a_message_that_expires_on_its_way_is_void_at_both_banks(self) -> None:
+        Bridge(self, "out", self.a, self.hub, queue="out", channel="pay", stoppable="true")
+        Bridge(self, "in", self.b, self.hub, channel="pay")
+        self.hub.put("out", [{"text": "first", "life_ms": 3_600_000}])
+        self.assertNotIn("expiration", self.hub.take("payments", 1)[0])
+        # What may have reached a receiver that then restarts is in doubt, and not void.
+        self.b.kill()
+        self.a.put("in flight", b"", wait=0)
+        self.await_session("peer_down")
+        (late,) = self.hub.put("out", [{"text": "late", "life_ms": 3000}])
+        expiry = time.time() + 3
+        eventually(lambda: time.time() > expiry, "it had expired")
+        self.hub.put("out", [{"text": "last"}])
+        self.b.start()
+        (last,) = self.hub.take("payments", 1)
+        self.assertEqual(last["text"], "last")
+        # On a starved machine the broker may expire it before the bridge has it.
+        if last["properties"]["relaymesh_seq"] == 2:
+            self.assertEqual(self.hub.take("ActiveMQ.DLQ", 1)[0]["text"], "late")
+        else:
+            failed = self.hub.take("out.failed", 1)[0]["properties"]
+            self.assertEqual((failed["relaymesh_id"], failed["relaymesh_error"]), (late, "void"))
+
+    def test_a_message_outlives_many_killed_bridges_and_a_fork_that_drops_it(self) -> None:
+        self.await_session()
+        self.b.kill()
+        ids = self.hub.put("payments", [{"text": "dropped"}, {"text": "resent"}])
+        bridge = Bridge(self, "out", self.a, self.hub)
+        eventually(lambda: self.a.session()["accepted_through"] == 2, "both were accepted")
+        bridge.kill()
+        self.b.start()
+        eventually(lambda: self.a.session()["receipted_through"] == 2, "both had receipts")
+        fork(self)
+        # ActiveMQ's default is to give up after six redeliveries.
+        for _ in range(8):
+            bridge.start()
+            self.check_stops(bridge, "forked")
+        self.assertEqual(len(re.findall("(?m)^forked", bridge.log())), 8)
+        self.a.command("fork", "resolve", "bank-b", "--resend", ids[1])
+        bridge.start()
+        (failed,) = self.hub.take("payments.failed", 1)
+        self.assertEqual((failed["text"], failed["properties"]["relaymesh_error"]), ("dropped", "dropped"))
+        self.assertEqual((self.a.session()["accepted_through"], self.b.read(2).body), (2, b"resent"))
+
+    def test_a_reader_guesses_nothing_when_its_position_and_the_gateway_disagree(self) -> None:
+        self.send("first", b"first")
+        bridge = Bridge(self, "in", self.b, self.hub, name="bridge")
+        self.await_collected(1)
+        bridge.kill()
+
+        self.send("taken", b"taken")
+        self.assertEqual(self.b.collect(2).status, 204)
+        bridge.start()
+        self.check_stops(bridge, "batches 2 to 2 are collected")
+
+        eventually(lambda: self.hub.consumers(POSITION) == 0, "the broker had dropped the bridge")
+        self.hub.take(POSITION, self.hub.depth(POSITION))
+        self.send("claimed", b"claimed")
+        self.assertEqual(self.b.lease("POST", collector="bridge", through=3).status, 200)
+        bridge.start()
+        self.check_stops(bridge, "batches 3 to 3 from bank-a are not collected")
+        bridge.start("--again")
+        self.await_collected(3)
+        self.assertEqual([one["bytes"] for one in self.hub.take("payments", self.hub.depth("payments"))],
+                         ["first", "claimed"])
+
+        self.check_stops(Bridge(self, "in", self.b, self.hub, chanel="x"), "`chanel` is not a setting")
+
+
+if __name__ == "__main__":
+    unittest.main()

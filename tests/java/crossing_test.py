@@ -1,0 +1,118 @@
+"""Messages cross between two brokers once, in order and with their properties, while everything is killed.
+
+Two bridges overlap at each end. RELAYMESH_CROSSING="MESSAGES KILLS" sets the size, and RELAYMESH_SEED the faults.
+"""
+
+import os
+import random
+import signal
+import time
+import unittest
+from typing import Any
+
+from banks import TwoBanks
+from fixture import eventually
+from jvm import Bridge, Hub
+
+MESSAGES, KILLS = map(int, os.environ.get("RELAYMESH_CROSSING", "6000 8").split())
+SEED = int(os.environ.get("RELAYMESH_SEED", random.randrange(1 << 32)))
+#: In each eight, in a random order.
+VICTIMS = ["out", "out", "out", "in", "in", "in", "gateway", "broker"]
+
+
+def payment(number: int) -> Any:
+    noise = random.Random(number).randbytes(400).hex()
+    return {"text" if number % 5 else "bytes": f"<Document><Nb>{number}</Nb><Nm>Müller</Nm>{noise}</Document>",
+            "correlation": f"uetr-{number}", "type": "pacs.008",
+            "properties": {"traceparent": f"00-{noise[:32]}-{noise[32:48]}-01", "number": number, "rate": number / 8,
+                           "urgent": number % 2 == 0}}
+
+
+class CrossingTest(TwoBanks):
+    def setUp(self) -> None:
+        self.source, self.sink = Hub(self), Hub(self)
+        super().setUp()
+        self.ids: list[str] = []
+        self.random = random.Random(SEED)
+
+    def produce(self, through: int) -> None:
+        while len(self.ids) < through:
+            numbers = range(len(self.ids), min(len(self.ids) + 1000, through))
+            self.ids += self.source.put("payments", [payment(number) for number in numbers])
+
+    def await_arrivals(self, count: int) -> None:
+        def have_come() -> bool:
+            for bridge in [*self.senders, *self.readers]:
+                self.assertIsNone(bridge.process.poll(), bridge.log())
+            return self.sink.depth("payments") >= count
+
+        eventually(have_come, f"{count} messages had crossed", pause_s=0.01)
+
+    def holder(self) -> Bridge:
+        return self.readers[int(self.b.lease("GET").json.get("collector", 0))]
+
+    def kill(self, victim: str) -> None:
+        if victim == "broker":
+            self.random.choice([self.source, self.sink]).crash()
+        elif victim == "gateway":
+            bank = self.random.choice([self.a, self.b])
+            bank.kill()
+            bank.start()
+        else:
+            # The broker serves the sender that came first.
+            bridge = self.senders[0] if victim == "out" else self.holder()
+            if victim == "out":
+                self.senders.reverse()
+            bridge.kill()
+            bridge.start()
+
+    def pause_the_reader(self) -> None:
+        """Until the other has its lease. It still holds the position, and may have a transaction to commit."""
+        paused = self.holder()
+        paused.process.send_signal(signal.SIGSTOP)
+        eventually(lambda: self.holder() is not paused, "the other reader took the lease")
+        paused.process.send_signal(signal.SIGCONT)
+
+    def test_each_message_crosses_once_and_in_order(self) -> None:
+        print(f"RELAYMESH_SEED={SEED}")
+        share = MESSAGES // (KILLS + 1)
+        self.produce(share)
+        began = time.monotonic()
+        self.senders = [Bridge(self, "out", self.a, self.source) for _ in range(2)]
+        self.readers = [Bridge(self, "in", self.b, self.sink, name=number) for number in range(2)]
+        victims = [victim for _ in range(0, KILLS, 8) for victim in self.random.sample(VICTIMS, 8)][:KILLS]
+        for number, victim in enumerate(victims, 1):
+            self.await_arrivals((number - 1) * share + 1)
+            self.produce((number + 1) * share)
+            if number % 8 == 4:
+                self.pause_the_reader()
+            # So that kills fall in every step of a round.
+            time.sleep(self.random.uniform(0, 0.3))
+            print(f"{time.monotonic() - began:.1f} s: killing {victim}, with",
+                  len(self.ids) - self.sink.depth("payments"), "on their way")
+            self.kill(victim)
+        self.produce(MESSAGES)
+        self.await_arrivals(MESSAGES)
+        seconds = time.monotonic() - began
+        print(f"{MESSAGES} messages and {KILLS} kills took {seconds:.1f} s: {MESSAGES / seconds:.0f} a second")
+        eventually(lambda: self.source.depth("payments") == 0, "the source was empty")
+        eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a/collected").json.get("through") == MESSAGES,
+                   "all were collected")
+        self.check_arrivals()
+
+    def check_arrivals(self) -> None:
+        self.assertEqual(self.a.session()["accepted_through"], MESSAGES)
+        for first in range(0, MESSAGES, 5000):
+            numbers = range(first, min(first + 5000, MESSAGES))
+            for number, message in zip(numbers, self.sink.take("payments", len(numbers)), strict=True):
+                wanted = payment(number)
+                wanted["properties"] |= {"relaymesh_from": "bank-a", "relaymesh_id": self.ids[number],
+                                         "relaymesh_seq": number + 1}
+                self.assertEqual(message, wanted)
+        left = [hub.depth(queue) for hub in (self.source, self.sink)
+                for queue in ("payments", "payments.failed", "ActiveMQ.DLQ")]
+        self.assertEqual(left, [0] * 6)
+
+
+if __name__ == "__main__":
+    unittest.main()
