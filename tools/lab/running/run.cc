@@ -188,7 +188,7 @@ Result<Record> play(const Workload& workload, MeshOptions mesh_options, const Ru
 
   uint64_t stored_bytes = 0;
   for (const auto& batch : workload.batches) stored_bytes += 2 * batch.bytes * std::max(mesh_options.members, 1U);
-  RM_TRY(touch_memory(stored_bytes / mesh_options.hosts.size()));
+  RM_ASSIGN(const auto touched, TouchedMemory::hold(stored_bytes / mesh_options.hosts.size()));
 
   RM_ASSIGN(std::unique_ptr<Mesh> mesh, Mesh::start(workload.network, std::move(mesh_options)));
   RM_TRY(mesh->prepare_for(workload.faults));
