@@ -23,6 +23,8 @@ Traces showed four causes, all from treating the outage as evidence about the pa
 A link that has lost eight datagrams, beyond eight bytes for each byte that arrived, sends nothing but probes of the least size that a link needs. When one arrives, it sends all that was asked for.
 If the path passed nothing that left over 50 ms, it also takes back the rate and the size that it had before. Otherwise the path may only have been full, and the cut stands.
 
+On real processes, links that carried only acknowledgements and traces never lost that much, and still fell to 228 bytes: 17 changes of size in four attacks. So the first failed test of a size begins an outage too, and there were none.
+
 Nothing changes on the wire. The probe is the one that tests sizes, and a path that passes it but no larger datagram is left to those tests.
 
 | Virtual time, 0.1% loss: ms from the end of the outage until all that was held has arrived | Before | After |

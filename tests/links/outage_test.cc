@@ -76,6 +76,19 @@ TEST(Outage, ALinkCarriesOnAtItsRateWithinAFewRoundTripsOfTheEnd) {
   }
 }
 
+TEST(Outage, ALinkOfSmallFramesDoesNotBlameTheirSize) {
+  TwoEnds link(1000, 1ms);
+  link.run(100ms, 1, 400);
+  link.ways[0].tamper = [](const Bytes& datagram) { return datagram.size() <= 200; };
+  for (int i = 0; i < 100; ++i) {
+    link.send(i % 10 == 0 ? 400 : 100);
+    link.run(20ms);
+  }
+  EXPECT_EQ(link.end(0).mtu().datagram_bytes(), 1472);
+  link.ways[0].tamper = nullptr;
+  EXPECT_TRUE(link.drain(50ms));
+}
+
 TEST(Outage, ALinkPaysOnlyOnceForWhatItLost) {
   TwoEnds link(1000, 5ms);
   link.run(100ms, 300);

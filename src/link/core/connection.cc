@@ -242,7 +242,7 @@ std::optional<Datagrams> Connection::poll(Instant now, const Buffer& room) {
   }
   if (outage_.lasts()) {
     if (now < outage_probe_at()) return std::nullopt;
-    outage_.on_probe(now);
+    outage_.on_probe(round_trip_.smoothed() + liveness_.silent_for(now), now);
     return make_probe({kLeastDatagramBytes}, now);
   }
   const bool may_repair = account_.repairs.level(now) > kept_from(repair);

@@ -140,6 +140,7 @@ class Connection {
   void on_acknowledgement(const Control& control, Instant arrived);
   /// Follows a change in what the other end lacks.
   void reserve_repairs(uint64_t asked_before, Instant now);
+  void begin_outage(Instant arrived);
   void follow_outage(const Control& control, Instant arrived);
   void on_answer(const Control::Answer& answer, Instant arrived);
   void on_sample(const PathMeter::Sample& sample, Instant arrived);

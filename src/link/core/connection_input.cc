@@ -144,10 +144,13 @@ void Connection::on_acknowledgement(const Control& control, Instant arrived) {
     clean_from_ = out_.next();
   }
   const size_t size_before = mtu_.datagram_bytes();
+  const bool was_in_doubt = mtu_.in_doubt();
   mtu_.on_acknowledged(control.largest, round_trip_.timeout(), arrived);
   // It was their size that lost the datagrams, and not their rate.
   if (mtu_.datagram_bytes() < size_before) forget_path();
   follow_outage(control, arrived);
+  // A link of small frames loses few bytes to an outage, and would blame their size.
+  if (mtu_.in_doubt() && !was_in_doubt && !outage_.lasts()) begin_outage(arrived);
   if (news == 0) return;
   while (!pings_.empty() && (control.answer ? pings_.front().number <= control.answer->ping
                                             : arrived - pings_.front().time > kPingMemory)) {
@@ -155,6 +158,8 @@ void Connection::on_acknowledgement(const Control& control, Instant arrived) {
   }
   liveness_.on_answer(answer_overdue_at(arrived), arrived);
 }
+
+void Connection::begin_outage(Instant arrived) { outage_.begin({rate_, mtu_}, std::max(arrived, checked_)); }
 
 void Connection::follow_outage(const Control& control, Instant arrived) {
   const bool probe_passed = control.largest >= kLeastDatagramBytes;
@@ -193,7 +198,7 @@ void Connection::on_answer(const Control::Answer& answer, Instant arrived) {
 
 void Connection::on_sample(const PathMeter::Sample& sample, Instant arrived) {
   round_trip_.add(sample.round_trip, arrived);
-  if (outage_.has_begun(sample, datagram_bytes())) outage_.begin({rate_, mtu_}, std::max(arrived, checked_));
+  if (outage_.has_begun(sample, datagram_bytes())) begin_outage(arrived);
   if (const std::optional<Count> count = meter_.add(sample, datagram_bytes())) {
     // A cut acts on what leaves from now on, however long the acknowledgement has waited to be read.
     rate_.on_count(*count, account_.repairs.share_left(arrived) >= kShortOfRepairs, std::max(arrived, checked_));

@@ -11,6 +11,7 @@ constexpr double kLostForEachByte = 8;
 constexpr Duration kFirstProbeGap = 4ms;
 /// Probes then cost what time alone earns a link in repairs.
 constexpr Duration kLongestProbeGap = 32ms;
+constexpr int kProbesInARoundTrip = 4;
 /// A queue or a policer lets a datagram through in this time.
 constexpr Duration kLongestFullness = 50ms;
 
@@ -34,7 +35,10 @@ void Outage::begin(Lessons before, Instant now) {
   excess_loss_bytes_ = 0;
 }
 
-void Outage::on_probe(Instant now) { probe_at_ = now + std::clamp(now - changed_, kFirstProbeGap, kLongestProbeGap); }
+void Outage::on_probe(Duration answers_take, Instant now) {
+  probe_at_ =
+      now + std::max(std::clamp(now - changed_, kFirstProbeGap, kLongestProbeGap), answers_take / kProbesInARoundTrip);
+}
 
 std::optional<Outage::Lessons> Outage::end(Instant now) {
   changed_ = now;

@@ -24,7 +24,8 @@ class Outage {
   [[nodiscard]] bool lasts() const { return before_.has_value(); }
   /// While it lasts.
   [[nodiscard]] Instant probe_at() const { return probe_at_; }
-  void on_probe(Instant now);
+  /// `answers_take` is how long pings have lately waited. The probes themselves may be what fills a narrow path.
+  void on_probe(Duration answers_take, Instant now);
 
  private:
   uint64_t sent_bytes_ = 0;
