@@ -198,8 +198,9 @@ void Connection::on_answer(const Control::Answer& answer, Instant arrived) {
 
 void Connection::on_sample(const PathMeter::Sample& sample, Instant arrived) {
   round_trip_.add(sample.round_trip, arrived);
-  if (outage_.has_begun(sample, datagram_bytes())) begin_outage(arrived);
-  if (const std::optional<Count> count = meter_.add(sample, datagram_bytes())) {
+  const std::optional<Count> count = meter_.add(sample, datagram_bytes());
+  if (outage_.has_begun(sample, meter_.delay() > kQueue, datagram_bytes())) begin_outage(arrived);
+  if (count) {
     // A cut acts on what leaves from now on, however long the acknowledgement has waited to be read.
     rate_.on_count(*count, account_.repairs.share_left(arrived) >= kShortOfRepairs, std::max(arrived, checked_));
   }

@@ -17,7 +17,7 @@ constexpr Duration kLongestFullness = 50ms;
 
 }  // namespace
 
-bool Outage::has_begun(const PathMeter::Sample& sample, size_t datagram_bytes) {
+bool Outage::has_begun(const PathMeter::Sample& sample, bool is_queued, size_t datagram_bytes) {
   if (sample.sent_bytes <= sent_bytes_) return false;
   const auto sent = static_cast<double>(sample.sent_bytes - std::exchange(sent_bytes_, sample.sent_bytes));
   const auto before = static_cast<double>(std::exchange(received_bytes_, sample.received_bytes));
@@ -26,6 +26,7 @@ bool Outage::has_begun(const PathMeter::Sample& sample, size_t datagram_bytes) {
   closed_for_ = std::max(lasts() ? closed_for_ : 0s, sample.loaded - passed_);
   if (lasts() || sample.sent < changed_) return false;
   excess_loss_bytes_ = std::max(excess_loss_bytes_ + (sent - received) - kLostForEachByte * received, 0.0);
+  if (is_queued && closed_for_ <= kLongestFullness) return false;
   return excess_loss_bytes_ > kLostDatagrams * static_cast<double>(datagram_bytes);
 }
 

@@ -15,8 +15,8 @@ class Outage {
     PathMtu mtu;
   };
 
-  /// Returns whether nearly all that was sent of late is lost.
-  bool has_begun(const PathMeter::Sample& sample, size_t datagram_bytes);
+  /// Returns whether nearly all that was sent of late is lost, unless a full queue may be the cause.
+  bool has_begun(const PathMeter::Sample& sample, bool is_queued, size_t datagram_bytes);
   void begin(Lessons before, Instant now);
   /// Returns what the link knew before, unless the path may only have been full: what that teaches is true.
   std::optional<Lessons> end(Instant now);

@@ -7,6 +7,9 @@
 
 namespace relaymesh::io {
 
+/// A delay that is more than one of the pacer's bursts makes.
+inline constexpr Duration kQueue = 4ms;
+
 /// What became of the datagrams that left between two acknowledged ones.
 struct Count {
   /// Fewer say little of a rate.
@@ -51,6 +54,8 @@ class PathMeter {
   /// What was lost while nothing came back says nothing of the rate.
   void discard_count() { first_.reset(); }
   std::optional<Count> add(const Sample& sample, size_t datagram_bytes);
+  /// Of the last sample on the way out, over the least that it has ever been.
+  [[nodiscard]] Duration delay() const { return delay_; }
 
  private:
   void follow_delay(const Sample& sample);

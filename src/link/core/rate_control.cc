@@ -21,8 +21,6 @@ constexpr Duration kLeastSlack = 5ms;
 constexpr Duration kLongestSlackRoundTrip = 200ms;
 /// A change of rate takes a round trip and this long to show in a count.
 constexpr Duration kCountLag = 15ms;
-/// More than one of the pacer's bursts makes.
-constexpr Duration kQueue = 4ms;
 
 /// A step in the delay stretches one count, and a queue that fills stretches each by this share.
 constexpr double kSwelling = 0.2;
