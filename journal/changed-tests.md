@@ -365,3 +365,9 @@ These verdicts are by the change's author.
 | `api_errors` expects `405` of a `POST` to a batch, and not of a `DELETE` | That now withdraws it | As strict |
 | `api_errors` leaves one operation and four codes to `api_stopping`, which demands them all | They need a stoppable channel | As strict |
 | `Multipart.RefusesWhatCouldBeReadInTwoWays` takes its overlong header from the limit | That rose from 4 to 16 KiB, for a part's properties | As strict |
+
+## A link in an outage
+
+| Test | Change |
+|---|---|
+| `Congestion.ALinkOutlastsAPolicerAtATenthOfItsRate` | No longer expected to fail. It takes 20 seeds in place of one, and checks the rate too |

@@ -139,6 +139,33 @@ TEST(Congestion, EndsThatWaitForAProcessorNeitherSlowTheLinkNorRepairAnything) {
   }
 }
 
+TEST(Congestion, MachinesThatRunInBurstsCarryWhatTheirTimeAllows) {
+  TwoEnds link(1000, 5ms);
+  link.waits_for_processor = 200ms;
+  link.share_of_processor = 0.67;
+  link.machines_wait = true;
+  EXPECT_GT(link.carried_mbps(4s, 100), 90);
+  EXPECT_NEAR(link.measures().mbps.value_or(0), 1000, 1);
+}
+
+TEST(Congestion, ALinkIsSoonBackAtItsRateAfterBurstsOfLossBehindAQueue) {
+  Duration longest{};
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    TwoEnds link(500, 40ms);
+    link.random = Random::from_seed(seed);
+    for (Way& way : link.ways) way = {40ms, 1000, 25ms};
+    for (const Instant end = link.now + 10s; link.now < end;) {
+      const Duration freeze = from_ms(200 * link.random.fraction());
+      for (Way& way : link.ways) way.free_at = std::max(way.free_at, link.now) + freeze;
+      link.run(freeze + from_ms(1 + 130 * link.random.fraction()), 100);
+    }
+    const Instant mended = link.now;
+    while (link.now < mended + 10s && link.carried_mbps(100ms, 100) < 70) continue;
+    longest = std::max(longest, link.now - mended);
+  }
+  known_bug("ms to recover", [&] { EXPECT_LT(to_ms(longest), 1000) << "ms to recover"; });
+}
+
 TEST(Congestion, ASenderThatRunsEveryFewMillisecondsStillFillsItsLink) {
   for (const double mbps : {200, 1000}) {
     TwoEnds link(mbps, 1ms);

@@ -69,7 +69,9 @@ Instant TwoEnds::run_end(size_t which) {
   Process& process = processes_[which];
   if (waits_for_processor > 0s && now > process.runs_until) {
     process.runs_from = now + Duration(random.below(waits_for_processor.count()));
-    process.runs_until = process.runs_from + Duration(random.below(waits_for_processor.count() / 10));
+    process.runs_until =
+        process.runs_from +
+        Duration(random.below(static_cast<uint64_t>(share_of_processor * waits_for_processor.count())));
   }
   if (now < process.runs_from) return process.runs_from;
   while (const std::optional<Datagrams> datagrams = end(which).poll(now)) carry(which, *datagrams);
@@ -100,7 +102,8 @@ void TwoEnds::run(Duration time, double mbps, size_t frame_bytes) {
   while (now < until) {
     for (size_t i = 0; i < 2; ++i) {
       if (now < processes_[i].runs_from) continue;
-      for (const auto& [arrived, datagram] : std::exchange(processes_[i].unread, {})) end(i).receive(datagram, arrived);
+      for (const auto& [arrived, datagram] : std::exchange(processes_[i].unread, {}))
+        end(i).receive(datagram, machines_wait ? now : arrived);
     }
     for (; !flying_.empty() && flying_.begin()->first <= now; flying_.erase(flying_.begin())) {
       const auto& [to, datagram] = flying_.begin()->second;

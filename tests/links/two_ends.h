@@ -58,8 +58,11 @@ class TwoEnds {
   Instant now = Instant(1000s);
   std::array<Way, 2> ways;           ///< By the end that sends.
   std::optional<double> taken_mbps;  ///< If end 1 is slow to take its frames.
-  /// Each end waits up to so long for a processor, and then has it for up to a tenth of that.
+  /// Each end waits up to so long for a processor, and then has it for up to that share of it.
   Duration waits_for_processor{};
+  double share_of_processor = 0.1;
+  /// It is the end's whole machine that waits, so datagrams are stamped only when that runs again.
+  bool machines_wait = false;
   std::vector<TcpFlow> downloads;  ///< They share the way from end 0.
   Random random = Random::from_seed(1);
   uint64_t sent_frames = 0;

@@ -229,8 +229,8 @@ std::optional<Datagrams> Connection::poll(Instant now, const Buffer& room) {
   pacer_.update(now, {.rate = rate_.rate(), .has_backlog = sendable_bytes() > 0, .is_troubled = is_troubled(now)});
   if (now < path_clears_at()) return std::nullopt;
   const std::optional<SendWindow::Repair> repair = outage_.lasts() ? std::nullopt : out_.next_repair();
-  if (repair && account_.repairs.share_left(now) < kShortOfRepairs && liveness_.silent_for(now) < 1s)
-    rate_.on_dear_repairs(now);
+  const bool are_dear = account_.repairs.share_left(now) < kShortOfRepairs || now - progressed_ > kLongestStarvation;
+  if (repair && are_dear && liveness_.silent_for(now) < 1s) rate_.on_dear_repairs(now);
   // An acknowledgement cannot say which sending of a repair came, so it takes pings to count their loss.
   const bool counts = repair && repair_bytes_since_ping_ >= Count::full_bytes(datagram_bytes()) &&
                       now >= control_sent_ + kLeastControlGap &&

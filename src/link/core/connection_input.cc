@@ -167,6 +167,7 @@ void Connection::follow_outage(const Control& control, Instant arrived) {
   if (std::optional<Outage::Lessons> before = outage_.end(arrived)) {
     meter_.discard_count();
     rate_ = before->rate;
+    rate_.resume(arrived);
     mtu_ = std::move(before->mtu);
   }
 }

@@ -18,8 +18,11 @@ class RateControl {
 
   /// A link that is short of repairs takes less loss for the path's own.
   void on_count(const Count& count, bool can_repair, Instant now);
-  /// Repairs keep leaving, and their savings run short. If no count has come for long, it slows down without one.
+  /// Repairs keep leaving, and either their savings run short or the stream stands still. If no count has come for
+  /// long, it slows down without one.
   void on_dear_repairs(Instant now);
+  /// It was set aside until now, and so has missed no count.
+  void resume(Instant now) { counted_ = now; }
 
  private:
   enum class Phase : uint8_t {
