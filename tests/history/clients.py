@@ -163,7 +163,7 @@ class Clients:
         was_mixed = self._was_mixed
         owed = GROUPS_AFTER_UPGRADE * was_mixed
         with ThreadPoolExecutor() as pool:
-            while not self._phases.closing.wait(chance.uniform(0, 0.05 if self._is_stoppable else 0.5)) or (
+            while not self._phases.closing.wait(chance.uniform(0, 0.05 if self._is_stoppable else 3)) or (
                     owed > 0 and not self._phases.over.is_set()):
                 is_mixed = self._phases.has_earlier_release
                 owed -= not is_mixed
