@@ -18,7 +18,23 @@ struct WithdrawOptions {
   std::string id;
   double wait_seconds = 60;
   bool json = false;
+  bool exact = false;
 };
+
+/// The hot folders give a name that is used again another id. This is that of the latest such file, or empty.
+Result<std::string> find_later_namesake(bank::Client& client, const WithdrawOptions& options) {
+  std::string latest;
+  if (options.exact) return latest;
+  RM_ASSIGN(bank::Page page, client.find_sent(options.peer, {&options.id, 1}));
+  while (!page.batches.empty() && page.batches.back().seq != page.accepted_through) {
+    const std::string next = bank::peer_path("outbox", options.peer, fmt::format("?after={}", page.batches.back().seq));
+    RM_ASSIGN(page, client.get(next, "/batches").and_then(bank::parse_page));
+    for (const bank::Batch& batch : page.batches) {
+      if (batch.name == options.id) latest = batch.id;
+    }
+  }
+  return latest;
+}
 
 /// The last answer, once it is final or the time is up.
 Result<bank::Answer> await_decision(bank::Client& client, const WithdrawOptions& options) {
@@ -34,7 +50,20 @@ Result<bank::Answer> await_decision(bank::Client& client, const WithdrawOptions&
 
 Status withdraw(const WithdrawOptions& options) {
   RM_ASSIGN(bank::Client client, options.gateway.client());
+  // The peer may be down, and no list is needed to say that there is nothing newer.
+  client.accept_stale_answers();
+  const auto refuse_namesake = [&](const std::string& later) -> Status {
+    if (later.empty()) return {};
+    return fail(
+        "{0:?} is the id of an earlier batch. The latest file of that name has the id {1:?}: withdraw that, or "
+        "give --exact for the earlier one",
+        options.id, later);
+  };
+  const Result<std::string> namesake = find_later_namesake(client, options);
+  RM_TRY(refuse_namesake(namesake.value_or("")));
   RM_ASSIGN(const bank::Answer answer, await_decision(client, options));
+  // A gateway that was catching up has stored the wish, and only now can list its batches.
+  if (!namesake && answer.status == 200) RM_TRY(find_later_namesake(client, options).and_then(refuse_namesake));
   if (options.json) fmt::print("{}\n", boost::json::serialize(answer.body));
   if (answer.status == 202) {
     return fail(
@@ -45,8 +74,8 @@ Status withdraw(const WithdrawOptions& options) {
   if (answer.status == 405) return fail("this gateway is too old to withdraw a batch");
   if (!answer.succeeded()) return fail("{} is not void: {}", options.id, answer.refusal().value().message);
   if (!options.json) {
-    fmt::print("{}: void. {} has not had batch {}, and never will\n", options.id, options.peer.label(),
-               bank::count_at(answer.body, "/seq"));
+    fmt::print("{}: void. {} has not had batch {}, accepted at {}, and never will\n", options.id, options.peer.label(),
+               bank::count_at(answer.body, "/seq"), bank::text_at(answer.body, "/proof/accepted_at"));
   }
   return flush_output();
 }
@@ -63,6 +92,7 @@ void add_withdraw(CLI::App& app) {
       ->check(CLI::Range(0.0, 1e6).description(""))
       ->type_name("SECONDS")
       ->capture_default_str();
+  command.add_flag("--exact", options->exact, "Go on though a later batch's file has ID as its name");
   command.add_flag("--json", options->json, "Print the answer, with its signed proof or receipt");
   options->gateway.add_options(command);
   command.footer(

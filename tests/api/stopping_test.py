@@ -100,6 +100,14 @@ class StoppingTest(TwoBanks):
         self.b.command("receive", "a", self.files / "in", "--channel", "pay")
         self.assertEqual(list(contents_of(self.files / "in").values()), [b"first", b"in-flight", b"right"])
 
+    def test_the_command_takes_no_earlier_batch_for_a_later_file_of_its_name(self) -> None:
+        self.assertEqual(self.pay("EOD.csv", PAST).outcome, "410 void")
+        self.stop_receiver()
+        self.assertEqual(self.pay("EOD.csv~2", "Batch-Name: EOD.csv", wait=0).status, 202)
+        words = ("withdraw", "b", "EOD.csv", "--channel", "pay")
+        self.assertIn('has the id "EOD.csv~2"', self.a.command(*words, status=1))
+        self.assertIn("has not had batch 2", self.a.command(*words, "--exact"))
+
     def test_a_batch_that_a_restarted_sender_may_have_sent_is_in_doubt(self) -> None:
         self.stop_receiver()
         self.assertEqual(self.pay("late", PAST, wait=0).status, 202)
