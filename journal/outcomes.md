@@ -38,6 +38,20 @@ Each step hashes the number of the last stopped batch, where the design had a co
 It has one old disk. With two, a backup can hold a decision that the sender never heard, while a later disk of the same bank has signed "in doubt". The hashes then differ for good.
 The sender shows the receiver its own proof, and the receiver changes that outcome and signs again. Only "in doubt" can be forced so. A difference that needs a lost disk at both banks stops the session, and says which store to move aside.
 
+## Measured
+
+Real processes on one busy machine, one run each.
+
+| Trial | Result |
+|---|---|
+| The peer is killed for 30 s, under payments that expire in 5 s | Of 441, none could be read: 411 were void, and the first 30 in doubt |
+| The same, paused | All 445 were void |
+| A file of 150 MB is withdrawn on its way, at 100 Mbit/s | Void after 1.5 s |
+| 100,000 pending batches, nearly all expired, and the peer returns | All had outcomes after 1.8 s. `receive` passed them in 6 s |
+
+That last trial showed a wrong guess: that only batches which had left were signed. A full run was signed into the transport's buffer though the peer was down, so thousands that never left were in doubt.
+A stoppable channel now ends a run only if bytes have lately left. Counting a signature as offered only once it has left would need the transport's word for safety, where this needs it only for speed.
+
 ## What stands in the way
 
 - A restart of either gateway puts in doubt what was in flight and is then stopped. A group that knows that it has lost nothing could say void, if its briefing carried the receiver's run.

@@ -108,6 +108,14 @@ class StoppingTest(TwoBanks):
         self.assertIn('has the id "EOD.csv~2"', self.a.command(*words, status=1))
         self.assertIn("has not had batch 2", self.a.command(*words, "--exact"))
 
+    def test_a_backlog_of_many_runs_that_never_left_is_void_and_not_in_doubt(self) -> None:
+        self.stop_receiver()
+        parts = multipart([(f"Batch-Id: {number}\r\n{PAST}", b"x") for number in range(1000)])
+        self.assertEqual(self.a.curl("POST", "/v1/outbox/b?channel=pay&wait=0", "--data-binary", "@-", "-H",
+                                     "Content-Type: multipart/mixed; boundary=frontier", stdin=parts).status, 202)
+        self.b.start()
+        self.assertEqual([self.ask("GET", each).outcome for each in ("0", "999")], 2 * ["410 void"])
+
     def test_a_batch_that_a_restarted_sender_may_have_sent_is_in_doubt(self) -> None:
         self.stop_receiver()
         self.assertEqual(self.pay("late", PAST, wait=0).status, 202)

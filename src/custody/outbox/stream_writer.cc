@@ -20,6 +20,8 @@ constexpr uint64_t kMostChunksPerSample = 128;
 constexpr uint64_t kBytesPerStepOfSampling = 1024 * 1024;
 /// New batches wait behind them, for about 20 s. Copies that the bank has collected are worth no longer.
 constexpr uint64_t kMostBridgedNames = 1'000'000;
+/// A busy channel's bytes leave more often than this, so it signs ahead and loses no speed.
+constexpr Duration kLongestGapInSending = 100ms;
 
 }  // namespace
 
@@ -118,8 +120,16 @@ void StreamWriter::allow(uint64_t seq, bool is_awaited) {
   pump();
 }
 
+bool StreamWriter::holds_signature() const {
+  if (payload_ || !signs_later_ || run_weight_ == 0 || seq_ >= allowed_ || book_.label_format() < kStoppableLabels ||
+      context_.runtime.now() - kLongestGapInSending < left_at_)
+    return false;
+  const EntryPtr next = book_.chain().has(seq_ + 1) ? book_.chain().at(seq_ + 1).value_or(nullptr) : nullptr;
+  return next && run_weight_ + run_weight(next->label.bytes) > most_run_weight_;
+}
+
 bool StreamWriter::has_more() const {
-  return !aborted_ && !awaits_vault() &&
+  return !aborted_ && !awaits_vault() && !holds_signature() &&
          (payload_ || recalled_ || mark_to_restore_ || owes_signature_ || (run_weight_ > 0 && !signs_later_) ||
           seq_ < std::max(allowed_, names_through_));
 }
@@ -355,6 +365,7 @@ Record StreamWriter::begin_batch(const Entry& entry) {
   if (is_awaited_ && seq_ == allowed_) channel_.hurry();
   signs_later_ = signs_later_ || channel_.before_leaving(lifetime_.guard([this] {
     signs_later_ = false;
+    left_at_ = context_.runtime.now();
     pump();
   }));
   return BatchRecord{.id = entry.label.id,

@@ -78,6 +78,9 @@ class StreamWriter {
   };
 
   [[nodiscard]] bool has_more() const;
+  /// A batch that has been signed is in doubt if it is stopped after its receiver's restart. So none that can be
+  /// stopped is signed into a channel from which nothing leaves.
+  [[nodiscard]] bool holds_signature() const;
   void look_for_recalled();
   /// Whether the next name is to come from a part of the vault that is not in hand.
   [[nodiscard]] bool awaits_vault() const;
@@ -140,6 +143,7 @@ class StreamWriter {
   uint64_t run_weight_ = 0;
   bool owes_signature_ = false;
   bool signs_later_ = false;  ///< One signature serves all the batches that share a generation.
+  Instant left_at_ = Instant::min();
   RecordCodec codec_;
   WayBack& way_back_;
   /// The next to send back. Returned batches take turns with runs.
