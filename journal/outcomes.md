@@ -55,4 +55,5 @@ A stoppable channel now ends a run only if bytes have lately left. Counting a si
 ## What stands in the way
 
 - A restart of either gateway puts in doubt what was in flight and is then stopped. A group that knows that it has lost nothing could say void, if its briefing carried the receiver's run.
+- Each proof hashes every stopped batch from its own to its head, so a bundle with 100,000 of them in a row was not exported and verified within a minute. Neighbours could share that work.
 - Properties do not count against the inbox's bytes, only against the disk's free room and the names kept in memory.
