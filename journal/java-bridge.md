@@ -17,3 +17,36 @@ A bank's hub speaks JMS. A first bridge of 183 lines moved 30,000 messages, but 
 | Building against ActiveMQ | Two setters by reflection | A dependency. Debian's offline repository cannot resolve its parent, and other brokers' users do not want it |
 
 Without the prefix `peer_`, a peer's property `JMSExpiration` or `AMQ_SCHEDULED_REPEAT` would have ActiveMQ drop or repeat a payment.
+
+## Results
+
+`tests/java/crossing_test.py`, with messages of 0.85 kB, two brokers on KahaDB, and two bridges at each end. All of it shared four cores of a machine whose load average was over 100, so the rates are floors.
+
+| Run | Outcome | Time |
+|---|---|---|
+| 100,000 messages, 50 kills of bridges, gateways and brokers, 6 pauses | Once, in order, with their properties | 122 s, mostly restarts |
+| The same again | **Out of order**, as told below | 136 s |
+| The same, after that fix | Once, in order, with their properties | 150 s |
+| 100,000 messages with no faults | The same | 38 s, or 2,600 a second |
+| 20,000 messages and 24 kills, between groups of three | The same | 57 s |
+
+The sender's round limits the rate. For 980 messages it took 45 ms to gather, 348 to send and check the receipts, and 52 to commit. The reader's took 147 ms for 560, beside its wait.
+Rounds do not overlap, since one session has one transaction. That was not pursued: channels run side by side.
+
+| Planted fault | Caught by |
+|---|---|
+| No exclusive consumer | The crossing, as messages out of order |
+| ActiveMQ's limit on redeliveries | The test of eight dead bridges |
+| The position commits 200 ms after the messages | At first nothing, since three kills at random times missed it. Two in three now fall as a delivery commits, and three runs of three failed |
+
+## The broker reordered a backlog
+
+The second full run failed: message 26,487 came in place of 25,487. The wrong guess was that an exclusive consumer always gets a queue from its head.
+ActiveMQ puts what a dead consumer held at the end of its list of redeliveries. A sender held its prefetch of 1,000, and 1,000 more that its transaction had taken. The next could take only 1,000 of those, and when it died too they went behind the rest.
+
+The prefetch is now over twice a round, so a transaction extends it only between its acknowledgement and its commit. Only the broker's policy closes that last gap, so the manual asks for it, and the crossing runs with it.
+
+## What is left
+
+- No other broker, and no TLS, was tried. Jakarta's package names need a rename of the imports.
+- A paused bridge stalls its queue until the broker drops it.

@@ -17,6 +17,8 @@ import javax.jms.Session;
 import javax.jms.TextMessage;
 import org.apache.activemq.ActiveMQConnectionFactory;
 import org.apache.activemq.broker.BrokerService;
+import org.apache.activemq.broker.region.policy.PolicyEntry;
+import org.apache.activemq.broker.region.policy.PolicyMap;
 import org.apache.activemq.command.ActiveMQQueue;
 
 /** A bank's hub, for the bridge's tests: ActiveMQ on loopback with its store in a folder, and a user of its queues. */
@@ -32,6 +34,11 @@ final class Hub {
   private Hub(String url, String folder) throws Exception {
     broker.setUseJmx(false);
     broker.setDataDirectory(folder);
+    // As docs/java.md asks, unless a test shows what the bridge does by itself.
+    PolicyEntry policy = new PolicyEntry();
+    policy.setUsePrefetchExtension(Boolean.getBoolean("extends"));
+    broker.setDestinationPolicy(new PolicyMap());
+    broker.getDestinationPolicy().setDefaultEntry(policy);
     broker.addConnector(url);
     broker.start();
     Connection connection = new ActiveMQConnectionFactory(url).createConnection();

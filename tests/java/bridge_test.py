@@ -1,6 +1,7 @@
 """The JMS bridge, where messages or positions are out of the ordinary."""
 
 import re
+import signal
 import time
 import unittest
 
@@ -17,7 +18,7 @@ class BridgeTest(TwoBanks):
         return super().network().set_channels("pay", "pay")
 
     def setUp(self) -> None:
-        self.hub = Hub(self)
+        self.hub = Hub(self, extends_prefetch=True)
         super().setUp()
 
     def await_collected(self, through: int) -> None:
@@ -94,6 +95,26 @@ class BridgeTest(TwoBanks):
         (failed,) = self.hub.take("payments.failed", 1)
         self.assertEqual((failed["text"], failed["properties"]["relaymesh_error"]), ("dropped", "dropped"))
         self.assertEqual((self.a.session()["accepted_through"], self.b.read(2).body), (2, b"resent"))
+
+    def test_order_holds_if_a_sender_dies_in_a_round_and_its_spare_before_one(self) -> None:
+        ids = self.hub.put("payments", [{"text": str(number)} for number in range(3000)])
+        first = Bridge(self, "out", self.a, self.hub)
+        eventually(lambda: self.hub.depth("payments") == 0, "it was warm enough to gather a full round")
+        self.a.kill()
+        ids += self.hub.put("payments", [{"text": str(number)} for number in range(4000)])
+        eventually(lambda: "trying again" in first.log(), "a round had begun")
+        spare = Bridge(self, "out", self.a, self.hub)
+        eventually(lambda: self.hub.consumers("payments") == 2, "the spare had come")
+        spare.process.send_signal(signal.SIGSTOP)
+        for left, bridge in ((1, first), (0, spare)):
+            bridge.kill()
+            eventually(lambda: self.hub.consumers("payments") == left, "the broker had dropped it")
+        self.a.start()
+        first.start()
+        eventually(lambda: self.hub.depth("payments") == 0, "all had crossed")
+        arrived = [batch["id"] for after in range(0, len(ids), 1000)
+                   for batch in self.b.curl("GET", f"/v1/inbox/bank-a?after={after}").json["batches"]]
+        self.assertTrue(arrived == ids)
 
     def test_a_reader_guesses_nothing_when_its_position_and_the_gateway_disagree(self) -> None:
         self.send("first", b"first")

@@ -143,6 +143,12 @@ class SendingTest(ClientTest):
 
             with self.assertRaisesRegex(Failed, cause):
                 self.send_all(batch_id, urls=Proxy(self, self.a, forge).url)
+
+        def drop_properties(request: bytes) -> tuple[bytes, bool]:
+            return ask(self.a, re.sub(rb"Batch-Properties: .*\n", b"", request)), True
+
+        with self.assertRaisesRegex(Failed, "without its properties"):
+            self.send_all({"id": "bare", "properties": PROPERTIES}, urls=Proxy(self, self.a, drop_properties).url)
         faults: dict[str, dict[str, object]] = {
             "unauthorized": {"token": "wrong"}, "unknown_channel": {"channel": "none"},
             "unavailable": {"urls": f"http://127.0.0.1:{free_port()}", "patience": 1}}

@@ -1,6 +1,7 @@
 """Messages cross between two brokers once, in order and with their properties, while everything is killed.
 
 Two bridges overlap at each end. RELAYMESH_CROSSING="MESSAGES KILLS" sets the size, and RELAYMESH_SEED the faults.
+With RELAYMESH_MEMBERS=3 each bank is a group.
 """
 
 import os
@@ -10,14 +11,15 @@ import time
 import unittest
 from typing import Any
 
-from banks import TwoBanks
+from banks import Bank, TwoBanks
 from fixture import eventually
 from jvm import Bridge, Hub
 
 MESSAGES, KILLS = map(int, os.environ.get("RELAYMESH_CROSSING", "6000 8").split())
 SEED = int(os.environ.get("RELAYMESH_SEED", random.randrange(1 << 32)))
+MEMBERS = int(os.environ.get("RELAYMESH_MEMBERS", 1))
 #: In each eight, in a random order.
-VICTIMS = ["out", "out", "out", "in", "in", "in", "gateway", "broker"]
+VICTIMS = ["out", "out", "out", "in", "in, as it delivers", "in, as it delivers", "gateway", "broker"]
 
 
 def payment(number: int) -> Any:
@@ -31,7 +33,11 @@ def payment(number: int) -> Any:
 class CrossingTest(TwoBanks):
     def setUp(self) -> None:
         self.source, self.sink = Hub(self), Hub(self)
-        super().setUp()
+        self.lab = self.start(self.network(), *(("--members", MEMBERS) if MEMBERS > 1 else ()))
+        endings = [f".{number + 1}" for number in range(MEMBERS)] if MEMBERS > 1 else [""]
+        self.gateways = [[Bank(self.lab, name + ending, peer) for ending in endings]
+                         for name, peer in (("bank-a", "bank-b"), ("bank-b", "bank-a"))]
+        self.a, self.b = (members[0] for members in self.gateways)
         self.ids: list[str] = []
         self.random = random.Random(SEED)
 
@@ -55,14 +61,16 @@ class CrossingTest(TwoBanks):
         if victim == "broker":
             self.random.choice([self.source, self.sink]).crash()
         elif victim == "gateway":
-            bank = self.random.choice([self.a, self.b])
+            bank = self.random.choice(self.random.choice(self.gateways))
             bank.kill()
             bank.start()
         else:
-            # The broker serves the sender that came first.
-            bridge = self.senders[0] if victim == "out" else self.holder()
             if victim == "out":
+                # The broker serves the sender that came first.
                 self.senders.reverse()
+            bridge = self.senders[-1] if victim == "out" else self.holder()
+            if victim == "in, as it delivers":
+                self.await_arrivals(min(self.sink.depth("payments") + 1, len(self.ids)))
             bridge.kill()
             bridge.start()
 
@@ -78,8 +86,9 @@ class CrossingTest(TwoBanks):
         share = MESSAGES // (KILLS + 1)
         self.produce(share)
         began = time.monotonic()
-        self.senders = [Bridge(self, "out", self.a, self.source) for _ in range(2)]
-        self.readers = [Bridge(self, "in", self.b, self.sink, name=number) for number in range(2)]
+        a, b = (",".join(member.api for member in members) for members in self.gateways)
+        self.senders = [Bridge(self, "out", self.a, self.source, gateway=a) for _ in range(2)]
+        self.readers = [Bridge(self, "in", self.b, self.sink, gateway=b, name=number) for number in range(2)]
         victims = [victim for _ in range(0, KILLS, 8) for victim in self.random.sample(VICTIMS, 8)][:KILLS]
         for number, victim in enumerate(victims, 1):
             self.await_arrivals((number - 1) * share + 1)
@@ -87,7 +96,7 @@ class CrossingTest(TwoBanks):
             if number % 8 == 4:
                 self.pause_the_reader()
             # So that kills fall in every step of a round.
-            time.sleep(self.random.uniform(0, 0.3))
+            time.sleep(0 if victim == "in, as it delivers" else self.random.uniform(0, 0.3))
             print(f"{time.monotonic() - began:.1f} s: killing {victim}, with",
                   len(self.ids) - self.sink.depth("payments"), "on their way")
             self.kill(victim)

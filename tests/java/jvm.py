@@ -38,15 +38,16 @@ class Driver:
 
 
 class Hub:
-    def __init__(self, test: TwoBanks) -> None:
-        self._test, self._port, self._folder = test, free_port(), test.folder()
+    def __init__(self, test: TwoBanks, extends_prefetch: bool = False) -> None:
+        self._test, self._port = test, free_port()
+        self._words = (f"-Dextends={extends_prefetch}", "Hub", self._port, test.folder())
         self.url = f"tcp://127.0.0.1:{self._port}"
-        self._driver = Driver(test, "Hub", self._port, self._folder)
+        self._driver = Driver(test, *self._words)
 
     def crash(self) -> None:
         self._driver.process.kill()
         self._driver.process.wait()
-        self._driver = Driver(self._test, "Hub", self._port, self._folder)
+        self._driver = Driver(self._test, *self._words)
 
     def put(self, queue: str, messages: list[Any]) -> Any:
         """Gives their ids."""

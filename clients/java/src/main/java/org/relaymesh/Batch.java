@@ -107,6 +107,12 @@ public final class Batch {
     return sha256;
   }
 
+  /** A repeat keeps the first one's trace. */
+  boolean hasItsPropertiesIn(Map<String, String> signed) {
+    return properties.entrySet().stream().allMatch(own -> own.getValue().equals(signed.get(own.getKey()))
+        || own.getKey().equals("traceparent") || own.getKey().equals("tracestate"));
+  }
+
   Past past() {
     return past;
   }

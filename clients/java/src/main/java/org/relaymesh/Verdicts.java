@@ -31,6 +31,9 @@ final class Verdicts {
         || !receipt.to().equals(channel.peer()) || !receipt.channel().equals(channel.name())) {
       throw GatewayException.badAnswer("the receipt is not for the batch " + batch.id());
     }
+    if (!batch.hasItsPropertiesIn(receipt.properties())) {
+      throw GatewayException.badAnswer(batch.id() + " has crossed without its properties: upgrade the gateway");
+    }
     checkSignature(receipt);
     return Optional.of(receipt.stop().isEmpty() ? new Outcome.Stored(receipt)
         : new Outcome.Stopped(!receipt.stop().equals("void"), receipt.toJson()));

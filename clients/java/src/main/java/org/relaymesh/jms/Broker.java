@@ -69,6 +69,10 @@ final class Broker {
       // By default, a message that seven killed bridges had held would go to the dead letters.
       Object policy = connection.getClass().getMethod("getRedeliveryPolicy").invoke(connection);
       policy.getClass().getMethod("setMaximumRedeliveries", int.class).invoke(policy, -1);
+      // ActiveMQ reorders what a dead consumer held unless the next can hold it all. So none may hold more than its
+      // prefetch, as it would once a transaction had taken half of that.
+      Object prefetch = connection.getClass().getMethod("getPrefetchPolicy").invoke(connection);
+      prefetch.getClass().getMethod("setQueuePrefetch", int.class).invoke(prefetch, 2 * Outbound.MOST_MESSAGES + 100);
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("this release of ActiveMQ is not supported", e);
     }

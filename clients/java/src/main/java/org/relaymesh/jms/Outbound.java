@@ -20,7 +20,7 @@ import org.relaymesh.Outcome;
  */
 final class Outbound implements Bridge.Direction {
   private static final System.Logger LOG = System.getLogger(Outbound.class.getName());
-  private static final int MOST_MESSAGES = 1000;
+  static final int MOST_MESSAGES = 1000;
   private static final int MOST_BYTES = 3 << 20;
   /** A round takes the messages that follow within this of each other, up to {@code LONGEST_GATHERING_NS}. */
   private static final long GAP_MS = 2;
@@ -48,6 +48,7 @@ final class Outbound implements Bridge.Direction {
       List<Batch> batches = new ArrayList<>();
       long end = System.nanoTime() + LONGEST_GATHERING_NS;
       long bytes = 0;
+      int taken = 0;
       for (Message message = first; message != null; ) {
         try {
           Batch batch = Messages.toBatch(message, settings.stoppable());
@@ -57,7 +58,7 @@ final class Outbound implements Bridge.Direction {
         } catch (IllegalArgumentException e) {
           fail(session, failed, message, new Outcome.Refused("unfit", e.getMessage()));
         }
-        boolean hasRoom = batches.size() < MOST_MESSAGES && bytes < MOST_BYTES && System.nanoTime() - end < 0;
+        boolean hasRoom = ++taken < MOST_MESSAGES && bytes < MOST_BYTES && System.nanoTime() - end < 0;
         message = hasRoom ? queue.receive(GAP_MS) : null;
       }
       List<Outcome> outcomes = outbox.send(batches);
