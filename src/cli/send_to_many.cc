@@ -36,6 +36,8 @@ struct Recipient {
   std::pair<uint64_t, std::string> latest;
   std::string problem;
   bool is_refused = false;
+  /// The first file with no receipt is void or in doubt.
+  bool is_stopped = false;
 };
 
 struct Audience {
@@ -110,6 +112,10 @@ class Circular {
           recipients_.size());
     }
     if (unfinished == 0) return {};
+    if (std::ranges::any_of(recipients_, &Recipient::is_stopped)) {
+      return fail("{} of {} peers lack some file. One that was stopped needs a new id to be sent again", unfinished,
+                  recipients_.size());
+    }
     return fail(
         "{} of {} peers lack some file. The gateway keeps trying those that are spooled: keep your copy, and run the "
         "same command again, which sends only what is missing",
@@ -132,6 +138,7 @@ class Circular {
 
   [[nodiscard]] std::string explain(const Recipient& one) const {
     if (one.receipts.size() == files_.size()) return "stored";
+    if (one.is_stopped) return one.problem;
     const std::string state =
         one.accepted == files_.size() ? "spooled" : files_[one.accepted].id + " is not known to be spooled";
     return one.problem.empty() ? state : state + ": " + one.problem;
@@ -233,6 +240,7 @@ class Circular {
     if (!answers) return note(answers.error().message);
     const bank::Answer& first = answers->front();
     one.sent_bytes = bank::count_at(first.body, "/sent_bytes");
+    one.is_stopped = first.is_stopped();
     if (first.status == 202) return note(bank::text_at(first.body, "/problem"));
     if (first.code() == "unknown_batch") {
       // The gateway has lost its disk, or a fork was resolved.
