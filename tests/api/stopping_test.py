@@ -41,6 +41,10 @@ class StoppingTest(TwoBanks):
         void = self.pay("late", PAST)
         self.assertEqual((void.outcome, void.json["seq"]), ("410 void", 2))
         self.assertEqual(self.pay("late").json, void.json)
+        self.assertEqual(self.pay("first", PAST).outcome, "409 id_conflict")
+        (self.files / "late").write_text("late")
+        self.assertIn("needs a new id",
+                      self.a.command("send", "--all", self.files / "late", "--channel", "pay", status=1))
         self.assertEqual(self.pay("next", "After: late").outcome, "412 predecessor_stopped")
         receipt = self.pay("next", "After: late", "After-Outcome: any", "Batch-Expires: 2999-01-01T00:00:00Z").json
         self.assertEqual((receipt["seq"], receipt["version"]), (3, 4))
@@ -66,7 +70,6 @@ class StoppingTest(TwoBanks):
         self.a.command("bundle", "export", "--output", self.files / "exported")
         bundle = (self.files / "exported").read_text()
         self.assertIn("3, from batch 1 to 5. Void or in doubt, with no receipt: 2\n", self.verify("bundle", bundle))
-        (self.files / "late").write_text("late")
         self.assertIn("has no receipt", self.verify("bundle", bundle, "--batch", self.files / "late", status=1))
 
         self.assertIn("1 of 1 files were stopped", self.a.command(

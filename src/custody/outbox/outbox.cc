@@ -525,6 +525,17 @@ Outcome<Label> Outbox::number(Incoming& incoming) {
   if (seq) {
     RM_TRY(check_same(*seq, label));
     RM_TRY(check_same_properties(*seq, asked.properties));
+    // Each try may count its expiry from another moment, so only the lack of one is a conflict.
+    if (asked.expires_at && book_.chain()
+                                .info(*seq)
+                                .map([](const BatchInfo& first) { return !first.details.expires_at(); })
+                                .value_or(false)) {
+      if (!is_cut_off()) RM_TRY(check_current());
+      return custody::deny(Code::kIdConflict,
+                           "batch {} to {} has this name and these bytes, and no expiry. Repeat it without one, or "
+                           "withdraw it",
+                           *seq, book_.label());
+    }
     if (intake.payload() && book_.lacks_bytes(*seq)) sender_.supply(*seq, intake.payload());
     return label;
   }
