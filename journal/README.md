@@ -164,6 +164,8 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Mending an old copy](mending-copies.md)
 - [Each disk's room has one owner](room-grants.md)
 - [A group's processor time](group-cpu.md)
+- [Workers in a member](workers-in-a-member.md)
+- [A restart while a site is lost](restart-beside-a-lost-site.md)
 - [Sites and a witness](sites.md)
 - [Sites under real power cuts](sites-and-power-cuts.md)
 - [Taking over with no majority](takeovers.md)
@@ -223,7 +225,6 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [The ledger is too high while an attacker moves (open)](bugs/ledger-counts-dropped-frames.md)
 - [Three forks come though the receiver's disk is sound (open)](bugs/forks-with-one-sound-disk.md)
 - [Two mixers can draw dependent weights (open)](bugs/mixers-draw-dependent-weights.md)
-- [Two very slow disks of three stop the sound member's shards (open)](bugs/two-slow-disks-stop-a-shard.md)
 - [`infeasible` came late, and batches crossed the broken cut](bugs/late-refusals.md)
 
 ## Fixed bugs
@@ -333,6 +334,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A leading line break, or a whole URL, got `400`](bugs/leading-crlf-or-whole-url.md)
 - [A limit on threads aborted a gateway](bugs/thread-limit-aborts-gateway.md)
 - [A limited token saw other peers' files, and all metrics](bugs/limited-token-sees-too-much.md)
+- [A member that stalled was not heard while it had a dead end or a failed disk](bugs/stalling-member-is-not-heard.md)
 - [A policer at a tenth of the rented rate closed a very short link](bugs/policer-closes-a-short-link.md)
 - [A link crawled once its repairs were spent](bugs/link-crawls-without-repairs.md)
 - [A link stayed closed on the word of a process that was gone](bugs/report-outlives-its-process.md)
@@ -743,6 +745,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Two pauses of a group that were seen once, and did not repeat](bugs/two-unexplained-pauses-of-a-group.md)
 - [Two peers' batches of one name in one folder: one was lost](bugs/two-peers-one-folder.md)
 - [Two restarts left a shard unserved when the disks were over half full](bugs/two-restarts-wedge-half-full-group.md)
+- [Two very slow disks of three stop the sound member's shards](bugs/two-slow-disks-stop-a-shard.md)
 - [Under `--collect removed`, a file that `files fetch` asked for is collected](bugs/fetch-request-loses-to-removal.md)
 - [Under `--settle`, a growing file was sent in pieces](bugs/slow-look-cuts-settling.md)
 - [Undoing a thief's map crashed every node, and left no audit line](bugs/undoing-a-thiefs-map-crashes-nodes.md)

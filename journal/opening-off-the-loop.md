@@ -24,11 +24,20 @@ All are from stores in memory, on four cores of a busy machine.
 
 A failover with 32 million names was not run.
 
-## What is left
+## A second pause
 
-A second pause, of the new owner 17 s after the first, stopped that shard for over a minute. Virtual time shows the same on 30 seeds of 30, and the wait is one check of the store.
-The first owner's copy is still being mended. So the third member claims with no copy that can go on from its log, and a whole one is taken only once its own has been checked. Its claim deposes the paused owner, though that is back within a second.
-The check is the table's last row, and was made faster afterwards. To let the returning owner carry on would change the rules of a claim, and their model first. That was not tried.
+A second pause, of the new owner 17 s after the first, stopped that shard for over a minute. Virtual time showed the same on 30 seeds of 30, and the wait was one check of the store.
+The first owner's copy is still being mended. So the third member claims with no copy that can go on from its log, and a whole one is taken only once its own has been checked. Its claim deposed the paused owner, though that was back within a second.
+
+| Option | Verdict |
+|---|---|
+| Let the returning owner carry on after the claim | It changes the rules of a claim, and their model. Not built |
+| Wait for any owner whose shard has only two copies | A small shard that waits its turn to be mended would lose its failover of 2 s. Not built |
+| **Wait for a quarter of the time that this shard's mending has taken** | Chosen. It only decides when to try. The next owner would take at least as long, so a dead owner costs a quarter more, and a killed one nothing |
+
+An owner that is really lost then still costs the whole check. Rule 11 needs that.
+
+## Slow openings in tests
 
 The group's tests on virtual time open a store within the call, as they did. Slow openings have two tests of their own, and half of the simulator's seeds.
 Two older tests failed when opening took one more job, and on about half of 20 other seeds either way:

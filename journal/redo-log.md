@@ -39,7 +39,7 @@ Only the system calls of a 3 kB commit, on ext4 with no journal, on four cores o
 
 The 24 stores shared 1,000 to 2,000 syncs of the log a second. Their ring had 8 MiB, and one thread synced their 96 files in turn whenever it was half full.
 With those synced only once a second, the third row had 17,900 to 24,000. So the ring may be what limits a busy member: measure its size, and sync the files side by side.
-The last row mixes cached and direct writes in one segment. Leave it until a profile asks for it.
+The last row mixes cached and direct writes in one segment. It was left until [a profile asked for it](workers-in-a-member.md#a-commit-in-turn).
 
 ## What was built
 
@@ -58,8 +58,6 @@ The sixteen rules and the messages stand, so old and new members mix. A journal'
 | The log is written past the page cache | Through it | Both copies and a sync took 265 and 267 µs through it, and 287 and 278 past it |
 | An owner holds `naming_` through a commit | It holds a lock on each journal | A large commit would have held up every new segment and every filling |
 | An owner's position vouches for the journal's header | For the end of the commit's own frame | The header now lags by a commit, so a journal that was restored to one commit earlier would have passed |
-
-The chunk of a small commit is still written past the cache first, which takes about 100 µs of the 370.
 
 ## What it gained
 

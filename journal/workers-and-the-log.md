@@ -1,7 +1,7 @@
 # Workers and the log
 
 A lone gateway can run on several loops, its *workers*. [The architecture](../docs/architecture.md#workers) has the result. This page has the gateway's side. The other parts are [the switch](switch.md), [a store for each worker](a-store-for-each-worker.md),
-[room across loops](room-across-loops.md) and [the redo log](redo-log.md). A member of a group still has one worker.
+[room across loops](room-across-loops.md) and [the redo log](redo-log.md). [A member of a group](workers-in-a-member.md) has them too.
 
 ## The problem
 
@@ -98,14 +98,3 @@ So a bank with few peers and very many small batches has to set `workers` itself
 
 - Each direction of a peer may hold only as much as is still free. With one plain limit, a single silent peer would stop all.
 - The refusal is `503 catching_up`. Clients of 0.4.1 would not repeat a new code, and `429` would tell them that a repeated batch is surely not held.
-
-## Still to do: workers in a member
-
-The seam is `group::Host`. A store already uses only the runtime and the disk that it is given, and `Recorder` is thread-safe. So the store moves to a worker, and its `Tenure` stays on the control loop.
-
-- A disk job passes through the tenure, which posts its end back once rule 1 allows.
-- Each such job carries a summary of the shard: its briefing, yield, formats and condition. `Host` answers from the last, so a briefing still goes with the writes.
-- `close` becomes asynchronous. `Recorder::close` still stops all writes at once, and rule 2 is still asked on the control loop.
-- `Endpoint::set_peers` and a member's claims must go through the switch.
-
-Feeds stay on the control loop. The loops of a group took 2.7 to 3.3 CPU-s a GB together, which caps it near 8 Gbit/s (estimate). Until then the branches between a lone gateway and a member stay.

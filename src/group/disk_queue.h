@@ -32,6 +32,8 @@ class DiskQueue {
   void release() {
     if (--holds_ == 0 && std::exchange(is_due_, false)) run_first();
   }
+  /// Whether the last job is behind another, and so has not begun.
+  [[nodiscard]] bool has_waiting_job() const { return jobs_.size() > 1; }
   [[nodiscard]] bool is_idle() const { return jobs_.empty(); }
 
  private:

@@ -53,11 +53,13 @@ struct Extensions<Heartbeat> {
   static constexpr uint64_t kBalance = 9;
   static constexpr uint64_t kContacts = 10;
   static constexpr uint64_t kFenced = 11;
-  static constexpr uint64_t kStall = 20;
   static constexpr uint64_t kDeadEnds = 13;
   static constexpr uint64_t kFailed = 14;
+  static constexpr uint64_t kFilling = 15;
+  static constexpr uint64_t kStall = 20;
   static constexpr uint64_t kStoreFormat = 21;
 
+  /// In the order of the tags, or the reader refuses it.
   static void write(Writer& out, const Heartbeat& heartbeat) {
     write_extension(out, kPromised, [&](Writer& value) { value.varint(heartbeat.promised_bytes); });
     write_extension(out, kFree, [&](Writer& value) { value.varint(heartbeat.free_bytes); });
@@ -74,9 +76,14 @@ struct Extensions<Heartbeat> {
     put_extension(out, kBalance, heartbeat.balance);
     put_extension(out, kContacts, heartbeat.contacts);
     if (heartbeat.is_fenced) put_extension(out, kFenced, true);
-    if (heartbeat.stall > 0s) write_extension(out, kStall, [&](Writer& value) { value.varint(heartbeat.stall / 1ms); });
     if (!heartbeat.dead_ends.empty()) put_extension(out, kDeadEnds, heartbeat.dead_ends);
     if (heartbeat.health.has_failed) put_extension(out, kFailed, true);
+    if (std::ranges::any_of(heartbeat.shards, [](const Stance& stance) { return stance.filling_for >= 1s; })) {
+      write_extension(out, kFilling, [&](Writer& value) {
+        for (const Stance& stance : heartbeat.shards) value.varint(stance.filling_for / 1s);
+      });
+    }
+    if (heartbeat.stall > 0s) write_extension(out, kStall, [&](Writer& value) { value.varint(heartbeat.stall / 1ms); });
     if (heartbeat.store_format > 0) put_extension(out, kStoreFormat, heartbeat.store_format);
   }
   static void read(Reader& in, Heartbeat& heartbeat) {
@@ -97,6 +104,8 @@ struct Extensions<Heartbeat> {
       if (tag == kDeadEnds) get_extension(value, heartbeat.dead_ends);
       if (tag == kFailed) get_extension(value, heartbeat.health.has_failed);
       if (tag == kStoreFormat) get_extension(value, heartbeat.store_format);
+      for (ShardId shard = 0; tag == kFilling && shard < kShards; ++shard)
+        heartbeat.shards[shard].filling_for = static_cast<int64_t>(std::min<uint64_t>(value.varint(), UINT32_MAX)) * 1s;
       if (tag != kPace) return;
       heartbeat.health.slowness = static_cast<Slowness>(value.varint());
       heartbeat.save_time = static_cast<int64_t>(value.varint()) * 1ms;

@@ -50,6 +50,8 @@ struct Stance {
   uint32_t copies = 0;
   bool is_claiming = false;  ///< With a number, which a new claim would overtake.
   uint64_t batch_bytes = 0;  ///< While it is open.
+  /// For how long it has been making or mending a copy. An extension of the heartbeat, in whole seconds.
+  Duration filling_for{};
 };
 
 /// What an inventory says beside its records and holdings.

@@ -146,6 +146,7 @@ Stance Shard::stance() const {
     // A removed member may be stopped as soon as it has no vote.
     const bool stays = context_.listed.contains(member) || pledge().record.roster.contains(member);
     stance.copies += stays && tenure_->feed_of(member)->is_ready() ? 1 : 0;
+    stance.filling_for = std::max(stance.filling_for, tenure_->feed_of(member)->filling_for());
   }
   return stance;
 }

@@ -84,6 +84,8 @@ class Shard final : private Claim::Claimant {
   /// The second holder is first in the order, or is the way to one in this site who is.
   [[nodiscard]] bool second_leads_to_first() const;
   [[nodiscard]] bool should_take_over() const;
+  /// The silent owner may only be paused, and a claim would have to begin its long work on a copy again.
+  [[nodiscard]] bool is_worth_awaiting(MemberId owner) const;
   /// By their last writes of the pledges.
   [[nodiscard]] bool is_far_slower(MemberId member, MemberId other) const;
   /// Another member's claim is under way. It ends by itself, while two that overtake each other might never.

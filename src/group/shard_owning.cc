@@ -26,6 +26,9 @@ constexpr Duration kLeastChoicePause = 1s;
 constexpr Duration kMostChoicePause = 10min;
 constexpr Duration kLongestDeferral = 60s;
 constexpr Duration kLongestLevellingStall = 1s;
+/// If the owner is dead after all, the wait for it adds at most this part to the shard's stall.
+constexpr int kPartOfFillAwaited = 4;
+constexpr Duration kLongestWaitForOwner = 10s;
 
 }  // namespace
 
@@ -165,7 +168,7 @@ bool Shard::should_take_over() const {
   if (!may_follow_record()) return false;
   const MemberId other = record.other_holder(context_.self);
   const Stance* theirs = stance_of(other);
-  if (theirs == nullptr) return own.is_live || other == 0 || context_.is_gone(other);
+  if (theirs == nullptr) return (own.is_live && !is_worth_awaiting(other)) || other == 0 || context_.is_gone(other);
   // One that has the store open is changing terms, and closes it by itself if that fails.
   if (theirs->is_serving || theirs->is_open || yielded_) return false;
   if (!theirs->holding.counts_for(record) || theirs->holding.gives_way_to(own, record)) return true;
@@ -178,6 +181,15 @@ bool Shard::should_take_over() const {
   // The other would wait for as long as this claim took.
   if (is_far_slower(context_.self, other)) return overdue > kSavesOfPrecedence * context_.last_save_of(context_.self);
   return overdue > 0s || (record.owner == context_.self && context_.is_staying(context_.self));
+}
+
+bool Shard::is_worth_awaiting(MemberId owner) const {
+  const auto found = context_.others.find(owner);
+  if (found == context_.others.end() || found->second.has_hung_up) return false;
+  const Stance& last = found->second.said.shards[id_];
+  const Duration grace = std::min(last.filling_for / kPartOfFillAwaited, kLongestWaitForOwner);
+  return last.is_serving && last.copies <= 2 && last.promise == pledge().promise &&
+         context_.now() - found->second.heard < grace;
 }
 
 bool Shard::is_far_slower(MemberId member, MemberId other) const {

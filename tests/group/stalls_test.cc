@@ -63,8 +63,25 @@ TEST(Stalls, NoneIfALargeShardsOwnerPausesWhileTheOneBeforeIsMended) {
   ASSERT_TRUE(confirms_within(group, 2s));
   group.run_traffic(15s);
   pause_owner();
-  known_bug("it stops", [&] { EXPECT_TRUE(confirms_within(group, 10s)) << "it stops"; });
+  EXPECT_TRUE(confirms_within(group, 2s));
   EXPECT_TRUE(group.run_until_whole({1, 2, 3}, 5min));
+  EXPECT_EQ(group.violation, std::nullopt);
+}
+
+TEST(Stalls, AnOwnerThatStaysSilentIsAwaitedForAQuarterOfTheMendingSoFar) {
+  VirtualGroup group(3, 1);
+  settle(group);
+  group.first_store_check_time = 1min;
+  group.set_paused(1, true);
+  group.run_traffic(700ms);
+  group.set_paused(1, false);
+  group.run_traffic(12s);
+  const group::Term before = group.member(3)->report().shards[0].record.term;
+  group.first_store_check_time = {};
+  group.set_paused(group.member(3)->owner(0).value(), true);
+  EXPECT_FALSE(confirms_within(group, 2s));
+  EXPECT_TRUE(confirms_within(group, 2s));
+  EXPECT_GT(group.member(3)->report().shards[0].record.term, before);
   EXPECT_EQ(group.violation, std::nullopt);
 }
 
@@ -206,7 +223,8 @@ TEST(Stalls, NoneForLongIfBothOtherMembersDisksAreVerySlow) {
   group.run_traffic(30s);
   group.longest_gap = {};
   group.run_traffic(120s);
-  known_bug("it stops", [&] { EXPECT_TRUE(confirms_within(group, 15s) && group.longest_gap[0] < 15s) << "it stops"; });
+  EXPECT_TRUE(confirms_within(group, 15s));
+  EXPECT_LT(to_seconds(group.longest_gap[0]), 15);
 }
 
 TEST(Stalls, NoCopyCountsOnAMemberThatIsNoLongerListed) {
@@ -262,6 +280,21 @@ TEST(Stalls, NoneWhileAnotherMemberHasTheRelaysThatTheOwnerLacks) {
   group.peers_are_cut_off = true;
   const auto has_moved = [&] { return group.member(3)->owner(0) != 1; };
   EXPECT_TRUE(group.time.run_until(has_moved, 20s));
+}
+
+TEST(Heartbeat, IsReadWithAllItsExtensionsAtOnce) {
+  group::Heartbeat said{.health = {.has_failed = true},
+                        .has_leftovers = true,
+                        .is_fenced = true,
+                        .stall = 300ms,
+                        .dead_ends = {3},
+                        .store_format = 1};
+  said.shards[2].filling_for = 4s;
+  const std::optional<group::Message> heard = group::parse_message(flatten(group::encode(said).pieces));
+  ASSERT_TRUE(heard);
+  const auto& read = std::get<group::Heartbeat>(*heard);
+  EXPECT_EQ(std::tie(read.health, read.stall, read.dead_ends, read.shards[2].filling_for),
+            std::tie(said.health, said.stall, said.dead_ends, said.shards[2].filling_for));
 }
 
 TEST(StoreFormat, RisesOnlyOnceEveryListedMemberIsHeardToReadIt) {

@@ -309,14 +309,14 @@ struct Copy::Step {
 
 void Copy::settle(std::vector<Operation> to_make, bool moves_mark, Task done) {
   // A step that marks is awaited, so nothing more may delay it.
-  const bool joins = waiting_ && !waiting_->moves_mark;
-  const std::shared_ptr<Step> step = joins ? waiting_ : std::make_shared<Step>();
+  const bool joins = last_step_ && queue_.has_waiting_job() && !last_step_->moves_mark;
+  const std::shared_ptr<Step> step = joins ? last_step_ : std::make_shared<Step>();
   std::ranges::move(to_make, std::back_inserter(step->operations));
   step->moves_mark = moves_mark;
   step->position = made_;
   step->done = std::move(done);
   if (joins) return;
-  waiting_ = queue_.is_idle() ? nullptr : step;
+  last_step_ = step;
   queue_.add(
       [step, files = files_]() -> DiskStatus {
         const std::span all(step->operations);
@@ -330,7 +330,7 @@ void Copy::settle(std::vector<Operation> to_make, bool moves_mark, Task done) {
         return {};
       },
       [this, step] {
-        waiting_.reset();
+        if (last_step_ == step) last_step_.reset();
         settled_ = step->position;
         free_bytes_ = step->free_bytes;
         size_bytes_ = step->size_bytes;
@@ -339,11 +339,8 @@ void Copy::settle(std::vector<Operation> to_make, bool moves_mark, Task done) {
 }
 
 void Copy::add_job(DiskQueue::Job job, Task done) {
-  waiting_.reset();
-  queue_.add(std::move(job), [this, done = std::move(done)] {
-    waiting_.reset();
-    done();
-  });
+  last_step_.reset();
+  queue_.add(std::move(job), std::move(done));
 }
 
 Task Copy::begin_mending(Position position, const std::vector<Operation>& creations) {

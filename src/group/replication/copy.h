@@ -97,9 +97,9 @@ class Copy {
   std::deque<Place> former_;  ///< Where it left each of the last few.
   Position made_;             ///< Once the queue is through.
   Position settled_;
-  std::deque<Position> unmarked_;   ///< After each of the owner's operations that marks, until it is made.
-  std::set<std::string> unsynced_;  ///< Files of the store.
-  std::shared_ptr<Step> waiting_;   ///< The last in the queue, if it may yet take more.
+  std::deque<Position> unmarked_;    ///< After each of the owner's operations that marks, until it is made.
+  std::set<std::string> unsynced_;   ///< Files of the store.
+  std::shared_ptr<Step> last_step_;  ///< If it is the last job in the queue.
   uint64_t free_bytes_ = UINT64_MAX;
   uint64_t size_bytes_ = UINT64_MAX;
   /// Of the last `Settled` that it wrote.

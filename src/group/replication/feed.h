@@ -52,6 +52,7 @@ class Feed {
   [[nodiscard]] uint64_t free_bytes() const;
   /// For how long shipments have waited with no progress.
   [[nodiscard]] Duration stalled_for() const;
+  [[nodiscard]] Duration filling_for() const { return awaits_adoption_ ? context_.now() - began_ : Duration(); }
 
  private:
   struct Reading {
@@ -78,6 +79,7 @@ class Feed {
   std::deque<uint64_t> unapplied_;  ///< The bytes of each shipment that waits.
   Applied applied_;
   Bytes briefing_;  ///< As last shipped.
+  Instant began_ = context_.now();
   Instant progressed_;
   Instant last_shipped_;
   /// Of the last shipment with operations. A nudge must not put off those that wait.

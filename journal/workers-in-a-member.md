@@ -1,0 +1,3 @@
+# Workers in a member
+
+## A commit in turn
