@@ -79,6 +79,8 @@ class Shard final : private Claim::Claimant {
   bool review_repair();
   /// For one that should have a copy.
   [[nodiscard]] bool awaits_feed(MemberId member) const;
+  /// It has a feed that has not stalled.
+  [[nodiscard]] bool is_moving(MemberId member, Duration grace = {}) const;
   void review_feeds();
   void review_term(bool is_calm);
   /// The second holder is first in the order, or is the way to one in this site who is.

@@ -19,6 +19,7 @@ constexpr Duration kLongestSuspension = 2s;
 /// A member that is alive and applies nothing for this long is passed over.
 constexpr Duration kLongestStall = 3s;
 constexpr int kSavesPerAdoption = 8;
+constexpr int kSavesOfAClaim = 3;
 /// A far slower holder leaves the other the time to give it a new stamp twice.
 constexpr int kSavesOfPrecedence = 2 * kSavesPerAdoption;
 constexpr Duration kQuickSave = 250ms;
@@ -210,6 +211,20 @@ bool Shard::is_due_in_another_site() const {
          std::ranges::none_of(tenure_->fed(), is_there);
 }
 
+bool Shard::is_moving(MemberId member, Duration grace) const {
+  const Feed* feed = tenure_->feed_of(member);
+  if (feed == nullptr) return false;
+  const Duration overdue = feed->stalled_for() - kLongestStall - context_.slack - grace;
+  if (overdue < 0s) return true;
+  // A follower makes no syncs, so it looks well on a disk that is as slow. It would need that long to stand in.
+  Members others = tenure_->fed();
+  others.erase(member);
+  return member == tenure_->second() && !others.empty() && std::ranges::all_of(others, [&](MemberId other) {
+           return context_.last_save_of(other) > kLongestSave &&
+                  overdue < kSavesOfAClaim * context_.last_save_of(other);
+         });
+}
+
 void Shard::review_feeds() {
   for (const MemberId member : tenure_->fed()) {
     // A slow disk is given the time that it needs to adopt its copy, unless the shard waits for one that is too slow.
@@ -217,9 +232,7 @@ void Shard::review_feeds() {
     const bool holds_up = member == tenure_->second() && (tenure_->second_is_stamped() || save > kLongestSave);
     const Duration grace = holds_up ? Duration() : kSavesPerAdoption * save;
     const bool will_stall = holds_up && !tenure_->second_is_stamped() && too_slow_.contains(member);
-    if (context_.takes_part(member) && !will_stall &&
-        tenure_->feed_of(member)->stalled_for() < kLongestStall + context_.slack + grace)
-      continue;
+    if (context_.takes_part(member) && !will_stall && is_moving(member, grace)) continue;
     // While it is the only one to be had, a slow second holder is better than none.
     if (member == tenure_->second() && context_.takes_part(member) && best_ready(pledge().record.roster) == member &&
         (tenure_->is_serving() || !context_.stands_aside(member)))
@@ -264,7 +277,7 @@ bool Shard::has_wanted_copies() const {
 bool Shard::is_fed_in_another_site(MemberId member) const {
   const Feed* feed =
       context_.works_in_another_site(member) && !too_slow_.contains(member) ? tenure_->feed_of(member) : nullptr;
-  if (feed == nullptr || feed->awaits_adoption() || feed->stalled_for() >= kLongestStall + context_.slack) return false;
+  if (feed == nullptr || feed->awaits_adoption() || !is_moving(member)) return false;
   // One that lags is waited for, unless its site has yet to catch up.
   return feed->is_ready() || context_.sites.spans(pledge().record);
 }
@@ -272,10 +285,6 @@ bool Shard::is_fed_in_another_site(MemberId member) const {
 MemberId Shard::best_ready(const Members& roster) const {
   const auto is_across = [&](MemberId member) { return roster.contains(member) && is_fed_in_another_site(member); };
   const auto across = std::ranges::find_if(order_, is_across);
-  const auto is_moving = [&](MemberId member) {
-    const Feed* feed = tenure_->feed_of(member);
-    return feed != nullptr && feed->stalled_for() < kLongestStall + context_.slack;
-  };
   const auto is_fit = [&](MemberId member) {
     return roster.contains(member) && is_moving(member) && tenure_->feed_of(member)->is_ready() &&
            context_.is_prompt(member) && (across == order_.end() || is_across(member));
@@ -323,8 +332,7 @@ bool Shard::second_leads_to_first() const {
 void Shard::review_term(bool is_calm) {
   const MemberId second = tenure_->second();
   const MemberId best = best_ready(pledge().record.roster);
-  const bool second_will_do = context_.is_staying(second) && context_.is_prompt(second) &&
-                              tenure_->feed_of(second)->stalled_for() < kLongestStall + context_.slack;
+  const bool second_will_do = context_.is_staying(second) && context_.is_prompt(second) && is_moving(second);
   const bool regains_site = !context_.sites.spans(pledge().record) && is_fed_in_another_site(best);
   const bool is_outpaced = context_.is_slow(context_.self) && !context_.goes_last(second);
   const bool may_choose = is_calm && context_.now() >= next_choice_ && !is_outpaced && !context_.is_slow(best);
@@ -378,8 +386,8 @@ Result<Record> Shard::propose(const Term& term, const std::map<MemberId, Holding
   // shows a disk that hangs before its member does. One that is no holder is mended with less reading.
   const auto merit = [&](MemberId member) {
     const Feed* feed = tenure_->feed_of(member);
-    const bool is_quick = feed != nullptr ? feed->is_ready() && feed->stalled_for() < kLongestStall + context_.slack
-                                          : tenure_->can_continue(holding_of(member));
+    const bool is_quick =
+        feed != nullptr ? feed->is_ready() && is_moving(member) : tenure_->can_continue(holding_of(member));
     const bool has_room =
         is_quick || (!context_.health_of(member).is_full &&
                      (holding_of(member).exists ||

@@ -227,6 +227,16 @@ TEST(Stalls, NoneForLongIfBothOtherMembersDisksAreVerySlow) {
   EXPECT_LT(to_seconds(group.longest_gap[0]), 15);
 }
 
+TEST(Stalls, NorIfTheyAreSlowerThanAStall) {
+  VirtualGroup group(3, 1);
+  settle(group);
+  for (const MemberId id : {2, 3}) group.set_disk_delay(id, 4s, 4s);
+  group.longest_gap = {};
+  group.run_traffic(60s);
+  EXPECT_TRUE(confirms_within(group, 15s));
+  EXPECT_LT(to_seconds(group.longest_gap[0]), 15);
+}
+
 TEST(Stalls, NoCopyCountsOnAMemberThatIsNoLongerListed) {
   VirtualGroup group(4, 1);
   settle(group, {1, 2, 3, 4});
