@@ -40,9 +40,10 @@ An owner that is really lost then still costs the whole check. Rule 11 needs tha
 ## Slow openings in tests
 
 The group's tests on virtual time open a store within the call, as they did. Slow openings have two tests of their own, and half of the simulator's seeds.
-Two older tests failed when opening took one more job, and on about half of 20 other seeds either way:
+With an opening of 1 ms in all 284, two fail. Which two changes with the timing.
 
 | Test | Cause |
 |---|---|
+| `WithoutAFollower.NoDiskNeedsRoomForTwoCopiesAfterAPowerCut` | The holders' files differ at the instant when the shard is served, on one seed of nine. It reads the old copy and the new under the same names, so the likely cause is that the old has yet to be removed |
 | `LostSites.ComeBackWholeAfterTwoTakeoversOnStarvedMachines` | Its second takeover is refused as needless. That is true: on the four such seeds that were followed, the survivors went on confirming on every busy shard |
 | `Ailing.MembersWhoseDisksAreOverHalfFullComeBackFromARestart` | Not found. Shards waited for a second copy on a member whose disk was full. Since members commit through the redo log, 30 seeds of 30 pass |

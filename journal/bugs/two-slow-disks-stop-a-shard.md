@@ -1,8 +1,24 @@
-# Two very slow disks of three stop the sound member's shards
+# Two very slow disks of three stop the sound member's shards (partly open)
 
 - **Found by:** an independent tester (a model), on groups.
 - **Showed:** with syncs of 0.8 s on two members, the third's shard gave no `202` for over 40 s. With all three as slow, the longest gap was 5.8 s.
-- **Wrong guess:** that the owner swapped one slow second holder for the other. A trace of the test shows no change of term at all.
-- **Cause:** a copy's queue of disk jobs could only grow. A shipment joins the last job if that has not begun, but the end of any job made the copy forget which that was. An owner that waits sends an empty shipment every 100 ms, so each job that ended let in a new one, and each commit added another.
-- **Fix:** the copy asks its queue whether the last job has begun.
-- **Test:** `Stalls.NoneForLongIfBothOtherMembersDisksAreVerySlow`.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A copy's queue of disk jobs could only grow. A shipment joins the last job if that has not begun, but the end of any job made the copy forget which that was. An owner that waits sends an empty shipment every 100 ms, so each job that ended let in a new one, and each commit added another | The copy asks its queue whether the last job has begun | `Stalls.NoneForLongIfBothOtherMembersDisksAreVerySlow` |
+| The owner gave up a second holder that stalled for 3 s, for a follower that only looked well because it makes no syncs | It keeps the one that it has while every follower's pledges are very slow too | `Stalls.NorIfTheyAreSlowerThanAStall` |
+
+We had blamed the second for the first test, whose trace has no change of term at all.
+
+## Still open
+
+These are real processes, with one client for each of three shards, for 50 to 70 s. Each ran once.
+
+| Each sync on two members takes | Longest waits for a `202` before, s | After, s |
+|---|---|---|
+| 0.8 s | 3.2, 3.2, 4.0 | Not run |
+| 1.4 s | 5.6, 5.6, 5.6 | 7, 35, 42 |
+| 2.1 s | No answer for any | 10.5, and no answer for two |
+| 2.7 s | 58, and no answer for two | 8.1, 40, and no answer for one |
+
+The likely cause is that one slow member is named before the other, and hands its shards on through claims that take many syncs. A virtual disk delays each job and not each sync, and does not show it.
