@@ -12,13 +12,13 @@ We had blamed the second for the first test, whose trace has no change of term a
 
 ## Still open
 
-These are real processes, with one client for each of three shards, for 50 to 70 s. Each ran once.
+These are real processes, with one client for each of three shards, for 45 to 70 s.
 
 | Each sync on two members takes | Longest waits for a `202` before, s | After, s |
 |---|---|---|
 | 0.8 s | 3.2, 3.2, 4.0 | Not run |
-| 1.4 s | 5.6, 5.6, 5.6 | 7, 35, 42 |
+| 1.4 s | 5.6 for all in one run. In two, 38, and no answer for two | 7, 35 and 42 in one run. With the first fix alone, 5.6 for all in two |
 | 2.1 s | No answer for any | 10.5, and no answer for two |
 | 2.7 s | 58, and no answer for two | 8.1, 40, and no answer for one |
 
-The likely cause is that one slow member is named before the other, and hands its shards on through claims that take many syncs. A virtual disk delays each job and not each sync, and does not show it.
+The logs of the bad runs before show a third cause. A job of several syncs takes over 5 s, so each slow member counts as hung now and then, and hands its shards on through claims that take many syncs. A virtual disk delays each job and not each sync, and does not show it.
