@@ -6,7 +6,7 @@
 | Cause | Fix | Test |
 |---|---|---|
 | A copy's queue of disk jobs could only grow. A shipment joins the last job if that has not begun, but the end of any job made the copy forget which that was. An owner that waits sends an empty shipment every 100 ms, so each job that ended let in a new one, and each commit added another | The copy asks its queue whether the last job has begun | `Stalls.NoneForLongIfBothOtherMembersDisksAreVerySlow` |
-| The owner gave up a second holder that stalled for 3 s, for a follower that only looked well because it makes no syncs | It keeps the one that it has while every follower's pledges are very slow too | `Stalls.NorIfTheyAreSlowerThanAStall` |
+| The owner gave up a second holder that stalled for 3 s, for a follower that only looked well because it makes no syncs | It keeps the one that it has while every follower's pledges are very slow too | `Stalls.ASlowSecondHolderIsKeptIfTheFollowersDiskIsAsSlow` |
 
 We had blamed the second for the first test, whose trace has no change of term at all.
 
@@ -18,7 +18,8 @@ These are real processes, with one client for each of three shards, for 45 to 70
 |---|---|---|
 | 0.8 s | 3.2, 3.2, 4.0 | Not run |
 | 1.4 s | 5.6 for all in one run. In two, 38, and no answer for two | 7, 35 and 42 in one run. With the first fix alone, 5.6 for all in two |
-| 2.1 s | No answer for any | 10.5, and no answer for two |
-| 2.7 s | 58, and no answer for two | 8.1, 40, and no answer for one |
+| 2.1 s | No answer for any | The sound member's shard 10.5 and 11.3, in two runs. The others 31 or no answer |
+| 2.7 s | 58, and no answer for two | The sound member's shard 8.1, in two runs. The others 34 or more |
 
+With the first fix alone, the sound member's shard gave no answer at 2.1 or 2.7 s.
 The logs of the bad runs before show a third cause. A job of several syncs takes over 5 s, so each slow member counts as hung now and then, and hands its shards on through claims that take many syncs. A virtual disk delays each job and not each sync, and does not show it.

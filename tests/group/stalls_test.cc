@@ -227,14 +227,13 @@ TEST(Stalls, NoneForLongIfBothOtherMembersDisksAreVerySlow) {
   EXPECT_LT(to_seconds(group.longest_gap[0]), 15);
 }
 
-TEST(Stalls, NorIfTheyAreSlowerThanAStall) {
+TEST(Stalls, ASlowSecondHolderIsKeptIfTheFollowersDiskIsAsSlow) {
   VirtualGroup group(3, 1);
   settle(group);
+  const group::Term term = group.member(1)->report().shards[0].record.term;
   for (const MemberId id : {2, 3}) group.set_disk_delay(id, 4s, 4s);
-  group.longest_gap = {};
-  group.run_traffic(60s);
-  EXPECT_TRUE(confirms_within(group, 15s));
-  EXPECT_LT(to_seconds(group.longest_gap[0]), 15);
+  for (int look = 0; look < 3; ++look) EXPECT_TRUE(confirms_within(group, 30s)) << look;
+  EXPECT_EQ(group.member(1)->report().shards[0].record.term, term);
 }
 
 TEST(Stalls, NoCopyCountsOnAMemberThatIsNoLongerListed) {
