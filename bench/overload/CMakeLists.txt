@@ -1,4 +1,6 @@
 if(RELAYMESH_TESTS)
   add_executable(overload_bench overload_bench.cc)
   target_link_libraries(overload_bench PRIVATE test_support)
+  add_executable(limp_bench limp_bench.cc)
+  target_link_libraries(limp_bench PRIVATE test_support)
 endif()

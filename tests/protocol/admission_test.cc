@@ -128,6 +128,17 @@ TEST_F(Admitting, SessionsTakeTurnsOnceMostAreSlow) {
   EXPECT_THAT(called, ElementsAre('b', 'a'));
 }
 
+TEST_F(Admitting, SlowSessionsHoldNoneThatIsPromptAndStopNoneForOverASecond) {
+  a.set_load(kLoadBytes);
+  for (const uint16_t peer : {1, 2, 3}) answer(peer, 5s);
+  EXPECT_TRUE(b.take_turn({.is_prompt = true, .is_stopped = false}));
+  EXPECT_FALSE(b.take_turn({.is_prompt = false, .is_stopped = true}));
+  time.run_for(1001ms);
+  EXPECT_THAT(called, ElementsAre('b'));
+  EXPECT_FALSE(b.take_turn());
+  EXPECT_TRUE(b.take_turn({.is_prompt = false, .is_stopped = true}));
+}
+
 TEST_F(Admitting, AGatewayKeepsWhatItsDeclaredRateSendsInATenthOfASecond) {
   admission.set_declared_mbps(800);
   a.set_load(9'000'000);

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "planner/refine.h"
+#include "protocol/drawn_network.h"
 #include "support/stream_mesh.h"
 
 namespace relaymesh::testing::narrow_relay_test {
@@ -62,6 +63,27 @@ TEST_P(NarrowRelay, ThinsNoSurplusAndStallsNothing) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Routes, NarrowRelay, ::testing::Values(Shape{4, 1}, Shape{3, 2}, Shape{3, 3}, Shape{4, 2}));
+
+/// The session has reserved 10 Mbit/s, so only its burst meets a queue, and the way round is dearer.
+Duration time_for_a_burst_past(std::initializer_list<const char*> limping, double width) {
+  const DrawnNetwork id("a-r1 a-r2 a-r3 a-r4$ a-r5$ r1-b r2-b r3-b r4-b$ r5-b$");
+  StreamMesh mesh(id.network(), id.session());
+  mesh.run_traffic(3s, 5);
+  for (const char* relay : limping) {
+    EXPECT_TRUE(mesh.plan_uses(id[relay]));
+    mesh.mesh.set_width(id[relay], id["b"], width);
+  }
+  const Instant began = mesh.mesh.time.now();
+  mesh.offer(60'000'000);
+  EXPECT_TRUE(mesh.drain(2min));
+  return mesh.mesh.time.now() - began;
+}
+
+TEST(LimpingRelay, IsLeftThoughItCarriesTheReserve) { EXPECT_LT(time_for_a_burst_past({"r1"}, 0.01) / 1ms, 2000); }
+
+TEST(LimpingRelay, HoldsUpNoGenerationThatNeedsItOnceItIsLeft) {
+  EXPECT_LT(time_for_a_burst_past({"r1", "r2"}, 0.005) / 1ms, 3000);
+}
 
 TEST(NarrowRelayWithNoWayRound, CannotSlowTheSessionWhichReportsItsSurplusShort) {
   constexpr Shape kShape{3, 1};

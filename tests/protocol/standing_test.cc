@@ -256,8 +256,20 @@ TEST_F(Evidence, ARelayThatReportsManyLinksDownIsNotItselfClosed) {
   EXPECT_THAT(health.conditions().closed_relays, IsEmpty());
 }
 
+TEST_F(Evidence, ABankThatIsBehindCongestsOnlyTheWayToItself) {
+  const NodeId slow = small_session(1).to;
+  const NodeId other = small_session(2).to;
+  for (int round = 0; round < 2; ++round) {
+    health.decoded_late(slow, 1s);
+    for (const NodeId relay : mesh.network().neighbours(slow)) health.answered_late({relay, slow}, 1s);
+    mesh.time.run_for(600ms * (1 - round));
+  }
+  EXPECT_TRUE(health.is_congested_to(slow));
+  EXPECT_EQ(health.lag_to(other), 0s);
+}
+
 TEST_F(Evidence, OneRelayCannotPassForACongestedMeshByAllOfItsLinks) {
-  health.decoded_late(1s);
+  health.decoded_late(small_session(1).to, 1s);
   for (const NodeId other : mesh.network().neighbours(link.from)) {
     health.answered_late({link.from, other}, 1s);
     health.answered_late({other, link.from}, 1s);

@@ -17,6 +17,8 @@ constexpr int kGatewayThreads = 4;
 constexpr Duration kSync = 2ms;
 /// About what a real status takes, with its signatures.
 constexpr size_t kReceiptBytes = 110;
+/// A node that limps is alive, and answers.
+constexpr double kLeastLimpingMbps = 2;
 // As in the lab.
 constexpr Duration kLookEvery = 100ms;
 constexpr Duration kLookSoon = 5ms;
@@ -140,6 +142,7 @@ class VirtualLab::Session {
 
   std::optional<lab::SessionView> view;
   uint64_t acknowledged_bytes = 0;
+  std::optional<protocol::Hold> held_by;
 
  private:
   const network::Session& terms_;
@@ -212,6 +215,7 @@ VirtualLab::~VirtualLab() {
 void VirtualLab::start(NodeId relay) {
   VirtualNode& node = mesh_.spawn(relay);
   if (crowded_.contains(relay)) node.move_to(machine_);
+  if (starved_.contains(relay)) node.move_to(starved_.at(relay));
   relays_[relay] = {&node, adversary::BadRelay::create(node, node, node, mesh_.map(), mesh_.credentials(relay))};
   node.start(*relays_[relay].core);
 }
@@ -231,6 +235,24 @@ void VirtualLab::crowd(const std::vector<std::string>& places, double cores, boo
   }
 }
 
+void VirtualLab::narrow(NodeId node, double share) {
+  for (const NodeId to : mesh_.network().neighbours(node)) {
+    const double mbps = std::max(share * sent_bytes_[{node, to}] * 8e-3 / now_ms(), kLeastLimpingMbps);
+    const double rented_mbps = mesh_.network().link(*mesh_.network().link_between(node, to)).capacity_mbps;
+    mesh_.set_width(node, to, share < 1 ? std::min(mbps / rented_mbps, 1.0) : 1);
+  }
+}
+
+void VirtualLab::starve(NodeId node, double share) {
+  const auto [machine, is_new] = starved_.try_emplace(node);
+  if (is_new) (relays_.contains(node) ? *relays_.at(node).node : banks_.at(node)->node).move_to(machine->second);
+  double bytes = 0;
+  for (const NodeId other : mesh_.network().neighbours(node))
+    bytes += sent_bytes_[{node, other}] + sent_bytes_[{other, node}];
+  const double mbps = std::max(share * bytes * 8e-3 / now_ms(), 10 * kLeastLimpingMbps);
+  machine->second.seconds_per_byte = share < 1 ? 8e-6 / mbps : VirtualMachine().seconds_per_byte;
+}
+
 void VirtualLab::meter(const VirtualNode& from, NodeId to, const wire::Frame& frame) {
   const auto relay = relays_.find(from.id());
   if (relay != relays_.end() &&
@@ -239,6 +261,7 @@ void VirtualLab::meter(const VirtualNode& from, NodeId to, const wire::Frame& fr
   const network::Link& link = mesh_.network().link(*mesh_.network().link_between(from.id(), to));
   dollars += link.price_per_gb * static_cast<double>(frame.size() + wire::kLinkOverheadBytes) / 1e9;
   ++frames;
+  sent_bytes_[{from.id(), to}] += static_cast<double>(frame.size());
   if (on_billed) on_billed(link, frame);
   if (crowded_.contains(to) && !wire::summarise(frame.head)) ++crowded_control_frames;
 }
@@ -322,6 +345,8 @@ void VirtualLab::look(NodeId bank) {
     Session& seen = sessions_[session];
     if (report.delivered_bytes > seen.acknowledged_bytes) activity.advancing.push_back(session);
     seen.acknowledged_bytes = report.delivered_bytes;
+    if (std::exchange(seen.held_by, report.held_by) != report.held_by)
+      record_.seen.holds.push_back({now_ms(), session, std::string(name(report.held_by))});
     if (seen.view && seen.view->plan == report.plan) continue;
     seen.view = {now_ms(), session, report.state, report.plan};
     record_.seen.views.push_back(*seen.view);

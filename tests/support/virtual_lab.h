@@ -25,6 +25,10 @@ class VirtualLab {
 
   /// Moves these regions or nodes onto one machine.
   void crowd(const std::vector<std::string>& places, double cores, bool only_relays = false);
+  /// From now on each of the node's links sends only this share of what it has in the trace so far. 1 ends that.
+  void narrow(NodeId node, double share);
+  /// The same of its processor, which reads no faster than it sends.
+  void starve(NodeId node, double share);
   /// Fills in what `lab::measure_timings` reads.
   lab::Record run(Duration patience = 20s);
   /// By the nodes that are running.
@@ -72,6 +76,8 @@ class VirtualLab {
   protocol::EndpointOptions options_;
   VirtualMachine machine_;
   std::set<NodeId> crowded_;
+  std::map<NodeId, VirtualMachine> starved_;
+  std::map<std::pair<NodeId, NodeId>, double> sent_bytes_;
   VirtualMesh mesh_;
   Instant start_;
   lab::Record record_;

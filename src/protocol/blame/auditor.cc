@@ -12,6 +12,10 @@ constexpr double kBytesAhead = 256 << 10;
 /// The most that a link gains by answering late, and that every trace gains when the whole mesh does.
 constexpr Duration kMostPatience = 300ms;
 constexpr Duration kCongestedPatience = 3s;
+/// A link that keeps answering this late limps, unless this share of the last so many answers have been late too.
+constexpr Duration kLimpingLag = 300ms;
+constexpr double kMostLateShare = 0.15;
+constexpr double kAnswersWeighed = 128;
 constexpr size_t kMostOpenTraces = 64;
 constexpr size_t kMostForEachSession = 2;
 /// A silent relay holds every trace that meets it until its timeout, and must not keep losses from being audited.
@@ -105,7 +109,10 @@ Auditor::Listener Auditor::counted(Listener listener) {
 bool Auditor::audit(NodeId peer, const LivePlan& plan, uint64_t generation, bool is_urgent, const Listener& listener,
                     uint64_t sound_inputs) {
   const auto sent = plan.sent_at(generation, exchange_.context.now());
-  if (!sent || outstanding_ >= (health_.is_swamped() ? 1 : is_urgent ? kMostIfUrgent : kMostOpenTraces)) return false;
+  if (!sent || outstanding_ >= (health_.is_swamped() ? (is_urgent ? kMostOpenTraces : 1)
+                                : is_urgent          ? kMostIfUrgent
+                                                     : kMostOpenTraces))
+    return false;
   for (std::vector<uint16_t>& path : covering_paths(plan.layout.plan, sound_inputs))
     trace_path({.peer = peer, .listener = counted(listener), .sent = *sent}, plan, generation, std::move(path));
   return true;
@@ -208,6 +215,13 @@ void Auditor::launch(Inquiry inquiry, wire::TraceQuery query) {
   meter_.count_envelope(inquiry.peer, envelope);
 }
 
+void Auditor::look_for_a_limp(LinkEnds link, Duration lag, Instant traced) {
+  late_share_ += ((lag > 0s ? 1 : 0) - late_share_) / kAnswersWeighed;
+  if (lag <= kLimpingLag || late_share_ >= kMostLateShare || !exchange_.context.network().is_relay(link.to)) return;
+  // One pause, or an attacker that has moved on, makes late only what was on its way.
+  if (health_.lag(link) > 0s && traced > health_.find(link)->late_since()) health_.limping(link);
+}
+
 void Auditor::weigh(const Inquiry& inquiry, const TraceResult& result) {
   meter_.count_trace_reply(inquiry.peer, inquiry.route, result);
   if (result.hops.size() == inquiry.route.size() && exchange_.context.keyring.is_site(inquiry.route.back()))
@@ -224,6 +238,7 @@ void Auditor::weigh(const Inquiry& inquiry, const TraceResult& result) {
     const LinkEnds link{inquiry.route[hop], inquiry.route[hop + 1]};
     const Verdict& verdict = verdicts[hop];
     // Only where the delay arose, or one relay could excuse every link behind it.
+    if (hop + 1 < result.hops.size()) look_for_a_limp(link, verdict.lag, inquiry.traced);
     if (verdict.lag > 0s) health_.answered_late(link, verdict.lag);
     if (verdict.fault == LinkFault::kSilent && verdict.congested) health_.backed_up(link);
     if (verdict.fault == LinkFault::kSilent && verdict.is_catching_up) health_.catching_up(link);

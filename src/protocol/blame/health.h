@@ -27,17 +27,19 @@ class Health {
   virtual void crossed(NodeId relay, Instant sent);
   /// It `overflows` if it queues even at the rate that is reserved on it.
   virtual void slow(LinkEnds link, bool overflows = false);
+  /// See `LinkRecord::limps`. Its lag then counts for nothing in the mesh's.
+  virtual void limping(LinkEnds link);
   /// An answer took this much longer across the link than it was allowed.
   virtual void answered_late(LinkEnds link, Duration lag);
   /// No answer has crossed it, and its sending end says that symbols queue for it. That only puts off a name.
   virtual void backed_up(LinkEnds link);
   /// Or that its backlog moves. Its silence so far then proves nothing, and names no one.
   virtual void catching_up(LinkEnds link);
-  virtual void decoded_in_time() { congestion_.on_prompt_generation(); }
+  virtual void decoded_in_time();
   /// A generation was decoded this much later than z relays could have made it.
-  virtual void decoded_late(Duration late_by);
+  virtual void decoded_late(NodeId peer, Duration late_by);
   /// The same of one that has not been so far.
-  virtual void overdue(Duration late_by) { congestion_.on_overdue_generation(late_by, runtime_.now()); }
+  virtual void overdue(NodeId peer, Duration late_by);
 
   /// What a node says of its connection to a neighbour, or of itself. It steers plans, and refuses nothing.
   virtual void on_report(NodeId reporter, NodeId neighbour, bool is_down);
@@ -88,6 +90,7 @@ class Health {
   [[nodiscard]] bool is_failing(LinkEnds link) const;
   /// Every link that fails, suspect or closed, and the link back.
   [[nodiscard]] planner::Conditions failing_both_ways() const;
+  [[nodiscard]] bool limps(LinkEnds link) const;
   [[nodiscard]] size_t failing_neighbours(NodeId node) const;
   /// Whether all that closes it, or any of its links, is a new silence, and it or the whole mesh has been answering
   /// late.
@@ -98,6 +101,10 @@ class Health {
   [[nodiscard]] std::vector<LinkEnds> lagging_links() const;
   /// Of the mesh as a whole.
   [[nodiscard]] Duration lag() const { return congestion_.lag(runtime_.now()); }
+  /// On the way to one peer. Other banks that are behind add nothing to it.
+  [[nodiscard]] Duration lag_to(NodeId peer) const { return congestion_to(peer).lag(runtime_.now()); }
+  [[nodiscard]] bool is_swamped_to(NodeId peer) const { return congestion_to(peer).is_swamped(runtime_.now()); }
+  [[nodiscard]] bool is_congested_to(NodeId peer) const { return congestion_to(peer).is_on(runtime_.now()); }
   /// Sessions then trace and resend little too, though each loss then stalls them for seconds.
   [[nodiscard]] bool is_swamped() const { return congestion_.is_swamped(runtime_.now()); }
   /// At a lesser lag. The gateway then tests little, and neither names nor avoids a relay for being slow.
@@ -120,6 +127,7 @@ class Health {
     uint64_t version = 1;
     bool stale = true;
     size_t grave_links = 0;
+    size_t limping_links = 0;
     std::vector<SharedFates::Guess> guesses;
   };
 
@@ -131,7 +139,10 @@ class Health {
 
   /// Null if it is not in service.
   LinkRecord* record_of(LinkEnds link);
-  [[nodiscard]] Congestion::Lags unexplained_lags() const;
+  [[nodiscard]] Congestion::Lags unexplained_lags(bool counts_banks = true) const;
+  /// Whether most links into the bank have been answering late.
+  [[nodiscard]] bool is_behind(NodeId bank) const;
+  [[nodiscard]] const Congestion& congestion_to(NodeId peer) const;
   void on_change();
   /// The same, if the conditions cannot have changed.
   void on_evidence();
@@ -148,6 +159,7 @@ class Health {
   Suspects suspects_;
   SharedFates fates_;
   Congestion congestion_;
+  Congestion relays_congestion_;  ///< The same, without what banks that are behind explain.
   Pulse pulse_;
   uint32_t most_bad_ = 1;
   Duration leisure_{};

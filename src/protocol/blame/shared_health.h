@@ -30,6 +30,9 @@ class SharedHealth final : public Health {
   void slow(LinkEnds link, bool overflows = false) override {
     learn(true, [=](Health& copy) { copy.Health::slow(link, overflows); });
   }
+  void limping(LinkEnds link) override {
+    learn(true, [=](Health& copy) { copy.Health::limping(link); });
+  }
   void answered_late(LinkEnds link, Duration lag) override {
     learn(true, [=](Health& copy) { copy.Health::answered_late(link, lag); });
   }
@@ -42,11 +45,11 @@ class SharedHealth final : public Health {
   void decoded_in_time() override {
     learn(share && lag() > 0s, [](Health& copy) { copy.Health::decoded_in_time(); });
   }
-  void decoded_late(Duration late_by) override {
-    learn(true, [=](Health& copy) { copy.Health::decoded_late(late_by); });
+  void decoded_late(NodeId peer, Duration late_by) override {
+    learn(true, [=](Health& copy) { copy.Health::decoded_late(peer, late_by); });
   }
-  void overdue(Duration late_by) override {
-    learn(share && is_congested(), [=](Health& copy) { copy.Health::overdue(late_by); });
+  void overdue(NodeId peer, Duration late_by) override {
+    learn(share && is_congested(), [=](Health& copy) { copy.Health::overdue(peer, late_by); });
   }
   void on_report(NodeId reporter, NodeId neighbour, bool is_down) override {
     learn(true, [=](Health& copy) { copy.Health::on_report(reporter, neighbour, is_down); });

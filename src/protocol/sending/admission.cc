@@ -16,21 +16,30 @@ constexpr Duration kLeastWindow = 100ms;
 constexpr double kLeastWindowBytes = 512 << 10;
 /// And a small generation of every second session, or a hub's would wait seconds for their turns.
 constexpr double kLeastBytesOfASession = 64 << 10;
+/// Slow sessions may fill the window for many seconds. One that has nothing in flight waits no longer than this.
+constexpr Duration kLongestWait = 1s;
 
 }  // namespace
 
-bool Admission::Seat::take_turn() {
+bool Admission::Seat::take_turn(Progress progress) {
   std::list<Seat*>& queue = admission_.queue_;
-  if (admission_.has_room() && (queue.empty() || queue.front() == this)) {
+  const Instant now = admission_.runtime_.now();
+  const bool is_starved = progress.is_stopped && place_ && now >= joined_ + kLongestWait;
+  if (progress.is_prompt || is_starved || (admission_.has_room() && (queue.empty() || queue.front() == this))) {
     leave_queue();
     return true;
   }
-  if (!place_) place_ = queue.insert(queue.end(), this);
+  if (!place_) {
+    place_ = queue.insert(queue.end(), this);
+    joined_ = now;
+  }
+  if (progress.is_stopped) timer_.set(joined_ + kLongestWait);
   return false;
 }
 
 void Admission::Seat::leave_queue() {
   if (!place_) return;
+  timer_.cancel();
   admission_.queue_.erase(*std::exchange(place_, std::nullopt));
   admission_.call_next();
 }

@@ -14,11 +14,17 @@ namespace relaymesh::protocol {
 /// the spool, where it costs nothing and gathers into larger generations. Sessions then take turns.
 class Admission {
  public:
+  struct Progress {
+    bool is_prompt;   ///< Its answers come in time, so the queues that others meet are not on its way.
+    bool is_stopped;  ///< It awaits no answer, and so could never show that.
+  };
+
   /// One session's place.
   class Seat {
    public:
     /// `on_turn` is called when a session that was turned away should ask again. It must not do so at once.
-    Seat(Admission& admission, Task on_turn) : admission_(admission), on_turn_(std::move(on_turn)) {}
+    Seat(Admission& admission, Task on_turn)
+        : admission_(admission), on_turn_(std::move(on_turn)), timer_(admission.runtime_, [this] { on_turn_(); }) {}
     Seat(const Seat&) = delete;
     Seat& operator=(const Seat&) = delete;
     ~Seat() {
@@ -27,7 +33,7 @@ class Admission {
     }
 
     /// Whether it may send one generation now. If not, it joins the queue.
-    bool take_turn();
+    bool take_turn(Progress progress = {false, false});
     void leave_queue();
     void set_load(uint64_t bytes);
 
@@ -36,6 +42,8 @@ class Admission {
     Admission& admission_;
     Task on_turn_;
     std::optional<std::list<Seat*>::iterator> place_;  ///< In the queue.
+    Instant joined_;
+    Timer timer_;
     uint64_t load_bytes_ = 0;
   };
 

@@ -180,9 +180,9 @@ void Transmitter::pump() {
   const Flight* oldest = stream_.oldest_unanswered();
   if (oldest != nullptr && context_.now() > oldest->first_expected + kLateAfter) {
     window_.on_late(context_.now() - oldest->first_expected - kLateAfter, context_.now());
-    session_.services.health.overdue(context_.now() - oldest->first_expected);
+    session_.services.health.overdue(session_.peer, context_.now() - oldest->first_expected);
     // Unless the mesh lags too, it is more likely lost than queued, and says nothing of the load.
-    if (session_.services.health.lag() > Throttle::kTarget)
+    if (lag() > Throttle::kTarget)
       note_transit(oldest->first_sent, oldest->first_expected,
                    {load_bytes(), session_.services.admission.load_bytes()});
   }
@@ -229,6 +229,12 @@ std::optional<Hold> Transmitter::send_next() {
   return send_on(spill) ? hold : std::nullopt;
 }
 
+bool Transmitter::take_turn() {
+  const Flight* oldest = stream_.oldest_unanswered();
+  return seat_.take_turn({.is_prompt = arrived_in_time_ && (oldest == nullptr || context_.now() <= oldest->expected),
+                          .is_stopped = oldest == nullptr});
+}
+
 bool Transmitter::let_source_finish() {
   if (!before_leaving_) return false;
   is_leaving_ = true;
@@ -249,11 +255,11 @@ std::optional<Hold> Transmitter::send_instant() {
   const size_t most = std::min(candidate.most_bytes, most_generation_bytes()) - wire::kMaxSegmentTrailerBytes;
   const size_t bytes = even_part(stream_.instant_bytes(), most);
   // Unless the mesh is slow, what is overdue is more likely lost, and they need not wait for it.
-  if (session_.services.health.is_congested() && is_throttled()) return Hold::kWindow;
+  if (is_congested() && is_throttled()) return Hold::kWindow;
   if (const Hold hold = memory_hold(bytes); hold != Hold::kNone) return hold;
   const Instant opens = opening_on(usual, false).from;
   if (opens > now && window_.is_overdrawn()) return wait_until(opens, Hold::kWindow);
-  if (!seat_.take_turn()) return Hold::kGateway;
+  if (!take_turn()) return Hold::kGateway;
   launch(plans_.signed_form(candidate), bytes, 0);
   rate_.on_sent(bytes, recovery_.round_trip(), now);
   if (wide != nullptr) instant_stripes_.on_sent(*wide, bytes);
@@ -276,8 +282,7 @@ std::optional<Hold> Transmitter::send_on(Candidate* spill) {
   size_t bytes = even_part(total, most);
   rate_.set_rates({book.least_mbps(usual), usual.bottleneck_mbps});
   if (lost == 0) {
-    const bool spares_mixers =
-        session_.services.health.is_congested() && usual.plan.kind == planner::PlanKind::kStripes;
+    const bool spares_mixers = is_congested() && usual.plan.kind == planner::PlanKind::kStripes;
     const double stake =
         single_route || spill != nullptr || spares_mixers ? 0 : book.stake_in_mending(candidate, backlog);
     if (stake > 0 && session_.services.mend(session_.peer, stake) && now < stream_.unsent_since() + kMostWaitForMending)
@@ -291,7 +296,7 @@ std::optional<Hold> Transmitter::send_on(Candidate* spill) {
     if (opening.from > now) return wait_until(opening.from, Hold::kWindow);
   }
   if (launcher_.coding_bytes() >= kMostAheadBytes) return wait_until(now + kLookAgain, Hold::kPace);
-  if (!seat_.take_turn()) return Hold::kGateway;
+  if (!take_turn()) return Hold::kGateway;
   const std::shared_ptr<LivePlan> plan = plans_.signed_form(candidate);
   // The full plan waits at every relay for when it is needed.
   if (single_route) plans_.signed_form(book.plainest(total));
@@ -318,8 +323,7 @@ uint32_t Transmitter::lacking(const Flight& lost, size_t most_bytes) const {
 bool Transmitter::wants_wide_stripes(const Flight& lost) const {
   const bool is_small = lost.bytes.size() <= kGenerationLoadBytes || lacking(lost, SIZE_MAX) > 0;
   // In a congested mesh a first resend is often needless.
-  return session_.services.options.replanning &&
-         ((is_small && !session_.services.health.is_congested()) || lost.sendings > 1);
+  return session_.services.options.replanning && ((is_small && !is_congested()) || lost.sendings > 1);
 }
 
 size_t Transmitter::most_generation_bytes() const {
@@ -339,7 +343,7 @@ double Transmitter::top_up_share() const {
   if (session_.topped_up.is_on(context_.now()) && !may_top_ups_have_ended())
     return std::max(session_.top_up_cost.share(), TopUpCost::kFearedShare);
   // Mixers take processor time that is short, and miss their deadlines.
-  return session_.services.health.is_congested() ? TopUpCost::kFearedShare : 0;
+  return is_congested() ? TopUpCost::kFearedShare : 0;
 }
 
 Duration Transmitter::longest_linger(size_t generation_bytes, size_t most_bytes) const {
@@ -371,7 +375,7 @@ bool Transmitter::is_throttled() const {
   const Flight* oldest = stream_.oldest_unanswered();
   if (oldest != nullptr && context_.now() > oldest->first_expected + Throttle::kTarget) return true;
   // A burst would be gone before its first answer could show that the mesh is slow.
-  if (session_.services.health.lag() > Throttle::kTarget &&
+  if (lag() > Throttle::kTarget &&
       stream_.flight_bytes() > allowance_bytes(session_.reserved_mbps()) + kMaxGenerationBytes)
     return true;
   return static_cast<double>(load_bytes()) > throttle_.bytes(context_.now());
@@ -406,10 +410,9 @@ size_t Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t stream_
   Bytes prefix = partial ? wire::encode_fill_in_header(partial->plan, partial->header.number, bytes)
                          : wire::encode_segment_header({offset, offset + bytes},
                                                        stream_.unsent_bytes() + stream_.following_bytes());
-  const Health& health = session_.services.health;
   // One silent relay can use up all that patience, so a slight lag earns it only where stripes are dear.
-  if (health.is_congested() || (health.lag() > 0s && session_.book->has_dear_stripes()))
-    session_.topped_up.on_lag(recovery_.lateness(now), health.is_congested(), now);
+  if (is_congested() || (lag() > 0s && session_.book->has_dear_stripes()))
+    session_.topped_up.on_lag(recovery_.lateness(now), is_congested(), now);
   const uint8_t patience = std::max(patience_of(flight), session_.topped_up.patience(plan->layout, now));
   const auto draft =
       launcher_.launch(plan, {std::move(prefix), flight.bytes, patience, resent, partial, fill_in,
@@ -417,7 +420,7 @@ size_t Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t stream_
   flight.generation = draft->header.number;
   if (!partial) flight.draft = draft;
 
-  window_.on_sent(plan->id(), draft->header, now, plan->layout.repaired_delay);
+  window_.on_sent(plan->id(), draft->header, now, plan->layout.repaired_delay, plan->bottleneck_mbps);
   caller_.on_generation();
   session_.services.frame_price.on_generation(bytes);
   fruitless_polls_ = 0;
@@ -439,8 +442,14 @@ void Transmitter::send_marker() {
   caller_.on_generation();
 }
 
+bool Transmitter::is_stranded_on(wire::PlanId plan) const {
+  const PlanBook& book = *session_.book;
+  return !book.usable().empty() && plans_.limps_beside(plan, book.plainest(kMaxGenerationBytes).plan);
+}
+
 void Transmitter::write_off_failures() {
-  window_.write_off([&](wire::PlanId plan) { return !hears_of_landings_ || plans_.has_failed(plan); });
+  window_.write_off(
+      [&](wire::PlanId plan) { return !hears_of_landings_ || plans_.has_failed(plan) || is_stranded_on(plan); });
 }
 
 void Transmitter::on_landings(const wire::Ack& ack) {
@@ -449,6 +458,8 @@ void Transmitter::on_landings(const wire::Ack& ack) {
                  context_.now() - session_.routes.least_latency() - kAllowanceTime);
   write_off_failures();
   window_.forget([&](wire::PlanId plan) { return !plans_.has(plan); });
+  if (const auto late = window_.straggler(context_.now() - session_.routes.least_latency(), ack.clock.has_value()))
+    plans_.find_limps(late->first, late->second);
 }
 
 void Transmitter::allow_for_one_route(const wire::Ack& ack, Arrival& arrival) {
@@ -479,11 +490,12 @@ void Transmitter::on_ack(const wire::Ack& ack) {
     const bool is_late = now > arrival->expected + kLateAfter;
     if (is_late && !session_.standing.suspects_rewriting) session_.lease.clear_trouble(arrival->sent);
     arrived_ = now;
+    arrived_in_time_ = now <= arrival->expected;
     recovery_.on_arrival(now - arrival->sent, now - arrival->first_expected, now);
-    session_.services.stragglers.on_arrival(now - arrival->first_expected, session_.services.health.lag(), now);
+    session_.services.stragglers.on_arrival(now - arrival->first_expected, lag(), now);
     note_transit(arrival->sent, arrival->expected, arrival->load);
     if (is_late) window_.on_late(now - arrival->expected - kLateAfter, now);
-    if (is_late) session_.services.health.decoded_late(now - arrival->expected);
+    if (is_late) session_.services.health.decoded_late(session_.peer, now - arrival->expected);
     if (now <= arrival->expected) session_.services.health.decoded_in_time();
   }
   on_landings(ack);
@@ -491,7 +503,7 @@ void Transmitter::on_ack(const wire::Ack& ack) {
     session_.services.stragglers.on_needless_resends(ack.needless_resends - known);
     // So that was a sample after all. A session that resends everything too soon would otherwise never get one.
     recovery_.on_arrival(recovery_.round_trip(), stream_.resent_late_by(), now);
-    session_.services.stragglers.on_arrival(stream_.resent_late_by(), session_.services.health.lag(), now);
+    session_.services.stragglers.on_arrival(stream_.resent_late_by(), lag(), now);
   }
   session_.totals.delivered_bytes += unconsumed - stream_.window_bytes();
   if (stream_.window_bytes() < unconsumed) fruitless_polls_ = 0;
@@ -547,10 +559,9 @@ void Transmitter::find_losses() {
 }
 
 bool Transmitter::is_shown_lost(const Flight& flight) const {
-  if (flight.is_undecodable || flight.is_passed_over) return true;
+  if (flight.is_undecodable || flight.is_passed_over || is_stranded_on(flight.plan)) return true;
   // The surplus covers a broken link, so in a congested mesh the other routes are more likely late.
-  return flight.sent < plan_lost_ && plans_.is_broken(flight.plan) &&
-         (stream_.is_overtaken(flight) || !session_.services.health.is_congested());
+  return flight.sent < plan_lost_ && plans_.is_broken(flight.plan) && (stream_.is_overtaken(flight) || !is_congested());
 }
 
 void Transmitter::on_trouble(const wire::Trouble& trouble) {
@@ -561,7 +572,7 @@ void Transmitter::on_trouble(const wire::Trouble& trouble) {
   const bool is_loss = trouble.undecodable || std::ranges::any_of(partials_, is_it);
   session_.lease.on_trouble(plans_.sent_at(trouble.plan, trouble.generation) - kUntoldTrouble);
   // While the mesh queues, most generations are late on some route, and tracing them would add to the queues.
-  if (trouble.undecodable || !session_.services.health.is_swamped())
+  if (trouble.undecodable || !session_.services.health.is_swamped_to(session_.peer))
     plans_.audit(trouble.plan, trouble.generation, is_loss ? kLoss : kLateness, trouble.sound_inputs);
   session_.full_surplus.renew(context_.now());
   // A new nonce outlives a sealing that failed, and sets the mixers' clocks afresh.
@@ -597,11 +608,14 @@ Instant Transmitter::due(const Flight& flight) const {
   // Even a sure loss waits a moment for its audit, or the resend would meet the same relays.
   if (flight.is_undecodable && flight.sendings <= kMostHurriedSendings)
     return flight.sent < plan_lost_ ? flight.sent : flight.expected;
+  if (is_stranded_on(flight.plan)) return flight.expected + Throttle::kTarget;
   // On slow links that others share, its own bytes are a queue that no trace sees.
   const Duration queue =
       std::min<Duration>(4 * rate_.time_for(std::min(stream_.flight_bytes(), kLeastAllowanceBytes)), 1s);
-  return std::max(recovery_.due(flight, sign_of(flight), std::max(session_.services.health.lag(), queue)),
-                  flight.expected + session_.services.stragglers.grace(flight.sent));
+  const Instant due = recovery_.due(flight, sign_of(flight), std::max(lag(), queue));
+  // Another bank is behind, and has made the stragglers.
+  if (2 * lag() < session_.services.health.lag()) return due;
+  return std::max(due, flight.expected + session_.services.stragglers.grace(flight.sent));
 }
 
 uint64_t Transmitter::load_bytes() const {
@@ -634,7 +648,7 @@ void Transmitter::update() {
 }
 
 Instant Transmitter::probe_at(const Flight& flight) const {
-  return std::min(due(flight), flight.expected + kProbeAfter + 2 * session_.services.health.lag());
+  return std::min(due(flight), flight.expected + kProbeAfter + 2 * lag());
 }
 
 void Transmitter::on_probe_timeout() {
@@ -655,7 +669,7 @@ void Transmitter::on_probe_timeout() {
     if (stream_.lost_bytes() > 0) return;
   }
   // Whatever holds up a generation may hold up all z+1 acknowledgements too.
-  caller_.poll(first != nullptr && session_.services.options.replanning && !session_.services.health.is_congested());
+  caller_.poll(first != nullptr && session_.services.options.replanning && !is_congested());
 }
 
 }  // namespace relaymesh::protocol

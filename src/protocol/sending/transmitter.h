@@ -66,6 +66,8 @@ class Transmitter final : public SendChannel {
   std::optional<Hold> send_on(Candidate* spill);
   /// The same for small instant batches, which leave by themselves, between the slots of the rest.
   std::optional<Hold> send_instant();
+  /// Whether the gateway's window lets one generation go now. If not, the session is woken when it may.
+  bool take_turn();
   /// Runs what the source has left for the last moment. False if there is nothing.
   bool let_source_finish();
   Hold wait_until(Instant when, Hold hold);
@@ -86,10 +88,14 @@ class Transmitter final : public SendChannel {
   /// An empty generation, whose landing would end a loan that lost symbols keep up.
   void send_marker();
 
+  [[nodiscard]] Duration lag() const { return session_.services.health.lag_to(session_.peer); }
+  [[nodiscard]] bool is_congested() const { return session_.services.health.is_congested_to(session_.peer); }
   void note_transit(Instant sent, Instant expected, Load load);
   /// Takes off the lateness that the one route of an acknowledgement may have caused.
   void allow_for_one_route(const wire::Ack& ack, Arrival& arrival);
   void on_landings(const wire::Ack& ack);
+  /// Whether the session has left that plan for links that limp.
+  [[nodiscard]] bool is_stranded_on(wire::PlanId plan) const;
   void write_off_failures();
   void weigh_top_ups(uint64_t promised);
   void on_trouble(const wire::Trouble& trouble);
@@ -139,6 +145,7 @@ class Transmitter final : public SendChannel {
   Instant plan_lost_;
   Instant acknowledged_;
   Instant arrived_;
+  bool arrived_in_time_ = false;  ///< The newest generation that has.
 
   Linger linger_{context_.self()};
   Task before_leaving_;
