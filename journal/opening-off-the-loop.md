@@ -44,6 +44,6 @@ With an opening of 1 ms in all 284, two fail. Which two changes with the timing.
 
 | Test | Cause |
 |---|---|
-| `WithoutAFollower.NoDiskNeedsRoomForTwoCopiesAfterAPowerCut` | The holders' files differ at the instant when the shard is served, on one seed of nine. It reads the old copy and the new under the same names, so the likely cause is that the old has yet to be removed |
+| `WithoutAFollower.NoDiskNeedsRoomForTwoCopiesAfterAPowerCut` | The holders' files differ at the instant when the shard is served, on one seed of twelve. The owner has just removed a spent file, which nothing waits for, and the copies are equal 0.7 s later. That is no bug |
 | `LostSites.ComeBackWholeAfterTwoTakeoversOnStarvedMachines` | Its second takeover is refused as needless. That is true: on the four such seeds that were followed, the survivors went on confirming on every busy shard |
 | `Ailing.MembersWhoseDisksAreOverHalfFullComeBackFromARestart` | Not found. Shards waited for a second copy on a member whose disk was full. Since members commit through the redo log, 30 seeds of 30 pass |

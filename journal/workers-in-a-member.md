@@ -82,7 +82,7 @@ The four further copies of each byte are about 14 of those 30, at 3.6 each. The 
 | 2.4 | 15.2 s | 0.81 | 12,120 |
 | 2.4, before, with nothing on the other cores | 11.6 s | 0.96 | 1,008 |
 
-The row prints only what ends within its window, 0.1 to 0.4 Gbit/s, and that looks like a collapse. All uploads share the processors, so most end after it. But the repeats are real waste: a client gives up on a member that is late with `/readyz`. That was not changed.
+The row prints only what ends within its window, 0.1 to 0.4 Gbit/s, and that looks like a collapse. All uploads share the processors, so most end after it. But the repeats are real waste: the lab's client gives up on a member that is late with `/readyz`. That was not changed.
 
 ## What stands in the way
 
