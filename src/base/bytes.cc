@@ -7,7 +7,14 @@
 namespace relaymesh {
 
 std::string to_hex(ByteView bytes) {
-  std::string text(bytes.size() * 2, '\0');
+  std::string text;
+  append_hex(text, bytes);
+  return text;
+}
+
+std::string& append_hex(std::string& text, ByteView bytes) {
+  text.resize(text.size() + 2 * bytes.size());
+  char* const digits = text.data() + text.size() - 2 * bytes.size();
   // Eight digits at a time, with no table or branch, since the bytes may be secret.
   size_t done = 0;
   for (; done + 4 <= bytes.size(); done += 4) {
@@ -17,11 +24,11 @@ std::string to_hex(ByteView bytes) {
     nibbles = (nibbles | nibbles << 4) & 0x0f0f'0f0f'0f0f'0f0f;
     constexpr uint64_t kEach = 0x0101'0101'0101'0101;
     const uint64_t letters = (nibbles + 6 * kEach) >> 4 & kEach;
-    boost::endian::store_big_u64(reinterpret_cast<uint8_t*>(&text[2 * done]),
+    boost::endian::store_big_u64(reinterpret_cast<uint8_t*>(&digits[2 * done]),
                                  nibbles + '0' * kEach + ('a' - '0' - 10) * letters);
   }
   if (done < bytes.size())
-    sodium_bin2hex(&text[2 * done], text.size() + 1 - 2 * done, &bytes[done], bytes.size() - done);
+    sodium_bin2hex(&digits[2 * done], 2 * (bytes.size() - done) + 1, &bytes[done], bytes.size() - done);
   return text;
 }
 

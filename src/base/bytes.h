@@ -18,6 +18,7 @@ inline std::string_view as_text(ByteView bytes) { return {reinterpret_cast<const
 inline Bytes to_bytes(ByteView bytes) { return {bytes.begin(), bytes.end()}; }
 
 std::string to_hex(ByteView bytes);
+std::string& append_hex(std::string& text, ByteView bytes);
 std::optional<Bytes> from_hex(std::string_view text);
 
 }  // namespace relaymesh

@@ -13,7 +13,7 @@ namespace relaymesh {
 /// Builds the binary form of every wire and stored format: little-endian integers and LEB128 varints.
 class Writer {
  public:
-  Writer() { bytes_.reserve(64); }
+  Writer() { bytes_.reserve(128); }
 
   template <std::unsigned_integral T>
   Writer& fixed(T value) {

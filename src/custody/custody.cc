@@ -194,6 +194,16 @@ class GatewayCustody : public Custody {
     Outbox::submit_all(std::move(uploads), wait.from(context_.runtime.now()), std::move(reply));
   }
 
+  bool submit_run(const ChannelId& to, std::span<const WholeBatch> batches, const Wait& wait,
+                  VerdictsReply reply) override {
+    return outboxes_.contains(to) &&
+           outbox(to).submit_run(batches, wait.from(context_.runtime.now()), std::move(reply));
+  }
+
+  void when_uncrowded(Task task) override {
+    context_.store->crowded() ? context_.store->when_uncrowded(lifetime_.guard(std::move(task))) : task();
+  }
+
   void receipts(const ChannelId& to, uint64_t after, const Wait& wait, Reply<std::vector<Receipt>> reply) override {
     if (!outboxes_.contains(to)) return reply(refuse_unknown(to));
     outbox(to).receipts(after, wait.from(context_.runtime.now()), std::move(reply));

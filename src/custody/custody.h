@@ -82,6 +82,13 @@ using Verdict = Outcome<std::optional<Receipt>>;
 using ReceiptReply = std::function<void(Verdict)>;
 using VerdictsReply = std::function<void(std::vector<Verdict>)>;
 
+/// A batch whose bytes have all come.
+struct WholeBatch {
+  Submission submission;
+  Buffer bytes;
+  std::optional<ShortSums> sums;
+};
+
 /// All the batches of one gateway, in both directions. Each channel has its own outbox or inbox. Everything runs on the
 /// runtime's thread. A reply comes once, perhaps before the call returns, and never after the custody is destroyed.
 /// Uploads, downloads and the transport must be destroyed first.
@@ -152,6 +159,12 @@ class Custody {
   /// The same for one peer's uploads, in order. The first that is refused a number has the last verdict, and ends the
   /// wait. The rest leave no trace.
   virtual void submit_all(std::vector<std::unique_ptr<Upload>> uploads, const Wait& wait, VerdictsReply reply) = 0;
+  /// Does for short batches what uploading each and `submit_all` would, with one check of the session and its room.
+  /// It returns false, and takes none, unless all are new and can have their numbers at once.
+  virtual bool submit_run(const ChannelId& to, std::span<const WholeBatch> batches, const Wait& wait,
+                          VerdictsReply reply) = 0;
+  /// Runs the task, perhaps at once, when few bytes wait to be written.
+  virtual void when_uncrowded(Task task) = 0;
   virtual void receipt(const ChannelId& to, std::string id, const Wait& wait, ReceiptReply reply) = 0;
   /// Syncs the bank's wish that the batch be stopped, and then goes on as `receipt`. The receiver decides.
   virtual void withdraw(const ChannelId& to, std::string id, const Wait& wait, ReceiptReply reply) = 0;

@@ -2,6 +2,7 @@
 
 #include "custody/parts.h"
 #include "custody/room/commons.h"
+#include "planner/parallel.h"
 #include "store/checksum.h"
 
 namespace relaymesh::custody {
@@ -25,16 +26,19 @@ struct ReadFolder {
   Placement placement;
 };
 
-Result<ReadFolder> read_folder(const store::DiskPtr& folder, const Loader& loader) {
+Result<ReadFolder> read_folder(const store::DiskPtr& folder, const Loader& loader, size_t threads) {
   ReadFolder read;
   RM_ASSIGN(read.parts, read_parts(*folder));
   RM_TRY(read.parts.check_present(*folder));
   read.disks = read.parts.disks(folder);
   read.placement.count = read.disks.size();
   const auto shared = std::make_shared<SharedBytes>(loader.totals->at(static_cast<size_t>(Side::kOutbox)));
+  std::vector<Result<std::unique_ptr<Books>>> loaded(read.disks.size());
+  planner::parallel_for(loaded.size(), threads,
+                        [&](size_t part) { loaded[part] = loader.read(*read.disks[part], read.segments, shared); });
   Duration clock{};
   for (const store::DiskPtr& disk : read.disks) {
-    RM_ASSIGN(std::unique_ptr<Books> books, loader.read(*disk, read.segments, shared));
+    RM_ASSIGN(std::unique_ptr<Books> books, std::move(loaded[read.books.size()]));
     for (const Book& book : books->all()) {
       if (read.placement.by_name.emplace(book.peer(), read.books.size()).first->second != read.books.size())
         return fail("{} is not alone to have {}. {}", disk->path_of("journal"), book.peer(), store::kDamageAdvice);
@@ -114,10 +118,10 @@ size_t Placement::store_of(const std::string& peer) const {
 }
 
 Result<LoneStores> LoneStores::load(Runtime& runtime, const store::DiskPtr& folder, const network::Map& map,
-                                    NodeId self, size_t wanted, const Budgets& budgets) {
+                                    NodeId self, size_t wanted, const Budgets& budgets, size_t threads) {
   const Loader loader(runtime, map.network.node(self).name, budgets.totals);
   LoneStores lone;
-  RM_ASSIGN(ReadFolder read, read_folder(folder, loader));
+  RM_ASSIGN(ReadFolder read, read_folder(folder, loader, threads));
   const PeerRates rates = rates_of(map.network, self, read.placement);
   Placement best{.count = wanted};
   const double least_load = place_the_rest(best, rates);
@@ -128,7 +132,7 @@ Result<LoneStores> LoneStores::load(Runtime& runtime, const store::DiskPtr& fold
     if (!dealt) lone.why_unchanged_ = "the store could not be divided anew: " + dealt.error().message;
     // Only the disk can say how far that came. The totals must not count both readings.
     read.books.clear();
-    RM_ASSIGN(read, read_folder(folder, loader));
+    RM_ASSIGN(read, read_folder(folder, loader, threads));
     if (dealt) read.placement = best;
     place_the_rest(read.placement, rates);
   }

@@ -19,8 +19,9 @@ class LoneStores {
  public:
   /// Blocks. If the folder has another number of stores, or the declared rates fall very unevenly on them, their books
   /// are first dealt out afresh. No batch moves for that, and a crash leaves the old stores or the new.
+  /// So many `threads` read the stores side by side.
   static Result<LoneStores> load(Runtime& runtime, const store::DiskPtr& folder, const network::Map& map, NodeId self,
-                                 size_t wanted, const Budgets& budgets);
+                                 size_t wanted, const Budgets& budgets, size_t threads = 1);
 
   /// As wanted, or else as the folder had them.
   [[nodiscard]] size_t count() const { return placement_->count; }

@@ -14,7 +14,6 @@ from urllib.parse import unquote, urlsplit
 
 from banks import Transfer, TwoBanks, multipart
 from fixture import PATIENCE_S, ROOT, eventually
-from known_bug import known_bug
 from operator_tools import Operator, reconfigure
 
 sys.path.insert(0, str(ROOT / "packaging" / "examples"))
@@ -221,7 +220,6 @@ class ManyTest(TwoBanks):
         self.assertEqual(self.a.put("refused", bytes(600_000), "-H", "Peer-Keys: 00").outcome, "409 session_closing")
         self.assertEqual(self.a.session()["spool_bytes"], 600_000)
 
-    @known_bug("the copy is gone")
     def test_nor_does_a_copy_give_way_to_a_refused_request_for_many(self) -> None:
         self.keep_a_collected_copy()
         body = multipart([("Batch-Id: refused", bytes(600_000))])

@@ -108,9 +108,15 @@ crypto::Digest batch_digest(uint64_t seq, const Label& label) {
 }
 
 crypto::Digest details_digest(const Details& details) {
+  // Neighbours mostly have only a time, and the same.
+  thread_local std::pair<std::optional<SigningTime>, crypto::Digest> last;
+  const bool is_only_a_time = details.accepted_at && details.more.empty();
+  if (is_only_a_time && details.accepted_at == last.first) return last.second;
   Writer input;
   write(input.fixed(static_cast<uint8_t>(Hashed::kDetails)), details);
-  return crypto::sha256(input.view());
+  const crypto::Digest digest = crypto::sha256(input.view());
+  if (is_only_a_time) last = {details.accepted_at, digest};
+  return digest;
 }
 
 crypto::Digest join(const crypto::Digest& left, const crypto::Digest& right) {
@@ -119,15 +125,18 @@ crypto::Digest join(const crypto::Digest& left, const crypto::Digest& right) {
   return crypto::sha256(input);
 }
 
+static crypto::Digest leaf_of(uint64_t seq, const Label& label) {
+  const crypto::Digest digest = batch_digest(seq, label);
+  return label.details.empty() ? digest : join(details_digest(label.details), digest);
+}
+
 const crypto::Digest& Chain::at_level(uint64_t seq, size_t level) const {
   RM_CHECK(seq >= base_.seq);
   const uint64_t multiple = seq - seq % stride(level);
   return multiple > base_.seq ? at(multiple).chain : base_.links[level];
 }
 
-crypto::Digest Chain::fold(uint64_t seq, const Label& label, size_t levels) const {
-  crypto::Digest hash = batch_digest(seq, label);
-  if (!label.details.empty()) hash = join(details_digest(label.details), hash);
+crypto::Digest Chain::fold(uint64_t seq, crypto::Digest hash, size_t levels) const {
   for (size_t level = 0; level < levels; ++level) hash = join(at_level(seq - 1, level), hash);
   return hash;
 }
@@ -152,13 +161,16 @@ Checkpoint Chain::checkpoint(uint64_t seq) const {
   return checkpoint;
 }
 
-crypto::Digest Chain::next_link(const Label& label) const { return fold(last() + 1, label, levels_at(last() + 1)); }
+crypto::Digest Chain::next_link(const Label& label) const {
+  return fold(last() + 1, leaf_of(last() + 1, label), levels_at(last() + 1));
+}
 
 Entry& Chain::append(Label label) {
-  const crypto::Digest chain = next_link(label);
+  const crypto::Digest leaf = leaf_of(last() + 1, label);
+  const crypto::Digest chain = fold(last() + 1, leaf, levels_at(last() + 1));
   if (is_stopped(label.fate)) stops_.push_back(stops(last()).then(last() + 1, label.fate));
   detail_bytes_ += label.details.more.size();
-  return entries_.emplace_back(Entry{.label = std::move(label), .chain = chain});
+  return entries_.emplace_back(Entry{.label = std::move(label), .chain = chain, .leaf = leaf});
 }
 
 void Chain::set_fate(uint64_t seq, Fate fate) {
@@ -205,7 +217,7 @@ std::vector<Chain::Stop> Chain::way(uint64_t seq, uint64_t head) {
 void Chain::add_steps(const Stop& stop, std::vector<ProofStep>& proof) const {
   const Label& label = at(stop.seq).label;
   if (stop.level) {
-    proof.push_back({.on_left = false, .hash = fold(stop.seq, label, *stop.level)});
+    proof.push_back({.on_left = false, .hash = fold(stop.seq, at(stop.seq).leaf, *stop.level)});
   } else if (!label.details.empty()) {
     proof.push_back({.on_left = true, .hash = details_digest(label.details)});
   }

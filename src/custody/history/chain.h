@@ -42,6 +42,8 @@ struct Entry {
   crypto::Digest chain{};
   /// Null when this gateway does not have the bytes.
   store::PayloadPtr payload;
+  /// The digest of its label and number, from which its link and the steps of proofs are made. A chain sets it.
+  crypto::Digest leaf{};
 
   [[nodiscard]] BatchInfo info(uint64_t seq) const {
     return {seq, label.id, label.bytes, label.sha256, chain, label.name, label.details, label.fate};
@@ -144,8 +146,8 @@ class Chain {
  private:
   /// The link at the last multiple of 8^level, up to `seq`.
   [[nodiscard]] const crypto::Digest& at_level(uint64_t seq, size_t level) const;
-  /// The digest of the batch at `seq`, joined with the earlier links of this many levels.
-  [[nodiscard]] crypto::Digest fold(uint64_t seq, const Label& label, size_t levels) const;
+  /// The leaf of the batch at `seq`, joined with the earlier links of this many levels.
+  [[nodiscard]] crypto::Digest fold(uint64_t seq, crypto::Digest hash, size_t levels) const;
 
   Checkpoint base_;
   std::deque<Entry> entries_;

@@ -61,6 +61,7 @@ Read<Checkpoint> History::checkpoint(uint64_t seq) const {
 }
 
 Read<crypto::Digest> History::link(uint64_t seq) const {
+  if (seq > archived()) return recent_.link(seq);
   RM_ASSIGN(const Checkpoint found, checkpoint(seq));
   return found.links[0];
 }
@@ -228,9 +229,7 @@ void History::drop_newest_heads(size_t count) {
 
 void History::release(PageInfo& info) {
   if (info.holds && info.sums.held_bytes > 0) {
-    if (const auto page = load(info)) {
-      for (const store::Extent& range : (*page)->ranges) shelf_->segments()->release(range);
-    }
+    for (const store::Extent& range : shelf_->ranges(info).value_or(Extents())) shelf_->segments()->release(range);
   }
   info.holds = false;
   if (const std::shared_ptr<Page> page = info.cached.lock()) drop_bytes(page->chain, 0, kMaxSeq);

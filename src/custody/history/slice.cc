@@ -63,11 +63,15 @@ void write_entry(Writer& writer, const Entry& entry) {
   write_payload(writer.text(entry.label.name), entry.payload);
 }
 
-/// Adds it to the chain with no bytes, and returns where those lie.
-std::optional<Extents> read_entry(Reader& reader, Chain& chain) {
+Label read_label(Reader& reader) {
   Label label = read_without_name(reader);
   label.name = reader.text(kMaxIdBytes);
-  return read_payload(reader, chain.append(std::move(label)).label.bytes);
+  return label;
+}
+
+/// Adds it to the chain with no bytes, and returns where those lie.
+std::optional<Extents> read_entry(Reader& reader, Chain& chain) {
+  return read_payload(reader, chain.append(read_label(reader)).label.bytes);
 }
 
 std::optional<Page> parse_page(ByteView bytes, const PageInfo& info, uint64_t expired,
@@ -117,7 +121,7 @@ Draft draft_slice(const Chain& chain, const std::deque<SignedHead>& heads, uint6
     Sums& sums = page.info.sums;
     write(pages, chain.checkpoint(seq));
     for (; seq < through && page.keys.size() < page_entries; ++seq) {
-      const auto& [label, link, payload] = chain.at(seq + 1);
+      const auto& [label, link, payload, leaf] = chain.at(seq + 1);
       if (payload && sums.held_bytes > 0 && sums.held_bytes + label.bytes > kMostPageHeldBytes) break;
       if (pages.view().size() - page.info.offset > kEnoughPageBytes && !label.details.more.empty()) break;
       write_entry(pages, chain.at(seq + 1));
@@ -243,16 +247,31 @@ Result<Bytes> Shelf::read(const Slice& slice, uint32_t offset, uint32_t size, ui
   return fail("the names that start at byte {} of {} are damaged", first.offset, store::segment_name(first.segment));
 }
 
+Read<Extents> Shelf::ranges(const PageInfo& info) {
+  if (const std::shared_ptr<Page> cached = info.cached.lock()) return cached->ranges;
+  const Result<Bytes> bytes = read(*info.slice, info.offset, info.size, info.checksum);
+  Reader reader(bytes ? ByteView(*bytes) : ByteView());
+  read_checkpoint(reader);
+  Extents ranges;
+  for (size_t i = 0; i < info.entries && reader.ok(); ++i) {
+    if (const std::optional<Extents> extents = read_payload(reader, read_label(reader).bytes))
+      add_ranges(ranges, *extents);
+  }
+  return reader.ok() ? Read<Extents>(std::move(ranges)) : report(bytes);
+}
+
+tl::unexpected<Unreadable> Shelf::report(const Result<Bytes>& page) const {
+  const Unreadable error{page ? Error{"a page of names makes no sense"} : page.error()};
+  on_failure_(error);
+  return tl::unexpected(error);
+}
+
 Read<std::shared_ptr<Page>> Shelf::page(const PageInfo& info, uint64_t expired) {
   std::shared_ptr<Page> page = info.cached.lock();
   if (!page) {
     const Result<Bytes> bytes = read(*info.slice, info.offset, info.size, info.checksum);
     std::optional<Page> parsed = bytes ? parse_page(*bytes, info, expired, segments_) : std::nullopt;
-    if (!parsed) {
-      const Unreadable error{bytes ? Error{"a page of names makes no sense"} : bytes.error()};
-      on_failure_(error);
-      return tl::unexpected(error);
-    }
+    if (!parsed) return report(bytes);
     // Not one allocation with its count, which the weak pointer would keep.
     page = std::make_unique<Page>(std::move(*parsed));
     info.cached = page;

@@ -124,8 +124,12 @@ class Shelf {
   [[nodiscard]] static Result<Bytes> read(const Slice& slice, uint32_t offset, uint32_t size, uint64_t checksum);
   /// Entries through `expired` get no bytes.
   Read<std::shared_ptr<Page>> page(const PageInfo& info, uint64_t expired);
+  /// The same as the page's own, with no need to hash its entries.
+  Read<Extents> ranges(const PageInfo& info);
 
  private:
+  [[nodiscard]] tl::unexpected<Unreadable> report(const Result<Bytes>& page) const;
+
   std::shared_ptr<store::Segments> segments_;
   std::map<uint64_t, std::weak_ptr<store::File>> files_;
   /// The latest last. A page may be there several times.

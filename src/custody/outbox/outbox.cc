@@ -1,5 +1,7 @@
 #include "custody/outbox/outbox.h"
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "custody/history/name_search.h"
 #include "custody/in_turn.h"
 #include "custody/outbox/loans.h"
@@ -427,11 +429,9 @@ void Outbox::submit_all(std::vector<std::unique_ptr<Upload>> uploads, const Dead
     std::vector<Incoming*> incoming;
     std::vector<Put> puts;
     std::optional<Refusal> refusal;
-    std::vector<Verdict> verdicts;
   };
   const auto line = std::make_shared<Line>();
   for (std::unique_ptr<Upload>& upload : uploads) line->incoming.push_back(&take_over(std::move(upload)));
-  line->verdicts.reserve(uploads.size());
   Outbox& outbox = line->incoming.front()->outbox;
 
   const auto place = [&outbox, line, deadline](size_t index, const InTurn::Done& done) {
@@ -445,18 +445,78 @@ void Outbox::submit_all(std::vector<std::unique_ptr<Upload>> uploads, const Dead
       done(false);
     });
   };
-  const auto await = [&outbox, line, deadline](size_t index, const InTurn::Done& done) {
-    const auto note = [line, done](Verdict verdict) {
-      line->verdicts.push_back(std::move(verdict));
+  InTurn::run(uploads.size(), place, [&outbox, line, deadline, reply = std::move(reply)] {
+    outbox.await_all(std::move(line->puts), line->refusal ? Deadline() : deadline,
+                     [refusal = line->refusal, reply](std::vector<Verdict> verdicts) {
+                       if (refusal) verdicts.emplace_back(tl::unexpected(*refusal));
+                       reply(std::move(verdicts));
+                     });
+  });
+}
+
+void Outbox::await_all(std::vector<Put> puts, const Deadline& deadline, VerdictsReply reply) {
+  const size_t count = puts.size();
+  const auto verdicts = std::make_shared<std::vector<Verdict>>();
+  verdicts->reserve(count);
+  auto await = [this, puts = std::move(puts), verdicts, deadline](size_t index, const InTurn::Done& done) {
+    const auto note = [&all = *verdicts, done](Verdict verdict) {
+      all.push_back(std::move(verdict));
       done(true);
     };
-    outbox.receipt(line->puts[index].label.id, line->refusal ? Deadline() : deadline, note, line->puts[index]);
+    receipt(puts[index].label.id, deadline, note, puts[index]);
   };
-  const auto finish = [line, reply = std::move(reply)] {
-    if (line->refusal) line->verdicts.emplace_back(tl::unexpected(*line->refusal));
-    reply(std::move(line->verdicts));
+  InTurn::run(count, std::move(await), [verdicts, reply = std::move(reply)] { reply(std::move(*verdicts)); });
+}
+
+std::optional<Label> Outbox::label_in_run(const WholeBatch& batch) const {
+  const Submission& asked = batch.submission;
+  if (!batch.sums || batch.bytes.size() >= kLeastSharedBytes || !is_valid_id(asked.id) ||
+      (!asked.name.empty() && !is_valid_id(asked.name)) || !check_properties(asked.properties) ||
+      asked.bytes.value_or(batch.bytes.size()) != batch.bytes.size() ||
+      asked.sha256.value_or(batch.sums->sha256) != batch.sums->sha256 || (asked.after && !knows(*asked.after)))
+    return std::nullopt;
+  const Read<std::optional<uint64_t>> known = seq_of(asked.id);
+  Outcome<Bytes> details = details_for(asked);
+  if (!known || *known || !details) return std::nullopt;
+  return Label{asked.id, batch.bytes.size(), batch.sums->sha256, asked.name, {.more = std::move(*details)}};
+}
+
+bool Outbox::submit_run(std::span<const WholeBatch> batches, const Deadline& deadline, VerdictsReply reply) {
+  // The details of a stoppable batch depend on those before it.
+  if (batches.empty() || context_.failed() || !check_open() || sender_.is_stoppable_by_map() ||
+      book_.label_format() >= kStoppableLabels || !names_fit(context_, book_, arriving_.size() + batches.size()))
+    return false;
+  std::vector<Put> puts;
+  puts.reserve(batches.size());
+  boost::unordered_flat_set<std::string_view, std::hash<std::string_view>> ids(batches.size());
+  uint64_t bytes = 0;
+  for (const WholeBatch& batch : batches) {
+    std::optional<Label> label = label_in_run(batch);
+    if (!label || !ids.insert(batch.submission.id).second) return false;
+    bytes += label->bytes;
+    puts.push_back({std::move(*label), true});
+  }
+  Reservation room(book_.bytes());
+  Promise promise(context_);
+  const Task take = [&] {
+    room.set(bytes);
+    promise.set(bytes);
   };
-  InTurn::run(uploads.size(), place, [line, await, finish] { InTurn::run(line->puts.size(), await, finish); });
+  const uint64_t longest = std::ranges::max(puts, {}, [](const Put& put) { return put.label.bytes; }).label.bytes;
+  if (!check_size({}, longest) || !check_disks(bytes, true) ||
+      make_room(context_, book_, bytes, 0, take) != Lack::kNothing || !make_headroom(context_) || !promise.obtain())
+    return false;
+  for (size_t place = 0; place < batches.size(); ++place) {
+    const auto& [submission, content, sums] = batches[place];
+    std::shared_ptr<store::Payload> payload = context_.store->new_payload();
+    if (!content.empty()) context_.store->put(*payload, {content}, sums->checksum);
+    sender_.append(puts[place].label, std::move(payload), std::nullopt, place + 1 == batches.size());
+    note_arrival(submission.id);
+  }
+  room.set(0);
+  promise.set(0);
+  await_all(std::move(puts), deadline, std::move(reply));
+  return true;
 }
 
 void Outbox::place(Incoming& incoming) {

@@ -32,6 +32,7 @@ class Outbox {
   /// The upload is one that some outbox began.
   static void submit(std::unique_ptr<Upload> upload, const Deadline& deadline, ReceiptReply reply);
   static void submit_all(std::vector<std::unique_ptr<Upload>> uploads, const Deadline& deadline, VerdictsReply reply);
+  bool submit_run(std::span<const WholeBatch> batches, const Deadline& deadline, VerdictsReply reply);
   /// A request that brought a batch's bytes.
   struct Put {
     Label label;
@@ -81,6 +82,9 @@ class Outbox {
   void wake_successors();
   /// The outbox owns it from here until it is placed.
   static Incoming& take_over(std::unique_ptr<Upload> upload);
+  /// Nothing if the batch is not both short and new, or an upload of it would be refused or wait for another.
+  [[nodiscard]] std::optional<Label> label_in_run(const WholeBatch& batch) const;
+  void await_all(std::vector<Put> puts, const Deadline& deadline, VerdictsReply reply);
   void place(Incoming& incoming);
   Outcome<Label> number(Incoming& incoming);
   /// Whether no name can have been used again since this disk was written, or waiting would not tell.

@@ -453,7 +453,7 @@ uint64_t Sender::label_format() const {
   return agreed >= kNewestLabels ? agreed : std::max(agreed, book_.label_format());
 }
 
-void Sender::append(Label label, store::PayloadPtr payload, std::optional<uint64_t> sharing_key) {
+void Sender::append(Label label, store::PayloadPtr payload, std::optional<uint64_t> sharing_key, bool ends_run) {
   const uint64_t bytes = label.bytes;
   ++stats_.accepted_batches;
   stats_.accepted_bytes += bytes;
@@ -461,8 +461,9 @@ void Sender::append(Label label, store::PayloadPtr payload, std::optional<uint64
   if (comes_in_turn()) awaited_seq_ = book_.last() + 1;
   book_.append(std::move(label), std::move(payload));
   if (sharing_key) book_.share(book_.last(), *sharing_key, bytes);
-  commit();
   waits_.on_accepted(book_.last(), context_.runtime.now());
+  if (!ends_run) return;
+  commit();
   if (hurries(book_.last())) context_.store->hurry();
 }
 

@@ -42,9 +42,15 @@ store::DiskStatus StreamWriter::Load::read(store::Disk& disk, bool any_damage_fa
 }
 
 void StreamWriter::Load::encode(markup::Packer& packer, bool only_samples) {
-  Writer joined;
+  std::vector<ByteView> joined;
+  joined.reserve(2 * parts.size());
   const auto end_joined = [&] {
-    if (!joined.view().empty()) stream.push_back(Buffer::copy_of(std::exchange(joined, {}).view()));
+    size_t bytes = 0;
+    for (const ByteView piece : joined) bytes += piece.size();
+    if (bytes == 0) return;
+    uint8_t* out = stream.emplace_back(Buffer::allocate(bytes)).writable().data();
+    for (const ByteView piece : joined) out = std::copy_n(piece.data(), piece.size(), out);
+    joined.clear();
   };
   for (Part& part : parts) {
     const bool is_markup = part.compression == Compression::kMarkup;
@@ -60,10 +66,10 @@ void StreamWriter::Load::encode(markup::Packer& packer, bool only_samples) {
       part.records.varint(frame ? frame->size() : 0);
       if (frame) part.chunk = {*frame};
     }
-    joined.raw(part.records.view());
+    joined.push_back(part.records.view());
     for (Buffer& piece : part.chunk) {
       if (piece.size() < kLeastLonePieceBytes) {
-        joined.raw(piece.view());
+        joined.push_back(piece.view());
       } else {
         end_joined();
         stream.push_back(std::move(piece));

@@ -1,12 +1,12 @@
 #include "custody/receipts/receipt.h"
 
-#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <boost/json.hpp>
 #include <regex>
 
 #include "base/extensions.h"
+#include "base/utc_text.h"
 #include "custody/history/chain.h"
 
 namespace relaymesh::custody {
@@ -210,50 +210,72 @@ std::string describe_stop(Fate fate, std::string_view to) {
 }
 
 std::string to_text(SigningTime time) {
-  const auto milliseconds = time.time_since_epoch().count();
-  const std::tm parts = fmt::gmtime(static_cast<std::time_t>(milliseconds / 1000));
-  return fmt::format("{:04}-{:02}-{:02}T{:02}:{:02}:{:02}.{:03}Z", parts.tm_year + 1900, parts.tm_mon + 1,
-                     parts.tm_mday, parts.tm_hour, parts.tm_min, parts.tm_sec, milliseconds % 1000);
+  const UtcText text = utc_text(time);
+  return {text.begin(), text.end()};
+}
+
+// A pattern for fmt, or a json::object, took a tenth of a gateway's time for a small batch.
+void append_json(std::string& text, const Receipt& receipt) {
+  const auto name = [&text](std::string_view key) -> std::string& {
+    return text.append(",\"").append(key).append("\":");
+  };
+  const auto number = [&](std::string_view key, uint64_t value) { name(key).append(fmt::format_int(value).c_str()); };
+  const auto hex = [&](std::string_view key, ByteView bytes) { append_hex(name(key) += '"', bytes) += '"'; };
+  const auto time = [&](std::string_view key, SigningTime value) {
+    (name(key) += '"').append(utc_text(value).data(), sizeof(UtcText)) += '"';
+  };
+  append_quoted(text.append(R"({"from":)"), receipt.from);
+  append_quoted(name("to"), receipt.to);
+  append_quoted(name("id"), receipt.id);
+  number("seq", receipt.seq);
+  number("bytes", receipt.bytes);
+  hex("sha256", receipt.sha256);
+  hex("chain", receipt.chain);
+  number("head_seq", receipt.head_seq);
+  hex("signature", receipt.stored.signature);
+  number("version", version_of(receipt));
+  if (!receipt.channel.empty()) append_quoted(name("channel"), receipt.channel);
+  if (!receipt.name.empty()) append_quoted(name("name"), receipt.name);
+  if (const auto& [accepted_at, more] = receipt.details; accepted_at) {
+    time("accepted_at", *accepted_at);
+    if (!more.empty()) hex("more_details", more);
+  }
+  if (!receipt.details.more.empty()) {
+    for (const auto& [key, value] : plain_words(receipt)) name(key) += json::serialize(value);
+  }
+  if (version_of(receipt) == kVersionWithStops) name("exceptions") += json::serialize(exceptions_of(receipt));
+  if (receipt.sent) {
+    hex("other_links", receipt.other_links);
+    time("stored_at", receipt.stored.time);
+    hex("stored_epoch", receipt.stored.epoch);
+    time("sent_at", receipt.sent->time);
+    hex("sent_epoch", receipt.sent->epoch);
+    hex("sent_signature", receipt.sent->signature);
+  }
+  if (receipt.first_stored_at && *receipt.first_stored_at > SigningTime())
+    time("first_stored_at", *receipt.first_stored_at);
+  name("proof") += '[';
+  for (const ProofStep& step : receipt.proof)
+    append_hex(text.append(step.on_left ? R"({"left":")" : R"({"right":")"), step.hash).append(R"("},)");
+  if (!receipt.proof.empty()) text.pop_back();
+  text.append("]}");
 }
 
 std::string to_json(const Receipt& receipt) {
-  // Building a json::object first was a twentieth of the loop's work at a gateway with many small batches.
-  const auto quoted = [](std::string_view text) { return json::serialize(json::string_view(text)); };
-  fmt::basic_memory_buffer<char, 2048> text;
-  fmt::format_to(fmt::appender(text),
-                 R"({{"from":{},"to":{},"id":{},"seq":{},"bytes":{},"sha256":"{}","chain":"{}","head_seq":{},)"
-                 R"("signature":"{}","version":{},)",
-                 quoted(receipt.from), quoted(receipt.to), quoted(receipt.id), receipt.seq, receipt.bytes,
-                 to_hex(receipt.sha256), to_hex(receipt.chain), receipt.head_seq, to_hex(receipt.stored.signature),
-                 version_of(receipt));
-  if (!receipt.channel.empty()) fmt::format_to(fmt::appender(text), R"("channel":{},)", quoted(receipt.channel));
-  if (!receipt.name.empty()) fmt::format_to(fmt::appender(text), R"("name":{},)", quoted(receipt.name));
-  if (const auto& [accepted_at, more] = receipt.details; accepted_at) {
-    fmt::format_to(fmt::appender(text), R"("accepted_at":"{}",)", to_text(*accepted_at));
-    if (!more.empty()) fmt::format_to(fmt::appender(text), R"("more_details":"{}",)", to_hex(more));
+  std::string text;
+  text.reserve(usual_json_bytes(receipt));
+  append_json(text, receipt);
+  return text;
+}
+
+size_t usual_json_bytes(const Receipt& receipt) { return 1000 + receipt.id.size() + 77 * receipt.proof.size(); }
+
+void append_quoted(std::string& text, std::string_view words) {
+  if (std::ranges::all_of(words, [](char c) { return c >= ' ' && c != '"' && c != '\\'; })) {
+    (text += '"').append(words) += '"';
+  } else {
+    text += json::serialize(json::string_view(words));
   }
-  if (!receipt.details.more.empty()) {
-    for (const auto& [key, value] : plain_words(receipt))
-      fmt::format_to(fmt::appender(text), "{}:{},", quoted(key), json::serialize(value));
-  }
-  if (version_of(receipt) == kVersionWithStops)
-    fmt::format_to(fmt::appender(text), R"("exceptions":{},)", json::serialize(exceptions_of(receipt)));
-  if (receipt.sent) {
-    fmt::format_to(fmt::appender(text),
-                   R"("other_links":"{}","stored_at":"{}","stored_epoch":"{}","sent_at":"{}","sent_epoch":"{}",)"
-                   R"("sent_signature":"{}",)",
-                   to_hex(receipt.other_links), to_text(receipt.stored.time), to_hex(receipt.stored.epoch),
-                   to_text(receipt.sent->time), to_hex(receipt.sent->epoch), to_hex(receipt.sent->signature));
-  }
-  if (receipt.first_stored_at && *receipt.first_stored_at > SigningTime())
-    fmt::format_to(fmt::appender(text), R"("first_stored_at":"{}",)", to_text(*receipt.first_stored_at));
-  text.append(std::string_view(R"("proof":[)"));
-  for (const ProofStep& step : receipt.proof) {
-    fmt::format_to(fmt::appender(text), R"({}{{"{}":"{}"}})", &step == receipt.proof.data() ? "" : ",",
-                   step.on_left ? "left" : "right", to_hex(step.hash));
-  }
-  text.append(std::string_view("]}"));
-  return fmt::to_string(text);
 }
 
 Result<Receipt> parse_receipt(std::string_view text) {

@@ -48,6 +48,11 @@ struct Receipt {
 
 /// One JSON object, as the API serves it.
 std::string to_json(const Receipt& receipt);
+void append_json(std::string& text, const Receipt& receipt);
+/// For reserving room.
+size_t usual_json_bytes(const Receipt& receipt);
+/// As a string of JSON.
+void append_quoted(std::string& text, std::string_view words);
 Result<Receipt> parse_receipt(std::string_view json);
 
 /// As in `2027-01-06T09:30:00.250Z`.

@@ -11,11 +11,7 @@ namespace relaymesh::gateway {
 /// `custody::kMaxPageBatches`.
 inline constexpr size_t kMaxManyBytes = 4 * 1024 * 1024;
 
-struct BatchPart {
-  custody::Submission submission;
-  Buffer bytes;
-  std::optional<custody::ShortSums> sums;
-};
+using BatchPart = custody::WholeBatch;
 
 /// From any thread. It refuses all if any is malformed. The parts do not keep the body in memory.
 custody::Outcome<std::vector<BatchPart>> parse_batch_parts(std::string_view content_type, std::span<const Buffer> body);

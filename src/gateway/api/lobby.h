@@ -54,6 +54,7 @@ class Lobby {
     lines_[peer].push_back(std::move(guest));
     let_through(peer);
   }
+  [[nodiscard]] bool has_guests_for(NodeId peer) const { return lines_.contains(peer) && !lines_.at(peer).empty(); }
   /// The peer's line may be able to move.
   void wake(NodeId peer) {
     if (lines_.contains(peer)) timer_.set_within(0s);

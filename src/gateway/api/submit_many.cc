@@ -49,6 +49,14 @@ struct Report {
     return std::ranges::all_of(verdicts, [](const custody::Verdict& one) { return one->has_value(); }) ? 200 : 202;
   }
 
+  /// Null unless the batch was delivered.
+  [[nodiscard]] const custody::Receipt* receipt_at(size_t place) const {
+    if (place >= verdicts.size() || !verdicts[place]) return nullptr;
+    const std::optional<custody::Receipt>& receipt = *verdicts[place];
+    return receipt && !is_stopped(receipt->fate()) ? &*receipt : nullptr;
+  }
+
+  /// For any other.
   [[nodiscard]] std::string text_of(size_t place) const {
     const auto refusal = [&](const Rejection& why) {
       // JSON cannot hold an id that is not text.
@@ -61,11 +69,7 @@ struct Report {
     if (place >= verdicts.size()) return refusal({424, "not_tried", "a batch before it was refused"});
     const custody::Verdict& verdict = verdicts[place];
     if (!verdict) return refusal(Rejection::of(verdict.error()));
-    if (const std::optional<custody::Receipt>& receipt = *verdict) {
-      if (is_stopped(receipt->fate())) return refusal(Rejection::stopped(*receipt));
-      return fmt::format(R"({{"id":{},"status":200,"receipt":{}}})", json::serialize(json::string_view(ids[place])),
-                         custody::to_json(*receipt));
-    }
+    if (const std::optional<custody::Receipt>& receipt = *verdict) return refusal(Rejection::stopped(*receipt));
     json::object view = pending.contains(place) ? batch_view(pending.at(place)) : json::object{{"id", ids[place]}};
     view["status"] = 202;
     view["delivery"] = "unknown";
@@ -76,8 +80,20 @@ struct Report {
     std::string text = json::serialize(session);
     text.back() = ',';
     text += R"("batches":[)";
-    for (size_t place = 0; place < ids.size(); ++place) text.append(place > 0 ? "," : "").append(text_of(place));
-    return text.append("]}\n");
+    if (const custody::Receipt* first = receipt_at(0)) text.reserve(ids.size() * custody::usual_json_bytes(*first));
+    for (size_t place = 0; place < ids.size(); ++place) {
+      if (place > 0) text += ',';
+      const custody::Receipt* receipt = receipt_at(place);
+      if (receipt == nullptr) {
+        text += text_of(place);
+        continue;
+      }
+      custody::append_quoted(text.append(R"({"id":)"), ids[place]);
+      custody::append_json(text.append(R"(,"status":200,"receipt":)"), *receipt);
+      text += '}';
+    }
+    text += "]}\n";
+    return text;
   }
 };
 
@@ -163,20 +179,39 @@ class Arrivals : public Transfer, public std::enable_shared_from_this<Arrivals> 
         if (!one.incidental.empty()) report_->incidental[report_->ids.size()] = one.incidental;
         report_->ids.push_back(one.id);
       }
-      custody().prefetch(to_, {.sent = true, .ids = report_->ids}, lifetime_.guard([this, taken] { store(taken); }));
+      custody().prefetch(to_, {.sent = true, .ids = report_->ids}, lifetime_.guard([this, taken] {
+        custody().when_uncrowded(lifetime_.guard([this, taken] { take(taken); }));
+      }));
     });
     if (!is_short) return call_.gateway().runtime().offload(Work::kCompute, job, go_on);
     job();
     go_on();
   }
 
-  /// Up to the first that is refused.
-  void store(const custody::Reply<void>& taken) {
+  /// As one run if it can be, and else one by one.
+  void take(const custody::Reply<void>& taken) {
+    const std::shared_ptr<Arrivals> self = shared_from_this();
     epoch_ = custody().outbox_stats(to_).epoch;
-    const auto step = [this](size_t place, const custody::InTurn::Done& done) {
-      auto upload = custody().begin_upload(to_, std::move(parts_[place].submission));
-      if (!upload) {
-        refusal_ = upload.error();
+    const protocol::Intake intake = call_.gateway().intake(to_.peer);
+    const bool may_run = intake == protocol::Intake::kOpen && !call_.api().lobby.has_guests_for(to_.peer) &&
+                         !parts_.empty() && !find_obstacle(call_, to_, report_->ids.front(), intake);
+    if (!may_run ||
+        !custody().submit_run(to_, parts_, call_.while_here(wait_), answer_verdicts(std::vector(parts_.size(), true))))
+      return store(intake == protocol::Intake::kChecking ? protocol::Intake::kWaiting : intake, taken);
+    call_.gateway().note_spool(to_, false);
+    call_.api().transfers.remove(*this);
+  }
+
+  /// Up to the first that is refused.
+  void store(protocol::Intake intake, const custody::Reply<void>& taken) {
+    const auto step = [this, intake](size_t place, const custody::InTurn::Done& done) {
+      custody::Submission& submission = parts_[place].submission;
+      // The outbox's refusals come first, but no collected copy must give way to a batch that cannot be sent.
+      std::optional<Rejection> obstacle = find_obstacle(call_, to_, submission.id, intake);
+      if (obstacle) submission.bytes.reset();
+      auto upload = custody().begin_upload(to_, std::move(submission));
+      if (!upload || obstacle) {
+        upload ? void(report_->rejected = std::move(obstacle)) : void(refusal_ = upload.error());
         return done(false);
       }
       const auto on_written = [this, place, done](const custody::Outcome<void>& written) {
@@ -201,8 +236,8 @@ class Arrivals : public Transfer, public std::enable_shared_from_this<Arrivals> 
     const std::shared_ptr<Arrivals> self = shared_from_this();
     call_.api().transfers.remove(*this);
     for (size_t place = 0; place < whole_uploads_; ++place) {
-      report_->rejected = find_obstacle(call_, to_, report_->ids[place], intake);
-      if (report_->rejected) {
+      if (std::optional<Rejection> obstacle = find_obstacle(call_, to_, report_->ids[place], intake)) {
+        report_->rejected = std::move(obstacle);
         whole_uploads_ = place;
         refusal_.reset();
       }
@@ -214,8 +249,13 @@ class Arrivals : public Transfer, public std::enable_shared_from_this<Arrivals> 
     if (takes_all && !custody().knows(to_, report_->ids.back())) call_.gateway().note_spool(to_, false);
     std::vector<bool> are_new(whole_uploads_);
     for (size_t place = 0; place < whole_uploads_; ++place) are_new[place] = !custody().knows(to_, report_->ids[place]);
-    const auto on_verdicts = [are_new, call = call_, to = to_, report = report_, refusal = refusal_,
-                              epoch = epoch_](std::vector<custody::Verdict> verdicts) {
+    custody().submit_all(std::move(uploads_), call_.while_here(takes_all ? wait : 0s),
+                         answer_verdicts(std::move(are_new)));
+  }
+
+  [[nodiscard]] custody::VerdictsReply answer_verdicts(std::vector<bool> are_new) const {
+    return [are_new = std::move(are_new), call = call_, to = to_, report = report_, refusal = refusal_,
+            epoch = epoch_](std::vector<custody::Verdict> verdicts) {
       std::optional<custody::Refusal> first_refusal = refusal;
       if (const auto first = std::ranges::find_if_not(verdicts, &custody::Verdict::has_value);
           first != verdicts.end()) {
@@ -226,7 +266,6 @@ class Arrivals : public Transfer, public std::enable_shared_from_this<Arrivals> 
       report->verdicts = std::move(verdicts);
       explain_and_answer(call, to, report, first_refusal, epoch);
     };
-    custody().submit_all(std::move(uploads_), call_.while_here(takes_all ? wait : 0s), on_verdicts);
   }
 
   Call call_;
