@@ -201,7 +201,8 @@ class GatewayCustody : public Custody {
   }
 
   void when_uncrowded(Task task) override {
-    context_.store->crowded() ? context_.store->when_uncrowded(lifetime_.guard(std::move(task))) : task();
+    if (!context_.store->crowded()) return task();
+    context_.store->when_uncrowded(lifetime_.guard([this, task = std::move(task)] { when_uncrowded(task); }));
   }
 
   void receipts(const ChannelId& to, uint64_t after, const Wait& wait, Reply<std::vector<Receipt>> reply) override {

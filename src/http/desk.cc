@@ -45,6 +45,7 @@ class Desk::Exchange final : public HttpExchange, public std::enable_shared_from
   }
 
   Buffer take_early_body() override { return std::exchange(early_body_, {}); }
+  [[nodiscard]] Buffer early_body() const override { return early_body_; }
 
   void respond(HttpResponse response) override { answer(response.body.size(), std::move(response)); }
 

@@ -62,6 +62,8 @@ class HttpExchange {
   virtual void read_part(BodyWant want, PartCallback callback) = 0;
   /// In place of any other read: the whole body, if it is small and came with the head. Otherwise it is empty.
   virtual Buffer take_early_body() { return {}; }
+  /// The same, but it stays to be read.
+  [[nodiscard]] virtual Buffer early_body() const { return {}; }
   /// Each piece has `piece_bytes`, except that the last may be shorter. After the last comes an empty one.
   void read_body(size_t piece_bytes, PieceCallback callback);
   /// For small bodies. The callback does not run if the body is cut short, or is too long, which answers 413.

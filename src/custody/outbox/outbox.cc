@@ -483,8 +483,9 @@ std::optional<Label> Outbox::label_in_run(const WholeBatch& batch) const {
 
 bool Outbox::submit_run(std::span<const WholeBatch> batches, const Deadline& deadline, VerdictsReply reply) {
   // The details of a stoppable batch depend on those before it.
-  if (batches.empty() || context_.failed() || !check_open() || sender_.is_stoppable_by_map() ||
-      book_.label_format() >= kStoppableLabels || !names_fit(context_, book_, arriving_.size() + batches.size()))
+  if (batches.empty() || context_.failed() || context_.store->crowded() || !check_open() ||
+      sender_.is_stoppable_by_map() || book_.label_format() >= kStoppableLabels ||
+      !names_fit(context_, book_, arriving_.size() + batches.size()))
     return false;
   std::vector<Put> puts;
   puts.reserve(batches.size());

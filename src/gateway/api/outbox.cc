@@ -53,6 +53,11 @@ void answer_with_receipt(const Call& call, const ChannelId& to, const std::strin
   call.answer(202, std::move(body), dropped.headers());
 }
 
+void answer_with_verdict(const Call& call, const ChannelId& to, const std::string& id,
+                         const custody::Verdict& verdict) {
+  verdict ? answer_with_receipt(call, to, id, *verdict) : refuse_batch(call, to, id, verdict.error());
+}
+
 /// An upload that is being read, or waits in the lobby. The API owns it until it is submitted.
 struct Arrival : Transfer {
   std::unique_ptr<custody::Upload> upload;
@@ -63,9 +68,21 @@ void submit(const Call& call, const ChannelId& to, const std::string& id, std::u
             Intake intake, Duration wait) {
   if (refuse_if_unsendable(call, to, id, intake)) return;
   if (!call.gateway().custody(to).knows(to, id)) call.gateway().note_spool(to, false);
-  call.gateway().custody(to).submit(std::move(upload), call.while_here(wait), [call, to, id](const auto& receipt) {
-    receipt ? answer_with_receipt(call, to, id, *receipt) : refuse_batch(call, to, id, receipt.error());
-  });
+  call.gateway().custody(to).submit(std::move(upload), call.while_here(wait),
+                                    std::bind_front(answer_with_verdict, call, to, id));
+}
+
+/// Most small batches come with their request's head, and then need no upload.
+bool submit_early_body(const Call& call, const ChannelId& to, const custody::Submission& submission, Intake intake,
+                       Duration wait) {
+  Buffer body = call.exchange().early_body();
+  if (body.empty() || call.request().parameter("body")) return false;
+  const std::optional<custody::ShortSums> sums = custody::ShortSums::of(body.view());
+  const custody::WholeBatch batch{submission, std::move(body), sums};
+  return submit_as_run(call, to, {&batch, 1}, intake, wait,
+                       [call, to, id = submission.id](const std::vector<custody::Verdict>& verdicts) {
+                         answer_with_verdict(call, to, id, verdicts.front());
+                       });
 }
 
 void submit_once_sure(const Call& call, const ChannelId& to, const std::string& id,
@@ -146,6 +163,7 @@ void put_batch(const Call& call, const ChannelId& to, const std::string& id) {
   submission->id = id;
 
   const Intake intake = call.gateway().intake(to.peer);
+  if (!digests->has_others() && submit_early_body(call, to, *submission, intake, *wait)) return;
   const auto obstacle = find_obstacle(call, to, id, intake == Intake::kChecking ? Intake::kWaiting : intake);
   // The outbox's refusals come first, but no collected copy must give way to a batch that cannot be sent.
   auto upload = begin_upload(call, to, std::move(*submission), !obstacle);

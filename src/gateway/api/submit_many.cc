@@ -193,12 +193,8 @@ class Arrivals : public Transfer, public std::enable_shared_from_this<Arrivals> 
     const std::shared_ptr<Arrivals> self = shared_from_this();
     epoch_ = custody().outbox_stats(to_).epoch;
     const protocol::Intake intake = call_.gateway().intake(to_.peer);
-    const bool may_run = intake == protocol::Intake::kOpen && !call_.api().lobby.has_guests_for(to_.peer) &&
-                         !parts_.empty() && !find_obstacle(call_, to_, report_->ids.front(), intake);
-    if (!may_run ||
-        !custody().submit_run(to_, parts_, call_.while_here(wait_), answer_verdicts(std::vector(parts_.size(), true))))
+    if (!submit_as_run(call_, to_, parts_, intake, wait_, answer_verdicts(std::vector(parts_.size(), true))))
       return store(intake == protocol::Intake::kChecking ? protocol::Intake::kWaiting : intake, taken);
-    call_.gateway().note_spool(to_, false);
     call_.api().transfers.remove(*this);
   }
 

@@ -113,6 +113,16 @@ void once_sure_of_session(const Call& call, const ChannelId& to, Duration wait,
                                    }});
 }
 
+bool submit_as_run(const Call& call, const ChannelId& to, std::span<const custody::WholeBatch> batches, Intake intake,
+                   Duration wait, custody::VerdictsReply reply) {
+  if (intake != Intake::kOpen || call.api().lobby.has_guests_for(to.peer) || batches.empty() ||
+      find_obstacle(call, to, batches.front().submission.id, intake) ||
+      !call.gateway().custody(to).submit_run(to, batches, call.while_here(wait), std::move(reply)))
+    return false;
+  call.gateway().note_spool(to, false);
+  return true;
+}
+
 void describe_session(const Call& call, const ChannelId& to, boost::json::object& body) {
   const Gateway& gateway = call.gateway();
   body["to"] = gateway.name_of(to.peer);

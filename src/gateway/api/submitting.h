@@ -24,6 +24,10 @@ void explain_refusal(const Call& call, const ChannelId& to, std::string_view id,
 void once_sure_of_session(const Call& call, const ChannelId& to, Duration wait,
                           std::function<void(protocol::Intake, Duration wait_left)> go_on);
 
+/// As `Custody::submit_run`, if nothing stands in the session's way and no earlier upload waits for it.
+bool submit_as_run(const Call& call, const ChannelId& to, std::span<const custody::WholeBatch> batches,
+                   protocol::Intake intake, Duration wait, custody::VerdictsReply reply);
+
 /// Adds `to`, `state` and any `problem`, for batches that have no receipt yet.
 void describe_session(const Call& call, const ChannelId& to, boost::json::object& body);
 
