@@ -134,6 +134,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A commit in one sync, and a receipt in three](redo-log.md)
 - [No fixed waits for an awaited batch](awaited-batches.md)
 - [Instant channels](instant-channels.md)
+- [Requests that pass the control loop](past-the-control-loop.md)
 - [A request's batches as one run](request-as-a-run.md)
 - [The formats for compression, properties, expiry, runs and early forwarding](next-formats.md)
 

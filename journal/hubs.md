@@ -124,6 +124,27 @@ In the return of the 1,000, a third of the hub's loop is in libraries, most like
 **Not built: a loop for each share of the peers.** The loop is 80% busy before the kill, so it has little left for a backlog, and only more loops would give it that.
 A group's members already divide the peers among themselves. One process could do so too, but custody and the transport call each other directly.
 
+## A thousand peers, with workers
+
+`many_peers.py` as it stands, on 32 cores, with six workers. Before the kill the p99 is 0.6 s at 20,000 batches a second, but the 1,037 processes take 22 to 23 of the cores. So 60,000 cannot be tried on one machine.
+
+Only twenty sessions a second could skip their turns, so the others waited up to 2 s with a batch in hand, however idle the hub was. With 64 peers, the last had its receipt after 1.8 s, and the last in the other direction after 0.6.
+Now every session with batches calls at once, the busiest first, 32 in each 20 ms of a worker that keeps up. Idle sessions come after them. The stores of the workers are also read side by side: 110,000 names took 0.2 s on one thread.
+
+The machine was virtual, and its host sometimes kept it waiting. That moves the result as much as the changes do, so their gain is not proved.
+
+| | Processors waited for the host, s | The first receipt after the start, s | The last |
+|---|---|---|---|
+| Before | 35 | 2.1 | 6.2 |
+| Calls at once | 4 | 1.4 | 3.1 |
+| And [requests straight to workers](past-the-control-loop.md), with stores read side by side | 116 | 2.7 | 7.2, with 13 wrong refusals |
+| The same, with other changes of that day and three new seeds | 141, 156, 120 | 1.9, 2.5, 2.4 | 5.0, 5.8 with 6 wrong refusals, 5.2 |
+
+**What stands in the way.** Half of the time passes before the first receipt, though a start with an empty store takes 0.1 s of a processor. The peers fill the machine meanwhile. With 300 of them, they took 10 CPU-s in the 5 s after the kill, their relays 3 and the hub 2, and the peers' profile was flat.
+So the next measurement needs the hub on a machine of its own.
+
+One run of `clearing` had a p99 of 32 s and a stall of 22 s, on 29 cores. It sent 56,000 generations and made 47,000 new plans. The hub that was never killed stalled as long as the other, from the first second, so the cause there is the full machine and not the return.
+
 ## Tried and removed
 
 | Design | Result |

@@ -32,7 +32,7 @@ is beyond it gets 5% of a busy link. The least weight of 4% was for each session
 whole link. Its sessions now share it.
 
 The meter first counted only notes that opened. That is not enough, since the peer holds the keys and can seal as many as it likes.
-It now counts only routes that this gateway named, and at most 4 KiB of answers for each generation or message that it sent.
+It now counts only routes that this gateway named, and at most 4 KiB of answers for each generation or message that it sent. That count later gave way to the exact one below, which the meter now keeps alone.
 
 That still let a pesterer bill its peer for 2 MB and then 90 kB/s, and the simulator's `bystander` check failed in 1 of 8,000 seeds. Printing the meter's
 entries by kind showed that 3.7 of the 4.3 MB in seed 2718345 were the pesterer's 32 KiB of junk. Every question, even one that has no answer, had allowed

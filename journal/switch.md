@@ -33,6 +33,8 @@ That is one run of `Workers.SendNoMoreProbesOrWatchesThanOne`. Four workers with
 
 - 664 seeds of the simulator passed with two or three workers in each gateway, 100 of them over real links and lossy packets.
 - The protocol's tests were run once with three workers in every gateway of `StreamMesh` and `VirtualLab`. Two failed. One expects a wait of zero and got 369 µs. One expects a ratio of control bytes under 2.5 and got 2.6, and passes with two workers or four.
+- A later run of 661 of them failed four. The wait of zero was again under 0.7 ms, which is the fake's own delay between loops. One gives a paused gateway only 1 ms to run in, which those delays probably use up. One recoded 74% of its generations for a bound of 80%, and passes with two workers or four.
+  The last, `ASessionKeepsOneStateThoughALinkThatItNeedsIsVeryNarrow`, also fails for 9 of 16 seeds with one worker, against 13 with three. So it shows a fault that its own seed hides, and not one of workers.
 
 ## What it costs a gateway
 

@@ -32,7 +32,7 @@ Only the chosen ones were built.
 
 | How a request reaches its worker | Verdict |
 |---|---|
-| Straight from an API thread | The design on paper. Tokens, their reloading, the audit log and the router that founds a group would each need a copy for every thread |
+| Straight from an API thread | The design on paper, and [built later](past-the-control-loop.md). Tokens, their reloading, the audit log and the router that founds a group would each need a copy for every thread |
 | **Through the control loop, which admits it** | Chosen. All of those stay as they were. The price is [the next limit](#what-limits-it-now) |
 
 | A request about all peers | Verdict |
@@ -82,7 +82,7 @@ The profile had shown 17% in shared reference counts and 11% in wake-ups. Those 
 
 ### What limits it now
 
-The control loop takes 10 to 14 µs for each `PUT`, so it is full at 70,000 to 100,000 a second (estimate). The aim of 120,000 is missed. To pass that, API threads must admit requests and hand them on themselves.
+The control loop takes 10 to 14 µs for each `PUT`, so it is full at 70,000 to 100,000 a second (estimate). The aim of 120,000 is missed. API threads [now admit requests themselves](past-the-control-loop.md).
 Workers do not cut a byte's hand-overs either. They add two each way, for the request and for the switch.
 
 ## How many
