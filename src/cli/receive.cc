@@ -1,4 +1,7 @@
+#include <fcntl.h>
 #include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -48,6 +51,16 @@ Status print_path(const fs::path& file, const std::function<Status()>& begin) {
   return flush_output();
 }
 
+/// Only a file and a pipe can promise any. A pipe's pages may be half empty, and one may be partly read.
+size_t room_in_output() {
+  struct stat output {};
+  if (::fstat(STDOUT_FILENO, &output) != 0) return 0;
+  if (S_ISREG(output.st_mode) || (S_ISCHR(output.st_mode) && ::isatty(STDOUT_FILENO) == 0)) return SIZE_MAX;
+  int unread = 0;
+  if (!S_ISFIFO(output.st_mode) || ::ioctl(STDOUT_FILENO, FIONREAD, &unread) != 0) return 0;
+  return std::max(0L, ::fcntl(STDOUT_FILENO, F_GETPIPE_SZ) / 2 - ::sysconf(_SC_PAGESIZE) - unread);
+}
+
 class Receiver {
  public:
   Receiver(bank::Client& client, bank::LeaseKeeper& leases, const ReceiveOptions& options)
@@ -95,7 +108,8 @@ class Receiver {
         return print_path(file, begin);
       };
       const bank::Inbox inbox = bank::Inbox::of_receive(folder, peer);
-      RM_ASSIGN(auto opened, bank::Collector::open(client_, peer, inbox, bank::Collected::kOnceSaved, print));
+      RM_ASSIGN(auto opened,
+                bank::Collector::open(client_, peer, inbox, bank::Collected::kOnceSaved, print, room_in_output));
       using Leasing = bank::Collector::Leasing;
       opened.use_lease(leases_, options_.follow ? Leasing::kAtOnce : Leasing::kForBatches);
       collectors_.emplace(peer, std::move(opened));

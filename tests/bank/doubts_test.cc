@@ -42,7 +42,8 @@ class FilesInDoubt : public ::testing::Test {
       return {};
     };
     const bool is_receive = when_ == Collected::kOnceSaved;
-    Collector collector = Collector::open(client_, "peer", inbox_, when_, is_receive ? announce : Announce()).value();
+    Collector collector =
+        Collector::open(client_, "peer", inbox_, when_, is_receive ? announce : Announce(), room_).value();
     while (true) {
       if (!is_receive) {
         EXPECT_THAT(collector.look(0).value().absent, IsEmpty());
@@ -85,6 +86,7 @@ class FilesInDoubt : public ::testing::Test {
   Inbox inbox_ = Inbox::of_receive(scratch_.path() / "incoming", "peer");
   FakeGateway gateway_;
   Client client_ = gateway_.client();
+  Room room_;
   std::optional<Moment> kill_;
   bool output_fails_ = false;
   std::vector<std::string> announced_;
@@ -147,6 +149,23 @@ TEST_F(FilesInDoubt, AKillBeforeALineLeavesNoDoubt) {
   kill_at_second_file(Moment::kBeforeItsLine);
   ASSERT_EQ(run(), "");
   EXPECT_THAT(announced_, ElementsAre("a", "b", "c"));
+}
+
+TEST_F(FilesInDoubt, AKillAmongPathsThatShareASyncLeavesOnlyOneInDoubt) {
+  room_ = [] { return SIZE_MAX; };
+  kill_at_second_file(Moment::kAfterItsLine);
+  ASSERT_TRUE(fs::exists(inbox_.view / "000000000003-c"));
+  for (int boot = 0; boot < 2; ++boot) {
+    ASSERT_NE(run(), "");
+    EXPECT_THAT(in_doubt(), ElementsAre("000000000002-b"));
+    EXPECT_THAT(announced_, ElementsAre("a", "b"));
+    EXPECT_EQ(gateway_.collected, 1);
+    reboot(scratch_.path());
+  }
+  settle(2, Settlement::kAgain);
+  ASSERT_EQ(run(), "");
+  EXPECT_THAT(announced_, ElementsAre("a", "b", "b", "c"));
+  EXPECT_EQ(gateway_.collected, 3);
 }
 
 TEST_F(FilesInDoubt, APowerLossBeforeALineLeavesItInDoubt) {

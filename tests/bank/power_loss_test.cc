@@ -237,5 +237,60 @@ TEST_F(PowerLoss, EachPathIsAnnouncedOnceAndAtMostOneIsInDoubt) {
   }
 }
 
+TEST_F(PowerLoss, PathsThatShareASyncAreAnnouncedOnceAndAtMostTheirRunIsInDoubt) {
+  gateway_.inbox = {{"a", "1"}, {"b", "2"}, {"c", "3"}, {"d", "4"}, {"e", "5"}};
+  const Inbox inbox = Inbox::of_receive(root_.path() / "incoming", "peer");
+  const Room room_for_two = [&] { return 2 * (inbox.own / "000000000001-a").native().size(); };
+  std::vector<std::string> announced;
+  std::vector<size_t> in_view;
+  const auto receive = [&]() -> Status {
+    const auto announce = [&](const fs::path& file, const std::function<Status()>& begin) {
+      in_view.push_back(list_numbered(inbox.view).value().size());
+      return begin().map([&] { announced.push_back(file.filename()); });
+    };
+    RM_ASSIGN(auto collector, Collector::open(client_, "peer", inbox, Collected::kOnceSaved, announce, room_for_two));
+    while (true) {
+      RM_ASSIGN(const auto files, collector.collect(0s));
+      if (files.empty()) return {};
+    }
+  };
+  using enum PowerCuts::Disk;
+  for (const PowerCuts::Disk disk : {kInOrder, kByFolder, kBtrfs}) {
+    std::optional<Btrfs> btrfs;
+    if (disk == kBtrfs) btrfs.emplace();
+    fs::create_directories(inbox.own);
+    PowerCuts::Outcome().restore(root_.path());
+    gateway_.collected = 0;
+    announced.clear();
+    in_view.clear();
+    PowerCuts cuts(
+        root_.path(), [&] { return announced.size(); }, disk);
+    ASSERT_TRUE(receive());
+    ASSERT_EQ(in_view, (btrfs ? std::vector<size_t>{1, 2, 3, 4, 5} : std::vector<size_t>{2, 2, 4, 4, 5}));
+    const std::vector<std::string> all = announced;
+    size_t stops = 0;
+    for (const PowerCuts::Outcome& outcome : cuts.finish()) {
+      SCOPED_TRACE(PrintToString(std::pair(outcome.progress, outcome.files)));
+      outcome.restore(root_.path());
+      gateway_.collected = 0;
+      announced.assign(all.begin(), all.begin() + static_cast<ptrdiff_t>(outcome.progress));
+      for (const std::string& name : announced) ASSERT_TRUE(fs::exists(inbox.view / name));
+      if (!receive()) {
+        ++stops;
+        const Doubts doubts(inbox);
+        const SeqSet in_doubt = doubts.unsettled().value();
+        ASSERT_THAT(boost::icl::length(in_doubt), ::testing::AnyOf(1, 2));
+        ASSERT_LT(gateway_.collected, boost::icl::first(in_doubt));
+        const SeqSet had = in_doubt & SeqSet::interval_type::closed(0, outcome.progress);
+        ASSERT_TRUE(doubts.settle(had, Settlement::kDone) && doubts.settle(in_doubt - had, Settlement::kAgain));
+        ASSERT_TRUE(receive());
+      }
+      ASSERT_EQ(announced, all);
+      ASSERT_EQ(gateway_.collected, 5);
+    }
+    EXPECT_GT(stops, 0);
+  }
+}
+
 }  // namespace
 }  // namespace relaymesh::bank

@@ -1,5 +1,6 @@
 #include "bank/client/local_files.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
@@ -166,12 +167,16 @@ std::string numbered_name(uint64_t number, std::string_view name, char separator
 
 Result<std::vector<std::string>> list_names(const fs::path& folder) {
   std::vector<std::string> names;
-  std::error_code error;
-  for (fs::directory_iterator entry(folder, error); !error && entry != fs::directory_iterator();
-       entry.increment(error)) {
-    names.push_back(entry->path().filename());
+  // `directory_iterator` parses a whole path for each name, which takes longer than the kernel's part.
+  const std::unique_ptr<DIR, int (*)(DIR*)> entries(::opendir(folder.c_str()), ::closedir);
+  if (!entries) return cannot("list", folder);
+  while (true) {
+    errno = 0;
+    const dirent* entry = ::readdir(entries.get());  // NOLINT(concurrency-mt-unsafe): the stream is this thread's.
+    if (entry == nullptr) break;
+    if (const std::string_view name = entry->d_name; name != "." && name != "..") names.emplace_back(name);
   }
-  if (error) return fail("cannot list {}: {}", folder.string(), error.message());
+  if (errno != 0) return cannot("list", folder);
   return names;
 }
 

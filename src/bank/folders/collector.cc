@@ -40,17 +40,19 @@ Result<bool> sift_done(const Batch& batch, const std::vector<NumberedFile>& file
 
 }  // namespace
 
-Result<Collector> Collector::open(Client& client, PeerChannel peer, Inbox inbox, Collected when, Announce announce) {
+Result<Collector> Collector::open(Client& client, PeerChannel peer, Inbox inbox, Collected when, Announce announce,
+                                  Room room) {
   RM_ASSIGN(FolderLock lock, FolderLock::take(inbox.own));
-  return Collector(client, std::move(peer), std::move(inbox), when, std::move(announce), std::move(lock));
+  Staging staging(inbox, std::move(announce), std::move(room));
+  return Collector(client, std::move(peer), std::move(inbox), when, std::move(staging), std::move(lock));
 }
 
-Collector::Collector(Client& client, PeerChannel peer, Inbox inbox, Collected when, Announce announce, FolderLock lock)
+Collector::Collector(Client& client, PeerChannel peer, Inbox inbox, Collected when, Staging staging, FolderLock lock)
     : client_(client),
       peer_(std::move(peer)),
       inbox_(std::move(inbox)),
       when_(when),
-      staging_(inbox_, std::move(announce)),
+      staging_(std::move(staging)),
       lock_(std::move(lock)) {}
 
 Result<std::vector<fs::path>> Collector::collect(Duration wait, const Progress& progress) {

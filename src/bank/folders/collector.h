@@ -25,7 +25,7 @@ enum class Collected { kOnceSaved, kOnceDone, kOnceRemoved };
 class Collector {
  public:
   static Result<Collector> open(Client& client, PeerChannel peer, Inbox inbox, Collected when = Collected::kOnceSaved,
-                                Announce announce = {});
+                                Announce announce = {}, Room room = {});
 
   /// A short run takes the lease only once there is a batch, which spares a hub the syncs of its idle inboxes.
   enum class Leasing : uint8_t { kAtOnce, kForBatches };
@@ -51,7 +51,7 @@ class Collector {
     SeqSet batches;
   };
 
-  Collector(Client& client, PeerChannel peer, Inbox inbox, Collected when, Announce announce, FolderLock lock);
+  Collector(Client& client, PeerChannel peer, Inbox inbox, Collected when, Staging staging, FolderLock lock);
 
   /// Restores whatever has been tidied away, reviews the doubts, and shows what a crash left staged.
   Status prepare(std::vector<std::filesystem::path>& shown);

@@ -199,24 +199,44 @@ Status Staging::show(uint64_t end, std::vector<fs::path>& shown, SeqSet& unshown
 }
 
 Status Staging::show_each(const std::vector<NumberedFile>& files, std::vector<fs::path>& shown, SeqSet& unshown) const {
+  std::vector<NumberedFile> staged;
+  std::ranges::copy_if(files, std::back_inserter(staged), [](const auto& file) { return file.separator == kStaged; });
   for (const NumberedFile& stand_in : files) {
     if (stand_in.separator != kUnannounced) continue;
-    const auto is_unmoved = [&](const NumberedFile& file) {
-      return file.number == stand_in.number && file.separator == kStaged;
-    };
     RM_ASSIGN(const auto in_view, look_at(inbox_.view / numbered_name(stand_in.number, stand_in.name)));
-    const bool is_due = announce_ && in_view && std::ranges::none_of(files, is_unmoved);
-    RM_TRY(is_due ? announce(stand_in, shown) : remove_file(stand_in.path));
+    const bool is_due = announce_ && in_view && std::ranges::count(staged, stand_in.number, &NumberedFile::number) == 0;
+    RM_TRY(is_due ? announce({&stand_in, 1}, shown) : remove_file(stand_in.path));
   }
   const bool shared = is_shared();
-  for (const NumberedFile& file : files) {
-    if (file.separator != kStaged) continue;
+  for (std::span<const NumberedFile> rest = staged; !rest.empty();) {
     if (StopGuard::is_stop_asked()) return fail("stopped");
-    RM_ASSIGN(const NumberedFile stand_in, move_into_view(file, shared));
-    unshown -= file.number;
-    RM_TRY(announce(stand_in, shown));
+    std::vector<NumberedFile> run;
+    Status moved;
+    for (const size_t length = run_length(rest); moved && run.size() < length;) {
+      moved = move_into_view(rest[run.size()], shared).map([&](NumberedFile stand_in) {
+        unshown -= stand_in.number;
+        run.push_back(std::move(stand_in));
+      });
+    }
+    if (!run.empty()) RM_TRY(announce(run, shown));
+    RM_TRY(moved);
+    rest = rest.subspan(run.size());
   }
   return {};
+}
+
+size_t Staging::run_length(std::span<const NumberedFile> staged) const {
+  // On btrfs, `recover` counts on one move at a time.
+  if (!room_ || staged.size() == 1 || is_on_btrfs(inbox_.own)) return 1;
+  // A file that waited in view for a stalled reader would be in doubt at the next collector, even after a clean stop.
+  const size_t room = room_();
+  size_t length = 0;
+  for (size_t bytes = 0; length < std::min(staged.size(), kMostFilesInRun); ++length) {
+    // Its path in view is shorter than this one, which has the private folder in it.
+    bytes += staged[length].path.native().size();
+    if (bytes > room) break;
+  }
+  return std::max<size_t>(length, 1);
 }
 
 bool Staging::is_shared() const {
@@ -234,7 +254,9 @@ Result<NumberedFile> Staging::move_into_view(const NumberedFile& file, bool shar
     const fs::path free = free_path(inbox_.view, file.path.filename());
     NumberedFile stand_in{file.number, kUnannounced, free.filename().string().substr(number_bytes)};
     stand_in.path = inbox_.own / numbered_name(file.number, stand_in.name, kUnannounced);
-    if (announce_) RM_TRY(open_to_write(stand_in.path));
+    // A further name of the note costs far less than a new file, where the file system allows one.
+    if (announce_ && ::link((inbox_.own / note_of_this_boot()).c_str(), stand_in.path.c_str()) != 0)
+      RM_TRY(open_to_write(stand_in.path));
     const Status moved = move_file(file.path, free);
     if (moved) return stand_in;
     const bool was_taken = errno == EEXIST;
@@ -243,16 +265,20 @@ Result<NumberedFile> Staging::move_into_view(const NumberedFile& file, bool shar
   }
 }
 
-Status Staging::announce(const NumberedFile& stand_in, std::vector<fs::path>& shown) const {
-  const fs::path& path = shown.emplace_back(inbox_.view / numbered_name(stand_in.number, stand_in.name));
-  if (!announce_) return {};
-  // Or a loss of power could stage it again, with all before it, and they would be announced as new.
-  RM_TRY(sync_moves(inbox_.own, inbox_.view));
-  const fs::path begun = with_separator(stand_in, kMaybeAnnounced);
-  Status announced = announce_(path, [&] { return rename_note(stand_in.path, begun); });
-  if (announced) return remove_file(begun);
-  std::ignore = move_file(begun, stand_in.path);
-  return announced;
+Status Staging::announce(std::span<const NumberedFile> stand_ins, std::vector<fs::path>& shown) const {
+  // Or a loss of power could stage them again, with all before them, and they would be announced as new.
+  if (announce_) RM_TRY(sync_moves(inbox_.own, inbox_.view));
+  for (const NumberedFile& stand_in : stand_ins) {
+    const fs::path& path = shown.emplace_back(inbox_.view / numbered_name(stand_in.number, stand_in.name));
+    if (!announce_) continue;
+    const fs::path begun = with_separator(stand_in, kMaybeAnnounced);
+    if (Status announced = announce_(path, [&] { return rename_note(stand_in.path, begun); }); !announced) {
+      std::ignore = move_file(begun, stand_in.path);
+      return announced;
+    }
+    RM_TRY(remove_file(begun));
+  }
+  return {};
 }
 
 }  // namespace relaymesh::bank

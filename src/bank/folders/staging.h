@@ -16,6 +16,12 @@ std::filesystem::path with_separator(const NumberedFile& file, char separator);
 
 /// Tells of a file that has come into view, and calls `begin` just before. An error means that nobody was told.
 using Announce = std::function<Status(const std::filesystem::path& file, const std::function<Status()>& begin)>;
+/// How many bytes of paths, each with a newline, can be announced now with no wait for their reader.
+using Room = std::function<size_t()>;
+
+/// So many files may come into view and share a sync before the first is announced. A loss of power leaves them all in
+/// doubt. See journal/shared-syncs.md.
+inline constexpr size_t kMostFilesInRun = 64;
 
 /// A collector's files on their way from its private folder into view. Each is first a draft, `SEQ_RANDOM`, and once
 /// it is whole, `SEQ-NAME`.
@@ -24,7 +30,9 @@ using Announce = std::function<Status(const std::filesystem::path& file, const s
 /// names the machine's boot for as long as a group is on the move. A stop by a signal leaves no note.
 class Staging {
  public:
-  Staging(Inbox inbox, Announce announce) : inbox_(std::move(inbox)), announce_(std::move(announce)) {}
+  /// Without `room`, each file is announced before the next is shown.
+  Staging(Inbox inbox, Announce announce, Room room = {})
+      : inbox_(std::move(inbox)), announce_(std::move(announce)), room_(std::move(room)) {}
 
   /// No other drafts have had these names, so none that an earlier run left half written can be taken for one.
   [[nodiscard]] std::function<std::filesystem::path(uint64_t seq)> drafts() const;
@@ -58,10 +66,13 @@ class Staging {
   [[nodiscard]] bool is_shared() const;
   /// Gives the file's stand-in.
   [[nodiscard]] Result<NumberedFile> move_into_view(const NumberedFile& file, bool shared) const;
-  Status announce(const NumberedFile& stand_in, std::vector<std::filesystem::path>& shown) const;
+  /// How many files from the front may be in view before the first is announced. At least one.
+  [[nodiscard]] size_t run_length(std::span<const NumberedFile> staged) const;
+  Status announce(std::span<const NumberedFile> stand_ins, std::vector<std::filesystem::path>& shown) const;
 
   Inbox inbox_;
   Announce announce_;
+  Room room_;
 };
 
 }  // namespace relaymesh::bank
