@@ -1,5 +1,6 @@
 #include "gateway/control.h"
 
+#include "base/threads.h"
 #include "gateway/lasting_files.h"
 #include "gateway/reporting/ledger_members.h"
 #include "group/election/pledges.h"
@@ -111,7 +112,7 @@ Status Control::open_lone_stores(store::DiskPtr disk) {
   lone_disk_ = std::move(disk);
   const std::shared_ptr<custody::Budgets> budgets = custody::make_budgets();
   RM_ASSIGN(auto stores, custody::LoneStores::load(loop_, lone_disk_, front_.map(), front_.self(), wanted_workers(),
-                                                   *budgets, io::usable_processors()));
+                                                   *budgets, usable_processors()));
   if (!stores.why_unchanged().empty())
     io::log_warning("workers_unchanged", {{"workers", stores.count()}, {"reason", stores.why_unchanged()}});
   placement_ = stores.placement();
