@@ -93,6 +93,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Replay memory that cannot be flushed, and a share of each node for each bank](replay-and-budgets.md)
 - [A lease on the routes decides whether a batch is accepted](route-lease.md)
 - [Rounds of probes](rounds-of-probes.md)
+- [Resending on evidence, and not on a timer](resends-on-evidence.md)
 - [What a session with no lease answers](verdict.md)
 - [When a whole carrier fails](whole-carriers.md)
 

@@ -353,8 +353,8 @@ This verdict is by the change's author.
 |---|---|
 | `RouteLease.ComesWithAHandshakeThatEnoughRoutesAnswer` | That rule gave a restarted sender a wrong `202`. `ComesOneRoundTripAfterAHandshake` bounds the wait, and `IsNeverGivenToASenderThatStartsBehindFlippers` fails on 0.6.0 |
 | `Secrecy.NorDoesAResend` | It sends one batch first. It had counted on the handshake's lease to get a generation past its droppers |
-| `LateRelay.IsLeftOnceItStaysSilent` | Its last 300 ms have a broken cut, which a round can now find in that time. It demands that all that was sent has arrived, and that some was, in place of all that was offered |
-| `await_agreement` in `api_sending` | It also waits until a restored sender has fetched its copies back. That now begins a round trip later, and the test could wipe the other disk first |
+| `LateRelay.IsLeftOnceItStaysSilent` | Its last 300 ms have a broken cut, which a round can now find in that time. It demands that all that was sent has arrived, and that 40,000 bytes were, in place of all 60,000 |
+| `test_nor_after_each_bank_in_turn_has_lost…` | Before it wipes the receiver, it waits until the restored sender has fetched its copy back. That now begins a round trip later, and both copies could go. The other wipes do not wait |
 
 ## With properties and withdrawal
 

@@ -537,7 +537,6 @@ class SendingTest(TwoBanks):
     def await_agreement(self) -> None:
         eventually(lambda: self.b.read(1).status == 200, "the receiver had the first")
         eventually(lambda: self.a.curl("GET", self.a.outbox("unknown")).status == 404, "the gateways had agreed")
-        eventually(lambda: self.a.session()["batches_to_fetch"] == 0, "the sender had its copies back")
 
     def check_that_the_dropped_file_is_held(self) -> None:
         root = self.files / "bank-a"
@@ -555,6 +554,8 @@ class SendingTest(TwoBanks):
         self.drop_a_file_behind_the_folders_back()
         for bank, label in ((self.a, "early-a"), (self.b, "early-b"), (self.a, "early-a")):
             self.await_agreement()
+            if bank is self.b:  # Until then its disk has the only copy.
+                eventually(lambda: self.a.session()["batches_to_fetch"] == 0, "the sender had its copies back")
             self.a.kill()
             self.b.kill()
             bank.restore(label)

@@ -53,8 +53,8 @@ TEST_F(LateRelay, IsLeftOnceItStaysSilent) {
   mesh.process(id["r2"]).pause();
   const uint64_t before = mesh.delivered_bytes;
   send_for(300ms);
-  // The cut is now broken, so the session may stop at any time. All that it has sent must have come.
-  EXPECT_GT(mesh.delivered_bytes, before);
+  // The cut is now broken, and two tests of it take over 200 ms. All that it has sent must have come.
+  EXPECT_GE(mesh.delivered_bytes, before + 40'000);
   EXPECT_EQ(mesh.report().in_flight_bytes, 0U);
   EXPECT_EQ(mesh.report().resent_generations, 0U);
 }

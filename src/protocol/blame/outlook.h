@@ -41,6 +41,8 @@ class Outlook {
   /// What fails is dear rather than closed.
   const planner::PricedGraph& hopeful(double usual_cost);
 
+  /// The link, which the map has, or the relay that it leads to.
+  [[nodiscard]] bool is_closed(NodeId from, NodeId to) const;
   /// Whether none of its relays is revoked.
   [[nodiscard]] bool map_allows(const planner::Plan& plan) const;
   [[nodiscard]] bool drains(const planner::Plan& plan) const;
@@ -55,7 +57,6 @@ class Outlook {
                                                          const network::Session& session) const;
 
  private:
-  [[nodiscard]] bool is_closed(NodeId from, NodeId to) const;
   GraphPtr graph(double usual_cost, bool hopeful);
 
   const Keyring& keyring_;

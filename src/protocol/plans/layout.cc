@@ -227,7 +227,34 @@ Duration time_for_stripes(const network::Network& network, const network::Sessio
   return from_ms(by_ms.rbegin()->first);
 }
 
+/// Pushes one more symbol from this vertex to the last, along edges that have room or against those that carry some.
+bool augment(const wire::Plan& plan, size_t vertex, std::vector<int>& room, std::vector<int>& flow,
+             std::vector<bool>& seen) {
+  if (vertex + 1 == plan.vertices.size()) return true;
+  seen[vertex] = true;
+  for (size_t number = 0; number < plan.edges.size(); ++number) {
+    const wire::Edge& edge = plan.edges[number];
+    const bool is_forward = edge.from == vertex && room[number] > 0;
+    if (!is_forward && (edge.to != vertex || flow[number] == 0)) continue;
+    const size_t next = is_forward ? edge.to : edge.from;
+    if (seen[next] || !augment(plan, next, room, flow, seen)) continue;
+    room[number] -= is_forward ? 1 : -1;
+    flow[number] += is_forward ? 1 : -1;
+    return true;
+  }
+  return false;
+}
+
 }  // namespace
+
+bool carries_a_generation(const wire::Plan& plan, std::vector<int> room) {
+  std::vector<int> flow(room.size());
+  for (uint32_t symbols = 0; symbols < plan.source_symbols; ++symbols) {
+    std::vector<bool> seen(plan.vertices.size());
+    if (!augment(plan, 0, room, flow, seen)) return false;
+  }
+  return true;
+}
 
 Layout lay_out(const network::Network& network, const network::Session& session, const planner::Plan& plan,
                size_t generation_bytes, const Latency& latency) {

@@ -27,6 +27,9 @@ using Latency = std::function<Duration(NodeId from, NodeId to)>;
 Layout lay_out(const network::Network& network, const network::Session& session, const planner::Plan& plan,
                size_t generation_bytes, const Latency& latency = {});
 
+/// Whether a whole generation can cross the plan, if each edge carries at most its `room` in symbols.
+bool carries_a_generation(const wire::Plan& plan, std::vector<int> room);
+
 /// From sending a small generation until the receiver can decode it, by the map's latencies.
 struct TimeToDecode {
   Duration usual{};

@@ -90,6 +90,7 @@ std::pair<const uint64_t, Flight>& SendStream::launch(size_t bytes) {
                                        lost.mapped().first_sent, lost.mapped().first_expected, lost.mapped().draft})
            .first;
   flight.second.load = lost.mapped().load;
+  flight.second.is_hasty = lost.mapped().is_severed;
   lost.key() += bytes;
   if (lost.mapped().bytes.size() > 0) lost_.insert(std::move(lost));
   return flight;
@@ -131,7 +132,7 @@ std::optional<Arrival> SendStream::acknowledge(const wire::Ack& ack, Instant now
       if (!newest || newest->sent < flight.first_sent) newest = {flight.first_sent, flight.first_expected, flight.load};
       newest->first_expected = first_expected;
       oldest = std::min(oldest, flight.first_sent);
-    } else if (now - flight.sent >= least_round_trip) {
+    } else if (now - flight.sent >= least_round_trip && !flight.is_hasty) {
       // Or the answer has come too soon for the last sending.
       newest_resend = std::max(newest_resend, flight.sent);
     }
@@ -148,6 +149,12 @@ Instant SendStream::failing_since() const {
   const Flight* first = first_flight();
   const Instant resent = first != nullptr && first->sendings > 1 ? first->first_sent : Instant::max();
   return lost_.empty() ? resent : std::min(resent, first_lost()->first_sent);
+}
+
+void SendStream::on_landed(const wire::Landed& landed, Instant by) {
+  for (auto& [offset, flight] : flights_)
+    flight.is_undecodable |=
+        flight.plan == landed.plan && flight.generation < landed.generation && flight.expected < by;
 }
 
 void SendStream::on_undecodable(wire::PlanId plan, uint64_t generation) {

@@ -68,6 +68,18 @@ bool SignedPlans::limps_beside(wire::PlanId id, const planner::Plan& other) cons
                         });
 }
 
+bool SignedPlans::is_severed(wire::PlanId id) const {
+  const std::shared_ptr<LivePlan> plan = find(id);
+  // In a congested mesh most of what is closed is only late.
+  if (!plan || session_.services.health.is_congested_to(session_.peer)) return false;
+  const wire::Plan& laid = plan->layout.plan;
+  std::vector<int> room;
+  for (const wire::Edge& edge : laid.edges)
+    room.push_back(
+        session_.services.outlook.is_closed(laid.vertices[edge.from], laid.vertices[edge.to]) ? 0 : edge.symbols);
+  return !carries_a_generation(laid, std::move(room));
+}
+
 Instant SignedPlans::failed_mixers_done() const {
   Instant done;
   for (const auto& [id, plan] : plans_) {

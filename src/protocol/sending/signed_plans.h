@@ -21,6 +21,8 @@ class SignedPlans {
   /// Their links may be gone.
   void on_new_map() { plans_.clear(); }
 
+  /// Null if it is forgotten.
+  [[nodiscard]] std::shared_ptr<LivePlan> find(wire::PlanId id) const { return has(id) ? plans_.at(id) : nullptr; }
   [[nodiscard]] bool has(wire::PlanId id) const { return plans_.contains(id); }
   /// If that is forgotten, the latest that it can have been.
   [[nodiscard]] Instant sent_at(wire::PlanId id, uint64_t generation) const;
@@ -30,6 +32,8 @@ class SignedPlans {
   [[nodiscard]] bool is_broken(wire::PlanId id) const;
   /// Whether more of its links limp than the other plan's do.
   [[nodiscard]] bool limps_beside(wire::PlanId id, const planner::Plan& other) const;
+  /// Whether what is closed leaves it too few symbols to decode. That takes more than z relays.
+  [[nodiscard]] bool is_severed(wire::PlanId id) const;
   /// When the last recoded generation on any failed plan is past its deadlines.
   [[nodiscard]] Instant failed_mixers_done() const;
 

@@ -24,6 +24,8 @@ constexpr Duration kRenewAfterLoss = 1s;
 constexpr Duration kRenewAfterTrouble = 30s;
 /// What has failed this often waits for its timer, so a mesh that decodes nothing is not flooded.
 constexpr uint32_t kMostHurriedSendings = 2;
+/// A loss that its timer will find sooner than this needs no marker to show it.
+constexpr Duration kWorthChasing = 300ms;
 /// Beyond a generation's expected time.
 constexpr Duration kProbeAfter = 100ms;
 /// Nothing follows a generation until its time at the session's pace is over, so a slow session sends small ones.
@@ -32,6 +34,8 @@ constexpr size_t kLeastSlotBytes = 8 << 10;
 /// Word of a trouble is sent once, so the first that comes may be of a later generation than the first that had one.
 constexpr Duration kUntoldTrouble = 700ms;
 constexpr uint8_t kMostPatience = 32;
+
+bool is_small(const Flight& flight) { return flight.bytes.size() <= kGenerationLoadBytes; }
 
 /// The size of each of the fewest equal parts that are no larger than `most`.
 size_t even_part(uint64_t total, size_t most) {
@@ -162,6 +166,7 @@ void Transmitter::on_plan_lost() {
   plan_lost_ = context_.now();
   session_.topped_up.excuse(plans_.failed_mixers_done() + session_.routes.round_trip() / 2 + kLateAfter, plan_lost_);
   find_losses();
+  update();
   if (const Flight* first = stream_.first_flight(); first != nullptr && probe_at(*first) <= context_.now())
     caller_.poll();
 }
@@ -321,9 +326,9 @@ uint32_t Transmitter::lacking(const Flight& lost, size_t most_bytes) const {
 }
 
 bool Transmitter::wants_wide_stripes(const Flight& lost) const {
-  const bool is_small = lost.bytes.size() <= kGenerationLoadBytes || lacking(lost, SIZE_MAX) > 0;
+  const bool is_cheap = is_small(lost) || lacking(lost, SIZE_MAX) > 0;
   // In a congested mesh a first resend is often needless.
-  return session_.services.options.replanning && ((is_small && !is_congested()) || lost.sendings > 1);
+  return session_.services.options.replanning && ((is_cheap && !is_congested()) || lost.sendings > 1);
 }
 
 size_t Transmitter::most_generation_bytes() const {
@@ -403,6 +408,7 @@ size_t Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t stream_
   if (!resent) flight.load = {load_bytes(), session_.services.admission.load_bytes()};
   flight.expected =
       now + wire::stretch(plan->layout.worst_delay, patience_of(flight)) + session_.routes.round_trip() / 2;
+  flight.usual = now + plan->layout.delay + session_.routes.round_trip() / 2;
   if (!resent) std::tie(flight.first_sent, flight.first_expected) = std::pair(now, flight.expected);
 
   const std::shared_ptr<const Draft> partial = fill_in > 0 ? flight.draft : nullptr;
@@ -447,6 +453,23 @@ bool Transmitter::is_stranded_on(wire::PlanId plan) const {
   return !book.usable().empty() && plans_.limps_beside(plan, book.plainest(kMaxGenerationBytes).plan);
 }
 
+bool Transmitter::hears_of_a_lag() const {
+  const Health& health = session_.services.health;
+  return health.is_congested() ? health.heard_lag() > 0s : is_congested();
+}
+
+void Transmitter::chase(const Flight& flight) {
+  const Instant now = context_.now();
+  const std::shared_ptr<LivePlan> plan = plans_.find(flight.plan);
+  if (!plan || due(flight) < now + kWorthChasing || chase_gap_.is_on(now)) return;
+  // It would only join the queue, or could not land.
+  if (hears_of_a_lag()) return;
+  if (plans_.is_severed(flight.plan) || session_.standing.exceeded_since || session_.holds_batches()) return;
+  chase_gap_.start(now);
+  launcher_.launch(plan, {wire::encode_segment_header({}, 0)});
+  caller_.on_generation();
+}
+
 void Transmitter::write_off_failures() {
   window_.write_off(
       [&](wire::PlanId plan) { return !hears_of_landings_ || plans_.has_failed(plan) || is_stranded_on(plan); });
@@ -456,6 +479,10 @@ void Transmitter::on_landings(const wire::Ack& ack) {
   hears_of_landings_ = hears_of_landings_ || ack.landed;
   window_.on_ack(ack.landed ? *ack.landed : std::span<const wire::Landed>(),
                  context_.now() - session_.routes.least_latency() - kAllowanceTime);
+  // A receiver that is behind may have all of a generation, and have yet to decode it.
+  if (ack.landed && !hears_of_a_lag()) {
+    for (const wire::Landed& landed : *ack.landed) stream_.on_landed(landed, context_.now() - kLateAfter);
+  }
   write_off_failures();
   window_.forget([&](wire::PlanId plan) { return !plans_.has(plan); });
   if (const auto late = window_.straggler(context_.now() - session_.routes.least_latency(), ack.clock.has_value()))
@@ -546,7 +573,12 @@ void Transmitter::find_losses() {
   // If all is overdue the mesh may only be slow, so the first part alone goes again, to find out. Not while the parts
   // before it are arriving, as they do when a receiver works through a backlog.
   const Flight* probe = stream_.lost_bytes() > 0 ? nullptr : stream_.first_flight();
-  lose_if([&](const Flight& flight) {
+  lose_if([&](Flight& flight) {
+    // A starved relay is closed too, so that is reason enough only for a cheap repair.
+    flight.is_severed = flight.sent < plan_lost_ && flight.sendings <= kMostHurriedSendings &&
+                        (is_small(flight) || lacking(flight, flight.bytes.size() / 2) > 0) &&
+                        plans_.is_severed(flight.plan);
+    if (flight.is_severed && now >= due(flight)) return true;
     // A receiver that holds a part says at once if the rest comes. Otherwise only its word shows that nothing has.
     if ((now < flight.expected && !flight.is_undecodable) || (is_partial(flight) ? now : acknowledged_) < due(flight))
       return false;
@@ -608,6 +640,11 @@ Instant Transmitter::due(const Flight& flight) const {
   // Even a sure loss waits a moment for its audit, or the resend would meet the same relays.
   if (flight.is_undecodable && flight.sendings <= kMostHurriedSendings)
     return flight.sent < plan_lost_ ? flight.sent : flight.expected;
+  // It may have left before the failures. What is small costs too little to wait for the receiver's word on that.
+  if (flight.is_severed) {
+    return (is_small(flight) ? flight.usual : flight.expected) + kLateAfter / 2 +
+           2 * std::max(recovery_.lateness(flight.sent), lag());
+  }
   if (is_stranded_on(flight.plan)) return flight.expected + Throttle::kTarget;
   // On slow links that others share, its own bytes are a queue that no trace sees.
   const Duration queue =
@@ -664,6 +701,7 @@ void Transmitter::on_probe_timeout() {
     wake();
   } else if (first != nullptr) {
     plans_.audit(first->plan, first->generation, SignedPlans::Cause::kLoss);
+    chase(*first);
     find_losses();
     wake();
     if (stream_.lost_bytes() > 0) return;
