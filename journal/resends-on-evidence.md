@@ -24,9 +24,14 @@ In two of the three that I read, the lag was long over, and polls were answered 
 | Rule | Its own gain |
 |---|---|
 | A generation whose plan is *severed* by closed links goes again without its timer, if that is cheap | On one recorded attack the p99 went from 545 to 496 ms, and the bill from 0.4790 to 0.4808. The longest stall stayed at 1.35 s |
-| An empty generation chases an overdue one. If that lands first, the first is lost | Crowded, losses that waited over 5 s were 23 of 1,030 in six runs before, and 6 of 1,640 in seven after. One run had 18 of the 23. The p99 shows no gain: 1.6 to 8.7 s before, and 2.7 to 5.1 after |
 
-Both were measured on forms that differ a little from the one kept. The chase has since been turned off while late answers still come. Like crowded runs differ by 0.02 in the bill, so they cannot show a small cost.
+That was measured on a form that also had the chase below. With processors to spare the chase has no long timer to cut short. That form also resent large fill-ins so, and resent while the session had no whole plan.
+
+## The chase, which was taken out
+
+An empty generation followed an overdue one on its plan. If it landed first, the first was lost, whatever the timer said. The commit before its removal has the code and its test.
+Crowded, losses that waited over 5 s were 23 of 1,030 in six runs without it, and 6 of 1,640 in seven with it. But one run had 18 of the 23, and the p99 showed no gain: 1.6 to 8.7 s without, and 2.7 to 5.1 with.
+A landing does not prove a loss at a starved receiver, which may have the symbols and not yet have decoded them. It needs the receiver to say that it has nothing left to decode. That is the next thing to try, since **those timers are still the largest part of the cliff**.
 
 ## What failed
 
@@ -37,7 +42,7 @@ Both were measured on forms that differ a little from the one kept. The chase ha
 | The receiver says after 80 ms what it lacks | The p99 went from 501 to 489 ms, and the bill rose by 0.003, since mixers still held much of what it lacked |
 | And that draws an audit | 505 ms |
 | Large generations go again whole on a severed plan | A burst that starved every relay billed 1.34 to 1.45 of the optimum. So did small ones, until their arrival stopped counting against the generations before them |
-| Landings count during a lag too | A starved bank's last receipt came at 62 to 95 s, against 55 to 75. It had the symbols, and had yet to decode them. Now it is 61 to 69 |
+| Landings count during a lag too | A starved bank's last receipt came at 62 to 95 s, against 55 to 75. Heeding none during a lag gave 61 to 69, and later failed its test again |
 | Chasing during a lag | It adds to the queue. It also flipped `Standing.ACutIsRefusedInTimeJustAfterEveryLinkHasAnsweredLate`, which turns on chance: started at 20 other moments, it fails 5 times without the chase and 7 with it |
 
 ## What stands in the way

@@ -26,6 +26,7 @@ The trial is `RandomAnswers.AreRightAndInTimeWhenRelaysRewrite`.
 | Trouble dates from the generation that is reported | One map accepted at 3.2 s, since flippers had spoilt the first reports. It dates from 700 ms earlier |
 | An excused round clears trouble up to its own sending | Another did. It clears only up to the oldest trace that it rests on |
 | A refusal for rewriting stands while its doubt does | Kept. One map in 200 still alternates between `422` and `503`, because the doubt itself comes and goes |
+| **As kept** | None wrong or late in 80 new maps |
 
 ## What is left
 

@@ -36,25 +36,6 @@ TEST(Resend, OfASmallGenerationWaitsForNoRepairsOnAPlanThatIsKnownToBeSevered) {
   EXPECT_GT(mesh.report().resent_generations, 0U);
 }
 
-/// The session has just seen generations come 2 s late, so its timer would wait twice that.
-TEST(Resend, FollowsAtOnceWhenAMarkerLandsAheadOfTheGeneration) {
-  const DrawnNetwork id("a-r1 a-r2 a-r3 r1-b r2-b r3-b", 1000, 10);
-  StreamMesh mesh(id.network(), id.session(), {.recoding = false, .replanning = false});
-  mesh.offer(200'000);
-  ASSERT_TRUE(mesh.drain(1s));
-  const std::array relays{id["r1"], id["r2"], id["r3"]};
-  for (const NodeId relay : relays) mesh.process(relay).pause();
-  mesh.offer(200'000);
-  mesh.mesh.time.run_for(2s);
-  for (const NodeId relay : relays) mesh.process(relay).resume();
-  ASSERT_TRUE(mesh.drain(1s));
-  for (const NodeId relay : relays) mesh.misbehave(relay, adversary::Misbehaviour::kDrop);
-  mesh.offer(200'000);
-  mesh.mesh.time.run_for(100ms);
-  for (const NodeId relay : relays) mesh.misbehave(relay, std::nullopt);
-  EXPECT_TRUE(mesh.drain(1s));
-}
-
 TEST(Resend, IsNotSetOffByZRelays) {
   using enum adversary::Misbehaviour;
   const DrawnNetwork id(kFiveRoutes, 1000, 10);

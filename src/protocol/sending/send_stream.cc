@@ -151,12 +151,6 @@ Instant SendStream::failing_since() const {
   return lost_.empty() ? resent : std::min(resent, first_lost()->first_sent);
 }
 
-void SendStream::on_landed(const wire::Landed& landed, Instant by) {
-  for (auto& [offset, flight] : flights_)
-    flight.is_undecodable |=
-        flight.plan == landed.plan && flight.generation < landed.generation && flight.expected < by;
-}
-
 void SendStream::on_undecodable(wire::PlanId plan, uint64_t generation) {
   for (auto& [offset, flight] : flights_)
     flight.is_undecodable |= flight.plan == plan && flight.generation == generation;

@@ -90,11 +90,10 @@ struct Flight {
   Instant usual;  ///< When that would come with no failure, queue or lost packet.
   wire::PlanId plan{};
   uint64_t generation = 0;
-  Load load;  ///< At its first sending.
-  /// The receiver says so, or that a later generation of its plan has landed.
-  bool is_undecodable = false;
-  bool is_severed = false;  ///< As `SignedPlans::is_severed`, and it is cheap to repair.
-  bool is_hasty = false;    ///< It went again for that, so its arrival shows nothing of the others.
+  Load load;                    ///< At its first sending.
+  bool is_undecodable = false;  ///< The receiver says so.
+  bool is_severed = false;      ///< As `SignedPlans::is_severed`, and it is cheap to repair.
+  bool is_hasty = false;        ///< It went again for that, so its arrival shows nothing of the others.
   /// A later generation of the same plan has arrived, though links keep them in order, or a later resend was needed.
   bool is_passed_over = false;
   Instant moved_up;  ///< When something that left before it last arrived.
@@ -155,9 +154,6 @@ class SendStream {
   /// Puts this many bytes in flight, from the first lost part if there is one. The caller fills in the rest.
   std::pair<const uint64_t, Flight>& launch(size_t bytes);
   std::optional<Arrival> acknowledge(const wire::Ack& ack, Instant now, Duration least_round_trip);
-  /// Links keep generations in order, so no more will come of the earlier ones. Those that were expected after `by` may
-  /// still be in a mixer, or being decoded.
-  void on_landed(const wire::Landed& landed, Instant by);
   void on_undecodable(wire::PlanId plan, uint64_t generation);
   /// Marks the flights for which the test holds as lost.
   void lose_if(const std::function<bool(Flight&)>& is_lost);

@@ -69,10 +69,10 @@ bool SignedPlans::limps_beside(wire::PlanId id, const planner::Plan& other) cons
 }
 
 bool SignedPlans::is_severed(wire::PlanId id) const {
-  const std::shared_ptr<LivePlan> plan = find(id);
+  const auto plan = plans_.find(id);
   // In a congested mesh most of what is closed is only late.
-  if (!plan || session_.services.health.is_congested_to(session_.peer)) return false;
-  const wire::Plan& laid = plan->layout.plan;
+  if (plan == plans_.end() || session_.services.health.is_congested_to(session_.peer)) return false;
+  const wire::Plan& laid = plan->second->layout.plan;
   std::vector<int> room;
   for (const wire::Edge& edge : laid.edges)
     room.push_back(

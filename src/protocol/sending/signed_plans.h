@@ -21,8 +21,6 @@ class SignedPlans {
   /// Their links may be gone.
   void on_new_map() { plans_.clear(); }
 
-  /// Null if it is forgotten.
-  [[nodiscard]] std::shared_ptr<LivePlan> find(wire::PlanId id) const { return has(id) ? plans_.at(id) : nullptr; }
   [[nodiscard]] bool has(wire::PlanId id) const { return plans_.contains(id); }
   /// If that is forgotten, the latest that it can have been.
   [[nodiscard]] Instant sent_at(wire::PlanId id, uint64_t generation) const;

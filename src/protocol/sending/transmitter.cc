@@ -24,8 +24,6 @@ constexpr Duration kRenewAfterLoss = 1s;
 constexpr Duration kRenewAfterTrouble = 30s;
 /// What has failed this often waits for its timer, so a mesh that decodes nothing is not flooded.
 constexpr uint32_t kMostHurriedSendings = 2;
-/// A loss that its timer will find sooner than this needs no marker to show it.
-constexpr Duration kWorthChasing = 300ms;
 /// Beyond a generation's expected time.
 constexpr Duration kProbeAfter = 100ms;
 /// Nothing follows a generation until its time at the session's pace is over, so a slow session sends small ones.
@@ -453,23 +451,6 @@ bool Transmitter::is_stranded_on(wire::PlanId plan) const {
   return !book.usable().empty() && plans_.limps_beside(plan, book.plainest(kMaxGenerationBytes).plan);
 }
 
-bool Transmitter::hears_of_a_lag() const {
-  const Health& health = session_.services.health;
-  return health.is_congested() ? health.heard_lag() > 0s : is_congested();
-}
-
-void Transmitter::chase(const Flight& flight) {
-  const Instant now = context_.now();
-  const std::shared_ptr<LivePlan> plan = plans_.find(flight.plan);
-  if (!plan || due(flight) < now + kWorthChasing || chase_gap_.is_on(now)) return;
-  // It would only join the queue, or could not land.
-  if (hears_of_a_lag()) return;
-  if (plans_.is_severed(flight.plan) || session_.standing.exceeded_since || session_.holds_batches()) return;
-  chase_gap_.start(now);
-  launcher_.launch(plan, {wire::encode_segment_header({}, 0)});
-  caller_.on_generation();
-}
-
 void Transmitter::write_off_failures() {
   window_.write_off(
       [&](wire::PlanId plan) { return !hears_of_landings_ || plans_.has_failed(plan) || is_stranded_on(plan); });
@@ -479,10 +460,6 @@ void Transmitter::on_landings(const wire::Ack& ack) {
   hears_of_landings_ = hears_of_landings_ || ack.landed;
   window_.on_ack(ack.landed ? *ack.landed : std::span<const wire::Landed>(),
                  context_.now() - session_.routes.least_latency() - kAllowanceTime);
-  // A receiver that is behind may have all of a generation, and have yet to decode it.
-  if (ack.landed && !hears_of_a_lag()) {
-    for (const wire::Landed& landed : *ack.landed) stream_.on_landed(landed, context_.now() - kLateAfter);
-  }
   write_off_failures();
   window_.forget([&](wire::PlanId plan) { return !plans_.has(plan); });
   if (const auto late = window_.straggler(context_.now() - session_.routes.least_latency(), ack.clock.has_value()))
@@ -574,10 +551,10 @@ void Transmitter::find_losses() {
   // before it are arriving, as they do when a receiver works through a backlog.
   const Flight* probe = stream_.lost_bytes() > 0 ? nullptr : stream_.first_flight();
   lose_if([&](Flight& flight) {
-    // A starved relay is closed too, so that is reason enough only for a cheap repair.
-    flight.is_severed = flight.sent < plan_lost_ && flight.sendings <= kMostHurriedSendings &&
-                        (is_small(flight) || lacking(flight, flight.bytes.size() / 2) > 0) &&
-                        plans_.is_severed(flight.plan);
+    // A starved relay is closed too, so that is reason enough only for a cheap repair, on a plan that is whole.
+    flight.is_severed =
+        flight.sent < plan_lost_ && !session_.book->falls_short() && flight.sendings <= kMostHurriedSendings &&
+        (is_small(flight) || lacking(flight, flight.bytes.size() / 2) > 0) && plans_.is_severed(flight.plan);
     if (flight.is_severed && now >= due(flight)) return true;
     // A receiver that holds a part says at once if the rest comes. Otherwise only its word shows that nothing has.
     if ((now < flight.expected && !flight.is_undecodable) || (is_partial(flight) ? now : acknowledged_) < due(flight))
@@ -701,7 +678,6 @@ void Transmitter::on_probe_timeout() {
     wake();
   } else if (first != nullptr) {
     plans_.audit(first->plan, first->generation, SignedPlans::Cause::kLoss);
-    chase(*first);
     find_losses();
     wake();
     if (stream_.lost_bytes() > 0) return;

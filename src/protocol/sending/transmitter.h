@@ -87,10 +87,6 @@ class Transmitter final : public SendChannel {
   size_t launch(const std::shared_ptr<LivePlan>& plan, size_t stream_bytes, uint32_t fill_in);
   /// An empty generation, whose landing would end a loan that lost symbols keep up.
   void send_marker();
-  /// Sends one behind an overdue flight, on its plan. If that lands first, the flight is lost and not in a queue.
-  void chase(const Flight& flight);
-  /// The peer is behind, or the mesh is congested and late answers still come.
-  [[nodiscard]] bool hears_of_a_lag() const;
 
   [[nodiscard]] Duration lag() const { return session_.services.health.lag_to(session_.peer); }
   [[nodiscard]] bool is_congested() const { return session_.services.health.is_congested_to(session_.peer); }
@@ -162,7 +158,6 @@ class Transmitter final : public SendChannel {
   Timer pump_timer_;
   Timer probe_timer_;
   Timer marker_timer_;
-  BackOff chase_gap_{400ms, 800ms};
   BackOff marker_gap_{1s, 1min};
 };
 
