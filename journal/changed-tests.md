@@ -371,3 +371,9 @@ These verdicts are by the change's author.
 | Test | Change |
 |---|---|
 | `Congestion.ALinkOutlastsAPolicerAtATenthOfItsRate` | No longer expected to fail. It takes 20 seeds in place of one, and checks the rate too |
+
+## Stopping relays
+
+| Test | Change |
+|---|---|
+| `test_no_yes_counts_on_a_relay_that_has_just_paused` | It also checks the sessions that are named, since a wrong question has the same exit status |

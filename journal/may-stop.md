@@ -41,6 +41,21 @@ The first version judged by the latest reports, and said yes for 1.4 to 6.0 s af
 Calls are at least 1 s apart and questions share them, so a loop of questions costs about one empty request a second for each relay. This was not timed on 600 relays.
 A relay that does not answer is planned as stopped along with those asked about, so it blocks only the answers that need it. A relay stops polling when it begins to drain.
 
+## Relays that fail off and on
+
+Beside a relay that drops selectively, the answer went from no to yes within a second, and a stop on that yes brought `422`s in three trials of three. A gateway drops its evidence once a link passes a test.
+
+| Option | Verdict |
+|---|---|
+| Remember suspects | Such a relay was never named, even by one bank. Only one of its links failed at a time |
+| Remember lost and corrupt symbols only | Most reports said `silent` or `down` |
+| Count remembered links as failed | Alone it gives another false yes: a relay that failed lately may be what carries a session now |
+| Remember every failed link for 30 s, and ask for a yes both with and without them | Chosen. It plans twice while any is remembered. A failure that began before an end's last start is left out, or each wave would hold up the next |
+
+Left: a relay that behaves for over 30 s, lies about its start, or has yet to be found, as when no traffic crosses it. One that dropped selectively went unreported for its first 9 s in one trial. An idle session tests only z+1 routes. To close that, gateways would have to probe, on request, the routes that a yes rests on.
+
+The history had the same blind spot, since it kept only suspects. It now keeps a link that fails for 20 s while both ends run.
+
 ## What failed
 
 A thread for each core was started for each relay tried. On a busy machine the test of 200 waves took 6 to 11 s, and takes 0.5 s now that small batches stay on one thread.

@@ -23,8 +23,8 @@ from fixture import PROGRAM, ROOT, Lab, eventually, relaymesh
 
 MOST_WAVES = 20
 NOT_KNOWN = 2
-#: A no may rest on evidence against the last wave that a gateway has yet to drop.
-NOES_BEFORE_GIVING_UP = 5
+#: A no may rest on evidence against the last wave that a gateway has yet to drop, or the coordinator to forget.
+NOES_BEFORE_GIVING_UP = 15
 
 
 def restart(lab: Lab, relays: list[str]) -> None:

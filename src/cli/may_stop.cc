@@ -44,6 +44,7 @@ std::string describe_wait(const json::value& wait) {
 
 Status may_stop(MayStopOptions& options) {
   if (options.relays.empty() && !options.most) return fail("name the relays, or give --max");
+  if (options.most && *options.most < 1) return fail("--max must be 1 or more");
   json::object question{{"relays", json::value_from(options.relays)}};
   if (options.most) question["max"] = *options.most;
   auto response = options.coordinator.ask(
@@ -82,10 +83,8 @@ void add_may_stop(CLI::App& app) {
       "  relaymesh may-stop --max 50 $(cat to-upgrade)");
   const auto options = std::make_shared<MayStopOptions>();
   command.add_option("RELAY", options->relays, "The relays that would stop together");
-  command
-      .add_option("--max", options->most,
-                  "Instead, print up to so many of them, or of all relays, that may stop together")
-      ->check(CLI::PositiveNumber);
+  command.add_option("--max", options->most,
+                     "Instead, print up to so many of them, or of all relays, that may stop together");
   command.add_flag("--json", options->as_json, "Print the coordinator's whole answer");
   options->coordinator.add_options(command);
   on_run(command, [options] { return may_stop(*options); });

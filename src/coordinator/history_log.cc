@@ -4,6 +4,7 @@
 #include <fstream>
 
 #include "base/files.h"
+#include "coordinator/history_reading.h"
 #include "io/log.h"
 
 namespace relaymesh::coordinator {
@@ -125,9 +126,9 @@ void HistoryLog::note_nodes(const Overview& overview, int64_t time, std::string&
 void HistoryLog::note_parts(const Overview& overview, int64_t time, std::string& lines) {
   const network::Network& network = overview.map.network;
   auto before = std::exchange(written_->parts, {});
-  const auto note_down = [&](std::string_view kind, const std::string& name) {
+  const auto note_part = [&](std::string_view kind, std::string_view state, const std::string& name) {
     if (written_->parts.emplace(kind, name).second && before.erase({kind, name}) == 0)
-      add_line(lines, {time, kind, name, "down"});
+      add_line(lines, {time, kind, name, state});
   };
   for (size_t place = 0; place < network.nodes().size(); ++place) {
     const auto id = static_cast<NodeId>(place);
@@ -135,7 +136,7 @@ void HistoryLog::note_parts(const Overview& overview, int64_t time, std::string&
     if (bank == nullptr || network.is_relay(id)) continue;
     for (const uint32_t member : bank->status.group.listed_members) {
       if (bank->state_of(member, overview.now) == MemberState::kDown)
-        note_down("member", fmt::format("member {} of {}", member, network.node(id).name));
+        note_part("member", "down", fmt::format("member {} of {}", member, network.node(id).name));
     }
   }
   // A dead node does not report its links, so one that both ends have lost has failed by itself.
@@ -150,7 +151,20 @@ void HistoryLog::note_parts(const Overview& overview, int64_t time, std::string&
     };
     const auto [one, other] = link.first;
     if (attests(one) && attests(other))
-      note_down("link", fmt::format("link between {} and {}", network.node(one).name, network.node(other).name));
+      note_part("link", "down",
+                fmt::format("link between {} and {}", network.node(one).name, network.node(other).name));
+  }
+  // One bank's traffic may be too little to make a suspect of a relay that drops or rewrites it.
+  const auto runs = [&](NodeId id) {
+    return overview.health.state(id) == NodeState::kUp && !overview.health.has_failed(id);
+  };
+  auto failed_before = std::exchange(failing_since_, {});
+  for (const auto& [ends, link] : overview.health.failing_links) {
+    if (link.faults == std::set{protocol::LinkFault::kDown} || !runs(ends.first) || !runs(ends.second)) continue;
+    const Instant since = failing_since_[ends] = failed_before.try_emplace(ends, overview.now).first->second;
+    if (overview.now - since >= std::chrono::seconds(kFailingIsKeptAfter))
+      note_part("link", "failing",
+                fmt::format("link from {} to {}", network.node(ends.first).name, network.node(ends.second).name));
   }
   for (const auto& [kind, name] : before) add_line(lines, {time, kind, name, "up"});
 }

@@ -30,7 +30,7 @@ class HistoryLog {
     node::Day day;
     crypto::Digest map_root{};
     std::map<NodeId, std::string_view> nodes;
-    /// The members and links that are down, by kind and name.
+    /// The members and links that are down or failing, by kind and name.
     std::set<std::pair<std::string_view, std::string>> parts;
     /// With whether each keeps batches waiting.
     std::map<Ends, std::pair<Standing, bool>> sessions;
@@ -44,6 +44,8 @@ class HistoryLog {
   std::filesystem::path folder_;
   /// Nothing if the next lines must begin afresh.
   std::optional<Written> written_;
+  /// The links that fail their tests though both ends run, with since when.
+  std::map<Ends, Instant> failing_since_;
   Costs spent_;
   bool is_writing_ = false;
   bool has_failed_ = false;

@@ -42,7 +42,7 @@ class PastReader {
       total_.second += json::value_to<uint32_t>(line.at(3));
       past_.spent[time] = total_;
     } else if (kind == "bank" || kind == "member" || kind == "link") {
-      change({{time}, text(2), text(3), kind + 's'});
+      change({{text(3) == "failing" ? time - kFailingIsKeptAfter : time}, text(2), text(3), kind + 's'});
     } else if (kind == "relay") {
       change({{time}, text(2), text(3), "relays", {{{text(4), number(5)}, {text(6), number(7)}}}});
     } else if (kind == "sessions") {

@@ -10,6 +10,9 @@
 
 namespace relaymesh::coordinator {
 
+/// In seconds. A link is written down as `failing` only then, since links beside any outage fail for a while.
+inline constexpr int64_t kFailingIsKeptAfter = 20;
+
 struct TimeSpan {
   int64_t start = 0;
   int64_t end = 0;

@@ -1,5 +1,6 @@
 #include "coordinator/may_stop.h"
 
+#include "coordinator/slack_watch.h"
 #include "coordinator/view_parts.h"
 #include "planner/stopping.h"
 
@@ -34,6 +35,13 @@ std::string_view doubt_about(const Overview& overview, NodeId id) {
   const Instant heard = watched != nullptr ? watched->heard : overview.board.started();
   const bool is_given_up = overview.map.network.is_relay(id) && overview.now - heard >= StatusBoard::kRelaySilentAfter;
   return is_given_up ? "" : "has not reported";
+}
+
+/// Whether the node's absence accounts for a failure of its link that began then.
+bool was_away(const Overview& overview, NodeId id, Instant began) {
+  const WatchedNode* watched = overview.board.last_heard(id);
+  return overview.health.has_failed(id) ||
+         (watched != nullptr && began < watched->heard - watched->status.uptime + kSettlingTakes);
 }
 
 }  // namespace
@@ -84,25 +92,45 @@ std::string why_not_known(const Overview& overview) {
   return {};
 }
 
-Result<std::string> may_stop_json(const network::Map& map, const Tier& tier, const planner::Trouble& trouble,
+std::vector<planner::Trouble> troubles_to_outlast(const Overview& overview) {
+  const network::Network& network = overview.map.network;
+  const planner::Trouble present = trouble_in(overview.map, overview.health);
+  planner::Trouble recent = present;
+  for (size_t place = 0; place < network.nodes().size(); ++place) {
+    const auto bank = static_cast<NodeId>(place);
+    const WatchedNode* watched = overview.board.current(bank, overview.now);
+    if (watched == nullptr) continue;
+    for (const auto& [ends, failure] : watched->recent_failures) {
+      const std::optional<LinkId> link = network.link_between(ends.first, ends.second);
+      if (link && !was_away(overview, ends.first, failure.began) && !was_away(overview, ends.second, failure.began))
+        recent.by_sender[bank].closed_links.insert(*link);
+    }
+  }
+  if (recent == present) return {present};
+  return {recent, present};
+}
+
+Result<std::string> may_stop_json(const network::Map& map, const Tier& tier, std::span<const planner::Trouble> troubles,
                                   std::span<const NodeId> unheard, const StopQuestion& question, size_t threads) {
   const network::Network& network = map.network;
-  planner::StopPlanner stops(network, planner::conditions_of(map), tier.allocation, trouble, threads);
-  // As stopped, and not as failed, which would lower what their sessions must keep.
-  if (!unheard.empty() && !stops.try_stop(unheard).empty())
-    return fail("some relays have not answered just now: {:.500}", json::serialize(names(network, unheard)));
-  std::vector<NodeId> may_stop;
+  std::vector<NodeId> may_stop = question.relays;
   json::array must_wait;
   const auto add = [&](std::span<const NodeId> relays, const std::vector<planner::Harm>& harms) {
     must_wait.push_back({{"relays", names(network, relays)}, {"sessions", harm_rows(network, harms)}});
   };
-  if (!question.most) {
-    const std::vector<planner::Harm> harms = stops.try_stop(question.relays);
-    harms.empty() ? void(may_stop = question.relays) : add(question.relays, harms);
-  } else {
-    planner::StopPlanner::Wave wave = stops.choose(question.relays, *question.most);
-    may_stop = std::move(wave.relays);
-    for (const auto& [relay, harms] : wave.must_wait) add({&relay, 1}, harms);
+  for (const planner::Trouble& trouble : troubles) {
+    planner::StopPlanner stops(network, planner::conditions_of(map), tier.allocation, trouble, threads);
+    // As stopped, and not as failed, which would lower what their sessions must keep.
+    if (!unheard.empty() && !stops.try_stop(unheard).empty())
+      return fail("some relays have not answered just now: {:.500}", json::serialize(names(network, unheard)));
+    if (question.most) {
+      planner::StopPlanner::Wave wave = stops.choose(may_stop, *question.most);
+      may_stop = std::move(wave.relays);
+      for (const auto& [relay, harms] : wave.must_wait) add({&relay, 1}, harms);
+    } else if (const std::vector<planner::Harm> harms = stops.try_stop(may_stop); !harms.empty()) {
+      add(std::exchange(may_stop, {}), harms);
+    }
+    if (may_stop.empty()) break;
   }
   return json::serialize(json::object{{"may_stop", names(network, may_stop)}, {"must_wait", std::move(must_wait)}});
 }

@@ -21,9 +21,13 @@ Result<StopQuestion> read_stop_question(std::string_view body, const Overview& o
 /// Why the overview is too old or too thin to judge a stop by. Empty if it is not.
 std::string why_not_known(const Overview& overview);
 
+/// What a yes must hold for. The last is what fails now. Before it comes the same with the links that have failed
+/// lately, if there are any. Neither implies the other, since a failure lowers what a session must keep.
+std::vector<planner::Trouble> troubles_to_outlast(const Overview& overview);
+
 /// It may take seconds, on any thread. The `unheard` relays may have just failed, so no yes counts on them. If the
 /// sessions cannot do without them, the error says why the answer is not known.
-Result<std::string> may_stop_json(const network::Map& map, const Tier& tier, const planner::Trouble& trouble,
+Result<std::string> may_stop_json(const network::Map& map, const Tier& tier, std::span<const planner::Trouble> troubles,
                                   std::span<const NodeId> unheard, const StopQuestion& question, size_t threads);
 
 }  // namespace relaymesh::coordinator

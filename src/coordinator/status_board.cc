@@ -157,6 +157,11 @@ void StatusBoard::take(NodeId node, bool is_relay, node::NodeStatus status, Inst
   if (member == 0)
     std::erase_if(watched.sessions, [&](const auto& session) { return !receivers.contains(session.first); });
 
+  std::erase_if(watched.recent_failures,
+                [&](const auto& link) { return now - link.second.reported > kRemembersFailuresFor; });
+  for (const protocol::LinkEvidence& link : status.health.failing_links) {
+    if (link.fault != protocol::LinkFault::kSlow) watched.recent_failures[{link.from, link.to}] = {now - link.age, now};
+  }
   note_running(node, now);
   for (const node::LinkStatus& link : status.links) {
     if (link.up) note_running(link.neighbour, now);

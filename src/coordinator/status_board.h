@@ -33,6 +33,12 @@ struct WatchedNode {
   std::map<NodeId, WatchedSession> sessions;  ///< By receiver, from whichever member last reported each.
   /// The neighbours that it reached and now does not, with when it first said so.
   std::map<NodeId, Instant> lost;
+  struct Failure {
+    Instant began;
+    Instant reported;  ///< For the last time.
+  };
+  /// By its ends, the last failure of each link that this bank has reported within `kRemembersFailuresFor`.
+  std::map<std::pair<NodeId, NodeId>, Failure> recent_failures;
 
   /// An old status says nothing of the present.
   [[nodiscard]] bool is_silent(Instant now) const;
@@ -56,6 +62,8 @@ class StatusBoard {
  public:
   static constexpr Duration kSilentAfter = 10s;
   static constexpr Duration kRelaySilentAfter = 25s;
+  /// A gateway drops its evidence as soon as a link passes its tests, even if the link fails every few seconds.
+  static constexpr Duration kRemembersFailuresFor = 30s;
 
   explicit StatusBoard(Instant now, BacklogAges earlier = {}) : started_(now), unreported_(std::move(earlier)) {}
 

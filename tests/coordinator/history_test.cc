@@ -126,11 +126,16 @@ struct HistoryLogTest : ::testing::Test, testing::EnrolledNetwork {
     for (const Instant end = time.now() + length; time.now() < end; time.run_for(2s)) {
       for (const auto& [bank, peer] : {std::pair(kEast, kWest), std::pair(kWest, kEast)}) {
         const bool reaches_oak = oak_is_up && (bank != kEast || east_reaches_oak);
-        const node::NodeStatus status{.uptime = time.now() - Instant(),
-                                      .links = {{kOak, reaches_oak}, {kElm, true}, {kFir, true}},
-                                      .group = group,
-                                      .sessions = {{.backlog = {.to = peer}}}};
+        node::NodeStatus status{.uptime = time.now() - Instant(),
+                                .links = {{kOak, reaches_oak}, {kElm, true}, {kFir, true}},
+                                .group = group,
+                                .sessions = {{.backlog = {.to = peer}}}};
+        if (bank == kEast) status.health.failing_links = east_finds;
         board.take(bank, false, status, time.now(), [](NodeId) { return Prices(); });
+      }
+      if (!east_finds.empty()) {
+        board.take(kOak, true, {.uptime = time.now() - Instant(), .links = {{kEast, true}, {kWest, true}}}, time.now(),
+                   [](NodeId) { return Prices(); });
       }
       log->note(survey(current, nullptr, board, time.now(), {}));
     }
@@ -148,6 +153,7 @@ struct HistoryLogTest : ::testing::Test, testing::EnrolledNetwork {
   std::optional<HistoryLog> log{std::in_place, time, path};
   bool oak_is_up = true;
   bool east_reaches_oak = true;
+  std::vector<protocol::LinkEvidence> east_finds;
   node::GroupStatus group;
   int64_t began = seconds();
 };
@@ -200,6 +206,16 @@ TEST_F(HistoryLogTest, ALinkIsNamedWhileBothItsEndsRunAndSayThatItIsDown) {
   oak_says(true);
   run(4s);
   EXPECT_THAT(episodes_since(began), ElementsAre(HasSubstr("09:00:04|8 s|down: link between east and oak-1|")));
+}
+
+TEST_F(HistoryLogTest, ALinkThatOneBankFindsFailingIsNamedFromItsStartUnlessThatIsBrief) {
+  for (const Duration length : {10s, 44s}) {
+    east_finds = {{kOak, kWest, protocol::LinkFault::kSilent}};
+    run(length);
+    east_finds.clear();
+    run(4s);
+  }
+  EXPECT_THAT(episodes_since(began), ElementsAre(HasSubstr("09:00:14|44 s|failing: link from oak-1 to west|")));
 }
 
 TEST_F(HistoryLogTest, APauseIsAGap) {

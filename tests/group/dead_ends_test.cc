@@ -62,6 +62,18 @@ TEST_P(UnequalRelays, IfNoneCanTheSessionIsRefusedAndTheyTryAgainLater) {
   EXPECT_TRUE(moves_to(3, 30s));
 }
 
+TEST_P(UnequalRelays, NoRefusalIfAMemberWithFewerRelaysCanCarryTheSession) {
+  group.member(3)->set_silent_relays({static_cast<NodeId>(3), static_cast<NodeId>(9)});
+  group.member(3)->set_reach(VirtualGroup::kRelays - 1);
+  let_only_carry(3);
+  // Its API then says 422.
+  const auto is_refused = [&] {
+    const std::optional<MemberId> owner = group.member(1)->owner(0);
+    return owner && *owner != 3 && !group.member(*owner)->is_outreached(0);
+  };
+  known_bug("refused", [&] { EXPECT_FALSE(group.time.run_until(is_refused, 1min)) << "the session is refused"; });
+}
+
 TEST_P(UnequalRelays, ARefusalStandsWhileTheyTryAgain) {
   let_only_carry(0);
   group.time.run_for(18s);

@@ -6,6 +6,7 @@ import subprocess
 
 from browser import chromium
 from fixture import Lab, MeshTest, eventually, parallel_paths, relaymesh
+from known_bug import known_bug
 from operator_tools import Operator, Traffic, metric, samples
 
 
@@ -63,12 +64,25 @@ class MayStopTest(MeshTest):
         lab = self.start(parallel_paths(3))
         eventually(lambda: ask(lab, "r1").returncode == 0, "r1 could stop", 0.2)
         lab.fault("pause", "r3")
-        self.assertEqual(known(lab, "r1").returncode, 1)
+        refusal = known(lab, "r1")
+        self.assertEqual((refusal.returncode, refusal.stdout), (1, ""))
+        self.assertIn("r1 must wait:\n  2 sessions would be refused: a>b, b>a", refusal.stderr)
+
+    @known_bug("counted on r3", by_chance=True)
+    def test_no_yes_counts_on_a_relay_that_drops_everything_in_an_idle_mesh(self) -> None:
+        lab = self.start(parallel_paths(3))
+        eventually(lambda: ask(lab, "r1").returncode == 0, "r1 could stop", 0.2)
+        lab.fault("misbehave", "r3", "drop")
+        answer = known(lab, "r1")
+        self.assertNotEqual(answer.returncode, 0, "the yes counted on r3")
+        self.assertIn("r1 must wait", answer.stderr)
 
     def test_the_answer_is_not_known_without_a_fresh_view(self) -> None:
         lab = self.start(parallel_paths(3))
         self.assertEqual(known(lab, "r1").stdout, "r1 may stop\n")
         self.assertIn("no relay named", known(lab, "a").stderr)
+        none = ask(lab, "--max", 0)
+        self.assertEqual((none.returncode, none.stderr), (1, "relaymesh: --max must be 1 or more\n"))
         lab.fault("kill", "coordinator")
         self.assertEqual(ask(lab, "r1").returncode, 2)
         # A new coordinator has seen neither this failure nor anything else.
