@@ -59,14 +59,23 @@ class PastReader {
     for (const Spell& spell : past_.spells) {
       if (spell.state == "down") outages.emplace(spell.name, spell);
     }
+    const auto is_shadow = [&](const Spell& spell, const std::string& node) {
+      const auto [first, end] = outages.equal_range(node);
+      return std::any_of(first, end, [&](const auto& outage) {
+        return spell.start >= outage.second.start - kShadowOfAnOutage &&
+               spell.start <= outage.second.end + kLongestQuiet && spell.end >= outage.second.start - kLongestQuiet &&
+               spell.end <= outage.second.end + kShadowOfAnOutage;
+      });
+    };
     std::erase_if(past_.spells, [&](const Spell& spell) {
-      const auto [first, end] = outages.equal_range(spell.name);
-      return spell.state != "down" && std::any_of(first, end, [&](const auto& outage) {
-               return spell.start >= outage.second.start - kShadowOfAnOutage &&
-                      spell.start <= outage.second.end + kLongestQuiet &&
-                      spell.end >= outage.second.start - kLongestQuiet &&
-                      spell.end <= outage.second.end + kShadowOfAnOutage;
-             });
+      if (spell.state != "down") return is_shadow(spell, spell.name);
+      // A node that is cut off reports the loss of its links one by one, before it counts as down itself.
+      constexpr std::string_view kLink = "link between ";
+      constexpr std::string_view kAnd = " and ";
+      const size_t middle = spell.name.find(kAnd, kLink.size());
+      return spell.kind == "links" && middle != std::string::npos &&
+             (is_shadow(spell, spell.name.substr(kLink.size(), middle - kLink.size())) ||
+              is_shadow(spell, spell.name.substr(middle + kAnd.size())));
     });
     return std::move(past_);
   }

@@ -111,6 +111,23 @@ TEST_F(EpisodesTest, ASuspectThatComesAndGoesIsOneEpisodeAndADeadRelaysAccusatio
                                       HasSubstr("|3 min|carrier oak: 4 of 4 relays suspect|")));
 }
 
+TEST_F(EpisodesTest, TheLinksOfARegionThatIsCutOffTakeNoRowAndNoWaitFromIt) {
+  const auto links = [&](std::string_view state) {
+    for (const char* ends : {"a and oak-rome", "b and oak-rome", "elm-rome and c", "fir-rome and c", "a and oak-oslo"})
+      lines += fmt::format("\n[{},\"link\",\"link between {}\",\"{}\"]", time, ends, state);
+  };
+  links("down");
+  sessions("a", "c", true);
+  pass(4);
+  links("up");
+  relays(rome, "down");
+  pass(10);
+  relays(rome, "up");
+  sessions("a", "c", false);
+  EXPECT_THAT(episodes(), ElementsAre(HasSubstr("|down: link between a and oak-oslo|No bank"),
+                                      HasSubstr("|region rome: 3 of 3 relays down|Waited: a (1 session, 14 s)")));
+}
+
 TEST_F(EpisodesTest, AWaitWithNoFailureIsShownAndTornLinesSpoilNoOther) {
   pass(2);
   lines += "\n[2,\"relay\",\"oak-ro\n{}\n[2,\"sessions\"]\n[-1,\"start\",1]\n" + std::string(9, '\0');
