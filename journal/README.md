@@ -80,6 +80,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [One rule for losses, and a lag that ends](one-rule-for-losses.md)
 - [Stalls that outlasted their cause](stragglers-on-credit.md)
 - [What stalls an overloaded mesh](overload-stalls.md)
+- [Nodes that limp](limping-nodes.md)
 - [Spilling a burst onto dearer links](spilling.md)
 - [What a backlog waits for](backlogs.md)
 

@@ -1,0 +1,75 @@
+# Nodes that limp
+
+## The problem
+
+Rented hosts lose much of their processor in bursts. On 110 and 250 real machines, half of them under 55% busy, the p99 was 14 to 26 s against a floor of 0.23.
+`window` was 34 to 59% of all waiting and `gateway` 10 to 40%. Stripes sat 22 to 44 s in one relay's queue, and senders kept feeding it.
+
+`limp_bench` plays that on virtual time. From second 2 to second 20, some nodes carry a share of what they did before. A *narrow* relay sends slowly, so its own queues grow. A *starved* node reads slowly too, so its neighbours' do.
+The workload is `wan` with 160 relays, at 600 Mbit/s for 14 s. In the real lab, a row of `real_links.csv` with no `to` narrows a relay.
+
+| Scenario | Narrow relays, starved relays and starved banks, of 160 and 16 | Share | Attack |
+|---|---|---|---|
+| Relays | 6, 4, 0 | 0.4 | No |
+| Mixed | 6, 4, 1 | 0.4 | Yes |
+| Harsh | 14, 10, 2 | 0.25 | Yes |
+
+**The limit.** A bank with one limping relay has others, so sound banks could keep the unhurt p99 of 0.35 s. The first generation to meet a limp adds its audit, which makes about 1 s.
+A bank at 0.4 falls 1.5 s behind in each second, so served in order its longest wait is 11 s.
+
+## Where the time went
+
+I guessed that the window was too cautious. A log of each held session showed that it was doing its job, and that no plan ever left the limping relays.
+
+1. A link counted as too narrow only once a session was a second behind its *reserved* rate. Most sessions reserve a megabit or two, and send bursts of megabytes.
+2. A few late links passed for a congested mesh, which avoids nothing for being slow, audits almost nothing, and waits up to 10 s to resend.
+3. A starved relay looks silent, and is closed. Its late answer withdrew the silence, and sessions went straight back.
+4. One starved bank has three to five late links with different relays. That passed for a congested mesh too, at every gateway that sent to it.
+5. Sessions that were stuck filled the gateway's window. The others then had no turn in which to show that they were prompt.
+
+## What each change gained
+
+These are single runs: the p99 between sound banks, in seconds. Each row adds to the one above.
+
+| | Relays, seed 1 | Mixed, seed 3 | Mixed, seed 5 | Harsh, seed 4 |
+|---|---|---|---|---|
+| Before | 10.9 | 11.7 | | 14.5 |
+| Audit an overdue landing, avoid the link that holds it, and resend what needs that link | 2.1 | 7.0 | 8.9 | 13.1 |
+| Prompt sessions pass the gateway's window, and none waits there over 1 s | 2.1 | 6.0 | 6.6 | 10.3 |
+| One late answer marks a link, if most answers are prompt | 0.41 | 6.5 | 1.9 | 10.1 |
+| A bank that is behind lengthens only its own sessions' waits | | 1.2 | | 11.4 |
+| **It takes a second late answer, to a trace that left after the first came** | 0.82 | 2.5 | 3.5 | 9.8 |
+
+Seeds 3 and 4 of the first scenario went from 11.8 and 8.7 s to 0.69 and 0.59. The second row took the harsh scenario's mean wait for `gateway` from 1,878 to 503 ms, and the third to 60.
+
+The last row is slower, and was needed. Relays that stall or delay for a second give one late answer too, and sessions paid to avoid them after the attack had left.
+
+| The hostile close, 1.5 Gbit/s for 10 s, nothing limping | Seed 2: dollars, p99 in ms | Seed 3 |
+|---|---|---|
+| Before | 0.1224, 627 | 0.1146, 624 |
+| One late answer | 0.1255, 501 | 0.1181, 505 |
+| **Two** | 0.1215, 497 | 0.1154, 469 |
+
+## What failed
+
+| Tried | Result |
+|---|---|
+| A link limps if it gives a burst under an eighth of the plan's rate | Sessions left a link at a fifth of its width for full copies, at 1.18 of the optimum. It is a sixteenth |
+| Any lag that such an audit finds is a limp | With 400 ms of jitter on every link the bill was 1.20. Hence the share of late answers |
+| Allow 40% of answers to be late, not 15% | No clear gain |
+| Avoid a link for 6 to 24 s, and its relays at 0.5 of the usual cost | The same waits, and a bill 4 to 6% higher |
+| The share of late answers also gates what audits find | A starved machine gained nothing clear, and the harsh scenario went from 9.8 to 14.4 s |
+| A starved node modelled by a slower cost for each frame | Control frames alone swamped it, which real hosts did not show. It is slower for each byte |
+
+## On real processes
+
+The same map at 200 Mbit/s, with ten relays held to 12 Mbit/s, on four cores of a machine whose load was over 200. In turn, the p99 was 1.86 and 0.70 s, against 1.70 and 2.08 for 0.6.0. At 5 Mbit/s it was 5.6 and 0.91, against 2.26.
+The machine's noise is as large as any gain, so **the gain is not shown there**. Last stripes still took 10 to 25 s in both builds. Three of the seven runs, one of them of 0.6.0, had thin generations.
+The lab stops 20 s after the last receipt, when those relays were still sending. No node counted a shed frame.
+
+## What stands in the way
+
+- **A burst is in the queue before anything is known.** A window is 400 ms of the rented rate, which is many seconds of a limping link. Each gateway learns for itself, and again whenever it tries the link. A relay could announce its own queue, as it does a link that is down.
+- **The harsh scenario.** Over 15% of answers are late, so the mesh counts as congested, and a true loss waits up to 10 s.
+- **A limping bank's own sessions** still have a p99 of 14 to 17 s, and single stalls of 8 to 13 s.
+- **The bill.** Detours and resends added up to 14% to it in the mixed scenario, and a fifth in the harsh one.
