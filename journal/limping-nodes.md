@@ -59,7 +59,13 @@ The last row is slower, and was needed. Relays that stall or delay for a second 
 | Allow 40% of answers to be late, not 15% | No clear gain |
 | Avoid a link for 6 to 24 s, and its relays at 0.5 of the usual cost | The same waits, and a bill 4 to 6% higher |
 | The share of late answers also gates what audits find | A starved machine gained nothing clear, and the harsh scenario went from 9.8 to 14.4 s |
+| These audits back off while they find nothing | A starved machine gained 1 to 5%, and the mixed scenario went from 2.5 to 3.9 s |
 | A starved node modelled by a slower cost for each frame | Control frames alone swamped it, which real hosts did not show. It is slower for each byte |
+
+`crowded` was unchanged. `tight` was not measured.
+
+These changes exposed a test that passed by chance. A session that needs a very narrow link went back and forth between `protected` and `degraded` on six seeds of ten, with the new audits or without.
+It now stays `degraded` for 3 s after that link has answered late, and none of the ten does.
 
 ## On real processes
 
@@ -70,6 +76,7 @@ The lab stops 20 s after the last receipt, when those relays were still sending.
 ## What stands in the way
 
 - **A burst is in the queue before anything is known.** A window is 400 ms of the rented rate, which is many seconds of a limping link. Each gateway learns for itself, and again whenever it tries the link. A relay could announce its own queue, as it does a link that is down.
+- **One machine that is starved as a whole** drains a little later: in 34.9 and 26.2 s, against 30.7 and 24.6, with about twice the resends (`overload_bench`, every node on 0.9 and 1.1 cores). Leaving a link gains nothing there. 120 seeds of the simulator's overload series failed as often as before, five, and resent 219 generations of 26,000 against 11.
 - **The harsh scenario.** Over 15% of answers are late, so the mesh counts as congested, and a true loss waits up to 10 s.
 - **A limping bank's own sessions** still have a p99 of 14 to 17 s, and single stalls of 8 to 13 s.
 - **The bill.** Detours and resends added up to 14% to it in the mixed scenario, and a fifth in the harsh one.

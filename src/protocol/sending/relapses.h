@@ -18,11 +18,12 @@ class Relapses {
     if (!std::exchange(falls_short_, true)) began_ = now;
   }
 
-  void on_recovery(Instant now) {
+  /// `is_late` if one of those links still answers late.
+  void on_recovery(Instant now, bool is_late) {
     if (!std::exchange(falls_short_, false)) return;
     const bool was_a_relapse = began_ < ended_ + kBrief && now < began_ + kBrief;
     ended_ = now;
-    until_ = was_a_relapse ? now + kBrief : now;
+    until_ = is_late ? now + 2 * kBrief : was_a_relapse ? now + kBrief : now;
   }
 
   /// Whether it has recovered, and is likely to fall short again at once.

@@ -254,7 +254,9 @@ void Sender::set_standing(Standing standing) {
   for (const LinkId id : standing.to_restore.closed_links)
     lacked.push_back({context_.network().link(id).from, context_.network().link(id).to});
   if (!lacked.empty()) relapses_.on_shortfall(std::move(lacked), context_.now());
-  if (standing.state == SessionState::kProtected) relapses_.on_recovery(context_.now());
+  const auto is_late = [&](LinkEnds link) { return session_.services.health.lag(link) > 0s; };
+  if (standing.state == SessionState::kProtected)
+    relapses_.on_recovery(context_.now(), std::ranges::any_of(relapses_.links(), is_late));
   if (relapses_.expects_one(context_.now())) state_timer_.set(relapses_.until());
   session_.standing = std::move(standing);
 }
