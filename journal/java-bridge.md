@@ -14,6 +14,9 @@ A bank's hub speaks JMS. A first bridge of 183 lines moved 30,000 messages, but 
 | The form of a message | The body as the bytes, and the rest as the batch's properties | An envelope, which the other bank would have to read |
 | The client's timeouts | No byte has moved for 20 s past `wait` | `HttpRequest.timeout`, which ends a long upload and does not watch a download |
 | Whose keys check a receipt | The gateway's list, or the caller's | Reading the signed map in Java, with its quorums and handovers |
+| An old gateway ignores `Batch-Expires` and `Batch-Properties` | `details=required` in the query, which every earlier release refuses | Checking the receipt, which is too late. Asking first, since the next request may reach another member |
+| A message's id is taken | The bridge waits for the batch that has it, and sets the message aside only if the bytes differ | Setting it aside at once, so that a replay paid twice |
+| A member is paused | After a still second, a request for `/healthz` that gets 1 s, doubled until some member answers | A shorter limit on stillness, which would end every wait for a receipt |
 | Building against ActiveMQ | Two setters by reflection | A dependency. Debian's offline repository cannot resolve its parent, and other brokers' users do not want it |
 
 Without the prefix `peer_`, a peer's property `JMSExpiration` or `AMQ_SCHEDULED_REPEAT` would have ActiveMQ drop or repeat a payment.
@@ -44,7 +47,12 @@ Rounds do not overlap, since one session has one transaction. That was not pursu
 The second full run failed: message 26,487 came in place of 25,487. The wrong guess was that an exclusive consumer always gets a queue from its head.
 ActiveMQ puts what a dead consumer held at the end of its list of redeliveries. A sender held its prefetch of 1,000, and 1,000 more that its transaction had taken. The next could take only 1,000 of those, and when it died too they went behind the rest.
 
-The prefetch is now over twice a round, so a transaction extends it only between its acknowledgement and its commit. Only the broker's policy closes that last gap, so the manual asks for it, and the crossing runs with it.
+The prefetch is now over twice a round, since a client extends it once a transaction has taken half of it.
+A second wrong guess was that a commit extends it too. With the commit held up in ActiveMQ 5.17.2, the bridge still had just its 2,100.
+The real gap was messages that expire in the bridge's buffer. ActiveMQ's client passes over them, but counts them towards that half: 1,040 of them reordered a backlog. So the bridge turns that check off, counts them in its round, and sets them aside itself.
+
+Acknowledging messages one by one, as some options of the URL do, also extends it, and other releases may differ. The manual asks for the broker's policy there.
+The bridge cannot simply refuse a reordered backlog: the first message out of place looks like the head.
 
 ## What is left
 

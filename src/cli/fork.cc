@@ -23,6 +23,13 @@ struct ForkOptions {
   bool drop_all = false;
 };
 
+/// A batch that was stopped, or is being withdrawn, has no receipt.
+std::string receipt_of(const json::value& batch) {
+  if (const std::string outcome = text_at(batch, "/outcome"); !outcome.empty()) return "no: " + outcome;
+  if (flag_at(batch, "/withdrawn")) return "no: withdrawn";
+  return flag_at(batch, "/had_receipt") ? "yes" : "no";
+}
+
 void print_fork(const PeerChannel& peer, const json::value& fork) {
   fmt::print("The session to {} is stopped: {}\nThe chains agree through batch {}, and {} has {}.\n\n", peer.label(),
              text_at(fork, "/reason"), count_at(fork, "/agreed_through"), peer.peer,
@@ -31,7 +38,7 @@ void print_fork(const PeerChannel& peer, const json::value& fork) {
   std::vector<TextRow> rows{{"SEQ", "SIZE", "HAD RECEIPT", "CAN RESEND", "SHA-256", "ID"}};
   for (const json::value& batch : list_at(fork, "/in_doubt")) {
     rows.push_back({std::to_string(count_at(batch, "/seq")), format_bytes(bank::number_at(batch, "/bytes")),
-                    flag_at(batch, "/had_receipt") ? "yes" : "no", flag_at(batch, "/can_resend") ? "yes" : "no",
+                    receipt_of(batch), flag_at(batch, "/can_resend") ? "yes" : "no",
                     text_at(batch, "/sha256").substr(0, 16), text_at(batch, "/id")});
   }
   print_table(rows);

@@ -1,6 +1,7 @@
 """Batches that expire or are withdrawn, by HTTP, by command and by hot folder."""
 
 import json
+import shutil
 import sys
 import unittest
 from datetime import UTC, datetime, timedelta
@@ -127,6 +128,30 @@ class StoppingTest(TwoBanks):
         self.b.start()
         self.assertEqual(self.ask("DELETE", "late").outcome, "410 stopped_in_doubt")
         self.assertEqual(self.b.curl("GET", "/v1/inbox/a/3?channel=pay").json["outcome"], "in_doubt")
+
+    def test_a_fork_marks_what_was_stopped_or_withdrawn_and_resolving_it_delivers_none_of_that(self) -> None:
+        self.assertEqual(self.pay("late", PAST).outcome, "410 void")
+        self.stop_receiver()
+        for batch_id in ("wrong", "right"):
+            self.assertEqual(self.pay(batch_id, wait=0).status, 202)
+        self.assertEqual(self.ask("DELETE", "wrong", 0).status, 202)
+        self.a.back_up("withdrawn")
+        self.a.kill()
+        for bank in (self.a, self.b):
+            shutil.rmtree(bank.data_dir)
+            bank.start()
+        eventually(lambda: self.pay("other").status == 200, "the new disks had another chain")
+        self.a.kill()
+        self.a.restore("withdrawn")
+        self.a.start()
+        eventually(lambda: self.a.curl("GET", "/v1/forks/b?channel=pay").json.get("forked"), "it had forked")
+
+        listed = self.a.command("fork", "list", "b", "--channel", "pay")
+        self.a.command("fork", "resolve", "b", "--channel", "pay", "--resend", "late", "wrong", "right")
+        self.assertEqual([self.ask("GET", each).status for each in ("late", "wrong", "right")], [410, 410, 200])
+        reads = [self.b.curl("GET", f"/v1/inbox/a/{seq}?channel=pay") for seq in (2, 3, 4)]
+        self.assertEqual([reads[0].status, reads[1].status, reads[2].body], [410, 410, b"right"])
+        self.assertRegex(listed, "no: void .* late\n(.*\n)*.*no: withdrawn .* wrong\n")
 
     def test_hot_folders_fail_a_withdrawn_file_and_carry_the_others(self) -> None:
         self.serve_folders(self.a)

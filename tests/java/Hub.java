@@ -34,7 +34,7 @@ final class Hub {
   private Hub(String url, String folder) throws Exception {
     broker.setUseJmx(false);
     broker.setDataDirectory(folder);
-    // As docs/java.md asks, unless a test shows what the bridge does by itself.
+    // As docs/java.md asks for other releases, unless a test shows what the bridge does by itself.
     PolicyEntry policy = new PolicyEntry();
     policy.setUsePrefetchExtension(Boolean.getBoolean("extends"));
     broker.setDestinationPolicy(new PolicyMap());
@@ -53,6 +53,7 @@ final class Hub {
       case "take" -> take(queue, call.get("count").asInt());
       case "depth" -> broker.getDestination(queue).getDestinationStatistics().getMessages().getCount();
       case "consumers" -> broker.getDestination(queue).getConsumers().size();
+      case "held" -> broker.getDestination(queue).getConsumers().stream().mapToInt(one -> one.getInFlightSize()).sum();
       default -> throw new IllegalArgumentException(name);
     };
   }

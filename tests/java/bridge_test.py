@@ -11,6 +11,7 @@ from forking import fork
 from jvm import Bridge, Hub
 
 POSITION = "relaymesh.position.bank-a"
+PREFETCH = 2100
 
 
 class BridgeTest(TwoBanks):
@@ -68,12 +69,27 @@ class BridgeTest(TwoBanks):
         self.b.start()
         (last,) = self.hub.take("payments", 1)
         self.assertEqual(last["text"], "last")
-        # On a starved machine the broker may expire it before the bridge has it.
+        # On a starved machine it may expire in the broker, or in the bridge's buffer.
         if last["properties"]["relaymesh_seq"] == 2:
-            self.assertEqual(self.hub.take("ActiveMQ.DLQ", 1)[0]["text"], "late")
+            queues = ("ActiveMQ.DLQ", "out.failed")
+            eventually(lambda: any(map(self.hub.depth, queues)), "it was set aside")
+            self.assertEqual([one["text"] for queue in queues for one in self.hub.take(queue, self.hub.depth(queue))],
+                             ["late"])
         else:
             failed = self.hub.take("out.failed", 1)[0]["properties"]
             self.assertEqual((failed["relaymesh_id"], failed["relaymesh_error"]), (late, "void"))
+
+    def test_a_message_that_went_with_other_details_is_not_set_aside_and_one_may_live_for_ever(self) -> None:
+        ids = self.hub.put("out", [{"text": "pay", "life_ms": 3_600_000}, {"text": "ever", "life_ms": 2**63 - 1},
+                                   {"text": "long", "life_ms": 10**15}, {"text": "clash"}])
+        for batch_id, body in ((ids[0], "pay"), (ids[3], "other bytes")):
+            self.assertEqual(self.a.curl("PUT", f"/v1/outbox/bank-b/{batch_id}?channel=pay", "-d", body).status, 200)
+        bridge = Bridge(self, "out", self.a, self.hub, queue="out", channel="pay", stoppable="true")
+        eventually(lambda: self.hub.depth("out") == 0 or bridge.process.poll(), "the round had ended")
+        self.assertEqual([one["id"] for one in self.b.curl("GET", "/v1/inbox/bank-a?channel=pay").json["batches"]],
+                         [ids[0], ids[3], ids[1], ids[2]])
+        eventually(lambda: self.hub.depth("out.failed") > 0, "the clash was set aside")
+        self.assertEqual(self.hub.take("out.failed", 1)[0]["text"], "clash")
 
     def test_a_message_outlives_many_killed_bridges_and_a_fork_that_drops_it(self) -> None:
         self.await_session()
@@ -103,18 +119,43 @@ class BridgeTest(TwoBanks):
         self.a.kill()
         ids += self.hub.put("payments", [{"text": str(number)} for number in range(4000)])
         eventually(lambda: "trying again" in first.log(), "a round had begun")
+        self.kill_with_its_spare(first)
+        self.a.start()
+        self.check_all_cross_in_order(first, ids)
+
+    def test_order_holds_if_messages_expire_in_a_sender_that_then_dies_with_its_spare(self) -> None:
+        ids = self.hub.put("payments", [{"text": str(number)} for number in range(3000)])
+        first = Bridge(self, "out", self.a, self.hub)
+        eventually(lambda: self.hub.depth("payments") == 0, "it was warm enough to gather a full round")
+        first.process.send_signal(signal.SIGSTOP)
+        self.a.kill()
+        mortal = [{"text": "mortal", "life_ms": 3000}] * 1040
+        ids += self.hub.put("payments", [*mortal, *({"text": str(number)} for number in range(4000))])[len(mortal):]
+        expiry = time.time() + 3
+        eventually(lambda: time.time() > expiry, "they had expired")
+        first.process.send_signal(signal.SIGCONT)
+        eventually(lambda: "trying again" in first.log(), "a round had begun")
+        self.kill_with_its_spare(first)
+        self.a.start()
+        self.check_all_cross_in_order(first, ids)
+
+    def kill_with_its_spare(self, first: Bridge) -> None:
         spare = Bridge(self, "out", self.a, self.hub)
         eventually(lambda: self.hub.consumers("payments") == 2, "the spare had come")
         spare.process.send_signal(signal.SIGSTOP)
-        for left, bridge in ((1, first), (0, spare)):
-            bridge.kill()
-            eventually(lambda: self.hub.consumers("payments") == left, "the broker had dropped it")
-        self.a.start()
-        first.start()
+        first.kill()
+        eventually(lambda: self.hub.consumers("payments") == 1 and self.hub.held("payments") >= PREFETCH,
+                   "the spare had the messages")
+        spare.kill()
+        eventually(lambda: self.hub.consumers("payments") == 0, "the broker had dropped the spare")
+
+    def check_all_cross_in_order(self, bridge: Bridge, ids: list[str]) -> None:
+        bridge.start()
         eventually(lambda: self.hub.depth("payments") == 0, "all had crossed")
         arrived = [batch["id"] for after in range(0, len(ids), 1000)
                    for batch in self.b.curl("GET", f"/v1/inbox/bank-a?after={after}").json["batches"]]
-        self.assertTrue(arrived == ids)
+        self.assertTrue(sorted(arrived) == sorted(ids), "lost or doubled")
+        self.assertTrue(arrived == ids, "out of order")
 
     def test_a_reader_guesses_nothing_when_its_position_and_the_gateway_disagree(self) -> None:
         self.send("first", b"first")

@@ -5,6 +5,7 @@ import json
 import os
 import re
 import shutil
+import socket
 import subprocess
 import unittest
 from collections.abc import Iterator
@@ -156,6 +157,35 @@ class SendingTest(ClientTest):
             with self.assertRaisesRegex(Failed, cause):
                 self.send_all("late", **wrong)
 
+    def test_a_gateway_that_would_ignore_details_is_given_no_batch_that_has_them(self) -> None:
+        def as_an_earlier_release(request: bytes) -> tuple[bytes, bool]:
+            """It knows neither the headers nor the parameter, and its pages have no keys."""
+            request = request.replace(b"details=", b"details_=").replace(b"Batch-Expires", b"Other-Expires")
+            answer = ask(self.a, request.replace(b"Batch-Properties", b"Other-Properties"))
+            return answer.replace(b'"peer_keys"', b'"none_such"'), True
+
+        urls = Proxy(self, self.a, as_an_earlier_release).url
+        late = {"id": "late", "expires": "2020-01-01T00:00:00Z"}
+        for batches in ([late], ["plain", late], [{"id": "named", "properties": PROPERTIES}]):
+            with self.assertRaisesRegex(Failed, "gateway_too_old"):
+                self.send_all(*batches, urls=urls)
+        self.assertEqual(self.send_all("plain", urls=urls)[0]["seq"], 1)
+
+    def test_a_token_with_limits_can_send(self) -> None:
+        token = "limited-0123456789abcdef"
+        (self.files / "tokens").write_text(f"payments send {token} peers=bank-b channels=-\n")
+        self.a.kill()
+        self.a.add_settings("api", tokens_file=str(self.files / "tokens"))
+        self.a.start()
+        self.assertEqual(self.send_all("x", token=token)[0]["seq"], 1)
+
+    def test_a_silent_member_is_left_before_its_request_is_given_up(self) -> None:
+        silent = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        self.send_all("first")
+        # A request is given up after 20 s.
+        urls = f"http://127.0.0.1:{silent.getsockname()[1]},{self.a.api}"
+        self.assertEqual(self.send_all("second", urls=urls, patience=19)[0]["seq"], 2)
+
     def test_a_file_larger_than_the_heap_crosses_though_each_answer_is_cut(self) -> None:
         def cut(request: bytes) -> tuple[bytes, bool]:
             answer = ask(self.b, request)
@@ -218,12 +248,21 @@ class StoppingTest(ClientTest):
             with self.assertRaisesRegex(Failed, "bad_answer", msg=forgery):
                 self.call(self.a, "verify", receipt=json.dumps(forgery), keys=keys)
 
+    def test_a_file_cannot_be_repeated_with_details_that_it_lacked(self) -> None:
+        (self.files / "file").write_text("pay")
+        batch = {"id": "file", "file": str(self.files / "file")}
+        self.assertEqual(self.send_all(batch, channel="pay")[0]["is"], "stored")
+        for added in ({"expires": "2020-01-01T00:00:00Z"}, {"properties": {"a": "b"}}):
+            self.assertEqual(self.send_all({**batch, **added}, channel="pay"), [{"is": "id_conflict"}])
+
     def test_a_batch_that_waits_for_its_peer_can_be_withdrawn(self) -> None:
         self.send_all("first", channel="pay")
         self.b.kill()
         self.a.put("in flight", b"", wait=0)
         self.await_session("peer_down")
         self.assertEqual(self.a.curl("PUT", "/v1/outbox/bank-b/wrong?channel=pay&wait=0", "-d", "wrong").status, 202)
+        self.assertEqual(self.call(self.a, "withdraw", batch={"id": "wrong", "text": "other"}, channel="pay",
+                                   patience=5), {"is": "id_conflict"})
         self.assertEqual(self.a.curl("DELETE", "/v1/outbox/bank-b/wrong?channel=pay&wait=0").status, 202)
         self.b.start()
         self.assertEqual(self.call(self.a, "withdraw", batch={"id": "wrong"}, channel="pay")["is"], "void")

@@ -60,6 +60,10 @@ class Hub:
         """With those that a consumer holds."""
         return int(self._driver.call("depth", queue=queue))
 
+    def held(self, queue: str) -> int:
+        """By the queue's consumers."""
+        return int(self._driver.call("held", queue=queue))
+
     def consumers(self, queue: str) -> int:
         return int(self._driver.call("consumers", queue=queue))
 

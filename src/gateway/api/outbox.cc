@@ -1,4 +1,5 @@
 #include <boost/json/parse.hpp>
+#include <boost/json/value_from.hpp>
 
 #include "gateway/api/body_reader.h"
 #include "gateway/api/handlers.h"
@@ -132,6 +133,7 @@ json::object page_view(const Call& call, const ChannelId& to, const std::vector<
                            {"accepted_through", outbox.last_seq},
                            {"collected_through", outbox.collected_seq},
                            {"forgotten_through", outbox.forgotten_seq}});
+  view["peer_keys"] = json::value_from(keys_of(call.gateway().map().enrolment(to.peer)));
   view["name_retention_seconds"] = outbox.names_kept_for / 1s;
   // A session that has left the map is listed from a disk that may be an old one, with nobody to ask.
   if ((outbox.catching_up || outbox.forked) && !call.accepts_stale()) view.erase("accepted_through");

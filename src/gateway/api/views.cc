@@ -136,7 +136,8 @@ json::array evidence_view(const Gateway& gateway, std::span<const protocol::Link
   return view;
 }
 
-/// The current ones and then the latest former ones, few enough for a header.
+}  // namespace
+
 std::vector<std::string> keys_of(const network::Enrolment& enrolment) {
   constexpr size_t kMostKeys = 16;
   std::vector<crypto::PublicKey> keys = enrolment.keys;
@@ -145,8 +146,6 @@ std::vector<std::string> keys_of(const network::Enrolment& enrolment) {
   for (size_t i = 0; i < std::min(keys.size(), kMostKeys); ++i) texts.push_back(to_hex(keys[i]));
   return texts;
 }
-
-}  // namespace
 
 SessionsReport sessions_report(const ApiState& api, std::optional<NodeId> peer) {
   const Gateway& gateway = api.gateway;

@@ -12,6 +12,8 @@ namespace relaymesh::gateway {
 /// About one peer, or all. The gateway has a transport.
 SessionsReport sessions_report(const ApiState& api, std::optional<NodeId> peer);
 PeersReport peers_report(const Gateway& gateway);
+/// The current ones and then the latest former ones, few enough for a header.
+std::vector<std::string> keys_of(const network::Enrolment& enrolment);
 boost::json::value fork_view(std::string_view to, const std::optional<custody::Fork>& fork);
 /// Adds `channel`, unless it is the unnamed one.
 boost::json::object in_channel(const std::string& channel, boost::json::object view);

@@ -2,6 +2,7 @@ package org.relaymesh;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -19,6 +20,8 @@ import java.util.regex.Pattern;
 
 /** What is to be sent. The same id with the same bytes is the same batch, so it is safe to send it again. */
 public final class Batch {
+  /** RFC 3339 has no later time. */
+  public static final Instant LATEST_EXPIRY = Instant.parse("9999-12-31T23:59:59.999999999Z");
   private static final int MAX_ID_BYTES = 255;
   private static final int MAX_PROPERTIES = 256;
   private static final int MAX_PROPERTY_BYTES = 4096;
@@ -79,6 +82,9 @@ public final class Batch {
 
   /** Only in a channel that the map marks as stoppable or instant. */
   public Batch expiresAt(Instant time) {
+    if (time.isBefore(Instant.EPOCH) || time.isAfter(LATEST_EXPIRY)) {
+      throw new IllegalArgumentException("an expiry is in the years 1970 to 9999: " + time);
+    }
     expiry = time;
     return this;
   }
@@ -107,10 +113,15 @@ public final class Batch {
     return sha256;
   }
 
-  /** A repeat keeps the first one's trace. */
-  boolean hasItsPropertiesIn(Map<String, String> signed) {
-    return properties.entrySet().stream().allMatch(own -> own.getValue().equals(signed.get(own.getKey()))
-        || own.getKey().equals("traceparent") || own.getKey().equals("tracestate"));
+  boolean hasDetails() {
+    return !properties.isEmpty() || expiry != null;
+  }
+
+  /** Whether a receipt, or a list's entry, has its properties and an expiry. A repeat keeps the first one's trace. */
+  boolean hasItsDetailsIn(JsonNode kept) {
+    return (expiry == null || kept.has("expires_at")) && properties.entrySet().stream().allMatch(own ->
+        own.getValue().equals(kept.path("properties").path(own.getKey()).textValue())
+            || own.getKey().equals("traceparent") || own.getKey().equals("tracestate"));
   }
 
   Past past() {

@@ -4,6 +4,9 @@ import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -15,6 +18,8 @@ import org.relaymesh.Request.Answer;
  */
 public final class Gateway {
   private static final System.Logger LOG = System.getLogger(Gateway.class.getName());
+  private static final Duration FIRST_PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration LONGEST_PROBE_TIMEOUT = Duration.ofSeconds(16);
 
   /** Asked for each request, so that a token can be replaced. It gives "" where a certificate says who calls. */
   public interface Token {
@@ -26,6 +31,8 @@ public final class Gateway {
   private final HttpClient http;
   private final Duration patience;
   private final AtomicInteger member = new AtomicInteger();
+  /** It doubles until a member answers, so that slow members are not all left in turn. */
+  private volatile Duration probeTimeout = FIRST_PROBE_TIMEOUT;
 
   /** With a patience of five minutes, and Java's default settings for TLS. */
   public Gateway(List<String> urls, Token token) {
@@ -59,9 +66,28 @@ public final class Gateway {
   /** One try. After a failure that may be this member's own, the next goes to another. */
   Answer send(Request request) throws IOException, InterruptedException {
     int asked = member.get();
-    Answer answer = request.send(http, urls.get(asked), token.get());
+    String url = urls.get(asked);
+    Answer answer = request.send(http, url, token.get(), () -> urls.size() > 1 && isSilent(url));
+    if (answer.status() != 0) probeTimeout = FIRST_PROBE_TIMEOUT;
     if (answer.status() == 0 || answer.status() >= 500) member.compareAndSet(asked, (asked + 1) % urls.size());
     return answer;
+  }
+
+  /** A request may rightly wait for long, so only a second one tells whether a member has stopped. */
+  private boolean isSilent(String url) throws InterruptedException {
+    Duration timeout = probeTimeout;
+    HttpRequest probe = HttpRequest.newBuilder(URI.create(url + "/healthz")).version(HttpClient.Version.HTTP_1_1)
+        .timeout(timeout).build();
+    try {
+      http.send(probe, HttpResponse.BodyHandlers.discarding());
+      return false;
+    } catch (HttpTimeoutException e) {
+      if (timeout.compareTo(LONGEST_PROBE_TIMEOUT) < 0) probeTimeout = timeout.multipliedBy(2);
+      return true;
+    } catch (IOException e) {
+      // One that is shutting down may still finish the request.
+      return false;
+    }
   }
 
   /** Gives a success, and throws a final refusal. */

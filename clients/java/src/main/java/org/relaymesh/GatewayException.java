@@ -10,6 +10,8 @@ public final class GatewayException extends IOException {
   public static final String BAD_ANSWER = "bad_answer";
   /** Only the staff can say whether going on would double a batch. */
   public static final String NEEDS_DECISION = "needs_decision";
+  /** The gateway would ignore a batch's properties or expiry, so it was not given the batch. */
+  public static final String GATEWAY_TOO_OLD = "gateway_too_old";
 
   private static final long serialVersionUID = 1;
 

@@ -8,7 +8,7 @@ import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +30,7 @@ public final class Outbox {
   private static final Duration WAIT = Duration.ofSeconds(10);
   private static final Set<String> WITHOUT_EFFECT =
       Set.of("infeasible", "spool_full", "catching_up", "checking_routes");
+  private static final Outcome ANOTHER = new Outcome.Refused("id_conflict", "a batch with other bytes has this id");
 
   private final Channel channel;
   private final Gateway gateway;
@@ -58,16 +59,35 @@ public final class Outbox {
 
   /** Asks the peer to stop a batch, in a channel that allows it. If that comes too late, the batch is stored. */
   public Outcome withdraw(Batch batch) throws IOException, InterruptedException {
+    // The gateway goes by the id alone.
+    if (isAnother(batch, gateway.tries().untilFinal(about("GET", batch, Duration.ZERO).fromOwnDisk()))) return ANOTHER;
+    return untilDecided("DELETE", batch);
+  }
+
+  /**
+   * Sends nothing, and waits for the batch that has this id and these bytes, whatever its properties and expiry. After
+   * an {@code id_conflict}, this tells whether the bytes have gone all the same.
+   */
+  public Outcome outcomeOf(Batch batch) throws IOException, InterruptedException {
+    return untilDecided("GET", batch);
+  }
+
+  private Outcome untilDecided(String method, Batch batch) throws IOException, InterruptedException {
     for (Gateway.Tries tries = gateway.tries(); ; tries.pause("the peer has yet to decide", 0)) {
-      Answer answer = tries.untilFinal(about("DELETE", batch));
+      Answer answer = tries.untilFinal(about(method, batch, WAIT));
+      if (method.equals("GET") && isAnother(batch, answer)) return ANOTHER;
       Optional<Outcome> outcome = verdicts.outcome(batch, answer.status(), answer.json());
       if (outcome.isPresent()) return outcome.get();
     }
   }
 
-  private Request about(String method, Batch batch) {
+  private static boolean isAnother(Batch batch, Answer answer) {
+    return !Verdicts.batchIn(answer.json()).path("sha256").asText(batch.sha256()).equals(batch.sha256());
+  }
+
+  private Request about(String method, Batch batch, Duration wait) {
     // Proxies take a path's dots for folders.
-    return channel.request(method, "outbox", "/" + Encoding.escape(batch.id()).replace(".", "%2E")).waiting(WAIT);
+    return channel.request(method, "outbox", "/" + Encoding.escape(batch.id()).replace(".", "%2E")).waiting(wait);
   }
 
   private static boolean goesAlone(Batch batch) {
@@ -98,8 +118,8 @@ public final class Outbox {
     private final Map<Batch, Outcome> outcomes;
     private final Gateway.Tries tries = gateway.tries();
     private boolean mayBeAccepted;
-    /** The ids that the gateway had at the last look-up. */
-    private Set<String> known = Set.of();
+    /** What the gateway had at the last look-up, by id. */
+    private Map<String, JsonNode> known = Map.of();
     private long sentBytes;
 
     Sending(List<Batch> batches, Map<Batch, Outcome> outcomes) {
@@ -114,7 +134,7 @@ public final class Outbox {
         } catch (GatewayException e) {
           if (!e.code().equals("forked")) throw e;
           JsonNode fork = gateway.call(channel.request("GET", "forks", "")).json();
-          known = Set.of();
+          known = Map.of();
           if (!fork.path("ends_if_sent_again").asBoolean()) {
             if (fork.path("forked").asBoolean() && !fork.path("ends_by_itself").asBoolean()) throw e;
             tries.pause(e.getMessage(), 0);
@@ -128,9 +148,9 @@ public final class Outbox {
     /** The staff drop a batch after a fork because the peer has processed it, so sending it again would double it. */
     private void leaveOutDropped() throws IOException, InterruptedException {
       JsonNode page = lookUp(undecided);
-      known = new HashSet<>();
-      page.path("batches").forEach(batch -> known.add(batch.path("id").asText()));
-      List<Batch> missing = undecided.stream().filter(batch -> !known.contains(batch.id())).toList();
+      known = new HashMap<>();
+      page.path("batches").forEach(batch -> known.put(batch.path("id").asText(), batch));
+      List<Batch> missing = undecided.stream().filter(batch -> !known.containsKey(batch.id())).toList();
       for (Batch batch : missing) {
         // The page does not say which id each hash was dropped under.
         if (listsAsDropped(page, batch) && listsAsDropped(lookUp(List.of(batch)), batch)) {
@@ -175,7 +195,7 @@ public final class Outbox {
     private void offer() throws IOException, InterruptedException {
       Batch first = undecided.get(0);
       boolean isAlone = undecided.size() == 1;
-      Answer answer = isAlone ? offerAlone(first) : gateway.send(multipart());
+      Answer answer = isAlone ? offerAlone(first) : submit(multipart());
       int status = answer.status();
       JsonNode json = answer.json();
       // A proxy's refusal may follow the gateway's acceptance.
@@ -201,21 +221,35 @@ public final class Outbox {
     }
 
     private void decide(Batch batch, int status, JsonNode verdict) throws IOException, InterruptedException {
-      verdicts.outcome(batch, status, verdict).ifPresent(outcome -> outcomes.put(batch, outcome));
+      Outcome outcome = verdicts.outcome(batch, status, verdict).orElse(null);
+      if (outcome instanceof Outcome.Stored && !batch.hasItsDetailsIn(Verdicts.batchIn(verdict))) {
+        throw GatewayException.badAnswer(batch.id() + " has crossed without its properties or expiry: check any proxy");
+      }
+      if (outcome != null) outcomes.put(batch, outcome);
+    }
+
+    /** Earlier releases ignore a header that they do not know, but refuse such a parameter. */
+    private Answer submit(Request request) throws IOException, InterruptedException {
+      if (undecided.stream().anyMatch(Batch::hasDetails)) request.query("details", "required");
+      Answer answer = gateway.send(request);
+      if (answer.status() == 400 && answer.json().path("message").asText().contains("no parameter details")) {
+        throw new GatewayException(GatewayException.GATEWAY_TOO_OLD,
+            "properties and expiries need a gateway of a release after 0.6.0. Upgrade it");
+      }
+      return answer;
     }
 
     private Answer offerAlone(Batch batch) throws IOException, InterruptedException {
-      if (goesAlone(batch) && known.contains(batch.id())) {
-        Answer answer = gateway.send(about("GET", batch));
-        JsonNode json = answer.json();
-        String hash = (json.has("outcome") ? json.path("proof") : json).path("sha256").asText();
+      if (goesAlone(batch) && known.containsKey(batch.id()) && batch.hasItsDetailsIn(known.get(batch.id()))) {
+        Answer answer = gateway.send(about("GET", batch, WAIT));
+        String hash = Verdicts.batchIn(answer.json()).path("sha256").asText();
         if (hash.equals(batch.sha256()) || Gateway.mayPass(answer.status())) return answer;
       }
-      Request request = about("PUT", batch).body(batch.body());
+      Request request = about("PUT", batch, WAIT).body(batch.body());
       batch.headers().forEach(request::header);
-      Answer answer = gateway.send(request);
+      Answer answer = submit(request);
       // The upload itself may have outlasted the patience.
-      if (answer.status() == 202 && !known.contains(batch.id())) tries.gotFurther();
+      if (answer.status() == 202 && !known.containsKey(batch.id())) tries.gotFurther();
       return answer;
     }
 

@@ -99,8 +99,13 @@ final class Request {
     return this;
   }
 
+  /** Says whether to give up on a server that has been still for a second. */
+  interface Watch {
+    boolean givesUp() throws InterruptedException;
+  }
+
   /** Throws only for a fault of the sink. */
-  Answer send(HttpClient http, String url, String token) throws IOException, InterruptedException {
+  Answer send(HttpClient http, String url, String token, Watch watch) throws IOException, InterruptedException {
     Transfer transfer = new Transfer();
     HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + target)).version(HttpClient.Version.HTTP_1_1);
     headers.forEach(request::header);
@@ -112,7 +117,10 @@ final class Request {
           HttpResponse<Void> head = coming.get(1, TimeUnit.SECONDS);
           return new Answer(head.statusCode(), head.headers(), transfer.gathered.toByteArray());
         } catch (TimeoutException e) {
-          if (System.nanoTime() - transfer.movedAt > stillness.toNanos()) return noAnswer(url + " is silent");
+          long movedAt = transfer.movedAt;
+          Duration still = Duration.ofNanos(System.nanoTime() - movedAt);
+          boolean isSilent = still.compareTo(stillness) > 0 || (still.toSeconds() >= 1 && watch.givesUp());
+          if (isSilent && transfer.movedAt == movedAt && !coming.isDone()) return noAnswer(url + " is silent");
         } catch (ExecutionException e) {
           return noAnswer(url + ": " + e.getCause());
         }

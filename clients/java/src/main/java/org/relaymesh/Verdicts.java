@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Turns what a gateway says of a batch into its outcome. It believes no receipt that the peer has not signed. */
@@ -24,33 +25,41 @@ final class Verdicts {
     String message = answer.path("message").asText("the answer is not a gateway's");
     if (code.equals("id_conflict") || code.equals("too_large")) return Optional.of(new Outcome.Refused(code, message));
     if (status != 200 && !answer.has("proof") && !answer.has("receipt")) throw new GatewayException(code, message);
-    JsonNode document = answer.has("receipt") ? answer.get("receipt") : answer.has("outcome") ? answer.path("proof")
-        : answer;
-    Receipt receipt = Receipt.read(document);
+    Receipt receipt = Receipt.read(batchIn(answer));
     if (!receipt.id().equals(batch.id()) || !receipt.sha256().equals(batch.sha256()) || receipt.size() != batch.size()
         || !receipt.to().equals(channel.peer()) || !receipt.channel().equals(channel.name())) {
       throw GatewayException.badAnswer("the receipt is not for the batch " + batch.id());
-    }
-    if (!batch.hasItsPropertiesIn(receipt.properties())) {
-      throw GatewayException.badAnswer(batch.id() + " has crossed without its properties: upgrade the gateway");
     }
     checkSignature(receipt);
     return Optional.of(receipt.stop().isEmpty() ? new Outcome.Stored(receipt)
         : new Outcome.Stopped(!receipt.stop().equals("void"), receipt.toJson()));
   }
 
+  /** The receipt, the proof or the pending batch that an answer is about. */
+  static JsonNode batchIn(JsonNode answer) {
+    return answer.has("receipt") ? answer.get("receipt") : answer.has("outcome") ? answer.path("proof") : answer;
+  }
+
   private void checkSignature(Receipt receipt) throws IOException, InterruptedException {
     String statement = receipt.storedStatement();
     if (statement.equals(lastChecked)) return;
-    if (!receipt.isStoredBy(peerKeys) && !receipt.isStoredBy(fetchKeys())) throw Receipt.unsigned(channel.peer());
+    if (!receipt.isStoredBy(peerKeys) && !receipt.isStoredBy(fetchKeys(receipt.id()))) {
+      throw Receipt.unsigned(channel.peer());
+    }
     lastChecked = statement;
   }
 
-  private List<String> fetchKeys() throws IOException, InterruptedException {
-    List<String> keys = new ArrayList<>();
-    for (JsonNode peer : channel.gateway().call(new Request("GET", "/v1/peers")).json().path("peers")) {
-      if (peer.path("name").asText().equals(channel.peer())) peer.path("keys").forEach(key -> keys.add(key.asText()));
+  /** A token with limits cannot list the peers, and the pages of 0.6.0 have no keys. */
+  private List<String> fetchKeys(String id) throws IOException, InterruptedException {
+    Request lookUp = channel.request("POST", "lookups", "").fromOwnDisk().json(Map.of("ids", List.of(id)));
+    JsonNode listed = channel.gateway().call(lookUp).json().path("peer_keys");
+    if (listed.isMissingNode()) {
+      for (JsonNode peer : channel.gateway().call(new Request("GET", "/v1/peers")).json().path("peers")) {
+        if (peer.path("name").asText().equals(channel.peer())) listed = peer.path("keys");
+      }
     }
+    List<String> keys = new ArrayList<>();
+    listed.forEach(key -> keys.add(key.asText()));
     peerKeys = keys;
     return keys;
   }

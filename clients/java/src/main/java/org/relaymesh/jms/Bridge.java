@@ -15,7 +15,7 @@ import org.relaymesh.GatewayException;
  */
 public final class Bridge {
   private static final System.Logger LOG = System.getLogger(Bridge.class.getName());
-  private static final Set<String> PASSING = Set.of(GatewayException.UNAVAILABLE, "lease_lost");
+  private static final Set<String> PASSING = Set.of(GatewayException.UNAVAILABLE, "lease_lost", "unknown_batch");
 
   /** Runs until something fails. */
   interface Direction {

@@ -73,6 +73,8 @@ final class Broker {
       // prefetch, as it would once a transaction had taken half of that.
       Object prefetch = connection.getClass().getMethod("getPrefetchPolicy").invoke(connection);
       prefetch.getClass().getMethod("setQueuePrefetch", int.class).invoke(prefetch, 2 * Outbound.MOST_MESSAGES + 100);
+      // Messages that the client passes over as expired count towards that half too, and no round would count them.
+      connection.getClass().getMethod("setConsumerExpiryCheckEnabled", boolean.class).invoke(connection, false);
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("this release of ActiveMQ is not supported", e);
     }

@@ -46,7 +46,9 @@ final class Messages {
     if (message.getJMSCorrelationID() != null) batch.property(CORRELATION_ID, message.getJMSCorrelationID());
     if (message.getJMSType() != null) batch.property(TYPE, message.getJMSType());
     long expiration = message.getJMSExpiration();
-    if (expiration != 0 && stoppable) batch.expiresAt(Instant.ofEpochMilli(expiration));
+    // Programs say "for ever" with a huge time to live, which may overflow.
+    boolean ends = expiration > 0 && expiration <= Batch.LATEST_EXPIRY.toEpochMilli();
+    if (ends && stoppable) batch.expiresAt(Instant.ofEpochMilli(expiration));
     if (expiration != 0 && !stoppable) batch.property(EXPIRATION, Long.toString(expiration));
     List<String> types = new ArrayList<>();
     for (var property : propertiesOf(message).entrySet()) {

@@ -25,6 +25,8 @@ final class Outbound implements Bridge.Direction {
   /** A round takes the messages that follow within this of each other, up to {@code LONGEST_GATHERING_NS}. */
   private static final long GAP_MS = 2;
   private static final long LONGEST_GATHERING_NS = 100_000_000;
+  private static final Outcome.Refused EXPIRED = new Outcome.Refused("expired",
+      "it expired before its turn. An earlier try may have sent it: `relaymesh trace` tells, by its id");
 
   private final Settings settings;
   private final Outbox outbox;
@@ -51,10 +53,14 @@ final class Outbound implements Bridge.Direction {
       int taken = 0;
       for (Message message = first; message != null; ) {
         try {
-          Batch batch = Messages.toBatch(message, settings.stoppable());
-          batches.add(again ? batch.peerLacksIt() : message.getJMSRedelivered() ? batch.triedBefore() : batch);
-          messages.add(message);
-          bytes += batch.size();
+          if (message.getJMSExpiration() > 0 && message.getJMSExpiration() < System.currentTimeMillis()) {
+            fail(session, failed, message, EXPIRED);
+          } else {
+            Batch batch = Messages.toBatch(message, settings.stoppable());
+            batches.add(again ? batch.peerLacksIt() : message.getJMSRedelivered() ? batch.triedBefore() : batch);
+            messages.add(message);
+            bytes += batch.size();
+          }
         } catch (IllegalArgumentException e) {
           fail(session, failed, message, new Outcome.Refused("unfit", e.getMessage()));
         }
@@ -63,8 +69,13 @@ final class Outbound implements Bridge.Direction {
       }
       List<Outcome> outcomes = outbox.send(batches);
       for (int i = 0; i < outcomes.size(); ++i) {
-        if (outcomes.get(i) instanceof Outcome.Refused refused) fail(session, failed, messages.get(i), refused);
-        if (outcomes.get(i) instanceof Outcome.Stopped stopped) {
+        Outcome outcome = outcomes.get(i);
+        // It may have gone with other details, as before `stoppable` was changed. A replay would then double it.
+        if (outcome instanceof Outcome.Refused refused && refused.code().equals("id_conflict")) {
+          outcome = outbox.outcomeOf(batches.get(i));
+        }
+        if (outcome instanceof Outcome.Refused refused) fail(session, failed, messages.get(i), refused);
+        if (outcome instanceof Outcome.Stopped stopped) {
           String code = stopped.inDoubt() ? "stopped_in_doubt" : "void";
           fail(session, failed, messages.get(i), new Outcome.Refused(code, stopped.proof()));
         }
