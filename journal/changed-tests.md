@@ -377,3 +377,10 @@ These verdicts are by the change's author.
 | Test | Change |
 |---|---|
 | `test_no_yes_counts_on_a_relay_that_has_just_paused` | It also checks the sessions that are named, since a wrong question has the same exit status |
+
+## The JMS bridge
+
+| Test | Change |
+|---|---|
+| `test_a_message_that_expires_on_its_way_is_void_at_both_banks` | A message that expired before it was sent may be in the failed queue, and not only among the dead letters |
+| `test_order_holds_if_a_sender_dies_in_a_round_and_its_spare_before_one` | It kills the spare only once that has the messages |
