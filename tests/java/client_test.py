@@ -166,7 +166,8 @@ class SendingTest(ClientTest):
 
         urls = Proxy(self, self.a, as_an_earlier_release).url
         late = {"id": "late", "expires": "2020-01-01T00:00:00Z"}
-        for batches in ([late], ["plain", late], [{"id": "named", "properties": PROPERTIES}]):
+        calls: list[list[Any]] = [[late], ["plain", late], [{"id": "named", "properties": PROPERTIES}]]
+        for batches in calls:
             with self.assertRaisesRegex(Failed, "gateway_too_old"):
                 self.send_all(*batches, urls=urls)
         self.assertEqual(self.send_all("plain", urls=urls)[0]["seq"], 1)
@@ -252,8 +253,8 @@ class StoppingTest(ClientTest):
         (self.files / "file").write_text("pay")
         batch = {"id": "file", "file": str(self.files / "file")}
         self.assertEqual(self.send_all(batch, channel="pay")[0]["is"], "stored")
-        for added in ({"expires": "2020-01-01T00:00:00Z"}, {"properties": {"a": "b"}}):
-            self.assertEqual(self.send_all({**batch, **added}, channel="pay"), [{"is": "id_conflict"}])
+        for name, value in (("expires", "2020-01-01T00:00:00Z"), ("properties", {"a": "b"})):
+            self.assertEqual(self.send_all({**batch, name: value}, channel="pay"), [{"is": "id_conflict"}])
 
     def test_a_batch_that_waits_for_its_peer_can_be_withdrawn(self) -> None:
         self.send_all("first", channel="pay")
