@@ -384,3 +384,6 @@ These verdicts are by the change's author.
 |---|---|
 | `test_a_message_that_expires_on_its_way_is_void_at_both_banks` | A message that expired before it was sent may be in the failed queue, and not only among the dead letters |
 | `test_order_holds_if_a_sender_dies_in_a_round_and_its_spare_before_one` | It kills the spare only once that has the messages |
+
+`LimpingRelay.*` passed without the audits that they test, since their links were narrow enough to be closed as silent. They now use a link at 2% and a reserve of 1 Mbit/s, with a limit of 2 s for both.
+Without the audits the bursts take 10.1 and 12.7 s, and with them 1.3 and 1.0.

@@ -40,6 +40,8 @@ These are single runs: the p99 between sound banks, in seconds. Each row adds to
 | A bank that is behind lengthens only its own sessions' waits | | 1.2 | | 11.4 |
 | **It takes a second late answer, to a trace that left after the first came** | 0.82 | 2.5 | 3.5 | 9.8 |
 
+With the quicker resends that landed next, the last row was 0.82, 2.2, 2.8 and 13.1, so the harsh scenario's gain is within chance.
+
 Seeds 3 and 4 of the first scenario went from 11.8 and 8.7 s to 0.69 and 0.59. The second row took the harsh scenario's mean wait for `gateway` from 1,878 to 503 ms, and the third to 60.
 
 The last row is slower, and was needed. Relays that stall or delay for a second give one late answer too, and sessions paid to avoid them after the attack had left.

@@ -64,11 +64,11 @@ TEST_P(NarrowRelay, ThinsNoSurplusAndStallsNothing) {
 
 INSTANTIATE_TEST_SUITE_P(Routes, NarrowRelay, ::testing::Values(Shape{4, 1}, Shape{3, 2}, Shape{3, 3}, Shape{4, 2}));
 
-/// The session has reserved 10 Mbit/s, so only its burst meets a queue, and the way round is dearer.
+/// The session has reserved 1 Mbit/s, so only its burst meets a queue, and the way round is dearer.
 Duration time_for_a_burst_past(std::initializer_list<const char*> limping, double width) {
   const DrawnNetwork id("a-r1 a-r2 a-r3 a-r4$ a-r5$ r1-b r2-b r3-b r4-b$ r5-b$");
-  StreamMesh mesh(id.network(), id.session());
-  mesh.run_traffic(3s, 5);
+  StreamMesh mesh(id.network(), {id["a"], id["b"], 1, 1});
+  mesh.run_traffic(3s, 1);
   for (const char* relay : limping) {
     EXPECT_TRUE(mesh.plan_uses(id[relay]));
     mesh.mesh.set_width(id[relay], id["b"], width);
@@ -79,10 +79,10 @@ Duration time_for_a_burst_past(std::initializer_list<const char*> limping, doubl
   return mesh.mesh.time.now() - began;
 }
 
-TEST(LimpingRelay, IsLeftThoughItCarriesTheReserve) { EXPECT_LT(time_for_a_burst_past({"r1"}, 0.01) / 1ms, 2000); }
+TEST(LimpingRelay, IsLeftThoughItCarriesTheReserve) { EXPECT_LT(time_for_a_burst_past({"r1"}, 0.02) / 1ms, 2000); }
 
 TEST(LimpingRelay, HoldsUpNoGenerationThatNeedsItOnceItIsLeft) {
-  EXPECT_LT(time_for_a_burst_past({"r1", "r2"}, 0.005) / 1ms, 3000);
+  EXPECT_LT(time_for_a_burst_past({"r1", "r2"}, 0.02) / 1ms, 2000);
 }
 
 TEST(NarrowRelayWithNoWayRound, CannotSlowTheSessionWhichReportsItsSurplusShort) {
