@@ -9,6 +9,7 @@ from pathlib import Path
 
 from banks import Bank, TwoBanks
 from fixture import PATIENCE_S, PROGRAM, ROOT, eventually, relaymesh
+from known_bug import known_bug
 from operator_tools import answers
 from releases import MixedLab, released_program
 
@@ -59,6 +60,13 @@ class DatedTest(TwoBanks):
         self.upgrade("bank-b")
         eventually(lambda: self.a.put("x", b"1", "-H", "Batch-Properties: a=b").status == 200, "it was accepted")
         self.assertTrue(self.is_dated("x"))
+
+    @known_bug("it was accepted without its expiry")
+    def test_send_gives_the_last_release_no_batch_whose_expiry_it_would_ignore(self) -> None:
+        self.start_released()
+        (self.files / "late").write_text("1")
+        self.a.command("send", "bank-b", self.files / "late", "--expires", "0", status=1)
+        self.assertEqual(self.a.curl("GET", self.a.outbox("late")).status, 404, "it was accepted without its expiry")
 
     def test_batches_are_dated_once_both_gateways_are_upgraded_and_the_last_release_verifies_them(self) -> None:
         self.start_released()
