@@ -45,6 +45,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Stripes fast enough for failover](stripes.md)
 - [Sharing capacity](sharing.md)
 - [Paths that share a sync](shared-syncs.md)
+- [A large file is hashed while it is uploaded](hashing-on-the-way.md)
 - [Refusing a session only on proof](refusals.md)
 - [The recoding LP: cuts, not flows, on a subgraph that the duals grow](recoding-lp.md)
 - [Whole symbols, and when recoding pays](recoding-rounding.md)

@@ -51,7 +51,7 @@ Small files are furthest from their floors, but their profiles are flat. A bank'
 
 | Not done | Why |
 |---|---|
-| `send` hashes while it uploads, which would save a fifth of 4 GB's time | The digest goes in a header. Without it, a file that changes through a mapping would be delivered |
+| `send` hashes while it uploads, which would save a fifth of 4 GB's time | The digest goes in a header. Without it, a file that changes through a mapping would be delivered. [Done since](hashing-on-the-way.md) |
 | One `syncfs` for a group | It waits for every other program's writes |
 
 ### On all 32 cores

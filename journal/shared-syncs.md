@@ -20,3 +20,20 @@ So a run is only as long as the output is sure to take at once: any length for a
 So do a terminal and a socket, which promise no room, and btrfs, where the recovery counts on one move at a time.
 
 After a kill at a line, the rest of its run is in the folder already. Those paths are printed once the doubt is settled, unless the private folder has been cleaned out meanwhile.
+
+## Measured
+
+Files of 3 kB into a pipe, on ext4 with no journal, and four cores at a load of 200 to 390 on 32. Each figure is one run.
+
+| | Before | After |
+|---|---|---|
+| 3,000 files, in turn | 13.6 s, and 1.75 CPU-s | 1.2 s, and 0.69 CPU-s |
+| Their syncs, apart from each file's own | Over 6,000, by the code | 121 |
+| 20,000 files | | 7.6 s, and 4.5 CPU-s |
+
+Two smaller changes are in those figures, and were not timed apart. A stand-in is a hard link, and no new inode. And a folder is listed by `readdir`, since each group lists all that is in view.
+
+## What stands in the way
+
+The profile is flat, and 86% is the kernel's: three renames for each file 26%, opening 11%, the files' own syncs 20%. Fetching, syncing and showing a group take turns.
+The next things to try are to fetch a group while the last is shown, and to write a small file under its staged name at once.

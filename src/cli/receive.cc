@@ -11,6 +11,7 @@
 #include "bank/client/file_names.h"
 #include "bank/client/stop_guard.h"
 #include "bank/folders/collector.h"
+#include "base/block_heap.h"
 #include "cli/gateway_access.h"
 #include "cli/progress.h"
 #include "cli/run.h"
@@ -271,6 +272,8 @@ Status receive(ReceiveOptions options) {
   if (options.folder.empty()) options.folder = ".";
   // Each inbox holds its folder's lock.
   io::raise_descriptor_limit();
+  // Otherwise malloc gives the blocks of a large file back to the kernel, and each is faulted in afresh.
+  BlockHeap::use_for_buffers();
   bank::StopGuard::catch_signals();
   // It would leave in doubt a path that nobody can have read.
   std::signal(SIGPIPE, SIG_IGN);

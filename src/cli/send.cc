@@ -5,6 +5,7 @@
 #include "bank/client/fields.h"
 #include "bank/client/position.h"
 #include "bank/folders/checksum.h"
+#include "base/block_heap.h"
 #include "cli/gateway_access.h"
 #include "cli/progress.h"
 #include "cli/run.h"
@@ -94,7 +95,8 @@ std::string checksum_beside(const fs::path& file) {
 }
 
 /// A file whose writer has paused looks whole. Only a checksum beside it, or the kernel, can tell.
-Result<bank::Content> read_whole(const fs::path& file, bool as_is) {
+/// With `may_skim`, a file that has no checksum is left for its upload to hash.
+Result<bank::Content> read_whole(const fs::path& file, bool as_is, bool may_skim = false) {
   const std::string checksum = checksum_beside(file);
   const bool has_checksum = !checksum.empty();
   std::error_code error;
@@ -108,6 +110,7 @@ Result<bank::Content> read_whole(const fs::path& file, bool as_is) {
         "or one on a network. Put its checksum beside it as NAME{}, or give --as-is if you know that it is whole",
         file.string(), bank::kChecksumSuffix);
   }
+  if (may_skim && !has_checksum) return bank::skim_file(file);
   RM_ASSIGN(const bank::Content content, bank::hash_file(file));
   if (!has_checksum) return content;
   const Result<std::string> stated = fs::is_regular_file(checksum, error)
@@ -116,6 +119,11 @@ Result<bank::Content> read_whole(const fs::path& file, bool as_is) {
   if (!stated) return fail("{} cannot be checked, and is not sent: {}", file.string(), stated.error().message);
   if (*stated == to_hex(content.sha256)) return content;
   return fail("{} does not match {}, so it may be half written, and is not sent", file.string(), checksum);
+}
+
+bool is_large(const fs::path& file) {
+  std::error_code unknown;
+  return fs::file_size(file, unknown) > kBytesReadFurther && !unknown;
 }
 
 /// Gives the gateway the bytes of a batch that it already has under that id, and says whether it took them.
@@ -175,6 +183,15 @@ class Sender {
       unsure_ = std::max(unsure_ - std::min(unsure_, accepted), done.unsure);
       perhaps_taken_ = std::max(perhaps_taken_ - std::min(perhaps_taken_, accepted), done.perhaps_taken);
       read_ -= accepted;
+      if (bank::Content& first = group.front().content; first.quick_sum && !done.is_files_fault) {
+        if (done.found_sha256) first = {first.stamp, *done.found_sha256};
+        if (accepted == 0) {
+          // An earlier release refuses a digest that follows the bytes. Any other refusal will come again.
+          RM_ASSIGN(first,
+                    first.quick_sum ? read_whole(group.front().file, options_.as_is) : Result<bank::Content>(first));
+          continue;
+        }
+      }
       if (accepted > 0 && accepted < rest.size()) follow(group, done.accepted);
       if (accepted > 0) return accepted;
       const std::string why = done.stop.error().message;
@@ -264,7 +281,10 @@ class Sender {
   Result<std::span<bank::Submission>> read_ahead(std::span<bank::Submission> rest) {
     uint64_t bytes = bytes_of(rest.first(read_));
     for (; read_ < std::min(rest.size(), kFilesReadAhead) && bytes < kBytesReadAhead; ++read_) {
-      const Result<bank::Content> content = read_whole(rest[read_].file, options_.as_is);
+      const bool goes_alone = is_large(rest[read_].file);
+      if (goes_alone && read_ > 0) break;
+      const Result<bank::Content> content =
+          read_whole(rest[read_].file, options_.as_is, goes_alone && perhaps_taken_ == 0);
       if (!content && read_ > 0) break;
       RM_ASSIGN(rest[read_].content, Result<bank::Content>(content));
       bytes += content->stamp.bytes;
@@ -350,6 +370,8 @@ Status send(const SendOptions& options) {
     take_name_from_fork(client, options.peer, submissions.front());
   // If it cannot be asked, the submissions will say why.
   RM_TRY(check_none_in_doubt(client, options.peer, submissions, client.in_doubt(options.peer).value_or(std::nullopt)));
+  // Otherwise malloc gives the blocks of a large file back to the kernel, and each is faulted in afresh.
+  BlockHeap::use_for_buffers();
   Sender sender(client, options);
   // The files before one that is refused are on their way, so they get their receipts all the same.
   Status submitted;

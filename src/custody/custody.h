@@ -34,6 +34,8 @@ class Upload {
   /// Optional, after the last `ready`. The last bytes then go to the store now, and do not wait in memory.
   /// `sums` are of all that was written.
   virtual void end(const std::optional<ShortSums>& sums) = 0;
+  /// As `Submission::sha256`, for a client that tells it only after the bytes.
+  virtual void declare_sha256(const crypto::Digest& sha256) = 0;
 };
 
 /// A stored batch on its way out. It stays readable even if it expires meanwhile.

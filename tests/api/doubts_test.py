@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import select
 import signal
 import subprocess
 import unittest
@@ -50,6 +51,21 @@ class ReceivingDoubtsTest(TwoBanks):
                 self.assertEqual(self.collected(), int(name[:12]) - 1)
                 self.b.command("files", "settle", folder, "bank-a", "done" if name in printed else "again", name)
         self.assertEqual(printed, names)
+
+    def test_at_most_one_file_waits_in_view_for_a_reader_that_has_stalled(self) -> None:
+        names, folder = self.send_files(400), self.files / "incoming"
+        reading, writing = os.pipe()
+        fcntl.fcntl(writing, fcntl.F_SETPIPE_SZ, 16384)
+        process = self.spawn(self.b, "receive", "bank-a", folder, stdout=writing)
+        eventually(lambda: not select.select([], [writing], [], 0)[1], "the pipe was full")
+        os.close(writing)
+        process.terminate()
+        self.assertEqual(process.wait(PATIENCE_S), -signal.SIGTERM)
+        with open(reading) as pipe:
+            printed = pipe.read().splitlines()
+        self.assertIn(len(list(folder.glob("0*"))) - len(printed), (0, 1))
+        printed += self.b.command("receive", "bank-a", folder).splitlines()
+        self.assertEqual([Path(line).name for line in printed], names)
 
     def test_a_power_loss_stops_receive_until_the_file_is_settled(self) -> None:
         names, root = self.send_files(2), self.files / "all"

@@ -87,6 +87,16 @@ class SendingTest(TwoBanks):
         self.assertIn("predecessor", refusal)
         self.assertEqual(self.a.session()["accepted_through"], 1)
 
+    def test_a_large_file_keeps_its_place_and_its_id_though_it_is_hashed_on_the_way(self) -> None:
+        body = os.urandom(13_000_000)
+        files = [self.file("first", b"1"), self.file("large", body), self.file("last", b"3")]
+        for _ in range(2):
+            receipts = [json.loads(line) for line in self.a.command("send", "bank-b", "--json", *files).splitlines()]
+            self.assertEqual([receipt["seq"] for receipt in receipts], [1, 2, 3])
+            self.assertEqual(receipts[1]["sha256"], hashlib.sha256(body).hexdigest())
+        self.assertIn("id_conflict", self.a.command("send", "bank-b", self.file("large", body[::-1]), status=1))
+        self.assertEqual(self.delivered(), ["first", "large", "last"])
+
     def test_half_a_file_is_not_sent_if_its_checksum_lies_beside_it(self) -> None:
         files = [self.file(name, b"half") for name in ("first", "pay", "last")]
         checksum = self.file("pay.sha256", hashlib.sha256(b"half and half").hexdigest().encode())

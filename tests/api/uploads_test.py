@@ -52,6 +52,24 @@ class UploadsTest(TwoBanks):
         for number, header in enumerate(digest_headers(BODY)):
             self.assertEqual(self.send(f"x{number}", BODY, "--header", header)["bytes"], len(BODY))
 
+    def test_a_sha256_that_follows_the_bytes_is_checked_and_is_no_part_of_the_batch(self) -> None:
+        def put(name: str, body: bytes, *options: str) -> str:
+            (self.files / "body").write_bytes(body)
+            target = f"{self.a.outbox(name)}?body=with-sha256"
+            return self.a.curl("PUT", target, "-T", str(self.files / "body"), *options).outcome
+
+        whole = BODY + hashlib.sha256(BODY).digest()
+        for body in (BODY, b"!" + whole[1:], whole[:-1], whole[-31:]):
+            self.assertEqual(put("x", body), "400 bad_request")
+        for header in ("Transfer-Encoding: chunked", f"Batch-Sha256: {hashlib.sha256(BODY).hexdigest()}"):
+            self.assertEqual(put("x", whole, "--header", header), "400 bad_request")
+        # The last two put the end of one of the gateway's reads before the digest, and within it.
+        bodies = [BODY, b"", b"1", BODY[:1 << 20], BODY[:(1 << 20) - 5]]
+        for number, body in enumerate(bodies * 2):
+            self.assertEqual(put(f"x{number % len(bodies)}", body + hashlib.sha256(body).digest()), "200")
+        arrived = self.b.curl("GET", "/v1/inbox/bank-a").json["batches"]
+        self.assertEqual([batch["sha256"] for batch in arrived], [hashlib.sha256(body).hexdigest() for body in bodies])
+
     def test_stalled_uploads_hold_up_no_other_and_arrive_exact_once_they_go_on(self) -> None:
         # Together they leave several times more unfinished than the gateway keeps in memory.
         body = BODY[:400_000]

@@ -42,6 +42,26 @@ TEST(ChangingFile, AStoreThroughAMappingLeavesTheUploadWithADigestThatTheGateway
   EXPECT_EQ(stated.get_future().get(), to_hex(crypto::sha256(as_bytes("100"))));
 }
 
+TEST(ChangingFile, AFileThatIsHashedOnTheWayIsNotDeliveredAfterAStoreThroughAMapping) {
+  const ScratchFolder folder;
+  const auto path = folder.path() / "ledger";
+  std::ofstream(path) << "000";
+  const Descriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+  auto* mapped = static_cast<char*>(::mmap(nullptr, 3, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0));
+  ASSERT_NE(mapped, MAP_FAILED);
+  mapped[0] = '1';
+  const Submission submission{.id = "ledger", .file = path, .content = skim_file(path).value()};
+  mapped[2] = '2';
+  ::munmap(mapped, 3);
+
+  FakeGateway gateway;
+  const Submitted done = gateway.client().submit("peer", {&submission, 1});
+  ASSERT_FALSE(done.stop);
+  EXPECT_THAT(done.stop.error().message, ::testing::HasSubstr("changed while it was being sent"));
+  EXPECT_EQ(done.unsure, 0);
+  EXPECT_THAT(gateway.outbox, ::testing::IsEmpty());
+}
+
 TEST(ChangingFile, AWriteThatIsUnderWayIsWaitedFor) {
   constexpr size_t kHalf = 4 * 1024 * 1024;
   const ScratchFolder folder;

@@ -119,7 +119,14 @@ Submitted Client::submit(const PeerChannel& peer, std::span<const Submission> fi
   };
   // No other member's refusal rules out the effect of such a try.
   size_t unsure = 0;
+  Submission hashed;
   const auto see_try = [&](const Result<io::HttpResponse>& tried) {
+    if (const std::optional<crypto::Digest>& sha256 = upload.found_sha256()) {
+      done.found_sha256 = sha256;
+      hashed = files[0];
+      hashed.content = {hashed.content.stamp, *sha256};
+      files = {&hashed, 1};
+    }
     if (upload.gave_all() && may_hide_effect(tried) && !is_turned_down(tried)) unsure = std::max(unsure, files.size());
   };
   uint64_t bytes = 0;
@@ -133,6 +140,7 @@ Submitted Client::submit(const PeerChannel& peer, std::span<const Submission> fi
 
   const Result<Answer> whole = answer_from(response);
   if (!whole) done.stop = tl::unexpected(upload.fault() ? whole.error() : upload.fault().error());
+  done.is_files_fault = !whole && !upload.fault();
   for (size_t place = 0; done.stop && place < files.size(); ++place) {
     const Answer answer = answer_to_part(*whole, place);
     if (is_about(peer, files[place], answer)) {

@@ -36,6 +36,10 @@ struct Submitted {
   size_t unsure = 0;
   /// The same, without those that only an earlier call could have brought.
   size_t perhaps_taken = 0;
+  /// Of a first file that had only a `quick_sum`. Without it, that file has reached no gateway whole.
+  std::optional<crypto::Digest> found_sha256;
+  /// The reason to stop is a file that has changed, or cannot be read.
+  bool is_files_fault = false;
 };
 
 struct Downloaded {

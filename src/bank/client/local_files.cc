@@ -15,12 +15,14 @@
 #include <csignal>
 #include <future>
 
+#include "store/checksum.h"
+
 namespace relaymesh::bank {
 namespace {
 
 namespace fs = std::filesystem;
 
-constexpr size_t kHashedBlockBytes = 256 * 1024;
+constexpr uint64_t kSkimmingThreads = 4;
 constexpr size_t kMostSyncThreads = 32;
 constexpr size_t kFilesForAThread = 4;
 
@@ -57,6 +59,23 @@ Status sync_file(const fs::path& path) {
   const Descriptor file = open_in_place(path);
   if (file.valid() ? ::fsync(file.get()) != 0 : errno != ENOENT) return cannot("sync", path);
   return {};
+}
+
+/// A write sets the file's times as it begins, so the stamp cannot show one that is under way. A seek waits for it,
+/// where a read does not.
+Result<OpenFile> open_after_writes(const fs::path& path) {
+  RM_ASSIGN(OpenFile file, open_to_read(path));
+  // It fails for an empty file.
+  ::lseek(file.descriptor.get(), 0, SEEK_HOLE);
+  return file;
+}
+
+bool has_changed(const OpenFile& file) {
+  return !file.stamp.has_same_writes(stamp_of(file.descriptor).value_or(FileStamp()));
+}
+
+tl::unexpected<Error> changed_while_read(const fs::path& path) {
+  return fail("{} changed while it was being read, or is not as long as it says", path.string());
 }
 
 }  // namespace
@@ -140,25 +159,57 @@ bool lacks_room(const Descriptor& file, uint64_t bytes) {
 }
 
 Result<Content> hash_file(const fs::path& path) {
-  RM_ASSIGN(const OpenFile file, open_to_read(path));
-  // A write sets the file's times as it begins, so the stamp cannot show one that is under way. This seek waits for it,
-  // where a read does not. It fails for an empty file.
-  ::lseek(file.descriptor.get(), 0, SEEK_HOLE);
-  if (::lseek(file.descriptor.get(), 0, SEEK_SET) != 0) return cannot("read", path);
-  Bytes block(std::min<uint64_t>(kHashedBlockBytes, file.stamp.bytes + 1));
+  RM_ASSIGN(const OpenFile file, open_after_writes(path));
+  Bytes block(std::min<uint64_t>(kFileBlockBytes, file.stamp.bytes + 1));
   crypto::Sha256 sha256;
   uint64_t bytes = 0;
-  const auto has_changed = [&] { return !file.stamp.has_same_writes(stamp_of(file.descriptor).value_or(FileStamp())); };
-  while (const ssize_t got = ::read(file.descriptor.get(), block.data(), block.size())) {
+  while (const ssize_t got = read_block(file.descriptor, bytes, block)) {
     if (got < 0) return cannot("read", path);
     sha256.update(ByteView(block).first(got));
     bytes += got;
-    if (bytes < file.stamp.bytes && has_changed()) break;
+    if (static_cast<size_t>(got) < block.size() || (bytes < file.stamp.bytes && has_changed(file))) break;
   }
-  if (bytes != file.stamp.bytes || has_changed()) {
-    return fail("{} changed while it was being read, or is not as long as it says", path.string());
-  }
+  if (bytes != file.stamp.bytes || has_changed(file)) return changed_while_read(path);
   return Content{file.stamp, sha256.finish()};
+}
+
+Result<Content> skim_file(const fs::path& path) {
+  RM_ASSIGN(const OpenFile file, open_after_writes(path));
+  const uint64_t share = (file.stamp.bytes / kFileBlockBytes / kSkimmingThreads + 1) * kFileBlockBytes;
+  const auto skim_from = [&](uint64_t first) -> Result<uint64_t> {
+    Bytes block(kFileBlockBytes);
+    uint64_t sum = 0;
+    for (uint64_t offset = first; offset < std::min(first + share, file.stamp.bytes); offset += block.size()) {
+      const ssize_t got = read_block(file.descriptor, offset, block);
+      if (got < 0) return cannot("read", path);
+      if (offset + got != std::min(offset + block.size(), file.stamp.bytes) || has_changed(file))
+        return changed_while_read(path);
+      sum += quick_sum_of(offset, ByteView(block).first(got));
+    }
+    return sum;
+  };
+  std::vector<std::future<Result<uint64_t>>> shares;
+  for (uint64_t first = 0; first < file.stamp.bytes; first += share)
+    shares.push_back(std::async(std::launch::async | std::launch::deferred, skim_from, first));
+  uint64_t whole = 0;
+  for (auto& one : shares) {
+    RM_ASSIGN(const uint64_t sum, one.get());
+    whole += sum;
+  }
+  return Content{.stamp = file.stamp, .quick_sum = whole};
+}
+
+uint64_t quick_sum_of(uint64_t offset, ByteView block) { return store::checksum(block, offset); }
+
+ssize_t read_block(const Descriptor& file, uint64_t offset, std::span<uint8_t> block) {
+  size_t filled = 0;
+  while (filled < block.size()) {
+    const ssize_t got = ::pread(file.get(), &block[filled], block.size() - filled, static_cast<off_t>(offset + filled));
+    if (got < 0) return got;
+    if (got == 0) break;
+    filled += got;
+  }
+  return static_cast<ssize_t>(filled);
 }
 
 std::string numbered_name(uint64_t number, std::string_view name, char separator) {

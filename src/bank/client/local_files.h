@@ -41,6 +41,8 @@ Result<std::string> identity_of_folder(const std::filesystem::path& folder);
 struct Content {
   FileStamp stamp;
   crypto::Digest sha256{};
+  /// If it is set, the SHA-256 is not known yet, and an upload is to find it.
+  std::optional<uint64_t> quick_sum;
 };
 
 struct OpenFile {
@@ -63,6 +65,13 @@ Status remove_file(const std::filesystem::path& path);
 /// False unless its file system says so.
 bool lacks_room(const Descriptor& file, uint64_t bytes);
 Result<Content> hash_file(const std::filesystem::path& path);
+/// Several times faster, and gives only a `quick_sum`.
+Result<Content> skim_file(const std::filesystem::path& path);
+/// A file's `quick_sum` is those of its blocks added up. All but the last have this size.
+inline constexpr size_t kFileBlockBytes = 256 * 1024;
+uint64_t quick_sum_of(uint64_t offset, ByteView block);
+/// Gives how many bytes came, which are fewer only at the file's end. If it gives -1, `errno` says why.
+ssize_t read_block(const Descriptor& file, uint64_t offset, std::span<uint8_t> block);
 
 /// `NUMBER-NAME`, which sorts by number.
 std::string numbered_name(uint64_t number, std::string_view name, char separator = '-');

@@ -7,7 +7,9 @@
 namespace relaymesh::bank {
 namespace {
 
-constexpr uint64_t kPieceBytes = 256 * 1024;
+constexpr uint64_t kPieceBytes = kFileBlockBytes;
+/// Worth a thread.
+constexpr size_t kBytesHashedAtOnce = 2 * 1024 * 1024;
 // The gateway's limits.
 constexpr size_t kMostParts = 1000;
 constexpr uint64_t kMostBodyBytes = 4 * 1024 * 1024;
@@ -18,7 +20,26 @@ tl::unexpected<Error> not_the_batch(uint64_t seq, const PeerChannel& peer) {
   return not_a_gateway(fmt::format("batch {} from {}, with the bytes that it should have", seq, peer.label()));
 }
 
+tl::unexpected<Error> changed_while_sent(const Submission& one) {
+  return fail("{} changed while it was being sent, so nothing is delivered", one.file.string());
+}
+
 }  // namespace
+
+void HashAlongside::add(Buffer bytes) {
+  waiting_.push_back(std::move(bytes));
+  if (size_of(waiting_) < kBytesHashedAtOnce) return;
+  if (hashing_.valid()) hashing_.get();
+  hashing_ = std::async([sha256 = sha256_, pieces = std::exchange(waiting_, {})] {
+    for (const Buffer& piece : pieces) sha256->update(piece.view());
+  });
+}
+
+crypto::Digest HashAlongside::finish() {
+  if (hashing_.valid()) hashing_.get();
+  for (const Buffer& piece : std::exchange(waiting_, {})) sha256_->update(piece.view());
+  return sha256_->finish();
+}
 
 size_t Upload::most_together(std::span<const Submission> files) {
   size_t count = 0;
@@ -26,7 +47,7 @@ size_t Upload::most_together(std::span<const Submission> files) {
     const Submission& one = files[count];
     bytes += one.content.stamp.bytes + kMostPartHeadBytes + 3 * (one.id.size() + one.name.size());
     for (const auto& [name, value] : one.properties) bytes += name.size() + 3 * value.size() + 2;
-    if (bytes > kMostBodyBytes) break;
+    if (bytes > kMostBodyBytes || one.content.quick_sum) break;
   }
   return std::max<size_t>(count, 1);
 }
@@ -38,7 +59,7 @@ io::HttpCall Upload::call(const PeerChannel& to) {
   for (size_t i = 0; i < files_.size(); ++i) {
     const Submission& one = files_[i];
     io::HttpHeaders headers;
-    headers.add("Batch-Sha256", to_hex(one.content.sha256));
+    if (!one.content.quick_sum) headers.add("Batch-Sha256", to_hex(one.content.sha256));
     if (!one.name.empty()) headers.add("Batch-Name", io::percent_encode(one.name));
     std::string list;
     for (const auto& [name, value] : one.properties)
@@ -50,8 +71,10 @@ io::HttpCall Upload::call(const PeerChannel& to) {
               std::move(headers)};
     }
     if (files_.size() == 1) {
-      call = {"PUT", peer_path("outbox", to, fmt::format("/{}?wait=0", io::percent_encode(one.id))),
+      const std::string_view form = one.content.quick_sum ? "&body=with-sha256" : "";
+      call = {"PUT", peer_path("outbox", to, fmt::format("/{}?wait=0{}", io::percent_encode(one.id), form)),
               std::move(headers)};
+      if (one.content.quick_sum) bytes_left_ += sizeof(crypto::Digest);
     } else {
       texts_[i] = parts.head(headers.add("Batch-Id", io::percent_encode(one.id)), one.content.stamp.bytes);
     }
@@ -74,6 +97,11 @@ io::HttpCall Upload::call(const PeerChannel& to) {
 }
 
 Result<Buffer> Upload::next_piece() {
+  if (const Content& first = files_[0].content; first.quick_sum && read_bytes_ == first.stamp.bytes) {
+    // A store through a mapping need not show in the stamp.
+    if (quick_sum_ != first.quick_sum) return changed_while_sent(files_[0]);
+    return Buffer::copy_of(found_sha256_.emplace(hash_.finish()));
+  }
   while (texts_[place_].empty() && read_bytes_ == files_[place_].content.stamp.bytes) {
     ++place_;
     read_bytes_ = 0;
@@ -85,25 +113,27 @@ Result<Buffer> Upload::next_piece() {
   }
   const uint64_t bytes = one.content.stamp.bytes;
   Buffer piece = Buffer::allocate(std::min(kPieceBytes, bytes - read_bytes_));
-  const ssize_t got = ::read(file_.descriptor.get(), piece.writable().data(), piece.size());
+  const ssize_t got = read_block(file_.descriptor, read_bytes_, piece.writable());
   if (got < 0) return cannot("read", one.file);
   const FileStamp now = stamp_of(file_.descriptor).value_or(FileStamp());
-  if (got == 0 || now.bytes != bytes || now.written_ns != one.content.stamp.written_ns) {
-    return fail("{} changed while it was being sent, so nothing is delivered", one.file.string());
+  if (got == 0 || now.bytes != bytes || now.written_ns != one.content.stamp.written_ns) return changed_while_sent(one);
+  piece = piece.slice(0, got);
+  if (one.content.quick_sum) {
+    quick_sum_ += quick_sum_of(read_bytes_, piece.view());
+    hash_.add(piece);
   }
   read_bytes_ += got;
   if (progress_ && files_.size() == 1) progress_(read_bytes_, bytes);
-  return piece.slice(0, got);
+  return piece;
 }
 
 Arrival::~Arrival() { drop_partial(); }
 
 void Arrival::drop_partial() {
   if (file_.valid()) ::unlink(batch_.file.c_str());
-  if (hashing_.valid()) hashing_.get();
   file_ = Descriptor();
   block_.clear();
-  sha256_ = crypto::Sha256();
+  hash_ = HashAlongside();
   written_bytes_ = 0;
 }
 
@@ -168,17 +198,17 @@ Status Arrival::write(ByteView piece) {
   if (download_.progress) download_.progress(written_bytes_, batch_.bytes);
   if (block_.size() < kPieceBytes) return {};
   if (!write_all(file_, block_)) return cannot("write", batch_.file);
-  if (hashing_.valid()) hashing_.get();
-  hashing_ = std::async([this, block = std::exchange(block_, {})] { sha256_.update(block); });
+  hash_.add(Buffer::copy_of(block_));
+  block_.clear();
   block_.reserve(2 * kPieceBytes);
   return {};
 }
 
 Status Arrival::end_batch() {
   if (!write_all(file_, block_)) return cannot("write", batch_.file);
-  if (hashing_.valid()) hashing_.get();
-  sha256_.update(std::exchange(block_, {}));
-  if (to_hex(sha256_.finish()) != batch_.sha256) return not_the_batch(batch_.seq, download_.peer);
+  hash_.add(Buffer::copy_of(block_));
+  block_.clear();
+  if (to_hex(hash_.finish()) != batch_.sha256) return not_the_batch(batch_.seq, download_.peer);
   file_ = Descriptor();
   saved_bytes_ += written_bytes_;
   saved.push_back(batch_);

@@ -29,7 +29,20 @@ struct Submission {
   bool needs_predecessor = false;
 };
 
-/// Files on their way up. Each is open only while it is read.
+/// A SHA-256 that is worked out on another thread, while the next bytes move.
+class HashAlongside {
+ public:
+  void add(Buffer bytes);
+  crypto::Digest finish();
+
+ private:
+  std::shared_ptr<crypto::Sha256> sha256_ = std::make_shared<crypto::Sha256>();
+  std::vector<Buffer> waiting_;
+  std::future<void> hashing_;
+};
+
+/// Files on their way up. Each is open only while it is read. One that has only a `quick_sum` goes alone, and is hashed
+/// on the way. Its SHA-256 ends the body, unless the bytes have changed since that sum.
 class Upload {
  public:
   /// How many from the front fit in one request. The first always does.
@@ -44,6 +57,8 @@ class Upload {
   /// Why the file after those that were read could not be.
   [[nodiscard]] const Status& fault() const { return fault_; }
   [[nodiscard]] size_t files_read() const { return place_; }
+  /// Of a file that was hashed on the way, once all of it has been read.
+  [[nodiscard]] const std::optional<crypto::Digest>& found_sha256() const { return found_sha256_; }
 
  private:
   Result<Buffer> next_piece();
@@ -57,6 +72,9 @@ class Upload {
   OpenFile file_;
   uint64_t read_bytes_ = 0;
   Status fault_;
+  uint64_t quick_sum_ = 0;
+  HashAlongside hash_;
+  std::optional<crypto::Digest> found_sha256_;
 };
 
 struct Download {
@@ -106,12 +124,10 @@ class Arrival {
   std::optional<io::MultipartReader> parts_;
   SavedBatch batch_;
   Descriptor file_;
-  crypto::Sha256 sha256_;
+  HashAlongside hash_;
   uint64_t written_bytes_ = 0;
   uint64_t saved_bytes_ = 0;
   Bytes block_;
-  /// Of the block before, which takes as long as receiving and writing it.
-  std::future<void> hashing_;
 };
 
 }  // namespace relaymesh::bank

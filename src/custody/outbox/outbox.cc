@@ -71,6 +71,8 @@ class Outbox::Incoming : public Upload {
     if (!failure.empty()) outbox.note_refused(submission, std::move(failure));
   }
 
+  void declare_sha256(const crypto::Digest& sha256) override { submission.sha256 = sha256; }
+
   void write(Buffer bytes, Reply<void> ready) override {
     const Outcome<void> fits = make_room(std::max(intake.bytes() + bytes.size(), submission.bytes.value_or(0)));
     if (!fits && may_ask_peer()) {

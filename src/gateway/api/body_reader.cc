@@ -23,6 +23,7 @@ BodyReader::BodyReader(Call call, NodeId to, custody::Upload& upload, StatedDige
       turn_bytes_(kPieceBytes),
       digests_(std::move(digests)),
       done_(std::move(done)) {
+  if (ends_with_sha256(call_.request())) last_sha256_.emplace();
   start();
 }
 
@@ -57,13 +58,26 @@ void BodyReader::on_part(size_t wanted_bytes, Result<io::BodyPart> part) {
   const bool is_whole = part->last && read_bytes_ == 0;
   ended_ = part->last;
   client_keeps_up_ = part->bytes.size() == wanted_bytes;
-  read_bytes_ += part->bytes.size();
-  remainder_.add(std::move(part->bytes));
+  const size_t size = part->bytes.size();
+  remainder_.add(last_sha256_ ? without_sha256(part->bytes, *last_sha256_) : std::move(part->bytes));
+  read_bytes_ += size;
+  if (ended_ && last_sha256_) upload_->declare_sha256(*last_sha256_);
   if (take_whole_ && read_bytes_ >= turn_bytes_)
     return finish(custody::refuse(Code::kTooLarge, "the body may have at most {} bytes", turn_bytes_ - 1));
   const bool has_chunk = ended_ || (!take_whole_ && remainder_.size() >= store::kChunkBytes);
   if (!has_chunk) return go_on();
   ticket_ || is_whole ? hand_over() : join_line(client_keeps_up_ ? kLinger : 0s);
+}
+
+Buffer BodyReader::without_sha256(const Buffer& bytes, crypto::Digest& sha256) const {
+  const uint64_t length = call_.request().content_length.value_or(0);
+  RM_CHECK(read_bytes_ + bytes.size() <= length);
+  const uint64_t batch_bytes = length - sha256.size();
+  if (read_bytes_ + bytes.size() <= batch_bytes) return bytes;
+  const size_t of_batch = batch_bytes - std::min(batch_bytes, read_bytes_);
+  std::ranges::copy(bytes.view().subspan(of_batch),
+                    std::span(sha256).subspan(read_bytes_ + of_batch - batch_bytes).begin());
+  return bytes.slice(0, of_batch);
 }
 
 void BodyReader::join_line(Duration linger) {

@@ -6,6 +6,9 @@
 
 namespace relaymesh::gateway {
 
+/// Whether the body is a batch and then its SHA-256, which lets a client hash a file while it uploads it.
+inline bool ends_with_sha256(const io::HttpRequest& request) { return request.parameter("body") == "with-sha256"; }
+
 /// Moves one request's body into an upload, within the turnstile's budget.
 ///
 /// No turn is spent waiting for a client. A turn reads what has come, and hands over the whole chunks. If that was
@@ -22,6 +25,8 @@ class BodyReader {
   void start();
   void read(io::BodyWant want);
   void on_part(size_t wanted_bytes, Result<io::BodyPart> part);
+  /// Keeps what these next bytes have of a SHA-256 that ends the body, and gives the rest.
+  Buffer without_sha256(const Buffer& bytes, crypto::Digest& sha256) const;
   void join_line(Duration linger);
   void hand_over();
   void write(std::vector<Buffer> pieces);
@@ -44,6 +49,7 @@ class BodyReader {
   std::optional<Turnstile::Ticket> ticket_;
   std::vector<Buffer> unwritten_;  ///< Last first.
   uint64_t read_bytes_ = 0;
+  std::optional<crypto::Digest> last_sha256_;
   bool client_keeps_up_ = false;  ///< The last read got all that it asked for.
   bool ended_ = false;
   Lifetime lifetime_;

@@ -104,6 +104,16 @@ custody::Outcome<std::unique_ptr<custody::Upload>> begin_upload(const Call& call
     if (takes_room) submission.bytes = call.request().content_length;
     return call.gateway().custody(to).begin_upload(to, std::move(submission));
   }
+  if (ends_with_sha256(call.request())) {
+    const uint64_t length = call.request().content_length.value_or(0);
+    const auto is_digest = [](const auto& field) { return io::names_digest(field.first); };
+    if (length < sizeof(crypto::Digest) || std::ranges::any_of(call.request().headers.fields, is_digest)) {
+      return custody::refuse(custody::Refusal::Code::kInvalid,
+                             "body=with-sha256 goes with a Content-Length of 32 or more, and no digest in a header");
+    }
+    if (takes_room) submission.bytes = length - sizeof(crypto::Digest);
+    return call.gateway().custody(to).begin_upload(to, std::move(submission));
+  }
   if (body != "spooled" || !submission.sha256 || call.request().content_length != 0)
     return custody::refuse(custody::Refusal::Code::kInvalid, "body=spooled goes with Batch-Sha256 and an empty body");
   return call.gateway().custody(to).begin_shared(to, std::move(submission));

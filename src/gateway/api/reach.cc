@@ -10,7 +10,8 @@ Status check_reach(const node::Reach& reach, Subject subject, const io::HttpRequ
                    std::optional<std::string_view> peer) {
   using enum Subject;
   if (subject == kMember) return {};
-  if (request.parameter("body")) return fail("a token with limits cannot send again what was spooled for another peer");
+  if (request.parameter("body") == "spooled")
+    return fail("a token with limits cannot send again what was spooled for another peer");
   const bool keeps_to_one_peer = subject != kBank && subject != kAllInboxes;
   const bool keeps_to_one_channel =
       subject == kArchive ? !channel_of(request).empty() : subject != kBank && subject != kSessions;
