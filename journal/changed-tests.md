@@ -364,7 +364,8 @@ These verdicts are by the change's author.
 |---|---|---|
 | `api_errors` expects `405` of a `POST` to a batch, and not of a `DELETE` | That now withdraws it | As strict |
 | `api_errors` leaves one operation and four codes to `api_stopping`, which demands them all | They need a stoppable channel | As strict |
-| `Multipart.RefusesWhatCouldBeReadInTwoWays` takes its overlong header from the limit | That rose from 4 to 16 KiB, for a part's properties | As strict |
+| `Multipart.RefusesWhatCouldBeReadInTwoWays` has an overlong header of 16 KiB, and not of 5,000 bytes | The limit rose from 4 to 16 KiB, for a part's properties | As strict. A first version took the size from the limit, and so pinned none |
+| `test_one_keeps_its_properties_and_expiry_and_is_not_sent_if_it_was_withdrawn` has an expiry in the future, and a group that has the predecessor | A leftover that has expired, or lacks its predecessor, is no longer sent | As strict: it demands the same three headers |
 
 ## A link in an outage
 

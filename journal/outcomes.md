@@ -38,6 +38,16 @@ Each step hashes the number of the last stopped batch, where the design had a co
 It has one old disk. With two, a backup can hold a decision that the sender never heard, while a later disk of the same bank has signed "in doubt". The hashes then differ for good.
 The sender shows the receiver its own proof, and the receiver changes that outcome and signs again. Only "in doubt" can be forced so. A difference that needs a lost disk at both banks stops the session, and says which store to move aside.
 
+## A leftover that was read
+
+Both banks lost the site on which a payment had been stored and read. `leftovers send` submitted it as new, with its old expiry, and it was signed as void.
+
+| Option | Verdict |
+|---|---|
+| Send it without its expiry if it had a receipt | A late payment looks fresh, and the bank's own repeat gets `id_conflict`. It also misses one that was read before its receipt came |
+| **Do not send one that has expired** | Built. It could only have been stopped, so nothing is lost but a proof that may be false |
+| The request tells the gateway that the batch was offered before, as `fork resolve` does through `renumbered_through_` | The whole fix, and not built yet. Until then, one that is stopped after it was sent again is still void |
+
 ## Measured
 
 Real processes on one busy machine, one run each.

@@ -30,22 +30,23 @@ struct Doubt : Leftover {
 
   std::string obstacle;  ///< To sending it.
   Standing standing = Standing::kUnknown;
+  bool is_stopped = false;  ///< It will never go, so no later one waits for it.
 
   [[nodiscard]] bool is_awaited() const { return standing == Standing::kAwaited; }
 };
 
 bool is_outbound(const Leftover& one) { return one.side == custody::Side::kOutbox; }
 std::string session_of(const Leftover& one) { return (is_outbound(one) ? "to " : "from ") + one.with.label(); }
+custody::StopTerms terms_of(const Leftover& one) { return one.details.stop_terms().value_or(custody::StopTerms{}); }
 
 /// The SHA-256 of the group's batches, by id.
 using Hashes = std::map<std::string, std::string>;
 
 Result<Hashes> find_sent(bank::Client& client, std::span<const Leftover> session) {
-  std::vector<std::string> ids;
-  for (const Leftover& one : session) {
-    if (!one.id.empty()) ids.push_back(one.id);
-  }
-  RM_ASSIGN(const bank::Page page, client.find_sent(session.front().with, ids));
+  std::set<std::string> ids;
+  for (const Leftover& one : session) ids.insert({one.id, terms_of(one).after});
+  ids.erase("");
+  RM_ASSIGN(const bank::Page page, client.find_sent(session.front().with, std::vector(ids.begin(), ids.end())));
   Hashes hashes;
   for (const bank::Batch& batch : page.batches) hashes[batch.id] = batch.sha256;
   return hashes;
@@ -72,8 +73,21 @@ Result<Hashes> find_received(bank::Client& client, std::span<const Leftover> ses
 std::string obstacle_to(const Leftover& one, const Result<std::string>& groups_hash) {
   if (!groups_hash) return "the group may have it: " + groups_hash.error().message;
   if (!groups_hash->empty()) return "the group has other bytes under its id";
-  if (one.is_withdrawn) return "it was withdrawn";
   return is_outbound(one) || !one.problem.empty() ? one.problem : "only its sender can";
+}
+
+/// Why a batch that the group lacks must never go, or nothing. `known` has the group's, and the earlier ones that can.
+std::string why_stopped(const Leftover& one, Hashes& known) {
+  if (one.is_withdrawn) return "it was withdrawn";
+  if (!is_outbound(one)) return "";
+  const custody::StopTerms terms = terms_of(one);
+  // The group would take it for new, and have it signed as void. Even with no receipt here, the peer may have read it.
+  if (terms.expires_at &&
+      *terms.expires_at <= std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now()))
+    return fmt::format("it has expired. Ask {} whether it imported it, before you pay again", one.with.peer);
+  if (!terms.after.empty() && known[terms.after].empty())
+    return fmt::format("it is After {:?}, which the group lacks and this member cannot send", terms.after);
+  return "";
 }
 
 /// A damaged store still lists the batches that it cannot read. For a shard that is not served, requests wait or fail.
@@ -134,11 +148,15 @@ Result<std::vector<Doubt>> sift(const LeftoversOptions& options, bank::Client& c
     // Only now, since it may have learned those names a moment ago.
     const bool has_bytes = hashes && (!is_outbound(session.front()) || has_all_its_bytes(client, session.front().with));
     Hashes awaited = !hashes && is_outbound(session.front()) ? find_awaited(client, session.front().with) : Hashes();
+    Hashes known = hashes.value_or(Hashes());
     for (const Leftover& one : session) {
-      const Result<std::string> hash = hashes.map([&](Hashes& known) { return known[one.id]; });
+      const Result<std::string> hash = hashes.map([&](Hashes& groups) { return groups[one.id]; });
       if (one.problem.empty() && awaited[one.id] == one.sha256) {
         doubts.push_back({one, "", Doubt::Standing::kAwaited});
+      } else if (std::string why = hash && hash->empty() ? why_stopped(one, known) : ""; !why.empty()) {
+        doubts.push_back({one, std::move(why), Doubt::Standing::kUnknown, true});
       } else if (hash != one.sha256) {
+        known[one.id] = one.sha256;
         doubts.push_back({one, obstacle_to(one, hash)});
       } else if (has_bytes || !one.problem.empty()) {
         RM_TRY(gateway::remove_leftover(one));
@@ -208,7 +226,7 @@ Status send_one(bank::Client& client, const Doubt& doubt) {
   if (!doubt.obstacle.empty()) return fail("{}", doubt.obstacle);
   RM_ASSIGN(const bank::Content content, bank::hash_file(doubt.file));
   if (to_hex(content.sha256) != doubt.sha256) return fail("{} has changed", doubt.file.string());
-  const custody::StopTerms terms = doubt.details.stop_terms().value_or(custody::StopTerms{});
+  const custody::StopTerms terms = terms_of(doubt);
   const bank::Submission submission{.id = doubt.id,
                                     .file = doubt.file,
                                     .content = content,
@@ -227,17 +245,19 @@ Status send(const LeftoversOptions& options) {
   RM_ASSIGN(bank::Client client, options.gateway.client());
   RM_ASSIGN(const std::vector<Doubt> doubts, chosen(options, client));
   // A batch may have named the one before it in `After`. One that is awaited has its number already.
-  std::set<std::string> stopped;
+  std::set<std::string> held_up;
+  bool is_any_left = false;
   for (const Doubt& doubt : doubts) {
-    const bool must_wait = stopped.contains(session_of(doubt)) && !doubt.is_awaited();
+    const bool must_wait = held_up.contains(session_of(doubt)) && !doubt.is_awaited() && !doubt.is_stopped;
     const Status sent = must_wait ? fail("it follows one that was not") : send_one(client, doubt);
-    if (!sent) stopped.insert(session_of(doubt));
+    is_any_left = is_any_left || !sent;
+    if (!sent && !doubt.is_stopped) held_up.insert(session_of(doubt));
     const char* success = doubt.is_awaited() ? "offered to its forked session" : "accepted";
     fmt::print("{} {}: {}\n", doubt.id, session_of(doubt), sent ? success : "not sent: " + sent.error().message);
   }
   if (std::ranges::any_of(doubts, &Doubt::is_awaited))
     return fail("a session was forked. Run this again once `relaymesh fork list` shows that that has ended");
-  return stopped.empty() ? Status() : fail("some batches are still in doubt");
+  return is_any_left ? fail("some batches are still in doubt") : Status();
 }
 
 Status drop(const LeftoversOptions& options) {

@@ -60,6 +60,8 @@ Status read_index(const fs::path& folder, std::vector<Leftover>& all) try {
                    text("problem")});
     if (entry.as_object().contains("more_details")) all.back().details.more = from_hex(text("more_details")).value();
     all.back().is_withdrawn = entry.as_object().contains("withdrawn");
+    // The proof that a batch was stopped is no receipt.
+    if (all.back().is_withdrawn) all.back().had_receipt = false;
   }
   return {};
 } catch (const std::exception& error) {

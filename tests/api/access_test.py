@@ -21,6 +21,7 @@ from fixture import PATIENCE_S, Api, eventually, is_running, relaymesh
 GATEWAY_ROUTES = {
     ("PUT", "/v1/outbox/bank-b/x?wait=0"): {"send"},
     ("GET", "/v1/outbox/bank-b/x"): {"send"},
+    ("DELETE", "/v1/outbox/bank-b/x?wait=0"): {"send"},
     ("GET", "/v1/outbox/bank-b"): {"send"},
     ("POST", "/v1/folders"): {"send"},
     ("GET", "/v1/inbox"): {"read"},

@@ -3,15 +3,25 @@
 import hashlib
 import json
 import os
+import re
 import threading
 import unittest
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from typing import Any
 from unittest import mock
+from urllib.parse import urlsplit
 
-from fixture import MeshTest, relaymesh
+from fixture import PATIENCE_S, Answer, MeshTest, eventually, parallel_paths, relaymesh
+from known_bug import known_bug
 
 BATCH = {"id": "x", "sha256": hashlib.sha256(b"sound").hexdigest(), "chain": "cd" * 32, "seq": 1, "bytes": 5}
+#: Times in milliseconds, as varints.
+IN_1970, IN_2109 = "e807", "80808080808001"
+
+
+def stop_terms(expiry: str, after: str = "") -> str:
+    """As a leftover's `more_details` has them."""
+    return f"03{len(expiry) // 2 + 1 + len(after):02x}{expiry}{len(after):02x}{after.encode().hex()}"
 
 
 class LeftoversTest(MeshTest):
@@ -19,7 +29,9 @@ class LeftoversTest(MeshTest):
         """Makes one leftover, and a group that answers every request alike, but for look-ups in a fork."""
         class Group(BaseHTTPRequestHandler):
             def do_GET(self) -> None:
-                self.send_response(409 if answer.get("forked") and "/lookups/" in self.path else 200)
+                is_pending = self.command == "PUT" and "state" in answer
+                self.send_response(409 if answer.get("forked") and "/lookups/" in self.path else
+                                   202 if is_pending else 200)
                 self.end_headers()
                 self.wfile.write(json.dumps({"batches": [BATCH]} | answer).encode())
 
@@ -29,6 +41,7 @@ class LeftoversTest(MeshTest):
 
             def do_PUT(self) -> None:
                 answer["forked"], answer["headers"] = False, dict(self.headers)
+                answer["id"] = urlsplit(self.path).path.rpartition("/")[2]
                 self.do_POST()
 
         server = self.enterContext(HTTPServer(("127.0.0.1", 0), Group))
@@ -81,10 +94,63 @@ class LeftoversTest(MeshTest):
         answer: dict[str, Any] = {"shards": [], "to": "b", "collected_through": 0, "batches": []}
         self.keep(True, answer, withdrawn=True)
         self.assertEqual(self.obstacles(), ["it was withdrawn"])
-        self.keep(True, answer, more_details="010501016101620304e8070177")
+        self.assertIn('"had_receipt":false', relaymesh("leftovers", "list", "--json", *self.options).stdout)
+        answer["batches"] = [BATCH | {"id": "w"}]
+        self.keep(True, answer, more_details="01050101610162" + stop_terms(IN_2109, "w"))
         relaymesh("leftovers", "send", "--all", *self.options, check=False)
         self.assertEqual([answer["headers"].get(name) for name in ("Batch-Properties", "Batch-Expires", "After")],
-                         ["a=b", "1970-01-01T00:00:01.000Z", "w"])
+                         ["a=b", "2109-05-15T07:35:11.104Z", "w"])
+
+    def test_one_that_has_expired_is_not_sent_to_be_signed_as_void(self) -> None:
+        for had_receipt in (True, False):
+            answer: dict[str, Any] = {"shards": [], "to": "b", "collected_through": 0, "batches": []}
+            self.keep(True, answer, more_details=stop_terms(IN_1970), had_receipt=had_receipt)
+            sent = relaymesh("leftovers", "send", "--all", *self.options, check=False)
+            self.assertNotIn("headers", answer)
+            self.assertEqual(sent.returncode, 1)
+            self.assertIn("not sent: it has expired. Ask b whether it imported it", sent.stdout)
+            self.assertTrue(self.file.exists())
+
+    def test_those_that_can_never_go_hold_up_only_those_that_are_after_them(self) -> None:
+        answer: dict[str, Any] = {"shards": [], "to": "b", "collected_through": 0, "batches": [], **BATCH,
+                                  "state": "pending", "expires_at": "2109"}
+        self.keep(True, answer, withdrawn=True)
+        index = self.file.with_name("index.json")
+        entries = json.loads(index.read_text())
+        for name, terms in (("after-x", stop_terms(IN_2109, "x")), ("late", stop_terms(IN_1970)),
+                            ("after-that", stop_terms(IN_2109, "after-x")), ("free", stop_terms(IN_2109)),
+                            ("after-free", stop_terms(IN_2109, "free"))):
+            self.file.with_name(name).write_text("sound")
+            entries.append(entries[0] | {"id": name, "file": name, "more_details": terms})
+            del entries[-1]["withdrawn"]
+        index.write_text(json.dumps(entries))
+        self.assertEqual([obstacle[:14] for obstacle in self.obstacles()],
+                         ["it was withdra", 'it is After "x', "it has expired", 'it is After "a', "", ""])
+        sent = relaymesh("leftovers", "send", "--all", *self.options, check=False)
+        self.assertEqual(re.findall(r"(\S+) to b: accepted", sent.stdout), ["free", "after-free"], sent.stdout)
+        self.assertEqual(sent.returncode, 1)
+        relaymesh("leftovers", "drop", "b", "x", *self.options)
+        self.assertIn("which the group lacks", self.obstacles()[0])
+
+    @known_bug("'void' != 'stopped_in_doubt'")
+    def test_a_leftover_that_had_a_receipt_and_is_stopped_after_it_was_sent_is_in_doubt(self) -> None:
+        lab = self.start(parallel_paths(3).set_channels("pay", "pay"), "--members", 3)
+        a = lab.gateway("a.1")
+
+        def ask(method: str, batch_id: str, wait: float = 0) -> Answer:
+            return a.request(method, f"/v1/outbox/b/{batch_id}?channel=pay&wait={wait}", b"")
+
+        eventually(lambda: ask("PUT", "first", PATIENCE_S).status == 200, "the channel worked")
+        lab.fault("kill", "b")
+        ask("PUT", "in-flight")
+        eventually(lambda: a.session("b")["state"] == "peer_down", "the sender knew")
+        self.keep(True, {}, channel="pay")
+        os.environ["RELAYMESH_TOKEN"] = a.token
+        relaymesh("leftovers", "send", "--all", *self.options[:2], "--gateway", a.url)
+        self.assertEqual(ask("DELETE", "x").status, 202)
+        lab.fault("start", "b")
+        eventually(lambda: ask("GET", "x", PATIENCE_S).status == 410, "it was stopped")
+        self.assertEqual(ask("GET", "x").json()["error"], "stopped_in_doubt")
 
 
 if __name__ == "__main__":

@@ -146,6 +146,8 @@ class StoppingTest(TwoBanks):
         self.a.start()
         eventually(lambda: self.a.curl("GET", "/v1/forks/b?channel=pay").json.get("forked"), "it had forked")
 
+        in_doubt = self.a.curl("GET", "/v1/forks/b?channel=pay").json["in_doubt"]
+        self.assertEqual([each["id"] for each in in_doubt if each["had_receipt"]], ["first"])
         listed = self.a.command("fork", "list", "b", "--channel", "pay")
         self.a.command("fork", "resolve", "b", "--channel", "pay", "--resend", "late", "wrong", "right")
         self.assertEqual([self.ask("GET", each).status for each in ("late", "wrong", "right")], [410, 410, 200])

@@ -103,7 +103,7 @@ TEST(Multipart, RefusesWhatCouldBeReadInTwoWays) {
        std::vector<std::string>{"\r\nx\r\n--a bc", "\r\nx\r\n--a b--y", "Content-Length: 1\r\n\r\nxx",
                                 "Content-Length: +1\r\n\r\nx", "Content-Length: 1\r\nContent-Length: 1\r\n\r\nx",
                                 "Name: a\r\n folded: b\r\n\r\n", "Name: a\nOther: b\r\n\r\n", "no colon\r\n\r\n",
-                                "Name: " + std::string(MultipartReader::kMaxHeadBytes, 'n') + "\r\n\r\n"}) {
+                                "Name: " + std::string(size_t{16} * 1024, 'n') + "\r\n\r\n"}) {
     EXPECT_FALSE(read("--a b\r\n" + part + "\r\n--a b--").status) << part;
   }
   for (const char* type : {"", "text/plain; boundary=a", "multipart/mixed", "multipart/mixed; boundary=\"\""})

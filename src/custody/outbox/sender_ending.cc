@@ -67,7 +67,8 @@ Fork Sender::stored_fork(uint64_t after, size_t most) const {
   while (seq < book_.last() && fork.in_doubt.size() < most) {
     Read<BatchInfo> batch = book_.chain().info(++seq);
     if (!batch) break;
-    fork.in_doubt.push_back({.batch = std::move(*batch), .had_receipt = seq <= book_.receipted()});
+    fork.in_doubt.push_back(
+        {.batch = std::move(*batch), .had_receipt = seq <= book_.receipted() && !book_.is_stopped(seq)});
   }
   return fork;
 }

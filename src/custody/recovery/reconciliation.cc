@@ -174,7 +174,7 @@ std::optional<Fork> Reconciliation::fork() const {
   for (const Leftover& leftover : leftovers_) {
     if (!leftover.in_doubt) continue;
     fork.in_doubt.push_back({.batch = leftover.entry.info(leftover.seq),
-                             .had_receipt = leftover.seq <= ours_.receipted(),
+                             .had_receipt = leftover.seq <= ours_.receipted() && !is_stopped(leftover.entry.label.fate),
                              .can_resend = leftover.can_resend});
   }
   fork.ends_by_itself = !diverged_ && fork.in_doubt.empty();
