@@ -30,6 +30,7 @@ Files of 3 kB into a pipe, on ext4 with no journal, and four cores at a load of 
 | 3,000 files, in turn | 13.6 s, and 1.75 CPU-s | 1.2 s, and 0.69 CPU-s |
 | Their syncs, apart from each file's own | Over 6,000, by the code | 121 |
 | 20,000 files | | 7.6 s, and 4.5 CPU-s |
+| 100,000 files, at a load of 125. The aim is 15 s | 122 s, on another day | 39.6 s, and 26 CPU-s |
 
 Two smaller changes are in those figures, and were not timed apart. A stand-in is a hard link, and no new inode. And a folder is listed by `readdir`, since each group lists all that is in view.
 
