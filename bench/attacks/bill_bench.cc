@@ -30,6 +30,20 @@ const char* cause_of(const wire::Envelope& envelope) {
   return query && query->edges.empty() ? "Traces: checks and knocks" : "Traces: audits";
 }
 
+/// Whether a fault explains a session's leaving its `advised` plan now.
+const char* state_of(const planner::Plan& advised, const testing::VirtualLab& lab) {
+  constexpr double kLatelyMs = 1000;
+  constexpr double kLongAgoMs = 5000;
+  double mended_ms = kLongAgoMs;
+  for (const lab::Spell& spell : lab.spells()) {
+    if (std::ranges::count(advised.links, static_cast<NodeId>(spell.place), &planner::PlanLink::to) > 0)
+      mended_ms = std::min(mended_ms, lab.now_ms() - spell.until_ms);
+  }
+  if (mended_ms < 0) return "In a fault";
+  if (mended_ms < kLatelyMs) return "Within 1 s of one";
+  return mended_ms < kLongAgoMs ? "Within 5 s of one" : "With no fault";
+}
+
 /// Puts each frame's dollars down to their causes. They add up to the bill.
 class Causes {
  public:
@@ -50,12 +64,13 @@ class Causes {
 
   void start_counting() { rows_ = {{"The optimum", {optimum_}}, {kSealing, {-optimum_}}}; }
 
-  void count(const network::Link& link, const wire::Frame& frame) {
+  void count(const testing::VirtualLab& lab, const network::Link& link, const wire::Frame& frame) {
     const double price = link.price_per_gb / 1e9;
     const double dollars = price * static_cast<double>(frame.size());
     add("Packets' headers and acknowledgements", price * static_cast<double>(wire::ip_bytes(frame.size())) - dollars);
     const wire::ParsedFrame parsed = wire::parse_frame(wire::join(frame)).value_or(wire::PlanWanted{});
-    if (const auto* symbols = std::get_if<wire::SymbolsFrame>(&parsed)) return count_symbols(*symbols, link, dollars);
+    if (const auto* symbols = std::get_if<wire::SymbolsFrame>(&parsed))
+      return count_symbols(lab, *symbols, link, dollars);
     if (const auto* plan = std::get_if<wire::SignedPlan>(&parsed)) {
       learn(plan->plan);
       return add(plan->plan.lifetime == wire::kProbeLifetime ? "Probes" : "Plans", dollars, 1);
@@ -84,8 +99,8 @@ class Causes {
   };
   struct KnownPlan {
     std::string kind;
-    double optimum_per_gb = 0;
-    std::set<uint64_t> generations;
+    const planner::Advice* advice = nullptr;
+    std::map<uint64_t, std::string> generations;  ///< The row of each.
     std::set<std::pair<uint64_t, uint16_t>> crossings;
   };
 
@@ -107,25 +122,30 @@ class Causes {
     const planner::Advice& advice = *allocation_.verdicts[*session].advice;
     const bool is_advised = std::ranges::any_of(advice.plans, [&](auto& plan) { return is_laid_out_as(plan, laid); });
     const char* shape = laid.recoded ? "recoded" : laid.source_symbols == 1 ? "copies" : "stripes";
-    known->second = {fmt::format("Routes: {} {}", is_advised ? "advised" : "own", shape), advice.optimum_per_gb};
+    known->second = {fmt::format("{} {}", is_advised ? "advised" : "own", shape), &advice};
   }
 
-  void count_symbols(const wire::SymbolsFrame& frame, const network::Link& link, double dollars) {
+  void count_symbols(const testing::VirtualLab& lab, const wire::SymbolsFrame& frame, const network::Link& link,
+                     double dollars) {
     const double price = link.price_per_gb / 1e9;
     KnownPlan& plan = plans_[frame.plan];
     if (plan.kind.empty()) return add("Probes", dollars, 1);
     if (frame.generation.resent) return add("Resends", dollars, 1);
     if (!plan.crossings.emplace(frame.generation.number, frame.edge).second) return add("Top-ups", dollars, 1);
-    if (!network_.is_relay(link.from) && plan.generations.insert(frame.generation.number).second) {
-      const double optimum = plan.optimum_per_gb * static_cast<double>(frame.generation.geometry.source_bytes()) / 1e9;
+    const auto [generation, is_new] = plan.generations.try_emplace(frame.generation.number);
+    std::string& row = generation->second;
+    if (is_new) row = fmt::format("{}: {}", state_of(plan.advice->plans.front(), lab), plan.kind);
+    if (is_new && !network_.is_relay(link.from)) {
+      const double gb = static_cast<double>(frame.generation.geometry.source_bytes()) / 1e9;
+      const double optimum = plan.advice->optimum_per_gb * gb;
       add(kSealing, optimum);
-      add(plan.kind, -optimum);
-      rows_[plan.kind].carried += optimum;
+      add(row, -optimum);
+      rows_[row].carried += optimum;
     }
     const double payload = price * static_cast<double>(frame.symbols.payload.size());
     const double coefficients = price * static_cast<double>(frame.symbols.coefficients.size());
     const double tags = price * static_cast<double>(frame.symbols.tags.size());
-    add(plan.kind, payload, 1);
+    add(row, payload, 1);
     add("Coefficients", coefficients);
     add("Tags", tags);
     add("Frames' heads", dollars - payload - coefficients - tags);
@@ -163,7 +183,7 @@ int run(int argc, char** argv) {
   const planner::Allocation allocation = testing::allocation_for(workload->network, settings);
   Causes causes(*workload, allocation, 1e3 * after_s);
   testing::VirtualLab lab(*workload, allocation, seed, {}, packets);
-  lab.on_billed = std::bind_front(&Causes::count, &causes);
+  lab.on_billed = std::bind_front(&Causes::count, &causes, std::cref(lab));
   lab.on_second = [&] {
     if (--after_s == 0) causes.start_counting();
   };

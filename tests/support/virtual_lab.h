@@ -34,6 +34,9 @@ class VirtualLab {
   /// By the nodes that are running.
   [[nodiscard]] uint64_t shed_frames() const;
   [[nodiscard]] std::vector<protocol::SessionReport> reports() const;
+  [[nodiscard]] double now_ms() const { return to_ms(mesh_.time.now() - start_); }
+  /// The faults so far. One that lasts has no end yet.
+  [[nodiscard]] const std::vector<lab::Spell>& spells() const { return record_.spells; }
 
   /// From the start of the trace, without what attackers added.
   double dollars = 0;
@@ -63,7 +66,6 @@ class VirtualLab {
     bool stale = false;
   };
 
-  [[nodiscard]] double now_ms() const { return to_ms(mesh_.time.now() - start_); }
   void start(NodeId relay);
   void meter(const VirtualNode& from, NodeId to, const wire::Frame& frame);
   void play(const lab::Fault& fault);
