@@ -60,6 +60,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Dividing spare capacity](dividing-the-spare.md)
 - [The bill under attack](bill-under-attack.md)
 - [The bill, by cause](bill-by-cause.md)
+- [The bill, by whether a fault explains it](bill-by-fault.md)
 - [Mending again](mending-again.md)
 - [Mending by stake](mending-by-stake.md)
 - [What to rent, and commits](suggestions-and-commits.md)
