@@ -46,7 +46,7 @@ Both banks lost the site on which a payment had been stored and read. `leftovers
 |---|---|
 | Send it without its expiry if it had a receipt | A late payment looks fresh, and the bank's own repeat gets `id_conflict`. It also misses one that was read before its receipt came |
 | **Do not send one that has expired** | Built. It could only have been stopped, so nothing is lost but a proof that may be false |
-| The request tells the gateway that the batch was offered before, as `fork resolve` does through `renumbered_through_` | The whole fix, and not built yet. Until then, one that is stopped after it was sent again is still void |
+| **`Batch-Sent-Before` tells the gateway that the batch was offered before** | Built too, for one that is stopped after it was sent again. It moves the mark that `fork resolve` moves. That is not stored, since a restart doubts all that is pending |
 
 ## Measured
 

@@ -81,7 +81,7 @@ std::string why_stopped(const Leftover& one, Hashes& known) {
   if (one.is_withdrawn) return "it was withdrawn";
   if (!is_outbound(one)) return "";
   const custody::StopTerms terms = terms_of(one);
-  // The group would take it for new, and have it signed as void. Even with no receipt here, the peer may have read it.
+  // It could only be stopped. Even with no receipt here, the peer may have read it.
   if (terms.expires_at &&
       *terms.expires_at <= std::chrono::floor<std::chrono::milliseconds>(std::chrono::system_clock::now()))
     return fmt::format("it has expired. Ask {} whether it imported it, before you pay again", one.with.peer);
@@ -233,7 +233,8 @@ Status send_one(bank::Client& client, const Doubt& doubt) {
                                     .name = doubt.name,
                                     .properties = doubt.details.properties(),
                                     .expires_at = terms.expires_at,
-                                    .needs_predecessor = true};
+                                    .needs_predecessor = true,
+                                    .was_sent_before = true};
   const bank::Submitted submitted = client.submit(doubt.with, {&submission, 1}, terms.after);
   // The fork lasts until the last of them has come.
   if (!doubt.is_awaited() || submitted.code != "forked") RM_TRY(submitted.stop);

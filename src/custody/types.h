@@ -153,6 +153,8 @@ struct Submission {
   std::optional<SigningTime> expires_at;
   /// `after` fixes only the order, so the batch goes even if that one is stopped.
   bool follows_any_fate = false;
+  /// The peer may have read it on a disk that is lost, so if it is stopped it is in doubt, and not void.
+  bool was_sent_before = false;
 };
 
 struct BatchInfo {

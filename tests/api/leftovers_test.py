@@ -12,7 +12,6 @@ from unittest import mock
 from urllib.parse import urlsplit
 
 from fixture import PATIENCE_S, Answer, MeshTest, eventually, parallel_paths, relaymesh
-from known_bug import known_bug
 
 BATCH = {"id": "x", "sha256": hashlib.sha256(b"sound").hexdigest(), "chain": "cd" * 32, "seq": 1, "bytes": 5}
 #: Times in milliseconds, as varints.
@@ -132,7 +131,6 @@ class LeftoversTest(MeshTest):
         relaymesh("leftovers", "drop", "b", "x", *self.options)
         self.assertIn("which the group lacks", self.obstacles()[0])
 
-    @known_bug("'void' != 'stopped_in_doubt'")
     def test_a_leftover_that_had_a_receipt_and_is_stopped_after_it_was_sent_is_in_doubt(self) -> None:
         lab = self.start(parallel_paths(3).set_channels("pay", "pay"), "--members", 3)
         a = lab.gateway("a.1")
@@ -147,10 +145,12 @@ class LeftoversTest(MeshTest):
         self.keep(True, {}, channel="pay")
         os.environ["RELAYMESH_TOKEN"] = a.token
         relaymesh("leftovers", "send", "--all", *self.options[:2], "--gateway", a.url)
-        self.assertEqual(ask("DELETE", "x").status, 202)
+        self.assertEqual([ask("DELETE", "x").status, ask("PUT", "new").status, ask("DELETE", "new").status], [202] * 3)
         lab.fault("start", "b")
         eventually(lambda: ask("GET", "x", PATIENCE_S).status == 410, "it was stopped")
         self.assertEqual(ask("GET", "x").json()["error"], "stopped_in_doubt")
+        eventually(lambda: ask("GET", "new", PATIENCE_S).status == 410, "the next was stopped")
+        self.assertEqual(ask("GET", "new").json()["error"], "void")
 
 
 if __name__ == "__main__":

@@ -114,6 +114,7 @@ Submitted Client::submit(const PeerChannel& peer, std::span<const Submission> fi
     io::HttpCall call = upload.call(peer);
     if (!after.empty()) call.headers.add("After", io::percent_encode(after));
     if (!after.empty() && !files[0].needs_predecessor) call.headers.add("After-Outcome", "any");
+    if (files[0].was_sent_before) call.headers.add("Batch-Sent-Before", "true");
     if (!peer_keys.empty()) call.headers.add("Peer-Keys", peer_keys);
     return perhaps_stale(std::move(call), accepts_stale_);
   };

@@ -27,6 +27,8 @@ struct Submission {
   std::optional<custody::SigningTime> expires_at;
   /// It is stopped if the batch that it is put after is. Otherwise that only fixes its place.
   bool needs_predecessor = false;
+  /// The peer may have read it, so it must never be called void. Such a file goes alone.
+  bool was_sent_before = false;
 };
 
 /// A SHA-256 that is worked out on another thread, while the next bytes move.

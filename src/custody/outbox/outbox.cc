@@ -513,6 +513,7 @@ bool Outbox::submit_run(std::span<const WholeBatch> batches, const Deadline& dea
     const auto& [submission, content, sums] = batches[place];
     std::shared_ptr<store::Payload> payload = context_.store->new_payload();
     if (!content.empty()) context_.store->put(*payload, {content}, sums->checksum);
+    if (submission.was_sent_before) sender_.doubt_next();
     sender_.append(puts[place].label, std::move(payload), std::nullopt, place + 1 == batches.size());
     note_arrival(submission.id);
   }
@@ -619,6 +620,7 @@ Outcome<Label> Outbox::number(Incoming& incoming) {
         },
         1s);
   }
+  if (incoming.submission.was_sent_before) sender_.doubt_next();
   sender_.append(label, intake.payload(), incoming.sharing_key);
   return label;
 }

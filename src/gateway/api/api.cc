@@ -177,7 +177,7 @@ const std::vector<Route>& routes() {
        with_peer<kOutbound, put_batch>,
        {{kSend}, "submit"},
        {{"wait", "body", "details"},
-        {"After", "After-Outcome", "Batch-Name", "Batch-Properties", "Batch-Expires", "Peer-Keys"},
+        {"After", "After-Outcome", "Batch-Name", "Batch-Properties", "Batch-Expires", "Batch-Sent-Before", "Peer-Keys"},
         true}},
       {"DELETE",
        {"v1", "outbox", "*", "*"},

@@ -55,6 +55,7 @@ constexpr auto kRules = std::to_array<Rule>({
     {"Batch-Name", "", kNotHere},
     {"Peer-Keys", "", kNotHere},
     {"After-Outcome", "", kNotHere},
+    {"Batch-Sent-Before", "", kNotHere},
     {kPropertiesHeader, "", kOfOneBatch},
     {"Batch-Expires", "", kOfOneBatch},
 });

@@ -52,6 +52,10 @@ custody::Outcome<custody::Submission> parse_submission(const io::HttpHeaders& he
     if (!submission.follows_any_fate && outcome != "stored")
       return custody::refuse(Code::kInvalid, "After-Outcome must be `stored` or `any`");
   }
+  if (const auto sent = headers.find("Batch-Sent-Before")) {
+    if (sent != "true") return custody::refuse(Code::kInvalid, "Batch-Sent-Before must be `true`, or be left out");
+    submission.was_sent_before = true;
+  }
   if (const auto time = headers.find("Batch-Expires")) {
     submission.expires_at = custody::parse_rfc3339(*time);
     if (!submission.expires_at)
