@@ -24,6 +24,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A lab whose verdict can be trusted](lab-verdict.md)
 - [A lab that explains itself](lab-explains.md)
 - [On many machines](many-machines.md)
+- [Where the main job's time goes](where-the-time-goes.md)
 - [Judging the bill under faults](bill-under-faults.md)
 - [What the fixes of 0.4.1 cost](cost-of-0.4.1.md)
 - [Every promise of 0.4.1, checked](promises-checked.md)

@@ -70,3 +70,21 @@ That is under half of the target's 30,000, since the clients await their receipt
 
 - The load's client had a bug, which ended one of its ten processes and left two more watching one member fewer. The table has the nine that reported.
 - A run before it, with only the checker on 12 peers, **failed** `true_acceptance` for the six whose clients shared one machine. That machine's clock was up to 30 ms behind, and the judge had assumed one clock. With an allowance of 30 ms the two records that we judged again passed. The checker's clients also pause for up to 1.7 s with no fault, so they cannot time a failover.
+
+## After the first fixes
+
+Another 250 machines of the same sizes, with the same workloads. Each build ran once, the newer first. It has the [links' recovery](link-outages.md) and [leaves relays that limp](limping-nodes.md). All four runs **failed** the lab's verdict.
+
+| | `spread` at 12: before | After | `close` at 3, on 100 machines: before | After |
+|---|---|---|---|---|
+| Cores that the hypervisor took | 50 | 68 | 32 | 38 |
+| Carried, Gbit/s | 11.1 | 11.5 | 2.1 | 2.2 |
+| p50, p99, s | 0.21, 25.2 | 0.24, 16.8 | 0.36, 38.4 | 0.38, 34.8 |
+| Batches with no receipt in 45 s | 2,302 | 1,115 | 7,671 | 5,810 |
+| The mean wait of the others, s | 0.94 | 0.50 | 2.3 | 3.2 |
+| Longest stall, s | 24.0 | 25.0 | 21.8 | 9.6 |
+| Bill, of three copies of what had receipts | 0.509 | 0.522 | 0.541 | 0.657 |
+| Thin generations, wrong refusals | 1, 14 | 8, 17 | 14, 57 | 19, 0 |
+
+Fewer batches are caught, for more money, and the problem stands. On virtual time the same change took the p99 from 11 s to 0.8, so that model lacks something.
+Stripes still waited 22 to 38 s in a relay's queue for its link to a bank, and in `spread` it was the same link in both builds. A starved host also drops packets, and [a path that freezes and loses a third](link-outages.md) slows a link for seconds. That is the next guess, and is untested.
