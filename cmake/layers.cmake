@@ -1,5 +1,5 @@
 # A layer is a folder and all below it, but for the folders that are layers of their own.
-# docs/architecture.md says which others each may use.
+# docs/contributors/architecture.md says which others each may use.
 set(RELAYMESH_LAYERS
   src/base src/field src/crypto src/coding src/network src/wire src/planner src/store src/protocol src/custody src/group
   src/io src/http src/link src/ledger src/node src/ledger/keeping src/group/network src/group/founding

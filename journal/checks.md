@@ -76,7 +76,7 @@ Not judged: secrecy, a bad bank, changes of the map or of members, power loss, a
 The load average was 250 to 850 on 32 cores, so the upgrades' longest waits for a receipt, 1.0, 2.6 and 8.2 s, say little.
 
 The judge was wrong once, and was corrected. It expected collected batches to be readable after the receiver had lost its disk. They come back as names alone,
-as `docs/storage.md` says, though the `410` then blames their retention.
+as `docs/contributors/storage.md` says, though the `410` then blames their retention.
 
 ## Again, with power cuts, sites, many batches in a request, and hot folders through an upgrade
 

@@ -7,7 +7,7 @@ But [full compression](#full-compression) had to stay off: an outsider who write
 
 ## Compress the markup, and never match values
 
-zstd sees only tags and blanks, and each value is packed by its length and class. [The manual](../docs/compression.md) has the rules. The same attack on a prototype of this recovered no account.
+zstd sees only tags and blanks, and each value is packed by its length and class. [The manual](../docs/banks/compression.md) has the rules. The same attack on a prototype of this recovered no account.
 
 Times smaller, on payments from a generator with varied names, addresses and optional elements, which shares no code with the lab's. One seed served for tuning, and these are of another.
 

@@ -18,7 +18,7 @@ That promise has changed: such a file and all later ones wait, and `relaymesh fi
 
 ## On the way in
 
-The cursor has one set of batches in doubt. A kill, a power loss and [another collector](../docs/banks.md#one-collector-at-a-time) all feed it.
+The cursor has one set of batches in doubt. A kill, a power loss and [another collector](../docs/banks/commands.md#one-collector-at-a-time) all feed it.
 
 | For `receive` | Verdict |
 |---|---|

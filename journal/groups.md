@@ -1,7 +1,7 @@
 # A bank of several machines
 
 The problem: a bank was one process on one disk, so its machine was both its limit and its single point of failure. The agreement (rules 1 to 9 in
-docs/replication.md) was model-checked before this work. What was left to choose was what to copy, and what a unit of ownership is.
+docs/contributors/replication.md) was model-checked before this work. What was left to choose was what to copy, and what a unit of ownership is.
 
 ## What is copied
 

@@ -39,7 +39,7 @@ Each is fixed, and has a test in `tests/custody` or `tests/api`.
   needed no case for groups. Only `numbers_stand` and `receipts_resume` are new.
 - **A failover is timed to the receipt for a batch that was sent after the fault.** The longest gap between receipts would pass a group that
   handed out one old receipt and stalled again. The driver sends that batch through a sound member, since the other clients may all be waiting on the failed one.
-- **Signatures are checked with Debian's `python3-cryptography`,** from the words of `docs/storage.md`. They matched at the first try.
+- **Signatures are checked with Debian's `python3-cryptography`,** from the words of `docs/contributors/storage.md`. They matched at the first try.
 - **A wrong request is recorded as such,** and counts as refused whatever its answer. A refused collection no longer excuses a missing batch.
 
 The planted bugs needed episodes of their own:

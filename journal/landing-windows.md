@@ -2,7 +2,7 @@
 
 ## The problem
 
-The simulator had two banks on idle links, so it passed while the real close shed frames. Its [overload series](../docs/testing.md#overload) was written
+The simulator had two banks on idle links, so it passed while the real close shed frames. Its [overload series](../docs/contributors/testing.md#overload) was written
 apart from the landing window, and first run on the old flow control, where 342 of 2,000 seeds failed.
 
 | First checker to fail | `carriage` | `reserve` | `stall` | `throughput` | `memory` | `blame` |

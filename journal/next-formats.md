@@ -1,11 +1,11 @@
 # The formats for compression, properties, expiry, runs and early forwarding
 
 A design, partly built, and the third part of [workers and the log](workers-and-the-log.md). It gives out every number that those features need, so that they can land in any order, and none changes a format twice.
-Runs and early forwarding have not run. The notation is that of [storage.md](../docs/storage.md).
+Runs and early forwarding have not run. The notation is that of [storage.md](../docs/contributors/storage.md).
 
 | Feature | Store | Between gateways | Map | Relays |
 |---|---|---|---|---|
-| [The log](../docs/redo-log.md#format) | The file `redo`, and its fence | One extension | | |
+| [The log](../docs/contributors/redo-log.md#format) | The file `redo`, and its fence | One extension | | |
 | [Workers](a-store-for-each-worker.md) | Record 34, lone only | | | |
 | Properties | | Details, and longer records | | |
 | Expiry and withdrawal | Records 35 and 36 | Outcomes | One extension | |
@@ -30,7 +30,7 @@ They are extension 8 of the receiver's status, sent wherever the label format is
 
 ## Properties and outcomes
 
-These are [built](outcomes.md), and [storage.md](../docs/storage.md#details) has their formats. They took details 1 and 3, records 35 and 36, a vault run's extension 3, the status's extension 9, a batch record's extension 5, and questions 8 and 9.
+These are [built](outcomes.md), and [storage.md](../docs/contributors/storage.md#details) has their formats. They took details 1 and 3, records 35 and 36, a vault run's extension 3, the status's extension 9, a batch record's extension 5, and questions 8 and 9.
 
 ## The stream
 

@@ -4,7 +4,7 @@
 
 A payment that was held for 26 s arrived looking fresh, a wrong file could not be stopped, and `Content-Type` and `traceparent` got `200` and vanished.
 The hard part is the outcome. The sender signs the chain before the receiver decides, both banks must agree after a lost disk, and no proof of a void batch may pass for a receipt.
-[The model](redo-log.md#the-receipt-waits-for-the-third-sync) gave the three rules, and [storage.md](../docs/storage.md#outcomes) has the formats.
+[The model](redo-log.md#the-receipt-waits-for-the-third-sync) gave the three rules, and [storage.md](../docs/contributors/storage.md#outcomes) has the formats.
 
 ## Where the outcome is signed
 

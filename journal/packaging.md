@@ -3,7 +3,7 @@
 ## The test runs the page
 
 A test with its own copy of the steps passes while the page rots. `tests/install/deploying_test.py` reads the scripts
-out of `docs/deploying.md`, and runs each on the machines that its heading names.
+out of `docs/operators/deploying.md`, and runs each on the machines that its heading names.
 
 | A machine as | For | Against |
 |---|---|---|

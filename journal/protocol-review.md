@@ -19,7 +19,7 @@ Guesses that were wrong: z = 0, z = 3, free links, 60 uplinks, chains of 120 rel
 So did 120 seeds of random maps under attack, and 300 seeds of z relays that moved and mixed their misbehaviours,
 with no stall over 2 s.
 
-Left as they are, and stated in `docs/threats.md`: a bank can still use up a link's budget of signature checks. A budget
+Left as they are, and stated in `docs/banks/threats.md`: a bank can still use up a link's budget of signature checks. A budget
 for each bank would multiply what a bad relay can make its neighbour check, and relays are the ones not trusted.
 
 ## A relay that feigns slowness

@@ -1,6 +1,6 @@
 # A commit in one sync, and a receipt in three
 
-Why a gateway has a redo log, and what it gained. [The manual](../docs/redo-log.md) has its rules and format. Figures are measured unless they are marked as estimates.
+Why a gateway has a redo log, and what it gained. [The manual](../docs/contributors/redo-log.md) has its rules and format. Figures are measured unless they are marked as estimates.
 
 ## The problem
 

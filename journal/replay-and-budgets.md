@@ -25,7 +25,7 @@ rises past them. An honest bank would have to sign 24,576 plans through one node
 ## Budgets
 
 A limit for each link lets a bad bank use up an honest link. A limit for each bank lets a bad relay use up an honest bank's, with
-replays. So every limit is for a bank on a link, inside a limit for the link. docs/wire.md has the table.
+replays. So every limit is for a bank on a link, inside a limit for the link. docs/contributors/wire.md has the table.
 
 Control frames went ahead of all symbols at up to 16 MB/s, which is the whole of a 100 Mbit/s link. They now have a ration, and what
 is beyond it gets 5% of a busy link. The least weight of 4% was for each session, so a bank with 39 sessions could outweigh the

@@ -1,6 +1,6 @@
 # A restart while a site is lost
 
-Members 1 and 3 are in site a, 2 and 4 in site b, and 5 is the witness. Site b is lost, so 1 and 3 hold every shard. If 3 now restarts, it waits for word from 2 and 4 ([rule 5](../docs/replication.md#the-rules)), and the group stops. This is still [open](../docs/known-issues.md#groups-sites-and-takeovers).
+Members 1 and 3 are in site a, 2 and 4 in site b, and 5 is the witness. Site b is lost, so 1 and 3 hold every shard. If 3 now restarts, it waits for word from 2 and 4 ([rule 5](../docs/contributors/replication.md#the-rules)), and the group stops. This is still [open](../docs/known-issues.md#groups-sites-and-takeovers).
 
 ## Why it cannot just go on
 

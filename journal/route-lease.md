@@ -8,7 +8,7 @@ After a lag it gave up before any test had failed, and [a batch got `202`](bugs/
 ## The design
 
 A session accepts and sends for 2.7 s from the sending of its last round that passed (`Lease`), and `RouteCheck` sends the rounds. Nothing else grants the lease, and no round passes by running out of time.
-[The manual](../docs/failures.md#the-lease) has the rules. These went: the check's time limit and its extensions, the look timer and both pause rules, the backlog's free 3 s after a handshake,
+[The manual](../docs/contributors/failures.md#the-lease) has the rules. These went: the check's time limit and its extensions, the look timer and both pause rules, the backlog's free 3 s after a handshake,
 `awaits_first_verdict`, `awaits_handshake_to_check`, `may_all_be_spoilt`, `gave_up_too_soon`, and `heard_by`. The code is no smaller, since the rounds now have to succeed against any z relays.
 
 ## What was tried

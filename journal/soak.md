@@ -1,6 +1,6 @@
 # The soak
 
-[docs/lab.md](../docs/lab.md#soaks) says what it does. Runs are on `close` (640 nodes), with a trace of 60 s repeated. The
+[docs/contributors/lab.md](../docs/contributors/lab.md#soaks) says what it does. Runs are on `close` (640 nodes), with a trace of 60 s repeated. The
 hours use `make-workload close W --seconds 60 --mbps 1030 --seed 77`. The default seed, which the runs between them used, offers only 996 Mbit/s.
 
 ## Choices

@@ -1,6 +1,6 @@
 # The switch
 
-A gateway's [workers](workers-and-the-log.md) each have an `Endpoint`, and relays must still see one process. This is how they share one set of links, and what they know of the mesh. [The manual](../docs/links.md#the-switch) has the result.
+A gateway's [workers](workers-and-the-log.md) each have an `Endpoint`, and relays must still see one process. This is how they share one set of links, and what they know of the mesh. [The manual](../docs/contributors/links.md#the-switch) has the result.
 
 ## Where frames wait
 

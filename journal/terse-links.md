@@ -7,7 +7,7 @@ On a smaller hub, the links' own acknowledgements were 0.022 of the optimum.
 
 ## The choice
 
-Commit 4556cec gave links [a second format](../docs/links.md#terse-links). Each gain is from one run in the lab, on a hub of 90 banks and 200 relays. Such runs repeat to about 0.003.
+Commit 4556cec gave links [a second format](../docs/contributors/links.md#terse-links). Each gain is from one run in the lab, on a hub of 90 banks and 200 relays. Such runs repeat to about 0.003.
 
 | A terse link | Gain, as a share of the optimum |
 |---|---|

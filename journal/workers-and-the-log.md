@@ -1,6 +1,6 @@
 # Workers and the log
 
-A lone gateway can run on several loops, its *workers*. [The architecture](../docs/architecture.md#workers) has the result. This page has the gateway's side. The other parts are [the switch](switch.md), [a store for each worker](a-store-for-each-worker.md),
+A lone gateway can run on several loops, its *workers*. [The architecture](../docs/contributors/architecture.md#workers) has the result. This page has the gateway's side. The other parts are [the switch](switch.md), [a store for each worker](a-store-for-each-worker.md),
 [room across loops](room-across-loops.md) and [the redo log](redo-log.md). [A member of a group](workers-in-a-member.md) has them too.
 
 ## The problem
@@ -94,7 +94,7 @@ So a bank with few peers and very many small batches has to set `workers` itself
 
 ## The budget for requests
 
-300 multipart requests that waited for receipts took 0.55 to 1.2 GB. With [the budget](../docs/api.md#connections-and-memory) they take 210 MB, and 251 of them are refused.
+300 multipart requests that waited for receipts took 0.55 to 1.2 GB. With [the budget](../docs/banks/api.md#connections-and-memory) they take 210 MB, and 251 of them are refused.
 
 - Each direction of a peer may hold only as much as is still free. With one plain limit, a single silent peer would stop all.
 - The refusal is `503 catching_up`. Clients of 0.4.1 would not repeat a new code, and `429` would tell them that a repeated batch is surely not held.

@@ -1,6 +1,6 @@
 # Workers in a member
 
-A member of a group had one loop for all its shards. It now has [the same workers](workers-and-the-log.md) as a lone gateway. [The architecture](../docs/architecture.md#workers) has the result.
+A member of a group had one loop for all its shards. It now has [the same workers](workers-and-the-log.md) as a lone gateway. [The architecture](../docs/contributors/architecture.md#workers) has the result.
 
 Figures are from `bench/gateway/rates.py` on quiet machines of 32 cores with AVX2 and VAES, but no AVX-512 or GFNI. Each is one run unless it says otherwise, and "before" is 0.6.0.
 

@@ -8,4 +8,4 @@
   a batch twice, which is worse than holding it, so none is made. Emptying `sending/` before the upgrade avoids it.
   No fix is possible: `cp -r` of such a month-old folder, with `sent/` and `receipts/` moved away, gives the very state that the test sets up, and the gateway has forgotten the id either way.
 - **Test:** `SendingFaults.AFreshFileThatAnUpgradeFindsUnsentIsNotHeld`, expected to fail.
-- **Closed since:** Unchanged, as intended: the forgotten batch may be this very file. docs/upgrading.md says to let `sending/` empty first. The test is `SendingFaults.AFileThatNothingShowsToBeUnsentIsHeld`.
+- **Closed since:** Unchanged, as intended: the forgotten batch may be this very file. docs/operators/upgrading.md says to let `sending/` empty first. The test is `SendingFaults.AFileThatNothingShowsToBeUnsentIsHeld`.

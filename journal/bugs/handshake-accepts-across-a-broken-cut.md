@@ -8,4 +8,4 @@
 - **Test:** `RestartedPeer.GetsNoBatchAcceptedAcrossABrokenCutDuringItsHandshake`, with two controls beside it.
 - **Cost:** such a batch gets its `202` a handshake and a check later, and up to 0.1 s more.
 
-In 3 more seeds, no route to the restarted peer worked at all, and batches were accepted for under a second. Two earlier runs of that form were traced: the peer was taken for gone, as it had been for a moment, and [batches for such a peer are spooled](../../docs/failures.md#a-silent-peer).
+In 3 more seeds, no route to the restarted peer worked at all, and batches were accepted for under a second. Two earlier runs of that form were traced: the peer was taken for gone, as it had been for a moment, and [batches for such a peer are spooled](../../docs/contributors/failures.md#a-silent-peer).

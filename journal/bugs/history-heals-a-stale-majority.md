@@ -10,6 +10,6 @@
 
 - **Showed:** `never_stale` named a member that had been cut off and called stopped, in one run of seed 7719.
 - **Cause:** the test again. Both holders were in the site that it cut off, so they passed rule 2, and served until they missed their majority: for 0.3 to 0.6 s, and longer when short of processor time.
-  The test took over without making sure that they had stopped, which is the first step that `docs/sites.md` gives. The survivors usually serve after 1.1 to 3.1 s.
+  The test took over without making sure that they had stopped, which is the first step that `docs/banks/sites.md` gives. The survivors usually serve after 1.1 to 3.1 s.
 - **Fix:** the takeover waits until each of those members turns its clients away. The judge is unchanged.
 - **Check:** with both members frozen for 5 s just after the cut, the old test gave 13 violations in four takeovers, and the new one none in three.

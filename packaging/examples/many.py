@@ -1,4 +1,4 @@
-"""Submits and reads many batches at once, with Python's own library. docs/api.md describes the requests."""
+"""Submits and reads many batches at once, with Python's own library. docs/banks/api.md describes the requests."""
 
 import http.client
 import json

@@ -3,7 +3,7 @@
     reader.py PEER DATABASE NAME [SECONDS]
 
 It finds the gateway by $RELAYMESH_GATEWAY and $RELAYMESH_TOKEN. Each copy has its own NAME, and takes over once another
-has been silent for SECONDS. docs/api.md describes the steps.
+has been silent for SECONDS. docs/banks/api.md describes the steps.
 """
 
 import http.client

@@ -1,4 +1,4 @@
-# Alert rules for relaymesh. docs/operating.md says what to do about each.
+# Alert rules for relaymesh. docs/operators/operating.md says what to do about each.
 # Scrape every role with a job name that starts with "relaymesh". A bank or a carrier may load this same file:
 # the rules for roles that it does not scrape stay silent.
 groups:

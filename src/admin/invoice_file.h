@@ -41,7 +41,7 @@ struct InvoiceFormat {
 
 const std::vector<std::string>& invoice_columns();
 
-/// docs/billing.md gives the columns. Its days must be within the period.
+/// docs/operators/billing.md gives the columns. Its days must be within the period.
 Result<Invoice> read_invoice(const std::filesystem::path& path, Period period, const InvoiceFormat& format = {});
 
 }  // namespace relaymesh::admin

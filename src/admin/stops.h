@@ -14,7 +14,7 @@ namespace relaymesh::admin {
 using DeclaredStops = std::map<uint32_t, TimeSpans>;
 using StopsByBank = std::map<NodeId, DeclaredStops>;
 
-/// docs/billing.md gives the columns.
+/// docs/operators/billing.md gives the columns.
 Result<StopsByBank> read_stops(const std::filesystem::path& path, const network::Network& network);
 
 }  // namespace relaymesh::admin

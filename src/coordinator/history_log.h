@@ -5,7 +5,7 @@
 #include "coordinator/overview.h"
 #include "ledger/days.h"
 
-// A file for each day, with a JSON array on each line. docs/coordinator.md has the format.
+// A file for each day, with a JSON array on each line. docs/operators/coordinator.md has the format.
 
 namespace relaymesh::coordinator {
 

@@ -2,7 +2,7 @@
 
 #include "coordinator/overview.h"
 
-// The answer to `POST /v1/may-stop`. docs/coordinator.md describes it.
+// The answer to `POST /v1/may-stop`. docs/operators/coordinator.md describes it.
 
 namespace relaymesh::coordinator {
 

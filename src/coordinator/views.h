@@ -3,7 +3,7 @@
 #include "coordinator/incident_log.h"
 #include "coordinator/overview.h"
 
-// The JSON that the coordinator serves. docs/coordinator.md describes it.
+// The JSON that the coordinator serves. docs/operators/coordinator.md describes it.
 
 namespace relaymesh::coordinator {
 

@@ -7,8 +7,8 @@
 #include "custody/history/chain.h"
 #include "custody/inbox/lease_record.h"
 
-// All that the two sides of a session say to each other, inside the transport's seal. docs/storage.md gives the
-// layouts. Each `decode` gives nothing for bytes that break them.
+// All that the two sides of a session say to each other, inside the transport's seal. docs/contributors/storage.md
+// gives the layouts. Each `decode` gives nothing for bytes that break them.
 
 namespace relaymesh::custody {
 

@@ -7,7 +7,7 @@
 namespace relaymesh::gateway {
 
 struct Cause {
-  /// As docs/banks.md lists them.
+  /// As docs/banks/commands.md lists them.
   std::string_view code;
   std::string what;
   std::string next_step;

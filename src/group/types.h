@@ -11,7 +11,8 @@
 
 #include "base/ids.h"
 
-// A bank of several machines. docs/replication.md has the model and the rules, which comments here cite by number.
+// A bank of several machines. docs/contributors/replication.md has the model and the rules, which comments here cite by
+// number.
 
 namespace relaymesh::group {
 

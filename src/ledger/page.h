@@ -10,7 +10,7 @@
 #include "custody/types.h"
 #include "ledger/days.h"
 
-// What a gateway counts for the bill. docs/coordinator.md gives the format.
+// What a gateway counts for the bill. docs/operators/coordinator.md gives the format.
 
 namespace relaymesh::node {
 

@@ -8,7 +8,7 @@
 
 namespace relaymesh::io {
 
-/// Keeps one link to one machine of a neighbour. docs/links.md says how the two ends agree on which.
+/// Keeps one link to one machine of a neighbour. docs/contributors/links.md says how the two ends agree on which.
 /// link_keeper_handshake.cc makes links, and link_keeper.cc runs them.
 class LinkKeeper final : private Dialler::Owner {
  public:

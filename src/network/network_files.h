@@ -49,7 +49,7 @@ Result<NodeId> node_in(const Row& row, std::string_view column, const Network& n
 
 enum class NodeState : uint8_t { kActive, kDraining, kRevoked, kClosing };
 
-/// enrolments.csv, whose columns docs/map.md gives.
+/// enrolments.csv, whose columns docs/operators/map.md gives.
 Result<Table> read_enrolment_table(const std::filesystem::path& path);
 /// Of a row of that table. Only a relay drains, and only a bank closes.
 Result<NodeState> state_in(const Row& row, bool is_relay);

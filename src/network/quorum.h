@@ -7,7 +7,7 @@
 #include "base/result.h"
 #include "crypto/identity.h"
 
-// Who may sign the map, and how that passes from some keys to others. docs/quorum.md gives the rules.
+// Who may sign the map, and how that passes from some keys to others. docs/operators/quorum.md gives the rules.
 
 namespace relaymesh::network {
 

@@ -7,7 +7,7 @@
 #include "network/authority.h"
 #include "network/records.h"
 
-// The map as the operator signs it. docs/map.md gives the formats.
+// The map as the operator signs it. docs/operators/map.md gives the formats.
 
 namespace relaymesh::network {
 

@@ -4,7 +4,7 @@
 
 #include "network/signed_map.h"
 
-// A node's view of one map, as its difference from that node's view of another. docs/map.md gives the format.
+// A node's view of one map, as its difference from that node's view of another. docs/operators/map.md gives the format.
 
 namespace relaymesh::network {
 

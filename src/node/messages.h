@@ -5,7 +5,7 @@
 #include "network/map.h"
 #include "node/status.h"
 
-// What gateways and the coordinator send each other. docs/coordinator.md gives the formats.
+// What gateways and the coordinator send each other. docs/operators/coordinator.md gives the formats.
 
 namespace relaymesh::node {
 

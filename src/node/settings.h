@@ -2,7 +2,7 @@
 
 #include "node/settings_file.h"
 
-// The settings that every role has. docs/settings.md lists them.
+// The settings that every role has. docs/operators/settings.md lists them.
 
 namespace relaymesh::node {
 

@@ -5,8 +5,8 @@
 #include "base/codec.h"
 #include "store/disk.h"
 
-// The file `redo`: a ring of entries, each written twice, half a file apart. docs/redo-log.md gives the layout and the
-// rules. These calls block.
+// The file `redo`: a ring of entries, each written twice, half a file apart. docs/contributors/redo-log.md gives the
+// layout and the rules. These calls block.
 
 namespace relaymesh::store {
 

@@ -3,7 +3,7 @@
 #include "store/segments.h"
 
 // 0.4.0 put a copy of a commit's frame behind its chunks, and synced the journal's own files later. These *trailers*
-// are no longer written, but its stores need them after a power loss. docs/storage.md gives the layout.
+// are no longer written, but its stores need them after a power loss. docs/contributors/storage.md gives the layout.
 
 namespace relaymesh::store {
 

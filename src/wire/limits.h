@@ -6,7 +6,7 @@
 #include "base/time.h"
 #include "wire/link.h"
 
-// Every limit that both ends of a message must agree on. docs/wire.md gives the layouts.
+// Every limit that both ends of a message must agree on. docs/contributors/wire.md gives the layouts.
 
 namespace relaymesh::wire {
 

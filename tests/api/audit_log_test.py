@@ -1,4 +1,4 @@
-"""docs/audit-log.md: every batch, collection and map is in a log that verifies, whatever crashes."""
+"""docs/banks/audit-log.md: every batch, collection and map is in a log that verifies, whatever crashes."""
 
 import hashlib
 import json

@@ -1,4 +1,4 @@
-"""docs/certificates.md: a client's certificate stands in for a token, and either may have limits."""
+"""docs/banks/certificates.md: a client's certificate stands in for a token, and either may have limits."""
 
 import http.client
 import itertools

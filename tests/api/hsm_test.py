@@ -1,4 +1,4 @@
-"""docs/hsm.md, with a SoftHSM of the test's own."""
+"""docs/banks/hsm.md, with a SoftHSM of the test's own."""
 
 import os
 import pty

@@ -1,4 +1,4 @@
-"""The receiving loop of docs/sftp.md, pasted into a plain shell, with OpenSSH's client and server joined by a pipe."""
+"""The receiving loop of docs/banks/sftp.md, in a plain shell, with OpenSSH's client and server joined by a pipe."""
 
 import re
 import subprocess
@@ -6,7 +6,7 @@ import unittest
 
 from fixture import PATIENCE_S, ROOT, MeshTest
 
-LOOP = re.findall(r"(?s)```sh\n(.*?)```", (ROOT / "docs/sftp.md").read_text())[-1]
+LOOP = re.findall(r"(?s)```sh\n(.*?)```", (ROOT / "docs/banks/sftp.md").read_text())[-1]
 FILES = {"0001-pay": b"large" * 100_000, "0002-pay": b"small"}
 
 

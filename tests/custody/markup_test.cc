@@ -19,7 +19,8 @@ namespace markup = custody::markup;
 
 std::array<Buffer, 1> as_chunk(std::string_view text) { return {Buffer::copy_of(as_bytes(text))}; }
 
-/// What docs/compression.md says of the lexer, with no thought for speed. It sees the whole batch, and has no carry.
+/// What docs/banks/compression.md says of the lexer, with no thought for speed. It sees the whole batch, and has no
+/// carry.
 class PlainLexer {
  public:
   explicit PlainLexer(std::string batch) : batch_(std::move(batch)), is_text_(batch_.size()) {

@@ -6,7 +6,7 @@ import unittest
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-MANUAL = sorted(ROOT.glob("docs/*.md"))
+MANUAL = sorted(ROOT.glob("docs/**/*.md"))
 
 
 def prose_of(page: Path) -> str:
@@ -29,7 +29,8 @@ class LinksTest(unittest.TestCase):
     def test_every_link_resolves(self) -> None:
         """In the repository, or else in the installed manual that $RELAYMESH_MANUAL names."""
         root = Path(os.environ.get("RELAYMESH_MANUAL", ROOT))
-        pages = [*root.glob("*.md"), *root.glob("docs/*.md"), *root.glob("journal/*.md")]
+        folders = ("", "docs/**/", "journal/", "banks/", "operators/", "contributors/")
+        pages = [page for folder in folders for page in root.glob(f"{folder}*.md")]
         self.assertGreater(len(pages), len(MANUAL))
         broken = [f"{page.relative_to(root)}: {file.name}#{anchor}"
                   for page in pages

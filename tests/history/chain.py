@@ -1,4 +1,4 @@
-"""A session's hash chain and the proof and signatures in a receipt, as docs/storage.md defines them."""
+"""A session's hash chain and the proof and signatures in a receipt, as docs/contributors/storage.md defines them."""
 
 import hashlib
 from collections.abc import Iterable, Mapping

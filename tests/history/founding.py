@@ -1,4 +1,4 @@
-"""Lone gateways become groups while they serve, as docs/groups.md has it."""
+"""Lone gateways become groups while they serve, as docs/banks/groups.md has it."""
 
 import random
 import time

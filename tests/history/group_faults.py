@@ -1,4 +1,4 @@
-"""Faults of a group's members and of etcd, within what docs/replication.md says that a group survives."""
+"""Faults of a group's members and of etcd, within what docs/contributors/replication.md says that a group survives."""
 
 import random
 import threading

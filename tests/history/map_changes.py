@@ -1,4 +1,4 @@
-"""The operator's changes to the map, as docs/operating.md lists them."""
+"""The operator's changes to the map, as docs/operators/operating.md lists them."""
 
 import http.client
 import json

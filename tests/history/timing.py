@@ -9,7 +9,7 @@ from itertools import accumulate
 from history import History
 from record import ETCD, Bank, Exchange, Fault
 
-# How long after a fault a session may still be infeasible, as for `lab run` in docs/lab.md.
+# How long after a fault a session may still be infeasible, as for `lab run` in docs/contributors/lab.md.
 GRACE_S = 2
 
 

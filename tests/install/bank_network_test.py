@@ -1,4 +1,4 @@
-"""Follows docs/dmz.md and docs/sftp.md on the mesh of docs/deploying.md."""
+"""Follows docs/banks/dmz.md and docs/banks/sftp.md on the mesh of docs/operators/deploying.md."""
 
 from pages import DESK_VARIABLES, EVERY_MACHINE, Load, PageTest, main
 

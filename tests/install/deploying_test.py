@@ -1,4 +1,4 @@
-"""Follows docs/deploying.md with the package, on ten machines made of namespaces."""
+"""Follows docs/operators/deploying.md with the package, on ten machines made of namespaces."""
 
 import json
 import re

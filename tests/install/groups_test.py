@@ -1,4 +1,4 @@
-"""Follows docs/groups.md with the package and Debian's etcd, and then replaces, renews and upgrades its members."""
+"""Follows docs/banks/groups.md with the package and Debian's etcd, then replaces, renews and upgrades its members."""
 
 from pages import CLIENT_VARIABLES, EVERY_MACHINE, Load, PageTest, main, steps_of
 

@@ -1,4 +1,4 @@
-"""Follows docs/hardening.md on the mesh of docs/deploying.md."""
+"""Follows docs/operators/hardening.md on the mesh of docs/operators/deploying.md."""
 
 from pages import DESK_VARIABLES, RELAYS, Load, PageTest, main
 

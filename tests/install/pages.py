@@ -39,7 +39,7 @@ PLACES = {
 }
 IN_TURN = ", one at a time"
 
-DESK_VARIABLES = "".join(re.findall(r"(?m)^export .*\n", (DOCS / "deploying.md").read_text()))
+DESK_VARIABLES = "".join(re.findall(r"(?m)^export .*\n", (DOCS / "operators/deploying.md").read_text()))
 CLIENT_VARIABLES = "set -a; [ ! -e /etc/relaymesh/folders.env ] || . /etc/relaymesh/folders.env; set +a\n"
 
 # Each sends `$file` to `$peer`. Nothing here repeats a request, so one refusal fails the test.
@@ -78,7 +78,8 @@ class Load:
 
 def steps_of(page: str, heading: str) -> list[tuple[str, str]]:
     """The place and the script of each step in a section."""
-    sections = re.split(r"(?m)^## ", (DOCS / f"{page}.md").read_text())
+    (file,) = DOCS.glob(f"*/{page}.md")
+    sections = re.split(r"(?m)^## ", file.read_text())
     (section,) = (text for text in sections if text.startswith(heading))
     steps = re.findall(r"(?ms)^\*\*([^\n]+):\*\*\n\n```sh\n(.*?)^```", section)
     assert steps and len(steps) == section.count("```sh"), "each script must say where it runs"

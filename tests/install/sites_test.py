@@ -1,4 +1,4 @@
-"""Follows docs/sites.md with the package and Debian's etcd: the set-up, and both drills under load."""
+"""Follows docs/banks/sites.md with the package and Debian's etcd: the set-up, and both drills under load."""
 
 from pages import CLIENT_VARIABLES, EVERY_MACHINE, Load, PageTest, main, steps_of
 

@@ -1,4 +1,4 @@
-"""Follows docs/upgrading.md: from the disks of a mesh of 0.2.0 to the package, and from there to a later release.
+"""Follows docs/operators/upgrading.md: from the disks of 0.2.0 to the package, and from there to a later release.
 
 mesh-0.2.0.tar.gz holds each machine's files as the package of 0.2.0 left them, with throwaway keys. It is never made
 again: every later release must open these very stores, maps, keys, receipts, ledger pages, cursors and hot folders.

@@ -1,4 +1,4 @@
-"""Follows the pages on renewing, backing up and replacing a machine, on the mesh of docs/deploying.md."""
+"""Follows the pages on renewing, backing up and replacing a machine, on the mesh of docs/operators/deploying.md."""
 
 import json
 import time

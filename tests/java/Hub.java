@@ -34,7 +34,7 @@ final class Hub {
   private Hub(String url, String folder) throws Exception {
     broker.setUseJmx(false);
     broker.setDataDirectory(folder);
-    // As docs/java.md asks for other releases, unless a test shows what the bridge does by itself.
+    // As docs/banks/java.md asks for other releases, unless a test shows what the bridge does by itself.
     PolicyEntry policy = new PolicyEntry();
     policy.setUsePrefetchExtension(Boolean.getBoolean("extends"));
     broker.setDestinationPolicy(new PolicyMap());

@@ -69,7 +69,7 @@ class Hub:
 
 
 class Bridge:
-    """On the queue `payments`, as docs/java.md starts it."""
+    """On the queue `payments`, as docs/banks/java.md starts it."""
 
     def __init__(self, test: TwoBanks, direction: str, bank: Bank, hub: Hub, **more: object) -> None:
         self._test, self._folder = test, test.folder()

@@ -1,4 +1,4 @@
-"""Checks the code against the layers that docs/architecture.md lists."""
+"""Checks the code against the layers that docs/contributors/architecture.md lists."""
 
 import re
 import unittest
@@ -6,7 +6,8 @@ from functools import cache
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-ROWS = re.findall(r"^\| `(?:src|tools)/([\w/]+)/` \|([^|]*)\|", (ROOT / "docs/architecture.md").read_text(), re.M)
+PAGE = (ROOT / "docs/contributors/architecture.md").read_text()
+ROWS = re.findall(r"^\| `(?:src|tools)/([\w/]+)/` \|([^|]*)\|", PAGE, re.M)
 USES: dict[str, list[str]] = {layer: re.findall(r"`([\w/]+)`", uses) for layer, uses in ROWS}
 SOURCES = {str(path.relative_to(ROOT / top)): path for top in ("src", "tools")
            for path in (ROOT / top).glob("*/**/*") if path.suffix in (".h", ".cc")}

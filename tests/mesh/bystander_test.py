@@ -62,7 +62,7 @@ class BystanderTest(MeshTest):
             own, shared = (lab.gateway(bank).session(to)["bytes"] for to in (peer, "rogue"))
             self.assertLess(own["control"], 3000 * batches + 5000 * seconds, "the honest banks' own session")
             self.assertLess(shared["control"], 300_000 + 15_000 * seconds, "a session that the bank has not used")
-        # docs/wire.md allows one bank 32 MiB of records, 8 of plans and 64 of symbols. An idle node takes 5.
+        # wire.md allows one bank 32 MiB of records, 8 of plans and 64 of symbols. An idle node takes 5.
         self.assertLess(max(most_heap.values()), 120e6, most_heap)
 
     def test_a_relay_that_hoards_or_spreads_rumours_stops_no_session(self) -> None:

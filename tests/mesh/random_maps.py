@@ -27,7 +27,7 @@ from pathlib import Path
 
 from fixture import Lab, Workload, eventually, relaymesh
 
-# From docs/failures.md.
+# From docs/contributors/failures.md.
 TO_NOTICE_S = 3
 TO_RECOVER_S = 2
 LONGEST_STALL_S = 10

@@ -1,4 +1,4 @@
-// Members that join and leave: rules 3, 5, 6, 9 and 10 of docs/replication.md, for one shard.
+// Members that join and leave: rules 3, 5, 6, 9 and 10 of docs/contributors/replication.md, for one shard.
 //
 // group.cc shows that nothing confirmed is lost if each term follows the latest record that has served. This shows that
 // it does while the roster changes. Copies are left out, so any member of a roster may claim. The register may give any

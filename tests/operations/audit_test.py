@@ -1,4 +1,4 @@
-"""docs/auditing.md: a bundle outlives names and keys, and an altered one is refused."""
+"""docs/banks/auditing.md: a bundle outlives names and keys, and an altered one is refused."""
 
 import json
 import subprocess

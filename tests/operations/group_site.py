@@ -1,4 +1,4 @@
-"""The machines of bank a, whose lone gateway is in a lab, as docs/groups.md sets them up over an etcd with TLS."""
+"""The machines of bank a, whose lone gateway is in a lab, as docs/banks/groups.md sets them up over etcd with TLS."""
 
 import re
 import shutil

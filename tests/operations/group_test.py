@@ -1,4 +1,4 @@
-"""docs/groups.md, step by step: a lone gateway that is stopped becomes a group, and members come and go."""
+"""docs/banks/groups.md, step by step: a lone gateway that is stopped becomes a group, and members come and go."""
 
 import datetime
 import os
@@ -68,7 +68,7 @@ class GroupTest(GroupSite):
         return [path for path in folder.glob("*.data-*") if batch in path.read_bytes()]
 
     def read_from_an_owner(self, number: int) -> Answer:
-        """Damage moves the shard. If that outlasts the member's patience, docs/api.md has the client ask again."""
+        """Damage moves the shard. If that outlasts the member's patience, api.md has the client ask again."""
         answers: list[Answer] = []
 
         def is_served() -> bool:

@@ -1,4 +1,4 @@
-"""docs/operating.md: after an outage and a restart of the coordinator, the command and the dashboard tell of it."""
+"""docs/operators/operating.md: after an outage and a coordinator's restart, the command and dashboard tell of it."""
 
 import json
 import re

@@ -1,4 +1,4 @@
-"""docs/operating.md: a hub's lesser peers share their series, but for those that an alert must name."""
+"""docs/operators/operating.md: a hub's lesser peers share their series, but for those that an alert must name."""
 
 from pathlib import Path
 

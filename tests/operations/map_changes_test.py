@@ -1,4 +1,4 @@
-"""Each change that docs/operating.md lists, made under load with no restart."""
+"""Each change that docs/operators/operating.md lists, made under load with no restart."""
 
 import json
 import os

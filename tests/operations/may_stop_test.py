@@ -1,4 +1,4 @@
-"""docs/operating.md: the operator asks before a relay stops, and sees who is one failure from refusal."""
+"""docs/operators/operating.md: the operator asks before a relay stops, and sees who is one failure from refusal."""
 
 import os
 import signal

@@ -36,7 +36,7 @@ class PrometheusTest(MeshTest):
     def test_rules_are_valid_fire_when_they_should_and_are_explained(self) -> None:
         self.promtool("check", "rules", RULES)
         self.promtool("test", "rules", ROOT / "tests" / "operations" / "alert_cases.yml")
-        explained = re.findall(r"^\| `([A-Z]\w+)` \|", (ROOT / "docs" / "operating.md").read_text(), re.M)
+        explained = re.findall(r"^\| `([A-Z]\w+)` \|", (ROOT / "docs/operators/operating.md").read_text(), re.M)
         self.assertEqual(re.findall(r"alert: (\w+)", RULES.read_text()), explained)
 
     def test_scrapes_every_role(self) -> None:

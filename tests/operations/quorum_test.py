@@ -1,4 +1,4 @@
-"""docs/quorum.md on a running mesh."""
+"""docs/operators/quorum.md on a running mesh."""
 
 import os
 import shutil

@@ -1,4 +1,4 @@
-"""The recipes of docs/operating.md for policy, price sheets, commits and what-ifs, through the real commands."""
+"""The recipes of docs/operators/operating.md for policy, price sheets, commits and what-ifs, with real commands."""
 
 import csv
 import json

@@ -21,7 +21,7 @@ constexpr Nodes kFrom = 1;
 constexpr Nodes kTo = 2;
 constexpr size_t kBanks = 2;
 
-// From docs/failures.md.
+// From docs/contributors/failures.md.
 constexpr Duration kToNotice = 3s;
 constexpr Duration kToRecover = 2s;
 constexpr Duration kToRefuseIfCongested = 23s;

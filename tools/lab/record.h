@@ -55,7 +55,7 @@ struct Activity {
   std::vector<uint64_t> launched_bytes;
 };
 
-/// What holds a session back, from now until its next such note. docs/lab.md has the words.
+/// What holds a session back, from now until its next such note. docs/contributors/lab.md has the words.
 struct Hold {
   double at_ms = 0;
   SessionIndex session = 0;

@@ -6,7 +6,7 @@
 #include "base/buffer.h"
 
 // Splits XML into markup and values, and is exact for any other bytes too. This decides what a size on the wire can
-// reveal, so nothing here may depend on more of a value than its length and class: see docs/compression.md.
+// reveal, so nothing here may depend on more of a value than its length and class: see docs/banks/compression.md.
 
 namespace relaymesh::custody::markup {
 

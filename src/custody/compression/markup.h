@@ -7,7 +7,7 @@
 struct ZSTD_CDict_s;
 
 // Frames in which zstd sees only markup, and each value takes a size that follows from its length and class.
-// docs/compression.md gives the layout.
+// docs/banks/compression.md gives the layout.
 
 namespace relaymesh::custody::markup {
 

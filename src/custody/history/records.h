@@ -4,7 +4,8 @@
 #include "custody/receipts/signed_head.h"
 #include "store/segments.h"
 
-// The framing of the journal's records, and the fields that they share with slices. docs/storage.md lists their fields.
+// The framing of the journal's records, and the fields that they share with slices. docs/contributors/storage.md lists
+// their fields.
 
 namespace relaymesh::custody {
 

@@ -6,7 +6,8 @@
 #include "custody/history/records.h"
 
 // Older entries lie on the disk in slices, which are written once and stored as a batch's bytes are. A slice is some
-// pages, parity and then their summary. A start reads only the summaries. docs/storage.md gives the layout.
+// pages, parity and then their summary. A start reads only the summaries. docs/contributors/storage.md gives the
+// layout.
 
 namespace relaymesh::custody {
 

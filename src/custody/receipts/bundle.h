@@ -6,7 +6,7 @@
 #include "custody/receipts/receipt_query.h"
 
 // What a bank hands to its auditor. Lines of JSON: a header with the map's keys, and then for each of the bank's
-// possible sessions some pages, each of receipts and the gateway's seal. docs/auditing.md gives the fields.
+// possible sessions some pages, each of receipts and the gateway's seal. docs/banks/auditing.md gives the fields.
 
 namespace relaymesh::custody {
 

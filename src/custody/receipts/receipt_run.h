@@ -4,7 +4,7 @@
 #include "custody/receipts/receipt_query.h"
 
 // A run holds the receipts of consecutive batches in a tenth of the room: their labels, and a proof only for the last
-// under each signed head. docs/storage.md gives the layout.
+// under each signed head. docs/contributors/storage.md gives the layout.
 
 namespace relaymesh::custody {
 

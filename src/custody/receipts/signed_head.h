@@ -5,7 +5,7 @@
 #include "custody/fate.h"
 #include "network/map.h"
 
-// What the two banks of a session sign. docs/storage.md gives the bytes.
+// What the two banks of a session sign. docs/contributors/storage.md gives the bytes.
 
 namespace relaymesh::custody {
 

@@ -52,7 +52,7 @@ struct LinkAccount {
 
 /// One end of a link, from its handshake to its end: frames in order over paced, sealed datagrams. It has no socket and
 /// no clock. After any call that is not const, call `poll` until it gives nothing, and again at `wake_at()`.
-/// docs/links.md has the model.
+/// docs/contributors/links.md has the model.
 class Connection {
  public:
   struct Ending {

@@ -7,7 +7,7 @@
 
 // The datagrams that make a link: a signed exchange of X25519 shares, after a cookie. Each ends in a MAC under the
 // pair's secret, and nothing is kept or computed for a caller until it has returned a fresh cookie under that MAC.
-// docs/links.md gives the layouts.
+// docs/contributors/links.md gives the layouts.
 
 namespace relaymesh::io {
 

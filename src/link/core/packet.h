@@ -8,7 +8,7 @@
 #include "crypto/siv.h"
 #include "link/datagrams.h"
 
-// The datagrams of a link that is up. docs/links.md gives the layouts.
+// The datagrams of a link that is up. docs/contributors/links.md gives the layouts.
 
 namespace relaymesh::io {
 

@@ -5,7 +5,7 @@
 namespace relaymesh::io {
 
 /// A link's congestion control. It sends at the rented rate until the path fails to carry that, and from then on by
-/// CUBIC (RFC 9438), with the window paced over the round trip. docs/links.md has the model.
+/// CUBIC (RFC 9438), with the window paced over the round trip. docs/contributors/links.md has the model.
 class RateControl {
  public:
   /// Rates are in IP bytes a second.

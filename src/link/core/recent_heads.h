@@ -9,7 +9,7 @@ namespace relaymesh::io {
 
 /// Header compression for one direction of a link. A small frame mostly repeats the route, plan and clock of an earlier
 /// one, so it names that one and leaves out the bytes that are the same. Each end keeps one of these, and passes every
-/// frame through it in order. docs/links.md gives the layout.
+/// frame through it in order. docs/contributors/links.md gives the layout.
 class RecentHeads {
  public:
   /// What a frame grows by if it repeats nothing.

@@ -6,8 +6,8 @@
 
 #include "crypto/identity.h"
 
-// How the audit log's lines are chained and signed, and the heads that are kept beside it. docs/audit-log.md has the
-// formats.
+// How the audit log's lines are chained and signed, and the heads that are kept beside it. docs/banks/audit-log.md has
+// the formats.
 
 namespace relaymesh::node {
 

@@ -6,7 +6,7 @@
 #include "crypto/identity.h"
 #include "node/hsm/pin.h"
 
-// Keys that a `pkcs11:` URI names. docs/hsm.md says what each puts on the token. Every call blocks.
+// Keys that a `pkcs11:` URI names. docs/banks/hsm.md says what each puts on the token. Every call blocks.
 
 namespace relaymesh::node {
 

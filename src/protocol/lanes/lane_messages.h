@@ -7,7 +7,7 @@
 
 // How a session's channels share one transport. Each opening of a channel is a *lane*, with a number that rises
 // within the handshake. Lane zero is the unnamed channel's first, and until a named one opens it has the transport to
-// itself, with none of these messages. docs/wire.md gives the layouts.
+// itself, with none of these messages. docs/contributors/wire.md gives the layouts.
 
 namespace relaymesh::protocol {
 

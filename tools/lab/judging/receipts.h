@@ -3,7 +3,7 @@
 #include "lab/banks/payload.h"
 #include "lab/record.h"
 
-// Receipts, checked as docs/storage.md describes them, with none of the code that makes them.
+// Receipts, checked as docs/contributors/storage.md describes them, with none of the code that makes them.
 
 namespace relaymesh::lab {
 

@@ -2,7 +2,7 @@ package org.relaymesh;
 
 import java.io.IOException;
 
-/** What ends a call, once repeating it is of no more use. The codes of the gateway's refusals are in docs/api.md. */
+/** What ends a call, once repeating it is of no more use. The codes of the gateway's refusals are in docs/banks/api.md. */
 public final class GatewayException extends IOException {
   /** The call's patience ran out. It may have had its effect, and is safe to repeat. */
   public static final String UNAVAILABLE = "unavailable";

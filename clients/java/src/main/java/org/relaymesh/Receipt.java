@@ -18,7 +18,7 @@ import java.util.TreeMap;
 
 /**
  * Both banks' signed word that one sent a batch and the other stored it. Its proof has been followed from the batch to
- * the head that was signed, so {@link #verify} vouches for all that it says. docs/storage.md has the format.
+ * the head that was signed, so {@link #verify} vouches for all that it says. docs/contributors/storage.md has the format.
  */
 public final class Receipt {
   /** The first byte of each kind of hashed input. */

@@ -9,7 +9,7 @@ import java.security.KeyFactory;
 import java.security.Signature;
 import java.security.spec.X509EncodedKeySpec;
 
-/** Bytes as the banks hash and sign them. docs/storage.md has the formats. */
+/** Bytes as the banks hash and sign them. docs/contributors/storage.md has the formats. */
 final class Signed {
   /** What X.509 puts before the 32 bytes of an Ed25519 key. */
   private static final String KEY_PREFIX = "302a300506032b6570032100";

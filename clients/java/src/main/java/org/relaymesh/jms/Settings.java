@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Properties;
 import org.relaymesh.Gateway;
 
-/** A bridge's settings file. docs/java.md describes each key. */
+/** A bridge's settings file. docs/banks/java.md describes each key. */
 record Settings(boolean isOutbound, Gateway gateway, String peer, String channel, String queue, String failedQueue,
                 String positionQueue, String name, Duration leaseTerm, int maxBytes, boolean stoppable,
                 Broker broker) {
