@@ -388,3 +388,11 @@ These verdicts are by the change's author.
 
 `LimpingRelay.*` passed without the audits that they test, since their links were narrow enough to be closed as silent. They now use a link at 2% and a reserve of 1 Mbit/s, with a limit of 2 s for both.
 Without the audits the bursts take 10.1 and 12.7 s, and with them 1.3 and 1.0.
+
+## Tests that raced a reload
+
+`test_each_refusal_has_its_cause_and_a_withdrawal_reaches_open_connections` failed in CI, in both builds. It polled with a certificate while a reload withdrew it.
+A reload closes the connection of a request that is open under withdrawn credentials, as the manual says, so the poll can meet that in place of a `401`.
+Those steps alone, 300 times on a busy machine, ended 56 times in `RemoteDisconnected`. Two tests of `access_test.py` had the same race.
+
+All three now wait for the node's log to say that the reload has ended, and ask once. Before, the refusal could come at any time in the next two minutes.

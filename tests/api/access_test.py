@@ -78,9 +78,6 @@ class AccessTest(TwoBanks):
                                           capture_output=True).returncode == 0, "it was ready")
         return file
 
-    def reload(self, name: str) -> None:
-        os.kill(self.lab.nodes()[name]["pid"], signal.SIGHUP)
-
     def test_each_scope_is_refused_everything_outside_it(self) -> None:
         for name, routes in (("bank-a", GATEWAY_ROUTES), ("coordinator", COORDINATOR_ROUTES)):
             scopes = set().union(*routes.values())
@@ -98,15 +95,15 @@ class AccessTest(TwoBanks):
         file = self.give_tokens("bank-a", [f"payments send {secret('old')}"])
         self.assertFalse(opens("new"))
         file.write_text(f"payments send {secret('old')}\npayments send {secret('new')}\n")
-        self.reload("bank-a")
-        eventually(lambda: opens("new"), "the new token worked")
+        self.lab.reload("bank-a")
+        self.assertTrue(opens("new"))
         file.write_text("payments sned")
-        self.reload("bank-a")
-        eventually(lambda: b"credentials_reload_failed 1" in self.a.curl("GET", "/metrics").body, "it was reported")
+        self.lab.reload("bank-a", "credentials_not_reloaded")
+        self.assertIn(b"credentials_reload_failed 1", self.a.curl("GET", "/metrics").body)
         self.assertTrue(opens("old") and opens("new"))
         file.write_text(f"payments send {secret('new')}\n")
-        self.reload("bank-a")
-        eventually(lambda: not opens("old"), "the old token was withdrawn")
+        self.lab.reload("bank-a")
+        self.assertFalse(opens("old"))
         self.assertTrue(opens("new"))
 
     def test_a_withdrawn_token_ends_its_open_requests_and_no_others(self) -> None:
@@ -122,8 +119,8 @@ class AccessTest(TwoBanks):
         stolen, kept = open_poll("stolen"), open_poll("kept")
         self.assertEqual(self.b.curl("GET", "/v1/peers", token=secret("stolen")).status, 200)
         file.write_text(f"kept read {secret('kept')}\n")
-        self.reload("bank-b")
-        eventually(lambda: self.b.curl("GET", "/v1/peers", token=secret("stolen")).status == 401, "it was withdrawn")
+        self.lab.reload("bank-b")
+        self.assertEqual(self.b.curl("GET", "/v1/peers", token=secret("stolen")).status, 401)
         self.send("later", b"pay 100")
         self.assertEqual(kept.getresponse().read(), b"pay 100")
         # Under load, the reload may come before the poll has been read.
@@ -214,7 +211,7 @@ class AccessTest(TwoBanks):
         self.restart("bank-a", tls_certificate_file=certificate, tls_key_file=key)
         eventually(lambda: days_left() == 2, "the first certificate was served")
         issue(30)
-        self.reload("bank-a")
+        self.lab.reload("bank-a")
         eventually(lambda: days_left() == 30, "the second certificate was served")
         served = ssl.get_server_certificate(("127.0.0.1", int(url.rpartition(":")[2])))
         self.assertEqual(served.split(), certificate.read_text().split())

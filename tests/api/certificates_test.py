@@ -3,8 +3,6 @@
 import http.client
 import itertools
 import json
-import os
-import signal
 import ssl
 import subprocess
 import time
@@ -115,9 +113,6 @@ class CertificatesTest(MeshTest):
         body = answer.read()
         return f"{answer.status} {json.loads(body)['message']}" if answer.status >= 400 else str(answer.status)
 
-    def reload(self) -> None:
-        os.kill(self.lab.nodes()[self.name]["pid"], signal.SIGHUP)
-
     def test_each_refusal_has_its_cause_and_a_withdrawal_reaches_open_connections(self) -> None:
         good, pinned = self.issue("pay ments"), self.issue("pinned")
         self.serve("a", "payments send certificate-name:pay%20ments\n"
@@ -144,12 +139,12 @@ class CertificatesTest(MeshTest):
         old, renewed = self.connect(good), self.connect(self.issue("pay ments"))
         self.assertEqual((self.ask(old), self.ask(renewed)), ("200", "200"))
         self.revoke(good)
-        self.reload()
-        eventually(lambda: "revoked" in self.ask(old), "the old certificate was refused")
+        self.lab.reload("a")
+        self.assertIn("revoked", self.ask(old))
         self.assertEqual(self.ask(renewed), "200")
         self.tokens.write_text("")
-        self.reload()
-        eventually(lambda: "no scope" in self.ask(renewed), "the name was withdrawn")
+        self.lab.reload("a")
+        self.assertIn("no scope", self.ask(renewed))
 
     def test_every_list_counts_for_every_certificate_of_the_chain(self) -> None:
         root = self.authority
@@ -158,14 +153,12 @@ class CertificatesTest(MeshTest):
         client = Issued(self.files, "payments", issuer)
         client.file.write_bytes(client.file.read_bytes() + issuer.pem + middle.pem)
         self.serve("a", "payments send certificate-name:payments\n")
-        log = Path(self.lab.nodes()["a"]["log"])
 
         def answer_with(*lists: bytes, trusting: bytes = root.pem, event: str = "credentials_reloaded") -> str:
-            connection, before = self.connect(client), log.read_text().count(event)
+            connection = self.connect(client)
             (self.files / "crl").write_bytes(b"".join(lists))
             root.file.write_bytes(trusting)
-            self.reload()
-            eventually(lambda: log.read_text().count(event) > before, event)
+            self.lab.reload("a", event)
             root.file.write_bytes(root.pem)
             return self.ask(connection)
 
@@ -196,12 +189,9 @@ class CertificatesTest(MeshTest):
         self.assertRegex(answer_with(clean, issuer.list(3, {}, base=2), event="credentials_not_reloaded"), "401")
 
     def install(self, lists: bytes, trusting: bytes) -> None:
-        log = Path(self.lab.nodes()[self.name]["log"])
-        before = log.read_text().count("credentials_reloaded")
         (self.files / "crl").write_bytes(lists)
         self.authority.file.write_bytes(trusting)
-        self.reload()
-        eventually(lambda: log.read_text().count("credentials_reloaded") > before, "it read them")
+        self.lab.reload(self.name)
 
     def test_an_old_keys_list_spares_the_new_keys_client_of_the_same_number(self) -> None:
         old, new = self.authority, Issued(self.files, "authority", since=-5)

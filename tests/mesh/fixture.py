@@ -13,6 +13,7 @@ import csv
 import http.client
 import json
 import os
+import signal
 import subprocess
 import tempfile
 import time
@@ -202,6 +203,13 @@ class Lab:
     def fault(self, action: str, target: str, *argument: str) -> list[str]:
         """Returns the nodes acted on."""
         return relaymesh("lab", "fault", "--dir", self.dir, action, target, *argument).stdout.splitlines()
+
+    def reload(self, name: str, outcome: str = "credentials_reloaded") -> None:
+        """Returns once the node has logged that outcome. Until then it may hang up on a request that it disowns."""
+        node = self.nodes()[name]
+        before = Path(node["log"]).read_text().count(outcome)
+        os.kill(node["pid"], signal.SIGHUP)
+        eventually(lambda: Path(node["log"]).read_text().count(outcome) > before, f"{name} logged {outcome}")
 
     def meters(self) -> Any:
         return json.loads(relaymesh("lab", "meters", "--dir", self.dir).stdout)
