@@ -396,3 +396,16 @@ A reload closes the connection of a request that is open under withdrawn credent
 Those steps alone, 300 times on a busy machine, ended 56 times in `RemoteDisconnected`. Two tests of `access_test.py` had the same race.
 
 All three now wait for the node's log to say that the reload has ended, and ask once. Before, the refusal could come at any time in the next two minutes.
+
+## A kill before a lost cursor
+
+`api_folders_in_groups` kills the receiving folders, and then removes or restores their cursor. Once in CI, and once in 65 such faults here, the files never came.
+Our first guess was the shared syncs, which the hot folders do not use. The kill had landed between a claim and the moves into the inbox. Only the lost cursor knew that those files were not shown, so they were rightly [in doubt](files-in-doubt.md), and nobody settled them.
+
+| Option | Verdict |
+|---|---|
+| The product trusts a file that is still staged | A backup of the private folder has staged files too, which may have been imported since |
+| The test stops the folders by SIGTERM, or waits until all files are in view | It would no longer kill them at work |
+| The test says `again`, but only if every file in doubt was still staged at the kill | Chosen. Any other doubt still fails the test, and each file must still come once and in order |
+
+With the moves slowed and the kill aimed at them, the old test failed at its first fault under both rules. The new one passed 24 faults, and settled 18 of them.

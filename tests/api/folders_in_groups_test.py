@@ -1,17 +1,19 @@
 """Hot folders between two groups, under each rule, with an importer and a `chmod` job at work through random faults."""
 
+import json
 import os
 import random
+import re
 import subprocess
 import threading
 import unittest
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 
 from banks import Bank, contents_of, drop_file, mark_done
-from fixture import PROGRAM, MeshTest, eventually, parallel_paths
+from fixture import PROGRAM, MeshTest, eventually, parallel_paths, relaymesh
 
 SEED = int(os.environ.get("SEED", "1"))
 FILES_IN_ROUND = 9
@@ -30,6 +32,8 @@ class FoldersInGroupsTest(MeshTest):
         self.dropped: list[tuple[str, bytes]] = []
         self.imported: list[tuple[str, bytes]] = []
         self.importing, self.ended = threading.Lock(), threading.Event()
+        self.jobs: list[Future[None]] = []
+        self.log = self.enterContext((self.root / "log").open("ab", buffering=0))
 
     def stop_folders(self, bank: str) -> None:
         if bank in self.folders:
@@ -38,10 +42,11 @@ class FoldersInGroupsTest(MeshTest):
 
     def restart_folders(self, bank: str) -> None:
         self.stop_folders(bank)
+        self.log.write(f"The folders of {bank} start.\n".encode())
         members = self.members[bank]
         environment = {**members[0].environment, "RELAYMESH_GATEWAY": ",".join(member.api for member in members)}
         self.folders[bank] = subprocess.Popen([PROGRAM, "folders", self.root / bank, *self.options[bank]],
-                                              env=environment, stderr=subprocess.DEVNULL)
+                                              env=environment, stderr=self.log)
         self.addCleanup(self.stop_folders, bank)
 
     def drop_some(self) -> None:
@@ -73,10 +78,22 @@ class FoldersInGroupsTest(MeshTest):
         with self.importing:
             eventually(lambda: self.collected() == len(self.imported), "the imported files were collected")
             self.stop_folders("b")
+            unshown = {int(path.name[:12]) for path in self.cursor.parent.glob("[0-9]" * 12 + "-*")}
             self.cursor.unlink() if backup is None else self.cursor.write_bytes(backup)
             self.restart_folders("b")
-            eventually(lambda: self.cursor.exists() and f'"seq":{len(self.dropped)},' in self.cursor.read_text(),
-                       "the cursor caught up")
+            eventually(lambda: self.has_caught_up(unshown), "the cursor caught up")
+
+    def has_caught_up(self, unshown: set[int]) -> bool:
+        """Only the lost cursor knew that these files had not come into view. If they were claimed before the kill, they
+        are rightly in doubt, and the staff ask for them. Any other doubt must end by itself."""
+        if not self.cursor.exists():
+            return False
+        cursor = json.loads(self.cursor.read_text())
+        doubts = {seq for first, last in cursor["in_doubt"] for seq in range(first, last + 1)}
+        if doubts and doubts <= unshown:
+            relaymesh("files", "settle", self.root / "b", "a", "again", "--all")
+            unshown.clear()
+        return not doubts and cursor["seq"] == len(self.dropped)
 
     def fail_owner(self, bank: str) -> None:
         members = self.members[bank]
@@ -97,15 +114,31 @@ class FoldersInGroupsTest(MeshTest):
     def await_imports(self, but: int = 0) -> None:
         def have_come() -> bool:
             self.assertEqual(list(self.root.glob("a/failed/b/*")), [])
+            for job in self.jobs:
+                if job.done():
+                    job.result()
             return len(self.imported) >= len(self.dropped) - but
 
         eventually(have_come, "the files were imported", pause_s=0.005)
 
+    def describe(self) -> str:
+        files = sorted(str(path.relative_to(self.root)) for path in self.root.glob("?/*/**/*")
+                       if path.is_file() and not {"sent", "receipts", "done"} & set(path.parts))
+        log = [line for line in (self.root / "log").read_text().splitlines() if not re.search("file_(rec|sent)", line)]
+        return "\n".join([f"Imported {len(self.imported)} of {len(self.dropped)}.", *files, *log[-30:]])
+
     def check(self, rule: str) -> None:
+        try:
+            self.run_faults(rule)
+        except Exception as error:
+            error.add_note(self.describe())
+            raise
+
+    def run_faults(self, rule: str) -> None:
         self.random, self.options["b"] = random.Random(f"{SEED} {rule}"), ["--collect", rule]
         pool = self.enterContext(ThreadPoolExecutor())
         self.addCleanup(self.ended.set)
-        jobs = [pool.submit(self.keep_importing, rule), pool.submit(self.keep_changing_modes)]
+        self.jobs = [pool.submit(self.keep_importing, rule), pool.submit(self.keep_changing_modes)]
         for bank in "ab":
             self.restart_folders(bank)
         self.drop_some()
@@ -122,7 +155,7 @@ class FoldersInGroupsTest(MeshTest):
         eventually(lambda: self.collected() == len(self.dropped), "all were collected")
         eventually(lambda: len(list(self.root.glob("a/sent/b/*"))) == len(self.dropped), "all were filed")
         self.ended.set()
-        for job in jobs:
+        for job in self.jobs:
             job.result()
         self.assertEqual(contents_of(self.inbox), {})
         # Each rule finds its files ready at another moment.
