@@ -23,21 +23,21 @@ Status write_store(store::Disk& disk, Side side, uint64_t names, const Bank& fro
   RM_ASSIGN(const std::unique_ptr<Books> books, Books::load(disk, packer.segments()));
   books->set_owner((side == Side::kOutbox ? from : to).name);
   Book& book = books->book({side, (side == Side::kOutbox ? to : from).name});
-  const auto sign = [&](Claim claim) {
-    return Statement{claim, from.name, to.name, book.chain().end().head()}.sign((claim == Claim::kSent ? from : to).key,
-                                                                                {}, WallTime());
+  const auto sign = [&](StatementKind claim) {
+    return Statement{claim, from.name, to.name, book.chain().end().head()}.sign(
+        (claim == StatementKind::kSent ? from : to).key, {}, WallTime());
   };
   const crypto::Digest empty = crypto::sha256({});
   for (uint64_t seq = 1; seq <= names; ++seq) {
     book.append({.id = fmt::format("old-payment-{:010}", seq), .sha256 = empty}, nullptr);
     if (seq % kBatchesForEachHead != 0 && seq != names) continue;
-    book.add_head({seq, sign(Claim::kStored), sign(Claim::kSent)});
+    book.add_head({seq, sign(StatementKind::kStored), sign(StatementKind::kSent)});
     book.collect(seq, {});
     book.expire(seq);
     if (seq - book.chain().archived() > 2 * kMostSlicePages * kMostPageEntries) RM_TRY(packer.archive(book, seq - 1));
     books->take_changes();
   }
-  if (side == Side::kOutbox) books->outbox(to.name).set_mark({names, sign(Claim::kCollected)});
+  if (side == Side::kOutbox) books->outbox(to.name).set_mark({names, sign(StatementKind::kCollected)});
   RM_TRY(packer.sync());
   RM_TRY(store::Journal::create(disk, books->snapshot()));
   return {};

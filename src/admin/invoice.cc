@@ -165,7 +165,8 @@ std::function<UnknownTime::Bound(const BillKey&)> unknown_by_line(const UnknownT
   };
 }
 
-Comparison compare(const Invoice& invoice, const Bill& ledger, const network::Network& network, const Terms& terms) {
+InvoiceComparison compare(const Invoice& invoice, const Bill& ledger, const network::Network& network,
+                          const Terms& terms) {
   const Judge judge(invoice, network, terms);
   std::vector<Verdict> verdicts;
   for (const auto& [key, line] : invoice.lines) {
@@ -180,7 +181,7 @@ Comparison compare(const Invoice& invoice, const Bill& ledger, const network::Ne
   network::TableWriter table({"day", "from", "to", "finding", "invoiced_bytes", "ledger_bytes", "invoiced_dollars",
                               "ledger_dollars", "over_billed_dollars", "rejected_bytes", "rejected_dollars",
                               "description"});
-  Comparison result{.lines = verdicts.size()};
+  InvoiceComparison result{.lines = verdicts.size()};
   for (const Verdict& verdict : verdicts) {
     const double unexplained = verdict.dollars - verdict.counted.dollars - verdict.unknown_dollars;
     const double over_billed = verdict.is_disputed() ? std::max(unexplained, 0.0) : 0;

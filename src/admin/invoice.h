@@ -19,7 +19,7 @@ struct Terms {
   std::function<UnknownTime::Bound(const BillKey&)> unknown = [](const BillKey&) { return UnknownTime::Bound(); };
 };
 
-struct Comparison {
+struct InvoiceComparison {
   std::string csv;
   size_t lines = 0;
   size_t disputed_lines = 0;
@@ -37,6 +37,7 @@ std::function<UnknownTime::Bound(const BillKey&)> unknown_by_line(const UnknownT
                                                                   const network::Network& network, Period period);
 
 /// `ledger` is grouped by link, and by day if the invoice is. An invoice with no dollars is priced as the ledger is.
-Comparison compare(const Invoice& invoice, const Bill& ledger, const network::Network& network, const Terms& terms);
+InvoiceComparison compare(const Invoice& invoice, const Bill& ledger, const network::Network& network,
+                          const Terms& terms);
 
 }  // namespace relaymesh::admin

@@ -90,7 +90,7 @@ Status check_invoice(BillOptions& options, Period period) {
   const admin::Terms terms{options.tolerance_percent, options.allowance_mb * 1e6 * days,
                            options.metered == "ip",   options.agreed_fees,
                            findings.members,          admin::unknown_by_line(findings.unknown, network, period)};
-  const admin::Comparison result = admin::compare(invoice, bill, network, terms);
+  const admin::InvoiceComparison result = admin::compare(invoice, bill, network, terms);
   RM_TRY(write_csv(options, result.csv));
   fmt::print(stderr,
              "From {} to {}: invoiced ${:.4f}, ledger ${:.4f}.\n"

@@ -28,7 +28,7 @@ struct FilesOptions {
   bool all = false;
   bool outgoing = false;
 
-  [[nodiscard]] bank::Inbox inbox() const { return bank::Inbox::of_hot_folders(root, peer); }
+  [[nodiscard]] bank::InboxFolders inbox() const { return bank::InboxFolders::of_hot_folders(root, peer); }
 };
 
 /// The files that have left the inbox, without those that have been settled already.
@@ -39,12 +39,12 @@ struct GoneFiles {
 };
 
 Result<GoneFiles> find_gone(const FilesOptions& options) {
-  const bank::Inbox inbox = options.inbox();
+  const bank::InboxFolders inbox = options.inbox();
   // A request goes only after the cursor has it.
   const auto own_files = bank::list_numbered(inbox.own).value_or(std::vector<bank::NumberedFile>());
   RM_ASSIGN(const auto cursor, bank::load_cursor(inbox.cursor()));
   if (!cursor) return fail("{} has no hot folders that receive from {}", options.root, options.peer.label());
-  RM_ASSIGN(bank::Inbox::Survey survey, inbox.survey(cursor->unread - cursor->in_doubt));
+  RM_ASSIGN(bank::InboxFolders::Survey survey, inbox.survey(cursor->unread - cursor->in_doubt));
   for (const bank::NumberedFile& file : own_files) {
     if (file.separator == bank::kRequest) survey.absent -= file.number;
   }
@@ -114,11 +114,11 @@ Status settle_vanished(const FilesOptions& options, std::string_view request) {
 }
 
 /// The root of hot folders, or what `receive` or `receive --all` was given.
-Result<bank::Inbox> find_inbox(const FilesOptions& options) {
+Result<bank::InboxFolders> find_inbox(const FilesOptions& options) {
   const fs::path root = options.root;
-  for (const bank::Inbox& inbox :
-       {bank::Inbox::of_receive(root, options.peer), options.inbox(),
-        bank::Inbox::of_receive(root / bank::file_name_for(options.peer.label()), options.peer)}) {
+  for (const bank::InboxFolders& inbox :
+       {bank::InboxFolders::of_receive(root, options.peer), options.inbox(),
+        bank::InboxFolders::of_receive(root / bank::file_name_for(options.peer.label()), options.peer)}) {
     if (!bank::is_absent(inbox.cursor())) return inbox;
   }
   return fail("neither `receive` nor hot folders have received from {} in {}", options.peer.label(), options.root);
@@ -146,7 +146,7 @@ Status refuse_as_certain(const FilesOptions& options, const std::string& name) {
 }
 
 Status settle_incoming(const FilesOptions& options) {
-  RM_ASSIGN(const bank::Inbox inbox, find_inbox(options));
+  RM_ASSIGN(const bank::InboxFolders inbox, find_inbox(options));
   const bank::Doubts doubts(inbox);
   RM_ASSIGN(const bank::SeqSet unsettled, doubts.unsettled());
   const std::vector<std::string> names = doubts.names_of(unsettled, SIZE_MAX);

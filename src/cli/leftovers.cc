@@ -26,13 +26,13 @@ struct LeftoversOptions {
 /// A leftover that the group is not known to have.
 struct Doubt : Leftover {
   /// The group knows a batch that is named or awaited, and may lack only its bytes.
-  enum class Standing : uint8_t { kUnknown, kNamed, kAwaited };
+  enum class Knowledge : uint8_t { kUnknown, kNamed, kAwaited };
 
   std::string obstacle;  ///< To sending it.
-  Standing standing = Standing::kUnknown;
+  Knowledge knowledge = Knowledge::kUnknown;
   bool is_stopped = false;  ///< It will never go, so no later one waits for it.
 
-  [[nodiscard]] bool is_awaited() const { return standing == Standing::kAwaited; }
+  [[nodiscard]] bool is_awaited() const { return knowledge == Knowledge::kAwaited; }
 };
 
 bool is_outbound(const Leftover& one) { return one.side == custody::Side::kOutbox; }
@@ -152,16 +152,16 @@ Result<std::vector<Doubt>> sift(const LeftoversOptions& options, bank::Client& c
     for (const Leftover& one : session) {
       const Result<std::string> hash = hashes.map([&](Hashes& groups) { return groups[one.id]; });
       if (one.problem.empty() && awaited[one.id] == one.sha256) {
-        doubts.push_back({one, "", Doubt::Standing::kAwaited});
+        doubts.push_back({one, "", Doubt::Knowledge::kAwaited});
       } else if (std::string why = hash && hash->empty() ? why_stopped(one, known) : ""; !why.empty()) {
-        doubts.push_back({one, std::move(why), Doubt::Standing::kUnknown, true});
+        doubts.push_back({one, std::move(why), Doubt::Knowledge::kUnknown, true});
       } else if (hash != one.sha256) {
         known[one.id] = one.sha256;
         doubts.push_back({one, obstacle_to(one, hash)});
       } else if (has_bytes || !one.problem.empty()) {
         RM_TRY(gateway::remove_leftover(one));
       } else {
-        doubts.push_back({one, "", Doubt::Standing::kNamed});
+        doubts.push_back({one, "", Doubt::Knowledge::kNamed});
       }
     }
   }
@@ -239,7 +239,7 @@ Status send_one(bank::Client& client, const Doubt& doubt) {
   // The fork lasts until the last of them has come.
   if (!doubt.is_awaited() || submitted.code != "forked") RM_TRY(submitted.stop);
   // The answer to a repeat does not show that its bytes were taken.
-  return doubt.standing == Doubt::Standing::kUnknown ? gateway::remove_leftover(doubt) : Status();
+  return doubt.knowledge == Doubt::Knowledge::kUnknown ? gateway::remove_leftover(doubt) : Status();
 }
 
 Status send(const LeftoversOptions& options) {

@@ -108,7 +108,7 @@ class Receiver {
         progress_.clear();
         return print_path(file, begin);
       };
-      const bank::Inbox inbox = bank::Inbox::of_receive(folder, peer);
+      const bank::InboxFolders inbox = bank::InboxFolders::of_receive(folder, peer);
       RM_ASSIGN(auto opened,
                 bank::Collector::open(client_, peer, inbox, bank::Collected::kOnceSaved, print, room_in_output));
       using Leasing = bank::Collector::Leasing;

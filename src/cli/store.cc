@@ -67,13 +67,13 @@ bool has_no_peer(store::Disk& copy) {
 
 Result<Stores> open_lone_stores(const store::DiskPtr& folder) {
   Stores stores;
-  Result<custody::Parts> named = custody::read_parts(*folder);
-  if (const std::optional<custody::Parts> guessed = named ? std::nullopt : custody::guess_parts(*folder)) {
+  Result<custody::StoreParts> named = custody::read_parts(*folder);
+  if (const std::optional<custody::StoreParts> guessed = named ? std::nullopt : custody::guess_parts(*folder)) {
     stores.lost_root =
         fail("the parts were read without their root, so batches may be missing: {}", named.error().message).value();
     named = *guessed;
   }
-  RM_ASSIGN(const custody::Parts parts, named);
+  RM_ASSIGN(const custody::StoreParts parts, named);
   stores.root_damage = parts.damage;
   for (const store::DiskPtr& disk : parts.disks(folder))
     stores.copies.push_back({.disk = disk, .part = parts.id != 0 ? std::optional(stores.copies.size()) : std::nullopt});

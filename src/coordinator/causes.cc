@@ -21,16 +21,16 @@ class Explainer {
       : overview_(overview), view_(view), from_(name(view.from)), to_(name(view.to)) {}
 
   [[nodiscard]] Cause cause() const {
-    switch (view_.standing) {
-      case Standing::kProtected:
+    switch (view_.condition) {
+      case SessionCondition::kProtected:
         return {};
-      case Standing::kRemoved:
+      case SessionCondition::kRemoved:
         return {"removed", "It has left the map with batches pending. Put it back as closing, and they are delivered"};
-      case Standing::kRevoked:
+      case SessionCondition::kRevoked:
         return {"revoked", fmt::format("{} is revoked", is(view_.from, NodeState::kRevoked) ? from_ : to_)};
-      case Standing::kForked:
+      case SessionCondition::kForked:
         return of_fork();
-      case Standing::kUnknown:
+      case SessionCondition::kUnknown:
         if (is(view_.from, NodeState::kDown)) return {"sender_down", fmt::format("The gateway of {} is down", from_)};
         if (view_.blocked) return {"no_owner", fmt::format("No member of {} can serve it", from_)};
         if (const WatchedNode* bank = overview_.board.current(view_.from, overview_.now);
@@ -38,13 +38,13 @@ class Explainer {
           return {"unreported", fmt::format("The member of {} that serves it has not reported it", from_)};
         }
         return {"unreported", fmt::format("The gateway of {} has not reported it", from_)};
-      case Standing::kPeerDown:
+      case SessionCondition::kPeerDown:
         if (auto cause = of_a_bank_cut_off()) return *cause;
         return of_clocks().value_or(Cause{"peer_down", fmt::format("{} does not answer", to_)});
-      case Standing::kStalled:
+      case SessionCondition::kStalled:
         return of_stall();
-      case Standing::kDegraded:
-      case Standing::kInfeasible:
+      case SessionCondition::kDegraded:
+      case SessionCondition::kInfeasible:
         break;
     }
     return of_clocks().value_or(of_cut());
@@ -116,7 +116,7 @@ class Explainer {
     std::vector<std::string> names = status().cut_has_failed ? failures() : overview_.map.network.names(status().cut);
     if (!names.empty() && status().cut_has_failed) return {"failures", "Restore " + some(std::move(names))};
     if (!names.empty()) return {"thin_map", "The map has too few routes: it is limited by " + some(std::move(names))};
-    if (view_.standing == Standing::kInfeasible)
+    if (view_.condition == SessionCondition::kInfeasible)
       return {"no_route", fmt::format("No route from {} reaches {}", from_, to_)};
     if (!status().last_abort.empty()) return {"aborted", "Its stream was given up: " + status().last_abort};
     return {"failures", "Part of its plan has failed, and it is finding other routes"};

@@ -170,22 +170,23 @@ void HistoryLog::note_parts(const Overview& overview, int64_t time, std::string&
 }
 
 void HistoryLog::note_sessions(const Overview& overview, int64_t time, std::string& lines) {
-  using State = std::pair<Standing, bool>;
+  using State = std::pair<SessionCondition, bool>;
   const network::Network& network = overview.map.network;
-  const State well(Standing::kProtected, false);
+  const State well(SessionCondition::kProtected, false);
   std::map<Ends, State> before = std::exchange(written_->sessions, {});
   std::map<std::pair<NodeId, State>, json::array> changes;
   for (const SessionView& view : overview.sessions) {
-    const State state(view.standing, view.blocked || (view.is_current && view.watched->stalled_for() >= kWaitingAfter));
+    const State state(view.condition,
+                      view.blocked || (view.is_current && view.watched->stalled_for() >= kWaitingAfter));
     const auto was = before.extract({view.from, view.to});
     if (state != well) written_->sessions[{view.from, view.to}] = state;
     if (state != (was ? was.mapped() : well)) changes[{view.from, state}].emplace_back(network.node(view.to).name);
   }
   for (const auto& [ends, state] : before) changes[{ends.first, well}].emplace_back(network.node(ends.second).name);
   for (auto& [change, receivers] : changes) {
-    const auto& [standing, waits] = change.second;
+    const auto& [condition, waits] = change.second;
     add_line(lines, {time, "sessions", network.node(change.first).name,
-                     kStandingNames.at(static_cast<size_t>(standing)), waits, std::move(receivers)});
+                     kConditionNames.at(static_cast<size_t>(condition)), waits, std::move(receivers)});
   }
 }
 

@@ -33,7 +33,7 @@ class HistoryLog {
     /// The members and links that are down or failing, by kind and name.
     std::set<std::pair<std::string_view, std::string>> parts;
     /// With whether each keeps batches waiting.
-    std::map<Ends, std::pair<Standing, bool>> sessions;
+    std::map<Ends, std::pair<SessionCondition, bool>> sessions;
   };
 
   void note_nodes(const Overview& overview, int64_t time, std::string& lines);

@@ -85,7 +85,7 @@ std::string why_not_known(const Overview& overview) {
     if (!doubt.empty()) return fmt::format("{} {}", network.nodes()[place].name, doubt);
   }
   for (const SessionView& view : overview.sessions) {
-    if (view.standing == Standing::kUnknown && !overview.health.has_failed(view.from))
+    if (view.condition == SessionCondition::kUnknown && !overview.health.has_failed(view.from))
       return fmt::format("{} has not reported its session to {}", network.node(view.from).name,
                          network.node(view.to).name);
   }

@@ -47,9 +47,9 @@ void write_metrics(io::Metrics& metrics, const Overview& overview) {
     metrics.gauge("mesh_gateway_silent", "Whether the bank's gateway has stopped reporting.",
                   std::ranges::binary_search(overview.silent_banks, bank) ? 1 : 0, {{"bank", network.node(bank).name}});
   }
-  for (size_t standing = 0; standing < kStandingNames.size(); ++standing) {
-    metrics.gauge("mesh_sessions", "Sessions in each state.", overview.sessions_by_standing[standing],
-                  {{"state", kStandingNames[standing]}});
+  for (size_t condition = 0; condition < kConditionNames.size(); ++condition) {
+    metrics.gauge("mesh_sessions", "Sessions in each state.", overview.sessions_by_condition[condition],
+                  {{"state", kConditionNames[condition]}});
   }
   for (size_t outlook = 0; outlook < kOutlookNames.size(); ++outlook) {
     metrics.gauge("mesh_close_outlook", "1 for the answer to whether the close will finish.",

@@ -9,29 +9,30 @@ constexpr Duration kMotionlessAfter = 3s;
 
 bool is_stalled(const SessionView& view) { return view.is_current && view.watched->stalled_for() >= kStalledAfter; }
 
-Standing standing_of(const Overview& overview, const SessionView& view) {
+SessionCondition condition_of(const Overview& overview, const SessionView& view) {
   using protocol::SessionState;
-  if (view.session == nullptr) return Standing::kRemoved;
+  if (view.session == nullptr) return SessionCondition::kRemoved;
   if (overview.health.state(view.from) == NodeState::kRevoked ||
       overview.health.state(view.to) == NodeState::kRevoked) {
-    return Standing::kRevoked;
+    return SessionCondition::kRevoked;
   }
   if (view.backlog().forked || (view.inbox != nullptr && (view.inbox->forked || view.inbox->reader_forked)))
-    return Standing::kForked;
-  if (!view.is_current) return Standing::kUnknown;
+    return SessionCondition::kForked;
+  if (!view.is_current) return SessionCondition::kUnknown;
   const SessionState state = view.watched->status().state;
-  if (state == SessionState::kInfeasible) return Standing::kInfeasible;
-  if (state == SessionState::kPeerDown) return Standing::kPeerDown;
+  if (state == SessionState::kInfeasible) return SessionCondition::kInfeasible;
+  if (state == SessionState::kPeerDown) return SessionCondition::kPeerDown;
   if (is_stalled(view) || view.watched->status().spool_is_full || view.watched->status().turns_away ||
       overview.board.last_heard(view.from)->status.stores_nothing)
-    return Standing::kStalled;
-  return state == SessionState::kDegraded ? Standing::kDegraded : Standing::kProtected;
+    return SessionCondition::kStalled;
+  return state == SessionState::kDegraded ? SessionCondition::kDegraded : SessionCondition::kProtected;
 }
 
 bool is_blocked(const Overview& overview, const SessionView& view) {
   const bool has_backlog = view.watched != nullptr && view.watched->has_backlog();
   // A closing session takes no new batch in any case.
-  if (view.standing >= Standing::kStalled) return has_backlog || view.session == nullptr || !view.session->closing;
+  if (view.condition >= SessionCondition::kStalled)
+    return has_backlog || view.session == nullptr || !view.session->closing;
   if (view.is_current) return is_stalled(view);
   const WatchedNode* sender = overview.board.current(view.from, overview.now);
   if (sender != nullptr) return view.watched != nullptr && sender->status.group.unserved_shards > 0;
@@ -64,7 +65,7 @@ SessionView view_session(const Overview& overview, NodeId from, NodeId to) {
   }
   view.receiver = overview.board.current(to, overview.now);
   if (view.receiver != nullptr) view.inbox = view.receiver->inbox(from);
-  view.standing = standing_of(overview, view);
+  view.condition = condition_of(overview, view);
   view.blocked = is_blocked(overview, view);
   view.lacks_receiver = lacks_receiver(overview, view);
   view.unproven = view.is_current && view.watched->has_backlog() && !view.blocked && !is_moving(view);
@@ -86,7 +87,7 @@ SessionView view_session(const Overview& overview, NodeId from, NodeId to) {
 
 void add_session(Overview& overview, NodeId from, NodeId to) {
   const SessionView& view = overview.sessions.emplace_back(view_session(overview, from, to));
-  ++overview.sessions_by_standing[static_cast<size_t>(view.standing)];
+  ++overview.sessions_by_condition[static_cast<size_t>(view.condition)];
   if (view.blocked) ++overview.blocked_sessions;
   if (view.overdue) ++overview.overdue_sessions;
   if (view.undated) ++overview.undated_sessions;
@@ -115,7 +116,7 @@ void add_node(Overview& overview, NodeId id) {
   ++overview.enrolled_banks;
   if (last == nullptr || last->is_silent(overview.now)) return overview.silent_banks.push_back(id);
   if (overview.tier != nullptr && overview.tier->banks.at(id).tag == last->status.advice_tag) ++overview.advised_banks;
-  for (const node::Inbox& inbox : last->status.inboxes) {
+  for (const node::InboxStatus& inbox : last->status.inboxes) {
     overview.uncollected_batches += static_cast<double>(inbox.uncollected_batches);
   }
   const Instant started = overview.board.started();

@@ -9,7 +9,7 @@
 namespace relaymesh::coordinator {
 
 /// The session states, and four that only the coordinator sees. The worst is last.
-enum class Standing : uint8_t {
+enum class SessionCondition : uint8_t {
   kProtected,
   kUnknown,
   kDegraded,
@@ -20,7 +20,7 @@ enum class Standing : uint8_t {
   kRevoked,  ///< One of its banks is.
   kRemoved,  ///< It has left the map with batches that have no receipt.
 };
-inline constexpr std::array<std::string_view, 9> kStandingNames = {
+inline constexpr std::array<std::string_view, 9> kConditionNames = {
     "protected", "unknown", "degraded", "peer_down", "stalled", "infeasible", "forked", "revoked", "removed"};
 
 /// Whether the close will finish.
@@ -38,9 +38,9 @@ struct SessionView {
   bool is_current = false;
   /// The receiver, unless it is silent, and its word on this session.
   const WatchedNode* receiver = nullptr;
-  const node::Inbox* inbox = nullptr;
+  const node::InboxStatus* inbox = nullptr;
 
-  Standing standing = Standing::kUnknown;
+  SessionCondition condition = SessionCondition::kUnknown;
   /// It refuses batches, or holds some that cannot move.
   bool blocked = false;
   /// It holds a batch from before the last deadline.
@@ -78,7 +78,7 @@ struct Overview {
 
   /// Those of the map in its order, then those that have left it.
   std::vector<SessionView> sessions;
-  std::array<size_t, kStandingNames.size()> sessions_by_standing{};
+  std::array<size_t, kConditionNames.size()> sessions_by_condition{};
   size_t blocked_sessions = 0;
   size_t overdue_sessions = 0;
   size_t slowed_sessions = 0;
@@ -101,7 +101,7 @@ struct Overview {
 
   /// They may hold any backlog.
   [[nodiscard]] size_t unreported_sessions() const {
-    return sessions_by_standing[static_cast<size_t>(Standing::kUnknown)];
+    return sessions_by_condition[static_cast<size_t>(SessionCondition::kUnknown)];
   }
 };
 

@@ -90,7 +90,7 @@ json::object session_row(const Overview& overview, const SessionView& view) {
   json::object row{{"from", network.node(view.from).name},
                    {"to", network.node(view.to).name},
                    {"z", view.session != nullptr ? view.session->z : 0},
-                   {"state", kStandingNames[static_cast<size_t>(view.standing)]},
+                   {"state", kConditionNames[static_cast<size_t>(view.condition)]},
                    {"blocked", view.blocked},
                    {"overdue", view.overdue},
                    {"undated", view.undated},

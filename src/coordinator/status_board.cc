@@ -52,7 +52,7 @@ node::NodeStatus merged(const std::map<uint32_t, WatchedProcess>& members, uint3
   for (const auto& [member, process] : members) {
     if (member != latest && now - process.heard < StatusBoard::kSilentAfter) merge(all, process.status);
   }
-  std::ranges::stable_sort(all.inboxes, {}, &node::Inbox::from);
+  std::ranges::stable_sort(all.inboxes, {}, &node::InboxStatus::from);
   all.inboxes.erase(std::unique(all.inboxes.begin(), all.inboxes.end(),
                                 [](const auto& a, const auto& b) { return a.from == b.from; }),
                     all.inboxes.end());
@@ -109,8 +109,8 @@ std::vector<uint32_t> WatchedNode::missing_members(Instant now) const {
   return missing;
 }
 
-const node::Inbox* WatchedNode::inbox(NodeId from) const {
-  const auto found = std::ranges::lower_bound(status.inboxes, from, {}, &node::Inbox::from);
+const node::InboxStatus* WatchedNode::inbox(NodeId from) const {
+  const auto found = std::ranges::lower_bound(status.inboxes, from, {}, &node::InboxStatus::from);
   return found != status.inboxes.end() && found->from == from ? &*found : nullptr;
 }
 
@@ -179,7 +179,7 @@ void StatusBoard::take(NodeId node, bool is_relay, node::NodeStatus status, Inst
 
 bool StatusBoard::stores_nothing(NodeId from, NodeId to, Instant now) const {
   const WatchedNode* receiver = current(to, now);
-  const node::Inbox* inbox = receiver != nullptr ? receiver->inbox(from) : nullptr;
+  const node::InboxStatus* inbox = receiver != nullptr ? receiver->inbox(from) : nullptr;
   return inbox != nullptr && (inbox->full || receiver->status.stores_nothing);
 }
 

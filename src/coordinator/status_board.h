@@ -51,7 +51,7 @@ struct WatchedNode {
   [[nodiscard]] bool lacks_owner(NodeId to, Instant now) const;
   /// The listed members that do not report.
   [[nodiscard]] std::vector<uint32_t> missing_members(Instant now) const;
-  [[nodiscard]] const node::Inbox* inbox(NodeId from) const;
+  [[nodiscard]] const node::InboxStatus* inbox(NodeId from) const;
 };
 
 /// By sender and receiver.

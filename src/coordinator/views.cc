@@ -22,8 +22,8 @@ json::array list_sessions(const Overview& overview, auto wanted, auto rank) {
   return rows;
 }
 
-/// For each bank, one character for each peer: the digit of its standing, or a space where there is no session.
-json::array standing_rows(const Overview& overview) {
+/// For each bank, one character for each peer: the digit of its condition, or a space where there is no session.
+json::array condition_rows(const Overview& overview) {
   const size_t banks = overview.banks.size();
   const auto place_of = [&](NodeId id) -> size_t {
     const auto found = std::ranges::lower_bound(overview.banks, id);
@@ -33,18 +33,18 @@ json::array standing_rows(const Overview& overview) {
   for (const SessionView& view : overview.sessions) {
     const size_t from = place_of(view.from);
     const size_t to = place_of(view.to);
-    if (from < banks && to < banks) rows[from][to] = static_cast<char>('0' + static_cast<int>(view.standing));
+    if (from < banks && to < banks) rows[from][to] = static_cast<char>('0' + static_cast<int>(view.condition));
   }
   return json::array(rows.begin(), rows.end());
 }
 
 json::object sessions_part(const Overview& overview) {
   json::array counts;
-  for (size_t standing = 0; standing < kStandingNames.size(); ++standing) {
-    counts.push_back({{"state", kStandingNames[standing]}, {"sessions", overview.sessions_by_standing[standing]}});
+  for (size_t condition = 0; condition < kConditionNames.size(); ++condition) {
+    counts.push_back({{"state", kConditionNames[condition]}, {"sessions", overview.sessions_by_condition[condition]}});
   }
   const auto trouble = [](const SessionView& view) {
-    return std::tuple(view.blocked, view.standing,
+    return std::tuple(view.blocked, view.condition,
                       view.watched != nullptr ? view.watched->status().backlog.pending_bytes : 0);
   };
   json::array at_risk;
@@ -52,25 +52,26 @@ json::object sessions_part(const Overview& overview) {
     for (const auto& [bank, sessions] : overview.slack->at_risk)
       at_risk.push_back({{"bank", overview.map.network.node(bank).name}, {"sessions", sessions}});
   }
-  return {{"total", overview.sessions.size()},
-          {"at_risk", overview.slack != nullptr ? json::value(std::move(at_risk)) : json::value()},
-          {"slowed", overview.slowed_sessions},
-          {"states", std::move(counts)},
-          {"grid", standing_rows(overview)},
-          {"unprotected",
-           list_sessions(
-               overview, [](const SessionView& view) { return view.standing != Standing::kProtected; }, trouble)},
-          {"overdue", list_sessions(
-                          overview, [](const SessionView& view) { return view.overdue; }, trouble)},
-          {"undated", list_sessions(
-                          overview, [](const SessionView& view) { return view.undated; }, trouble)},
-          {"busiest", list_sessions(
-                          overview, [](const SessionView& view) { return view.is_current; },
-                          [](const SessionView& view) { return view.bytes_per_second(); })},
-          {"closing",
-           list_sessions(
-               overview, [](const SessionView& view) { return view.session != nullptr && view.session->closing; },
-               trouble)}};
+  return {
+      {"total", overview.sessions.size()},
+      {"at_risk", overview.slack != nullptr ? json::value(std::move(at_risk)) : json::value()},
+      {"slowed", overview.slowed_sessions},
+      {"states", std::move(counts)},
+      {"grid", condition_rows(overview)},
+      {"unprotected",
+       list_sessions(
+           overview, [](const SessionView& view) { return view.condition != SessionCondition::kProtected; }, trouble)},
+      {"overdue", list_sessions(
+                      overview, [](const SessionView& view) { return view.overdue; }, trouble)},
+      {"undated", list_sessions(
+                      overview, [](const SessionView& view) { return view.undated; }, trouble)},
+      {"busiest", list_sessions(
+                      overview, [](const SessionView& view) { return view.is_current; },
+                      [](const SessionView& view) { return view.bytes_per_second(); })},
+      {"closing",
+       list_sessions(
+           overview, [](const SessionView& view) { return view.session != nullptr && view.session->closing; },
+           trouble)}};
 }
 
 json::object close_part(const Overview& overview) {

@@ -8,10 +8,10 @@
 namespace relaymesh::crypto {
 namespace {
 
-using Context = std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)>;
+using CipherContext = std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)>;
 
 /// Without `out`, the bytes are associated data.
-void update(const Context& context, ByteView bytes, uint8_t* out) {
+void update(const CipherContext& context, ByteView bytes, uint8_t* out) {
   if (bytes.empty()) return;
   int written = 0;
   RM_CHECK(bytes.size() <= INT_MAX);
@@ -46,7 +46,7 @@ class Pass {
     return EVP_CipherFinal_ex(context_.get(), rest.data(), &written) == 1;
   }
 
-  Context context_{EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free};
+  CipherContext context_{EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free};
 };
 
 class OpensslGcm final : public Gcm {
@@ -92,7 +92,7 @@ class OpensslCtr final : public Ctr {
   }
 
  private:
-  Context context_{EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free};
+  CipherContext context_{EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free};
 };
 
 }  // namespace

@@ -27,7 +27,7 @@ struct WayBack {
 };
 
 /// What all the sessions of one store share.
-struct Context {
+struct StoreContext {
   Runtime& runtime;
   Options options;
   /// The options', or this store's own.
@@ -103,7 +103,7 @@ struct Context {
 };
 
 /// What the map says of one session.
-enum class Standing {
+enum class MapStatus {
   kOpen,
   kClosing,
   kRemoved,

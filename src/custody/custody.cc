@@ -20,7 +20,7 @@ constexpr Duration kAgeingPause = 10ms;
 
 class GatewayCustody : public Custody {
  public:
-  explicit GatewayCustody(Context context)
+  explicit GatewayCustody(StoreContext context)
       : context_(std::move(context)),
         archiver_(context_, [this] { archiver_.tend_books(); }),
         age_timer_(context_.runtime, [this] { age(); }),
@@ -439,13 +439,13 @@ class GatewayCustody : public Custody {
     named_channels_.clear();
     const auto known = pool_acquaintance();
     for (auto& [to, outbox] : outboxes_) {
-      outbox.sender().set_standing(follow_map(Side::kOutbox, to, known.at({to.peer, Side::kOutbox})));
+      outbox.sender().set_map_status(follow_map(Side::kOutbox, to, known.at({to.peer, Side::kOutbox})));
       list_in_sight(Side::kOutbox, to);
       if (to.name.empty()) continue;
       multiplexer(to.peer).set_source(to.name, session_of(Side::kOutbox, to) != nullptr ? &outbox.sender() : nullptr);
     }
     for (auto& [from, inbox] : inboxes_) {
-      inbox.receiver().set_standing(follow_map(Side::kInbox, from, known.at({from.peer, Side::kInbox})));
+      inbox.receiver().set_map_status(follow_map(Side::kInbox, from, known.at({from.peer, Side::kInbox})));
       list_in_sight(Side::kInbox, from);
       if (from.name.empty()) continue;
       demultiplexer(from.peer).set_sink(from.name,
@@ -503,18 +503,18 @@ class GatewayCustody : public Custody {
     if (!id.name.empty()) named_channels_[{id.peer, side}].push_back(id.name);
   }
 
-  Standing follow_map(Side side, const ChannelId& id, const Acquaintance& known) {
+  MapStatus follow_map(Side side, const ChannelId& id, const Acquaintance& known) {
     const network::Session* session = session_of(side, id);
     Book& own = book(side, id);
     own.on_dropping(std::bind_front(&VaultKeeper::keep, vault_keeper(side, id)));
     std::optional<Firm> firm = known.is_stranger ? std::nullopt : firm_of(side, id);
     if (!firm) {
       context_.on_event({Event::Level::kError, "peer_is_another_firm", own.label(), stranger_cause(own.peer())});
-      return Standing::kStranger;
+      return MapStatus::kStranger;
     }
     firm->learn_fence(known.fence);
     own.set_firm(*firm);
-    return session == nullptr ? Standing::kRemoved : session->closing ? Standing::kClosing : Standing::kOpen;
+    return session == nullptr ? MapStatus::kRemoved : session->closing ? MapStatus::kClosing : MapStatus::kOpen;
   }
 
   void report_damage() {
@@ -591,7 +591,7 @@ class GatewayCustody : public Custody {
     for (auto& [from, inbox] : inboxes_) inbox.tick();
   }
 
-  Context context_;
+  StoreContext context_;
   std::function<bool(const std::string&)> has_peer_;
   std::map<NodeId, protocol::Multiplexer> multiplexers_;
   std::map<NodeId, protocol::Demultiplexer> demultiplexers_;
@@ -617,7 +617,7 @@ class GatewayCustody : public Custody {
 store::RoomUse room_use(const Commons& commons) {
   store::RoomUse use{commons.taken_bytes, commons.granted_bytes,
                      commons.requests.empty() ? 0 : *commons.requests.begin()};
-  for (const Context* context : commons.stores) {
+  for (const StoreContext* context : commons.stores) {
     use.unwritten += context->store->unwritten_bytes();
     use.oversized = std::max(use.oversized, context->oversized_bytes);
   }
@@ -637,14 +637,14 @@ std::unique_ptr<Custody> open_loaded(Runtime& runtime, LoadedStore store, networ
                                      network::Credentials credentials, Options options) {
   std::shared_ptr<Commons> commons = options.commons;
   const Instant epoch = runtime.now() - store.books->clock();
-  auto custody = std::make_unique<GatewayCustody>(Context{.runtime = runtime,
-                                                          .options = std::move(options),
-                                                          .commons = std::move(commons),
-                                                          .map = std::move(map),
-                                                          .credentials = std::move(credentials),
-                                                          .books = std::move(store.books),
-                                                          .loans = store.loans,
-                                                          .epoch = epoch});
+  auto custody = std::make_unique<GatewayCustody>(StoreContext{.runtime = runtime,
+                                                               .options = std::move(options),
+                                                               .commons = std::move(commons),
+                                                               .map = std::move(map),
+                                                               .credentials = std::move(credentials),
+                                                               .books = std::move(store.books),
+                                                               .loans = store.loans,
+                                                               .epoch = epoch});
   custody->open(std::move(store));
   return custody;
 }

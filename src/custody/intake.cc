@@ -32,7 +32,7 @@ void Intake::Hasher::run() {
   }
 }
 
-Intake::Intake(Context& context, bool keep, Task on_progress)
+Intake::Intake(StoreContext& context, bool keep, Task on_progress)
     : context_(context),
       on_progress_(std::move(on_progress)),
       payload_(keep ? context.store->new_payload() : nullptr) {}

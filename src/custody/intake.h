@@ -14,7 +14,7 @@ class Intake {
  public:
   /// Unless `keep`, it only hashes. `on_progress` follows work that was not done inside a call, and may destroy
   /// the intake.
-  Intake(Context& context, bool keep, Task on_progress);
+  Intake(StoreContext& context, bool keep, Task on_progress);
   Intake(const Intake&) = delete;
   Intake& operator=(const Intake&) = delete;
   ~Intake();
@@ -70,7 +70,7 @@ class Intake {
   void start();
   void store_hashed();
 
-  Context& context_;
+  StoreContext& context_;
   Task on_progress_;
   std::shared_ptr<store::Payload> payload_;
   /// A short batch has only the second.

@@ -18,7 +18,7 @@ using PeerRates = std::map<std::string, double>;
 
 /// The stores of a folder, as they were read.
 struct ReadFolder {
-  Parts parts;
+  StoreParts parts;
   std::shared_ptr<store::Segments> segments = std::make_shared<store::Segments>();
   std::vector<store::DiskPtr> disks;
   std::vector<std::unique_ptr<Books>> books;
@@ -92,7 +92,7 @@ store::DiskStatus deal(const store::DiskPtr& folder, const ReadFolder& from, con
     return tl::unexpected(store::DiskError(fail("that needs {} MiB free", (needed >> 20) + 1).value(), true));
   for (const Books* books : all) RM_TRY(store::make_durable(*folder, books->unproven_chunks()));
 
-  const Parts parts{placement.count > 1 ? runtime.random().next() | 1 : 0, placement.count};
+  const StoreParts parts{placement.count > 1 ? runtime.random().next() | 1 : 0, placement.count};
   const std::vector<store::DiskPtr> disks = parts.disks(folder);
   for (size_t store = 0; store < parts.count; ++store)
     RM_TRY(store::JournalPlan(runtime).create(*disks[store], snapshots[store]));
@@ -102,7 +102,7 @@ store::DiskStatus deal(const store::DiskPtr& folder, const ReadFolder& from, con
 
 /// As a store's own journal is at each start: what was read may not be durable, and its twin may be another root.
 /// Returns whether the disk takes writes.
-Result<bool> renew_root(store::Disk& folder, const Parts& parts, const store::JournalPlan& plan) {
+Result<bool> renew_root(store::Disk& folder, const StoreParts& parts, const store::JournalPlan& plan) {
   const store::DiskResult<store::Journal> fresh = plan.create(folder, parts.root());
   if (fresh || fresh.error().is_read_only) return fresh.has_value();
   if (fresh.error().is_shortage && store::Journal::reuse(folder)) return true;

@@ -72,7 +72,7 @@ bool has_any(const std::vector<std::string>& names, std::string_view prefix) {
 
 }  // namespace
 
-std::vector<store::DiskPtr> Parts::disks(const store::DiskPtr& folder) const {
+std::vector<store::DiskPtr> StoreParts::disks(const store::DiskPtr& folder) const {
   if (id == 0) return {folder};
   std::vector<store::FilePtr> root;
   for (const std::string& name : folder->list().value_or(std::vector<std::string>())) {
@@ -86,13 +86,13 @@ std::vector<store::DiskPtr> Parts::disks(const store::DiskPtr& folder) const {
   return disks;
 }
 
-Bytes Parts::root() const {
+Bytes StoreParts::root() const {
   Writer writer;
   write_record(writer, RecordKind::kParts, [&](Writer& fields) { fields.fixed(id).varint(count); });
   return writer.take();
 }
 
-Status Parts::check_present(store::Disk& folder) const {
+Status StoreParts::check_present(store::Disk& folder) const {
   RM_ASSIGN(const std::vector<std::string> names, folder.list());
   for (size_t part = 0; part < count && id != 0; ++part) {
     if (const std::string prefix = prefix_of_part(id, part); !has_any(names, prefix))
@@ -101,22 +101,22 @@ Status Parts::check_present(store::Disk& folder) const {
   return {};
 }
 
-Result<Parts> read_parts(store::Disk& folder) {
+Result<StoreParts> read_parts(store::Disk& folder) {
   RM_ASSIGN(const std::vector<std::string> names, folder.list());
   // This spares a whole store a second reading. `Books` refuses a root that has lost all its parts.
-  if (!has_any(names, kPartPrefix)) return Parts{};
+  if (!has_any(names, kPartPrefix)) return StoreParts{};
   RM_ASSIGN(const store::JournalContents root, store::read_journal(folder));
   Reader record(root.groups.empty() ? ByteView() : root.groups.front().view());
-  if (record.varint() != static_cast<uint8_t>(RecordKind::kParts)) return Parts{};
+  if (record.varint() != static_cast<uint8_t>(RecordKind::kParts)) return StoreParts{};
   Reader fields(record.blob(record.remaining()));
-  const Parts parts{fields.fixed<uint64_t>(), fields.varint(kMostParts), root.damage};
+  const StoreParts parts{fields.fixed<uint64_t>(), fields.varint(kMostParts), root.damage};
   if (!fields.ok() || parts.count == 0)
     return fail("{} makes no sense. {}", folder.path_of(root.name), store::kDamageAdvice);
   return parts;
 }
 
-std::optional<Parts> guess_parts(store::Disk& folder) {
-  std::optional<Parts> parts;
+std::optional<StoreParts> guess_parts(store::Disk& folder) {
+  std::optional<StoreParts> parts;
   for (const std::string& name : folder.list().value_or(std::vector<std::string>())) {
     if (!name.starts_with(kPartPrefix) || name.size() < prefix_of_part(0, 0).size()) continue;
     uint64_t id = 0;
@@ -124,12 +124,12 @@ std::optional<Parts> guess_parts(store::Disk& folder) {
     std::from_chars(name.data() + kPartPrefix.size(), name.data() + name.size(), id, 16);
     std::from_chars(name.data() + prefix_of_set(id).size(), name.data() + name.size(), part);
     if (id == 0 || part >= kMostParts || (parts && parts->id != id)) return std::nullopt;
-    parts = Parts{id, std::max(part + 1, parts ? parts->count : 0)};
+    parts = StoreParts{id, std::max(part + 1, parts ? parts->count : 0)};
   }
   return parts;
 }
 
-void remove_other_parts(store::Disk& folder, const Parts& kept) {
+void remove_other_parts(store::Disk& folder, const StoreParts& kept) {
   // Any that stays is tried again at the next start.
   for (const std::string& name : folder.list().value_or(std::vector<std::string>())) {
     if (name.starts_with(kPartPrefix) && !name.starts_with(prefix_of_set(kept.id))) std::ignore = folder.remove(name);

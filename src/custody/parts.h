@@ -8,7 +8,7 @@
 
 namespace relaymesh::custody {
 
-struct Parts {
+struct StoreParts {
   /// Random, so that no files of an unfinished set pass for another's. Zero if the root is the only store.
   uint64_t id = 0;
   size_t count = 1;
@@ -24,10 +24,10 @@ struct Parts {
 };
 
 /// Fails if the root is damaged.
-Result<Parts> read_parts(store::Disk& folder);
+Result<StoreParts> read_parts(store::Disk& folder);
 /// For a salvage, when the root is lost. Nothing unless the folder has files of just one set, which may be stale.
-std::optional<Parts> guess_parts(store::Disk& folder);
+std::optional<StoreParts> guess_parts(store::Disk& folder);
 /// Those of any other set. No power loss may be able to bring back a root that names them.
-void remove_other_parts(store::Disk& folder, const Parts& kept);
+void remove_other_parts(store::Disk& folder, const StoreParts& kept);
 
 }  // namespace relaymesh::custody

@@ -31,10 +31,10 @@ struct Acquaintance {
 };
 
 /// What the shards of one member share.
-class Context {
+class MemberContext {
  public:
-  Context(Runtime& runtime, const store::DiskPtr& disk, Pledges pledges, Network& network, Register& shared, Host& host,
-          const std::function<void(const Error&)>& on_failure, Task on_news)
+  MemberContext(Runtime& runtime, const store::DiskPtr& disk, Pledges pledges, Network& network, Register& shared,
+                Host& host, const std::function<void(const Error&)>& on_failure, Task on_news)
       : runtime(runtime),
         disk(disk),
         self(pledges.self),

@@ -587,7 +587,7 @@ class MemberCore final : public Member {
   std::shared_ptr<Gauge> disk_;
   Instant newcomer_until_;
   HealthWatch watch_;
-  Context context_;
+  MemberContext context_;
   SlownessWatch slowness_{context_};
   uint64_t boot_;
   Steward steward_{context_, boot_};

@@ -32,7 +32,7 @@ BOOST_DESCRIBE_STRUCT(Shipment, (),
                       (topic, feed, serial, from, tenure, operations, filling, adoption, keep_from, voids_old_copy,
                        is_damaged))
 BOOST_DESCRIBE_STRUCT(Applied, (), (topic, feed, shipments, position, is_adopted, stamp, free_bytes, size_bytes))
-BOOST_DESCRIBE_STRUCT(Comparison, (), (name, offset, bytes, ends_file, digests))
+BOOST_DESCRIBE_STRUCT(DigestComparison, (), (name, offset, bytes, ends_file, digests))
 BOOST_DESCRIBE_STRUCT(Difference, (), (serial, parts, lacks_whole_file))
 BOOST_DESCRIBE_STRUCT(Broken, (), (topic, feed, holding))
 BOOST_DESCRIBE_STRUCT(Release, (), (topic))

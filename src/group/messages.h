@@ -230,7 +230,7 @@ struct Shipment {
   // The rest are extensions.
   std::optional<Bytes> briefing;  ///< When it has changed, from none at the feed's start.
   bool may_mend = false;          ///< In the first shipment of a new copy: the owner can make it from an old one.
-  std::optional<Comparison> comparison;  ///< In place of filling, for a member that does.
+  std::optional<DigestComparison> comparison;  ///< In place of filling, for a member that does.
   /// With `may_mend`: no store has been open since this term, so what the member synced in it need not be compared.
   std::optional<Term> closed_since;
   Position synced_at = 0;  ///< With `may_mend`: the position of `Copy::synced`.

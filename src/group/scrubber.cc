@@ -9,7 +9,7 @@ constexpr Duration kPause = 5s;
 
 }  // namespace
 
-Scrubber::Scrubber(Context& context, const std::vector<std::unique_ptr<Shard>>& shards)
+Scrubber::Scrubber(MemberContext& context, const std::vector<std::unique_ptr<Shard>>& shards)
     : context_(context), shards_(shards), timer_(context.runtime, [this] { read_next(); }) {
   timer_.set_after(kPause);
 }

@@ -7,12 +7,12 @@ namespace relaymesh::group {
 /// Has the host read this member's copies in turn, so that damage is mended while the other copies are sound.
 class Scrubber {
  public:
-  Scrubber(Context& context, const std::vector<std::unique_ptr<Shard>>& shards);
+  Scrubber(MemberContext& context, const std::vector<std::unique_ptr<Shard>>& shards);
 
  private:
   void read_next();
 
-  Context& context_;
+  MemberContext& context_;
   const std::vector<std::unique_ptr<Shard>>& shards_;
   ShardId next_ = 0;
   Timer timer_;

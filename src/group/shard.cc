@@ -6,7 +6,7 @@
 
 namespace relaymesh::group {
 
-Shard::Shard(Context& context, ShardId id) : context_(context), id_(id), replica_(context, id) {}
+Shard::Shard(MemberContext& context, ShardId id) : context_(context), id_(id), replica_(context, id) {}
 
 bool Shard::admit(MemberId from, const Topic& topic) {
   if (topic.term < pledge().promise) {

@@ -11,9 +11,9 @@ namespace relaymesh::group {
 
 /// One member's part in one shard. It votes and holds a copy for others, and may claim the shard and own it. All that
 /// decides when to do so rests on heartbeats, and costs only time if it is wrong.
-class Shard final : private Claim::Claimant {
+class Shard final : private TermClaim::Claimant {
  public:
-  Shard(Context& context, ShardId id);
+  Shard(MemberContext& context, ShardId id);
 
   /// These come only once the member has caught up.
   void on_message(MemberId from, Message message);
@@ -103,11 +103,11 @@ class Shard final : private Claim::Claimant {
   [[nodiscard]] Members next_roster() const;
   [[nodiscard]] const Stance* stance_of(MemberId member) const;
 
-  Context& context_;
+  MemberContext& context_;
   ShardId id_;
   Replica replica_;
   std::unique_ptr<Tenure> tenure_;
-  std::unique_ptr<Claim> claim_;
+  std::unique_ptr<TermClaim> claim_;
   std::unique_ptr<Repair> repair_;
   Members donors_;         ///< For the repair that is due, or under way.
   Members former_donors_;  ///< Since its copy was last sound.

@@ -92,7 +92,7 @@ void Shard::review(bool is_calm) {
   const bool wants_term = tenure_ ? !tenure_->is_serving() && !tenure_->is_closed() : should_take_over();
   if (!wants_term || !has_quorum || claim_ || now < next_claim_ || has_rival()) return;
   const bool is_planned = ended_by_owner_ == pledge().record.term;
-  claim_ = std::make_unique<Claim>(context_, id_, static_cast<Claimant&>(*this), highest_refusal_, is_planned);
+  claim_ = std::make_unique<TermClaim>(context_, id_, static_cast<Claimant&>(*this), highest_refusal_, is_planned);
 }
 
 bool Shard::gives_way() const {

@@ -5,7 +5,7 @@
 namespace relaymesh::group {
 namespace {
 
-SiteState state_of(const Context& context, const Sites::Site& site, const GroupReport& report) {
+SiteState state_of(const MemberContext& context, const Sites::Site& site, const GroupReport& report) {
   if (std::ranges::none_of(site.members,
                            [&](MemberId member) { return member == context.self || context.heard(member) != nullptr; }))
     return SiteState::kLost;
@@ -18,7 +18,7 @@ SiteState state_of(const Context& context, const Sites::Site& site, const GroupR
   return votes && !is_left_out ? SiteState::kUp : SiteState::kCatchingUp;
 }
 
-std::string find_problem(const Context& context, const Census& census, const GroupReport& report) {
+std::string find_problem(const MemberContext& context, const Census& census, const GroupReport& report) {
   if (std::string weakness = context.sites.weakness(); !weakness.empty()) return weakness;
   for (const SiteReport& site : report.sites) {
     if (site.state == SiteState::kLost) return fmt::format("site {} is lost", site.name);
@@ -41,7 +41,7 @@ std::string find_problem(const Context& context, const Census& census, const Gro
 
 }  // namespace
 
-void report_sites(const Context& context, const Census& census, GroupReport& report) {
+void report_sites(const MemberContext& context, const Census& census, GroupReport& report) {
   for (const Sites::Site& site : context.sites.all())
     report.sites.push_back({site.name, state_of(context, site, report)});
   report.site_problem = find_problem(context, census, report);

@@ -7,6 +7,6 @@
 namespace relaymesh::group {
 
 /// Fills in the report's sites and `site_problem`, from its shards.
-void report_sites(const Context& context, const Census& census, GroupReport& report);
+void report_sites(const MemberContext& context, const Census& census, GroupReport& report);
 
 }  // namespace relaymesh::group

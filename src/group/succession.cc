@@ -102,7 +102,7 @@ bool Succession::is_long_over() const {
   });
 }
 
-std::optional<Inventory> inventory_to_show(const Context& context) {
+std::optional<Inventory> inventory_to_show(const MemberContext& context) {
   const Pledges& pledges = context.book.pledges;
   const auto may_need_it = [&](const Life& survivor) {
     const auto other = context.others.find(survivor.member);

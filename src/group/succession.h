@@ -15,7 +15,7 @@ class Succession {
 
   /// `done` comes once the pledges in memory are of the new era. A survivor that has restarted goes on from its
   /// inventory. If the group has gone on without it, `done` comes with nothing changed, and it is a latecomer.
-  Succession(Context& context, std::span<const std::unique_ptr<Shard>> shards, Part part, Task done)
+  Succession(MemberContext& context, std::span<const std::unique_ptr<Shard>> shards, Part part, Task done)
       : context_(context), shards_(shards), part_(part), done_(std::move(done)) {}
 
   /// At each review until then. Returns what it waits for.
@@ -49,7 +49,7 @@ class Succession {
   void on_shard_done();
   [[nodiscard]] const Directory& directory() const { return context_.book.pledges.directory; }
 
-  Context& context_;
+  MemberContext& context_;
   std::span<const std::unique_ptr<Shard>> shards_;
   Part part_;
   Task done_;
@@ -63,6 +63,6 @@ class Succession {
 };
 
 /// This member's in the latest takeover, while another survivor may need it.
-std::optional<Inventory> inventory_to_show(const Context& context);
+std::optional<Inventory> inventory_to_show(const MemberContext& context);
 
 }  // namespace relaymesh::group

@@ -66,7 +66,7 @@ struct Session {
   std::optional<double> gb_per_month;
   /// Those of `channels` whose batches can expire or be withdrawn, sorted.
   std::vector<std::string> stoppable;
-  /// Those of `stoppable` whose batches never wait for company, sorted.
+  /// Those of `stoppable` whose batches have no batching delay, sorted.
   std::vector<std::string> instant;
   /// No route of a plan should take longer. Such a session is not recoded, since a mixer can be made to wait.
   std::optional<double> max_ms;

@@ -108,7 +108,7 @@ void write_session(Writer& out, const SessionStatus& session) {
                     [&](Writer& to) { to.varint(backlog.packed_bytes).varint(backlog.saved_bytes); });
 }
 
-void write_inbox(Writer& out, const Inbox& inbox) {
+void write_inbox(Writer& out, const InboxStatus& inbox) {
   write_flag(write_flag(out.varint(index(inbox.from)), inbox.forked), inbox.full);
   write_flag(write_problem(out.varint(inbox.uncollected_batches), inbox.problem), inbox.reader_forked);
 }
@@ -198,7 +198,7 @@ struct StatusReader {
     return status;
   }
 
-  [[nodiscard]] Inbox inbox(Reader& in) const {
+  [[nodiscard]] InboxStatus inbox(Reader& in) const {
     return {node(in), read_flag(in), read_flag(in), in.varint(), read_text(in), read_flag(in)};
   }
 

@@ -35,8 +35,8 @@ struct Backlog {
   uint64_t saved_bytes = 0;
 };
 
-/// The same for an incoming one.
-struct Inbox {
+/// What a gateway reports of one incoming session.
+struct InboxStatus {
   NodeId from{};
   bool forked = false;
   bool full = false;
@@ -125,7 +125,7 @@ struct NodeStatus {
   GroupStatus group;
   /// These two are only those that this member owns.
   std::vector<SessionStatus> sessions;
-  std::vector<Inbox> inboxes;
+  std::vector<InboxStatus> inboxes;
   protocol::HealthReport health;
   /// Signed accusations of the last minute, so that none is lost between two reports.
   std::vector<Bytes> accusations;

@@ -18,29 +18,29 @@ double capacity_at(const network::Network& network, Place place) {
 
 }  // namespace
 
-Claim::Claim(const network::Network& network, const network::Session& session, std::span<const Plan> plans,
-             std::shared_ptr<const Load> unreserved)
+CapacityClaim::CapacityClaim(const network::Network& network, const network::Session& session,
+                             std::span<const Plan> plans, std::shared_ptr<const Load> unreserved)
     : unreserved_(std::move(unreserved)) {
   for (const Plan& plan : plans) cover(held_, load_of(network, session, plan));
 }
 
-const Load& Claim::listed() const {
+const Load& CapacityClaim::listed() const {
   static const Load none;
   return unreserved_ ? *unreserved_ : none;
 }
 
-double Claim::held_at(Place place) const {
+double CapacityClaim::held_at(Place place) const {
   const auto found = held_.find(place);
   return found == held_.end() ? 0 : found->second;
 }
 
-double Claim::reserved_at(const network::Network& network, Place place) const {
+double CapacityClaim::reserved_at(const network::Network& network, Place place) const {
   const double capacity = capacity_at(network, place);
   const auto found = listed().find(place);
   return std::max(held_at(place), found != listed().end() ? capacity - found->second : kListedShare * capacity);
 }
 
-void Claim::displace(const network::Network& network, const Conditions& doubts) {
+void CapacityClaim::displace(const network::Network& network, const Conditions& doubts) {
   std::vector<bool> failed(network.nodes().size());
   const auto add_ends = [&](LinkId link) {
     failed[index(network.link(link).from)] = failed[index(network.link(link).to)] = true;
@@ -60,18 +60,18 @@ void Claim::displace(const network::Network& network, const Conditions& doubts) 
   displaced_share_ = own > 0 ? own / all : 0;
 }
 
-double Claim::with_spare(double held, double reserved, double capacity, double shares) const {
+double CapacityClaim::with_spare(double held, double reserved, double capacity, double shares) const {
   const double spare = std::max(0.0, (1 - kHeadroom) * capacity - reserved);
   const double share = std::max(displaced_share_, held > 0 ? held / reserved : 0);
   return std::min(capacity, held + spare * std::min(1.0, shares * share));
 }
 
-double Claim::mbps(const network::Network& network, Place place, double shares) const {
+double CapacityClaim::mbps(const network::Network& network, Place place, double shares) const {
   return with_spare(held_at(place), reserved_at(network, place), capacity_at(network, place), shares);
 }
 
 // A gateway makes a room for each repair, on its loop. So only the few places that are held are looked up.
-Room Claim::room(const network::Network& network, const Room& capacity, double shares) const {
+Room CapacityClaim::room(const network::Network& network, const Room& capacity, double shares) const {
   Room room = capacity;
   const double of_unlisted = with_spare(0, kListedShare, 1, shares);
   for (double& mbps : room.link_mbps) mbps *= of_unlisted;
@@ -86,12 +86,12 @@ Room Claim::room(const network::Network& network, const Room& capacity, double s
   return room;
 }
 
-double Claim::whole_mbps(const Room& capacity, Place place) const {
+double CapacityClaim::whole_mbps(const Room& capacity, Place place) const {
   const auto found = listed().find(place);
   return found == listed().end() ? capacity[place] : std::min(capacity[place], found->second + held_at(place));
 }
 
-Room Claim::whole_room(const network::Network& network, const Room& capacity) const {
+Room CapacityClaim::whole_room(const network::Network& network, const Room& capacity) const {
   Room room = capacity;
   for (const auto& [place, free] : listed()) {
     if (is_in(network, place)) room[place] = std::min(room[place], free);

@@ -10,12 +10,12 @@ namespace relaymesh::planner {
 /// What one session may count on at each place: what it holds there, and its share of the *spare*, which nobody holds.
 /// A place's holders divide its spare by what each holds. Sessions that a failure displaces divide all spare by what
 /// each held at the relays that failed. Every gateway works that out alone, and either set of shares adds up to one.
-class Claim {
+class CapacityClaim {
  public:
-  Claim() = default;
+  CapacityClaim() = default;
   /// `session` is at its reserved rate, and the plans are certified. `unreserved` is as in `Advice`.
-  Claim(const network::Network& network, const network::Session& session, std::span<const Plan> plans,
-        std::shared_ptr<const Load> unreserved);
+  CapacityClaim(const network::Network& network, const network::Session& session, std::span<const Plan> plans,
+                std::shared_ptr<const Load> unreserved);
 
   /// Takes the relays that these close or surcharge, at either end of a link, as the ones that failed.
   void displace(const network::Network& network, const Conditions& doubts);

@@ -10,7 +10,7 @@ namespace relaymesh::protocol {
 /// for failures, and their tests keep it there.
 class CallingTurns {
  public:
-  CallingTurns(Context& context, const wire::Links& links) : context_(context), links_(links) {}
+  CallingTurns(NodeContext& context, const wire::Links& links) : context_(context), links_(links) {}
 
   /// How long after its start the session's turn is. `own_end` is the end of the session that the gateway is.
   Duration turn_of(NodeId peer, NodeId network::Session::*own_end);
@@ -24,7 +24,7 @@ class CallingTurns {
   [[nodiscard]] bool is_behind() const;
   void on_tick();
 
-  Context& context_;
+  NodeContext& context_;
   const wire::Links& links_;
   int64_t calls_in_a_tick_ = 1;
   int64_t calls_ = 0;

@@ -55,7 +55,7 @@ class SendChannel {
   /// Calls `task` once, just before the next new bytes leave, so that what it writes goes with them. It replaces any
   /// earlier task. False if this channel cannot.
   virtual bool before_leaving(const Task& /*task*/) { return false; }
-  /// What is written next waits for no company, since nothing more comes until it has an answer.
+  /// What is written next skips the batching delay, since nothing more comes until it has an answer.
   virtual void hurry() {}
   /// Asks until the receiver answers, even while the session is infeasible. The receiver may hear a question
   /// more than once, and questions in any order. Keep 16 or fewer open. This bank's ledger counts no more of an answer

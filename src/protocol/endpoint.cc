@@ -255,7 +255,7 @@ class EndpointCore final : public Endpoint, private Site {
     unstarted_.erase(peer);
     const network::Session& session = *context_.network().find_session(context_.self(), peer);
     const auto earlier = to_start_again_.extract(peer);
-    senders_[peer] = std::make_unique<Sender>(services_, turns_, session, earlier ? earlier.mapped() : Standing{});
+    senders_[peer] = std::make_unique<Sender>(services_, turns_, session, earlier ? earlier.mapped() : CutAssessment{});
     Sender& sender = *senders_[peer];
     // If it no longer passes, it changes nothing.
     if (kept_advice_.contains(peer)) std::ignore = sender.advise(kept_advice_.at(peer));
@@ -443,7 +443,7 @@ class EndpointCore final : public Endpoint, private Site {
   }
 
   Exchange exchange_;
-  Context& context_;
+  NodeContext& context_;
   WallTime started_;
   Task on_health_changed_ = [] {};  ///< Health calls it before there is a reviewer.
 
@@ -470,7 +470,7 @@ class EndpointCore final : public Endpoint, private Site {
   /// Peers whose senders wait for their turn to plan.
   std::set<NodeId> unstarted_;
   /// Those of them whose plans a new map has broken, and where each stood.
-  std::map<NodeId, Standing> to_start_again_;
+  std::map<NodeId, CutAssessment> to_start_again_;
   /// Peers whose senders are new, or have a new map.
   std::vector<NodeId> unattached_;
   /// As the credit pool was last told.

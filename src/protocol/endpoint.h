@@ -19,7 +19,7 @@ struct EndpointOptions {
   bool refining = true;
   /// The share of the bill that may go on dearer links, for bursts that would wait long for full ones.
   double spill_share = 0.03;
-  /// The longest that a small batch waits for company, with its session's round trip.
+  /// The longest batching delay of a small batch, including its session's round trip.
   Duration linger = 600ms;
   /// For one of a gateway's several workers, which serves only that worker's peers. See protocol/switch.h.
   Port* port = nullptr;

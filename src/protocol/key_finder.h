@@ -28,7 +28,7 @@ class KeyFinder {
   void ask(const wire::Route& route);
 
   Exchange& exchange_;
-  Context& context_;
+  NodeContext& context_;
   Meter& meter_;
   std::map<NodeId, Search> searches_;
   std::vector<wire::Route> due_;  ///< Each ends at a node to ask.

@@ -47,7 +47,7 @@ class Lookout {
   void merge_wanted();
   void pass_on_accounts();
 
-  Context& context_;
+  NodeContext& context_;
   Port* port_;
   NewsTable& news_;
   SharedHealth& health_;

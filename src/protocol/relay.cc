@@ -41,7 +41,7 @@ class RelayCore final : public Relay {
 
  private:
   void check_drained() {
-    const Context& context = exchange_.context;
+    const NodeContext& context = exchange_.context;
     const bool is_quiet = context.queues.have_been_idle_for(kQuietFor);
     is_quiet || context.now() - draining_since_ >= kLongestDrain ? drained_() : drain_timer_.set_after(kDrainTick);
   }

@@ -43,7 +43,7 @@ class Uplinks {
   void ask(NodeId relay);
 
   Exchange& exchange_;
-  Context& context_;
+  NodeContext& context_;
   Outlook& outlook_;
   Meter& meter_;
   Listener changed_;

@@ -67,7 +67,7 @@ class Store {
   /// Runs once every chunk and change so far is synced, or the store has failed. Tasks run in order. With
   /// `patience`, it waits up to that long to share a commit that something else asks for.
   void when_durable(Task task, Duration patience = {});
-  /// The commit that has been asked for waits for no company, only for the one that is under way.
+  /// The commit that has been asked for skips the batching delay, and waits only for the one that is under way.
   void hurry();
 
   /// For changes that have no records. It waits until the disk has room.

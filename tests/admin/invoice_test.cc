@@ -18,7 +18,7 @@ struct InvoiceTest : ::testing::Test, ServedLedger {
     post(kWest, page());
   }
 
-  Result<Comparison> check(std::string_view csv, const InvoiceFormat& format = {}, Terms terms = {}) {
+  Result<InvoiceComparison> check(std::string_view csv, const InvoiceFormat& format = {}, Terms terms = {}) {
     RM_ASSIGN(const Invoice invoice, read_invoice(write("invoice.csv", csv), period, format));
     RM_ASSIGN(const Bill sum, bill({.day = invoice.by_day, .link = true}));
     terms.members = findings.members;
@@ -66,11 +66,11 @@ TEST_F(InvoiceTest, IsTooHighOnlyAboveTheLedgerAndWhatUnknownTimeCouldAdd) {
   stops[kEast][0] -= TimeSpan(day - 1h, day);
   const auto row = [&](const char* cells) { return check(fmt::format("from,to,gb,dollars\n{}\n", cells)).value(); };
   EXPECT_THAT(row("east,oak-1,100,1.00").csv, HasSubstr(",ok,"));
-  const Comparison within = row("east,oak-1,145,1.45");
+  const InvoiceComparison within = row("east,oak-1,145,1.45");
   EXPECT_THAT(within.csv, HasSubstr(",not_known,"));
   EXPECT_EQ(std::tuple(within.disputed_lines, within.unknown_lines, within.over_billed_dollars), std::tuple(0, 1, 0));
   EXPECT_THAT(row("east,oak-1,145,1.60").csv, HasSubstr(",price_too_high,"));
-  const Comparison above = row("east,oak-1,150,1.50");
+  const InvoiceComparison above = row("east,oak-1,150,1.50");
   EXPECT_THAT(above.csv, HasSubstr(",too_many_bytes,"));
   EXPECT_NEAR(above.over_billed_dollars, 0.05, 0.001);
   EXPECT_THAT(check("day,from,to,gb\n2027-01-30,east,oak-1,40\n2027-01-31,east,oak-1,140\n")->csv,
@@ -87,7 +87,7 @@ TEST_F(InvoiceTest, AGapThatFailsNoBillStillWidensTheBound) {
 
 TEST_F(InvoiceTest, LinesThatUnknownTimeExplainsAreNotTakenForRoundedUp) {
   stops.clear();
-  const Comparison result =
+  const InvoiceComparison result =
       check(
           "day,from,to,gb\n2027-01-28,east,oak-1,900\n2027-01-29,east,oak-1,900\n2027-01-30,east,oak-1,900\n"
           "2027-01-28,elm-1,west,900\n2027-01-29,elm-1,west,900\n2027-01-30,elm-1,west,900\n")
@@ -361,7 +361,7 @@ TEST_F(InvoiceTest, NoBareFigureIsLeftOut) {
 }
 
 TEST_F(InvoiceTest, ExposesEachKindOfOverBilling) {
-  const Comparison result =
+  const InvoiceComparison result =
       check(
           "day,from,to,gb,dollars\n2027-01-31,east,oak-1,110.5,1.10\n2027-01-31,elm-1,west,20,0.30\n"
           "2027-01-31,fir-1,west,5,0.05\n2027-01-31,oak-1,mars,1,7\n")
@@ -396,7 +396,7 @@ TEST_F(InvoiceTest, ChecksTotalsAndShowsFeesAndCredits) {
   EXPECT_NEAR(check(rows + "Total surcharge,,,1.20\n")->over_billed_dollars, 1.2, 1e-9);
 
   const std::string extras = rows + "Port fee,,,50\nOutage credit,,,(5.00)\nTotal,,,46.20\n";
-  const Comparison result = check(extras).value();
+  const InvoiceComparison result = check(extras).value();
   EXPECT_THAT(result.csv, AllOf(HasSubstr(",fee,"), HasSubstr("line 6: Port fee"), HasSubstr(",credit,")));
   EXPECT_NEAR(result.invoiced_dollars, 46.2, 1e-9);
   EXPECT_NEAR(result.over_billed_dollars, 50, 1e-9);
@@ -470,7 +470,7 @@ TEST_F(InvoiceTest, TwoPricesAreWeighedByTheBytesThatTheCarrierMeters) {
 
 TEST_F(InvoiceTest, ALineThatPassesAtOnlyOneOfTwoPricesIsUnverified) {
   post(kEast, {day, 2, {{{kFir, kWest, 0, "fir"}, {100 * kGb}}, {{kEast, kFir, 5, "fir"}, {100 * kGb}}}});
-  const Comparison result = check("from,to,gb,dollars\nfir-1,west,100,1.00\neast,fir-1,100,500\n").value();
+  const InvoiceComparison result = check("from,to,gb,dollars\nfir-1,west,100,1.00\neast,fir-1,100,500\n").value();
   EXPECT_THAT(result.csv, AllOf(HasSubstr("fir-1,west,price_unverified"), HasSubstr("east,fir-1,price_unverified")));
   EXPECT_NEAR(result.over_billed_dollars, 1, 1e-9)
       << "what is above the ledger: $1 on the first line, none on the second";
@@ -479,7 +479,7 @@ TEST_F(InvoiceTest, ALineThatPassesAtOnlyOneOfTwoPricesIsUnverified) {
 TEST_F(InvoiceTest, TodaysPriceClearsNoTrafficThatWentUnderAnUnknownMap) {
   post(kEast, {day, 2, {{{kFir, kWest, 0.01, "fir"}, {100 * kGb}}}});
   publish(2, 0.03);
-  const Comparison result = check("from,to,gb,dollars\nfir-1,west,100,3.00\n").value();
+  const InvoiceComparison result = check("from,to,gb,dollars\nfir-1,west,100,3.00\n").value();
   EXPECT_THAT(result.csv, HasSubstr("fir-1,west,price_unverified"));
   EXPECT_NEAR(result.over_billed_dollars, 2, 1e-9);
   EXPECT_EQ(check("from,to,gb,dollars\nfir-1,west,100,1.00\n")->disputed_lines, 0);

@@ -624,7 +624,7 @@ TEST_F(InboxGoes, NeverAndADoneFileThatCannotBeCheckedIsCheckedAgain) {
   const fs::path done = done_ / file(1).filename();
   fs::permissions(done, fs::perms::none);
   ::setfsuid(kNobody);
-  const Result<Inbox::Survey> survey = collector_->look(now_);
+  const Result<InboxFolders::Survey> survey = collector_->look(now_);
   ::setfsuid(::geteuid());
   ASSERT_TRUE(survey.value().absent.empty());
   EXPECT_THAT(survey->unchecked, HasSubstr("Permission denied"));

@@ -27,7 +27,7 @@ class FilesInDoubt : public ::testing::Test {
 
   void use_hot_folders(Collected when) {
     when_ = when;
-    inbox_ = Inbox::of_hot_folders(scratch_.path(), "peer");
+    inbox_ = InboxFolders::of_hot_folders(scratch_.path(), "peer");
   }
 
   /// With a new collector. Gives the error, if there is one.
@@ -83,7 +83,7 @@ class FilesInDoubt : public ::testing::Test {
 
   ScratchFolder scratch_;
   Collected when_ = Collected::kOnceSaved;
-  Inbox inbox_ = Inbox::of_receive(scratch_.path() / "incoming", "peer");
+  InboxFolders inbox_ = InboxFolders::of_receive(scratch_.path() / "incoming", "peer");
   FakeGateway gateway_;
   Client client_ = gateway_.client();
   Room room_;
@@ -117,7 +117,7 @@ TEST_F(FilesInDoubt, ASettlementAsAgainPrintsThePathInItsPlaceAndAnswersNoLaterD
 }
 
 TEST_F(FilesInDoubt, AKillDuringASettlementSavesNoSecondCopyInASharedFolder) {
-  fs::create_directories(Inbox::of_receive(inbox_.view, "other").own);
+  fs::create_directories(InboxFolders::of_receive(inbox_.view, "other").own);
   kill_at_second_file(Moment::kAfterItsLine);
   ASSERT_NE(run(), "");
   settle(2, Settlement::kAgain);

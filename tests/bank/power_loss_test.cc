@@ -63,7 +63,7 @@ TEST_F(PowerLoss, EachBatchIsShownWholeAndOnce) {
   gateway_.inbox = {{"a", "one"}, {"b", "two"}, {"c", "three"}};
   const Contents all{{"000000000001-a", "one"}, {"000000000002-b", "two"}, {"000000000003-c", "three"}};
   for (const Collected when : {Collected::kOnceDone, Collected::kOnceRemoved}) {
-    const Inbox inbox = Inbox::of_hot_folders(root_.path(), "peer");
+    const InboxFolders inbox = InboxFolders::of_hot_folders(root_.path(), "peer");
     const fs::path imported = when == Collected::kOnceDone ? inbox.done : root_.path() / "imported";
     fs::create_directories(imported);
     const auto import_all = [&] {
@@ -93,7 +93,7 @@ TEST_F(PowerLoss, EachBatchIsShownWholeAndOnce) {
 
 TEST_F(PowerLoss, AlsoWhereEachFolderReachesTheDiskAlone) {
   gateway_.inbox = {{"a", "one"}, {"b", "two"}};
-  const Inbox inbox = Inbox::of_hot_folders(root_.path(), "peer");
+  const InboxFolders inbox = InboxFolders::of_hot_folders(root_.path(), "peer");
   const auto import_all = [&] {
     Collector collector = Collector::open(client_, "peer", inbox, Collected::kOnceDone).value();
     for (int round = 0; round < 3; ++round) {
@@ -132,7 +132,7 @@ TEST_F(PowerLoss, AndThereASentFileIsInNoOtherFolder) {
 TEST_F(PowerLoss, OnBtrfsAnImporterThatStartsFirstGetsNoFileTwiceAndNoneThatWasCollected) {
   const Btrfs btrfs;
   gateway_.inbox = {{"a", "one"}, {"b", "two"}};
-  const Inbox inbox = Inbox::of_hot_folders(root_.path(), "peer");
+  const InboxFolders inbox = InboxFolders::of_hot_folders(root_.path(), "peer");
   std::vector<uint64_t> imported;
   const auto import_all = [&] {
     Collector collector = Collector::open(client_, "peer", inbox, Collected::kOnceRemoved).value();
@@ -161,7 +161,7 @@ TEST_F(PowerLoss, OnBtrfsAnImporterThatStartsFirstGetsNoFileTwiceAndNoneThatWasC
 
 TEST_F(PowerLoss, NoFileComesAgainWhoseRemovalWasSyncedBeforeItsMove) {
   gateway_.inbox = {{"a", "one"}};
-  const Inbox inbox = Inbox::of_hot_folders(root_.path(), "peer");
+  const InboxFolders inbox = InboxFolders::of_hot_folders(root_.path(), "peer");
   const fs::path file = inbox.view / "000000000001-a";
   const auto collect = [&] { return Collector::open(client_, "peer", inbox, Collected::kOnceRemoved)->collect(0s); };
   const Btrfs btrfs;
@@ -189,7 +189,7 @@ TEST_F(PowerLoss, NoFileComesAgainWhoseRemovalWasSyncedBeforeItsMove) {
 
 TEST_F(PowerLoss, EachPathIsAnnouncedOnceAndAtMostOneIsInDoubt) {
   gateway_.inbox = {{"a", "one"}, {"b", "two"}, {"c", "three"}};
-  const Inbox inbox = Inbox::of_receive(root_.path() / "incoming", "peer");
+  const InboxFolders inbox = InboxFolders::of_receive(root_.path() / "incoming", "peer");
   std::vector<std::string> announced;
   const auto receive = [&]() -> Status {
     const auto announce = [&](const fs::path& file, const std::function<Status()>& begin) {
@@ -239,7 +239,7 @@ TEST_F(PowerLoss, EachPathIsAnnouncedOnceAndAtMostOneIsInDoubt) {
 
 TEST_F(PowerLoss, PathsThatShareASyncAreAnnouncedOnceAndAtMostTheirRunIsInDoubt) {
   gateway_.inbox = {{"a", "1"}, {"b", "2"}, {"c", "3"}, {"d", "4"}, {"e", "5"}};
-  const Inbox inbox = Inbox::of_receive(root_.path() / "incoming", "peer");
+  const InboxFolders inbox = InboxFolders::of_receive(root_.path() / "incoming", "peer");
   const Room room_for_two = [&] { return 2 * (inbox.own / "000000000001-a").native().size(); };
   std::vector<std::string> announced;
   std::vector<size_t> in_view;

@@ -134,7 +134,7 @@ class RareInInbox : public ::testing::Test {
   }
 
   ScratchFolder scratch_;
-  Inbox inbox_ = Inbox::of_hot_folders(scratch_.path(), "peer");
+  InboxFolders inbox_ = InboxFolders::of_hot_folders(scratch_.path(), "peer");
   std::string first_ = numbered_name(1, "pay");
   FakeGateway gateway_;
   Client client_ = gateway_.client();

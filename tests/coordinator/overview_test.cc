@@ -88,7 +88,7 @@ struct OverviewTest : ::testing::Test, testing::EnrolledNetwork {
   Instant east_started = now;
   StatusBoard board{now};
   node::SessionStatus session{.backlog = {.to = kWest}};
-  node::Inbox inbox{kEast};
+  node::InboxStatus inbox{kEast};
   std::vector<node::LinkStatus> links;
   protocol::HealthReport health;
 };
@@ -99,7 +99,7 @@ TEST_F(OverviewTest, SilenceIsNeverGoodNews) {
   EXPECT_EQ(look().outlook, Outlook::kOnCourse);
   now += StatusBoard::kSilentAfter;
   EXPECT_EQ(look().outlook, Outlook::kUnknown);
-  EXPECT_EQ(look().sessions[0].standing, Standing::kUnknown);
+  EXPECT_EQ(look().sessions[0].condition, SessionCondition::kUnknown);
 }
 
 TEST_F(OverviewTest, ComparesTheBacklogsPaceWithTheDeadline) {
@@ -140,7 +140,7 @@ TEST_F(OverviewTest, ABacklogThatCannotMoveBlocksTheClose) {
   run(2s, 10);
   EXPECT_EQ(look().outlook, Outlook::kOnCourse);
   run(10s);
-  EXPECT_EQ(look().sessions[0].standing, Standing::kStalled);
+  EXPECT_EQ(look().sessions[0].condition, SessionCondition::kStalled);
   EXPECT_EQ(look().outlook, Outlook::kBlocked);
 }
 
@@ -625,7 +625,7 @@ TEST_F(OverviewTest, AForkAtEitherBankOutranksACut) {
   session.state = SessionState::kInfeasible;
   inbox.forked = true;
   run(2s);
-  EXPECT_EQ(look().sessions[0].standing, Standing::kForked);
+  EXPECT_EQ(look().sessions[0].condition, SessionCondition::kForked);
   EXPECT_THAT(cause().sentence, HasSubstr("east must run `relaymesh fork list west`"));
   EXPECT_THAT(cause().sentence, HasSubstr("`relaymesh fork resolve west`"));
 }
@@ -671,7 +671,7 @@ TEST_F(OverviewTest, AGroupsMembersAddUpToOneBank) {
     }
   };
   members({1, 2, 3}, 1);
-  EXPECT_EQ(look().sessions[0].standing, Standing::kProtected);
+  EXPECT_EQ(look().sessions[0].condition, SessionCondition::kProtected);
   session.delivered_bytes = 0;
   members({2, 3}, 3);
   EXPECT_EQ(look().outlook, Outlook::kOnCourse);

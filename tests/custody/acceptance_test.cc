@@ -37,7 +37,7 @@ class TimeOfAcceptance : public ::testing::Test, public TwoBanks {
   Receipt receipt_with(const custody::Details& details) {
     custody::Chain chain(custody::Checkpoint::first("alpha", "beta"));
     chain.append({.id = "x", .details = details});
-    const auto sign = [&](custody::Claim claim, NodeId bank) {
+    const auto sign = [&](custody::StatementKind claim, NodeId bank) {
       return custody::Statement{claim, "alpha", "beta", chain.head(1)}.sign(key_of(bank), {}, time.wall_time());
     };
     return custody::parse_receipt(custody::to_json({.from = "alpha",
@@ -48,8 +48,8 @@ class TimeOfAcceptance : public ::testing::Test, public TwoBanks {
                                                     .proof = chain.prove(1, 1),
                                                     .head_seq = 1,
                                                     .other_links = chain.head(1).other_links,
-                                                    .stored = sign(custody::Claim::kStored, kBeta),
-                                                    .sent = sign(custody::Claim::kSent, kAlpha),
+                                                    .stored = sign(custody::StatementKind::kStored, kBeta),
+                                                    .sent = sign(custody::StatementKind::kSent, kAlpha),
                                                     .details = details}))
         .value();
   }

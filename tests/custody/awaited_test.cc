@@ -1,4 +1,4 @@
-// A batch whose client awaits its receipt waits for no company. Others still do.
+// A batch whose client awaits its receipt skips the batching delay. Others still have it.
 
 #include <numeric>
 

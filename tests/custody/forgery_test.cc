@@ -20,7 +20,7 @@ Chain chain_of(const std::vector<std::string>& ids) {
   return chain;
 }
 
-Signed sign(Claim claim, const Head& head, NodeId bank) {
+Signed sign(StatementKind claim, const Head& head, NodeId bank) {
   return Statement{claim, "alpha", "beta", head}.sign(TwoBanks::key_of(bank), {}, {});
 }
 
@@ -87,7 +87,7 @@ class ForgingSender : public Forgery, protocol::StreamSource {
     return BatchRecord{chain.at(seq).label.id, 100, check_of(chain.link(seq))};
   }
   static Record sent(const Chain& chain, uint64_t seq) {
-    return SentRecord{sign(Claim::kSent, chain.head(seq), kAlpha)};
+    return SentRecord{sign(StatementKind::kSent, chain.head(seq), kAlpha)};
   }
   [[nodiscard]] Record true_mark() const { return CollectedRecord{truth.head(2), kept.progress.mark.collected}; }
 
@@ -114,7 +114,7 @@ TEST_F(ForgingSender, GetsNoReceiptForANameWithoutBytes) {
   const Record name = NameRecord{label_of("never sent")};
   EXPECT_THAT(say({name, sent(lie, 4)}), HasSubstr("no signed collection"));
   EXPECT_THAT(say({true_mark(), name, sent(lie, 4)}), HasSubstr("no signed collection"));
-  const Record own_mark = CollectedRecord{lie.head(4), sign(Claim::kCollected, lie.head(4), kAlpha)};
+  const Record own_mark = CollectedRecord{lie.head(4), sign(StatementKind::kCollected, lie.head(4), kAlpha)};
   EXPECT_THAT(say({own_mark, name, sent(lie, 4)}), HasSubstr("did not sign"));
   expect_only(3, 2);
 }
@@ -206,8 +206,10 @@ class ForgingReceiver : public Forgery, protocol::StreamSink {
   void show(const Chain& chain, std::optional<Signed> sent, uint64_t collected = 0) {
     names = chain;
     const Head head = chain.head(chain.last());
-    answer = {.progress = {.seq = head.seq, .stored = sign(Claim::kStored, head, kBeta)}, .head = head, .sent = sent};
-    if (collected > 0) answer.progress.mark = {collected, sign(Claim::kCollected, chain.head(collected), kBeta)};
+    answer = {
+        .progress = {.seq = head.seq, .stored = sign(StatementKind::kStored, head, kBeta)}, .head = head, .sent = sent};
+    if (collected > 0)
+      answer.progress.mark = {collected, sign(StatementKind::kCollected, chain.head(collected), kBeta)};
     reopen();
   }
 
@@ -254,7 +256,7 @@ TEST_F(ForgingReceiver, IsBelievedWhenItTellsTheTruth) {
 TEST_F(ForgingReceiver, CannotWriteIntoTheSendersChain) {
   const Chain lie = chain_of({"a", "b", "c", "invented"});
   for (const std::optional<Signed>& sent :
-       {std::optional<Signed>(), {kept()}, {sign(Claim::kSent, lie.head(4), kBeta)}}) {
+       {std::optional<Signed>(), {kept()}, {sign(StatementKind::kSent, lie.head(4), kBeta)}}) {
     show(lie, sent);
     EXPECT_THAT(fork_reason(), HasSubstr("never signed"));
     EXPECT_EQ(names_questions, 0);
@@ -284,8 +286,8 @@ TEST_F(ForgingReceiver, CannotGiveAWipedSenderOtherNames) {
 
 TEST_F(ForgingReceiver, NorOldHeadsThatWouldSpoilItsReceipts) {
   const auto by = [this](uint64_t seq, NodeId receiver, NodeId sender) {
-    return SignedHead{seq, sign(Claim::kStored, truth.head(seq), receiver),
-                      sign(Claim::kSent, truth.head(seq), sender)};
+    return SignedHead{seq, sign(StatementKind::kStored, truth.head(seq), receiver),
+                      sign(StatementKind::kSent, truth.head(seq), sender)};
   };
   old_heads = {by(1, kBeta, kBeta), by(2, kAlpha, kAlpha)};
   restart(alpha, {});

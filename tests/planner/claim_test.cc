@@ -28,12 +28,13 @@ class Claims : public ::testing::Test {
   /// What the sessions that hold the link, or those that do not, may count on there together, over its capacity.
   double claimed(LinkId link, bool by_holders) const {
     double mbps = 0;
-    for (const Claim& claim : claims) mbps += claim.held().contains(link) == by_holders ? claim.mbps(network, link) : 0;
+    for (const CapacityClaim& claim : claims)
+      mbps += claim.held().contains(link) == by_holders ? claim.mbps(network, link) : 0;
     return mbps / network.link(link).capacity_mbps;
   }
 
   network::Network network = busy_network();
-  std::vector<Claim> claims;
+  std::vector<CapacityClaim> claims;
 };
 
 TEST_F(Claims, HoldersDivideALinksSpareAndNobodyElseHasAny) {
@@ -48,7 +49,7 @@ TEST_F(Claims, HoldersDivideALinksSpareAndNobodyElseHasAny) {
 TEST_F(Claims, SessionsThatOneRelayDisplacesNeverClaimTheSameSpare) {
   double most = 0;
   for (size_t relay = 0; relay < network.nodes().size(); ++relay) {
-    for (Claim& claim : claims) claim.displace(network, {.closed_relays = {static_cast<NodeId>(relay)}});
+    for (CapacityClaim& claim : claims) claim.displace(network, {.closed_relays = {static_cast<NodeId>(relay)}});
     for (size_t at = 0; at < network.links().size(); ++at)
       most = std::max(most, claimed(static_cast<LinkId>(at), false));
   }
@@ -57,7 +58,7 @@ TEST_F(Claims, SessionsThatOneRelayDisplacesNeverClaimTheSameSpare) {
 }
 
 TEST_F(Claims, ARoomHoldsTheReservationAndAgreesWithEachPlace) {
-  Claim& claim = claims.front();
+  CapacityClaim& claim = claims.front();
   claim.displace(network, {.closed_links = {std::get<LinkId>(claim.held().begin()->first)}});
   for (const double shares : {1, 4}) {
     const Room room = claim.room(network, idle_room(network), shares);

@@ -106,7 +106,7 @@ class HandPlan {
     return plan;
   }
 
-  protocol::Context& context_;
+  protocol::NodeContext& context_;
   std::shared_ptr<protocol::InstalledPlan> installed_;
   protocol::GenerationCoder coder_;
 };

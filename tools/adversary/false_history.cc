@@ -5,7 +5,7 @@
 namespace relaymesh::adversary {
 namespace {
 
-using custody::Claim;
+using custody::StatementKind;
 
 constexpr std::string_view kInventedBytes = "pay the forger";
 constexpr uint64_t kFarAhead = uint64_t{1} << 62;
@@ -22,7 +22,7 @@ custody::Chain invent_after(const custody::Checkpoint& checkpoint, Random& rando
 }
 
 /// With this bank's key, whichever bank's claim it is.
-custody::Signed sign(Attacker& attacker, Claim claim, NodeId from, NodeId to, const custody::Head& head,
+custody::Signed sign(Attacker& attacker, StatementKind claim, NodeId from, NodeId to, const custody::Head& head,
                      const custody::Epoch& epoch) {
   const network::Network& network = attacker.keyring.network();
   return custody::Statement{claim, network.node(from).name, network.node(to).name, head}.sign(
@@ -67,7 +67,7 @@ void ForgingSource::keep_asking(uint64_t head_seq) {
 void ForgingSource::write_lie(const custody::HeadAnswer& receiver, const custody::Checkpoint& checkpoint) {
   const custody::Chain chain = invent_after(checkpoint, attacker_.random);
   const custody::Head head = chain.head(chain.last());
-  const auto signed_as = [&](Claim claim, const custody::Head& what) {
+  const auto signed_as = [&](StatementKind claim, const custody::Head& what) {
     return sign(attacker_, claim, attacker_.keyring.self(), to_, what, receiver.epoch);
   };
   std::vector<custody::Record> records;
@@ -75,18 +75,18 @@ void ForgingSource::write_lie(const custody::HeadAnswer& receiver, const custody
     // The receiver's own signature is genuine, but of another claim.
     const custody::Head& collected = attacker_.chance(0.5) ? head : receiver.head;
     records.emplace_back(custody::CollectedRecord{
-        collected, attacker_.chance(0.5) ? signed_as(Claim::kCollected, collected) : receiver.progress.stored});
+        collected, attacker_.chance(0.5) ? signed_as(StatementKind::kCollected, collected) : receiver.progress.stored});
   }
   switch (attacker_.random.below(3)) {
     case 0:
       for (uint64_t seq = checkpoint.seq + 1; seq <= head.seq; ++seq) {
         records.emplace_back(custody::NameRecord{chain.at(seq).label});
       }
-      records.emplace_back(custody::SentRecord{signed_as(Claim::kSent, head)});
+      records.emplace_back(custody::SentRecord{signed_as(StatementKind::kSent, head)});
       break;
     case 1:
       records.emplace_back(custody::CheckpointRecord{chain.checkpoint(head.seq)});
-      records.emplace_back(custody::SentRecord{signed_as(Claim::kSent, head)});
+      records.emplace_back(custody::SentRecord{signed_as(StatementKind::kSent, head)});
       break;
     default:
       // It takes room, and never comes.
@@ -156,15 +156,15 @@ Bytes ForgingSink::false_head(custody::HeadAnswer answer, const custody::Checkpo
   if (!invented_) invented_ = invent_after(checkpoint, attacker_.random);
   answer.head = invented_->head(invented_->last());
   if (attacker_.chance(0.3)) answer.head.seq = kFarAhead;
-  const auto signed_as = [&](Claim claim) {
+  const auto signed_as = [&](StatementKind claim) {
     return sign(attacker_, claim, from_, attacker_.keyring.self(), answer.head, answer.epoch);
   };
   answer.progress.seq = answer.head.seq;
-  answer.progress.stored = signed_as(Claim::kStored);
-  if (attacker_.chance(0.3)) answer.progress.mark = {answer.head.seq, signed_as(Claim::kCollected)};
+  answer.progress.stored = signed_as(StatementKind::kStored);
+  if (attacker_.chance(0.3)) answer.progress.mark = {answer.head.seq, signed_as(StatementKind::kCollected)};
   // Otherwise the sender's genuine signature stays, of the true head.
   if (attacker_.chance(0.5))
-    answer.sent = attacker_.chance(0.5) ? std::optional(signed_as(Claim::kSent)) : std::nullopt;
+    answer.sent = attacker_.chance(0.5) ? std::optional(signed_as(StatementKind::kSent)) : std::nullopt;
   return encode(answer);
 }
 

@@ -196,11 +196,11 @@ Result<Answer> Client::withdraw(const PeerChannel& peer, const std::string& id, 
 }
 
 Result<Downloaded> Client::download(Download download) {
-  std::unique_ptr<Arrival> arrival;
+  std::unique_ptr<IncomingFiles> arrival;
   Status written;
   const auto make = [&](Duration wait) {
     const bool resumes = arrival && written && arrival->partial_bytes() > 0;
-    if (!resumes) arrival = std::make_unique<Arrival>(download);
+    if (!resumes) arrival = std::make_unique<IncomingFiles>(download);
     const std::string onward =
         download.most_batches > 1 && !resumes ? fmt::format("/onward?limit={}&", download.most_batches) : "?";
     io::HttpCall get{.target = peer_path("inbox", download.peer,

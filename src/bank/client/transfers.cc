@@ -127,9 +127,9 @@ Result<Buffer> Upload::next_piece() {
   return piece;
 }
 
-Arrival::~Arrival() { drop_partial(); }
+IncomingFiles::~IncomingFiles() { drop_partial(); }
 
-void Arrival::drop_partial() {
+void IncomingFiles::drop_partial() {
   if (file_.valid()) ::unlink(batch_.file.c_str());
   file_ = Descriptor();
   block_.clear();
@@ -137,41 +137,43 @@ void Arrival::drop_partial() {
   written_bytes_ = 0;
 }
 
-uint64_t Arrival::partial_bytes() const { return saved.empty() && written_bytes_ != batch_.bytes ? written_bytes_ : 0; }
+uint64_t IncomingFiles::partial_bytes() const {
+  return saved.empty() && written_bytes_ != batch_.bytes ? written_bytes_ : 0;
+}
 
-void Arrival::ask_for_rest(io::HttpHeaders& request) {
+void IncomingFiles::ask_for_rest(io::HttpHeaders& request) {
   request.add("Range", fmt::format("bytes={}-", written_bytes_)).add("If-Range", fmt::format("\"{}\"", batch_.chain));
   has_begun_ = false;
   parts_.reset();
 }
 
-Status Arrival::begin_answer(const io::HttpResponse& head) {
+Status IncomingFiles::begin_answer(const io::HttpResponse& head) {
   if (io::percent_decode(head.headers.find("Batch-From").value_or("")) != download_.peer.peer ||
       head.headers.find("Batch-Channel").value_or("") != download_.peer.channel)
     return not_the_batch(download_.seq, download_.peer);
   // The digest of the whole shows whether these are the bytes that were missing.
   if (head.status == 206 && partial_bytes() > 0)
     return head.headers.find("Chain") == batch_.chain ? Status() : not_the_batch(download_.seq, download_.peer);
-  auto parts =
-      io::MultipartReader::create(head.headers.find("Content-Type").value_or(""),
-                                  {std::bind_front(&Arrival::begin_batch, this), std::bind_front(&Arrival::write, this),
-                                   std::bind_front(&Arrival::end_batch, this)});
+  auto parts = io::MultipartReader::create(
+      head.headers.find("Content-Type").value_or(""),
+      {std::bind_front(&IncomingFiles::begin_batch, this), std::bind_front(&IncomingFiles::write, this),
+       std::bind_front(&IncomingFiles::end_batch, this)});
   if (parts) parts_ = std::move(*parts);
   return parts_ ? Status() : begin_batch(head.headers);
 }
 
-Status Arrival::add(const io::HttpResponse& head, ByteView piece) {
+Status IncomingFiles::add(const io::HttpResponse& head, ByteView piece) {
   if (!std::exchange(has_begun_, true)) RM_TRY(begin_answer(head));
   return parts_ ? parts_->add(piece) : write(piece);
 }
 
-Status Arrival::finish(const io::HttpResponse& head) {
+Status IncomingFiles::finish(const io::HttpResponse& head) {
   RM_TRY(add(head, {}));
   RM_TRY(parts_ ? parts_->finish() : end_batch());
   return saved.empty() ? not_the_batch(download_.seq, download_.peer) : Status();
 }
 
-Status Arrival::begin_batch(const io::HttpHeaders& headers) {
+Status IncomingFiles::begin_batch(const io::HttpHeaders& headers) {
   const auto header = [&](std::string_view name) {
     return io::percent_decode(headers.find(name).value_or("")).value_or("");
   };
@@ -192,7 +194,7 @@ Status Arrival::begin_batch(const io::HttpHeaders& headers) {
   return {};
 }
 
-Status Arrival::write(ByteView piece) {
+Status IncomingFiles::write(ByteView piece) {
   block_.insert(block_.end(), piece.begin(), piece.end());
   written_bytes_ += piece.size();
   if (download_.progress) download_.progress(written_bytes_, batch_.bytes);
@@ -204,7 +206,7 @@ Status Arrival::write(ByteView piece) {
   return {};
 }
 
-Status Arrival::end_batch() {
+Status IncomingFiles::end_batch() {
   if (!write_all(file_, block_)) return cannot("write", batch_.file);
   hash_.add(Buffer::copy_of(block_));
   block_.clear();

@@ -96,13 +96,13 @@ struct SavedBatch : Batch {
 };
 
 /// Batches on their way into files. The download outlives it.
-class Arrival {
+class IncomingFiles {
  public:
-  explicit Arrival(const Download& download) : download_(download) {}
-  Arrival(const Arrival&) = delete;
-  Arrival& operator=(const Arrival&) = delete;
+  explicit IncomingFiles(const Download& download) : download_(download) {}
+  IncomingFiles(const IncomingFiles&) = delete;
+  IncomingFiles& operator=(const IncomingFiles&) = delete;
   /// Leaves no half file.
-  ~Arrival();
+  ~IncomingFiles();
 
   /// What has come of the first batch, if its answer was cut short. Otherwise zero.
   [[nodiscard]] uint64_t partial_bytes() const;

@@ -40,14 +40,15 @@ Result<bool> sift_done(const Batch& batch, const std::vector<NumberedFile>& file
 
 }  // namespace
 
-Result<Collector> Collector::open(Client& client, PeerChannel peer, Inbox inbox, Collected when, Announce announce,
-                                  Room room) {
+Result<Collector> Collector::open(Client& client, PeerChannel peer, InboxFolders inbox, Collected when,
+                                  Announce announce, Room room) {
   RM_ASSIGN(FolderLock lock, FolderLock::take(inbox.own));
   Staging staging(inbox, std::move(announce), std::move(room));
   return Collector(client, std::move(peer), std::move(inbox), when, std::move(staging), std::move(lock));
 }
 
-Collector::Collector(Client& client, PeerChannel peer, Inbox inbox, Collected when, Staging staging, FolderLock lock)
+Collector::Collector(Client& client, PeerChannel peer, InboxFolders inbox, Collected when, Staging staging,
+                     FolderLock lock)
     : client_(client),
       peer_(std::move(peer)),
       inbox_(std::move(inbox)),
@@ -407,13 +408,13 @@ Status Collector::follow_folder() {
   return commit({std::move(next)});
 }
 
-Result<Inbox::Survey> Collector::look(std::time_t now) {
+Result<InboxFolders::Survey> Collector::look(std::time_t now) {
   std::vector<fs::path> shown;
   RM_TRY(prepare(shown));
   RM_TRY(make_folder(inbox_.done));
   RM_ASSIGN(auto requests, list_numbered(inbox_.own));
   std::erase_if(requests, [](const NumberedFile& file) { return file.separator != kRequest; });
-  RM_ASSIGN(Inbox::Survey survey, inbox_.survey(cursor_.unread));
+  RM_ASSIGN(InboxFolders::Survey survey, inbox_.survey(cursor_.unread));
   RM_TRY(follow_folder());
 
   Cursor next = cursor_;
@@ -447,7 +448,7 @@ Result<Inbox::Survey> Collector::look(std::time_t now) {
   return survey;
 }
 
-Status Collector::check_done(Inbox::Survey& survey, SeqSet& unread) {
+Status Collector::check_done(InboxFolders::Survey& survey, SeqSet& unread) {
   for (SeqSet rest = survey.done; !rest.empty();) {
     RM_ASSIGN(const Page page, client_.list_received(peer_, icl::first(rest) - 1));
     // Or the list may be of another chain.

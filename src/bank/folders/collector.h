@@ -24,8 +24,8 @@ enum class Collected { kOnceSaved, kOnceDone, kOnceRemoved };
 /// So is one that another collector may have handed over, which the inbox's `Lease` tells.
 class Collector {
  public:
-  static Result<Collector> open(Client& client, PeerChannel peer, Inbox inbox, Collected when = Collected::kOnceSaved,
-                                Announce announce = {}, Room room = {});
+  static Result<Collector> open(Client& client, PeerChannel peer, InboxFolders inbox,
+                                Collected when = Collected::kOnceSaved, Announce announce = {}, Room room = {});
 
   /// A short run takes the lease only once there is a batch, which spares a hub the syncs of its idle inboxes.
   enum class Leasing : uint8_t { kAtOnce, kForBatches };
@@ -38,7 +38,7 @@ class Collector {
   Result<std::vector<std::filesystem::path>> collect(Duration wait, const Progress& progress = {});
 
   /// Notes the files that the bank is done with, and what it has asked for. The vanished ones are left as `absent`.
-  Result<Inbox::Survey> look(std::time_t now);
+  Result<InboxFolders::Survey> look(std::time_t now);
 
   /// The last batch that was fetched.
   [[nodiscard]] uint64_t seq() const { return cursor_.seq; }
@@ -51,7 +51,7 @@ class Collector {
     SeqSet batches;
   };
 
-  Collector(Client& client, PeerChannel peer, Inbox inbox, Collected when, Staging staging, FolderLock lock);
+  Collector(Client& client, PeerChannel peer, InboxFolders inbox, Collected when, Staging staging, FolderLock lock);
 
   /// Restores whatever has been tidied away, reviews the doubts, and shows what a crash left staged.
   Status prepare(std::vector<std::filesystem::path>& shown);
@@ -79,7 +79,7 @@ class Collector {
   /// Makes it if need be. If it is a new one, the unread files are unseen.
   Status follow_folder();
   /// Takes from `unread` the batches whose own files are in `done`. The others that seemed to be there are absent.
-  Status check_done(Inbox::Survey& survey, SeqSet& unread);
+  Status check_done(InboxFolders::Survey& survey, SeqSet& unread);
   /// After a good answer it reports what is collected. Any other is an error.
   Status conclude(const Result<Answer>& answer);
   /// The gateway takes it only if its chain is the cursor's.
@@ -100,7 +100,7 @@ class Collector {
 
   Client& client_;
   PeerChannel peer_;
-  Inbox inbox_;
+  InboxFolders inbox_;
   Collected when_;
   Staging staging_;
   FolderLock lock_;

@@ -153,7 +153,7 @@ Status Dispatcher::send_group(size_t first) {
       after = id_of(parcel);
       continue;
     }
-    if (awaits_peers_word(parcel, page)) {
+    if (awaits_peer_confirmation(parcel, page)) {
       if (!unsent.empty()) break;
       return fail("the gateway has yet to hear from {} that no fork dropped {}", to_.peer, parcel.name);
     }
@@ -179,7 +179,7 @@ Status Dispatcher::send_group(size_t first) {
   return unsent.empty() ? Status() : submit(unsent, after);
 }
 
-bool Dispatcher::awaits_peers_word(const Parcel& file, const Page& page) const {
+bool Dispatcher::awaits_peer_confirmation(const Parcel& file, const Page& page) const {
   if (file.separator != kNoIdYet && file.number <= last_tried(position_))
     return file.number > position_.doubted && file.number <= position_.undecided;
   return (file.is_found && !forks_) || (page.has_unlisted_drops && page.peer_epoch.empty());

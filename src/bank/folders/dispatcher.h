@@ -43,7 +43,7 @@ class Dispatcher {
   [[nodiscard]] bool is_put_back(const Parcel& file) const;
   [[nodiscard]] Position position_for(const Group& group, const Page& page) const;
   /// For a file that the gateway lacks: only the peer can say that no fork dropped it, and has not been heard.
-  [[nodiscard]] bool awaits_peers_word(const Parcel& file, const Page& page) const;
+  [[nodiscard]] bool awaits_peer_confirmation(const Parcel& file, const Page& page) const;
   [[nodiscard]] std::string settling_command() const;
   /// For a file that the gateway lacks. `twin` is the batch that it may repeat.
   [[nodiscard]] Verdict judge(const Parcel& parcel, const Page& page, const Batch* twin) const;

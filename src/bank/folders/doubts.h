@@ -20,7 +20,7 @@ enum class Settlement : uint8_t {
 /// `SEQ!done` or `SEQ!again` in the private folder, so it needs neither a gateway nor a running collector.
 class Doubts {
  public:
-  explicit Doubts(Inbox inbox) : inbox_(std::move(inbox)) {}
+  explicit Doubts(InboxFolders inbox) : inbox_(std::move(inbox)) {}
 
   /// For the collector. Adds the doubts that `Staging` has noted, and carries out the settlements of the batches that
   /// the cursor has passed. It calls `save` if that changes the cursor, and may be interrupted anywhere.
@@ -43,7 +43,7 @@ class Doubts {
   [[nodiscard]] Result<std::map<uint64_t, Traces>> list_traces() const;
   static Status carry_out(uint64_t seq, const Traces& traces, Cursor& next);
 
-  Inbox inbox_;
+  InboxFolders inbox_;
 };
 
 }  // namespace relaymesh::bank

@@ -135,7 +135,7 @@ class HotFolders {
   /// The bank may import a file that a lost cursor had passed, before any collector can start.
   void start_first_look(const std::string& label) {
     if (first_looks_.contains(label)) return;
-    const Inbox inbox = Inbox::of_hot_folders(root_, PeerChannel::from_label(label));
+    const InboxFolders inbox = InboxFolders::of_hot_folders(root_, PeerChannel::from_label(label));
     if (is_absent(inbox.own) && is_absent(inbox.done)) return;
     // The collector looks again, and reports any fault.
     const auto look = [inbox] { std::ignore = ShownAhead(inbox).look(); };
@@ -194,14 +194,14 @@ class HotFolders {
   Result<Step> receiving(const PeerChannel& peer) {
     RM_ASSIGN(const auto client, new_client());
     RM_ASSIGN(Collector opened,
-              Collector::open(*client, peer, Inbox::of_hot_folders(root_, peer), rules_.collecting(peer)));
+              Collector::open(*client, peer, InboxFolders::of_hot_folders(root_, peer), rules_.collecting(peer)));
     opened.use_lease(leases_, Collector::Leasing::kAtOnce);
     const auto collector = std::make_shared<Collector>(std::move(opened));
     return [this, client, collector, peer, first_look = first_looks_[peer.label()],
             next_look = std::make_shared<Clock::time_point>()]() -> Status {
       if (first_look.valid()) first_look.wait();
       if (Clock::now() >= *next_look) {
-        RM_ASSIGN(const Inbox::Survey survey, collector->look(std::time(nullptr)));
+        RM_ASSIGN(const InboxFolders::Survey survey, collector->look(std::time(nullptr)));
         *next_look = Clock::now() + std::max<Clock::duration>(kLookInterval, kLooksBetweenLooks * survey.listing_time);
         tally_inbox(peer, survey, name_files(*client, peer, survey.absent, kMostNamedFiles));
       }
@@ -212,9 +212,10 @@ class HotFolders {
     };
   }
 
-  void tally_inbox(const PeerChannel& from, const Inbox::Survey& survey, const std::vector<std::string>& vanished) {
+  void tally_inbox(const PeerChannel& from, const InboxFolders::Survey& survey,
+                   const std::vector<std::string>& vanished) {
     const std::string peer = from.label();
-    const Inbox inbox = Inbox::of_hot_folders(root_, from);
+    const InboxFolders inbox = InboxFolders::of_hot_folders(root_, from);
     const bool has_held = !names_in(inbox.held()).empty();
     note({"held from ", peer}, has_held ? fail(kHeldBatches, inbox.held().string(), inbox.done.string()) : Status());
     note({"checking done/", peer}, survey.unchecked.empty() ? Status() : fail("{}", survey.unchecked));

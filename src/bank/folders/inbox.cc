@@ -26,17 +26,17 @@ bool has_namesake(const std::set<std::string>& names, const NumberedFile& file) 
 
 }  // namespace
 
-Inbox Inbox::of_hot_folders(const fs::path& root, const PeerChannel& peer) {
+InboxFolders InboxFolders::of_hot_folders(const fs::path& root, const PeerChannel& peer) {
   const std::string name = peer.label();
   return {root / "inbox" / name, root / kPrivateFolder / "from" / name, root / "done" / name};
 }
 
-Inbox Inbox::of_receive(const fs::path& folder, const PeerChannel& peer) {
+InboxFolders InboxFolders::of_receive(const fs::path& folder, const PeerChannel& peer) {
   const std::string name = PeerChannel(io::percent_encode(peer.peer), peer.channel).label();
   return {folder, folder / fmt::format("{}{}", kCollectorPrefix, name)};
 }
 
-Result<Inbox::Survey> Inbox::survey(const SeqSet& unread) const {
+Result<InboxFolders::Survey> InboxFolders::survey(const SeqSet& unread) const {
   const auto began = std::chrono::steady_clock::now();
   Survey survey{.absent = unread};
   SeqSet staged;
@@ -64,7 +64,7 @@ Result<Inbox::Survey> Inbox::survey(const SeqSet& unread) const {
   return survey;
 }
 
-Status Inbox::tidy(Cursor& cursor, uint64_t collected, std::time_t now) const {
+Status InboxFolders::tidy(Cursor& cursor, uint64_t collected, std::time_t now) const {
   constexpr uint64_t kHoursKept = 24;
   const uint64_t hour = now * 1s / 1h;
   auto& marks = cursor.marks_by_hour;

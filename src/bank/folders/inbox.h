@@ -14,7 +14,7 @@ inline constexpr std::string_view kFetchAgain = "fetch";
 inline constexpr std::string_view kMarkDone = "done";
 
 /// The places of one peer's incoming files, on one file system.
-struct Inbox {
+struct InboxFolders {
   /// Where the files of a cursor that are not yet collected lie.
   struct Survey {
     SeqSet in_view;
@@ -30,8 +30,8 @@ struct Inbox {
     Duration listing_time{};
   };
 
-  static Inbox of_hot_folders(const std::filesystem::path& root, const PeerChannel& peer);
-  static Inbox of_receive(const std::filesystem::path& folder, const PeerChannel& peer);
+  static InboxFolders of_hot_folders(const std::filesystem::path& root, const PeerChannel& peer);
+  static InboxFolders of_receive(const std::filesystem::path& folder, const PeerChannel& peer);
 
   /// What one of those two was given.
   [[nodiscard]] std::filesystem::path root() const { return done.empty() ? view : view.parent_path().parent_path(); }

@@ -15,7 +15,7 @@ class ShownAhead {
     kUnsure,
   };
 
-  explicit ShownAhead(Inbox inbox) : inbox_(std::move(inbox)), path_(inbox_.own / "shown-ahead.json") {}
+  explicit ShownAhead(InboxFolders inbox) : inbox_(std::move(inbox)), path_(inbox_.own / "shown-ahead.json") {}
 
   /// Reads the notes of earlier runs, and adds the files in view that the saved cursor wants. A damaged one wants all.
   Status look();
@@ -32,7 +32,7 @@ class ShownAhead {
 
   Status load();
 
-  Inbox inbox_;
+  InboxFolders inbox_;
   std::filesystem::path path_;
   /// By the files' names.
   std::map<std::string, Note> notes_;

@@ -31,7 +31,7 @@ inline constexpr size_t kMostFilesInRun = 64;
 class Staging {
  public:
   /// Without `room`, each file is announced before the next is shown.
-  Staging(Inbox inbox, Announce announce, Room room = {})
+  Staging(InboxFolders inbox, Announce announce, Room room = {})
       : inbox_(std::move(inbox)), announce_(std::move(announce)), room_(std::move(room)) {}
 
   /// No other drafts have had these names, so none that an earlier run left half written can be taken for one.
@@ -70,7 +70,7 @@ class Staging {
   [[nodiscard]] size_t run_length(std::span<const NumberedFile> staged) const;
   Status announce(std::span<const NumberedFile> stand_ins, std::vector<std::filesystem::path>& shown) const;
 
-  Inbox inbox_;
+  InboxFolders inbox_;
   Announce announce_;
   Room room_;
 };

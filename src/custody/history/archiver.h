@@ -8,7 +8,7 @@ namespace relaymesh::custody {
 class Archiver {
  public:
   /// `on_idle` follows each slice.
-  Archiver(Context& context, Task on_idle) : context_(context), on_idle_(std::move(on_idle)) {}
+  Archiver(StoreContext& context, Task on_idle) : context_(context), on_idle_(std::move(on_idle)) {}
 
   /// Archives some of the fullest book, if the store has more names in memory than it should.
   void tend_books();
@@ -27,7 +27,7 @@ class Archiver {
   void start(const History& history, uint64_t collected, uint64_t through, std::function<void(Draft)> archive);
   void finish();
 
-  Context& context_;
+  StoreContext& context_;
   Task on_idle_;
   std::optional<Draft> draft_;
   Lifetime lifetime_;

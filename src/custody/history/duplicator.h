@@ -7,7 +7,7 @@ namespace relaymesh::custody {
 /// Gives a lone gateway's uncollected slices the duplicates that they lack, as after an upgrade, one at a time.
 class Duplicator {
  public:
-  explicit Duplicator(Context& context) : context_(context) {}
+  explicit Duplicator(StoreContext& context) : context_(context) {}
 
   /// Goes on by itself for as long as there is work and room.
   void tend();
@@ -15,7 +15,7 @@ class Duplicator {
  private:
   void duplicate(Book& book);
 
-  Context& context_;
+  StoreContext& context_;
   bool is_busy_ = false;
   bool has_unstored_ = false;
   Lifetime lifetime_;

@@ -7,7 +7,7 @@ namespace relaymesh::custody {
 /// Reads the part of a book's chain that only its vault still has.
 class ForgottenNames {
  public:
-  ForgottenNames(Context& context, const Book& book) : context_(context), book_(book) {}
+  ForgottenNames(StoreContext& context, const Book& book) : context_(context), book_(book) {}
 
   /// Gives the first stretch of the chain that ends at or after `seq`, or null if there is none. It may start later
   /// than `seq`, and lasts until the next call. It leaves out volumes that were wholly collected before
@@ -28,7 +28,7 @@ class ForgottenNames {
  private:
   uint64_t search(uint64_t seq, Duration collected_since, const std::function<void(const Chain*)>& found);
 
-  Context& context_;
+  StoreContext& context_;
   const Book& book_;
   /// Of the volume that was read last, since the next call is likely to need it too.
   RunNames names_;

@@ -31,7 +31,7 @@ struct PageToSift {
 
 class BookSearch : public std::enable_shared_from_this<BookSearch> {
  public:
-  BookSearch(Context& context, const Book& book, Sought sought, SearchDeadline deadline,
+  BookSearch(StoreContext& context, const Book& book, Sought sought, SearchDeadline deadline,
              std::function<void(Namesakes)> reply)
       : context_(context),
         book_(book),
@@ -150,7 +150,7 @@ class BookSearch : public std::enable_shared_from_this<BookSearch> {
 
   void end() { reply_(std::move(found_)); }
 
-  Context& context_;
+  StoreContext& context_;
   const Book& book_;
   Sought sought_;
   SearchDeadline deadline_;
@@ -161,7 +161,7 @@ class BookSearch : public std::enable_shared_from_this<BookSearch> {
 
 }  // namespace
 
-void search_book(Context& context, const Book& book, Sought sought, SearchDeadline deadline,
+void search_book(StoreContext& context, const Book& book, Sought sought, SearchDeadline deadline,
                  std::function<void(Namesakes)> reply) {
   std::make_shared<BookSearch>(context, book, std::move(sought), std::move(deadline), std::move(reply))
       ->search_names(kMaxSeq);

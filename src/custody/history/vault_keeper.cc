@@ -24,7 +24,7 @@ store::DiskResult<Bytes> read_chunks(store::Disk& disk, const Extents& extents) 
   return bytes;
 }
 
-void read_volume(Context& context, const Volume& volume, const Reply<Bytes>& reply) {
+void read_volume(StoreContext& context, const Volume& volume, const Reply<Bytes>& reply) {
   const auto runs = std::make_shared<store::DiskResult<Bytes>>();
   // No batch depends on a volume. Only a member's store fails, since another member's copy of it then takes over.
   const auto job = [runs, disk = context.store->disk(), extents = volume.payload->extents(),
@@ -46,7 +46,7 @@ void read_volume(Context& context, const Volume& volume, const Reply<Bytes>& rep
       [&context, payload = volume.payload, job, done] { context.store->run_read(job, done, payload); });
 }
 
-void sift_volume(Context& context, const Vault& vault, const Volume& volume, const RunQuery& query,
+void sift_volume(StoreContext& context, const Vault& vault, const Volume& volume, const RunQuery& query,
                  const Reply<RunReceipts>& reply) {
   const auto place = std::ranges::lower_bound(vault.volumes(), volume.end(), {}, &Volume::end);
   const uint64_t previous = place == vault.volumes().begin() ? 0 : std::prev(place)->last;

@@ -7,15 +7,15 @@ namespace relaymesh::custody {
 /// Blocks.
 store::DiskResult<Bytes> read_chunks(store::Disk& disk, const Extents& extents);
 /// For one that is closed, though perhaps not yet synced.
-void read_volume(Context& context, const Volume& volume, const Reply<Bytes>& reply);
+void read_volume(StoreContext& context, const Volume& volume, const Reply<Bytes>& reply);
 /// For any volume of that vault, the open one too. It is read and parsed off the loop.
-void sift_volume(Context& context, const Vault& vault, const Volume& volume, const RunQuery& query,
+void sift_volume(StoreContext& context, const Vault& vault, const Volume& volume, const RunQuery& query,
                  const Reply<RunReceipts>& reply);
 
 /// Fills one book's vault, and reads its receipts from there and from the names that are still kept. Copies are cheap.
 class VaultKeeper {
  public:
-  VaultKeeper(Context& context, Book& book, const Notary& notary)
+  VaultKeeper(StoreContext& context, Book& book, const Notary& notary)
       : context_(&context), book_(&book), notary_(&notary) {}
 
   /// For the entries in (after, through], which are about to go. It shares their commit, so a crash loses no receipt.
@@ -31,7 +31,7 @@ class VaultKeeper {
   /// `end` is the place of the last receipt that was looked at.
   [[nodiscard]] ReceiptPage page_of(RunReceipts read, ReceiptCursor end) const;
 
-  Context* context_;
+  StoreContext* context_;
   Book* book_;
   const Notary* notary_;
 };

@@ -10,7 +10,7 @@ constexpr uint64_t kMostLostLease = kMostStamp / 2;
 
 }  // namespace
 
-CollectorLease::CollectorLease(Context& context, InboxBook& book, Receiver& receiver)
+CollectorLease::CollectorLease(StoreContext& context, InboxBook& book, Receiver& receiver)
     : context_(context),
       book_(book),
       receiver_(receiver),

@@ -8,7 +8,7 @@
 
 namespace relaymesh::custody {
 
-struct Context;
+struct StoreContext;
 class InboxBook;
 class Receiver;
 
@@ -57,7 +57,7 @@ struct LeaseStatus {
 /// `CollectorTurn`: see collector_turns.cc.
 class CollectorLease {
  public:
-  CollectorLease(Context& context, InboxBook& book, Receiver& receiver);
+  CollectorLease(StoreContext& context, InboxBook& book, Receiver& receiver);
 
   [[nodiscard]] LeaseStatus status() const;
   /// Whether that is the latest lease, and is not released. Its term may have run out.
@@ -106,7 +106,7 @@ class CollectorLease {
   void restore_turn(LeaseRecord& lease, const CollectorTurn& turn, uint64_t through) const;
   [[nodiscard]] tl::unexpected<Refusal> refuse_without_sender() const;
 
-  Context& context_;
+  StoreContext& context_;
   InboxBook& book_;
   Receiver& receiver_;
   Waiters awaiting_sender_;

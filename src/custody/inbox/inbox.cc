@@ -28,7 +28,7 @@ Read<void> fill_page(const Book& book, uint64_t after, uint64_t through, std::ve
 
 }  // namespace
 
-Inbox::Inbox(Context& context, InboxBook& book, Task on_stored)
+Inbox::Inbox(StoreContext& context, InboxBook& book, Task on_stored)
     : context_(context),
       book_(book),
       readers_(context.runtime),

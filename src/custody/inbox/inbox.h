@@ -10,7 +10,7 @@ namespace relaymesh::custody {
 /// The receiving side of one session, towards the bank. It releases only what is synced.
 class Inbox {
  public:
-  Inbox(Context& context, InboxBook& book, Task on_stored);
+  Inbox(StoreContext& context, InboxBook& book, Task on_stored);
 
   Receiver& receiver() { return receiver_; }
   [[nodiscard]] const Receiver& receiver() const { return receiver_; }
@@ -39,7 +39,7 @@ class Inbox {
   [[nodiscard]] Outcome<void> check_current() const;
   [[nodiscard]] Outcome<void> check_previous(uint64_t seq, const crypto::Digest& chain) const;
 
-  Context& context_;
+  StoreContext& context_;
   InboxBook& book_;
   Waiters readers_;
   Receiver receiver_;

@@ -32,7 +32,7 @@ Receiver::Link::Link(Receiver& receiver, protocol::ReceiveChannel& channel)
       reader(receiver.context_, receiver.book_, tail, channel,
              [&receiver](const Status& taken) { receiver.on_taken(taken); }) {}
 
-Receiver::Receiver(Context& context, InboxBook& book, Task on_change)
+Receiver::Receiver(StoreContext& context, InboxBook& book, Task on_change)
     : context_(context),
       book_(book),
       on_change_(std::move(on_change)),
@@ -57,7 +57,7 @@ void Receiver::on_open(protocol::ReceiveChannel& channel) {
   hurried_seq_ = 0;
   // If a refill was cut short, this channel may give its numbers to other batches.
   book_.set_senders_dates(collections_within(book_.senders_dates(), 0, book_.collected()));
-  if (standing_ == Standing::kStranger) abort(stranger_cause(book_.peer()));
+  if (map_status_ == MapStatus::kStranger) abort(stranger_cause(book_.peer()));
 }
 
 void Receiver::on_close() {
@@ -75,11 +75,11 @@ void Receiver::on_data(Buffer bytes) {
   if (link_) link_->reader.add(std::move(bytes));
 }
 
-void Receiver::set_standing(Standing standing) {
-  standing_ = standing;
+void Receiver::set_map_status(MapStatus map_status) {
+  map_status_ = map_status;
   take_ending();
   note_certainty();
-  if (standing == Standing::kStranger) abort(stranger_cause(book_.peer()));
+  if (map_status == MapStatus::kStranger) abort(stranger_cause(book_.peer()));
   if (signing_key_ != notary_.public_key()) {
     signing_key_ = notary_.public_key();
     // The sender must hold a collection under the new key before the old one is revoked.
@@ -270,15 +270,16 @@ Read<Progress> Receiver::progress() {
     RM_ASSIGN(const Head stored, book_.chain().head(durable_));
     next.stops = stored.stops;
     const SignedHead* head = book_.newest_head(durable_);
-    const bool is_usable = head != nullptr && head->seq == durable_ &&
-                           (durable_ > other_keys_through_ || notary_.is_current(Claim::kStored, stored, head->stored));
-    next.stored = is_usable ? head->stored : notary_.sign(Claim::kStored, stored);
+    const bool is_usable =
+        head != nullptr && head->seq == durable_ &&
+        (durable_ > other_keys_through_ || notary_.is_current(StatementKind::kStored, stored, head->stored));
+    next.stored = is_usable ? head->stored : notary_.sign(StatementKind::kStored, stored);
     // So that this bank's own proofs outlast the revocation of its old key.
     if (!is_usable && head != nullptr && head->seq == book_.last()) book_.add_head({durable_, next.stored, head->sent});
   }
   if (next.mark.seq != durable_collected_) {
     RM_ASSIGN(const Head collected, book_.chain().head(durable_collected_));
-    next.mark = {durable_collected_, notary_.sign(Claim::kCollected, collected)};
+    next.mark = {durable_collected_, notary_.sign(StatementKind::kCollected, collected)};
     link_->mark_repeats = kMarkRepeats;
   }
   next.largest_batch = largest_batch(context_, Side::kInbox);
@@ -330,7 +331,7 @@ bool Receiver::was_released(const Cursor& cursor) const {
 }
 
 bool Receiver::is_stopped() const {
-  return forked() || standing_ == Standing::kRemoved || standing_ == Standing::kStranger;
+  return forked() || map_status_ == MapStatus::kRemoved || map_status_ == MapStatus::kStranger;
 }
 
 void Receiver::notice_change() {
@@ -420,7 +421,7 @@ Status Receiver::take_correction(const Correction& correction) {
   const std::optional<Signed> sent = book_.receipted() == book_.last() ? book_.newest_head()->sent : std::nullopt;
   RM_TRY(book_.put_in_doubt(proof.seq));
   notary_.renew_epoch();
-  if (sent) book_.add_head({book_.last(), notary_.sign(Claim::kStored, book_.chain().end().head()), sent});
+  if (sent) book_.add_head({book_.last(), notary_.sign(StatementKind::kStored, book_.chain().end().head()), sent});
   progress_.reset();
   context_.on_event({Event::Level::kWarning, "batch_put_in_doubt", book_.label(),
                      fmt::format("this disk had batch {} as {}, but this bank has signed that it is in doubt",
@@ -509,8 +510,8 @@ InboxStats Receiver::stats() const {
   stats.collected_seq = synced_collection();
   stats.awaited_seq = std::max(awaited(), missed_collection().value_or(0));
   stats.stored_bytes = book_.bytes().used();
-  if (standing_ == Standing::kStranger) stats.problem = stranger_cause(book_.peer());
-  if (standing_ == Standing::kRemoved && stats.catching_up) {
+  if (map_status_ == MapStatus::kStranger) stats.problem = stranger_cause(book_.peer());
+  if (map_status_ == MapStatus::kRemoved && stats.catching_up) {
     stats.problem = "the session has left the map, so this gateway cannot learn whether its disk has all that was sent";
   }
   if (may_lack_batches()) stats.problem = doubt_of_end();

@@ -13,7 +13,7 @@ namespace relaymesh::custody {
 class Receiver : public protocol::StreamSink {
  public:
   /// `on_change` follows every change that a reader may be waiting for.
-  Receiver(Context& context, InboxBook& book, Task on_change);
+  Receiver(StoreContext& context, InboxBook& book, Task on_change);
 
   void on_open(protocol::ReceiveChannel& channel) override;
   void on_close() override;
@@ -21,7 +21,7 @@ class Receiver : public protocol::StreamSink {
   void on_question(ByteView question, std::function<void(Bytes)> answer) override;
 
   /// Follows every new map or key.
-  void set_standing(Standing standing);
+  void set_map_status(MapStatus map_status);
 
   /// Batches through this one are synced, and may be released.
   [[nodiscard]] uint64_t durable() const { return durable_; }
@@ -48,7 +48,7 @@ class Receiver : public protocol::StreamSink {
   [[nodiscard]] bool was_released(const Cursor& cursor) const;
   /// Whether waiting would teach it nothing, so that the bank must be given what is here.
   [[nodiscard]] bool is_stopped() const;
-  [[nodiscard]] bool has_left_the_map() const { return standing_ == Standing::kRemoved; }
+  [[nodiscard]] bool has_left_the_map() const { return map_status_ == MapStatus::kRemoved; }
   /// Whether it has left the map, and this disk may lack an uncollected batch that has a receipt.
   [[nodiscard]] bool may_lack_batches() const;
   /// The sender's last in this run. Its turn is kept up to date.
@@ -125,19 +125,19 @@ class Receiver : public protocol::StreamSink {
   void take_echo(const Echo& echo);
   void notice_change();
 
-  Context& context_;
+  StoreContext& context_;
   InboxBook& book_;
   Task on_change_;
   Notary notary_;
   InboxStats stats_;
-  Standing standing_ = Standing::kOpen;
+  MapStatus map_status_ = MapStatus::kOpen;
   Ending ending_;
   /// By a mark in it.
   uint64_t proved_collected_ = 0;
 
   uint64_t durable_;
   Tide tide_;
-  /// That of the last run that waits for no company. Only one at a time does, whatever the sender says.
+  /// That of the last run that skips the batching delay. Only one at a time does, whatever the sender says.
   uint64_t hurried_seq_ = 0;
   uint64_t durable_collected_;
   uint64_t durable_collected_ahead_;

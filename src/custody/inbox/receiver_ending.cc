@@ -10,7 +10,7 @@ void Receiver::take_ending() {
   for (const Mark& mark : ending_.marks()) {
     if (mark.seq <= book_.collected() || mark.seq > durable_) continue;
     const Read<Head> head = book_.chain().head(mark.seq);
-    if (!head || !notary_.is_genuine(Claim::kCollected, *head, mark.collected)) continue;
+    if (!head || !notary_.is_genuine(StatementKind::kCollected, *head, mark.collected)) continue;
     proved_collected_ = mark.seq;
     book_.collect(mark.seq, context_.clock());
     commit();
@@ -118,7 +118,7 @@ void Receiver::final_statement(std::optional<uint64_t> through, Reply<std::strin
 Mark Receiver::mark_at(uint64_t seq) const {
   if (seq > durable_collected_ || !book_.chain().has(seq) || book_.forked()) return {};
   const Read<Head> head = book_.chain().head(seq);
-  return head ? Mark{seq, notary_.sign(Claim::kCollected, *head)} : Mark{};
+  return head ? Mark{seq, notary_.sign(StatementKind::kCollected, *head)} : Mark{};
 }
 
 void Receiver::carry_mark() {

@@ -10,7 +10,8 @@ constexpr size_t kChunksAheadOfAll = 64;
 
 }  // namespace
 
-StoredDownload::StoredDownload(Context& context, const Book& book, const Entry& entry, uint64_t seq, uint64_t durable)
+StoredDownload::StoredDownload(StoreContext& context, const Book& book, const Entry& entry, uint64_t seq,
+                               uint64_t durable)
     : context_(context), book_(book), durable_(durable), batches_{entry.info(seq)}, payload_(entry.payload) {}
 
 void StoredDownload::extend(size_t most_batches, uint64_t most_bytes) {

@@ -9,7 +9,7 @@ namespace relaymesh::custody {
 class StoredDownload : public Download {
  public:
   /// The entry has its bytes. The book's batches through `durable` may follow it.
-  StoredDownload(Context& context, const Book& book, const Entry& entry, uint64_t seq, uint64_t durable);
+  StoredDownload(StoreContext& context, const Book& book, const Entry& entry, uint64_t seq, uint64_t durable);
   StoredDownload(const StoredDownload&) = delete;
   StoredDownload& operator=(const StoredDownload&) = delete;
   ~StoredDownload() override { context_.budgets().chunks_ahead -= loads_.size(); }
@@ -30,7 +30,7 @@ class StoredDownload : public Download {
   void serve();
   void start_load();
 
-  Context& context_;
+  StoreContext& context_;
   const Book& book_;
   uint64_t durable_;
   std::vector<BatchInfo> batches_;

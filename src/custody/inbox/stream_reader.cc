@@ -17,14 +17,14 @@ constexpr uint64_t kRunsInInbox = 16;
 constexpr std::string_view kBrokenFrame = "a compressed chunk does not expand to its size";
 
 /// Null if none waits for it.
-Fetcher* fetcher_of(const Context& context, const Book& book, const ReturnedRecord& returned) {
+Fetcher* fetcher_of(const StoreContext& context, const Book& book, const ReturnedRecord& returned) {
   const auto way = context.ways_back.find({book.peer(), returned.channel.empty() ? book.channel() : returned.channel});
   return way != context.ways_back.end() ? way->second.fetcher : nullptr;
 }
 
 }  // namespace
 
-StreamReader::StreamReader(Context& context, InboxBook& book, Tail& tail, protocol::ReceiveChannel& channel,
+StreamReader::StreamReader(StoreContext& context, InboxBook& book, Tail& tail, protocol::ReceiveChannel& channel,
                            std::function<void(const Status&)> on_taken)
     : context_(context), book_(book), tail_(tail), channel_(channel), on_taken_(std::move(on_taken)) {}
 

@@ -11,7 +11,7 @@ namespace relaymesh::custody {
 class StreamReader {
  public:
   /// `on_taken` follows each record that the tail took, or tells the fault after which nothing more is read.
-  StreamReader(Context& context, InboxBook& book, Tail& tail, protocol::ReceiveChannel& channel,
+  StreamReader(StoreContext& context, InboxBook& book, Tail& tail, protocol::ReceiveChannel& channel,
                std::function<void(const Status&)> on_taken);
 
   static uint64_t most_run_weight(const Options& options);
@@ -27,7 +27,7 @@ class StreamReader {
 
  private:
   struct Pending {
-    Arrival arrival;
+    ArrivedRecord arrival;
     std::unique_ptr<Intake> intake;
     /// For a returned batch that is wanted.
     std::shared_ptr<Reservation> spool_room;
@@ -55,7 +55,7 @@ class StreamReader {
   /// Returns false.
   bool refuse_stream(const Status& fault);
 
-  Context& context_;
+  StoreContext& context_;
   InboxBook& book_;
   Tail& tail_;
   protocol::ReceiveChannel& channel_;

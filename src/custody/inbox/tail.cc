@@ -6,7 +6,7 @@
 
 namespace relaymesh::custody {
 
-Tail::Tail(Context& context, InboxBook& book, Notary& notary, Task on_uncrowded)
+Tail::Tail(StoreContext& context, InboxBook& book, Notary& notary, Task on_uncrowded)
     : context_(context),
       book_(book),
       notary_(notary),
@@ -30,7 +30,7 @@ void Tail::shed_history() {
   }
 }
 
-Status Tail::take(Arrival arrival) {
+Status Tail::take(ArrivedRecord arrival) {
   Status taken = std::visit(
       Overloaded{[&](BatchRecord& batch) { return take_batch(std::move(batch), arrival); },
                  [&](SentRecord& sent) { return take_sent(sent); },
@@ -45,7 +45,7 @@ Status Tail::take(Arrival arrival) {
   return taken;
 }
 
-Status Tail::take_batch(BatchRecord batch, Arrival& arrival) {
+Status Tail::take_batch(BatchRecord batch, ArrivedRecord& arrival) {
   if (refill_) return fail("a batch came among the names of collected ones");
   Label label{std::move(batch.id),
               batch.bytes,
@@ -72,7 +72,7 @@ Status Tail::take_sent(const SentRecord& record) {
 Status Tail::take_collected(const CollectedRecord& record) {
   const Head& head = record.head;
   if (has_begun_) return fail("a collection came in the middle of a stream");
-  if (!notary_.is_genuine(Claim::kCollected, head, record.collected)) {
+  if (!notary_.is_genuine(StatementKind::kCollected, head, record.collected)) {
     return fail("this bank did not sign that {} batches were collected, or did so with a key that is revoked",
                 head.seq);
   }
@@ -121,7 +121,7 @@ Status Tail::take_old_head(const OldHeadRecord& record) {
 }
 
 Status Tail::check_sent(const Head& head, const Signed& sent) const {
-  if (notary_.is_genuine(Claim::kSent, head, sent)) return {};
+  if (notary_.is_genuine(StatementKind::kSent, head, sent)) return {};
   return fail("no key that the map lists for {} signed the batches through {}", book_.peer(), head.seq);
 }
 
@@ -189,10 +189,11 @@ void Tail::settle_later(std::function<void(const Status&)> done) {
   const Sent sent = being_checked_.emplace(*sent_);
   sent_.reset();
   const Head head = chain_.head(sent.seq);
-  notary_.prepare({{Claim::kSent, head, sent.signed_by}}, head, checking_.guard([this, sent, done = std::move(done)] {
-    being_checked_.reset();
-    done(settle_through(sent));
-  }));
+  notary_.prepare({{StatementKind::kSent, head, sent.signed_by}}, head,
+                  checking_.guard([this, sent, done = std::move(done)] {
+                    being_checked_.reset();
+                    done(settle_through(sent));
+                  }));
 }
 
 Read<void> Tail::judge_next(Passage passage) {
@@ -220,7 +221,7 @@ Status Tail::settle_through(const Sent& sent) {
 }
 
 void Tail::sign_stored(const Signed& sent) {
-  book_.add_head({book_.last(), notary_.sign(Claim::kStored, book_.chain().end().head()), sent});
+  book_.add_head({book_.last(), notary_.sign(StatementKind::kStored, book_.chain().end().head()), sent});
 }
 
 }  // namespace relaymesh::custody

@@ -7,7 +7,7 @@
 namespace relaymesh::custody {
 
 /// One whole record of a stream.
-struct Arrival {
+struct ArrivedRecord {
   Record record;
   // For a BatchRecord.
   crypto::Digest sha256{};
@@ -20,10 +20,10 @@ struct Arrival {
 class Tail {
  public:
   /// `on_uncrowded` follows the end of `crowded`.
-  Tail(Context& context, InboxBook& book, Notary& notary, Task on_uncrowded);
+  Tail(StoreContext& context, InboxBook& book, Notary& notary, Task on_uncrowded);
 
   /// After a failure, only `settle` may be called.
-  Status take(Arrival arrival);
+  Status take(ArrivedRecord arrival);
   /// Checks the newest signature, which stands for those before it, and moves what it covers into the book.
   Status settle();
   /// The same, with the signatures off the loop. `done` never runs inside the call, and not at all after a `settle`.
@@ -64,7 +64,7 @@ class Tail {
   void copy_names(Refill& refill);
   Read<void> copy_slice(const Refill& refill);
   void sign_stored(const Signed& sent);
-  Status take_batch(BatchRecord batch, Arrival& arrival);
+  Status take_batch(BatchRecord batch, ArrivedRecord& arrival);
   Status take_sent(const SentRecord& record);
   Status take_collected(const CollectedRecord& record);
   Status take_checkpoint(const CheckpointRecord& record);
@@ -73,7 +73,7 @@ class Tail {
   /// For a refill that will replace the book's history.
   void shed_history();
 
-  Context& context_;
+  StoreContext& context_;
   InboxBook& book_;
   Notary& notary_;
 

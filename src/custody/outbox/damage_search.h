@@ -13,7 +13,7 @@ void check_bytes_once_synced(store::Store& store, const store::PayloadPtr& paylo
 /// Once one of an outbox's batches is unreadable, looks for later pending ones that are, so that one fork asks for all.
 class DamageSearch {
  public:
-  DamageSearch(Context& context, Book& book, Task on_found)
+  DamageSearch(StoreContext& context, Book& book, Task on_found)
       : context_(context), book_(book), on_found_(std::move(on_found)) {}
 
   /// No batch is read twice.
@@ -22,7 +22,7 @@ class DamageSearch {
  private:
   void read_next();
 
-  Context& context_;
+  StoreContext& context_;
   Book& book_;
   Task on_found_;
   uint64_t begun_ = 0;

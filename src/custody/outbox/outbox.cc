@@ -155,7 +155,7 @@ class Outbox::Incoming : public Upload {
   Lifetime lifetime_;
 };
 
-Outbox::Outbox(Context& context, OutboxBook& book)
+Outbox::Outbox(StoreContext& context, OutboxBook& book)
     : context_(context),
       book_(book),
       awaiting_receipt_(context.runtime),
@@ -188,13 +188,13 @@ Outcome<void> Outbox::check_current(uint64_t seq) const {
 
 Outcome<void> Outbox::check_open() const {
   RM_TRY(context_.check_disk());
-  switch (sender_.standing()) {
-    case Standing::kClosing:
+  switch (sender_.map_status()) {
+    case MapStatus::kClosing:
       // The peer may have a batch that this disk does not know.
       RM_TRY(check_current());
       RM_TRY(context_.check_in_touch());
       return custody::deny(Code::kClosing, "the session to {} is closing, and takes no new batch", book_.label());
-    case Standing::kRemoved:
+    case MapStatus::kRemoved:
       if (const std::optional<NodeId> peer = context_.map->network.find_node(book_.peer())) {
         if (const auto cause = revocation_cause(*context_.map, context_.credentials.self, *peer))
           return custody::deny(book_.channel().empty() ? Code::kUnknownPeer : Code::kUnknownChannel, "{}", *cause);
@@ -206,9 +206,9 @@ Outcome<void> Outbox::check_open() const {
       }
       return custody::deny(Code::kUnknownPeer, "the map no longer has a session to {}: ask the operator for one",
                            book_.label());
-    case Standing::kStranger:
+    case MapStatus::kStranger:
       return refuse(Code::kClosing, "{}", stranger_cause(book_.peer()));
-    case Standing::kOpen:
+    case MapStatus::kOpen:
       break;
   }
   return check_current();

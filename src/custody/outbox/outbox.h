@@ -13,7 +13,7 @@ namespace relaymesh::custody {
 /// The sending side of one session, towards the bank: names, order, limits and receipts.
 class Outbox {
  public:
-  Outbox(Context& context, OutboxBook& book);
+  Outbox(StoreContext& context, OutboxBook& book);
 
   Sender& sender() { return sender_; }
   [[nodiscard]] const Sender& sender() const { return sender_; }
@@ -95,7 +95,7 @@ class Outbox {
   [[nodiscard]] tl::unexpected<Refusal> deny() const;
   [[nodiscard]] Read<SentBatch> describe(uint64_t seq) const;
 
-  Context& context_;
+  StoreContext& context_;
   OutboxBook& book_;
   /// By sequence number.
   Waiters awaiting_receipt_;

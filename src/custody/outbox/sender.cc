@@ -17,7 +17,7 @@ constexpr uint64_t kLeastBatchesInTurn = 2;
 
 }  // namespace
 
-Sender::Sender(Context& context, OutboxBook& book, std::function<void(uint64_t)> on_news,
+Sender::Sender(StoreContext& context, OutboxBook& book, std::function<void(uint64_t)> on_news,
                std::function<bool()> is_awaited)
     : context_(context),
       book_(book),
@@ -33,7 +33,7 @@ Sender::Sender(Context& context, OutboxBook& book, std::function<void(uint64_t)>
 
 void Sender::on_open(protocol::SendChannel& channel) {
   link_.reset(new Link{.channel = channel, .poll_interval = kFirstPollInterval});
-  if (standing_ == Standing::kStranger) return abort(stranger_cause(book_.peer()));
+  if (map_status_ == MapStatus::kStranger) return abort(stranger_cause(book_.peer()));
   ask_head([this](const HeadAnswer& head) {
     const std::optional<Firm> firm = book_.firm().follow(head.era, link_->channel.receivers_key());
     if (!firm) return abort(fenced_cause(book_.peer()));
@@ -95,14 +95,14 @@ void Sender::check_next_status() {
   const std::optional<Progress> status = std::exchange(link_->next_status, std::nullopt);
   if (!status) return;
   std::vector<Notary::Claimed> claims;
-  const auto add = [&](Claim claim, uint64_t seq, const Signed& signed_by) {
+  const auto add = [&](StatementKind claim, uint64_t seq, const Signed& signed_by) {
     if (seq <= book_.chain().archived() || seq > book_.last()) return;
     claims.push_back({claim, book_.chain().head(seq).value(), signed_by});
     claims.back().head.stops = status->stops;
   };
   if (status->seq > book_.receipted() && status->stored != link_->checked.stored)
-    add(Claim::kStored, status->seq, status->stored);
-  if (status->mark != link_->checked.mark) add(Claim::kCollected, status->mark.seq, status->mark.collected);
+    add(StatementKind::kStored, status->seq, status->stored);
+  if (status->mark != link_->checked.mark) add(StatementKind::kCollected, status->mark.seq, status->mark.collected);
   if (claims.empty()) return offer(*status);
   link_->is_checking_status = true;
   notary_.prepare(std::move(claims), std::nullopt, link_->lifetime.guard([this, status = *status] {
@@ -112,12 +112,12 @@ void Sender::check_next_status() {
   }));
 }
 
-void Sender::set_standing(Standing standing) {
-  standing_ = standing;
+void Sender::set_map_status(MapStatus map_status) {
+  map_status_ = map_status;
   const network::Network& network = context_.map->network;
   const std::optional<NodeId> peer = network.find_node(book_.peer());
   is_stoppable_by_map_ = peer && network.is_stoppable(context_.credentials.self, *peer, book_.channel());
-  if (standing == Standing::kStranger) {
+  if (map_status == MapStatus::kStranger) {
     abort(stranger_cause(book_.peer()));
     if (link_) link_->writer.reset();
   }
@@ -259,7 +259,7 @@ void Sender::take_stored(const Progress& progress) {
   // A head that is signed again matters only if the one in the book no longer counts.
   const SignedHead* newest = book_.newest_head();
   if (newest != nullptr && newest->seq == seq && notary_.is_genuine(*head, *newest)) return;
-  if (!notary_.is_genuine(Claim::kStored, *head, progress.stored)) {
+  if (!notary_.is_genuine(StatementKind::kStored, *head, progress.stored)) {
     stats_.problem = fmt::format("no key that the map lists for {} signed its head", book_.peer());
     return;
   }
@@ -277,7 +277,7 @@ void Sender::take_stored(const Progress& progress) {
   // The signature that the receiver showed may be under the very key that has just been revoked.
   while (seq == book_.receipted() && sent.size() > 1 && sent[1].first == seq) sent.pop_front();
   const bool has_sent = !sent.empty() && sent.front().first == seq;
-  book_.add_head({seq, progress.stored, has_sent ? sent.front().second : notary_.sign(Claim::kSent, *head)});
+  book_.add_head({seq, progress.stored, has_sent ? sent.front().second : notary_.sign(StatementKind::kSent, *head)});
   if (has_sent) sent.pop_front();
   stats_.problem.clear();
   commit(is_awaited_() ? Duration() : kReceiptPatience);
@@ -335,7 +335,7 @@ void Sender::take_mark(const Mark& mark) {
 
 Signed Sender::sign(const Head& head) {
   offered_ = std::max(offered_, head.seq);
-  return link_->sent.emplace_back(head.seq, notary_.sign(Claim::kSent, head)).second;
+  return link_->sent.emplace_back(head.seq, notary_.sign(StatementKind::kSent, head)).second;
 }
 
 void Sender::start_stream() {
@@ -357,7 +357,8 @@ void Sender::start_stream() {
                                                  abort(cause);
                                                });
   enter(Phase::kStreaming);
-  if (head.head.seq > 0 && !(head.sent && notary_.is_current(Claim::kSent, head.head, *head.sent))) writer.sign_again();
+  if (head.head.seq > 0 && !(head.sent && notary_.is_current(StatementKind::kSent, head.head, *head.sent)))
+    writer.sign_again();
   writer.allow(durable_);
   // No echo may go before the position.
   ++link_->open_positions;
@@ -597,9 +598,9 @@ OutboxStats Sender::stats() const {
   if (link_ && link_->progress.seq > book_.receipted() && link_->progress.withholds_receipts())
     stats.problem =
         fmt::format("the store of {} has lost a batch, and gives no receipts until that is mended", book_.peer());
-  stats.peer_is_stranger = standing_ == Standing::kStranger;
+  stats.peer_is_stranger = map_status_ == MapStatus::kStranger;
   if (stats.peer_is_stranger) stats.problem = stranger_cause(book_.peer());
-  if (standing_ == Standing::kRemoved && stats.last_seq > stats.receipted_seq) {
+  if (map_status_ == MapStatus::kRemoved && stats.last_seq > stats.receipted_seq) {
     stats.problem = "the session has left the map. Its pending batches are delivered if it returns";
   }
   return stats;

@@ -17,7 +17,7 @@ class Sender : public protocol::StreamSource {
  public:
   /// `on_news(seq)` follows a change for the batches through `seq`: a receipt, a new number, or a fork.
   /// `is_awaited` tells whether any request waits for that.
-  Sender(Context& context, OutboxBook& book, std::function<void(uint64_t seq)> on_news,
+  Sender(StoreContext& context, OutboxBook& book, std::function<void(uint64_t seq)> on_news,
          std::function<bool()> is_awaited);
 
   void on_open(protocol::SendChannel& channel) override;
@@ -27,8 +27,8 @@ class Sender : public protocol::StreamSource {
   void on_status(ByteView status) override;
 
   /// Follows every new map or key.
-  void set_standing(Standing standing);
-  [[nodiscard]] Standing standing() const { return standing_; }
+  void set_map_status(MapStatus map_status);
+  [[nodiscard]] MapStatus map_status() const { return map_status_; }
 
   /// Whether the book is known to be as new as the receiver's, so that a batch may be numbered.
   [[nodiscard]] bool caught_up() const { return caught_up_ && !context_.displaced; }
@@ -38,7 +38,7 @@ class Sender : public protocol::StreamSource {
   /// As `caught_up`, though a failed disk may never hold what that showed.
   [[nodiscard]] bool has_compared() const { return is_streaming(); }
   [[nodiscard]] bool has_no_receiver() const {
-    return standing_ == Standing::kRemoved || standing_ == Standing::kStranger;
+    return map_status_ == MapStatus::kRemoved || map_status_ == MapStatus::kStranger;
   }
   /// After a start, a fork is found again from the receiver. If there is none, the book's word stands.
   [[nodiscard]] bool forked() const { return fork_ || (book_.forked() && has_no_receiver()); }
@@ -196,7 +196,7 @@ class Sender : public protocol::StreamSource {
   [[nodiscard]] bool has_mark() const;
   [[nodiscard]] bool is_on_our_chain(const Head& head) const;
   [[nodiscard]] bool is_on_our_chain(const Cursor& cursor) const;
-  [[nodiscard]] Comparison comparison() const;
+  [[nodiscard]] ChainComparison comparison() const;
   [[nodiscard]] bool awaits_old_batches() const { return refill_obstacle(comparison()) == RefillObstacle::kOldBatches; }
   void compare();
   /// Each learns the kinship, and then calls `follow_comparison`.
@@ -224,7 +224,7 @@ class Sender : public protocol::StreamSource {
   void finish_resolution(Reconciliation& reconciliation);
   void adopt(const Reconciliation& reconciliation, const std::set<std::string>& resend);
 
-  Context& context_;
+  StoreContext& context_;
   OutboxBook& book_;
   std::function<void(uint64_t)> on_news_;
   std::function<bool()> is_awaited_;
@@ -232,7 +232,7 @@ class Sender : public protocol::StreamSource {
   std::optional<Epoch> previous_epoch_ = book_.epoch();
   crypto::PublicKey signing_key_;
   OutboxStats stats_;
-  Standing standing_ = Standing::kOpen;
+  MapStatus map_status_ = MapStatus::kOpen;
 
   bool caught_up_ = false;
   uint64_t withheld_through_ = 0;
@@ -267,7 +267,7 @@ class Sender : public protocol::StreamSource {
   /// When a receipt that a request waited for was last given, and how many batches in a row have followed one at once.
   Instant answered_at_ = Instant::min();
   uint64_t batches_in_turn_ = 0;
-  /// The last batch that waits for no company, on any disk or link. See journal/awaited-batches.md.
+  /// The last batch that skips the batching delay, on every disk or link. See journal/awaited-batches.md.
   uint64_t awaited_seq_ = 0;
   ReceiptWaits waits_;
   WallTime started_ = context_.runtime.wall_time();

@@ -9,7 +9,7 @@ namespace relaymesh::custody {
 
 void Sender::take_ending() {
   const Ending ending = ending_of(context_, book_);
-  const bool has_left = standing_ == Standing::kRemoved;
+  const bool has_left = map_status_ == MapStatus::kRemoved;
   // This gateway may have been stopped for as long as the channel was away.
   if (has_left || ending.version > book_.last_end().version) book_.set_last_end({ending.version, last_offered()});
   // A stream that has begun could not pass the mark on.
@@ -33,14 +33,14 @@ ByChannel Sender::marks_to_ask_for() const {
 }
 
 void Sender::take_carried_mark(const Mark& mark) {
-  if (standing_ != Standing::kRemoved || link_ || book_.forked() || mark.seq != book_.receipted()) return;
+  if (map_status_ != MapStatus::kRemoved || link_ || book_.forked() || mark.seq != book_.receipted()) return;
   if (mark.seq > book_.collected()) take_mark(mark);
 }
 
 Outcome<std::string> Sender::final_statement() const {
   using enum Refusal::Code;
-  const bool is_closing = standing_ == Standing::kClosing;
-  if (!is_closing && standing_ != Standing::kRemoved) {
+  const bool is_closing = map_status_ == MapStatus::kClosing;
+  if (!is_closing && map_status_ != MapStatus::kRemoved) {
     return refuse(kInvalid, "the session to {} still takes batches. Ask the operator to close it first", book_.label());
   }
   if (forked()) return refuse(kForked, "the session to {} is forked, so its last batch is in doubt", book_.label());

@@ -79,7 +79,7 @@ void StreamWriter::Load::encode(markup::Packer& packer, bool only_samples) {
   end_joined();
 }
 
-StreamWriter::StreamWriter(Context& context, OutboxBook& book, protocol::SendChannel& channel, const Start& start,
+StreamWriter::StreamWriter(StoreContext& context, OutboxBook& book, protocol::SendChannel& channel, const Start& start,
                            OutboxStats& stats, std::function<Signed(const Head&)> sign,
                            std::function<void(const std::string&)> abort)
     : context_(context),

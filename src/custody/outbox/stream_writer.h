@@ -21,7 +21,7 @@ class StreamWriter {
   };
 
   /// Carries on from where the receiver is. `sign` gives the signature of the batches through a head.
-  StreamWriter(Context& context, OutboxBook& book, protocol::SendChannel& channel, const Start& start,
+  StreamWriter(StoreContext& context, OutboxBook& book, protocol::SendChannel& channel, const Start& start,
                OutboxStats& stats, std::function<Signed(const Head&)> sign,
                std::function<void(const std::string&)> abort);
   StreamWriter(const StreamWriter&) = delete;
@@ -30,7 +30,7 @@ class StreamWriter {
 
   /// Signs at the next chance, even if no batch has gone since it last did.
   void sign_again() { owes_signature_ = true; }
-  /// Batches through `seq` are synced, and may be sent. If the last `is_awaited`, it waits for no company.
+  /// Batches through `seq` are synced, and may be sent. If the last `is_awaited`, it has no batching delay.
   void allow(uint64_t seq, bool is_awaited = false);
   void pump();
   [[nodiscard]] uint64_t last_begun() const { return seq_; }
@@ -101,7 +101,7 @@ class StreamWriter {
   void write_slot(const Slot& slot);
   [[nodiscard]] uint64_t bytes_to_come() const;
 
-  Context& context_;
+  StoreContext& context_;
   OutboxBook& book_;
   protocol::SendChannel& channel_;
   OutboxStats& stats_;

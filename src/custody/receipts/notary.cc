@@ -11,7 +11,7 @@ bool counts_in(const network::Map& map, const Statement& said, const Signed& sig
 
 }  // namespace
 
-Statement Notary::statement(Claim claim, const Head& head) const {
+Statement Notary::statement(StatementKind claim, const Head& head) const {
   const std::string& self = context_.books->owner();
   return book_.side() == Side::kOutbox ? Statement{claim, self, book_.peer(), head, book_.channel()}
                                        : Statement{claim, book_.peer(), self, head, book_.channel()};
@@ -23,7 +23,7 @@ const network::Enrolment& Notary::enrolment(std::string_view bank) const {
   return node ? context_.map->enrolment(*node) : none;
 }
 
-Signed Notary::sign(Claim claim, const Head& head) const {
+Signed Notary::sign(StatementKind claim, const Head& head) const {
   if (const std::optional<Claimed>& ready = prepared_.stored;
       ready && *ready == Claimed{claim, head, ready->signed_by} && ready->signed_by.epoch == epoch()) {
     return ready->signed_by;
@@ -31,14 +31,14 @@ Signed Notary::sign(Claim claim, const Head& head) const {
   return statement(claim, head).sign(key(), epoch(), context_.runtime.wall_time());
 }
 
-bool Notary::is_genuine(Claim claim, const Head& head, const Signed& signed_by) const {
+bool Notary::is_genuine(StatementKind claim, const Head& head, const Signed& signed_by) const {
   return std::ranges::count(prepared_.genuine, Claimed{claim, head, signed_by}) > 0 ||
          counts_in(*context_.map, statement(claim, head), signed_by);
 }
 
 void Notary::prepare(std::vector<Claimed> to_check, std::optional<Head> to_store, Task then) {
   const auto work = std::make_shared<Prepared>(Prepared{std::move(to_check)});
-  if (to_store) work->stored = {Claim::kStored, *to_store, {.epoch = epoch()}};
+  if (to_store) work->stored = {StatementKind::kStored, *to_store, {.epoch = epoch()}};
   const Statement banks = statement({}, {});
   Task job = [work, from = std::string(banks.from), to = std::string(banks.to), channel = book_.channel(),
               map = context_.map, key = key(), now = context_.runtime.wall_time()] {
@@ -58,17 +58,17 @@ void Notary::prepare(std::vector<Claimed> to_check, std::optional<Head> to_store
 }
 
 bool Notary::is_known(const Head& head, const SignedHead& signatures) const {
-  return signatures.sent && statement(Claim::kStored, head).signer(*context_.map, signatures.stored) &&
-         statement(Claim::kSent, head).signer(*context_.map, *signatures.sent);
+  return signatures.sent && statement(StatementKind::kStored, head).signer(*context_.map, signatures.stored) &&
+         statement(StatementKind::kSent, head).signer(*context_.map, *signatures.sent);
 }
 
-bool Notary::is_current(Claim claim, const Head& head, const Signed& signed_by) const {
+bool Notary::is_current(StatementKind claim, const Head& head, const Signed& signed_by) const {
   return statement(claim, head).is_signed_by(public_key(), signed_by);
 }
 
 bool Notary::is_genuine(const Head& head, const SignedHead& signatures) const {
-  return signatures.sent && is_genuine(Claim::kSent, head, *signatures.sent) &&
-         is_genuine(Claim::kStored, head, signatures.stored);
+  return signatures.sent && is_genuine(StatementKind::kSent, head, *signatures.sent) &&
+         is_genuine(StatementKind::kStored, head, signatures.stored);
 }
 
 Read<std::optional<Receipt>> Notary::receipt(uint64_t seq, uint64_t through) const {
@@ -89,7 +89,7 @@ Read<std::optional<Receipt>> Notary::receipt(uint64_t seq, uint64_t through) con
       signed_for = later;
     }
   }
-  const Statement said = statement(Claim::kStored, signed_for);
+  const Statement said = statement(StatementKind::kStored, signed_for);
   RM_ASSIGN(const EntryPtr entry, chain.at(seq));
   RM_ASSIGN(std::vector<ProofStep> proof, chain.prove(seq, head->seq));
   RM_ASSIGN(const Stops earlier_stops, chain.stops(seq - 1));

@@ -341,10 +341,10 @@ Status verify_fate(const Receipt& receipt, const network::Map& map) {
     return fail("the receipt says that its batch was stopped, which its sender did not allow");
   RM_ASSIGN(const Stops stops, stops_at_head(receipt));
   const Head head{.seq = receipt.head_seq, .link = hash, .other_links = receipt.other_links, .stops = stops};
-  const Statement stored{Claim::kStored, receipt.from, receipt.to, head, receipt.channel};
+  const Statement stored{StatementKind::kStored, receipt.from, receipt.to, head, receipt.channel};
   if (!receipt.sent) return check_signer(map, receipt.to, stored.old_signer(map, receipt.stored.signature));
   const std::optional<crypto::PublicKey> sender =
-      Statement{Claim::kSent, receipt.from, receipt.to, head, receipt.channel}.signer(map, *receipt.sent);
+      Statement{StatementKind::kSent, receipt.from, receipt.to, head, receipt.channel}.signer(map, *receipt.sent);
   // A signature that nobody made is the graver fault, so it is named before a revoked key.
   if (sender) RM_TRY(check_signer(map, receipt.to, stored.signer(map, receipt.stored)));
   return check_signer(map, receipt.from, sender);

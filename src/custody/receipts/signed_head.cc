@@ -16,7 +16,7 @@ Writer old_message(const Statement& statement) {
 }
 
 bool has_stops(const Statement& statement) {
-  return statement.claim == Claim::kStored && statement.head.stops.last > 0;
+  return statement.claim == StatementKind::kStored && statement.head.stops.last > 0;
 }
 
 std::string_view purpose(const Statement& statement) {

@@ -15,7 +15,7 @@ struct Head {
   crypto::Digest link{};
   /// The SHA-256 of the checkpoint's other links.
   crypto::Digest other_links{};
-  /// Only `Claim::kStored` covers them, since the others are made without them.
+  /// Only `StatementKind::kStored` covers them, since the others are made without them.
   Stops stops;
 
   /// Whether they are of one chain, whatever has become of its batches.
@@ -24,8 +24,8 @@ struct Head {
   }
 };
 
-/// The sender signs the first, and the receiver the others.
-enum class Claim : uint8_t { kSent, kStored, kCollected };
+/// What a signature says of the batches through a head. The sender signs the first, and the receiver the others.
+enum class StatementKind : uint8_t { kSent, kStored, kCollected };
 
 /// Eight bytes that name the mesh, or zeros if its map has no name, and 16 random ones. Within one epoch, an honest
 /// bank never signs two heads for one number.
@@ -52,7 +52,7 @@ struct SignedHead {
 /// Each costs two checks, so a bank that lost its heads gets back only the last of each second.
 bool stored_in_one_second(const SignedHead& a, const SignedHead& b);
 
-/// The receiver's word that its bank has collected through `seq`. Zero stands for no word.
+/// The receiver's signed statement that its bank has collected through `seq`. Zero stands for none.
 struct Mark {
   uint64_t seq = 0;
   Signed collected;
@@ -65,13 +65,13 @@ void write(Writer& writer, const Signed& signed_by, const Epoch& usual = {});
 Signed read_signed(Reader& reader, const Epoch& usual = {});
 
 struct Statement {
-  Claim claim = Claim::kSent;
+  StatementKind claim = StatementKind::kSent;
   std::string_view from;
   std::string_view to;
   Head head;
   std::string_view channel;
 
-  [[nodiscard]] std::string_view bank() const { return claim == Claim::kSent ? from : to; }
+  [[nodiscard]] std::string_view bank() const { return claim == StatementKind::kSent ? from : to; }
   [[nodiscard]] Signed sign(const crypto::Identity& key, const Epoch& epoch, WallTime now) const;
   [[nodiscard]] bool is_signed_by(const crypto::PublicKey& key, const Signed& signed_by) const;
   /// Which of the bank's keys made it, whatever that key's standing is now. Nothing if it is from another mesh.

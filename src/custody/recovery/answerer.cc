@@ -75,7 +75,7 @@ Read<NamesAnswer> answer_from(const Names& chain, const Source& source, const st
 
 }  // namespace
 
-Answerer::Answerer(Context& context, const InboxBook& book, const uint64_t& durable)
+Answerer::Answerer(StoreContext& context, const InboxBook& book, const uint64_t& durable)
     : context_(context),
       book_(book),
       durable_(durable),

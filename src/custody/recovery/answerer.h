@@ -13,7 +13,7 @@ class Answerer {
   using Wanted = std::variant<NamesQuestion, BytesQuestion, SmallBatchesQuestion, StopsQuestion>;
 
   /// Batches through `durable` are synced.
-  Answerer(Context& context, const InboxBook& book, const uint64_t& durable);
+  Answerer(StoreContext& context, const InboxBook& book, const uint64_t& durable);
 
   /// A question that finds too many waiting is dropped. Its asker repeats it.
   void ask(const Wanted& wanted, std::function<void(Bytes)> answer);
@@ -55,7 +55,7 @@ class Answerer {
   [[nodiscard]] bool is_overdrawn() const;
   void charge(uint64_t bytes);
 
-  Context& context_;
+  StoreContext& context_;
   const InboxBook& book_;
   const uint64_t& durable_;
   ForgottenNames forgotten_;

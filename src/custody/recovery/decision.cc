@@ -3,16 +3,16 @@
 namespace relaymesh::custody {
 namespace {
 
-bool is_before_our_names(const Comparison& chains) { return chains.theirs.last < chains.ours.base; }
+bool is_before_our_names(const ChainComparison& chains) { return chains.theirs.last < chains.ours.base; }
 
 /// Whether the receiver's chain may be the start of ours.
-bool may_be_prefix(const Comparison& chains) {
+bool may_be_prefix(const ChainComparison& chains) {
   return chains.theirs.is_on_our_chain || (is_before_our_names(chains) && !chains.kinship.value_or(Kinship{}).differs);
 }
 
 }  // namespace
 
-std::optional<Kinship> evident_kinship(const Comparison& chains) {
+std::optional<Kinship> evident_kinship(const ChainComparison& chains) {
   const auto& [ours, theirs, kinship, has_asked] = chains;
   if (theirs.last > 0 && is_before_our_names(chains)) return std::nullopt;
   const bool went_on_without_us =
@@ -23,19 +23,19 @@ std::optional<Kinship> evident_kinship(const Comparison& chains) {
   return std::nullopt;
 }
 
-RefillObstacle refill_obstacle(const Comparison& chains) {
+RefillObstacle refill_obstacle(const ChainComparison& chains) {
   using enum RefillObstacle;
   if (chains.theirs.last >= chains.ours.collected || !may_be_prefix(chains)) return kNone;
   if (!chains.ours.can_restore_mark) return kNoMark;
   return is_before_our_names(chains) && chains.theirs.collected < chains.theirs.last ? kOldBatches : kNone;
 }
 
-bool can_stream(const Comparison& chains) {
+bool can_stream(const ChainComparison& chains) {
   return chains.kinship && !chains.kinship->differs && may_be_prefix(chains) &&
          refill_obstacle(chains) == RefillObstacle::kNone && !chains.ours.lacks_bytes && !chains.ours.may_have_dropped;
 }
 
-StepFromHead step_from_head(const Comparison& chains) {
+StepFromHead step_from_head(const ChainComparison& chains) {
   using enum StepFromHead;
   const auto& [ours, theirs, kinship, has_asked] = chains;
   if (!kinship) return is_before_our_names(chains) ? kLookInVault : kAskForLink;
@@ -46,7 +46,7 @@ StepFromHead step_from_head(const Comparison& chains) {
   return has_more_receipts && theirs.last - ours.receipted <= kMostNamesToCopy ? kSurveyPending : kSurveyAll;
 }
 
-StepFromSurvey step_from_survey(const Comparison& chains, const Findings& findings) {
+StepFromSurvey step_from_survey(const ChainComparison& chains, const Findings& findings) {
   using enum StepFromSurvey;
   if (findings.is_resolved) return kResolve;
   if (can_stream(chains)) return kStream;

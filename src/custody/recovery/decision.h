@@ -19,7 +19,7 @@ struct Kinship {
 };
 
 /// The two chains, as far as the sender knows them.
-struct Comparison {
+struct ChainComparison {
   struct Ours {
     /// base <= collected <= receipted <= last
     uint64_t base = 0;
@@ -54,7 +54,7 @@ struct Comparison {
 };
 
 /// The kinship, if the head alone shows it.
-std::optional<Kinship> evident_kinship(const Comparison& chains);
+std::optional<Kinship> evident_kinship(const ChainComparison& chains);
 
 /// Why a receiver that has lost collected batches cannot be refilled.
 enum class RefillObstacle : uint8_t {
@@ -63,10 +63,10 @@ enum class RefillObstacle : uint8_t {
   /// A refill would skip batches that it holds uncollected, and no name here can vouch for.
   kOldBatches,
 };
-RefillObstacle refill_obstacle(const Comparison& chains);
+RefillObstacle refill_obstacle(const ChainComparison& chains);
 
 /// Whether the receiver's head is on this chain, and all that it lacks can be sent. That may be a refill.
-bool can_stream(const Comparison& chains);
+bool can_stream(const ChainComparison& chains);
 
 enum class StepFromHead : uint8_t {
   kLookInVault,
@@ -78,7 +78,7 @@ enum class StepFromHead : uint8_t {
   kSurveyAll,
   kForkAsUnsigned,
 };
-StepFromHead step_from_head(const Comparison& chains);
+StepFromHead step_from_head(const ChainComparison& chains);
 
 /// What the receiver's names have shown.
 struct Findings {
@@ -91,6 +91,6 @@ struct Findings {
 };
 
 enum class StepFromSurvey : uint8_t { kResolve, kStream, kSurveyAll, kFork, kAdopt };
-StepFromSurvey step_from_survey(const Comparison& chains, const Findings& findings);
+StepFromSurvey step_from_survey(const ChainComparison& chains, const Findings& findings);
 
 }  // namespace relaymesh::custody

@@ -14,7 +14,7 @@ std::vector<Mark> Ending::marks() const {
   return marks;
 }
 
-Ending ending_of(const Context& context, const Book& book) {
+Ending ending_of(const StoreContext& context, const Book& book) {
   const network::Map& map = *context.map;
   const NodeId self = context.credentials.self;
   const std::optional<NodeId> peer = map.network.find_node(book.peer());
@@ -27,7 +27,7 @@ Ending ending_of(const Context& context, const Book& book) {
   return ending;
 }
 
-std::string sign_final_statement(const Context& context, const Book& book, network::FinalStatement statement,
+std::string sign_final_statement(const StoreContext& context, const Book& book, network::FinalStatement statement,
                                  const Mark& mark) {
   if (mark.seq > 0 && mark.seq == statement.collected) {
     Writer writer;

@@ -21,10 +21,10 @@ struct Ending {
 };
 
 /// The channel may have returned since.
-Ending ending_of(const Context& context, const Book& book);
+Ending ending_of(const StoreContext& context, const Book& book);
 
 /// This bank's statement about that book's channel, as a file for the operator. `mark` counts if it is for `collected`.
-std::string sign_final_statement(const Context& context, const Book& book, network::FinalStatement statement,
+std::string sign_final_statement(const StoreContext& context, const Book& book, network::FinalStatement statement,
                                  const Mark& mark);
 
 }  // namespace relaymesh::custody

@@ -167,7 +167,7 @@ Result<Export> Export::begin(std::vector<store::DiskPtr> to, Watcher watcher) {
 }
 
 Status Export::pass(store::Disk& from, const Route& route) {
-  RM_ASSIGN(const Parts parts, read_parts(from));
+  RM_ASSIGN(const StoreParts parts, read_parts(from));
   RM_TRY(parts.check_present(from));
   // They last no longer than this call, so they need not own the folder.
   const std::vector<store::DiskPtr> disks = parts.disks({store::DiskPtr(), &from});

@@ -17,7 +17,7 @@ constexpr uint64_t kMostRecallBatches = 100'000;
 
 }  // namespace
 
-std::optional<Twin> find_twin(Context& context, const OutboxBook& book, uint64_t seq) {
+std::optional<Twin> find_twin(StoreContext& context, const OutboxBook& book, uint64_t seq) {
   const EntryPtr entry = book.chain().at(seq).value_or(nullptr);
   // Bytes that this outbox cannot read may be the very ones that another has.
   if (!entry || entry->payload || entry->label.bytes < kLeastSharedBytes) return std::nullopt;
@@ -35,7 +35,7 @@ std::optional<Twin> find_twin(Context& context, const OutboxBook& book, uint64_t
   return std::nullopt;
 }
 
-Fetcher::Fetcher(Context& context, OutboxBook& book, protocol::SendChannel& channel, Supply supply)
+Fetcher::Fetcher(StoreContext& context, OutboxBook& book, protocol::SendChannel& channel, Supply supply)
     : context_(context),
       book_(book),
       channel_(channel),

@@ -15,7 +15,7 @@ struct Twin {
   store::PayloadPtr payload;
 };
 /// For a batch whose bytes this store has never had.
-std::optional<Twin> find_twin(Context& context, const OutboxBook& book, uint64_t seq);
+std::optional<Twin> find_twin(StoreContext& context, const OutboxBook& book, uint64_t seq);
 
 /// Fetches back, over one channel, the uncollected batches that only the receiver holds, so that two copies exist
 /// again. They take room in the spool as any batch does. Questions bring the oldest, slowly but surely. If there is an
@@ -24,7 +24,7 @@ class Fetcher {
  public:
   using Supply = std::function<void(uint64_t seq, store::PayloadPtr payload, std::shared_ptr<Reservation> room)>;
 
-  Fetcher(Context& context, OutboxBook& book, protocol::SendChannel& channel, Supply supply);
+  Fetcher(StoreContext& context, OutboxBook& book, protocol::SendChannel& channel, Supply supply);
   Fetcher(const Fetcher&) = delete;
   Fetcher& operator=(const Fetcher&) = delete;
   ~Fetcher() { way_back_.fetcher = nullptr; }
@@ -63,7 +63,7 @@ class Fetcher {
   void store_answers();
   void finish_batch();
 
-  Context& context_;
+  StoreContext& context_;
   OutboxBook& book_;
   protocol::SendChannel& channel_;
   Supply supply_;

@@ -15,7 +15,7 @@ std::optional<ChannelLists> lists_for_old_peer(const Books& books, const Book& b
   return fits ? std::optional(lists) : std::nullopt;
 }
 
-ByChannel departed_channels(const Context& context, const Book& book) {
+ByChannel departed_channels(const StoreContext& context, const Book& book) {
   ByChannel departed;
   const network::Network& network = context.map->network;
   const std::optional<NodeId> peer = network.find_node(book.peer());

@@ -14,6 +14,6 @@ std::optional<ChannelLists> lists_for_old_peer(const Books& books, const Book& b
 
 /// The named channels of this outbox's session that have left the map, each with its last receipt if that is not
 /// collected. None for a book of a named channel.
-ByChannel departed_channels(const Context& context, const Book& book);
+ByChannel departed_channels(const StoreContext& context, const Book& book);
 
 }  // namespace relaymesh::custody

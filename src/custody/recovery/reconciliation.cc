@@ -45,7 +45,7 @@ void drop_unsigned_heads(NamesAnswer& page, const Notary& notary) {
 
 }  // namespace
 
-NameSurvey::NameSurvey(Context& context, const Notary& notary, protocol::SendChannel& channel, const Range& range,
+NameSurvey::NameSurvey(StoreContext& context, const Notary& notary, protocol::SendChannel& channel, const Range& range,
                        std::function<void(std::optional<History>)> done)
     : context_(context),
       notary_(notary),

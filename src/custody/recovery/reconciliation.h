@@ -24,7 +24,7 @@ class NameSurvey {
 
   /// `done` gets the receiver's chain without bytes, with those of its heads that both banks signed, or nothing if an
   /// answer was not to the question. It may destroy the survey.
-  NameSurvey(Context& context, const Notary& notary, protocol::SendChannel& channel, const Range& range,
+  NameSurvey(StoreContext& context, const Notary& notary, protocol::SendChannel& channel, const Range& range,
              std::function<void(std::optional<History>)> done);
 
   /// When the names so far were collected, by the receiver's word and this gateway's clock.
@@ -39,7 +39,7 @@ class NameSurvey {
   void advance();
   void finish(std::optional<History> theirs);
 
-  Context& context_;
+  StoreContext& context_;
   const Notary& notary_;
   protocol::SendChannel& channel_;
   Range range_;

@@ -23,12 +23,12 @@ Outcome<void> check_resend(const Fork& fork, std::set<std::string> resend) {
   return refuse(Code::kInvalid, "{:?} is not a batch in doubt that can be sent again", *resend.begin());
 }
 
-bool awaits_only_old_batches(const Comparison& chains) {
+bool awaits_only_old_batches(const ChainComparison& chains) {
   return refill_obstacle(chains) == RefillObstacle::kOldBatches && !chains.ours.lacks_bytes &&
          !chains.ours.may_have_dropped;
 }
 
-void explain(const Comparison& chains, Fork& fork) {
+void explain(const ChainComparison& chains, Fork& fork) {
   const RefillObstacle obstacle = refill_obstacle(chains);
   if (obstacle == RefillObstacle::kNoMark) {
     fork.reason =
@@ -61,7 +61,7 @@ Read<void> Sender::pin_landmarks() {
 
 bool Sender::is_genuine(const Mark& mark) const {
   const Read<Head> head = book_.chain().head(mark.seq);
-  return head && notary_.is_genuine(Claim::kCollected, *head, mark.collected);
+  return head && notary_.is_genuine(StatementKind::kCollected, *head, mark.collected);
 }
 
 bool Sender::has_mark() const {
@@ -77,7 +77,7 @@ bool Sender::is_on_our_chain(const Cursor& cursor) const {
   return book_.chain().has(cursor.seq) && book_.chain().link(cursor.seq) == cursor.link;
 }
 
-Comparison Sender::comparison() const {
+ChainComparison Sender::comparison() const {
   const Head& head = link_->head.head;
   const std::optional<Signed>& sent = link_->head.sent;
   return {.ours = {.base = book_.chain().base().seq,
@@ -102,7 +102,7 @@ void Sender::compare() {
   if (!pin_landmarks()) return;
   const Head& head = link_->head.head;
   std::optional<Signed>& sent = link_->head.sent;
-  if (sent && !notary_.is_genuine(Claim::kSent, head, *sent)) sent.reset();
+  if (sent && !notary_.is_genuine(StatementKind::kSent, head, *sent)) sent.reset();
   if (head.seq <= book_.receipted() && is_on_our_chain(head) && !link_->head.progress.withholds_receipts() &&
       book_.chain().stops(head.seq) != head.stops)
     return correct_receiver(head.seq);

@@ -12,7 +12,7 @@ std::optional<OldestCopies::Found> oldest_copy(Commons& commons, Side side);
 class Clearance {
  public:
   /// What other loops owe starts at `first_debt` and doubles, so that few checks find about how much must go.
-  Clearance(const Context& context, uint64_t first_debt) : context_(context), first_debt_(first_debt) {}
+  Clearance(const StoreContext& context, uint64_t first_debt) : context_(context), first_debt_(first_debt) {}
   Clearance(const Clearance&) = delete;
   Clearance& operator=(const Clearance&) = delete;
   ~Clearance();
@@ -25,7 +25,7 @@ class Clearance {
 
   [[nodiscard]] uint64_t unowed(Side side) const;
 
-  const Context& context_;
+  const StoreContext& context_;
   uint64_t first_debt_;
   /// By side.
   std::array<std::shared_ptr<Debt>, 2> debts_;

@@ -77,7 +77,7 @@ struct Commons {
   bool has_other_loops = false;
   /// Empty unless it is a member of a group.
   Task ask_for_room;
-  std::vector<Context*> stores;
+  std::vector<StoreContext*> stores;
   /// Of the promised bytes, and since the start, what the members' disks have granted.
   uint64_t granted_bytes = 0;
   uint64_t taken_bytes = 0;

@@ -4,7 +4,7 @@
 
 namespace relaymesh::custody {
 
-std::optional<OldestCopies::Found> OldestCopies::find(std::span<Context* const> stores, Instant now) {
+std::optional<OldestCopies::Found> OldestCopies::find(std::span<StoreContext* const> stores, Instant now) {
   // A refill, or the end of a fork, brings copies that are older than the list.
   constexpr Duration kListLife = 1s;
   while (!heap_.empty()) {
@@ -19,15 +19,15 @@ std::optional<OldestCopies::Found> OldestCopies::find(std::span<Context* const> 
   return heap_.empty() ? std::nullopt : std::optional(heap_.front());
 }
 
-void OldestCopies::list(std::span<Context* const> stores, Instant now) {
+void OldestCopies::list(std::span<StoreContext* const> stores, Instant now) {
   heap_.clear();
   listed_ = now;
-  for (Context* store : stores) {
+  for (StoreContext* store : stores) {
     for (Book& book : store->books->all()) add(*store, book);
   }
 }
 
-void OldestCopies::add(const Context& store, Book& book) {
+void OldestCopies::add(const StoreContext& store, Book& book) {
   if (book.side() != side_.value_or(book.side()) || book.retained_bytes().used() == 0) return;
   heap_.push_back({store.epoch + book.retained_since(), &store, &book});
   std::ranges::push_heap(heap_, std::greater(), &Found::since);

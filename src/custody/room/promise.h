@@ -8,13 +8,13 @@ namespace relaymesh::custody {
 /// members' disks have granted all of it, so that no batch stops half way for another's sake.
 class Promise {
  public:
-  explicit Promise(Context& context) : context_(context), commons_(*context.commons) {}
+  explicit Promise(StoreContext& context) : context_(context), commons_(*context.commons) {}
   Promise(const Promise&) = delete;
   Promise& operator=(const Promise&) = delete;
   ~Promise() { set(0); }
 
   void set(uint64_t bytes);
-  /// Whether it is granted. Otherwise it has been asked for, and `Context::awaiting_grant` says when to try again.
+  /// Whether it is granted. Otherwise it has been asked for, and `StoreContext::awaiting_grant` says when to try again.
   bool obtain();
   /// For a small batch that cannot wait. It is taken from the reserve if need be.
   void take() { take_within(std::nullopt); }
@@ -25,7 +25,7 @@ class Promise {
   bool take_within(std::optional<uint64_t> limit);
   void withdraw_request();
 
-  Context& context_;
+  StoreContext& context_;
   Commons& commons_;
   uint64_t bytes_ = 0;
   uint64_t granted_ = 0;  ///< Of those.

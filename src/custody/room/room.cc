@@ -12,31 +12,32 @@ constexpr uint64_t kRecordBytes = 256;
 /// Of the disk, for the gateway's files that are not measured, or not yet, and for the file system's own.
 constexpr uint64_t kPartForOtherFiles = 64;
 
-uint64_t on_both_sides(const Context& context, std::atomic<uint64_t> Totals::*amount) {
+uint64_t on_both_sides(const StoreContext& context, std::atomic<uint64_t> Totals::*amount) {
   return context.books->totals(Side::kOutbox).*amount + context.books->totals(Side::kInbox).*amount;
 }
 
 /// Whoever it is promised to.
-uint64_t unfilled_room(const Context& context) {
+uint64_t unfilled_room(const StoreContext& context) {
   uint64_t bytes = context.store->room_bytes() + context.grant.others_yield;
-  for (const Context* other : context.commons->stores) bytes += other != &context ? other->store->returning_bytes() : 0;
+  for (const StoreContext* other : context.commons->stores)
+    bytes += other != &context ? other->store->returning_bytes() : 0;
   return bytes;
 }
 
 /// The bytes of the disk that batches hold or may still take.
-uint64_t capacity(const Context& context) {
+uint64_t capacity(const StoreContext& context) {
   const uint64_t held = on_both_sides(context, &Totals::bytes) + on_both_sides(context, &Totals::padding);
   return less(held + unfilled_room(context), context.budgets().promised_bytes);
 }
 
 uint64_t lasting_bytes(const Commons& commons) {
   uint64_t bytes = 0;
-  for (const Context* store : commons.stores) bytes += store->lasting_bytes + store->store->journal_room_bytes();
+  for (const StoreContext* store : commons.stores) bytes += store->lasting_bytes + store->store->journal_room_bytes();
   return bytes;
 }
 
 /// What `capacity` would be if no other program used the disk.
-uint64_t most_capacity(const Context& context, uint64_t capacity) {
+uint64_t most_capacity(const StoreContext& context, uint64_t capacity) {
   const uint64_t room = context.store->most_room_bytes();
   const uint64_t own = room / kPartForOtherFiles + context.budgets().lasting_file_bytes +
                        lasting_bytes(*context.commons) + context.commons->elsewhere().lasting_bytes;
@@ -51,25 +52,26 @@ uint64_t steady(uint64_t bytes) {
 
 /// A spool empties only into its peers' inboxes, so banks that send to each other could each wait for the other's to
 /// empty. But the one of them with the largest disk keeps half of it free, and no other's batch is larger than that.
-uint64_t spool_capacity(const Context& context, uint64_t capacity, uint64_t LargestBatch::*when = &LargestBatch::now) {
+uint64_t spool_capacity(const StoreContext& context, uint64_t capacity,
+                        uint64_t LargestBatch::*when = &LargestBatch::now) {
   if (!context.receives && !context.commons->elsewhere().receives) return capacity;
   const uint64_t least = context.budgets().peers_disks.least().*when;
   // A peer's largest batch is three quarters of its disk.
   return std::clamp(least / 3 * 2, capacity / 2, capacity);
 }
 
-uint64_t sessions_on(const Context& context, Side side) { return context.books->totals(side).sessions; }
+uint64_t sessions_on(const StoreContext& context, Side side) { return context.books->totals(side).sessions; }
 
 /// Otherwise there is no other session to leave room for.
-bool spool_is_shared(const Context& context) { return sessions_on(context, Side::kOutbox) > 1; }
+bool spool_is_shared(const StoreContext& context) { return sessions_on(context, Side::kOutbox) > 1; }
 
 /// An inbox takes one batch of any size from each session, which a bad peer need only announce. So a large one of those
 /// does not count against the other sessions.
-uint64_t large_first_batches(const Context& context, const Book* beside) {
+uint64_t large_first_batches(const StoreContext& context, const Book* beside) {
   const uint64_t own = beside != nullptr ? beside->bytes().used() - beside->retained_bytes().used() : 0;
   if (less(context.books->totals(Side::kInbox).uncollected_bytes(), own) <= context.options.inbox_bytes / 16) return 0;
   uint64_t bytes = beside != nullptr ? context.commons->elsewhere().large_first_batches : 0;
-  for (const Context* store : context.commons->stores) {
+  for (const StoreContext* store : context.commons->stores) {
     for (const Book& book : store->books->all()) {
       const uint64_t uncollected = book.bytes().used() - book.retained_bytes().used();
       if (&book == beside || book.side() != Side::kInbox || uncollected <= context.options.inbox_bytes / 16) continue;
@@ -83,12 +85,12 @@ uint64_t large_first_batches(const Context& context, const Book* beside) {
 
 /// Each member of a group hands out the whole of a limit, so shards that move to one may bring more than all of it.
 /// Every session therefore keeps a part that no other can take.
-bool is_within_own_part(const Context& context, Side side, uint64_t amount, uint64_t limit) {
+bool is_within_own_part(const StoreContext& context, Side side, uint64_t amount, uint64_t limit) {
   return context.commons->ask_for_room && amount <= limit / 5 / std::max<uint64_t>(sessions_on(context, side), 1);
 }
 
 /// What the other channels of its session hold uncollected, if there is another peer to leave room for.
-uint64_t held_by_other_channels(const Context& context, const Book& book) {
+uint64_t held_by_other_channels(const StoreContext& context, const Book& book) {
   const std::vector<const Book*> channels = context.books->session_of(book);
   if (channels.size() >= sessions_on(context, book.side())) return 0;
   uint64_t bytes = 0;
@@ -109,7 +111,7 @@ struct Held {
   uint64_t padding = 0;
 };
 
-Held held_on(const Context& context, Side side, bool without_retained) {
+Held held_on(const StoreContext& context, Side side, bool without_retained) {
   const Totals& totals = context.books->totals(side);
   const uint64_t owed = context.budgets().owed_bytes.at(static_cast<size_t>(side));
   if (!without_retained && (owed == 0 || owed < totals.retained_bytes))
@@ -117,7 +119,7 @@ Held held_on(const Context& context, Side side, bool without_retained) {
   return {totals.uncollected_bytes(), less(totals.padding, totals.retained_padding)};
 }
 
-Lack find_lack(const Context& context, const Book& book, uint64_t bytes, uint64_t counted, bool without_retained) {
+Lack find_lack(const StoreContext& context, const Book& book, uint64_t bytes, uint64_t counted, bool without_retained) {
   const uint64_t used = book.bytes().used() - counted - (without_retained ? book.retained_bytes().used() : 0);
   const Held side = held_on(context, book.side(), without_retained);
   const Held opposite = held_on(context, book.side() == Side::kInbox ? Side::kOutbox : Side::kInbox, without_retained);
@@ -149,7 +151,7 @@ Lack find_lack(const Context& context, const Book& book, uint64_t bytes, uint64_
 
 /// Of this store alone, oldest first. Returns whether that was enough.
 template <typename Condition>
-bool expire_own_copies_until(Context& context, Condition is_enough) {
+bool expire_own_copies_until(StoreContext& context, Condition is_enough) {
   OldestCopies copies;
   while (!is_enough()) {
     const auto oldest = copies.find(std::array{&context}, context.runtime.now());
@@ -162,7 +164,7 @@ bool expire_own_copies_until(Context& context, Condition is_enough) {
 bool forget_inbox_names(const Commons& commons, uint64_t names) {
   const auto forgets = [&](Book& book) { return book.side() == Side::kInbox && book.forget_oldest(names); };
   return std::ranges::any_of(commons.stores,
-                             [&](Context* store) { return std::ranges::any_of(store->books->all(), forgets); });
+                             [&](StoreContext* store) { return std::ranges::any_of(store->books->all(), forgets); });
 }
 
 /// Asks each other loop in turn, until one has forgotten some.
@@ -178,7 +180,7 @@ void forget_elsewhere(const Commons& from, uint64_t names, std::set<const Common
 void publish_findings(Commons& commons) {
   if (!commons.has_other_loops) return;
   if (commons.stores.empty()) return commons.publish({});
-  LoopFindings own{.receives = std::ranges::any_of(commons.stores, &Context::receives),
+  LoopFindings own{.receives = std::ranges::any_of(commons.stores, &StoreContext::receives),
                    .lasting_bytes = lasting_bytes(commons),
                    .large_first_batches = large_first_batches(*commons.stores.front(), nullptr)};
   for (const Side side : {Side::kOutbox, Side::kInbox}) {
@@ -187,7 +189,7 @@ void publish_findings(Commons& commons) {
   commons.publish(own);
 }
 
-Lack make_room(Context& context, Book& book, uint64_t bytes, uint64_t counted, const Task& take) {
+Lack make_room(StoreContext& context, Book& book, uint64_t bytes, uint64_t counted, const Task& take) {
   Clearance clearance(context, less(bytes, counted) / 8 + 1);
   const std::lock_guard lock(context.budgets().admission);
   for (;;) {
@@ -209,7 +211,7 @@ Lack make_room(Context& context, Book& book, uint64_t bytes, uint64_t counted, c
   }
 }
 
-bool may_share(const Context& context, const Book& book, uint64_t bytes) {
+bool may_share(const StoreContext& context, const Book& book, uint64_t bytes) {
   const uint64_t own = book.bytes().used() - book.retained_bytes().used() + bytes;
   const uint64_t held = std::max(own, context.books->totals(Side::kOutbox).uncollected_bytes());
   const uint64_t total = held + kept_for_other_peers(held_by_other_channels(context, book), held - own);
@@ -218,7 +220,7 @@ bool may_share(const Context& context, const Book& book, uint64_t bytes) {
          Share::leaves_a_fifth(own, total, 0, spool_capacity(context, capacity(context)));
 }
 
-bool make_headroom(Context& context) {
+bool make_headroom(StoreContext& context) {
   if (expire_own_copies_until(context, [&] { return !context.store->is_full(); })) return true;
   // It comes too late for this call.
   constexpr uint64_t kAskedOfOtherLoops = 32 << 20;
@@ -227,12 +229,12 @@ bool make_headroom(Context& context) {
   return false;
 }
 
-bool make_room_for_learned_names(Context& context, uint64_t names) {
+bool make_room_for_learned_names(StoreContext& context, uint64_t names) {
   constexpr uint64_t kMostOnFullDisk = 512;
   return names <= kMostOnFullDisk || make_headroom(context);
 }
 
-uint64_t limit_retention(Context& context) {
+uint64_t limit_retention(StoreContext& context) {
   const auto kept = [](const Book& book) { return book.retained_bytes().used() + book.retained_padding().used(); };
   uint64_t in_books = 0;
   // A forked session's copies may be the only ones.
@@ -249,12 +251,12 @@ uint64_t limit_retention(Context& context) {
   return own();
 }
 
-bool names_fit(const Context& context, const Book& book, uint64_t names) {
+bool names_fit(const StoreContext& context, const Book& book, uint64_t names) {
   return book.names().fits(names, context.options.max_names) ||
          is_within_own_part(context, book.side(), book.names().used() + names, context.options.max_names);
 }
 
-bool make_room_for_inbox_names(Context& context, Book& book, uint64_t names) {
+bool make_room_for_inbox_names(StoreContext& context, Book& book, uint64_t names) {
   // A sender that loses its disk needs the names, so they go early only into a vault.
   const bool has_vault = context.options.receipt_retention > Duration();
   while (!names_fit(context, book, names)) {
@@ -267,14 +269,14 @@ bool make_room_for_inbox_names(Context& context, Book& book, uint64_t names) {
   return true;
 }
 
-uint64_t most_names(const Context& context, const Book& book) {
+uint64_t most_names(const StoreContext& context, const Book& book) {
   // A spool's names fitted when they were accepted, whatever the other sessions have taken or learned since.
   const uint64_t others = book.side() == Side::kInbox ? book.names().total() - book.names().used() : 0;
   const uint64_t left = less(context.options.max_names, others);
   return left - left / 5;
 }
 
-LargestBatch largest_batch(const Context& context, Side side) {
+LargestBatch largest_batch(const StoreContext& context, Side side) {
   const auto largest = [&](uint64_t disk, uint64_t LargestBatch::*when) {
     // A little under what an inbox admits, since the journal takes more as it grows.
     const uint64_t bytes =
@@ -286,7 +288,7 @@ LargestBatch largest_batch(const Context& context, Side side) {
   return {largest(disk, &LargestBatch::now), largest(most_capacity(context, disk), &LargestBatch::ever)};
 }
 
-uint64_t largest_share_of_spool(const Context& context, uint64_t limit) {
+uint64_t largest_share_of_spool(const StoreContext& context, uint64_t limit) {
   return spool_is_shared(context) ? limit / 5 * 4 : limit;
 }
 

@@ -60,7 +60,7 @@ void answer_with_verdict(const Call& call, const ChannelId& to, const std::strin
 }
 
 /// An upload that is being read, or waits in the lobby. The API owns it until it is submitted.
-struct Arrival : Transfer {
+struct PendingUpload : Transfer {
   std::unique_ptr<custody::Upload> upload;
   std::optional<BodyReader> reader;
 };
@@ -87,9 +87,9 @@ bool submit_early_body(const Call& call, const ChannelId& to, const custody::Sub
 }
 
 void submit_once_sure(const Call& call, const ChannelId& to, const std::string& id,
-                      const std::weak_ptr<Arrival>& arrival, Duration wait) {
+                      const std::weak_ptr<PendingUpload>& arrival, Duration wait) {
   const auto go_on = [=](Intake intake, Duration wait_left) {
-    const std::shared_ptr<Arrival> whole = arrival.lock();
+    const std::shared_ptr<PendingUpload> whole = arrival.lock();
     if (whole == nullptr) return;
     call.api().transfers.remove(*whole);
     submit(call, to, id, std::move(whole->upload), intake, wait_left);
@@ -184,7 +184,7 @@ void put_batch(const Call& call, const ChannelId& to, const std::string& id) {
   if (call.request().content_length && !call.request().headers.find("Content-Length")) {
     return call.refuse_as_invalid("no batch came with this request: give a Content-Length, even of 0, or send chunks");
   }
-  const auto arrival = std::make_shared<Arrival>();
+  const auto arrival = std::make_shared<PendingUpload>();
   arrival->upload = std::move(*upload);
   call.api().transfers.add_upload(to.peer, arrival, call.exchange());
   const auto on_end = [=, wait = *wait, weak = std::weak_ptr(arrival)](const custody::Outcome<void>& read) {
@@ -192,7 +192,7 @@ void put_batch(const Call& call, const ChannelId& to, const std::string& id) {
   };
   const auto stated = std::make_shared<StatedDigests>(std::move(*digests));
   const auto read_body = [=, weak = std::weak_ptr(arrival)](Intake found, Duration /*wait_left*/) {
-    const std::shared_ptr<Arrival> held = weak.lock();
+    const std::shared_ptr<PendingUpload> held = weak.lock();
     if (held == nullptr || refuse_if_unsendable(call, to, id, found)) return;
     // A batch with no room is refused before its client is asked for the body.
     held->upload->write({}, [=, &begun = *held](const custody::Outcome<void>& has_room) {

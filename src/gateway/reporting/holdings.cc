@@ -14,7 +14,7 @@ void note_problem(std::string& of_session, const std::string& channel, const std
   }
 }
 
-void add(Inbox& session, const std::string& channel, const custody::InboxStats& inbox) {
+void add(InboxStatus& session, const std::string& channel, const custody::InboxStats& inbox) {
   session.forked |= inbox.forked;
   session.reader_forked |= inbox.reader_forked;
   session.full |= inbox.full;
@@ -65,7 +65,7 @@ std::vector<Backlog> backlogs_of(const custody::Custody& custody) {
 
 void describe_store(NodeStatus& status, const custody::Custody& custody) {
   for (const NodeId from : custody.inbox_peers()) {
-    Inbox& session = status.inboxes.emplace_back(Inbox{from});
+    InboxStatus& session = status.inboxes.emplace_back(InboxStatus{from});
     add(session, "", custody.inbox_stats(from));
     for (const std::string& name : custody.named_channels(from, custody::Side::kInbox))
       add(session, name, custody.inbox_stats({from, name}));

@@ -45,7 +45,7 @@ Owners evened(Owners owners, const Loads& loads, const Placement& placement, con
   return relief >= std::max(kLeastRelief, before / 100 * kLeastReliefPercent) ? moved : owners;
 }
 
-void Balancer::tick(const Context& context, const std::array<Stance, kShards>& own, const Placement& placement,
+void Balancer::tick(const MemberContext& context, const std::array<Stance, kShards>& own, const Placement& placement,
                     bool is_calm) {
   if (!is_calm || context.listed.empty() || *context.listed.begin() != context.self) return measured_at_.reset();
   if (measured_at_ && context.now() < *measured_at_ + kInterval) return;
@@ -63,7 +63,8 @@ void Balancer::tick(const Context& context, const std::array<Stance, kShards>& o
     balance_ = {balance_.version + 1, context.listed, chosen};
 }
 
-std::vector<MemberId> Balancer::order_of(ShardId shard, const Placement& placement, const Context& context) const {
+std::vector<MemberId> Balancer::order_of(ShardId shard, const Placement& placement,
+                                         const MemberContext& context) const {
   std::vector<MemberId> order = placement[shard];
   const MemberId owner = balance_.members == context.listed ? balance_.owners[shard] : 0;
   if (std::ranges::count(context.sites.copy_keepers(order), owner) == 0) return order;

@@ -19,11 +19,13 @@ class Balancer {
  public:
   /// Several times a second, with this member's own stances. Only in a calm does it measure, and only one member
   /// decides.
-  void tick(const Context& context, const std::array<Stance, kShards>& own, const Placement& placement, bool is_calm);
+  void tick(const MemberContext& context, const std::array<Stance, kShards>& own, const Placement& placement,
+            bool is_calm);
   void hear(const Balance& heard) { balance_ = std::max(balance_, heard); }
   [[nodiscard]] const Balance& balance() const { return balance_; }
   /// The placement's order, with the chosen owner first.
-  [[nodiscard]] std::vector<MemberId> order_of(ShardId shard, const Placement& placement, const Context& context) const;
+  [[nodiscard]] std::vector<MemberId> order_of(ShardId shard, const Placement& placement,
+                                               const MemberContext& context) const;
 
  private:
   Balance balance_;

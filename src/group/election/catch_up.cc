@@ -4,7 +4,7 @@
 
 namespace relaymesh::group {
 
-Status catch_up(Context& context, uint64_t boot) {
+Status catch_up(MemberContext& context, uint64_t boot) {
   Pledges merged = context.book.pledges;
   Members told;
   Members empty;

@@ -14,7 +14,7 @@ constexpr Duration kLookInterval = 10ms;
 
 }  // namespace
 
-Change::Change(Context& context, Listing wanted, Hooks hooks)
+Change::Change(MemberContext& context, Listing wanted, Hooks hooks)
     : context_(context),
       wanted_(std::move(wanted)),
       hooks_(std::move(hooks)),

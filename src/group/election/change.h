@@ -18,7 +18,7 @@ class Change {
     std::function<void(Status)> done;
   };
 
-  Change(Context& context, Listing wanted, Hooks hooks);
+  Change(MemberContext& context, Listing wanted, Hooks hooks);
 
   /// The member keeps a connection to it meanwhile.
   [[nodiscard]] std::optional<Listing> newcomer() const;
@@ -30,7 +30,7 @@ class Change {
   void write(const Register::Value& expected);
   void end(Status outcome);
 
-  Context& context_;
+  MemberContext& context_;
   Listing wanted_;
   Hooks hooks_;
   Instant began_;

@@ -34,7 +34,7 @@ std::string identity_in_register(const Directory& directory) {
 
 }  // namespace
 
-Claim::Claim(Context& context, ShardId shard, Claimant& claimant, uint64_t least, bool is_planned)
+TermClaim::TermClaim(MemberContext& context, ShardId shard, Claimant& claimant, uint64_t least, bool is_planned)
     : context_(context),
       claimant_(claimant),
       topic_{shard},
@@ -48,18 +48,18 @@ Claim::Claim(Context& context, ShardId shard, Claimant& claimant, uint64_t least
   });
 }
 
-void Claim::call_register(Task call) {
+void TermClaim::call_register(Task call) {
   unanswered_ = std::move(call);
   called_ = context_.now();
   unanswered_();
 }
 
-void Claim::enter(Phase phase) {
+void TermClaim::enter(Phase phase) {
   phase_ = phase;
   entered_ = context_.now();
 }
 
-bool Claim::heed(const Status& from_register) {
+bool TermClaim::heed(const Status& from_register) {
   skips_register_ = !from_register;
   unanswered_ = nullptr;
   calls_.renew();
@@ -70,7 +70,7 @@ bool Claim::heed(const Status& from_register) {
   return false;
 }
 
-void Claim::take_number(Register::Value found, uint64_t least) {
+void TermClaim::take_number(Register::Value found, uint64_t least) {
   Entry entry = (found ? decode_fields<Entry>(Buffer::copy_of(*found)) : std::nullopt).value_or(Entry{});
   in_register_ = std::move(found);
   // Another group's record names copies that no member here has. An emptied register is safe.
@@ -91,7 +91,7 @@ void Claim::take_number(Register::Value found, uint64_t least) {
   });
 }
 
-void Claim::swap_entry(Entry entry, Task done) {
+void TermClaim::swap_entry(Entry entry, Task done) {
   if (skips_register_) return context_.post(lifetime_.guard(std::move(done)));
   entry.identity = identity_in_register(context_.book.pledges.directory);
   const Bytes value = encode_fields(entry);
@@ -104,7 +104,7 @@ void Claim::swap_entry(Entry entry, Task done) {
   call_register([=, this] { context_.shared.swap(key_, in_register_, value, calls_.guard(on_answer)); });
 }
 
-void Claim::ask_the_rest() {
+void TermClaim::ask_the_rest() {
   for (const auto& [member, acquaintance] : context_.others) {
     if (!context_.takes_part(member)) continue;
     if (phase_ == Phase::kCanvassing && !votes_.contains(member)) context_.send(member, Canvass{topic_});
@@ -112,14 +112,14 @@ void Claim::ask_the_rest() {
   }
 }
 
-void Claim::on_vote(MemberId from, const Vote& vote) {
+void TermClaim::on_vote(MemberId from, const Vote& vote) {
   if (phase_ != Phase::kCanvassing || vote.topic.term != topic_.term) return;
   if (vote.record.term > claimant_.pledge().record.term) return claimant_.learn(vote.record);
   votes_[from] = vote.holding;
   count_votes();
 }
 
-void Claim::count_votes() {
+void TermClaim::count_votes() {
   const Record last = claimant_.pledge().record;
   if (!is_majority(last.roster, [&](MemberId member) { return votes_.contains(member); })) return;
   // A heartbeat's word on a copy is too old to go on from, so one that is left out would be made afresh.
@@ -145,7 +145,7 @@ void Claim::count_votes() {
   enter(Phase::kCopying);
 }
 
-bool Claim::awaits_another_site() const {
+bool TermClaim::awaits_another_site() const {
   bool awaits = false;
   for (const MemberId member : claimant_.pledge().record.roster) {
     if (!context_.works_in_another_site(member)) continue;
@@ -156,7 +156,7 @@ bool Claim::awaits_another_site() const {
   return awaits;
 }
 
-void Claim::on_copied() {
+void TermClaim::on_copied() {
   if (phase_ != Phase::kCopying) return;
   enter(Phase::kRecording);
   swap_entry({topic_.term, record_}, [this] {
@@ -170,18 +170,18 @@ void Claim::on_copied() {
   });
 }
 
-void Claim::on_noted(MemberId from, const Noted& noted) {
+void TermClaim::on_noted(MemberId from, const Noted& noted) {
   if (phase_ != Phase::kAnnouncing || noted.topic.term != topic_.term) return;
   noted_.insert(from);
   count_notes();
 }
 
-void Claim::count_notes() {
+void TermClaim::count_notes() {
   const auto has_noted = [&](MemberId member) { return noted_.contains(member); };
   if (is_majority(record_.former, has_noted) && is_majority(record_.roster, has_noted)) claimant_.on_won();
 }
 
-Duration Claim::patience() const {
+Duration TermClaim::patience() const {
   Duration longest_save{};
   for (const MemberId member : claimant_.pledge().record.roster)
     longest_save = std::max(longest_save, context_.save_time_of(member));
@@ -189,7 +189,7 @@ Duration Claim::patience() const {
   return kLongestPhase + 2 * longest_save + context_.slack;
 }
 
-void Claim::tick() {
+void TermClaim::tick() {
   // etcd drops what it is asked while it has no leader.
   if (unanswered_ && context_.now() - called_ > kCallAgainAfter + context_.slack) call_register(unanswered_);
   if (unanswered_) return;

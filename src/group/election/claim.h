@@ -13,7 +13,7 @@ struct Entry {
 };
 
 /// One try at a new term for a shard, by rules 3 and 6 to 9. Only a holder tries, and only from its own copy.
-class Claim {
+class TermClaim {
  public:
   /// The shard. Any of these calls may be the claim's last.
   class Claimant {
@@ -34,7 +34,7 @@ class Claim {
 
   /// Its number will be above `least`. A planned claim follows a term that its owner chose to end, so it has no rival
   /// for the register to order. If the register fails it, it goes on as if that had been emptied.
-  Claim(Context& context, ShardId shard, Claimant& claimant, uint64_t least, bool is_planned);
+  TermClaim(MemberContext& context, ShardId shard, Claimant& claimant, uint64_t least, bool is_planned);
 
   [[nodiscard]] const Term& term() const { return topic_.term; }
   [[nodiscard]] bool has_number() const { return topic_.term != Term{}; }
@@ -64,7 +64,7 @@ class Claim {
   /// For one phase.
   [[nodiscard]] Duration patience() const;
 
-  Context& context_;
+  MemberContext& context_;
   Claimant& claimant_;
   Topic topic_;
   std::string key_;

@@ -8,7 +8,7 @@ namespace relaymesh::group {
 /// session. One whose relays do not is a dead end for that shard, which then tries a member that has others.
 class DeadEnds {
  public:
-  explicit DeadEnds(const Context& context) : context_(context) {}
+  explicit DeadEnds(const MemberContext& context) : context_(context) {}
 
   void set_silent_relays(std::vector<NodeId> relays);
   [[nodiscard]] const std::vector<NodeId>& silent_relays() const { return silent_relays_; }
@@ -47,7 +47,7 @@ class DeadEnds {
   [[nodiscard]] bool is_dead_end(MemberId member, ShardId shard) const;
   [[nodiscard]] Members hopeless(ShardId shard) const;
 
-  const Context& context_;
+  const MemberContext& context_;
   std::vector<NodeId> silent_relays_;  ///< Sorted.
   Silences own_silences_;
   std::map<MemberId, Dialler> others_;

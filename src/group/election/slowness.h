@@ -27,7 +27,7 @@ class Complaint {
 /// Finds out whether this member's disk or network is far slower than the others'. A wrong verdict only moves shards.
 class SlownessWatch {
  public:
-  explicit SlownessWatch(Context& context) : context_(context) {}
+  explicit SlownessWatch(MemberContext& context) : context_(context) {}
 
   /// Comes with each heartbeat. `oldest_job` is the age of the oldest disk job under way.
   Slowness judge(Duration oldest_job);
@@ -43,7 +43,7 @@ class SlownessWatch {
   void watch_connections();
   [[nodiscard]] bool has_slow_network() const;
 
-  Context& context_;
+  MemberContext& context_;
   Complaint disk_;
   std::map<MemberId, Complaint> connections_;
   Instant last_saving_;

@@ -9,7 +9,7 @@ using store::DiskStatus;
 
 /// A short read goes through the cache, which after a failed sync may show what the disk lacks. So a short part is read
 /// with the bytes before it, and a short file is not trusted.
-bool has_every_part(store::Disk& disk, const Comparison& comparison) {
+bool has_every_part(store::Disk& disk, const DigestComparison& comparison) {
   for (size_t part = 0; part < comparison.digests.size(); ++part) {
     const uint64_t offset = comparison.offset + part * kPartBytes;
     const uint64_t end = std::min<uint64_t>(offset + kPartBytes, comparison.offset + comparison.bytes);
@@ -39,7 +39,7 @@ DiskStatus Borrowed::make_way_for(const Operation& operation) {
   return {};
 }
 
-store::DiskResult<Difference> Borrowed::compare(const Comparison& comparison) {
+store::DiskResult<Difference> Borrowed::compare(const DigestComparison& comparison) {
   store::Folder store(disk_, prefix_);
   RM_ASSIGN(store::FilePtr file, store.open(comparison.name));
   RM_ASSIGN(const uint64_t size, file->size());

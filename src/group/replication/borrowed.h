@@ -22,7 +22,7 @@ class Borrowed {
   /// Before the operation is made.
   store::DiskStatus make_way_for(const Operation& operation);
   /// For a borrowed file. One that differs anywhere is given back, and lacked whole.
-  store::DiskResult<Difference> compare(const Comparison& comparison);
+  store::DiskResult<Difference> compare(const DigestComparison& comparison);
   /// The old copy counts no more.
   void keep_all() { names_.clear(); }
 

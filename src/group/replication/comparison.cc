@@ -13,15 +13,15 @@ store::DiskStatus clear(store::File& file, uint64_t offset, size_t size) {
 
 }  // namespace
 
-Comparison comparison_of(const Operation& write, bool ends_file) {
-  Comparison comparison{write.name, write.offset, write.bytes.size(), ends_file};
+DigestComparison comparison_of(const Operation& write, bool ends_file) {
+  DigestComparison comparison{write.name, write.offset, write.bytes.size(), ends_file};
   for (size_t at = 0; at < write.bytes.size(); at += kPartBytes)
     comparison.digests.push_back(
         crypto::sha256(write.bytes.view().subspan(at, std::min(kPartBytes, write.bytes.size() - at))));
   return comparison;
 }
 
-store::DiskResult<Difference> StaleParts::compare(store::Disk& disk, const Comparison& comparison) {
+store::DiskResult<Difference> StaleParts::compare(store::Disk& disk, const DigestComparison& comparison) {
   RM_ASSIGN(const store::FilePtr file, disk.open(comparison.name));
   RM_ASSIGN(const uint64_t file_bytes, file->size());
   const uint64_t end = comparison.offset + comparison.bytes;

@@ -17,7 +17,7 @@ inline constexpr size_t kPartsPerComparison = 16;
 inline constexpr size_t kMostComparisons = 16;
 
 /// Stands for a write of some parts of a file.
-struct Comparison {
+struct DigestComparison {
   std::string name;
   uint64_t offset = 0;
   uint64_t bytes = 0;
@@ -31,14 +31,14 @@ struct Difference {
   bool lacks_whole_file = false;
 };
 
-Comparison comparison_of(const Operation& write, bool ends_file);
+DigestComparison comparison_of(const Operation& write, bool ends_file);
 
 /// The parts of a copy that differ from the owner's. They may be the only sound bytes, so they stay until the owner has
 /// found its own sound once more. Every call blocks.
 class StaleParts {
  public:
   /// A file that is too long is emptied at once. At its end the file is synced.
-  store::DiskResult<Difference> compare(store::Disk& disk, const Comparison& comparison);
+  store::DiskResult<Difference> compare(store::Disk& disk, const DigestComparison& comparison);
   /// Makes them holes, as in a new copy that was sent just the parts that agree.
   store::DiskStatus clear_all(store::Disk& disk);
   /// Before the operation is made, since it may take a file's name.

@@ -145,7 +145,7 @@ class Copy::Files {
     return marks->start_again(position);
   }
 
-  store::DiskResult<Difference> compare(const Comparison& comparison) {
+  store::DiskResult<Difference> compare(const DigestComparison& comparison) {
     open_.clear();
     RM_TRY(remove_unlisted());
     return borrowed.has(comparison.name) ? borrowed.compare(comparison) : stale.compare(*store, comparison);
@@ -206,7 +206,7 @@ DiskStatus Copy::seal(const store::DiskPtr& disk, ShardId shard, uint64_t id, Po
   return files.seal(names, position);
 }
 
-Copy::Copy(Context& context, ShardId shard, uint64_t id, Position position)
+Copy::Copy(MemberContext& context, ShardId shard, uint64_t id, Position position)
     : log(position),
       context_(context),
       id_(id),
@@ -215,7 +215,7 @@ Copy::Copy(Context& context, ShardId shard, uint64_t id, Position position)
       made_(position),
       settled_(position) {}
 
-Copy::Copy(Context& context, ShardId shard, Position position)
+Copy::Copy(MemberContext& context, ShardId shard, Position position)
     : Copy(context, shard, context.runtime.random().next() | 1, position) {}
 
 bool Copy::has_lost_its_store(const store::DiskPtr& disk, ShardId shard, uint64_t id) {
@@ -224,7 +224,7 @@ bool Copy::has_lost_its_store(const store::DiskPtr& disk, ShardId shard, uint64_
   return names && names->empty() && PositionFile::read(all) > Position{0};
 }
 
-std::unique_ptr<Copy> Copy::find(Context& context, ShardId shard, uint64_t id) {
+std::unique_ptr<Copy> Copy::find(MemberContext& context, ShardId shard, uint64_t id) {
   if (has_lost_its_store(context.disk, shard, id)) return nullptr;
   const auto files = std::make_shared<Files>(context.disk, shard, id);
   const std::optional<PositionFile::Found> found = files->marks->find();
@@ -377,7 +377,7 @@ void Copy::keep_what_is_borrowed() {
       [] {});
 }
 
-void Copy::compare(Comparison comparison, std::function<void(Difference)> done) {
+void Copy::compare(DigestComparison comparison, std::function<void(Difference)> done) {
   has_compared_ = true;
   const auto found = std::make_shared<Difference>();
   add_job(
@@ -424,7 +424,7 @@ void Copy::note_damage(ShardId shard, const Error& error) {
 void Copy::erase(std::unique_ptr<Copy> copy) {
   if (!copy) return;
   Copy& doomed = *copy;
-  Context& context = doomed.context_;
+  MemberContext& context = doomed.context_;
   context.doomed.push_back(std::move(copy));
   // A write may be waiting for the very room that this frees.
   doomed.queue_.abandon();

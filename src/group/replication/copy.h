@@ -14,9 +14,9 @@ namespace relaymesh::group {
 class Copy {
  public:
   /// A new and empty one.
-  Copy(Context& context, ShardId shard, Position position);
+  Copy(MemberContext& context, ShardId shard, Position position);
   /// One that an earlier process left. Blocks. Null if its position or its store is missing.
-  static std::unique_ptr<Copy> find(Context& context, ShardId shard, uint64_t id);
+  static std::unique_ptr<Copy> find(MemberContext& context, ShardId shard, uint64_t id);
 
   /// Blocks. Whether it has a position, and none of the files that were written up to there.
   static bool has_lost_its_store(const store::DiskPtr& disk, ShardId shard, uint64_t id);
@@ -58,7 +58,7 @@ class Copy {
   void borrow_from(const Copy& old, const std::vector<Operation>& creations);
   /// Once the old one is no longer the member's, on disk.
   void keep_what_is_borrowed();
-  void compare(Comparison comparison, std::function<void(Difference)> done);
+  void compare(DigestComparison comparison, std::function<void(Difference)> done);
   /// Those that differed. A filling or an adoption shows that the owner vouches for its own.
   void clear_stale_parts();
   /// `done` comes once the copy is fit to be stamped. Unless a store has it open, all of it is synced by then.
@@ -81,7 +81,7 @@ class Copy {
 
  private:
   class Files;
-  Copy(Context& context, ShardId shard, uint64_t id, Position position);
+  Copy(MemberContext& context, ShardId shard, uint64_t id, Position position);
   struct Step;
   /// Keeps `unsynced_` up with an operation that is made.
   void track(const Operation& operation);
@@ -89,7 +89,7 @@ class Copy {
   void add_job(DiskQueue::Job job, Task done);
   void settle(std::vector<Operation> to_make, bool moves_mark, Task done);
 
-  Context& context_;
+  MemberContext& context_;
   uint64_t id_;
   std::shared_ptr<Files> files_;  ///< Used by one job at a time.
   DiskQueue queue_;

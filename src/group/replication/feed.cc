@@ -39,7 +39,7 @@ std::vector<Operation> without_holes(const Recorder::Part& part) {
 
 }  // namespace
 
-Feed::Feed(Context& context, const Topic& topic, Copy& source, std::shared_ptr<Recorder> recorder, MemberId to,
+Feed::Feed(MemberContext& context, const Topic& topic, Copy& source, std::shared_ptr<Recorder> recorder, MemberId to,
            const Start& start, Task on_part_read)
     : context_(context),
       topic_(topic),

@@ -17,7 +17,7 @@ class Feed {
     std::optional<Term> closed_since;  ///< As in `Shipment`.
   };
 
-  Feed(Context& context, const Topic& topic, Copy& source, std::shared_ptr<Recorder> recorder, MemberId to,
+  Feed(MemberContext& context, const Topic& topic, Copy& source, std::shared_ptr<Recorder> recorder, MemberId to,
        const Start& start, Task on_part_read);
   Feed(const Feed&) = delete;
   Feed& operator=(const Feed&) = delete;
@@ -58,7 +58,7 @@ class Feed {
   struct Reading {
     Fill::Read read;
     Recorder::Part part;
-    std::optional<Comparison> comparison;
+    std::optional<DigestComparison> comparison;
   };
 
   void ship(Shipment shipment);
@@ -67,7 +67,7 @@ class Feed {
   void end_fill();
   [[nodiscard]] uint64_t unapplied_bytes() const;
 
-  Context& context_;
+  MemberContext& context_;
   const Topic& topic_;
   Copy& source_;
   std::shared_ptr<Recorder> recorder_;

@@ -25,7 +25,7 @@ store::DiskStatus write_what_fits(store::Disk& store, std::span<const Flaw> flaw
 
 }  // namespace
 
-Repair::Repair(Context& context, ShardId shard, store::DiskPtr store, Members donors,
+Repair::Repair(MemberContext& context, ShardId shard, store::DiskPtr store, Members donors,
                std::function<void(const Flaws&)> done)
     : context_(context),
       shard_(shard),
@@ -76,7 +76,7 @@ void Repair::turn_to_next_donor() {
 
 void Repair::pass_over(MemberId donor) { donors_.erase(donor); }
 
-void Repair::answer(Context& context, const Copy* copy, MemberId to, Need need) {
+void Repair::answer(MemberContext& context, const Copy* copy, MemberId to, Need need) {
   const auto spares = std::make_shared<Spares>(Spares{need.topic, need.id});
   if (copy == nullptr) return context.send(to, *spares);
   need.flaws.resize(std::min(need.flaws.size(), kMostFlawsAtOnce));

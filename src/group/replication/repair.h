@@ -9,10 +9,11 @@ namespace relaymesh::group {
 class Repair {
  public:
   /// `done` is told of what is left, and may destroy this.
-  Repair(Context& context, ShardId shard, store::DiskPtr store, Members donors, std::function<void(const Flaws&)> done);
+  Repair(MemberContext& context, ShardId shard, store::DiskPtr store, Members donors,
+         std::function<void(const Flaws&)> done);
 
   /// The other side. `copy` may be null.
-  static void answer(Context& context, const Copy* copy, MemberId to, Need need);
+  static void answer(MemberContext& context, const Copy* copy, MemberId to, Need need);
   void on_spares(MemberId from, Spares spares);
   [[nodiscard]] bool has_mended_all() const {
     return has_found_any_ && flaws_.chunks.empty() && flaws_.has_sound_records;
@@ -25,7 +26,7 @@ class Repair {
   void ask();
   void turn_to_next_donor();
 
-  Context& context_;
+  MemberContext& context_;
   ShardId shard_;
   store::DiskPtr store_;
   Members donors_;

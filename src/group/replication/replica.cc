@@ -4,7 +4,7 @@
 
 namespace relaymesh::group {
 
-Replica::Replica(Context& context, ShardId shard) : context_(context), shard_(shard) {
+Replica::Replica(MemberContext& context, ShardId shard) : context_(context), shard_(shard) {
   if (pledge().copy != 0) copy_ = Copy::find(context, shard, pledge().copy);
 }
 

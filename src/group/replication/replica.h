@@ -9,7 +9,7 @@ namespace relaymesh::group {
 class Replica {
  public:
   /// Blocks, to find the copy.
-  Replica(Context& context, ShardId shard);
+  Replica(MemberContext& context, ShardId shard);
 
   [[nodiscard]] Pledge& pledge() const { return context_.book.pledges.shards[shard_]; }
   [[nodiscard]] Holding holding() const;
@@ -48,7 +48,7 @@ class Replica {
   void switch_to(std::unique_ptr<Copy> copy, const Term& stamp, Task done);
   void acknowledge();
 
-  Context& context_;
+  MemberContext& context_;
   ShardId shard_;
   std::unique_ptr<Copy> copy_;
   uint64_t half_mended_ = 0;

@@ -16,7 +16,7 @@ constexpr Duration kLongestAbsence = 60s;
 
 }  // namespace
 
-Result<std::unique_ptr<Tenure>> Tenure::begin(Context& context, ShardId shard, Copy& copy, Task on_change) {
+Result<std::unique_ptr<Tenure>> Tenure::begin(MemberContext& context, ShardId shard, Copy& copy, Task on_change) {
   RM_CHECK(copy.is_idle());
   std::unique_ptr<Tenure> tenure(new Tenure(context, shard, copy, std::move(on_change)));
   const Task ship = tenure->lifetime_.guard([self = tenure.get()] {
@@ -36,7 +36,7 @@ Result<std::unique_ptr<Tenure>> Tenure::begin(Context& context, ShardId shard, C
   return tenure;
 }
 
-Tenure::Tenure(Context& context, ShardId shard, Copy& copy, Task on_change)
+Tenure::Tenure(MemberContext& context, ShardId shard, Copy& copy, Task on_change)
     : context_(context), copy_(copy), on_change_(std::move(on_change)), topic_{shard} {}
 
 Tenure::~Tenure() {

@@ -11,7 +11,7 @@ namespace relaymesh::group {
 class Tenure final : public Runtime {
  public:
   /// `on_change` follows whatever may let a claim or a handover go on.
-  static Result<std::unique_ptr<Tenure>> begin(Context& context, ShardId shard, Copy& copy, Task on_change);
+  static Result<std::unique_ptr<Tenure>> begin(MemberContext& context, ShardId shard, Copy& copy, Task on_change);
   ~Tenure() override;
 
   /// Nothing more is confirmed until `serve`. Shipments carry the new term, and `second` is asked to take its stamp.
@@ -69,7 +69,7 @@ class Tenure final : public Runtime {
  private:
   enum class State : uint8_t { kUnopened, kLoading, kLoaded, kShown, kClosed };
 
-  Tenure(Context& context, ShardId shard, Copy& copy, Task on_change);
+  Tenure(MemberContext& context, ShardId shard, Copy& copy, Task on_change);
   /// Once both holders have all that opening wrote.
   void show();
   void on_job_ended(Position synced, Task done);
@@ -83,7 +83,7 @@ class Tenure final : public Runtime {
   void send_check();
   void answer_checks(std::vector<std::function<void(bool)>> checks, bool is_owner);
 
-  Context& context_;
+  MemberContext& context_;
   Copy& copy_;
   std::shared_ptr<ShortageWatch> watch_ = std::make_shared<ShortageWatch>(copy_.folder());
   bool was_short_ = false;

@@ -19,7 +19,7 @@ class Steward {
   };
   using Stakes = std::array<Stake, kShards>;
 
-  Steward(Context& context, uint64_t boot) : context_(context), boot_(boot) {}
+  Steward(MemberContext& context, uint64_t boot) : context_(context), boot_(boot) {}
 
   /// Before each heartbeat. `free_bytes` is as of the disk's last write.
   void allot(uint64_t free_bytes, const Stakes& stakes);
@@ -37,7 +37,7 @@ class Steward {
   [[nodiscard]] Allowance allowance_from(MemberId member) const;
   void limit_retention(const Stakes& stakes);
 
-  Context& context_;
+  MemberContext& context_;
   uint64_t boot_;
   Allotment allotment_;
   /// A copy's space comes back a little after its owner's.

@@ -95,7 +95,7 @@ class Checker {
     for (const AuditHead& head : check_.heads) {
       if (head.place.line == place_.line && head.place != place_) fault(where(), "a head has another chain up to here");
     }
-    note_own_word(line.covered);
+    note_declared_losses(line.covered);
     if (!line.key) return;
     check_key(where(), *line.key);
     if (!line.is_signed_for(check_.heads.front().author)) {
@@ -155,7 +155,7 @@ class Checker {
     }
   }
 
-  void note_own_word(std::string_view text) {
+  void note_declared_losses(std::string_view text) {
     static const std::string lost_head = fmt::format(R"("action":"{}")", kLostHeadAction);
     static const std::string lost_lines = fmt::format(R"("action":"{}")", kLostLinesAction);
     constexpr std::string_view kDetail = R"("detail":")";

@@ -152,7 +152,7 @@ void Auditor::probe(NodeId peer, const wire::Route& route, size_t links, const L
 }
 
 std::unique_ptr<LivePlan> Auditor::send_probe(NodeId peer, const wire::Route& route, size_t bytes) {
-  Context& context = exchange_.context;
+  NodeContext& context = exchange_.context;
   // The session that found the failure may have left the map, and others still need the link.
   const network::Session* session = context.network().find_session(context.self(), route.back());
   auto plan = std::make_unique<LivePlan>(exchange_, session != nullptr ? *session : network::Session{},

@@ -329,7 +329,7 @@ std::vector<NodeId> Health::witnesses_of_absence(NodeId bank, Instant since) con
   return relays;
 }
 
-bool Health::wants_word_from(NodeId bank) const {
+bool Health::wants_to_hear_from(NodeId bank) const {
   return std::ranges::any_of(links_into(records_, bank), [&](const auto& entry) {
     return entry.second.state(runtime_.now()) == LinkState::kSuspect;
   });

@@ -58,7 +58,7 @@ class Health {
   virtual void excuse_links_to(NodeId bank);
   /// Those of its relays that say that it has gone, and have said so since then.
   [[nodiscard]] std::vector<NodeId> witnesses_of_absence(NodeId bank, Instant since = Instant::min()) const;
-  [[nodiscard]] bool wants_word_from(NodeId bank) const;
+  [[nodiscard]] bool wants_to_hear_from(NodeId bank) const;
   /// Links into it are down, and only its answer to a new trace would show that it is not.
   [[nodiscard]] bool wants_answer_from(NodeId bank) const;
   [[nodiscard]] std::vector<NodeId> banks_to_hear_from() const;

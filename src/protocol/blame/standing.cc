@@ -34,7 +34,7 @@ class Assessor {
   Assessor(const planner::PricedGraph& whole, const Situation& situation, const Health& health, Instant now)
       : whole_(whole), network_(whole.network()), situation_(situation), health_(health), now_(now) {}
 
-  Standing run(const Standing& before) {
+  CutAssessment run(const CutAssessment& before) {
     const planner::Conditions& closed = health_.conditions();
     if (before.searched_version == health_.version()) earlier_ = before.searched;
     const Findings tested = health_.tested();
@@ -42,7 +42,7 @@ class Assessor {
     if (!seeming.exceeds_surplus) {
       if (Shortfall shown = shown_by(tested); shown.exceeds_surplus) seeming = std::move(shown);
     }
-    Standing standing{SessionState::kDegraded, seeming.failures, seeming.failures.closed_links};
+    CutAssessment standing{SessionState::kDegraded, seeming.failures, seeming.failures.closed_links};
     if (seeming.exceeds_surplus) {
       standing.exceeded_since = before.exceeded_since.value_or(now_);
       standing.suspects_rewriting = std::ranges::any_of(seeming.failures.closed_links, [&](LinkId id) {
@@ -135,7 +135,7 @@ class Assessor {
     return findings;
   }
 
-  void weigh_doubt(Standing& standing, const Standing& before, const Findings& tested) {
+  void weigh_doubt(CutAssessment& standing, const CutAssessment& before, const Findings& tested) {
     Findings retested = since(tested, *standing.exceeded_since);
     if (!before.in_doubt_since)
       std::erase_if(retested, [&](const auto& finding) { return health_.find(finding.first)->is_excused(); });
@@ -153,7 +153,7 @@ class Assessor {
     standing.turns_away_from = std::min(before.turns_away_from, from);
   }
 
-  void weigh_proof(Standing& standing) {
+  void weigh_proof(CutAssessment& standing) {
     const std::map<LinkEnds, Proof> proofs = health_.proved();
     const auto holding = [&](Instant from_before, Instant until_after) {
       Findings links;
@@ -193,13 +193,13 @@ class Assessor {
 
 }  // namespace
 
-bool Standing::refuses(const Health& health, Instant now) const {
+bool CutAssessment::refuses(const Health& health, Instant now) const {
   return proof && (proof->until >= health.awake_since() ||
                    (now >= proof->from + kLongTrial && now < proof->until + kProofHoldsFor));
 }
 
-Standing assess(const planner::PricedGraph& whole, const Situation& situation, const Health& health,
-                const Standing& before, Instant now) {
+CutAssessment assess(const planner::PricedGraph& whole, const Situation& situation, const Health& health,
+                     const CutAssessment& before, Instant now) {
   return Assessor(whole, situation, health, now).run(before);
 }
 

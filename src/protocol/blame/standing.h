@@ -10,7 +10,7 @@ namespace relaymesh::protocol {
 /// Reports may be lies, closed relays are guesses, and failures at different moments may be one attacker on the move.
 /// So they only say which links to test. The cut is in doubt once enough links have failed tests that all left after
 /// `exceeded_since`. It is refused once enough are proved not to be merely slow, for times that overlap.
-struct Standing {
+struct CutAssessment {
   SessionState state = SessionState::kProtected;  ///< Never `kPeerDown`.
   planner::Conditions to_restore;
   std::set<LinkId> to_test;
@@ -39,7 +39,7 @@ struct Situation {
 };
 
 /// The standing of a session that the failures leave no plan for.
-Standing assess(const planner::PricedGraph& whole, const Situation& situation, const Health& health,
-                const Standing& before, Instant now);
+CutAssessment assess(const planner::PricedGraph& whole, const Situation& situation, const Health& health,
+                     const CutAssessment& before, Instant now);
 
 }  // namespace relaymesh::protocol

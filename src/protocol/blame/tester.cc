@@ -26,7 +26,7 @@ constexpr double kKnockInProbes = 0.5;
 
 }  // namespace
 
-Tester::Tester(Context& context, Outlook& outlook, Auditor& auditor, PlanningTurns& turns)
+Tester::Tester(NodeContext& context, Outlook& outlook, Auditor& auditor, PlanningTurns& turns)
     : context_(context),
       outlook_(outlook),
       health_(outlook.health()),

@@ -15,7 +15,7 @@ namespace relaymesh::protocol {
 /// Only so many tests are out at once, so a mesh that answers slowly is tested slowly.
 class Tester {
  public:
-  Tester(Context& context, Outlook& outlook, Auditor& auditor, PlanningTurns& turns);
+  Tester(NodeContext& context, Outlook& outlook, Auditor& auditor, PlanningTurns& turns);
 
   /// Called when a link that had failed a test passes one.
   Task on_repair = [] {};
@@ -68,7 +68,7 @@ class Tester {
   [[nodiscard]] bool fails_tests(LinkEnds link) const;
   [[nodiscard]] bool is_closed(NodeId relay) const { return health_.conditions().closed_relays.contains(relay); }
 
-  Context& context_;
+  NodeContext& context_;
   Outlook& outlook_;
   const Health& health_;
   Auditor& auditor_;

@@ -15,8 +15,8 @@ inline Instant tidying_after(Instant when) {
 }
 
 /// What all the parts of one node share.
-struct Context {
-  Context(Runtime& runtime, wire::Links& links, Keyring keyring, Port* port = nullptr)
+struct NodeContext {
+  NodeContext(Runtime& runtime, wire::Links& links, Keyring keyring, Port* port = nullptr)
       : runtime(runtime),
         port(port),
         keyring(std::move(keyring)),

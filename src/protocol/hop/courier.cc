@@ -72,11 +72,11 @@ std::optional<Drop> Courier::fault_in(NodeId neighbour, const wire::Envelope& en
 bool Courier::admit(NodeId neighbour, const wire::Envelope& envelope, size_t bytes) {
   const auto fault = fault_in(neighbour, envelope, bytes);
   if (fault) context_.tally.reject(neighbour, bytes, *fault);
-  if (!fault && is_timely_word_of_a_peer(envelope)) last_heard_[envelope.route.front()] = context_.now();
+  if (!fault && is_timely_message_from_a_peer(envelope)) last_heard_[envelope.route.front()] = context_.now();
   return !fault;
 }
 
-bool Courier::is_timely_word_of_a_peer(const wire::Envelope& envelope) const {
+bool Courier::is_timely_message_from_a_peer(const wire::Envelope& envelope) const {
   return context_.keyring.is_site(context_.self()) && context_.keyring.is_site(envelope.route.front()) &&
          clock_lead(WallTime(envelope.stamp.sent.unix_s * 1s), context_.runtime.wall_time()) == 0s;
 }

@@ -15,7 +15,7 @@ void write_macs(Keyring& keyring, wire::Envelope& envelope);
 /// and limits each origin apart, and within that what it sends to each bank.
 class Courier {
  public:
-  explicit Courier(Context& context) : context_(context) {}
+  explicit Courier(NodeContext& context) : context_(context) {}
 
   /// Sends from this node, the first of the route. Returns the envelope as it left. `member` is as in
   /// `wire::member_of`.
@@ -37,11 +37,11 @@ class Courier {
  private:
   [[nodiscard]] bool is_plain(const wire::Route& route) const;
   [[nodiscard]] Ends owner_of(const wire::Envelope& envelope) const;
-  [[nodiscard]] bool is_timely_word_of_a_peer(const wire::Envelope& envelope) const;
+  [[nodiscard]] bool is_timely_message_from_a_peer(const wire::Envelope& envelope) const;
   void pass_on(const wire::Envelope& envelope);
   std::optional<Drop> fault_in(NodeId neighbour, const wire::Envelope& envelope, size_t bytes);
 
-  Context& context_;
+  NodeContext& context_;
   uint64_t sent_ = 0;
   std::unordered_map<NodeId, Instant> last_heard_;
   Buckets<std::pair<NodeId, NodeId>, SplitBudget> budgets_;  ///< By origin and neighbour.

@@ -32,7 +32,7 @@ class Exchange : public wire::LinkListener {
   void on_frame(NodeId neighbour, Buffer frame) override;
   void on_writable(NodeId neighbour) override;
 
-  Context context;
+  NodeContext context;
   Courier courier;
   PlanTable plans;
   Tracer tracer;

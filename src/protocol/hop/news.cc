@@ -47,7 +47,7 @@ std::vector<wire::Route> apart_by_carrier(const planner::PricedGraph& graph, pla
 
 }  // namespace
 
-NewsTable::NewsTable(Context& context, Courier& courier, NewsListener* listener)
+NewsTable::NewsTable(NodeContext& context, Courier& courier, NewsListener* listener)
     : context_(context),
       courier_(courier),
       listener_(listener),

@@ -42,7 +42,7 @@ class NewsListener {
 class NewsTable {
  public:
   /// A relay has no listener, and watches no one.
-  NewsTable(Context& context, Courier& courier, NewsListener* listener);
+  NewsTable(NodeContext& context, Courier& courier, NewsListener* listener);
 
   /// Watches the node while the result lives, and for a minute at least. One watch serves every session that crosses
   /// the node, so its routes obey all their policies.
@@ -95,7 +95,7 @@ class NewsTable {
   void adopt(NodeId node, Watched& watched, wire::LinkState state);
   void on_timer();
 
-  Context& context_;
+  NodeContext& context_;
   Courier& courier_;
   NewsListener* listener_;
   std::map<NodeId, Watched> watched_;

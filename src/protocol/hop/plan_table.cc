@@ -34,7 +34,7 @@ Station* InstalledPlan::station_with_output(uint16_t edge, NodeId neighbour) {
   return found == stations.end() ? nullptr : &*found;
 }
 
-PlanTable::PlanTable(Context& context, Terminus* terminus)
+PlanTable::PlanTable(NodeContext& context, Terminus* terminus)
     : context_(context), terminus_(terminus), sweep_timer_(context.runtime, [this] { sweep(); }) {}
 
 InstalledPlan* PlanTable::find(wire::PlanId id) const {

@@ -25,7 +25,7 @@ struct InstalledPlan {
 /// evict another's. Within that, the bank that holds the most makes way.
 class PlanTable {
  public:
-  PlanTable(Context& context, Terminus* terminus);
+  PlanTable(NodeContext& context, Terminus* terminus);
 
   /// Signs and installs a plan that this node sends on, and announces it. It lasts as long as the result, which must
   /// not outlive the table.
@@ -78,7 +78,7 @@ class PlanTable {
   void drop_early(NodeId neighbour, Sponsor& sponsor);
   void retire(const InstalledPlan& plan);
 
-  Context& context_;
+  NodeContext& context_;
   Terminus* terminus_;
   std::unordered_map<wire::PlanId, std::weak_ptr<InstalledPlan>> plans_;
   NodeTable<Sponsor> sponsors_;

@@ -27,7 +27,7 @@ constexpr ptrdiff_t kMaxBootsWatching = 64;
 
 }  // namespace
 
-Reporter::Reporter(Context& context, Courier& courier, const wire::Links& links)
+Reporter::Reporter(NodeContext& context, Courier& courier, const wire::Links& links)
     : context_(context),
       courier_(courier),
       measured_(links),

@@ -14,7 +14,7 @@ namespace relaymesh::protocol {
 /// that flaps can neither flood the mesh nor crowd out news of another link.
 class Reporter {
  public:
-  Reporter(Context& context, Courier& courier, const wire::Links& links);
+  Reporter(NodeContext& context, Courier& courier, const wire::Links& links);
 
   void on_new_map();
   /// A link works while it is up and answers.
@@ -49,7 +49,7 @@ class Reporter {
   void tell_top_ups();
   void make_room_for(NodeId gateway);
 
-  Context& context_;
+  NodeContext& context_;
   Courier& courier_;
   const wire::Links& measured_;
   std::map<NodeId, Link> links_;

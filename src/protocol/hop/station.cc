@@ -65,7 +65,7 @@ size_t bytes_of_each(const coding::Symbols& symbols) {
 
 }  // namespace
 
-Station::Station(Context& context, const PlanFacts& facts, const wire::Plan& plan,
+Station::Station(NodeContext& context, const PlanFacts& facts, const wire::Plan& plan,
                  const std::vector<std::vector<uint16_t>>& reach, size_t vertex, uint64_t floor, Terminus* terminus)
     : context_(context),
       facts_(facts),

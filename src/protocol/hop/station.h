@@ -52,7 +52,7 @@ class Terminus {
 class Station {
  public:
   /// Generations below `floor` have been here before. A relay has no terminus.
-  Station(Context& context, const PlanFacts& facts, const wire::Plan& plan,
+  Station(NodeContext& context, const PlanFacts& facts, const wire::Plan& plan,
           const std::vector<std::vector<uint16_t>>& reach, size_t vertex, uint64_t floor, Terminus* terminus);
   Station(const Station&) = delete;
   Station& operator=(const Station&) = delete;
@@ -166,7 +166,7 @@ class Station {
   void tidy_after(Instant when);
   void tidy();
 
-  Context& context_;
+  NodeContext& context_;
   const PlanFacts& facts_;
   Terminus* terminus_;
   Few<Inlet> inlets_;

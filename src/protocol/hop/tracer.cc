@@ -24,7 +24,7 @@ bool is_whole(Bytes layers, size_t nodes) {
 
 }  // namespace
 
-Tracer::Tracer(Context& context, Courier& courier, const PlanTable& plans, const wire::Links& links)
+Tracer::Tracer(NodeContext& context, Courier& courier, const PlanTable& plans, const wire::Links& links)
     : context_(context), courier_(courier), plans_(plans), links_(links) {}
 
 wire::HopReport Tracer::observe(const wire::Route& route, size_t place, const wire::TraceQuery& query) const {

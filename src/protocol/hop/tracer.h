@@ -26,7 +26,7 @@ class Tracer {
  public:
   using Callback = std::function<void(const TraceResult&)>;
 
-  Tracer(Context& context, Courier& courier, const PlanTable& plans, const wire::Links& links);
+  Tracer(NodeContext& context, Courier& courier, const PlanTable& plans, const wire::Links& links);
 
   /// Calls back once, later, and again for each late reply. Returns the envelope as it left.
   wire::Envelope start(wire::Route route, const wire::TraceQuery& query, Callback callback);
@@ -62,7 +62,7 @@ class Tracer {
   void answer(const Key& key, Pending& pending, const Bytes& inner);
   void deliver(const Key& key, const Pending& pending, Bytes layers, bool late);
 
-  Context& context_;
+  NodeContext& context_;
   Courier& courier_;
   const PlanTable& plans_;
   const wire::Links& links_;

@@ -83,7 +83,7 @@ LivePlan::LivePlan(Exchange& exchange, const network::Session& session, const pl
       bottleneck_mbps(planner::bottleneck_mbps(exchange.context.network(), plan)),
       layout(lay_out(exchange.context.network(), session, plan, most_generation_bytes(plan, bottleneck_mbps),
                      std::bind_front(&NewsTable::latency, &exchange.news))) {
-  Context& context = exchange.context;
+  NodeContext& context = exchange.context;
   Random& random = context.runtime.random();
   wire::Plan& laid = layout.plan;
   laid.nonce = random.array<16>();

@@ -10,7 +10,7 @@ namespace relaymesh::protocol {
 /// stops only acknowledgements is found by the sender's poll.
 class AckRoutes {
  public:
-  AckRoutes(const Context& context, NodeId sender) : context_(context), sender_(sender) {}
+  AckRoutes(const NodeContext& context, NodeId sender) : context_(context), sender_(sender) {}
 
   void on_poll(const wire::Poll& poll);
   void on_decodable() { decodable_ = context_.now(); }
@@ -31,7 +31,7 @@ class AckRoutes {
   [[nodiscard]] bool is_calm() const;
   [[nodiscard]] bool is_whole() const { return whole_ + wire::kWholeFor >= decodable_; }
 
-  const Context& context_;
+  const NodeContext& context_;
   NodeId sender_;
   std::vector<wire::Route> routes_;  ///< The shortest first.
   Instant allowed_from_ = Instant::max();

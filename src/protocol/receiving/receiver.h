@@ -50,7 +50,7 @@ class Receiver final : public ReceiveChannel {
  private:
   /// All that lasts only as long as one handshake.
   struct Stream {
-    Stream(const Context& context, NodeId peer, const Epoch& epoch, CreditPool& pool)
+    Stream(const NodeContext& context, NodeId peer, const Epoch& epoch, CreditPool& pool)
         : epoch(epoch), credit(pool), partials(context.runtime, pool), ack_routes(context, peer) {}
 
     Epoch epoch;
@@ -98,7 +98,7 @@ class Receiver final : public ReceiveChannel {
   void send(const wire::Route& route, const wire::Message& message);
 
   Exchange& exchange_;
-  Context& context_;
+  NodeContext& context_;
   Detours& detours_;
   CallingTurns& calls_;
   const Uplinks& uplinks_;

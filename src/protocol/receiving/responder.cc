@@ -11,7 +11,7 @@ constexpr double kAnswersAtOnce = 8;
 
 }  // namespace
 
-Responder::Responder(Context& context, NodeId sender, wire::Incarnation incarnation)
+Responder::Responder(NodeContext& context, NodeId sender, wire::Incarnation incarnation)
     : context_(context),
       sender_(sender),
       incarnation_(incarnation),

@@ -10,7 +10,7 @@ namespace relaymesh::protocol {
 /// repeats its hello when it confirms. So there are no half-open handshakes for replayed hellos to crowd out.
 class Responder {
  public:
-  Responder(Context& context, NodeId sender, wire::Incarnation incarnation);
+  Responder(NodeContext& context, NodeId sender, wire::Incarnation incarnation);
 
   /// Null if the hello is not the sender's, or its route has brought too many. Valid until the next call.
   const HalfOpen* answer(const wire::Hello& hello, const wire::Route& route);
@@ -22,7 +22,7 @@ class Responder {
   [[nodiscard]] const Retirements& retirements() const { return retirements_; }
 
  private:
-  Context& context_;
+  NodeContext& context_;
   NodeId sender_;
   wire::Incarnation incarnation_;
   crypto::Key secret_;

@@ -114,7 +114,7 @@ class Caller {
   [[nodiscard]] Duration gap_after(uint32_t tries) const;
 
   Services& services_;
-  Context& context_;
+  NodeContext& context_;
   NodeId peer_;
   ControlRoutes& routes_;
   PlanningTurns& turns_;

@@ -39,7 +39,7 @@ void ControlRoutes::on_new_epoch() {
 
 bool ControlRoutes::review(const network::Session& session, double usual_cost) {
   Outlook& outlook = services_.outlook;
-  const Context& context = services_.exchange.context;
+  const NodeContext& context = services_.exchange.context;
   const auto is_closed = [&](const wire::Route& route) {
     return !outlook.exposure(planner::plan_of_stripes(1, {{route, 1}}));
   };

@@ -5,9 +5,9 @@
 
 namespace relaymesh::protocol {
 
-/// How long a small generation waits for company. Each one costs its frames, two signatures and an acknowledgement,
-/// whatever it holds. It waits only where batches come without regard to receipts, since a bank that sends the next
-/// once the last has a receipt would only be slowed.
+/// The batching delay: how long a small generation waits for more batches. Each generation costs its frames, two
+/// signatures and an acknowledgement, whatever it holds. It waits only where batches come without regard to receipts,
+/// since a bank that sends the next once the last has a receipt would only be slowed.
 class Linger {
  public:
   /// The longest wait, unless the gateway sends nothing but small batches.

@@ -24,10 +24,10 @@ struct Outbound {
   [[nodiscard]] double reserved_mbps() const { return book->as_reserved().mbps; }
 
   Services& services;
-  Context& context;
+  NodeContext& context;
   NodeId peer;
   std::optional<PlanBook> book;  ///< Made afresh for each map, and never empty in use.
-  Standing standing;
+  CutAssessment standing;
   Lease lease;
   ControlRoutes routes;
   BackOff full_surplus{10s, 10min};  ///< Keeps a standby session on its full plan after any trouble.

@@ -69,7 +69,7 @@ PlanBook::PlanBook(Outlook& outlook, const network::Session& session, bool recod
   usual_cost_ = std::max(usual_cost_, planner::cost_per_gb(outlook.network(), *stripes));
   doubt_cost_ = usual_cost_;
   link_price_per_gb_ = usual_cost_ / planner::link_bytes(*stripes);
-  claim_ = planner::Claim(outlook.network(), session, {&*stripes, 1}, nullptr);
+  claim_ = planner::CapacityClaim(outlook.network(), session, {&*stripes, 1}, nullptr);
   usable_ = preferred_ = {own_candidate(std::move(*stripes))};
 }
 
@@ -127,7 +127,7 @@ Result<PlanBook::Candidates> PlanBook::certified(const planner::Advice& advice) 
 Status PlanBook::advise(const planner::Advice& advice) {
   RM_ASSIGN(Candidates candidates, certified(advice));
   advice_ = advice;
-  claim_ = planner::Claim(outlook_.network(), as_reserved(), advice.plans, advice.unreserved);
+  claim_ = planner::CapacityClaim(outlook_.network(), as_reserved(), advice.plans, advice.unreserved);
   advice_per_gb_ = advice.plans.empty() ? 0 : planner::cost_per_gb(outlook_.network(), advice.plans.front());
   advice_share_of_stripes_ = advice_per_gb_ / usual_cost_;
   // Where capacity binds, the allocator can fit what stripes alone cannot. Advice for another map may not.

@@ -173,7 +173,7 @@ class PlanBook {
   std::optional<planner::Advice> advice_;
   double advice_per_gb_ = 0;
   double advice_share_of_stripes_ = 0;  ///< On the map that it was made for.
-  planner::Claim claim_;
+  planner::CapacityClaim claim_;
   std::optional<double> shares_ = 1;  ///< Of the spare, that `repair_` needed. None if it needed the whole room.
 
   Candidates preferred_;  ///< The advice, or else stripes on the whole map.

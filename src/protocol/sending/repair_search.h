@@ -21,7 +21,7 @@ struct RepairSearch {
   uint64_t outlook_version = 0;
   network::Session session;
   double reserved_mbps = 0;
-  std::optional<planner::Claim> claim;  ///< None if the spare is not known.
+  std::optional<planner::CapacityClaim> claim;  ///< None if the spare is not known.
 };
 
 }  // namespace relaymesh::protocol

@@ -8,7 +8,7 @@ constexpr Duration kIdleReviewDelay = 150ms;
 /// How soon the tester hears what a review found that had to wait for its turn.
 constexpr Duration kLateReviewDelay = 30ms;
 /// A carrier that goes dark brings thousands of reports, and to take in each costs time for every link in doubt. So
-/// beyond a few such links, reports wait for company.
+/// beyond a few such links, reports are delayed and taken in together.
 constexpr size_t kFewDoubts = 64;
 constexpr Duration kWaitForEachDoubt = 40us;
 
@@ -72,7 +72,7 @@ void Reviewer::tell_tester() {
     if (found == senders_.end() || found->second->is_settled()) continue;
     services_.concerns.unsettled.insert(peer);
     if (found->second->awaits_its_turn()) idle_timer_.set_within(kLateReviewDelay);
-    const Standing& standing = found->second->standing();
+    const CutAssessment& standing = found->second->standing();
     const auto ends_of = [&](LinkId id) {
       return LinkEnds{context_.network().link(id).from, context_.network().link(id).to};
     };

@@ -23,7 +23,7 @@ class Reviewer {
   void tell_tester();
 
   Services& services_;
-  Context& context_;
+  NodeContext& context_;
   Lookout& lookout_;
   const Senders& senders_;
   /// As the sessions were last told.

@@ -112,11 +112,11 @@ std::vector<Flight> SendStream::take_arrived(const wire::Ack& ack) {
   return arrived;
 }
 
-std::optional<Arrival> SendStream::acknowledge(const wire::Ack& ack, Instant now, Duration least_round_trip) {
+std::optional<AckedFlights> SendStream::acknowledge(const wire::Ack& ack, Instant now, Duration least_round_trip) {
   consumed_ = std::clamp(ack.consumed, consumed_, sent_);
   const bool has_needed_a_resend = ack.needed_resends > needed_resends_.value_or(0);
   needed_resends_ = std::max(needed_resends_, ack.needed_resends);
-  std::optional<Arrival> newest;
+  std::optional<AckedFlights> newest;
   std::map<wire::PlanId, Instant> newest_of_plan;
   Instant newest_resend;
   Instant oldest = Instant::max();

@@ -100,7 +100,7 @@ struct Flight {
 };
 
 /// The times of the flights that one acknowledgement covers, of those that came by their first sending.
-struct Arrival {
+struct AckedFlights {
   Instant sent;  ///< These three are the newest's.
   Instant expected;
   Load load;
@@ -153,7 +153,7 @@ class SendStream {
 
   /// Puts this many bytes in flight, from the first lost part if there is one. The caller fills in the rest.
   std::pair<const uint64_t, Flight>& launch(size_t bytes);
-  std::optional<Arrival> acknowledge(const wire::Ack& ack, Instant now, Duration least_round_trip);
+  std::optional<AckedFlights> acknowledge(const wire::Ack& ack, Instant now, Duration least_round_trip);
   void on_undecodable(wire::PlanId plan, uint64_t generation);
   /// Marks the flights for which the test holds as lost.
   void lose_if(const std::function<bool(Flight&)>& is_lost);

@@ -13,7 +13,7 @@ using Presence = Caller::Presence;
 constexpr Duration kBusyFor = 3s;
 /// For this long after an idle check, the session follows up on what it finds.
 constexpr Duration kFollowUpFor = 1500ms;
-constexpr Duration kWordInterval = 320ms;
+constexpr Duration kPeerPollInterval = 320ms;
 /// New batches wait this long for a round to pass before any is turned away. A silent peer has been judged by then.
 constexpr Duration kWaitForLease = kLongestStall + 2s;
 /// A batch that waits asks again sooner than this, and so first after any pause of the gateway.
@@ -25,7 +25,7 @@ constexpr Duration kFar = 160ms;
 
 }  // namespace
 
-Sender::Sender(Services& services, PlanningTurns& turns, const network::Session& session, Standing standing)
+Sender::Sender(Services& services, PlanningTurns& turns, const network::Session& session, CutAssessment standing)
     : session_(services, session),
       context_(session_.context),
       turns_(turns),
@@ -33,7 +33,8 @@ Sender::Sender(Services& services, PlanningTurns& turns, const network::Session&
       route_check_(session_, [this] { review_for_check(); }),
       unasked_timer_(context_.runtime, [this] { lease_missed_since_.reset(); }),
       review_timer_(context_.runtime, [this] { review(learned_); }),
-      word_timer_(context_.runtime, [this] { turns_.run_or_wait(word_timer_, haste(), [this] { seek_word(); }); }),
+      peer_poll_timer_(context_.runtime,
+                       [this] { turns_.run_or_wait(peer_poll_timer_, haste(), [this] { poll_peer(); }); }),
       survey_timer_(context_.runtime,
                     [this] { turns_.run_or_wait(survey_timer_, Haste::kIdle, [this] { on_survey_timer(); }); }),
       state_timer_(context_.runtime, [this] { announce_state(); }) {
@@ -146,8 +147,8 @@ void Sender::review_now() {
   // What has changed since the first stage needs another round.
   if (stage_ != Stage::kPlans || was_interrupted) review_timer_.set_within(0s);
   session_.services.planning.spend(began, context_.now());
-  if (book().falls_short() || session_.services.health.wants_word_from(session_.peer))
-    word_timer_.set_within(std::max(kWordInterval, leisure()));
+  if (book().falls_short() || session_.services.health.wants_to_hear_from(session_.peer))
+    peer_poll_timer_.set_within(std::max(kPeerPollInterval, leisure()));
   announce_state();
 }
 
@@ -223,7 +224,7 @@ void Sender::review_standing() {
   Outlook& outlook = session_.services.outlook;
   if (book().has_yet_to_weigh_failures()) return;
   if (!book().falls_short()) {
-    set_standing(book().map_is_feasible() ? Standing{} : Standing{SessionState::kInfeasible});
+    set_standing(book().map_is_feasible() ? CutAssessment{} : CutAssessment{SessionState::kInfeasible});
     assessed_version_ = 0;
   } else if (std::exchange(assessed_version_, outlook.evidence_version()) != outlook.evidence_version()) {
     const bool was_broken = !session_.standing.to_restore.closed_links.empty();
@@ -238,7 +239,7 @@ void Sender::review_standing() {
   }
 }
 
-void Sender::set_standing(Standing standing) {
+void Sender::set_standing(CutAssessment standing) {
   const std::optional<Instant> since = session_.standing.in_doubt_since;
   if (!since && standing.in_doubt_since) {
     ++session_.totals.doubts;
@@ -355,7 +356,7 @@ bool Sender::refuses() const {
 bool Sender::is_out_of_reach() const {
   const Health& health = session_.services.health;
   return caller_.presence() == Presence::kUnheard && health.has_been_absent(session_.peer, context_.now()) &&
-         (book().falls_short() || health.wants_word_from(session_.peer));
+         (book().falls_short() || health.wants_to_hear_from(session_.peer));
 }
 
 bool Sender::spools() const {
@@ -389,7 +390,7 @@ Intake Sender::intake() {
 
 void Sender::survey() {
   if (is_busy() && !session_.services.health.is_congested())
-    survey_timer_.set_by(std::max(context_.now(), surveyed_ + kWordInterval));
+    survey_timer_.set_by(std::max(context_.now(), surveyed_ + kPeerPollInterval));
 }
 
 void Sender::on_survey_timer() {
@@ -398,15 +399,15 @@ void Sender::on_survey_timer() {
                                          true);
 }
 
-void Sender::seek_word() {
+void Sender::poll_peer() {
   review(context_.now());
   // Whether the peer answers decides between blaming links and calling it down.
-  const bool unsure = book().falls_short() || session_.services.health.wants_word_from(session_.peer);
+  const bool unsure = book().falls_short() || session_.services.health.wants_to_hear_from(session_.peer);
   if (!unsure || caller_.misses_peer()) return;
   caller_.poll();
   if (session_.standing.exceeded_since && session_.services.health.wants_answer_from(session_.peer))
     session_.services.auditor.trace_routes(session_.peer, session_.routes.usual(), true);
-  word_timer_.set_after(std::max(kWordInterval, leisure()));
+  peer_poll_timer_.set_after(std::max(kPeerPollInterval, leisure()));
 }
 
 void Sender::announce_state() {

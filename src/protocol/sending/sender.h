@@ -11,7 +11,7 @@ namespace relaymesh::protocol {
 class Sender final : private Caller::Listener {
  public:
   /// `standing` is that of the sender that it follows, if any.
-  Sender(Services& services, PlanningTurns& turns, const network::Session& session, Standing standing);
+  Sender(Services& services, PlanningTurns& turns, const network::Session& session, CutAssessment standing);
   ~Sender() override { session_.services.concerns.set_crossed(session_.peer, {}); }
 
   /// Finds its source. This comes before any message is handled.
@@ -54,7 +54,7 @@ class Sender final : private Caller::Listener {
   /// The least gap between its questions to a peer that may only be behind. Zero unless it is idle, and nothing but
   /// that peer's slowness need be wrong.
   [[nodiscard]] Duration leisure() const override;
-  [[nodiscard]] const Standing& standing() const { return session_.standing; }
+  [[nodiscard]] const CutAssessment& standing() const { return session_.standing; }
   [[nodiscard]] SessionState state() const;
   [[nodiscard]] SessionReport report() const;
   /// See `Endpoint::sessions_active_since`.
@@ -94,7 +94,7 @@ class Sender final : private Caller::Listener {
   void renew_lease();
   [[nodiscard]] bool may_send();
   void heed_warning(bool& known, bool is_on);
-  void set_standing(Standing standing);
+  void set_standing(CutAssessment standing);
   void describe_cut(SessionReport& report) const;
   void find_lost_relays();
   void leave_old_map();
@@ -110,12 +110,12 @@ class Sender final : private Caller::Listener {
   void review_standing();
   void review_for_check();
   void on_survey_timer();
-  void seek_word();
+  void poll_peer();
   void note_concerns();
   void announce_state();
 
   Outbound session_;
-  Context& context_;
+  NodeContext& context_;
   PlanningTurns& turns_;
   StreamSource* source_ = nullptr;
   Caller caller_;
@@ -141,7 +141,7 @@ class Sender final : private Caller::Listener {
   Instant learned_;              ///< For the review that is due.
   Timer unasked_timer_;
   Timer review_timer_;
-  Timer word_timer_;
+  Timer peer_poll_timer_;
   Timer survey_timer_;
   Timer state_timer_;
   Lifetime searching_;

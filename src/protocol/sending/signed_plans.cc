@@ -9,7 +9,7 @@ constexpr Duration kPlanRenewal = 1h;
 }  // namespace
 
 std::shared_ptr<LivePlan> SignedPlans::signed_form(Candidate& candidate) {
-  const Context& context = session_.context;
+  const NodeContext& context = session_.context;
   if (!candidate.live || candidate.live->is_retired || context.now() - candidate.live->signed_at > kPlanRenewal) {
     candidate.live =
         std::make_shared<LivePlan>(session_.services.exchange, session_.book->session(), candidate.plan, &epoch_);

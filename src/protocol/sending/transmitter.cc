@@ -117,7 +117,7 @@ size_t Transmitter::room_in(Lane lane) const {
 void Transmitter::write_frame(LaneFrame frame, uint64_t following) {
   note_write(frame.header.size() + frame.bytes.size(), following, frame.is_instant);
   has_lanes_ = true;
-  // It may have to take its turn, and then waits for no company either.
+  // It may have to take its turn, and then still skips the batching delay.
   const size_t ahead = stream_.instant_bytes();
   const bool is_instant = frame.is_instant;
   stream_.write_frame(std::move(frame), following, context_.now());
@@ -466,7 +466,7 @@ void Transmitter::on_landings(const wire::Ack& ack) {
     plans_.find_limps(late->first, late->second);
 }
 
-void Transmitter::allow_for_one_route(const wire::Ack& ack, Arrival& arrival) {
+void Transmitter::allow_for_one_route(const wire::Ack& ack, AckedFlights& arrival) {
   ControlRoutes& routes = session_.routes;
   const Duration late_by = context_.now() - arrival.expected;
   if (late_by <= kLateAfter) return;

@@ -92,7 +92,7 @@ class Transmitter final : public SendChannel {
   [[nodiscard]] bool is_congested() const { return session_.services.health.is_congested_to(session_.peer); }
   void note_transit(Instant sent, Instant expected, Load load);
   /// Takes off the lateness that the one route of an acknowledgement may have caused.
-  void allow_for_one_route(const wire::Ack& ack, Arrival& arrival);
+  void allow_for_one_route(const wire::Ack& ack, AckedFlights& arrival);
   void on_landings(const wire::Ack& ack);
   /// Whether the session has left that plan for links that limp.
   [[nodiscard]] bool is_stranded_on(wire::PlanId plan) const;
@@ -115,7 +115,7 @@ class Transmitter final : public SendChannel {
   void on_probe_timeout();
 
   Outbound& session_;
-  Context& context_;
+  NodeContext& context_;
   Caller& caller_;
   StreamSource& source_;
   Task review_;

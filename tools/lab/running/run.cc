@@ -28,7 +28,7 @@ constexpr double kMostResourceSamples = 600;
 constexpr uint64_t kWantedSamples = 2000;
 constexpr uint64_t kTypicalGenerationBytes = 1'000'000;
 /// Batches of a session that are due this close together share a generation.
-constexpr double kCompanyMs = 50;
+constexpr double kBatchingDelayMs = 50;
 
 uint64_t estimate_generations(const Workload& workload) {
   std::vector<double> opened_ms(workload.by_session.size(), -kNever);
@@ -36,7 +36,7 @@ uint64_t estimate_generations(const Workload& workload) {
   uint64_t opened = 0;
   for (const Batch& batch : workload.batches) {
     bytes += batch.bytes;
-    if (batch.due_ms - opened_ms[batch.session] < kCompanyMs) continue;
+    if (batch.due_ms - opened_ms[batch.session] < kBatchingDelayMs) continue;
     opened_ms[batch.session] = batch.due_ms;
     ++opened;
   }
