@@ -109,7 +109,7 @@ The judge now gives 13 s unless a relay was starved before, and `--unstarved` le
 | 4c1fd24, one sync for each commit | `Sharing.SmallBatchesThatComeOneByOne...` had become weaker: its old form failed, and showed a real regression. It is restored. The rest caught six of seven faults. The seventh removed a segment whose trailers were needed, and its author has added a test for that |
 | 34da1b0, grants of room | As strict. Six of seven faults were caught. No test counts what a member of 0.3.3 has promised |
 | `Metering`, links on threads, 14eb709 and 7c01ca4 | As strict, by reading |
-| c02c34c, one rule for losses | `SlowestRoute.NorIfItLosesPackets` had been cut short of its failure, and is whole again as a known issue. The rest caught four of four faults. The bound of 3% on resends is given up |
+| c02c34c, one rule for losses | `SlowestRoute.ThatIsLongAndLosesPacketsHoldsNoSessionToItsReserve` had been cut short of its failure, and is whole again as a known issue. The rest caught four of four faults. The bound of 3% on resends is given up |
 | 706b793, the lab's new excuse | The check holds. On `small-hostile` at 100 Mbit/s, nodes that skip 1 frame in 200 gave 20 thin generations. With 1 in 3,000, four runs gave 0, 2, 3 and 3 |
 
 ## A member's lost run
@@ -128,7 +128,7 @@ The judge now gives 13 s unless a relay was starved before, and `--unstarved` le
 | Test | Change |
 |---|---|
 | `SendingFaults`, `DiskLostAfterAFork`, `AnswerLost` | The fake gateway ends both epochs at a fork, as a real one does. Their verdicts are the same |
-| `AnswerLost.SoDoesAChainWithOnlyTheFoldersOwnFiles` | It demanded the guess that could double a payment. `NorOneOfWhoseForkNeitherDiskHasAnySign` and `APeerThatCountsNoForksVouchesForNothing` demand the opposite |
+| `AnswerLost.SoDoesAChainWithOnlyTheFoldersOwnFiles` | It demanded the guess that could double a payment. `NoFileIsSentOfWhoseForkNeitherDiskHasAnySign` and `APeerThatCountsNoForksVouchesForNothing` demand the opposite |
 | `ordeal_test.py` | It waits for the gateway to accept the four files, and no longer for the folders to hear of it, which is stricter |
 | `NeverAndNoOtherFileInDone...` | It no longer checks that recorded names are cleared, since none are kept |
 
@@ -169,7 +169,7 @@ The members' guesses [became grants](room-grants.md), and their tests went with 
 |---|---|
 | `HedgePolicy.*`, with the budget | `Resend.IsNotSetOffByZRelays` and `HardTimes.AGatewayThatStallsForFifteenSecondsLosesNoSymbols` still bound needless resends, unchanged. No share of the traffic does |
 | `Recovery.*` | The same three, for the new interface. A congested mesh now waits twice its lateness, and not 2 s more |
-| `SlowestRoute.NorIfItLosesPackets` | It was new, never passed its 100 batches, and I cut it to 40, which a review caught. It has 100 again, as a known issue, and 40 must pass |
+| `SlowestRoute.ThatIsLongAndLosesPacketsHoldsNoSessionToItsReserve` | It was new, never passed its 100 batches, and I cut it to 40, which a review caught. It has 100 again, as a known issue, and 40 must pass |
 | `SlowestRoute.HoldsUpNoStreamOnceAnotherRouteFails` | No longer expected to fail. What is left of that issue has a test of its own |
 | `Evidence.OfSpoiltSymbolsOutlastsTheForger`, with `may_have_lost` | Nothing. The second's wait that it cut short is gone |
 
@@ -197,7 +197,7 @@ One test of the collector has the new path.
 
 | Test | Change |
 |---|---|
-| `test_nor_does_a_crash` | It wanted any line before the restart, which no unsynced log can promise. It wants the batch's id and hash after it, with the peer paused. A new test wants the token's line while the request waits |
+| `test_a_crash_leaves_no_waiting_submission_out_of_the_audit_log` | It wanted any line before the restart, which no unsynced log can promise. It wants the batch's id and hash after it, with the peer paused. A new test wants the token's line while the request waits |
 | `test_the_audit_log_names_who_did_what_and_no_secret` | It compares the same six lines, and leaves out those with the status 0, which are new |
 | `AuditLog.KeepsABoundedNumberOfFiles...` | It is now two tests of `AuditLogTest`, on rotation and on what cannot be written |
 
@@ -275,8 +275,8 @@ An independent tester (a model) that wrote none of the changes went back to the 
 
 | Change | Verdict |
 |---|---|
-| 14eb709, many files in a request | **Strict again.** Each of its three unguarded faults now fails one new case: `TakesNothingFromAnotherPeerOrChannel`, `AndIfNoAnswerCanBeRead` and `NameTheirOwnPredecessor...` |
-| `SmallBatches.AreRecodedWhere...` | **Strict again.** `AreRecodedThoughTheyWaitForCompany` has the old workload, and demands the old share of generations, 250 in 300. With a fixed price for frames, both fail |
+| 14eb709, many files in a request | **Strict again.** Each of its three unguarded faults now fails one new case: `TakesNothingFromAnotherPeerOrChannel`, `AreAllInDoubtIfTheAnswerCannotBeRead` and `NameTheirOwnPredecessor...` |
+| `SmallBatches.AreRecodedWhere...` | **Strict again.** `AreRecodedThoughTheyHaveABatchingDelay` has the old workload, and demands the old share of generations, 250 in 300. With a fixed price for frames, both fail |
 | 01b9fc7, the overload series' excuse for `blame` | **Still weaker,** as the table below shows. The seeds that `Overload.RefusesNoBatchWithinZ` holds to the old rule are the real guard |
 | 6e5103a, the history's `mid-upload` | Stricter, by reading. The fault and the judge are the same, and every try stays in the record |
 | d08c4db, simulators at a low priority | As strict, by reading: the same seeds and options, on virtual time |
@@ -352,9 +352,9 @@ This verdict is by the change's author.
 | Test | Change |
 |---|---|
 | `RouteLease.ComesWithAHandshakeThatEnoughRoutesAnswer` | That rule gave a restarted sender a wrong `202`. `ComesOneRoundTripAfterAHandshake` bounds the wait, and `IsNeverGivenToASenderThatStartsBehindFlippers` fails on 0.6.0 |
-| `Secrecy.NorDoesAResend` | It sends one batch first. It had counted on the handshake's lease to get a generation past its droppers |
+| `Secrecy.NoResendShowsTheStream` | It sends one batch first. It had counted on the handshake's lease to get a generation past its droppers |
 | `LateRelay.IsLeftOnceItStaysSilent` | Its last 300 ms have a broken cut, which a round can now find in that time. It demands that all that was sent has arrived, and that 40,000 bytes were, in place of all 60,000 |
-| `test_nor_after_each_bank_in_turn_has_lost…` | Before it wipes the receiver, it waits until the restored sender has fetched its copy back. That now begins a round trip later, and both copies could go. The other wipes do not wait |
+| `test_folders_send_no_dropped_file_after_each_bank_in_turn_lost…` | Before it wipes the receiver, it waits until the restored sender has fetched its copy back. That now begins a round trip later, and both copies could go. The other wipes do not wait |
 
 ## With properties and withdrawal
 

@@ -96,7 +96,7 @@ Now the gateway's list says what the file is called and what it holds, and the f
 ## A volume that goes between a checksum and its file
 
 `ordeal_test.py` once delivered a file 15 places late. Its volume had gone between the two moves, and the checksum was put back only after the next look at the outbox.
-It is now put back first. `SendingFaults.OrThoughItsVolumeWentJustThen` failed before.
+It is now put back first. `SendingFaults.AFileKeepsItsPlaceThoughItsVolumeWentJustAfterItsChecksumWasTaken` failed before.
 
 [Many files in a request](many-files-in-a-request.md) has the size and the speed since.
 

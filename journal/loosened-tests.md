@@ -10,7 +10,7 @@ A change is (a) taken back, (b) still there, with a known issue and a test that 
 | Commit | What was loosened | Verdict now |
 |---|---|---|
 | 4467a5f | Two promises excluded a damaged copy | **(a) Taken back** in cc5e8fbe. `Takeover.KeepsTheRecordsOfAnOnlyCopyThatHasRotted` guards it. The tester's own judge was not read |
-| 01b9fc7, fd4d5b2 | `blame` and the promise count an honest relay that is 1.5 s behind among the z | **(b) Listed,** with `Overload.NorWhileHonestRelaysAreFarBehind`, which passes whether or not the bug shows. The promise has since lost its "or 1.5 s behind" |
+| 01b9fc7, fd4d5b2 | `blame` and the promise count an honest relay that is 1.5 s behind among the z | **(b) Listed,** with `Overload.RefusesNoBatchWhileHonestRelaysAreFarBehind`, which passes whether or not the bug shows. The promise has since lost its "or 1.5 s behind" |
 | 8ed369d | `422` comes later or never, and starved relays' gaps end at 10 s | **(b) Listed,** with `PausedSender.RefusesForItsOwnRelays...`, two tests of `FalseBacklog`, and `HonestRelays.NorIfTheyGetNothingDoneForTenSeconds` |
 | 8ed369d | The history excuses `503 checking_routes` near any fault of a gateway or member | **(d) Still hides.** `tests/history/judge.py:230` excuses it for the whole fault, even a follower's, and the promise only as a gateway returns. `docs/contributors/failures.md` describes such a `503` while a peer is silent. No failing run was seen. Add `and fault.end <= put.end`, and fix or list what fails. A change of owner may need 2 s of its own |
 | 5dda082 | Tests went with the hot folders' old rules, and one was inverted | **(c) Fair.** Each opt-in rule states its risk, and a file that may have been sent is rightly held. `PowerLoss` now tests the syncs. Nothing records that the two planted races under `--collect removed` are caught |

@@ -82,8 +82,8 @@ Eight runs of `small-hostile` at 2.5 Gbit/s on two cores, with lone gateways, an
 
 ## A third attempt
 
-Of 400 new seeds, nine stalled, seven of them in the `close` scenario. Three of those are `Overload.NorInAHostileClose`. That they share a cause with the stalls of a whole machine is not shown.
+Of 400 new seeds, nine stalled, seven of them in the `close` scenario. Three of those are `Overload.StallsNoSessionWithinZInAHostileClose`. That they share a cause with the stalls of a whole machine is not shown.
 None failed `carriage`, so the simulator still has no case for the two thin generations.
 
-`SlowestRoute.NorIfItLosesPackets` keeps up for 59 batches of 100. A window that may stretch two or four times as far left that at 59. Without `Window::is_overdue` it was 89.
+`SlowestRoute.ThatIsLongAndLosesPacketsHoldsNoSessionToItsReserve` keeps up for 59 batches of 100. A window that may stretch two or four times as far left that at 59. Without `Window::is_overdue` it was 89.
 So overdue landings shut the window first, but they are not the only cause. Neither change was kept.

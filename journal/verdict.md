@@ -51,7 +51,7 @@ The rows were taken on several late forms of the code. Of 480 later maps, one ha
 
 ## The price
 
-Without the long allowance, only a link's own word excuses relays that answer nothing for over 10 s. The virtual mesh's ideal links have no such word, so `FarBehind.NorIsASessionRefusedWhileTheirBacklogMoves` now runs on the real link's core.
+Without the long allowance, only a link's own word excuses relays that answer nothing for over 10 s. The virtual mesh's ideal links have no such word, so `FarBehind.ASessionIsNotRefusedWhileItsRelaysBacklogMoves` now runs on the real link's core.
 
 On a thin map, a session needs fresh failures for its excuse. If the way to the bad relay lags by a second a link, they come too late, and it has no lease where it once had one on an old excuse.
 

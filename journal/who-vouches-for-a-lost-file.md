@@ -5,7 +5,7 @@
 A file is in `sending`, was tried, and the gateway does not know it. After a lost disk it must go again. After `fork resolve` has dropped it, it must not.
 [Four fixes](bugs/folders-resend-dropped.md) each looked for one more trace of a fork: a record of drops, strangers in the chain, the disk's previous epoch, and a count at both banks.
 Each trace is on a disk, and any disk can go back. Three cases were left: a peer of 0.3.3, both disks going back, and a peer that dies before it has stored the count.
-`test_nor_after_both_have_lost_it_at_once` delivered the dropped file.
+`test_folders_send_no_dropped_file_after_both_banks_at_once_lost_the_disks_that_knew` delivered the dropped file.
 
 ## The options
 

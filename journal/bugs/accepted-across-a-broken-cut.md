@@ -9,7 +9,7 @@
   half a second too late. It now begins the check at 2 s, and waits for it from 3 s.
 - **Test.** `ManyPeers.NoFirstBatchIsAcceptedForACutThatBrokeThreeSecondsAgo`, `HardTimes.RelaysThatAcknowledgeAndDropGetNoBatchAcceptedAfterThreeSeconds`, and on real
   processes `test_a_batch_that_comes_while_a_broken_cut_is_being_proved_is_refused`. The state `infeasible` itself [is still late](late-refusals.md), so
-  `HardTimes.NorDoRelaysThatAcknowledgeAndDrop` is expected to fail.
+  `HardTimes.RelaysThatAcknowledgeAndDropDoNotPutOffARefusal` is expected to fail.
 - **Later.** [Three more ways](accepted-without-a-check.md) were found.
 - **Cost.** A first `202` takes a round trip longer, and the batch's write to disk no longer overlaps the check. Beyond z, a `PUT` can take about 6 s
   whatever its `wait`. A hold that lasts longer with no proof accepts batches again, as a starved mesh must.

@@ -4,5 +4,5 @@
 - **How it showed:** The count included a batch that the same page denied, and that a power cut then took back.
 - **Cause:** It was the book's last number, where lists and look-ups use the last that is synced.
 - **Fix:** It is the latter too.
-- **Test:** `LastingReceipt.NorDoesTheStatusCountABatchAsAcceptedBeforeItIsSynced`.
+- **Test:** `LastingReceipt.TheStatusCountsNoBatchAsAcceptedBeforeItIsSynced`.
 - **Cost:** None.

@@ -9,5 +9,5 @@
   300 overloaded seeds showed no other harm, but the allowance is for meshes of 40 gateways, which we did not run. It was not kept.
 - **Tests:** `ThreeRoutes.AreInDoubtInTimeAfterALag` and `AreRefusedInTimeAfterALag`, expected to fail.
 
-A gateway that gets a processor for 1 ms in each 1.6 s answers `503` for two turns after a repair (`AreAcceptedAgainInTimeByAGatewayThatSeldomRuns`).
+A gateway that gets a processor for 1 ms in each 1.6 s answers `503` for two turns after a repair (`GetBatchesAcceptedAgainInTimeByAGatewayThatSeldomRuns`).
 In its first turn it knows just what it would if the cut were still broken, and `StarvedSender` demands a `503` for that. Each round trip of a dial or a test then takes one more turn. So no rule meets both times, and we tried none.

@@ -6,4 +6,4 @@
 - **Fix:** A receiver also notes a bank from which it has had an envelope, if the signed date is within a minute of its own clock.
   Without that, a relay could replay an old one to a restarted receiver, and fail the bill of a bank that was stopped.
 - **A wrong guess:** A count of envelopes, like the other witnesses. A member that got a peer's shard back a day later would have taken its old count for news. It is a time now.
-- **Test:** `test_also_if_that_bank_only_sends` and `Replay.NorDoesOneMakeAStoppedBankSeemToRun`.
+- **Test:** `test_a_bill_lacks_an_idle_day_that_the_backup_of_a_bank_that_only_sends_passes_over` and `Replay.AMessageThatWasHeldBackDoesNotMakeAStoppedBankSeemToRun`.

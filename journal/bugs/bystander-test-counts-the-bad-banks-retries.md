@@ -7,5 +7,5 @@
   gives two. CI kept no record of which batch it was, but the lab would have failed the run for a `422` between the honest banks.
 - **Fix.** The test was wrong. The lab now counts retries with a bad bank apart, as it does those sessions' violations. The test's workload and assertions are unchanged, and held in 18 runs
   with the race forced. Their bill was up to 1.043 of the optimum, against a limit of 1.05, since the pause costs a resend or two.
-- **Test.** `test_nor_does_one_that_forges_while_batches_for_it_are_pending` forges from the start.
+- **Test.** `test_a_bank_that_forges_while_batches_for_it_are_pending_costs_the_others_nothing` forges from the start.
 - **Cost.** None.

@@ -21,4 +21,4 @@ A mended plan is weighed against its own rough optimum, and the surcharge on the
 
 Three changes each took the test from 1.175 to 1.031: mending with no surcharge on relays, with a tenth of it, and no surcharge on a relay that has trouble with one neighbour only. The first also passed the protocol's other tests.
 None was kept. That surcharge is what takes plans off an attacker's other links, and what its loss would cost the hostile close has not been measured.
-`LinkBytes.AndThoughOneLinkIsCut` is expected to fail.
+`LinkBytes.StayNearTheOptimumsThoughOneLinkIsCut` is expected to fail.

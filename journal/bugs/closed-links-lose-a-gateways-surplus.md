@@ -3,7 +3,7 @@
 - **Found by:** A review of our own limits.
 - **How it showed:** On virtual time, a sender is paused while one narrow uplink still holds stripes. After 45 s, four generations never get theirs. After 20 s, all do.
 - **Cause:** Its relays close a link that has not answered for 30 s, and what that held is not sent on the next one.
-- **Test:** `StarvedGateway.EvenIfItStandsStillUntilItsLinksClose`, which is expected to fail.
+- **Test:** `StarvedGateway.SendsTheWholeSurplusThoughItStandsStillUntilItsLinksClose`, which is expected to fail.
 - **Why it is not fixed:** No relay can tell that gateway from a dead one, and a longer limit only moves the line. The gateway could send those frames again, but each is of a generation that has been decoded without it, or that is resent with its whole surplus. That would raise the bill and protect no byte, so it was not built.
 
 ## The earlier test was wrong

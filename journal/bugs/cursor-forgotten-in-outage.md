@@ -5,5 +5,5 @@
   collector started again from the gateway's mark, and showed files that the bank had taken.
 - **Cause:** any failure there made it trust the file, or its absence, over its memory. That is meant only as the way out of a fork.
 - **Fix:** only `409 forked` does so. After a failed save it reads the file again if there is one, and otherwise keeps what it has.
-- **Test:** `InboxGoes.AndThenTheCursorsFolderDuringAnOutageButNoFileComesTwice` and `NeverButACursorThatCouldNotBeSavedIsRemovedAndNoFileComesTwice`.
+- **Test:** `InboxGoes.NoFileComesTwiceIfTheCursorsFolderGoesTooDuringAnOutage` and `NeverButACursorThatCouldNotBeSavedIsRemovedAndNoFileComesTwice`.
 - **Cost:** none.

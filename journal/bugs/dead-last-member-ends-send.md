@@ -4,5 +4,5 @@
 - **Showed:** with `--gateway A,B,DEAD`, `send` failed with "Connection refused" while A and B said to wait.
 - **Cause:** each member's outcome replaced the one before.
 - **Fix:** no answer does not replace an answer.
-- **Test:** `test_even_if_the_last_member_in_the_list_is_dead` in `tests/api/sending_test.py`.
+- **Test:** `test_a_repeat_waits_for_a_gateway_that_is_catching_up_though_the_last_member_is_dead` in `tests/api/sending_test.py`.
 - **Cost:** none.

@@ -12,4 +12,4 @@
   With brief pauses of random processes and jitter added, 3 of 4,800 did, and those pass now. The real run's logs did not date each answer, so that it had this cause is an inference from its schedule and symptom.
 - **Cost:** a few traces. A peer that can be heard, while its links are refused and nothing reaches it, gets its `422` after 10 s and not 2.
 - **A regression of the first form,** found by an independent tester (a model): Linux limits its refusals, so silences came between them, and each began the proof afresh. A firewall's `422` took 11 s.
-  A silence now keeps the run (`DeadPeer.AlsoIfOnlySomeDialsAreRefusedAndTheRestGoUnanswered`).
+  A silence now keeps the run (`DeadPeer.IsToldFromALiveOneThoughOnlySomeDialsAreRefusedAndTheRestGoUnanswered`).

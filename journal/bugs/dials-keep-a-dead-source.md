@@ -7,7 +7,7 @@
 - **Test:** `Dialler.LeavesFromTheAddressThatANewMapGivesThoughAnotherWasLastAnswered`.
 - **Cost:** after such a map, a link that is down and needs the kernel's source spends 2 s on the map's address.
 - **A regression:** at first every new map did that. Another tester (a model), on recent changes, published a new rate during an outage, at banks whose firewalls rejected the map's source. They took up to 6.7 s to see the repair.
-  `Dialler.ButKeepsToThatOneIfTheMapMovesNeitherEnd` shows it.
+  `Dialler.LeavesFromTheAddressThatWasLastAnsweredIfTheMapMovesNeitherEnd` shows it.
 
 ## With no new map
 

@@ -10,7 +10,7 @@
 ## What no fix can reach
 
 The same word begins the proof against that one link again, so a cut that needs it stays at `503`, and the liar is not named (`FalseBacklog.DoesNotPutOffARefusalForEver`).
-Relays that run for a moment every 9 s do the same (`NorDoRelaysThatAnswerEveryNineSeconds`). No batch is accepted or sent while they are silent.
+Relays that run for a moment every 9 s do the same (`RelaysThatAnswerEveryNineSecondsDoNotPutOffARefusalForEver`). No batch is accepted or sent while they are silent.
 
 Honest relays on very narrow links, or short of a processor, send just these messages, and must bring no `422`. The second test even uses honest code.
 A limit on the word would have to outlast the slowest honest backlog, which is 8 MB at 30 kbit/s, or 36 minutes. A liar would then answer one trace in that time, so we built none.

@@ -6,7 +6,7 @@
 - **Cause:** nothing remembered what the file was when it was taken.
 - **Fix:** its inode, size and time are noted in `.relaymesh/to/PEER` before the move. A file with that inode and other writes goes to `failed`. A
   copy, as from a backup, has another inode and is sent.
-- **Test:** `SendingFaults.AFileThatIsWrittenAfterItWasTakenIsNotSent` and `ButACopyOfItIs`.
+- **Test:** `SendingFaults.AFileThatIsWrittenAfterItWasTakenIsNotSent` and `AnUnchangedCopyOfATakenFileIsSent`.
 - **Cost:** one small file, not synced, for each file on its way. If a loss of power or a tidying removes it, the file is sent as it is found. A
   `touch` in `sending/` fails a file.
 - **Tried:** change time equal to write time would need no note, but a write and a move can fall in one tick of the clock.

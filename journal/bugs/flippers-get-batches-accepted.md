@@ -6,8 +6,8 @@
 | Cause | Fix | Test in `MixedFaults` |
 |---|---|---|
 | A flipper lets a trace through now and then. That passed the check of the routes, or a test that ended the doubt | While symbols are being spoilt, new batches wait for a generation that has been missing for 2.4 s | `GetNoBatchAcceptedThoughAFlipperLetsSomeChecksPass` |
-| It spoilt all polls for 1.2 s, and one relay's word then made the peer seem gone, in the midst of a refusal | If the peer was heard during the doubt, that word only makes new batches wait | `NorWhileThePeerIsHeardOnlyNowAndThen` |
-| A peer that seemed down was heard over links that were cut towards it. Acknowledgements by z+1 routes stood in for a check | A check follows a silent peer's return | `NorWhenAPeerThatSeemedDownIsHeardOverOneWayLinks` |
+| It spoilt all polls for 1.2 s, and one relay's word then made the peer seem gone, in the midst of a refusal | If the peer was heard during the doubt, that word only makes new batches wait | `GetNoBatchAcceptedWhileThePeerIsHeardOnlyNowAndThen` |
+| A peer that seemed down was heard over links that were cut towards it. Acknowledgements by z+1 routes stood in for a check | A check follows a silent peer's return | `GetNoBatchAcceptedWhenAPeerThatSeemedDownIsHeardOverOneWayLinks` |
 
 - **Cost:** in the first two cases a batch may wait for up to 10 s, even past its `wait`. The first also meets a session that stalls in an overloaded mesh under attack. The third costs a round trip.
 - **Wrong guess:** waiting for 0.7 s after each doubt that rested on spoilt symbols left 5 of 12 late seeds in 2,000. In most of those no doubt had begun yet.

@@ -6,5 +6,5 @@
 - **Cause:** every move replaced what was there.
 - **Fix:** no move does. A second receipt gets `.2`, unless it is for the same batch, as after a kill. A failed file takes a name that is free in
   `reasons` too.
-- **Test:** `SendingFaults.NoReceiptIsOverwrittenAfterARollback`, `NorIsOneFiledTwiceAfterAKill`, `NoReasonIsOverwrittenOrTakenForANotice` and
+- **Test:** `SendingFaults.NoReceiptIsOverwrittenAfterARollback`, `AFileIsNotFiledTwiceAfterAKill`, `NoReasonIsOverwrittenOrTakenForANotice` and
   `DropFolderTest.NeverReplacesAFile`.

@@ -5,5 +5,5 @@
 - **Cause:** Nothing on the sender's disks names the old firm, so the folders take the first keys that the gateway lists.
 - **Tried:** The attribute, which mends the case of a deleted file.
 - **Why it stays:** What is left is a waiting file, no keys and a gateway on an empty disk. New or upgraded folders with a waiting file for an unchanged peer look the same, and that file must go.
-- **Test:** `MapFromScratch.NorThoughItsFolderWasCopiedWithoutThem`, which is expected to fail.
+- **Test:** `MapFromScratch.AFileDoesNotGoToANewcomerThoughItsFolderWasCopiedWithoutTheKeys`, which is expected to fail.
 - **Closed since:** With no record of the firm, files wait for `relaymesh files release`. The extended attribute is gone.

@@ -11,6 +11,6 @@ since a disk that is full of them must not stop the other peers.
 
 **A session that leaves the map** stays forked, and so never ages. That was listed as a bug, and is right. A map can leave a session out by mistake, and the copies in doubt may be the only ones:
 if they aged, a map would resolve the fork by dropping batches that have receipts. Pending batches wait in the same way. The copies still give way when room is short.
-`OldDisk.NorDoesAMapThatLeavesTheForkedSessionOutLetItAge` sends them again after the return, and sees a resolved session age outside the map.
+`OldDisk.AForkedSessionDoesNotAgeWhileTheMapLeavesItOut` sends them again after the return, and sees a resolved session age outside the map.
 
 **Cost.** A new kind of record, 18.

@@ -6,4 +6,4 @@
 - **Fix:** While the receiver has later batches that this disk lacks, a look-up by name gets `409 forked`.
 - **Test:** `OldDisk.InThatForkItGivesNoReceiptForAnIdThatMayHaveBeenUsedSince`.
 - **Cost:** In such a fork, earlier receipts come only by repeating the `PUT`, or from the archive.
-- **Wrong guess:** Comparing with this disk's last batch. Another tester showed that pending batches hide the peer's (`NorThoughItsPendingBatchesOutnumberThePeers`).
+- **Wrong guess:** Comparing with this disk's last batch. Another tester showed that pending batches hide the peer's (`AForkedSenderGivesNoReceiptForAReusedIdThoughItsPendingBatchesOutnumberThePeers`).

@@ -19,8 +19,8 @@
 - **Cause:** Relays let the newer process win, whether it was a member or a lone gateway.
 - **Fix:** A member outranks a lone gateway, and signs once for all of them that a group holds the key. Each neighbour keeps that
   on its disk, and answers a lone process with it, which then stops as a replaced one does. This also covers an etcd that was emptied.
-- **Test:** `test_nor_does_a_backup_of_the_whole_machine_deny_the_groups_batch`,
-  `test_nor_while_the_group_is_down_and_every_relay_has_restarted`, and four in `tests/links/members_test.cc`. They replace
+- **Test:** `test_a_backup_of_the_whole_machine_does_not_deny_the_groups_batch`,
+  `test_a_backup_of_the_whole_machine_gives_way_to_a_down_group_after_every_relay_restarts`, and four in `tests/links/members_test.cc`. They replace
   `Members.TheyAndALoneGatewayDisplaceEachOther`, whose first half asked for the bug.
 - **Cost:** A bank that gives up its group needs a new key (`test_a_bank_goes_back_to_one_gateway_under_a_new_key`). A signature more in each member's handshake, and a small file on each relay.
 - **Rejected:** To refuse a lone process only while members answer. It would still have denied batches while the whole group was down.

@@ -8,5 +8,5 @@
 - **Rejected:** mending the holder's copy in place. One lost disk in that time would leave no copy that counts.
 - **Cost:** a file that differs anywhere is sent whole, and needs up to 64 MiB. The messages are unchanged, so an owner on 0.4.0 can feed such a copy.
 - **Test:** `WithoutAFollower.*` and `BorrowedFiles.*`.
-- **Still open:** a file system with no hard links, such as FAT, needs room for both copies (`WithoutAFollower.NorIfItHasNoHardLinks`). The shard returns once it has that room.
+- **Still open:** a file system with no hard links, such as FAT, needs room for both copies (`WithoutAFollower.AShardRecoversFromAPowerCutWithoutHardLinksOrRoomForTwoCopies`). The shard returns once it has that room.
   Renaming the old copy's files after the adoption was designed, and not built. It needs a log on disk to finish the renames after a crash. An earlier release would not read that, and would delete the files that a stamped copy still lacks.

@@ -5,5 +5,5 @@
 - **Cause.** The lab's. The liar sends its stories back along the route of any message that it has carried, here an acknowledgement of the session that may use x1. Relays follow a message's route, and
   the lab held that against the session that may not. No symbol, plan or message of that session went to x1, and nothing can stop a bad relay from talking to whom it likes.
 - **Fix.** The lab notes whose link state it was, and lists that of a node which has misbehaved as not judged. An honest node's still fails the run, as does every other kind of frame.
-- **Test.** `ReportTest.SoDoesLinkStateUnlessABadRelayMadeIt`.
+- **Test.** `ReportTest.LinkStateAgainstAPolicyFailsTheRunUnlessABadRelayMadeIt`.
 - **Cost.** None.

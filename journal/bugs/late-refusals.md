@@ -23,7 +23,7 @@ peers and not with the payload.
 With 40 peers that is 20 times the checks of today, in a mesh that may carry nothing. Keepalives often enough to stand in for them would be seven times as many, on each of the 5,000 links of `close`, and would miss a relay that drops. Neither was built.
 We tried checking every idle session each 2 s. That passes the test, and takes an idle hub of 299 peers from 2.4 to 36.7 GB a day on virtual time. Sparse sessions would pay for it out of the promised 15%, so it was not kept.
 
-**Relays that acknowledge and drop** (`HardTimes.NorDoRelaysThatAcknowledgeAndDrop`, expected to fail) are refused after 4.8 s. A bad relay can act just as
+**Relays that acknowledge and drop** (`HardTimes.RelaysThatAcknowledgeAndDropDoNotPutOffARefusal`, expected to fail) are refused after 4.8 s. A bad relay can act just as
 an honest one does whose link is repairing a backlog, which [has taken 3.5 s](../proving-a-cut.md). Until that time is up, the sender sees
 the same in both cases. A refusal in 3 s would therefore also refuse a session whose one attacker has just moved on. Asking the link's end
 whether it has a backlog does not help, since that end is the dropper. Allowing 1 s for the backlog in place of 3 passes this test, and gave no wrong refusal in 300 seeds of

@@ -15,6 +15,6 @@
 
 **Wrong guess.** That the sessions lose something while they catch up. 3,000 seeds on virtual time did not.
 
-**Tests.** `test_and_its_outbox_has_more_than_the_name` and `test_one_that_a_fork_waits_for_can_be_sent`. Both rows were also run with five real members. The peer got none of the six with 0.4.0, and all in order with this release.
+**Tests.** `test_an_outgoing_leftover_is_deleted_only_once_the_outbox_has_more_than_its_name` and `test_one_that_a_fork_waits_for_can_be_sent`. Both rows were also run with five real members. The peer got none of the six with 0.4.0, and all in order with this release.
 
 **Cost.** While a session catches up, its leftovers are listed though the group has most of them. Sending one is then a harmless repeat.

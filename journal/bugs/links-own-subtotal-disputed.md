@@ -7,5 +7,5 @@
 - **Test:** `InvoiceTest.ALinksOwnSubtotalIsNoMoreTraffic` and `ACreditBelowASubtotalIsNoPartOfIt`.
 - **Cost:** None.
 - **Wrong guess:** That any cell which ends in `Total` is no node. A firm's name may.
-- **The first form dropped charges** such as `Port fee total`, and another day's row, as another independent tester (a model) found. `ButAnotherChargeOrDayIs` shows those.
-  The second then refused a subtotal over several days, which a third found: `NorIsOneOverSeveralDays`.
+- **The first form dropped charges** such as `Port fee total`, and another day's row, as another independent tester (a model) found. `ATotalOfAnotherChargeOrDayCountsAsACharge` shows those.
+  The second then refused a subtotal over several days, which a third found: `ALinksSubtotalOverSeveralDaysIsNoMoreTraffic`.

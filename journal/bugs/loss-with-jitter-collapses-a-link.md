@@ -6,7 +6,7 @@
 - **On virtual time:** with the same loss and jitter, 29 links of 72 fell under 1 Mbit/s within 70 s, over several latencies, loads and frame sizes. With either alone, none of 144 did.
 - **Cause:** jitter over `kQueue` (4 ms) made most counts look queued. Once loss over 3% had put the link in CUBIC, random losses passed for overflows, and each cut the rate to 0.7. In a log of 24 links, 952 of 998 cuts were of that kind.
 - **Fix:** a loss is an overflow only if the count's least delay is over three quarters of its greatest. A full queue delays every datagram, and jitter only some.
-- **Test:** `Congestion.AndThroughBothTogether`. `Congestion.ALinkKeepsUpThroughHighRandomLossOrJitter` is its control.
+- **Test:** `Congestion.ALinkKeepsUpThroughHighRandomLossAndJitterTogether`. `Congestion.ALinkKeepsUpThroughHighRandomLossOrJitter` is its control.
 - **Cost:** none seen on virtual time. The same branch makes a link [share a line with TCP](../link-congestion.md), and all 36 paths of `bench_paths` carry what they did, over three seeds.
 - **On real processes,** in one run each: at 8% and 20 ms a session carried 0.5 of its 10 Mbit/s before, and 9.5 after. On a `tbf` line of 100 Mbit/s, a busy session and one TCP flow had 30.5 and 52.3 before, and 31.4 and 45.7 after.
 
@@ -29,10 +29,10 @@ Where datagrams keep their order, each waits for the latest before it, so on a b
 | 2 | 24, 0 | 0.38, 1.99 |
 | 20 | 44, 31 | 0.59, 5.25 |
 
-`Congestion.EvenAtTenTimesTheLoad` is expected to fail.
+`Congestion.ALinkKeepsUpThroughLossAndJitterAtTenTimesTheLoad` is expected to fail.
 
 ## What the fix broke
 
 A second tester (a model) shared lines of 2 and 10 Mbit/s with real TCP. Behind a short queue, the link took 2.2 to 2.9 times TCP's share, where it had taken 0.2 to 0.4.
-A true overflow there looks like jitter. The fix stays, since the collapse was worse. `Congestion.EvenBehindAShortQueueWithJitter` is expected to fail.
+A true overflow there looks like jitter. The fix stays, since the collapse was worse. `Congestion.ALinkAndTcpShareANarrowLineWithinAFactorOfTwoBehindAShortQueueWithJitter` is expected to fail.
 On virtual time the tester's lines were fair, and it takes a queue of 6 ms, where a line of 2 Mbit/s gives up to 19 times.

@@ -10,5 +10,5 @@
 - **That left a backup out.** If the disk went on, an idle run that crashed looked just like a busy one that a backup had replaced. `bill` only noted the run, and exited with 0 on a low total.
   It said nothing at all if the backup was taken during the run.
 - **Second fix:** The two histories no longer look the same. A member saves a page as it starts, so every run that was heard must have pages up to five minutes before it was last heard.
-  `test_and_once_it_is_restored_from_a_backup` and `BillTest.AndTheRestOfAMembersRunFromWhichItsBackupWasTaken` failed before it. An idle run that crashes now takes one of the day's pages, as any other run already did.
+  `test_a_bill_still_lacks_a_members_lost_run_once_it_is_restored_from_a_backup` and `BillTest.AndTheRestOfAMembersRunFromWhichItsBackupWasTaken` failed before it. An idle run that crashes now takes one of the day's pages, as any other run already did.
 - **Considered, and not built:** Closing the others' pages at each new start would let a member that keeps crashing use up the day's pages.

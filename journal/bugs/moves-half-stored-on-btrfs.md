@@ -4,7 +4,7 @@
 - **Showed:** files that were imported, moved to `done` and collected were in both folders afterwards, and were imported again. Sent files also turned up in `failed`, or as withdrawn.
 - **Cause:** only one folder of each move was synced. That stores the whole move on ext4, and the tests modelled only that.
 - **Fix:** both are synced, the new one first. A power loss between the two leaves one file with two names, so a collector takes one away as it starts.
-- **Tests:** `PowerLoss.AlsoWhereEachFolderReachesTheDiskAlone` and `AndThereASentFileIsInNoOtherFolder`.
+- **Tests:** `PowerLoss.EachBatchIsShownWholeAndOnceWhereEachFolderReachesTheDiskAlone` and `ASentFileIsInNoOtherFolderWhereEachFolderReachesTheDiskAlone`.
 - **Cost:** six more syncs of folders for each group of files that is sent, and one for each look that collects.
 - **Not covered:** on the way out, a power loss between those two syncs may still leave a sent file's twin in `failed` or `sent`. Its id keeps it from going twice.
 

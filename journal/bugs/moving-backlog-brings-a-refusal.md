@@ -5,7 +5,7 @@
 - **Cause:** A silence was proof after 10 s, however long the last answer had been seen to take. The measured lag was capped at 2 s.
 - **Fix:** An answer or a generation that comes over 2 s late shows a backlog that moves. For twice as long as it was late, up to a minute, the silence of a link that still acknowledges datagrams
   proves nothing. A prompt answer across the link ends that.
-- **Test:** `FarBehind.NorIsASessionRefusedWhileTheirBacklogMoves`.
+- **Test:** `FarBehind.ASessionIsNotRefusedWhileItsRelaysBacklogMoves`.
 - **Cost:** If relays begin to drop all while they are that far behind, the `503` lasts up to a minute before the `422`.
 
 That allowance [has since gone](../verdict.md), since the next fix covers these relays too. It missed links that carry 0.3% of their rented rate or less, and relays that answer nothing even late. [A later fix](narrow-relays-are-refused-and-named.md) covers those.

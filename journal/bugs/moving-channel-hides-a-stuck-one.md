@@ -7,6 +7,6 @@
 - **Test:** `OverviewTest.AChannelThatMovesHidesNoneThatIsHeld`. It needs the new field, so only the tester's script was seen to fail.
 - **A second tester (a model)** hid it again for 20 s by a restart. A channel that was held then is presumed so until its next receipt.
 - **Another tester (a model)** then saw "blocked" for all of a large batch that moved. A limit of 20 s on the presumption left 20 s of that.
-  A sender learns of a full inbox about 1.5 s after its start, so the presumption now also ends with the third report of bytes that the receiver took: `OverviewTest.ButOneThatMovesAfterTheRestartIsSoonUnblocked`.
+  A sender learns of a full inbox about 1.5 s after its start, so the presumption now also ends with the third report of bytes that the receiver took: `OverviewTest.AHeldChannelThatMovesAfterARestartIsSoonUnblocked`.
   On real processes "blocked" ended after 6.2 s, where it had taken 20.1 s, and a channel that was still held stayed blocked beside a moving one.
 - **Those 6 s were still wrong.** A presumed hold now gives "Cannot tell", and "blocked" returns as soon as either bank confirms it: `OverviewTest.AHoldIsNotKnownUntilARestartedGatewayHasLearntOfIt`.

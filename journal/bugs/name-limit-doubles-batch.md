@@ -8,4 +8,4 @@
 - **Test:** `OldDisk.AWipedSenderLearnsThoseThatItsPeerHadNoRoomFor`, `ALongRefillCostsALaterWipedSenderNoName` and `APeerWithNoVaultMakesItWaitForRoomInstead`.
 - **Cost:** An extension of records 19 and 20. An inbox with no vault that reaches `max_names` is full until its names are due.
 - **The same in a refill:** It dropped the names that did not fit before they reached the book, and so the vault. They now go once it is whole, in one turn of the loop,
-  and until then exceed `max_names`. The test is `OldDisk.NorDoesARefillDropThoseThatItHasNoRoomFor`.
+  and until then exceed `max_names`. The test is `OldDisk.ARefillDropsNoNamesThatTheReceiverHasNoRoomFor`.

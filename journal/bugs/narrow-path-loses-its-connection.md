@@ -9,5 +9,5 @@
 - **Tried first:** The lower rate only where a queue shows. The link at 50 kbit/s still closed.
 - **It was not the whole cause:** The test passed by luck, and failed at 50 kbit/s once the simulated links abridged their frames, as real ones already did. Of 89 widths from 15 to 195 kbit/s, 13 lost the connection.
   Repairs took every place in the path's queue, so no ping crossed, no loss was counted, and the link sent 152 kB/s into 6 for 14 s. Now a link whose savings run short slows down without a count, and none of those widths fails. `SlowestRoute.KeepsItsConnectionAtWidthsThatDropEveryPing` has them.
-- **What is left:** A path of 14 kbit/s or less may still lose its connection: `SlowestRoute.EvenIfItCarriesFewer` is expected to fail. At that rate a full datagram takes over a second, so a link would be slower still to see the path widen.
+- **What is left:** A path of 14 kbit/s or less may still lose its connection: `SlowestRoute.KeepsItsConnectionThoughItCarriesTwelveKilobitsOrFewer` is expected to fail. At that rate a full datagram takes over a second, so a link would be slower still to see the path widen.
 - **Tried for that:** a least rate of 10 kbit/s, and not 32. Paths of 10 and 5 kbit/s then kept their connections, but `KeepsItsConnectionThoughItCarriesTensOfKilobits` failed. So it only moves the fault, and was not kept.

@@ -6,7 +6,7 @@
   The link's sending end saw its bytes being taken all along, and had no way to say so.
 - **Fix:** A hop's report now says that its link is catching up (`BacklogWatch`). The gateway takes that as it takes a late answer: the proof of an outage begins again. It also puts off the name.
   It is an extension, which older gateways skip. Older relays do not send it.
-- **Tests:** `HonestRelays.OnVeryNarrowLinksBringNoRefusal`, `OnVeryNarrowLinksAreNotNamed`, `NorIfTheSendersOwnAnswerNoTestAtAll` and `NorIfTheirNeighboursKeepReportingThem`. `ThatStopWithABacklogAreRefusedInTime` keeps the right `422`.
+- **Tests:** `HonestRelays.OnVeryNarrowLinksBringNoRefusal`, `OnVeryNarrowLinksAreNotNamed`, `AreNeitherRefusedNorNamedIfTheSendersOwnAnswerNoTestAtAll` and `AreNeitherRefusedNorNamedIfTheirNeighboursKeepReportingThem`. `ThatStopWithABacklogAreRefusedInTime` keeps the right `422`.
 - **Cost:** A bad relay that says so falsely, or reads very slowly, is not named for its silence, and more than z of them bring `503` and not `422`. Their links are closed as before, and spoilt symbols still name them. Answering late already gave them as much.
 
 | 30 runs of two minutes: one relay or a tier, at 0.3% to 0.003% of 1 Gbit/s | With a wrong `422` or name |

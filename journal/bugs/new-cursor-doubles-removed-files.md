@@ -7,5 +7,5 @@
 - **Test:** `CollectorFaults.NoFileComesAgainThatIsRemovedWhileANewCursorCatchesUp`.
 - **First try:** it listed them only once the gateway had answered, and collected those that went with their folder, unread. Another independent tester (a model) showed both. `NewCursorWaits.*` tests them.
 - **Second try:** the list was only in memory, and was not made until the gateway had named its peers, or while the cursor was damaged. It is now a file, which the folders write as they start.
-  Tests: `NorDoesOneComeAgainAfterARestart`, `NorWhileADamagedCursorAwaitsItsRemoval` and `test_no_file_comes_again_that_is_imported_while_the_cursor_is_lost_and_the_gateway_down`.
+  Tests: `AFileThatIsRemovedDoesNotComeAgainAfterARestart`, `AFileThatIsRemovedWhileTheCursorIsDamagedDoesNotComeAgain` and `test_no_file_comes_again_that_is_imported_while_the_cursor_is_lost_and_the_gateway_down`.
 - **Cost:** each inbox is listed once more at a start. Nothing is written unless its cursor is behind.

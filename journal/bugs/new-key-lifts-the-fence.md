@@ -6,7 +6,7 @@
 
 | When | Cause | Fix | Test in `Fence` |
 |---|---|---|---|
-| They run 0.3.3, and the map lists a new key for their bank | A new key might be a lone gateway's, so any process with no era was let in | The peer keeps the members' keys, and looks at the one that signed the handshake | `EvenWhileItsBankChangesKeys`, `OrIfItReceivesOrHasAKeyThatTheOthersHaveUsedSince` |
+| They run 0.3.3, and the map lists a new key for their bank | A new key might be a lone gateway's, so any process with no era was let in | The peer keeps the members' keys, and looks at the one that signed the handshake | `ASendingMemberThatShowsNoEraIsRefusedWhileItsBankChangesKeys`, `AReceivingMemberThatShowsNoEraIsRefusedThoughTheOthersHaveUsedItsKeySince` |
 | The peer has had no batch from them, and restarts or gets a map | An empty book forgot all of its peer, in case that was another firm | It keeps a takeover, unless the map does show another firm | `OutlastsTheRestartOfAReceiverThatHasNoBatchYet` |
 | They only receive | The transport tells a sender why it is refused, but not a receiver. So they could not take over in their turn | The sender's first question has the era that it knows | `AReceiverThatIsRefusedLearnsWhy` |
 

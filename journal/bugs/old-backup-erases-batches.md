@@ -11,7 +11,7 @@ A difference is a fork. If nothing can be shown, uncollected batches are in doub
 Forking whenever the chains do not overlap would have stopped nearly every restore of an old backup. Comparing the signatures' times would have rested on clocks.
 Pending batches that the vault shows are no longer in doubt, so `Recovery.PendingBatchesOlderThanTheReceiversNamesAreInDoubt` now runs with that vault off.
 
-**Test.** `OldDisk.AReceiverFromAnEarlierChainErasesNothing`, `NorDoesOneThatCannotShowWhichChainItHas` and `ASenderFromAnEarlierChainStaysForkedWhateverIsCollected`.
+**Test.** `OldDisk.AReceiverFromAnEarlierChainErasesNothing`, `AReceiverThatCannotShowWhichChainItHasErasesNothing` and `ASenderFromAnEarlierChainStaysForkedWhateverIsCollected`.
 
 **Cost.** One or two more round trips for a sender that is behind. A fork, if its backup is older than the names of a peer that has no vault.
 

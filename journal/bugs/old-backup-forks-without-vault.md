@@ -6,7 +6,7 @@
   compare them with. What cannot be shown to agree is a fork.
 - **Fix:** In part. An epoch has one chain, so a head that this bank signed in the backup's own epoch vouches for all that the backup has. That covers a snapshot
   of a gateway that ran on until its disk was lost.
-- **Test:** `OldDisk.ASenderWithUncollectedBatchesGoesOnThoughItsPeerHasNoVault`. `SoDoesOneThatWasRestartedAfterItsBackup` is expected to fail.
+- **Test:** `OldDisk.ASenderWithUncollectedBatchesGoesOnThoughItsPeerHasNoVault`. `ASenderThatWasRestartedAfterItsBackupGoesOnThoughItsPeerHasNoVault` is expected to fail.
 - **Cost:** None.
 - **What failed, and what is left:** Only reasoning. After a restart, to vouch for batch n, one side needs every name from n to the other's head, or the link at n. The old
   disk never had the first, and with no vault the receiver has neither: a checkpoint holds only eight links. Keeping each link is a vault by another name.

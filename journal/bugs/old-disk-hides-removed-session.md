@@ -20,19 +20,19 @@
 
 - **Fix:** a lone gateway's inbox is stored as open until it sees its session leave while it has caught up. If it is still open with no session, an empty poll gets `503`. So a plain restart after a removal refuses nothing, which is what undid the first attempt, and nor does a session that left under an earlier release.
 - **Cost:** a sound gateway that was down for the removal, or restarted while that bank was already dead, refuses too, until the sender or [the staff](../settled-peers.md) end the doubt.
-- **Tests:** `test_nor_by_an_old_disks_poll_that_names_no_bank` and `test_but_a_disk_that_saw_the_channel_leave_has_no_doubt_after_a_restart`. The earlier test now expects its empty answer only after that setting.
-- **The same elsewhere:** an independent tester (a model), on client histories, found that such a disk also ignored the bank in `after`. That gets `503` now, as the manual says, and so does a bank that never sent to this one. The test is `test_nor_by_a_poll_that_names_a_channel_of_which_the_disk_knows_nothing`.
+- **Tests:** `test_no_batch_is_denied_by_an_old_disks_poll_that_names_no_bank` and `test_a_disk_that_saw_a_channel_leave_has_no_doubt_after_a_restart`. The earlier test now expects its empty answer only after that setting.
+- **The same elsewhere:** an independent tester (a model), on client histories, found that such a disk also ignored the bank in `after`. That gets `503` now, as the manual says, and so does a bank that never sent to this one. The test is `test_no_batch_is_denied_by_a_poll_that_names_a_channel_of_which_the_disk_knows_nothing`.
 
 ## Asking the sender
 
 - **Found by:** another independent tester (a model), who met that cost with an unused channel. And a disk from before a channel began had nothing to doubt.
 - **Fix:** a sender lists its channels that have uncollected receipts, in each position and, if asked, in a head answer of the opposite session. Any such word since the start will do, whatever map the sender has, since the doubt is only about what came before the start.
   It ends the doubt, for good, or raises one about a channel that the disk does not know. A bank that only receives can end one and raise none, or it could hold up polls that never wait for it.
-- **Tests:** `test_a_sound_disk_that_was_stopped_as_a_session_left_needs_no_setting`, `test_nor_by_one_that_does_not_name_it` and `Channels.TheSenderSaysWhichDisksLackBatchesOfOneThatHasLeft`.
+- **Tests:** `test_a_sound_disk_that_was_stopped_as_a_session_left_needs_no_setting`, `test_no_batch_is_denied_by_a_poll_of_all_channels_if_the_disk_knows_nothing_of_one` and `Channels.TheSenderSaysWhichDisksLackBatchesOfOneThatHasLeft`.
   The first judged the first answer after the map, which comes before any handshake. It now judges the first after the handshake. Its old form is kept for the case below.
 - **Cost:** a few bytes in each handshake. It also brought [a false doubt](departed-channel-is-never-collected.md) about batches that were collected after their channel had left.
 - **Two regressions,** found by the next tester. Unknown channels were struck from a list that came on the opposite session, and the rest then ended a doubt. Such a list now counts for nothing (`test_word_of_a_batch_in_an_unknown_channel_ends_no_doubt`).
-  And `receive --all` asked about named channels only if one was listed. It now does before it ends (`test_nor_by_one_that_does_not_name_it`).
+  And `receive --all` asked about named channels only if one was listed. It now does before it ends (`test_no_batch_is_denied_by_a_poll_of_all_channels_if_the_disk_knows_nothing_of_one`).
 - **Open:** with no session left between the two, nobody can be asked, and the proof above stands. `test_nor_if_that_was_its_last_session_with_the_bank` and `test_a_disk_from_before_a_whole_session_does_not_deny_its_batches` are expected to fail.
   In the second, the disk, the map and every message are those of a bank that never had a session, so only a gateway that never answers "none" would pass it.
   If the opposite session is left, the sender does say so, and is not believed. It could prove its word with this bank's own receipt. That is untried, and a poll before the handshake would still be empty.

@@ -14,7 +14,7 @@ names a live incarnation: nothing old can be replayed, and a clone with a slow c
 **Test.** `Succession` in `tests/links/succession_test.cc` and `tests/protocol/succession_test.cc`.
 
 **Cost.** A restart under a clock that reads before the last start waits about a second for its links. A replacement with such a clock yields to the old process, if that returns.
-That is open: `Succession.NorDoesItStopAReplacementWhoseClockIsBehind` is expected to fail.
+That is open: `Succession.AMachineThatComesBackDoesNotStopAReplacementWhoseClockIsBehind` is expected to fail.
 
 **Tried, and undone.** Each handshake names the incarnation that the peer last spoke to. A gateway that heard of a start in its own future took the next microsecond as its start, once, and redialled.
 That passed the test, and the same case on real processes. An independent tester (a model) then showed that it was worse than the bug:

@@ -19,4 +19,4 @@
 - **Cost:** one more number for each shard in a heartbeat. A member whose copies hold over 64 MiB of names may have room once it has given
   them up, and so take and lose them again and again. The group serves in between.
 - **The first fix fell short,** as an independent tester (a model) found: with a backlog it never fired. No backlog leaves under 112 MiB, so that
-  now counts as full too: `Ailing.ButNotOneThatHasLessRoomThanABacklogLeaves`. It then took its copies back every 7 s, so it now stays full until they would fit. From 112 to 128 MiB, with a backlog, the group answers `429` until that drains.
+  now counts as full too: `Ailing.AMemberThatHasLessRoomThanABacklogNeedsKeepsNoCopies`. It then took its copies back every 7 s, so it now stays full until they would fit. From 112 to 128 MiB, with a backlog, the group answers `429` until that drains.

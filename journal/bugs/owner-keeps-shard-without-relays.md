@@ -16,7 +16,7 @@
   the first moment it holds a new batch and does not refuse it, since the next owner may have the routes. Members ping their links every
   second, or an idle one would notice a silent relay 6 s after a busy one, and seem better off.
 - **Test:** `test_those_that_reach_too_few_relays_own_nothing_and_no_batch_is_refused` in `tests/operations/lagging_member_test.py`,
-  `Ailing.NorDoesOneThatReachesFewerThanAnother` and `Ailing.ItHandsOnThoughAThirdMemberIsAbsent`.
+  `Ailing.AMemberThatReachesFewerRelaysThanAnotherOwnsNothing` and `Ailing.AMemberThatReachesNoRelayHandsOnItsShardsThoughAThirdIsAbsent`.
 - **Cost:** A member that lacks even one relay that another has owns nothing. The pings take about 100 bytes a second of each idle link.
 - **The first fix had a bug,** which an independent tester (a model) found: every such move was urgent, so one relay that ignored each owner in turn cut every upload
   of over 5 s. A move now waits for an upload, for up to 60 s, unless the member reaches under half as many: `Ailing.OneRelayThatIgnoresAnOwnerCutsNoUpload`.

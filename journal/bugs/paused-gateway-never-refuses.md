@@ -5,7 +5,7 @@
 - **Cause:** each pause voids the rounds, and a round takes 0.7 s from the pause's end.
 - **Fix:** beside them runs a `LongRound`, which no pause voids. It fails once the same links have stayed proved for 20 s, and stands only while each proof is under 1.5 s old, so it cannot outlast a repair by the promised 2 s.
   A relay's word is as fresh as its test. A proof against the gateway's own link is dated to the last trace that was answered before the pause, since only that shows that the gateway was reading and dialling.
-- **Tests:** `PausedSender`. `HardTimes.NorWhileTheSenderKeepsBeingPaused` and `NorIfThePausesBeganBeforeTheCutBroke` demanded the bug: `503` through all of 32 s. They now demand `503` for 20 s, `422` in each turn from 25 s, and never a `202`.
+- **Tests:** `PausedSender`. `HardTimes.ASenderThatKeepsBeingPausedHoldsACutInDoubtAndRefusesItInTheEnd` and `ACutIsInDoubtAndThenRefusedThroughPausesThatBeganBeforeItBroke` demanded the bug: `503` through all of 32 s. They now demand `503` for 20 s, `422` in each turn from 25 s, and never a `202`.
 - **Cost:** on a machine that starves a gateway and its relays together, the gateway's pauses no longer hold back the `422` for more than z relays that answer nothing for 30 s. Such a session also traces its routes three times a second.
 
 ## Still open

@@ -5,5 +5,5 @@
 - **Cause:** The 15 s that a neighbour has to take something ran on through this end's own pause.
 - **Fix:** They start again when the link has not been looked at for half of that time.
 - **Wrong guess:** That this alone would do. An acknowledgement that had waited unread then set the time back to when it came.
-- **Test:** `Connection.NorForAStall`.
+- **Test:** `Connection.DoesNotTakeItsOwnPauseForAStall`.
 - **Cost:** None.

@@ -8,7 +8,7 @@
 - **Fix.** If the first recoded plan costs over 5% more than the stripes, the stripes alone are advised. If the first plan is 8% over the optimum, every count of
   symbols is tried, since the guess at which round well knows nothing of room. Of the 7,594 feasible maps of the test's seeds 0 to 9,999, that took those
   over 1.15 from 17 to 8, and the worst from 1.33 to 1.24.
-- **Test.** `tests/planner/near_optimum_test.cc`. `SoIsOneThatFillsItsCut` is expected to fail.
+- **Test.** `tests/planner/near_optimum_test.cc`. `ARecodedOptimumThatFillsItsCutIsStillApproached` is expected to fail.
 - **Cost.** Such a session sends its small generations on stripes or copies. The plans of `close` are unchanged.
 - **What was tried.** In six of the eight that are left, no count up to 64 fits on the optimum's links at all. Their stripes need 120 symbols to fit, so the
   session fills its cut, and the optimum leaves no room to round up. What remains is to reserve a few percent less than was declared, which would slow a session that fits.

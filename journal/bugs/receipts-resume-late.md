@@ -4,7 +4,7 @@
 
 | When | Cause | Fix | Test |
 |---|---|---|---|
-| A holder's disk hangs, or turns slow | A disk counted as slow only after 2.6 s. A hung owner then never finished yielding, so the other holder waited 1.5 s more | A disk *falters* once one write of the pledges has taken 750 ms, and four times the others'. Its shards move, and the other holder claims at once. On real processes a receipt now takes 1.3 to 1.5 s | `NoneOverTwoSecondsIfTheOwnersDiskHangs`, `NorIfEitherHoldersDiskHangsOrTurnsSlow` |
+| A holder's disk hangs, or turns slow | A disk counted as slow only after 2.6 s. A hung owner then never finished yielding, so the other holder waited 1.5 s more | A disk *falters* once one write of the pledges has taken 750 ms, and four times the others'. Its shards move, and the other holder claims at once. On real processes a receipt now takes 1.3 to 1.5 s | `NoneOverTwoSecondsIfTheOwnersDiskHangs`, `NoneOverTwoSecondsIfEitherHoldersDiskHangsOrTurnsSlow` |
 | etcd loses a request, as when its leader goes | The claim waited 1.5 s for it | It asks again every 400 ms, and the first answer counts | `NoneOverTwoSecondsIfTheRegisterHangsForAMomentAsASiteIsLost` |
 | A member fails during `group remove` | With under three members staying, the one that was leaving lost its vote at once, though it had the only other copy | It keeps it until those that stay have theirs | `NoneOverTwoSecondsIfAMemberFailsWhileAnotherIsBeingRemoved` |
 

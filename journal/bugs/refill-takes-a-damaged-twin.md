@@ -4,5 +4,5 @@
 - **Showed:** status said that the batch had two copies. Once the receiver lost its disk, it had none.
 - **Cause:** the other outbox's hash was trusted, and its bytes were never read.
 - **Fix:** they are read first, both before a fetch and before fetched bytes give way to them.
-- **Test:** `SharedBytes.NorDoesARefillTakeThem`.
+- **Test:** `SharedBytes.ARefillTakesNoDamagedOnes`.
 - **Cost:** one read of the file for each peer.

@@ -7,5 +7,5 @@
   Either part alone is too little: members can die just after the check, and without the check the command would report a change that never happens.
 - **A wrong guess:** That only members who take part should count. One that has restarted waits for the dead one, and removing that is the way out. So it counts if the leaver is the only one absent.
 - **A newcomer's disk** was unknown until it was listed, since an empty member calls nobody. The member that is asked now calls it first, for up to 0.8 s. One that does not run is listed unchecked, because scripts add members before they start them.
-- **Test:** `tests/group/changes_test.cc`, and `FourthMember.NorIsItOverfilledByARemoval`.
+- **Test:** `tests/group/changes_test.cc`, and `FourthMember.IsNotOverfilledByTheRemovalOfAnother`.
 - **Left:** The room is checked once. Batches that arrive while the copies are made have 256 MiB.

@@ -14,7 +14,7 @@ it counted too. `bill` takes each stretch once, and looks back up to 100 days be
 **What lost.** Counting only what a run has streamed itself loses the batches in flight at every stop. Having the receiver witness each count costs a message and a sync for each quiet spell.
 Batch numbers in place of bytes cannot split a stretch that the earlier run counted in part.
 
-**Test.** `OldDisk.WhatASenderLearnsIsNotCountedAsPayloadAgain`, `WhatALaterRunDeliveredIsNotCountedAsPayloadAgain`, `ABatchThatWasPendingInABackupTakesTheSamePlaceInTheTally` and `SoDoesOneWhoseReceiptWasCountedAndNotYetSynced`,
+**Test.** `OldDisk.WhatASenderLearnsIsNotCountedAsPayloadAgain`, `WhatALaterRunDeliveredIsNotCountedAsPayloadAgain`, `ABatchThatWasPendingInABackupTakesTheSamePlaceInTheTally` and `ABatchWhoseReceiptWasCountedAndNotYetSyncedKeepsItsPlaceInTheTally`,
 `BillTest.TakesPayloadOnceThoughSeveralRunsCountedIt`, and on real processes `test_a_batch_that_was_pending_in_a_snapshot_is_payload_once`. The last replaces a test that asked the sender alone to tell the two cases apart.
 
 **Cost.** About 35 bytes of journal for each signed head at a sender, and 13 bytes for each peer on a page. The gateway's own counter of receipted bytes still has such a batch in both runs.

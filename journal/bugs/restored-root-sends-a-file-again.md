@@ -6,6 +6,6 @@
 - **Fix:** a file that this run did not take itself is in doubt, if it may have waited for as long as ids are kept, and the gateway has forgotten one that came after the folders' position.
 - **Test:** `SendingFaults.AFileThatAnOldBackupHasAsUntriedIsHeldIfItsIdMayBeForgotten`.
 - **Wrong guess:** it was first called a limit. That holds only for a file in `outbox`, which is the bank's own use of an id after its retention.
-- **First try:** it ignored the file's age, so a restart failed a new file at a bank that also uses `send`. Another independent tester (a model) found that. `ButNotOneThatIsYoungerThanTheIdsThatOtherProgramsHaveUsed` tests it.
+- **First try:** it ignored the file's age, so a restart failed a new file at a bank that also uses `send`. Another independent tester (a model) found that. `AnUntriedFileThatIsYoungerThanTheForgottenIdsOfOtherProgramsIsSent` tests it.
 - **Cost:** an outbox's page now gives `name_retention_seconds`. An unsent file is held if it waits for that long, through a restart, while other programs send on its channel.
-- **Folders of 0.4.0** have no note of their files' age, so a file's own date stands in (`SoIsAnOldOneInABackupOfFoldersThatNotedNoTime`). A restore must keep that date.
+- **Folders of 0.4.0** have no note of their files' age, so a file's own date stands in (`AnOldFileInABackupOfFoldersThatNotedNoTimeIsHeld`). A restore must keep that date.

@@ -7,6 +7,6 @@
 - **Fix:** The answer with the names has the last head of each second, from the vault too. The sender keeps those that both banks signed. It also asks if the peer has stored batches that it has as pending from an earlier run.
   A receipt that is signed again has `first_stored_at`, by which it is filed, and the vault keeps its first head.
 - **Not chosen:** The old receipt in the bundle would leave no valid proof. Signing each old head again with its old time would have a bank sign a time on its peer's word.
-- **Tests:** `Vault.ARestoredOrWipedSenderFilesReceiptsUnderTheirOwnTimes` and the three after it. `ForgingReceiver.NorOldHeadsThatWouldSpoilItsReceipts` and `Damage.NorDoesItGiveAWipedSenderTheOldOne` guard the new field.
+- **Tests:** `Vault.ARestoredOrWipedSenderFilesReceiptsUnderTheirOwnTimes` and the three after it. `ForgingReceiver.CannotGiveAWipedSenderOldHeadsThatWouldSpoilItsReceipts` and `Damage.AReceiverThatLostABatchDoesNotGiveAWipedSenderItsOldReceipt` guard the new field.
 - **Cost:** Extensions to one question, its answer and the vault's runs, which 0.3.0 skips. A peer that runs 0.3.0 gives no heads. Each head takes about 140 bytes and two checks, so a week of busy names adds
   about a minute and a half to a recovery, by arithmetic. A start or handover with batches in flight takes one more round trip. Receipts that 0.3.0 has already moved stay where they are.

@@ -7,4 +7,4 @@
 - **Not chosen:** stopping the session. The chains agree, so there would be nothing to resolve.
 - **Test:** `Channels.AnOldDiskLearnsOfCollectionsThatARevokedKeySigned`.
 - **Cost:** none on a sound disk. A sender of an earlier release says nothing.
-- **Open:** the manual says that a refill under a revoked key stops as `forked`. Here the mark is not refilled, but the session's `forked` is false, and new batches flow. `Channels.AndIsForkedUntilTheyAreCollectedAgain` is expected to fail.
+- **Open:** the manual says that a refill under a revoked key stops as `forked`. Here the mark is not refilled, but the session's `forked` is false, and new batches flow. `Channels.AnOldDiskWithARevokedKeyIsForkedUntilItsBatchesAreCollectedAgain` is expected to fail.

@@ -6,5 +6,5 @@
   about a file once an earlier one of its group was accepted.
 - **Fix:** an answer says whether it follows a try that was uploaded in full and got no sure answer. `send` then says "may have been accepted" for the rest of its run,
   and the hot folders look the file up as after any lost answer. A member that refuses the connection raises no doubt, unless the file is empty.
-- **Test:** `test_nor_is_one_that_a_member_refused_after_another_had_it_and_was_silent` in `tests/api/sending_test.py`, and the one after it.
+- **Test:** `test_a_file_that_one_member_refused_after_a_silent_one_had_it_is_not_called_refused` in `tests/api/sending_test.py`, and the one after it.
 - **Cost:** none.

@@ -5,6 +5,6 @@
 - **Cause:** The owner left unread all that the follower had settled. But the fill skips only whole parts of 256 KiB, so the rest was compared, and sent where it differed.
   Reading showed a second way: a follower's segment that is too long is sent whole.
 - **Fix:** The owner asks the fill what it skips, and reads everything else. It reads again if a segment drops out of that.
-- **Tests:** `SettledSegments.AreReadPastTheirLastWholePartSinceThatMayBeSent` and `AndInFullIfTheyAreSentInFull`.
+- **Tests:** `SettledSegments.AreReadPastTheirLastWholePartSinceThatMayBeSent` and `AreReadInFullIfTheyAreSentInFull`.
 - **Cost:** Before a shard serves, the owner also reads the batches that reach into each segment's last part.
 - **Wrong guess:** [That a store of 100 kB has nothing settled](damaged-copy-replaces-sound-ones.md). A closed segment counts as full, so one is enough. The follower only had to live long enough to write its note.

@@ -8,6 +8,6 @@
 
 **Fix.** The first looks again. The second says nothing, and is asked again.
 
-**Test.** `Takeover.EvenIfEitherIsShortOfDescriptorsMeanwhile`. Both of its cases failed before.
+**Test.** `Takeover.MendsTheHoldersCopyFromOneThatIsBehindThoughEitherIsShortOfDescriptors`. Both of its cases failed before.
 
 **Cost.** A repair waits for as long as the shortage lasts.

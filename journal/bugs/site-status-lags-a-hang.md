@@ -4,4 +4,4 @@
 - **How it shows:** A witness's disk hangs, or etcd fails. `group status` goes on saying that any one site can be lost.
 - **Cause:** Idle disks and etcd are only probed from time to time, and a probe must then run out of time.
 - **Fix:** None was tried. Status could probe before it answers. Before a drill, read it twice, 7 s apart.
-- **Test:** `TwoSites.NorInTheFirstSecondsOfThatHang`, expected to fail. It covers only the disk.
+- **Test:** `TwoSites.CannotLoseOneInTheFirstSecondsThatTheDiskOfTheWitnessHangs`, expected to fail. It covers only the disk.

@@ -7,7 +7,7 @@
   64 kbit/s there were four more. A poll's timeout allowed for latency alone. A link took 128 KiB ahead of the fair queues, which is half
   a minute at 32 kbit/s. Its answer was overdue before a full datagram could cross. And a quiet uplink was traced five times a second.
 - **Fix.** Where 64 KiB would take over 200 ms, a generation is cut to that time, down to 4 KiB. Each of the other four now follows the link's rate.
-- **Test.** `SlowLinksAreNoFailure`, `NorAreLinksOfThirtyTwoKilobits` and `LinksOfTenKilobitsAreNoFailure` in
+- **Test.** `SlowLinksAreNoFailure`, `LinksOfThirtyTwoKilobitsAreNoFailure` and `LinksOfTenKilobitsAreNoFailure` in
   `tests/protocol/feasibility_test.cc`.
 - **Cost.** Plans that carry under 2.6 Mbit/s pay more for headers and acknowledgements. That was not measured. A failure on a slow link is found later.
 

@@ -8,8 +8,8 @@
 - **Test.** `SlowestRoute.LosesNoSymbolsThoughItAloneIsUnderTheReserve`.
 - **Cost.** A relay that fakes filling marks can draw seven audits a second from a busy session.
 - **What is left.** Marks travel with the frames that a link passes, so one that carries a small part of its share is heard too seldom.
-  `SlowestRoute.NorThoughItCarriesATwelfthOfItsShare` is expected to fail. In a sweep of sessions of 50, 250 and 600 Mbit/s, none shed once the route carried 40% of its share.
+  `SlowestRoute.LosesNoSymbolsThoughItCarriesATwelfthOfItsShare` is expected to fail. In a sweep of sessions of 50, 250 and 600 Mbit/s, none shed once the route carried 40% of its share.
   The two larger shed nothing at 20%, and all shed at 8%.
 - **Tried, and not kept.** Each report of filling paused the sender for as long as the last one was ago, within the same budget. That test passed, and the two larger sessions shed nothing at 8%.
   But they still shed at 2%, the smallest still shed at 20%, and a slow route held a session's receipts for 400 ms, which fails `SlowestRoute.IsNotWaitedFor`.
-- **Closed since:** `NorThoughItCarriesATwelfthOfItsShare` now passes. See [landing windows](../landing-windows.md).
+- **Closed since:** `LosesNoSymbolsThoughItCarriesATwelfthOfItsShare` now passes. See [landing windows](../landing-windows.md).

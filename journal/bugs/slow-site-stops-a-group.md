@@ -12,7 +12,7 @@
 | That failure closed the store, and the slow holder claimed it. Its claim took ten syncs, behind those of 23 other shards, and the quick holder waited for it | A far slower holder leaves the claim to the other |
 | A shard went through a slow holder to even the load, or swapped one slow second holder for another | Neither is done |
 
-**Tests.** `Stalls.NoneForLongIfEveryDiskOfASiteTurnsSlowAtOnce`, `NoneForGoodIfASiteIsLeftWithOneVerySlowDisk`, `NorIfAllItsDisksAreVerySlow` and `NorIfTheOtherSiteThenHasADiskThatHangs`.
+**Tests.** `Stalls.NoneForLongIfEveryDiskOfASiteTurnsSlowAtOnce`, `NoneForGoodIfASiteIsLeftWithOneVerySlowDisk`, `NoneForGoodIfAllTheDisksOfASiteAreVerySlow` and `NoneForGoodIfOneSiteWasVerySlowAndTheOtherThenHasADiskThatHangs`.
 On real processes with syncs of 1 s, the longest wait for a `202` is now 2.3 s if the owner's site is slow, and 5.3 to 7.3 s if the other is. The next ones take 0.1 s.
 
 **Rejected.** Taking any slow site for lost. With syncs of 0.5 s each `202` takes 3.5 s, but both sites have the batch, as is promised.

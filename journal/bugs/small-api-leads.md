@@ -13,4 +13,4 @@ A folded header still gets `400`, since parsers read it in two ways. An upload t
 ## Still open
 
 Another tester (a model), on the manual, saw a refused request for many batches push out 2.5 MB of collected copies. Its parts are stored before those checks.
-No fix was tried: checking sooner changes which refusal each part gets. `test_nor_does_a_copy_give_way_to_a_refused_request_for_many` is expected to fail.
+No fix was tried: checking sooner changes which refusal each part gets. `test_no_collected_copy_gives_way_to_a_refused_request_for_many_batches` is expected to fail.

@@ -23,5 +23,5 @@
   Signing the head again under the new epoch needs no new field, but an empty chain has no head, and the next start would overwrite it.
 - **What it rests on:** one of the two disks must have the count. None does if both go back to before the fork with no contact between, if the peer runs 0.3.3, or if the peer is lost within
   a round trip of the fork and stays away until the sender's disk has gone back. The chain is then the only evidence, as before.
-- **Tests:** `AnswerLost.NorIfNoOtherBatchTookItsPlace` and `ALossOfPowerUnderTheUploadHoldsNothing`. On real gateways,
-  `test_nor_after_each_bank_in_turn_has_lost_the_disk_that_knew_of_the_fork` in `tests/api/sending_test.py`.
+- **Tests:** `AnswerLost.TheFileIsHeldOnceBothEpochsEndThoughNoOtherBatchTookItsPlace` and `ALossOfPowerUnderTheUploadHoldsNothing`. On real gateways,
+  `test_folders_send_no_dropped_file_after_each_bank_in_turn_lost_the_disk_that_knew_of_it` in `tests/api/sending_test.py`.

@@ -5,6 +5,6 @@
 - **Cause.** The wait for a stall to end counts from the oldest silence. The link behind a stalled relay cannot be tested again, so its silence joins the next stall of the relay before it.
 - **Tried.** Counting from the newest silence passes the test. But paused relays are then refused after over 3 s, and `StarvedRelays.AreNotOnesThatArePausedAgainAndAgain` fails.
   Taking stalls of up to 2.5 s for brief ones does not pass the test.
-- **Test.** `StarvedRelay.NorDoShorterOnesOfRelaysInSeries` is expected to fail.
+- **Test.** `StarvedRelay.ShortGapsOfRelaysInSeriesRefuseNoBatch` is expected to fail.
 
 **Closed** by [the third answer](../not-known-yet.md). Its test now passes.

@@ -6,4 +6,4 @@
 - **Fix:** They are told that there was no answer, and the line says `in_doubt`.
 - **Test:** `test_a_stop_leaves_no_waiting_submission_out_of_the_audit_log`.
 - **Cost:** None.
-- **For a crash:** The log now copies each accepted batch from the store, and a request that waits has a `begin` line. The test is `test_nor_does_a_crash`.
+- **For a crash:** The log now copies each accepted batch from the store, and a request that waits has a `begin` line. The test is `test_a_crash_leaves_no_waiting_submission_out_of_the_audit_log`.

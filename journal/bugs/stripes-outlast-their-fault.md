@@ -4,14 +4,14 @@
 - **How it showed:** With three cables, one cable's relay promised top-ups for 30 s, or restarted ten times. From 5 s after that ended, the lab's bills were 1.35 and 1.19 of the optimum. Both are now 1.03.
 - **Cause:** Each memory of a fault was a back-off: up to a minute of probation, and ten for a link that brought top-ups. Their surcharges kept the session on stripes, where nothing could show that top-ups had ended.
 - **Fix:** Probation lasts 4 s at most for a link that was only out or slow. Top-ups stop counting after 4 s and 16 generations with no promise, and count again at the next one.
-- **Test:** `EndedFault.TopUpsAreSoonForgotten` and `EndedFault.SoAreManyRestarts`. It also cured `SteadyBill.IsNearTheOptimumForAShortBacklog`, from 1.25 to 1.05.
+- **Test:** `EndedFault.TopUpsAreSoonForgotten` and `EndedFault.ManyRestartsAreSoonForgotten`. It also cured `SteadyBill.IsNearTheOptimumForAShortBacklog`, from 1.25 to 1.05.
 - **Wrong guess:** That the first case needed only the rule for top-ups. The relay's false marks had put its link on probation for slowness too.
 - **Cost:** A relay that goes on promising costs a round trip's top-ups each 4 s. The hostile close at 1.5 Gbit/s on virtual time bills 0.1 to 0.2% more, in 5% more frames, with the same p99 (two seeds).
 
 ## A link that had spoilt symbols
 
 It kept its whole surcharge for up to a minute, and the bill was 1.31. Its probation is still as long, since naming relies on that. But after 4 s it costs only 0.01, and its relay 0.02, so sessions avoid it only where that is nearly free.
-`EndedFault.SoAreSpoiltSymbols` shows it. The cost is that a relay which passes its probes and spoils traffic is back in a plan after 4 s, as one failure within z.
+`EndedFault.SpoiltSymbolsAreSoonForgotten` shows it. The cost is that a relay which passes its probes and spoils traffic is back in a plan after 4 s, as one failure within z.
 
 ## Still open: narrow links
 

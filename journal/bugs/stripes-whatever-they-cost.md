@@ -33,7 +33,7 @@ Having both uplinks send a mixer the same combinations would leave nothing to to
 The second row was [the judge's mistake](lab-counts-on-an-avoidable-relay.md).
 
 For the third, only a mild surcharge for slow links and old failures left the one such map of those 200 at 1.23 or 1.26. What is dear is the closed links, which change faster than mended plans come, and a closure is not a price that can be lowered.
-`LastingFault.SoDoUplinksThatFailNowAndThen` is expected to fail.
+`LastingFault.UplinksThatFailNowAndThenCostLittle` is expected to fail.
 
 Links that lag by 100 to 800 ms billed over 1.15 in 2 of 36 runs on virtual time, at 1.20. With only the mild surcharge for slow links and that wait, it was 4 of 36. `SteadyBill.IsNearTheOptimumThoughLinksLag` is expected to fail.
 

@@ -5,4 +5,4 @@
 - **Cause:** every error ended the whole step.
 - **Fix:** a file's own fault leaves it in the outbox with a notice, or takes it from `sending/` to `failed`. A fault of the disk still holds all,
   since passing on would break the order.
-- **Test:** `SendingFaults.AFileThatCannotBeMovedHoldsBackNoOther`, which needs root, and `NorDoesOneThatCanNoLongerBeRead`.
+- **Test:** `SendingFaults.AFileThatCannotBeMovedHoldsBackNoOther`, which needs root, and `AFileThatCanNoLongerBeReadHoldsBackNoOther`.

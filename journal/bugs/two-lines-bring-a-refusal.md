@@ -8,4 +8,4 @@
 - **Cost:** such a gateway still needs 2 s after a start. A link to a neighbour that was silent at the first dial may come from the kernel's choice of address.
   If that neighbour takes only the map's, its first link can take 1 s longer.
 - **A regression:** at first the other source had whole attempts, at times two in a row. Another tester (a model), on links, saw a gateway that had started in an outage refuse for 3.5 s after the repair.
-  An attempt from the other source now lasts 1 s and a round trip: `Paths.ButForOnlyASecond`.
+  An attempt from the other source now lasts 1 s and a round trip: `Paths.DialsLeaveFromAnotherAddressThanTheMapsForOnlyASecond`.

@@ -4,7 +4,7 @@
 - **How it showed:** No note for a bank on an old map's prices, and a gap for days long before a bank had joined.
 - **Cause:** It took versions to be consecutive, and each absent one for lost.
 - **Fix:** It looks for the nearest map that was kept, over up to 100 versions. An absent one counts as lost only if a page names it.
-- **Test:** `BillTest.AlsoIfTheVersionBetweenWasNeverPublished` and `LacksNoDayBeforeABankJoinedUnlessALostMapWasInUse`.
+- **Test:** `BillTest.NotesABankThatKeepsOldPricesThoughTheVersionBetweenWasNeverPublished` and `LacksNoDayBeforeABankJoinedUnlessALostMapWasInUse`.
 - **A wrong guess:** That the earlier map then stands until the later. An older test showed that a revocation in between must end its bank's days.
 - **A second tester (a model)** showed that this fix named a false gap for a bank that had left in a lost map. The earlier map now ends where a page first names a lost one: `BillTest.NorAnyAfterItLeftInALostMap`.
 - **Another tester (a model)** showed the opposite, which is still open: banks that left only after the lost map, and had no other peer, are not missed. Without that map the two look the same. `BillTest.LacksABankThatLeftOnlyAfterALostMap` is expected to fail.

@@ -8,5 +8,5 @@
   room as any write does. Meanwhile the bank can read, and changes get `503`.
 - **Test:** `Version1.StartsOnAFullDisk`.
 - **Cost:** None.
-- **Still open:** Until the new journal fits, the bank cannot collect to make that room. `Version1.AndItsBankCanCollectToMakeRoom` is expected to fail.
+- **Still open:** Until the new journal fits, the bank cannot collect to make that room. `Version1.ABankCanCollectToMakeRoomOnAFullDisk` is expected to fail.
   A fix would have to append to the old journal in its own format, and 0.2.0 set no room aside for that.

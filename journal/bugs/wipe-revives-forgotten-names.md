@@ -8,7 +8,7 @@
   settings a wipe could double a name's life.
 - **Fix:** An answer with names says how long ago each was collected, and the vault keeps those times. The sender dates its book by them.
   A learned name that is already past its time means nothing from that moment, though ageing takes a while to remove it.
-- **Test:** `OldDisk.AWipedSenderLearnsNoNameThatItHadForgotten`, `NorOneThatItsPeerKeepsForLongerEvenForAMoment` and `AWipeDoesNotStartANamesRetentionAgain`.
+- **Test:** `OldDisk.AWipedSenderLearnsNoNameThatItHadForgotten`, `AWipedSenderNeverLearnsAForgottenNameThatItsPeerKeepsForLonger` and `AWipeDoesNotStartANamesRetentionAgain`.
   `Recovery.PendingBatchesOlderThanTheReceiversNamesAreInDoubt` had leaned on the bug, and now repeats its name while that is still the session's last.
 - **Cost:** Up to 10 bytes for each collection, in the receiver's vault and in an answer. The age is the receiver's running time, so it errs only towards keeping a name.
 - **Wrong guess:** That the answer should start part way through a volume. That mends only the first case, and a shorter answer leaves a restored sender less to compare.

@@ -80,7 +80,7 @@ TEST_F(BillTest, CountsWhatItCanOfAPageUnderAThiefsMap) {
   EXPECT_THAT(findings.lacks, ElementsAre(HasSubstr("7 bytes of 2027-01-31 are left out")));
 }
 
-TEST_F(BillTest, AndGivesNoneOfItToTheBankThatHasThatPlaceNow) {
+TEST_F(BillTest, APageUnderAThiefsMapGivesNothingToTheBankThatHasThatPlaceNow) {
   node::LedgerPage counts = page();
   counts.map_root = crypto::Digest{1};
   counts.lines = {{{kEast, kOak, 0.01, "oak", kWest}, {kGb}}};
@@ -148,7 +148,7 @@ TEST_F(BillTest, NotesABankThatKeepsToAnOldMapsPrices) {
   }
 }
 
-TEST_F(BillTest, AlsoIfTheVersionBetweenWasNeverPublished) {
+TEST_F(BillTest, NotesABankThatKeepsOldPricesThoughTheVersionBetweenWasNeverPublished) {
   post(kEast, page());
   network::Map dearer = map(3, 0.5);
   dearer.signed_at = day - days(2);

@@ -61,7 +61,7 @@ TEST_F(InvoiceTest, TitlesAndTotalsChangeNothing) {
   }
 }
 
-TEST_F(InvoiceTest, IsTooHighOnlyAboveTheLedgerAndWhatUnknownTimeCouldAdd) {
+TEST_F(InvoiceTest, AnInvoiceIsTooHighOnlyAboveTheLedgerAndWhatUnknownTimeCouldAdd) {
   // In an hour the link carries 45 GB.
   stops[kEast][0] -= TimeSpan(day - 1h, day);
   const auto row = [&](const char* cells) { return check(fmt::format("from,to,gb,dollars\n{}\n", cells)).value(); };
@@ -233,7 +233,7 @@ TEST_F(InvoiceTest, ALinksOwnSubtotalIsNoMoreTraffic) {
   EXPECT_NEAR(check("from,to,gb,dollars,description\n" + half + half).value().invoiced_dollars, 1, 1e-9);
 }
 
-TEST_F(InvoiceTest, NorIsOneOverSeveralDays) {
+TEST_F(InvoiceTest, ALinksSubtotalOverSeveralDaysIsNoMoreTraffic) {
   const std::string first = "day,from,to,gb,dollars,description\n2027-01-30,east,oak-1,0.001,0.01,\n";
   const std::string second = "2027-01-31,east,oak-1,100,1.00,\n";
   const std::string totals = "2027-01-31,east,oak-1,100,1.00,Subtotal\n,east,oak-1,100.001,1.01,Total\n";
@@ -241,7 +241,7 @@ TEST_F(InvoiceTest, NorIsOneOverSeveralDays) {
   EXPECT_EQ(result ? result->csv : fault_of(result), check(first + second).value().csv);
 }
 
-TEST_F(InvoiceTest, NorIsOneUnderAnotherLabel) {
+TEST_F(InvoiceTest, ALinksSubtotalUnderAnotherLabelIsNoMoreTraffic) {
   const std::string rows = "line,from,to,gb,dollars,description\n1,east,oak-1,60,0.60,\n2,east,oak-1,40,0.40,\n";
   for (const char* row :
        {"Subtotal,east,oak-1,100,1.00,\n", ",east,oak-1 Sum,100,1.00,\n", ",east Total,oak-1,100,1.00,\n",
@@ -252,7 +252,7 @@ TEST_F(InvoiceTest, NorIsOneUnderAnotherLabel) {
   }
 }
 
-TEST_F(InvoiceTest, NorIsOneThatSumsItsRowsBeforeTheyWereRounded) {
+TEST_F(InvoiceTest, ASubtotalOfRowsBeforeTheyWereRoundedIsNoMoreTraffic) {
   const std::string rows = "from,to,gb,dollars,description\n" + times(40, "east,oak-1,2.4,0.02,\n");
   EXPECT_EQ(check(rows + "east,oak-1,96,0.96,Subtotal\n").value().csv, check(rows).value().csv);
 }
@@ -281,7 +281,7 @@ TEST_F(InvoiceTest, AnAmountDueIsNoDaysSubtotalThoughItIsDated) {
   EXPECT_THAT(result.value().csv, HasSubstr("false_total"));
 }
 
-TEST_F(InvoiceTest, ButAnotherChargeOrDayIs) {
+TEST_F(InvoiceTest, ATotalOfAnotherChargeOrDayCountsAsACharge) {
   const std::string rows = "day,from,to,gb,dollars,description\n2027-01-31,east,oak-1,100,1.00,\n";
   for (const char* row : {"2027-01-31,east,oak-1,,1.00,Port fee total\n",
                           "2027-01-31,east,oak-1,100,1.00,Surcharge total\n", "2027-01-30,east,oak-1,100,1.00,Total\n"})

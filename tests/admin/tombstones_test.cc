@@ -65,7 +65,7 @@ TEST_F(Tombstones, EachChannelThatLeavesGetsOneThatStaysThoughItReturns) {
   EXPECT_THAT(fault_of(network::check_keeps_tombstones(fourth, plain(5, cards))), HasSubstr("drops the tombstone"));
 }
 
-TEST_F(Tombstones, OnlyTheTwoBanksSeeThem) {
+TEST_F(Tombstones, OnlyTheTwoBanksOfASessionSeeItsTombstones) {
   std::ignore = write("east.json", statement(2, 7));
   const auto second = std::make_shared<const Map>(follow(first).value());
   const Buffer bytes = sign(*second);

@@ -175,7 +175,7 @@ class AccessTest(TwoBanks):
     def test_a_stop_leaves_no_waiting_submission_out_of_the_audit_log(self) -> None:
         self.assertEqual(self.audit_after_stopping_with(signal.SIGTERM), [("in_doubt", 0)])
 
-    def test_nor_does_a_crash(self) -> None:
+    def test_a_crash_leaves_no_waiting_submission_out_of_the_audit_log(self) -> None:
         self.audit_after_stopping_with(signal.SIGKILL)
         self.a.kill()
         self.a.start()

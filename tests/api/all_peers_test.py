@@ -55,7 +55,7 @@ class AllPeersTest(unittest.TestCase):
     def test_inboxes_may_outnumber_the_soft_limit_on_descriptors(self) -> None:
         self.receive_all(self.gateway([f"bank-{number}" for number in range(30)]), descriptors=32)
 
-    def test_their_positions_may_outgrow_a_request(self) -> None:
+    def test_the_positions_of_all_inboxes_may_outgrow_a_request(self) -> None:
         self.receive_all(self.gateway([f"{'τ' * 31}-{number}" for number in range(56)]), wait=5)
 
     def test_a_member_that_may_lack_peers_is_passed_over(self) -> None:

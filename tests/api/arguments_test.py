@@ -66,13 +66,13 @@ class ValuesTest(MeshTest):
         for command, name in options:
             self.assertIn(f"{name}: the value is empty", self.refusal(*command, name, ""), command)
 
-    def test_nor_from_its_variable_unless_a_flag_wins(self) -> None:
+    def test_no_option_takes_an_empty_value_from_its_variable_unless_a_flag_wins(self) -> None:
         resolve = ("fork", "resolve", "peer", "--resend", "7")
         self.assertIn("RELAYMESH_CA_FILE: the value is empty", self.command(*resolve, RELAYMESH_CA_FILE="").stderr)
         self.assertEqual(self.posted, [])
         self.command(*resolve, "--gateway", self.url, RELAYMESH_GATEWAY="").check_returncode()
 
-    def test_nor_after_an_equals_sign_nor_in_place_of_a_name(self) -> None:
+    def test_an_empty_value_is_refused_after_an_equals_sign_and_in_place_of_a_name(self) -> None:
         self.assertIn("--id: the value is empty", self.refusal("send", "--id=", "peer"))
         self.assertIn("MAP: the value is empty", self.refusal("map", "export", "", "folder"))
 

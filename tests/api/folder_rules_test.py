@@ -42,7 +42,7 @@ class RulesTest(TwoBanks):
         eventually(lambda: not (outbox / "z").exists(), "the other file was taken")
         self.assertEqual(list(contents_of(outbox)), ["EOD.csv"])
 
-    def test_and_that_is_narrower_than_a_pattern(self) -> None:
+    def test_a_rule_that_names_a_file_wins_over_a_pattern(self) -> None:
         outbox = self.files / "bank-a/outbox/bank-b"
         outbox.mkdir(parents=True)
         for name in ("A.csv", "EOD.csv"):
@@ -119,7 +119,7 @@ class EarlierRootTest(TwoBanks):
         self.assertEqual(self.a.session()["accepted_through"], 8)
         self.assertEqual(contents_of(self.inbox), {})
 
-    def test_it_starts_only_once_both_rules_are_chosen(self) -> None:
+    def test_a_root_from_an_earlier_release_starts_only_once_both_rules_are_chosen(self) -> None:
         root = self.files / "bank-a"
         before = sorted(root.rglob("*"))
         for options in ("", "--settle 2", "--collect done", "--require-ready=bank-b --collect done"):

@@ -198,7 +198,7 @@ class NewcomerTest(TwoBanks):
         self.assertIn("another firm", self.a.command("files", "release", self.files / "bank-a", "bank-b", status=1))
         self.assertEqual(self.a.put("by-hand", b"1").outcome, "409 session_closing")
 
-    def test_nor_after_the_gateway_has_lost_its_disk_though_later_files_may(self) -> None:
+    def test_a_waiting_file_goes_to_no_other_firm_after_a_lost_disk_though_later_files_may(self) -> None:
         self.leave_files_waiting()
         self.start_knowing_only(self.give_id_to_another_firm())
         self.serve_folders(self.a)
@@ -213,7 +213,7 @@ class NewcomerTest(TwoBanks):
         eventually(self.at("sent", "welcome").exists, "a new file was sent")
         self.assertEqual(self.b.read(1).body, b"welcome")
 
-    def test_nor_if_the_folders_own_files_were_tidied_away_too(self) -> None:
+    def test_a_waiting_file_goes_to_no_other_firm_if_the_folders_own_files_were_tidied_away(self) -> None:
         self.leave_files_waiting()
         shutil.rmtree(self.files / "bank-a/.relaymesh")
         self.start_knowing_only(self.give_id_to_another_firm())
@@ -264,7 +264,7 @@ class NewcomerTest(TwoBanks):
                    "the gateway had caught up")
         self.send("pay", b"1")
 
-    def test_but_it_goes_to_a_bank_that_has_left_returned_and_changed_its_key_unseen(self) -> None:
+    def test_a_waiting_file_goes_to_a_bank_that_has_left_returned_and_changed_its_key_unseen(self) -> None:
         self.leave_files_waiting()
         self.b.kill()
         operator = Operator(self.lab, self.folder())

@@ -19,7 +19,7 @@ class GeneratedClientTest(TwoBanks):
         self.assertEqual(done.returncode, 0, done.stdout + done.stderr)
         return done.stdout
 
-    def test_it_sends_3_gb(self) -> None:
+    def test_a_generated_client_sends_3_gb(self) -> None:
         self.assertTrue(MODULES.exists(), "run scripts/setup --tests")
         shutil.copy(Path(__file__).with_name("generated_client") / "send_large.ts", self.files)
         self.run_tool(MODULES / ".bin/openapi-ts", "--input", ROOT / "docs/openapi.json", "--output", "generated")

@@ -90,7 +90,7 @@ class GuardsTest(TwoBanks):
         self.assertEqual(opened(FOR_CARDS, "b", "cards"), about_one_peer | {"listAllBatches"})
         self.assertEqual(opened(FOR_CARDS, "b", ""), set())
 
-    def test_nor_is_it_shown_another_peers_files(self) -> None:
+    def test_a_limited_token_is_not_shown_another_peers_files(self) -> None:
         def shown(target: str, token: str | None = None) -> list[bool]:
             return [f"for-{peer}.xml".encode() in self.a.curl("GET", target, token=token).body for peer in "bc"]
 
@@ -160,11 +160,11 @@ class GuardsTest(TwoBanks):
         self.a.start()
         eventually(lambda: self.a.curl("GET", "/v1/inbox").status == 200, "it had caught up")
 
-    def test_nor_by_a_poll_that_names_a_channel_of_which_the_disk_knows_nothing(self) -> None:
+    def test_no_batch_is_denied_by_a_poll_that_names_a_channel_of_which_the_disk_knows_nothing(self) -> None:
         self.lose_a_channels_whole_life()
         self.assertEqual(self.a.curl("GET", "/v1/inbox?channel=*&after=b@cards:0").outcome, "503 catching_up")
 
-    def test_nor_by_one_that_does_not_name_it(self) -> None:
+    def test_no_batch_is_denied_by_a_poll_of_all_channels_if_the_disk_knows_nothing_of_one(self) -> None:
         self.lose_a_channels_whole_life()
         self.assertNotEqual(self.a.curl("GET", "/v1/inbox?channel=*").json.get("batches"), [], "the poll is empty")
         self.assertIn("left the map", self.a.command("receive", "--all", self.files / "all", status=1))
@@ -180,7 +180,7 @@ class GuardsTest(TwoBanks):
         self.a.start()
         eventually(lambda: self.a.curl("GET", "/v1/inbox/nobody").outcome == "404 unknown_peer", "it had the map")
 
-    def test_nor_by_an_old_disks_poll_that_names_no_bank(self) -> None:
+    def test_no_batch_is_denied_by_an_old_disks_poll_that_names_no_bank(self) -> None:
         self.lose_the_second_batch_and_the_channel()
         chain = self.a.curl("GET", "/v1/inbox/b/1?channel=cards").headers["chain"]
         mark = json.dumps({"through": 1, "chain": chain})
@@ -188,7 +188,7 @@ class GuardsTest(TwoBanks):
         for channel in ("cards", "*"):
             self.assertEqual(self.a.curl("GET", f"/v1/inbox?channel={channel}").outcome, "503 catching_up")
 
-    def test_but_a_disk_that_saw_the_channel_leave_has_no_doubt_after_a_restart(self) -> None:
+    def test_a_disk_that_saw_a_channel_leave_has_no_doubt_after_a_restart(self) -> None:
         self.start_banks()
         self.exchange("first")
         self.a.command("receive", "--all", self.files / "all")
@@ -210,7 +210,7 @@ class GuardsTest(TwoBanks):
         self.a.start()
         eventually(lambda: self.a.curl("GET", "/v1/inbox?channel=*").status == 200, "it was sure")
 
-    def test_nor_by_an_old_disk_once_the_channel_has_left_the_map(self) -> None:
+    def test_no_batch_is_denied_by_an_old_disk_once_its_channel_has_left_the_map(self) -> None:
         self.lose_the_second_batch_and_the_channel()
         submissions = dict.fromkeys(("putBatch", "postBatches"), "404 unknown_channel")
         self.assertEqual(self.denials(), dict.fromkeys(DENIALS, "503 catching_up") | submissions)
@@ -229,7 +229,7 @@ class GuardsTest(TwoBanks):
         self.assertEqual(contents_of(self.files / "all/b@cards"), {"000000000001-first": b"first"})
         self.assertEqual(self.a.curl("GET", "/v1/inbox?channel=card").outcome, "404 unknown_channel")
 
-    def test_and_so_does_a_groups(self) -> None:
+    def test_a_groups_poll_of_all_peers_finds_a_channel_that_has_left_the_map(self) -> None:
         self.test_a_poll_of_all_peers_finds_a_channel_that_has_left_the_map(members=3)
 
 

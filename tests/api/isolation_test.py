@@ -13,7 +13,7 @@ class IsolationTest(TwoBanks):
         return [self.a.curl("GET", self.a.outbox("other")).outcome,
                 self.b.curl("GET", "/v1/inbox/bank-a/2/receipt").outcome]
 
-    def test_it_serves_what_it_has_and_denies_nothing(self) -> None:
+    def test_an_isolated_gateway_serves_what_it_has_and_denies_nothing(self) -> None:
         self.send("first", b"1")
         eventually(lambda: self.denials() == ["404 unknown_batch"] * 2, "both denied a batch")
         relays = [name for name, node in self.lab.nodes().items() if node["role"] == "relay"]
@@ -35,7 +35,7 @@ class IsolationTest(TwoBanks):
             self.assertEqual(poll.result().json["batches"][0]["id"], "first")
         eventually(lambda: self.denials() == ["404 unknown_batch"] * 2, "both denied it again")
 
-    def test_nor_does_it_refuse_for_a_closing_session_what_a_replacement_may_have_delivered(self) -> None:
+    def test_an_isolated_gateway_does_not_refuse_for_a_closing_session_what_may_be_delivered(self) -> None:
         self.send("first", b"1")
         self.change_map(lambda operator: operator.enrolments["bank-b"].update(state="closing"))
         eventually(lambda: self.a.session()["closing"], "the session was closing")
@@ -43,7 +43,7 @@ class IsolationTest(TwoBanks):
         self.lab.fault("pause", self.b.name)
         self.assertEqual(self.a.put("other", b"2").outcome, "503 catching_up")
 
-    def test_nor_does_one_whose_peer_is_silent_as_it_would_be_towards_a_replaced_one(self) -> None:
+    def test_a_gateway_whose_peer_is_silent_denies_nothing_since_it_may_have_been_replaced(self) -> None:
         self.send("first", b"1")
         ahead = "0" * 64
         for bank, silent, last, denials in [

@@ -71,7 +71,7 @@ class LeftoversTest(MeshTest):
         self.assertEqual(self.obstacles(), [])
         self.assertFalse(self.file.exists())
 
-    def test_and_its_outbox_has_more_than_the_name(self) -> None:
+    def test_an_outgoing_leftover_is_deleted_only_once_the_outbox_has_more_than_its_name(self) -> None:
         answer: dict[str, Any] = {"shards": [], "to": "b", "collected_through": 0}
         self.keep(True, answer)
         for sessions in ([], [{"batches_to_fetch": 1}], [{"catching_up": True}], [{"state": "forked"}]):

@@ -220,7 +220,7 @@ class ManyTest(TwoBanks):
         self.assertEqual(self.a.put("refused", bytes(600_000), "-H", "Peer-Keys: 00").outcome, "409 session_closing")
         self.assertEqual(self.a.session()["spool_bytes"], 600_000)
 
-    def test_nor_does_a_copy_give_way_to_a_refused_request_for_many(self) -> None:
+    def test_no_collected_copy_gives_way_to_a_refused_request_for_many_batches(self) -> None:
         self.keep_a_collected_copy()
         body = multipart([("Batch-Id: refused", bytes(600_000))])
         self.assertEqual(self.a.post(body, "-H", "Peer-Keys: 00").outcome, "409 session_closing")

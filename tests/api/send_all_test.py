@@ -46,7 +46,7 @@ class SendAllTest(TwoBanks):
             self.start_clone()
         self.assertEqual((shared.result().status, shared.result().json.get("bytes", len(body))), (202, len(body)))
 
-    def test_it_is_stored_once_and_a_peer_that_is_down_or_infeasible_holds_up_no_other(self) -> None:
+    def test_a_file_for_all_is_stored_once_and_a_down_or_infeasible_peer_holds_up_no_other(self) -> None:
         self.start_banks(z_to_e=3)
         down = Bank(self.lab, "b", "a")
         down.kill()
@@ -62,7 +62,7 @@ class SendAllTest(TwoBanks):
         self.assertIn("no session to x", self.a.command("send", "--to", "b", "--to", "x", __file__, status=1))
         self.assertEqual(self.a.session()["accepted_through"], 3)
 
-    def test_it_survives_a_kill_of_the_command_and_of_the_gateway(self) -> None:
+    def test_a_send_to_all_survives_a_kill_of_the_command_and_of_the_gateway(self) -> None:
         self.start_banks()
         late = Bank(self.lab, "e", "a")
         late.kill()

@@ -78,7 +78,7 @@ class SendingTest(TwoBanks):
         self.a.command("send", "bank-b", self.file("first", b"3"), rates, last)
         self.assertEqual(self.delivered(), ["rates", "first", "last"])
 
-    def test_nor_does_a_pending_one_stand_in_for_the_batch_that_after_names(self) -> None:
+    def test_a_repeated_pending_file_does_not_stand_in_for_the_batch_that_after_names(self) -> None:
         self.await_session()
         self.lab.fault("pause", self.b.name)
         rates, last = self.file("rates", b"1"), self.file("last", b"2")
@@ -106,12 +106,12 @@ class SendingTest(TwoBanks):
         self.a.command("send", "bank-b", *files, checksum)
         self.assertEqual(self.delivered(), ["first", "pay", "last", "pay.sha256"])
 
-    def test_nor_if_the_checksums_suffix_is_in_capitals(self) -> None:
+    def test_half_a_file_is_not_sent_if_its_checksums_suffix_is_in_capitals(self) -> None:
         self.file("PAY.SHA256", hashlib.sha256(b"half and half").hexdigest().encode())
         self.assertIn("may be half written", self.a.command("send", "bank-b", self.file("PAY", b"half"), status=1))
         self.a.command("send", "bank-b", self.file("PAY", b"half and half"))
 
-    def test_nor_beside_a_checksum_that_cannot_be_used(self) -> None:
+    def test_a_file_is_not_sent_beside_a_checksum_that_cannot_be_used(self) -> None:
         pay = self.file("pay", b"half")
         for text in (hashlib.sha256(b"half and half").hexdigest().encode("utf-16"), b"", b"0123"):
             checksum = self.file("pay.sha256", text)
@@ -123,7 +123,7 @@ class SendingTest(TwoBanks):
         self.send("next", b"1")
         self.assertEqual(self.delivered(), ["next"])
 
-    def test_nor_while_its_writer_has_paused(self) -> None:
+    def test_half_a_file_is_not_sent_while_its_writer_has_paused(self) -> None:
         with open(self.files / "pay", "wb", buffering=0) as writer:
             writer.write(b"half")
             self.assertIn("open for writing", self.a.command("send", "bank-b", self.files / "pay", status=1))
@@ -154,7 +154,7 @@ class SendingTest(TwoBanks):
         self.assertEqual(waiting.wait(PATIENCE_S), 1)
         self.assertEqual(self.delivered(), ["next"])
 
-    def test_nor_does_a_send_whose_upload_got_no_sure_answer(self) -> None:
+    def test_a_send_whose_upload_got_no_sure_answer_does_not_resend_what_a_fork_dropped(self) -> None:
         uploads: list[bytes] = []
 
         class Forked(BaseHTTPRequestHandler):
@@ -176,7 +176,7 @@ class SendingTest(TwoBanks):
         self.assertIn("has dropped pay", said)
         self.assertEqual(uploads, [b"1"])
 
-    def test_nor_does_a_send_to_all_before_a_restored_gateway_has_the_peers_word(self) -> None:
+    def test_a_send_to_all_does_not_resend_before_a_restored_gateway_has_heard_its_peer(self) -> None:
         uploads: list[bytes] = []
         peer_epochs = itertools.chain(["", ""], itertools.repeat("restored"))
 
@@ -205,7 +205,7 @@ class SendingTest(TwoBanks):
         self.assertEqual(uploads, [b"1"])
         self.assertIn("may have dropped pay", said)
 
-    def test_but_a_new_command_sends_a_dropped_file_though_the_gateway_was_catching_up(self) -> None:
+    def test_a_new_command_sends_a_dropped_file_though_the_gateway_was_catching_up(self) -> None:
         self.fork_with({"pay": b"1", "rates": b"2"})
         self.a.command("fork", "resolve", "bank-b", "--drop-all")
         self.await_session()
@@ -331,7 +331,7 @@ class SendingTest(TwoBanks):
         self.b.start()
         self.assertEqual(repeat.wait(PATIENCE_S), 0)
 
-    def test_even_if_the_last_member_in_the_list_is_dead(self) -> None:
+    def test_a_repeat_waits_for_a_gateway_that_is_catching_up_though_the_last_member_is_dead(self) -> None:
         for bank in (self.a, self.b):
             bank.kill()
         self.a.start()
@@ -372,14 +372,14 @@ class SendingTest(TwoBanks):
         self.assertIn("pay is in doubt", self.a.command("send", "bank-b", self.file("pay", b"100"), status=1))
         self.assertIn("as batch 1", self.a.command("send", "bank-b", self.file("agreed", b"1")))
 
-    def test_nor_does_trace_show_the_peers_file_of_that_name_in_its_place(self) -> None:
+    def test_trace_does_not_show_the_peers_file_in_place_of_a_batch_in_doubt_of_that_name(self) -> None:
         self.fork_with({"pay": b"100"})
         for name in ("pay", "reply"):
             eventually(lambda: self.b.put(name, b"1").status == 200, "the other way worked")
         self.assertIn("409 forked", self.a.command("trace", "bank-b", "pay", status=1))
         self.assertRegex(self.a.command("trace", "bank-b", "reply"), "(?s)Batch 2 from.*Warning: .*cannot tell")
 
-    def test_nor_is_one_whose_fork_shows_only_while_send_waits(self) -> None:
+    def test_a_batch_whose_fork_shows_only_while_send_waits_is_not_called_stored(self) -> None:
         self.fork_with({"pay": b"100"})
         for bank in (self.a, self.b):
             bank.kill()
@@ -393,7 +393,7 @@ class SendingTest(TwoBanks):
         self.assertIn("pay is in doubt", send.stderr.read())
         self.assertEqual(send.wait(PATIENCE_S), 1)
 
-    def test_nor_one_whose_fork_cannot_be_asked_about_at_first(self) -> None:
+    def test_a_batch_whose_fork_cannot_be_asked_about_at_first_is_not_called_stored(self) -> None:
         self.fork_with({"pay": b"100"})
         bank, questions = self.a, itertools.count()
 
@@ -473,10 +473,10 @@ class SendingTest(TwoBanks):
     def test_a_resolution_whose_answer_is_lost_is_not_called_refused(self) -> None:
         self.assertRegex(self.resolve_with_a_lost_answer("keep", status=0), "resending +keep\ndropped +drop\n")
 
-    def test_nor_is_another_resolution_taken_for_it(self) -> None:
+    def test_another_resolution_is_not_taken_for_one_whose_answer_was_lost(self) -> None:
         self.assertIn("may have been resolved", self.resolve_with_a_lost_answer("drop", status=1))
 
-    def test_but_one_whose_bytes_both_banks_lost_can_be_sent_again(self) -> None:
+    def test_a_batch_whose_bytes_both_banks_lost_can_be_sent_again_during_its_fork(self) -> None:
         lost, sound = self.file("lost", os.urandom(9000)), self.file("sound", b"1")
         self.send("lost~1", lost.read_bytes(), "--header", "Batch-Name: lost")
         self.a.command("send", "bank-b", sound)
@@ -560,7 +560,7 @@ class SendingTest(TwoBanks):
         self.assertEqual(self.delivered(), ["agreed", "new"])
         self.assertIn("may have dropped it", (root / "reasons/bank-b/dropped.txt").read_text())
 
-    def test_nor_after_each_bank_in_turn_has_lost_the_disk_that_knew_of_the_fork(self) -> None:
+    def test_folders_send_no_dropped_file_after_each_bank_in_turn_lost_the_disk_that_knew_of_it(self) -> None:
         self.drop_a_file_behind_the_folders_back()
         for bank, label in ((self.a, "early-a"), (self.b, "early-b"), (self.a, "early-a")):
             self.await_agreement()
@@ -573,7 +573,7 @@ class SendingTest(TwoBanks):
             self.b.start()
         self.check_that_the_dropped_file_is_held()
 
-    def test_nor_after_both_have_lost_it_at_once(self) -> None:
+    def test_folders_send_no_dropped_file_after_both_banks_at_once_lost_the_disks_that_knew(self) -> None:
         """It is the same if the peer counts no forks, as in 0.3.3, or died before it had stored this one."""
         self.drop_a_file_behind_the_folders_back()
         for bank, label in ((self.a, "agreed-a"), (self.b, "agreed-b")):
@@ -607,7 +607,7 @@ class SendingTest(TwoBanks):
     def test_running_folders_hold_an_unlisted_dropped_file_that_has_a_new_date(self) -> None:
         self.bring_a_dropped_file_back_after_the_gateway_lost_its_list(keeps_date=False)
 
-    def test_but_a_peer_that_has_run_throughout_vouches_for_a_file_that_a_disk_lost(self) -> None:
+    def test_a_peer_that_has_run_throughout_vouches_for_a_file_that_a_disk_lost(self) -> None:
         root = self.files / "bank-a"
         self.send("agreed", b"1")
         self.a.back_up("agreed-a")
@@ -684,13 +684,13 @@ class LostAnswersTest(unittest.TestCase):
     def test_files_that_got_no_answer_are_not_called_unsent(self) -> None:
         self.assertIn("from a on may have been accepted", self.send(DyingGateway, "ab"))
 
-    def test_nor_is_one_that_a_proxy_answered_for_called_refused(self) -> None:
+    def test_a_file_that_a_proxy_answered_for_is_not_called_refused(self) -> None:
         self.assertIn("a may have been accepted", self.send(Proxy, "a"))
 
-    def test_nor_is_one_that_a_member_refused_after_another_had_it_and_was_silent(self) -> None:
+    def test_a_file_that_one_member_refused_after_a_silent_one_had_it_is_not_called_refused(self) -> None:
         self.assertIn("a may have been accepted", self.send(DyingGateway, "a", f",{serve(self, RefusingGateway)}"))
 
-    def test_but_a_member_that_is_down_or_has_no_owner_puts_no_refusal_in_doubt(self) -> None:
+    def test_a_member_that_is_down_or_has_no_owner_puts_no_refusal_in_doubt(self) -> None:
         class Ownerless(RefusingGateway):
             status, code = 503, b"no_owner"
 

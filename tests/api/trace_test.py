@@ -62,7 +62,7 @@ class TraceTest(TwoBanks):
         folders.kill()
         await_warning(self.a, "hot folders last reported .* may have stopped")
 
-    def test_nor_a_broken_cut_that_keeps_the_next_from_being_accepted(self) -> None:
+    def test_an_earlier_file_of_the_same_name_hides_no_broken_cut_that_keeps_the_next_out(self) -> None:
         self.send("EOD.csv", b"yesterday")
         for relay in ("relay-1", "relay-2"):
             self.lab.fault("kill", relay)

@@ -207,7 +207,7 @@ TEST_F(CollectorFaults, AnImportersLeftoverOfTheSameNumberHoldsUpNoCollection) {
   EXPECT_EQ(gateway_.collected, 1);
 }
 
-TEST_F(CollectorFaults, ButAStrayInDoneLeavesAFileInViewUnread) {
+TEST_F(CollectorFaults, AStrayFileInDoneLeavesAFileInViewUnread) {
   when_ = Collected::kOnceRemoved;
   gateway_.inbox = {{"a", "one"}};
   ASSERT_EQ(run(), "");
@@ -253,9 +253,9 @@ class NewCursorWaits : public CollectorFaults {
 
 TEST_F(NewCursorWaits, AFileThatIsRemovedIsCollected) { EXPECT_EQ(remove_meanwhile(inbox_ / "000000000001-a"), 1); }
 
-TEST_F(NewCursorWaits, ButNotOneThatGoesWithItsFolder) { EXPECT_EQ(remove_meanwhile(inbox_), 0); }
+TEST_F(NewCursorWaits, AFileThatGoesWithItsFolderIsNotCollected) { EXPECT_EQ(remove_meanwhile(inbox_), 0); }
 
-TEST_F(NewCursorWaits, NorDoesOneComeAgainAfterARestart) {
+TEST_F(NewCursorWaits, AFileThatIsRemovedDoesNotComeAgainAfterARestart) {
   when_ = Collected::kOnceRemoved;
   gateway_.inbox = {{"a", "one"}};
   gateway_.catching_up = true;
@@ -271,7 +271,7 @@ TEST_F(NewCursorWaits, NorDoesOneComeAgainAfterARestart) {
   EXPECT_FALSE(fs::exists(private_ / "shown-ahead.json"));
 }
 
-TEST_F(NewCursorWaits, NorWhileADamagedCursorAwaitsItsRemoval) {
+TEST_F(NewCursorWaits, AFileThatIsRemovedWhileTheCursorIsDamagedDoesNotComeAgain) {
   when_ = Collected::kOnceRemoved;
   gateway_.inbox = {{"a", "one"}};
   write(inbox_ / "000000000001-a", "one");
@@ -514,7 +514,7 @@ TEST_F(InboxGoes, NeverAndAFileWhoseNameWasTakenIsDoneUnderTheOneThatItGot) {
   EXPECT_EQ(gateway_.collected, 2);
 }
 
-TEST_F(InboxGoes, OrItsFilesDoAndNoneIsCollectedOrComesBackUntilTheBankAsks) {
+TEST_F(InboxGoes, NoVanishedFileIsCollectedOrComesBackUntilTheBankAsks) {
   show(4);
   fs::remove(file(1));
   fs::rename(file(2), root_ / "moved");
@@ -655,7 +655,7 @@ TEST_F(InboxGoes, BackToABackupAndFilesThatWereCollectedSinceHaveNotVanished) {
   EXPECT_THAT(look(), ElementsAre(2));
 }
 
-TEST_F(InboxGoes, AndThenTheCursorsFolderDuringAnOutageButNoFileComesTwice) {
+TEST_F(InboxGoes, NoFileComesTwiceIfTheCursorsFolderGoesTooDuringAnOutage) {
   show(2);
   finish(2);
   replace_inbox();
@@ -714,7 +714,7 @@ TEST_F(InboxGoes, WholeWhereRemovingCollectsAndNothingTellsItFromTheOneThatTheCo
   EXPECT_EQ(gateway_.collected, 0);
 }
 
-TEST_F(InboxGoes, OrItIsMadeAgainByTheBankWhereFoldersHaveNoBirthTimes) {
+TEST_F(InboxGoes, AnInboxThatTheBankMakesAgainCollectsNothingWhereFoldersHaveNoBirthTimes) {
   when_ = Collected::kOnceRemoved;
   file_handle empty{};
   int mount = 0;
@@ -820,7 +820,7 @@ TEST_F(CollectorVolume, ABacklogLargerThanTheDiskComesInParts) {
   on_volume("size=1m", [this] { expect_all_to_come(30, 100'000); });
 }
 
-TEST_F(CollectorVolume, SoDoesOneWithMoreFilesThanTheDiskHasRoomFor) {
+TEST_F(CollectorVolume, ABacklogOfMoreFilesThanTheDiskHasRoomForComesInParts) {
   on_volume("nr_inodes=16", [this] { expect_all_to_come(30, 1); });
 }
 
@@ -833,7 +833,7 @@ TEST_F(CollectorVolume, ABatchThatDoesNotFitHoldsBackNoneBeforeItAndLeavesTheDis
   });
 }
 
-TEST_F(CollectorVolume, NorDoesItFillTheDiskMeanwhile) {
+TEST_F(CollectorVolume, ABatchThatDoesNotFitIsNotWrittenAtAll) {
   on_volume("size=1m", [this] {
     gateway_.inbox = {{"large", std::string(2'000'000, 'x')}};
     uint64_t written = 0;

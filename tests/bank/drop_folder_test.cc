@@ -109,7 +109,7 @@ TEST_F(DropFolderTest, NoCutCopyIsTakenWhateverItsLengthDateAndOrderOrTheRule) {
   EXPECT_EQ(taken(by_default_).size(), count);
 }
 
-TEST_F(DropFolderTest, NorIsOneThatIsSetAsideUnderAnotherName) {
+TEST_F(DropFolderTest, ACutCopyThatIsSetAsideUnderAnotherNameIsNotTaken) {
   vouch("pay");
   write("pay", "byt");
   fs::rename(outbox_ / "pay", outbox_ / "pay.DO_NOT_SEND");
@@ -162,7 +162,7 @@ TEST_F(DropFolderTest, FilesThatAreReadyTogetherGoByNameWhateverTheirDatesAndMod
   }
 }
 
-TEST_F(DropFolderTest, ButThoseFromBeforeAnUpgradeGoFirstAndAsTheyCame) {
+TEST_F(DropFolderTest, FilesFromBeforeAnUpgradeGoFirstAndInTheOrderThatTheyCame) {
   for (const char* name : {"z", "m"}) {
     drop(name);
     await_tick();
@@ -226,7 +226,7 @@ TEST_F(DropFolderTest, AMarkerSaysNothingOfWhatIsWrittenAfterIt) {
   EXPECT_THAT(taken(by_marker_), ElementsAre("daily"));
 }
 
-TEST_F(DropFolderTest, NorAfterAChmodThoughACopyWithAnOldDateDoes) {
+TEST_F(DropFolderTest, AStaleMarkerDoesNotCountAfterAChmodButACopyWithAnOldDateDoes) {
   for (const char* name : {"daily.ready", "daily"}) {
     write(name);
     await_tick();
@@ -239,7 +239,7 @@ TEST_F(DropFolderTest, NorAfterAChmodThoughACopyWithAnOldDateDoes) {
   EXPECT_THAT(taken(by_marker_), ElementsAre("daily"));
 }
 
-TEST_F(DropFolderTest, NorDoesAStaleMarkerThatIsDatedAhead) {
+TEST_F(DropFolderTest, AStaleMarkerThatIsDatedAheadDoesNotCountUntilItIsTouched) {
   write("daily.ready");
   fs::last_write_time(outbox_ / "daily.ready", fs::file_time_type::clock::now() + 1h);
   await_tick();
@@ -252,7 +252,7 @@ TEST_F(DropFolderTest, NorDoesAStaleMarkerThatIsDatedAhead) {
   EXPECT_THAT(taken(by_marker_), ElementsAre("daily"));
 }
 
-TEST_F(DropFolderTest, NorOnceThatDateHasPassed) {
+TEST_F(DropFolderTest, AStaleMarkerThatWasDatedAheadDoesNotCountOnceThatDateHasPassed) {
   write("daily.ready");
   await_tick();
   write("daily");
@@ -261,7 +261,7 @@ TEST_F(DropFolderTest, NorOnceThatDateHasPassed) {
   EXPECT_THAT(taken(by_marker_), IsEmpty());
 }
 
-TEST_F(DropFolderTest, NorOneThatWasSeenToBeStaleWhereNoBirthIsKept) {
+TEST_F(DropFolderTest, AMarkerThatWasSeenToBeStaleStaysSoWhereNoBirthTimeIsKept) {
   const PoorFileSystem poor;
   write("daily.ready");
   fs::last_write_time(outbox_ / "daily.ready", fs::file_time_type::clock::now() + 1h);
@@ -272,7 +272,7 @@ TEST_F(DropFolderTest, NorOneThatWasSeenToBeStaleWhereNoBirthIsKept) {
   EXPECT_THAT(taken(by_marker_), IsEmpty());
 }
 
-TEST_F(DropFolderTest, ButANewMarkerFromAFastClockCountsAndSoDoesAnOldOneThatWasTouchedUnseen) {
+TEST_F(DropFolderTest, ANewMarkerFromAFastClockCountsAndSoDoesAnOldOneThatWasTouchedUnseen) {
   write("touched.ready");
   await_tick();
   for (const char* name : {"fast", "fast.ready", "touched", "touched.ready"}) write(name);
@@ -392,7 +392,7 @@ TEST_F(DropFolderTest, NoFileSettlesWhileItIsOpenForWriting) {
   EXPECT_THAT(taken(by_settling_), ElementsAre("slow"));
 }
 
-TEST_F(DropFolderTest, ItSettlesAfreshAfterAWriteThatKeepsItsSizeAndDateButNotAfterAChmod) {
+TEST_F(DropFolderTest, AFileSettlesAfreshAfterAWriteThatKeepsItsSizeAndDateButNotAfterAChmod) {
   const fs::file_time_type date = fs::file_time_type::clock::now();
   for (const char* text : {"1", "12", "34", "56"}) {
     await_tick();

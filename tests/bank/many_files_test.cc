@@ -47,7 +47,7 @@ TEST_F(ManyFiles, AreAllInDoubtIfTheAnswerIsLost) {
   EXPECT_EQ(gateway_.outbox.size(), 1);
 }
 
-TEST_F(ManyFiles, AndIfNoAnswerCanBeRead) {
+TEST_F(ManyFiles, AreAllInDoubtIfTheAnswerCannotBeRead) {
   gateway_.tamper = [&](const io::HttpRequest& request, io::HttpResponse& answer) {
     if (request.path[1] != "outbox" || request.method != "POST") return;
     gateway_.outbox.resize(1);

@@ -91,7 +91,7 @@ TEST_F(PowerLoss, EachBatchIsShownWholeAndOnce) {
   }
 }
 
-TEST_F(PowerLoss, AlsoWhereEachFolderReachesTheDiskAlone) {
+TEST_F(PowerLoss, EachBatchIsShownWholeAndOnceWhereEachFolderReachesTheDiskAlone) {
   gateway_.inbox = {{"a", "one"}, {"b", "two"}};
   const InboxFolders inbox = InboxFolders::of_hot_folders(root_.path(), "peer");
   const auto import_all = [&] {
@@ -114,7 +114,7 @@ TEST_F(PowerLoss, AlsoWhereEachFolderReachesTheDiskAlone) {
   }
 }
 
-TEST_F(PowerLoss, AndThereASentFileIsInNoOtherFolder) {
+TEST_F(PowerLoss, ASentFileIsInNoOtherFolderWhereEachFolderReachesTheDiskAlone) {
   gateway_.receipted = 99;
   drop("a", "one");
   uint64_t is_sent = 0;

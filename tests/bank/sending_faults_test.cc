@@ -96,7 +96,7 @@ TEST_F(SendingFaults, AFileThatCannotBeMovedHoldsBackNoOther) {
   EXPECT_THAT(in("reasons").at("stuck.waiting.txt"), HasSubstr("cannot move"));
 }
 
-TEST_F(SendingFaults, NorDoesOneThatCanNoLongerBeRead) {
+TEST_F(SendingFaults, AFileThatCanNoLongerBeReadHoldsBackNoOther) {
   drop("a", "a");
   drop("b", "b");
   ASSERT_TRUE(folder_->take_files({}));
@@ -118,7 +118,7 @@ TEST_F(SendingFaults, AFileKeepsItsPlaceThoughAKillCameJustAfterItsChecksumWasTa
   EXPECT_THAT(in("reasons"), IsEmpty());
 }
 
-TEST_F(SendingFaults, OrThoughItsVolumeWentJustThen) {
+TEST_F(SendingFaults, AFileKeepsItsPlaceThoughItsVolumeWentJustAfterItsChecksumWasTaken) {
   for (const char* name : {"a", "b"}) drop(name, name);
   fs::rename(at("outbox/peer/a.sha256"), at(".relaymesh/to/peer/000000000001#a"));
   fs::rename(root_.path(), elsewhere_.path() / "volume");
@@ -156,7 +156,7 @@ TEST_F(SendingFaults, AFileThatAnEarlierReleaseTookIsNotSentIfItWasWrittenSince)
   EXPECT_THAT(in("reasons"), ElementsAre(Pair("rewritten.txt", HasSubstr("written to after it was taken"))));
 }
 
-TEST_F(SendingFaults, NorIsOneWhileItsChecksumCannotBeRead) {
+TEST_F(SendingFaults, ATakenFileIsNotSentWhileItsChecksumCannotBeRead) {
   queue_up({"a"});
   std::ofstream(at("sending/peer/000000000001-a")) << "half";
   fs::permissions(at(".relaymesh/to/peer/000000000001#a"), fs::perms::none);
@@ -216,7 +216,7 @@ TEST_F(SendingFaults, AFileThatIsWrittenAfterItWasTakenIsNotSent) {
   EXPECT_THAT(in("reasons").at("b.txt"), HasSubstr("written to after it was taken"));
 }
 
-TEST_F(SendingFaults, ButACopyOfItIs) {
+TEST_F(SendingFaults, AnUnchangedCopyOfATakenFileIsSent) {
   queue_up({"a"});
   fs::rename(at("sending"), elsewhere_.path() / "sending");
   fs::copy(elsewhere_.path() / "sending", at("sending"), fs::copy_options::recursive);
@@ -249,7 +249,7 @@ TEST_F(SendingFaults, NoReceiptIsOverwrittenAfterARollback) {
   EXPECT_THAT(in("receipts"), ElementsAre(Pair("000000000001-pay.json", first), Key("000000000001-pay.json.2")));
 }
 
-TEST_F(SendingFaults, NorIsOneFiledTwiceAfterAKill) {
+TEST_F(SendingFaults, AFileIsNotFiledTwiceAfterAKill) {
   drop("pay", "100");
   ASSERT_TRUE(step());
   fs::rename(at("sent/peer/pay"), at("sending/peer/000000000001-pay"));
@@ -376,9 +376,9 @@ TEST_F(DiskLostAfterAFork, NoFileIsSentWhosePlaceAnotherBatchHasTaken) {
   EXPECT_EQ(gateway_.outbox.back().id, "b");
 }
 
-TEST_F(DiskLostAfterAFork, NorOneThatFollowedABatchWhichWasLost) { expect_held({}, {{"a", "a"}, {"b", "b"}}); }
+TEST_F(DiskLostAfterAFork, NoFileIsSentThatFollowedABatchWhichWasLost) { expect_held({}, {{"a", "a"}, {"b", "b"}}); }
 
-TEST_F(DiskLostAfterAFork, NorOneWhoseLossANewFileIsTheFirstToMeet) {
+TEST_F(DiskLostAfterAFork, NoFileIsSentWhoseLossANewFileIsTheFirstToMeet) {
   // Just after it has said that "a" is still pending.
   gateway_.tamper = [this](const io::HttpRequest&, io::HttpResponse&) { gateway_.outbox.clear(); };
   drop("c", "c");
@@ -393,13 +393,15 @@ TEST_F(DiskLostAfterAFork, NorOneWhoseLossANewFileIsTheFirstToMeet) {
   EXPECT_EQ(gateway_.outbox, (Batches{{"c", "c"}}));
 }
 
-TEST_F(DiskLostAfterAFork, NorOneBehindAFileThatWasResent) { expect_held({{"other", ""}, {"a", "a"}}, {{"b", "b"}}); }
+TEST_F(DiskLostAfterAFork, NoFileIsSentThatIsBehindAFileThatWasResent) {
+  expect_held({{"other", ""}, {"a", "a"}}, {{"b", "b"}});
+}
 
-TEST_F(DiskLostAfterAFork, NorOneOfWhoseForkNeitherDiskHasAnySign) {
+TEST_F(DiskLostAfterAFork, NoFileIsSentOfWhoseForkNeitherDiskHasAnySign) {
   expect_held({{"filed", "filed"}, {"a", "a"}}, {{"b", "b"}});
 }
 
-TEST_F(DiskLostAfterAFork, ButWithNoForkTheyAreSentAgain) {
+TEST_F(DiskLostAfterAFork, LostFilesAreSentAgainIfThePeersEpochShowsNoFork) {
   gateway_.peer_epoch = "first";
   const Batches all = gateway_.outbox;
   gateway_.outbox.resize(2);
@@ -550,7 +552,7 @@ TEST_F(MapFromScratch, AFileDoesNotGoToANewcomerThoughTheKeysWereTidiedAway) {
   EXPECT_EQ(gateway_.outbox, (Batches{{"pay", "100"}}));
 }
 
-TEST_F(MapFromScratch, NorThoughItsFolderWasCopiedWithoutThem) {
+TEST_F(MapFromScratch, AFileDoesNotGoToANewcomerThoughItsFolderWasCopiedWithoutTheKeys) {
   list_key('a');
   drop("pay", "100");
   list_key('b');
@@ -567,7 +569,7 @@ TEST_F(MapFromScratch, NorThoughItsFolderWasCopiedWithoutThem) {
   EXPECT_THAT(in("reasons").at("pay.waiting.txt"), HasSubstr("relaymesh files release"));
 }
 
-TEST_F(MapFromScratch, NorOneThatCameWhileTheFoldersWereStoppedAndHadNoKeys) {
+TEST_F(MapFromScratch, AFileThatCameWhileFoldersWithNoKeysWereStoppedDoesNotGoToANewcomer) {
   fs::remove_all(at(".relaymesh"));
   drop("pay", "100");
   restart();
@@ -650,14 +652,14 @@ TEST_F(AnswerLost, TheSameEpochVouchesForTheFileThoughAnotherProgramSends) {
   EXPECT_THAT(in("sent"), ElementsAre(Key("a"), Key("b")));
 }
 
-TEST_F(AnswerLost, SoDoesThePeers) {
+TEST_F(AnswerLost, ThePeersSameEpochVouchesForTheFileThoughAnotherProgramSends) {
   gateway_.epoch = "second";
   gateway_.outbox.push_back({"other", ""});
   ASSERT_TRUE(step());
   EXPECT_THAT(in("sent"), ElementsAre(Key("a"), Key("b")));
 }
 
-TEST_F(AnswerLost, ButNotASnapshotFromBeforeTheTryIfAForkHasDroppedTheFile) {
+TEST_F(AnswerLost, ASnapshotFromBeforeTheTryDoesNotVouchForAFileThatAForkDropped) {
   // The try was accepted and then dropped. The snapshot has neither.
   end_both_epochs();
   gateway_.outbox.push_back({"other", ""});
@@ -667,7 +669,7 @@ TEST_F(AnswerLost, ButNotASnapshotFromBeforeTheTryIfAForkHasDroppedTheFile) {
   EXPECT_THAT(in("reasons").at("b.txt"), HasSubstr("may have dropped it"));
 }
 
-TEST_F(AnswerLost, NorIfNoOtherBatchTookItsPlace) {
+TEST_F(AnswerLost, TheFileIsHeldOnceBothEpochsEndThoughNoOtherBatchTookItsPlace) {
   end_both_epochs();
   restart();
   ASSERT_TRUE(step());
@@ -682,7 +684,7 @@ TEST_F(AnswerLost, ALossOfPowerUnderTheUploadHoldsNothing) {
   EXPECT_THAT(in("sent"), ElementsAre(Key("a"), Key("b")));
 }
 
-TEST_F(AnswerLost, ItWaitsInItsPlaceUntilANewGatewayHasHeardThePeer) {
+TEST_F(AnswerLost, TheFileWaitsInItsPlaceUntilANewGatewayHasHeardThePeer) {
   gateway_.epoch = "second";
   gateway_.peer_epoch.clear();
   drop("c", "c");
@@ -698,7 +700,7 @@ TEST_F(AnswerLost, ItWaitsInItsPlaceUntilANewGatewayHasHeardThePeer) {
   EXPECT_EQ(gateway_.outbox, (Batches{{"a", "a"}, {"b", "b"}, {"c", "c"}}));
 }
 
-TEST_F(AnswerLost, AndIsHeldIfThatPeerHasRestartedToo) {
+TEST_F(AnswerLost, TheFileIsHeldIfTheGatewayAndItsPeerHaveBothRestarted) {
   gateway_.epoch = "second";
   gateway_.peer_epoch.clear();
   std::ignore = step();
@@ -752,7 +754,7 @@ TEST_F(AnswerLost, AFileThatIsPutBackWaitsThroughARefusalThoughALaterOneHasItsId
   EXPECT_EQ(gateway_.outbox, (Batches{{"a", "a"}, {"b", "b"}, {"c", "c"}}));
 }
 
-TEST_F(AnswerLost, OrThoughAnEarlierOneAwaitsItsReceipt) {
+TEST_F(AnswerLost, AFileThatIsPutBackWaitsThroughARefusalThoughAnEarlierOneAwaitsItsReceipt) {
   gateway_.receipted = 0;
   end_both_epochs();
   std::ignore = step();
@@ -789,7 +791,7 @@ TEST_F(SendingFaults, AFileThatAnOldBackupHasAsUntriedIsHeldIfItsIdMayBeForgotte
   EXPECT_EQ(gateway_.outbox.size(), 3);
 }
 
-TEST_F(SendingFaults, SoIsAnOldOneInABackupOfFoldersThatNotedNoTime) {
+TEST_F(SendingFaults, AnOldFileInABackupOfFoldersThatNotedNoTimeIsHeld) {
   gateway_.outbox = {{"a", "a"}};
   gateway_.forgotten = 1;
   drop("a", "a");
@@ -803,7 +805,7 @@ TEST_F(SendingFaults, SoIsAnOldOneInABackupOfFoldersThatNotedNoTime) {
   EXPECT_THAT(in("reasons")["a.txt"], HasSubstr("may have been sent already"));
 }
 
-TEST_F(SendingFaults, ButNotOneThatIsYoungerThanTheIdsThatOtherProgramsHaveUsed) {
+TEST_F(SendingFaults, AnUntriedFileThatIsYoungerThanTheForgottenIdsOfOtherProgramsIsSent) {
   gateway_.outbox = {{"last month's", ""}, {"today's", ""}};
   gateway_.forgotten = 1;
   drop("a", "a");
@@ -913,7 +915,7 @@ TEST_F(AnswerLost, WithNeitherItIsHeldThoughAnEarlierFileIsFiledFirst) {
   EXPECT_THAT(in("sent"), ElementsAre(Key("a"), Key("c")));
 }
 
-TEST_F(AnswerLost, ButNotOnceItsOwnEpochHasRefusedIt) {
+TEST_F(AnswerLost, TheFileIsNotHeldOnceItsOwnEpochHasRefusedIt) {
   gateway_.refusals["b"] = {422, "infeasible"};
   ASSERT_FALSE(step());
   gateway_.refusals.clear();

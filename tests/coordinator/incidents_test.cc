@@ -59,7 +59,7 @@ TEST_F(IncidentsTest, EvidenceStaysWithTheCarrierOfItsTime) {
   EXPECT_EQ(evidence("Oak"), "refused");
 }
 
-TEST_F(IncidentsTest, SoDoesTheDashboardsHistory) {
+TEST_F(IncidentsTest, TheDashboardsHistoryStaysWithTheCarrierOfItsTime) {
   EXPECT_THAT(text("/v1/nodes/oak-1"), HasSubstr(R"("history":{"relay":"oak-1","carrier":"oak")"));
   service.reset();
   start();

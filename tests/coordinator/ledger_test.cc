@@ -228,7 +228,7 @@ TEST_F(CoordinatorTest, AShortIdleRunLongAfterTheLastPageHasItsOwn) {
   EXPECT_EQ(pages_on_disk(east)[1].place.end, node::PageEnd::kClosed);
 }
 
-TEST_F(CoordinatorTest, AndSoHasAMembersSoonAfterItSinceTheOthersMayHaveHeardIt) {
+TEST_F(CoordinatorTest, AMembersIdleRunSoonAfterTheLastPageHasAPageOfItsOwn) {
   const auto membership = node::Membership::open(loop, east, network::NodeKind::kSite).value();
   for (const uint64_t boot : {1, 2})
     node::GatewayLedger(loop, *membership, 2).record(*membership->map(), {}, {}, {}, {{2, boot}});

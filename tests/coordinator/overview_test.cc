@@ -155,7 +155,7 @@ TEST_F(OverviewTest, AFullInboxBlocksHoweverMuchIsSubmitted) {
   EXPECT_EQ(cause().code, "inbox_full");
 }
 
-TEST_F(OverviewTest, SoDoesAFullSpoolThoughNothingIsPending) {
+TEST_F(OverviewTest, AFullSpoolBlocksThoughNothingIsPending) {
   run(20s, 1000);
   session.spool_is_full = true;
   run(2s);
@@ -180,7 +180,7 @@ TEST_F(OverviewTest, ADeadlineStaysMissedUntilItsBacklogClears) {
   EXPECT_EQ(look(24h - 14s).outlook, Outlook::kOnCourse);
 }
 
-TEST_F(OverviewTest, AlsoOnceARestartedGatewayHasSomeOfItsReceipts) {
+TEST_F(OverviewTest, ADeadlineStaysMissedOnceARestartedGatewayHasOnlySomeOfItsReceipts) {
   run(2s);
   session.backlog = {.to = kWest, .pending_batches = 3, .pending_bytes = 300};
   run(20s, 100);
@@ -193,7 +193,7 @@ TEST_F(OverviewTest, AlsoOnceARestartedGatewayHasSomeOfItsReceipts) {
   EXPECT_EQ(look(24h - 14s).outlook, Outlook::kOnCourse);
 }
 
-TEST_F(OverviewTest, AndNoOtherChannelsReceiptsStandInForThem) {
+TEST_F(OverviewTest, NoOtherChannelsReceiptsClearAMissedDeadline) {
   run(2s);
   session.backlog = {.to = kWest, .pending_batches = 1, .pending_bytes = 100};
   session.pending = {{"bulk", 0, 1}};
@@ -205,7 +205,7 @@ TEST_F(OverviewTest, AndNoOtherChannelsReceiptsStandInForThem) {
   EXPECT_EQ(look(24h - 12s).outlook, Outlook::kMissed);
 }
 
-TEST_F(OverviewTest, NorDoesARestartOfBothClearIt) {
+TEST_F(OverviewTest, ARestartOfGatewayAndCoordinatorDoesNotClearAMissedDeadline) {
   run(2s);
   session.backlog = {.to = kWest, .pending_batches = 1, .pending_bytes = 10'000};
   run(20s, 100);
@@ -220,7 +220,7 @@ TEST_F(OverviewTest, NorDoesARestartOfBothClearIt) {
   EXPECT_EQ(look(24h - 16s).outlook, Outlook::kOnCourse);
 }
 
-TEST_F(OverviewTest, NorDoesTheUpgradeOfAGatewayThatNamedNoChannels) {
+TEST_F(OverviewTest, TheUpgradeOfAGatewayThatNamedNoChannelsDoesNotClearAMissedDeadline) {
   run(2s);
   session.backlog = {.to = kWest, .pending_batches = 1, .pending_bytes = 100, .receipted_seq = 7};
   run(20s, 100);
@@ -234,7 +234,7 @@ TEST_F(OverviewTest, NorDoesTheUpgradeOfAGatewayThatNamedNoChannels) {
   EXPECT_EQ(look(24h - 14s).outlook, Outlook::kOnCourse);
 }
 
-TEST_F(OverviewTest, NorANewOwnerThatNamesNone) {
+TEST_F(OverviewTest, ANewOwnerThatNamesNoChannelsDoesNotClearAMissedDeadline) {
   run(2s);
   session.backlog = {.to = kWest, .pending_batches = 1, .pending_bytes = 100};
   session.pending = {{"", 0, 1}};
@@ -355,7 +355,7 @@ TEST_F(OverviewTest, AHoldThatARestartedGatewayNeverConfirmsLapses) {
   }
 }
 
-TEST_F(OverviewTest, ButOneThatMovesAfterTheRestartIsSoonUnblocked) {
+TEST_F(OverviewTest, AHeldChannelThatMovesAfterARestartIsSoonUnblocked) {
   for (const bool inbox_is_full : {false, true}) {
     session.backlog = {.to = kWest, .pending_batches = 1, .pending_bytes = 100'000'000};
     session.pending = {{.channel = "cards", .count = 1, .is_held = true}};
@@ -523,7 +523,7 @@ TEST_F(OverviewTest, APlanSurvivesNothingWithoutItsGateways) {
   EXPECT_THAT(page(), HasSubstr(R"("survives":0,"delivers":false)"));
 }
 
-TEST_F(OverviewTest, NorIsItProtectedOnceItsGatewayIsDownAndHasMissedAReport) {
+TEST_F(OverviewTest, ASessionIsNotProtectedOnceItsGatewayIsDownAndHasMissedAReport) {
   run(4s);
   now += 5s;
   for (const NodeId relay : {kOak, kElm}) report(relay, {.links = {{kEast, false}}});
@@ -563,7 +563,7 @@ TEST_F(OverviewTest, NeighboursThatDieTogetherDoNotVouchForEachOther) {
   EXPECT_THAT(relay_states(), ElementsAre(kDown, kUnknown, kDown));
 }
 
-TEST_F(OverviewTest, ButOneNeighbourCannotMakeARelayThatReportsSeemDown) {
+TEST_F(OverviewTest, OneNeighbourCannotMakeARelayThatReportsSeemDown) {
   using enum NodeState;
   make_a_line();
   for (int second = 1; second < 60; ++second) {
@@ -707,7 +707,7 @@ TEST_F(OverviewTest, AGroupThatHasStoppedBlocksTheCloseOnceItsOwnerMissesAReport
   }
 }
 
-TEST_F(OverviewTest, ButNotASessionThatAMemberStillServes) {
+TEST_F(OverviewTest, ASessionThatAMemberStillServesDoesNotBlockTheClose) {
   run_members({1, 2, 3}, {1, 2, 3}, 1);
   report(kEast, {.group = {2, {1, 2, 3}, 1, 0, {1, 2}, 2}});
   EXPECT_EQ(look().outlook, Outlook::kOnCourse);
@@ -749,7 +749,7 @@ TEST_F(OverviewTest, AMemberThatOwnsASessionAgainAddsOnlyWhatIsNew) {
   EXPECT_EQ(look().costs.gb, 0) << "a total of unknown age is not recent";
 }
 
-TEST_F(OverviewTest, NorDoesASessionThatReturnsToTheMap) {
+TEST_F(OverviewTest, ASessionThatReturnsToTheMapAddsOnlyItsNewCosts) {
   for (const double dollars : {0, 20, 0, 0, 21}) {
     now += 100ms;
     session.dollars = dollars;

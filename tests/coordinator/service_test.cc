@@ -206,7 +206,7 @@ TEST_F(CoordinatorTest, OneThatWasDownFetchesTheMapsAndAccusationsOfThatTime) {
   EXPECT_FALSE(exists(node::archived_map_path(late, 4)));
 }
 
-TEST_F(CoordinatorTest, AndTheTrueOnesInPlaceOfAThiefs) {
+TEST_F(CoordinatorTest, OneThatWasDownFetchesTheTrueMapsInPlaceOfAThiefs) {
   start();
   for (const uint64_t version : {2, 3, 4}) ASSERT_TRUE(publish(sign(map(version))));
   Settings late = settings;

@@ -223,7 +223,7 @@ TEST_F(Archive, DamagedNamesAreNeverTakenForUnknownOnes) {
   EXPECT_THAT(custody::check_store(*alpha.disk.mount()).error().message, HasSubstr("damaged"));
 }
 
-TEST_F(Archive, NorAreTheyComparedOrSentToThePeer) {
+TEST_F(Archive, DamagedNamesAreNeitherComparedNorSentToThePeer) {
   send("early", 100);
   time.run_for(5s);
   const std::array early{alpha.disk.snapshot(), beta.disk.snapshot()};

@@ -28,7 +28,7 @@ TEST_F(Briefed, AnOutboxGoesOnSpooling) {
   EXPECT_THAT(inbox(), ::testing::ElementsAre("old", "first", "second"));
 }
 
-TEST_F(Briefed, AndStillRefusesWhatItsPeerCouldNeverTake) {
+TEST_F(Briefed, AnOutboxStillRefusesWhatItsPeerCouldNeverTake) {
   beta.disk.set_capacity(200 << 20);
   time.run_for(5s);
   connect();
@@ -46,7 +46,7 @@ TEST_F(Briefed, AnInboxGoesOnAnswering) {
   }
 }
 
-TEST_F(Briefed, NeitherDoesIfItsForerunnerHadNotCaughtUp) {
+TEST_F(Briefed, NoInboxOrOutboxAnswersIfItsForerunnerHadNotCaughtUp) {
   put_all({"old"});
   for (Bank* bank : {&alpha, &beta}) {
     restart(*bank);

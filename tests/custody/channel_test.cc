@@ -74,7 +74,7 @@ TEST_F(Channels, AnOldDiskThatARevokedKeyLeavesForkedHoldsWhatWasCollected) {
   EXPECT_EQ(beta->inbox_stats(kAlpha).awaited_seq, 0);
 }
 
-TEST_F(Channels, AndIsForkedUntilTheyAreCollectedAgain) {
+TEST_F(Channels, AnOldDiskWithARevokedKeyIsForkedUntilItsBatchesAreCollectedAgain) {
   put_all({"a"});
   const SimulatedDisk::Image old = beta.disk.snapshot();
   ASSERT_TRUE(collect(1));

@@ -48,14 +48,14 @@ TEST_P(Clone, ADenialStandsOnlyIfThePeerAnswersAfterIt) {
   EXPECT_TRUE(confirm());
 }
 
-TEST_P(Clone, NorDoesItIfThePeerComesBackWithMore) {
+TEST_P(Clone, ADenialDoesNotStandIfThePeerComesBackWithMore) {
   deliver_by_clone();
   start_confirmation();
   connect(0s);
   EXPECT_THAT(await_confirmation(), IsRefused(Code::kCatchingUp));
 }
 
-TEST_P(Clone, ItOutlastsANewChannelAndALostStatus) {
+TEST_P(Clone, ARequestForConfirmationOutlastsANewChannelAndALostStatus) {
   put_all({"a"});
   start_confirmation();
   connect(0s);

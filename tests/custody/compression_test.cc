@@ -94,7 +94,7 @@ TEST_F(CompressedStream, OtherBatchesTakeNoMoreThanWithNoCompression) {
   EXPECT_EQ(channel->stream_bytes, plain.channel->stream_bytes);
 }
 
-TEST_F(CompressedStream, ItUsesTheMostThatBothBanksAllow) {
+TEST_F(CompressedStream, UsesTheMostCompressionThatBothBanksAllow) {
   const std::string xml = lab::sample_xml(1, 50'000);
   const std::string text(50'000, 'x');
   for (const Compression wanted : {Compression::kNone, Compression::kMarkup, Compression::kFull}) {

@@ -338,7 +338,7 @@ TEST_F(Damage, ASenderThatStartsMeanwhileStillTakesBatches) {
   EXPECT_THAT(receipt("later"), HasReceipt(3));
 }
 
-TEST_F(Damage, NorDoesItGiveAWipedSenderTheOldOne) {
+TEST_F(Damage, AReceiverThatLostABatchDoesNotGiveAWipedSenderItsOldReceipt) {
   alpha.options = beta.options = {.retention = 1s, .name_retention = 1s};
   restart(alpha);
   restart(beta);
@@ -518,20 +518,20 @@ TEST_F(Damage, SoundBatchesAreSalvagedWhicheverOtherFileOrPageOfNamesIsDamaged) 
   EXPECT_EQ(losses, 29);
 }
 
-TEST_F(Damage, AndSoAreThoseWhoseWholeFileOfNamesIsLost) {
+TEST_F(Damage, SoundBatchesAreSalvagedThoughTheirWholeFileOfNamesIsLost) {
   put_all(numbered("batch-", 30));
   time.run_for(5s);
   EXPECT_EQ(count_salvaged_without_the_file_of_names(), 30);
 }
 
-TEST_F(Damage, EvenIfTheyWereArchivedOnlyOnceAsByAnEarlierRelease) {
+TEST_F(Damage, BatchesAreSalvagedWithoutTheirFileOfNamesThoughAnEarlierReleaseArchivedThemOnce) {
   archive_only_once(numbered("batch-", 30));
   restart(alpha);
   time.run_for(2s);
   EXPECT_EQ(count_salvaged_without_the_file_of_names(), 30);
 }
 
-TEST_F(Damage, OrIfTheirSecondCopyWasLostEarlier) {
+TEST_F(Damage, BatchesAreSalvagedWithoutTheirFileOfNamesThoughItsSecondCopyWasLostEarlier) {
   put_all(numbered("batch-", 30));
   time.run_for(5s);
   kill(alpha);
@@ -735,7 +735,7 @@ TEST_P(RottenSpool, ABackupFromBeforeTheForkSendsNothingUnaskedThatItDropped) {
   }
 }
 
-TEST_P(RottenSpool, NorDoesASnapshotFromWhileTheForkWasOpen) {
+TEST_P(RottenSpool, ASnapshotFromWhileTheForkWasOpenSendsNothingThatItDropped) {
   channel.reset();
   for (const char* id : {"a", "b"}) ASSERT_THAT(put(id, 0s), IsNotYet());
   meet_damage_in("a");
@@ -747,7 +747,7 @@ TEST_P(RottenSpool, NorDoesASnapshotFromWhileTheForkWasOpen) {
   EXPECT_THAT(inbox(), ElementsAre("a")) << "a dropped batch arrived";
 }
 
-TEST_P(RottenSpool, NorIfBothGatewaysFailAsSoonAsItIsResolved) {
+TEST_P(RottenSpool, ASnapshotSendsNothingDroppedIfBothGatewaysFailAsSoonAsTheForkIsResolved) {
   spool_and_meet_damage_in("a");
   const SimulatedDisk::Image snapshot = alpha.disk.snapshot();
   ASSERT_TRUE(resolve({}));
@@ -759,7 +759,7 @@ TEST_P(RottenSpool, NorIfBothGatewaysFailAsSoonAsItIsResolved) {
   EXPECT_THAT(inbox(), ElementsAre());
 }
 
-TEST_P(RottenSpool, NorDoesASnapshotFromWhileItWasBeingResolved) {
+TEST_P(RottenSpool, ASnapshotFromWhileTheForkWasBeingResolvedSendsNothingThatItDropped) {
   spool_and_meet_damage_in("a");
   SimulatedDisk::Image snapshot;
   time.schedule(time.now() + FakeChannel::kDelay, [&] { snapshot = alpha.disk.snapshot(); });
@@ -771,7 +771,7 @@ TEST_P(RottenSpool, NorDoesASnapshotFromWhileItWasBeingResolved) {
   EXPECT_EQ(fork().in_doubt.size(), 1);
 }
 
-TEST_P(RottenSpool, NorIsADroppedBatchSentForHavingHadAReceipt) {
+TEST_P(RottenSpool, ADroppedBatchIsNotSentForHavingHadAReceipt) {
   send_all_and_lose_the_inbox();
   const SimulatedDisk::Image backup = alpha.disk.snapshot();
   meet_damage_in("a1");
@@ -818,7 +818,7 @@ TEST_P(RottenSpool, ASoundBackupEndsAForkThatNobodyHasResolved) {
   EXPECT_THAT(inbox(), ElementsAre("a", "b"));
 }
 
-TEST_P(RottenSpool, ButItDoesNotForkIfAllWereDelivered) {
+TEST_P(RottenSpool, ABackupFromBeforeTheForkDoesNotForkIfAllItsBatchesWereDelivered) {
   channel.reset();
   ASSERT_THAT(put("a", 0s), IsNotYet());
   const SimulatedDisk::Image backup = alpha.disk.snapshot();

@@ -250,7 +250,7 @@ TEST_F(DiskFailure, AGatewayStartsOnAFullDiskAndItsBankCanMakeRoom) {
 }
 
 /// A simulated disk holds nothing aside, like one whose 60 MiB another program has taken too.
-TEST_F(DiskFailure, NorNeedItBeRestartedForThatIfAWriteWasUnderWay) {
+TEST_F(DiskFailure, ABankCanMakeRoomOnAFullDiskWithNoRestartThoughAWriteWasUnderWay) {
   put_all({"a"});
   beta.disk.set_capacity(beta.disk.used_bytes());
   ASSERT_THAT(put_sized("b", 100'000, 5s), IsNotYet());
@@ -293,7 +293,7 @@ TEST_F(DiskFailure, ALongRefillWaitsForRoomAndDoesNotStopTheStore) {
   }
 }
 
-TEST_F(DiskFailure, SoDoTheNamesThatAnOldSenderLearns) {
+TEST_F(DiskFailure, TheNamesThatAnOldSenderLearnsWaitForRoomAndDoNotStopTheStore) {
   put_all({"first"});
   const SimulatedDisk::Image early = alpha.disk.snapshot();
   const std::vector<std::string> ids = numbered(std::string(240, 'n'), 5000);

@@ -36,7 +36,7 @@ TEST_F(Fence, AReceiverTakesNothingFromAnEarlierEraEvenAfterItsRestart) {
   EXPECT_THAT(inbox(), ElementsAre("a", "b"));
 }
 
-TEST_F(Fence, NorDoesASenderGiveItAnything) {
+TEST_F(Fence, ASenderGivesNothingToAReceiverFromAnEarlierEra) {
   speak_as(beta, kTakenOver);
   put_all({"a"});
   speak_as(beta, kFounded);
@@ -57,7 +57,7 @@ TEST_F(Fence, AMemberThatIsTooOldToShowAnEraIsRefusedToo) {
   EXPECT_THAT(put("b", 10s), IsNotYet());
 }
 
-TEST_F(Fence, EvenWhileItsBankChangesKeys) {
+TEST_F(Fence, ASendingMemberThatShowsNoEraIsRefusedWhileItsBankChangesKeys) {
   speak_as(alpha, kTakenOver);
   put_all({"a"});
   add_key(alpha);
@@ -69,7 +69,7 @@ TEST_F(Fence, EvenWhileItsBankChangesKeys) {
   EXPECT_THAT(put("b"), HasReceipt(2));
 }
 
-TEST_F(Fence, OrIfItReceivesOrHasAKeyThatTheOthersHaveUsedSince) {
+TEST_F(Fence, AReceivingMemberThatShowsNoEraIsRefusedThoughTheOthersHaveUsedItsKeySince) {
   speak_as(beta, kTakenOver);
   add_key(beta);
   beta.key_generation = 1;

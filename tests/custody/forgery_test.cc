@@ -284,7 +284,7 @@ TEST_F(ForgingReceiver, CannotGiveAWipedSenderOtherNames) {
   EXPECT_EQ(alpha->outbox_stats(kBeta).last_seq, 0);
 }
 
-TEST_F(ForgingReceiver, NorOldHeadsThatWouldSpoilItsReceipts) {
+TEST_F(ForgingReceiver, CannotGiveAWipedSenderOldHeadsThatWouldSpoilItsReceipts) {
   const auto by = [this](uint64_t seq, NodeId receiver, NodeId sender) {
     return SignedHead{seq, sign(StatementKind::kStored, truth.head(seq), receiver),
                       sign(StatementKind::kSent, truth.head(seq), sender)};

@@ -40,21 +40,21 @@ TEST_F(LastingReceipt, OutlivesTheSendersProcessAndTheReceiversDisk) {
   EXPECT_THAT(receipt("a", 0s), HasReceipt(1));
 }
 
-TEST_F(LastingReceipt, SoDoesOneThatOnlyAListShowed) {
+TEST_F(LastingReceipt, OutlivesACrashAndTheReceiversDiskThoughOnlyAListShowedIt) {
   ASSERT_THAT(put("a", 0s), IsNotYet());
   ASSERT_TRUE(time.run_until([&] { return alpha->find_sent(kBeta, "a")->state != State::kPending; }, 1min));
   lose_power_and_receiver();
   EXPECT_EQ(alpha->find_sent(kBeta, "a")->state, State::kReceipted);
 }
 
-TEST_F(LastingReceipt, SoDoesOneThatOnlyTheStatusCounted) {
+TEST_F(LastingReceipt, OutlivesACrashAndTheReceiversDiskThoughOnlyTheStatusCountedIt) {
   ASSERT_THAT(put("a", 0s), IsNotYet());
   ASSERT_TRUE(time.run_until([&] { return alpha->outbox_stats(kBeta).receipted_seq == 1; }, 1min));
   lose_power_and_receiver();
   EXPECT_EQ(alpha->outbox_stats(kBeta).receipted_seq, 1);
 }
 
-TEST_F(LastingReceipt, NorDoesTheStatusCountABatchAsAcceptedBeforeItIsSynced) {
+TEST_F(LastingReceipt, TheStatusCountsNoBatchAsAcceptedBeforeItIsSynced) {
   channel.reset();
   start_put({.id = "a"}, content("a"), 0s, [](const Answer&) {});
   ASSERT_TRUE(time.run_until([&] { return alpha->outbox_stats(kBeta).last_seq == 1; }, 1min));

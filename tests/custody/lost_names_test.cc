@@ -75,7 +75,7 @@ TEST_P(LostNames, ThatThePeerLosesTooArePassedByNoBatch) {
   EXPECT_THAT(put("next"), IsRefused(Code::kForked));
 }
 
-TEST_P(LostNames, NorAreThoseThatWereNeverDelivered) {
+TEST_P(LostNames, OfBatchesThatWereNeverDeliveredArePassedByNoBatch) {
   for (const std::string& id : numbered("b", 300)) ASSERT_THAT(put(id, 0s), IsNotYet());
   time.run_for(1min);
   ASSERT_NO_FATAL_FAILURE(lose_names_and_take_over(alpha, lost_seq == 0 ? 0 : 450));

@@ -81,7 +81,7 @@ TEST_F(MapChange, AClosingSessionDeliversWhatItHasAndTakesNothingNew) {
   EXPECT_THAT(inbox(), ElementsAre("stored", "pending"));
 }
 
-TEST_F(MapChange, NorDoesItRefuseADeliveredBatchThatAnEmptyDiskDoesNotKnow) {
+TEST_F(MapChange, AClosingSessionDoesNotRefuseADeliveredBatchThatAnEmptyDiskDoesNotKnow) {
   set_sessions({{.from = kAlpha, .to = kBeta, .closing = true}});
   restart(alpha, {});
   EXPECT_THAT(put("stored", 0s), IsRefused(Code::kCatchingUp));

@@ -99,7 +99,7 @@ TEST_F(OldDisk, AWipedSenderLearnsThoseThatItsPeerHadNoRoomFor) {
   EXPECT_THAT(put("pay1"), HasReceipt(1));
 }
 
-TEST_F(OldDisk, NorDoesAShortVaultLetThemGoBeforeTheSenderWould) {
+TEST_F(OldDisk, AReceiversShortVaultLetsNoNameGoBeforeTheSenderWould) {
   use({}, {.retention = 1s, .name_retention = 1s, .receipt_retention = 2s, .max_names = 5});
   for (const std::string& id : numbered("pay", 10)) deliver_and_collect({id});
   restart(alpha, {});
@@ -107,7 +107,7 @@ TEST_F(OldDisk, NorDoesAShortVaultLetThemGoBeforeTheSenderWould) {
   EXPECT_THAT(put("pay1"), HasReceipt(1));
 }
 
-TEST_F(OldDisk, NorDoAnOldDisksPendingBatchesPushOutNames) {
+TEST_F(OldDisk, PendingBatchesOnAnOldDiskPushOutNoNames) {
   use({.max_names = 20}, {});
   channel.reset();
   for (const std::string& id : numbered("stranded", 5)) ASSERT_THAT(put(id, 0s), IsNotYet());
@@ -120,7 +120,7 @@ TEST_F(OldDisk, NorDoAnOldDisksPendingBatchesPushOutNames) {
   EXPECT_THAT(put("pay1"), HasReceipt(1));
 }
 
-TEST_F(OldDisk, NorDoesARefillDropThoseThatItHasNoRoomFor) {
+TEST_F(OldDisk, ARefillDropsNoNamesThatTheReceiverHasNoRoomFor) {
   use({}, {.max_names = 5});
   for (const std::string& id : numbered("pay", 10)) deliver_and_collect({id});
   restart(beta, {});
@@ -143,7 +143,7 @@ TEST_F(OldDisk, ARefillAndThenAWipeReviveNoName) {
   EXPECT_THAT(put("rent"), HasReceipt(3));
 }
 
-TEST_F(OldDisk, NorDoesAStopOfTheReceiverAndEachNameLastsItsTime) {
+TEST_F(OldDisk, AStopOfTheReceiverRevivesNoNameAndEachNameLastsItsTime) {
   use({.retention = 1s, .name_retention = 1min}, {.retention = 1s, .name_retention = 1min});
   deliver_and_collect({"forgotten"});
   time.run_for(30s);
@@ -218,7 +218,7 @@ TEST_F(OldDisk, AReceiverFromAnEarlierChainErasesNothing) {
   EXPECT_THAT(inbox(), ElementsAre("a", "b"));
 }
 
-TEST_F(OldDisk, NorDoesOneThatCannotShowWhichChainItHas) {
+TEST_F(OldDisk, AReceiverThatCannotShowWhichChainItHasErasesNothing) {
   use(kBriefWithNoVault, kBriefWithNoVault);
   const SimulatedDisk::Image trial = run_trial(beta);
   put_all({"a", "b"});
@@ -292,7 +292,7 @@ TEST_F(OldDisk, ALongRefillCostsALaterWipedSenderNoName) {
   EXPECT_THAT(put("pay"), HasReceipt(1));
 }
 
-TEST_F(OldDisk, NorDoesOneAtAReceiverWithNoVault) {
+TEST_F(OldDisk, ARefillAtAReceiverWithNoVaultCostsALaterWipedSenderNoName) {
   use({}, {.receipt_retention = 0s});
   deliver_and_collect({"pay"});
   const SimulatedDisk::Image early = backup(beta);
@@ -347,7 +347,7 @@ TEST_F(OldDisk, AForkStopsRetentionAtBothBanksAcrossRestarts) {
   EXPECT_THAT(inbox(), IsEmpty());
 }
 
-TEST_F(OldDisk, NorDoesAMapThatLeavesTheForkedSessionOutLetItAge) {
+TEST_F(OldDisk, AForkedSessionDoesNotAgeWhileTheMapLeavesItOut) {
   use({.retention = 1min, .name_retention = 2min}, {.retention = 1min, .name_retention = 2min});
   make_fork_of_collected_batches();
   channel.reset();
@@ -388,7 +388,7 @@ TEST_F(OldDisk, ANameThatWasUsedAgainIsNotAnsweredForFromAnOldDisk) {
   EXPECT_THAT(beta->find_received(kAlpha, "weekly"), IsRefused(Code::kCatchingUp));
 }
 
-TEST_F(OldDisk, NorFromOneThatWaitsForItsOldBatchesToBeCollected) {
+TEST_F(OldDisk, AReusedNameIsNotAnsweredForWhileOldBatchesWaitToBeCollected) {
   use(kBrief, {});
   put_all({"weekly"});
   const SimulatedDisk::Image early = backup(beta);
@@ -402,7 +402,7 @@ TEST_F(OldDisk, NorFromOneThatWaitsForItsOldBatchesToBeCollected) {
   EXPECT_EQ(beta->find_received(kAlpha, "weekly").value().seq, 4);
 }
 
-TEST_F(OldDisk, NorFromOneThatIsReadOnly) {
+TEST_F(OldDisk, AReusedNameIsNotAnsweredForFromAReadOnlyDisk) {
   use({.retention = 1s, .name_retention = 5s}, {});
   put_all({"weekly", "once"});
   const SimulatedDisk::Image early_sender = backup(alpha);
@@ -588,7 +588,7 @@ TEST_F(OldDisk, ASenderWithUncollectedBatchesGoesOnThoughItsPeerHasNoVault) {
   EXPECT_THAT(put("e"), HasReceipt(5));
 }
 
-TEST_F(OldDisk, SoDoesOneThatWasRestartedAfterItsBackup) {
+TEST_F(OldDisk, ASenderThatWasRestartedAfterItsBackupGoesOnThoughItsPeerHasNoVault) {
   use(kBrief, kBriefWithNoVault);
   put_all({"a"});
   const SimulatedDisk::Image early = backup(alpha);
@@ -614,7 +614,7 @@ TEST_F(OldDisk, InThatForkItGivesNoReceiptForAnIdThatMayHaveBeenUsedSince) {
   EXPECT_THAT(receipt("a", 0s), IsRefused(Code::kForked));
 }
 
-TEST_F(OldDisk, NorThoughItsPendingBatchesOutnumberThePeers) {
+TEST_F(OldDisk, AForkedSenderGivesNoReceiptForAReusedIdThoughItsPendingBatchesOutnumberThePeers) {
   use(kBrief, kBriefWithNoVault);
   put_all({"a"});
   channel.reset();
@@ -640,7 +640,7 @@ TEST_F(OldDisk, AWipedSenderLearnsNoNameThatItHadForgotten) {
   EXPECT_THAT(put("other8"), HasReceipt(9));
 }
 
-TEST_F(OldDisk, NorOneThatItsPeerKeepsForLongerEvenForAMoment) {
+TEST_F(OldDisk, AWipedSenderNeverLearnsAForgottenNameThatItsPeerKeepsForLonger) {
   use({.retention = 1s, .name_retention = 30s}, {});
   deliver_and_collect(numbered("old", 2000));
   time.run_for(1min);
@@ -737,7 +737,7 @@ TEST_F(OldDisk, ABatchThatWasPendingInABackupTakesTheSamePlaceInTheTally) {
 }
 
 /// As when a member closes its store to hand it over.
-TEST_F(OldDisk, SoDoesOneWhoseReceiptWasCountedAndNotYetSynced) {
+TEST_F(OldDisk, ABatchWhoseReceiptWasCountedAndNotYetSyncedKeepsItsPlaceInTheTally) {
   ASSERT_THAT(put("a", 0s), IsNotYet());
   ASSERT_TRUE(time.run_until([&] { return alpha->outbox_stats(kBeta).receipted_bytes > 0; }, 1min));
   const custody::Tally counted = alpha->outbox_stats(kBeta).tally;

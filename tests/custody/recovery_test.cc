@@ -194,7 +194,7 @@ TEST_F(Recovery, PendingBatchesOlderThanTheReceiversNamesAreInDoubt) {
   EXPECT_THAT(put("y"), HasReceipt(6));
 }
 
-TEST_F(Recovery, UnlessTheSameRunWentOnToDeliverThem) {
+TEST_F(Recovery, OldPendingBatchesAreNotInDoubtIfTheSameRunWentOnToDeliverThem) {
   beta.options.receipt_retention = 0s;
   keep_for(alpha, 1s, 1s);
   keep_for(beta, 1s, 1s);

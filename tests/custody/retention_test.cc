@@ -63,7 +63,7 @@ TEST_F(Retention, OneThatIsRaisedClaimsNoNameThatHasAlreadyGone) {
   EXPECT_EQ(alpha->outbox_stats(kBeta).names_kept_for, 1000s);
 }
 
-TEST_F(Retention, NorIfItIsRaisedWithTheUpgrade) {
+TEST_F(Retention, OneThatIsRaisedWithAnUpgradeClaimsNoNameThatHasAlreadyGone) {
   put_all({"a", "b"});
   ASSERT_TRUE(collect(2));
   time.run_for(110s);
@@ -76,7 +76,7 @@ TEST_F(Retention, NorIfItIsRaisedWithTheUpgrade) {
   EXPECT_EQ(alpha->outbox_stats(kBeta).names_kept_for, 1000s);
 }
 
-TEST_F(Retention, ButAPlainUpgradeClaimsHalfOfItThoughNoCollectedNameIsLeft) {
+TEST_F(Retention, APlainUpgradeClaimsHalfTheRetentionThoughNoCollectedNameIsLeft) {
   put_all({"a", "uncollected"});
   ASSERT_TRUE(collect(1));
   time.run_for(110s);
@@ -86,7 +86,7 @@ TEST_F(Retention, ButAPlainUpgradeClaimsHalfOfItThoughNoCollectedNameIsLeft) {
   EXPECT_GT(alpha->outbox_stats(kBeta).names_kept_for / 1s, 50);
 }
 
-TEST_F(Retention, AndSoDoesOneWithNoVault) {
+TEST_F(Retention, AnUpgradeWithNoVaultClaimsHalfTheRetention) {
   custody::Options options{.retention = 10s, .name_retention = 100s};
   options.receipt_retention = 0s;
   use(options);
@@ -119,7 +119,7 @@ TEST_F(Retention, BytesGoOnlyAfterCollectionAndNamesLater) {
   EXPECT_THAT(put({.id = "c", .after = "b"}, content("c")), HasReceipt(3));
 }
 
-TEST_F(Retention, ItCountsOnlyTimeThatTheGatewayRan) {
+TEST_F(Retention, CountsOnlyTimeThatTheGatewayRan) {
   use({.retention = 10min});
   put_all({"a"});
   ASSERT_TRUE(collect(1));

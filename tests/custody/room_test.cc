@@ -195,7 +195,7 @@ TEST_F(Room, ABatchThatThePeersDiskCouldNeverTakeIsRefusedAtOnce) {
 }
 
 /// As when the smallest member of a group is away.
-TEST(LargestBatch, IsToldThoughAnyBatchWouldFitWhatIsFree) {
+TEST(LargestBatch, IsToldToThePeerThoughAnyBatchWouldFitWhatIsFree) {
   const Bytes told = encode(custody::Progress{.largest_batch = {.ever = 200'000'000}});
   EXPECT_EQ(custody::decode_progress(told).value().largest_batch.ever, 200'000'000);
 }
@@ -219,7 +219,7 @@ TEST_F(Room, ABatchOfTheSizeThatARefusalNamesFitsADiskThatNoOtherProgramUses) {
   }
 }
 
-TEST_F(Room, NorDoItsOwnNamesAndReceiptsMakeThatSizeTooLarge) {
+TEST_F(Room, ADisksOwnNamesAndReceiptsDoNotMakeTheSizeThatARefusalNamesTooLarge) {
   use({.retention = 1s, .name_retention = 10s});
   give_disk(beta, 30'000'000);
   put_all(numbered(std::string(240, 'n'), 12'000));

@@ -154,7 +154,7 @@ void fork_after_collections(TwoBanks& banks) {
   banks.connect();
 }
 
-TEST(Commons, ButNotThoseOfAForkedSessionWhichMayBeTheOnlyOnes) {
+TEST(Commons, RetainedCopiesOfAForkedSessionStaySinceTheyMayBeTheOnlyOnes) {
   TwoBanks banks;
   fork_after_collections(banks);
   banks.alpha.options.commons = custody::make_commons();

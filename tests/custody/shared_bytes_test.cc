@@ -52,7 +52,7 @@ class SharedBytes : public ::testing::Test, public TwoBanks {
   Bank gamma{.id = kGamma, .disk = SimulatedDisk(3)};
 };
 
-TEST_F(SharedBytes, TheyCountOnceAndStayUntilTheLastPeerHasCollected) {
+TEST_F(SharedBytes, CountOnceAndStayUntilTheLastPeerHasCollected) {
   ASSERT_THAT(put_sized("report", kBytes), HasReceipt(1));
   ASSERT_THAT(share("report"), IsNotYet());
   EXPECT_EQ(spooled_bytes(), kBytes);
@@ -70,7 +70,7 @@ TEST_F(SharedBytes, TheyCountOnceAndStayUntilTheLastPeerHasCollected) {
   EXPECT_THAT(share("report"), HasReceipt(1));
 }
 
-TEST_F(SharedBytes, TheyStillCountOnceAfterARenumbering) {
+TEST_F(SharedBytes, StillCountOnceAfterARenumbering) {
   const SimulatedDisk::Image empty = alpha.disk.snapshot();
   channel.reset();
   ASSERT_THAT(put_sized("report", kBytes, 0s), IsNotYet());
@@ -112,7 +112,7 @@ TEST_F(SharedBytes, AnEmptyChannelHasRoomBesideAFullOneThoughAnotherPeerHasTaken
   EXPECT_TRUE(put_sized("payment", 1, 0s));
 }
 
-TEST_F(SharedBytes, AlsoWhenTheDiskIsTheLimit) {
+TEST_F(SharedBytes, AnEmptyChannelHasRoomBesideAFullOneWhenTheDiskIsTheLimit) {
   alpha.options.spool_bytes = 1'000'000'000;
   restart(alpha);
   meet_gamma();
@@ -128,7 +128,7 @@ TEST_F(SharedBytes, AlsoWhenTheDiskIsTheLimit) {
   EXPECT_TRUE(put_sized("payment", 1, 0s));
 }
 
-TEST_F(SharedBytes, TheyLeaveTheOtherPeersTheirPartBesideAFullChannel) {
+TEST_F(SharedBytes, LeaveTheOtherPeersTheirPartBesideAFullChannel) {
   set_sessions({{.from = kAlpha, .to = kBeta, .channels = {"bulk"}}, {.from = kAlpha, .to = kGamma}});
   connect();
   in_channel = "bulk";
@@ -139,7 +139,7 @@ TEST_F(SharedBytes, TheyLeaveTheOtherPeersTheirPartBesideAFullChannel) {
   EXPECT_THAT(share("report", 150'000, kBeta), IsRefused(kSpoolFull));
 }
 
-TEST_F(SharedBytes, TheyGiveWayOnceAllHaveCollected) {
+TEST_F(SharedBytes, GiveWayOnceAllPeersHaveCollected) {
   ASSERT_THAT(put_sized("report", kBytes), HasReceipt(1));
   ASSERT_TRUE(collect(1));
   connect();
@@ -238,7 +238,7 @@ TEST_F(SharedBytes, DamagedOnesAreNotShared) {
   EXPECT_EQ(alpha->outbox_stats(kGamma).last_seq, 0);
 }
 
-TEST_F(SharedBytes, NorDoesARefillTakeThem) {
+TEST_F(SharedBytes, ARefillTakesNoDamagedOnes) {
   ASSERT_THAT(put_sized("report", 20'000), HasReceipt(1));
   SimulatedDisk::Image backup = alpha.disk.snapshot();
   backup.at(store::segment_name(1)).at(10'000) ^= 1;
@@ -251,7 +251,7 @@ TEST_F(SharedBytes, NorDoesARefillTakeThem) {
   EXPECT_TRUE(read_at_gamma() == content("report", 20'000));
 }
 
-TEST_F(SharedBytes, TheyDoNotTakeAPeerThatIsDownPastItsShare) {
+TEST_F(SharedBytes, DoNotTakeAPeerThatIsDownPastItsShare) {
   ASSERT_THAT(put_sized("first", 450'000), HasReceipt(1));
   ASSERT_THAT(share("first", 450'000), IsNotYet());
   ASSERT_TRUE(collect(1));

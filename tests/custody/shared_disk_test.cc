@@ -84,7 +84,7 @@ TEST_F(SharedDisk, ASmallBatchIsNotHeldUpBehindIt) {
   EXPECT_EQ(use().asked, 3'000'000);
 }
 
-TEST_F(SharedDisk, ThoughABacklogOfThemStopsAtTheGrant) {
+TEST_F(SharedDisk, ABacklogOfSmallBatchesStopsAtTheGrant) {
   grant.limit = 5'000'000;
   share(banks.beta);
   for (const std::string& id : numbered("small", 10)) ASSERT_TRUE(banks.put_sized(id, 1'500'000, 5s));

@@ -120,7 +120,7 @@ TEST_F(Version1, StartsOnAFullDisk) {
   EXPECT_THAT(inbox(), ElementsAre("collected", "kept"));
 }
 
-TEST_F(Version1, AndItsBankCanCollectToMakeRoom) {
+TEST_F(Version1, ABankCanCollectToMakeRoomOnAFullDisk) {
   kill(beta);
   beta.disk.restore(load("beta"));
   beta.disk.set_capacity(beta.disk.used_bytes());
@@ -138,7 +138,7 @@ TEST_F(Version1, PassesTheOfflineCheck) {
   EXPECT_EQ(report.sessions[0].stored_batches, 3);
 }
 
-TEST_F(Version1, ItsReceiptStillVerifies) {
+TEST_F(Version1, AStoredReceiptStillVerifies) {
   const Bytes json = read_file(kFixture / "receipt.json", 1 << 20).value();
   EXPECT_TRUE(custody::verify(custody::parse_receipt(as_text(json)).value(), *map));
 }

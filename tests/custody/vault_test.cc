@@ -120,7 +120,7 @@ TEST_F(Vault, ARestoredOrWipedSenderFilesReceiptsUnderTheirOwnTimes) {
   }
 }
 
-TEST_F(Vault, SoItDoesWhereOnlyThePeersVaultHasThem) {
+TEST_F(Vault, AWipedSenderFilesReceiptsThatOnlyThePeersVaultHasUnderTheirOwnTimes) {
   alpha.options = {};
   restart(alpha);
   connect();
@@ -131,7 +131,7 @@ TEST_F(Vault, SoItDoesWhereOnlyThePeersVaultHasThem) {
   expect_each_in_its_period();
 }
 
-TEST_F(Vault, AndWhereItsBackupHasThemAllAsPending) {
+TEST_F(Vault, ARestoredSenderGetsTheSameReceiptForABatchThatItsBackupHasAsPending) {
   channel.reset();
   ASSERT_THAT(put("a", 0s), IsNotYet());
   ASSERT_THAT(put_sized("large", 2'000'000, 0s), IsNotYet());
@@ -351,7 +351,7 @@ TEST_F(Vault, AnOldDiskKeepsItsReceiptsWhenItsChainSkipsAhead) {
   EXPECT_THAT(ids_at(beta), ElementsAre("a", "b", "e", "f"));
 }
 
-TEST_F(Vault, AndGetsThoseInBetweenBackFromItsSenders) {
+TEST_F(Vault, AnOldDiskGetsTheReceiptsThatItsChainSkipsBackFromTheSendersVault) {
   put_all({"a", "b"});
   ASSERT_TRUE(collect(2));
   const SimulatedDisk::Image old = beta.disk.snapshot();

@@ -19,7 +19,7 @@ def marked_tests() -> set[str]:
 
 
 class KnownIssuesTest(unittest.TestCase):
-    def test_they_name_each_marked_test_and_no_other(self) -> None:
+    def test_the_known_issues_name_each_marked_test_and_no_other(self) -> None:
         section = (ROOT / "docs/known-issues.md").read_text()
         self.assertEqual(set(re.findall(r"`(test_\w+|[A-Z]\w+\.[A-Z]\w+)`", section)), marked_tests())
 

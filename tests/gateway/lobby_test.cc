@@ -175,7 +175,7 @@ TEST_F(LobbyTest, ABatchInDoubtIsTurnedAwayWhenItsOwnWaitEnds) {
   EXPECT_EQ(gateways_.front()->front().custody(kB).outbox_stats(kB).last_seq, 1U);
 }
 
-TEST_F(LobbyTest, OrWhenItsClientLeaves) {
+TEST_F(LobbyTest, ABatchInDoubtIsTurnedAwayWhenItsClientLeaves) {
   const Buffer body = io::noise(1000, 1);
   doubted_ = {{kB, Intake::kChecking}};
   const auto leaving = put("b", "left", body, "600");

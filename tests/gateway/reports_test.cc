@@ -35,7 +35,7 @@ TEST(Reports, WhatOnlyThePeersOwnerKnowsIsKeptWhoeverAnswersFirst) {
   EXPECT_EQ(sum.view(), owners.view());
 }
 
-TEST(Reports, AndSoIsASessionThatTheFirstMembersOlderMapLacks) {
+TEST(Reports, ASessionThatTheFirstMembersOlderMapLacksIsKept) {
   // A member of an earlier release gives no version.
   for (const auto& [first, second] : {std::pair<uint64_t, uint64_t>(1, 2), {0, 2}, {1, 0}, {0, 0}}) {
     PeersReport sum{"alpha", {{.name = "bravo", .inbound = true}}, false, first};
@@ -46,7 +46,7 @@ TEST(Reports, AndSoIsASessionThatTheFirstMembersOlderMapLacks) {
   }
 }
 
-TEST(Reports, ButNotOneThatOnlyAnotherMembersOlderMapHas) {
+TEST(Reports, ASessionThatOnlyAnotherMembersOlderMapHasIsLeftOut) {
   const PeersReport::Peer both_ways{.name = "bravo", .outbound = true, .inbound = true, .outbound_channels = {"pay"}};
   const PeersReport older{"alpha", {both_ways, {.name = "delta", .outbound = true}}, false, 1};
   const PeersReport newer{"alpha", {{.name = "bravo", .inbound = true}}, true, 2};

@@ -124,7 +124,7 @@ class Refilled : public Ailing {
 
 TEST_F(Refilled, AMemberGivesUpANewCopyThatHasTakenItsLastByte) { expect_no_copy_to_stay_on_a_disk_of(8 << 20); }
 
-TEST_F(Refilled, AndOneThatItsOwnerHasStoppedMaking) { expect_no_copy_to_stay_on_a_disk_of(60 << 20); }
+TEST_F(Refilled, AMemberGivesUpANewCopyThatItsOwnerHasStoppedMaking) { expect_no_copy_to_stay_on_a_disk_of(60 << 20); }
 
 TEST_F(Ailing, AMemberThatReachesNoRelayOwnsNothingAndKeepsItsCopies) {
   group.member(1)->set_reach(0);
@@ -136,7 +136,7 @@ TEST_F(Ailing, AMemberThatReachesNoRelayOwnsNothingAndKeepsItsCopies) {
   EXPECT_GT(shards_held_by(1, true), 0);
 }
 
-TEST_F(Ailing, NorDoesOneThatReachesFewerThanAnother) {
+TEST_F(Ailing, AMemberThatReachesFewerRelaysThanAnotherOwnsNothing) {
   group.member(1)->set_reach(1);
   group.member(2)->set_reach(2);
   group.run_traffic(5s);
@@ -168,7 +168,7 @@ TEST_F(Outreached, AMemberRefusesNothingWhileTheBetterOneStalls) {
   EXPECT_TRUE(refuses_within(2s));
 }
 
-TEST_F(Outreached, NorWhileOneThatHasJustStartedDialsItsRelays) {
+TEST_F(Outreached, AMemberRefusesNothingWhileOneThatHasJustStartedDialsItsRelays) {
   group.kill(1);
   group.time.run_for(1s);
   group.start(1);
@@ -179,7 +179,7 @@ TEST_F(Outreached, NorWhileOneThatHasJustStartedDialsItsRelays) {
   EXPECT_TRUE(refuses_within(6s));
 }
 
-TEST_F(Outreached, ItRefusesAtOnceWhenTheBetterOneLosesItsRelaysToo) {
+TEST_F(Outreached, AMemberRefusesAtOnceWhenTheBetterOneLosesItsRelaysToo) {
   lose_relays(1);
   EXPECT_TRUE(refuses_within(300ms));
 }
@@ -240,12 +240,12 @@ TEST_F(EquallyOutreached, AMemberRefusesNothingWhileTheUntriedOnesLinksAreBriefl
   EXPECT_FALSE(refuses_within(5s));
 }
 
-TEST_F(Outreached, OrHangsUp) {
+TEST_F(Outreached, AMemberRefusesAtOnceWhenTheBetterOneHangsUp) {
   group.member(2)->on_hung_up(1);
   EXPECT_FALSE(group.member(2)->is_outreached(0));
 }
 
-TEST_F(Ailing, ItHandsOnThoughAThirdMemberIsAbsent) {
+TEST_F(Ailing, AMemberThatReachesNoRelayHandsOnItsShardsThoughAThirdIsAbsent) {
   group.kill(3);
   group.member(1)->set_reach(0);
   group.run_traffic(5s);
@@ -307,7 +307,7 @@ TEST_F(Ailing, MembersWhoseDisksAreOverHalfFullComeBackFromARestart) {
   }
 }
 
-TEST_F(Ailing, AlsoFromTwoInTurn) {
+TEST_F(Ailing, MembersWhoseDisksAreOverHalfFullComeBackFromTwoRestartsInTurn) {
   const group::Record record = group.member(1)->report().shards[0].record;
   const Bytes uncollected(32 << 20, 1);
   ASSERT_TRUE(
@@ -359,7 +359,7 @@ TEST_F(Ailing, OneThatABacklogHasFilledKeepsItsCopies) {
   EXPECT_EQ(group.register_values, before);
 }
 
-TEST_F(Ailing, ButNotOneThatHasLessRoomThanABacklogLeaves) {
+TEST_F(Ailing, AMemberThatHasLessRoomThanABacklogNeedsKeepsNoCopies) {
   group.backlog_bytes = 500 << 20;
   group.disk(2).set_capacity(80 << 20);
   group.run_traffic(10s);
@@ -380,7 +380,7 @@ TEST_F(Ailing, TheSmallestHoldersDiskSaysWhatCouldNeverFit) {
             (400 << 20) - SimulatedDisk::kLogBytes);
 }
 
-TEST_F(Ailing, AlsoWhileItIsAway) {
+TEST_F(Ailing, TheSmallestDiskSaysWhatCouldNeverFitEvenWhileItsMemberIsAway) {
   const group::Record record = group.member(1)->report().shards[0].record;
   const MemberId follower = 6 - record.owner - record.second;
   group.disk(follower).set_capacity(400 << 20);

@@ -35,7 +35,7 @@ TEST(FullMember, DoesNotForgetAtARestartThatItsCopiesWouldNotFit) {
   EXPECT_THAT(group.disk(3).snapshot(), ::testing::ElementsAre(::testing::Key("group"), ::testing::Key("redo")));
 }
 
-TEST(FullMember, NorWhileItHearsNoOwner) {
+TEST(FullMember, DoesNotForgetThatItIsFullWhileItHearsNoOwner) {
   VirtualGroup group(3, 1);
   ASSERT_TRUE(group.run_until_whole({1, 2, 3}));
   fill_and_half_free(group, 3);

@@ -85,7 +85,7 @@ TEST_F(FourthMember, StandsInForAnAbsentOneOnlyIfItHasRoom) {
   }
 }
 
-TEST_F(FourthMember, OrOnceTheBacklogHasGone) {
+TEST_F(FourthMember, StandsInForAnAbsentOneOnceTheBacklogHasGone) {
   leave_free(200 << 20);
   group.kill(order[2]);
   group.run_traffic(5s);
@@ -103,7 +103,7 @@ TEST_F(FourthMember, AnOwnerThatLacksRelaysHandsOnThoughItHasNoRoom) {
   EXPECT_TRUE(written_on(group, spare).empty());
 }
 
-TEST_F(FourthMember, NorIsItOverfilledByARemoval) {
+TEST_F(FourthMember, IsNotOverfilledByTheRemovalOfAnother) {
   leave_free(200 << 20);
   EXPECT_THAT(group.refusal_of_change(spare, order[2], std::nullopt), ::testing::HasSubstr("would need 757 MiB"));
   group.run_traffic(3s);

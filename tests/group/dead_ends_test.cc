@@ -38,7 +38,7 @@ class UnequalRelays : public ::testing::TestWithParam<const char*> {
   VirtualGroup group{layout(GetParam()), 1};
 };
 
-TEST_P(UnequalRelays, OnlyThatShardMovesAndStaysWithTheMemberThatCanCarryIt) {
+TEST_P(UnequalRelays, OnlyTheShardAtADeadEndMovesAndStaysWithTheMemberThatCanCarryIt) {
   const Bytes other_shard = group.register_values.at(group::key_of(3));
   let_only_carry(3);
   EXPECT_TRUE(group.member(1)->is_outreached(0));

@@ -85,7 +85,7 @@ TEST_F(EarlierGroup, DoesNotTakeOverThoughItsMembersCopyTheNewIdentity) {
   EXPECT_EQ(group.violation, std::nullopt);
 }
 
-TEST_F(EarlierGroup, NorOverOneThatTheLastReleaseFounded) {
+TEST_F(EarlierGroup, DoesNotTakeOverOneThatTheLastReleaseFounded) {
   for (const MemberId id : {1, 2, 3}) group.kill(id);
   rewrite(group.disk(1), [](Pledges& pledges) { count_from(1, pledges); });
   for (const MemberId id : {1, 2, 3}) group.start(id);
@@ -98,7 +98,7 @@ TEST_F(EarlierGroup, NorOverOneThatTheLastReleaseFounded) {
   EXPECT_EQ(group.violation, std::nullopt);
 }
 
-TEST_F(EarlierGroup, NorThroughABackupOfItsRegister) {
+TEST_F(EarlierGroup, DoesNotTakeOverThroughABackupOfItsRegister) {
   ASSERT_TRUE(group.run_until_whole({1, 2, 3}));
   group.run_traffic(4s);
   group.register_values = earlier.register_values;
@@ -147,7 +147,7 @@ TEST_F(EarlierGroup, DoesNotGiveItsIdentityToAnEmptyMemberThroughTheRegister) {
   EXPECT_TRUE(group.run_until_whole({1, 2, 3}));
 }
 
-TEST_F(EarlierGroup, ItsMemberTakesNoChangeThatTheNewGroupWouldNeverHearOf) {
+TEST_F(EarlierGroup, ALeftoverMemberTakesNoChangeThatTheNewGroupWouldNeverHearOf) {
   ASSERT_TRUE(group.run_until_whole({1, 2, 3}));
   group.kill(3);
   group.disk(3).restore(earlier.disk(3).snapshot());

@@ -67,14 +67,14 @@ TEST_F(FullDisks, ALoneGatewayCanCollect) {
   EXPECT_TRUE(banks.collect(2));
 }
 
-TEST_F(FullDisks, SoCanAGroupThatHasOne) {
+TEST_F(FullDisks, AGroupWhoseSecondHolderIsFullCanCollect) {
   fill(group.disk(group.member(1)->report().shards[0].record.second));
   group.time.run_for(5s);
   EXPECT_TRUE(collects(2));
 }
 
 /// The owner's journal has room set aside, and its copies have none.
-TEST_F(FullDisks, OrWhoseSecondHolderAloneHasAPageLeft) {
+TEST_F(FullDisks, AGroupWhoseSecondHolderAloneHasAPageLeftCanCollect) {
   fill_all();
   SimulatedDisk& second = group.disk(group.member(1)->report().shards[0].record.second);
   second.set_capacity(second.used_bytes() + 4096);
@@ -82,7 +82,7 @@ TEST_F(FullDisks, OrWhoseSecondHolderAloneHasAPageLeft) {
   EXPECT_TRUE(collects(3));
 }
 
-TEST_F(FullDisks, AndSoCanAGroupWithNoByteLeft) {
+TEST_F(FullDisks, AGroupWithNoByteLeftCanCollect) {
   fill_all();
   group.time.run_for(5s);
   known_bug("it cannot collect", [&] { EXPECT_TRUE(collects(3)) << "it cannot collect"; });

@@ -271,7 +271,7 @@ TEST(PlannedMove, EndsThoughTheRegisterFailsAtAnyMomentOfIt) {
   }
 }
 
-TEST(PlannedMove, AlsoIfTheRegisterHangs) {
+TEST(PlannedMove, EndsThoughTheRegisterHangsAtAnyMomentOfIt) {
   for (const Duration patience : {1500ms, 1700ms, 3000ms}) {
     for (Duration into = 0ms; into < 60ms; into += 12ms) {
       VirtualGroup group{3, 1};

@@ -133,7 +133,7 @@ TEST_F(WithoutAFollower, NoDiskNeedsRoomForTwoCopiesAfterAPowerCut) {
   EXPECT_TRUE(copy_on(1) == copy_on(2));
 }
 
-TEST_F(WithoutAFollower, NorIfItHasNoHardLinks) {
+TEST_F(WithoutAFollower, AShardRecoversFromAPowerCutWithoutHardLinksOrRoomForTwoCopies) {
   for (const MemberId id : kAll) group.kill(id, true);
   for (const MemberId id : kAll) group.disk(id).set_has_links(false);
   for (const MemberId id : {1, 2}) group.disk(id).set_capacity(group.disk(id).used_bytes() * 3 / 2);
@@ -255,7 +255,7 @@ TEST(SettledSegments, AreReadPastTheirLastWholePartSinceThatMayBeSent) {
   EXPECT_EQ(group.last_unread, (store::SegmentLengths{{2, 12 << 20}}));
 }
 
-TEST(SettledSegments, AndInFullIfTheyAreSentInFull) {
+TEST(SettledSegments, AreReadInFullIfTheyAreSentInFull) {
   Segmented store(1);
   VirtualGroup& group = store.group;
   for (int i = 0; i < 2; ++i) {

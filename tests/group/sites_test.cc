@@ -294,7 +294,7 @@ TEST_F(TwoSites, CannotLoseOneWhileTheDiskOfTheWitnessHangs) {
   EXPECT_THAT(group.refusal_of_takeover(1, sites[1]), HasSubstr("member 5 does not answer. Mend that, or stop"));
 }
 
-TEST_F(TwoSites, NorInTheFirstSecondsOfThatHang) {
+TEST_F(TwoSites, CannotLoseOneInTheFirstSecondsThatTheDiskOfTheWitnessHangs) {
   group.set_disk_hangs(kWitness, true);
   group.run_traffic(2s);
   known_bug("still says", [&] { EXPECT_NE(problem(1), "") << "it still says that it can lose a site"; });

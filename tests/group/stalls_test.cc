@@ -116,7 +116,7 @@ TEST(Stalls, NoneForGoodIfASiteIsLeftWithOneVerySlowDisk) {
   for (int look = 0; look < 5; ++look) EXPECT_TRUE(confirms_within(group, 3s)) << look;
 }
 
-TEST(Stalls, NorIfAllItsDisksAreVerySlow) {
+TEST(Stalls, NoneForGoodIfAllTheDisksOfASiteAreVerySlow) {
   VirtualGroup group(layout("ababw"), 2);
   settle(group, {1, 2, 3, 4, 5});
   for (const MemberId id : {2, 4}) {
@@ -127,7 +127,7 @@ TEST(Stalls, NorIfAllItsDisksAreVerySlow) {
   EXPECT_TRUE(confirms_within(group, 30s));
 }
 
-TEST(Stalls, NorIfTheOtherSiteThenHasADiskThatHangs) {
+TEST(Stalls, NoneForGoodIfOneSiteWasVerySlowAndTheOtherThenHasADiskThatHangs) {
   VirtualGroup group(layout("ababw"), 2);
   settle(group, {1, 2, 3, 4, 5});
   for (const MemberId id : {2, 4}) {
@@ -150,7 +150,7 @@ TEST(Stalls, NoneOverTwoSecondsIfTheOwnersDiskHangs) {
   EXPECT_TRUE(confirms_within(group, 10s));
 }
 
-TEST(Stalls, NorIfEitherHoldersDiskHangsOrTurnsSlow) {
+TEST(Stalls, NoneOverTwoSecondsIfEitherHoldersDiskHangsOrTurnsSlow) {
   for (const auto& [sites, all] : {std::pair{"---", group::Members{1, 2, 3}}, {"ababw", {1, 2, 3, 4, 5}}}) {
     for (const MemberId holder : {1, 2}) {
       for (const bool hangs : {true, false}) {

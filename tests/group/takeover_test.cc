@@ -110,7 +110,7 @@ TEST_P(Takeover, OneSiteGoesOnWithNoRegisterAndLosesNothing) {
   expect_all_to_return();
 }
 
-TEST_P(Takeover, SoDoesOneThatHasLostPowerToo) {
+TEST_P(Takeover, ASiteThatHasLostPowerTooGoesOnAndLosesNothing) {
   lose(kAll);
   restart(kSurvivors);
   ASSERT_EQ(group.refusal_of_takeover(1, kLost), "");
@@ -118,7 +118,7 @@ TEST_P(Takeover, SoDoesOneThatHasLostPowerToo) {
   expect_all_to_return();
 }
 
-TEST_P(Takeover, ItFreesAMemberThatRestartedWhileASiteWasLost) {
+TEST_P(Takeover, FreesAMemberThatRestartedWhileASiteWasLost) {
   for (const MemberId id : {2, 4}) group.kill(id, true);
   ASSERT_TRUE(confirms_at(kSurvivors));
   restart({1});
@@ -139,7 +139,7 @@ TEST_P(Takeover, GoesOnFromTheSoundCopyIfARestartedHoldersHasRotted) {
   EXPECT_EQ(append_at(kSurvivors), 2U);
 }
 
-TEST_P(Takeover, EvenIfTheSoundCopyIsAFollowers) {
+TEST_P(Takeover, GoesOnFromAFollowersSoundCopyIfTheHoldersHasRotted) {
   group.rot_spares_journals = true;
   ASSERT_EQ(append_at(kAll), 1U);
   const MemberId holder = surviving_holder();
@@ -163,7 +163,7 @@ TEST_P(Takeover, MendsTheHoldersCopyFromOneThatIsBehind) {
   EXPECT_EQ(group.flaws_dropped, 0U);
 }
 
-TEST_P(Takeover, EvenIfEitherIsShortOfDescriptorsMeanwhile) {
+TEST_P(Takeover, MendsTheHoldersCopyFromOneThatIsBehindThoughEitherIsShortOfDescriptors) {
   group.rot_spares_journals = true;
   leave_only_member_1_up_to_date();
   rot(1);
@@ -204,7 +204,7 @@ TEST_P(Takeover, KeepsTheRecordsOfAnOnlyCopyThatHasRotted) {
   EXPECT_EQ(append_at({holder}), 3U);
 }
 
-TEST_P(Takeover, EvenIfItIsThatOfAFollowerThatHasRestarted) {
+TEST_P(Takeover, KeepsTheRecordsOfAnOnlyCopyThatHasRottedAtARestartedFollower) {
   group.rot_spares_journals = true;
   ASSERT_EQ(append_at(kAll), 1U);
   const MemberId follower = surviving_holder() == 1 ? 3 : 1;
@@ -310,7 +310,7 @@ TEST_P(Takeover, OneMemberGoesOnWithWhateverItsDiskHas) {
   expect_all_to_return();
 }
 
-TEST_P(Takeover, EvenIfItHasNoDescriptorsAsItsStoresOpen) {
+TEST_P(Takeover, OneMemberGoesOnThoughItHasNoDescriptorsAsItsStoresOpen) {
   lose({1, 2, 4, 5});
   group.may_be_damaged = true;
   group.before_next_opening = [&] {
@@ -387,7 +387,7 @@ TEST_P(InterruptedTakeover, GoesOnOnceTheHeirHasRestarted) {
   expect_no_loss();
 }
 
-TEST_P(InterruptedTakeover, OrBothSurvivorsHaveBeforeTheyCompared) {
+TEST_P(InterruptedTakeover, GoesOnOnceBothSurvivorsHaveRestartedBeforeTheyCompared) {
   begin();
   const auto pledges = [&] { return group.disk(3).snapshot().at("group"); };
   group.set_disk_hangs(3, false);

@@ -43,7 +43,7 @@ TEST_F(TooOldMember, IsNamedAndGetsNoCopyUntilItIsUpgraded) {
   EXPECT_EQ(group.member(1)->report().members.back().problem, "");
 }
 
-TEST_F(TooOldMember, IsWhatAMemberThatSkippedAReleaseSaysThatItWaitsFor) {
+TEST_F(TooOldMember, AMemberThatSkippedAReleaseSaysThatItWaitsForTheOldOnesUpgrade) {
   group.kill(1);
   group.disk(1).restore({});
   group.too_old = {2, 3};

@@ -48,7 +48,7 @@ cmp payments.bin received/*payments.bin
 
 
 class ImageTest(unittest.TestCase):
-    def test_its_root_carries_a_file_between_two_banks(self) -> None:
+    def test_the_images_root_carries_a_file_between_two_banks(self) -> None:
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         subprocess.run([sys.executable, "-B", PACKAGING / "image/image.py",
                         Path(os.environ["RELAYMESH_BUILD"], "relaymesh"), folder / "image.tar"], check=True)

@@ -27,13 +27,13 @@ class PackageTest(unittest.TestCase):
                                  capture_output=True, text=True)
         self.assertEqual(verdict.returncode, 0, verdict.stdout + verdict.stderr)
 
-    def test_it_has_the_changelog_and_the_licence_of_all_that_is_built_in(self) -> None:
+    def test_the_package_has_the_changelog_and_the_licence_of_all_that_is_built_in(self) -> None:
         contents = output_of("dpkg-deb", "--contents", self.package)
         for name in ["NEWS.gz", "copyright", *(f"licences/{library}" for library in BUILT_IN)]:
             if name != "licences/libipsec-mb-dev" or self.package.stem.endswith("amd64"):
                 self.assertIn(f"/share/doc/relaymesh/{name}\n", contents)
 
-    def test_its_list_of_parts_has_all_that_is_built_in_or_needed(self) -> None:
+    def test_the_list_of_parts_has_all_that_is_built_in_or_needed(self) -> None:
         tree = Path(self.enterContext(tempfile.TemporaryDirectory()))
         output_of("dpkg-deb", "--extract", self.package, tree)
         document = json.loads((tree / "usr/share/relaymesh/relaymesh.spdx.json").read_text())

@@ -446,7 +446,7 @@ TEST_F(ReportTest, AFrameAgainstAPolicyFailsTheRun) {
   expect_only({.against_policy = 1});
 }
 
-TEST_F(ReportTest, SoDoesLinkStateUnlessABadRelayMadeIt) {
+TEST_F(ReportTest, LinkStateAgainstAPolicyFailsTheRunUnlessABadRelayMadeIt) {
   record.spells = {{false, static_cast<uint32_t>(index(relay_id(1))), "rumour", false, 0, 2000}};
   kill(2, 3000, 4000);
   record.seen.trespasses = {{0, relay_id(3), "link state", relay_id(1)}, {0, relay_id(3), "link state", relay_id(2)}};

@@ -23,7 +23,7 @@ TEST(Congestion, ALinkAndTcpShareANarrowLineWithinAFactorOfTwo) {
   }
 }
 
-TEST(Congestion, EvenBehindAShortQueueWithJitter) {
+TEST(Congestion, ALinkAndTcpShareANarrowLineWithinAFactorOfTwoBehindAShortQueueWithJitter) {
   double most = 0;
   for (const Way& way : {Way{.latency = 10ms, .mbps = 10, .queue = 6ms, .jitter = 10ms},
                          Way{.latency = 10ms, .mbps = 2, .queue = 6ms, .jitter = 10ms}}) {
@@ -56,7 +56,7 @@ TEST(Congestion, ALongerRouteAndJitterAreNoQueueEvenWithRandomLoss) {
   }
 }
 
-TEST(Congestion, NorOnALineThatIsKnownToBeNarrow) {
+TEST(Congestion, ALongerRouteIsNoQueueOnALossyLineThatIsKnownToBeNarrow) {
   TwoEnds link(200, 10ms);
   link.ways[0] = {.latency = 10ms, .mbps = 40, .loss = 0.01};
   link.run(3s, 1e5);
@@ -84,12 +84,12 @@ TEST(Congestion, ALinkKeepsUpThroughHighRandomLossOrJitter) {
   EXPECT_GT(least_carried_mbps(0, 20ms), 1.8);
 }
 
-TEST(Congestion, AndThroughBothTogether) {
+TEST(Congestion, ALinkKeepsUpThroughHighRandomLossAndJitterTogether) {
   EXPECT_GT(least_carried_mbps(0.08, 20ms), 1.8);
   EXPECT_GT(least_carried_mbps(0.03, 20ms), 1.8);
 }
 
-TEST(Congestion, EvenAtTenTimesTheLoad) {
+TEST(Congestion, ALinkKeepsUpThroughLossAndJitterAtTenTimesTheLoad) {
   known_bug("least_carried_mbps", [] { EXPECT_GT(least_carried_mbps(0.08, 40ms, 20), 18); });
 }
 
@@ -177,7 +177,7 @@ TEST(Congestion, ASenderThatRunsEveryFewMillisecondsStillFillsItsLink) {
   }
 }
 
-TEST(Congestion, AndPaysLittleIfThePathCannotHoldItsBursts) {
+TEST(Congestion, ASenderThatRunsEveryFewMillisecondsPaysLittleIfThePathCannotHoldItsBursts) {
   TwoEnds link(500, 5ms);
   link.ways[0].queue = 5ms;
   link.ways[0].polices = true;

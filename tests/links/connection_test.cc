@@ -419,7 +419,7 @@ TEST(Connection, DoesNotTakeItsOwnPauseForTheOthersSilence) {
   EXPECT_TRUE(link.drain() && !link.end(0).ending());
 }
 
-TEST(Connection, NorForAStall) {
+TEST(Connection, DoesNotTakeItsOwnPauseForAStall) {
   TwoEnds link;
   link.run(1s);
   std::vector<Bytes> unread;

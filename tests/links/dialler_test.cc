@@ -46,7 +46,7 @@ TEST(Dialler, LeavesFromTheAddressThatANewMapGivesThoughAnotherWasLastAnswered) 
   EXPECT_TRUE(next_callers(mesh, 1).at(0).same_host(address_of("127.0.0.2:0")));
 }
 
-TEST(Dialler, ButKeepsToThatOneIfTheMapMovesNeitherEnd) {
+TEST(Dialler, LeavesFromTheAddressThatWasLastAnsweredIfTheMapMovesNeitherEnd) {
   LinkMesh mesh(2);
   auto b = mesh.start(kB);
   const auto a = mesh.start(kA, {}, "127.0.0.2:0");
@@ -113,7 +113,7 @@ TEST_F(TwoSources, ALinkIsMadeAnewFromTheOtherIfOnlyThatIsAnswered) {
   EXPECT_TRUE(b->up[kA]) << "it was replaced, and did not time out";
 }
 
-TEST_F(TwoSources, ButKeepsWhatItHoldsIfBothAre) {
+TEST_F(TwoSources, ALinkKeepsTheFramesThatItHoldsIfBothAreAnswered) {
   const std::vector<Task> knocks = hold_knocks();
   knocks.at(1)();
   knocks.at(0)();

@@ -74,7 +74,7 @@ TEST_F(Members, ALoneGatewayGivesWayToThemThoughItIsNewer) {
   EXPECT_THAT(relay->losses, IsEmpty());
 }
 
-TEST_F(Members, AndWhileTheyAreDownWhicheverEndDials) {
+TEST_F(Members, ALoneGatewayGivesWayToMembersThatAreDownWhicheverEndDials) {
   one.reset();
   two.reset();
   ASSERT_TRUE(mesh.until([&] { return !relay->up[kB]; }));

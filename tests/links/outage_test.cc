@@ -34,7 +34,7 @@ TEST(Outage, ABusyLinkThatLastsThroughOneDoesNotCloseAfterIt) {
   }
 }
 
-TEST(Outage, NorDoesOneThatStaysFullAndLostMoreThanItHadSaved) {
+TEST(Outage, ALinkThatStaysFullAndLostMoreThanItHadSavedDoesNotCloseAfterwards) {
   for (uint64_t seed = 1; seed <= 5; ++seed) {
     TwoEnds link(200, 40ms);
     link.random = Random::from_seed(seed);

@@ -132,7 +132,7 @@ void expect_link_to_leave_policer(size_t spared_bytes, NodeId to = kB) {
 
 TEST(Paths, ALinkLeavesAPairOfPortsThatIsPoliced) { expect_link_to_leave_policer(300); }
 
-TEST(Paths, AlsoIfOnlyTheReceiverCanDial) { expect_link_to_leave_policer(300, kA); }
+TEST(Paths, ALinkLeavesAPolicedPairOfPortsThoughOnlyTheReceiverCanDial) { expect_link_to_leave_policer(300, kA); }
 
 TEST(Paths, ALinkLeavesAPairOfPortsWhoseAnswersArePolicedToo) { expect_link_to_leave_policer(0); }
 
@@ -190,7 +190,7 @@ TEST(Paths, ANodeListensOnTheNewPortThatAMapGivesIt) {
   EXPECT_TRUE(mesh.until([&] { return a->up[kB]; }));
 }
 
-TEST(Paths, AndOnTheOldOneAgainThoughALinkStillUsesIt) {
+TEST(Paths, ANodeListensOnItsOldPortAgainThoughALinkStillUsesIt) {
   LinkMesh mesh(2);
   const auto b = mesh.start(kB);
   auto a = mesh.start(kA, {}, "127.0.0.1:0");
@@ -205,7 +205,7 @@ TEST(Paths, AndOnTheOldOneAgainThoughALinkStillUsesIt) {
   EXPECT_TRUE(mesh.until([&] { return a->up[kB]; }));
 }
 
-TEST(Paths, AndOnOneThatWasTakenOnceItIsFree) {
+TEST(Paths, ANodeListensOnANewPortThatWasTakenOnceItIsFree) {
   LinkMesh mesh(2);
   const auto b = mesh.start(kB);
   const ReservedPort port;
@@ -236,7 +236,7 @@ TEST(Paths, ADialThatTheMapsAddressLeavesUnansweredComesFromAnotherAtOnce) {
 }
 
 /// The neighbour may take only the map's, and its line may come back at any moment.
-TEST(Paths, ButForOnlyASecond) {
+TEST(Paths, DialsLeaveFromAnotherAddressThanTheMapsForOnlyASecond) {
   LinkMesh mesh(2);
   const auto wall = UdpSocket::listen(address_of("127.0.0.1:0"), false).value();
   mesh.map.enrolments[index(kB)].address = wall->flow().local.text();

@@ -27,7 +27,7 @@ TEST(Succession, AProcessThatComesBackIsSupersededAndItsReplacementNoticesNothin
   EXPECT_TRUE(mesh.carries(*relay, kB, *replacement));
 }
 
-TEST(Succession, AlsoWhileItStillHasItsOldLink) {
+TEST(Succession, AProcessThatComesBackIsSupersededWhileItStillHasItsOldLink) {
   LinkMesh mesh(2);
   const auto relay = mesh.start(kA);
   // It dials, so the relay's port stays open and no ICMP ends its link.

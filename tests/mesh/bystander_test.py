@@ -38,7 +38,7 @@ class BystanderTest(MeshTest):
         parts = report["bill_parts"]["bytes"]
         self.assertLess(parts["total"] - parts["control"], 1.05 * report["relay_bytes"]["optimum"])
 
-    def test_nor_does_one_that_forges_while_batches_for_it_are_pending(self) -> None:
+    def test_a_bank_that_forges_while_batches_for_it_are_pending_costs_the_others_nothing(self) -> None:
         workload = with_a_third_bank(2000)
         workload.faults = [(0, "misbehave", "rogue", "forge-history"), (SPELL_MS, "behave", "rogue", "")]
         batches = self.replay(workload)["batches"]

@@ -6,7 +6,7 @@ PEERS = [f"p{number:02}" for number in range(24)]
 
 
 class StatusOfAHub(MeshTest):
-    def test_it_fits_a_screen_with_trouble_first_and_then_the_busiest(self) -> None:
+    def test_the_status_fits_a_screen_with_trouble_first_and_then_the_busiest(self) -> None:
         network = Workload(nodes=[(bank, "site", "", "city", 1000) for bank in ["hub", *PEERS]])
         network.sessions = [(*ends, 0.1, 1) for peer in PEERS for ends in (("hub", peer), (peer, "hub"))]
         for relay, banks in (("r1", PEERS), ("r2", PEERS[:-1])):

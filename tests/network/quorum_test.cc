@@ -270,7 +270,7 @@ TEST_F(QuorumTest, ANodeThatMissedAHandoverStartsOnItsOwnMapWithThePresentFile) 
   EXPECT_EQ(offer(v6), 6);
 }
 
-TEST_F(QuorumTest, AndKeepsTheKeysThatItWasShown) {
+TEST_F(QuorumTest, ANodeThatMissedAHandoverKeepsTheKeysThatItWasShown) {
   trust(first.present);
   start(v2);
   member->take_keys(kEast, views(v3).joined(kOutsider));
@@ -280,7 +280,7 @@ TEST_F(QuorumTest, AndKeepsTheKeysThatItWasShown) {
   EXPECT_EQ(member->keys_version(), 3);
 }
 
-TEST_F(QuorumTest, AndStillLetsANewKeyUndoAThiefsMap) {
+TEST_F(QuorumTest, ANodeThatStartsOnAThiefsMapLetsANewKeyUndoIt) {
   trust(first.present);
   const Bytes thiefs = signed_by(map(5), "a");
   start(thiefs);

@@ -34,7 +34,7 @@ struct MembershipTest : ::testing::Test, testing::EnrolledNetwork {
   std::unique_ptr<Membership> member;
 };
 
-TEST_F(MembershipTest, ItsAuditLogOwnsWhatAKeySignedThatAnOldMapLacks) {
+TEST_F(MembershipTest, TheAuditLogOwnsWhatWasSignedByAKeyThatAnOldMapLacks) {
   std::vector<crypto::Identity> keys = read_private_keys(settings.key_file).value();
   keys.push_back(stranger);
   ASSERT_TRUE(write_private_keys(settings.key_file, keys));

@@ -125,7 +125,7 @@ class FoundingTest(GroupSite):
             eventually(lambda: self.apis[2].request("GET", f"/v1/outbox/{peer}/batch-1").status == 200, "it was kept")
         self.assertGreaterEqual(self.apis[3].request("GET", "/v1/inbox/b").json()["collected_through"], len(read))
 
-    def test_nor_is_a_question(self) -> None:
+    def test_no_question_is_refused_while_a_group_is_founded(self) -> None:
         def ask(method: str, target: str, body: bytes = b"") -> None:
             while not self.stopping.wait(0.002):
                 answer = self.api.request(method, target, body or None)
@@ -225,12 +225,12 @@ class FoundingTest(GroupSite):
         eventually(has_given_way, "the lone gateway gave way")
         self.assertIn("its store is from before the group", (self.home / "log").read_text())
 
-    def test_nor_does_a_backup_of_the_whole_machine_deny_the_groups_batch(self) -> None:
+    def test_a_backup_of_the_whole_machine_does_not_deny_the_groups_batch(self) -> None:
         self.roll_back_to_before_the_group()
         self.see_the_whole_machines_backup_give_way()
         self.assertEqual(self.lab.gateway("b").read("a", 1), b"1")
 
-    def test_nor_while_the_group_is_down_and_every_relay_has_restarted(self) -> None:
+    def test_a_backup_of_the_whole_machine_gives_way_to_a_down_group_after_every_relay_restarts(self) -> None:
         self.roll_back_to_before_the_group()
         for member in self.others:
             member.kill()

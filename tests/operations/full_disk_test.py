@@ -52,7 +52,7 @@ class OwnDisk(MeshTest):
 
 
 class CoordinatorTest(OwnDisk):
-    def test_it_keeps_its_new_audit_key_once_there_is_room(self) -> None:
+    def test_a_coordinator_keeps_its_new_audit_key_once_there_is_room(self) -> None:
         self.start_on_its_own_disk("coordinator", "coordinator", "rm -f audit.* && ! cat /dev/zero > filler")
         (self.disk / "filler").unlink()
         log = self.disk / "audit.log"

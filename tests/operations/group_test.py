@@ -216,7 +216,7 @@ class GroupTest(GroupSite):
         shutil.rmtree(self.lone.with_name("data"))
         self.check_that_the_next_run_hides_nothing(others)
 
-    def test_and_once_it_is_restored_from_a_backup(self) -> None:
+    def test_a_bill_still_lacks_a_members_lost_run_once_it_is_restored_from_a_backup(self) -> None:
         others = self.lose_a_short_run_of_the_first()
         shutil.rmtree(self.lone.with_name("data"))
         shutil.copytree(self.home / "backup", self.lone.with_name("data"))

@@ -91,7 +91,7 @@ class LaggingMemberTest(GroupSite):
 
         eventually(have_handed_on, "only the member that reaches every relay owned shards")
 
-    def test_but_they_accept_none_for_a_session_that_the_map_cannot_protect(self) -> None:
+    def test_members_accept_no_batch_for_a_session_that_the_map_cannot_protect(self) -> None:
         self.operator.network.sessions = [(*session[:3], 3) for session in self.operator.network.sessions]
         self.operator.sign_options = ["--accept-infeasible"]
         self.start_with_members_astray(1, 2)

@@ -303,7 +303,7 @@ class LedgerTest(MeshTest):
     def test_a_bill_lacks_an_idle_day_that_a_restored_backup_passes_over(self) -> None:
         self.check_lost_idle_day(only_sends=False)
 
-    def test_also_if_that_bank_only_sends(self) -> None:
+    def test_a_bill_lacks_an_idle_day_that_the_backup_of_a_bank_that_only_sends_passes_over(self) -> None:
         self.check_lost_idle_day(only_sends=True)
 
     def check_lost_idle_day(self, only_sends: bool) -> None:

@@ -192,11 +192,11 @@ class QuorumTest(MeshTest):
         self.restore_coordinator("a.3")
         eventually(lambda: metric(self.lab.gateway("coordinator"), "map_version") == 2, "it took the map in use")
 
-    def test_also_if_that_map_adds_a_bank(self) -> None:
+    def test_a_restored_coordinator_takes_the_map_in_use_though_it_adds_a_bank(self) -> None:
         self.restore_coordinator("a.3", newcomer="late")
         eventually(lambda: metric(self.lab.gateway("coordinator"), "map_version") == 2, "it took the map in use")
 
-    def test_also_if_the_relays_come_late_and_the_retired_key_publishes_nothing_meanwhile(self) -> None:
+    def test_a_restored_coordinator_waits_for_late_relays_and_a_retired_key_publishes_nothing(self) -> None:
         relays = ("r1", "r2", "r3")
         self.restore_coordinator("a.3", *relays)
         relaymesh("map", "sign", self.operator.folder, "--previous", self.desk / "first.map", "--key", self.desk / "a",

@@ -119,7 +119,7 @@ class StartingTest(MeshTest):
         eventually(lambda: gateway.request("GET", "/v1/sessions?peer=d").status == 200, "it had that map")
         self.assertEqual(gateway.request("GET", "/v1/inbox/e/1").status, 404)
 
-    def test_nor_a_batch_of_a_session_that_a_later_map_brought_back(self) -> None:
+    def test_a_gateway_from_a_backup_denies_no_batch_of_a_session_that_a_later_map_brought_back(self) -> None:
         a, b = self.lab.gateway("a"), self.lab.gateway("b")
         data_dir, backup = Path(self.lab.nodes()["a"]["data_dir"]), self.folder() / "backup"
         a.send("b", "first", b"1")
@@ -213,7 +213,7 @@ class StartingTest(MeshTest):
         refused = relaymesh("map", "publish", self.operator.map, "--coordinator", self.operator.url, check=False)
         self.assertRegex(refused.stderr, "do not speak.*a, b")
 
-    def test_it_does_so_too_for_the_map_file_that_it_starts_with(self) -> None:
+    def test_a_coordinator_hears_the_nodes_before_it_takes_the_wire_version_of_its_map_file(self) -> None:
         words = ("--previous", self.operator.map, "--key", self.lab.dir / "operator.key")
         for name, wire in (("unspoken", 1000), ("spoken", 4)):
             relaymesh("map", "sign", self.operator.folder, *words, "-o", self.lab.dir / name, "--wire-version", wire)
@@ -262,7 +262,7 @@ class StartingTest(MeshTest):
     def test_nodes_go_on_and_log_it_when_a_thiefs_map_that_added_a_bank_is_undone(self) -> None:
         self.undo_a_thiefs_map()
 
-    def test_also_if_another_bank_gets_that_place(self) -> None:
+    def test_nodes_go_on_when_a_thiefs_map_is_undone_and_another_bank_gets_the_added_place(self) -> None:
         self.undo_a_thiefs_map(newcomer="d")
 
     def add_bank(self, operator: Operator, name: str) -> None:

@@ -177,7 +177,7 @@ TEST_F(PlanCommand, ALossTakesItsRelaysInAnyLetterCase) {
   EXPECT_THAT(plan({"--each", "region"}), AllOf(HasSubstr("region:london"), Not(HasSubstr("region:London"))));
 }
 
-TEST_F(PlanCommand, AlsoBeyondAToZ) {
+TEST_F(PlanCommand, ALossTakesItsRelaysInAnyLetterCaseBeyondAToZ) {
   std::ofstream(folder_.path() / "nodes.csv")
       << "id,kind,carrier,region,capacity_mbps\neast,site,,,1000\nwest,site,,,1000\nisle,site,,,1000\n"
          "oak-1,relay,oak,Zürich,1000\noak-2,relay,oak,ZÜRICH,1000\n<b>&elm,relay,elm,paris,1000\n";
@@ -214,7 +214,7 @@ TEST_F(SharedUplinks, ADrainingOneIsUsedRatherThanSlowTheSessions) {
   EXPECT_THAT(plan({}), Not(HasSubstr("still needs")));
 }
 
-TEST_F(SharedUplinks, ButNotToKeepHeadroomOrAUsualCountOfSymbols) {
+TEST_F(SharedUplinks, ADrainingOneIsNotUsedToKeepHeadroomOrAUsualCountOfSymbols) {
   std::ofstream(folder_.path() / "enrolments.csv") << "id,address,public_keys,state\nr4,,,draining\n";
   sessions(5, 10, "full");
   for (const auto& [to_b, to_c] : {std::pair(94, 201), {78, 220}}) {

@@ -49,7 +49,7 @@ TEST(NearOptimum, ARecodedOptimumThatNoWholePlanFitsIsStillApproached) {
   for (const uint64_t seed : {2094, 3443, 4186, 7396}) EXPECT_LE(on_a_tight_map(seed), 1.15) << seed;
 }
 
-TEST(NearOptimum, SoIsOneThatFillsItsCut) {
+TEST(NearOptimum, ARecodedOptimumThatFillsItsCutIsStillApproached) {
   const double ratio = on_a_tight_map(22954);
   known_bug("the plan is too dear", [&] { EXPECT_LE(ratio, 1.15) << "the plan is too dear"; });
 }

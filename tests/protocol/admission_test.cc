@@ -107,7 +107,7 @@ TEST_F(Admitting, SlowPeersInTheMinorityHoldNoOneBack) {
   }
 }
 
-TEST_F(Admitting, NorDoesOneThatAnswersMoreOftenThanAllTheRest) {
+TEST_F(Admitting, ASlowPeerThatAnswersMoreOftenThanAllTheRestHoldsNoOneBack) {
   a.set_load(kLoadBytes);
   for (const uint16_t peer : {2, 3}) answer(peer, 0s);
   for (int round = 0; round < 1000; ++round) {

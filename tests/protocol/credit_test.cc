@@ -26,7 +26,7 @@ TEST(Credit, GrantsTogetherStayWithinThePoolThoughNothingHasArrived) {
   }
 }
 
-TEST(Credit, AndSoDoAHubsThoughEverySenderOverdraws) {
+TEST(Credit, AHubsGrantsStayWithinThePoolThoughEverySenderOverdraws) {
   for (const size_t senders : {61, 299, 1000}) {
     CreditPool pool;
     pool.change_senders(0, senders);

@@ -40,7 +40,7 @@ TEST_P(CutOff, NothingIsSentSoonAfterASecondUplinkFallsSilent) {
   EXPECT_TRUE(mesh.drain(3s));
 }
 
-TEST_P(CutOff, NorWhenEveryLinkLags) {
+TEST_P(CutOff, NothingIsSentSoonAfterASecondUplinkFallsSilentWhenEveryLinkLags) {
   for (const network::Link& link : mesh.mesh.network().links()) mesh.mesh.set_jitter(link.from, link.to, 100ms);
   mesh.run_traffic(2s, 20);
   mesh.kill(uplinks[0]);

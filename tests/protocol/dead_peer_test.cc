@@ -69,7 +69,7 @@ TEST(DeadPeer, IsToldInTimeFromALiveOneWhoseLinksAreRefused) {
   }
 }
 
-TEST(DeadPeer, AlsoIfOnlySomeDialsAreRefusedAndTheRestGoUnanswered) {
+TEST(DeadPeer, IsToldFromALiveOneThoughOnlySomeDialsAreRefusedAndTheRestGoUnanswered) {
   protocol::LinkRecord link(true);
   const Instant start = Instant() + 1h;
   for (int test = 0; test < 9; ++test) {

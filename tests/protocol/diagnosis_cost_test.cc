@@ -68,7 +68,7 @@ TEST_F(DiagnosisCost, AnEndpointMayGoWithAProbeOnItsWay) {
   mesh.sender().node.kill();
 }
 
-TEST_F(DiagnosisCost, OrWithAGenerationBeingCoded) {
+TEST_F(DiagnosisCost, AnEndpointMayGoWithAGenerationBeingCoded) {
   ASSERT_TRUE(mesh.drain());
   const uint64_t generations = mesh.report().generations;
   mesh.offer(20'000'000);

@@ -74,7 +74,7 @@ TEST(FalseBacklog, DoesNotPutOffARefusalForEver) {
   known_bug("kRefusing", [&] { EXPECT_EQ(mesh.intake(), Intake::kRefusing); });
 }
 
-TEST(FalseBacklog, NorDoRelaysThatAnswerEveryNineSeconds) {
+TEST(FalseBacklog, RelaysThatAnswerEveryNineSecondsDoNotPutOffARefusalForEver) {
   const DrawnNetwork id(kThreeRoutes);
   StreamMesh mesh(id.network(), id.session(), {}, 1, PacketFaults{});
   bool has_refused = false;

@@ -63,7 +63,7 @@ struct Answers {
 };
 
 /// No answer comes for over 10 s at a time, so only the real link's core can tell that they still take something.
-TEST(FarBehind, NorIsASessionRefusedWhileTheirBacklogMoves) {
+TEST(FarBehind, ASessionIsNotRefusedWhileItsRelaysBacklogMoves) {
   const DrawnNetwork id(kThreeTiers);
   VirtualMachine machine{0.0002};
   StreamMesh mesh(id.network(), id.session(), {}, 1, PacketFaults{});
@@ -118,11 +118,11 @@ TEST_F(HonestRelays, ThatAreStarvedAreNeitherRefusedNorNamed) {
   EXPECT_EQ(wrong_answers_if_starved({"r1", "r2", "r3"}, 0.0005), 0U);
 }
 
-TEST_F(HonestRelays, NorIfTheSendersOwnAnswerNoTestAtAll) {
+TEST_F(HonestRelays, AreNeitherRefusedNorNamedIfTheSendersOwnAnswerNoTestAtAll) {
   EXPECT_EQ(wrong_answers_if_starved({"r1", "r2", "r3"}, 0.0002), 0U);
 }
 
-TEST_F(HonestRelays, NorIfTheirNeighboursKeepReportingThem) {
+TEST_F(HonestRelays, AreNeitherRefusedNorNamedIfTheirNeighboursKeepReportingThem) {
   EXPECT_EQ(wrong_answers_if_starved({"r7", "r8", "r9"}, 0.0002), 0U);
 }
 

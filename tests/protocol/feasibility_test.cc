@@ -316,7 +316,7 @@ TEST(Feasibility, SlowLinksAreNoFailure) {
   for (const double mbps : {0.064, 0.128, 0.256}) EXPECT_THAT(states_on_links_of(mbps, 2'000'000), IsEmpty()) << mbps;
 }
 
-TEST(Feasibility, NorAreLinksOfThirtyTwoKilobits) {
+TEST(Feasibility, LinksOfThirtyTwoKilobitsAreNoFailure) {
   for (const double mbps : {0.032, 0.048}) EXPECT_THAT(states_on_links_of(mbps, 80'000), IsEmpty()) << mbps;
 }
 
@@ -421,7 +421,7 @@ TEST(Feasibility, ARelayThatStopsBesideDeadOnesHidesNoBrokenCut) {
 }
 
 /// The forger alone would explain the shortfall, and no test can reach it to show that it has stopped.
-TEST(Feasibility, NorDoesAnOldFailureBehindNewOnes) {
+TEST(Feasibility, AnOldFailureBehindNewOnesHidesNoBrokenCut) {
   DrawnMesh mesh("a-r1 r1-b a-r2 r2-r4 r4-r0 a-r7 r7-r0 r0-r5 r5-b");
   mesh.misbehave(mesh.id["r0"], adversary::Misbehaviour::kForge);
   trickle(mesh, 1s);

@@ -119,7 +119,7 @@ class Unconfirmed : public Handshake {
 
 TEST_F(Unconfirmed, AHandshakeIsBegunAgainInTheEnd) { expect_a_new_hello_within(15s); }
 
-TEST_F(Unconfirmed, AndAtOnceUnderANewMapWhichMayRetireItsKey) {
+TEST_F(Unconfirmed, AHandshakeIsBegunAgainAtOnceUnderANewMapWhichMayRetireItsKey) {
   mesh.sender().endpoint->set_map(mesh.mesh.map(), mesh.mesh.credentials(mesh.session.from));
   expect_a_new_hello_within(100ms);
 }

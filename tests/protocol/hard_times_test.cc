@@ -38,7 +38,7 @@ TEST(HardTimes, AFloodDoesNotPutOffARefusal) {
   expect_doubt_and_then_refusal(mesh);
 }
 
-TEST(HardTimes, NorDoRelaysThatAcknowledgeAndDrop) {
+TEST(HardTimes, RelaysThatAcknowledgeAndDropDoNotPutOffARefusal) {
   const DrawnNetwork id("a-r1 a-r2 a-r3 r1-b r2-b r3-b");
   StreamMesh mesh(id.network(), id.session());
   trickle(mesh, 1s);
@@ -46,7 +46,7 @@ TEST(HardTimes, NorDoRelaysThatAcknowledgeAndDrop) {
   expect_doubt_and_then_refusal(mesh);
 }
 
-TEST(HardTimes, NorIfTheyHaveAnsweredLateBefore) {
+TEST(HardTimes, DroppersThatHaveAnsweredLateBeforeDoNotPutOffARefusal) {
   const DrawnNetwork id("a-r1 a-r2 a-r3 r1-b r2-b r3-b");
   StreamMesh mesh(id.network(), id.session());
   for (const char* relay : {"r1", "r2"}) {
@@ -96,7 +96,7 @@ TEST(HardTimes, RelaysThatAcknowledgeAndDropGetNoBatchAcceptedAfterThreeSeconds)
 }
 
 /// Its batches still arrive by the third route, and a congested gateway audits none that do.
-TEST(HardTimes, NorInACongestedMesh) {
+TEST(HardTimes, DroppersInACongestedMeshGetNoBatchAcceptedAfterThreeSeconds) {
   const DrawnNetwork id("a-r1 a-r2 a-r3$ r1-b r2-b r3-b$");
   for (uint64_t seed = 1; seed <= 5; ++seed) {
     StreamMesh mesh(id.network(), id.session(), {}, seed);
@@ -183,7 +183,7 @@ void pause_sender(StreamMesh& mesh) {
   mesh.sender().node.resume();
 }
 
-TEST(HardTimes, NorAfterASecondPause) {
+TEST(HardTimes, NoBatchIsAcceptedAcrossAnOldCutAfterASecondPause) {
   const DrawnNetwork id("a-r1 a-r2 a-r3 r1-b r2-b r3-b");
   StreamMesh mesh(id.network(), id.session());
   for (const char* relay : {"r1", "r2"}) mesh.kill(id[relay]);
@@ -232,7 +232,7 @@ void expect_doubt_through_pauses(StreamMesh& mesh, Instant broken) {
   EXPECT_LE(ms_until(mesh, Intake::kRefusing), 1000);
 }
 
-TEST(HardTimes, NorWhileTheSenderKeepsBeingPaused) {
+TEST(HardTimes, ASenderThatKeepsBeingPausedHoldsACutInDoubtAndRefusesItInTheEnd) {
   const DrawnNetwork id("a-r1 a-r2 a-r3 r1-b r2-b r3-b");
   StreamMesh mesh(id.network(), id.session());
   for (const char* relay : {"r1", "r2"}) mesh.kill(id[relay]);
@@ -241,7 +241,7 @@ TEST(HardTimes, NorWhileTheSenderKeepsBeingPaused) {
   expect_doubt_through_pauses(mesh, broken);
 }
 
-TEST(HardTimes, NorIfThePausesBeganBeforeTheCutBroke) {
+TEST(HardTimes, ACutIsInDoubtAndThenRefusedThroughPausesThatBeganBeforeItBroke) {
   const DrawnNetwork id("a-r1 a-r2 a-r3 r1-b r2-b r3-b");
   StreamMesh mesh(id.network(), id.session());
   trickle(mesh, 1s);
@@ -254,7 +254,7 @@ TEST(HardTimes, NorIfThePausesBeganBeforeTheCutBroke) {
   expect_doubt_through_pauses(mesh, broken);
 }
 
-TEST(HardTimes, NorAfterThePauseOfASenderWithABacklog) {
+TEST(HardTimes, NoBatchIsAcceptedAcrossACutThatBrokeWhileASenderWithABacklogWasPaused) {
   const DrawnNetwork id("a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-b r5-b r6-b", 20);
   for (const bool breaks : {true, false}) {
     StreamMesh mesh(id.network(), id.session(), {}, 1, PacketFaults{});
@@ -271,7 +271,7 @@ TEST(HardTimes, NorAfterThePauseOfASenderWithABacklog) {
   }
 }
 
-TEST(HardTimes, NorAfterTheSecondOfTwoSuchPauses) {
+TEST(HardTimes, NoBatchIsAcceptedAcrossACutThatBrokeInTheSecondOfTwoPausesOfABusySender) {
   const auto is_refused_after_a_turn_of = [](Duration turn) {
     const DrawnNetwork id("a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-b r5-b r6-b", 20);
     StreamMesh mesh(id.network(), id.session(), {}, 1, PacketFaults{});
@@ -292,7 +292,7 @@ TEST(HardTimes, NorAfterTheSecondOfTwoSuchPauses) {
     EXPECT_TRUE(is_refused_after_a_turn_of(turn)) << to_seconds(turn);
 }
 
-TEST(HardTimes, NorAfterAStartIfOneOfTheFailuresIsALastLink) {
+TEST(HardTimes, NoBatchIsAcceptedAcrossAnOldCutAfterAStartIfOneFailureIsALastLink) {
   const DrawnNetwork id("a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-b r5-b r6-b a-r7 r7-r8 r8-b");
   for (const uint32_t z : {1, 2}) {
     network::Session session = id.session();
@@ -311,7 +311,7 @@ TEST(HardTimes, NorAfterAStartIfOneOfTheFailuresIsALastLink) {
   }
 }
 
-TEST(HardTimes, NorWhileTheSenderOnlyAwaitsAStatus) {
+TEST(HardTimes, NoBatchIsAcceptedAcrossAnOldCutWhileTheSenderOnlyAwaitsAStatus) {
   const DrawnNetwork id("a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-b r5-b r6-b");
   StreamMesh mesh(id.network(), id.session());
   for (const char* relay : {"r4", "r5"}) mesh.process(id[relay]).pause();

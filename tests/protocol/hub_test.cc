@@ -149,7 +149,7 @@ TEST_F(Hub, DoesNotClaimToBeCallingUntilItHasALink) {
   EXPECT_EQ(connected_sessions(), 2 * kPeers) << "/readyz waits for them for 10 s";
 }
 
-TEST_F(Hub, AndItsPeersSendLittleWhileIdle) {
+TEST_F(Hub, SendsLittleWithItsPeersWhileIdle) {
   mesh.time.run_for(15s);
   double bytes = 0;
   mesh.on_send = [&](const VirtualNode&, NodeId, const wire::Frame& frame) {

@@ -80,7 +80,7 @@ TEST_F(InstantChannel, TakesOneRoundTripAfterASilence) {
   EXPECT_GT(longest_ms["pay"], 2 * kRoundTripMs);
 }
 
-TEST_F(InstantChannel, WaitsForNoCompanyAndLeavesOtherChannelsTheirs) {
+TEST_F(InstantChannel, HasNoBatchingDelayAndLeavesOtherChannelsTheirs) {
   pay(500, 0, 20);
   for (int made = 0; made < 500; ++made) batches.push_back({7.0 + 20 * made, 0, 2000, ""});
   run();

@@ -38,7 +38,7 @@ class ThreeRoutes : public ::testing::Test {
   StreamMesh mesh{id.network(), id.session(), {}, 1, PacketFaults{}};
 };
 
-TEST_F(ThreeRoutes, AreAcceptedAgainInTimeByAGatewayThatSeldomRuns) {
+TEST_F(ThreeRoutes, GetBatchesAcceptedAgainInTimeByAGatewayThatSeldomRuns) {
   for (const char* relay : {"r1", "r2"}) mesh.kill(id[relay]);
   trickle(mesh, 3s);
   mesh.sender().node.pause();

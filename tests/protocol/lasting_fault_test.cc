@@ -67,7 +67,7 @@ TEST(LinkBytes, StayNearTheOptimumsThoughFewerLinksWouldCostAsFewDollars) {
   }
 }
 
-TEST(LinkBytes, AndThoughOneLinkIsCut) {
+TEST(LinkBytes, StayNearTheOptimumsThoughOneLinkIsCut) {
   const network::Network network = crossing(3);
   const NodeId uplink = *network.find_node("ua0");
   const NodeId cable = *network.find_node("w3");
@@ -94,7 +94,7 @@ TEST(LastingFault, ADegradedSessionKeepsItsRecodedPlan) {
   }
 }
 
-TEST(LastingFault, AndMendsItAroundWhatItCanAvoid) {
+TEST(LastingFault, ADegradedSessionMendsItsRecodedPlanAroundWhatItCanAvoid) {
   const network::Network network = crossing(3);
   const NodeId cable = *network.find_node("e0");
   StreamMesh mesh(network, session_on(network, 2));
@@ -113,7 +113,7 @@ TEST(LastingFault, ASessionThatWasAdvisedStripesRecodesOnceThatPays) {
   EXPECT_LT(share_of_optimum(mesh, dead), kPromised);
 }
 
-TEST(LastingFault, ButNotIfItsAdviceSaysThatTheOperatorWantsStripes) {
+TEST(LastingFault, ASessionDoesNotRecodeIfItsAdviceSaysThatTheOperatorWantsStripes) {
   const network::Network network = crossing(3, 3);
   StreamMesh mesh(network, session_on(network, 2));
   planner::Advice advice = planner::refine(network, mesh.session);
@@ -136,7 +136,7 @@ bool old_advice_allows_recoding(const std::vector<planner::Advice>& sessions) {
   return planner::decode_advice(out.varint(0).take()).value().front().may_recode;
 }
 
-TEST(LastingFault, NorIfACoordinatorThatIsNotUpgradedHasAdvisedOnlyStripes) {
+TEST(LastingFault, ASessionDoesNotRecodeIfACoordinatorThatIsNotUpgradedHasAdvisedOnlyStripes) {
   const auto advice_on = [](const network::Network& network) {
     return planner::refine(network, session_on(network, 2));
   };
@@ -154,21 +154,21 @@ TEST(LastingFault, ASessionLeavesARelayThatKeepsPromisingTopUps) {
   }
 }
 
-TEST(LastingFault, NorDoesOneThatItCannotAvoidHoldItOnStripes) {
+TEST(LastingFault, AnUnavoidableRelayThatKeepsPromisingTopUpsDoesNotHoldASessionOnStripes) {
   const network::Network network = crossing(2);
   StreamMesh mesh(network, session_on(network, 1));
   mesh.misbehave(*network.find_node("ua0"), adversary::Misbehaviour::kTopUp);
   EXPECT_LT(share_of_optimum(mesh, {}), kPromised);
 }
 
-TEST(LastingFault, NorDoesADeadUplinkAtEachBank) {
+TEST(LastingFault, ADeadUplinkAtEachBankDoesNotHoldASessionOnStripes) {
   const network::Network network = crossing(3);
   StreamMesh mesh(network, session_on(network, 2));
   for (const char* uplink : {"ua0", "ub1"}) mesh.kill(*network.find_node(uplink));
   EXPECT_LT(share_of_optimum(mesh, {}), kPromised);
 }
 
-TEST(LastingFault, NorDoTopUpsThatCostLessThanStripesWould) {
+TEST(LastingFault, TopUpsThatCostLessThanStripesWouldDoNotMoveASessionToStripes) {
   const network::Network network = crossing(3);
   StreamMesh mesh(network, session_on(network, 2));
   mesh.misbehave(*network.find_node("ub0"), adversary::Misbehaviour::kTopUp);
@@ -198,7 +198,7 @@ TEST(LastingFault, AnUplinkThatIsAlwaysLateCostsLittleThoughItCannotBeAvoided) {
   known_bug("too dear", [&] { EXPECT_LT(share, kPromised) << "too dear"; });
 }
 
-TEST(LastingFault, SoDoUplinksThatFailNowAndThen) {
+TEST(LastingFault, UplinksThatFailNowAndThenCostLittle) {
   const network::Network network = crossing(4, 0, 8);
   const NodeId liar = *network.find_node("ua2");
   double worst = 0;
@@ -222,7 +222,7 @@ TEST(EndedFault, TopUpsAreSoonForgotten) {
   EXPECT_LT(share_of_optimum(mesh, {}), kPromised);
 }
 
-TEST(EndedFault, SoAreSpoiltSymbols) {
+TEST(EndedFault, SpoiltSymbolsAreSoonForgotten) {
   const network::Network network = crossing(2, 0, 3);
   const NodeId relay = *network.find_node("w0");
   StreamMesh mesh(network, session_on(network, 1));
@@ -236,7 +236,7 @@ TEST(EndedFault, SoAreSpoiltSymbols) {
   EXPECT_LT(share_of_optimum(mesh, {}), kPromised);
 }
 
-TEST(EndedFault, SoAreManyRestarts) {
+TEST(EndedFault, ManyRestartsAreSoonForgotten) {
   const network::Network network = crossing(2, 0, 3);
   const NodeId relay = *network.find_node("w0");
   StreamMesh mesh(network, session_on(network, 1));

@@ -147,7 +147,7 @@ TEST_F(FarPeers, NoFirstBatchOfABusyGatewayWaitsForACheck) {
   EXPECT_EQ(batches_refused(0ms), 0U);
 }
 
-TEST_F(FarPeers, AndStillNoneIsAcceptedForACutThatBrokeThreeSecondsAgo) {
+TEST_F(FarPeers, ABusyGatewayAcceptsNoFirstBatchForACutThatBrokeThreeSecondsAgo) {
   constexpr size_t kCutOff = 10;
   run_busy_for(6s);
   for (const int relay : {1, 2}) pause(relay, kCutOff);
@@ -173,7 +173,7 @@ TEST_F(ManyPeers, TheCheckCostsAFirstBatchOneRoundTrip) {
   EXPECT_EQ(sessions_that_have_sent(), kPeers.size());
 }
 
-TEST_F(ManyPeers, AndUnderASecondIfARelayHasFailed) {
+TEST_F(ManyPeers, TheCheckCostsAFirstBatchUnderASecondIfARelayHasFailed) {
   pause(1, 10);
   run_for(3s);
   write_to_each();
@@ -188,7 +188,7 @@ TEST_F(ManyPeers, NoFirstBatchIsAcceptedForACutThatBrokeThreeSecondsAgo) {
   EXPECT_EQ(batches_refused(3s), kCutOff);
 }
 
-TEST_F(ManyPeers, NorByACongestedGateway) {
+TEST_F(ManyPeers, ACongestedGatewayAcceptsNoFirstBatchForACutThatBrokeThreeSecondsAgo) {
   constexpr size_t kCutOff = 10;
   run_congested_for(10s);
   for (const int relay : {1, 2}) pause(relay, kCutOff);
@@ -196,14 +196,14 @@ TEST_F(ManyPeers, NorByACongestedGateway) {
   EXPECT_EQ(batches_refused(6s), kCutOff);
 }
 
-TEST_F(ManyPeers, NorForABusySessionWhoseRoutesHaveAllFallenSilent) {
+TEST_F(ManyPeers, ACongestedGatewayAcceptsNoBatchForABusySessionWhoseRoutesHaveAllFallenSilent) {
   run_congested_for(10s);
   for (const int relay : {1, 2, 3}) pause(relay);
   run_congested_for(3s);
   EXPECT_FALSE(last_accepts_as_if_its_peer_answered());
 }
 
-TEST_F(ManyPeers, NorDoesOneSendItAcross) {
+TEST_F(ManyPeers, ACongestedGatewaySendsNoFirstBatchAcrossABrokenCut) {
   constexpr size_t kCutOff = 10;
   run_congested_for(10s);
   for (const int relay : {1, 2}) pause(relay, kCutOff);

@@ -52,11 +52,11 @@ TEST(MixedFaults, GetNoBatchAcceptedThoughAFlipperLetsSomeChecksPass) {
   for (const uint64_t seed : {556, 700, 708, 1581, 1962}) EXPECT_EQ(batches_accepted_late(0, seed), 0) << seed;
 }
 
-TEST(MixedFaults, NorWhileThePeerIsHeardOnlyNowAndThen) {
+TEST(MixedFaults, GetNoBatchAcceptedWhileThePeerIsHeardOnlyNowAndThen) {
   for (const uint64_t seed : {41, 68, 85, 90, 128}) EXPECT_EQ(batches_accepted_late(1, seed), 0) << seed;
 }
 
-TEST(MixedFaults, NorWhenAPeerThatSeemedDownIsHeardOverOneWayLinks) {
+TEST(MixedFaults, GetNoBatchAcceptedWhenAPeerThatSeemedDownIsHeardOverOneWayLinks) {
   for (const uint64_t seed : {54, 73, 89}) EXPECT_EQ(batches_accepted_late(1, seed), 0) << seed;
   EXPECT_EQ(batches_accepted_late(0, 10), 0);
 }

@@ -212,7 +212,7 @@ TEST_F(LinkState, ARelayThatDrainsAndRestartsIsWatchedAgain) {
   EXPECT_TRUE(news().is_down(kReporter, kFar));
 }
 
-TEST_F(LinkState, SoIsOneThatRestartsUnseenWithTheNeighbourThatItReported) {
+TEST_F(LinkState, ARelayThatRestartsUnseenWithTheNeighbourThatItReportedIsWatchedAgain) {
   const auto held = watch(kReporter);
   set_link(kReporter, kLeft, false);
   set_link(kGateway, kLeft, false);

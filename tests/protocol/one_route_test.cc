@@ -44,7 +44,7 @@ TEST_F(OneRoute, ServesWhileGenerationsComeWholeAndTheyStandForChecks) {
   EXPECT_EQ(traces, 0);
 }
 
-TEST_F(OneRoute, ServesBatchesThatWaitForCompanyToo) {
+TEST_F(OneRoute, ServesBatchesThatHaveABatchingDelayToo) {
   net.channel()->await_status(true);
   send(200, 1'000, 60ms);
   send(200, 1'000, 60ms);

@@ -44,12 +44,12 @@ TEST_F(PausedSender, RefusesInTheEndIfItsOwnRelaysAreDead) {
   EXPECT_TRUE(refuses_within_a_minute(700ms));
 }
 
-TEST_F(PausedSender, OrSilent) {
+TEST_F(PausedSender, RefusesInTheEndIfItsOwnRelaysAreSilent) {
   for (const char* relay : {"r1", "r2"}) mesh.process(id[relay]).pause();
   EXPECT_TRUE(refuses_within_a_minute(700ms));
 }
 
-TEST_F(PausedSender, OrIfFurtherOnesAreDeadHoweverLongThePauses) {
+TEST_F(PausedSender, RefusesInTheEndIfFurtherRelaysAreDeadHoweverLongThePauses) {
   kill({"r4", "r5"});
   EXPECT_TRUE(refuses_within_a_minute(8s));
 }

@@ -242,7 +242,7 @@ TEST(Mending, AQuietSessionsOneLargeBatchWaitsForItsPlanAndASmallOneDoesNot) {
             mesh.report().generations - before.generations - 1);
 }
 
-TEST(Mending, AlsoHelpsASessionThatIsUsuallyBestOnStripes) {
+TEST(Mending, HelpsASessionThatIsUsuallyBestOnStripes) {
   StreamMesh mesh(small_network(), small_session(1));
   planner::Advice advice = planner::refine(mesh.mesh.network(), mesh.session);
   advice.plans.insert(advice.plans.begin(), advice.plans.back());

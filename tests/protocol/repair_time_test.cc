@@ -31,7 +31,7 @@ TEST(RepairTime, DoesNotGrowWithEarlierLosses) {
   EXPECT_EQ(mesh.report().resent_generations, 5U);
 }
 
-TEST(RepairTime, NorWithARelayThatHasBeenAnsweringLate) {
+TEST(RepairTime, DoesNotGrowWithARelayThatHasBeenAnsweringLate) {
   StreamMesh mesh(small_network(), small_session(1), {.replanning = false});
   const NodeId late = mesh.thinnest_cut().front();
   mesh.misbehave(late, adversary::Misbehaviour::kDelay);

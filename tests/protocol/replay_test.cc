@@ -95,7 +95,7 @@ TEST_F(Replay, AMessageThatWasHeldBackForMinutesIsRefused) {
   EXPECT_THAT(play(held), IsEmpty());
 }
 
-TEST_F(Replay, NorDoesOneMakeAStoppedBankSeemToRun) {
+TEST_F(Replay, AMessageThatWasHeldBackDoesNotMakeAStoppedBankSeemToRun) {
   const auto held = play(record_message(sender));
   mesh.time.run_for(2 * wire::kStampLifetime);
   HandNode restarted(mesh, kReceiver);

@@ -95,7 +95,7 @@ TEST_P(Secrecy, NoFrameOrDecodedGenerationShowsTheStream) {
   expect_nothing_learned();
 }
 
-TEST_P(Secrecy, NorDoesAResend) {
+TEST_P(Secrecy, NoResendShowsTheStream) {
   // Nothing leaves before the session has a lease.
   write(100);
   ASSERT_TRUE(all_arrives());
@@ -110,7 +110,7 @@ TEST_P(Secrecy, NorDoesAResend) {
 }
 
 /// These carry the ids and hashes of batches, and the batches that a sender fetches back.
-TEST_P(Secrecy, NorDoesAQuestionAnAnswerOrAStatus) {
+TEST_P(Secrecy, NoQuestionAnswerOrStatusShowsItsContents) {
   const Bytes secret(protocol::kMaxStatusBytes, kSecret);
   Bytes echoed;
   mesh.channel()->ask(secret, secret.size(), [&](ByteView answer) { echoed = to_bytes(answer); });

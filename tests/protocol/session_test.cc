@@ -38,7 +38,7 @@ class Session : public ::testing::Test {
   std::vector<NodeId> uplinks = mesh.mesh.network().neighbours(mesh.session.to);
 };
 
-TEST_F(Session, ItsOwnAccountMatchesWhatCrossedTheLinks) {
+TEST_F(Session, CountsTheSameCostAsWhatCrossedTheLinks) {
   const double before = mesh.dollars - mesh.report().dollars.total();
   mesh.run_traffic(3s, 40);
   ASSERT_TRUE(mesh.drain());

@@ -90,7 +90,7 @@ int prompt_batches_on_a_long_lossy_route() {
   return 100;
 }
 
-TEST(SlowestRoute, NorIfItLosesPackets) {
+TEST(SlowestRoute, ThatIsLongAndLosesPacketsHoldsNoSessionToItsReserve) {
   const int batches = prompt_batches_on_a_long_lossy_route();
   EXPECT_GE(batches, 40);
   known_bug("it falls behind", [&] { EXPECT_EQ(batches, 100) << "it falls behind"; });
@@ -131,7 +131,7 @@ TEST(SlowestRoute, LosesNoSymbolsThoughItAloneIsUnderTheReserve) {
 }
 
 /// Its marks travel with the few frames that it passes, and so come too seldom.
-TEST(SlowestRoute, NorThoughItCarriesATwelfthOfItsShare) {
+TEST(SlowestRoute, LosesNoSymbolsThoughItCarriesATwelfthOfItsShare) {
   SlowerThanRented routes(250, {10, kRentedMbps, kRentedMbps});
   EXPECT_GT(routes.mbps_for(5s), 0.9 * 20);
   EXPECT_EQ(routes.shed_frames(), 0U);
@@ -165,7 +165,7 @@ TEST(SlowestRoute, ASessionThatIsHeldToASmallReserveStillDeliversOften) {
   EXPECT_GE(8e-6 * static_cast<double>(mesh.delivered_bytes - before), 9 * session.mbps);
 }
 
-TEST(SlowestRoute, SoDoesOneWithATinyReserve) {
+TEST(SlowestRoute, ASessionThatIsHeldToATinyReserveStillDeliversOften) {
   const network::Session session{kSender, kReceiver, 0.2, 1};
   StreamMesh mesh(network_of(session, {20, 20, 20}, 150), session);
   mesh.mesh.on_arrival = [](NodeId /*from*/, Buffer frame) {
@@ -202,7 +202,7 @@ TEST(SlowestRoute, KeepsItsConnectionAtWidthsThatDropEveryPing) {
     EXPECT_TRUE(stays_connected_at(kbps)) << kbps;
 }
 
-TEST(SlowestRoute, EvenIfItCarriesFewer) {
+TEST(SlowestRoute, KeepsItsConnectionThoughItCarriesTwelveKilobitsOrFewer) {
   known_bug(
       "stays_connected_at",
       [] {

@@ -35,12 +35,12 @@ TEST_F(SmallBatches, AreRecodedWhereThereAreNoLargeOnesToPayForSavingFrames) {
   EXPECT_EQ(mesh.report().recoded_generations, recoded);
 }
 
-TEST_F(SmallBatches, AreRecodedThoughTheyWaitForCompany) {
+TEST_F(SmallBatches, AreRecodedThoughTheyHaveABatchingDelay) {
   stream(300, 30'000, 100ms);
   EXPECT_GT(mesh.report().recoded_generations, mesh.report().generations * 250 / 300);
 }
 
-TEST_F(SmallBatches, ThatEachFollowTheLastDoNotWaitLongForCompanyThatCannotCome) {
+TEST_F(SmallBatches, ThatEachFollowTheLastDoNotWaitLongForMoreThatCannotCome) {
   constexpr int kBatches = 200;
   Duration waited{};
   for (int batch = 0; batch < kBatches; ++batch) {

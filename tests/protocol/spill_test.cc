@@ -88,7 +88,7 @@ TEST(Spilling, ShortensABurstAndLeavesSteadyTrafficOnTheCheapLinks) {
   EXPECT_EQ(spilling.mesh.wrong_pieces, 0U);
 }
 
-TEST(Spilling, AlsoShortensABurstOnANarrowPlanThatIsMostlyUnreserved) {
+TEST(Spilling, ShortensABurstOnANarrowPlanThatIsMostlyUnreserved) {
   EXPECT_LT(Bursting(0.1, 0.02, false).seconds_for_a_burst(), 0.7 * Bursting(0.1, 0, false).seconds_for_a_burst());
 }
 

@@ -69,7 +69,7 @@ TEST_F(Standing, ARefusalForCutLinksNamesThemAndNoRelay) {
                                                             protocol::LinkEnds{last_relays[1], mesh.session.to}));
 }
 
-TEST_F(Standing, NorAreTheyRefusedLaterAfterALull) {
+TEST_F(Standing, CutLinksAreRefusedNoLaterAfterALull) {
   mesh.run_traffic(1s, 20);
   mesh.mesh.time.run_for(20s);
   for (const size_t place : {0, 1}) mesh.mesh.cut(last_relays[place], mesh.session.to);
@@ -97,7 +97,7 @@ TEST_F(Standing, ARelayThatAnswersLateCannotPutOffARefusal) {
   EXPECT_LT(time_until([&] { return mesh.report().state != SessionState::kInfeasible; }), 2s);
 }
 
-TEST_F(Standing, NorHideSilentLastLinksFromFurtherBack) {
+TEST_F(Standing, ARelayThatAnswersLateCannotHideSilentLastLinksFromFurtherBack) {
   mesh.misbehave(mesh.mesh.network().neighbours(mesh.session.from).front(), adversary::Misbehaviour::kDelay);
   mesh.run_traffic(8s, 5);
   for (const size_t place : {0, 1}) mesh.mesh.cut(last_relays[place], mesh.session.to);
@@ -128,7 +128,7 @@ TEST_F(Standing, ASilentRelayIsLeftWithinASecondAndAHalf) {
   }
 }
 
-TEST_F(Standing, ItSaysWhatHoldsItBack) {
+TEST_F(Standing, ASessionSaysWhatHoldsItBack) {
   EXPECT_EQ(mesh.report().held_by, Hold::kNone);
   mesh.offer(400'000'000);
   mesh.mesh.time.run_for(500ms);

@@ -67,7 +67,7 @@ TEST_F(StarvedGateway, SendsTheWholeSurplus) {
   EXPECT_EQ(thin_generations(), 0);
 }
 
-TEST_F(StarvedGateway, EvenIfItStandsStillUntilItsLinksClose) {
+TEST_F(StarvedGateway, SendsTheWholeSurplusThoughItStandsStillUntilItsLinksClose) {
   mesh.mesh.set_width(id["a"], id["r1"], 0.01);
   offer(2'000'000);
   run_for(50ms);

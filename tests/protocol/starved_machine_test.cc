@@ -24,7 +24,7 @@ class StarvedMachine : public ::testing::Test {
   VirtualLab lab{workload, planner::allocate(workload.network), 1};
 };
 
-TEST_F(StarvedMachine, ItsRelaysAreNeitherNamedNorProbedToAHalt) {
+TEST_F(StarvedMachine, HasItsRelaysNeitherNamedNorProbedToAHalt) {
   lab.crowd({"london"}, 0.03, true);
   expect_all_delivered(10s);
 }

@@ -106,7 +106,7 @@ TEST_P(StarvedRelays, RefuseNoBatchThoughTheirGapsGrowToTenSeconds) {
   }
 }
 
-TEST_P(StarvedRelays, NorIfTheyBeginWithLongOnes) {
+TEST_P(StarvedRelays, RefuseNoBatchThoughTheyBeginWithLongGaps) {
   for (uint64_t seed = 1; seed <= 8; ++seed) {
     Starvation mesh(GetParam(), seed);
     mesh.set_longest_gap(6s);
@@ -149,7 +149,7 @@ TEST(StarvedRelay, AFirstGapOfTenSecondsRefusesNoBatch) {
   }
 }
 
-TEST(StarvedRelay, NorIfItsNeighboursStartMeanwhileAndGetNoConnection) {
+TEST(StarvedRelay, AFirstGapOfTenSecondsRefusesNoBatchThoughItsNeighboursRestartMeanwhile) {
   for (const auto& [drawing, neighbours] :
        {std::pair(kOneTier, std::vector{"a"}), std::pair(kThreeTiers, std::vector{"r4", "r5", "r6"})}) {
     Starvation mesh(drawing, 1);
@@ -160,7 +160,7 @@ TEST(StarvedRelay, NorIfItsNeighboursStartMeanwhileAndGetNoConnection) {
   }
 }
 
-TEST(StarvedRelay, NorDoShorterOnesOfRelaysInSeries) {
+TEST(StarvedRelay, ShortGapsOfRelaysInSeriesRefuseNoBatch) {
   Starvation mesh("a-r1 a-r2 a-r3 r1-r4 r2-r5 r3-r6 r4-b r5-b r6-b", 1);
   Duration first{};
   for (const char* relay : {"r4", "r5", "r1", "r2"}) mesh.stall_regularly(relay, std::exchange(first, first + 300ms));
@@ -173,12 +173,12 @@ size_t refusals_over_long_links(int stalls, Duration stall, Duration turn, uint6
   return mesh.refusals_in(stalls * (stall + turn));
 }
 
-TEST(StarvedRelay, NorOnesThatRecurAfterJustOverASecond) {
+TEST(StarvedRelay, GapsThatRecurAfterJustOverASecondRefuseNoBatch) {
   for (const Duration turn : {900ms, 1100ms, 1200ms, 1300ms, 2000ms})
     EXPECT_EQ(refusals_over_long_links(10, 2s, turn), 0U) << turn / 1ms;
 }
 
-TEST(StarvedRelay, NorIfTheyAreALittleLonger) {
+TEST(StarvedRelay, RecurringGapsOfOverTwoSecondsRefuseNoBatch) {
   EXPECT_EQ(refusals_over_long_links(20, 2200ms, 1100ms), 0U);
   for (const uint64_t seed : {1, 2, 3}) EXPECT_EQ(refusals_over_long_links(20, 2200ms, 1200ms, seed), 0U);
   for (const Duration turn : {3ms, 200ms}) EXPECT_EQ(refusals_over_long_links(6, 9500ms, turn), 0U) << turn / 1ms;

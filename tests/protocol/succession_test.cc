@@ -50,7 +50,7 @@ TEST_P(Succession, AMachineThatComesBackStopsAndItsReplacementGoesOn) {
   EXPECT_TRUE(mesh.drain());
 }
 
-TEST_P(Succession, NorDoesItStopAReplacementWhoseClockIsBehind) {
+TEST_P(Succession, AMachineThatComesBackDoesNotStopAReplacementWhoseClockIsBehind) {
   StreamMesh::Bank& original = newest();
   original.node.pause();
   for (const NodeId relay : mesh.mesh.network().neighbours(bank())) mesh.mesh.reset(bank(), relay);

@@ -63,7 +63,7 @@ TEST_F(TwoPolicies, ARefusalEndsThoughTheSessionThatFoundTheFailureCannotReachIt
   EXPECT_EQ(after_resuming("k1"), SessionState::kProtected);
 }
 
-TEST_F(TwoPolicies, AndOneComes) {
+TEST_F(TwoPolicies, ARefusalComesThoughTheSessionThatFoundTheFailureCannotReachIt) {
   after_pausing({"k1"});
   after_pausing({"u1"});
   EXPECT_EQ(after_pausing({"d2", "e2"}), SessionState::kInfeasible);

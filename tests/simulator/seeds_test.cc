@@ -24,7 +24,7 @@ TEST(Overload, CallsNoPeerDownForALagThatItHasJustLearnedOf) {
   expect_to_pass("blame", {100060292, 100060502, 100060657});
 }
 
-TEST(Overload, NorForOneThatItHasYetToLearnOf) {
+TEST(Overload, CallsNoPeerDownForALagThatItHasYetToLearnOf) {
   expect_to_pass("blame", {100006099, 100060444}, /*counts_delays=*/false);
 }
 
@@ -33,9 +33,9 @@ TEST(Overload, RefusesNoBatchWithinZ) {
   expect_to_pass("blame", {100060379, 100060954});
 }
 
-TEST(Overload, NorForASilenceThatAnAnswerHasDisproved) { expect_to_pass("blame", {100101109}); }
+TEST(Overload, RefusesNoBatchForASilenceThatAnAnswerHasDisproved) { expect_to_pass("blame", {100101109}); }
 
-TEST(Overload, NorWhileHonestRelaysAreFarBehind) {
+TEST(Overload, RefusesNoBatchWhileHonestRelaysAreFarBehind) {
   const auto run = [] { expect_to_pass("blame", {100060379, 100060954, 100070169}, /*counts_delays=*/false); };
   known_bug("while it checks its routes", run, kRare);
 }
@@ -48,7 +48,7 @@ TEST(Overload, StallsNoSessionWithinZ) {
   });
 }
 
-TEST(Overload, NorInAHostileClose) {
+TEST(Overload, StallsNoSessionWithinZInAHostileClose) {
   known_bug("has delivered nothing", [] { expect_to_pass("stall", {100300029, 100300369, 100300379}); });
 }
 

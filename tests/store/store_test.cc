@@ -161,7 +161,7 @@ class RealStore : public ::testing::Test, public NoRecords {
                                  }).value();
 };
 
-TEST_F(RealStore, AHurriedCommitWaitsForNoCompanyAndTheNextDoesAgain) {
+TEST_F(RealStore, AHurriedCommitSkipsTheBatchingDelayAndTheNextHasItAgain) {
   int durable = 0;
   store->when_durable([&] { ++durable; }, 1min);
   store->hurry();
