@@ -214,7 +214,6 @@ void TlsStream::announce_buffered() {
 
 void TlsStream::note_failure(int result) {
   if (error_ || SSL_get_error(ssl_, result) == SSL_ERROR_WANT_READ) return;
-  broken_ = true;
   const long verdict = SSL_get_verify_result(ssl_);
   error_ = Error{"TLS: " + (verdict != X509_V_OK ? X509_verify_cert_error_string(verdict) : openssl_error())};
 }

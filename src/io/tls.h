@@ -59,8 +59,6 @@ class TlsStream final : public Stream, private StreamListener {
 
   /// Takes the handshake as far as it can go. Returns whether it is complete.
   Result<bool> handshake();
-  /// Whether the last error was TLS's own, and not the end of the inner stream.
-  [[nodiscard]] bool broken() const { return broken_; }
   /// Tells the other side that nothing follows.
   void say_goodbye();
 
@@ -90,7 +88,6 @@ class TlsStream final : public Stream, private StreamListener {
   StreamListener* listener_ = nullptr;
   bool reading_ = true;
   bool established_ = false;
-  bool broken_ = false;
   std::vector<Buffer> early_writes_;
   /// For the records of one long write. An allocation for each would have the heap give pages back and fault them in
   /// again.

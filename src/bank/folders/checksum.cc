@@ -45,8 +45,4 @@ Result<std::string> read_checksum(const std::filesystem::path& path, std::string
               all.empty() ? "no word of 64 hexadecimal digits" : "several hashes, and not just one for this name");
 }
 
-bool contradicts(const std::filesystem::path& checksum, std::string_view name, const crypto::Digest& sha256) {
-  return read_checksum(checksum, name).value_or(to_hex(sha256)) != to_hex(sha256);
-}
-
 }  // namespace relaymesh::bank

@@ -13,7 +13,4 @@ inline constexpr std::string_view kChecksumSuffix = ".sha256";
 /// it. The names beside the hashes count only if there are several, since a file may be hashed under a draft's name.
 Result<std::string> read_checksum(const std::filesystem::path& path, std::string_view name);
 
-/// A checksum that cannot be read says nothing.
-bool contradicts(const std::filesystem::path& checksum, std::string_view name, const crypto::Digest& sha256);
-
 }  // namespace relaymesh::bank

@@ -34,7 +34,6 @@ class Feed {
   void on_applied(const Applied& applied);
 
   [[nodiscard]] uint64_t id() const { return id_; }
-  [[nodiscard]] Position shipped() const { return shipped_; }
   [[nodiscard]] const Applied& applied() const { return applied_; }
   [[nodiscard]] bool awaits_adoption() const { return awaits_adoption_; }
   /// The member has yet to say what need not be compared.
