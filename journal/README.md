@@ -9,6 +9,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 
 - [Goals against results](targets.md)
 - [The baseline](baseline.md)
+- [How much the source grew after 0.4.1](size.md)
 - [Fitting every check into 90 minutes on two cores](checks.md)
 - [Checking the tests that were replaced](changed-tests.md)
 - [What became of the loosened tests](loosened-tests.md)
