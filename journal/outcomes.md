@@ -48,6 +48,12 @@ Both banks lost the site on which a payment had been stored and read. `leftovers
 | **Do not send one that has expired** | Built. It could only have been stopped, so nothing is lost but a proof that may be false |
 | **`Batch-Sent-Before` tells the gateway that the batch was offered before** | Built too, for one that is stopped after it was sent again. It moves the mark that `fork resolve` moves. That is not stored, since a restart doubts all that is pending |
 
+The bank's own program may send that payment again before the staff look at the leftovers. The header then came on a repeat, where it was ignored, and `leftovers` deleted its copy in silence because the group had the same bytes.
+Now the header counts on a repeat, and `leftovers` tells a resend from the same batch by its chain. It keeps the copy while the resend is pending, and names it if the resend is void.
+
+A resend without the header can still be signed void before the lost site returns, since it looks like a first try. That takes the loss of both disks, which the promise excludes.
+We weighed doubting every stopped batch for the name retention after both banks have taken over, and did not build it: a week with no void, and it would still miss two lone gateways.
+
 ## Measured
 
 Real processes on one busy machine, one run each.

@@ -41,14 +41,18 @@ custody::StopTerms terms_of(const Leftover& one) { return one.details.stop_terms
 
 /// The SHA-256 of the group's batches, by id.
 using Hashes = std::map<std::string, std::string>;
+using Batches = std::map<std::string, bank::Batch>;
 
-Result<Hashes> find_sent(bank::Client& client, std::span<const Leftover> session) {
+Result<Hashes> find_sent(bank::Client& client, std::span<const Leftover> session, Batches& sent) {
   std::set<std::string> ids;
   for (const Leftover& one : session) ids.insert({one.id, terms_of(one).after});
   ids.erase("");
   RM_ASSIGN(const bank::Page page, client.find_sent(session.front().with, std::vector(ids.begin(), ids.end())));
   Hashes hashes;
-  for (const bank::Batch& batch : page.batches) hashes[batch.id] = batch.sha256;
+  for (const bank::Batch& batch : page.batches) {
+    hashes[batch.id] = batch.sha256;
+    sent[batch.id] = batch;
+  }
   return hashes;
 }
 
@@ -77,7 +81,7 @@ std::string obstacle_to(const Leftover& one, const Result<std::string>& groups_h
 }
 
 /// Why a batch that the group lacks must never go, or nothing. `known` has the group's, and the earlier ones that can.
-std::string why_stopped(const Leftover& one, Hashes& known) {
+std::string why_stopped(const Leftover& one, Hashes& known, Batches& sent) {
   if (one.is_withdrawn) return "it was withdrawn";
   if (!is_outbound(one)) return "";
   const custody::StopTerms terms = terms_of(one);
@@ -87,6 +91,7 @@ std::string why_stopped(const Leftover& one, Hashes& known) {
     return fmt::format("it has expired. Ask {} whether it imported it, before you pay again", one.with.peer);
   if (!terms.after.empty() && known[terms.after].empty())
     return fmt::format("it is After {:?}, which the group lacks and this member cannot send", terms.after);
+  if (!sent[terms.after].outcome.empty()) return fmt::format("it is After {:?}, which was stopped", terms.after);
   return "";
 }
 
@@ -142,8 +147,9 @@ Result<std::vector<Doubt>> sift(const LeftoversOptions& options, bank::Client& c
                               return one.side != rest.front().side || one.with != rest.front().with;
                             }));
     rest = rest.subspan(session.size());
+    Batches sent;
     Result<Hashes> hashes = check_shard(group, session.front().with.peer).and_then([&] {
-      return (is_outbound(session.front()) ? find_sent : find_received)(client, session);
+      return is_outbound(session.front()) ? find_sent(client, session, sent) : find_received(client, session);
     });
     // Only now, since it may have learned those names a moment ago.
     const bool has_bytes = hashes && (!is_outbound(session.front()) || has_all_its_bytes(client, session.front().with));
@@ -151,14 +157,20 @@ Result<std::vector<Doubt>> sift(const LeftoversOptions& options, bank::Client& c
     Hashes known = hashes.value_or(Hashes());
     for (const Leftover& one : session) {
       const Result<std::string> hash = hashes.map([&](Hashes& groups) { return groups[one.id]; });
+      // The group took the bank's own resend for a first try, so a void would say nothing of this copy.
+      const bank::Batch resend = sent[one.id].chain != one.chain ? sent[one.id] : bank::Batch();
       if (one.problem.empty() && awaited[one.id] == one.sha256) {
         doubts.push_back({one, "", Doubt::Knowledge::kAwaited});
-      } else if (std::string why = hash && hash->empty() ? why_stopped(one, known) : ""; !why.empty()) {
+      } else if (std::string why = hash && hash->empty() ? why_stopped(one, known, sent) : ""; !why.empty()) {
         doubts.push_back({one, std::move(why), Doubt::Knowledge::kUnknown, true});
       } else if (hash != one.sha256) {
         known[one.id] = one.sha256;
         doubts.push_back({one, obstacle_to(one, hash)});
-      } else if (has_bytes || !one.problem.empty()) {
+      } else if (resend.outcome == "void") {
+        why =
+            fmt::format("only its resend is void. Ask {} whether it imported it, before you pay again", one.with.peer);
+        doubts.push_back({one, std::move(why), Doubt::Knowledge::kNamed, true});
+      } else if ((has_bytes && !(resend.is_pending && one.details.stop_terms())) || !one.problem.empty()) {
         RM_TRY(gateway::remove_leftover(one));
       } else {
         doubts.push_back({one, "", Doubt::Knowledge::kNamed});

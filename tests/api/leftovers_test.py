@@ -32,7 +32,8 @@ class LeftoversTest(MeshTest):
                 self.send_response(409 if answer.get("forked") and "/lookups/" in self.path else
                                    202 if is_pending else 200)
                 self.end_headers()
-                self.wfile.write(json.dumps({"batches": [BATCH]} | answer).encode())
+                body = answer | {"batches": []} if is_pending else {"batches": [BATCH]} | answer
+                self.wfile.write(json.dumps(body).encode())
 
             def do_POST(self) -> None:
                 self.rfile.read(int(self.headers["Content-Length"]))
@@ -130,6 +131,32 @@ class LeftoversTest(MeshTest):
         self.assertEqual(sent.returncode, 1)
         relaymesh("leftovers", "drop", "b", "x", *self.options)
         self.assertIn("which the group lacks", self.obstacles()[0])
+
+    def test_one_that_is_after_a_void_batch_holds_up_no_other(self) -> None:
+        answer: dict[str, Any] = {"shards": [], "to": "b", "collected_through": 0, **BATCH, "state": "pending",
+                                  "batches": [BATCH | {"id": "w", "outcome": "void"}], "expires_at": "2109"}
+        self.keep(True, answer, more_details=stop_terms(IN_2109, "w"))
+        index = self.file.with_name("index.json")
+        [first] = json.loads(index.read_text())
+        self.file.with_name("free").write_text("sound")
+        index.write_text(json.dumps([first, first | {"id": "free", "file": "free", "more_details": ""}]))
+        self.assertEqual(self.obstacles(), ['it is After "w", which was stopped', ""])
+        sent = relaymesh("leftovers", "send", "--all", *self.options, check=False)
+        self.assertEqual(re.findall(r"(\S+) to b: accepted", sent.stdout), ["free"], sent.stdout)
+
+    def test_one_that_the_bank_has_resent_is_kept_while_the_resend_is_pending_or_void(self) -> None:
+        resend = BATCH | {"chain": "ef" * 32, "state": "pending"}
+        answer: dict[str, Any] = {"shards": [], "to": "b", "collected_through": 0, **resend, "batches": [resend],
+                                  "sessions": [{"state": "protected"}]}
+        self.keep(True, answer, more_details=stop_terms(IN_1970))
+        self.assertEqual(self.obstacles(), [""])
+        relaymesh("leftovers", "send", "--all", *self.options)
+        self.assertEqual(answer["headers"]["Batch-Sent-Before"], "true")
+        resend["state"] = resend["outcome"] = "void"
+        self.assertEqual(self.obstacles(),
+                         ["only its resend is void. Ask b whether it imported it, before you pay again"])
+        resend["chain"] = BATCH["chain"]
+        self.assertEqual(self.obstacles(), [])
 
     def test_a_leftover_that_had_a_receipt_and_is_stopped_after_it_was_sent_is_in_doubt(self) -> None:
         lab = self.start(parallel_paths(3).set_channels("pay", "pay"), "--members", 3)

@@ -147,6 +147,16 @@ TEST_F(Stopping, AfterALostDiskABatchThatMayHaveBeenReadIsInDoubt) {
   EXPECT_EQ(fate_of("unsent"), Fate::kVoid);
 }
 
+TEST_F(Stopping, ARepeatThatSaysItWasSentBeforePutsAPendingBatchInDoubt) {
+  channel.reset();
+  for (const char* id : {"resent", "new"}) ASSERT_THAT(put_expiring(id, 1s), IsNotYet());
+  ASSERT_THAT(put({.id = "resent", .was_sent_before = true}, content("resent"), 0s), IsNotYet());
+  time.run_for(2s);
+  connect();
+  EXPECT_EQ(fate_of("resent"), Fate::kInDoubt);
+  EXPECT_EQ(fate_of("new"), Fate::kVoid);
+}
+
 TEST_F(Stopping, ABackupWithADecisionThatTheSenderNeverHeardIsPutRight) {
   channel->loses_statuses = channel->loses_questions = true;
   for (const char* id : {"stored", "void", "lasting"})

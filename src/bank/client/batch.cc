@@ -31,9 +31,10 @@ std::vector<PeerChannel> channels_of(const boost::json::value& peer, std::string
 }
 
 Result<Batch> parse_batch(const boost::json::value& batch) {
-  Batch parsed{count_at(batch, "/seq"),   text_at(batch, "/id"),     text_at(batch, "/name"),
-               count_at(batch, "/bytes"), text_at(batch, "/sha256"), text_at(batch, "/chain"),
-               text_at(batch, "/outcome")};
+  Batch parsed{count_at(batch, "/seq"),    text_at(batch, "/id"),
+               text_at(batch, "/name"),    count_at(batch, "/bytes"),
+               text_at(batch, "/sha256"),  text_at(batch, "/chain"),
+               text_at(batch, "/outcome"), text_at(batch, "/state") == "pending"};
   if (parsed.name.empty()) parsed.name = parsed.id;
   if (parsed.seq == 0 || parsed.id.empty() || parsed.sha256.empty()) return not_a_gateway("about a batch");
   return parsed;

@@ -22,6 +22,7 @@ struct Batch {
   std::string chain;
   /// `void` or `in_doubt` if it was stopped, and so has no bytes. Otherwise empty.
   std::string outcome;
+  bool is_pending = false;  ///< Of an outbox: it has no outcome yet.
 };
 
 struct Page {

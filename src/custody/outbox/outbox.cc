@@ -513,7 +513,7 @@ bool Outbox::submit_run(std::span<const WholeBatch> batches, const Deadline& dea
     const auto& [submission, content, sums] = batches[place];
     std::shared_ptr<store::Payload> payload = context_.store->new_payload();
     if (!content.empty()) context_.store->put(*payload, {content}, sums->checksum);
-    if (submission.was_sent_before) sender_.doubt_next();
+    if (submission.was_sent_before) sender_.doubt(book_.last() + 1);
     sender_.append(puts[place].label, std::move(payload), std::nullopt, place + 1 == batches.size());
     note_arrival(submission.id);
   }
@@ -601,6 +601,7 @@ Outcome<Label> Outbox::number(Incoming& incoming) {
                            *seq, book_.label());
     }
     if (intake.payload() && book_.lacks_bytes(*seq)) sender_.supply(*seq, intake.payload());
+    if (asked.was_sent_before) sender_.doubt(*seq);
     return label;
   }
   RM_TRY(check_open());
@@ -620,7 +621,7 @@ Outcome<Label> Outbox::number(Incoming& incoming) {
         },
         1s);
   }
-  if (incoming.submission.was_sent_before) sender_.doubt_next();
+  if (asked.was_sent_before) sender_.doubt(book_.last() + 1);
   sender_.append(label, intake.payload(), incoming.sharing_key);
   return label;
 }

@@ -79,8 +79,8 @@ class Sender : public protocol::StreamSource {
   /// Numbers and dates the batch, and sends it once it is synced.
   /// Unless it `ends_run`, another follows in the same call, and one commit serves both.
   void append(Label label, store::PayloadPtr payload, std::optional<uint64_t> sharing_key, bool ends_run = true);
-  /// The batch that is appended next may have been offered under another number.
-  void doubt_next() { renumbered_through_ = book_.last() + 1; }
+  /// That batch, which may be the next to be appended, may have been offered under another number.
+  void doubt(uint64_t seq) { renumbered_through_ = std::max(renumbered_through_, seq); }
   /// Gives back the bytes of an entry that lacks them, which may end a fork. `room` is kept until they count.
   void supply(uint64_t seq, store::PayloadPtr payload, std::shared_ptr<Reservation> room = nullptr);
   void resolve(std::set<std::string> resend, Reply<void> reply);
