@@ -9,7 +9,6 @@ from pathlib import Path
 
 from banks import Bank, TwoBanks
 from fixture import PATIENCE_S, PROGRAM, ROOT, eventually, relaymesh
-from known_bug import known_bug
 from operator_tools import answers
 from releases import MixedLab, released_program
 
@@ -61,7 +60,6 @@ class DatedTest(TwoBanks):
         eventually(lambda: self.a.put("x", b"1", "-H", "Batch-Properties: a=b").status == 200, "it was accepted")
         self.assertTrue(self.is_dated("x"))
 
-    @known_bug("it was accepted without its expiry")
     def test_send_gives_the_last_release_no_batch_whose_expiry_it_would_ignore(self) -> None:
         self.start_released()
         (self.files / "late").write_text("1")

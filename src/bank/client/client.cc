@@ -149,6 +149,8 @@ Submitted Client::submit(const PeerChannel& peer, std::span<const Submission> fi
       continue;
     }
     done.stop = answer.succeeded() ? not_a_receipt(files[place]) : answer.refusal();
+    if (text_at(answer.body, "/message").starts_with("there is no parameter details"))
+      done.stop = fail("this gateway would deliver it without its properties or expiry. Upgrade it past 0.6.0");
     done.status = answer.status;
     done.code = answer.code();
     if ((answer.status / 100 != 4 && answer.status != 503) || done.code.empty()) unsure = files.size();

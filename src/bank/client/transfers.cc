@@ -53,7 +53,10 @@ size_t Upload::most_together(std::span<const Submission> files) {
 }
 
 io::HttpCall Upload::call(const PeerChannel& to) {
-  io::HttpCall call{.method = "POST", .target = peer_path("outbox", to, "?wait=0")};
+  // A gateway of 0.6.0 or earlier would ignore their headers, and refuses this parameter.
+  const auto has_details = [](const Submission& one) { return !one.properties.empty() || one.expires_at; };
+  const std::string_view query = std::ranges::any_of(files_, has_details) ? "?wait=0&details=required" : "?wait=0";
+  io::HttpCall call{.method = "POST", .target = peer_path("outbox", to, query)};
   Random random = Random::from_system();
   const io::MultipartWriter parts(random);
   for (size_t i = 0; i < files_.size(); ++i) {
@@ -67,12 +70,12 @@ io::HttpCall Upload::call(const PeerChannel& to) {
     if (!list.empty()) headers.add("Batch-Properties", list);
     if (one.expires_at) headers.add("Batch-Expires", custody::to_text(*one.expires_at));
     if (one.is_spooled) {
-      return {"PUT", peer_path("outbox", to, fmt::format("/{}?wait=0&body=spooled", io::percent_encode(one.id))),
+      return {"PUT", peer_path("outbox", to, fmt::format("/{}{}&body=spooled", io::percent_encode(one.id), query)),
               std::move(headers)};
     }
     if (files_.size() == 1) {
       const std::string_view form = one.content.quick_sum ? "&body=with-sha256" : "";
-      call = {"PUT", peer_path("outbox", to, fmt::format("/{}?wait=0{}", io::percent_encode(one.id), form)),
+      call = {"PUT", peer_path("outbox", to, fmt::format("/{}{}{}", io::percent_encode(one.id), query, form)),
               std::move(headers)};
       if (one.content.quick_sum) bytes_left_ += sizeof(crypto::Digest);
     } else {
