@@ -101,6 +101,7 @@ Gateway::Ties Control::ties() {
   return {[this] { return spreader_ && !spreader_->is_waiting(); },
           hears_no_relay,
           clock_ahead,
+          [this] { return membership_->reaches_no_coordinator(); },
           [this] { return !group_ || group_->member().has_newest_map(); },
           [this](group::ShardId shard) { return group_ && group_->member().is_outreached(shard); },
           [this] { return group_ ? group_->member().common_store_format() : custody::kPlainLabels; },
@@ -144,6 +145,7 @@ void Control::add_workers(size_t count) {
     const Gateway::Ties copied{[&heard] { return heard.has_heard_neighbours; },
                                [&heard] { return heard.hears_no_relay; },
                                [&heard] { return heard.coordinator_clock_ahead; },
+                               [&heard] { return heard.reaches_no_coordinator; },
                                [&heard] { return heard.has_newest_map; },
                                [&heard](group::ShardId shard) { return heard.outreached.test(shard); },
                                [&heard] { return heard.common_store_format; },
@@ -320,6 +322,7 @@ void Control::tell_of_links() {
   tell_workers({.has_heard_neighbours = live.has_heard_neighbours(),
                 .hears_no_relay = live.hears_no_relay(),
                 .coordinator_clock_ahead = live.coordinator_clock_ahead(),
+                .reaches_no_coordinator = live.reaches_no_coordinator(),
                 .group_problems = live.group_problems()});
 }
 

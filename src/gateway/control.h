@@ -57,6 +57,7 @@ class Control {
     bool has_heard_neighbours = false;
     bool hears_no_relay = false;
     std::chrono::seconds coordinator_clock_ahead{};
+    bool reaches_no_coordinator = false;
     bool has_newest_map = false;
     Shards outreached;
     uint64_t common_store_format = 0;

@@ -52,6 +52,7 @@ class Gateway final : private protocol::EndpointOwner {
     std::function<bool()> hears_no_relay;
     /// Zero unless a coordinator has told the time.
     std::function<std::chrono::seconds()> coordinator_clock_ahead;
+    std::function<bool()> reaches_no_coordinator;
     /// These four are as in `group::Member` and `group_problems`. A lone gateway has the answers of a sound group.
     std::function<bool()> has_newest_map;
     std::function<bool(group::ShardId)> is_outreached;

@@ -150,8 +150,11 @@ class Member final : public Membership {
                     "Stale, unsigned or malformed maps, from a coordinator, a neighbour or `map_file`.",
                     static_cast<double>(refusals));
     if (polls_.empty()) return;
-    metrics.gauge("coordinator_reachable", "Whether a coordinator answers.",
-                  std::ranges::any_of(polls_, &LongPoll::reachable) ? 1 : 0);
+    metrics.gauge("coordinator_reachable", "Whether a coordinator answers.", reaches_no_coordinator() ? 0 : 1);
+  }
+
+  [[nodiscard]] bool reaches_no_coordinator() const override {
+    return !polls_.empty() && std::ranges::none_of(polls_, &LongPoll::reachable);
   }
 
   void stop_polling() override { polls_.clear(); }

@@ -30,6 +30,8 @@ class Membership {
   /// All that its key file has.
   [[nodiscard]] virtual std::span<const crypto::Identity> held_keys() const = 0;
   [[nodiscard]] virtual const CoordinatorClient::List& coordinators() const = 0;
+  /// It has coordinators, and the last call to each failed.
+  [[nodiscard]] virtual bool reaches_no_coordinator() const = 0;
   virtual void write_metrics(io::Metrics& metrics) const = 0;
 
   /// Listeners run on the loop, in the order given, after the map or the keys change. Each must stay valid for

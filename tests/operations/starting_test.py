@@ -224,6 +224,17 @@ class StartingTest(MeshTest):
         reconfigure(self.lab, "coordinator", "../../unspoken", "../../spoken")
         eventually(lambda: metric(self.lab.gateway("a"), "map_version") == 2, "it took a map that all can read")
 
+    def test_status_says_while_no_coordinator_answers(self) -> None:
+        a = self.lab.gateway("a")
+
+        def warns() -> bool:
+            return "no coordinator answers" in str(a.request("GET", "/v1/sessions").json()["problems"])
+
+        self.lab.fault("kill", "coordinator")
+        eventually(warns, "it warned")
+        self.lab.fault("start", "coordinator")
+        eventually(lambda: not warns(), "the warning had gone")
+
     def test_an_unusable_node_token_fails_the_coordinators_reload(self) -> None:
         token = self.file_of("coordinator", "node.token")
         token.write_text("n" * 24)

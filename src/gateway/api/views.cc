@@ -152,6 +152,11 @@ SessionsReport sessions_report(const ApiState& api, std::optional<NodeId> peer) 
   const custody::DiskStats disk = gateway.stores().disk_stats();
   SessionsReport all{gateway.name_of(gateway.self()), gateway.map().version, disk.failure, disk.durable,
                      gateway_problems(gateway)};
+  if (gateway.ties().reaches_no_coordinator()) {
+    all.problems.emplace_back(
+        "no coordinator answers. Batches still flow, but new maps and the ledger may wait: see "
+        "`coordinator_unreachable` in the gateway's log");
+  }
   // Such an inbox may hold nothing, and so have no row of its own.
   for (const ChannelId& from : gateway.stores().inboxes_left_in_doubt()) {
     if (!peer || from.peer == peer) all.problems.push_back(gateway.custody(from).inbox_stats(from).problem);
