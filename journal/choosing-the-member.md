@@ -43,4 +43,23 @@ Ten seconds are what a silence needs anywhere else before it justifies a `422`. 
 | Forgive only one that began over 3 s after the owner's own | Chosen, and the only one built. A relay that fails for all reaches them within that time, which the trials of dead ends already assume |
 
 - **The cost.** An untried member that stays slow is never given the shard, so the answer stays `503`, as it did already for a slow one that reaches more.
-- **Left.** A member with fewer relays is never tried, even if they are the right ones. The `422` is then true of what the group will do, but not of what it could. Trying it needs an order of owners for each shard.
+
+## A member with fewer relays
+
+Such a member went last for every shard, so it was never tried. Three relays of one carrier then beat two of different carriers, and the session got a false `422`. We had thought that this needed a new order of owners for each shard, but the dead ends already gave one.
+
+| Which member with fewer relays is tried | Verdict |
+|---|---|
+| Any that has a relay which the dead ends lack | Not built. A member with one relay would stop the shard's sound sessions for seconds, in every round |
+| The owner works it out from the map, for each other member | Not built. A member of 0.7.0 would hand the shard straight back, again and again |
+| **Each works it out for itself, and offers those shards in its heartbeat** | Built. An earlier release makes no offer, and so is treated as before. The search runs only while a member with more relays lacks one of this member's, and once for each map and set of relays |
+
+The map only picks whom to try. It cannot show a relay that has failed further on, so the trial still decides. An offer is remembered for 10 s, as a silence is.
+
+The first run still refused. A tried member's silences were forgiven for 10 s like an untried one's, so it seemed to have failed with every relay, and left nobody to try. It now counts with the relays that it has.
+
+On real processes, one run each: two members reached three relays of one carrier, and the third reached two relays of two carriers. Routing rules dropped the other links.
+With 0.7.0 the answer was `422` from 11.5 s until the run ended at 35 s. Now the third member owned the shard and gave receipts after 4.6 s, with no `422`.
+
+- **The cost.** Such a member now joins the rounds in which a shard that nobody can carry tries again.
+- **The limit.** A shard has one owner. If two of its sessions each need another member's relays, one of them is refused.

@@ -6,6 +6,7 @@
 #include "group/election/takeover.h"
 #include "group/network/etcd_register.h"
 #include "io/log.h"
+#include "planner/routes.h"
 
 namespace relaymesh::gateway {
 namespace {
@@ -103,7 +104,32 @@ std::array<double, group::kShards> Group::weights() const {
   return weights;
 }
 
+std::vector<group::ShardId> shards_carried_without(const network::Map& map, NodeId bank,
+                                                   const std::vector<NodeId>& relays) {
+  const planner::PricedGraph graph(map.network, planner::conditions_of(map));
+  const planner::Conditions without{.closed_relays = {relays.begin(), relays.end()}};
+  std::map<group::ShardId, bool> carries;
+  for (const network::Session& session : map.network.sessions()) {
+    if (session.from != bank) continue;
+    bool& all = carries.try_emplace(group::shard_of(session.to), true).first->second;
+    all = all && connectivity(*planner::SessionGraph(graph, session.policy), session, without, session.z + 1).units >
+                     session.z;
+  }
+  std::vector<group::ShardId> shards;
+  for (const auto& [shard, all] : carries) {
+    if (all) shards.push_back(shard);
+  }
+  return shards;
+}
+
+std::vector<group::ShardId> Group::shards_carried_without(const std::vector<NodeId>& relays) {
+  if (std::exchange(carried_without_, relays) != relays)
+    carried_ = gateway::shards_carried_without(*membership_.map(), membership_.credentials().self, relays);
+  return carried_;
+}
+
 void Group::apply_map() {
+  carried_without_.reset();
   member_->set_weights(weights());
   member_->set_map_version(membership_.map()->version);
 }

@@ -103,6 +103,7 @@ class Group final : private group::Host {
   [[nodiscard]] bool has_cut_off_peer(group::ShardId shard) const override {
     return shards_[shard].summary.has_cut_off_peer;
   }
+  [[nodiscard]] std::vector<group::ShardId> shards_carried_without(const std::vector<NodeId>& relays) override;
   [[nodiscard]] bool is_fenced() const override {
     return std::ranges::any_of(shards_, [](const Shard& shard) { return shard.summary.is_fenced; });
   }
@@ -163,6 +164,9 @@ class Group final : private group::Host {
   bool has_leftovers_ = false;
   Timer leftovers_timer_{loop_, [this] { look_for_leftovers(); }};
   bool draining_ = false;
+  /// The last answer of `shards_carried_without` under this map, and the relays that it was for.
+  std::vector<group::ShardId> carried_;
+  std::optional<std::vector<NodeId>> carried_without_;
   std::map<group::MemberId, Instant> next_map_at_;
   Timer map_timer_{loop_, [this] { pass_map_on(); }};
   mutable bool has_been_whole_ = false;
@@ -171,6 +175,10 @@ class Group final : private group::Host {
   std::unique_ptr<group::Member> member_;
   Lifetime lifetime_;
 };
+
+/// As `group::Host::shards_carried_without`, for that bank.
+std::vector<group::ShardId> shards_carried_without(const network::Map& map, NodeId bank,
+                                                   const std::vector<NodeId>& relays);
 
 /// What is wrong with the group, in words.
 std::vector<std::string> group_problems(const group::GroupReport& report);

@@ -388,6 +388,7 @@ class MemberCore final : public Member {
     context_.is_stranded = context_.health.goes_last && another_reaches_over(2 * reach_);
     if (state_ == State::kTakingPart) {
       for (const auto& shard : shards_) shard->tick();
+      dead_ends_.review_offers(reach_);
       for (ShardId shard = 0; shard < kShards; ++shard) dead_ends_.tick(shard, shards_[shard]->owner());
       if (directory().has_sites()) log_sites();
       balancer_.tick(context_, stances(), placement_, is_calm());
@@ -464,6 +465,7 @@ class MemberCore final : public Member {
     const Register::Condition shared = context_.shared.condition();
     heartbeat.contacts = {shared.problem.empty(), shared.is_whole, dead_ends_.silent_relays()};
     heartbeat.dead_ends = dead_ends_.shards();
+    heartbeat.offers = dead_ends_.offers();
     heartbeat.store_format = context_.host.newest_store_format();
     return heartbeat;
   }

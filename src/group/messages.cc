@@ -58,6 +58,7 @@ struct Extensions<Heartbeat> {
   static constexpr uint64_t kFilling = 15;
   static constexpr uint64_t kStall = 20;
   static constexpr uint64_t kStoreFormat = 21;
+  static constexpr uint64_t kOffers = 22;
 
   /// In the order of the tags, or the reader refuses it.
   static void write(Writer& out, const Heartbeat& heartbeat) {
@@ -85,6 +86,7 @@ struct Extensions<Heartbeat> {
     }
     if (heartbeat.stall > 0s) write_extension(out, kStall, [&](Writer& value) { value.varint(heartbeat.stall / 1ms); });
     if (heartbeat.store_format > 0) put_extension(out, kStoreFormat, heartbeat.store_format);
+    if (!heartbeat.offers.empty()) put_extension(out, kOffers, heartbeat.offers);
   }
   static void read(Reader& in, Heartbeat& heartbeat) {
     heartbeat.is_too_old = true;
@@ -104,6 +106,7 @@ struct Extensions<Heartbeat> {
       if (tag == kDeadEnds) get_extension(value, heartbeat.dead_ends);
       if (tag == kFailed) get_extension(value, heartbeat.health.has_failed);
       if (tag == kStoreFormat) get_extension(value, heartbeat.store_format);
+      if (tag == kOffers) get_extension(value, heartbeat.offers);
       for (ShardId shard = 0; tag == kFilling && shard < kShards; ++shard)
         heartbeat.shards[shard].filling_for = static_cast<int64_t>(std::min<uint64_t>(value.varint(), UINT32_MAX)) * 1s;
       if (tag != kPace) return;

@@ -148,6 +148,7 @@ struct Heartbeat {
   Duration stall{};                ///< As `Stalls::own`.
   std::vector<ShardId> dead_ends;  ///< As `DeadEnds::shards`.
   uint64_t store_format = 0;       ///< As `Host::newest_store_format`. A member of 0.4.1 leaves it out.
+  std::vector<ShardId> offers;     ///< As `DeadEnds::offers`. A member of 0.7.0 or earlier makes none.
 
   /// Set in reading: it has no `contacts`, so a release before 0.4.1 sent it.
   bool is_too_old = false;

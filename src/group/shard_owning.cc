@@ -37,9 +37,9 @@ void Shard::arrange(const std::vector<MemberId>& order, const Members& passed_ov
   order_ = order;
   is_passed_over_ = passed_over.contains(context_.self);
   std::erase_if(order_, [&](MemberId member) { return !context_.is_staying(member); });
+  std::stable_partition(order_.begin(), order_.end(), [&](MemberId member) { return !context_.goes_last(member); });
   if (!passed_over.empty())
     std::stable_partition(order_.begin(), order_.end(), [&](MemberId member) { return !passed_over.contains(member); });
-  std::stable_partition(order_.begin(), order_.end(), [&](MemberId member) { return !context_.goes_last(member); });
   context_.sites.interleave(order_);
   // No member counts as slow while many are.
   const Duration quick = std::max(kQuickSave, kSlowerBy * context_.last_save_of(context_.self));

@@ -1,4 +1,4 @@
-// Members reach equally many relays, but not the same. All times are virtual.
+// Members reach different relays. All times are virtual.
 
 #include <gtest/gtest.h>
 
@@ -24,6 +24,10 @@ class UnequalRelays : public ::testing::TestWithParam<const char*> {
   void let_only_carry(MemberId carrier) {
     group.cut_off_in_first_shard = all;
     group.cut_off_in_first_shard.erase(carrier);
+  }
+  void give_third_fewer_relays() {
+    group.member(3)->set_silent_relays({static_cast<NodeId>(3), static_cast<NodeId>(9)});
+    group.member(3)->set_reach(VirtualGroup::kRelays - 1);
   }
   bool moves_to(MemberId id, Duration limit) {
     return group.time.run_until([&] { return group.member(1)->owner(0) == id; }, limit);
@@ -63,15 +67,46 @@ TEST_P(UnequalRelays, IfNoneCanTheSessionIsRefusedAndTheyTryAgainLater) {
 }
 
 TEST_P(UnequalRelays, NoRefusalIfAMemberWithFewerRelaysCanCarryTheSession) {
-  group.member(3)->set_silent_relays({static_cast<NodeId>(3), static_cast<NodeId>(9)});
-  group.member(3)->set_reach(VirtualGroup::kRelays - 1);
+  give_third_fewer_relays();
+  group.fit_for_first_shard = {3};
   let_only_carry(3);
   // Its API then says 422.
   const auto is_refused = [&] {
     const std::optional<MemberId> owner = group.member(1)->owner(0);
     return owner && *owner != 3 && !group.member(*owner)->is_outreached(0);
   };
-  known_bug("refused", [&] { EXPECT_FALSE(group.time.run_until(is_refused, 1min)) << "the session is refused"; });
+  EXPECT_FALSE(group.time.run_until(is_refused, 1min)) << "the session is refused";
+  EXPECT_EQ(group.member(1)->owner(0), 3);
+  for (group::ShardId shard = 1; shard < group::kShards; ++shard) EXPECT_NE(group.member(1)->owner(shard), 3);
+  EXPECT_TRUE(rests_for(40s));
+
+  group.set_paused(3, true);
+  EXPECT_FALSE(group.time.run_until(is_refused, 9s));
+  group.set_paused(3, false);
+  ASSERT_TRUE(moves_to(3, 30s));
+
+  let_only_carry(1);
+  group.member(1)->set_silent_relays({});
+  EXPECT_TRUE(moves_to(1, 5s));
+}
+
+TEST_P(UnequalRelays, AMemberWithFewerRelaysIsNotTriedIfTheMapRulesItOut) {
+  give_third_fewer_relays();
+  group.time.run_for(5s);
+  let_only_carry(0);
+  EXPECT_FALSE(moves_to(3, 25s));
+  EXPECT_FALSE(group.member(group.member(1)->owner(0).value())->is_outreached(0));
+}
+
+TEST_P(UnequalRelays, TheSessionIsRefusedOnceAMemberWithFewerRelaysHasFailedToo) {
+  give_third_fewer_relays();
+  group.fit_for_first_shard = {3};
+  group.time.run_for(5s);
+  let_only_carry(0);
+  ASSERT_TRUE(moves_to(3, 18s));
+  group.time.run_for(6s);
+  EXPECT_FALSE(group.member(group.member(1)->owner(0).value())->is_outreached(0));
+  EXPECT_TRUE(rests_for(10s));
 }
 
 TEST_P(UnequalRelays, ARefusalStandsWhileTheyTryAgain) {

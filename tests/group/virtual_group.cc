@@ -156,6 +156,9 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
   [[nodiscard]] bool has_cut_off_peer(ShardId shard) const override {
     return group_.peers_are_cut_off || (shard == 0 && group_.cut_off_in_first_shard.contains(id_));
   }
+  [[nodiscard]] std::vector<ShardId> shards_carried_without(const std::vector<NodeId>& /*relays*/) override {
+    return group_.fit_for_first_shard.contains(id_) ? std::vector<ShardId>{0} : std::vector<ShardId>();
+  }
   [[nodiscard]] uint64_t store_format(ShardId shard) const override { return shard == 0 ? group_.store_format : 0; }
   [[nodiscard]] uint64_t newest_store_format() const override { return group_.plain_readers.contains(id_) ? 0 : 1; }
   [[nodiscard]] bool is_fenced() const override { return group_.fenced.contains(id_); }

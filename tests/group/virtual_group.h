@@ -95,6 +95,7 @@ class VirtualGroup {
   group::Members lack_a_register_node;
   bool hosts_are_busy = false;
   bool peers_are_cut_off = false;
+  group::Members fit_for_first_shard;     ///< By the map, the relays of these can carry its sessions.
   group::Members cut_off_in_first_shard;  ///< A peer is, while one of these owns it.
   /// The peers refuse these members.
   group::Members fenced;

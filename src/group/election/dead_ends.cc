@@ -26,6 +26,16 @@ void DeadEnds::hear(MemberId member, const Heartbeat& heartbeat) {
   Dialler& other = others_[member];
   if (last.boot != heartbeat.boot || last.has_caught_up != heartbeat.has_caught_up) other.began = context_.now();
   note_silences(other.silences, heartbeat.contacts.silent_relays);
+  for (const ShardId shard : heartbeat.offers) other.last_offered[shard] = context_.now();
+}
+
+void DeadEnds::review_offers(uint64_t reach) {
+  const bool may_do_better = std::ranges::any_of(context_.others, [&](const auto& other) {
+    const Heartbeat& said = other.second.said;
+    return context_.is_staying(other.first) && said.reach > reach &&
+           !std::ranges::includes(silent_relays_, said.contacts.silent_relays);
+  });
+  offers_ = may_do_better ? context_.host.shards_carried_without(silent_relays_) : std::vector<ShardId>();
 }
 
 void DeadEnds::note_silences(Silences& silences, const std::vector<NodeId>& relays) const {
@@ -43,12 +53,14 @@ std::vector<NodeId> DeadEnds::lastingly_silent(const Silences& silences) const {
   return relays;
 }
 
-std::map<MemberId, const std::vector<NodeId>*> DeadEnds::candidates() const {
+std::map<MemberId, const std::vector<NodeId>*> DeadEnds::candidates(ShardId shard) const {
   std::map<MemberId, const std::vector<NodeId>*> all;
   for (const MemberId member : context_.listed) {
     if (!context_.is_staying(member)) continue;
     const Heartbeat* said = context_.heard(member);
-    if (!context_.goes_last(member)) all[member] = said != nullptr ? &said->contacts.silent_relays : &silent_relays_;
+    const bool offers = std::ranges::count(said != nullptr ? said->offers : offers_, shard) > 0;
+    if (offers ? !context_.is_slow(member) : !context_.goes_last(member))
+      all[member] = said != nullptr ? &said->contacts.silent_relays : &silent_relays_;
   }
   return all;
 }
@@ -65,7 +77,7 @@ void DeadEnds::tick(ShardId shard, std::optional<MemberId> owner) {
   Duration longest = trial.pause;
   if (owner == context_.self) {
     const auto has_others = [&](const auto& one) { return !std::ranges::includes(*one.second, silent_relays_); };
-    const bool fails = context_.host.has_cut_off_peer(shard) && std::ranges::any_of(candidates(), has_others);
+    const bool fails = context_.host.has_cut_off_peer(shard) && std::ranges::any_of(candidates(shard), has_others);
     is_in_doubt = fails != trial.has_failed;
     longest = fails ? kFailsAfter : kSucceedsAfter;
   }
@@ -85,22 +97,21 @@ std::vector<ShardId> DeadEnds::shards() const {
   return all;
 }
 
-Members DeadEnds::hopeless(ShardId shard) const {
-  Members members;
+Members DeadEnds::passed_over(ShardId shard) const {
+  Members hopeless;
   for (const MemberId dead_end : context_.listed) {
     if (!is_dead_end(dead_end, shard)) continue;
-    const auto all = candidates();
+    const auto all = candidates(shard);
     for (const auto& [member, silent] : all) {
-      if (all.contains(dead_end) && std::ranges::includes(*silent, *all.at(dead_end))) members.insert(member);
+      if (all.contains(dead_end) && std::ranges::includes(*silent, *all.at(dead_end))) hopeless.insert(member);
     }
   }
-  return members;
-}
-
-Members DeadEnds::passed_over(ShardId shard) const {
-  Members members = hopeless(shard);
-  if (!members.empty() && members.size() == candidates().size()) members.clear();
-  return members;
+  if (hopeless.empty()) return {};
+  Members members = context_.listed;
+  for (const auto& [member, silent] : candidates(shard)) {
+    if (!hopeless.contains(member)) members.erase(member);
+  }
+  return members == context_.listed ? Members() : members;
 }
 
 bool DeadEnds::has_another_to_try(ShardId shard) const {
@@ -116,9 +127,11 @@ bool DeadEnds::has_another_to_try(ShardId shard) const {
     if (known.has_hung_up || known.heard <= lately) continue;
     if (dialler.began > lately) return true;
     std::vector<NodeId> silent = lastingly_silent(dialler.silences);
+    const bool has_offered = dialler.last_offered.contains(shard) && dialler.last_offered.at(shard) > lately;
     if (std::ranges::count(known.said.dead_ends, shard) > 0) {
-      tried.push_back(std::move(silent));
-    } else if (silent.size() <= silent_relays_.size() &&
+      // It was tried with these alone, however short its silences.
+      tried.push_back(known.said.contacts.silent_relays);
+    } else if ((silent.size() <= silent_relays_.size() || has_offered) &&
                (context_.heard(member) == nullptr || context_.is_staying(member))) {
       untried.push_back(std::move(silent));
     }
