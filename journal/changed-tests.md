@@ -337,7 +337,7 @@ This verdict is by the change's author.
 
 | Change | Why | Verdict |
 |---|---|---|
-| `install_upkeep` keeps the gateway stopped until the clock's next second, before the page's restore | It demanded a gap of a restore that [can fit into one second](bill-covers-time.md) | Stricter: the one gap must also hold the stop, and no failure is excused |
+| `install_upkeep` waits for the clock's next second just after the page's own stop command | It demanded a gap of a restore that [can fit into one second](bill-covers-time.md) | Stricter: the one gap must also hold the stop, and no failure is excused |
 
 ## One bound on answers
 
@@ -353,7 +353,7 @@ This verdict is by the change's author.
 |---|---|
 | `RouteLease.ComesWithAHandshakeThatEnoughRoutesAnswer` | That rule gave a restarted sender a wrong `202`. `ComesOneRoundTripAfterAHandshake` bounds the wait, and `IsNeverGivenToASenderThatStartsBehindFlippers` fails on 0.6.0 |
 | `Secrecy.NoResendShowsTheStream` | It sends one batch first. It had counted on the handshake's lease to get a generation past its droppers |
-| `LateRelay.IsLeftOnceItStaysSilent` | Its last 300 ms have a broken cut, which a round can now find in that time. It demands that all that was sent has arrived, and that 40,000 bytes were, in place of all 60,000 |
+| `LateRelay.IsLeftOnceItStaysSilent` | For a time it demanded only 40,000 of its last 60,000 bytes, and we blamed the broken cut. That was wrong: the session first doubts its cut after 400 ms. The bytes were waiting out a batching delay, and an earlier backlog counted towards the 40,000. It now hurries those three batches, and demands every byte again. It fails if `r1` has had no time to be left |
 | `test_folders_send_no_dropped_file_after_each_bank_in_turn_lost…` | Before it wipes the receiver, it waits until the restored sender has fetched its copy back. That now begins a round trip later, and both copies could go. The other wipes do not wait |
 
 ## With properties and withdrawal

@@ -1,13 +1,15 @@
 """Follows the pages on renewing, backing up and replacing a machine, on the mesh of docs/operators/deploying.md."""
 
 import json
-import time
 from datetime import datetime, timezone
 
-from pages import BANKS, DESK_VARIABLES, RELAYS, Load, PageTest, main
+from pages import BANKS, DESK_VARIABLES, RELAYS, Load, PageTest, main, steps_of
 
 FROM_A = (Load("curl", "bank-a"), Load("folder", "bank-a"))
 BILLING_VARIABLES = DESK_VARIABLES + "export RELAYMESH_OPERATOR_KEY_FILE=$(echo /mnt/*/operator.pub)\n"
+UNTIL_THE_NEXT_SECOND = """date +%s > /mnt/handover/stopped-in
+until [ "$(date +%s)" -gt "$(cat /mnt/handover/stopped-in)" ]; do sleep 0.1; done
+"""
 
 
 class UpkeepTest(PageTest):
@@ -25,8 +27,7 @@ class UpkeepTest(PageTest):
             self.await_whole_mesh()
             self.on("bank-b", "echo late > late.txt; relaymesh send bank-a late.txt --json > /mnt/handover/late.json")
             self.on("bank-b", "cd /var/lib/relaymesh; mkdir -p gateway.damaged/ledger/of-an-earlier-restore")
-            stopped_in = self.stop_until_the_next_second()
-            self.follow("backing-up", "Restoring")
+            stopped_in = self.restore_across_seconds()
             self.assertNotIn("of-an-earlier-restore", self.on("bank-b", "ls /var/lib/relaymesh/gateway/ledger"))
             self.await_whole_mesh()
         restored_by = datetime.now(timezone.utc)
@@ -70,12 +71,13 @@ class UpkeepTest(PageTest):
             self.follow("renewing", *sections)
             self.await_certificate("coordinator.example:7700", self.handover / "coordinator.issued")
 
-    def stop_until_the_next_second(self) -> datetime:
+    def restore_across_seconds(self) -> datetime:
         """Pages count whole seconds, so a restore that fitted into one would leave no gap. Gives the stop's second."""
-        self.on("bank-b", "systemctl stop relaymesh-gateway")
-        second = int(time.time())
-        self.eventually(lambda: time.time() >= second + 1, "the next second began")
-        return datetime.fromtimestamp(second, timezone.utc)
+        (place, script), *later = steps_of("backing-up", "Restoring")
+        stop = "systemctl stop relaymesh-gateway\n"
+        self.assertEqual(script.count(stop), 1)
+        self.take([(place, script.replace(stop, stop + UNTIL_THE_NEXT_SECOND)), *later])
+        return datetime.fromtimestamp(int((self.handover / "stopped-in").read_text()), timezone.utc)
 
     def await_pages_since_the_restore(self, stopped_in: datetime, restored_by: datetime) -> None:
         """The restored coordinator must have them before the disk goes, or the two gaps would be one."""
