@@ -20,6 +20,9 @@ constexpr double kBusyBytesPerSecond = 60e6;
 constexpr Duration kWeighEvery = 100ms;
 /// The loop then reads the MTU, logs a slow path or tries another, and sees whether it still needs the thread.
 constexpr Duration kLongestLoan = 5s;
+/// A link that has room for less than this is only waiting for the core to fill it again.
+constexpr Duration kBacklogGap = 100ms;
+constexpr Duration kLogBacklogEvery = 1s;
 
 }  // namespace
 
@@ -163,6 +166,7 @@ void Link::transmit() {
   Instant now = commons_.loop.now();
   heed_socket(now);
   connection_->set_read_until(path_->read_until());
+  log_backlog(now);
   for (size_t bytes = 0; bytes < kMostBytesInATurn; now = commons_.loop.now()) {
     const std::optional<Datagrams> datagrams = connection_->poll(now, UdpSocket::warm_room());
     if (!datagrams) break;
@@ -195,6 +199,34 @@ void Link::log_rate() {
               {{"neighbour", name()},
                {"share_of_map", fmt::format("{:.2g}", share)},
                {"reason", connection_->policed() ? "it loses what is sent faster" : "a queue stands on it"}});
+}
+
+void Link::log_backlog(Instant now) {
+  if (connection_->writable()) {
+    if (backlog_ && now > backlog_->seen + kBacklogGap) backlog_.reset();
+    return;
+  }
+  if (!backlog_) backlog_ = {now, connection_->measures(now).taken_bytes};
+  backlog_->seen = now;
+  if (now < backlog_->since + kLogBacklogEvery) return;
+  const wire::LinkMeasures measures = connection_->measures(now);
+  const uint64_t bytes = measures.taken_bytes - std::min(measures.taken_bytes, backlog_->taken_bytes);
+  const double mbps = static_cast<double>(bytes) * 8e-6 / to_seconds(now - backlog_->since);
+  backlog_ = {now, measures.taken_bytes, now};
+  if (mbps > commons_.terms(neighbour_).mbps / 3) return;
+  const Connection::Holdup holdup = connection_->holdup(now);
+  log_info("link_behind", {{"neighbour", name()},
+                           {"held_by", holdup.cause},
+                           {"carried_mbps", fmt::format("{:.2f}", mbps)},
+                           {"rate_mbps", fmt::format("{:.2f}", measures.mbps.value_or(0))},
+                           {"round_trip_ms", fmt::format("{:.1f}", to_ms(measures.round_trip.value_or(0s)))},
+                           {"loss", fmt::format("{:.3f}", measures.loss.value_or(0))},
+                           {"repairs_left", fmt::format("{:.2f}", holdup.repairs_left)},
+                           {"flying", holdup.flying_bytes},
+                           {"window", holdup.window_bytes},
+                           {"missing", holdup.missing_bytes},
+                           {"unread", holdup.unread_bytes},
+                           {"packet", packet_bytes()}});
 }
 
 void Link::log_mtu() {

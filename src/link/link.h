@@ -59,6 +59,7 @@ class Link {
   void heed_socket(Instant now);
   void log_mtu();
   void log_rate();
+  void log_backlog(Instant now);
   [[nodiscard]] bool is_slowed() const { return connection_->share_of_rented_rate() < 0.5; }
   [[nodiscard]] const std::string& name() const { return commons_.map().network.node(neighbour_).name; }
 
@@ -86,6 +87,13 @@ class Link {
   size_t logged_size_;
   bool logged_unsegmented_ = false;
   double logged_share_ = 1;
+  /// While it is full: when that began or was last weighed, what the neighbour had taken, and when it was last so.
+  struct Backlog {
+    Instant since;
+    uint64_t taken_bytes = 0;
+    Instant seen;
+  };
+  std::optional<Backlog> backlog_;
 };
 
 }  // namespace relaymesh::io

@@ -398,6 +398,21 @@ size_t Connection::count_sent(const Datagrams& datagrams, Instant now) {
   return bytes;
 }
 
+Connection::Holdup Connection::holdup(Instant now) const {
+  const auto cause = [&]() -> std::string_view {
+    if (outage_.lasts()) return "outage";
+    if (sendable_bytes() > 0 || out_.unsent_bytes() == 0) return rate_.share() < 1 ? "rate" : "own_processor";
+    if (out_.next() >= taken() + terms_.peer_window_bytes) return "holes";
+    return peer_backlog_bytes_ > flight_bytes() / 2 ? "neighbour" : "window";
+  };
+  return {.cause = cause(),
+          .flying_bytes = out_.next() - out_.seen(),
+          .window_bytes = flight_bytes(),
+          .missing_bytes = out_.asked_bytes(),
+          .unread_bytes = peer_backlog_bytes_,
+          .repairs_left = account_.repairs.share_left(now)};
+}
+
 wire::LinkMeasures Connection::measures(Instant now) const {
   wire::LinkMeasures measures{.mbps = rate_.rate() / kPaceShare * 8 / 1e6,
                               .silent_for = liveness_.silent_for(now),

@@ -62,6 +62,16 @@ class Connection {
     std::optional<Control::Close> close;
   };
 
+  /// Why frames wait, for the operator.
+  struct Holdup {
+    std::string_view cause;
+    uint64_t flying_bytes = 0;
+    uint64_t window_bytes = 0;
+    uint64_t missing_bytes = 0;  ///< The other end has asked for them again.
+    uint64_t unread_bytes = 0;   ///< They wait there for its core.
+    double repairs_left = 0;     ///< As a share of the savings.
+  };
+
   /// The keys are used for this connection only. The account outlives it.
   Connection(const LinkTerms& terms, const crypto::Key& sending, const crypto::Key& receiving, LinkAccount& account,
              Instant now);
@@ -115,6 +125,7 @@ class Connection {
   /// Once there is one, the connection does nothing more.
   [[nodiscard]] const std::optional<Ending>& ending() const { return ending_; }
   [[nodiscard]] wire::LinkMeasures measures(Instant now) const;
+  [[nodiscard]] Holdup holdup(Instant now) const;
   [[nodiscard]] bool silent(Instant now) const { return liveness_.silent(now); }
   [[nodiscard]] bool refused(Instant now) const { return liveness_.refused(now); }
   /// Whether it needs nothing from its owner but datagrams.
