@@ -34,7 +34,7 @@ struct Report {
   [[nodiscard]] HostTotals all_hosts() const;
 };
 
-/// docs/contributors/lab.md lists the fields.
+/// docs/contributors/lab.md explains the main fields.
 std::string to_json(const Report& report);
 std::string summarise(const Report& report);
 
