@@ -15,7 +15,7 @@ That kept the relays starved, and left a hub no more than a tenth of a core, lik
 | In a lab of 100 banks or more, a node's priority follows its declared traffic. This is the lab's gain, not the product's | A hub's loop gets 0.8 of a core |
 | Each session adds two to the 64 traces that may be out for waiting batches | At 5,000 a second, a hub's sparse sessions waited up to 8.2 s before their batch was accepted. Its longest stalls then had 1.3 s of that, though a starved bank of middle size still had 6.2 |
 
-With these, [company](../docs/contributors/protocol.md#company) and acknowledgements by one route, the same 15 s had a p50 of 1.2 s and a p99 of 4.9 s, at 1.204 of the optimum, on 28 cores. It failed, since 89 batches had no receipt 6 s after the trace, when that run gave up.
+With these, [company](../docs/contributors/protocol.md#batching-delay) and acknowledgements by one route, the same 15 s had a p50 of 1.2 s and a p99 of 4.9 s, at 1.204 of the optimum, on 28 cores. It failed, since 89 batches had no receipt 6 s after the trace, when that run gave up.
 
 **It still does not pass.** The whole 30 s, with the growing slice below, had all 454,325 receipts and no thin generation, but 766 wrong `503`s, a p99 of 13.8 s and 1.197 of the optimum. The machine was full, and the loops of banks of middle size stood still for seconds.
 The profile is flat: 10.5 cores for relays, 12.5 for gateways and 3.5 for the lab's banks. Its largest item is `malloc` and `free`, at an eighth.
