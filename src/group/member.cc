@@ -67,7 +67,8 @@ class MemberCore final : public Member {
             [this] { news_timer_.set_within(0ms); }),
         boot_(runtime.random().next()),
         tick_timer_(runtime, [this] { tick(); }),
-        news_timer_(runtime, [this] { review_and_tell(); }) {
+        news_timer_(runtime, [this] { review_and_tell(); }),
+        review_timer_(runtime, [this] { review(); }) {
     context_.as_of = runtime.now();
     context_.has_just_founded = origin == Origin::kJustFounded;
     if (context_.has_just_founded) take_part();
@@ -350,7 +351,7 @@ class MemberCore final : public Member {
   }
 
   void log_sites() {
-    for (const SiteReport& site : report().sites) {
+    for (const SiteReport& site : site_states(context_)) {
       if (site.state == SiteState::kUp && lost_sites_.erase(site.name) > 0)
         context_.host.on_event("site_caught_up", std::nullopt, site.name);
       if (site.state != SiteState::kUp && lost_sites_.insert(site.name).second)
@@ -373,7 +374,9 @@ class MemberCore final : public Member {
     if (state_ == State::kTakingPart) {
       for (ShardId shard = 0; shard < kShards; ++shard) shards_[shard]->learn(other.said.shards[shard].record);
     }
-    is_new || is_asking ? context_.on_news() : review();
+    // One review serves all the heartbeats of a turn. It also measures how late the loop runs, which a review between
+    // any two heartbeats would hide.
+    (is_new || is_asking ? news_timer_ : review_timer_).set_within(0ms);
   }
 
   void tick() {
@@ -482,6 +485,7 @@ class MemberCore final : public Member {
   }
 
   void review() {
+    review_timer_.cancel();
     const Instant now = context_.now();
     // More slack must not bring back one that was taken for dead.
     for (auto& [member, other] : context_.others) other.is_given_up = context_.heard(member) == nullptr;
@@ -613,6 +617,7 @@ class MemberCore final : public Member {
   std::optional<std::pair<Instant, Task>> drained_;
   Timer tick_timer_;
   Timer news_timer_;
+  Timer review_timer_;
   std::vector<std::unique_ptr<Shard>> shards_;
   Scrubber scrubber_{context_, shards_};
   std::list<std::optional<Change>> changes_;

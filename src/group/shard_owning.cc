@@ -60,8 +60,8 @@ void Shard::arrange(const std::vector<MemberId>& order, const Members& passed_ov
 
 uint64_t Shard::bytes_lacked_by(MemberId member) const {
   const Stance* theirs = stance_of(member);
-  const std::span wanted = context_.sites.copy_keepers(order_);
-  return theirs != nullptr && !theirs->holding.exists && std::ranges::count(wanted, member) > 0 ? last_batch_bytes_ : 0;
+  if (theirs == nullptr || theirs->holding.exists) return 0;
+  return std::ranges::count(context_.sites.copy_keepers(order_), member) > 0 ? last_batch_bytes_ : 0;
 }
 
 void Shard::review(bool is_calm) {

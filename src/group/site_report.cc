@@ -5,14 +5,14 @@
 namespace relaymesh::group {
 namespace {
 
-SiteState state_of(const MemberContext& context, const Sites::Site& site, const GroupReport& report) {
+SiteState state_of(const MemberContext& context, const Sites::Site& site) {
   if (std::ranges::none_of(site.members,
                            [&](MemberId member) { return member == context.self || context.heard(member) != nullptr; }))
     return SiteState::kLost;
   const bool votes = std::ranges::any_of(site.members, [&](MemberId member) { return context.takes_part(member); });
   const bool only_votes =
       std::ranges::all_of(site.members, [&](MemberId member) { return context.sites.is_witness(member); });
-  const bool is_left_out = !only_votes && std::ranges::any_of(report.shards, [&](const ShardReport& shard) {
+  const bool is_left_out = !only_votes && std::ranges::any_of(context.book.pledges.shards, [&](const Pledge& shard) {
     return !context.sites.spans(shard.record) && context.sites.are_apart(shard.record.owner, *site.members.begin());
   });
   return votes && !is_left_out ? SiteState::kUp : SiteState::kCatchingUp;
@@ -41,9 +41,14 @@ std::string find_problem(const MemberContext& context, const Census& census, con
 
 }  // namespace
 
+std::vector<SiteReport> site_states(const MemberContext& context) {
+  std::vector<SiteReport> states;
+  for (const Sites::Site& site : context.sites.all()) states.push_back({site.name, state_of(context, site)});
+  return states;
+}
+
 void report_sites(const MemberContext& context, const Census& census, GroupReport& report) {
-  for (const Sites::Site& site : context.sites.all())
-    report.sites.push_back({site.name, state_of(context, site, report)});
+  report.sites = site_states(context);
   report.site_problem = find_problem(context, census, report);
 }
 

@@ -123,6 +123,30 @@ TEST(Starved, AMemberThatAloneKeepsStallingLosesItsShards) {
   EXPECT_NE(group.member(owner % 3 + 1)->report().shards[0].record.owner, owner);
 }
 
+/// A starved loop can take a second over one connection, while the others and its timers wait.
+TEST(Starved, AMemberThatSpendsALongTurnOnOneConnectionTakesNoOtherMemberForDead) {
+  VirtualGroup group(3, 1);
+  ASSERT_TRUE(group.run_until_whole({1, 2, 3}));
+  group.time.run_for(5s);
+  std::optional<group::Message> heartbeat;
+  group.on_sent = [&](MemberId /*to*/, const group::Message& message) {
+    const auto* said = std::get_if<group::Heartbeat>(&message);
+    if (said != nullptr && std::ranges::count(said->heard, 3, &group::Life::member) == 0) heartbeat = message;
+  };
+  group.time.run_for(200ms);
+  ASSERT_TRUE(heartbeat);
+  const Buffer from_third = flatten(group::encode(heartbeat.value_or(group::Message())).pieces);
+  group.set_paused(2, true);
+  for (int read = 0; read < 20; ++read) {
+    group.time.run_for(50ms);
+    group.member(2)->on_message(3, from_third);
+  }
+  EXPECT_TRUE(group.member(2)->report().members.front().answers) << "its heartbeats are only unread";
+  group.set_paused(2, false);
+  EXPECT_TRUE(group.run_until_whole({1, 2, 3}));
+  EXPECT_EQ(group.violation, std::nullopt);
+}
+
 TEST(Starved, MembersThatKeepRunningLateStillMissAnotherWithinTwoSeconds) {
   VirtualGroup group(3, 1);
   ASSERT_TRUE(group.run_until_whole({1, 2, 3}));
