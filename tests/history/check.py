@@ -38,6 +38,8 @@ EXAMPLES_OF_EACH = 3
 LOADED_RETENTION_S = 8
 LEAST_OUTAGE_S = 1
 LONGEST_SHOWN = 12
+# With more, a wrong time of acceptance would pass.
+MOST_CLOCK_ERROR_MS = 250
 
 
 def sessions_in(network: Path) -> list[Session]:
@@ -211,6 +213,12 @@ def on_running_mesh(options: argparse.Namespace) -> bool:
     return passed
 
 
+def clock_error_ms(text: str) -> float:
+    if not 0 <= float(text) <= MOST_CLOCK_ERROR_MS:
+        raise argparse.ArgumentTypeError(f"it must be from 0 to {MOST_CLOCK_ERROR_MS}. Synchronise the clocks first")
+    return float(text)
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
@@ -245,7 +253,8 @@ def main() -> int:
     clients.set_defaults(run=on_running_mesh)
     clients.add_argument("gateways", type=Path, help="each gateway's api and token, in the form of lab.json")
     clients.add_argument("record", type=Path, help="the file to write")
-    clients.add_argument("--clock-error-ms", type=float, default=0, help="how far the machines' clocks may differ")
+    clients.add_argument("--clock-error-ms", type=clock_error_ms, default=0,
+                         help=f"how far the machines' clocks may differ, up to {MOST_CLOCK_ERROR_MS}")
     clients.add_argument("--ca-file", help="the certificates to trust")
     for command in (lab, clients):
         command.add_argument("--network", type=Path, default=OCEAN if command is clients else None,

@@ -13,7 +13,7 @@ from typing import Any
 
 from faults import OUTAGES, UNDO, Faults, replace_folder
 from gateways import Process
-from group_views import has_caught_up, is_whole, view_of
+from group_views import has_caught_up, is_whole, troubles_of, view_of
 from record import ETCD, Fault, Session
 from timing import GRACE_S
 
@@ -234,5 +234,8 @@ class GroupFaults(Faults):
         return Holders(bank, session, owner, second, list(members.values()))
 
     def _await_three_copies(self, since: str) -> None:
-        self._phases.until(lambda: all(map(is_whole, self._gateways.originals.values())),
-                           f"every shard had three copies after {since}")
+        groups = self._gateways.originals.values()
+        try:
+            self._phases.until(lambda: all(map(is_whole, groups)), f"every shard had three copies after {since}")
+        except AssertionError as error:
+            raise AssertionError("\n".join([str(error), *(troubles_of(one) for group in groups for one in group)]))

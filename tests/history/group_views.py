@@ -21,6 +21,18 @@ def has_caught_up(view: Any) -> bool:
             and all(member["answers"] and member["has_caught_up"] for member in view["members"]))
 
 
+def troubles_of(member: Process) -> str:
+    """For the message of a run that was cut short."""
+    view = view_of(member)
+    if "members" not in view:
+        return f"{member.name} gives no view"
+    absent = [one["member"] for one in view["members"] if not (one["answers"] and one["has_caught_up"])]
+    unserved = sum(not one["served"] for one in view["shards"])
+    short = sum(one["copies"] < one.get("wanted_copies", COPIES) for one in view["shards"])
+    problem = view["waits_for"] or view.get("site_problem") or ""
+    return f"{member.name} misses members {absent}, with {unserved} shards unserved and {short} short. {problem}"
+
+
 def is_whole(members: list[Process], is_lopsided: bool = False) -> bool:
     def has_sound_sites(view: Any) -> bool:
         return not view.get("site_problem") or (is_lopsided and "half of the members" in view["site_problem"])

@@ -136,6 +136,12 @@ class JudgeTest(unittest.TestCase):
         self.puts[1].releases = self.puts[2].releases = "mixed"
         self.expect()
 
+    def test_a_gateway_that_refuses_all_properties_with_no_earlier_release_in_the_mesh(self) -> None:
+        refused = self.add(5, "put", 400, "bad_request", label=ONE, properties={"a": "b"})
+        self.expect("lawful_answers")
+        refused.releases = "mixed"
+        self.expect()
+
     def test_a_batch_that_is_stored_after_its_expiry(self) -> None:
         for expiry, checks in (("2027-01-06T09:30:05.000Z", set()), ("2027-01-06T09:29:55.000Z", {"true_expiry"})):
             self.puts[1].expires_at = self.asks[1].answer["expires_at"] = self.reads[1].answer["expires_at"] = expiry

@@ -105,5 +105,6 @@ def may_refuse_terms(history: History, exchange: Exchange) -> bool:
                 or history.more_details.get(first.seq) == chain.more_details(first.entry))
     if not exchange.properties and not exchange.expires_at:
         return False
-    return bool(exchange.releases) or not any(
-        sighting.entry.get("more_details") and sighting.source.end < exchange.start for sighting in history.sightings)
+    # A gateway refuses them until it has heard that no other runs an earlier release. With none, it must come to that.
+    carried = [sighting.source.end for sighting in history.sightings if sighting.entry.get("more_details")]
+    return bool(exchange.releases) or exchange.start <= min(carried, default=-math.inf)
