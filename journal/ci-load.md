@@ -13,3 +13,11 @@ The first workload of `mesh_bystander` has 11 s of traffic. It ran under the san
 | 19 | 12 | 0 | 14 to 15 |
 
 So this shows more margin, and no failure that it removed. What is given up is that CI no longer starves those tests by accident, which had found real bugs. `mesh_overload` does so on purpose.
+
+## Tests on real time wait for the compilers
+
+Niceness was not enough. In one run of CI, clang-tidy got 18 cores on average at the lowest priority, while two labs [lacked the processor time to serve](bugs/reviews-hide-a-starved-members-lateness.md).
+With all 32 cores busy, `vmstat` on a machine of that kind showed 36 to 56% of the time stolen by the host, and no priority inside the machine helps against that. Whether that run lost as much is not known.
+
+So the compilers, clang-tidy, the fuzzers and the tests with the label `virtual` now come first, and every other test waits until they have ended. The two labs with ten sanitized members count as four processors each.
+No test's limits, workload or seed changed. The cost is the overlap that [had been gained](ci-in-15-minutes.md).

@@ -24,15 +24,16 @@ function(add_test_program folder)
   foreach(part RANGE 1 ${parts_of_${folder}})
     math(EXPR index "${part} - 1")
     add_test(NAME ${folder}_${part} COMMAND ${folder}_test)
-    set_tests_properties(${folder}_${part} PROPERTIES COST 300
+    set_tests_properties(${folder}_${part} PROPERTIES COST 300 LABELS virtual
       ENVIRONMENT "GTEST_TOTAL_SHARDS=${parts_of_${folder}};GTEST_SHARD_INDEX=${index}")
   endforeach()
 endfunction()
 
 # A simulator runs a seed on every core, and CTest counts it as one. Several at once would starve the tests that keep
-# real time, so they give way.
+# real time, so they give way. scripts/test runs all that is labelled `virtual` before those.
 function(add_seeds_test name program)
   add_test(NAME ${name} COMMAND nice -n 19 $<TARGET_FILE:${program}> ${ARGN})
+  set_tests_properties(${name} PROPERTIES LABELS virtual)
 endfunction()
 
 # A folder with its own CMakeLists.txt builds itself. Any other folder's *_test.cc files are one test program.

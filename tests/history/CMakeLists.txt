@@ -26,6 +26,8 @@ add_history_test(history_workers_group $<TARGET_FILE:relaymesh> ${group} --worke
 add_test(NAME history_crash COMMAND Python3::Interpreter -B ${CMAKE_CURRENT_SOURCE_DIR}/crash_test.py)
 set_tests_properties(history_crash PROPERTIES ENVIRONMENT RELAYMESH=$<TARGET_FILE:relaymesh> PROCESSORS 2 TIMEOUT 900)
 if(RELAYMESH_SANITIZE)
+  # Ten sanitized members use two cores on average, and more whenever shards move.
+  set_tests_properties(history_sites history_takeovers PROPERTIES PROCESSORS 4)
   return()
 endif()
 
