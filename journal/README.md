@@ -207,6 +207,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [A machine that came back stopped its replacement](bugs/old-gateway-ousts-replacement.md)
 - [A member that restarts while a site is lost waits for it (open)](bugs/restart-while-a-site-is-lost.md)
 - [A relay can use up the surplus unseen, with valid combinations (open)](bugs/repeated-combinations-go-unseen.md)
+- [A sender never learnt that its peer's group was upgraded](bugs/repeated-question-hides-an-upgrade.md)
 - [A session paid for a fault long after it had ended (partly open)](bugs/stripes-outlast-their-fault.md)
 - [A session that cannot avoid all its bad relays pays to avoid some (open)](bugs/lab-counts-on-an-avoidable-relay.md)
 - [A shard on half full disks never returned after a power cut (partly open)](bugs/half-full-disks-never-return.md)

@@ -145,6 +145,20 @@ TEST_F(TimeOfAcceptance, IsLeftOutUntilEveryMemberAtBothBanksReadsIt) {
   for (Bank* bank : {&alpha, &beta}) kill(*bank);
 }
 
+TEST_F(TimeOfAcceptance, BeginsThoughTheUpgradeFellBetweenTwoCopiesOfAQuestion) {
+  uint64_t format = custody::kPlainLabels;
+  beta.options.label_format = [&] { return format; };
+  restart(beta);
+  connect();
+  format = custody::kDatedLabels;
+  // The sender has its answer already, and drops this one.
+  beta->sink_for(kAlpha).on_question(encode(custody::HeadQuestion{}), [](const Bytes&) {});
+  time.run_for(1s);
+  put_all({"brings the news"});
+  expect_at_both("dated", accept("dated"));
+  kill(beta);
+}
+
 TEST_F(TimeOfAcceptance, CrossesAStreamWhicheverWayTheClockSteps) {
   custody::RecordCodec writing;
   custody::RecordCodec reading;

@@ -297,7 +297,7 @@ void Receiver::send_status() {
   if (!status) return;
   if (link_->mark_repeats == 0) status->mark = {};
   if (link_->mark_repeats > 0 && status_urgency_ >= Urgency::kUrgent) --link_->mark_repeats;
-  if (const uint64_t format = context_.options.label_format(); format > link_->label_format)
+  if (const uint64_t format = context_.options.label_format(); format > link_->label_format.value_or(kPlainLabels))
     status->label_format = format;
   link_->channel.set_status(encode(*status, link_->epoch), std::exchange(status_urgency_, Urgency::kRoutine));
 }
@@ -460,7 +460,9 @@ Read<HeadAnswer> Receiver::head_answer() {
   // Acknowledgements carry the last status, which would contradict this answer until the next tick.
   if (progress_ && progress_->full != full()) owe_status(Urgency::kUrgent);
   RM_ASSIGN(answer.progress, progress());
-  answer.progress.label_format = link_->label_format = context_.options.label_format();
+  const uint64_t format = context_.options.label_format();
+  answer.progress.label_format = format;
+  link_->label_format = std::min(format, link_->label_format.value_or(format));
   answer.progress.abilities =
       kReadsProperties | abilities_for(context_.options.accepted_compression.of(book_.key().with));
   RM_ASSIGN(answer.head, book_.chain().head(durable_));

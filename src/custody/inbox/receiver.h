@@ -182,8 +182,8 @@ class Receiver : public protocol::StreamSink {
     std::vector<std::function<void(HeadAnswer)>> head_questions;
     /// How many more urgent statuses should carry the mark, since any one may be skipped.
     int mark_repeats = 0;
-    /// As the last answer about the head had it.
-    uint64_t label_format = kPlainLabels;
+    /// The lowest in any answer about the head, since the sender takes only one of the answers to a repeated question.
+    std::optional<uint64_t> label_format;
     /// As the last head question had it, and the one of them that statuses carry.
     ByChannel departed;
     CarriedMark carried;
