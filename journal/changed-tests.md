@@ -409,3 +409,10 @@ Our first guess was the shared syncs, which the hot folders do not use. The kill
 | The test says `again`, but only if every file in doubt was still staged at the kill | Chosen. Any other doubt still fails the test, and each file must still come once and in order |
 
 With the moves slowed and the kill aimed at them, the old test failed at its first fault under both rules. The new one passed 24 faults, and settled 18 of them.
+
+## Races that showed under load
+
+| Test | Change |
+|---|---|
+| `test_a_message_outlives_many_killed_bridges_and_a_fork_that_drops_it` | It counted on two messages sharing a round, which ends at a gap of 2 ms. It now submits the second itself, as the bridge would, which is only a repeat if the bridge has. Every check stays |
+| `test_hot_folders_fail_a_withdrawn_file_and_carry_the_others` | It reads the withdrawn file's own reason. It had read the whole folder, from which a notice may go at that moment. Found by reading |

@@ -171,7 +171,7 @@ class StoppingTest(TwoBanks):
         sent = self.files / "a" / "sent" / "b@pay"
         eventually(lambda: list(contents_of(sent).values()) == [b"right"], "it was filed")
         self.assertIn(b"wrong", contents_of(self.files / "a" / "failed" / "b@pay").values())
-        self.assertIn(b"is void", b"".join(contents_of(self.files / "a" / "reasons" / "b@pay").values()))
+        self.assertIn(b"is void", (self.files / "a" / "reasons" / "b@pay" / "wrong.txt").read_bytes())
 
 
 if __name__ == "__main__":

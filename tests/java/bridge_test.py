@@ -96,8 +96,10 @@ class BridgeTest(TwoBanks):
         self.b.kill()
         ids = self.hub.put("payments", [{"text": "dropped"}, {"text": "resent"}])
         bridge = Bridge(self, "out", self.a, self.hub)
-        eventually(lambda: self.a.session()["accepted_through"] == 2, "both were accepted")
+        eventually(lambda: self.a.session()["accepted_through"] > 0, "the first round was accepted")
         bridge.kill()
+        # That round may have ended before the second message. If not, this only repeats it.
+        self.assertEqual(self.a.put(ids[1], b"resent", "-H", "Batch-Properties: jms.body=text", wait=0).status, 202)
         self.b.start()
         eventually(lambda: self.a.session()["receipted_through"] == 2, "both had receipts")
         fork(self)
