@@ -88,3 +88,8 @@ Another 250 machines of the same sizes, with the same workloads. Each build ran 
 
 Fewer batches are caught, for more money, and the problem stands. On virtual time the same change took the p99 from 11 s to 0.8, so that model lacks something.
 Stripes still waited 22 to 38 s in a relay's queue for its link to a bank, and in `spread` it was the same link in both builds. A starved host also drops packets, and [a path that freezes and loses a third](link-outages.md) slows a link for seconds. That is the next guess, and is untested.
+
+## With links that outlast a freezing path
+
+The question: was a link's collapse on a path that freezes what held stripes in a relay's queue for half a minute? Only starved machines have shown that wait.
+If the guess is wrong, each link's `link_behind` lines should say what holds it.
