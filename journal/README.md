@@ -107,6 +107,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Links: paced datagrams in place of TCP](datagram-links.md)
 - [Links: the map's rate first, then CUBIC](link-congestion.md)
 - [A link that stalled for seconds after an outage](link-outages.md)
+- [Links on paths that freeze](freezing-paths.md)
 - [A full machine: where the close's processor time goes](full-machine.md)
 - [Terse links](terse-links.md)
 - [Pacing between busy processors](pacing.md)

@@ -29,7 +29,8 @@ Where datagrams keep their order, each waits for the latest before it, so on a b
 | 2 | 24, 0 | 0.38, 1.99 |
 | 20 | 44, 31 | 0.59, 5.25 |
 
-`Congestion.ALinkKeepsUpThroughLossAndJitterAtTenTimesTheLoad` is expected to fail.
+[A later change](../freezing-paths.md) mended it for 8% and more, and `Congestion.ALinkKeepsUpThroughLossAndJitterAtTenTimesTheLoad` passes. At 3 to 5% the loss is seldom found to be the path's own, so
+`Congestion.ALinkKeepsUpThroughJitterAndLossThatIsNotQuiteHigh` is expected to fail.
 
 ## What the fix broke
 

@@ -90,7 +90,24 @@ TEST(Congestion, ALinkKeepsUpThroughHighRandomLossAndJitterTogether) {
 }
 
 TEST(Congestion, ALinkKeepsUpThroughLossAndJitterAtTenTimesTheLoad) {
-  known_bug("least_carried_mbps", [] { EXPECT_GT(least_carried_mbps(0.08, 40ms, 20), 18); });
+  EXPECT_GT(least_carried_mbps(0.08, 40ms, 20), 18);
+}
+
+TEST(Congestion, ALinkKeepsUpThroughJitterAndLossThatIsNotQuiteHigh) {
+  known_bug("least_carried_mbps", [] { EXPECT_GT(least_carried_mbps(0.03, 40ms, 20), 18); });
+}
+
+TEST(Congestion, ASlowLinkDoesNotSpendItsRateOnProbesForLargePackets) {
+  TwoEnds link(200, 1ms);
+  link.end(0).set_mtu(30'000);
+  link.ways[0] = {.latency = 1ms, .mtu = 30'000, .loses_trains = true};
+  link.send(200'000);
+  ASSERT_TRUE(link.drain());
+  link.run(3s, 0.05, 1000);
+  ASSERT_FALSE(link.end(0).mtu().segments());
+  link.ways[0].mbps = 0.1;
+  link.run(20s, 0.1, 1000);
+  EXPECT_GT(link.carried_mbps(30s, 0.1, 1000), 0.07);
 }
 
 TEST(Congestion, ALinkOutlastsAPolicerAtATenthOfItsRate) {
@@ -148,20 +165,48 @@ TEST(Congestion, MachinesThatRunInBurstsCarryWhatTheirTimeAllows) {
   EXPECT_NEAR(link.measures().mbps.value_or(0), 1000, 1);
 }
 
+/// The path stands still for up to 200 ms and then runs for up to 130, over and over. Returns the Mbit/s that arrive.
+double carried_through_freezes(TwoEnds& link, Duration time, double mbps) {
+  const Instant began = link.now;
+  const uint64_t before = link.arrived_bytes;
+  while (link.now < began + time) {
+    const Duration freeze = from_ms(200 * link.random.fraction());
+    for (Way& way : link.ways) way.free_at = std::max(way.free_at, link.now) + freeze;
+    link.run(freeze + from_ms(1 + 130 * link.random.fraction()), mbps);
+  }
+  return static_cast<double>(link.arrived_bytes - before) * 8e-6 / to_seconds(link.now - began);
+}
+
+Duration time_to_carry_most_of(TwoEnds& link, double mbps) {
+  const Instant began = link.now;
+  while (link.now < began + 10s && link.carried_mbps(100ms, mbps) < 0.7 * mbps) continue;
+  return link.now - began;
+}
+
+/// As between a bank and its relay, when either host is short of processor time.
+TEST(Congestion, AShortLinkCarriesMostOfItsLoadOverAPathThatKeepsFreezing) {
+  for (const size_t mtu : {1500, 60'000}) {
+    for (uint64_t seed = 1; seed <= 3; ++seed) {
+      SCOPED_TRACE(testing::Message() << "packets of " << mtu << ", seed " << seed);
+      TwoEnds link(1000, 500us);
+      link.random = Random::from_seed(seed);
+      for (Way& way : link.ways) way = {.latency = 500us, .queue = 25ms, .mtu = mtu};
+      link.end(0).set_mtu(mtu);
+      carried_through_freezes(link, 5s, 5);
+      EXPECT_GT(carried_through_freezes(link, 8s, 100), 60);
+      EXPECT_LT(time_to_carry_most_of(link, 100), 500ms);
+    }
+  }
+}
+
 TEST(Congestion, ALinkIsSoonBackAtItsRateAfterBurstsOfLossBehindAQueue) {
   Duration longest{};
   for (uint64_t seed = 1; seed <= 3; ++seed) {
     TwoEnds link(500, 40ms);
     link.random = Random::from_seed(seed);
     for (Way& way : link.ways) way = {40ms, 1000, 25ms};
-    for (const Instant end = link.now + 10s; link.now < end;) {
-      const Duration freeze = from_ms(200 * link.random.fraction());
-      for (Way& way : link.ways) way.free_at = std::max(way.free_at, link.now) + freeze;
-      link.run(freeze + from_ms(1 + 130 * link.random.fraction()), 100);
-    }
-    const Instant mended = link.now;
-    while (link.now < mended + 10s && link.carried_mbps(100ms, 100) < 70) continue;
-    longest = std::max(longest, link.now - mended);
+    carried_through_freezes(link, 10s, 100);
+    longest = std::max(longest, time_to_carry_most_of(link, 100));
   }
   known_bug("ms to recover", [&] { EXPECT_LT(to_ms(longest), 1000) << "ms to recover"; });
 }

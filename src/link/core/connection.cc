@@ -31,6 +31,8 @@ constexpr double kControlBurstBytes = 128 * 1024;
 /// Requests for repairs leave this much, or a path that drops most data would make both ends look silent.
 constexpr double kAnswerReserveBytes = 16 * 1024;
 constexpr double kLeastFlightBytes = 16 * 1024;
+/// With less than this share of its savings to spare, a link sends no new bytes into a silence.
+constexpr double kWaryOfSilence = 0.8;
 constexpr Duration kLongestStarvation = 2s;
 constexpr Duration kLongestStall = 15s;
 
@@ -40,7 +42,7 @@ constexpr Duration kFollowerKeepalive = 7s;
 constexpr Duration kWatchfulKeepalive = 500ms;
 constexpr Duration kMeasureEvery = 20s;
 /// A full queue drops pings too. A silence that outlasts this is no overflow.
-constexpr Duration kLongestOverflow = 100ms;
+constexpr Duration kLongestOverflow = 30ms;
 constexpr size_t kMostPings = 64;
 /// The loss is that of about so many bytes.
 constexpr double kLossMemoryBytes = 16e6;
@@ -163,7 +165,14 @@ uint64_t Connection::flight_bytes() const {
   return std::min(usual, std::max(static_cast<uint64_t>(repairable), proven));
 }
 
+// A path that freezes drops the same share at any rate, unless the sender stops when the acknowledgements do.
+bool Connection::waits_out_silence() const {
+  if (spare_repair_bytes({}) >= kWaryOfSilence * account_.repairs.most() || out_.seen() < lazy_end_) return false;
+  return checked_ > out_.unseen_since().value_or(checked_) + round_trip_.smoothed() + 2 * kPromptTick;
+}
+
 uint64_t Connection::sendable_bytes() const {
+  if (waits_out_silence()) return 0;
   const uint64_t limit =
       std::min(out_.seen() - peer_backlog_bytes_ + flight_bytes(), taken() + terms_.peer_window_bytes);
   return std::min(out_.unsent_bytes(), limit - std::min(limit, out_.next()));
@@ -249,7 +258,10 @@ std::optional<Datagrams> Connection::poll(Instant now, const Buffer& room) {
   if (repair && account_.repairs.level(now) <= 0 && !starved_since_) starved_since_ = now;
   if (!repair || account_.repairs.level(now) > static_cast<double>(out_.asked_bytes())) starved_since_.reset();
   const bool has_data = (repair && may_repair) || sendable_bytes() > 0;
-  if (const auto probe = may_repair ? mtu_.take_probe(has_data, now) : std::nullopt) return make_probe(*probe, now);
+  // Larger probes would take the whole of a slow link's rate, and leave it no data by which to find a higher one.
+  const auto most = std::max(kEthernetBytes, static_cast<size_t>(rate_.rate() * to_seconds(kLongestBurst)));
+  if (const auto probe = may_repair ? mtu_.take_probe(has_data, most, now) : std::nullopt)
+    return make_probe(*probe, now);
   if (!has_data) return std::nullopt;
   // One send takes long enough to earn a datagram or two, so a link that spent all it had would spin on tiny trains.
   const uint64_t wanted = repair && may_repair ? repair->range.size() : sendable_bytes();
@@ -353,6 +365,7 @@ Datagrams Connection::make_fresh(const Buffer& room, Instant now) {
                                                   : make_train(range, prompt, mtu_.in_doubt(), room, now);
   count_sent(made, now);
   out_.note_sent({range, now, sent_bytes_});
+  if (prompt == 0) lazy_end_ = range.end;
   liveness_.expect(now + patience() + (prompt != 0 ? kPromptTick : longest_ack_delay(now)));
 
   // Both ends are awake for the data, so an acknowledgement that goes with it wakes neither.
@@ -401,6 +414,7 @@ size_t Connection::count_sent(const Datagrams& datagrams, Instant now) {
 Connection::Holdup Connection::holdup(Instant now) const {
   const auto cause = [&]() -> std::string_view {
     if (outage_.lasts()) return "outage";
+    if (waits_out_silence()) return "silence";
     if (sendable_bytes() > 0 || out_.unsent_bytes() == 0) return rate_.share() < 1 ? "rate" : "own_processor";
     if (out_.next() >= taken() + terms_.peer_window_bytes) return "holes";
     return peer_backlog_bytes_ > flight_bytes() / 2 ? "neighbour" : "window";

@@ -194,6 +194,8 @@ class Connection {
   /// What the next repair must leave of the allowance.
   [[nodiscard]] double kept_from(const std::optional<SendWindow::Repair>& repair) const;
   [[nodiscard]] uint64_t flight_bytes() const;
+  /// As of the last `poll`.
+  [[nodiscard]] bool waits_out_silence() const;
   [[nodiscard]] uint64_t sendable_bytes() const;
   [[nodiscard]] double burst_bytes() const { return pacer_.burst_bytes(rate_.rate()); }
   /// What the pacer must hold before any of so much leaves. A busy link is woken for two thirds of a burst.
@@ -223,7 +225,8 @@ class Connection {
   uint64_t controls_sent_ = 0;
   uint64_t sent_bytes_ = 0;
   Instant control_sent_;
-  Instant loaded_;  ///< When a train or a probe last left.
+  uint64_t lazy_end_ = 0;  ///< All of the stream past this has asked for prompt acknowledgements.
+  Instant loaded_;         ///< When a train or a probe last left.
   struct Ping {
     uint64_t number;
     Instant time;

@@ -66,17 +66,18 @@ void PathMtu::search(Instant now) {
   search_gap_ = std::clamp(2 * search_gap_, kFirstSearchGap, kLongestSearchGap);
 }
 
-std::optional<PathMtu::Probe> PathMtu::take_probe(bool has_data, Instant now) {
+std::optional<PathMtu::Probe> PathMtu::take_probe(bool has_data, size_t most_bytes, Instant now) {
   if (doubted_size_ > 0 && !tested_) {
     tested_ = now;
     const size_t bytes = std::min(doubted_size_, size_);
     return Probe{bytes, segments() ? std::min(kDatagramsInATest, kMaxDatagramBytes / bytes) : 1};
   }
-  if (has_data && !segments() && now >= train_at_) {
+  if (has_data && !segments() && size_ <= most_bytes && now >= train_at_) {
     train_at_ = now + std::exchange(train_gap_, std::min(2 * train_gap_, kLongestTrainGap));
     return Probe{size_ - kTrainShortfall, std::min(kDatagramsInATest, kMaxDatagramBytes / size_)};
   }
   if (has_data && size_ < ceiling_ && now >= search_at_) search(now);
+  std::erase_if(probes_, [&](size_t size) { return size > most_bytes; });
   if (probes_.empty()) return std::nullopt;
   const size_t size = probes_.back();
   probes_.pop_back();

@@ -37,8 +37,8 @@ class PathMtu {
   /// With the largest probe that an acknowledgement reports, and the time that an answer may take.
   void on_acknowledged(size_t largest, Duration timeout, Instant now);
 
-  /// An idle link finishes what it has begun, and looks no further.
-  std::optional<Probe> take_probe(bool has_data, Instant now);
+  /// An idle link finishes what it has begun, and looks no further. A slow one looks for no size over `most_bytes`.
+  std::optional<Probe> take_probe(bool has_data, size_t most_bytes, Instant now);
 
  private:
   void search(Instant now);

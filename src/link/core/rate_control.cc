@@ -70,17 +70,22 @@ void RateControl::on_count(const Count& count, bool can_repair, Instant now) {
   full_delay_ = std::max(full_delay_, count.least_delay);
   // A full queue delays every datagram of a count, and jitter only some.
   const bool queue_stands = queued && count.least_delay > count.most_delay * 3 / 4;
-  const bool overflows =
-      queue_stands && count.has_new_hole && count.most_delay > full_delay_ - (full_delay_ - own_delay_) / 4;
+  // Where the path's own loss is high, most counts have a hole at any rate.
+  const bool overflows = queue_stands && count.has_new_hole && own_loss_ <= kToleratedLoss &&
+                         count.most_delay > full_delay_ - (full_delay_ - own_delay_) / 4;
+  // The path has carried this rate, so what it lost before was lost in a burst.
+  if (count.is_full() && !queued && count.lost_bytes <= 0) excess_loss_bytes_ = 0;
   if (queue_swells(count)) {
     cut_for_swelling(now);
   } else if (loss_is_high(count) && (queued || lossy_.sent_over > round_trip_ / 4)) {
     full_delay_ = count.most_delay;
-    cut_for_high_loss(queued, can_repair, now);
+    // A queue that was empty within the count is a pause of the path, or a burst, and may be no limit.
+    cut_for_high_loss(count.least_delay > own_delay_ + kQueue, can_repair, now);
   } else if (phase_ != Phase::kRented && overflows) {
     // Fast convergence: a window that has not regained its top makes room for a newcomer.
     const double limit = rate() < limit_ ? rate() * (1 + kBeta) / 2 : rate();
-    cut(limit, kBeta * rate(), true, now);
+    // The run of lossy counts goes on, or these cuts would hide that the loss stays the same.
+    set_limit(limit, kBeta * rate(), true, now);
   } else if (phase_ != Phase::kRented && excess_loss(count) <= 0) {
     grow(count, queued);
   }
@@ -172,6 +177,12 @@ void RateControl::cut_for_high_loss(bool queued, bool can_repair, Instant now) {
 }
 
 void RateControl::cut(double limit, double to, bool queued, Instant now) {
+  set_limit(limit, to, queued, now);
+  excess_loss_bytes_ = 0;
+  lossy_ = {};
+}
+
+void RateControl::set_limit(double limit, double to, bool queued, Instant now) {
   const bool is_new_limit =
       phase_ == Phase::kRented || limit < limit_ / 2 || (phase_ == Phase::kSlowStart && rate() <= limit_);
   phase_ = is_new_limit && (!queued || limit < kLeastRate) ? Phase::kSlowStart : Phase::kCubic;
@@ -179,8 +190,8 @@ void RateControl::cut(double limit, double to, bool queued, Instant now) {
   limit_ = limit;
   cut_at_ = now;
   cut_for_queue_ = queued;
-  rounds_without_queue_ = excess_loss_bytes_ = 0;
-  swelling_ = lossy_ = {};
+  rounds_without_queue_ = 0;
+  swelling_ = {};
 }
 
 void RateControl::start_curve(double limit, double rate) {

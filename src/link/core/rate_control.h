@@ -53,8 +53,10 @@ class RateControl {
   void learn_own_delay(const Count& count);
   void cut_for_swelling(Instant now);
   void cut_for_high_loss(bool queued, bool can_repair, Instant now);
-  /// `limit` is the rate that the path carries.
+  /// Sets the limit, and judges the loss afresh.
   void cut(double limit, double to, bool queued, Instant now);
+  /// `limit` is the rate that the path carries.
+  void set_limit(double limit, double to, bool queued, Instant now);
   void start_curve(double limit, double rate);
   void grow(const Count& count, bool queued);
   [[nodiscard]] double carried_rate(const Run& run) const;
