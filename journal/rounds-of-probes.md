@@ -28,6 +28,28 @@ The trial is `RandomAnswers.AreRightAndInTimeWhenRelaysRewrite`.
 | A refusal for rewriting stands while its doubt does | Kept. One map in 200 still alternates between `422` and `503`, because the doubt itself comes and goes |
 | **As kept** | None wrong or late in 80 new maps |
 
+## Rounds that outlast a lag
+
+With probes, the hostile close had stalls of 4.6 and 5.0 s, of which 4.3 s were a wait for the lease after `stall` attacks.
+I first looked for a trouble that no round could clear, and found none. A log of every round in `bill_bench` showed rounds that *lasted* 4.25 and 4.41 s.
+
+A stalled relay releases all its answers when the attacker moves on, and for a moment the gateway takes that for a lag of the mesh. A round that leaves then
+waits twice the lag, up to 4 s, before it tries spare routes, and gives its traces 3 s more. The next round began only when the last trace was in.
+That is older than probes. But trouble now ends the lease, so batches wait for such a round more often. No batch of those runs did, so the link to the lab's stalls is inferred from the cause and the length.
+
+The next round now leaves once the lag has halved. These are the longest waits in ms, on virtual time, when relays stall just after every link was up to 1 s late.
+
+| Map | The lag lasted | Before | After |
+|---|---|---|---|
+| Two routes, one stalls | 1.8 s | 4,266 | 918 |
+| Four routes, the usual two stall | 1.2 s | 5,175 | 1,595 |
+| The same | 1.4 s | 5,216 | 5,216 |
+| Two routes, one stalls | 3.2 s | 3,981 | 2,510 |
+
+A lag that has lasted is believed for 3 s after its last late answer, so the wait can still be as long. Rounds that overlap whatever the lag would end that, but they add traces to an overload, and I did not build them.
+
+Leaving the first round at its first failed trace was meant to bring the `503` within 3 s after a slight lag. Of 40 start times it left 6 late, from 10, and was not kept.
+
 ## What is left
 
-A session that has been idle, and has seen no trouble, still renews by traces. Its first batches can then be accepted for one lease. Probes would close that only for relays that cannot tell them from data.
+A session that has been idle, and has seen no trouble, still renews by traces. Its first batches can then be accepted for one lease. With two flippers on three routes, 13 of 100 seeds accepted 3.1 s after the break, 3 after 4 s and none after 8 s. Probes would close that only for relays that cannot tell them from data.

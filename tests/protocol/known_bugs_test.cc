@@ -6,6 +6,7 @@
 #include "planner/allocation.h"
 #include "protocol/drawn_network.h"
 #include "protocol/hand_mesh.h"
+#include "protocol/small_mesh.h"
 #include "support/known_bug.h"
 
 namespace relaymesh::testing {
@@ -60,6 +61,46 @@ TEST_F(ThreeRoutes, AreInDoubtInTimeAfterALag) {
 TEST_F(ThreeRoutes, AreRefusedInTimeAfterALag) {
   break_cut_after_a_lag();
   known_bug("seconds_until", [&] { EXPECT_LE(seconds_until(Intake::kRefusing), 13); });
+}
+
+/// After a lag this slight, the time turns on when the round that first meets the cut happens to leave.
+TEST(SmallMesh, IsInDoubtInTimeAfterASlightLagWheneverThatBegan) {
+  Duration longest{};
+  for (Duration start{}; start < 300ms; start += 37ms) {
+    StreamMesh mesh(small_network(), small_session(1));
+    const auto lag_by = [&](Duration most) {
+      for (const network::Link& link : mesh.mesh.network().links()) mesh.mesh.set_jitter(link.from, link.to, most);
+    };
+    mesh.mesh.time.run_for(start);
+    lag_by(300ms);
+    mesh.run_traffic(6s, 5);
+    lag_by(0s);
+    for (const size_t place : {0, 1}) mesh.process(mesh.mesh.network().neighbours(mesh.session.to)[place]).pause();
+    Duration waited{};
+    for (; waited < 4s && !mesh.report().checking_routes; waited += 50ms) {
+      mesh.offer(3000);
+      mesh.mesh.time.run_for(50ms);
+    }
+    longest = std::max(longest, waited);
+  }
+  EXPECT_LT(longest / 1ms, 4000);
+  known_bug(
+      "longest", [&] { EXPECT_LT(longest / 1ms, 3000); }, KnownBug::kByChance);
+}
+
+/// Flippers let half of all traces through, and no generation has shown the session what they do to symbols.
+TEST(IdleSession, AcceptsNothingOneLeaseAfterFlippersHaveBrokenItsCut) {
+  size_t accepting = 0;
+  for (uint64_t seed = 1; seed <= 60; ++seed) {
+    const DrawnNetwork id("a-r1 r1-b a-r2 r2-b a-r3 r3-b");
+    StreamMesh mesh(id.network(), id.session(), {}, seed);
+    trickle(mesh, 1s);
+    for (const char* relay : {"r1", "r2"}) mesh.misbehave(id[relay], adversary::Misbehaviour::kFlip);
+    mesh.mesh.time.run_for(3100ms);
+    accepting += mesh.intake() == Intake::kOpen ? 1 : 0;
+  }
+  known_bug(
+      "accepting", [&] { EXPECT_EQ(accepting, 0U); }, KnownBug::kByChance);
 }
 
 /// The bad relay leaves out what only it was sent, and mixes what the mixer has from the other relay already.

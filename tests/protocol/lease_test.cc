@@ -6,6 +6,7 @@
 #include <gtest/gtest.h>
 
 #include "protocol/drawn_network.h"
+#include "support/known_bug.h"
 
 namespace relaymesh::testing::lease_test {
 namespace {
@@ -98,6 +99,47 @@ TEST(RouteLease, IsKeptFromNoBatchByADropperThatMoves) {
       }
     }
   }
+}
+
+/// The longest wait of a batch, in ms, if these relays stall just after every link has been up to a second late.
+int64_t longest_wait_after_a_lag(const char* drawing, Duration lasting, std::initializer_list<const char*> stallers) {
+  const DrawnNetwork id(drawing, 1000, 10);
+  StreamMesh mesh(id.network(), id.session());
+  const auto lag_by = [&](Duration most) {
+    for (const network::Link& link : mesh.mesh.network().links()) mesh.mesh.set_jitter(link.from, link.to, most);
+  };
+  trickle(mesh, 1s);
+  lag_by(1s);
+  trickle(mesh, lasting);
+  lag_by(0s);
+  mesh.mesh.time.run_for(100ms);
+  for (const char* relay : stallers) mesh.misbehave(id[relay], Misbehaviour::kStall);
+  Duration longest{};
+  for (int batch = 0; batch < 40; ++batch) {
+    longest = std::max(longest, wait_of_a_batch(mesh));
+    mesh.mesh.time.run_for(200ms);
+  }
+  return longest / 1ms;
+}
+
+/// It has no route to spare, so a round passes only once its trace into a stalled relay has timed out.
+constexpr const char* kTwoRoutes = "a-r1 a-r2 r1-r3 r2-r4 r3-b r4-b r3-r5 r5-b";
+
+TEST(RouteLease, WaitsForNoTimeoutThatABriefLagHasLengthened) {
+  for (Duration lasting = 1s; lasting <= 2400ms; lasting += 200ms)
+    EXPECT_LT(longest_wait_after_a_lag(kTwoRoutes, lasting, {"r1"}), 2000) << lasting / 1ms << " ms of lag";
+}
+
+TEST(RouteLease, TriesSpareRoutesOnceABriefLagHasEnded) {
+  const char* four_routes = "a-r1 a-r2 a-r3 a-r7 r1-r4 r2-r5 r3-r6 r7-r8 r4-b r5-b r6-b r8-b";
+  EXPECT_LT(longest_wait_after_a_lag(four_routes, 1200ms, {"r1", "r2"}), 2000);
+}
+
+TEST(RouteLease, WaitsForNoTimeoutThatALastingLagHasLengthened) {
+  int64_t longest_ms = 0;
+  for (Duration lasting = 3s; lasting <= 6s; lasting += 600ms)
+    longest_ms = std::max(longest_ms, longest_wait_after_a_lag(kTwoRoutes, lasting, {"r1"}));
+  known_bug("longest_ms", [&] { EXPECT_LT(longest_ms, 2000); });
 }
 
 TEST(RouteLease, LastsLongEnoughForRoutesOfSeveralSeconds) {

@@ -53,15 +53,23 @@ void RouteCheck::renew() {
   const Instant now = session_.context.now();
   if (now < session_.lease.renew_from()) return;
   wanted_until_ = now + kWantedFor;
-  if (std::exchange(is_renewing_, true)) return;
+  if (std::exchange(is_renewing_, true)) return leave_stale_round();
   renewing_since_ = now;
   pulse_.set_running(true);
   timer_.set_within(0s);
 }
 
+Duration RouteCheck::patience(Duration lag) const { return session_.routes.round_trip() + 2 * lag + kLateRoute; }
+
+void RouteCheck::leave_stale_round() {
+  const Duration lag = health_.heard_lag();
+  if (2 * lag < lag_allowed_ && session_.context.now() >= newest_->sent + patience(lag)) try_again();
+}
+
 void RouteCheck::stop_renewing() {
   is_renewing_ = false;
   failures_ = 0;
+  lag_allowed_ = {};
   pulse_.set_running(false);
   timer_.cancel();
 }
@@ -103,7 +111,8 @@ void RouteCheck::begin_round() {
   }
   if (!is_renewing_) return;
   if (round.traces_out == 0) return try_again();
-  spares_timer_.set_after(session_.routes.round_trip() + 2 * health_.lag() + kLateRoute);
+  lag_allowed_ = health_.heard_lag();
+  spares_timer_.set_after(patience(health_.lag()));
 }
 
 Auditor::Listener RouteCheck::listener(bool is_late) {
@@ -238,6 +247,7 @@ void RouteCheck::pass(Round& round, Instant rests_on) {
 }
 
 void RouteCheck::try_again() {
+  lag_allowed_ = {};
   // The gap runs from the sending, so a round that has waited for a timeout is followed at once.
   timer_.set_by(
       std::max(session_.context.now(), newest_->sent + doubled(kRoundGap, failures_++ / 3, kLongestRoundGap)));

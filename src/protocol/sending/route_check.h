@@ -54,6 +54,11 @@ class RouteCheck {
   };
 
   [[nodiscard]] const network::Session& terms() const { return session_.book->session(); }
+  /// How long a round's first routes may take, in a mesh that lags so.
+  [[nodiscard]] Duration patience(Duration lag) const;
+  /// A round that left during a lag waits seconds for its spares and its timeouts. Once that lag has halved, the next
+  /// round does not wait for it. Its answers still count.
+  void leave_stale_round();
   void on_timer();
   void begin_round();
   Auditor::Listener listener(bool is_late);
@@ -82,6 +87,7 @@ class RouteCheck {
   bool is_renewing_ = false;  ///< A round for batches is out, or its timer is set.
   bool was_prompt_ = false;   ///< The last round to pass, which was of traces alone and left the lease troubled.
   uint32_t failures_ = 0;     ///< Of such rounds, in a row.
+  Duration lag_allowed_{};    ///< The mesh's lag when the awaited round left. Zero if none is awaited.
   std::shared_ptr<Round> newest_;
   Pulse pulse_;  ///< Runs while it is renewing.
   Timer timer_;
