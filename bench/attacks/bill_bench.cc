@@ -165,10 +165,12 @@ int run(int argc, char** argv) {
   coordinator::PlanningSettings settings;
   uint64_t seed = 1;
   int after_s = 0;
+  double cores = 0;
   std::optional<testing::PacketFaults> packets;
   app.add_option("WORKLOAD", folder)->required();
   app.add_option("--allocation-cache", settings.cache_dir, "Shared with lab runs. Empty it when the planner changes");
   app.add_option("--seed", seed);
+  app.add_option("--cores", cores, "Put every node on one machine with this many");
   app.add_option("--after", after_s, "Leave out this many seconds, in which plans and watches are first sent");
   app.add_option_function<double>(
       "--loss-percent", [&](double percent) { packets = testing::PacketFaults{.loss = percent / 100}; },
@@ -183,6 +185,11 @@ int run(int argc, char** argv) {
   const planner::Allocation allocation = testing::allocation_for(workload->network, settings);
   Causes causes(*workload, allocation, 1e3 * after_s);
   testing::VirtualLab lab(*workload, allocation, seed, {}, packets);
+  if (cores > 0) {
+    std::vector<std::string> names;
+    for (const network::Node& node : workload->network.nodes()) names.push_back(node.name);
+    lab.crowd(names, cores);
+  }
   lab.on_billed = std::bind_front(&Causes::count, &causes, std::cref(lab));
   lab.on_second = [&] {
     if (--after_s == 0) causes.start_counting();
