@@ -416,3 +416,7 @@ With the moves slowed and the kill aimed at them, the old test failed at its fir
 |---|---|
 | `test_a_message_outlives_many_killed_bridges_and_a_fork_that_drops_it` | It counted on two messages sharing a round, which ends at a gap of 2 ms. It now submits the second itself, as the bridge would, which is only a repeat if the bridge has. Every check stays |
 | `test_hot_folders_fail_a_withdrawn_file_and_carry_the_others` | It reads the withdrawn file's own reason. It had read the whole folder, from which a notice may go at that moment. Found by reading |
+
+## Relays that limp
+
+The two `LimpingRelay` tests keep their workloads and limits. They now mark an open bug, since [the rule that they tested is gone](limping-nodes.md#why-sessions-no-longer-leave-them).

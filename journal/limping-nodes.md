@@ -1,5 +1,7 @@
 # Nodes that limp
 
+Release 0.7.0 left links that limp. That rule [has been taken out](#why-sessions-no-longer-leave-them), and the rules for slow banks stay.
+
 ## The problem
 
 Rented hosts lose much of their processor in bursts. On 110 and 250 real machines, half of them under 55% busy, the p99 was 14 to 26 s against a floor of 0.23.
@@ -82,3 +84,33 @@ The lab stops 20 s after the last receipt, when those relays were still sending.
 - **The harsh scenario.** Over 15% of answers are late, so the mesh counts as congested, and a true loss waits up to 10 s.
 - **A limping bank's own sessions** still have a p99 of 14 to 17 s, and single stalls of 8 to 13 s.
 - **The bill.** Detours and resends added up to 14% to it in the mixed scenario, and a fifth in the harsh one.
+
+## Why sessions no longer leave them
+
+The hostile close's mean bill rose from 0.503 to 0.5105 of three copies with 0.7.0. I guessed that the rule on late answers fired on a busy machine. It was mostly the audits.
+A log of each link that was marked showed two kinds of needless mark:
+
+- **An attacker had just left the relay.** All that it held is late at once. With `stall` attacks and no busy processor, 57 of 62 marks were at such a relay, and sessions then avoided a sound uplink for 3 s or more.
+- **The machine was busy.** Some route of a plan is then queued while another is prompt, by chance. In one run 50 of 110 marks were on links with no fault in the last 3 s.
+
+The bill is from `bill_bench --cores 7`, for `close-hostile` at 1.5 Gbit/s for 15 s, on seeds 12401 to 12404. That machine is fuller than the lab's. The p99s on the right are `limp_bench`'s, for `wan` at 600 Mbit/s
+with 6 narrow and 4 starved relays of 120, on seeds 1 to 3. Each cell has one run for each seed, and each row changes 0.7.0 by itself.
+
+| | Bills | Mean | Mean p99, s | With limping relays: p99, s |
+|---|---|---|---|---|
+| 0.7.0 | 0.534, 0.495, 0.520, 0.531 | 0.520 | 6.0 | 0.52, 0.88, 0.45 |
+| It takes a second sighting, by a trace that left after the first | 0.520, 0.495, 0.501, 0.512 | 0.507 | 4.4 | 0.66, 1.17, 0.54 |
+| That, and audits mark nothing while 15% of answers are late | 0.523, not run, 0.501, 0.517 | | | Not run |
+| Audits mark nothing while the mesh lags | 0.520, 0.495, 0.497, 0.511 | 0.506 | 4.0 | 0.56, 2.96, 0.72 |
+| Nothing is audited or marked while it lags | 0.525, 0.500, 0.514, 0.511 | 0.513 | 5.7 | 0.69, 6.81, 0.75 |
+| No audits: only late answers mark | 0.515, 0.490, 0.513, 0.507 | 0.506 | 4.6 | 0.70, 5.45, 0.54 |
+| What waits on a link that limps is not resent early | 0.527, not run, 0.518, not run | | | 0.52, 1.51, 0.47 |
+| The first mark lasts 1 s, not 3 | Not run | | | 1.04, 1.32, 0.59 |
+| **No link is ever marked** | 0.517, 0.491, 0.496, 0.500 | **0.501** | 4.3 | 10.0, 4.94, 3.30 |
+| That, and without the rules for slow banks | 0.513, not run, 0.499, 0.498 | | | Not run |
+
+Most of the difference is resends: 0.024 of three copies against 0.012. Runs that differ by a few marks differ by up to 0.017, so the middle rows cannot be told apart.
+
+No gate brought the mean down to that of no rule. A second sighting was the best balance, and is the one to try again. It took 4.6 s over a lone session's burst, where the test allows 2, and broke the test of relays that stall in turns.
+The rule's gain was never shown on real processes, so it went, with 150 lines. **That gives up a tenfold gain on virtual time**, and the two tests of it now mark an open bug.
+A relay that announces its own queue would need no guess by each gateway.

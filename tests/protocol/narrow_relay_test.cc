@@ -4,6 +4,7 @@
 
 #include "planner/refine.h"
 #include "protocol/drawn_network.h"
+#include "support/known_bug.h"
 #include "support/stream_mesh.h"
 
 namespace relaymesh::testing::narrow_relay_test {
@@ -79,10 +80,14 @@ Duration time_for_a_burst_past(std::initializer_list<const char*> limping, doubl
   return mesh.mesh.time.now() - began;
 }
 
-TEST(LimpingRelay, IsLeftThoughItCarriesTheReserve) { EXPECT_LT(time_for_a_burst_past({"r1"}, 0.02) / 1ms, 2000); }
+TEST(LimpingRelay, IsLeftThoughItCarriesTheReserve) {
+  const Duration taken = time_for_a_burst_past({"r1"}, 0.02);
+  known_bug("taken", [&] { EXPECT_LT(taken / 1ms, 2000); });
+}
 
 TEST(LimpingRelay, HoldsUpNoGenerationThatNeedsItOnceItIsLeft) {
-  EXPECT_LT(time_for_a_burst_past({"r1", "r2"}, 0.02) / 1ms, 2000);
+  const Duration taken = time_for_a_burst_past({"r1", "r2"}, 0.02);
+  known_bug("taken", [&] { EXPECT_LT(taken / 1ms, 2000); });
 }
 
 TEST(NarrowRelayWithNoWayRound, CannotSlowTheSessionWhichReportsItsSurplusShort) {

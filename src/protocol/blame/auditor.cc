@@ -12,10 +12,6 @@ constexpr double kBytesAhead = 256 << 10;
 /// The most that a link gains by answering late, and that every trace gains when the whole mesh does.
 constexpr Duration kMostPatience = 300ms;
 constexpr Duration kCongestedPatience = 3s;
-/// A link that keeps answering this late limps, unless this share of the last so many answers have been late too.
-constexpr Duration kLimpingLag = 300ms;
-constexpr double kMostLateShare = 0.15;
-constexpr double kAnswersWeighed = 128;
 constexpr size_t kMostOpenTraces = 64;
 constexpr size_t kMostForEachSession = 2;
 /// A silent relay holds every trace that meets it until its timeout, and must not keep losses from being audited.
@@ -215,13 +211,6 @@ void Auditor::launch(Inquiry inquiry, wire::TraceQuery query) {
   meter_.count_envelope(inquiry.peer, envelope);
 }
 
-void Auditor::look_for_a_limp(LinkEnds link, Duration lag, Instant traced) {
-  late_share_ += ((lag > 0s ? 1 : 0) - late_share_) / kAnswersWeighed;
-  if (lag <= kLimpingLag || late_share_ >= kMostLateShare || !exchange_.context.network().is_relay(link.to)) return;
-  // One pause, or an attacker that has moved on, makes late only what was on its way.
-  if (health_.lag(link) > 0s && traced > health_.find(link)->late_since()) health_.limping(link);
-}
-
 void Auditor::weigh(const Inquiry& inquiry, const TraceResult& result) {
   meter_.count_trace_reply(inquiry.peer, inquiry.route, result);
   if (result.hops.size() == inquiry.route.size() && exchange_.context.keyring.is_site(inquiry.route.back()))
@@ -238,7 +227,6 @@ void Auditor::weigh(const Inquiry& inquiry, const TraceResult& result) {
     const LinkEnds link{inquiry.route[hop], inquiry.route[hop + 1]};
     const Verdict& verdict = verdicts[hop];
     // Only where the delay arose, or one relay could excuse every link behind it.
-    if (hop + 1 < result.hops.size()) look_for_a_limp(link, verdict.lag, inquiry.traced);
     if (verdict.lag > 0s) health_.answered_late(link, verdict.lag);
     if (verdict.fault == LinkFault::kSilent && verdict.congested) health_.backed_up(link);
     if (verdict.fault == LinkFault::kSilent && verdict.is_catching_up) health_.catching_up(link);

@@ -67,7 +67,6 @@ class Auditor {
   void audit_probe(Probe probe);
   void launch_knock(Inquiry inquiry);
   void launch(Inquiry inquiry, wire::TraceQuery query);
-  void look_for_a_limp(LinkEnds link, Duration lag, Instant traced);
   void weigh(const Inquiry& inquiry, const TraceResult& result);
 
   Exchange& exchange_;
@@ -75,7 +74,6 @@ class Auditor {
   Meter& meter_;
   Alarm alarm_;
   size_t sessions_ = 0;
-  double late_share_ = 0;      ///< Of the links that answers have lately crossed.
   size_t outstanding_ = 0;     ///< Of the sessions' traces.
   std::vector<Probe> probes_;  ///< That are yet to be traced.
   Timer probe_timer_;

@@ -31,13 +31,11 @@ constexpr double kMildRelaySurcharge = 0.02;
 /// A link that would shed surplus is worth almost any detour. A liar gains nothing by it that dropping would not give
 /// it.
 constexpr double kNarrowLinkSurcharge = 20;
-/// For each of its links that limps. The others most likely do too, and each would take as long to find.
-constexpr double kLimpingRelaySurcharge = 0.2;
 
 double surcharge_of(const LinkRecord& record, Instant now) {
   if (!record.is_grave(now)) return kMildLinkSurcharge;
-  return record.is_too_narrow() || record.limps(now) ? kNarrowLinkSurcharge
-                                                     : std::min(kLinkSurcharge * record.strikes(), kMostLinkSurcharge);
+  return record.is_too_narrow() ? kNarrowLinkSurcharge
+                                : std::min(kLinkSurcharge * record.strikes(), kMostLinkSurcharge);
 }
 
 auto links_into(auto& records, NodeId node) {
@@ -210,15 +208,6 @@ void Health::slow(LinkEnds link, bool overflows) {
     on_change();
 }
 
-void Health::limping(LinkEnds link) {
-  if (LinkRecord* record = record_of(link); record != nullptr && record->on_limp(runtime_.now())) on_change();
-}
-
-bool Health::limps(LinkEnds link) const {
-  const LinkRecord* record = find(link);
-  return record != nullptr && record->limps(runtime_.now());
-}
-
 Duration Health::lag(LinkEnds link) const {
   const LinkRecord* record = find(link);
   return record != nullptr ? record->lag(runtime_.now()) : Duration{};
@@ -237,8 +226,7 @@ Congestion::Lags Health::unexplained_lags(bool counts_banks) const {
   const Instant now = runtime_.now();
   for (const auto& [link, record] : records_) {
     const Duration by = record.lag(now);
-    if (by > 0s && !record.limps(now) && (counts_banks || !keyring_.is_site(link.to) || !is_behind(link.to)))
-      late.emplace_back(by, link);
+    if (by > 0s && (counts_banks || !keyring_.is_site(link.to) || !is_behind(link.to))) late.emplace_back(by, link);
   }
   std::ranges::make_heap(late);
   // Either end of a link can make it late, so only links that share no relay need a culprit each.
@@ -390,18 +378,15 @@ void Health::expire() {
   boost::remove_erase_if(records_, [&](const auto& entry) { return entry.second.is_forgotten(now); });
   size_t in_doubt = 0;
   size_t grave = 0;
-  size_t limping = 0;
   bool any_fails = false;
   for (const auto& [link, record] : records_) {
     expiry_timer_.set_by(record.next_change(now));
     in_doubt += record.state(now) >= LinkState::kClosed ? 1 : 0;
     grave += record.state(now) >= LinkState::kClosed && record.is_grave(now) ? 1 : 0;
-    limping += record.limps(now) ? 1 : 0;
     any_fails = any_fails || record.is_failing();
   }
   pulse_.set_running(any_fails);
-  if (!digest_.stale && (in_doubt != digest_.conditions.link_surcharges.size() || grave != digest_.grave_links ||
-                         limping != digest_.limping_links))
+  if (!digest_.stale && (in_doubt != digest_.conditions.link_surcharges.size() || grave != digest_.grave_links))
     on_change();
 }
 
@@ -439,19 +424,10 @@ const Health::Digest& Health::digest() const {
                                        : std::max(surcharge, kMildRelaySurcharge);
     }
   }
-  size_t limping_links = 0;
-  for (const auto& [link, record] : records_) {
-    if (!record.limps(now)) continue;
-    ++limping_links;
-    for (const NodeId end : {link.from, link.to}) {
-      if (!keyring_.is_site(end)) conditions.relay_surcharges[end] += kLimpingRelaySurcharge;
-    }
-  }
   conditions.closed_relays.insert(draining_.begin(), draining_.end());
   conditions.closed_relays.merge(fallen);
   if (conditions != digest_.conditions) digest_ = {std::move(conditions), digest_.version + 1, false};
   digest_.grave_links = grave_links;
-  digest_.limping_links = limping_links;
   digest_.guesses = std::move(guesses);
   return digest_;
 }

@@ -27,8 +27,6 @@ class Health {
   virtual void crossed(NodeId relay, Instant sent);
   /// It `overflows` if it queues even at the rate that is reserved on it.
   virtual void slow(LinkEnds link, bool overflows = false);
-  /// See `LinkRecord::limps`. Its lag then counts for nothing in the mesh's.
-  virtual void limping(LinkEnds link);
   /// An answer took this much longer across the link than it was allowed.
   virtual void answered_late(LinkEnds link, Duration lag);
   /// No answer has crossed it, and its sending end says that symbols queue for it. That only puts off a name.
@@ -90,7 +88,6 @@ class Health {
   [[nodiscard]] bool is_failing(LinkEnds link) const;
   /// Every link that fails, suspect or closed, and the link back.
   [[nodiscard]] planner::Conditions failing_both_ways() const;
-  [[nodiscard]] bool limps(LinkEnds link) const;
   [[nodiscard]] size_t failing_neighbours(NodeId node) const;
   /// Whether all that closes it, or any of its links, is a new silence, and it or the whole mesh has been answering
   /// late.
@@ -127,7 +124,6 @@ class Health {
     uint64_t version = 1;
     bool stale = true;
     size_t grave_links = 0;
-    size_t limping_links = 0;
     std::vector<SharedFates::Guess> guesses;
   };
 

@@ -33,7 +33,7 @@ constexpr Duration kMostLag = 1s;
 
 LinkState LinkRecord::state(Instant now) const {
   if (is_failing()) return awaits_bank_since_ ? LinkState::kSuspect : LinkState::kClosed;
-  return now < probation_until_ || limps(now) ? LinkState::kProbation : LinkState::kGood;
+  return now < probation_until_ ? LinkState::kProbation : LinkState::kGood;
 }
 
 Duration LinkRecord::lag(Instant now) const { return now < answered_late_ + kMostLag + lag_ ? lag_ : Duration{}; }
@@ -124,7 +124,6 @@ bool LinkRecord::on_pass(Instant sent, Instant now) {
 bool LinkRecord::on_progress() { return fault_ == LinkFault::kSilent && !seen_out_ && end_outage(); }
 
 bool LinkRecord::on_late_answer(Duration lag, Instant now) {
-  if (this->lag(now) == 0s) late_since_ = now;
   lag_ = std::min(lag, 2 * kMostLag);
   answered_late_ = now;
   return withdraw_silence();
@@ -146,12 +145,6 @@ bool LinkRecord::on_slowness(bool overflows, Instant now) {
   ++strikes_;
   put_on_probation(kProbation, is_too_narrow(), now);
   return true;
-}
-
-bool LinkRecord::on_limp(Instant now) {
-  const bool is_news = !limps(now);
-  limp_.renew(now);
-  return is_news;
 }
 
 void LinkRecord::on_report(bool by_sending_end, bool is_down, Instant now) {
@@ -189,11 +182,9 @@ void LinkRecord::excuse(Instant now) {
 }
 
 Instant LinkRecord::next_change(Instant now) const {
-  if (limps(now)) return limp_.until();
   if (grave_until_ > now) return grave_until_;
   if (probation_until_ > now) return probation_until_;
-  return (is_failing() ? now : std::max({probation_until_, limp_.until(), slowed_, tested_, answered_late_})) +
-         kLongestProbation / 2;
+  return (is_failing() ? now : std::max({probation_until_, slowed_, tested_, answered_late_})) + kLongestProbation / 2;
 }
 
 }  // namespace relaymesh::protocol

@@ -4,7 +4,6 @@
 #include <map>
 #include <set>
 
-#include "protocol/back_off.h"
 #include "protocol/reports.h"
 #include "wire/trace.h"
 
@@ -65,8 +64,6 @@ class LinkRecord {
   bool on_progress();
   /// Slowness counts once it is seen twice. Returns whether it did.
   bool on_slowness(bool overflows, Instant now);
-  /// Returns whether that is news.
-  bool on_limp(Instant now);
   void on_report(bool by_sending_end, bool is_down, Instant now);
   /// `asked` is when the trace left that it has answered, if any. Returns whether the link is now closed.
   bool on_bank_heard(Instant asked, Instant now);
@@ -113,17 +110,11 @@ class LinkRecord {
   [[nodiscard]] bool is_too_narrow() const { return overflows_ >= 2; }
   /// And it still does.
   [[nodiscard]] bool is_overflowing(Instant now) const;
-  /// It has lately been far slower than its rented rate explains, while others were prompt.
-  [[nodiscard]] bool limps(Instant now) const { return limp_.is_on(now); }
   /// Whether it is worth a dear detour. The surplus covers a return of any older trouble.
-  [[nodiscard]] bool is_grave(Instant now) const {
-    return is_failing() || is_too_narrow() || limps(now) || now < grave_until_;
-  }
+  [[nodiscard]] bool is_grave(Instant now) const { return is_failing() || is_too_narrow() || now < grave_until_; }
   [[nodiscard]] uint32_t strikes() const { return strikes_; }
   /// How late it is answering, up to a cap. Zero soon after its last late answer.
   [[nodiscard]] Duration lag(Instant now) const;
-  /// When the first of its present run of late answers came.
-  [[nodiscard]] Instant late_since() const { return late_since_; }
   /// It has answered late, so its far end may be further behind still.
   [[nodiscard]] bool has_been_late(Instant now) const { return now < answered_late_ + kLongestBacklog; }
   /// Symbols have queued for it, so it may be too far behind for even a late answer to have come.
@@ -173,11 +164,9 @@ class LinkRecord {
   Instant slowed_;
   Instant overflowed_;
   Instant answered_late_;
-  Instant late_since_;
   Instant backed_up_until_;
   Instant moved_ = Instant::min();
   Duration lag_{};
-  BackOff limp_{3s, 12s};
 };
 
 /// They are walked far more often than one is added or removed, which moves the others.

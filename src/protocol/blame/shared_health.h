@@ -30,9 +30,6 @@ class SharedHealth final : public Health {
   void slow(LinkEnds link, bool overflows = false) override {
     learn(true, [=](Health& copy) { copy.Health::slow(link, overflows); });
   }
-  void limping(LinkEnds link) override {
-    learn(true, [=](Health& copy) { copy.Health::limping(link); });
-  }
   void answered_late(LinkEnds link, Duration lag) override {
     learn(true, [=](Health& copy) { copy.Health::answered_late(link, lag); });
   }

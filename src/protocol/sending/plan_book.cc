@@ -294,10 +294,7 @@ double PlanBook::credence() const {
     const network::Link& link = network.link(id);
     const size_t from = index(link.from);
     const size_t to = index(link.to);
-    if (!(in_a_plan[from] || in_a_plan[to])) continue;
-    // It stays where it is, as an attacker on the move does not.
-    if (outlook_.health().limps({link.from, link.to})) return 1;
-    if (counted[from] || counted[to]) continue;
+    if (!(in_a_plan[from] || in_a_plan[to]) || counted[from] || counted[to]) continue;
     counted[from] = network.is_relay(link.from);
     counted[to] = network.is_relay(link.to);
     ++culprits;

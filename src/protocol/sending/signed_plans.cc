@@ -55,19 +55,6 @@ bool SignedPlans::is_broken(wire::PlanId id) const {
   });
 }
 
-bool SignedPlans::limps_beside(wire::PlanId id, const planner::Plan& other) const {
-  const auto plan = plans_.find(id);
-  if (plan == plans_.end()) return false;
-  const Health& health = session_.services.health;
-  const wire::Plan& laid = plan->second->layout.plan;
-  const auto limping = std::ranges::count_if(laid.edges, [&](const wire::Edge& edge) {
-    return health.limps({laid.vertices[edge.from], laid.vertices[edge.to]});
-  });
-  return limping > 0 && limping > std::ranges::count_if(other.links, [&](const planner::PlanLink& link) {
-                          return health.limps({link.from, link.to});
-                        });
-}
-
 bool SignedPlans::is_severed(wire::PlanId id) const {
   const auto plan = plans_.find(id);
   // In a congested mesh most of what is closed is only late.
@@ -110,30 +97,6 @@ void SignedPlans::audit(wire::PlanId id, uint64_t generation, Cause cause, uint6
     return;
   gap.start(now);
   wants_full_audit_ = sound_inputs != 0;
-}
-
-void SignedPlans::find_limps(wire::PlanId id, uint64_t generation) {
-  const auto plan = plans_.find(id);
-  if (limp_gap_.is_on(session_.context.now()) || plan == plans_.end()) return;
-  struct Seen {
-    std::vector<LinkEnds> queues;
-    bool has_a_prompt_route = false;
-  };
-  const auto listener = [this, seen = std::make_shared<Seen>()](const wire::Route& route,
-                                                                std::span<const Verdict> verdicts) {
-    for (size_t hop = 0; hop < verdicts.size(); ++hop) {
-      const Verdict& verdict = verdicts[hop];
-      const bool is_behind = verdict.fault == LinkFault::kSlow ||
-                             (verdict.fault == LinkFault::kSilent && verdict.seen == wire::NextLink::kUp);
-      if (is_behind && verdict.congested) seen->queues.push_back({route[hop], route[hop + 1]});
-      if (route[hop + 1] == session_.peer && verdict.carried && !verdict.fault) seen->has_a_prompt_route = true;
-    }
-    // If every route queues, one of the banks or the whole mesh is slow, and another plan would only be dearer.
-    if (!seen->has_a_prompt_route) return;
-    for (const LinkEnds link : std::exchange(seen->queues, {})) session_.services.health.limping(link);
-  };
-  if (session_.services.auditor.audit(session_.peer, *plan->second, generation, true, lifetime_.guard(listener)))
-    limp_gap_.start(session_.context.now());
 }
 
 void SignedPlans::trace_promises(wire::PlanId id, uint64_t generation) {

@@ -28,8 +28,6 @@ class SignedPlans {
   [[nodiscard]] bool has_failed(wire::PlanId id) const;
   /// The same, if it is down or has spoilt symbols. A link that is only silent may be slow.
   [[nodiscard]] bool is_broken(wire::PlanId id) const;
-  /// Whether more of its links limp than the other plan's do.
-  [[nodiscard]] bool limps_beside(wire::PlanId id, const planner::Plan& other) const;
   /// Whether what is closed leaves it too few symbols to decode. That takes more than z relays.
   [[nodiscard]] bool is_severed(wire::PlanId id) const;
   /// When the last recoded generation on any failed plan is past its deadlines.
@@ -43,8 +41,6 @@ class SignedPlans {
   };
   /// Does nothing if the last audit was too recent, or a known failure explains the trouble.
   void audit(wire::PlanId id, uint64_t generation, Cause cause = Cause::kLateness, uint64_t sound_inputs = 0);
-  /// Looks for the links that hold up a generation which should long have landed.
-  void find_limps(wire::PlanId id, uint64_t generation);
   /// Has the book shun a link at which promises of top-ups began in two such audits running.
   void trace_promises(wire::PlanId id, uint64_t generation);
 
@@ -58,7 +54,6 @@ class SignedPlans {
   BackOff loss_gap_{150ms, 150ms};
   /// A narrow link must be found while its queue has room, whatever else is being audited.
   BackOff narrow_gap_{300ms, 300ms};
-  BackOff limp_gap_{300ms, 300ms};
   /// The last left links out and has found nothing. One bad relay can wipe the mark that shows another.
   bool wants_full_audit_ = false;
   BackOff promise_gap_{150ms, 5s};

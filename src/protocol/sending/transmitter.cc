@@ -424,7 +424,7 @@ size_t Transmitter::launch(const std::shared_ptr<LivePlan>& plan, size_t stream_
   flight.generation = draft->header.number;
   if (!partial) flight.draft = draft;
 
-  window_.on_sent(plan->id(), draft->header, now, plan->layout.repaired_delay, plan->bottleneck_mbps);
+  window_.on_sent(plan->id(), draft->header, now, plan->layout.repaired_delay);
   caller_.on_generation();
   session_.services.frame_price.on_generation(bytes);
   fruitless_polls_ = 0;
@@ -446,14 +446,8 @@ void Transmitter::send_marker() {
   caller_.on_generation();
 }
 
-bool Transmitter::is_stranded_on(wire::PlanId plan) const {
-  const PlanBook& book = *session_.book;
-  return !book.usable().empty() && plans_.limps_beside(plan, book.plainest(kMaxGenerationBytes).plan);
-}
-
 void Transmitter::write_off_failures() {
-  window_.write_off(
-      [&](wire::PlanId plan) { return !hears_of_landings_ || plans_.has_failed(plan) || is_stranded_on(plan); });
+  window_.write_off([&](wire::PlanId plan) { return !hears_of_landings_ || plans_.has_failed(plan); });
 }
 
 void Transmitter::on_landings(const wire::Ack& ack) {
@@ -462,8 +456,6 @@ void Transmitter::on_landings(const wire::Ack& ack) {
                  context_.now() - session_.routes.least_latency() - kAllowanceTime);
   write_off_failures();
   window_.forget([&](wire::PlanId plan) { return !plans_.has(plan); });
-  if (const auto late = window_.straggler(context_.now() - session_.routes.least_latency(), ack.clock.has_value()))
-    plans_.find_limps(late->first, late->second);
 }
 
 void Transmitter::allow_for_one_route(const wire::Ack& ack, AckedFlights& arrival) {
@@ -568,7 +560,7 @@ void Transmitter::find_losses() {
 }
 
 bool Transmitter::is_shown_lost(const Flight& flight) const {
-  if (flight.is_undecodable || flight.is_passed_over || is_stranded_on(flight.plan)) return true;
+  if (flight.is_undecodable || flight.is_passed_over) return true;
   // The surplus covers a broken link, so in a congested mesh the other routes are more likely late.
   return flight.sent < plan_lost_ && plans_.is_broken(flight.plan) && (stream_.is_overtaken(flight) || !is_congested());
 }
@@ -622,7 +614,6 @@ Instant Transmitter::due(const Flight& flight) const {
     return (is_small(flight) ? flight.usual : flight.expected) + kLateAfter / 2 +
            2 * std::max(recovery_.lateness(flight.sent), lag());
   }
-  if (is_stranded_on(flight.plan)) return flight.expected + Throttle::kTarget;
   // On slow links that others share, its own bytes are a queue that no trace sees.
   const Duration queue =
       std::min<Duration>(4 * rate_.time_for(std::min(stream_.flight_bytes(), kLeastAllowanceBytes)), 1s);

@@ -94,8 +94,6 @@ class Transmitter final : public SendChannel {
   /// Takes off the lateness that the one route of an acknowledgement may have caused.
   void allow_for_one_route(const wire::Ack& ack, AckedFlights& arrival);
   void on_landings(const wire::Ack& ack);
-  /// Whether the session has left that plan for links that limp.
-  [[nodiscard]] bool is_stranded_on(wire::PlanId plan) const;
   void write_off_failures();
   void weigh_top_ups(uint64_t promised);
   void on_trouble(const wire::Trouble& trouble);

@@ -11,10 +11,6 @@ constexpr Duration kWindowCatchUp = 10ms;
 /// While the slowest route sets the pace the others seem prompt, so only an overdraft can test them again. The slowest
 /// has this long to work off the last one.
 constexpr Duration kLateFor = 800ms;
-/// A link that others have filled still gives a burst about this share of its rate, so only one that limps takes longer
-/// over it. No queue under this long counts.
-constexpr double kLeastShare = 1.0 / 16;
-constexpr Duration kLeastStraggling = 300ms;
 
 uint64_t slot_bytes(double floor_mbps) { return std::max(bytes_in(kOverdraftSlot, floor_mbps), kLeastOverdraftBytes); }
 
@@ -37,22 +33,6 @@ bool Window::is_overdue() const {
     }
   }
   return bytes >= kMostUntoldBytes;
-}
-
-std::optional<Window::Generation> Window::straggler(Instant by, bool knows_all) const {
-  std::optional<Generation> newest;
-  uint64_t serial = 0;
-  for (const auto& [plan, ledger] : ledgers_) {
-    uint64_t bytes = 0;
-    for (const Entry& entry : ledger.unlanded) {
-      if (entry.soonest_landing >= by) break;
-      bytes += entry.weight;
-      if (entry.latest_landing >= by || entry.serial < serial || (bytes < kMostUntoldBytes && !knows_all)) continue;
-      serial = entry.serial;
-      newest = {plan, entry.generation};
-    }
-  }
-  return newest;
 }
 
 uint64_t Window::bytes() const {
@@ -90,15 +70,12 @@ Window::Opening Window::opening(const Terms& terms) {
   return {slot_bytes(terms.floor_mbps), is_overdrawn() ? std::max(next_overdraft_, late_until_) : next_overdraft_};
 }
 
-void Window::on_sent(wire::PlanId plan, const wire::GenerationHeader& generation, Instant now, Duration delay,
-                     double bottleneck_mbps) {
+void Window::on_sent(wire::PlanId plan, const wire::GenerationHeader& generation, Instant now, Duration delay) {
   const size_t bytes = generation.geometry.source_bytes();
   terms_.plan = plan;
   Ledger& ledger = ledgers_[plan];
   ledger.bytes += weight_of(bytes);
-  const Duration queue = std::max(kLeastStraggling, from_seconds(static_cast<double>(ledger.bytes) * 8e-6 /
-                                                                 std::max(kLeastShare * bottleneck_mbps, 1e-3)));
-  ledger.unlanded.push_back({++serials_, generation.number, weight_of(bytes), now + delay, now + delay + queue});
+  ledger.unlanded.push_back({++serials_, generation.number, weight_of(bytes), now + delay});
   const double slots = static_cast<double>(bytes) / static_cast<double>(slot_bytes(terms_.floor_mbps));
   next_overdraft_ = std::clamp(next_overdraft_, now - kWindowCatchUp, now) +
                     from_seconds(std::min(slots, 1.0) * to_seconds(kOverdraftSlot));

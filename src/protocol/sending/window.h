@@ -36,8 +36,6 @@ class Window {
     Instant from;
   };
 
-  using Generation = std::pair<wire::PlanId, uint64_t>;
-
   explicit Window(SharedBudget& bursts) : loan_(bursts) {}
 
   void set_declared_mbps(double mbps) { allowance_bytes_ = allowance_bytes(mbps); }
@@ -46,8 +44,7 @@ class Window {
 
   Opening opening(const Terms& terms);
   /// With no queues, its last stripe would take `delay`.
-  void on_sent(wire::PlanId plan, const wire::GenerationHeader& generation, Instant now, Duration delay = {},
-               double bottleneck_mbps = 0);
+  void on_sent(wire::PlanId plan, const wire::GenerationHeader& generation, Instant now, Duration delay = {});
   /// An acknowledgement has come, with these landings. All that could have landed before `due` should be among them.
   void on_ack(std::span<const wire::Landed> landings, Instant due);
   /// A generation was decoded this much later than z relays can make it, or still is not.
@@ -58,9 +55,6 @@ class Window {
   /// The same for plans that will not be used again, once a later generation has landed.
   void forget(const PlanFilter& is_gone);
 
-  /// The newest generation that no queue at the rented rates would have kept from landing by then, as of an
-  /// acknowledgement that tells of every landing or only of the larger ones.
-  [[nodiscard]] std::optional<Generation> straggler(Instant by, bool knows_all) const;
   [[nodiscard]] bool has_a_loan() const { return bytes() > allowance_bytes_; }
   /// The slowest route has fallen `kOverdraftTime` behind the reserved rate since the window shut.
   [[nodiscard]] bool is_overdrawn() const;
@@ -71,7 +65,6 @@ class Window {
     uint64_t generation = 0;
     uint64_t weight = 0;
     Instant soonest_landing;
-    Instant latest_landing;  ///< Unless a link limps.
   };
   struct Ledger {
     std::deque<Entry> unlanded;
