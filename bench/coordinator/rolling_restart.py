@@ -23,8 +23,10 @@ from fixture import PROGRAM, ROOT, Lab, eventually, relaymesh
 
 MOST_WAVES = 20
 NOT_KNOWN = 2
-#: A no may rest on evidence against the last wave that a gateway has yet to drop, or the coordinator to forget.
-NOES_BEFORE_GIVING_UP = 15
+#: A no may rest on a failure in the last wave, which the coordinator remembers for 30 s.
+NO_IS_FINAL_AFTER_SECONDS = 35
+#: To stop and start its relays, and for the next answer to be known. The lab cannot end a trace early, or extend it.
+SECONDS_FOR_A_WAVE = 35
 
 
 def restart(lab: Lab, relays: list[str]) -> None:
@@ -47,26 +49,36 @@ def restart(lab: Lab, relays: list[str]) -> None:
         list(threads.map(start, relays))
 
 
-def roll(lab: Lab, left: list[str], most: int, run: "subprocess.Popen[bytes]") -> int:
+def roll(lab: Lab, left: list[str], most: int, trace_ends: float) -> int:
     """Returns the number of waves."""
-    waves = noes = 0
-    while left and noes < NOES_BEFORE_GIVING_UP:
-        if run.poll() is not None:
-            sys.exit(f"The trace ended with {len(left)} relays left. Give it more --seconds.")
+    waves = 0
+    first_no = None
+    while left:
         began = time.monotonic()
+        if began > trace_ends:
+            sys.exit(f"The trace ended with {len(left)} relays left. Give it more --seconds.")
         answer = relaymesh("may-stop", "--coordinator", lab.gateway("coordinator").url, "--max", most, *left,
                            check=False)
-        if answer.returncode != 0:
-            noes += answer.returncode != NOT_KNOWN
-            print(answer.stderr if noes == NOES_BEFORE_GIVING_UP else answer.stderr.splitlines()[-1], flush=True)
-            time.sleep(2)
+        answered = time.monotonic()
+        if answer.returncode == 0:
+            wave, waves, first_no = answer.stdout.splitlines(), waves + 1, None
+            restart(lab, wave)
+            print(f"Wave {waves}: {len(wave)} of {len(left)} relays, chosen in {answered - began:.2f} s and restarted "
+                  f"in {time.monotonic() - answered:.0f} s, at a load of {os.getloadavg()[0]:.0f}", flush=True)
+            left = [relay for relay in left if relay not in wave]
             continue
-        wave, waves, noes = answer.stdout.splitlines(), waves + 1, 0
-        print(f"Wave {waves}: {len(wave)} of {len(left)} relays, chosen in {time.monotonic() - began:.2f} s",
-              flush=True)
-        restart(lab, wave)
-        left = [relay for relay in left if relay not in wave]
-    print(f"{waves} waves. {len(left)} relays must wait: {' '.join(left)}", flush=True)
+        if answer.returncode != NOT_KNOWN:
+            first_no = first_no or began
+            if began - first_no > NO_IS_FINAL_AFTER_SECONDS:
+                print(answer.stderr)
+                break
+        print(f"After {answered - began:.2f} s: {answer.stderr.splitlines()[-1]}", flush=True)
+        time.sleep(2)
+    spare = trace_ends - time.monotonic()
+    if spare < 0:
+        sys.exit("The trace ended before the last wave did. Give it more --seconds.")
+    print(f"{waves} waves, with {spare:.0f} s of the trace left. {len(left)} relays must wait: {' '.join(left)}",
+          flush=True)
     return waves
 
 
@@ -74,7 +86,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("--workload", default="close", help="one of bench/workloads/make.py")
     parser.add_argument("--mbps", default="1000")
-    parser.add_argument("--seconds", default="300", help="of the trace, which must outlast the waves")
+    parser.add_argument("--seconds", type=int, default=MOST_WAVES * SECONDS_FOR_A_WAVE + NO_IS_FINAL_AFTER_SECONDS,
+                        help="of the trace, which must outlast the waves")
     parser.add_argument("--carrier", default="alder", help="the one that is dark")
     parser.add_argument("--max", type=int, default=60, help="relays in a wave")
     parser.add_argument("--under", default="/dev/shm", help="where the stores go")
@@ -82,25 +95,26 @@ def main() -> None:
     with tempfile.TemporaryDirectory(dir=args.under) as scratch:
         workload, report, lab = Path(scratch, "workload"), Path(scratch, "report.json"), Lab(Path(scratch, "run"))
         subprocess.run([sys.executable, ROOT / "bench/workloads/make.py", args.workload, workload, "--mbps", args.mbps,
-                        "--seconds", args.seconds], check=True)
+                        "--seconds", str(args.seconds)], check=True)
         (workload / "faults.csv").write_text(f"at_ms,action,target,arg\n1000,kill,carrier:{args.carrier},\n")
         relays = [row for row in csv.DictReader((workload / "nodes.csv").read_text().splitlines())
                   if row["kind"] == "relay"]
         dark = next(row["id"] for row in relays if row["carrier"] == args.carrier)
 
-        def is_dark() -> bool:
-            assert run.poll() is None, "the lab ended"
+        def is_killed() -> bool:
             with suppress(OSError, KeyError):
-                return dark in lab.gateway("coordinator").request("GET", "/v1/overview").json()["nodes"]["down"] and \
-                    not lab.nodes()[dark]["running"]
+                return not lab.nodes()[dark]["running"]
             return False
 
         with subprocess.Popen([PROGRAM, "lab", "run", workload, "--dir", lab.dir, "--report", report,
                                *lab_options]) as run:
             try:
-                while not is_dark():
-                    time.sleep(1)
-                waves = roll(lab, [row["id"] for row in relays if row["carrier"] != args.carrier], args.max, run)
+                while not is_killed():
+                    assert run.poll() is None, "the lab ended"
+                    time.sleep(0.5)
+                # The carrier is killed 1 s into the trace.
+                trace_ends = time.monotonic() + args.seconds - 2
+                waves = roll(lab, [row["id"] for row in relays if row["carrier"] != args.carrier], args.max, trace_ends)
             except BaseException:
                 run.terminate()
                 raise
