@@ -31,3 +31,26 @@ It now remembers both, and a page's lines are no longer sorted again. The two we
 
 The history added a survey of every session each two seconds. The first count of slack takes about 3 s for 30,000 sessions. It was first given to the pool for short jobs, which the loop
 runs itself when it is idle, and the profile showed it there. It now has a background thread.
+
+## One row for one outage
+
+After `outages` on 600 relays the history had 29 lines, where three failures need six. The cause was that spells were grouped only with others of their own kind and state,
+and that a link's line did not say whose relays it joined. But one outage shows in four ways: links down, relays down, suspects and failing links.
+
+| Run, with the old rules | What it showed |
+|---|---|
+| Cuts of 5 s | No relay counted as down in time. 155 links did, so neither the carrier nor the city was named |
+| Cuts of 20 s | Both were named, beside four rows of leftovers. 13 sound links were blamed as the carrier went, for up to 38 s |
+| The same | A relay in both outages was a suspect for 56 s, since the accusations beside each were joined |
+| The same | The carrier that rewrote had 3 suspects of 72 and 28 failing links, and was not named |
+| The same | As the starved lab started, 109 relays were down for 4 s. Three regions had a third of theirs among them by chance, and were named |
+
+| Option | Verdict |
+|---|---|
+| Leave out links, or short spells | Not built. A cut of 5 s would leave no trace |
+| One row for all that begins together | Not built. Two outages 10 s apart would share their times and their waits |
+| Name a family by the relays that its links touch | Not built. The 16 links of one relay touch a third of a city |
+| Name it by links with no end in common, let the firmest evidence name a row, and fold the rest into that | Chosen |
+
+Folding must hide no news. So what goes down in the middle of an outage, or outlasts it, keeps its row, and an accusation never takes in something that is down.
+Links' lines now carry their ends' carriers and regions. Earlier releases skip those fields, and their own lines still read, with links unfolded.

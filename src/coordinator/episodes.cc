@@ -16,20 +16,40 @@ namespace json = boost::json;
 /// One failure is noticed at all its nodes within this time. Liars take longer to find.
 constexpr int64_t kNoticedTogether = 12;
 constexpr int64_t kSuspectedTogether = 60;
-/// A carrier or a region is named once one in so many of its relays have failed together, and at least two.
+/// Senders whose traffic meets an outage blame some sound links too, in its first moments.
+constexpr int64_t kMisjudgedWithin = 4;
+/// One in so many of a carrier's or a region's relays is a large part of it.
 constexpr size_t kNotableShare = 3;
 constexpr size_t kMostNamesInAnEpisode = 3;
 constexpr size_t kMostEpisodes = 1000;
 constexpr std::array<std::string_view, 2> kFamilyKinds{"carrier", "region"};
 
 using Spells = std::vector<const Spell*>;
+/// A place in `kFamilyKinds`, and the carrier's or region's name.
+using Family = std::pair<size_t, std::string_view>;
 
 struct Episode : TimeSpan {
   std::string_view kind;
   std::string what;
   std::set<std::string> nodes;
   std::vector<const Wait*> waits;
+  std::optional<Family> family;
+  bool is_accusation = false;
+  std::set<std::string> related;  ///< Relays and links whose failures it explains, beside those that `what` counts.
 };
+
+/// Whether it rests on what banks found in their traffic. That comes late, and lingers.
+bool is_accusation(const Spell& spell) { return spell.state == "suspect" || spell.state == "failing"; }
+
+std::set<Family> families_of(const Spell& spell) {
+  std::set<Family> families;
+  for (const Spell::End& end : spell.ends) {
+    for (size_t kind = 0; kind < kFamilyKinds.size(); ++kind) {
+      if (!end.families.at(kind).empty()) families.emplace(kind, end.families.at(kind));
+    }
+  }
+  return families;
+}
 
 std::string first_few(const std::vector<std::string>& items, std::string_view between) {
   const size_t shown = std::min(items.size(), kMostNamesInAnEpisode);
@@ -65,6 +85,7 @@ Spells at_worst(const Spells& spells) {
 /// It lasts from the first failure to the last return, so it says if they were all out for much less.
 Episode episode_of(std::string_view kind, std::string what, const Spells& spells) {
   Episode episode{*spells.front(), kind, std::move(what)};
+  episode.is_accusation = is_accusation(*spells.front());
   for (const Spell* spell : spells) {
     widen(episode, *spell);
     episode.nodes.insert(spell->name);
@@ -75,60 +96,174 @@ Episode episode_of(std::string_view kind, std::string what, const Spells& spells
   return episode;
 }
 
-/// The largest failure of one carrier or region, or else the most spells at one moment. It takes them out.
-Episode take_episode(Spells& spells) {
-  std::map<std::pair<size_t, Spell::Family>, Spells> families;
+/// So many nodes at least are at fault. The links of one node count once.
+size_t count_apart(const Spells& spells) {
+  std::set<std::string_view> met;
+  size_t count = 0;
   for (const Spell* spell : spells) {
-    for (size_t kind = 0; kind < kFamilyKinds.size(); ++kind) {
-      if (!spell->families.at(kind).first.empty()) families[{kind, spell->families.at(kind)}].push_back(spell);
-    }
+    if (std::ranges::any_of(spell->ends, [&](const Spell::End& end) { return met.contains(end.node); })) continue;
+    for (const Spell::End& end : spell->ends) met.insert(end.node);
+    ++count;
   }
-  const Spell& first = *spells.front();
-  std::string_view kind = first.kind;
-  std::string what;
+  return count;
+}
+
+/// Whether these spells of one family stand out among all that were under way. In a failure of the whole mesh, some
+/// families lose a large part by chance.
+bool stand_out(const Spells& members, size_t family_size, size_t under_way) {
+  const size_t count = members.size();
+  if (2 * count > under_way && count_apart(members) > kMostNamesInAnEpisode) return true;
+  return family_size > 0 && count > 1 && kNotableShare * count >= family_size &&
+         (kNotableShare * count >= under_way ||
+          kNotableShare * (family_size - std::min(count, family_size)) <= family_size);
+}
+
+void take_out(Spells& spells, const Spells& taken) {
+  const std::set<const Spell*> gone(taken.begin(), taken.end());
+  std::erase_if(spells, [&](const Spell* spell) { return gone.contains(spell); });
+}
+
+/// Takes the largest failure of one carrier or region out of a burst.
+std::optional<Episode> take_family(Spells& burst) {
+  std::map<Family, Spells> families;
+  for (const Spell* spell : burst) {
+    for (const Family& family : families_of(*spell)) families[family].push_back(spell);
+  }
+  const size_t under_way = at_worst(burst).size();
+  Family largest;
   Spells taken;
   for (const auto& [family, all] : families) {
-    const Spells members = at_worst(all);
-    const auto& [name, relays] = family.second;
-    if (members.size() <= std::max<size_t>(taken.size(), 1) || kNotableShare * members.size() < relays) continue;
-    taken = members;
-    kind = kFamilyKinds.at(family.first);
-    what = fmt::format("{} {}: {} of {} relays {}", kind, name, members.size(), relays, first.state);
+    Spells members = at_worst(all);
+    if (members.size() <= taken.size() || !stand_out(members, all.front()->family_sizes.at(family.first), under_way))
+      continue;
+    largest = family;
+    taken = std::move(members);
   }
-  if (taken.empty()) {
-    taken = at_worst(spells);
-    std::set<std::string> names;
-    for (const Spell* spell : taken) names.insert(spell->name);
-    what = fmt::format("{}: {}", first.state == "silent" ? "not reporting" : first.state,
-                       first_few({names.begin(), names.end()}, ", "));
-  }
-  std::erase_if(spells, [&](const Spell* spell) { return std::ranges::count(taken, spell) > 0; });
-  return episode_of(kind, std::move(what), taken);
+  if (taken.empty()) return std::nullopt;
+  take_out(burst, taken);
+  const Spell& first = *taken.front();
+  const std::string_view kind = kFamilyKinds.at(largest.first);
+  const std::string of_all = first.kind == "relays" ? fmt::format(" of {}", first.family_sizes.at(largest.first)) : "";
+  Episode episode = episode_of(
+      kind, fmt::format("{} {}: {}{} {} {}", kind, largest.second, taken.size(), of_all, first.kind, first.state),
+      taken);
+  episode.family = largest;
+  return episode;
 }
 
-/// The spells are all of one kind and in one state, and in the order of their starts.
-void add_burst(std::vector<Episode>& episodes, Spells spells) {
-  while (!spells.empty()) episodes.push_back(take_episode(spells));
+/// Takes out the most spells that were under way at one moment.
+Episode take_by_name(Spells& burst) {
+  const Spells taken = at_worst(burst);
+  take_out(burst, taken);
+  std::set<std::string> names;
+  for (const Spell* spell : taken) names.insert(spell->name);
+  const Spell& first = *taken.front();
+  return episode_of(first.kind,
+                    fmt::format("{}: {}", first.state == "silent" ? "not reporting" : first.state,
+                                first_few({names.begin(), names.end()}, ", ")),
+                    taken);
 }
 
+/// Each has spells of one kind and in one state that began together, in the order of their starts.
+std::vector<Spells> bursts_in(const Spells& spells) {
+  std::vector<Spells> bursts;
+  std::map<std::pair<std::string_view, std::string_view>, size_t> latest;
+  for (const Spell* spell : spells) {
+    const int64_t together = spell->state == "suspect" ? kSuspectedTogether : kNoticedTogether;
+    const auto [entry, is_first] = latest.try_emplace({spell->kind, spell->state});
+    size_t& place = entry->second;
+    if (is_first || spell->start - bursts[place].front()->start > 2 * together ||
+        spell->start - bursts[place].back()->start > together) {
+      place = bursts.size();
+      bursts.emplace_back();
+    }
+    bursts[place].push_back(spell);
+  }
+  return bursts;
+}
+
+/// Whether a failure in the episode's family is a part of it. What goes down in the middle of a long episode, or stays
+/// down after it, is news. So is anything beside an episode of only a few relays.
+bool covers(const Episode& episode, const TimeSpan& failure, bool is_accusation) {
+  const int64_t lead = episode.is_accusation ? kSuspectedTogether : kNoticedTogether;
+  if (episode.nodes.size() <= kMostNamesInAnEpisode || failure.start < episode.start - lead ||
+      failure.start > episode.end + kNoticedTogether)
+    return false;
+  if (is_accusation) return failure.end <= episode.end + kSuspectedTogether;
+  const bool is_at_an_edge = failure.start <= episode.start + 2 * kNoticedTogether ||
+                             (episode.has_ended && failure.start >= episode.end - kNoticedTogether);
+  return !episode.is_accusation && is_at_an_edge && failure.end <= episode.end + kNoticedTogether &&
+         (failure.has_ended || !episode.has_ended);
+}
+
+bool explains(const Episode& episode, const Spell& spell) {
+  return covers(episode, spell, is_accusation(spell)) && families_of(spell).contains(episode.family.value());
+}
+
+/// The same for a link anywhere, which was blamed as the outage began and was soon cleared.
+bool misled_about(const Episode& episode, const Spell& spell) {
+  return spell.state == "failing" && !episode.is_accusation && covers(episode, spell, true) &&
+         spell.start <= episode.start + kMisjudgedWithin && spell.end - spell.start <= kSuspectedTogether;
+}
+
+/// Moves each spell to the latest episode that it belongs to, if there is one.
+void fold(std::vector<Episode>& episodes, Spells& spells, bool (*belongs)(const Episode&, const Spell&)) {
+  std::erase_if(spells, [&](const Spell* spell) {
+    const auto home = std::find_if(episodes.rbegin(), episodes.rend(), [&](auto& one) { return belongs(one, *spell); });
+    if (home != episodes.rend() && !home->nodes.contains(spell->name)) home->related.insert(spell->name);
+    return home != episodes.rend();
+  });
+}
+
+/// Takes the failures of carriers and regions out of the spells that are of that kind and in that state.
+void add_families(std::vector<Episode>& episodes, Spells& spells, std::string_view kind, std::string_view state) {
+  Spells taken;
+  for (const Spells& whole : bursts_in(spells)) {
+    if (whole.front()->kind != kind || whole.front()->state != state) continue;
+    Spells rest = whole;
+    while (std::optional<Episode> next = take_family(rest)) {
+      const auto home = std::ranges::find_if(episodes, [&](const Episode& episode) {
+        return episode.family == next->family && covers(episode, *next, next->is_accusation);
+      });
+      if (home == episodes.end()) {
+        episodes.push_back(std::move(*next));
+        continue;
+      }
+      if (home->is_accusation == next->is_accusation) widen(*home, *next);
+      std::ranges::set_difference(next->nodes, home->nodes, std::inserter(home->related, home->related.end()));
+    }
+    std::ranges::set_difference(whole, rest, std::back_inserter(taken));
+  }
+  take_out(spells, taken);
+}
+
+/// One outage shows as relays that are down, as links that are, and as accusations of both. The firmest names it.
 std::vector<Episode> group_failures(const Past& past) {
+  Spells spells;
+  spells.reserve(past.spells.size());
+  for (const Spell& spell : past.spells) spells.push_back(&spell);
   std::vector<Episode> episodes;
-  std::map<std::pair<std::string, std::string>, Spells> bursts;
-  for (const Spell& spell : past.spells) {
-    Spells& burst = bursts[{spell.kind, spell.state}];
-    const int64_t together = spell.state == "suspect" ? kSuspectedTogether : kNoticedTogether;
-    if (!burst.empty() && spell.start - burst.front()->start > 2 * together)
-      add_burst(episodes, std::exchange(burst, {}));
-    if (!burst.empty() && spell.start - burst.back()->start > together) add_burst(episodes, std::exchange(burst, {}));
-    burst.push_back(&spell);
+  add_families(episodes, spells, "relays", "down");
+  add_families(episodes, spells, "links", "down");
+  fold(episodes, spells, explains);
+  add_families(episodes, spells, "relays", "suspect");
+  add_families(episodes, spells, "links", "failing");
+  fold(episodes, spells, explains);
+  fold(episodes, spells, misled_about);
+  for (Episode& episode : episodes) {
+    if (const size_t more = episode.related.size(); more > 0)
+      episode.what += fmt::format(", and {} related failure{}", more, more == 1 ? "" : "s");
+    episode.nodes.merge(episode.related);
   }
-  for (auto& [kind, burst] : bursts) add_burst(episodes, std::move(burst));
+  for (Spells& burst : bursts_in(spells)) {
+    while (!burst.empty()) episodes.push_back(take_by_name(burst));
+  }
   return episodes;
 }
 
 /// Each wait goes with the largest failure that began with it, or else with the latest that was under way.
 void add_waits(std::vector<Episode>& episodes, const Past& past) {
-  std::ranges::stable_sort(episodes, {}, &Episode::start);
+  std::ranges::stable_sort(episodes, {}, [](const Episode& one) { return std::pair(one.start, one.is_accusation); });
   std::vector<Episode> unexplained;
   std::vector<Episode*> under_way;
   auto next = episodes.begin();

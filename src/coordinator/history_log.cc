@@ -126,9 +126,17 @@ void HistoryLog::note_nodes(const Overview& overview, int64_t time, std::string&
 void HistoryLog::note_parts(const Overview& overview, int64_t time, std::string& lines) {
   const network::Network& network = overview.map.network;
   auto before = std::exchange(written_->parts, {});
-  const auto note_part = [&](std::string_view kind, std::string_view state, const std::string& name) {
-    if (written_->parts.emplace(kind, name).second && before.erase({kind, name}) == 0)
-      add_line(lines, {time, kind, name, state});
+  const auto note_part = [&](std::string_view kind, std::string_view state, const std::string& name,
+                             std::initializer_list<NodeId> ends = {}) {
+    if (!written_->parts.emplace(kind, name).second || before.erase({kind, name}) > 0) return;
+    json::array line{time, kind, name, state};
+    for (const NodeId id : ends) {
+      const network::Node& end = network.node(id);
+      line.emplace_back(end.name);
+      line.emplace_back(network.is_relay(id) ? end.carrier : "");
+      line.emplace_back(network.is_relay(id) ? end.region : "");
+    }
+    add_line(lines, line);
   };
   for (size_t place = 0; place < network.nodes().size(); ++place) {
     const auto id = static_cast<NodeId>(place);
@@ -151,8 +159,8 @@ void HistoryLog::note_parts(const Overview& overview, int64_t time, std::string&
     };
     const auto [one, other] = link.first;
     if (attests(one) && attests(other))
-      note_part("link", "down",
-                fmt::format("link between {} and {}", network.node(one).name, network.node(other).name));
+      note_part("link", "down", fmt::format("link between {} and {}", network.node(one).name, network.node(other).name),
+                {one, other});
   }
   // One bank's traffic may be too little to make a suspect of a relay that drops or rewrites it.
   const auto runs = [&](NodeId id) {
@@ -164,7 +172,8 @@ void HistoryLog::note_parts(const Overview& overview, int64_t time, std::string&
     const Instant since = failing_since_[ends] = failed_before.try_emplace(ends, overview.now).first->second;
     if (overview.now - since >= std::chrono::seconds(kFailingIsKeptAfter))
       note_part("link", "failing",
-                fmt::format("link from {} to {}", network.node(ends.first).name, network.node(ends.second).name));
+                fmt::format("link from {} to {}", network.node(ends.first).name, network.node(ends.second).name),
+                {ends.first, ends.second});
   }
   for (const auto& [kind, name] : before) add_line(lines, {time, kind, name, "up"});
 }

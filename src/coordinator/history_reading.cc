@@ -42,9 +42,11 @@ class PastReader {
       total_.second += json::value_to<uint32_t>(line.at(3));
       past_.spent[time] = total_;
     } else if (kind == "bank" || kind == "member" || kind == "link") {
-      change({{text(3) == "failing" ? time - kFailingIsKeptAfter : time}, text(2), text(3), kind + 's'});
+      Spell spell{{text(3) == "failing" ? time - kFailingIsKeptAfter : time}, text(2), text(3), kind + 's'};
+      for (size_t at = 4; at < line.size(); at += 3) spell.ends.push_back({text(at), {text(at + 1), text(at + 2)}});
+      change(spell);
     } else if (kind == "relay") {
-      change({{time}, text(2), text(3), "relays", {{{text(4), number(5)}, {text(6), number(7)}}}});
+      change({{time}, text(2), text(3), "relays", {{text(2), {text(4), text(6)}}}, {number(5), number(7)}});
     } else if (kind == "sessions") {
       for (const json::value& to : line.at(5).as_array())
         change({{time}, bank(text(2)), bank(json::value_to<std::string>(to))}, line.at(4).as_bool());
@@ -87,8 +89,9 @@ class PastReader {
     return entry->second;
   }
 
-  void change(Spell spell) {
-    if (const auto open = open_spells_.extract(spell.name)) past_.spells[open.mapped()].end = spell.start;
+  void change(const Spell& spell) {
+    const auto open = open_spells_.extract(spell.name);
+    if (open) past_.spells[open.mapped()].end = spell.start;
     if (spell.state == "up") return;
     const auto [last, is_first] = last_spells_.try_emplace({spell.name, spell.state}, past_.spells.size());
     const int64_t respite = spell.state == "suspect" ? kSuspectsRespite : 0;
@@ -97,6 +100,9 @@ class PastReader {
       past_.spells.push_back(spell);
     }
     open_spells_[spell.name] = last->second;
+    // An accusation beside an outage must not be joined to one beside the next.
+    if (spell.state == "down" || (open && past_.spells[open.mapped()].state == "down"))
+      last_spells_.erase({spell.name, "suspect"});
   }
 
   void change(const Wait& wait, bool waits) {

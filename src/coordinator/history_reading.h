@@ -22,13 +22,17 @@ struct TimeSpan {
 
 /// A time for which one node, member or link was not well.
 struct Spell : TimeSpan {
-  /// A carrier or a region, with its number of relays.
-  using Family = std::pair<std::string, size_t>;
+  struct End {
+    std::string node;
+    std::array<std::string, 2> families;  ///< A relay's carrier, then its region.
+  };
 
   std::string name;
   std::string state;
-  std::string kind;                ///< "relays", "banks", "members" or "links".
-  std::array<Family, 2> families;  ///< Its carrier, then its region.
+  std::string kind;  ///< "relays", "banks", "members" or "links".
+  /// The relay itself, or the two ends of a link. 0.7.0 and earlier kept none for a link.
+  std::vector<End> ends;
+  std::array<size_t, 2> family_sizes{};  ///< Of a relay's families.
 };
 
 /// A time for which a session refused batches, or held some that did not move.

@@ -11,9 +11,11 @@
 namespace relaymesh::coordinator {
 namespace {
 
+using ::testing::Each;
 using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
+using ::testing::Not;
 
 /// Each episode as its time of day, length, title and effect.
 std::vector<std::string> episodes_in(std::string_view lines, TimeSpan period) {
@@ -137,6 +139,113 @@ TEST_F(EpisodesTest, AWaitWithNoFailureIsShownAndTornLinesSpoilNoOther) {
   EXPECT_THAT(episodes(), ElementsAre(HasSubstr("00:00:02|20 s|no node was seen to fail|Waited: a (1 session, 20 s)")));
 }
 
+/// Each of five carriers has a relay in each of twenty regions, named CARRIER-NUMBER.
+struct LargeEpisodesTest : EpisodesTest {
+  static std::string place_of(const std::string& relay) {
+    return fmt::format(R"("{}","{}","city{}")", relay, relay.substr(0, 3), relay.substr(4));
+  }
+  void relay(const std::string& name, std::string_view state) {
+    lines += fmt::format("\n[{},\"relay\",\"{}\",\"{}\",\"{}\",20,\"city{}\",5]", time, name, state, name.substr(0, 3),
+                         name.substr(4));
+  }
+  void carrier(std::string_view name, int first, int last, std::string_view state) {
+    for (int city = first; city <= last; ++city) relay(fmt::format("{}-{}", name, city), state);
+  }
+  void city(int number, std::string_view state) {
+    for (const std::string_view name : carriers) carrier(name, number, number, state);
+  }
+  void link(const std::string& from, const std::string& to, std::string_view state) {
+    lines += fmt::format("\n[{},\"link\",\"link from {} to {}\",\"{}\",{},{}]", time, from, to, state, place_of(from),
+                         place_of(to));
+  }
+  /// One in each of these regions, to a relay of another carrier.
+  void links_of(std::string_view name, int first, int last, std::string_view state) {
+    for (int city = first; city <= last; ++city)
+      link(fmt::format("{}-{}", name, city), fmt::format("{}-{}", carriers.at(2 + city % 3), city), state);
+  }
+
+  const std::array<std::string_view, 5> carriers{"oak", "elm", "fir", "yew", "ash"};
+};
+
+TEST_F(LargeEpisodesTest, AnOutageTooShortForMostRelaysToCountAsDownIsNamedByItsLinks) {
+  links_of("oak", 1, 12, "down");
+  pass(2);
+  relay("oak-13", "down");
+  links_of("oak", 1, 12, "up");
+  links_of("oak", 14, 18, "down");
+  pass(2);
+  relay("oak-13", "up");
+  links_of("oak", 14, 18, "up");
+  relay("oak-19", "suspect");
+  pass(4);
+  relay("oak-19", "up");
+  EXPECT_THAT(episodes(), ElementsAre(HasSubstr("00:00:00|4 s|carrier oak: 12 links down, and 7 related failures|")));
+}
+
+TEST_F(LargeEpisodesTest, ACarrierACityAndACarrierThatRewritesTakeOneRowEach) {
+  pass(20);
+  carrier("oak", 1, 20, "down");
+  pass(20);
+  link("fir-3", "fir-4", "failing");
+  link("yew-5", "oak-5", "failing");
+  carrier("oak", 1, 20, "suspect");
+  pass(2);
+  carrier("oak", 1, 20, "up");
+  pass(10);
+  link("fir-3", "fir-4", "up");
+  pass(28);
+  link("yew-5", "oak-5", "up");
+  city(7, "suspect");
+  pass(4);
+  city(7, "down");
+  pass(30);
+  city(7, "suspect");
+  pass(2);
+  city(7, "up");
+  pass(20);
+  carrier("elm", 1, 4, "suspect");
+  pass(20);
+  links_of("elm", 5, 15, "failing");
+  carrier("elm", 1, 4, "up");
+  pass(4);
+  links_of("elm", 5, 15, "up");
+  EXPECT_THAT(episodes(),
+              ElementsAre(HasSubstr("00:00:20|20 s|carrier oak: 20 of 20 relays down, and 2 related failures|"),
+                          HasSubstr("00:01:24|30 s|region city7: 5 of 5 relays down|"),
+                          HasSubstr("00:02:16|24 s|carrier elm: 4 of 20 relays suspect, and 11 related failures|")));
+}
+
+TEST_F(LargeEpisodesTest, WhatGoesDownDuringAnOutageOrOutlastsItKeepsItsOwnRow) {
+  carrier("oak", 1, 12, "down");
+  link("oak-13", "elm-13", "down");
+  pass(20);
+  link("fir-3", "fir-4", "failing");
+  pass(80);
+  relay("oak-14", "down");
+  pass(20);
+  relay("oak-14", "up");
+  link("fir-3", "fir-4", "up");
+  pass(80);
+  carrier("oak", 1, 12, "up");
+  pass(20);
+  EXPECT_THAT(episodes(),
+              ElementsAre(HasSubstr("|carrier oak: 12 of 20 relays down|"),
+                          HasSubstr("|over 3 min|down: link from oak-13 to elm-13|"),
+                          HasSubstr("|2 min|failing: link from fir-3 to fir-4|"), HasSubstr("|20 s|down: oak-14|")));
+}
+
+TEST_F(LargeEpisodesTest, TheLinksOfOneRelayAreNoFailureOfItsCarrier) {
+  for (int city = 2; city <= 9; ++city) link("oak-1", fmt::format("oak-{}", city), "down");
+  pass(4);
+  EXPECT_THAT(episodes(), ElementsAre(HasSubstr("|down: link from oak-1 to oak-2, ")));
+}
+
+TEST_F(LargeEpisodesTest, AFailureAcrossTheWholeMeshIsBlamedOnNoCarrier) {
+  for (int place = 0; place < 5; ++place) carrier(carriers.at(place), 1 + 3 * place, 7 + 3 * place, "down");
+  pass(4);
+  EXPECT_THAT(episodes(), Each(Not(HasSubstr("carrier"))));
+}
+
 struct HistoryLogTest : ::testing::Test, testing::EnrolledNetwork {
   /// The banks report, and the log is written, every two seconds.
   void run(Duration length) {
@@ -233,6 +342,11 @@ TEST_F(HistoryLogTest, ALinkThatOneBankFindsFailingIsNamedFromItsStartUnlessThat
     run(4s);
   }
   EXPECT_THAT(episodes_since(began), ElementsAre(HasSubstr("09:00:14|44 s|failing: link from oak-1 to west|")));
+  const node::Day today = node::day_of(time.wall_time());
+  const Spell link = read_past(log->reader(today, today)().value(), {began, seconds()}).spells.at(0);
+  const network::Node& oak = current.network.node(kOak);
+  EXPECT_THAT(link.ends.at(0).families, ElementsAre(oak.carrier, oak.region));
+  EXPECT_THAT(link.ends.at(1).families, ElementsAre("", ""));
 }
 
 TEST_F(HistoryLogTest, APauseIsAGap) {
