@@ -182,18 +182,19 @@ std::vector<Spells> bursts_in(const Spells& spells) {
   return bursts;
 }
 
-/// Whether a failure in the episode's family is a part of it. What goes down in the middle of a long episode, or stays
-/// down after it, is news. So is anything beside an episode of only a few relays.
+/// Whether a failure in the episode's family is a part of it. What fails in the middle of a long outage, or outlasts
+/// it, is news. So is anything beside an episode of only a few relays.
 bool covers(const Episode& episode, const TimeSpan& failure, bool is_accusation) {
   const int64_t lead = episode.is_accusation ? kSuspectedTogether : kNoticedTogether;
   if (episode.nodes.size() <= kMostNamesInAnEpisode || failure.start < episode.start - lead ||
       failure.start > episode.end + kNoticedTogether)
     return false;
-  if (is_accusation) return failure.end <= episode.end + kSuspectedTogether;
+  const bool has_outlasted =
+      is_accusation ? failure.end > episode.end + kSuspectedTogether
+                    : failure.end > episode.end + kNoticedTogether || (episode.has_ended && !failure.has_ended);
   const bool is_at_an_edge = failure.start <= episode.start + 2 * kNoticedTogether ||
                              (episode.has_ended && failure.start >= episode.end - kNoticedTogether);
-  return !episode.is_accusation && is_at_an_edge && failure.end <= episode.end + kNoticedTogether &&
-         (failure.has_ended || !episode.has_ended);
+  return !has_outlasted && (episode.is_accusation ? is_accusation : is_at_an_edge);
 }
 
 bool explains(const Episode& episode, const Spell& spell) {
@@ -223,7 +224,9 @@ void add_families(std::vector<Episode>& episodes, Spells& spells, std::string_vi
     Spells rest = whole;
     while (std::optional<Episode> next = take_family(rest)) {
       const auto home = std::ranges::find_if(episodes, [&](const Episode& episode) {
-        return episode.family == next->family && covers(episode, *next, next->is_accusation);
+        const bool is_worse_later =
+            next->nodes.size() > episode.nodes.size() && next->start > episode.start + 2 * kNoticedTogether;
+        return episode.family == next->family && !is_worse_later && covers(episode, *next, next->is_accusation);
       });
       if (home == episodes.end()) {
         episodes.push_back(std::move(*next));

@@ -234,6 +234,18 @@ TEST_F(LargeEpisodesTest, WhatGoesDownDuringAnOutageOrOutlastsItKeepsItsOwnRow) 
                           HasSubstr("|2 min|failing: link from fir-3 to fir-4|"), HasSubstr("|20 s|down: oak-14|")));
 }
 
+TEST_F(LargeEpisodesTest, ACarrierThatGetsWorseLaterHasASecondRow) {
+  carrier("oak", 17, 20, "down");
+  pass(100);
+  links_of("oak", 1, 4, "failing");
+  pass(100);
+  links_of("oak", 5, 16, "failing");
+  pass(100);
+  EXPECT_THAT(episodes(), ElementsAre(HasSubstr("00:00:00|over 4 min|carrier oak: 4 of 20 relays down|"),
+                                      HasSubstr("00:01:20|over 3 min|carrier oak: 4 links failing|"),
+                                      HasSubstr("00:03:00|over 118 s|carrier oak: 12 links failing|")));
+}
+
 TEST_F(LargeEpisodesTest, TheLinksOfOneRelayAreNoFailureOfItsCarrier) {
   for (int city = 2; city <= 9; ++city) link("oak-1", fmt::format("oak-{}", city), "down");
   pass(4);
