@@ -52,5 +52,7 @@ and that a link's line did not say whose relays it joined. But one outage shows 
 | Name a family by the relays that its links touch | Not built. The 16 links of one relay touch a third of a city |
 | Name it by links with no end in common, let the firmest evidence name a row, and fold the rest into that | Chosen |
 
-Folding must hide no news. So what goes down in the middle of an outage, or outlasts it, keeps its row, and an accusation never takes in something that is down.
+Folding must hide no news. So what fails in the middle of an outage, or outlasts it, keeps its row, and an accusation never takes in something that is down.
+The first rules failed in that: on a starved machine, 20 links that were blamed in error took in the 306 of the real attack a minute later. A larger, later failure now has its own row.
+That run had 43 lines, since the banks themselves stood still for seconds. Those rows are true, and nothing folds them.
 Links' lines now carry their ends' carriers and regions. Earlier releases skip those fields, and their own lines still read, with links unfolded.
