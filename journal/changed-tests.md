@@ -420,3 +420,10 @@ With the moves slowed and the kill aimed at them, the old test failed at its fir
 ## Relays that limp
 
 The two `LimpingRelay` tests keep their workloads and limits. They now mark an open bug, since [the rule that they tested is gone](limping-nodes.md#why-sessions-no-longer-leave-them).
+
+## A member with fewer relays, and a copied store
+
+- `NoRefusalIfAMemberWithFewerRelaysCanCarryTheSession` has lost its mark. Its virtual host now says that the map lets the third member carry the shard, and the test also checks where every shard ends up.
+- Two tests of a restored gateway in `collectors_test.py` have lost their marks. One now waits for the gateway to hear its sender before the batches that go into the backup. The other's history stays marked as a third test, which keeps the store's folder as a snapshot does.
+- The stand-in group of `leftovers_test.py` no longer lists batches in its `202`, which no gateway does.
+- `test_a_gateway_whose_map_is_old_does_not_take_its_peers_for_all` killed a gateway for a backup as soon as it used a map, which it stores in the background. The backup once had the map before. The test now waits for the file.

@@ -137,6 +137,36 @@ A double needs that outage, a restore and the wrong collector together.
 | Narrower hold, not built | Why it leaves the bug |
 |---|---|
 | After each start, any collector but the last has a doubt | It mends only the first history. A bank's first `receive` after any reboot would stop |
-| Tell a copy of `data_dir` by its inode and birth, as a collector's folder is told, and hold only then | It would cover the manual's restore by `tar`, and spare plain restarts. A volume's snapshot keeps both, so it still looks like a reboot. This is the next thing to try |
+| Tell a copy of `data_dir` by its inode and birth, as a collector's folder is told, and hold only then | It would cover the manual's restore by `tar`, and spare plain restarts. A volume's snapshot keeps both, so it still looks like a reboot. Built since: see below |
 
 To remove it at no such cost, the turn needs a third disk that is there when the sender is not. A group has one, and meets this only if it is taken over or restored whole.
+
+## Telling a copy from a restart
+
+A backup does not carry the inode and birth time of the `store` folder. So each inbox's lease record notes them, and a lone gateway that finds others knows that its store is a copy. It then does two things, one for each double.
+
+| On a copy | Removes | Costs |
+|---|---|---|
+| No claim is taken until the sender is heard, or the staff take over. That outlasts a restart | The backup's own last collector, started while the sender is away | A restore during a peer's outage needs `files take-over` |
+| The last collector, or an unknown first one, is presumed to have had every batch in the store | Another collector, after a run that the sender missed | After a restore or a move to another volume, a new collector has the uncollected files in doubt |
+
+The hold alone would not do: the sender knows nothing of a run that it missed. A plain restart, and an outage with no restore, go on as before, so the four tests that the wider hold failed still pass.
+
+| Where the identity is kept | Verdict |
+|---|---|
+| A marker file that each start replaces | It would also see most backups that are copied into the old folder. But each start must write, even on a full disk, and the marker may change only after every inbox has stored its doubt. Not built |
+| **In each lease record** | Built. The doubt and the identity are one write, and earlier releases ignore the added fields |
+
+Our first build noted the identity only once an inbox had a batch. That write missed the batch's commit, so a backup just after it had none, and one double still showed. It is now noted as the sender is first heard.
+
+| History | Seen as a copy |
+|---|---|
+| The manual's restore, by `mv` and `tar` | Yes |
+| A move to another volume or machine, by copying | Yes, though nothing was lost |
+| A rename, a remount, or a disk that is moved whole | No, and rightly |
+| A volume's snapshot, or files copied into the old `store` folder | No. The row stays for these |
+| A backup from before this release had heard the sender | No, since it has no identity |
+| A group, and a takeover | No. Each member's copy has another folder, so every failover would look like a restore |
+
+One double is left even on a copy. A collector whose cursor has held this inbox's lease ignores the presumption, unless the store names another as the last. So it can repeat a rival's run that the backup and the sender both missed.
+That rival was the inbox's first collector, or the staff let it take over. To doubt there would stop every bank's only collector after each restore.

@@ -48,7 +48,7 @@ Result<GoneFiles> find_gone(const FilesOptions& options) {
   for (const bank::NumberedFile& file : own_files) {
     if (file.separator == bank::kRequest) survey.absent -= file.number;
   }
-  const bool were_removed = cursor->removing_collects && bank::identity_of_folder(inbox.view) == cursor->folder;
+  const bool were_removed = cursor->removing_collects && identity_of_folder(inbox.view) == cursor->folder;
   const bank::SeqSet read = were_removed ? survey.absent - cursor->unseen : bank::SeqSet();
   return GoneFiles{survey.absent - read, read};
 }

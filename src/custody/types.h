@@ -46,6 +46,8 @@ struct Era {
 };
 
 struct Options {
+  /// Of a lone store's folder. A restart or a rename keeps it, and a copy does not. Empty in a group.
+  std::string folder_identity;
   /// How long bytes are kept after they are collected. Only time while the gateway runs counts.
   Duration retention = 24h;
   /// How long after collection a name still means the same batch. Never less than `retention`.

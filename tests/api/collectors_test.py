@@ -332,8 +332,9 @@ class LoneGatewayTest(Collectors):
         self.follow("second")
         eventually(lambda: numbers_in(self.files / "second") == [2], "it went on")
 
-    @known_bug("shown twice")
     def test_a_backup_from_before_a_run_that_the_sender_missed_gives_another_collector_a_doubt(self) -> None:
+        # The store notes its folder as it first hears the sender, and the next batch's commit has that.
+        eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a/collected").status == 200, "it had caught up")
         self.send_some(2)
         self.b.back_up("old")
         eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a/collected").status == 200, "it had caught up")
@@ -347,8 +348,14 @@ class LoneGatewayTest(Collectors):
         self.a.start()
         self.assert_shows_nothing("second")
 
-    @known_bug("shown twice")
     def test_a_backups_own_last_collector_has_a_doubt_while_the_sender_is_away(self) -> None:
+        self.start_former_collector_on_a_backup(keeps_folder=False)
+
+    @known_bug("shown twice")
+    def test_a_snapshots_own_last_collector_has_a_doubt_while_the_sender_is_away(self) -> None:
+        self.start_former_collector_on_a_backup(keeps_folder=True)
+
+    def start_former_collector_on_a_backup(self, keeps_folder: bool) -> None:
         self.send_some(1)
         self.receive("former")
         self.send_some(1)
@@ -357,7 +364,15 @@ class LoneGatewayTest(Collectors):
         self.receive("holder")
         self.a.kill()
         self.b.kill()
+        store = self.b.data_dir / "store"
+        original = store.rename(self.b.data_dir.with_name("original"))
         self.b.restore("old")
+        if keeps_folder:
+            for entry in list(original.iterdir()):
+                shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+            shutil.copytree(store, original, dirs_exist_ok=True)
+            shutil.rmtree(store)
+            original.rename(store)
         self.b.start()
         self.run_collector("receive", "bank-a", self.files / "former").process.wait(PATIENCE_S)
         self.assertEqual(numbers_in(self.files / "former"), [1], "shown twice")

@@ -263,6 +263,78 @@ TEST_F(CollectorLeases, FirstCollectorGoesOnWhileTheSenderIsAwayAndIsStoredOnIts
   EXPECT_EQ(take("second").others.through, 4);
 }
 
+class CopiedStore : public CollectorLeases {
+ protected:
+  CopiedStore() {
+    beta.options.folder_identity = "original";
+    restart(beta);
+    connect();
+  }
+  void restore_while_the_sender_is_away(const SimulatedDisk::Image& image) {
+    kill(alpha);
+    beta.options.folder_identity = "copy";
+    restart(beta, image);
+  }
+  void let_the_sender_return() {
+    ASSERT_TRUE(start(alpha));
+    connect();
+  }
+  bool is_held(const std::string& collector) {
+    const auto claimed = renew({take(collector).number, collector}, {4});
+    return !claimed && claimed.error().code == custody::Refusal::Code::kCatchingUp;
+  }
+};
+
+TEST_F(CopiedStore, HoldsItsLastCollectorThroughARestartUntilTheSenderNamesALaterOne) {
+  hand_over("former", 1);
+  const auto backup = back_up();
+  hand_over("holder", 3);
+  restore_while_the_sender_is_away(backup);
+  EXPECT_TRUE(is_held("former"));
+  restart(beta);
+  EXPECT_TRUE(is_held("former"));
+  let_the_sender_return();
+  EXPECT_EQ(hand_over("former", 4).through, 4);
+}
+
+TEST_F(CopiedStore, GivesItsLastCollectorNoDoubtAndHoldsItOnlyOnce) {
+  hand_over("only", 1);
+  restore_while_the_sender_is_away(back_up());
+  let_the_sender_return();
+  EXPECT_EQ(hand_over("only", 2).through, 0);
+  kill(alpha);
+  restart(beta);
+  EXPECT_FALSE(is_held("only"));
+}
+
+TEST_F(CopiedStore, LetsTheStaffGoOnWithoutTheSender) {
+  hand_over("only", 1);
+  restore_while_the_sender_is_away(back_up());
+  lease().waive_sender();
+  hand_over("only", 2);
+  restart(beta);
+  EXPECT_FALSE(is_held("only"));
+}
+
+TEST_F(CopiedStore, TellsAnotherCollectorOfARunThatTheSenderMissed) {
+  hand_over("first", 1);
+  const auto backup = back_up();
+  kill(alpha);
+  hand_over("first", 3);
+  restore_while_the_sender_is_away(backup);
+  let_the_sender_return();
+  EXPECT_EQ(take("second").others.through, 4);
+}
+
+TEST_F(CopiedStore, IsNotPresumedAfterAPlainRestart) {
+  hand_over("first", 1);
+  restart(beta);
+  connect();
+  const LeaseGrant grant = take("second");
+  EXPECT_EQ(grant.others.through, 1);
+  EXPECT_EQ(grant.lost_through, 0);
+}
+
 TEST_F(CollectorLeases, StaffCanLetOneChangeGoOnWithoutTheSender) {
   hand_over("first", 1);
   kill(alpha);

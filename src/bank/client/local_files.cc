@@ -31,16 +31,6 @@ int64_t nanoseconds(const Time& time) {
   return time.tv_sec * 1'000'000'000 + time.tv_nsec;
 }
 
-/// It has the inode's generation. Empty if the file system gives none.
-std::string handle_of(const fs::path& path) {
-  alignas(file_handle) std::array<uint8_t, sizeof(file_handle) + MAX_HANDLE_SZ> room{};
-  auto* handle = reinterpret_cast<file_handle*>(room.data());
-  handle->handle_bytes = MAX_HANDLE_SZ;
-  int mount = 0;
-  if (::name_to_handle_at(AT_FDCWD, path.c_str(), handle, &mount, AT_SYMLINK_FOLLOW) != 0) return "";
-  return to_hex(ByteView(room).subspan(sizeof(file_handle), handle->handle_bytes));
-}
-
 std::optional<FileStamp> stamp_from(const struct stat& status) {
   if (!S_ISREG(status.st_mode)) return std::nullopt;
   return FileStamp{nanoseconds(status.st_ctim), nanoseconds(status.st_mtim), status.st_ino,
@@ -95,15 +85,6 @@ Result<std::optional<FileStamp>> look_at(const fs::path& path) {
 }
 
 bool is_absent(const fs::path& path) { return ::access(path.c_str(), F_OK) != 0 && errno == ENOENT; }
-
-Result<std::string> identity_of_folder(const fs::path& folder) {
-  struct statx status {};
-  if (::statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) return cannot("read", folder);
-  // A new folder is likely to get the inode of the one that was just removed.
-  const int64_t born_ns = (status.stx_mask & STATX_BTIME) != 0 ? nanoseconds(status.stx_btime) : 0;
-  const std::string handle = born_ns == 0 ? handle_of(folder) : "";
-  return fmt::format("{}-{}{}{}", status.stx_ino, born_ns, handle.empty() ? "" : "-", handle);
-}
 
 Writers writers_of(const fs::path& path) {
   // These refuse every lease that the server has not delegated, as if there were a writer.

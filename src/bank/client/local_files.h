@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/descriptor.h"
+#include "base/folder_identity.h"
 #include "crypto/hash.h"
 
 // What the hot folders and the commands need of the bank's own file system. These calls block.
@@ -34,8 +35,6 @@ Result<std::optional<FileStamp>> look_at(const std::filesystem::path& path);
 
 /// False after a fault of the disk, which the next call will then meet.
 bool is_absent(const std::filesystem::path& path);
-/// Differs for a new folder under the same name.
-Result<std::string> identity_of_folder(const std::filesystem::path& folder);
 
 /// What a file held when it was read.
 struct Content {

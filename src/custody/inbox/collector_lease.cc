@@ -83,6 +83,7 @@ std::optional<Outcome<CollectorLease::Taken>> CollectorLease::obstacle_to(const 
 }
 
 void CollectorLease::take(const LeaseRequest& request, Reply<Taken> reply) {
+  follow_folder();
   if (request.through == 0 || obstacle_to(request)) return grant(request, std::move(reply));
   before_claim(request.collector, [this, request, reply = std::move(reply)](const Outcome<void>& free) {
     free ? grant(request, reply) : reply(tl::unexpected(free.error()));
@@ -125,6 +126,7 @@ void CollectorLease::renew(const LeaseId& id, Reach claim, Reply<bool> reply) {
   if (!stands(id)) return reply(false);
   heard_at_ = context_.runtime.now();
   if (claim.through == 0) return reply(true);
+  follow_folder();
   before_claim(id.collector, [this, id, claim, reply = std::move(reply)](const Outcome<void>& free) {
     free ? record_claim(id, claim, reply) : reply(tl::unexpected(free.error()));
   });

@@ -101,6 +101,8 @@ class CollectorLease {
   /// Stores a record that has a claim, in a new turn if need be, and replies once the collector may hand over.
   void store_claim(LeaseRecord lease, Reply<void> reply);
   void await_turn(uint64_t number, Instant deadline, Reply<void> reply);
+  /// A store in another folder than before may be a backup, which lacks leases that the sender never heard of.
+  void follow_folder();
   void follow_senders_turn();
   /// The sender has a turn that this disk has lost. Its collector may have had the batches through this one.
   void restore_turn(LeaseRecord& lease, const CollectorTurn& turn, uint64_t through) const;

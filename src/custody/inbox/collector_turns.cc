@@ -17,10 +17,17 @@ bool CollectorLease::needs_sender(const std::string& collector) const {
   const std::optional<Position>& position = receiver_.position();
   const bool keeps_turns = position ? position->turn.has_value() : lease.kept_turn > 0;
   const bool is_change = lease.turn.number > 0 && lease.turn.alias != alias_of(collector);
-  return keeps_turns && !receiver_.is_stopped() && (is_change || lease.kept_turn < lease.awaited_turn);
+  const bool lacks_turn = keeps_turns && (is_change || lease.kept_turn < lease.awaited_turn);
+  return (lacks_turn || lease.is_unconfirmed) && !receiver_.is_stopped();
 }
 
 tl::unexpected<Refusal> CollectorLease::refuse_without_sender() const {
+  if (book_.lease().is_unconfirmed) {
+    return refuse(Refusal::Code::kCatchingUp,
+                  "this store was restored or copied, and {} does not answer to say which collector ran last. Wait for "
+                  "it, or if this is that collector, run `relaymesh files take-over {}`",
+                  book_.label(), book_.key().with.arguments());
+  }
   return refuse(
       Refusal::Code::kCatchingUp,
       "{} does not answer, and it must store a change of collector, in case this gateway loses its disk. Wait "
@@ -57,6 +64,7 @@ void CollectorLease::store_claim(LeaseRecord lease, Reply<void> reply) {
     lease.turn = {std::min(lease.turn.number + 1, kMaxSeq), alias_of(lease.collector),
                   lease.handed.by_others_than(lease.collector)};
   }
+  lease.is_unconfirmed = false;
   lease.awaited_turn = is_needed ? lease.turn.number : 0;
   const Instant deadline = context_.runtime.now() + (is_needed ? kConfirmationPatience : kTurnPatience);
   book_.set_lease(std::move(lease));
@@ -75,9 +83,29 @@ void CollectorLease::await_turn(uint64_t number, Instant deadline, Reply<void> r
   reply(lease.awaited_turn >= number ? refuse_without_sender() : Outcome<void>());
 }
 
+void CollectorLease::follow_folder() {
+  const std::string& identity = context_.options.folder_identity;
+  const bool is_heard = receiver_.position().has_value();
+  const bool has_moved = !identity.empty() && book_.lease().folder_identity != identity;
+  if (!(has_moved || (is_heard && book_.lease().is_unconfirmed)) || !check_writable()) return;
+  LeaseRecord lease = book_.lease();
+  if (has_moved && !std::exchange(lease.folder_identity, identity).empty()) {
+    lease.is_unconfirmed = true;
+    // The last collector, or an inbox's first, may have run while the sender was away.
+    lease.lost_through = std::max(lease.lost_through, durable_at_start_);
+    if (HandedOver& handed = lease.handed; !handed.by.empty()) {
+      handed.presumed = std::max(handed.presumed, durable_at_start_);
+      handed.stamp = new_stamp();
+    }
+  }
+  if (is_heard) lease.is_unconfirmed = false;
+  book_.set_lease(std::move(lease));
+}
+
 void CollectorLease::follow_senders_turn() {
   const std::optional<Position>& position = receiver_.position();
   if (!position) return;
+  follow_folder();
   const CollectorTurn kept = position->turn.value_or(CollectorTurn{});
   if (kept.number > book_.lease().kept_turn) {
     LeaseRecord lease = book_.lease();

@@ -80,6 +80,11 @@ struct LeaseRecord {
   uint64_t kept_turn = 0;
   uint64_t awaited_turn = 0;
 
+  /// As in `Options`, when the sender was last heard or a lease asked for.
+  std::string folder_identity;
+  /// The store was copied, and neither the sender nor the staff have let a collector go on since.
+  bool is_unconfirmed = false;
+
   bool operator==(const LeaseRecord&) const = default;
 
   void write(Writer& out) const;
