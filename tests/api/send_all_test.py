@@ -85,6 +85,7 @@ class SendAllTest(TwoBanks):
         sessions = operator.network.sessions
         operator.network.sessions = [session for session in sessions if session[1] != "e"]
         operator.publish()
+        eventually((self.a.data_dir / "maps" / "2.map").exists, "it had stored that map")
         self.a.back_up("old")
         operator.network.sessions = sessions
         operator.publish()
