@@ -75,10 +75,12 @@ TEST_P(UnequalRelays, NoRefusalIfAMemberWithFewerRelaysCanCarryTheSession) {
     const std::optional<MemberId> owner = group.member(1)->owner(0);
     return owner && *owner != 3 && !group.member(*owner)->is_outreached(0);
   };
-  EXPECT_FALSE(group.time.run_until(is_refused, 1min)) << "the session is refused";
+  EXPECT_FALSE(group.time.run_until(is_refused, 20s));
+  const VirtualGroup::RegisterValues settled = group.register_values;
+  EXPECT_FALSE(group.time.run_until(is_refused, 40s));
+  EXPECT_EQ(group.register_values, settled);
   EXPECT_EQ(group.member(1)->owner(0), 3);
   for (group::ShardId shard = 1; shard < group::kShards; ++shard) EXPECT_NE(group.member(1)->owner(shard), 3);
-  EXPECT_TRUE(rests_for(40s));
 
   group.set_paused(3, true);
   EXPECT_FALSE(group.time.run_until(is_refused, 9s));
