@@ -176,6 +176,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [Workers in a member](workers-in-a-member.md)
 - [A restart while a site is lost](restart-beside-a-lost-site.md)
 - [Sites and a witness](sites.md)
+- [Where the time goes when a busy site is cut off](failover-time.md)
 - [Sites under real power cuts](sites-and-power-cuts.md)
 - [Taking over with no majority](takeovers.md)
 

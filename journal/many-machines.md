@@ -66,7 +66,7 @@ That is under half of the target's 30,000, since the clients await their receipt
 | It returns | Under 0.8, 1.1 s |
 | No fault | 0.12 s for a request, and up to 1.8 s |
 
-**The checker passed** for all four peers, on 16,826 batches. The 2 s were missed for the cut. Most shards had a new owner 0.6 to 1.0 s after it, and the last at 1.7 s. Of the rest, up to 0.7 s is the client's wait for `/readyz`.
+**The checker passed** for all four peers, on 16,826 batches. The 2 s were missed for the cut. Most shards had a new owner 0.6 to 1.0 s after it, and the last at 1.7 s. We first put up to 0.7 s of the rest down to the client's wait for `/readyz`, but that wait runs beside the change of owner. [A later look](failover-time.md) found the opening of the stores.
 
 - The load's client had a bug, which ended one of its ten processes and left two more watching one member fewer. The table has the nine that reported.
 - A run before it, with only the checker on 12 peers, **failed** `true_acceptance` for the six whose clients shared one machine. That machine's clock was up to 30 ms behind, and the judge had assumed one clock. With an allowance of 30 ms the two records that we judged again passed. The checker's clients also pause for up to 1.7 s with no fault, so they cannot time a failover.

@@ -22,4 +22,16 @@ These are real processes, with one client for each of three shards, for 45 to 70
 | 2.7 s | 58, and no answer for two | The sound member's shard 8.1, in two runs. The others 34 or more |
 
 With the first fix alone, the sound member's shard gave no answer at 2.1 or 2.7 s.
-The logs of the bad runs before show a third cause. A job of several syncs takes over 5 s, so each slow member counts as hung now and then, and hands its shards on through claims that take many syncs. A virtual disk delays each job and not each sync, and does not show it.
+The logs of the bad runs before show a third cause. A job of several syncs takes over 5 s, so each slow member counts as hung now and then, and hands its shards on through claims that take many syncs.
+
+It still happens with the redo log. On 0.7.0, in one run of 70 s each, the longest waits of the three shards were:
+
+| Each sync on two members takes | The sound member's shard, s | The others, s |
+|---|---|---|
+| 0.8 s | 3.2 | 3.2, 4.8 |
+| 1.4 s | 5.6 | 31, 37 |
+| 2.1 s | 8.4 | 33, 49 |
+| 2.7 s | 10.8 | 62, and no answer |
+
+A virtual disk that delays each job does not show it. One that delays each sync does, with the same lines in its log, and `Stalls.NoneForLongInTheShardsOfTwoMembersWhoseSyncsAreVerySlow` is marked with that.
+It is harsher than real processes: shards stop at 0.4 s too, and so does the sound member's. The likely reason is that the simulator's store begins a file every 16 entries, so its jobs make more syncs. Check a fix on real processes as well.

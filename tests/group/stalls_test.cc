@@ -227,6 +227,19 @@ TEST(Stalls, NoneForLongIfBothOtherMembersDisksAreVerySlow) {
   EXPECT_LT(to_seconds(group.longest_gap[0]), 15);
 }
 
+/// A job of several syncs takes so long that each counts as hung, and hands its shards on.
+TEST(Stalls, NoneForLongInTheShardsOfTwoMembersWhoseSyncsAreVerySlow) {
+  VirtualGroup group(3, 1);
+  settle(group);
+  ASSERT_EQ(group.member(3)->owner(1), 2);
+  group.sync_times = {{2, 1400ms}, {3, 1400ms}};
+  group.run_traffic(10s);
+  const size_t before = group.confirmed(1);
+  group.run_traffic(15s);
+  known_bug("it stops", [&] { EXPECT_GT(group.confirmed(1), before) << "it stops"; });
+  EXPECT_EQ(group.violation, std::nullopt);
+}
+
 TEST(Stalls, ASlowSecondHolderIsKeptIfTheFollowersDiskIsAsSlow) {
   VirtualGroup group(3, 1);
   settle(group);
@@ -280,6 +293,39 @@ TEST(Stalls, NoneOverTwoSecondsIfTheRegisterIsSlowToElectAsASiteIsLost) {
   for (const MemberId id : {1, 3}) group.set_paused(id, true);
   known_bug("too late", [&] { EXPECT_TRUE(confirms_within(group, 2s)) << "too late"; });
   EXPECT_TRUE(confirms_within(group, 1s));
+}
+
+/// The times are those of real processes, on which a receipt then took 0.3 s more.
+TEST(Stalls, NoneOverTwoSecondsIfTheRegistersVoteSplitsAsABusySiteIsLost) {
+  VirtualGroup group(layout("ababw"), 1);
+  for (const MemberId id : {1, 2, 3, 4, 5}) group.added_delays[id] = 5ms;
+  settle(group, {1, 2, 3, 4, 5});
+  group.opening_time = 800ms;
+  group.register_delay = 40ms;
+  group.register_patience = 1500ms;
+  group.register_is_down = true;
+  group.time.schedule(group.time.now() + 850ms, [&] { group.register_is_down = false; });
+  for (const MemberId id : {1, 3}) group.isolate(id, true);
+  known_bug("too late", [&] { EXPECT_TRUE(confirms_within(group, 2s - 300ms)) << "too late"; });
+  EXPECT_TRUE(confirms_within(group, 1s));
+}
+
+TEST(Stalls, NoneOverTwoSecondsIfASiteReturnsOverANarrowLine) {
+  VirtualGroup group(layout("ababw"), 1);
+  settle(group, {1, 2, 3, 4, 5});
+  for (const MemberId id : {2, 4}) group.isolate(id, true);
+  ASSERT_TRUE(confirms_within(group, 2s));
+  const Bytes bulk(4 << 20, 1);
+  ASSERT_TRUE(group.disk_of_store(1, 0)->create("bulk").value()->write(0, std::array{ByteView(bulk)}));
+  ASSERT_TRUE(confirms_within(group, 1s));
+  group.longest_gap = {};
+  for (const MemberId id : {2, 4}) {
+    group.port_mbps[id] = 10;
+    group.isolate(id, false);
+  }
+  group.run_traffic(5s);
+  EXPECT_TRUE(confirms_within(group, 2s));
+  known_bug("too late", [&] { EXPECT_LT(to_seconds(group.longest_gap[0]), 2) << "too late"; });
 }
 
 TEST(Stalls, NoneWhileAnotherMemberHasTheRelaysThatTheOwnerLacks) {

@@ -62,6 +62,18 @@ class VirtualGroup::Process final : public VirtualProcess, group::Network, group
 
   void post(Task task) override { VirtualProcess::post(std::move(task)); }
 
+  void offload(Work kind, Task job, Task done) override {
+    if (!group_.sync_times.contains(id_)) return VirtualProcess::offload(kind, std::move(job), std::move(done));
+    const auto took = std::make_shared<Duration>();
+    const auto timed = [this, took, sync_time = group_.sync_times.at(id_), job = std::move(job)] {
+      const SimulatedDisk& disk = group_.disk(id_);
+      const uint64_t before = disk.syncs() + disk.syncs_of_names();
+      job();
+      *took = sync_time * static_cast<int64_t>(disk.syncs() + disk.syncs_of_names() - before);
+    };
+    VirtualProcess::offload(kind, timed, [this, took, done = std::move(done)] { schedule(now() + *took, done); });
+  }
+
   std::unique_ptr<group::Member> member;
   std::map<ShardId, std::weak_ptr<store::Disk>> store_disks;
   /// Each store starts with the one that it is given.

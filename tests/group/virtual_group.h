@@ -116,6 +116,8 @@ class VirtualGroup {
   Duration register_patience = 500ms;
   Duration most_delay = 1ms;
   Duration disk_delay = 2ms;
+  /// These members' disk jobs end this much later for each sync that they make.
+  std::map<group::MemberId, Duration> sync_times;
   /// Of each connection to or from these members. The prompt channel does not wait for it.
   std::map<group::MemberId, double> port_mbps;
   std::map<group::MemberId, Duration> added_delays;  ///< To all that they send or are sent.

@@ -104,6 +104,7 @@ struct SimulatedDisk::State {
   bool is_read_only = false;
   bool has_links = true;
   uint64_t syncs = 0;
+  uint64_t syncs_of_names = 0;
 };
 
 namespace {
@@ -238,6 +239,7 @@ class Mount : public store::Disk {
   DiskStatus sync_names() override {
     state_->count(mount_);
     RM_TRY(state_->check(mount_));
+    ++state_->syncs_of_names;
     if (strikes(state_->syncs_before_failure)) return fail("cannot sync the directory: Input/output error");
     state_->saved_names = state_->names;
     state_->unsynced_name_changes.clear();
@@ -331,5 +333,6 @@ void SimulatedDisk::flip_a_bit(const std::string& name, size_t offset) {
 }
 uint64_t SimulatedDisk::used_bytes() const { return state_->used_bytes(); }
 uint64_t SimulatedDisk::syncs() const { return state_->syncs; }
+uint64_t SimulatedDisk::syncs_of_names() const { return state_->syncs_of_names; }
 
 }  // namespace relaymesh::testing

@@ -53,6 +53,7 @@ class SimulatedDisk {
 
   [[nodiscard]] uint64_t used_bytes() const;
   [[nodiscard]] uint64_t syncs() const;
+  [[nodiscard]] uint64_t syncs_of_names() const;
 
   struct State;
 
