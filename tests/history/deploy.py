@@ -111,7 +111,8 @@ class Layout:
                 "listen-client-urls": f"http://{place.listen('api')}", "advertise-client-urls": self._etcd[-1],
                 "listen-peer-urls": f"http://{place.listen('peers')}",
                 "initial-advertise-peer-urls": f"http://{place.address('peers')}",
-                "heartbeat-interval": 25, "election-timeout": 250, "enable-grpc-gateway": True}, indent=1))
+                "heartbeat-interval": 25, "election-timeout": 250, "pre-vote": True,
+                "enable-grpc-gateway": True}, indent=1))
 
     def _add_node(self, role: str, node: str, name: str, place: Place, api_and_after: str) -> str:
         return self._add_file(name, role, place, (
