@@ -54,5 +54,8 @@ and that a link's line did not say whose relays it joined. But one outage shows 
 
 Folding must hide no news. So what fails in the middle of an outage, or outlasts it, keeps its row, and an accusation never takes in something that is down.
 The first rules failed in that: on a starved machine, 20 links that were blamed in error took in the 306 of the real attack a minute later. A larger, later failure now has its own row.
-That run had 43 lines, since the banks themselves stood still for seconds. Those rows are true, and nothing folds them.
+
+Four new seeds were run with cuts of 20 s, at 200 Mbit/s, on 32 cores with a load of 125 to 190. The first two had the first rules.
+They gave 13, 43, 19 and 25 lines. Each named both carriers and the city. The other rows were of banks that stood still for seconds, as the starved lab started or later,
+and of links that had failed with neither end in the outage. Nothing folds those, so a starved mesh still takes over 20 lines.
 Links' lines now carry their ends' carriers and regions. Earlier releases skip those fields, and their own lines still read, with links unfolded.

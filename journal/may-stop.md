@@ -56,6 +56,30 @@ Left: a relay that behaves for over 30 s, lies about its start, or has yet to be
 
 The history had the same blind spot, since it kept only suspects. It now keeps a link that fails for 20 s while both ends run.
 
+## Probing on request
+
+This was built, and is not in the product. It is 88 lines in 12 files, and [may-stop-probes.patch](may-stop-probes.patch) has it, against 0.7.0.
+The roll call also ends each sender's poll for advice. The gateway sends a probe along each spare route that crosses a relay that it has not yet probed, and reports as soon as all are traced.
+The answer is "not known" unless every sender has reported so within 2 s.
+
+| Trial, on a machine with a load of 120 to 160 on 32 cores | Without | With probes |
+|---|---|---|
+| Three routes, idle. A relay has just begun to drop everything: false yeses | 5 of 5 | 0 of 5, in 0.1 s |
+| It rewrites | 5 of 5 | 0 of 5 |
+| It drops selectively | 5 of 5 | 1 of 5 |
+| `close`, idle, one relay: seconds for 7 questions | 0.12 to 0.22 | 0.58 to 0.87 |
+| The same with `--max 60` | 0.49 to 0.68 | 1.70 to 2.28 |
+
+One question on `close` took 7,143 probes, and a gateway's round took 0.3 to 1.3 s. It was left out for four reasons:
+
+- A wave is no longer chosen within 1 s. Planning could overlap the probes, but the slowest gateway's round alone was up to 1.3 s.
+- It is not sound on a large map. Each gateway's probes crossed 232 to 267 of the 600 relays, and all together 551. The stripes that a yes rests on are the coordinator's, and can cross the others.
+  To close that, the coordinator would plan, send each sender those stripes, and plan again after any failure.
+- Gateways of earlier releases do not probe. So in the first upgrade, where `may-stop` is needed, it would say "not known" until every bank had upgraded, or else give the old yes.
+- No probe finds a relay that passes probes and drops the rest.
+
+Answering "not known" without recent traffic needs no probes, but then an idle mesh could never be upgraded. It was not built.
+
 ## What failed
 
 A thread for each core was started for each relay tried. On a busy machine the test of 200 waves took 6 to 11 s, and takes 0.5 s now that small batches stay on one thread.
