@@ -351,7 +351,7 @@ This verdict is by the change's author.
 
 | Test | Change |
 |---|---|
-| `RouteLease.ComesWithAHandshakeThatEnoughRoutesAnswer` | That rule gave a restarted sender a wrong `202`. `ComesOneRoundTripAfterAHandshake` bounds the wait, and `IsNeverGivenToASenderThatStartsBehindFlippers` fails on 0.6.0 |
+| `RouteLease.ComesWithAHandshakeThatEnoughRoutesAnswer` | That rule gave a restarted sender a wrong `202`. `ComesOneRoundTripAfterAHandshake` bounds the wait, and `IsNeverGivenToASenderThatStartsBehindFlippers` forbids that lease. Nobody has run it against the old rule, so it is not known to fail there |
 | `Secrecy.NoResendShowsTheStream` | It sends one batch first. It had counted on the handshake's lease to get a generation past its droppers |
 | `LateRelay.IsLeftOnceItStaysSilent` | For a time it demanded only 40,000 of its last 60,000 bytes, and we blamed the broken cut. That was wrong: the session first doubts its cut after 400 ms. The bytes were waiting out a batching delay, and an earlier backlog counted towards the 40,000. It now hurries those three batches, and demands every byte again. It fails if `r1` has had no time to be left |
 | `test_folders_send_no_dropped_file_after_each_bank_in_turn_lost…` | Before it wipes the receiver, it waits until the restored sender has fetched its copy back. That now begins a round trip later, and both copies could go. The other wipes do not wait |
@@ -427,3 +427,17 @@ The two `LimpingRelay` tests keep their workloads and limits. They now mark an o
 - Two tests of a restored gateway in `collectors_test.py` have lost their marks. One now waits for the gateway to hear its sender before the batches that go into the backup. The other's history stays marked as a third test, which keeps the store's folder as a snapshot does.
 - The stand-in group of `leftovers_test.py` no longer lists batches in its `202`, which no gateway does.
 - `test_a_gateway_whose_map_is_old_does_not_take_its_peers_for_all` killed a gateway for a backup as soon as it used a map, which it stores in the background. The backup once had the map before. The test now waits for the file.
+
+## Changes that this page had missed
+
+An independent reviewer (a model) found these by reading. It planted no faults.
+
+| Commit | Change | Verdict |
+|---|---|---|
+| b062255f | The history's `true_acceptance` allowed 2 ms either way. `check.py clients` now adds `--clock-error-ms` to that, since separate machines have separate clocks | **Weaker when that option is given,** by up to the 250 ms at which 30672e36 caps it. `check.py lab`, which is all that CTest runs, has no such option |
+| ea5fe914 | A lab on several hosts ignores accusations made after the first host's close, since the others are stopping their relays by then | **Weaker.** An honest relay that is named only after the close passes, in `mesh_lab`'s runs on hosts too. A lab on one host still judges every accusation |
+| e61b3e34 | `PowerLoss.EachPathIsAnnouncedOnceAndAtMostOneIsInDoubt` is unchanged, but now covers only paths that share no sync. In a backlog `receive` [shares them](shared-syncs.md) | **The promise is weaker:** a power loss can leave 64 files in doubt. `PathsThatShareASyncAreAnnouncedOnceAndAtMostTheirRunIsInDoubt` checks that bound with runs of two. A kill must still leave only one |
+| 30672e36 | The history excuses a `400` for properties only if a later batch of that session carries some, or the mesh has had an earlier release | Stricter |
+| 8d2bf6cf | `test_send_gives_the_last_release_no_batch_whose_expiry_it_would_ignore` has lost its mark | Stricter |
+| 03d5072d | `ALinkKeepsUpThroughLossAndJitterAtTenTimesTheLoad` has lost its mark, at 8% loss. A new test marks what is left of that bug, at 3% | Stricter: the same workload and limit must now pass |
+| cda0aa76 | `NoRefusalIfAMemberWithFewerRelaysCanCarryTheSession` demands that no shard moves from 20 to 60 s, and no longer from 60 to 100 s | As strict about refusals, which it forbids for the same minute. It no longer sees a move in the later span |
