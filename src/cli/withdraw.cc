@@ -21,7 +21,8 @@ struct WithdrawOptions {
   bool exact = false;
 };
 
-/// The hot folders give a name that is used again another id. This is that of the latest such file, or empty.
+/// The hot folders use a file's name as its id, but choose another id when a name is used again. Returns the id of the
+/// latest later batch whose file name is `options.id`, or an empty string if there is none.
 Result<std::string> find_later_namesake(bank::Client& client, const WithdrawOptions& options) {
   std::string latest;
   if (options.exact) return latest;
@@ -50,7 +51,7 @@ Result<bank::Answer> await_decision(bank::Client& client, const WithdrawOptions&
 
 Status withdraw(const WithdrawOptions& options) {
   RM_ASSIGN(bank::Client client, options.gateway.client());
-  // The peer may be down, and no list is needed to say that there is nothing newer.
+  // The peer may be down, so accept the gateway's list of batches without waiting for the peer to confirm it.
   client.accept_stale_answers();
   const auto refuse_namesake = [&](const std::string& later) -> Status {
     if (later.empty()) return {};
@@ -62,7 +63,7 @@ Status withdraw(const WithdrawOptions& options) {
   const Result<std::string> namesake = find_later_namesake(client, options);
   RM_TRY(refuse_namesake(namesake.value_or("")));
   RM_ASSIGN(const bank::Answer answer, await_decision(client, options));
-  // A gateway that was catching up has stored the wish, and only now can list its batches.
+  // If the gateway was catching up, the first search failed. It can list its batches now, so search again.
   if (!namesake && answer.status == 200) RM_TRY(find_later_namesake(client, options).and_then(refuse_namesake));
   if (options.json) fmt::print("{}\n", boost::json::serialize(answer.body));
   if (answer.status == 202) {

@@ -17,8 +17,8 @@ Symbols code_rows(Geometry geometry, size_t first, uint32_t count, Random& rando
   return symbols;
 }
 
-/// For each symbol, a row with a place for every checker's tag. Only the `wanted` places are filled. They ascend,
-/// and include all that they cover.
+/// Computes a table of tags, with a row for each symbol and a column for each checker. Only the `wanted` columns are
+/// filled. `wanted` must ascend, and must include every checker that one of its checkers covers.
 Bytes tag_table(const Symbols& symbols, ByteView header, std::span<const Checker> checkers,
                 std::span<const uint16_t> wanted) {
   const size_t pad_bytes = symbols.count * kTagBytes;
@@ -31,7 +31,7 @@ Bytes tag_table(const Symbols& symbols, ByteView header, std::span<const Checker
   const size_t symbol_bytes = symbols.geometry.symbol_bytes;
   Bytes table(checkers.size() * pad_bytes);
   Bytes covered(checkers.size() * kTagBytes);
-  // Every key in turn for one symbol, which then stays in the cache.
+  // All keys hash one symbol before the next, so that the symbol stays in the CPU's cache.
   for (size_t r = 0; r < symbols.count; ++r) {
     uint8_t* row = &table[r * checkers.size() * kTagBytes];
     for (size_t w = wanted.size(); w-- > 0;) {
@@ -48,7 +48,8 @@ Bytes tag_table(const Symbols& symbols, ByteView header, std::span<const Checker
   return table;
 }
 
-/// The tag table of coded symbols, from all the rows of the source symbols' table.
+/// Computes the coded symbols' tag table with no hashing. Tags are linear, so the coefficients that combine the source
+/// symbols also combine the rows of their table.
 Bytes combine_tables(const Symbols& symbols, ByteView source_table) {
   const size_t width = symbols.geometry.coefficient_bytes();
   const size_t row_bytes = source_table.size() / width;
@@ -77,7 +78,8 @@ std::vector<Symbols> encode(const Buffer& source, Geometry geometry, ByteView he
   RM_CHECK(geometry.well_formed() && source.size() == geometry.source_bytes());
   write_payloads(source, geometry, results);
 
-  // Hashing is the cost. Stripes share few checkers, so it is less on the coded symbols. Recoded plans share most.
+  // Hashing dominates the cost, so tag whichever needs fewer hashes. For stripes, whose outputs share few checkers,
+  // that is the coded symbols. For recoded plans, whose outputs share most, it is the source symbols.
   Buffer source_table;
   if (geometry.source_symbols * checkers.size() < tags) {
     Symbols uncoded = code_rows(geometry, 0, geometry.source_symbols, random);

@@ -4,8 +4,9 @@
 #include "coding/symbols.h"
 #include "field/matrix.h"
 
-/// How the encoder, recoder and decoder see symbols: as rows of GF(2^8) to combine. A wide symbol is two rows. Its
-/// payload gives a half to each, and the second has w times the coefficients and tags of the first.
+/// How the encoder, recoder and decoder see symbols: as rows of GF(2^8) to combine. A wide symbol, which is over
+/// GF(2^16), is two rows with half of its payload each. The second row's coefficients and tags are the first's times w,
+/// the element that extends GF(2^8) to GF(2^16). See docs/contributors/coding.md.
 namespace relaymesh::coding {
 
 static_assert(kMaxSourceSymbols <= field::kMaxInputRows);
@@ -24,27 +25,30 @@ struct Rows {
   [[nodiscard]] size_t size() const { return payloads.size(); }
 };
 
-/// Of every symbol, the uncoded ones first. Empty unless all the inputs are well formed and share one geometry.
+/// Returns the rows of every input symbol, the uncoded ones first. The result is empty unless all the inputs are well
+/// formed and share one geometry.
 Rows rows_of(std::span<const Symbols> inputs);
 
-/// Those of `rows_of` that no earlier ones add up to. The rows of a wide symbol stay or go together.
+/// Like `rows_of`, but drops each row that is a linear combination of earlier ones. The rows of a wide symbol stay or
+/// go together.
 Rows basis(std::span<const Symbols> inputs);
 
-/// Adds the start of each of the `count` equal rows that fill `bytes`.
+/// Splits `bytes` into `count` rows of equal length, and appends a pointer to each to `rows`.
 template <typename Byte>
 void append_rows(RowList<Byte>& rows, std::span<Byte> bytes, size_t count) {
   const size_t row_bytes = count == 0 ? 0 : bytes.size() / count;
   for (size_t r = 0; r < count; ++r) rows.push_back(bytes.data() + r * row_bytes);
 }
 
-/// All the rows of `count` symbols, back to back, from their first rows of coefficients or of tags.
+/// Takes the coefficients, or the tags, of `count` symbols, and inserts each wide symbol's second row after its first.
+/// Returns `first_rows` itself if the symbols are not wide.
 Buffer all_rows(const Buffer& first_rows, size_t count, Geometry geometry);
 
 inline constexpr size_t kCauchyRows = 256;
-/// One symbol's coefficients in a systematic Cauchy code, of which as many as there are source symbols are always
-/// independent.
+/// Writes the coefficients of symbol `index` of a systematic Cauchy code. Any `geometry.source_symbols` of that code's
+/// rows are linearly independent.
 void write_cauchy_row(size_t index, MutableBytes row, Geometry geometry);
-/// The same, and random past the end of that code.
+/// Like `write_cauchy_row`, but writes a random non-zero row if `index` is `kCauchyRows` or more.
 void write_code_row(size_t index, MutableBytes row, Geometry geometry, Random& random);
 
 /// Makes the payloads that the results' coefficients call for, in one pass over the source.

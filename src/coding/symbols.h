@@ -7,25 +7,28 @@
 
 namespace relaymesh::coding {
 
-/// A forgery passes one check about once in 35 million tries, and each failed try names its link.
+/// The size of a *tag*, the homomorphic MAC by which a node checks a symbol. A forgery passes one check about once in
+/// 35 million tries, and each failed try reveals which link it came by.
 inline constexpr size_t kTagBytes = 4;
 inline constexpr size_t kMaxSourceSymbols = 128;
 inline constexpr size_t kMaxSymbolBytes = 256 * 1024;
 inline constexpr size_t kMaxTagsPerSymbol = 1024;
 
-/// How a generation is cut. Symbols have any length from 1 to `kMaxSymbolBytes`.
+/// How a *generation*, a stretch of the stream that is coded together, is split into source symbols. Symbols have any
+/// length from 1 to `kMaxSymbolBytes`.
 struct Geometry {
   uint32_t source_symbols = 0;
   uint32_t symbol_bytes = 0;
-  /// The code is over GF(2^16) and not GF(2^8), so that random mixes which exactly fill a cut are as good as never
-  /// dependent. There are then at most half as many source symbols, and their length is even.
+  /// Whether the code is over GF(2^16) instead of GF(2^8). Random combinations are then almost never linearly
+  /// dependent, so a plan needs no spare symbol. A wide generation has at most half of `kMaxSourceSymbols`, and its
+  /// symbols' length is even.
   bool wide = false;
 
-  /// The fewest bytes for each symbol that hold this many in all.
+  /// The geometry with the shortest symbols that together hold `bytes`.
   static Geometry holding(size_t bytes, uint32_t source_symbols, bool wide);
 
   [[nodiscard]] uint32_t element_bytes() const { return wide ? 2 : 1; }
-  /// Of one symbol.
+  /// The size of one symbol's coefficient vector.
   [[nodiscard]] size_t coefficient_bytes() const { return size_t{source_symbols} * element_bytes(); }
   [[nodiscard]] size_t source_bytes() const { return size_t{source_symbols} * symbol_bytes; }
   [[nodiscard]] bool well_formed() const;
@@ -39,13 +42,14 @@ struct Symbols {
   uint32_t tags_per_symbol = 0;
   Buffer coefficients;  ///< Rows of `source_symbols` elements.
   Buffer tags;          ///< Rows of `tags_per_symbol` tags. The first is for the node that receives them.
-  Buffer payload;       ///< Rows of `symbol_bytes`. A wide one has its elements' first bytes, then their second.
+  Buffer payload;       ///< Rows of `symbol_bytes`. If wide, all elements' first bytes precede all their second bytes.
 
   /// Whether there is a symbol, the geometry is within its limits, and the buffers are as long as they should be.
   [[nodiscard]] bool well_formed() const;
 };
 
-/// What to send on one link: how many symbols, and which tags they carry, in this order.
+/// What to send on one link: how many symbols, and which tags each carries. `tags` lists them by index, in the order in
+/// which they are sent.
 struct Output {
   uint32_t count = 0;
   std::vector<uint16_t> tags;

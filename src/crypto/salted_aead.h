@@ -5,9 +5,9 @@
 
 namespace relaymesh::crypto {
 
-/// AES-256-GCM under a key of each message's own, made with a salt that follows the tag. The salt is fresh from the
-/// kernel, so a process that is resumed twice from one memory snapshot repeats its counts, but not a key and nonce.
-/// Thread-safe.
+/// AES-256-GCM with a separate key for each message, derived from the main key and a random salt. The salt is sent
+/// after the tag. A process that is resumed twice from one memory snapshot repeats its nonces, but each salt is fresh
+/// from the kernel, so it does not repeat a nonce under the same derived key. Thread-safe.
 class SaltedAead {
  public:
   static constexpr size_t kSaltBytes = 8;
@@ -15,12 +15,12 @@ class SaltedAead {
 
   using Salt = std::array<uint8_t, kSaltBytes>;
 
-  /// To be drawn once the message is fixed, and used for no other.
+  /// Draw a salt only after the message's bytes are final, and use it for that message alone.
   static Salt draw_salt(Random& random);
 
   explicit SaltedAead(const Key& key) : key_(key) {}
 
-  /// As for Aead. A nonce is still used once for each key.
+  /// Like `Aead::seal`, with no associated data. The caller must still use each nonce only once with the main key.
   void seal(uint64_t nonce, std::span<const ByteView> pieces, MutableBytes out, Random& random) const {
     seal(nonce, pieces, out, draw_salt(random));
   }

@@ -2,9 +2,9 @@
 
 #include "custody/books.h"
 
-// A lone gateway with several workers has a store for each. These *parts* have a journal each and share the segments.
-// The folder's own journal, the *root*, then only names them, so one rename moves the folder from one set to the next.
-// These calls block.
+// A lone gateway with several workers has a store for each. These stores, the *parts*, live in one folder. Each has its
+// own journal, and all share the segment files that hold the batches' bytes. The folder's own journal, the *root*, then
+// only names the current set of parts, so one rename of the root switches atomically to a new set. These calls block.
 
 namespace relaymesh::custody {
 
@@ -12,22 +12,25 @@ struct StoreParts {
   /// Random, so that no files of an unfinished set pass for another's. Zero if the root is the only store.
   uint64_t id = 0;
   size_t count = 1;
-  /// What was wrong with one of the root's files, which the other made good.
+  /// The root is kept in two files. If one was damaged and the other was used, this says what was wrong.
   std::optional<Error> damage;
 
-  /// Each as a folder of its own. A commit to one fails once a file that the root has now is deleted or replaced.
+  /// Returns a disk for each part, which shows only that part's files and the segments. A commit to such a disk fails
+  /// if one of the root's files has been deleted or replaced since this call.
   [[nodiscard]] std::vector<store::DiskPtr> disks(const store::DiskPtr& folder) const;
-  /// Fails if one has no file left, which could pass for a new store.
+  /// Fails if a part has lost all its files, since it would otherwise be mistaken for a new, empty store.
   [[nodiscard]] Status check_present(store::Disk& folder) const;
-  /// The one record of their root. Releases that know no parts refuse it.
+  /// Encodes the root journal's only record, which names this set. Releases from before parts refuse that record.
   [[nodiscard]] Bytes root() const;
 };
 
 /// Fails if the root is damaged.
 Result<StoreParts> read_parts(store::Disk& folder);
-/// For a salvage, when the root is lost. Nothing unless the folder has files of just one set, which may be stale.
+/// Infers the set from the files' names, for a salvage when the root is lost. Returns nothing unless the folder has
+/// files of exactly one set. That set may be stale.
 std::optional<StoreParts> guess_parts(store::Disk& folder);
-/// Those of any other set. No power loss may be able to bring back a root that names them.
+/// Deletes the files of every set but `kept`. Call it only once the root that names `kept` is durable, or a loss of
+/// power could bring back a root that names the deleted files.
 void remove_other_parts(store::Disk& folder, const StoreParts& kept);
 
 }  // namespace relaymesh::custody

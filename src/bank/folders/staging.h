@@ -4,52 +4,59 @@
 
 namespace relaymesh::bank {
 
-/// What follows the number in the names in a private folder. All but a staged file are empty.
+/// A name in the private folder is a batch's number, a separator and a file name. The separator gives the batch's
+/// state. `kStaged` is for the complete file, which waits to be shown. The other three are for empty marker files.
 inline constexpr char kStaged = '-';
-/// A stand-in, from just before its file's move into view until the file is announced.
+/// Marks a *stand-in*, which exists from just before its file moves into view until the announcement begins.
 inline constexpr char kUnannounced = '^';
+/// The stand-in's announcement has begun, or power was lost, so the bank may have been told of the file.
 inline constexpr char kMaybeAnnounced = '=';
-/// The staged file may have been in view too, and been taken from there.
+/// Power was lost while the staged file may have been moving into view, so the bank may already have taken it.
 inline constexpr char kMaybeShown = '#';
 
 std::filesystem::path with_separator(const NumberedFile& file, char separator);
 
-/// Tells of a file that has come into view, and calls `begin` just before. An error means that nobody was told.
+/// Tells the bank the path of a file that has come into view. It must call `begin` just before it does so. An error
+/// means that nobody was told.
 using Announce = std::function<Status(const std::filesystem::path& file, const std::function<Status()>& begin)>;
 /// How many bytes of paths, each with a newline, can be announced now with no wait for their reader.
 using Room = std::function<size_t()>;
 
-/// So many files may come into view and share a sync before the first is announced. A loss of power leaves them all in
-/// doubt. See journal/shared-syncs.md.
+/// The most files that move into view together, and share one sync, before the first is announced. A loss of power
+/// leaves them all in doubt. See journal/shared-syncs.md.
 inline constexpr size_t kMostFilesInRun = 64;
 
-/// A collector's files on their way from its private folder into view. Each is first a draft, `SEQ_RANDOM`, and once
-/// it is whole, `SEQ-NAME`.
+/// Moves the batches that a collector has downloaded from its private folder into *view*, the folder that the bank
+/// reads, and announces each. A file is a *draft*, `SEQ_RANDOM`, while it is written, and is *staged*, as `SEQ-NAME`,
+/// once it is whole.
 ///
-/// The private folder shows how far each file has come, unless power was lost. So where that matters, a synced note
-/// names the machine's boot for as long as a group is on the move. A stop by a signal leaves no note.
+/// The private folder shows how far each file has come, unless power was lost. To detect that loss when files are
+/// announced, or on btrfs, a synced note names the machine's boot while files are moving. A note of an earlier boot
+/// means that the move was cut short. A clean stop by a signal leaves no such note.
 class Staging {
  public:
   /// Without `room`, each file is announced before the next is shown.
   Staging(InboxFolders inbox, Announce announce, Room room = {})
       : inbox_(std::move(inbox)), announce_(std::move(announce)), room_(std::move(room)) {}
 
-  /// No other drafts have had these names, so none that an earlier run left half written can be taken for one.
+  /// Returns a function that names each batch's draft. The names are new, so a draft that an earlier run left half
+  /// written cannot be mistaken for one of these.
   [[nodiscard]] std::function<std::filesystem::path(uint64_t seq)> drafts() const;
   Result<std::filesystem::path> stage(const SavedBatch& batch) const;
-  /// Straight to the held folder.
+  /// Moves the batch's draft to the `held` folder, where it is not shown.
   Result<std::filesystem::path> hold(const SavedBatch& batch) const;
   /// Whether the bank has the file already, as when the cursor was lost and the folder was not.
   [[nodiscard]] Result<bool> has_twin(const Batch& batch, const std::filesystem::path& staged) const;
-  /// Whether a file of that name and those bytes is in view or in `done`, and can be no other peer's.
+  /// Whether a file with the batch's name and bytes is in view or in `done`. False if other peers share the folder,
+  /// since the file could be theirs.
   [[nodiscard]] bool is_with_bank(const Batch& batch, const std::filesystem::path& file) const;
-  /// Removes the drafts, and the files that the cursor has yet to pass.
+  /// Removes every draft, and the staged files of the batches that the cursor still wants.
   Status discard(const Cursor& cursor) const;
   /// The batches that are staged, and those that are in view and yet to be announced.
   [[nodiscard]] Result<SeqSet> waiting(bool with_unannounced = true) const;
-  /// Those of these batches that are in view count as perhaps announced.
+  /// Changes the stand-ins of these batches from unannounced to maybe announced.
   Status doubt_announcements(const SeqSet& batches) const;
-  /// Removes all that the private folder has of the batches through this one.
+  /// Removes the private folder's files and markers for every batch up to and including `seq`.
   Status drop_through(uint64_t seq) const;
   /// After a loss of power, marks the files that may have come further than the disk shows.
   Status recover() const;
@@ -57,14 +64,14 @@ class Staging {
   Status show(uint64_t end, std::vector<std::filesystem::path>& shown, SeqSet& unshown) const;
 
  private:
-  /// A file that was being moved may have both its names, as on btrfs. This takes one away, and gives the files that
-  /// are staged again.
+  /// A loss of power during a move can leave a file under both its old and new names, as on btrfs. This removes one of
+  /// the names, and returns the batches whose move into view it undid.
   [[nodiscard]] SeqSet mend_half_moves() const;
   Status show_each(const std::vector<NumberedFile>& files, std::vector<std::filesystem::path>& shown,
                    SeqSet& unshown) const;
   /// Whether another peer's batches come into the same folder.
   [[nodiscard]] bool is_shared() const;
-  /// Gives the file's stand-in.
+  /// Moves a staged file into view under a free name, and returns its stand-in.
   [[nodiscard]] Result<NumberedFile> move_into_view(const NumberedFile& file, bool shared) const;
   /// How many files from the front may be in view before the first is announced. At least one.
   [[nodiscard]] size_t run_length(std::span<const NumberedFile> staged) const;

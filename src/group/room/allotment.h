@@ -8,23 +8,25 @@
 
 namespace relaymesh::group {
 
-/// Hands out one disk's room, as a receive window is: each member gets a limit on all that it will ever have taken.
-/// Whichever of its recent limits each member goes by, they cannot together take more than the room.
+/// Divides one disk's free space among the members that write to it, the *takers*. As in a receive window, each taker
+/// gets a limit on the running total of bytes that it has taken. A taker may not have heard its newest limit yet, so
+/// older limits count too, and together the takers cannot exceed the free space.
 class Allotment {
  public:
   struct Taker {
     MemberId member = 0;
     uint64_t boot = 0;
     store::RoomUse use;
-    uint64_t heard_round = 0;  ///< It goes by no limit of an earlier round.
+    uint64_t heard_round = 0;  ///< The taker no longer uses limits from before this round.
   };
 
-  /// Begins a round. `room` must have been measured after whatever the takers count as written. Each gets a standing
-  /// share, which is taken back if a batch needs it, and a batch that waits gets all that it asks or nothing.
+  /// Begins a round, and sets each taker's limit. `room` is the free space, and must have been measured after every
+  /// write that the takers report as done. Each taker gets a share in advance, which is taken back if a waiting batch
+  /// needs the space. A waiting batch counts as fitting only if all of it fits.
   void allot(uint64_t room, std::vector<Taker> takers);
 
   [[nodiscard]] uint64_t round() const { return round_; }
-  /// For one of the last round's takers.
+  /// The member's newest limit. The member must have been a taker in the last round.
   [[nodiscard]] uint64_t limit_of(MemberId member) const { return accounts_.at(member).limits.back().bytes; }
   /// What is left once every batch that fits has been written.
   [[nodiscard]] uint64_t spare() const { return spare_; }
@@ -38,10 +40,10 @@ class Allotment {
   };
   struct Account {
     uint64_t boot = 0;
-    std::deque<Limit> limits;  ///< Each is higher than all later ones.
+    std::deque<Limit> limits;  ///< Those that may still be in use, from oldest and highest to newest.
   };
 
-  /// What it may still take by the limits that it has been sent.
+  /// How many more bytes the taker could take under the highest limit that it may still be using.
   uint64_t credit_of(const Taker& taker);
 
   std::map<MemberId, Account> accounts_;

@@ -8,23 +8,26 @@
 
 namespace relaymesh::node {
 
-/// A gateway's own count of what it caused each link to carry. Every page stays on its disk for months after it is
-/// posted, so that a coordinator's lost disk loses nothing.
+/// A gateway's own count of the bytes that it caused each link to carry, from which bills are made. The count is kept
+/// in signed *pages*, each within one day and one map, which are posted to the coordinators. The gateway keeps a posted
+/// page for `kKeptFor`, so that it can post it again to a coordinator that has lost its disk.
 class GatewayLedger {
  public:
   static constexpr std::chrono::days kKeptFor{100};
 
   struct Payload {
     uint64_t bytes = 0;
-    /// Each is empty unless it has some of those.
+    /// Where `bytes` lie in the sender's running count of receipted bytes, so that a bill counts none twice.
+    /// `inherited` is the stretch that an earlier run delivered, and `own` is this run's. Either may be empty.
     custody::Tally inherited;
     custody::Tally own;
-    /// What compression took off them.
+    /// The part of `bytes` that compression removed.
     uint64_t saved_bytes = 0;
   };
 
   struct HeardPeer {
-    /// Zero if it only asked or answered, since a short run that is idle leaves no page.
+    /// When the peer's process started, so that a bill can look for that run's pages. Zero if the peer sent and stored
+    /// no data, since a short, idle run leaves no page.
     WallTime started;
     bool has_sent = false;
   };
@@ -34,28 +37,31 @@ class GatewayLedger {
   GatewayLedger(Runtime& runtime, const Membership& membership, uint32_t member, WallTime started = {});
   ~GatewayLedger();
 
-  /// Adds to the page of today and of `map`, which the bytes were sent under. `peers` are
-  /// those that were heard since the last call, and `members` those of the group that answer.
-  /// Call it every second or so, also with nothing to add.
+  /// Adds the counts to the page for today and for `map`, the map under which the bytes were sent. `peers` are the
+  /// banks that were heard since the last call, and `members` are the group's members that answer. Call it every second
+  /// or so, also with nothing to add.
   void record(const network::Map& map, const std::vector<protocol::LinkUsage>& usage,
               const std::map<ChannelId, Payload>& payload, const HeardPeers& peers, const Boots& members);
 
-  /// Before each `record` of a member. A page has one list for all its time. An empty one changes nothing.
+  /// Sets the group's list of members. A member calls this before each `record`. A page holds only one list, so a
+  /// change closes the page. An empty list is ignored.
   void set_listed_members(std::set<uint32_t> listed);
 
-  /// The bank sent batches at that time from another disk, whose pages only a coordinator may have.
+  /// Records that the bank was sending at `ran_at` from a disk that it has since lost. That disk's pages survive only
+  /// if they reached a coordinator.
   void note_lost_disk(WallTime ran_at);
 
-  /// Posts to the membership's coordinator of that place the pages that it lacks, unless that is under way.
-  /// A new `run` of it may have lost its disk, and so lacks them all.
+  /// Posts the pages that a coordinator lacks, unless that is under way. `coordinator` is an index into the
+  /// membership's list. `run` changes when that coordinator restarts. It may then have lost its disk, so it is sent
+  /// every page again.
   void post(size_t coordinator, const crypto::Digest& run);
 
-  /// At the coordinator that lacks the fewest.
+  /// How many pages the most up-to-date coordinator still lacks.
   [[nodiscard]] size_t unposted_pages() const;
 
  private:
   void continue_series();
-  /// Closes the page at midnight or at a step of the clock. Returns the time from which new counts are.
+  /// Closes the page at midnight or at a step of the clock. Returns when the period of the new counts began.
   WallTime advance_calendar();
   LedgerPage next_page(const network::Map& map, WallTime from);
   void close_page();

@@ -9,7 +9,8 @@
 
 namespace relaymesh::protocol {
 
-/// One signed plan, with a station for each vertex that this node is.
+/// A signed plan that this node takes part in. Each of the plan's vertices at this node has a `Station`, which verifies
+/// and handles the symbols that arrive there.
 struct InstalledPlan {
   PlanFacts facts;
   crypto::PublicKey signer{};
@@ -21,14 +22,15 @@ struct InstalledPlan {
   Station* station_with_output(uint16_t edge, NodeId neighbour);
 };
 
-/// The plans that a node knows. Each neighbour holds those that it sent, within its own budget, so none can
-/// evict another's. Within that, the bank that holds the most makes way.
+/// The plans that a node knows. A plan's memory is charged to each neighbour that sent it, its *sponsor*. Each
+/// neighbour has its own budget, so none can evict another's plans. When a budget is exceeded, the bank that uses the
+/// most of it loses its least recently used plan.
 class PlanTable {
  public:
   PlanTable(NodeContext& context, Terminus* terminus);
 
-  /// Signs and installs a plan that this node sends on, and announces it. It lasts as long as the result, which must
-  /// not outlive the table.
+  /// Signs, installs and announces a plan whose sender is this node. The plan stays installed while the returned
+  /// pointer lives, and that pointer must not outlive the table.
   std::shared_ptr<InstalledPlan> install_own(const wire::Plan& plan);
 
   void on_plan(NodeId neighbour, const wire::SignedPlan& plan, size_t bytes);
@@ -44,7 +46,8 @@ class PlanTable {
   struct Hold {
     std::shared_ptr<InstalledPlan> plan;
     Instant used;
-    /// A plan passes the queues that its first symbols wait in, so even a probe's is kept long for those.
+    /// How long the plan is kept unused. A plan overtakes its symbols in the queues, so even a probe's plan gets the
+    /// full default until its first symbols arrive.
     Duration idle_time = wire::kPlanIdleTime;
   };
   struct Early {
@@ -57,7 +60,8 @@ class PlanTable {
     std::map<NodeId, size_t> held_bytes;  ///< By bank.
     size_t all_held_bytes = 0;
     SplitBudget signature_checks{4000, 16'000};
-    /// Plans that were lately refused. Their symbols do not use up the requests that other banks may need.
+    /// Plans that were lately refused. Their symbols are dropped without asking for the plan again, which saves
+    /// `requests` for other banks.
     boost::unordered_flat_map<wire::PlanId, Instant> refused;
     TokenBucket requests{wire::kEarlyFramesPerSecond, wire::kEarlyFramesPerSecond};
     /// Symbols whose plan has been asked for, oldest first.
