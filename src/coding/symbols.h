@@ -42,7 +42,7 @@ struct Symbols {
   uint32_t tags_per_symbol = 0;
   Buffer coefficients;  ///< Rows of `source_symbols` elements.
   Buffer tags;          ///< Rows of `tags_per_symbol` tags. The first is for the node that receives them.
-  Buffer payload;       ///< Rows of `symbol_bytes`. If wide, all elements' first bytes precede all their second bytes.
+  Buffer payload;       ///< Rows of `symbol_bytes`. A wide row has its elements' first bytes, then their second bytes.
 
   /// Whether there is a symbol, the geometry is within its limits, and the buffers are as long as they should be.
   [[nodiscard]] bool well_formed() const;
