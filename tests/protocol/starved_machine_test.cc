@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/small_mesh.h"
+#include "support/known_bug.h"
 #include "support/virtual_lab.h"
 
 namespace relaymesh::testing {
@@ -32,6 +33,23 @@ TEST_F(StarvedMachine, HasItsRelaysNeitherNamedNorProbedToAHalt) {
 TEST_F(StarvedMachine, ABankOnItGetsEverythingInTheEnd) {
   lab.crowd({"london"}, 0.02);
   expect_all_delivered(60s);
+}
+
+/// One uplink of each bank carries a tenth of what it did.
+TEST_F(StarvedMachine, AFewOfThemHoldNoBatchForASecond) {
+  lab.on_second = [&, second = 0]() mutable {
+    if (++second != 2) return;
+    std::set<NodeId> starved;
+    for (const network::Session& session : workload.network.sessions())
+      starved.insert(workload.network.neighbours(session.to).front());
+    for (const NodeId relay : starved) lab.starve(relay, 0.1);
+  };
+  double longest_ms = 0;
+  for (const lab::Submission& submission : lab.run(60s).submissions) {
+    ASSERT_NE(submission.receipt_ms, lab::kNever);
+    longest_ms = std::max(longest_ms, submission.receipt_ms - workload.batches[submission.batch].due_ms);
+  }
+  known_bug("longest_ms", [&] { EXPECT_LT(longest_ms, 1000); });
 }
 
 /// One last hop holds symbols for up to 3 s and marks them. Returns the longest time with nothing in flight.
