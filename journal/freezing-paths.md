@@ -58,6 +58,36 @@ With 3 to 14% of random loss and 10 to 40 ms of jitter, 27 links of 72 carried u
 
 A floor under the rate, at what the path has delivered, was the first guess. It was not built: a link that is slow delivers little, so such a floor sinks with it, and the first cause is not the rate at all.
 
+## What 250 machines then showed
+
+With those changes, `spread` at 12 Gbit/s gave every batch its receipt and had a p99 of 11.2 s, against 22 s for 0.7.0 on the same machines. Stripes still waited 15 to 29 s in a relay's queue, and links now logged why.
+
+**The guess was mostly wrong: it is delay, and not loss.** Of 1,413 `link_behind` lines, 1,327 were held by the rate. In those the median loss was 0.1%, nearly half had none, and the savings were full.
+Of 1,118 `link_slowed` lines, 1,087 blamed a queue, and the median cut was to 0.07 of the map's rate. At 24 Gbit/s the rate held 4,437 of 5,618.
+
+| Link | Rate in Mbit/s, every 3 s after its cut | Round trip, ms | Loss |
+|---|---|---|---|
+| A relay to a bank | 2.4, 3.6, 6.5, 13, 24 | 5 to 30, for the map's 1 | None |
+| Amsterdam to Mumbai | 84, 81, 89, 96, 120, 154, 84 | 98 to 116 | 1.6%, then none |
+
+A host crawls for a moment, three counts swell, and the link cuts to what was delivered. The host then delays some datagram of nearly every count by over 4 ms. That passes for a queue, so the link grows only as Reno does, with segments of 1,500 bytes.
+The median line also carried 48 Mbit/s at a rate of 111. A slowed link does not make up for time without a processor, which may be why.
+
+A model with pauses of 10 ms, and a crawl of up to 400 ms every 2 s, gives the same traces. These are Mbit/s of 200 offered, as the mean of four seeds, with no wait for a processor.
+
+| | 1 ms | 90 ms | Cost |
+|---|---|---|---|
+| Before | 55 | 80 | |
+| No cut for a swelling queue at all | 188 | 134 | A narrow line's bill is 1.10, not under 1.09, and 1.17 behind a queue of 1 s |
+| Slow start after such a cut | 167 | 136 | The first of those bills is 1.16 |
+| Only a queue that has lasted 100 ms holds growth back | 133 | 111 | Behind a queue of 10 ms, it leaves TCP 16 Mbit/s and not 49 |
+| Take the rate at which the queue then drains | 108 | 108 | It gets a quarter of TCP's share behind 200 ms |
+| A slowed link makes up time | 61 | 80 | No clear gain where it does wait, either |
+| **After a cut to under an eighth for delay alone, only a queue of 30 ms holds growth back, and it doubles after 6 rounds, not 14** | 156 | 130 | None found |
+
+On 16 other runs of the short link the last gave 157 against 93, and each did better. Judging the eighth by the new limit, and not by what was delivered, passed every test. But on 6 seeds of 16 it left a narrow line half empty once its route grew.
+A deep cut for *loss* on such a host still recovers slowly. Doubting those too made short bursts into a narrow queue dearer.
+
 ## What stands in the way
 
 - **A path whose round trip is as long as its runs.** The link learns of a freeze too late to stop, and loses about half of what it sends. It may repair a fifth, so its savings go and its window falls to 16 KiB.

@@ -66,4 +66,4 @@ Real machines that were short of processors left stripes in a relay's queue for 
 | The path, which keeps 25 ms of them | About 120. At 500 Mbit/s and 40 ms, 7 of 100 |
 
 The last loses about half of what is sent, at any rate, behind what looks like a queue. A link may repair only a fifth, so it cannot carry its load there. But it also needs up to 5 s to recover, since CUBIC leaves its last limit only after 14 counts with no queue, of 100 ms each.
-That was so before. It is [mended for short paths](freezing-paths.md), and open for long ones: `Congestion.ALinkIsSoonBackAtItsRateAfterBurstsOfLossBehindAQueue`.
+That was so before. Real machines then [showed that delay mattered more](freezing-paths.md#what-250-machines-then-showed). This is mended for short paths, and open for long ones: `Congestion.ALinkIsSoonBackAtItsRateAfterBurstsOfLossBehindAQueue`.

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 #include "links/two_ends.h"
 #include "support/known_bug.h"
 
@@ -197,6 +199,30 @@ TEST(Congestion, AShortLinkCarriesMostOfItsLoadOverAPathThatKeepsFreezing) {
       EXPECT_LT(time_to_carry_most_of(link, 100), 500ms);
     }
   }
+}
+
+/// A host that is short of processor time delays datagrams by some milliseconds, and now and then crawls.
+TEST(Congestion, ALinkRegainsItsRateThoughAHostsPausesKeepDelayingIt) {
+  double mean_mbps = 0;
+  for (uint64_t seed = 1; seed <= 3; ++seed) {
+    TwoEnds link(1000, 500us);
+    link.random = Random::from_seed(seed);
+    link.end(0).set_mtu(58'000);
+    for (Way& way : link.ways) way = {.latency = 500us, .queue = 300ms, .mtu = 58'000};
+    link.run(1s, 1);
+    Instant crawls_until;
+    for (const Instant end = link.now + 20s; link.now < end;) {
+      if (link.random.fraction() < 0.01) crawls_until = link.now + from_ms(400 * link.random.fraction());
+      const Duration pause = from_ms(-10 * std::log(1 - link.random.fraction()));
+      for (Way& way : link.ways) {
+        way.mbps = link.now < crawls_until ? 10 + 40 * link.random.fraction() : 1000;
+        way.free_at = std::max(way.free_at, link.now + pause);
+      }
+      link.run(pause + from_ms(1 + 20 * link.random.fraction()), 200);
+    }
+    mean_mbps += static_cast<double>(link.arrived_bytes) * 8e-6 / 20 / 3;
+  }
+  EXPECT_GT(mean_mbps, 120);
 }
 
 TEST(Congestion, ALinkIsSoonBackAtItsRateAfterBurstsOfLossBehindAQueue) {

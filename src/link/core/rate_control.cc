@@ -35,6 +35,11 @@ constexpr double kFarApart = 2.5;
 
 /// With no queue, growth doubles in each round, until after so many the window itself does.
 constexpr double kRoundsToSlowStart = 14;
+/// A limit under this share of the rented rate, which only delay has shown, may have been a host's pause. Such a host
+/// delays some datagram of nearly every count. So growth then heeds only a queue that lasts, and doubles sooner.
+constexpr double kDoubtfulShare = 1.0 / 8;
+constexpr Duration kLastingQueue = 30ms;
+constexpr double kDoubtfulRoundsToSlowStart = 6;
 /// After so long with no cut it is back at the rented rate, busy or not.
 constexpr Duration kOutageMemory = 5s;
 constexpr Duration kLimitMemory = 10min;
@@ -68,6 +73,7 @@ void RateControl::on_count(const Count& count, bool can_repair, Instant now) {
   learn_own_delay(count);
   const bool queued = count.most_delay > own_delay_ + kQueue;
   full_delay_ = std::max(full_delay_, count.least_delay);
+  if (count.least_delay <= own_delay_ + kQueue) queue_emptied_ = now;
   // A full queue delays every datagram of a count, and jitter only some.
   const bool queue_stands = queued && count.least_delay > count.most_delay * 3 / 4;
   // Where the path's own loss is high, most counts have a hole at any rate.
@@ -87,7 +93,7 @@ void RateControl::on_count(const Count& count, bool can_repair, Instant now) {
     // The run of lossy counts goes on, or these cuts would hide that the loss stays the same.
     set_limit(limit, kBeta * rate(), true, now);
   } else if (phase_ != Phase::kRented && excess_loss(count) <= 0) {
-    grow(count, queued);
+    grow(count, queued && (!doubts_limit_ || now - queue_emptied_ > kLastingQueue));
   }
 }
 
@@ -153,8 +159,10 @@ double RateControl::carried_rate(const Run& run) const {
 void RateControl::cut_for_swelling(Instant now) {
   // The window leaves out what the queue has gained, so that drains.
   const double gained = to_seconds(std::min(swelling_.arrived_over - swelling_.sent_over, round_trip_));
-  const double limit = carried_rate(swelling_) * (1 - gained / to_seconds(round_trip_ + std::max(slack_, kLeastSlack)));
+  const double carried = carried_rate(swelling_);
+  const double limit = carried * (1 - gained / to_seconds(round_trip_ + std::max(slack_, kLeastSlack)));
   cut(limit, limit, true, now);
+  doubts_limit_ = carried < kDoubtfulShare * most_;
   delay_seen_.rate = rate();
 }
 
@@ -188,6 +196,7 @@ void RateControl::set_limit(double limit, double to, bool queued, Instant now) {
   phase_ = is_new_limit && (!queued || limit < kLeastRate) ? Phase::kSlowStart : Phase::kCubic;
   start_curve(std::max(limit, kLeastRate), std::max(to, kLeastRate));
   limit_ = limit;
+  doubts_limit_ = false;
   cut_at_ = now;
   cut_for_queue_ = queued;
   rounds_without_queue_ = 0;
@@ -207,9 +216,10 @@ void RateControl::grow(const Count& count, bool queued) {
   const double rounds =
       std::min(busy_seconds / to_seconds(round_trip_ + kCountLag), phase_ == Phase::kSlowStart ? 2.0 : 1.0);
   // Up to the rate of the cut, the room that it finds may be what a neighbouring flow has just given up.
-  rounds_without_queue_ = queued || rate() < limit_ ? 0 : rounds_without_queue_ + rounds;
+  rounds_without_queue_ = queued || (rate() < limit_ && !doubts_limit_) ? 0 : rounds_without_queue_ + rounds;
   if (!queued) {
-    const double rounds_left = phase_ == Phase::kSlowStart ? 0 : kRoundsToSlowStart - rounds_without_queue_;
+    const double rounds_to_wait = doubts_limit_ ? kDoubtfulRoundsToSlowStart : kRoundsToSlowStart;
+    const double rounds_left = phase_ == Phase::kSlowStart ? 0 : rounds_to_wait - rounds_without_queue_;
     const double more = window_ * (std::pow(1 + std::exp2(-std::max(rounds_left, 0.0)), rounds) - 1);
     top_ += more;
     reno_window_ += more;

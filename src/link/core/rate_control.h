@@ -72,6 +72,8 @@ class RateControl {
   Instant cut_at_;
   double limit_ = 0;  ///< The rate that the path carried then.
   bool cut_for_queue_ = false;
+  bool doubts_limit_ = false;  ///< The last cut was deep, and for delay alone.
+  Instant queue_emptied_;
 
   // CUBIC's curve, in the time for which the link has been busy since the cut.
   double top_ = 0;
