@@ -6,5 +6,7 @@
   So a long turn was cut into short gaps. On one core, ticks came up to 412 ms apart while the member's slack stayed at zero, and it took members for dead whose heartbeats it had yet to read. The reviews were also 23% of its processor time.
 - **Fix:** One review serves all the heartbeats of a turn. On one core that is about 40 in 5 s, where it was 240. A tick also no longer builds a whole report to find which sites are lost, which took 5%.
 - **Test:** `Starved.AMemberThatSpendsALongTurnOnOneConnectionTakesNoOtherMemberForDead`.
+- **Measured:** Each sanitized lab was held to one core, which other work shared. Before, both tests failed as they waited for the group to be whole at the start, in three runs of three.
+  After, `history_takeovers` passed in 687 s. `history_sites` failed once after its storm, and was once stopped after 19 minutes, still making progress. With 8 s of slack for all, as a bound, no store closed, but two runs had not ended after 455 s.
 - **Wrong guess:** That the lab's own session, and so the kernel's autogroup, gave it too small a share beside clang-tidy. Nothing showed that.
 - **What is left:** This is margin, and no cure. A member that stands still for a second or two, while the others are only a little late, is still replaced. So CI [no longer starves such labs](../ci-load.md#tests-on-real-time-wait-for-the-compilers).
