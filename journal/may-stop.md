@@ -80,6 +80,17 @@ One question on `close` took 7,143 probes, and a gateway's round took 0.3 to 1.3
 
 Answering "not known" without recent traffic needs no probes, but then an idle mesh could never be upgraded. It was not built.
 
+## The rolling restart on a busy machine
+
+`bench/coordinator/rolling_restart.py --seconds 450`, one run each, on 32 cores that others kept at a load of 140 to 250.
+
+| Rate | Outcome |
+|---|---|
+| 1 Gbit/s | The mesh was starved, and batches got `503`. After one wave every answer was "not known", and the run was stopped |
+| 200 Mbit/s | 516 relays went in 12 waves, each chosen in 0.4 to 1.4 s, and 16 had to wait. None of 32,570 batches was refused. One sampled generation had a thin surplus, so the script failed, and one session stalled for 51 s |
+
+The gateways took 5.5 cores in that run, against 1.7 in `outages` at the same rate. The cause was not looked for. With the carrier dark and no restarts, at 300 Mbit/s, they took 6.8 cores and refused most batches.
+
 ## What failed
 
 A thread for each core was started for each relay tried. On a busy machine the test of 200 waves took 6 to 11 s, and takes 0.5 s now that small batches stay on one thread.
