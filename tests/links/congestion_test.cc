@@ -123,6 +123,16 @@ TEST(Congestion, ALinkOutlastsAPolicerAtATenthOfItsRate) {
   }
 }
 
+TEST(Congestion, ALinkOfHugePacketsOutlastsAPolicer) {
+  TwoEnds link(20, 100us);
+  link.end(0).set_mtu(65535);
+  link.ways[0].mtu = 65535;
+  link.run(87ms, 1);
+  link.ways[0] = {.latency = 100us, .mbps = 2, .queue = 80ms, .polices = true, .mtu = 65535};
+  link.run(30s, 1e5, 20'000);
+  known_bug("takes nothing", [&] { EXPECT_EQ(link.end(0).ending().value_or(Connection::Ending{}).reason, ""); });
+}
+
 TEST(Congestion, DatagramsThatTakeASlowerPathAreNotLost) {
   for (const Duration late : {30ms, 120ms}) {
     TwoEnds link(50, 10ms);
