@@ -93,3 +93,5 @@ Stripes still waited 22 to 38 s in a relay's queue for its link to a bank, and i
 
 The question: was a link's collapse on a path that freezes what held stripes in a relay's queue for half a minute? Only starved machines have shown that wait.
 If the guess is wrong, each link's `link_behind` lines should say what holds it.
+
+The first run showed that delay, and not loss, cut the links' rates. The second question: does [a link that regains its rate after a pause](freezing-paths.md) bring the p99 near 1 s?
