@@ -170,3 +170,17 @@ Our first build noted the identity only once an inbox had a batch. That write mi
 
 One double is left even on a copy. A collector whose cursor has held this inbox's lease ignores the presumption, unless the store names another as the last. So it can repeat a rival's run that the backup and the sender both missed.
 That rival was the inbox's first collector, or the staff let it take over. To doubt there would stop every bank's only collector after each restore.
+
+### Which collector is the last
+
+We first presumed for `handed.by`. While a lease is open that can be the collector *before* its holder, so after a move the holder had its own unshown files in doubt. A reviewer (a model) found it.
+The presumption now goes to the holder once its turn runs.
+
+| After the backup | Who is told, and how |
+|---|---|
+| The holder ran on, with or without the sender | Every other collector, by the presumption |
+| Another collector ran | The holder. That was a change, so the sender stored its turn, and the copy takes no claim until it has heard the sender |
+| The holder had claimed nothing, and the collector before it ran without the sender | The holder. Its turn does not run, so the presumption stays with the one before |
+
+The second row needs a sender that keeps turns. So if it has never stored one, as with 0.5.0, the presumption stays with the collector before, and the holder has a doubt that may be false.
+If the staff let the other take over without the sender, and the sender never heard of it, that is the double which is left above. The wrong presumption had covered some of those histories by accident.

@@ -326,6 +326,53 @@ TEST_F(CopiedStore, TellsAnotherCollectorOfARunThatTheSenderMissed) {
   EXPECT_EQ(take("second").others.through, 4);
 }
 
+TEST_F(CopiedStore, GivesTheHolderOfAnOpenLeaseNoDoubtForTheCollectorBeforeIt) {
+  hand_over("former", 1);
+  const LeaseGrant first = take("holder");
+  ASSERT_TRUE(claim({first.number, "holder"}, 2));
+  restore_while_the_sender_is_away(back_up());
+  let_the_sender_return();
+  const LeaseGrant second = take("holder");
+  EXPECT_EQ(second.others.through, 1);
+  EXPECT_EQ(second.others.stamp, first.others.stamp);
+}
+
+TEST_F(CopiedStore, TellsAFormerCollectorOfWhatTheHolderOfAnOpenLeaseDidWhileTheSenderWasAway) {
+  hand_over("former", 1);
+  ASSERT_TRUE(claim({take("holder").number, "holder"}, 2));
+  const auto backup = back_up();
+  kill(alpha);
+  hand_over("holder", 4);
+  restore_while_the_sender_is_away(backup);
+  let_the_sender_return();
+  time.run_for(kTerm);
+  EXPECT_EQ(take("former").others.through, 4);
+}
+
+TEST_F(CopiedStore, TellsTheHolderOfAnOpenLeaseThatTheFormerCollectorCameBack) {
+  hand_over("former", 1);
+  ASSERT_TRUE(claim({take("holder").number, "holder"}, 2));
+  const auto backup = back_up();
+  time.run_for(kTerm);
+  hand_over("former", 4);
+  restore_while_the_sender_is_away(backup);
+  EXPECT_TRUE(is_held("holder"));
+  let_the_sender_return();
+  EXPECT_EQ(take("holder").others.through, 4);
+}
+
+TEST_F(CopiedStore, TellsAHolderThatHadClaimedNothingOfARunThatTheSenderMissed) {
+  hand_over("last", 1);
+  take("standby");
+  const auto backup = back_up();
+  kill(alpha);
+  time.run_for(kTerm);
+  hand_over("last", 4);
+  restore_while_the_sender_is_away(backup);
+  let_the_sender_return();
+  EXPECT_EQ(take("standby").others.through, 4);
+}
+
 TEST_F(CopiedStore, IsNotPresumedAfterAPlainRestart) {
   hand_over("first", 1);
   restart(beta);

@@ -93,7 +93,10 @@ void CollectorLease::follow_folder() {
     lease.is_unconfirmed = true;
     // The last collector, or an inbox's first, may have run while the sender was away.
     lease.lost_through = std::max(lease.lost_through, durable_at_start_);
-    if (HandedOver& handed = lease.handed; !handed.by.empty()) {
+    if (HandedOver& handed = lease.handed; lease.turn_runs && lease.kept_turn > 0) {
+      // `handed` may still name the collector before the holder, which could not have come back without the sender.
+      handed.add(lease.collector, lease.claimed, durable_at_start_, new_stamp());
+    } else if (!handed.by.empty()) {
       handed.presumed = std::max(handed.presumed, durable_at_start_);
       handed.stamp = new_stamp();
     }
