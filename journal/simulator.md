@@ -156,6 +156,22 @@ A sweep of 100,000 new seeds at 2bc4ec8 then failed three.
 | `cut_timing`: 873478, 2868390 | The simulator's own. Its ideal link looked for silence only after a write, and a full window allows none | It keeps looking behind a backlog, as the real link does. It still finds silence some 110 ms sooner than that. The sweep was not repeated |
 | `surplus`: 3952880 | A mixer holds its last top-up until all that were promised have come. A bad relay withheld, so two never came, and a late honest symbol was not passed on | **None.** A longer wait at the sender broke the limit on stalls. Not waiting for promised top-ups passes this seed, but drops honest ones that are only late |
 
+## A resend in vain after a repair
+
+Seed 712433 with `--cut` gives no `202` within 2 s of the repair. We first suspected the new rule that leaves a stale round of traces, but it never fires in this run, and a round passes 0.66 s after the repair.
+
+| Time, s | Event |
+|---|---|
+| 20.20 | Two of the sender's three relays lose power |
+| 20.60 | A generation leaves. The receiver gets only part of it, and keeps that for 3 s |
+| 23.14 | The relays are back |
+| 23.79 | A round passes. The sender's clock runs 10% slow, so it takes the generation for 2.89 s old, and the last acknowledgement still listed it. It resends only what was lacking, but the receiver drops its part first |
+| 23.93 | An acknowledgement gives a sample of lateness as long as the outage. So that resend counts as lost only 2.5 s after it left, though later ones have overtaken it |
+| 25.14 | The generation has been failing for longer than the lease's term, so the session still accepts nothing |
+
+With that one wait forced down to 300 ms, the seed passes. It also passes at b1aed31c, which has the same two rules, so a later change probably only moved the run into this window. We did not bisect.
+A margin on `Partials::kKeptFor` in `Transmitter::lacking` should close the window. It is untried: it changes recovery in other seeds too, and needs a sweep.
+
 ## The checks that had been widened
 
 Four checks were widened after they failed. Two are strict again, since later work on the pace and on room removed their causes.

@@ -60,6 +60,14 @@ TEST(MovingAttack, HoldsUpNoSessionOfAThinMapForTwoSeconds) {
   expect_to_pass("stall", {7101179, 7102339, 7104259, 7105139});
 }
 
+TEST(RepairedCut, AcceptsWithinTwoSecondsThoughTheFirstResendIsInVain) {
+  const auto run = [] {
+    const Outcome outcome = simulate(712433, /*with_cut=*/true, {.only = {"cut_timing"}});
+    if (outcome.violation) ADD_FAILURE() << outcome.violation->message;
+  };
+  known_bug("and not 202, after 2 s", run, kRare);
+}
+
 TEST(TinySpool, DrainsOnceTheFaultsHaveEnded) {
   const Outcome outcome = simulate(768061, false, {.only = {"progress"}, .prompt_chains = true});
   if (outcome.violation) ADD_FAILURE() << outcome.violation->message;
