@@ -440,4 +440,4 @@ An independent reviewer (a model) found these by reading. It planted no faults.
 | 30672e36 | The history excuses a `400` for properties only if a later batch of that session carries some, or the mesh has had an earlier release | Stricter |
 | 8d2bf6cf | `test_send_gives_the_last_release_no_batch_whose_expiry_it_would_ignore` has lost its mark | Stricter |
 | 03d5072d | `ALinkKeepsUpThroughLossAndJitterAtTenTimesTheLoad` has lost its mark, at 8% loss. A new test marks what is left of that bug, at 3% | Stricter: the same workload and limit must now pass |
-| cda0aa76 | `NoRefusalIfAMemberWithFewerRelaysCanCarryTheSession` demands that no shard moves from 20 to 60 s, and no longer from 60 to 100 s | As strict about refusals, which it forbids for the same minute. The span moved so that one simulated minute holds both checks. It is not known whether the later span passes |
+| cda0aa76 | `NoRefusalIfAMemberWithFewerRelaysCanCarryTheSession` demands that no shard moves from 20 to 60 s, and no longer from 60 to 100 s | As strict about refusals, which it forbids for the same minute. The span moved so that one simulated minute holds both checks. Run once at 5c5d7d7a with the check of 60 to 100 s put back, it passed with and without sites, so the change hid no move |
