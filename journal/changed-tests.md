@@ -441,3 +441,7 @@ An independent reviewer (a model) found these by reading. It planted no faults.
 | 8d2bf6cf | `test_send_gives_the_last_release_no_batch_whose_expiry_it_would_ignore` has lost its mark | Stricter |
 | 03d5072d | `ALinkKeepsUpThroughLossAndJitterAtTenTimesTheLoad` has lost its mark, at 8% loss. A new test marks what is left of that bug, at 3% | Stricter: the same workload and limit must now pass |
 | cda0aa76 | `NoRefusalIfAMemberWithFewerRelaysCanCarryTheSession` demands that no shard moves from 20 to 60 s, and no longer from 60 to 100 s | As strict about refusals, which it forbids for the same minute. The span moved so that one simulated minute holds both checks. Run once at 5c5d7d7a with the check of 60 to 100 s put back, it passed with and without sites, so the change hid no move |
+
+## A polled batch that passes through a group whole
+
+A member no longer parses a polled batch, so `Reports.ABatchKeepsItsTimeOfAcceptanceBetweenMembers` reads `accepted_at` from the batch's JSON. It is stricter: the whole view must now be unchanged too.

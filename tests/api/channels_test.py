@@ -2,8 +2,9 @@
 
 import json
 import unittest
+from typing import Any
 
-from banks import Bank, TwoBanks, contents_of, drop_file, mark_done
+from banks import Bank, TwoBanks, contents_of, drop_file, mark_done, multipart
 from fixture import PATIENCE_S, eventually, parallel_paths, relaymesh
 from operator_tools import Operator
 
@@ -12,8 +13,9 @@ class ChannelsTest(TwoBanks):
     def setUp(self) -> None:
         self.files = self.folder()
 
-    def start_banks(self, channels: str = "cards pay", members: int = 0) -> None:
-        self.lab = self.start(parallel_paths(3).set_channels(channels), *(["--members", members] if members else []))
+    def start_banks(self, channels: str = "cards pay", members: int = 0, instant: str = "") -> None:
+        network = parallel_paths(3).set_channels(channels, instant)
+        self.lab = self.start(network, *(["--members", members] if members else []))
         first = ".1" if members else ""
         self.a, self.b = Bank(self.lab, "a" + first, "b"), Bank(self.lab, "b" + first, "a")
 
@@ -138,6 +140,42 @@ class ChannelsTest(TwoBanks):
         eventually(lambda: self.b.curl("GET", "/v1/inbox?channel=cards").status == 200, "it was sure of nothing new")
         self.b.command("receive", "--all", self.files / "all")
         self.assertEqual(list(contents_of(self.files / "all/a@pay").values()), [b"before in pay", b"after in pay"])
+
+    def test_every_member_polls_all_that_the_peers_own_list_says_of_a_batch(self) -> None:
+        self.start_banks("pay", members=3, instant="pay")
+
+        def pay(batch_id: str, year: int) -> int:
+            return self.a.curl("PUT", f"/v1/outbox/b/{batch_id}?channel=pay&wait={PATIENCE_S}", "--data-binary", "1",
+                               "-H", f"Batch-Expires: {year}-01-01T00:00:00Z", "-H", "Batch-Properties: uetr=1").status
+
+        def batches_at(member: int, target: str) -> Any:
+            asked, pages = Bank(self.lab, f"b.{member}", "a"), []
+
+            def is_listed() -> bool:
+                pages.append(asked.curl("GET", target).json.get("batches", []))
+                return len(pages[-1]) >= 2
+
+            eventually(is_listed, "the member listed two batches or more")
+            return pages[-1]
+
+        eventually(lambda: pay("stored", 2999) == 200, "it was stored")
+        eventually(lambda: pay("late", 2020) == 410, "it was void")
+        own = batches_at(1, "/v1/inbox/a?channel=pay")
+        self.assertEqual([(each.get("outcome"), each["properties"], each["expires_at"][:4]) for each in own],
+                         [(None, {"uetr": "1"}, "2999"), ("void", {"uetr": "1"}, "2020")])
+        for member in (1, 2, 3):
+            self.assertEqual(batches_at(member, "/v1/inbox?channel=pay"),
+                             [each | {"channel": "pay", "from": "a"} for each in own])
+
+        # As JSON these take 18 MB, which is more than one message between members holds.
+        longest = "Batch-Properties: k=" + "%01" * 4000
+        for first in (0, 250, 500):
+            body = multipart([(f"Batch-Id: {first + i}\r\n{longest}", b"1") for i in range(250)])
+            eventually(lambda: self.a.post(body).status == 200, "they were stored")
+        for member in (1, 2, 3):
+            page = batches_at(member, "/v1/inbox")
+            self.assertEqual([(each["seq"], each["properties"]) for each in page],
+                             [(seq + 1, {"k": "\x01" * 4000}) for seq in range(len(page))])
 
 
 if __name__ == "__main__":

@@ -32,7 +32,7 @@ struct ThreeMembers final : Members {
                               (member == 3 ? third_is_late_by.value_or(0s) : 0s);
     const bool has_news = member == 1 && stored_at <= wait_ends;
     InboxReport report = quiet;
-    if (has_news) report.batches.push_back({.from = "a", .info = {.seq = 1, .id = "payments"}});
+    if (has_news) report.batches.push_back(InboxReport::batch("a", {.seq = 1, .id = "payments"}));
     runtime.schedule(has_news ? std::max(stored_at, runtime.now()) : wait_ends, [request, report] {
       request.exchange->respond(io::HttpResponse::json(200, boost::json::serialize(report.view())));
     });

@@ -13,19 +13,33 @@ Kind as_received(std::string_view collection, const Kind& report) {
 }
 
 TEST(Reports, ABatchOfAPeerThatIsMovingIsListedOnce) {
-  InboxReport sum{{{"bravo", {.seq = 1, .id = "a", .sha256 = {7}, .name = "a.xml"}}}, {"bravo"}};
-  const InboxReport other{{sum.batches[0], {"bravo", {.seq = 2}}, {"delta", {.seq = 1}}}, {"bravo", "delta"}, {"echo"}};
+  InboxReport sum{{InboxReport::batch("bravo", {.seq = 1, .id = "a", .sha256 = {7}, .name = "a.xml"})}, {"bravo"}};
+  const InboxReport other{
+      {sum.batches[0], InboxReport::batch("bravo", {.seq = 2}), InboxReport::batch("delta", {.seq = 1})},
+      {"bravo", "delta"},
+      {"echo"}};
   sum.add(as_received("inbox", other));
   EXPECT_EQ(sum.view(), other.view());
 }
 
 TEST(Reports, ABatchKeepsItsTimeOfAcceptanceBetweenMembers) {
   const custody::Details details{.accepted_at = custody::SigningTime(std::chrono::milliseconds(1'799'534'892'212))};
-  const InboxReport owners{{{"bravo", {.seq = 1, .details = details}}, {"bravo", {.seq = 2}}}, {"bravo"}};
+  const InboxReport owners{
+      {InboxReport::batch("bravo", {.seq = 1, .details = details}), InboxReport::batch("bravo", {.seq = 2})},
+      {"bravo"}};
   const InboxReport received = as_received("inbox", owners);
   ASSERT_EQ(received.batches.size(), 2);
-  EXPECT_EQ(received.batches[0].info.details, details);
-  EXPECT_TRUE(received.batches[1].info.details.empty());
+  EXPECT_EQ(received.batches[0].view.at("accepted_at"), "2027-01-09T22:48:12.212Z");
+  EXPECT_FALSE(received.batches[1].view.as_object().contains("accepted_at"));
+  EXPECT_EQ(received.view(), owners.view());
+}
+
+TEST(Reports, ABatchKeepsAFieldOfALaterRelease) {
+  InboxReport owners{{InboxReport::batch("bravo", {.seq = 1})}, {"bravo"}};
+  owners.batches[0].view.as_object()["later"] = true;
+  InboxReport sum;
+  sum.add(as_received("inbox", owners));
+  EXPECT_EQ(sum.view(), owners.view());
 }
 
 TEST(Reports, WhatOnlyThePeersOwnerKnowsIsKeptWhoeverAnswersFirst) {

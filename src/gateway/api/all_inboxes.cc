@@ -11,6 +11,9 @@ namespace {
 using Code = custody::Refusal::Code;
 using Positions = std::map<ChannelId, uint64_t>;
 
+/// JSON takes up to six bytes for one of these, and a member's page must fit one message to the member that gathers it.
+constexpr size_t kPageDetailsBytes = 1024 * 1024;
+
 struct InboxQuery {
   std::string channel;
   Positions positions;
@@ -128,9 +131,15 @@ InboxFindings find_new_batches(const Gateway& gateway, const InboxQuery& query, 
       continue;
     }
     // Each inbox has its share of the page, so that a busy one hides no other.
+    const size_t shares = inboxes.size() * query.workers;
     std::vector<custody::BatchInfo>& page = *listed;
-    page.resize(std::min(page.size(), 1 + (custody::kMaxPageBatches - 1) / (inboxes.size() * query.workers)));
-    for (custody::BatchInfo& batch : page) batches.push_back({gateway.name_of(from.peer), std::move(batch), from.name});
+    page.resize(std::min(page.size(), 1 + (custody::kMaxPageBatches - 1) / shares));
+    size_t details_bytes = 0;
+    for (const custody::BatchInfo& batch : page) {
+      batches.push_back(InboxReport::batch(gateway.name_of(from.peer), batch, from.name));
+      details_bytes += batch.details.more.size();
+      if (details_bytes > kPageDetailsBytes / shares) break;
+    }
   }
   return {{std::move(batches)}, std::move(doubt), !inboxes.empty(), gateway.stores().served()};
 }

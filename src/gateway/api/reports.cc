@@ -53,26 +53,23 @@ SessionsReport::Row row(json::value view, std::initializer_list<std::string_view
 
 }  // namespace
 
+InboxReport::Batch InboxReport::batch(const std::string& from, const custody::BatchInfo& info,
+                                      const std::string& channel) {
+  json::object view = in_channel(channel, batch_view(info));
+  view["from"] = from;
+  return {from, channel, info.seq, std::move(view)};
+}
+
 InboxReport InboxReport::read(const json::value& view) {
-  const auto batch = [](const json::value& item) {
-    const auto digest = [&](std::string_view name) { return parse_chain(item.at(name).as_string(), name).value(); };
-    Batch read{field<std::string>(item, "from"),
-               {field<uint64_t>(item, "seq"), field<std::string>(item, "id"), field<uint64_t>(item, "bytes"),
-                digest("sha256"), digest("chain"), field_if_any<std::string>(item, "name")},
-               field_if_any<std::string>(item, "channel")};
-    read.info.details.accepted_at = custody::parse_signing_time(field_if_any<std::string>(item, "accepted_at"));
-    return read;
+  const auto keyed = [](const json::value& item) {
+    return Batch{field<std::string>(item, "from"), field_if_any<std::string>(item, "channel"),
+                 field<uint64_t>(item, "seq"), item};
   };
-  return {read_list(view, "batches", batch), field<Names>(view, "peers"), field_if_any<Names>(view, "unconfirmed")};
+  return {read_list(view, "batches", keyed), field<Names>(view, "peers"), field_if_any<Names>(view, "unconfirmed")};
 }
 
 json::object InboxReport::view() const {
-  const auto batch = [](const Batch& item) {
-    json::object view = in_channel(item.channel, batch_view(item.info));
-    view["from"] = item.from;
-    return view;
-  };
-  json::object view{{"batches", list_view(batches, batch)}, {"peers", list_view(peers)}};
+  json::object view{{"batches", list_view(batches, &Batch::view)}, {"peers", list_view(peers)}};
   if (!unconfirmed.empty()) view["unconfirmed"] = list_view(unconfirmed);
   return view;
 }

@@ -13,13 +13,16 @@ namespace relaymesh::gateway {
 
 /// `GET /v1/inbox`.
 struct InboxReport {
+  /// Only its key is read. The view passes through whole, with any fields that this release does not know.
   struct Batch {
     std::string from;
-    custody::BatchInfo info;
     std::string channel;
+    uint64_t seq = 0;
+    boost::json::value view;
 
-    [[nodiscard]] auto key() const { return std::tuple(from, channel, info.seq); }
+    [[nodiscard]] auto key() const { return std::tuple(from, channel, seq); }
   };
+  static Batch batch(const std::string& from, const custody::BatchInfo& info, const std::string& channel = {});
 
   std::vector<Batch> batches;
   /// The senders that it is sure about, each with its channel as a label.
