@@ -95,3 +95,35 @@ The question: was a link's collapse on a path that freezes what held stripes in 
 If the guess is wrong, each link's `link_behind` lines should say what holds it.
 
 The first run showed that delay, and not loss, cut the links' rates. The second question: does [a link that regains its rate after a pause](freezing-paths.md) bring the p99 near 1 s?
+
+Two more sets of 250 machines of the same sizes ran hostile `spread`, with large packets and one seed, in the order of the columns. *Before* is the build of the last section's "After".
+*One fix* has links that outlast a freeze, and no longer leaves relays that limp. *Both* also regains a link's rate after a pause. No batch was wrong, doubled or out of order in any run.
+
+| At 12 Gbit/s | First set: one fix | Before | Second set: both | Before | Both |
+|---|---|---|---|---|---|
+| Cores that the hypervisor took, of 640 | 55 | 52 | 105 | 117 | 74 |
+| Carried during the trace, Gbit/s | 11.4 | 11.2 | 10.8 | 10.9 | 11.6 |
+| p50, p99, s | 0.28, 11.2 | 0.26, 22.2 | 0.35, 27.5 | 0.34, 18.9 | 0.26, 11.0 |
+| Batches with no receipt in 45 s, of 130,492 | 0 | 944 | 2,630 | 1,377 | 0 |
+| Longest stall, s | 18.4 | 29.3 | 16.9 | 23.1 | 12.7 |
+| Bill, of three copies | 0.514 | 0.521 | 0.528 | 0.558 | 0.514 |
+| Thin generations, wrong refusals | 0, 0 | 10, 0 | 3, 0 | 20, 20 | 0, 0 |
+| The lab's verdict | Passed | **Failed** | **Failed** | **Failed** | Passed |
+
+At 24 Gbit/s, with one fix, the first set carried 15.0 with a p99 of 34 s, and **failed**: 22,235 of 260,251 batches had no receipt in time, 35 generations were thin, 39 refusals were wrong, and the steady bill was 1.68 times the optimum.
+
+These are the first passes of `spread` on this round's machines, and each new run had fewer thin generations and a shorter stall than the old one beside it. **The p99 is still 11 to 27 times the target,** and once it was worse than before.
+The hypervisor's share varied twofold between runs, which hides any gain of the second fix.
+
+| The last run | Measured | The limit |
+|---|---|---|
+| Half, 90% and all of the banks had their last receipt | 30.5, 32.1, 41.1 s | 30.2 s |
+| The typical batch, and the 99th percentile | 256 ms, 11.0 s | 93 and 234 ms |
+| Cores of 640: computing, sending, storing, taken by the hypervisor | 51, 34, 4, 74 | |
+| Threads that were ready, but queued for a core | 135 | |
+| What the slowest 1% waited for | The session's window 74%, the gateway's 16%, the pace 9% | |
+
+**Why the last were last.** In both runs with both fixes, the largest bank sent most of the slowest 1%: 70% and 97%. It is the one that the attacker follows, and its busiest thread ran for 52% of the last run and queued for 29%.
+Stripes also still waited 19 to 31 s in a relay's queue, and over nine in ten `link_behind` lines still blame the link's own rate control. So the guess was right only in part, and the limit met is still the product's.
+
+**What to try next.** A relay's queue has no bound in time, so a stripe that is half a minute late still holds its session's window. And [a deep cut for loss on a jittery host](freezing-paths.md) still regrows slowly.
