@@ -820,6 +820,7 @@ Each tells of its own time, and a later one may overturn it. The manual describe
 - [`receive --all` failed with many inboxes](bugs/receive-all-fails-at-a-hub.md)
 - [`receive --all` said "nothing new" though its last check had failed](bugs/receive-ignores-a-failed-last-check.md)
 - [`receive --follow` ended when its gateway restarted](bugs/follow-dies-with-gateway.md)
+- [`send --after` held only its first file, and `send --all` counted no receipt behind a void file](bugs/send-after-holds-only-the-first-file.md)
 - [`send --after` let a file pass, if a pending repeat came before it](bugs/pending-repeat-displaces-after.md)
 - [`send --all --no-wait` waited for a map, and did not say so](bugs/send-all-no-wait-waits-for-a-map.md)
 - [`send --all` at a restored gateway left out a peer, and succeeded](bugs/send-all-leaves-out-a-peer.md)

@@ -77,7 +77,6 @@ Result<std::vector<bank::Submission>> plan_submissions(const SendOptions& option
     if (!ids.insert(id).second) return fail("two files are named {}, and a name is a batch's id: rename one", id);
     next.id = id;
     next.file = file;
-    next.needs_predecessor = submissions.empty();
     submissions.push_back(next);
   }
   return submissions;
@@ -156,13 +155,13 @@ Status check_none_in_doubt(bank::Client& client, const PeerChannel& peer, std::s
 class Sender {
  public:
   Sender(bank::Client& client, const SendOptions& options)
-      : client_(client), options_(options), predecessor_(options.after) {}
+      : client_(client), options_(options), predecessor_(options.after), may_be_stopped_(!options.after.empty()) {}
 
   /// Submits some from the front, and says how many were accepted. It waits out a gateway that is catching up or full.
   Result<size_t> submit(std::span<bank::Submission> rest) {
     RM_ASSIGN(std::span<bank::Submission> group, read_ahead(rest));
     const std::string& id = group.front().id;
-    // `After` is for the first file only, and a repeat passes without it.
+    // A gateway of 0.6.0 or earlier applies `After` to the first file only, and a repeat passes without it.
     if (!options_.after.empty() && predecessor_seq_ == 0) group = group.first(1);
     const auto show = [&](uint64_t done, uint64_t total) { progress_.show_transfer(id, done, total); };
     for (const auto deadline = next_deadline();; std::this_thread::sleep_for(500ms)) {
@@ -176,8 +175,14 @@ class Sender {
         // Any other refusal, such as a fork's, is the upload's too.
         for (size_t i = 0; page && i < tried.size(); ++i) RM_TRY(bank::check_not_dropped(tried[i], *page));
       }
+      const Result<std::string> after = choose_after();
+      if (!after) {
+        RM_TRY(pause_to_ask_again(id, after.error().message, deadline));
+        continue;
+      }
+      group.front().needs_predecessor = may_be_stopped_;
       auto further = std::async([this, rest] { return read_further(rest); });
-      const bank::Submitted done = client_.submit(options_.peer, group, predecessor_, "", show);
+      const bank::Submitted done = client_.submit(options_.peer, group, *after, "", show);
       read_ = further.get();
       const size_t accepted = done.accepted.size();
       unsure_ = std::max(unsure_ - std::min(unsure_, accepted), done.unsure);
@@ -263,6 +268,21 @@ class Sender {
     return {};
   }
 
+  /// A request can name only one batch. That is the one of `--after` until it is stored, since the file before may be
+  /// a repeat that does not depend on it. Meanwhile the lookup keeps the order: if the gateway has lost the file
+  /// before, the request names that file, and is refused. Fails only while the gateway is away.
+  Result<std::string> choose_after() {
+    if (!may_be_stopped_ || predecessor_ == options_.after) return predecessor_;
+    const Result<bank::Page> page = client_.find_sent(options_.peer, std::array{options_.after, predecessor_});
+    if (!page && client_.gateway_is_away()) return tl::unexpected(page.error());
+    if (!page) return options_.after;
+    may_be_stopped_ = std::ranges::none_of(page->batches, [&](const bank::Batch& batch) {
+      return batch.id == options_.after && !batch.is_pending && batch.outcome.empty();
+    });
+    const bool is_lost = std::ranges::count(page->batches, predecessor_, &bank::Batch::id) == 0;
+    return may_be_stopped_ && !is_lost ? options_.after : predecessor_;
+  }
+
   /// A repeated file keeps its old number, so it would not hold the next one behind those before it.
   void follow(std::span<const bank::Submission> group, const std::vector<uint64_t>& numbers) {
     if (!options_.after.empty() && predecessor_seq_ == 0) {
@@ -334,6 +354,8 @@ class Sender {
   /// The id that the next new file must follow.
   std::string predecessor_;
   uint64_t predecessor_seq_ = 0;
+  /// `--after` names a batch that is not known to be stored.
+  bool may_be_stopped_;
   /// These count from the first file that is not accepted.
   size_t read_ = 0;
   size_t unsure_ = 0;

@@ -1,5 +1,7 @@
 #include "cli/send_to_many.h"
 
+#include <fmt/ranges.h>
+
 #include <atomic>
 #include <boost/json/serialize.hpp>
 #include <thread>
@@ -30,14 +32,17 @@ struct Recipient {
   /// So many of the files, from the front.
   size_t accepted = 0;
   std::vector<bank::Answer> receipts;
-  /// Of the first file with no receipt.
+  /// Of the first file with no outcome.
   uint64_t sent_bytes = 0;
   /// The number and id of the batch that the next must follow.
   std::pair<uint64_t, std::string> latest;
   std::string problem;
   bool is_refused = false;
-  /// The first file with no receipt is void or in doubt.
-  bool is_stopped = false;
+  /// For each file that is void or in doubt, its id and what the gateway says of it.
+  std::vector<std::string> stopped;
+
+  /// So many of the files, from the front, have a receipt or are stopped.
+  [[nodiscard]] size_t decided() const { return receipts.size() + stopped.size(); }
 };
 
 struct Audience {
@@ -112,9 +117,11 @@ class Circular {
           recipients_.size());
     }
     if (unfinished == 0) return {};
-    if (std::ranges::any_of(recipients_, &Recipient::is_stopped)) {
-      return fail("{} of {} peers lack some file. One that was stopped needs a new id to be sent again", unfinished,
-                  recipients_.size());
+    if (std::ranges::any_of(recipients_, [](const Recipient& one) { return !one.stopped.empty(); })) {
+      return fail(
+          "{} of {} peers lack some file. One that was stopped needs a new id to be sent again, to that peer only. Any "
+          "other file would arrive twice under a new id",
+          unfinished, recipients_.size());
     }
     return fail(
         "{} of {} peers lack some file. The gateway keeps trying those that are spooled: keep your copy, and run the "
@@ -131,17 +138,24 @@ class Circular {
   }
 
   [[nodiscard]] bool awaits_map() const { return !has_all_peers_ && !options_.no_wait; }
-  [[nodiscard]] bool is_done(const Recipient& one) const {
-    return !one.is_refused && (options_.no_wait ? one.accepted : one.receipts.size()) == files_.size();
+  [[nodiscard]] bool is_waiting(const Recipient& one) const {
+    return !one.is_refused && (options_.no_wait ? one.accepted : one.decided()) < files_.size();
   }
-  [[nodiscard]] bool is_waiting(const Recipient& one) const { return !one.is_refused && !is_done(one); }
+  [[nodiscard]] bool is_done(const Recipient& one) const {
+    return !one.is_refused && !is_waiting(one) && one.stopped.empty();
+  }
 
   [[nodiscard]] std::string explain(const Recipient& one) const {
     if (one.receipts.size() == files_.size()) return "stored";
-    if (one.is_stopped) return one.problem;
-    const std::string state =
-        one.accepted == files_.size() ? "spooled" : files_[one.accepted].id + " is not known to be spooled";
-    return one.problem.empty() ? state : state + ": " + one.problem;
+    std::vector<std::string> parts = one.stopped;
+    if (one.decided() < one.accepted)
+      parts.push_back(fmt::format("awaiting receipts from {} on", files_[one.decided()].id));
+    if (one.decided() < files_.size()) {
+      const std::string state =
+          one.accepted == files_.size() ? "spooled" : files_[one.accepted].id + " is not known to be spooled";
+      parts.push_back(one.problem.empty() ? state : state + ": " + one.problem);
+    }
+    return fmt::format("{}", fmt::join(parts, "; "));
   }
 
   void visit_all() {
@@ -162,7 +176,7 @@ class Circular {
     one.problem.clear();
     if (one.accepted < files_.size()) check_none_dropped(client, one);
     while (one.accepted < files_.size() && one.problem.empty()) submit(client, one);
-    while (one.receipts.size() < one.accepted && take_receipts(client, one)) {
+    while (one.decided() < one.accepted && take_receipts(client, one)) {
     }
   }
 
@@ -229,9 +243,9 @@ class Circular {
     return attempt(false);
   }
 
-  /// Returns whether there were any.
+  /// Returns whether it learned any file's outcome.
   bool take_receipts(bank::Client& client, Recipient& one) const {
-    const std::span pending = std::span(files_).first(one.accepted).subspan(one.receipts.size());
+    const std::span pending = std::span(files_).first(one.accepted).subspan(one.decided());
     const auto note = [&](const std::string& problem) {
       if (one.problem.empty()) one.problem = problem;
       return false;
@@ -240,7 +254,10 @@ class Circular {
     if (!answers) return note(answers.error().message);
     const bank::Answer& first = answers->front();
     one.sent_bytes = bank::count_at(first.body, "/sent_bytes");
-    one.is_stopped = first.is_stopped();
+    if (first.is_stopped()) {
+      one.stopped.push_back(fmt::format("{}: {}", pending.front().id, bank::text_at(first.body, "/message")));
+      return true;
+    }
     if (first.status == 202) return note(bank::text_at(first.body, "/problem"));
     if (first.code() == "unknown_batch") {
       // The gateway has lost its disk, or a fork was resolved.
@@ -254,7 +271,7 @@ class Circular {
     if (!in_doubt) return note(in_doubt.error().message);
     const auto doubted = in_doubt->value_or(std::map<std::string, bool>());
     for (const bank::Answer& receipt : *answers) {
-      const std::string& id = files_[one.receipts.size()].id;
+      const std::string& id = files_[one.decided()].id;
       one.is_refused |= doubted.contains(id);
       if (doubted.contains(id))
         return note(fmt::format("{} is in doubt after a fork: see `relaymesh fork list {}`", id, one.to.arguments()));
@@ -270,11 +287,11 @@ class Circular {
     uint64_t all_bytes = 0;
     std::string problem;
     for (const Recipient& one : recipients_) {
-      steps += one.accepted + one.receipts.size();
+      steps += one.accepted + one.decided();
       sent_bytes += one.sent_bytes;
       for (size_t place = 0; place < files_.size(); ++place) {
         all_bytes += files_[place].content.stamp.bytes;
-        if (place < one.receipts.size()) sent_bytes += files_[place].content.stamp.bytes;
+        if (place < one.decided()) sent_bytes += files_[place].content.stamp.bytes;
       }
       if (problem.empty() && !one.problem.empty()) problem = fmt::format(". {}: {}", one.to.label(), one.problem);
     }

@@ -73,7 +73,10 @@ Status withdraw(const WithdrawOptions& options) {
         options.id, options.peer.peer);
   }
   if (answer.status == 405) return fail("this gateway is too old to withdraw a batch");
-  if (!answer.succeeded()) return fail("{} is not void: {}", options.id, answer.refusal().value().message);
+  if (!answer.succeeded()) {
+    return fail("{} is not {}: {}", options.id, answer.code() == "too_late" ? "void" : "known to be void",
+                answer.refusal().value().message);
+  }
   if (!options.json) {
     fmt::print("{}: void. {} has not had batch {}, accepted at {}, and never will\n", options.id, options.peer.label(),
                bank::count_at(answer.body, "/seq"), bank::text_at(answer.body, "/proof/accepted_at"));

@@ -54,6 +54,19 @@ class MembersTest(MeshTest):
         self.assertEqual(asked.curl("POST", "/v1/folders", "-d", json.dumps(report)).status, 204)
         self.assertIn("EOD.csv waits", asked.command("trace", "b", "EOD.csv"))
 
+    def test_trace_warns_of_leftovers_when_it_finds_no_batch(self) -> None:
+        asked, keeper, _ = self.a
+        self.owner_and_others(self.a)
+        keeper.kill()
+        (keeper.data_dir / "leftovers/one.kept").mkdir(parents=True)
+        keeper.start()
+
+        def warns() -> bool:
+            answer = asked.curl("GET", "/v1/trace/b/lost")
+            return answer.status == 404 and "member 2 has batches from before a takeover" in answer.json["message"]
+
+        eventually(warns, "trace named the member")
+
     def test_the_commands_go_straight_to_the_owner_until_it_falls_silent(self) -> None:
         owner, (first, third) = self.owner_and_others(self.a)
         first.environment["RELAYMESH_GATEWAY"] = ",".join(member.api for member in (first, third, owner))

@@ -2,13 +2,14 @@
 
 import json
 import shutil
+import subprocess
 import sys
 import unittest
 from datetime import UTC, datetime, timedelta
 
 import contract
 from banks import Bank, Transfer, TwoBanks, contents_of, drop_file, multipart
-from fixture import PATIENCE_S, eventually, parallel_paths
+from fixture import PATIENCE_S, PROGRAM, eventually, parallel_paths
 
 PAST = "Batch-Expires: 2020-01-01T01:00:00+01:00"
 
@@ -31,6 +32,12 @@ class StoppingTest(TwoBanks):
         (self.files / what).write_text(text)
         return self.a.command(what, "verify", self.files / what, "--map", self.lab.dir / "map", *map(str, options),
                               "--operator-key", self.lab.dir / "operator.pub", status=status)
+
+    def send_files(self, *names: str, to: str = "b", options: str = "") -> subprocess.CompletedProcess[str]:
+        for name in names:
+            (self.files / name).write_text(name)
+        return subprocess.run([PROGRAM, "send", to, *names, "--channel", "pay", *options.split()], cwd=self.files,
+                              env=self.a.environment, capture_output=True, text=True, timeout=PATIENCE_S)
 
     def stop_receiver(self) -> None:
         """Returns once the sender knows, so that no later batch leaves."""
@@ -103,6 +110,43 @@ class StoppingTest(TwoBanks):
         self.assertEqual(self.ask("DELETE", "unknown").outcome, "404 unknown_batch")
         self.b.command("receive", "a", self.files / "in", "--channel", "pay")
         self.assertEqual(list(contents_of(self.files / "in").values()), [b"first", b"in-flight", b"right"])
+
+    def test_every_file_of_send_after_is_stopped_with_that_batch_and_with_no_other(self) -> None:
+        self.stop_receiver()
+        self.assertEqual(self.pay("cover", PAST, wait=0).status, 202)
+        for batch_id in ("sound", "free"):
+            self.assertEqual(self.pay(batch_id, wait=0).status, 202)
+        for after, names in (("cover", "f1 f2 f3"), ("cover", "free f4"), ("sound", "g1 g2 g3")):
+            sent = self.send_files(*names.split(), options=f"--after {after} --no-wait")
+            self.assertEqual(sent.returncode, 0, sent)
+        self.assertEqual(self.ask("DELETE", "g1", 0).status, 202)
+        self.b.start()
+        self.assertEqual([self.ask("GET", each).status for each in ("f1", "f2", "f3", "f4", "g1", "g2", "g3")],
+                         5 * [410] + 2 * [200])
+        for repeat in ("first", "f1", "free"):
+            self.assertIn("predecessor_stopped", self.send_files(repeat, "h1", "h2", options="--after cover").stderr)
+        self.assertIn("1 of 3 files were stopped", self.send_files("g1", "g2", "g4", options="--after sound").stderr)
+        self.b.command("receive", "a", self.files / "in", "--channel", "pay")
+        self.assertEqual(b" ".join(contents_of(self.files / "in").values()), b"first in-flight sound free g2 g3 g4")
+
+    def test_send_to_all_counts_the_receipts_behind_a_void_file_and_names_those_that_have_none(self) -> None:
+        for batch_id in ("s1", "s3"):
+            self.assertEqual(self.pay(batch_id, PAST).outcome, "410 void")
+        for _ in range(2):
+            sent = self.send_files("s1", "s2", "s3", "s4", "s5", to="--all")
+            self.assertRegex(sent.stdout, r"b@pay +3 of 5 +6 +s1: batch 2 is void.*; s3: batch 3 is void")
+            self.assertEqual(sent.returncode, 1)
+        sent = self.send_files("s1", "s2", "s3", "s4", to="--all", options="--json")
+        self.assertEqual([json.loads(line)["id"] for line in sent.stdout.splitlines()], ["s2", "s4"])
+        self.assertRegex(sent.stderr, "s1: .*; s3: ")
+        self.b.kill()
+        sent = self.send_files("s1", "s6", "s7", to="--all", options="--no-wait")
+        self.assertRegex(sent.stdout, "s1: batch 2 is void.*; awaiting receipts from s6 on; spooled")
+        self.assertEqual(sent.returncode, 1)
+
+    def test_withdraw_says_that_a_batch_is_not_void_only_if_it_is_stored(self) -> None:
+        for batch_id, answer in (("first", "first is not void"), ("other", "other is not known to be void")):
+            self.assertIn(answer, self.a.command("withdraw", "b", batch_id, "--channel", "pay", status=1))
 
     def test_the_command_takes_no_earlier_batch_for_a_later_file_of_its_name(self) -> None:
         self.assertEqual(self.pay("EOD.csv", PAST).outcome, "410 void")

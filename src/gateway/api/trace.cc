@@ -113,6 +113,8 @@ void refuse_trace(const Trace& trace, const std::vector<const TraceFindings::Bat
   std::string remarks;
   if (!others.empty()) remarks = ". Another of that name is " + others.front()->summary;
   for (const std::string& remark : remarks_on(trace, {})) remarks += ". Also, " + remark;
+  // A member's leftovers are not searched.
+  for (const std::string& problem : call.gateway().ties().group_problems()) remarks += ". Also, " + problem;
   std::vector<Session> sessions;
   for (const TraceFindings& side : trace.sides) {
     if (!trace.covers(side)) continue;
