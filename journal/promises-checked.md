@@ -288,3 +288,58 @@ No batch was lost, doubled or misordered, and its checkers caught a planted faul
 | L14 | lab: What a run checks | Held | The last build |
 | L15 | lab: The lab | Held | The last build |
 | L16 | lab: Soaks | Not judged | |
+
+## A later check, of 87fe5691
+
+A model that wrote none of the product checked [the promises](../docs/promises.md) on real processes of 87fe5691. Stores were in memory, and the machine was running a full CI, with a load of 40 to 280 on 32 cores.
+Here **held** means only that it held in these runs. No gateway lost, changed, doubled or misordered a batch, but `receive` handed files over twice after some restores.
+
+| Method | Runs | Failed | Covered |
+|---|---|---|---|
+| The history checker, seeds 9101 to 9112 | 12 | 1 | 430,655 requests, 59,449 batches and 413 faults on gateways. Lone gateways, workers, groups, founding, sites, takeovers, instant channels and power cuts. Upgrades of a lone gateway and a group, from both 0.4.1 and 0.6.0 |
+| A separate client and judge | 9 | 0, and one [wrongly](#the-runs-that-failed) | 165,056 requests and 48,929 batches. Kills, pauses, cuts, wipes, restores, bad relays, flapping links and members with different relays. In each record the judge caught five planted faults. It checks no signature |
+| `lab run`, with 0.1% loss | 12 | 1 | 12,256 batches. Twice all 16 attacks on the thinnest cut, twice a lasting attack, six times a broken cut, once a flapping link, and `small-hostile` |
+| `receive` after restores and moves | 3 | 2 | 532 files through 12 restores or moves, in seven channels with collectors picked at random. Then one short case that repeats the failure |
+| `leftovers send` after a takeover | 3 | 0, and one wrongly | Two members ran it at once, with early kills and repeats. All 265 batches that should arrive did so once and in order, with their properties. None of the 47 that had to be stopped was stored |
+
+### Verdicts
+
+| Promise | Verdict | Evidence |
+|---|---|---|
+| Exact bytes. Order. `After`. No gaps or duplicates. An id names one batch. A refused request changes nothing | Held | Both judges |
+| A receipt stands. Saved is never lost. An old or empty disk catches up first. No error without a cause | Held | Both judges |
+| A receipt dates its batch. Properties are signed. Pending is not forgotten. A collection stands. A clone is fenced. An ended session repeats nothing. An accepted batch stays in sight | Held | The history checker |
+| A batch has one outcome | Held | The history checker, with 708 void batches and 74 in doubt |
+| Only a cause stops a batch | Held, but **unsettled** in one run | Seed 9110, below |
+| One collector at a time | Held in the history checker. **Broken** after a restore, in a case that it excludes | 7 files came twice, below |
+| A file in doubt waits | Held after restores and moves, but for those 7 | 62 files were in doubt and were settled. No collector was killed, and no hot folder ran |
+| In a group: `202` is safe too. Any member answers as the bank. A site can be lost. It mends itself | Held | The history checker. The separate judge also checked receipts and reads in groups of three |
+| A takeover loses nothing that a survivor or a peer holds | Held | Two histories, and the runs of `leftovers send` |
+| Receipts resume within 2 s | Held | 58 timings, of at most 1.16 s. The separate client saw one gap of 2.5 s, but it waits on paused members, which is excluded |
+| A planned change is no stop | Held | 51 changes, with pauses of at most 1.23 s |
+| Every accepted batch is delivered in the end | Held, though one run **failed** on it | Seed 9110, below |
+| If the cut condition fails, the sender is told, and nothing is sent | Held | Six runs with two of a bank's three uplinks dead for 18 s. The lab could not judge 11 refusals |
+| No such refusal while the condition holds | Held, but for a group's search for a member | See the members with different relays, below |
+| Every cut keeps its surplus | Held | 5,317 sampled generations. Those that met more than z faults were not judged |
+| No honest relay is named | **Broken** in one run of 12 | Below |
+| The bill stays within 15% of the optimum | Held | 1.02 to 1.04 in bytes and dollars, in 11 runs between faults and two under a lasting attack. `small-hostile` had no steady state to judge |
+| Other members' sessions go on. A refill is free. `trace` hides nothing. A bank is trusted only for its own sessions. Compressed sizes. Relays cannot read batches. The ledger and invoices. Maps and plans. The brief's 600 relays and 6 Gbit/s | Not judged | |
+
+### What had changed last
+
+| Case | Result |
+|---|---|
+| One relay's links are each cut and healed about four times a second | No refusal, and no gap of 1 s between receipts. The same with all three relays flapping, at half the rate of receipts |
+| Two members reach three relays of one carrier, and the third reaches two of different carriers | In all six layouts the third took the shard, and receipts resumed within 4.7 s. There was no `422`. In one, batches got `503 checking_routes` for about 4 s |
+| `send --after` and `send --all` beside a void batch, and a group's `GET /v1/inbox` with void batches and properties | Not judged. This build was known to be wrong there, and the fixes came later, in c441a704 and daa7083b |
+| 7297e5c2, on collectors after a move or a restore | Not judged, since it also came later |
+
+### The runs that failed
+
+| Run | What happened | Our reading |
+|---|---|---|
+| Collectors after restores: one of two random runs, and the short case | Collector A runs, and then B. The receiver is backed up, and another batch arrives. B hands it over while the sender is down. The receiver is restored into a new folder, and the sender returns. A then hands that batch over again, and exits with 0. A new collector has it in doubt | This is the second case of the [known issue](../docs/known-issues.md#a-collectors-lease-is-lost-while-the-sender-is-away). It needs no `take-over`, and happens though the backup names B as the last collector. A's doubt covers only the batches in the backup |
+| `lab run` on `examples/ocean`, with `alder-london` and `birch-london` dead from 4 s to 22 s | `oak-bude` had no fault, and was named 146 ms after they restarted. Five more seeds passed, at half the load or less | The cause is not known. More than z relays were down, and they are two of its four neighbours |
+| `check.py lab --seed 9110 --members 4 --sites 2 --witness --takeovers --mixed --channels pay --instant pay` | `delivered_in_the_end` named 331 batches that were not collected within 120 s | All 3,800 of that channel had been read. The checker's collector reads them again one by one, at about 20 a second under this load, and had reached 3,469 |
+| The same run | `true_expiry` named one batch, whose `stored_at` is 5.5 s after its expiry | It was accepted 3 s before its expiry, while one receiving member had a slow disk and another was cut off. The promise excludes the sync that follows the receiver's decision. That fits, but nothing shows when the receiver decided |
+| Two runs, through faults in the tester's scripts | One of `leftovers send` stopped at a list request with a parameter that does not exist. One with different relays looked for a line that its log lacked, though its judge found nothing | Both scripts were corrected. An earlier run with different relays had passed with rules that cut no link, so it is not among the six layouts |
