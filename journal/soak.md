@@ -176,3 +176,9 @@ An hour of `wan` at `6218591`, with the lab's default packets and a load of 100 
 3.6% in the coordinator, and 4.8% in gateways, which is close to the limit.
 
 An hour at `ee0055a` **passed** too, with 146,492 batches. Relays grew by 0.8% and gateways by 2.9%, and the coordinator shrank. Its first half had a load of 100 to 230 from other work.
+
+## An hour with workers and compression
+
+An hour of `wan` at `40a2a483`, with `--workers 4 --payload xml` and a load of 100 to 300 from other work, **passed**. It had 241,217 batches and 5,394 fault events, and the markup shrank 3.71 times.
+Relays' memory fell by 0.4%, and the coordinator's grew by 1.4%. The gateways' memory grew by 4.7% and their disks by 4.8%, which is close to the limit of 5%. Descriptors were level.
+Other work filled the disk in its seventh minute. The gateways refused batches for two minutes, and lost none.
