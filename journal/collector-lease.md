@@ -184,3 +184,24 @@ The presumption now goes to the holder once its turn runs.
 
 The second row needs a sender that keeps turns. So if it has never stored one, as with 0.5.0, the presumption stays with the collector before, and the holder has a doubt that may be false.
 If the staff let the other take over without the sender, and the sender never heard of it, that is the double which is left above. The wrong presumption had covered some of those histories by accident.
+
+### Batches that the copy lacks
+
+The presumption first reached only as far as the copy's own batches. A tester (a model) had the last collector take a later batch while the sender was away, and then restored the backup.
+The sender gave that batch back, and a former collector showed it again. Only `lost_through` covered the refill, and a cursor that has held the lease ignores that.
+
+| Option | Verdict |
+|---|---|
+| Every collector heeds `lost_through` | It would stop a bank's only collector after each restore. Not built |
+| Raise the presumption when the sender is heard | A lease that was granted before then would not learn of it. And `handed.by` misses a last collector that took back its whole claim. Not built |
+| **When a copy first hears the sender, it treats its own last turn as a lost one** | Built, with `restore_turn`. Only that turn's collector can have run without the sender. It is presumed to have had every batch that was ever offered, and any open lease ends |
+
+So after a move the holder takes its lease again. `files take-over` lifts the hold but not this step, so the record has three states where it had a flag.
+
+| Still doubled | Why |
+|---|---|
+| A restore that looks like a restart, in this history too | The gateway does not know that it is a copy |
+| The staff let the wrong collector take over on a copy | Its turn becomes the last, so the presumption goes to it |
+| Neither the backup nor the sender has the last collector's turn, and a collector that has run before starts | As above. That includes an inbox with no turn since 0.5.0 |
+
+These three follow from the code. Only a snapshot's own last collector has a marked test.

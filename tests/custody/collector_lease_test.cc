@@ -275,6 +275,14 @@ class CopiedStore : public CollectorLeases {
     beta.options.folder_identity = "copy";
     restart(beta, image);
   }
+  /// The backup lacks batch 5, and the sender misses that run.
+  void restore_after_a_later_batch_is_handed_over_by(const std::string& collector) {
+    const auto backup = back_up();
+    put_all({"e"});
+    kill(alpha);
+    hand_over(collector, 5);
+    restore_while_the_sender_is_away(backup);
+  }
   void let_the_sender_return() {
     ASSERT_TRUE(start(alpha));
     connect();
@@ -371,6 +379,49 @@ TEST_F(CopiedStore, TellsAHolderThatHadClaimedNothingOfARunThatTheSenderMissed) 
   restore_while_the_sender_is_away(backup);
   let_the_sender_return();
   EXPECT_EQ(take("standby").others.through, 4);
+}
+
+TEST_F(CopiedStore, TellsAFormerCollectorOfBatchesThatTheSenderGivesBack) {
+  hand_over("former", 1);
+  const custody::Reach told = hand_over("last", 4);
+  restore_after_a_later_batch_is_handed_over_by("last");
+  let_the_sender_return();
+  restart(beta);
+  connect();
+  EXPECT_EQ(hand_over("former", 0).through, 5);
+  EXPECT_EQ(hand_over("last", 5), told);
+}
+
+TEST_F(CopiedStore, EndsALeaseThatWasGrantedBeforeTheSenderGaveBatchesBack) {
+  hand_over("former", 1);
+  hand_over("last", 4);
+  hand_over("former", 0);
+  restore_after_a_later_batch_is_handed_over_by("last");
+  const LeaseId early{take("former").number, "former"};
+  let_the_sender_return();
+  EXPECT_FALSE(claim(early, 5));
+  EXPECT_EQ(take("former").others.through, 5);
+}
+
+TEST_F(CopiedStore, TellsAFormerCollectorOfALastOneThatHadTakenBackItsClaim) {
+  hand_over("former", 4);
+  const LeaseId last{take("last").number, "last"};
+  ASSERT_TRUE(claim(last, 4));
+  ASSERT_TRUE(release(last, 0));
+  restore_after_a_later_batch_is_handed_over_by("last");
+  let_the_sender_return();
+  EXPECT_EQ(take("former").others.through, 5);
+}
+
+TEST_F(CopiedStore, TellsAFormerCollectorOfBatchesThatComeBackAfterTheStaffLetTheLastGoOn) {
+  hand_over("former", 1);
+  hand_over("last", 3);
+  restore_after_a_later_batch_is_handed_over_by("last");
+  lease().waive_sender();
+  hand_over("last", 4);
+  restart(beta);
+  let_the_sender_return();
+  EXPECT_EQ(take("former").others.through, 5);
 }
 
 TEST_F(CopiedStore, IsNotPresumedAfterAPlainRestart) {

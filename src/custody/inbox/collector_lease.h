@@ -104,7 +104,8 @@ class CollectorLease {
   /// A store in another folder than before may be a backup, which lacks leases that the sender never heard of.
   void follow_folder();
   void follow_senders_turn();
-  /// The sender has a turn that this disk has lost. Its collector may have had the batches through this one.
+  /// This disk has lost that turn, or may have lost its collector's later runs. That collector may have had the
+  /// batches through this one.
   void restore_turn(LeaseRecord& lease, const CollectorTurn& turn, uint64_t through) const;
   [[nodiscard]] tl::unexpected<Refusal> refuse_without_sender() const;
 

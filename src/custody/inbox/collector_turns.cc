@@ -10,6 +10,11 @@ namespace {
 /// For the sender to store a turn that may go on without that.
 constexpr Duration kTurnPatience = 2s;
 
+/// The last batch that a collector can have had before this start.
+uint64_t last_before_start(const Position& position, uint64_t durable_at_start) {
+  return std::max(position.forked ? 0 : position.furthest().seq, durable_at_start);
+}
+
 }  // namespace
 
 bool CollectorLease::needs_sender(const std::string& collector) const {
@@ -18,11 +23,11 @@ bool CollectorLease::needs_sender(const std::string& collector) const {
   const bool keeps_turns = position ? position->turn.has_value() : lease.kept_turn > 0;
   const bool is_change = lease.turn.number > 0 && lease.turn.alias != alias_of(collector);
   const bool lacks_turn = keeps_turns && (is_change || lease.kept_turn < lease.awaited_turn);
-  return (lacks_turn || lease.is_unconfirmed) && !receiver_.is_stopped();
+  return (lacks_turn || lease.copy == CopyState::kHeld) && !receiver_.is_stopped();
 }
 
 tl::unexpected<Refusal> CollectorLease::refuse_without_sender() const {
-  if (book_.lease().is_unconfirmed) {
+  if (book_.lease().copy == CopyState::kHeld) {
     return refuse(Refusal::Code::kCatchingUp,
                   "this store was restored or copied, and {} does not answer to say which collector ran last. Wait for "
                   "it, or if this is that collector, run `relaymesh files take-over {}`",
@@ -64,7 +69,7 @@ void CollectorLease::store_claim(LeaseRecord lease, Reply<void> reply) {
     lease.turn = {std::min(lease.turn.number + 1, kMaxSeq), alias_of(lease.collector),
                   lease.handed.by_others_than(lease.collector)};
   }
-  lease.is_unconfirmed = false;
+  if (lease.copy == CopyState::kHeld) lease.copy = CopyState::kWaived;
   lease.awaited_turn = is_needed ? lease.turn.number : 0;
   const Instant deadline = context_.runtime.now() + (is_needed ? kConfirmationPatience : kTurnPatience);
   book_.set_lease(std::move(lease));
@@ -87,10 +92,10 @@ void CollectorLease::follow_folder() {
   const std::string& identity = context_.options.folder_identity;
   const bool is_heard = receiver_.position().has_value();
   const bool has_moved = !identity.empty() && book_.lease().folder_identity != identity;
-  if (!(has_moved || (is_heard && book_.lease().is_unconfirmed)) || !check_writable()) return;
+  if (!(has_moved || (is_heard && book_.lease().copy != CopyState::kSettled)) || !check_writable()) return;
   LeaseRecord lease = book_.lease();
   if (has_moved && !std::exchange(lease.folder_identity, identity).empty()) {
-    lease.is_unconfirmed = true;
+    lease.copy = CopyState::kHeld;
     // The last collector, or an inbox's first, may have run while the sender was away.
     lease.lost_through = std::max(lease.lost_through, durable_at_start_);
     if (HandedOver& handed = lease.handed; lease.turn_runs && lease.kept_turn > 0) {
@@ -101,7 +106,12 @@ void CollectorLease::follow_folder() {
       handed.stamp = new_stamp();
     }
   }
-  if (is_heard) lease.is_unconfirmed = false;
+  book_.set_lease(lease);
+  if (!is_heard || std::exchange(lease.copy, CopyState::kSettled) == CopyState::kSettled) return;
+  // That run may also have had batches that the copy lacks, and only the sender knows how many there were.
+  const uint64_t through = last_before_start(*receiver_.position(), durable_at_start_);
+  lease.lost_through = std::max(lease.lost_through, through);
+  if (lease.turn.number > 0) restore_turn(lease, book_.lease().turn, through);
   book_.set_lease(std::move(lease));
 }
 
@@ -113,8 +123,10 @@ void CollectorLease::follow_senders_turn() {
   if (kept.number > book_.lease().kept_turn) {
     LeaseRecord lease = book_.lease();
     // A collector hands over in order, so its later turn covers an earlier one.
-    if (kept.number > lease.turn.number || kept.alias != lease.turn.alias || kept.others != lease.turn.others)
-      restore_turn(lease, kept, std::max(position->forked ? 0 : position->furthest().seq, durable_at_start_));
+    if (kept.number > lease.turn.number || kept.alias != lease.turn.alias || kept.others != lease.turn.others) {
+      restore_turn(lease, kept, last_before_start(*position, durable_at_start_));
+      lease.awaited_turn = 0;
+    }
     lease.kept_turn = kept.number;
     is_waived_ = false;
     book_.set_lease(std::move(lease));
@@ -144,7 +156,6 @@ void CollectorLease::restore_turn(LeaseRecord& lease, const CollectorTurn& turn,
   lease.claimed = {};
   lease.turn = turn;
   lease.turn_runs = false;
-  lease.awaited_turn = 0;
 }
 
 }  // namespace relaymesh::custody

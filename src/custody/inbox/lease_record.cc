@@ -43,7 +43,7 @@ void LeaseRecord::write(Writer& out) const {
   if (turn.number == 0 && folder_identity.empty()) return;
   turn.write(out);
   out.varint(turn_runs ? 1 : 0).varint(kept_turn).varint(awaited_turn);
-  if (!folder_identity.empty()) out.text(folder_identity).varint(is_unconfirmed ? 1 : 0);
+  if (!folder_identity.empty()) out.text(folder_identity).varint(static_cast<uint64_t>(copy));
 }
 
 LeaseRecord LeaseRecord::read(Reader& in) {
@@ -67,7 +67,7 @@ LeaseRecord LeaseRecord::read(Reader& in) {
   lease.awaited_turn = in.varint();
   if (in.remaining() == 0) return lease;
   lease.folder_identity = in.text(in.remaining());
-  lease.is_unconfirmed = in.varint(1) == 1;
+  lease.copy = static_cast<CopyState>(in.varint(static_cast<uint64_t>(CopyState::kWaived)));
   return lease;
 }
 

@@ -58,6 +58,16 @@ struct HandedOver {
   void add(const std::string& collector, Reach claim, uint64_t presumed_through, uint64_t new_stamp);
 };
 
+/// Whether a store that was copied has yet to hear the sender.
+enum class CopyState {
+  /// It has heard the sender, or is no copy.
+  kSettled,
+  /// No collector may claim.
+  kHeld,
+  /// The staff have let a collector go on.
+  kWaived,
+};
+
 /// What an inbox stores of its collectors.
 struct LeaseRecord {
   /// Of the latest lease. Zero if there has been none.
@@ -82,8 +92,7 @@ struct LeaseRecord {
 
   /// As in `Options`, when the sender was last heard or a lease asked for.
   std::string folder_identity;
-  /// The store was copied, and neither the sender nor the staff have let a collector go on since.
-  bool is_unconfirmed = false;
+  CopyState copy = CopyState::kSettled;
 
   bool operator==(const LeaseRecord&) const = default;
 
