@@ -1,4 +1,4 @@
-# Running every check in about 15 minutes
+# Running every check quickly
 
 ## The problem
 
@@ -29,3 +29,8 @@ Three whole runs shared the machine with other builds and tests, and had that re
 
 About 80 file-local names collided and were renamed, and the tests that share names such as `kSender` got a namespace each. A unit takes 10 to 40 s to compile again after a small edit, so `-DRELAYMESH_UNITS=OFF` stays.
 A file that a planted bug replaces must be an object of its own, or its callers in the same unit would inline the true code.
+
+## Why it no longer takes 15 minutes
+
+With the features of 0.7.0 the checks took 17 to 19 minutes, and once two labs under the sanitizers were starved until their groups failed. A lower priority does not protect them from the compilers and clang-tidy.
+So the tests that keep real time now start only after all that fills every core. That took 27 minutes beside other work, with no check dropped. clang-tidy is 9,000 of about 25,000 CPU-s, and is the next thing to cut.

@@ -1,6 +1,6 @@
 # How much the source grew after 0.4.1
 
-The aim was for `src/` to grow by at most 10,000 lines from 0.4.1 (8927c37). **That was missed:** it went from 105,965 to 125,306, which is 19,341 more.
+The aim was for `src/` to grow by at most 10,000 lines from 0.4.1 (8927c37). **That was missed:** it went from 105,965 to 125,732, which is 19,767 more.
 
 ## By folder
 
@@ -8,17 +8,17 @@ From `git diff --numstat --no-renames 8927c37 HEAD -- src`, on the day that this
 
 | Folder | Added | Deleted | Net |
 |---|--:|--:|--:|
-| `custody` | 6,321 | 1,358 | +4,963 |
-| `gateway` | 3,935 | 1,194 | +2,741 |
-| `protocol` | 3,447 | 1,340 | +2,107 |
-| `bank` | 2,054 | 347 | +1,707 |
-| `coordinator` | 1,676 | 158 | +1,518 |
+| `custody` | 6,394 | 1,358 | +5,036 |
+| `gateway` | 4,003 | 1,205 | +2,798 |
+| `protocol` | 3,311 | 1,335 | +1,976 |
+| `bank` | 2,077 | 376 | +1,701 |
+| `coordinator` | 1,833 | 158 | +1,675 |
 | `store` | 1,580 | 161 | +1,419 |
 | `admin` | 1,874 | 725 | +1,149 |
-| `cli` | 1,284 | 275 | +1,009 |
+| `cli` | 1,358 | 294 | +1,064 |
 | `planner` | 1,021 | 181 | +840 |
-| The other 11 | 3,347 | 1,459 | +1,888 |
-| All | 26,539 | 7,198 | +19,341 |
+| The other 12 | 3,660 | 1,551 | +2,109 |
+| All | 27,111 | 7,344 | +19,767 |
 
 ## What each redesign deleted
 

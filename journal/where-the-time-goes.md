@@ -1,57 +1,62 @@
 # Where the main job's time goes
 
 The hostile close at full size: 40 banks, 600 relays and 6 Gbit/s for 30 s, with 1,500-byte packets and 0.1% loss. All 640 processes ran on one machine of 32 AMD EPYC cores, since [no test network could carry its largest bank](many-machines.md#the-test-network).
-A "machine" below is a bank's gateway. Every figure is from the lab's `time_spent`, for 0.7.0 on seeds 12402 to 12404: the median, and the worst in brackets.
+A "machine" below is a bank's gateway. Every figure is from the lab's `time_spent`, for 0.7.0 at 8e5b86b7, on seeds 13501 to 13505: the median, and the worst in brackets.
 
 | | Measured | The limit | How the limit is counted |
 |---|---|---|---|
-| The last receipt | 30.76 (31.14) s | 30.23 s | The last due time, and that batch's least wait |
-| Half, 90% and all of the banks had sent their last symbols | 30.06, 30.22, 30.84 (31.11) s | 30.0 s | |
-| Half, 90% and all had their last receipt | 30.17, 30.39, 30.76 (31.14) s | | So the long tail is 0.4 (0.8) s |
-| The typical batch | 127 (130) ms | 72 ms | The quickest route's round trip, and the session's bytes in order at the narrower bank's rate |
-| The 99th percentile | 870 (1,156) ms | 230 ms | The same. A loss that z does not cover needs a second round trip, so about 460 ms |
-| The slowest 1%, on average | 1,378 (2,075) ms | 132 ms | |
-| Processor time | 32.3 (32.7) CPU-s a GB | About 9 | [3.4 for gateways, and 0.8 for each of about 7 relays' hops](full-machine.md) |
-| The bill | 0.505 (0.505) of three copies | 0.472 | [The optimum, and packets' headers](bill-by-fault.md) |
+| The last receipt | 30.66 (31.76) s | 30.22 s | The last due time, and that batch's least wait |
+| Half, 90% and all of the banks had sent their last symbols | 30.05, 30.17, 30.38 (31.78) s | 30.0 s | |
+| Half, 90% and all had their last receipt | 30.17, 30.33, 30.66 (31.76) s | | So the long tail is 0.3 (1.4) s |
+| The typical batch | 136 (157) ms | 74 ms | The quickest route's round trip, and the session's bytes in order at the narrower bank's rate |
+| The 99th percentile | 1,091 (2,347) ms | 230 ms | The same. A loss that z does not cover needs a second round trip, so about 460 ms |
+| The slowest 1%, on average | 1,552 (3,247) ms | 106 ms | |
+| Processor time | 33.9 (34.9) CPU-s a GB | About 9 | [3.4 for gateways, and 0.8 for each of about 7 relays' hops](full-machine.md) |
+| The bill | 0.500 (0.508) of three copies | 0.472 | [The optimum, and packets' headers](bill-by-fault.md) |
 
 | During the trace, in cores of 32 | Computing | Sending, in the kernel | Storing, in memory | Ready, but queued for a core |
 |---|---|---|---|---|
-| 600 relays | 8.0 | 4.9 | 0 | 40 |
-| 40 gateways | 7.3 | 2.1 | 1.2 | 7 |
-| The busiest relay's thread | 21% in all | | | 34% |
-| The largest bank's busiest thread | 59% in all | | | 21% |
+| 600 relays | 8.2 | 5.1 | 0 | 47 |
+| 40 gateways | 7.5 | 2.2 | 1.3 | 9 |
+| The busiest relay's thread | 21% in all | | | 40% |
+| The largest bank's busiest thread | 57% in all | | | 25% |
 
-The kernel's own count had the machine 67% busy, and its sampling misses some short runs. Otherwise a node waits for a packet or a timer.
+The kernel's own count had the machine 73% busy, and its sampling misses some short runs. Otherwise a node waits for a packet or a timer.
 
 | What a batch waited for | All batches | The slowest 1% |
 |---|---|---|
-| The way there and back (`in_flight`) | 70% | 50% |
-| Its upload, its receipt, or the lab's next look, which is up to 100 ms away | 19% | 1% |
-| The session's window | 2% | 21% |
-| Its pace | 5% | 8% |
-| The receiver's credit | 2% | 6% |
-| The lease on its routes (`cut`) | 1% | 9% (20%) |
-| Share whose plans met more than z faults | 10% | 93% |
-| Share from the largest bank | 20% | 65% |
+| The way there and back (`in_flight`) | 68% | 36% |
+| Its upload, its receipt, or the lab's next look, which is up to 100 ms away | 18% | 0% |
+| The session's window | 4% (17%) | 34% (60%) |
+| Its pace | 5% | 12% |
+| The receiver's credit | 3% | 5% |
+| The lease on its routes (`cut`) | 0% | 0% (15%) |
+| Share whose plans met more than z faults | 12% | 98% |
+| Share from the largest bank | 20% | 85% |
 
 **Why the last were last: a fault.** The attacker follows the largest session, and so takes that bank's relays one after another. Its other sessions then meet more faults than their z, and resend.
-The two longest stalls, of 4.6 and 5.0 s, were 4.3 s of waiting for the lease after a run of `stall` attacks. That is new since [the lease is renewed only by probes after trouble](route-lease.md), and has not been traced.
+The two slow seeds waited mostly for a session's window, which stays full until a lost generation is resent. No run's longest stall was mainly a wait for the lease, which had lasted 4.3 s before [a stale round was replaced](rounds-of-probes.md).
 
-So the typical batch is within twice its limit, and the 99th percentile within twice that of a batch that must be resent. Processor time is 3.6 times its floor, with a flat profile.
+So the typical batch is within twice its limit, and the 99th percentile is 2.4 times that of a batch that must be resent. Processor time is 3.8 times its floor, with a flat profile.
 
-## Against 0.6.0
+## Against earlier builds
 
-In turn on that machine. Every run passed, with no thin generation. The lab of 0.7.0 also [keeps its memory warm for longer](full-machine.md), and that gain was not measured apart.
+Every run below passed, with no thin generation. First against 0.4.1, in turn on that machine:
 
-| Seed | p99, s: 0.6.0, 0.7.0 | Longest stall, s | Of three copies |
+| Seed | p99, s: 0.4.1, 0.7.0 | Longest stall, s | Of three copies |
 |---|---|---|---|
-| 12402 | 1.01, 0.87 | 2.6, 1.4 | 0.499, 0.505 |
-| 12403 | 3.62, 0.83 | 2.7, 4.6 | 0.501, 0.501 |
-| 12404 | 3.36, 1.16 | 3.5, 5.0 | 0.498, 0.505 |
-| 12401, where only 0.7.0 ran beside compilers | 1.57, 4.92 | 5.2, 3.4 | 0.504, 0.528 |
+| 13501 | 1.49, 1.08 | 2.9, 1.7 | 0.510, 0.495 |
+| 13502 | 1.16, 2.35 | 1.8, 4.2 | 0.499, 0.507 |
+| 13503 | 0.91, 1.09 | 1.9, 3.3 | 0.494, 0.500 |
+| 13504 | 0.86, 1.88 | 1.5, 3.1 | 0.493, 0.508 |
+| 13505 | 1.34, 1.02 | 4.2, 2.8 | 0.504, 0.497 |
 
-The p99 fell, the bill rose by about 0.004, and the longest stall did not improve. Just before [sessions began to leave limping relays](limping-nodes.md), seeds 12403 and 12404 gave 2.04 and 0.78 s, stalls of 2.6 and 1.8 s, and 0.501 and 0.491.
-So that change may be what costs the bill, but two seeds cannot say.
+**With incompressible batches, three releases have not made the main job cheaper or faster.** The mean bill is 0.500 against 0.501, and the mean p99 is 1.15 s against 1.48. The gain is for XML, which costs 0.133.
+
+A build that [left limping relays](limping-nodes.md), b1aed31c, had a mean bill of 0.5105 over six seeds, against 0.503 for 0.6.0. Its p99s were 0.9, 0.8, 1.2, 6.9, 1.1 and 2.7 s, against 1.0, 3.6, 3.4, 3.7, 1.2 and 1.6.
+We first wrote down only the first three seeds, and took them for a gain. Three seeds are too few for this workload.
+
+With that rule deleted, cda0aa76 ran in turn with 0.6.0 on a slower machine that the close overloads, on four seeds. The bills were 0.511 to 0.522 against 0.510 to 0.524, and the p99s 14 to 32 s against 18 to 27.
 
 ## Pushed past its limit
 
