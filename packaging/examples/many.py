@@ -26,7 +26,11 @@ class Gateway:
         answer = self._connection.getresponse()
         content = answer.read()
         if answer.status not in (200, 202, 204):
-            raise RuntimeError(answer.status, json.loads(content))
+            try:
+                refusal = json.loads(content)
+            except ValueError:  # A proxy has answered for the gateway.
+                refusal = {"error": f"http_{answer.status}", "message": answer.reason}
+            raise RuntimeError(answer.status, refusal)
         return answer.headers, content
 
     def submit(self, batches: Iterable[tuple[str, bytes]], wait: float = 60) -> Any:

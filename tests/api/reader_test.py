@@ -11,6 +11,7 @@ from pathlib import Path
 
 from banks import TwoBanks, multipart
 from fixture import ROOT, eventually
+from proxies_test import Proxy, ask
 
 READER = ROOT / "packaging" / "examples" / "reader.py"
 
@@ -21,6 +22,15 @@ class ReaderTest(TwoBanks):
         process = self.enterContext(subprocess.Popen(words, env=self.b.environment, stderr=subprocess.DEVNULL))
         self.addCleanup(process.kill)
         return process
+
+    def test_it_outlasts_a_proxys_own_error_page(self) -> None:
+        pages = [b"HTTP/1.1 502 Bad Gateway\r\nContent-Length: 6\r\n\r\n<html>"]
+        Proxy(self, self.b, lambda request: (pages.pop() if pages else ask(self.b, request), True))
+        self.send("pay", b"1")
+        reader = self.start_reader("only")
+        eventually(lambda: reader.poll() or self.b.curl("GET", "/v1/inbox/bank-a/collected").json.get("through"),
+                   "it had collected or died")
+        self.assertIsNone(reader.poll())
 
     def test_two_copies_import_each_batch_once_through_kills_and_pauses(self) -> None:
         readers = {name: self.start_reader(name) for name in ("first", "second")}
