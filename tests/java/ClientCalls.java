@@ -78,6 +78,7 @@ final class ClientCalls {
         : Batch.of(id, given.path("text").asText(id).getBytes(UTF_8));
     given.path("properties").fields().forEachRemaining(one -> batch.property(one.getKey(), one.getValue().asText()));
     if (given.has("expires")) batch.expiresAt(Instant.parse(given.get("expires").asText()));
+    if (given.has("tried")) batch.triedBefore();
     if (given.has("peer_lacks_it")) batch.peerLacksIt();
     return batch;
   }

@@ -33,7 +33,7 @@ class BridgeTest(TwoBanks):
     def test_unfit_messages_are_set_aside_and_a_peer_cannot_steer_the_broker(self) -> None:
         self.send("plain", b"plain")
         steering = ("JMSExpiration=1,AMQ_SCHEDULED_REPEAT=9,relaymesh_id=x,n=many,jms.types=n:Long m:Odd,m=1,"
-                    "jms.body=text,jms.expiration=soon").replace(" ", "%20")
+                    "jms.body=text,jms.expiration=soon,content-length=0").replace(" ", "%20")
         self.lab.gateway("bank-a").request("PUT", self.a.outbox("steering"), b"\xff", {"Batch-Properties": steering})
         began_ms = time.time() * 1000
         ids = self.hub.put("out", [{}, {"text": "", "properties": {"long": "x" * 5000}},
@@ -45,6 +45,7 @@ class BridgeTest(TwoBanks):
         self.assertEqual(plain["bytes"], "plain")
         self.assertEqual(steered, {"bytes": "\ufffd", "properties": {
             "peer_JMSExpiration": "1", "peer_AMQ_SCHEDULED_REPEAT": "9", "peer_relaymesh_id": "x", "n": "many",
+            "peer_content-length": "0",
             "m": "1", "relaymesh_from": "bank-a", "relaymesh_id": "steering", "relaymesh_seq": 2}})
         self.assertEqual((mortal["text"], mortal["properties"]["JMSXGroupID"]), ("mortal", "g"))
         self.assertTrue(began_ms <= mortal["expiration"] - 3_600_000 <= time.time() * 1000)
@@ -52,6 +53,22 @@ class BridgeTest(TwoBanks):
         self.assertEqual([(one["relaymesh_id"], one["relaymesh_error"]) for one in failed],
                          [(ids[0], "unfit"), (ids[1], "unfit")])
         self.assertEqual(failed[1]["long"], "x" * 5000)
+
+    def test_a_text_that_cannot_be_decoded_is_set_aside_and_no_property_is_dropped(self) -> None:
+        unreadable = ["\U00020bb7".encode().hex(), "Müller".encode("latin-1").hex()]
+        properties = {"JMSXGroupSeq": -1, "JMSXAppID": "hub", "AMQ_SCHEDULED_REPEAT": 2}
+        grouped = {"JMSXGroupID": "g", **properties}
+        self.hub.put("out", [*({"raw_text": text, "properties": grouped} for text in unreadable),
+                             {"text": "last", "properties": grouped}])
+        Bridge(self, "out", self.a, self.hub, queue="out")
+        Bridge(self, "in", self.b, self.hub)
+        (last,) = self.hub.take("payments", 1)
+        self.assertEqual({name: last["properties"].get(f"peer_{name}") for name in properties}, properties)
+        failed = self.hub.take("out.failed", 2)
+        self.assertEqual([(one["raw_text"], one["properties"]["relaymesh_error"]) for one in failed],
+                         [(text, "unfit") for text in unreadable])
+        kept = failed[0]["properties"]
+        self.assertEqual((kept["JMSXAppID"], kept["original_AMQ_SCHEDULED_REPEAT"]), ("hub", 2))
 
     def test_a_message_that_expires_on_its_way_is_void_at_both_banks(self) -> None:
         Bridge(self, "out", self.a, self.hub, queue="out", channel="pay", stoppable="true")
@@ -114,7 +131,7 @@ class BridgeTest(TwoBanks):
         self.assertEqual((failed["text"], failed["properties"]["relaymesh_error"]), ("dropped", "dropped"))
         self.assertEqual((self.a.session()["accepted_through"], self.b.read(2).body), (2, b"resent"))
 
-    def test_order_holds_if_a_sender_dies_in_a_round_and_its_spare_before_one(self) -> None:
+    def test_order_holds_if_a_sender_dies_in_a_round_and_its_spare_too(self) -> None:
         ids = self.hub.put("payments", [{"text": str(number)} for number in range(3000)])
         first = Bridge(self, "out", self.a, self.hub)
         eventually(lambda: self.hub.depth("payments") == 0, "it was warm enough to gather a full round")
@@ -144,7 +161,6 @@ class BridgeTest(TwoBanks):
     def kill_with_its_spare(self, first: Bridge) -> None:
         spare = Bridge(self, "out", self.a, self.hub)
         eventually(lambda: self.hub.consumers("payments") == 2, "the spare had come")
-        spare.process.send_signal(signal.SIGSTOP)
         first.kill()
         eventually(lambda: self.hub.consumers("payments") == 1 and self.hub.held("payments") >= PREFETCH,
                    "the spare had the messages")

@@ -1,6 +1,7 @@
 """The Java client, on real gateways."""
 
 import filecmp
+import hashlib
 import json
 import os
 import re
@@ -221,7 +222,28 @@ class SendingTest(ClientTest):
         self.a.start()
         with self.assertRaisesRegex(Failed, "needs_decision: .*: dropped$"):
             self.send_all("dropped", "fresh")
+        (self.files / "file").write_text("dropped")
+        with self.assertRaisesRegex(Failed, "needs_decision: .*: dropped later$"):
+            self.send_all({"id": "dropped", "file": str(self.files / "file")}, {"id": "later", "tried": 1}, "fresh")
         self.assertEqual([one["seq"] for one in self.send_all({"id": "dropped", "peer_lacks_it": 1}, "fresh")], [4, 5])
+
+    def test_a_receipt_that_the_receiver_made_alone_does_not_verify(self) -> None:
+        def text(words: str) -> bytes:
+            return bytes([len(words)]) + words.encode()
+
+        body_hash, before = hashlib.sha256(b"pay").digest(), bytes(32)
+        label = hashlib.sha256(b"\1\1" + text("made up") + b"\3" + body_hash).digest()
+        link = hashlib.sha256(b"\2" + before + label).digest()
+        key, head = self.files / "key", self.files / "head"
+        head.write_bytes(b"".join(map(text, ("relaymesh 1", "relaymesh head 1", "bank-a", "bank-b"))) + b"\1" + link)
+        subprocess.run(["openssl", "genpkey", "-algorithm", "ed25519", "-out", key], check=True)
+        public = subprocess.check_output(["openssl", "pkey", "-in", key, "-pubout", "-outform", "DER"])[-32:]
+        signature = subprocess.check_output(["openssl", "pkeyutl", "-sign", "-rawin", "-inkey", key, "-in", head])
+        receipt = {"version": 1, "from": "bank-a", "to": "bank-b", "id": "made up", "seq": 1, "bytes": 3, "head_seq": 1,
+                   "sha256": body_hash.hex(), "chain": link.hex(), "proof": [{"left": before.hex()}],
+                   "signature": signature.hex()}
+        with self.assertRaisesRegex(Failed, "no signature of bank-a"):
+            self.call(self.a, "verify", receipt=json.dumps(receipt), keys={**self.keys(), "bank-b": [public.hex()]})
 
 
 class StoppingTest(ClientTest):

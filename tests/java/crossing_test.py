@@ -13,13 +13,13 @@ from typing import Any
 
 from banks import Bank, TwoBanks
 from fixture import eventually
-from jvm import Bridge, Hub
+from jvm import Bridge, Hub, Line
 
 MESSAGES, KILLS = map(int, os.environ.get("RELAYMESH_CROSSING", "6000 8").split())
 SEED = int(os.environ.get("RELAYMESH_SEED", random.randrange(1 << 32)))
 MEMBERS = int(os.environ.get("RELAYMESH_MEMBERS", 1))
-#: In each eight, in a random order.
-VICTIMS = ["out", "out", "out", "in", "in, as it delivers", "in, as it delivers", "gateway", "broker"]
+#: The broker drops a bridge that is silent for so long.
+DROPS_THE_PAUSED = "wireFormat.maxInactivityDuration=5000&wireFormat.maxInactivityDurationInitalDelay=5000"
 
 
 def payment(number: int) -> Any:
@@ -31,8 +31,17 @@ def payment(number: int) -> Any:
 
 
 class CrossingTest(TwoBanks):
-    def setUp(self) -> None:
+    #: In each eight, in a random order.
+    victims = ["out", "out", "out", "in", "in, as it delivers", "in, as it delivers", "gateway", "broker"]
+    in_a_transaction = 1000
+
+    def start_brokers(self) -> list[str]:
+        """Gives the bridges' URLs for both."""
         self.source, self.sink = Hub(self), Hub(self)
+        return [self.source.url, f"{self.sink.url}?{DROPS_THE_PAUSED}"]
+
+    def setUp(self) -> None:
+        self.urls = self.start_brokers()
         self.lab = self.start(self.network(), *(("--members", MEMBERS) if MEMBERS > 1 else ()))
         endings = [f".{number + 1}" for number in range(MEMBERS)] if MEMBERS > 1 else [""]
         self.gateways = [[Bank(self.lab, name + ending, peer) for ending in endings]
@@ -44,7 +53,7 @@ class CrossingTest(TwoBanks):
     def produce(self, through: int) -> None:
         while len(self.ids) < through:
             numbers = range(len(self.ids), min(len(self.ids) + 1000, through))
-            self.ids += self.source.put("payments", [payment(number) for number in numbers])
+            self.ids += self.source.put("payments", [payment(number) for number in numbers], self.in_a_transaction)
 
     def await_arrivals(self, count: int) -> None:
         def have_come() -> bool:
@@ -54,8 +63,15 @@ class CrossingTest(TwoBanks):
 
         eventually(have_come, f"{count} messages had crossed", pause_s=0.01)
 
-    def holder(self) -> Bridge:
-        return self.readers[int(self.b.lease("GET").json.get("collector", 0))]
+    def holder(self, bridges: list[Bridge]) -> Bridge:
+        found: list[Bridge] = []
+
+        def is_known() -> bool:
+            found[:] = filter(Bridge.holds_its_queue, bridges)
+            return len(found) == 1
+
+        eventually(is_known, "one bridge had the queue")
+        return found[0]
 
     def kill(self, victim: str) -> None:
         if victim == "broker":
@@ -65,20 +81,18 @@ class CrossingTest(TwoBanks):
             bank.kill()
             bank.start()
         else:
-            if victim == "out":
-                # The broker serves the sender that came first.
-                self.senders.reverse()
-            bridge = self.senders[-1] if victim == "out" else self.holder()
+            bridge = self.holder(self.senders if victim == "out" else self.readers)
             if victim == "in, as it delivers":
                 self.await_arrivals(min(self.sink.depth("payments") + 1, len(self.ids)))
             bridge.kill()
             bridge.start()
 
     def pause_the_reader(self) -> None:
-        """Until the other has its lease. It still holds the position, and may have a transaction to commit."""
-        paused = self.holder()
+        """Until the other has taken over. It may wake with a claim to make, or a transaction to commit."""
+        paused = self.holder(self.readers)
+        (other,) = set(self.readers) - {paused}
         paused.process.send_signal(signal.SIGSTOP)
-        eventually(lambda: self.holder() is not paused, "the other reader took the lease")
+        eventually(other.holds_its_queue, "the other reader took over")
         paused.process.send_signal(signal.SIGCONT)
 
     def test_each_message_crosses_once_and_in_order(self) -> None:
@@ -87,9 +101,10 @@ class CrossingTest(TwoBanks):
         self.produce(share)
         began = time.monotonic()
         a, b = (",".join(member.api for member in members) for members in self.gateways)
-        self.senders = [Bridge(self, "out", self.a, self.source, gateway=a) for _ in range(2)]
-        self.readers = [Bridge(self, "in", self.b, self.sink, gateway=b, name=number) for number in range(2)]
-        victims = [victim for _ in range(0, KILLS, 8) for victim in self.random.sample(VICTIMS, 8)][:KILLS]
+        self.senders = [Bridge(self, "out", self.a, self.source, gateway=a, broker=self.urls[0]) for _ in range(2)]
+        self.readers = [Bridge(self, "in", self.b, self.sink, gateway=b, broker=self.urls[1], name=number)
+                        for number in range(2)]
+        victims = [victim for _ in range(0, KILLS, 8) for victim in self.random.sample(self.victims, 8)][:KILLS]
         for number, victim in enumerate(victims, 1):
             self.await_arrivals((number - 1) * share + 1)
             self.produce((number + 1) * share)
@@ -121,6 +136,33 @@ class CrossingTest(TwoBanks):
         left = [hub.depth(queue) for hub in (self.source, self.sink)
                 for queue in ("payments", "payments.failed", "ActiveMQ.DLQ")]
         self.assertEqual(left, [0] * 6)
+
+
+class StrainedCrossingTest(CrossingTest):
+    """The brokers have little memory and are restarted, and the bridges have `failover:` URLs and lines that flap."""
+
+    victims = ["out", "in, as it delivers", "gateway", "broker", "restart", "line", "line", "line"]
+    in_a_transaction = 100
+
+    def start_brokers(self) -> list[str]:
+        self.source, self.sink = (Hub(self, extends_prefetch=True, queue_bytes=size << 20) for size in (8, 2))
+        self.lines = [Line(self, self.source), Line(self, self.sink)]
+        return [f"failover:({line.url}?{DROPS_THE_PAUSED})?jms.producerWindowSize=1024000&jms.nonBlockingRedelivery=true"
+                for line in self.lines]
+
+    def kill(self, victim: str) -> None:
+        if victim == "restart":
+            for hub in (self.source, self.sink):
+                hub.kill(signal.SIGTERM)
+                hub.start()
+        elif victim == "line":
+            for _ in range(2):
+                self.holder(self.senders)
+                time.sleep(self.random.uniform(0, 0.3))
+                for line in self.lines:
+                    line.reset()
+        else:
+            super().kill(victim)
 
 
 if __name__ == "__main__":

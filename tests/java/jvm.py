@@ -1,14 +1,20 @@
 """Java's processes: the client, a bank's hub, and bridges. `tests/java/build $RELAYMESH_JAVA` compiles them."""
 
+import contextlib
 import json
 import os
+import re
+import shutil
+import signal
+import socket
 import subprocess
+import threading
 import unittest
 from pathlib import Path
 from typing import Any
 
 from banks import Bank, TwoBanks
-from fixture import ROOT
+from fixture import PATIENCE_S, ROOT, eventually
 from operator_tools import free_port
 
 BUILT = Path(os.environ.get("RELAYMESH_JAVA", ROOT / "build" / "java"))
@@ -38,20 +44,45 @@ class Driver:
 
 
 class Hub:
-    def __init__(self, test: TwoBanks, extends_prefetch: bool = False) -> None:
-        self._test, self._port = test, free_port()
-        self._words = (f"-Dextends={extends_prefetch}", "Hub", self._port, test.folder())
-        self.url = f"tcp://127.0.0.1:{self._port}"
-        self._driver = Driver(test, *self._words)
+    def __init__(self, test: TwoBanks, extends_prefetch: bool = False, **limits: int) -> None:
+        """The limits are `queue_bytes` and `broker_bytes` of memory, and whether it `refuses` what has no room."""
+        self._test, self.port, self._data = test, free_port(), test.folder() / "data"
+        options = (f"-D{name}={value}" for name, value in {"extends": extends_prefetch, **limits}.items())
+        self._words = (*options, "Hub", self.port, self._data)
+        self.url = f"tcp://127.0.0.1:{self.port}"
+        self.start()
 
-    def crash(self) -> None:
-        self._driver.process.kill()
-        self._driver.process.wait()
+    def start(self) -> None:
         self._driver = Driver(self._test, *self._words)
 
-    def put(self, queue: str, messages: list[Any]) -> Any:
-        """Gives their ids."""
-        return self._driver.call("put", queue=queue, messages=messages)
+    def kill(self, how: signal.Signals = signal.SIGKILL) -> None:
+        self._driver.process.send_signal(how)
+        self._driver.process.wait()
+
+    def crash(self) -> None:
+        self.kill()
+        self.start()
+
+    def begin_to_stop(self) -> None:
+        self._driver.call("begin_to_stop", queue="any")
+
+    def back_up(self) -> None:
+        self.kill()
+        shutil.copytree(self._data, self._data.with_name("backup"))
+        self.start()
+
+    def restore(self) -> None:
+        self.kill()
+        shutil.rmtree(self._data)
+        shutil.copytree(self._data.with_name("backup"), self._data)
+        self.start()
+
+    def put(self, queue: str, messages: list[Any], each: int = 1 << 30) -> Any:
+        """Gives their ids. A transaction has at most `each`."""
+        return self._driver.call("put", queue=queue, messages=messages, each=each)
+
+    def remove(self, queue: str, message_id: str) -> None:
+        assert self._driver.call("remove", queue=queue, id=message_id)
 
     def take(self, queue: str, count: int) -> Any:
         return self._driver.call("take", queue=queue, count=count)
@@ -82,6 +113,7 @@ class Bridge:
 
     def start(self, *options: str) -> None:
         with open(self._folder / "log", "a") as log:
+            self._said_before = len(self.log())
             self.process = self._test.enterContext(subprocess.Popen(
                 [*JAVA, "-jar", f"{BUILT}/relaymesh.jar", self._folder / "bridge.properties", *options], stderr=log))
         self._test.addCleanup(self.process.kill)
@@ -93,3 +125,63 @@ class Bridge:
 
     def log(self) -> str:
         return (self._folder / "log").read_text()
+
+    def says(self, words: str, times: int = 1) -> None:
+        eventually(lambda: self.log().count(words) >= times, f"the bridge said {words!r}")
+
+    def refusal(self) -> str:
+        """What it said in this run, which must end with 1."""
+        self._test.assertEqual(self.process.wait(PATIENCE_S), 1)
+        return self.log()[self._said_before:]
+
+    def holds_its_queue(self) -> bool:
+        """By its last word in this run."""
+        words = re.findall("delivering to|sending from|starting again|standing by", self.log()[self._said_before:])
+        return bool(words) and words[-1] in ("delivering to", "sending from")
+
+
+class Line:
+    """The network between bridges and their broker."""
+
+    def __init__(self, test: unittest.TestCase, hub: Hub) -> None:
+        self._port = hub.port
+        self._ends: list[socket.socket] = []
+        self._listener = test.enterContext(socket.create_server(("127.0.0.1", 0)))
+        self.url = f"tcp://127.0.0.1:{self._listener.getsockname()[1]}"
+        test.addCleanup(self.cut)
+        threading.Thread(target=self._accept, daemon=True).start()
+
+    def reset(self) -> None:
+        ends, self._ends = self._ends, []
+        self._end(*ends)
+
+    def cut(self) -> None:
+        """New connections are refused too."""
+        self._end(self._listener)
+        self.reset()
+
+    def _accept(self) -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                threading.Thread(target=self._serve, args=(self._listener.accept()[0],), daemon=True).start()
+
+    def _serve(self, near: socket.socket) -> None:
+        with near, contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", self._port)) as far:
+            self._ends += [near, far]
+            back = threading.Thread(target=self._pump, args=(far, near), daemon=True)
+            back.start()
+            self._pump(near, far)
+            back.join()
+
+    def _pump(self, source: socket.socket, sink: socket.socket) -> None:
+        with contextlib.suppress(OSError):
+            sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            while piece := source.recv(1 << 16):
+                sink.sendall(piece)
+        self._end(source, sink)
+
+    @staticmethod
+    def _end(*ends: socket.socket) -> None:
+        for end in ends:
+            with contextlib.suppress(OSError):
+                end.shutdown(socket.SHUT_RDWR)

@@ -1,6 +1,7 @@
 package org.relaymesh;
 
 import java.io.IOException;
+import java.util.List;
 
 /** What ends a call, once repeating it is of no more use. The codes of the gateway's refusals are in docs/banks/api.md. */
 public final class GatewayException extends IOException {
@@ -16,15 +17,26 @@ public final class GatewayException extends IOException {
   private static final long serialVersionUID = 1;
 
   private final String code;
+  private final String[] idsInDoubt;
 
   public GatewayException(String code, String message) {
+    this(code, message, List.of());
+  }
+
+  GatewayException(String code, String message, List<String> idsInDoubt) {
     super(code + ": " + message);
     this.code = code;
+    this.idsInDoubt = idsInDoubt.toArray(String[]::new);
   }
 
   /** One of this class's, or the gateway's, such as {@code forked} or {@code lease_lost}. */
   public String code() {
     return code;
+  }
+
+  /** The batches that a send's {@link #NEEDS_DECISION} names: all those of its list that are in doubt. */
+  public List<String> idsInDoubt() {
+    return List.of(idsInDoubt);
   }
 
   static GatewayException badAnswer(String message) {

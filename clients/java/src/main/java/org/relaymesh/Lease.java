@@ -15,6 +15,12 @@ import org.relaymesh.Request.Answer;
 public final class Lease implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Lease.class.getName());
 
+  /**
+   * How far other collectors, and this name's earlier leases, may have come. docs/banks/api.md says how a collector with
+   * a position of its own uses the stamps.
+   */
+  public record Grant(long othersThrough, long othersStamp, long claimedThrough, long claimedStamp) {}
+
   private final Channel channel;
   private final String collector;
   private final JsonNode grant;
@@ -52,13 +58,9 @@ public final class Lease implements AutoCloseable {
    * the bank may have had later ones, unless the staff have said that it lacks them, which is {@code again}.
    */
   public Position start(boolean again) throws IOException, InterruptedException {
-    JsonNode last = channel.gateway().call(channel.request("GET", "inbox", "/collected")).json();
-    if (!last.has("chain")) throw GatewayException.badAnswer("the answer is not a position");
+    JsonNode last = lastCollected();
     Position start = new Position(last.path("through").asLong(), last.path("chain").asText());
-    long doubt = last.path("awaited_through").asLong();
-    for (String member : new String[] {"others_through", "claimed_through", "lost_through"}) {
-      doubt = Math.max(doubt, grant.path(member).asLong());
-    }
+    long doubt = doubtedThrough(last);
     if (doubt <= start.seq() || again) return start;
     // Or the release would say that this name has had none, and the next start would have no doubt.
     claimedThrough = Math.max(claimedThrough, grant.path("claimed_through").asLong());
@@ -66,10 +68,24 @@ public final class Lease implements AutoCloseable {
         + " from " + channel.peer() + " are not collected, but may have been imported. Collect those that were");
   }
 
+  /** The last batch that the bank may have had, for all that a reader with no position can tell. */
+  public long doubtedThrough() throws IOException, InterruptedException {
+    return doubtedThrough(lastCollected());
+  }
+
+  public Grant grant() {
+    return new Grant(grant.path("others_through").asLong(), grant.path("others_stamp").asLong(),
+        grant.path("claimed_through").asLong(), grant.path("claimed_stamp").asLong());
+  }
+
   /** Before importing them. */
   public void claim(Position through) throws IOException, InterruptedException {
-    claimedThrough = Math.max(claimedThrough, through.seq());
-    channel.gateway().call(request("/lease/renew", Map.of("through", through.seq())));
+    claim(through, Map.of("through", through.seq()));
+  }
+
+  /** With a random number from 1 to 2^53 - 1, which the caller has saved with its position. */
+  public void claim(Position through, long stamp) throws IOException, InterruptedException {
+    claim(through, Map.of("through", through.seq(), "stamp", stamp));
   }
 
   /** Once their import is committed. The gateways then begin to forget them. */
@@ -93,6 +109,25 @@ public final class Lease implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private void claim(Position through, Map<String, Object> members) throws IOException, InterruptedException {
+    claimedThrough = Math.max(claimedThrough, through.seq());
+    channel.gateway().call(request("/lease/renew", members));
+  }
+
+  private JsonNode lastCollected() throws IOException, InterruptedException {
+    JsonNode last = channel.gateway().call(channel.request("GET", "inbox", "/collected")).json();
+    if (!last.has("chain")) throw GatewayException.badAnswer("the answer is not a position");
+    return last;
+  }
+
+  private long doubtedThrough(JsonNode lastCollected) {
+    long doubt = lastCollected.path("awaited_through").asLong();
+    for (String member : new String[] {"others_through", "claimed_through", "lost_through"}) {
+      doubt = Math.max(doubt, grant.path(member).asLong());
+    }
+    return doubt;
   }
 
   private void renew(Duration period) {

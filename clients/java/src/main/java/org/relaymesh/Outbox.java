@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.stream.Collectors;
 import org.relaymesh.Request.Answer;
 
 /**
@@ -49,10 +48,17 @@ public final class Outbox {
   /** Gives each one's outcome. One that is stopped or refused holds back no other. */
   public List<Outcome> send(List<Batch> batches) throws IOException, InterruptedException {
     Map<Batch, Outcome> outcomes = new IdentityHashMap<>();
+    List<String> inDoubt = new ArrayList<>();
     for (int next = 0; next < batches.size(); ) {
       List<Batch> some = firstRequest(batches.subList(next, batches.size()));
-      new Sending(some, outcomes).finish();
+      Sending sending = new Sending(some, outcomes);
+      // None passes a batch in doubt. But the staff must hear of all that are.
+      inDoubt.addAll(inDoubt.isEmpty() ? sending.finish() : sending.leaveOutDropped());
       next += some.size();
+    }
+    if (!inDoubt.isEmpty()) {
+      throw new GatewayException(GatewayException.NEEDS_DECISION, "a fork may have dropped these, so ask "
+          + channel.peer() + " whether it has them: " + String.join(" ", inDoubt), inDoubt);
     }
     return batches.stream().map(outcomes::get).toList();
   }
@@ -127,10 +133,12 @@ public final class Outbox {
       this.outcomes = outcomes;
     }
 
-    void finish() throws IOException, InterruptedException {
+    /** Stops short if any are in doubt, and gives their ids. */
+    List<String> finish() throws IOException, InterruptedException {
       while (!undecided.isEmpty()) {
         try {
-          leaveOutDropped();
+          List<String> inDoubt = leaveOutDropped();
+          if (!inDoubt.isEmpty()) return inDoubt;
         } catch (GatewayException e) {
           if (!e.code().equals("forked")) throw e;
           JsonNode fork = gateway.call(channel.request("GET", "forks", "")).json();
@@ -143,10 +151,14 @@ public final class Outbox {
         }
         if (!undecided.isEmpty()) offer();
       }
+      return List.of();
     }
 
-    /** The staff drop a batch after a fork because the peer has processed it, so sending it again would double it. */
-    private void leaveOutDropped() throws IOException, InterruptedException {
+    /**
+     * The staff drop a batch after a fork because the peer has processed it, so sending it again would double it. This
+     * gives the ids of those that may have been dropped.
+     */
+    List<String> leaveOutDropped() throws IOException, InterruptedException {
       JsonNode page = lookUp(undecided);
       known = new HashMap<>();
       page.path("batches").forEach(batch -> known.put(batch.path("id").asText(), batch));
@@ -158,13 +170,9 @@ public final class Outbox {
         }
       }
       undecided.removeIf(outcomes::containsKey);
-      if (!page.path("unlisted_drops").asBoolean()) return;
-      String inDoubt = missing.stream().filter(batch -> !outcomes.containsKey(batch) && mayBeDropped(page, batch))
-          .map(Batch::id).collect(Collectors.joining(" "));
-      if (!inDoubt.isEmpty()) {
-        throw new GatewayException(GatewayException.NEEDS_DECISION,
-            "a fork may have dropped these, so ask " + channel.peer() + " whether it has them: " + inDoubt);
-      }
+      if (!page.path("unlisted_drops").asBoolean()) return List.of();
+      return missing.stream().filter(batch -> !outcomes.containsKey(batch) && mayBeDropped(page, batch))
+          .map(Batch::id).toList();
     }
 
     /** The gateway has lost its list. The peer's copy, if it has one, gives the start of each hash. */

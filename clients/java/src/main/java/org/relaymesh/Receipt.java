@@ -47,6 +47,7 @@ public final class Receipt {
     byte[] stops = version == 4 ? stopsAtHead(json.path("exceptions")) : null;
     checkPlainWords();
     if (version == 1) {
+      require(!json.has("accepted_at") && !json.has("more_details"), "its version has no details");
       stored = statement("relaymesh head 1", head);
       sent = null;
       return;
@@ -73,10 +74,14 @@ public final class Receipt {
     }
   }
 
-  /** Checks both signatures, against each bank's public keys in hexadecimal. Leave out keys that were revoked. */
+  /**
+   * Checks both signatures, against each bank's public keys in hexadecimal. Leave out keys that were revoked. It refuses
+   * a receipt of version 1, which the receiver could have made alone.
+   */
   public void verify(Map<String, ? extends Collection<String>> keys) throws GatewayException {
     if (!isStoredBy(keysOf(to(), keys))) throw unsigned(to());
-    if (sent != null && !isSigned(sent, "sent_signature", keysOf(from(), keys))) throw unsigned(from());
+    if (sent == null) throw GatewayException.badAnswer("a receipt of version 1 has no signature of " + from());
+    if (!isSigned(sent, "sent_signature", keysOf(from(), keys))) throw unsigned(from());
   }
 
   public String from() {

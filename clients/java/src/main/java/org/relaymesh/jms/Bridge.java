@@ -10,16 +10,19 @@ import javax.naming.NamingException;
 import org.relaymesh.GatewayException;
 
 /**
- * Joins one JMS queue to one channel, in one direction. It keeps nothing of its own, so it may be killed at any moment,
- * and several copies may run. It exits with 1 when only the staff can go on.
+ * Joins one JMS queue to one channel, in one direction. It keeps nothing outside the broker, so it may be killed at any
+ * moment, and several copies may run. It exits with 1 when only the staff can go on.
  */
 public final class Bridge {
   private static final System.Logger LOG = System.getLogger(Bridge.class.getName());
   private static final Set<String> PASSING = Set.of(GatewayException.UNAVAILABLE, "lease_lost", "unknown_batch");
+  private static final String DECIDE = "For the rest, stop any spare, and run once with --again.";
+  private static final String ASK_AFRESH =
+      "--again covers only what the last run without it named, once. Stop any spare, and run without it first.";
 
-  /** Runs until something fails. */
+  /** Runs on a new connection to the broker, until something fails. */
   interface Direction {
-    void run(Broker.Link link) throws IOException, InterruptedException, JMSException;
+    void run() throws IOException, InterruptedException, JMSException;
   }
 
   private Bridge() {}
@@ -31,10 +34,10 @@ public final class Bridge {
       System.exit(2);
     }
     try {
-      run(Settings.read(Path.of(words[0])), again);
+      run(Settings.read(Path.of(words[0])), again ? Again.READY : Again.NOT_GIVEN);
     } catch (GatewayException e) {
       System.err.println(e.getMessage());
-      if (e.code().equals(GatewayException.NEEDS_DECISION)) System.err.println("For the rest, run once with --again.");
+      if (e.code().equals(GatewayException.NEEDS_DECISION)) System.err.println(again ? ASK_AFRESH : DECIDE);
     } catch (IOException | NamingException | JMSException | IllegalArgumentException e) {
       System.err.println(e);
     } catch (RuntimeException | Error e) {
@@ -44,13 +47,12 @@ public final class Bridge {
     System.exit(1);
   }
 
-  private static void run(Settings settings, boolean again)
-      throws IOException, InterruptedException, JMSException, NamingException {
+  private static void run(Settings settings, Again again) throws IOException, InterruptedException, JMSException {
     Direction direction = settings.isOutbound() ? new Outbound(settings, again) : new Inbound(settings, again);
     while (true) {
       // Whether a failed commit took effect is not known, so everything is read afresh on a new connection.
-      try (Broker.Link link = settings.broker().connect()) {
-        direction.run(link);
+      try {
+        direction.run();
       } catch (JMSSecurityException e) {
         throw e;
       } catch (JMSException | GatewayException e) {

@@ -1,82 +1,108 @@
 package org.relaymesh.jms;
 
+import java.lang.System.Logger.Level;
+import java.time.Duration;
 import java.util.Hashtable;
-import javax.jms.Connection;
+import java.util.List;
 import javax.jms.ConnectionFactory;
+import javax.jms.InvalidClientIDException;
 import javax.jms.JMSException;
-import javax.jms.MessageConsumer;
+import javax.jms.JMSSecurityException;
 import javax.jms.Session;
 import javax.naming.InitialContext;
 import javax.naming.NamingException;
 
 /**
- * A JMS broker. The bridge needs two things that JMS leaves to each broker: a queue that serves one consumer at a time,
- * and no limit on redeliveries. It asks ActiveMQ Classic for both. For any other, the staff must vouch.
+ * A JMS broker and its standbys. The bridge needs what JMS leaves to each broker: a queue that serves one consumer at a
+ * time, from its head, with no limit on redeliveries. It sees to that with ActiveMQ Classic. For any other, the staff
+ * must vouch.
  */
 final class Broker {
-  private final Hashtable<String, String> jndi;
-  private final String factoryName;
+  private static final System.Logger LOG = System.getLogger(Broker.class.getName());
+  private static final long STANDBY_POLL_MS = 1000;
+
+  private final ConnectionFactory factory;
+  private final boolean isActiveMq;
   private final String user;
   private final String password;
-  private final boolean queuesAreExclusive;
+  private final List<String> urls;
+  /** The URL that answered last. */
+  private int current;
 
-  Broker(Hashtable<String, String> jndi, String factoryName, String user, String password, boolean queuesAreExclusive) {
-    this.jndi = jndi;
-    this.factoryName = factoryName;
+  Broker(Hashtable<String, String> jndi, String factoryName, String user, String password, boolean queuesAreExclusive)
+      throws NamingException {
+    this.factory = (ConnectionFactory) new InitialContext(jndi).lookup(factoryName);
+    this.isActiveMq = ActiveMq.made(factory);
     this.user = user;
     this.password = password;
-    this.queuesAreExclusive = queuesAreExclusive;
+    this.urls = isActiveMq ? ActiveMq.brokersOf(factory) : List.of("");
+    if (!isActiveMq && !queuesAreExclusive) {
+      throw new IllegalArgumentException("this broker is not ActiveMQ Classic. Make the queues that the bridge reads"
+          + " exclusive, with no limit on redeliveries, and then set `queues_are_exclusive = true`");
+    }
   }
 
-  Link connect() throws JMSException, NamingException {
-    ConnectionFactory factory = (ConnectionFactory) new InitialContext(jndi).lookup(factoryName);
-    Link link = new Link(user.isEmpty() ? factory.createConnection() : factory.createConnection(user, password));
-    try {
-      if (link.connection.getClass().getName().equals("org.apache.activemq.ActiveMQConnection")) {
-        prepareActiveMq(link.connection);
-      } else if (!queuesAreExclusive) {
-        throw new IllegalArgumentException("this broker is not ActiveMQ Classic. Make the queues that the bridge reads"
-            + " exclusive, with no limit on redeliveries, and then set `queues_are_exclusive = true`");
+  /** The queue that the setting {@code key} names, as the bridge will use it. */
+  String queueName(String key, String given) {
+    return isActiveMq ? ActiveMq.plainName(key, given) : given;
+  }
+
+  /**
+   * Waits until no other bridge reads that queue. ActiveMQ hands a queue to the next consumer before it has undone the
+   * last one's work, and so not from its head. But it frees a client id only afterwards, which makes that the lock.
+   * {@code what} names for the log all that goes with the queue.
+   */
+  Link connectAsReaderOf(String queue, String what, Duration sendTimeout) throws JMSException, InterruptedException {
+    Link reader = tryAsReaderOf(queue, sendTimeout);
+    if (reader != null) return reader;
+    try (Link standby = connect(null, sendTimeout)) {
+      // So a spare that may not read the queue fails now and not in an outage, and the broker's console shows it.
+      Session session = standby.transacted();
+      session.createConsumer(session.createQueue(queue + ActiveMq.IDLE));
+      LOG.log(Level.INFO, () -> "standing by, since another connection has " + what);
+      while (reader == null) {
+        Thread.sleep(STANDBY_POLL_MS);
+        standby.check();
+        reader = tryAsReaderOf(queue, sendTimeout);
       }
-      link.connection.start();
+      reader.noteStandingBy();
+      return reader;
+    }
+  }
+
+  /** Null if another has it. */
+  private Link tryAsReaderOf(String queue, Duration sendTimeout) throws JMSException {
+    try {
+      return connect("relaymesh:" + queue, sendTimeout);
+    } catch (InvalidClientIDException taken) {
+      if (!isActiveMq) throw taken;
+      return null;
+    }
+  }
+
+  private Link connect(String clientId, Duration sendTimeout) throws JMSException {
+    for (int left = urls.size(); ; current = (current + 1) % urls.size()) {
+      try {
+        if (isActiveMq) ActiveMq.prepare(factory, urls.get(current), clientId, sendTimeout);
+        return started(new Link(user.isEmpty() ? factory.createConnection() : factory.createConnection(user, password)));
+      } catch (InvalidClientIDException | JMSSecurityException answered) {
+        throw answered;
+      } catch (JMSException e) {
+        if (e.getCause() instanceof IllegalArgumentException wrong) {
+          throw new IllegalArgumentException("`broker`: " + wrong.getMessage(), e);
+        }
+        if (--left == 0) throw e;
+      }
+    }
+  }
+
+  private static Link started(Link link) throws JMSException {
+    try {
+      link.start();
       return link;
     } catch (JMSException | RuntimeException e) {
       link.close();
       throw e;
-    }
-  }
-
-  /** Closing it undoes whatever is not committed. */
-  record Link(Connection connection) implements AutoCloseable {
-    Session transacted() throws JMSException {
-      return connection.createSession(true, Session.SESSION_TRANSACTED);
-    }
-
-    static MessageConsumer consumer(Session session, String queue) throws JMSException {
-      return session.createConsumer(session.createQueue(queue));
-    }
-
-    @Override
-    public void close() throws JMSException {
-      connection.close();
-    }
-  }
-
-  /** By reflection, so that the bridge builds and runs without ActiveMQ. */
-  private static void prepareActiveMq(Connection connection) {
-    try {
-      connection.getClass().getMethod("setExclusiveConsumer", boolean.class).invoke(connection, true);
-      // By default, a message that seven killed bridges had held would go to the dead letters.
-      Object policy = connection.getClass().getMethod("getRedeliveryPolicy").invoke(connection);
-      policy.getClass().getMethod("setMaximumRedeliveries", int.class).invoke(policy, -1);
-      // ActiveMQ reorders what a dead consumer held unless the next can hold it all. So none may hold more than its
-      // prefetch, as it would once a transaction had taken half of that.
-      Object prefetch = connection.getClass().getMethod("getPrefetchPolicy").invoke(connection);
-      prefetch.getClass().getMethod("setQueuePrefetch", int.class).invoke(prefetch, 2 * Outbound.MOST_MESSAGES + 100);
-      // Messages that the client passes over as expired count towards that half too, and no round would count them.
-      connection.getClass().getMethod("setConsumerExpiryCheckEnabled", boolean.class).invoke(connection, false);
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalStateException("this release of ActiveMQ is not supported", e);
     }
   }
 }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Enumeration;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,13 +33,19 @@ final class Messages {
   private static final Map<String, Function<String, Object>> PARSERS = Map.of("Boolean", Boolean::valueOf,
       "Byte", Byte::valueOf, "Short", Short::valueOf, "Integer", Integer::valueOf, "Long", Long::valueOf,
       "Float", Float::valueOf, "Double", Double::valueOf);
-  /** A broker acts on such names, as by repeating or rerouting a message, and changes some at each delivery. */
-  private static final Pattern BROKERS = Pattern.compile("(JMS(?!XGroupID$)|_?AMQ_|_HQ_|scheduledJobId$).*");
+  /** A broker acts on such names at each send, as by repeating or rerouting a message. */
+  private static final Pattern STEERING = Pattern.compile("(_?AMQ_|_HQ_).*|scheduledJobId");
+  /** Nor may a peer set these. The last three would replace the headers of a STOMP consumer's frame. */
+  private static final Pattern RESERVED =
+      Pattern.compile("JMS(?!XGroupID$).*|relaymesh_.*|content-length|message-id|transformation");
+  /** These tell of one delivery to the bridge, and are no part of the message. */
+  private static final Pattern OF_DELIVERY =
+      Pattern.compile("JMSX(DeliveryCount|RcvTimestamp|ConsumerTXID|State|GroupFirstForConsumer)");
   private static final String PREFIX = "relaymesh_";
 
   private Messages() {}
 
-  /** The same at each redelivery. An IllegalArgumentException says why the message cannot cross. */
+  /** The same at each redelivery. Any exception says why the message cannot cross. */
   static Batch toBatch(Message message, boolean stoppable) throws JMSException {
     if (message.getJMSMessageID() == null) throw new IllegalArgumentException("it has no JMSMessageID");
     Batch batch = Batch.of(message.getJMSMessageID(), bodyOf(message));
@@ -101,16 +108,30 @@ final class Messages {
 
   /** Says on a received message why it did not cross. Sending it on gives it a new id, so the old one is kept. */
   static void markFailed(Message message, String code, String reason) throws JMSException {
-    Map<String, Object> properties = propertiesOf(message);
+    Map<String, Object> properties = Map.of();
+    try {
+      properties = propertiesOf(message);
+    } catch (JMSException | RuntimeException e) {
+      reason += ". Its properties cannot be read, and are left out";
+    }
     message.clearProperties();
-    for (var property : properties.entrySet()) message.setObjectProperty(property.getKey(), property.getValue());
+    for (var property : properties.entrySet()) {
+      String name = property.getKey();
+      try {
+        message.setObjectProperty(STEERING.matcher(name).matches() ? "original_" + name : name, property.getValue());
+      } catch (JMSException | RuntimeException notForAProgramToSet) {
+        Object value = property.getValue();
+        message.setStringProperty("original_" + name.replaceAll("\\W", "_"),
+            value instanceof byte[] bytes ? HexFormat.of().formatHex(bytes) : value.toString());
+      }
+    }
     message.setStringProperty(PREFIX + "id", message.getJMSMessageID());
     message.setStringProperty(PREFIX + "error", code);
     message.setStringProperty(PREFIX + "reason", reason);
   }
 
   private static void setPeersProperty(Message message, String name, Object value) throws JMSException {
-    boolean isReserved = BROKERS.matcher(name).matches() || name.startsWith(PREFIX);
+    boolean isReserved = STEERING.matcher(name).matches() || RESERVED.matcher(name).matches();
     try {
       message.setObjectProperty(isReserved ? "peer_" + name : name, value);
     } catch (JMSException | RuntimeException notAnIdentifier) {
@@ -131,9 +152,11 @@ final class Messages {
     Map<String, Object> properties = new TreeMap<>();
     for (Enumeration<?> names = message.getPropertyNames(); names.hasMoreElements(); ) {
       String name = (String) names.nextElement();
-      Object value = BROKERS.matcher(name).matches() ? null : message.getObjectProperty(name);
+      Object value = OF_DELIVERY.matcher(name).matches() ? null : message.getObjectProperty(name);
       if (value != null) properties.put(name, value);
     }
+    // ActiveMQ lists this for every message of a group, whose numbers begin at 1.
+    properties.remove("JMSXGroupSeq", 0);
     return properties;
   }
 

@@ -1,6 +1,7 @@
 package org.relaymesh.jms;
 
-import java.util.Optional;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.UUID;
 import javax.jms.JMSException;
 import javax.jms.Message;
@@ -8,57 +9,69 @@ import javax.jms.MessageConsumer;
 import javax.jms.MessageProducer;
 import javax.jms.Queue;
 import javax.jms.Session;
-import org.relaymesh.GatewayException;
-import org.relaymesh.Lease;
-import org.relaymesh.Position;
 
 /**
- * The reader's position, as one message in a queue of its own. Each transaction that delivers batches also takes that
- * message and puts the next, so they commit together, and only one bridge can move on from any position.
+ * What a bridge must remember, as the properties of one message in a queue of its own. Each transaction takes that note
+ * and puts the next, so it commits with the rest of the session's work, and only one bridge can move on from any note.
  *
  * <p>JMS cannot say that a queue is empty: a paused bridge may hold the message. So a bridge puts a marker in the
  * queue, and reads up to it.
  */
-final class PositionQueue {
+final class NoteQueue {
+  private static final String MARK = "mark";
+  /** Names a note's other properties. A marker lacks it. A position of 0.7.0 lacks it too, but has {@code seq}. */
+  private static final String KEYS = "keys";
+
+  private final Link link;
   private final Session session;
   private final Session markers;
   private final Queue queue;
   private final MessageConsumer consumer;
   private final MessageProducer producer;
-  private final Lease lease;
-  private Position latest;
+  private Map<String, Object> latest = Map.of();
 
-  PositionQueue(Broker.Link link, Session session, String name, Lease lease) throws JMSException {
+  NoteQueue(Link link, Session session, String name) throws JMSException {
+    this.link = link;
     this.session = session;
     this.markers = link.transacted();
     this.queue = session.createQueue(name);
-    this.consumer = Broker.Link.consumer(session, name);
+    this.consumer = session.createConsumer(queue);
     this.producer = session.createProducer(queue);
-    this.lease = lease;
   }
 
-  /** Waits until the broker serves this bridge alone. It is empty if no bridge has committed a position. */
-  Optional<Position> take() throws JMSException, GatewayException {
+  /** Waits until the broker serves this bridge alone. It is empty if no bridge has committed a note. */
+  Map<String, Object> take() throws JMSException {
     // The first marker shows that the last bridge has gone. But that one may have committed behind it.
     readToMarker();
     readToMarker();
-    return Optional.ofNullable(latest);
+    return latest;
   }
 
-  /** Commits the session, and then holds the new position for the next commit. */
-  void commit(Position position) throws JMSException, GatewayException {
+  /** The rest of a transaction. */
+  interface Work {
+    void run() throws JMSException;
+  }
+
+  void commit(Map<String, Object> note) throws JMSException {
+    commit(note, () -> {});
+  }
+
+  /** Commits the session, and then holds the new note for the next commit. */
+  void commit(Map<String, Object> note, Work work) throws JMSException {
     String mark = UUID.randomUUID().toString();
     Message message = marked(session, mark);
-    message.setLongProperty("seq", position.seq());
-    message.setStringProperty("chain", position.chain());
+    message.setStringProperty(KEYS, String.join(" ", note.keySet()));
+    for (var entry : note.entrySet()) message.setObjectProperty(entry.getKey(), entry.getValue());
+    // The note goes first, since the work's last message may fill the broker.
     producer.send(message);
+    work.run();
     session.commit();
-    // A connection that fails over unseen may lose the queue to another bridge, which then takes this message.
-    if (!readTo(mark, 30)) throw new JMSException("the position did not come back from " + queue.getQueueName());
-    if (!position.equals(latest)) throw new JMSException("another bridge has moved the position");
+    // Another broker's connection may fail over unseen, and lose the queue to a bridge that then takes this message.
+    if (!readTo(mark, 30)) throw new JMSException("the note did not come back from " + queue.getQueueName());
+    if (!note.equals(latest)) throw new JMSException("another bridge has moved the position");
   }
 
-  private void readToMarker() throws JMSException, GatewayException {
+  private void readToMarker() throws JMSException {
     for (int seconds = 1; ; seconds = Math.min(2 * seconds, 16)) {
       String mark = UUID.randomUUID().toString();
       MessageProducer marking = markers.createProducer(queue);
@@ -70,25 +83,38 @@ final class PositionQueue {
   }
 
   /** False after so many seconds with no message. */
-  private boolean readTo(String mark, int seconds) throws JMSException, GatewayException {
+  private boolean readTo(String mark, int seconds) throws JMSException {
     for (int silent = 0; silent < seconds; ) {
       Message message = consumer.receive(1000);
       if (message == null) {
-        lease.check();
+        link.check();
         ++silent;
         continue;
       }
-      if (message.propertyExists("seq") && (latest == null || message.getLongProperty("seq") >= latest.seq())) {
-        latest = new Position(message.getLongProperty("seq"), message.getStringProperty("chain"));
+      if (message.propertyExists(KEYS) || message.propertyExists("seq")) {
+        Map<String, Object> note = noteIn(message);
+        if (seqOf(note) >= seqOf(latest)) latest = note;
       }
-      if (mark.equals(message.getStringProperty("mark"))) return true;
+      if (mark.equals(message.getStringProperty(MARK))) return true;
     }
     return false;
   }
 
+  private static Map<String, Object> noteIn(Message message) throws JMSException {
+    Map<String, Object> note = new HashMap<>();
+    for (String key : (message.propertyExists(KEYS) ? message.getStringProperty(KEYS) : "seq chain").split(" ")) {
+      if (!key.isEmpty()) note.put(key, message.getObjectProperty(key));
+    }
+    return note;
+  }
+
+  private static long seqOf(Map<String, Object> note) {
+    return (Long) note.getOrDefault("seq", -1L);
+  }
+
   private static Message marked(Session session, String mark) throws JMSException {
     Message message = session.createMessage();
-    message.setStringProperty("mark", mark);
+    message.setStringProperty(MARK, mark);
     return message;
   }
 }

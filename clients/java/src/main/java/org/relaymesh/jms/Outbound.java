@@ -10,6 +10,7 @@ import javax.jms.MessageConsumer;
 import javax.jms.MessageProducer;
 import javax.jms.Session;
 import org.relaymesh.Batch;
+import org.relaymesh.GatewayException;
 import org.relaymesh.Outbox;
 import org.relaymesh.Outcome;
 
@@ -21,7 +22,7 @@ import org.relaymesh.Outcome;
 final class Outbound implements Bridge.Direction {
   private static final System.Logger LOG = System.getLogger(Outbound.class.getName());
   static final int MOST_MESSAGES = 1000;
-  private static final int MOST_BYTES = 3 << 20;
+  private static final int MOST_BYTES = 4 << 20;
   /** A round takes the messages that follow within this of each other, up to {@code LONGEST_GATHERING_NS}. */
   private static final long GAP_MS = 2;
   private static final long LONGEST_GATHERING_NS = 100_000_000;
@@ -30,43 +31,85 @@ final class Outbound implements Bridge.Direction {
 
   private final Settings settings;
   private final Outbox outbox;
-  private boolean again;
+  private final EarlierTries earlier;
+  private final Allowance allowance = new Allowance();
 
-  Outbound(Settings settings, boolean again) {
+  Outbound(Settings settings, Again again) {
     this.settings = settings;
     this.outbox = settings.gateway().outbox(settings.peer(), settings.channel());
-    this.again = again;
+    this.earlier = new EarlierTries("relaymesh.asked." + settings.queue(), again);
   }
 
   @Override
-  public void run(Broker.Link link) throws IOException, InterruptedException, JMSException {
-    Session session = link.transacted();
-    MessageConsumer queue = Broker.Link.consumer(session, settings.queue());
-    MessageProducer failed = session.createProducer(null);
-    while (true) {
-      Message first = queue.receive(1000);
-      if (first == null) continue;
-      List<Message> messages = new ArrayList<>();
-      List<Batch> batches = new ArrayList<>();
+  public void run() throws IOException, InterruptedException, JMSException {
+    try (Link link = settings.broker().connectAsReaderOf(settings.queue(), settings.queue(), allowance.timeout())) {
+      earlier.begin(link);
+      Session session = link.transacted();
+      MessageConsumer queue = session.createConsumer(session.createQueue(settings.queue()));
+      LOG.log(Level.INFO, "sending from {0}", settings.queue());
+      while (true) {
+        Message first = queue.receive(1000);
+        link.check();
+        if (first == null) continue;
+        Round round = new Round(session);
+        round.gather(first, queue);
+        try {
+          round.send();
+        } catch (GatewayException e) {
+          if (e.code().equals(GatewayException.NEEDS_DECISION)) earlier.ask(link, e);
+          throw e;
+        }
+        round.commit();
+      }
+    }
+  }
+
+  /** One transaction. Any of its messages may have to be set aside, so all count against the allowance. */
+  private final class Round {
+    private final Session session;
+    private final List<Message> messages = new ArrayList<>();
+    private final List<Batch> batches = new ArrayList<>();
+    /** Made at the first need, since the bridge may have no right to that queue until then. */
+    private MessageProducer failed;
+
+    Round(Session session) {
+      this.session = session;
+      allowance.begin();
+    }
+
+    void gather(Message first, MessageConsumer queue) throws JMSException {
       long end = System.nanoTime() + LONGEST_GATHERING_NS;
-      long bytes = 0;
+      long room = Math.min(MOST_BYTES, allowance.bytes());
       int taken = 0;
       for (Message message = first; message != null; ) {
-        try {
-          if (message.getJMSExpiration() > 0 && message.getJMSExpiration() < System.currentTimeMillis()) {
-            fail(session, failed, message, EXPIRED);
-          } else {
-            Batch batch = Messages.toBatch(message, settings.stoppable());
-            batches.add(again ? batch.peerLacksIt() : message.getJMSRedelivered() ? batch.triedBefore() : batch);
-            messages.add(message);
-            bytes += batch.size();
-          }
-        } catch (IllegalArgumentException e) {
-          fail(session, failed, message, new Outcome.Refused("unfit", e.getMessage()));
-        }
-        boolean hasRoom = ++taken < MOST_MESSAGES && bytes < MOST_BYTES && System.nanoTime() - end < 0;
+        earlier.received(message);
+        room -= Math.max(ActiveMq.sizeOf(message), Allowance.MESSAGE_BYTES + take(message));
+        boolean hasRoom = ++taken < MOST_MESSAGES && room > 0 && System.nanoTime() - end < 0;
         message = hasRoom ? queue.receive(GAP_MS) : null;
       }
+    }
+
+    /** Gives the size of its body, if it can be read. */
+    private long take(Message message) throws JMSException {
+      Batch batch;
+      try {
+        batch = Messages.toBatch(message, settings.stoppable());
+      } catch (JMSException | RuntimeException e) {
+        // If the cause is the connection and not the message, this is never committed.
+        String reason = e instanceof IllegalArgumentException ? e.getMessage() : "it cannot be read: " + e;
+        setAside(message, new Outcome.Refused("unfit", reason));
+        return 0;
+      }
+      if (message.getJMSExpiration() > 0 && message.getJMSExpiration() < System.currentTimeMillis()) {
+        setAside(message, EXPIRED);
+      } else {
+        batches.add(earlier.marked(batch, message));
+        messages.add(message);
+      }
+      return batch.size();
+    }
+
+    void send() throws IOException, InterruptedException, JMSException {
       List<Outcome> outcomes = outbox.send(batches);
       for (int i = 0; i < outcomes.size(); ++i) {
         Outcome outcome = outcomes.get(i);
@@ -74,21 +117,27 @@ final class Outbound implements Bridge.Direction {
         if (outcome instanceof Outcome.Refused refused && refused.code().equals("id_conflict")) {
           outcome = outbox.outcomeOf(batches.get(i));
         }
-        if (outcome instanceof Outcome.Refused refused) fail(session, failed, messages.get(i), refused);
+        if (outcome instanceof Outcome.Refused refused) setAside(messages.get(i), refused);
         if (outcome instanceof Outcome.Stopped stopped) {
           String code = stopped.inDoubt() ? "stopped_in_doubt" : "void";
-          fail(session, failed, messages.get(i), new Outcome.Refused(code, stopped.proof()));
+          setAside(messages.get(i), new Outcome.Refused(code, stopped.proof()));
         }
       }
-      session.commit();
-      again &= first.getJMSRedelivered();
+      earlier.decided(batches);
     }
-  }
 
-  private void fail(Session session, MessageProducer producer, Message message, Outcome.Refused why)
-      throws JMSException {
-    LOG.log(Level.WARNING, "{0} goes to {1}: {2}", message.getJMSMessageID(), settings.failedQueue(), why.code());
-    Messages.markFailed(message, why.code(), why.message());
-    producer.send(session.createQueue(settings.failedQueue()), message);
+    void commit() throws JMSException {
+      session.commit();
+      allowance.committed();
+      if (failed != null) failed.close();
+    }
+
+    private void setAside(Message message, Outcome.Refused why) throws JMSException {
+      LOG.log(Level.WARNING, "{0} goes to {1}: {2}", message.getJMSMessageID(), settings.failedQueue(), why.code());
+      if (failed == null) failed = session.createProducer(session.createQueue(settings.failedQueue()));
+      long size = Math.max(ActiveMq.sizeOf(message), Allowance.MESSAGE_BYTES);
+      Messages.markFailed(message, why.code(), why.message());
+      allowance.send(failed, message, size, Message.DEFAULT_TIME_TO_LIVE);
+    }
   }
 }

@@ -3,6 +3,7 @@ package org.relaymesh.jms;
 import java.io.IOException;
 import java.io.Reader;
 import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -10,13 +11,14 @@ import java.util.Arrays;
 import java.util.Hashtable;
 import java.util.List;
 import java.util.Properties;
+import javax.naming.NamingException;
 import org.relaymesh.Gateway;
 
 /** A bridge's settings file. docs/banks/java.md describes each key. */
 record Settings(boolean isOutbound, Gateway gateway, String peer, String channel, String queue, String failedQueue,
                 String positionQueue, String name, Duration leaseTerm, int maxBytes, boolean stoppable,
                 Broker broker) {
-  static Settings read(Path path) throws IOException {
+  static Settings read(Path path) throws IOException, NamingException {
     Keys keys = new Keys(path);
     boolean isOutbound = keys.choice("direction", null, "out", "in").equals("out");
     Path tokenFile = keys.path("token_file", "/etc/relaymesh/gateway.token");
@@ -24,18 +26,34 @@ record Settings(boolean isOutbound, Gateway gateway, String peer, String channel
     Gateway gateway = new Gateway(Arrays.stream(urls.split(",")).map(String::strip).toList(), () -> secret(tokenFile));
     String peer = keys.text("peer", null);
     String channel = keys.text("channel", "");
-    String queue = keys.text("queue", null);
+    Broker broker = new Broker(keys.jndi(), keys.text("connection_factory", "ConnectionFactory"), keys.text("user", ""),
+        secret(keys.path("password_file", "")), keys.flag("queues_are_exclusive"));
+    String queue = broker.queueName("queue", keys.text("queue", null));
+    // Another broker's name may end in options too.
+    String failed = broker.queueName("failed_queue", keys.text("failed_queue", queue.replaceFirst("(?=\\?)|$", ".failed")));
+    String position = broker.queueName("position_queue",
+        keys.text("position_queue", "relaymesh.position." + peer + (channel.isEmpty() ? "" : "@" + channel)));
+    if (queue.equals(isOutbound ? failed : position)) {
+      throw keys.wrong(isOutbound ? "failed_queue" : "position_queue", "must differ from `queue`");
+    }
     String name = keys.text("name", "");
-    Settings settings = new Settings(isOutbound, gateway, peer, channel, queue,
-        keys.text("failed_queue", queue + ".failed"),
-        keys.text("position_queue", "relaymesh.position." + peer + (channel.isEmpty() ? "" : "@" + channel)),
-        name.isEmpty() && !isOutbound ? InetAddress.getLocalHost().getHostName() + ":" + path.toRealPath() : name,
+    Settings settings = new Settings(isOutbound, gateway, peer, channel, queue, failed, position,
+        name.isEmpty() && !isOutbound ? hostName() + ":" + path.toRealPath() : name,
         Duration.ofSeconds(keys.number("lease_seconds", 10, 3600)), keys.number("max_bytes", 64 << 20, 1 << 30),
-        keys.flag("stoppable"),
-        new Broker(keys.jndi(), keys.text("connection_factory", "ConnectionFactory"), keys.text("user", ""),
-            secret(keys.path("password_file", "")), keys.flag("queues_are_exclusive")));
+        keys.flag("stoppable"), broker);
     keys.refuseTheRest();
     return settings;
+  }
+
+  /** Java gives the name only together with its address, which it may not have. */
+  private static String hostName() throws IOException {
+    Path kernels = Path.of("/proc/sys/kernel/hostname");
+    if (Files.isReadable(kernels)) return Files.readAllLines(kernels).get(0);
+    try {
+      return InetAddress.getLocalHost().getHostName();
+    } catch (UnknownHostException e) {
+      return "localhost";
+    }
   }
 
   private static String secret(Path file) throws IOException {
@@ -97,7 +115,7 @@ record Settings(boolean isOutbound, Gateway gateway, String peer, String channel
       for (String key : left.stringPropertyNames()) throw wrong(key, "is not a setting");
     }
 
-    private IllegalArgumentException wrong(String key, String fault) {
+    IllegalArgumentException wrong(String key, String fault) {
       return new IllegalArgumentException(file + ": `" + key + "` " + fault);
     }
   }

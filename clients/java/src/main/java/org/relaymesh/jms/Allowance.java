@@ -1,0 +1,70 @@
+package org.relaymesh.jms;
+
+import java.time.Duration;
+import javax.jms.DeliveryMode;
+import javax.jms.JMSException;
+import javax.jms.Message;
+import javax.jms.MessageProducer;
+import javax.jms.ResourceAllocationException;
+
+/**
+ * How much one transaction may send. What it has sent takes the broker's memory until the commit, so a transaction that
+ * waits for room may be waiting for itself. No broker tells its limits, so the bridge learns them from refusals.
+ */
+final class Allowance {
+  /** What ActiveMQ counts for a message beside its body and properties. */
+  static final int MESSAGE_BYTES = 1024;
+  private static final long MOST_BYTES = 6 << 20;
+  private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration LONGEST_TIMEOUT = Duration.ofSeconds(64);
+  /** A try at more costs about three seconds if it fails. */
+  private static final long GROWTH_NS = Duration.ofSeconds(60).toNanos();
+
+  private long bytes = MOST_BYTES;
+  private long changedAt = System.nanoTime();
+  private Duration timeout = FIRST_TIMEOUT;
+  private long sentBytes;
+
+  /** A transaction may always have one message. */
+  long bytes() {
+    return bytes;
+  }
+
+  /** For each send of the next connection. */
+  Duration timeout() {
+    return timeout;
+  }
+
+  void begin() {
+    sentBytes = 0;
+    if (System.nanoTime() - changedAt > GROWTH_NS) resize(Math.min(2 * bytes, MOST_BYTES));
+  }
+
+  /** After a failure the transaction must be undone, since the broker may still act on the send. */
+  void send(MessageProducer producer, Message message, long size, long timeToLive) throws JMSException {
+    try {
+      producer.send(message, DeliveryMode.PERSISTENT, Message.DEFAULT_PRIORITY, timeToLive);
+    } catch (JMSException e) {
+      if (!(e instanceof ResourceAllocationException) && !ActiveMq.isTimeout(e)) throw e;
+      if (sentBytes > 0) {
+        // The floor keeps one pause of the broker from costing many minutes of small transactions.
+        resize(Math.max(sentBytes / 2, bytes / 16));
+      } else if (timeout.compareTo(LONGEST_TIMEOUT) < 0) {
+        // The queue is full of what others must take, or the broker is slow.
+        timeout = timeout.multipliedBy(2);
+      }
+      throw new JMSException("the broker had no room in time for a message to " + producer.getDestination()
+          + ". A transaction may now have " + bytes + " bytes");
+    }
+    sentBytes += size;
+  }
+
+  void committed() {
+    timeout = FIRST_TIMEOUT;
+  }
+
+  private void resize(long size) {
+    bytes = Math.max(size, MESSAGE_BYTES);
+    changedAt = System.nanoTime();
+  }
+}

@@ -1,0 +1,51 @@
+package org.relaymesh.jms;
+
+import java.lang.System.Logger.Level;
+import javax.jms.Connection;
+import javax.jms.JMSException;
+import javax.jms.Session;
+
+/** One connection to the broker. Closing it undoes whatever is not committed. */
+final class Link implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(Link.class.getName());
+
+  private final Connection connection;
+  private boolean hasStoodBy;
+  private volatile JMSException failure;
+
+  Link(Connection connection) {
+    this.connection = connection;
+  }
+
+  void start() throws JMSException {
+    connection.setExceptionListener(e -> failure = e);
+    connection.start();
+  }
+
+  void noteStandingBy() {
+    hasStoodBy = true;
+  }
+
+  /** Whether another bridge had the queue when this one first asked. */
+  boolean hasStoodBy() {
+    return hasStoodBy;
+  }
+
+  Session transacted() throws JMSException {
+    return connection.createSession(true, Session.SESSION_TRANSACTED);
+  }
+
+  /** Fails if the connection is known to be lost. It makes no request. */
+  void check() throws JMSException {
+    if (failure != null) throw failure;
+  }
+
+  @Override
+  public void close() {
+    try {
+      connection.close();
+    } catch (JMSException e) {
+      LOG.log(Level.DEBUG, "the broker was not told of the close", e);
+    }
+  }
+}
