@@ -42,15 +42,16 @@ final class Hub {
   private Hub(String url, String folder) throws Exception {
     broker.setUseJmx(false);
     broker.setDataDirectory(folder);
-    // As docs/banks/java.md asks for other releases, unless a test shows what the bridge does by itself.
+    // ActiveMQ's default is to extend it.
     PolicyEntry policy = new PolicyEntry();
     policy.setUsePrefetchExtension(Boolean.getBoolean("extends"));
     policy.setMemoryLimit(Long.getLong("queue_bytes", 0));
-    if (Long.getLong("broker_bytes", 0) > 0) broker.getSystemUsage().getMemoryUsage().setLimit(Long.getLong("broker_bytes"));
+    Long brokerBytes = Long.getLong("broker_bytes");
+    if (brokerBytes != null) broker.getSystemUsage().getMemoryUsage().setLimit(brokerBytes);
     broker.getSystemUsage().setSendFailIfNoSpace(Boolean.getBoolean("refuses"));
     broker.setDestinationPolicy(new PolicyMap());
     broker.getDestinationPolicy().setDefaultEntry(policy);
-    broker.addConnector(url);
+    broker.addConnector(url + "?allowLinkStealing=" + Boolean.getBoolean("steals"));
     broker.start();
     Connection connection = new ActiveMQConnectionFactory(url).createConnection();
     connection.start();

@@ -6,15 +6,12 @@ from typing import Any
 from unittest import mock
 
 from banks import TwoBanks, multipart
-from fixture import Workload, eventually
+from fixture import eventually
 from jvm import JAVA, Bridge, Hub, Line
 from operator_tools import free_port
 
 
 class BrokerTest(TwoBanks):
-    def network(self) -> Workload:
-        return super().network().set_channels("pay", "pay")
-
     def send_many(self, ids: list[str]) -> None:
         self.assertEqual(self.a.post(multipart([(f"Batch-Id: {one}", b"x" * 2000) for one in ids])).status, 200)
 
@@ -67,6 +64,7 @@ class BrokerTest(TwoBanks):
             ("broker", f"fanout:(static:({hub.url}))", "fanout:"), ("broker", f"{hub.url}?soTimeuot=1", "soTimeuot")]
         for key, value, cause in wrong:
             self.assertRegex(Bridge(self, "out", self.a, hub, **{key: value}).refusal(), f"`{key}`.*{cause}")
+        self.assertIn("allowLinkStealing", Bridge(self, "out", self.a, Hub(self, steals=True)).refusal())
 
     def test_a_failover_list_leads_to_the_broker_that_answers_and_a_spare_takes_over(self) -> None:
         hub = Hub(self)

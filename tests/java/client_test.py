@@ -271,6 +271,14 @@ class StoppingTest(ClientTest):
             with self.assertRaisesRegex(Failed, "bad_answer", msg=forgery):
                 self.call(self.a, "verify", receipt=json.dumps(forgery), keys=keys)
 
+    def test_a_batch_that_lost_disks_may_have_had_is_in_doubt_and_not_void(self) -> None:
+        self.send_all("first", channel="pay")
+        late = {"expires": "2020-01-01T00:00:00Z"}
+        outcomes = self.send_all("fresh", {"id": "tried", "tried": 1, **late}, {"id": "new", **late}, channel="pay")
+        outcomes += self.send_all({"id": "alone", "tried": 1, **late}, channel="pay")
+        self.assertEqual([one["is"] for one in outcomes], ["stored", "in_doubt", "void", "in_doubt"])
+        self.assertEqual(outcomes[0]["seq"], 2)
+
     def test_a_file_cannot_be_repeated_with_details_that_it_lacked(self) -> None:
         (self.files / "file").write_text("pay")
         batch = {"id": "file", "file": str(self.files / "file")}

@@ -147,8 +147,8 @@ class StrainedCrossingTest(CrossingTest):
     def start_brokers(self) -> list[str]:
         self.source, self.sink = (Hub(self, extends_prefetch=True, queue_bytes=size << 20) for size in (8, 2))
         self.lines = [Line(self, self.source), Line(self, self.sink)]
-        return [f"failover:({line.url}?{DROPS_THE_PAUSED})?jms.producerWindowSize=1024000&jms.nonBlockingRedelivery=true"
-                for line in self.lines]
+        options = "jms.producerWindowSize=1024000&jms.nonBlockingRedelivery=true"
+        return [f"failover:({line.url}?{DROPS_THE_PAUSED})?{options}" for line in self.lines]
 
     def kill(self, victim: str) -> None:
         if victim == "restart":

@@ -89,7 +89,10 @@ public final class Batch {
     return this;
   }
 
-  /** An earlier run may have sent it. It is then held if a fork may have dropped it, and no list says. */
+  /**
+   * An earlier run may have sent it. It is then held if a fork may have dropped it, and no list says. If the gateway
+   * lacks it and it is stopped, it is in doubt and not void.
+   */
   public Batch triedBefore() {
     past = Past.TRIED;
     return this;
@@ -111,6 +114,10 @@ public final class Batch {
 
   public String sha256() {
     return sha256;
+  }
+
+  boolean expires() {
+    return expiry != null;
   }
 
   boolean hasDetails() {

@@ -16,8 +16,8 @@ public final class Lease implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(Lease.class.getName());
 
   /**
-   * How far other collectors, and this name's earlier leases, may have come. docs/banks/api.md says how a collector with
-   * a position of its own uses the stamps.
+   * How far other collectors, and this name's earlier leases, may have come. docs/banks/api.md says how a collector
+   * with a position of its own uses the stamps.
    */
   public record Grant(long othersThrough, long othersStamp, long claimedThrough, long claimedStamp) {}
 

@@ -9,6 +9,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -123,7 +124,8 @@ public final class Outbox {
     private final List<Batch> undecided;
     private final Map<Batch, Outcome> outcomes;
     private final Gateway.Tries tries = gateway.tries();
-    private boolean mayBeAccepted;
+    /** By an earlier try of this call. */
+    private final Set<Batch> mayBeAccepted = new HashSet<>();
     /** What the gateway had at the last look-up, by id. */
     private Map<String, JsonNode> known = Map.of();
     private long sentBytes;
@@ -181,7 +183,12 @@ public final class Outbox {
       for (JsonNode start : page.path("perhaps_dropped")) {
         if (!start.asText().isEmpty() && batch.sha256().startsWith(start.asText())) return true;
       }
-      return mayBeAccepted || batch.past() == Batch.Past.TRIED;
+      return mayBeLost(batch);
+    }
+
+    /** Whether the gateway lacks a batch that it may once have had, and that the peer may then have read. */
+    private boolean mayBeLost(Batch batch) {
+      return !known.containsKey(batch.id()) && (mayBeAccepted.contains(batch) || batch.past() == Batch.Past.TRIED);
     }
 
     private JsonNode lookUp(List<Batch> batches) throws IOException, InterruptedException {
@@ -203,18 +210,21 @@ public final class Outbox {
     private void offer() throws IOException, InterruptedException {
       Batch first = undecided.get(0);
       boolean isAlone = undecided.size() == 1;
+      if (!isAlone && !submitLostOnes()) return;
       Answer answer = isAlone ? offerAlone(first) : submit(multipart());
       int status = answer.status();
       JsonNode json = answer.json();
-      // A proxy's refusal may follow the gateway's acceptance.
-      mayBeAccepted |= !WITHOUT_EFFECT.contains(answer.code());
       if (isAlone || status / 100 != 2) {
+        noteTry(undecided, answer);
         decide(first, status, json);
       } else if (json.path("batches").size() != undecided.size()) {
         throw GatewayException.badAnswer("the answer does not have a verdict for each batch");
       } else {
         for (int i = 0; i < undecided.size(); ++i) {
           JsonNode verdict = json.get("batches").path(i);
+          if (verdict.path("status").asInt() != 424 && !WITHOUT_EFFECT.contains(verdict.path("error").asText())) {
+            mayBeAccepted.add(undecided.get(i));
+          }
           decide(undecided.get(i), verdict.path("status").asInt(), verdict);
         }
       }
@@ -226,6 +236,31 @@ public final class Outbox {
       } else {
         tries.pause(first.id() + " has no receipt yet. " + json.path("problem").asText(""), 0);
       }
+    }
+
+    /**
+     * A lost batch that expires must be in doubt, and not void. Only a request of its own can say so, and so the list
+     * goes singly as far as the last such batch, with no wait for receipts. False if it did not get that far.
+     */
+    private boolean submitLostOnes() throws IOException, InterruptedException {
+      int count = undecided.size();
+      while (count > 0 && !(undecided.get(count - 1).expires() && mayBeLost(undecided.get(count - 1)))) --count;
+      for (Batch batch : undecided.subList(0, count)) {
+        if (known.containsKey(batch.id())) continue;
+        Answer answer = submit(put(batch, Duration.ZERO));
+        noteTry(List.of(batch), answer);
+        if (Gateway.mayPass(answer.status())) {
+          tries.pause(answer);
+          return false;
+        }
+        decide(batch, answer.status(), answer.json());
+      }
+      return true;
+    }
+
+    /** A proxy's refusal may follow the gateway's acceptance. */
+    private void noteTry(List<Batch> batches, Answer answer) {
+      if (!WITHOUT_EFFECT.contains(answer.code())) mayBeAccepted.addAll(batches);
     }
 
     private void decide(Batch batch, int status, JsonNode verdict) throws IOException, InterruptedException {
@@ -253,12 +288,16 @@ public final class Outbox {
         String hash = Verdicts.batchIn(answer.json()).path("sha256").asText();
         if (hash.equals(batch.sha256()) || Gateway.mayPass(answer.status())) return answer;
       }
-      Request request = about("PUT", batch, WAIT).body(batch.body());
-      batch.headers().forEach(request::header);
-      Answer answer = submit(request);
+      Answer answer = submit(put(batch, WAIT));
       // The upload itself may have outlasted the patience.
       if (answer.status() == 202 && !known.containsKey(batch.id())) tries.gotFurther();
       return answer;
+    }
+
+    private Request put(Batch batch, Duration wait) throws IOException {
+      Request request = about("PUT", batch, wait).body(batch.body());
+      batch.headers().forEach(request::header);
+      return mayBeLost(batch) ? request.header("Batch-Sent-Before", "true") : request;
     }
 
     private Request multipart() {

@@ -75,8 +75,8 @@ public final class Receipt {
   }
 
   /**
-   * Checks both signatures, against each bank's public keys in hexadecimal. Leave out keys that were revoked. It refuses
-   * a receipt of version 1, which the receiver could have made alone.
+   * Checks both signatures, against each bank's public keys in hexadecimal. Leave out keys that were revoked. It
+   * refuses a receipt of version 1, which the receiver could have made alone.
    */
   public void verify(Map<String, ? extends Collection<String>> keys) throws GatewayException {
     if (!isStoredBy(keysOf(to(), keys))) throw unsigned(to());

@@ -2,8 +2,10 @@ package org.relaymesh.jms;
 
 import java.lang.System.Logger.Level;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Hashtable;
 import java.util.List;
+import java.util.UUID;
 import javax.jms.ConnectionFactory;
 import javax.jms.InvalidClientIDException;
 import javax.jms.JMSException;
@@ -20,6 +22,7 @@ import javax.naming.NamingException;
 final class Broker {
   private static final System.Logger LOG = System.getLogger(Broker.class.getName());
   private static final long STANDBY_POLL_MS = 1000;
+  private static final int MOST_PROBES = 12;
 
   private final ConnectionFactory factory;
   private final boolean isActiveMq;
@@ -53,6 +56,7 @@ final class Broker {
    * {@code what} names for the log all that goes with the queue.
    */
   Link connectAsReaderOf(String queue, String what, Duration sendTimeout) throws JMSException, InterruptedException {
+    if (isActiveMq) checkClientIdsAreLocks(sendTimeout);
     Link reader = tryAsReaderOf(queue, sendTimeout);
     if (reader != null) return reader;
     try (Link standby = connect(null, sendTimeout)) {
@@ -70,6 +74,21 @@ final class Broker {
     }
   }
 
+  /** A broker that gives one id to many connections in a row has taken it from them. One might just have been reset. */
+  private void checkClientIdsAreLocks(Duration sendTimeout) throws JMSException {
+    String clientId = "relaymesh-probe:" + UUID.randomUUID();
+    List<Link> links = new ArrayList<>();
+    try {
+      while (links.size() < MOST_PROBES) links.add(connect(clientId, sendTimeout));
+    } catch (InvalidClientIDException asItMust) {
+      return;
+    } finally {
+      links.forEach(Link::close);
+    }
+    throw new IllegalArgumentException("`broker` lets a connection take another's client id, so two bridges could read"
+        + " one queue. Give a connector that has allowLinkStealing=false");
+  }
+
   /** Null if another has it. */
   private Link tryAsReaderOf(String queue, Duration sendTimeout) throws JMSException {
     try {
@@ -84,7 +103,7 @@ final class Broker {
     for (int left = urls.size(); ; current = (current + 1) % urls.size()) {
       try {
         if (isActiveMq) ActiveMq.prepare(factory, urls.get(current), clientId, sendTimeout);
-        return started(new Link(user.isEmpty() ? factory.createConnection() : factory.createConnection(user, password)));
+        return Link.over(user.isEmpty() ? factory.createConnection() : factory.createConnection(user, password));
       } catch (InvalidClientIDException | JMSSecurityException answered) {
         throw answered;
       } catch (JMSException e) {
@@ -93,16 +112,6 @@ final class Broker {
         }
         if (--left == 0) throw e;
       }
-    }
-  }
-
-  private static Link started(Link link) throws JMSException {
-    try {
-      link.start();
-      return link;
-    } catch (JMSException | RuntimeException e) {
-      link.close();
-      throw e;
     }
   }
 }

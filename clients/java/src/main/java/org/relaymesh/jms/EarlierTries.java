@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import javax.jms.JMSException;
+import javax.jms.JMSSecurityException;
 import javax.jms.Message;
 import org.relaymesh.Batch;
 import org.relaymesh.GatewayException;
@@ -68,8 +69,13 @@ final class EarlierTries {
 
   void ask(Link link, GatewayException doubt) throws JMSException {
     if (again != Again.NOT_GIVEN) return;
-    NoteQueue notes = new NoteQueue(link, link.transacted(), questionQueue);
-    notes.take();
-    notes.commit(Map.of("ids", String.join("\n", doubt.idsInDoubt()), "asked_at", System.currentTimeMillis() + clockLead));
+    try {
+      NoteQueue notes = new NoteQueue(link, link.transacted(), questionQueue);
+      notes.take();
+      long now = System.currentTimeMillis() + clockLead;
+      notes.commit(Map.of("ids", String.join("\n", doubt.idsInDoubt()), "asked_at", now));
+    } catch (JMSSecurityException e) {
+      throw new JMSSecurityException(doubt.getMessage() + " . To answer, first let the bridge use " + questionQueue);
+    }
   }
 }

@@ -87,7 +87,9 @@ final class Inbound implements Bridge.Direction {
 
   private static long sizeOf(Delivery delivery) {
     long size = Allowance.MESSAGE_BYTES + (delivery.stopped() ? 0 : delivery.bytes().length);
-    for (var property : delivery.properties().entrySet()) size += property.getKey().length() + property.getValue().length();
+    for (var property : delivery.properties().entrySet()) {
+      size += property.getKey().length() + property.getValue().length();
+    }
     return size;
   }
 

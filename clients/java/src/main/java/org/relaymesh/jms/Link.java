@@ -13,13 +13,21 @@ final class Link implements AutoCloseable {
   private boolean hasStoodBy;
   private volatile JMSException failure;
 
-  Link(Connection connection) {
+  private Link(Connection connection) {
     this.connection = connection;
   }
 
-  void start() throws JMSException {
-    connection.setExceptionListener(e -> failure = e);
-    connection.start();
+  /** Starts the connection, or closes it. */
+  static Link over(Connection connection) throws JMSException {
+    Link link = new Link(connection);
+    try {
+      connection.setExceptionListener(e -> link.failure = e);
+      connection.start();
+      return link;
+    } catch (JMSException | RuntimeException e) {
+      link.close();
+      throw e;
+    }
   }
 
   void noteStandingBy() {

@@ -30,7 +30,8 @@ record Settings(boolean isOutbound, Gateway gateway, String peer, String channel
         secret(keys.path("password_file", "")), keys.flag("queues_are_exclusive"));
     String queue = broker.queueName("queue", keys.text("queue", null));
     // Another broker's name may end in options too.
-    String failed = broker.queueName("failed_queue", keys.text("failed_queue", queue.replaceFirst("(?=\\?)|$", ".failed")));
+    String failed = broker.queueName("failed_queue",
+        keys.text("failed_queue", queue.replaceFirst("(?=\\?)|$", ".failed")));
     String position = broker.queueName("position_queue",
         keys.text("position_queue", "relaymesh.position." + peer + (channel.isEmpty() ? "" : "@" + channel)));
     if (queue.equals(isOutbound ? failed : position)) {
