@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <charconv>
+
 #include "cli/commands.h"
 #include "cli/progress.h"
 #include "cli/text_table.h"
@@ -55,7 +57,7 @@ struct Stores {
   /// Those of them that it held, and whose files are all gone.
   std::vector<group::ShardId> lost;
   std::optional<Error> lost_log;
-  /// Of the journal that names a lone gateway's parts: both its files, or one.
+  /// Of the file that names the copies: a member's pledges, or a lone gateway's root journal, in both files or in one.
   std::optional<Error> lost_root;
   std::optional<Error> root_damage;
 };
@@ -80,6 +82,25 @@ Result<Stores> open_lone_stores(const store::DiskPtr& folder) {
   return stores;
 }
 
+/// Every copy that has files in a member's folder, whatever its pledges say.
+std::vector<Stored> guess_copies(const store::DiskPtr& disk, const std::vector<std::string>& names) {
+  std::set<std::pair<group::ShardId, uint64_t>> found;
+  for (const std::string& name : names) {
+    uint64_t id = 0;
+    const size_t id_at = std::min(name.size(), group::Copy::prefix(0, 0).rfind('-') + 1);
+    std::from_chars(name.data() + id_at, name.data() + name.size(), id, 16);
+    for (group::ShardId shard = 0; shard < group::kShards; ++shard) {
+      if (name.starts_with(group::Copy::prefix(shard, id))) found.emplace(shard, id);
+    }
+  }
+  std::vector<Stored> copies;
+  for (const auto& [shard, id] : found) {
+    const store::DiskPtr copy = group::Copy::folder(disk, shard, id);
+    if (!copy->list().value_or(std::vector<std::string>()).empty()) copies.push_back({copy, shard});
+  }
+  return copies;
+}
+
 /// A lone gateway's stores, or a member's copies of its shards' stores.
 Result<Stores> open_stores(const std::filesystem::path& data_dir) {
   std::error_code ignored;
@@ -87,15 +108,24 @@ Result<Stores> open_stores(const std::filesystem::path& data_dir) {
   for (const std::string_view name : {node::kGroupFolder, node::kLoneFolder}) {
     if (std::filesystem::is_directory(data_dir / name, ignored)) folder = data_dir / name;
   }
-  const bool is_member = std::filesystem::is_regular_file(folder / group::kPledgesName, ignored);
   RM_ASSIGN(const store::DiskPtr homes, store::open_directory(folder));
+  RM_ASSIGN(const std::vector<std::string> names, homes->list());
+  const bool is_member = std::ranges::count(names, group::kPledgesName) > 0 || !guess_copies(homes, names).empty();
   RM_ASSIGN(const auto replayed,
             store::read_with_log(homes, is_member ? group::pledges_fence() : store::journal_fence()));
   const store::DiskPtr& disk = replayed.disk;
   RM_ASSIGN(Stores stores, is_member ? Stores() : open_lone_stores(disk));
   stores.lost_log = replayed.damage;
   if (!is_member) return stores;
-  RM_ASSIGN(const group::Pledges pledges, group::read_pledges(*disk));
+  const Result<group::Pledges> read = group::read_pledges(*disk);
+  if (!read) {
+    stores.copies = guess_copies(disk, names);
+    stores.lost_root =
+        fail("the copies were read without knowing which of them count, so they may be old: {}", read.error().message)
+            .value();
+    return stores;
+  }
+  const group::Pledges& pledges = *read;
   for (group::ShardId shard = 0; shard < group::kShards; ++shard) {
     const group::Pledge& pledge = pledges.shards.at(shard);
     const store::DiskPtr copy = group::Copy::folder(disk, shard, pledge.copy);

@@ -206,6 +206,14 @@ bool has_gone_back_from(Disk& disk, const JournalTip& tip) {
 
 bool is_journal(std::string_view name) { return name == kNames[0] || name == kNames[1]; }
 
+std::optional<std::string> prefix_of_journal(std::string_view name) {
+  // The second name ends with the first.
+  for (const std::string_view own : {kNames[1], kNames[0]}) {
+    if (name.ends_with(own)) return std::string(name.substr(0, name.size() - own.size()));
+  }
+  return std::nullopt;
+}
+
 bool is_journal_witness(std::string_view name, uint64_t offset) { return offset == kLengthsOffset && is_journal(name); }
 
 Journal::Journal(const JournalContents& contents)

@@ -60,6 +60,8 @@ bool has_gone_back_from(Disk& disk, const JournalTip& tip);
 
 /// Whether that is one of the journal's two files.
 bool is_journal(std::string_view name);
+/// The same for a name with a `Folder`'s prefix, which this gives.
+std::optional<std::string> prefix_of_journal(std::string_view name);
 /// Whether a write there only notes how much of the journal is durable. It follows a commit, and a crash may undo it.
 bool is_journal_witness(std::string_view name, uint64_t offset);
 

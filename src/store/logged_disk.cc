@@ -49,6 +49,9 @@ struct LoggedDisk::Home {
   uint64_t kept_bytes = 0;
   bool has_unkept = true;
   bool keeps = false;
+  /// It is at least this long, and was at least that long before the first of `kept`.
+  uint64_t length = 0;
+  uint64_t length_before_kept = 0;
 
   /// The last with a write to it, and what all the live ones cover.
   uint64_t ticket = 0;
@@ -139,6 +142,7 @@ void LoggedDisk::give_name(const HomePtr& home, const std::string& name) {
   homes_.erase(std::exchange(home->name, name));
   if (!name.empty()) homes_[name] = home;
   home->name_change = ++name_changes_;
+  home->length = 0;
   home->drop_kept(true);
 }
 
@@ -233,11 +237,14 @@ DiskStatus LoggedDisk::write(HomeFile& file, uint64_t offset, std::span<const By
   return change(home, {offset, offset + size}, [&] {
     DiskStatus status = file.file->write(offset, parts);
     const Lock lock(mutex_);
-    home.kept_bytes += size + home.name.size() + kRecordBytes;
+    if (home.kept.empty()) home.length_before_kept = home.length;
+    if (status && size > 0) home.length = std::max(home.length, offset + size);
+    home.kept_bytes += size + (home.kept.empty() ? 2 : 1) * (home.name.size() + kRecordBytes);
     if (!status || home.has_unkept || home.kept_bytes > most_kept_bytes()) {
       home.drop_kept(true);
       return status;
     }
+    if (size == 0) return status;
     Bytes& bytes = home.kept.emplace_back(offset, Bytes()).second;
     bytes.reserve(size);
     for (const ByteView part : parts) bytes.insert(bytes.end(), part.begin(), part.end());
@@ -319,6 +326,7 @@ uint64_t LoggedDisk::enqueue(std::span<HomeFile* const> files, std::span<const W
     home.ticket = last_ticket_;
   };
   for (const HomeFile* file : files) {
+    if (!file->home->kept.empty()) put_redo_length(body, file->home->name, file->home->length_before_kept);
     for (const auto& [offset, bytes] : file->home->kept) {
       put_redo_write(body, file->home->name, offset, std::array{ByteView(bytes)});
       note(*file->home, offset, bytes.size());

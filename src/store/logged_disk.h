@@ -14,7 +14,7 @@
 namespace relaymesh::store {
 
 /// A disk whose commits take one sync, which all that come together share. It puts each in a redo log, and then writes
-/// the files, which are its *homes*, and syncs those later. docs/contributors/redo-log.md has the rules L1 to L9.
+/// the files, which are its *homes*, and syncs those later. docs/contributors/redo-log.md has the rules L1 to L12.
 /// Thread-safe. When it ends in good order, the directory is as if it had never had a log.
 class LoggedDisk final : public Folder, public std::enable_shared_from_this<LoggedDisk> {
  public:

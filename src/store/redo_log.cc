@@ -1,6 +1,7 @@
 #include "store/redo_log.h"
 
 #include <map>
+#include <set>
 
 #include "store/checksum.h"
 
@@ -25,13 +26,15 @@ DiskStatus write_twice(File& file, uint64_t half_bytes, uint64_t offset, ByteVie
   return file.write(half_bytes + offset, std::array{bytes});
 }
 
-/// With zeros for each page that is missing or cannot be read.
-Buffer read_readable(File& file, uint64_t offset, uint64_t size) {
+/// With zeros for each page that is missing or cannot be read. Their places in the result join `unread`.
+Buffer read_readable(File& file, uint64_t offset, uint64_t size, std::multiset<uint64_t>& unread) {
   Buffer bytes = Buffer::allocate(size);
   if (file.read(offset, bytes.writable())) return bytes;
   for (uint64_t at = 0; at < size; at += kPageBytes) {
     const MutableBytes page = bytes.writable().subspan(at, kPageBytes);
-    if (!file.read(offset + at, page)) std::ranges::fill(page, 0);
+    if (file.read(offset + at, page)) continue;
+    std::ranges::fill(page, 0);
+    unread.insert(at);
   }
   return bytes;
 }
@@ -84,6 +87,8 @@ void put_redo_write(Writer& body, const std::string& name, uint64_t offset, std:
   for (const ByteView part : parts) body.raw(part);
 }
 
+void put_redo_length(Writer& body, const std::string& name, uint64_t bytes) { put_redo_write(body, name, bytes, {}); }
+
 void put_redo_repeat(Writer& body, const std::string& name, uint64_t offset) {
   body.varint(kRedoRepeat).text(name).varint(offset);
 }
@@ -96,14 +101,18 @@ DiskResult<RedoContents> read_redo(Disk& disk) {
   RedoContents contents;
   std::map<uint64_t, FoundEntry> found;
   for (const uint64_t start : {uint64_t{0}, size / 2}) {
-    const Buffer page = read_readable(*file, start, kPageBytes);
+    std::multiset<uint64_t> unread;
+    const Buffer page = read_readable(*file, start, kPageBytes, unread);
     Reader in(page.view().subspan(kRedoMagic.size() + sizeof kRedoVersion));
     contents.half_bytes = in.fixed<uint64_t>();
     const auto salt = in.fixed<uint64_t>();
     const Bytes header = redo_header(contents.half_bytes, salt);
     if (!std::ranges::equal(header, page.view().first(header.size()))) continue;
     for (const uint64_t half : {uint64_t{0}, contents.half_bytes})
-      find_entries(read_readable(*file, half, contents.half_bytes), salt, found);
+      find_entries(read_readable(*file, half, contents.half_bytes, unread), salt, found);
+    // It may have had a newer entry than any that is left.
+    if (const auto lost = std::ranges::adjacent_find(unread); lost != unread.end())
+      return fail("{} is cut short or unreadable in both copies of byte {}", disk.path_of(kRedoName), *lost);
     break;
   }
   if (found.empty()) return fail("{} is damaged, or of a later release", disk.path_of(kRedoName));

@@ -14,6 +14,8 @@ inline const std::string kRedoName = "redo";
 
 /// These add to an entry's body.
 void put_redo_write(Writer& body, const std::string& name, uint64_t offset, std::span<const ByteView> parts);
+/// The file was this long before the writes that follow (L11). It is stored as a write of no bytes.
+void put_redo_length(Writer& body, const std::string& name, uint64_t bytes);
 /// With the bytes of the write before.
 void put_redo_repeat(Writer& body, const std::string& name, uint64_t offset);
 /// The file's earlier writes are durable at home, and must not be made again.
@@ -32,7 +34,8 @@ struct RedoContents {
   uint64_t half_bytes = 0;
 };
 
-/// Fails if both copies of a live entry are damaged. It cannot tell that of the newest, which then passes for torn.
+/// Fails if both copies of a live entry are damaged, or of any page are missing or unreadable. Other damage to both
+/// copies of the newest entries passes for a torn write.
 DiskResult<RedoContents> read_redo(Disk& disk);
 /// Makes both copies of each live entry durable (L8).
 DiskStatus secure_redo(Disk& disk, const RedoContents& contents);

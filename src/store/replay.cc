@@ -1,6 +1,9 @@
 #include "store/replay.h"
 
+#include <set>
+
 #include "base/random.h"
+#include "store/journal.h"
 #include "store/logged_disk.h"
 #include "store/shared_room.h"
 
@@ -80,12 +83,9 @@ class Overlay final : public Folder {
   tl::unexpected<DiskError> refusal_;
 };
 
-/// It makes no file. The store finds one that is missing, as it would without a log.
 DiskStatus replay(Disk& disk, const RedoContents& contents) {
   RM_TRY(secure_redo(disk, contents));
-  RM_ASSIGN(const std::vector<std::string> names, disk.list());
   for (const auto& [name, writes] : by_file(contents)) {
-    if (std::ranges::count(names, name) == 0) continue;
     RM_ASSIGN(const FilePtr file, disk.open(name));
     for (const RedoContents::Write& write : writes) RM_TRY(file->write(write.offset, std::array{write.bytes.view()}));
     RM_TRY(file->sync());
@@ -93,8 +93,67 @@ DiskStatus replay(Disk& disk, const RedoContents& contents) {
   return {};
 }
 
-Result<RedoContents> read_needed_log(Disk& disk, const Fence& fence) {
-  DiskResult<RedoContents> contents = read_redo(disk);
+bool holds_all(Disk& homes, const std::vector<RedoContents::Write>& writes) {
+  return std::ranges::all_of(writes, [&](const RedoContents::Write& write) {
+    const DiskResult<Buffer> own = homes.read_once(write.name, write.offset, write.bytes.size());
+    return own && std::ranges::equal(own->view(), write.bytes.view());
+  });
+}
+
+/// A log that has lost its newest entries passes for an older one, whose writes may be of an earlier journal (L10).
+DiskStatus check_harms_no_journal(const DiskPtr& homes, const RedoContents& contents) {
+  std::set<std::string> prefixes;
+  for (const auto& [name, writes] : by_file(contents)) {
+    if (const auto prefix = prefix_of_journal(name); prefix && !holds_all(*homes, writes)) prefixes.insert(*prefix);
+  }
+  const auto overlay = std::make_shared<Overlay>(homes, contents, Error{});
+  const auto sound_bytes = [](Folder folder) {
+    return read_journal(folder).map([](const JournalContents& journal) { return journal.sound_bytes; }).value_or(0);
+  };
+  for (const std::string& prefix : prefixes) {
+    if (sound_bytes({overlay, prefix}) < sound_bytes({homes, prefix}))
+      return fail("{} has lost its newest entries, and would spoil {}", homes->path_of(kRedoName),
+                  homes->path_of(prefix + "journal"));
+  }
+  return {};
+}
+
+/// Drops the writes that would hide a loss from the store: those to a file that is missing, and those past the end of
+/// one that was cut short (L11).
+DiskStatus keep_losses_in_sight(Disk& homes, RedoContents& contents) {
+  RM_ASSIGN(const std::vector<std::string> names, homes.list());
+  std::vector<RedoContents::Write> kept;
+  for (const auto& [name, writes] : by_file(contents)) {
+    if (std::ranges::count(names, name) == 0) continue;
+    RM_ASSIGN(const FilePtr file, homes.open_to_read(name));
+    RM_ASSIGN(uint64_t length, file->size());
+    for (const RedoContents::Write& write : writes) {
+      if (write.bytes.empty() && write.offset > length) break;
+      length = std::max(length, write.offset + write.bytes.size());
+      kept.push_back(write);
+    }
+  }
+  contents.writes = std::move(kept);
+  return {};
+}
+
+/// What `tar` or `cp` has restored may still be only in the cache, and the next receipt vouches for it (L12). The store
+/// finds a file that cannot be opened.
+DiskStatus sync_every_file(Disk& disk) {
+  RM_ASSIGN(const std::vector<std::string> names, disk.list());
+  bool takes_writes = false;
+  for (const std::string& name : names) {
+    const DiskResult<FilePtr> file = disk.open(name);
+    if (file) RM_TRY((*file)->sync());
+    takes_writes |= file.has_value();
+  }
+  return takes_writes ? disk.sync_names() : DiskStatus();
+}
+
+Result<RedoContents> read_needed_log(const DiskPtr& disk, const Fence& fence) {
+  DiskResult<RedoContents> contents = read_redo(*disk);
+  if (const DiskStatus fits = contents ? check_harms_no_journal(fence.hidden_on(disk), *contents) : DiskStatus(); !fits)
+    contents = tl::unexpected(fits.error());
   if (contents) return std::move(*contents);
   return fail("{}. That file had the last commits before a crash. {}", contents.error().message, fence.advice);
 }
@@ -104,6 +163,7 @@ bool takes_no_write(const DiskStatus& status) {
 }
 
 Result<DiskPtr> start_log(DiskPtr disk, const Fence& fence, const LogOptions& options) {
+  RM_TRY(sync_every_file(*disk));
   RM_ASSIGN(const uint64_t free_bytes, disk->free_bytes());
   const uint64_t suited = disk->is_durable() ? round_up_to_page(disk->size_bytes() / kDiskBytesPerHalfByte) : 0;
   const uint64_t half_bytes =
@@ -126,8 +186,9 @@ Result<DiskPtr> open_with_log(DiskPtr disk, const Fence& fence, const LogOptions
   RM_ASSIGN(const Fence::State state, fence.state_on(*disk));
   RM_ASSIGN(const std::vector<std::string> names, disk->list());
   if (state == Fence::State::kUp) {
-    RM_ASSIGN(const RedoContents contents, read_needed_log(*disk, fence));
+    RM_ASSIGN(RedoContents contents, read_needed_log(disk, fence));
     const DiskPtr homes = fence.hidden_on(disk);
+    RM_TRY(keep_losses_in_sight(*homes, contents));
     DiskStatus replayed = replay(*homes, contents);
     if (!replayed && replayed.error().is_shortage && shrink_redo(*disk, contents)) replayed = replay(*homes, contents);
     if (replayed) replayed = LoggedDisk::remove_log(*disk, fence);
@@ -145,8 +206,10 @@ Result<DiskPtr> open_with_log(DiskPtr disk, const Fence& fence, const LogOptions
 
 Result<Replayed> read_with_log(DiskPtr disk, const Fence& fence) {
   RM_ASSIGN(const Fence::State state, fence.state_on(*disk));
-  if (state != Fence::State::kUp) return Replayed{std::move(disk)};
-  const Result<RedoContents> contents = read_needed_log(*disk, fence);
+  // Damage to the fence must not hide the last commits from a salvage.
+  if (state == Fence::State::kDown || (state == Fence::State::kUnknown && !read_redo(*disk)))
+    return Replayed{std::move(disk)};
+  const Result<RedoContents> contents = read_needed_log(disk, fence);
   return Replayed{std::make_shared<Overlay>(fence.hidden_on(disk), contents.value_or(RedoContents()),
                                             Error{"the store is open only to be read"}),
                   contents ? std::nullopt : std::optional<Error>(contents.error())};

@@ -79,6 +79,16 @@ class StoreTest(MeshTest):
         for follower in reports.keys() - holders:
             self.assertRegex(self.refusal("store", "salvage", follower, self.folder() / "behind"),
                              r"may lack batches.*members \d and \d")
+        pledges = holders[1] / "group" / "group"
+        sound = pledges.read_bytes()
+        for place in (sound.lower().index(b"group"), len(sound) // 2, None):
+            if place is None:
+                pledges.unlink()
+            else:
+                pledges.write_bytes(sound[:place] + bytes([sound[place] ^ 1]) + sound[place + 1:])
+            saved = self.folder() / "saved"
+            self.assertIn("they may be old", self.refusal("store", "salvage", holders[1], saved))
+            self.assertEqual([file.read_bytes() for file in saved.iterdir()], [batch])
         for segment in (holders[0] / "group").glob("*.data-*"):
             os.truncate(segment, 1000)
         self.assertIn('Batch 1 from a, "payments"', self.refusal("store", "check", holders[0]))

@@ -274,6 +274,77 @@ TEST_F(Logged, ALogThatIsLostOrDamagedInBothCopiesStopsAStartButNotASalvage) {
   EXPECT_EQ(groups_on(*homes.disk), "snapshot");
 }
 
+/// The log has entries for one journal, and then for the one that replaced it.
+struct Outdated : Logged {
+  void SetUp() override {
+    const DiskPtr logged = mount().value();
+    Journal journal = Journal::create(*logged, as_bytes("first")).value();
+    ASSERT_TRUE(journal.append(as_bytes("old"), *logged, {}));
+    earlier_log = disk.snapshot().at(kRedoName);
+    journal = Journal::create(*logged, as_bytes("a longer snapshot than the first, and ")).value();
+    ASSERT_TRUE(journal.append(as_bytes("new"), *logged, {}));
+    killed = disk.snapshot();
+    disk.restore(killed);
+  }
+  void expect_refusal_that_changes_nothing(const Bytes& log) {
+    testing::SimulatedDisk::Image damaged = killed;
+    damaged[kRedoName] = log;
+    disk.restore(damaged);
+    const Result<DiskPtr> started = mount();
+    EXPECT_THAT(started ? "it started" : started.error().message, HasSubstr("salvage"));
+    EXPECT_TRUE(disk.snapshot() == damaged);
+    const Replayed homes = read_with_log(disk.mount(), journal_fence()).value();
+    EXPECT_TRUE(homes.damage);
+    EXPECT_EQ(groups_on(*homes.disk), "a longer snapshot than the first, and new");
+  }
+
+  Bytes earlier_log;
+  testing::SimulatedDisk::Image killed;
+};
+
+TEST_F(Outdated, ALogThatIsCutInBothHalvesStopsAStart) {
+  for (const size_t bytes : {size_t{3} * kPageBytes, size_t{4} * kPageBytes + 1, kSmallHalfBytes - 1})
+    expect_refusal_that_changes_nothing(to_bytes(ByteView(killed.at(kRedoName)).first(bytes)));
+}
+
+TEST_F(Outdated, ALogThatIsCutInItsSecondHalfIsReplayed) {
+  killed.at(kRedoName).resize(kSmallHalfBytes + 100);
+  disk.restore(killed);
+  EXPECT_EQ(groups_on(*mount().value()), "a longer snapshot than the first, and new");
+}
+
+TEST_F(Outdated, ALogThatLacksItsNewestEntriesSpoilsNoLaterJournal) {
+  expect_refusal_that_changes_nothing(earlier_log);
+}
+
+TEST_F(Logged, AReplayLeavesAFileThatWasCutAsShortAsItIs) {
+  constexpr size_t kSyncedBytes = kPageBytes + 3000;
+  for (const size_t cut_at : {size_t{0}, size_t{kPageBytes}, kSyncedBytes - 1, kSyncedBytes}) {
+    disk.restore({});
+    const DiskPtr logged = mount().value();
+    const FilePtr segment = logged->create("segment").value();
+    Journal journal = Journal::create(*logged, as_bytes("snapshot")).value();
+    const auto commit = [&](uint64_t offset, const Bytes& chunk) {
+      return segment->write(offset, std::array{ByteView(chunk)}) &&
+             journal.append(as_bytes("."), *logged, std::array{segment});
+    };
+    ASSERT_TRUE(commit(0, Bytes(kSyncedBytes, 1)) && commit(2 * kPageBytes, Bytes(10, 2)));
+    testing::SimulatedDisk::Image image = disk.snapshot();
+    image.at("segment").resize(cut_at);
+    disk.restore(image);
+    EXPECT_EQ(groups_on(*mount().value()), "snapshot..");
+    EXPECT_EQ(disk.snapshot().at("segment").size(), cut_at < kSyncedBytes ? cut_at : 2 * kPageBytes + 10);
+  }
+}
+
+TEST_F(Logged, AStartSyncsTheFilesThatAnotherProgramHasRestored) {
+  const Bytes batches(50 * kPageBytes, 7);
+  ASSERT_TRUE(disk.mount()->create("segment").value()->write(0, std::array{ByteView(batches)}));
+  const DiskPtr logged = mount().value();
+  disk.lose_power();
+  EXPECT_TRUE(disk.snapshot().at("segment") == batches);
+}
+
 TEST_F(Logged, AStartWithoutTheJournalKeepsTheLogForWhenItIsPutBack) {
   commit_and_lose_power();
   for (const std::string& name : journal_fence().names) ASSERT_TRUE(disk.mount()->rename(name, name + ".away"));

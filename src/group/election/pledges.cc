@@ -63,8 +63,9 @@ Result<Pledges> read_pledges(store::Disk& disk) {
   const Buffer fields = bytes.slice(size - in.remaining());
   auto pledges = has_magic && digest == crypto::sha256(fields.view()) ? decode_fields<Pledges>(fields) : std::nullopt;
   if (pledges) return std::move(*pledges);
-  return fail("{} is damaged, or of a later release. Empty its folder, and the member will catch up from the others",
-              disk.path_of(kPledgesName));
+  return fail(
+      "{} is damaged, or of a later release. Move its folder aside, and the member will catch up from the others",
+      disk.path_of(kPledgesName));
 }
 
 store::DiskStatus write_pledges(store::Disk& disk, const Pledges& pledges) {
