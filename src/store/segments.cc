@@ -12,13 +12,13 @@ constexpr std::string_view kSegmentPrefix = "data-";
 /// The unit in which holes are made.
 constexpr uint32_t kBlockBytes = 16 * 1024;
 /// Once in use, and not yet given back.
-constexpr uint16_t kLoose = 0xfffe;
-constexpr uint16_t kDiscarded = 0xffff;
+constexpr uint32_t kLoose = UINT32_MAX - 1;
+constexpr uint32_t kDiscarded = UINT32_MAX;
 /// An open segment with nothing in use is not worth replacing until it is this long, or else old: it may have
 /// taken over a full file, and its lane may not be needed again.
 constexpr uint32_t kLeastClosedBytes = 1024 * 1024;
 
-std::span<uint16_t> blocks_of(std::vector<uint16_t>& holders, const Extent& extent) {
+std::span<uint32_t> blocks_of(std::vector<uint32_t>& holders, const Extent& extent) {
   const size_t first = extent.offset / kBlockBytes;
   const size_t end = (extent.offset + extent.size + kBlockBytes - 1) / kBlockBytes;
   if (holders.size() < end) holders.resize(end);
@@ -163,13 +163,15 @@ void Segments::hold_locked(const Extent& extent) {
   Segment& segment = segments_[extent.segment];
   if (segment.held_chunks++ == 0) segment.held_end = 0;
   segment.held_end = std::max(segment.held_end, extent.offset + extent.size);
-  for (uint16_t& holders : blocks_of(segment.holders, extent)) {
+  for (uint32_t& holders : blocks_of(segment.holders, extent)) {
     if (holders == kLoose) {
       const uint64_t counted = std::min<uint64_t>(segment.loose_bytes, kBlockBytes);
       segment.loose_bytes -= counted;
       loose_bytes_ -= counted;
     }
     holders = holders < kLoose ? holders + 1 : 1;
+    // Each holder has an extent in memory, so a count that reads as unused would take 100 GB.
+    RM_CHECK(holders < kLoose);
   }
 }
 
@@ -178,7 +180,7 @@ void Segments::release(const Extent& extent) {
   Segment& segment = segments_.at(extent.segment);
   --segment.held_chunks;
   segment.may_have_holes = true;
-  for (uint16_t& holders : blocks_of(segment.holders, extent)) {
+  for (uint32_t& holders : blocks_of(segment.holders, extent)) {
     if (--holders > 0) continue;
     holders = kLoose;
     segment.loose_bytes += kBlockBytes;

@@ -118,7 +118,7 @@ class Segments {
     uint32_t held_end = 0;
     uint64_t loose_bytes = 0;
     /// For each block, how many held chunks touch it, or kLoose or kDiscarded.
-    std::vector<uint16_t> holders;
+    std::vector<uint32_t> holders;
     /// Where its file ends, if that is too early.
     uint32_t lost_from = kMaxSegmentBytes;
     bool has_file = true;
