@@ -45,6 +45,32 @@ void Intake::resume(const InboxBook::Part& part) {
   midstate_ = part.midstate;
   bytes_ = stored_bytes_ = part.chunks * store::kChunkBytes;
   hasher_ = std::make_shared<Hasher>(Hasher{crypto::Sha256(midstate_, bytes_)});
+  unread_chunks_ = part.chunks;
+  read_back();
+}
+
+// The midstate vouches for the bytes that came, and not for those that are on the disk now.
+void Intake::read_back() {
+  const auto chunks =
+      std::span(payload_->extents()).first(unread_chunks_).last(std::min(unread_chunks_, kMostChunksInJob));
+  if (chunks.empty()) return;
+  const auto damage = std::make_shared<std::optional<Error>>();
+  context_.store->run_read(
+      [damage, disk = context_.store->disk(),
+       extents = std::vector(chunks.begin(), chunks.end())]() -> store::DiskStatus {
+        const store::DiskResult<store::Pieces> read = store::read_each_chunk(*disk, extents);
+        if (!read && read.error().is_shortage) return tl::unexpected(read.error());
+        if (!read) *damage = read.error();
+        return {};
+      },
+      lifetime_.guard([this, damage, count = chunks.size()](bool /*succeeded*/) {
+        damage_ = *damage;
+        if (!damage_) unread_chunks_ -= count;
+        if (!damage_ && unread_chunks_ > 0) return read_back();
+        const Task on_progress = on_progress_;
+        on_progress();
+      }),
+      payload_);
 }
 
 void Intake::share(const Entry& entry) {

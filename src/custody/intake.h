@@ -19,7 +19,7 @@ class Intake {
   Intake& operator=(const Intake&) = delete;
   ~Intake();
 
-  /// Starts from these chunks. Comes before any bytes.
+  /// Starts from these chunks, which it reads back meanwhile. Comes before any bytes.
   void resume(const InboxBook::Part& part);
   /// Takes the whole of a batch that is in the store, in place of any bytes.
   void share(const Entry& entry);
@@ -36,7 +36,9 @@ class Intake {
   [[nodiscard]] uint64_t unhashed_bytes() const { return unhashed_bytes_; }
   /// Whether so much waits to be hashed in this gateway that the owner should wait for `on_progress`.
   [[nodiscard]] bool crowded() const;
-  [[nodiscard]] bool done() const { return ended_ && unhashed_bytes_ == 0; }
+  [[nodiscard]] bool done() const { return ended_ && unhashed_bytes_ == 0 && unread_chunks_ == 0; }
+  /// A chunk that it resumed from cannot be read, so it will never be done.
+  [[nodiscard]] const std::optional<Error>& damage() const { return damage_; }
 
   /// The whole chunks that are hashed and in the store.
   [[nodiscard]] InboxBook::Part part() const {
@@ -65,6 +67,7 @@ class Intake {
     void run();
   };
 
+  void read_back();
   void enqueue(Chunk chunk);
   void store_short(std::optional<ShortSums> sums);
   void start();
@@ -84,6 +87,9 @@ class Intake {
   uint64_t expected_bytes_ = 0;
   Promise promise_{context_};
   size_t whole_chunks_ = 0;
+  /// The first so many are from an earlier intake, and have yet to be read back.
+  size_t unread_chunks_ = 0;
+  std::optional<Error> damage_;
   crypto::Sha256::Midstate midstate_{};
   bool hashing_ = false;
   bool ended_ = false;

@@ -1,3 +1,4 @@
+#include "custody/recovery/store_check.h"
 #include "custody/two_banks.h"
 
 namespace relaymesh::testing {
@@ -40,6 +41,24 @@ TEST_F(Resuming, APowerLossCostsOnlyWhatCameSinceTheLastSave) {
   connect(0s);
   EXPECT_THAT(receipt("large"), HasReceipt(1));
   EXPECT_LT(channel->stream_bytes, 4'000'000);
+  EXPECT_THAT(inbox(), ElementsAre("large"));
+}
+
+TEST_F(Resuming, APartThatWasDamagedOnTheDiskIsReportedAndSentAgain) {
+  ASSERT_THAT(put_sized("large", 6'000'000, 0s), IsNotYet());
+  carry(4'000'000);
+  channel.reset();
+  time.run_for(100ms);
+  kill(beta);
+  beta.disk.flip_a_bit(store::segment_name(1), 100'000);
+  const custody::StoreReport report = custody::check_store(*beta.disk.mount(), 1).value();
+  EXPECT_EQ(report.damage.size(), 1);
+  restart(beta);
+  connect(10s);
+  EXPECT_TRUE(channel->aborted);
+  EXPECT_THAT(receipt("large", 0s), IsNotYet());
+  connect();
+  EXPECT_THAT(receipt("large"), HasReceipt(1));
   EXPECT_THAT(inbox(), ElementsAre("large"));
 }
 

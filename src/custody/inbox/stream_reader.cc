@@ -234,6 +234,11 @@ void StreamReader::drop(size_t bytes) {
 }
 
 void StreamReader::deliver_whole() {
+  if (!pending_.empty() && pending_.front().intake && pending_.front().intake->damage()) {
+    const Error damage = *pending_.front().intake->damage();
+    context_.on_event({Event::Level::kWarning, "store_damaged", book_.label(), damage.message});
+    refuse_stream(fail("the part of a batch that had come must be sent again: {}", damage.message));
+  }
   while (!pending_.empty() && !tail_.crowded() && (!pending_.front().intake || pending_.front().intake->done())) {
     Pending whole = std::move(pending_.front());
     pending_.pop_front();

@@ -112,20 +112,21 @@ Read<void> check_book(store::Disk& disk, size_t readers, const Book& book, const
     if (!lies_within(*entry->payload, unread)) checker.add(seq, *entry);
   }
   checker.finish();
-  const auto check_chunks = [&](const store::Payload& payload, uint64_t last, std::string_view what) {
+  const auto check_chunks = [&](const store::Payload& payload, uint64_t seq, std::string_view what) {
     if (lies_within(payload, unread)) return;
     for (const store::Extent& extent : payload.extents()) {
-      if (const auto chunk = store::read_chunk(disk, extent); !chunk) {
-        report.damage.push_back({book.side(),
-                                 book.label(),
-                                 {.seq = last},
-                                 fmt::format("the {} that end with it: {}", what, chunk.error().message)});
-      }
+      if (const auto chunk = store::read_chunk(disk, extent); !chunk)
+        report.damage.push_back(
+            {book.side(), book.label(), {.seq = seq}, fmt::format("{}: {}", what, chunk.error().message)});
     }
   };
   // Their parity has hidden any damage so far.
-  for (const Slice& slice : chain.slices()) check_chunks(*slice.payload, slice.last, "names, still readable,");
-  for (const Volume& volume : book.vault().volumes()) check_chunks(*volume.payload, volume.last, "old receipts");
+  for (const Slice& slice : chain.slices())
+    check_chunks(*slice.payload, slice.last, "the names, still readable, that end with it");
+  for (const Volume& volume : book.vault().volumes())
+    check_chunks(*volume.payload, volume.last, "the old receipts that end with it");
+  if (const auto* inbox = dynamic_cast<const InboxBook*>(&book); inbox != nullptr && inbox->part())
+    check_chunks(*inbox->part()->payload, book.last() + 1, "the part that has come, which will be sent again");
   if (!book.is_remnant()) report.sessions.push_back(std::move(session));
   return {};
 }
