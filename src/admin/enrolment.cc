@@ -150,6 +150,7 @@ Result<Enrolment> with_history(const Entry& entry, const Enrolment& before, cons
   if (after.former_keys.size() > network::kMaxFormerKeys) {
     return fail("has had over {} keys; enrol it under a new id", network::kMaxFormerKeys);
   }
+  if (after.has_left()) after.parting_keys = before.has_left() ? before.parting_keys : before.keys;
   after.revocations = before.revocations;
   for (const crypto::PublicKey& key : keys_to_revoke(entry, before)) {
     // A first map, as after an export, has no history to check against.
@@ -164,11 +165,9 @@ Result<Enrolment> with_history(const Entry& entry, const Enrolment& before, cons
 }
 
 /// Peers keep a bank's batches under its id, and would hand them to whoever holds it next.
-Status keep_one_firm(const Enrolment& before, Enrolment& after) {
-  if (after.has_left()) {
-    after.parting_keys = before.has_left() ? before.parting_keys : before.keys;
-  } else if (before.has_left() &&
-             std::ranges::none_of(before.parting_keys, [&](const auto& key) { return has(after.keys, key); })) {
+Status keep_one_firm(const Enrolment& before, const Enrolment& after) {
+  if (!after.has_left() && before.has_left() &&
+      std::ranges::none_of(before.parting_keys, [&](const auto& key) { return has(after.keys, key); })) {
     return fail(
         "names a bank that has left, and whoever has that id can read its batches. Give a new firm a new id. The same "
         "firm returns with a key that it held when it left. To revoke one, set state to revoked and list it in "

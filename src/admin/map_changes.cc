@@ -87,8 +87,8 @@ void compare_keys(ChangeList& changes, const Weakening& weakening, const NodeSub
     if (const std::optional<std::string> doubt = weakening.doubt_about(key, subject.id)) {
       say(true, key, "is added, and " + *doubt);
     } else if (is_among(before.former_keys, key)) {
-      // A node that left in good order returns with its key.
-      say(!before.has_left() || before.revocation(key) != nullptr, key, "was withdrawn, and is BACK");
+      // A node that left in good order returns with a key that it held then.
+      say(!is_among(before.parting_keys, key) || before.revocation(key) != nullptr, key, "was withdrawn, and is BACK");
     } else {
       say(false, key, "is added");
     }
@@ -126,16 +126,31 @@ std::string whereabouts(const network::Node& node) {
 void compare_quorums(ChangeList& changes, const network::Lineage& before, const Map& after) {
   const std::vector<network::Handover>& handovers = after.lineage.handovers;
   const bool hands_over = !handovers.empty() && handovers.back().version == after.version;
-  if (handovers.size() - (hands_over ? 1 : 0) < before.handovers.size())
+  const bool starts_over = handovers.size() - (hands_over ? 1 : 0) < before.handovers.size();
+  if (starts_over)
     changes.add(Weight::kNotable,
                 "the operator: STARTS OVER, so only nodes whose operator_key_file has changed will take this map");
-  if (!hands_over && handovers.size() <= before.handovers.size()) return;
-  const network::Quorum& old = after.lineage.quorum(handovers.size() - 1);
-  const network::Quorum& next = handovers.back().quorum;
+  if (!starts_over && !hands_over && handovers.size() <= before.handovers.size()) return;
+  // A map with no handover does not name its quorum, which the signer's own file may.
+  const network::Quorum& next = handovers.empty() ? after.operator_keys.present : handovers.back().quorum;
+  const network::Lineage& past = starts_over ? before : after.lineage;
+  const size_t made = starts_over ? before.handovers.size() : handovers.size() - 1;
+  const network::Quorum& old = past.quorum(made);
+  if (next.keys.empty()) return;
+  const auto was_retired = [&](const crypto::PublicKey& key) {
+    for (size_t earlier = 0; earlier < made; ++earlier) {
+      if (past.quorum(earlier).has(key)) return !old.has(key);
+    }
+    return false;
+  };
   changes.add(weaker_if(next.threshold < old.threshold), "the operator: {} of {} keys must sign -> {} of {}",
               old.threshold, old.keys.size(), next.threshold, next.keys.size());
-  for (const crypto::PublicKey& key : next.keys)
-    changes.add(Weight::kNotable, "the operator: key {} {}", to_hex(key), old.has(key) ? "stays" : "is ADDED");
+  for (const crypto::PublicKey& key : next.keys) {
+    changes.add(weaker_if(was_retired(key)), "the operator: key {} {}", to_hex(key),
+                old.has(key)       ? "stays"
+                : was_retired(key) ? "was retired, and is BACK"
+                                   : "is ADDED");
+  }
   for (const crypto::PublicKey& key : old.keys) {
     if (!next.has(key)) changes.add(Weight::kNotable, "the operator: key {} is retired", to_hex(key));
   }

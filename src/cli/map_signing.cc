@@ -125,6 +125,12 @@ Result<admin::Signatory> signatory_of(const SigningOptions& options, const std::
   return signatory;
 }
 
+/// None if the signer's file lacks the signer, as one from before a start over does.
+network::OperatorKeys keys_that_sign(const admin::Signatory& signatory) {
+  return signatory.operator_keys.present.has(signatory.own.keys.back()) ? signatory.operator_keys
+                                                                        : network::OperatorKeys();
+}
+
 Result<Bytes> read_if_named(const std::string& path) {
   return path.empty() ? Bytes() : read_file(path, network::kMaxSignedMapBytes);
 }
@@ -167,6 +173,7 @@ Status sign(const SigningOptions& options) {
     RM_TRY(signatory.hand_over(map, previous, next.present));
   }
   RM_TRY(signatory.check_counts_for(map));
+  map.operator_keys = keys_that_sign(signatory);
   RM_TRY(check_accepted(options, compare(options, previous, map)));
   RM_ASSIGN(const Bytes signed_map, network::sign_map(map, signers.back(), random.array<32>()));
   return save(options, signatory, signed_map, signed_previous);
@@ -213,7 +220,8 @@ Status countersign(SigningOptions options) {
   RM_ASSIGN(const admin::Signatory signatory, signatory_of(options, signers));
   RM_ASSIGN(const Bytes bytes, read_file(options.map_file, network::kMaxSignedMapBytes));
   RM_TRY(network::check_nothing_is_hidden(bytes).map_error(about(options.map_file)));
-  RM_ASSIGN(const network::Map map, network::inspect_map(bytes));
+  RM_ASSIGN(network::Map map, network::inspect_map(bytes));
+  map.operator_keys = keys_that_sign(signatory);
   RM_ASSIGN(const Bytes named, read_if_named(options.previous));
   const ByteView previous = options.previous.empty() ? network::enclosure_of(bytes) : named;
   RM_TRY(signatory.check_may_countersign(map, network::inspect_map(previous).value_or(network::Map())));

@@ -20,10 +20,12 @@ constexpr long kMostLargeReportsOfOperator = 16;
 constexpr Duration kKeepAgesWithin = 500ms;
 
 /// A bank that has left still owes its last pages, and tells what it holds.
-bool speaks_for(const network::Enrolment& enrolment, const crypto::PublicKey& key) {
+bool speaks_for(const network::Map& map, NodeId node, const crypto::PublicKey& key) {
+  const network::Enrolment& enrolment = map.enrolment(node);
   const network::KeyStanding standing = enrolment.standing(key);
   return standing == network::KeyStanding::kAccepted ||
-         (standing == network::KeyStanding::kRetired && std::ranges::count(enrolment.parting_keys, key) > 0);
+         (standing == network::KeyStanding::kRetired && !map.network.is_relay(node) &&
+          std::ranges::count(enrolment.parting_keys, key) > 0);
 }
 
 /// Nothing, with 400 answered, if it is not a day.
@@ -54,7 +56,7 @@ Status check_page(const node::LedgerPage& page, const network::Map& map, node::D
 void Service::read_report(const Call& call, node::ReportKind kind, TakeReport take) {
   const auto open = [this, kind, take = std::move(take)](const Buffer& bytes) -> Status {
     RM_ASSIGN(const node::Report report, node::open_report(kind, bytes.view()));
-    if (!map().network.has(report.bank) || !speaks_for(map().enrolment(report.bank), report.signer)) {
+    if (!map().network.has(report.bank) || !speaks_for(map(), report.bank, report.signer)) {
       return fail("version {} of the map does not accept this key from this node", map().version);
     }
     return take(report, bytes);

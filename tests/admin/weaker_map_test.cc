@@ -196,6 +196,48 @@ TEST_F(WeakerMap, AKeyThatWasWithdrawnStopsTheSigningOnItsReturn) {
   EXPECT_THAT(weaker(), HasSubstr("relay r6: key " + public_keys_["r5"] + " is added, and was REVOKED as r5's"));
 }
 
+TEST_F(WeakerMap, ANodeThatLeftReturnsWithoutLeaveOnlyWithTheKeysThatItHeldThen) {
+  for (const std::string name : {"c", "r6"}) {
+    const auto before = std::tuple(nodes_, enrolments_);
+    enrol(name, name == "c" ? "site,,,1000," : "relay,ash,bonn,1000,");
+    const std::string lost = public_keys_[name];
+    const std::string kept = to_hex(crypto::Identity::generate(random).public_key());
+    edit(lost, kept + " " + lost);
+    take();
+    edit(" " + lost, "");
+    take();
+    const auto enrolled = std::tuple(nodes_, enrolments_);
+    std::tie(nodes_, enrolments_) = before;
+    take();
+    std::tie(nodes_, enrolments_) = enrolled;
+    edit(kept, kept + " " + lost);
+    EXPECT_THAT(weaker(), AllOf(HasSubstr(lost + " was withdrawn, and is BACK"), Not(HasSubstr(kept))));
+    edit(" " + lost, "");
+    take();
+  }
+}
+
+TEST_F(WeakerMap, ASignersKeyThatWasReplacedStopsTheSigningOnItsReturn) {
+  move_to_a_quorum();
+  const std::string others = boost::replace_all_copy(quorum_, public_keys_["cas"], to_hex(stranger.public_key()));
+  ASSERT_EQ(sign_next({"--hand-over-to", write("next.pub", others + "threshold 2\n")}).status, 0);
+  ASSERT_EQ(countersign("ben").status, 0);
+  std::filesystem::rename(path("next"), path("map"));
+  const std::string back = public_keys_["cas"] + " was retired, and is BACK";
+  EXPECT_THAT(weaker({"--hand-over-to", path("two.pub")}), HasSubstr(back));
+  EXPECT_THAT(weaker({"--start-over", "--operator-key", path("two.pub")}), HasSubstr(back));
+  ASSERT_EQ(sign_next({"--hand-over-to", path("two.pub"), "--accept-weaker"}).status, 0);
+  EXPECT_THAT(countersign("ben").said, AllOf(HasSubstr(back), HasSubstr("add --accept-weaker")));
+}
+
+TEST_F(WeakerMap, StartingOverWithFewerSignersStopsTheSigning) {
+  move_to_a_quorum();
+  const std::string alone = write("one.pub", public_keys_["ann"] + "\n");
+  EXPECT_THAT(weaker({"--start-over", "--operator-key", alone}), HasSubstr("2 of 3 keys must sign -> 1 of 1"));
+  EXPECT_THAT(weaker({"--start-over", "--hand-over-to", alone, "--operator-key", path("two.pub")}),
+              HasSubstr("2 of 3 keys must sign -> 1 of 1"));
+}
+
 TEST_F(WeakerMap, ASessionThatReturnsIsHeldToTheTermsThatItLastHad) {
   edit("a,b,10,1,carrier,full,eu,\n", "");
   take();
