@@ -10,6 +10,7 @@
 #include "cli/run.h"
 #include "network/authority.h"
 #include "network/signed_map.h"
+#include "node/coordinator_client.h"
 #include "node/operator_keys_file.h"
 
 namespace relaymesh::cli {
@@ -28,8 +29,8 @@ struct MapOptions {
 };
 
 /// The nodes, and the members of groups, that have not reported the coordinator's map, which must be that version.
-Result<std::vector<std::string>> those_that_lack(MapOptions& options, uint64_t version) try {
-  RM_ASSIGN(const Buffer body, options.coordinator.call({.target = "/v1/nodes"}));
+Result<std::vector<std::string>> those_that_lack(Result<io::HttpResponse> nodes, uint64_t version) try {
+  RM_ASSIGN(const Buffer body, node::successful_body(std::move(nodes)));
   const boost::json::value page = boost::json::parse(as_text(body.view()));
   if (page.at("map_version") != version)
     return fail("the coordinator now has version {}", boost::json::serialize(page.at("map_version")));
@@ -60,9 +61,11 @@ Status await_nodes(MapOptions& options, uint64_t version) {
   RM_TRY(flush_output());
   const auto deadline = std::chrono::steady_clock::now() + std::chrono::seconds(options.patience_seconds);
   for (;; std::this_thread::sleep_for(500ms)) {
-    const Result<std::vector<std::string>> lacking = those_that_lack(options, version);
+    Result<io::HttpResponse> nodes = options.coordinator.ask({.target = "/v1/nodes"});
+    const bool is_forbidden = nodes && (nodes->status == 401 || nodes->status == 403);
+    const Result<std::vector<std::string>> lacking = those_that_lack(std::move(nodes), version);
     if (lacking && lacking->empty()) break;
-    if (std::chrono::steady_clock::now() < deadline) continue;
+    if (!is_forbidden && std::chrono::steady_clock::now() < deadline) continue;
     if (!lacking) return fail("it is not known who has the map: {}", lacking.error().message);
     return fail("after {} s, these lack the map:\n  {}", options.patience_seconds, fmt::join(*lacking, "\n  "));
   }

@@ -119,6 +119,8 @@ struct Refusal {
   std::string message;
   /// It says that there is no such batch, which is sure only after `Custody::confirm`.
   bool denies = false;
+  /// From `Custody::confirm`: the sender has answered, and this batch is on its way. Look again once it is here.
+  std::optional<uint64_t> coming_seq;
 };
 
 template <typename T>

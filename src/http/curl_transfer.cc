@@ -92,8 +92,10 @@ void CurlTransfer::set_connection(const HttpClientOptions& server) {
   set(CURLOPT_NOPROXY, "");
   set(CURLOPT_SUPPRESS_CONNECT_HEADERS, 1L);
   if (const size_t colon = server.proxy_login.find(':'); colon != std::string::npos) {
-    set(CURLOPT_PROXYUSERNAME, server.proxy_login.substr(0, colon).c_str());
-    set(CURLOPT_PROXYPASSWORD, server.proxy_login.substr(colon + 1).c_str());
+    // Every release of libcurl decodes this option. Some decode those of the two halves too, against their manual.
+    const std::string_view login = server.proxy_login;
+    set(CURLOPT_PROXYUSERPWD,
+        (percent_encode(login.substr(0, colon)) + ":" + percent_encode(login.substr(colon + 1))).c_str());
   }
   set(CURLOPT_NOSIGNAL, 1L);
   // Or giving up a call would wait, on the loop, for its name lookup to end.

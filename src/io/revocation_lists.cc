@@ -72,6 +72,15 @@ bool is_current(const X509_CRL* list, time_t now) {
   return X509_cmp_time(X509_CRL_get0_lastUpdate(list), &now) < 0 && (end == nullptr || X509_cmp_time(end, &now) > 0);
 }
 
+bool has_latest_expired(const std::vector<std::shared_ptr<X509_CRL>>& lists, const X509_NAME* issuer, WallTime now) {
+  const time_t second = now.time_since_epoch() / 1s;
+  const auto latest = std::find_if(lists.rbegin(), lists.rend(), [&](const auto& list) {
+    return X509_NAME_cmp(X509_CRL_get_issuer(list.get()), issuer) == 0 &&
+           ASN1_TIME_cmp_time_t(X509_CRL_get0_lastUpdate(list.get()), second) <= 0;
+  });
+  return latest != lists.rend() && !is_current(latest->get(), second);
+}
+
 X509_STORE_CTX_check_crl_fn openssl_list_check() {
   const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> plain(X509_STORE_CTX_new(),
                                                                               X509_STORE_CTX_free);
@@ -181,12 +190,16 @@ bool RevocationLists::revoke(X509_STORE_CTX* context, X509* certificate, X509* i
 }
 
 bool RevocationLists::are_stale_for(const X509* certificate, WallTime now) const {
-  const time_t second = now.time_since_epoch() / 1s;
-  const auto latest = std::find_if(lists_.rbegin(), lists_.rend(), [&](const auto& list) {
-    return X509_NAME_cmp(X509_CRL_get_issuer(list.get()), X509_get_issuer_name(certificate)) == 0 &&
-           ASN1_TIME_cmp_time_t(X509_CRL_get0_lastUpdate(list.get()), second) <= 0;
-  });
-  return latest != lists_.rend() && !is_current(latest->get(), second);
+  return has_latest_expired(lists_, X509_get_issuer_name(certificate), now);
+}
+
+std::string RevocationLists::stale_issuer(WallTime now) const {
+  for (const auto& list : lists_) {
+    const X509_NAME* issuer = X509_CRL_get_issuer(list.get());
+    std::array<char, 256> name{};
+    if (has_latest_expired(lists_, issuer, now)) return X509_NAME_oneline(issuer, name.data(), name.size());
+  }
+  return "";
 }
 
 }  // namespace relaymesh::io

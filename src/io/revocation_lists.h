@@ -31,6 +31,8 @@ class RevocationLists {
   [[nodiscard]] bool revoke(x509_store_ctx_st* context, x509_st* certificate, x509_st* issuer, WallTime now) const;
   /// Whether the file has lists of the certificate's issuer, and the latest, full or delta, has expired.
   [[nodiscard]] bool are_stale_for(const x509_st* certificate, WallTime now) const;
+  /// The name of an issuer of which that is so. Empty if there is none.
+  [[nodiscard]] std::string stale_issuer(WallTime now) const;
 
  private:
   using ListAndDigest = std::pair<const X509_crl_st*, std::string>;

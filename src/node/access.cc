@@ -72,6 +72,12 @@ std::shared_ptr<Admission> Access::admit(io::HttpExchange& exchange, const Permi
   return nullptr;
 }
 
+void Access::note_out_of_reach(const io::HttpRequest& request, const Admission& admission,
+                               const Permission& permission) {
+  // A request with an action has its line whatever the answer.
+  if (permission.action.empty()) lines_.record(request, admission, verb_of(permission), 403);
+}
+
 void Access::turn_away(io::HttpExchange& exchange, std::string_view reason, const Permission& permission,
                        const io::HttpHeaders& headers) {
   io::HttpResponse refusal = io::HttpResponse::error(401, "unauthorized", reason);

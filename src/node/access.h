@@ -17,6 +17,8 @@ class Access {
 
   /// Null if it has answered 401 or 403. With no scopes, any valid token will do.
   std::shared_ptr<Admission> admit(io::HttpExchange& exchange, const Permission& permission);
+  /// For an admitted request that is about to get 403, since it covers more than its token's peers and channels.
+  void note_out_of_reach(const io::HttpRequest& request, const Admission& admission, const Permission& permission);
   /// Comes between admitting a rare change and making it, so that no crash leaves the change without a line.
   void once_recorded(Task change);
   /// Whether `admit` would, for a handler that has other ways in as well.

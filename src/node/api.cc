@@ -67,6 +67,7 @@ void ApiServer::handle(io::HttpExchangePtr exchange) {
     const std::shared_ptr<Admission> admission = access_.admit(*exchange, {{kMetricsScope}});
     if (!admission) return;
     if (admission->reach) {
+      access_.note_out_of_reach(exchange->request(), *admission, {});
       return exchange->respond(io::HttpResponse::error(
           403, "forbidden", "the metrics cover every peer and channel, so they need a token with no limit"));
     }

@@ -1,5 +1,6 @@
 #include "node/check.h"
 
+#include "io/revocation_lists.h"
 #include "io/tls.h"
 #include "ledger/days.h"
 #include "node/access.h"
@@ -15,6 +16,12 @@ Status check_api(const ApiSettings& api, std::vector<std::string_view> scopes) {
   scopes.push_back(kMetricsScope);
   RM_TRY(load_tokens(api, scopes));
   if (!api.client_ca_file.empty()) RM_TRY(io::ClientAuthorities::load(api.client_ca_file, api.client_crl_file));
+  if (io::RevocationLists lists; !api.client_crl_file.empty() && lists.load(api.client_crl_file)) {
+    if (const std::string issuer = lists.stale_issuer(std::chrono::floor<Duration>(std::chrono::system_clock::now()));
+        !issuer.empty())
+      return fail("the revocation list of {} in {} has expired, so its clients would be refused", issuer,
+                  api.client_crl_file.string());
+  }
   if (api.tls_certificate_file.empty()) return {};
   RM_ASSIGN(const std::string key_text, unwrap_if_uri(api.tls_key_file));
   RM_ASSIGN(const auto tls, io::TlsContext::for_server(api.tls_certificate_file, api.tls_key_file, key_text));

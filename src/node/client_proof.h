@@ -5,7 +5,7 @@
 
 namespace relaymesh::node {
 
-/// Refuses a certificate that cannot be used with its key.
+/// Refuses a certificate that cannot be used with its key, and URLs that would put a token on a network in clear.
 Result<io::HttpClientOptions> with_proof(io::HttpClientOptions options, const ClientProof& proof);
 
 }  // namespace relaymesh::node

@@ -19,6 +19,8 @@ struct Admission {
   std::string detail;
   /// Null if it has no limit. The handler enforces it.
   std::shared_ptr<const Reach> reach;
+
+  [[nodiscard]] bool keeps_to_its_channel() const { return reach && !reach->channels.empty(); }
 };
 
 /// Who may ask what, by the tokens and authorities of one moment. A copy may go to any thread.

@@ -42,12 +42,16 @@ CoordinatorAddress read_coordinator_address(SettingsFile& file) {
 
 }  // namespace
 
+bool is_in_clear_off_loopback(std::string_view url) {
+  if (!url.starts_with(kPlain)) return false;
+  const std::string server(url.substr(kPlain.size(), url.find('/', kPlain.size()) - kPlain.size()));
+  return !io::is_loopback(io::parse_host_port(server) ? server : server + ":80");
+}
+
 std::vector<std::string> read_coordinator_urls(SettingsFile& file, std::string_view key) {
   std::vector<std::string> urls = file.texts(key);
   for (const std::string& url : urls) {
-    const bool is_local = url.starts_with(kPlain) &&
-                          io::is_loopback(url.substr(kPlain.size(), url.find('/', kPlain.size()) - kPlain.size()));
-    if (!is_local && !url.starts_with("https://")) {
+    if (url.starts_with(kPlain) ? is_in_clear_off_loopback(url) : !url.starts_with("https://")) {
       file.reject(key, "must be https://host:port, or http://host:port on loopback");
     }
   }

@@ -69,6 +69,8 @@ struct NodeSettings : MapSettings {
   CoordinatorAddress coordinator;
 };
 
+/// No token and no batch may go to such a URL.
+bool is_in_clear_off_loopback(std::string_view url);
 /// `key` holds one URL or a list of them.
 std::vector<std::string> read_coordinator_urls(SettingsFile& file, std::string_view key);
 ApiSettings read_api_settings(SettingsFile& file, std::string_view default_listen);

@@ -24,6 +24,12 @@ std::vector<std::string> items_of(const std::string& list) {
   return items;
 }
 
+/// Whether it begins as that kind of word does, however it is spelt from there on.
+bool looks_like(const std::string& word, std::string_view start) {
+  return boost::algorithm::istarts_with(word, start) && word.find_first_of(":=") != std::string::npos;
+}
+
+// A word that was meant as anything else must not become a secret, since anyone could guess it.
 Status read_proof(std::string word, Token& token) {
   if (word.starts_with(kByName)) {
     const std::string name = io::percent_decode(word.substr(kByName.size())).value_or("");
@@ -37,8 +43,9 @@ Status read_proof(std::string word, Token& token) {
       return fail("write the certificate's SHA-256 fingerprint after {}", kByHash);
     token.kind = Token::Kind::kCertificate;
     std::ranges::copy(hash, token.sha256.begin());
-  } else if (boost::algorithm::istarts_with(word, "cert") && word.find_first_of(":=") != std::string::npos) {
-    // A misspelt one would otherwise be a secret that anyone can guess.
+  } else if (looks_like(word, "peer") || looks_like(word, "chan") || word.starts_with('#')) {
+    return fail("the token is missing: a limit or a comment follows the scopes. No token may look like one");
+  } else if (looks_like(word, "cert")) {
     return fail("a certificate is written as {}NAME or {}FINGERPRINT", kByName, kByHash);
   } else if (word.size() < kLeastPublicTokenBytes || !is_token(word)) {
     return fail("a token is {} or more characters of ASCII, as from `openssl rand -hex 24`", kLeastPublicTokenBytes);

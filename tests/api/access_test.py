@@ -151,6 +151,34 @@ class AccessTest(TwoBanks):
         self.assertEqual(lines()[0]["path"], "/v1/outbox/bank-a/a%22%E2%80%A8b")
         self.assertNotIn("0123456789abcdef", log.read_text())
 
+    def test_the_audit_log_has_each_request_beyond_a_tokens_limit_once(self) -> None:
+        self.give_tokens("bank-a", [f"limited all {secret('limited')} peers=bank-c"])
+        asked = [(method, target) for method, target in GATEWAY_ROUTES if "group" not in target]
+        for method, target in asked:
+            self.assertEqual(Api(self.a.api, secret("limited")).request(method, target).status, 403, target)
+        Api(self.a.api, secret("guess")).request("GET", "/v1/peers")
+        log = self.a.data_dir / "audit.log"
+        eventually(lambda: '"status":401' in log.read_text(), "a later line was written")
+        lines = [json.loads(line) for line in log.read_text().splitlines()]
+        self.assertEqual([(line["method"], line["path"]) for line in lines if line["status"] == 403],
+                         [(method, urlsplit(target).path) for method, target in asked])
+
+    def test_no_command_sends_a_token_in_clear_off_loopback(self) -> None:
+        """Linux takes this address for the machine's own, so a command that did try would reach only this gateway."""
+        far, key = self.a.api.replace("127.0.0.1", "0.0.0.0"), self.lab.dir / "operator.pub"
+        for *words, url in (("status", "--gateway", far), ("status", "--gateway", f"{self.a.api}, {far}/"),
+                            ("folders", self.files / "hot", "--gateway", far),
+                            ("bill", "--operator-key", key, "--coordinator", far)):
+            self.assertIn("in clear: write https://", self.a.command(*words, url, status=1))
+        self.a.command("status", "--gateway", self.a.api.replace("127.0.0.1", "localhost"))
+
+    def test_publish_says_at_once_that_its_token_cannot_wait(self) -> None:
+        self.give_tokens("coordinator", [f"desk publish {secret('desk')}"])
+        (self.files / "token").write_text(secret("desk"))
+        refusal = self.a.command("map", "publish", self.lab.dir / "map", "--wait", "--timeout", "3600", "--token-file",
+                                 self.files / "token", "--coordinator", self.lab.gateway("coordinator").url, status=1)
+        self.assertIn("needs a token with the scope status", refusal)
+
     def leave_a_submission_waiting(self) -> None:
         self.send("first", b"1")
         self.lab.fault("pause", "bank-b")

@@ -257,6 +257,15 @@ class CertificatesTest(MeshTest):
             relaymesh("send", "b", self.files / "batch", "--gateway", self.url, "--ca-file", self.authority.file,
                       "--certificate-file", self.issue(name).file)
 
+    def test_a_check_of_the_settings_fails_for_a_list_that_has_expired(self) -> None:
+        self.serve("a", "one all certificate-name:payments\n")
+        check = ("gateway", self.lab.nodes()["a"]["settings"], "--check")
+        expired = self.authority.list(1, {}, days=-1)
+        (self.files / "crl").write_bytes(expired)
+        self.assertRegex(relaymesh(*check, check=False).stderr, "list of /CN=authority in .* has expired")
+        (self.files / "crl").write_bytes(expired + self.authority.list(2, {}))
+        relaymesh(*check)
+
     def test_a_running_command_shows_its_renewed_certificate(self) -> None:
         old, renewed, inbox = self.issue("app"), self.issue("app"), self.files / "in"
         self.serve("b", "app all certificate-name:app\n")

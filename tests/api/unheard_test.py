@@ -1,6 +1,7 @@
 """What a gateway says of its batches while it hears nothing from its peer."""
 
 import unittest
+from concurrent.futures import ThreadPoolExecutor
 
 from banks import TwoBanks, multipart
 from fixture import eventually
@@ -61,6 +62,30 @@ class UnheardTest(TwoBanks):
         self.assertRegex(self.a.command("status"), UNHEARD)
         self.fault("behave", PEERS_RELAYS)
         self.assertEqual([self.b.read(seq).body for seq in (2, 3, 4)], [b"2", b"3", b"4"])
+
+    def test_no_question_is_turned_away_for_a_batch_that_a_new_run_of_the_sender_brings(self) -> None:
+        """To a new run, or a new owner, each pending batch is one that a clone of the receiver may have been sent."""
+        self.send("first", b"1")
+        self.fault("misbehave", PEERS_RELAYS, "drop")
+        self.assertEqual(self.a.put("x", b"2", wait=0).status, 202)
+        self.a.kill()
+        self.fault("behave", PEERS_RELAYS)
+        receiver = self.lab.gateway(self.b.name)
+
+        def first_news(target: str) -> tuple[int, bytes]:
+            """One question is always open, since the gateway holds each while the sender is silent."""
+            while b"does not answer" in (answer := receiver.request("GET", target)).body:
+                pass
+            return answer.status, answer.body
+
+        targets = ["inbox/bank-a/2", "inbox/bank-a/2?wait=0.2", "inbox/bank-a/2/receipt", "inbox/bank-a?after=1",
+                   "inbox/bank-a?id=x", "inbox?after=bank-a:1"]
+        with ThreadPoolExecutor(len(targets)) as pool:
+            answers = pool.map(first_news, [f"/v1/{target}" for target in targets])
+            self.a.start()
+            for target, (status, body) in zip(targets, answers):
+                self.assertEqual(status, 200, (target, body))
+                self.assertRegex(body, b'^2$|"id": ?"x"', target)
 
 
 if __name__ == "__main__":

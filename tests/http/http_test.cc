@@ -76,6 +76,18 @@ class Http : public testing::TestWithParam<size_t> {
 
 INSTANTIATE_TEST_SUITE_P(Threads, Http, testing::Values(0, 2));
 
+TEST_P(Http, AProxyGetsItsLoginAsItIsWritten) {
+  std::string login;
+  serve([&](const HttpExchangePtr& exchange) {
+    login = exchange->request().headers.find("Proxy-Authorization").value_or("");
+    exchange->respond({});
+  });
+  const std::string url = "http://" + server->address();
+  client = HttpClient::create(loop, {.url = url, .proxy = url, .proxy_login = "a%41:W%2027:@ +"}).value();
+  ASSERT_TRUE(call({.target = "/"}));
+  EXPECT_EQ(login, "Basic YSU0MTpXJTIwMjc6QCAr");
+}
+
 TEST_P(Http, DecodesTheTargetAndChecksTheToken) {
   HttpRequest seen;
   serve([&](HttpExchangePtr exchange) {

@@ -26,6 +26,14 @@ TEST(Tokens, AreReadFromAFileAsAnEditorSavesIt) {
   EXPECT_EQ(load("# Ours\rpay send 0123456789abcdef # old\rpay send fedcba9876543210\r").value().size(), 2);
 }
 
+TEST(Tokens, WhatFollowsAMissingTokenDoesNotBecomeTheSecret) {
+  for (const char* rest : {"peers=bank-b,bank-c", "channels=payments", "Peer=bank-b,bank-c channels=cards",
+                           "channel:payments-eu", "#renewed-in-january"}) {
+    const auto tokens = load(fmt::format("pay send  {}\n", rest));
+    EXPECT_THAT(tokens ? "it was taken" : tokens.error().message, HasSubstr("tokens:1: the token is missing")) << rest;
+  }
+}
+
 TEST(Tokens, AFaultNamesItsLineAndNoSecret) {
   for (const char* line : {"pay secret-0123456789 send", "pay send, read secret-0123456789", "pay send secret",
                            "pay sned secret-0123456789", "secret-0123456789", "other read secret-9876543210"}) {

@@ -109,7 +109,10 @@ void Receiver::confirm(Reply<void> reply) {
     // What only this process was sent, since the question, could be read nowhere before it.
     const uint64_t elsewhere = std::max(position_->offered, stored_by_others_);
     const bool stands = held >= (full() ? position_->receipted : elsewhere);
-    reply(stands && caught_up() ? Outcome<void>() : context_.refuse_catching_up(book_.label()));
+    if (stands && caught_up()) return reply({});
+    auto refusal = context_.refuse_catching_up(book_.label());
+    if (caught_up()) refusal.value().coming_seq = held + 1;
+    reply(refusal);
   });
 }
 

@@ -2,6 +2,7 @@
 
 #include <sstream>
 
+#include "custody/context.h"
 #include "gateway/api/handlers.h"
 #include "gateway/api/views.h"
 
@@ -145,7 +146,7 @@ InboxFindings find_new_batches(const Gateway& gateway, const InboxQuery& query, 
 }
 
 /// On a worker. If it `confirms`, it asks the senders before it says that it has nothing.
-void look_at_inboxes(const InboxQuery& query, bool confirms, Gateway& gateway,
+void look_at_inboxes(const InboxQuery& query, bool confirms, Duration patience, Gateway& gateway,
                      const Workers::Reply<InboxFindings>& reply) {
   if (gateway.is_displaced()) return reply({.doubt = {{Code::kCatchingUp, Rejection::displaced().message}}});
   gateway.api->is_polled = true;
@@ -162,10 +163,11 @@ void look_at_inboxes(const InboxQuery& query, bool confirms, Gateway& gateway,
     if (!query.leaves_out(from)) denied.push_back(session_from(from));
   }
   if (!confirms || found.doubt || !found.report.batches.empty()) return reply(std::move(found));
-  confirm_sessions(gateway, denied, [reply, found = std::move(found)](const custody::Outcome<void>& confirmed) mutable {
-    if (!confirmed) found.doubt = confirmed.error();
-    reply(std::move(found));
-  });
+  confirm_sessions(gateway, denied, patience,
+                   [reply, found = std::move(found)](const custody::Outcome<void>& confirmed) mutable {
+                     if (!confirmed) found.doubt = confirmed.error();
+                     reply(std::move(found));
+                   });
 }
 
 /// If no store has it. A misspelt channel must not pass for an empty one. A group's answer is judged where it is
@@ -195,13 +197,20 @@ void poll_all(const Call& call, const std::shared_ptr<const InboxQuery>& query, 
         const Task again = [=] { poll_all(call, query, deadline); };
         return news == call.api().inbox_news ? waiters.add(0, deadline, again) : again();
       }
+      if (found.doubt && found.doubt->coming_seq) return poll_all(call, query, deadline);
       if (found.doubt) return call.refuse(*found.doubt);
       if (!confirms && !query->accepts_stale) return poll_all(call, query, deadline, true);
     }
     call.answer_for(found.shards, found.report.view());
   };
+  // The question may take that long too.
+  const Duration patience =
+      std::min<Duration>(custody::kConfirmationPatience,
+                         deadline.at + 2 * custody::kConfirmationPatience - call.gateway().runtime().now());
   call.api().control.workers().ask_all<InboxFindings>(
-      [query, confirms](Gateway& gateway, const auto& reply) { look_at_inboxes(*query, confirms, gateway, reply); },
+      [query, confirms, patience](Gateway& gateway, const auto& reply) {
+        look_at_inboxes(*query, confirms, patience, gateway, reply);
+      },
       conclude);
 }
 

@@ -65,6 +65,7 @@ std::optional<ChannelId> find_channel(const Call& call, std::string_view name, D
     for (std::string& other : call.gateway().custody(*peer).named_channels(*peer, side)) known.insert(std::move(other));
   }
   if (direction == Direction::kEitherOrNone || known.contains(channel.name)) return channel;
+  if (call.keeps_to_its_channel()) known.clear();
   deny_peer(call,
             fmt::format("the map gives this session with {} no channel {}{}{}: ask the operator for it", name,
                         channel.name, known.empty() ? "" : ", only ", fmt::join(known, ", ")),
@@ -133,7 +134,7 @@ void with_peer(const Call& call) {
   const std::optional<ChannelId> found = find_channel(call, call.request().path[2], direction);
   if (!found) return;
   const custody::Side side = direction == Direction::kInbound ? custody::Side::kInbox : custody::Side::kOutbox;
-  if (may_wait(call.request()) && !call.reserve(found->peer, side, RequestBudget::kRequestBytes))
+  if (may_wait(call.request()) && !call.looks_again() && !call.reserve(found->peer, side, RequestBudget::kRequestBytes))
     return call.refuse(busy_refusal());
   call.gateway().custody(*found).prefetch(*found, lookup_of(call.request(), direction), [call, channel = *found] {
     if (call.gateway().is_displaced()) return call.refuse_as_displaced();
@@ -310,13 +311,16 @@ void refuse_unrouted(const Call& call) {
 }
 
 void serve_here(Gateway& gateway, Admitted request) {
-  const Route* route = find_route(request.exchange->request());
-  const Call call(*gateway.api, std::move(request.exchange), std::move(request.admission));
-  if (gateway.is_displaced()) return call.refuse_as_displaced();
-  route != nullptr ? route->handler(call) : refuse_unrouted(call);
+  serve_call({*gateway.api, std::move(request.exchange), std::move(request.admission)});
 }
 
 }  // namespace
+
+void serve_call(const Call& call) {
+  if (call.gateway().is_displaced()) return call.refuse_as_displaced();
+  const Route* route = find_route(call.request());
+  route != nullptr ? route->handler(call) : refuse_unrouted(call);
+}
 
 Api::Api(Control& control, const node::ApiSettings& settings)
     : access_(control.front().runtime(), settings, {kScopes.begin(), kScopes.end()},
@@ -482,7 +486,10 @@ void Api::dispatch(const io::HttpExchangePtr& exchange, const std::shared_ptr<no
   const Call call(state_, exchange, admission);
   if (state_.gateway.is_displaced()) return call.refuse_as_displaced();
   if (route == nullptr) return refuse_unrouted(call);
-  if (const auto fault = find_fault(request, *route, *admission)) return call.refuse(*fault);
+  if (const auto fault = find_fault(request, *route, *admission)) {
+    if (fault->status == 403) access_.note_out_of_reach(request, *admission, route->permission);
+    return call.refuse(*fault);
+  }
   if (request.path[1] == "group") return route->handler(call);
   if (!routes_all_ && !is_long_poll(request)) {
     Admitted held{exchange, holding(admission, unrouted_)};

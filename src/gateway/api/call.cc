@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "base/codec.h"
+#include "custody/context.h"
 
 namespace relaymesh::gateway {
 namespace {
@@ -65,6 +66,18 @@ io::HttpResponse json_response(int status, std::string_view body, const io::Http
   io::HttpResponse response = io::HttpResponse::json(status, body);
   for (const auto& [name, value] : headers.fields) response.headers.add(name, value);
   return response;
+}
+
+/// Replies with the refusal, which keeps its `coming_seq` only if that batch has come in time.
+void await_coming_batch(const Gateway& gateway, const ChannelId& from, custody::Refusal refusal, Duration patience,
+                        const custody::Reply<void>& reply) {
+  const std::optional<uint64_t> seq = std::exchange(refusal.coming_seq, std::nullopt);
+  if (!seq || patience <= 0s) return reply(tl::unexpected(refusal));
+  custody::Custody& custody = gateway.custody(from);
+  custody.read(from, *seq, std::nullopt, patience, [=, &custody](const auto& /*download*/) mutable {
+    if (custody.inbox_stats(from).last_seq >= *seq) refusal.coming_seq = seq;
+    reply(tl::unexpected(refusal));
+  });
 }
 
 }  // namespace
@@ -193,21 +206,33 @@ void Call::refuse(const Session& session, const custody::Refusal& refusal) const
 }
 
 void Call::confirm(const std::vector<Session>& sessions, custody::Reply<void> reply) const {
-  accepts_stale() ? reply({}) : confirm_sessions(gateway(), sessions, std::move(reply));
+  if (accepts_stale()) return reply({});
+  const bool only_reads = request().method == "GET" || request().method == "HEAD";
+  const Duration patience = looks_until_ ? *looks_until_ - gateway().runtime().now() : custody::kConfirmationPatience;
+  confirm_sessions(gateway(), sessions, only_reads ? patience : 0s,
+                   [next = *this, reply = std::move(reply)](const custody::Outcome<void>& confirmed) mutable {
+                     if (confirmed || !confirmed.error().coming_seq) return reply(confirmed);
+                     if (!next.looks_until_)
+                       next.looks_until_ = next.gateway().runtime().now() + custody::kConfirmationPatience;
+                     serve_call(next);
+                   });
 }
 
-void confirm_sessions(const Gateway& gateway, const std::vector<Session>& sessions, custody::Reply<void> reply) {
+void confirm_sessions(const Gateway& gateway, const std::vector<Session>& sessions, Duration patience,
+                      custody::Reply<void> reply) {
   if (sessions.empty()) return reply({});
   for (const auto& [channel, side] : sessions) {
     if (gateway.may_have_returned(channel, side)) return reply(tl::unexpected(old_map_refusal()));
   }
   const auto open = std::make_shared<size_t>(sessions.size());
-  for (const auto& [channel, side] : sessions) {
-    gateway.custody(channel).confirm(channel, side, [open, reply](const custody::Outcome<void>& confirmed) {
+  for (const Session& session : sessions) {
+    const auto take = [=, &gateway](const custody::Outcome<void>& confirmed) {
       if (*open == 0) return;
       *open = confirmed ? *open - 1 : 0;
-      if (*open == 0) reply(confirmed);
-    });
+      if (*open > 0) return;
+      confirmed ? reply({}) : await_coming_batch(gateway, session.channel, confirmed.error(), patience, reply);
+    };
+    gateway.custody(session.channel).confirm(session.channel, session.side, take);
   }
 }
 
@@ -218,20 +243,24 @@ void Call::once_confirmed(const std::vector<Session>& sessions, Task answer) con
 }
 
 void Call::answer_with_page(const Session& session, json::object page, std::string_view last) const {
-  confirm({session},
-          [call = *this, session, page = std::move(page), last](const custody::Outcome<void>& confirmed) mutable {
-            if (!confirmed && page.at("batches").as_array().empty()) return call.refuse(confirmed.error());
-            if (!confirmed) page.erase(last);
-            // Unless the peer has just answered, a clone of this gateway may have delivered what is pending here.
-            if (const auto& [to, side] = session;
-                side == custody::Side::kOutbox &&
-                (!page.contains(last) || call.accepts_stale() || !call.gateway().sends_to(to))) {
-              for (json::value& batch : page.at("batches").as_array()) {
-                if (batch.at("state") == "pending") batch.as_object()["delivery"] = "unknown";
-              }
-            }
-            call.answer(200, std::move(page));
-          });
+  const bool is_empty = page.at("batches").as_array().empty();
+  auto conclude = [call = *this, session, page = std::move(page), last,
+                   is_empty](const custody::Outcome<void>& confirmed) mutable {
+    if (!confirmed && is_empty) return call.refuse(confirmed.error());
+    if (!confirmed) page.erase(last);
+    // Unless the peer has just answered, a clone of this gateway may have delivered what is pending here.
+    if (const auto& [to, side] = session;
+        side == custody::Side::kOutbox &&
+        (!page.contains(last) || call.accepts_stale() || !call.gateway().sends_to(to))) {
+      for (json::value& batch : page.at("batches").as_array()) {
+        if (batch.at("state") == "pending") batch.as_object()["delivery"] = "unknown";
+      }
+    }
+    call.answer(200, std::move(page));
+  };
+  // One that has batches is worth more now than it would be with the next.
+  is_empty || accepts_stale() ? confirm({session}, std::move(conclude))
+                              : confirm_sessions(gateway(), {session}, 0s, std::move(conclude));
 }
 
 void Call::refuse_as_invalid(std::string message) const {

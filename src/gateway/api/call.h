@@ -82,8 +82,10 @@ struct Session {
 inline Session session_to(const ChannelId& channel) { return {channel, custody::Side::kOutbox}; }
 inline Session session_from(const ChannelId& channel) { return {channel, custody::Side::kInbox}; }
 
-/// Comes before an answer that these sessions have no such batch, or nothing newer: see `Custody::confirm`.
-void confirm_sessions(const Gateway& gateway, const std::vector<Session>& sessions, custody::Reply<void> reply);
+/// Comes before an answer that these sessions have no such batch, or nothing newer: see `Custody::confirm`. If a batch
+/// is on its way, the refusal waits up to `patience` for it, and has a `coming_seq` only if it has come.
+void confirm_sessions(const Gateway& gateway, const std::vector<Session>& sessions, Duration patience,
+                      custody::Reply<void> reply);
 
 /// An admitted request. Copies are cheap.
 class Call {
@@ -96,7 +98,13 @@ class Call {
   [[nodiscard]] io::HttpExchange& exchange() const { return *exchange_; }
   [[nodiscard]] const io::HttpRequest& request() const { return exchange_->request(); }
 
-  [[nodiscard]] custody::Outcome<Duration> wait(Duration fallback) const { return parse_wait(request(), fallback); }
+  /// Its token opens no channel but the one that it names.
+  [[nodiscard]] bool keeps_to_its_channel() const { return admission_->keeps_to_its_channel(); }
+  /// The request has been served before, and a batch came while its denial was being confirmed. It has had its wait.
+  [[nodiscard]] bool looks_again() const { return looks_until_.has_value(); }
+  [[nodiscard]] custody::Outcome<Duration> wait(Duration fallback) const {
+    return looks_again() ? Duration() : parse_wait(request(), fallback);
+  }
   /// Takes them from the budget until the answer has left, if it has room.
   [[nodiscard]] bool reserve(NodeId peer, custody::Side side, uint64_t bytes) const;
   /// A wait that ends early if the client goes. A call has only one.
@@ -137,6 +145,7 @@ class Call {
   void refuse(const Session& session, const custody::Refusal& refusal) const;
   [[nodiscard]] bool accepts_stale() const { return request().headers.find("Cache-Control") == "max-stale"; }
   /// As `confirm_sessions`. A client that only polls spares its peers the question, with `Cache-Control: max-stale`.
+  /// If a batch comes that the denial has missed, a request that only reads is served again, and there is no reply.
   void confirm(const std::vector<Session>& sessions, custody::Reply<void> reply) const;
   /// The same, and gives the answer or refuses.
   void once_confirmed(const std::vector<Session>& sessions, Task answer) const;
@@ -150,6 +159,10 @@ class Call {
   ApiState* api_;
   io::HttpExchangePtr exchange_;
   std::shared_ptr<node::Admission> admission_;
+  std::optional<Instant> looks_until_;
 };
+
+/// Gives it to its route's handler.
+void serve_call(const Call& call);
 
 }  // namespace relaymesh::gateway

@@ -1,4 +1,5 @@
-// `GET /v1/trace`: searches both directions of every channel with a peer, and makes one answer of what they say.
+// `GET /v1/trace`: searches both directions of every channel with a peer that the token opens, and makes one answer of
+// what they say.
 
 #include "gateway/api/handlers.h"
 #include "gateway/api/trace_findings.h"
@@ -189,8 +190,11 @@ void trace_batch(const Call& call, const ChannelId& channel, const std::string& 
   custody::Custody& custody = call.gateway().custody(channel);
   const auto searches = std::make_shared<std::vector<SideSearch>>();
   for (const custody::Side side : {custody::Side::kOutbox, custody::Side::kInbox}) {
-    std::vector<std::string> names = custody.named_channels(channel.peer, side);
-    names.insert(names.begin(), "");
+    std::vector<std::string> names;
+    if (!call.keeps_to_its_channel()) {
+      names = custody.named_channels(channel.peer, side);
+      names.insert(names.begin(), "");
+    }
     add_new(names, {channel.name});
     for (std::string& name : names) {
       const Session session{{channel.peer, std::move(name)}, side};

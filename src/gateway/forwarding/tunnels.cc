@@ -58,6 +58,8 @@ constexpr size_t kFastPartBytes = 1024 * 1024;
 constexpr size_t kMostPartBytes = group::kMaxMessageBytes - 4096;
 constexpr std::string_view kNoOwnerHeader = "No-Owner";
 constexpr std::string_view kOwnerClosedHeader = "Owner-Closed";
+/// Stands for the token's limit on channels, which only the member that was asked knows.
+constexpr std::string_view kOneChannelHeader = "Keeps-To-Its-Channel";
 
 std::vector<Field> fields_of(const auto& pairs) {
   std::vector<Field> fields;
@@ -177,11 +179,13 @@ void Tunnels::forward(group::MemberId to, const Admitted& request) {
     // The outcome of any other belongs in the audit log.
     is_read ? close(key, true) : send(key, {.kind = Kind::kLeft});
   }));
+  std::vector<Field> headers = fields_of(asked.headers.fields);
+  if (request.admission->keeps_to_its_channel()) headers.push_back({std::string(kOneChannelHeader), "1"});
   send(key, {.kind = Kind::kRequest,
              .text = asked.method,
              .path = asked.path,
              .query = fields_of(asked.query),
-             .headers = fields_of(asked.headers.fields),
+             .headers = std::move(headers),
              .maybe_length = asked.content_length ? *asked.content_length + 1 : 0});
 }
 
@@ -233,6 +237,9 @@ void Tunnels::take_request(const Key& key, const Message& message) {
   for (const Field& field : message.query) request.query[field.name] = field.value;
   if (message.maybe_length > 0) request.content_length = message.maybe_length - 1;
   const auto admission = std::make_shared<node::Admission>();
+  if (request.headers.find(kOneChannelHeader))
+    admission->reach = std::make_shared<node::Reach>(
+        node::Reach{.channels = {std::string(request.parameter("channel").value_or(""))}});
   const auto read = [this, key](io::BodyWant want, io::PartCallback callback) {
     read_part(key, want, std::move(callback));
   };
