@@ -7,6 +7,9 @@
 **Fix.** Rule L10, in two parts. A page that is missing or unreadable in both halves is damage. That alone is too little, since zeroed or stale pages read well. So if the replay would change a journal, the start first reads
 that journal with and without the log laid over it, and refuses if the log leaves less. Both refusals change nothing, and `store salvage` then reads the homes alone.
 
+A first version refused at a member too, and `OldJournal.OfTheOwnerIsNotTakenAtTheWordOfItsPosition` failed: there the journal is the old one, and one shard's damage stopped the whole member.
+A member now leaves that journal as it is, and the group compares the copy with the others.
+
 | Option | Why not |
 |---|---|
 | Refuse any file shorter than its header says | A cut in the second half loses nothing, and must still start |

@@ -15,6 +15,8 @@ struct Fence {
   std::string_view when_up;
   /// For the staff, if the log is lost.
   std::string_view advice;
+  /// Other machines have the directory's stores too, and replace one that has gone back.
+  bool has_other_copies = false;
 
   enum class State : uint8_t {
     kUnknown,  ///< The files are missing, or damaged there.

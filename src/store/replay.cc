@@ -101,7 +101,7 @@ bool holds_all(Disk& homes, const std::vector<RedoContents::Write>& writes) {
 }
 
 /// A log that has lost its newest entries passes for an older one, whose writes may be of an earlier journal (L10).
-DiskStatus check_harms_no_journal(const DiskPtr& homes, const RedoContents& contents) {
+DiskStatus spare_journals(const DiskPtr& homes, const Fence& fence, RedoContents& contents) {
   std::set<std::string> prefixes;
   for (const auto& [name, writes] : by_file(contents)) {
     if (const auto prefix = prefix_of_journal(name); prefix && !holds_all(*homes, writes)) prefixes.insert(*prefix);
@@ -111,9 +111,12 @@ DiskStatus check_harms_no_journal(const DiskPtr& homes, const RedoContents& cont
     return read_journal(folder).map([](const JournalContents& journal) { return journal.sound_bytes; }).value_or(0);
   };
   for (const std::string& prefix : prefixes) {
-    if (sound_bytes({overlay, prefix}) < sound_bytes({homes, prefix}))
-      return fail("{} has lost its newest entries, and would spoil {}", homes->path_of(kRedoName),
+    if (sound_bytes({overlay, prefix}) >= sound_bytes({homes, prefix})) continue;
+    if (!fence.has_other_copies)
+      return fail("{} would spoil {}, so one of them is an old one", homes->path_of(kRedoName),
                   homes->path_of(prefix + "journal"));
+    std::erase_if(contents.writes,
+                  [&](const RedoContents::Write& write) { return prefix_of_journal(write.name) == prefix; });
   }
   return {};
 }
@@ -152,7 +155,7 @@ DiskStatus sync_every_file(Disk& disk) {
 
 Result<RedoContents> read_needed_log(const DiskPtr& disk, const Fence& fence) {
   DiskResult<RedoContents> contents = read_redo(*disk);
-  if (const DiskStatus fits = contents ? check_harms_no_journal(fence.hidden_on(disk), *contents) : DiskStatus(); !fits)
+  if (const DiskStatus fits = contents ? spare_journals(fence.hidden_on(disk), fence, *contents) : DiskStatus(); !fits)
     contents = tl::unexpected(fits.error());
   if (contents) return std::move(*contents);
   return fail("{}. That file had the last commits before a crash. {}", contents.error().message, fence.advice);

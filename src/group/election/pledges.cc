@@ -49,7 +49,8 @@ store::Fence pledges_fence() {
           kMagic.find("group"),
           "group",
           "GROUP",
-          "Move its folder aside, and the member will catch up from the others"};
+          "Move its folder aside, and the member will catch up from the others",
+          true};
 }
 
 Result<Pledges> read_pledges(store::Disk& disk) {
