@@ -9,6 +9,7 @@
 #include "bank/folders/outgoing_doubts.h"
 #include "bank/folders/peer_keys.h"
 #include "bank/folders/sending_folder.h"
+#include "bank/folders/staging.h"
 #include "cli/gateway_access.h"
 
 // These work from the disk, so they work whether or not the hot folders run, and from any machine.
@@ -40,15 +41,19 @@ struct GoneFiles {
 
 Result<GoneFiles> find_gone(const FilesOptions& options) {
   const bank::InboxFolders inbox = options.inbox();
-  // A request goes only after the cursor has it.
+  // A request, or the record of a hand-over, goes only after the cursor has it.
   const auto own_files = bank::list_numbered(inbox.own).value_or(std::vector<bank::NumberedFile>());
   RM_ASSIGN(const auto cursor, bank::load_cursor(inbox.cursor()));
   if (!cursor) return fail("{} has no hot folders that receive from {}", options.root, options.peer.label());
-  RM_ASSIGN(bank::InboxFolders::Survey survey, inbox.survey(cursor->unread - cursor->in_doubt));
+  bank::SeqSet unshown = cursor->unshown;
+  for (const bank::NumberedFile& file : own_files) {
+    if (file.separator == bank::kHandedOver) unshown -= file.number;
+  }
+  RM_ASSIGN(bank::InboxFolders::Survey survey, inbox.survey(cursor->unread - cursor->in_doubt - unshown));
   for (const bank::NumberedFile& file : own_files) {
     if (file.separator == bank::kRequest) survey.absent -= file.number;
   }
-  const bool were_removed = cursor->removing_collects && identity_of_folder(inbox.view) == cursor->folder;
+  const bool were_removed = cursor->removing_collects && inbox.identity() == cursor->folder;
   const bank::SeqSet read = were_removed ? survey.absent - cursor->unseen : bank::SeqSet();
   return GoneFiles{survey.absent - read, read};
 }

@@ -150,7 +150,7 @@ class CollectingTest(TwoBanks):
         self.b.start()
         self.assertIn("batches.settled_peers", Path(self.lab.nodes()["bank-b"]["log"]).read_text())
 
-    def test_hot_folders_hold_what_an_old_disk_has_of_its_only_session_once_that_has_left(self) -> None:
+    def test_hot_folders_doubt_what_an_old_disk_has_of_its_only_session_once_that_has_left(self) -> None:
         self.send("paid", b"1")
         self.b.back_up("old")
         self.assertEqual(self.b.collect(1).status, 204)
@@ -159,8 +159,9 @@ class CollectingTest(TwoBanks):
         self.b.restore("old")
         self.b.start()
         self.serve_folders(self.b)
-        eventually(lambda: list(self.files.rglob("*paid")), "the file came")
-        self.assertEqual([path.parent.name for path in self.files.rglob("*paid")], ["held"])
+        eventually(lambda: f"may have had {1:012}-paid" in self.b.command("status"), "the file was in doubt")
+        self.assertEqual(contents_of(self.files / "bank-b/inbox/bank-a"), {})
+        self.assertEqual(self.b.curl("GET", "/v1/inbox/bank-a/collected").json["through"], 0)
 
     def test_receive_doubts_what_its_old_folder_and_an_old_disk_lack_of_a_session_that_has_left(self) -> None:
         folder = self.files / "incoming"
@@ -417,7 +418,7 @@ class CollectingTest(TwoBanks):
         self.send("new", b"2")
         eventually(lambda: contents_of(inbox) == {f"{2:012}-new": b"2"}, "the new batch came")
 
-    def test_hot_folders_get_a_gateway_past_a_backup_older_than_the_names_and_hold_its_batches(self) -> None:
+    def test_hot_folders_get_a_gateway_past_a_backup_older_than_the_names_once_it_is_settled(self) -> None:
         self.a.restart_with(retention_seconds=0, name_retention_seconds=0)
         self.await_session()
         self.send("old", b"1")
@@ -432,12 +433,12 @@ class CollectingTest(TwoBanks):
         eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a/collected").json.get("awaited_through") == 1,
                    "the gateway awaited the collection")
         self.serve_folders(self.b)
+        root = self.files / "bank-b"
+        eventually(lambda: f"may have had {1:012}-old" in self.b.command("status"), "status told of it")
+        relaymesh("files", "settle", root, "bank-a", "done", f"{1:012}-old")
         self.await_session()
         self.send("new", b"3")
-        root = self.files / "bank-b"
         eventually(lambda: contents_of(root / "inbox/bank-a") == {f"{4:012}-new": b"3"}, "only the new batch came")
-        self.assertEqual(contents_of(root / ".relaymesh/from/bank-a/held"), {f"{1:012}-old": b"1"})
-        eventually(lambda: "old backup" in self.b.command("status"), "status told of it")
 
     def test_the_senders_files_wait_meanwhile_and_are_filed_as_sent(self) -> None:
         self.a.restart_with(retention_seconds=0, name_retention_seconds=0)
@@ -463,6 +464,8 @@ class CollectingTest(TwoBanks):
         self.assertEqual(list(root.glob("failed/*/*")), [])
         self.assertNotIn("fork resolve", self.a.command("fork", "list", "bank-b"))
         self.serve_folders(self.b)
+        eventually(lambda: f"may have had {1:012}-old" in self.b.command("status"), "the old batch was in doubt")
+        relaymesh("files", "settle", self.files / "bank-b", "bank-a", "done", "--all")
         eventually((root / "sent/bank-b/pay").exists, "it was filed as sent")
 
     def test_following_all_peers_tells_of_a_rollback(self) -> None:

@@ -1,10 +1,12 @@
 """Two collectors of one inbox, which overlap, are paused, killed and copied."""
 
 import fcntl
+import json
 import os
 import shutil
 import signal
 import subprocess
+import tempfile
 import unittest
 from dataclasses import dataclass
 from pathlib import Path
@@ -157,7 +159,7 @@ class LoneGatewayTest(Collectors):
         self.send_some(1)
         eventually(lambda: numbers_in(self.inbox("second")) == [4], "the second went on")
 
-    def test_a_stop_in_the_middle_of_a_backlog_leaves_the_next_collector_at_most_one_file_in_doubt(self) -> None:
+    def test_a_stop_in_the_middle_of_a_backlog_leaves_the_next_collector_no_file_in_doubt(self) -> None:
         self.send_some(60, padding=200)
         reading, writing = os.pipe()
         fcntl.fcntl(writing, fcntl.F_SETPIPE_SZ, 4096)
@@ -168,8 +170,7 @@ class LoneGatewayTest(Collectors):
             eventually(lambda: len(numbers_in(self.files / "first")) == 2, "it stalled")
             first.stop()
             self.assertEqual(len(output.readlines()), 1)
-        self.assertRegex(self.receive("second", status=1), r"000000000002-pay-1x+ already")
-        self.settle("second", "again", "--all")
+        self.assertEqual(numbers_in(self.files / "first"), [1])
         self.receive("second")
         self.assertEqual(numbers_in(self.files / "second"), list(range(2, 61)))
 
@@ -197,6 +198,61 @@ class LoneGatewayTest(Collectors):
         self.send_some(1)
         self.receive("first")
         self.assertEqual(numbers_in(self.files / "first"), [1, 3])
+
+    def test_an_older_folder_that_comes_under_a_running_collector_repeats_nothing(self) -> None:
+        self.send_some(1)
+        self.receive("incoming")
+        folder = self.files / "incoming"
+        volume = folder.rename(self.files / "volume")
+        first = self.follow("incoming")
+        self.send_some(1)
+        self.await_collected()
+        first.process.send_signal(signal.SIGSTOP)
+        folder.rename(self.files / "mount point")
+        volume.rename(folder)
+        first.process.send_signal(signal.SIGCONT)
+        self.send_some(1)
+        self.await_collected()
+        self.assertEqual(numbers_in(folder), [1, 3])
+
+    def test_a_standby_doubts_the_files_that_were_imported_behind_an_unread_one_though_the_disk_is_lost(self) -> None:
+        self.send_some(1)
+        self.receive("standby")
+        first = self.show_in_hot_folders("first", 3)
+        for path in sorted(self.inbox("first").iterdir())[1:]:
+            mark_done(path)
+        cursor = self.files / "first/.relaymesh/from/bank-a/cursor.json"
+        eventually(lambda: json.loads(cursor.read_text())["unread"] == [[2, 2]], "it saw them in done")
+        first.stop()
+        self.lose_disk()
+        first = self.run_collector("folders", self.files / "first")
+        self.await_holder()
+        first.stop()
+        self.assertIn("000000000002-pay-1 and 2 more", self.receive("standby", status=1))
+
+    def test_a_backup_from_between_saving_files_and_showing_them_shows_none_again(self) -> None:
+        if os.stat(self.files).st_dev == os.stat("/dev/shm").st_dev:
+            self.skipTest("it needs two file systems")
+        self.send_some(2)
+        root, backup = self.files / "first", self.files / "backup"
+        # No file can move to another file system, so they stay staged until the backup is made.
+        self.inbox("first").parent.mkdir(parents=True)
+        self.inbox("first").symlink_to(self.enterContext(tempfile.TemporaryDirectory(dir="/dev/shm")))
+        first = self.run_collector("folders", root)
+        first.await_word("cannot move")
+        first.process.send_signal(signal.SIGSTOP)
+        os.waitpid(first.process.pid, os.WUNTRACED)
+        self.inbox("first").unlink()
+        shutil.copytree(root, backup)
+        first.process.send_signal(signal.SIGCONT)
+        eventually(lambda: numbers_in(self.inbox("first")) == [1, 2], "they were shown")
+        first.stop()
+        for path in self.inbox("first").iterdir():
+            path.unlink()
+        shutil.copytree(backup, root, dirs_exist_ok=True)
+        again = self.run_collector("folders", root)
+        eventually(lambda: numbers_in(self.inbox("first")) or "files settle" in again.log.read_text(), "it went on")
+        self.assertEqual(numbers_in(self.inbox("first")), [])
 
     def test_the_holder_outlasts_an_empty_disk_while_another_waits(self) -> None:
         first = self.show_in_hot_folders("first", 2)

@@ -155,6 +155,7 @@ TEST_F(CollectorFaults, ABackupByHardLinksHidesNoStagedFile) {
   ASSERT_EQ(run(), "");
   const std::string name = announced_.at(0);
   fs::rename(inbox_ / name, private_ / name);
+  mark_unshown(private_ / "cursor.json", SeqSet(1));
   fs::create_hard_link(private_ / name, scratch_.path() / "backup");
   ASSERT_EQ(run(), "");
   EXPECT_TRUE(fs::exists(inbox_ / name));
@@ -720,12 +721,12 @@ TEST_F(InboxGoes, AnInboxThatTheBankMakesAgainCollectsNothingWhereFoldersHaveNoB
   int mount = 0;
   ::name_to_handle_at(AT_FDCWD, scratch_.path().c_str(), &empty, &mount, 0);
   if (errno != EOVERFLOW) GTEST_SKIP() << "it needs a file system with handles";
-  {
-    // The cursor is then as 0.3.0 left it.
-    const PoorFileSystem poor(PoorFileSystem::Handles::kNone);
-    show(3);
-  }
   const PoorFileSystem poor;
+  show(3);
+  // As 0.3.0 left it, with no handle.
+  Cursor old = load_cursor(private_ / "cursor.json").value().value_or(Cursor());
+  old.folder.resize(old.folder.rfind('-'));
+  ASSERT_TRUE(save_cursor(private_ / "cursor.json", old));
   fs::remove(file(1));
   restart();
   ASSERT_EQ(gateway_.collected, 1);
@@ -734,7 +735,37 @@ TEST_F(InboxGoes, AnInboxThatTheBankMakesAgainCollectsNothingWhereFoldersHaveNoB
   EXPECT_EQ(gateway_.collected, 1);
 }
 
-TEST_F(CollectorFaults, TheUncollectedBatchesOfAVeryOldBackupAreHeldAndCollected) {
+TEST_F(InboxGoes, WhereNothingButItsTagTellsItFromOneThatTheBankMakes) {
+  when_ = Collected::kOnceRemoved;
+  const PoorFileSystem poor(PoorFileSystem::Handles::kNone);
+  show(3);
+  fs::remove(file(1));
+  restart();
+  ASSERT_EQ(gateway_.collected, 1);
+  replace_inbox();
+  restart();
+  EXPECT_THAT(look(), ElementsAre(2, 3));
+  EXPECT_EQ(gateway_.collected, 1);
+}
+
+TEST_F(InboxGoes, NeverAndAGatewayThatAwaitsItsFilesGetsNoneThatIsUnread) {
+  show(3);
+  finish(1);
+  gateway_.awaited = 3;
+  const auto run_once = [this] {
+    collector_.reset();
+    Collector collector = open().value();
+    std::ignore = collector.look(now_);
+    std::ignore = drain(collector);
+    return collector.look(now_).value().absent;
+  };
+  run_once();
+  fs::remove(file(2));
+  EXPECT_EQ(run_once(), SeqSet(2));
+  EXPECT_EQ(gateway_.collected, 1);
+}
+
+TEST_F(CollectorFaults, TheUncollectedBatchesOfAVeryOldBackupAreHeldIfTheyWereDoneAndOtherwiseInDoubt) {
   when_ = Collected::kOnceRemoved;
   gateway_.inbox = {{"a", "1"}, {"b", "2"}, {"c", "3"}};
   gateway_.collected = 3;
@@ -750,9 +781,11 @@ TEST_F(CollectorFaults, TheUncollectedBatchesOfAVeryOldBackupAreHeldAndCollected
 
   gateway_.collected = 0;
   private_ = root_ / "new machine";
+  EXPECT_THAT(run(), HasSubstr("may have had 000000000001-a and 1 more"));
+  EXPECT_EQ(gateway_.collected, 0);
+  ASSERT_TRUE(Doubts({inbox_, private_, done_}).settle(SeqSet(1) + SeqSet(2), Settlement::kDone));
   ASSERT_EQ(run(), "");
   EXPECT_EQ(gateway_.collected, 2);
-  EXPECT_EQ(contents_of(private_ / "held"), (Contents{{"000000000001-a", "1"}, {"000000000002-b", "2"}}));
   EXPECT_THAT(announced_, IsEmpty());
 }
 
@@ -761,10 +794,11 @@ TEST_F(CollectorFaults, AnAwaitedBatchIsHeldThoughTheFileSystemRefusesItsName) {
   const PoorFileSystem poor;
   gateway_.inbox = {{"12:30", "1"}};
   gateway_.awaited = 1;
+  write(private_ / "cursor.json", R"({"version":1,"seq":2,"chain":"first2"})");
   for (int again = 0; again < 2; ++again) {
     gateway_.collected = 0;
-    fs::remove(private_ / "cursor.json");
-    ASSERT_EQ(run(), "");
+    run();
+    EXPECT_EQ(gateway_.collected, 1);
     EXPECT_EQ(contents_of(private_ / "held"), (Contents{{"000000000001-12%3A30", "1"}}));
   }
 }
@@ -855,6 +889,19 @@ TEST_F(CollectorVolume, NothingIsSavedOnTheMountPointOfAVolumeThatHasGone) {
     ASSERT_EQ(::mount("none", root_.c_str(), "tmpfs", 0, nullptr), 0);
     ASSERT_TRUE(drain(collector));
     EXPECT_EQ(contents_of(inbox_), (Contents{{"000000000001-a", "one"}}));
+  });
+}
+
+TEST_F(CollectorVolume, APathThatSeemsUnprintedIsInDoubtOnceItsVolumeIsMountedAnew) {
+  on_volume("", [this] {
+    struct Kill {};
+    gateway_.inbox = {{"a", "one"}};
+    before_announcing_ = []() -> Status { throw Kill(); };
+    EXPECT_THROW(run(), Kill);
+    before_announcing_ = nullptr;
+    ASSERT_EQ(::mount(root_.c_str(), root_.c_str(), nullptr, MS_BIND, nullptr), 0);
+    EXPECT_THAT(run(), HasSubstr("may have had 000000000001-a"));
+    EXPECT_THAT(announced_, IsEmpty());
   });
 }
 

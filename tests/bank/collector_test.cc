@@ -186,6 +186,7 @@ TEST_F(CollectorTest, AfterACrashShowsWhatTheCursorHasPassedAndFetchesTheRest) {
   gateway_.inbox = {{"a", "one"}};
   ASSERT_TRUE(collect_all());
   fs::rename(inbox_ / "000000000001-a", private_ / "000000000001-a");
+  mark_unshown(private_ / "cursor.json", SeqSet(1));
   ASSERT_TRUE(replace_file(private_ / "000000000002-stale", as_bytes("stale")));
   gateway_.inbox.push_back({"b", "two"});
   ASSERT_TRUE(collect_all());

@@ -4,6 +4,7 @@
 
 #include "bank/btrfs.h"
 #include "bank/fake_gateway.h"
+#include "bank/flaky_share.h"
 #include "bank/folder_contents.h"
 #include "bank/folders/collector.h"
 #include "bank/power_cuts.h"
@@ -71,6 +72,7 @@ class FilesInDoubt : public ::testing::Test {
       fs::create_hard_link(file.path, inbox_.own / file.path.filename());
       if (!keeps_them_in_view) fs::remove(file.path);
     }
+    mark_unshown(inbox_.cursor(), SeqSet(SeqSet::interval_type::closed(1, gateway_.inbox.size())));
   }
   void lose_power_during_moves() const { fs::rename(inbox_.own / "resting", inbox_.own / "moving-in-boot-earlier"); }
 
@@ -136,13 +138,98 @@ TEST_F(FilesInDoubt, TwoSettlementsThatDisagreeSettleNothing) {
   EXPECT_THAT(in_doubt(), ElementsAre("000000000002-b"));
 }
 
-TEST_F(FilesInDoubt, AnImporterThatMovesTheFileEndsTheDoubt) {
+TEST_F(FilesInDoubt, AFileThatLeavesTheFolderStaysInDoubtAndComesAgainIfTheStaffSaySo) {
   kill_at_second_file(Moment::kAfterItsLine);
   ASSERT_NE(run(), "");
-  fs::rename(inbox_.view / "000000000002-b", scratch_.path() / "imported");
+  fs::remove(inbox_.view / "000000000002-b");
+  EXPECT_THAT(run(), HasSubstr("may have had 000000000002-b already"));
+  EXPECT_EQ(gateway_.collected, 1);
+  settle(2, Settlement::kAgain);
+  ASSERT_EQ(run(), "");
+  EXPECT_THAT(announced_, ElementsAre("a", "b", "b", "c"));
+  EXPECT_EQ(gateway_.collected, 3);
+}
+
+TEST_F(FilesInDoubt, AFileThatLeavesTheFolderBeforeItsLineIsInDoubt) {
+  kill_at_second_file(Moment::kBeforeItsLine);
+  fs::remove(inbox_.view / "000000000002-b");
+  EXPECT_THAT(run(), HasSubstr("may have had 000000000002-b already"));
+  EXPECT_EQ(gateway_.collected, 1);
+}
+
+TEST_F(FilesInDoubt, AStagedFileThatACleanUpTakesBetweenTwoRunsIsNotCollected) {
+  kill_at_second_file(Moment::kBeforeItsLine);
+  fs::remove(inbox_.own / "000000000003-c");
+  EXPECT_THAT(run(), HasSubstr("may have had 000000000003-c already"));
+  EXPECT_EQ(gateway_.collected, 2);
+  settle(3, Settlement::kAgain);
   ASSERT_EQ(run(), "");
   EXPECT_THAT(announced_, ElementsAre("a", "b", "c"));
+}
+
+TEST_F(FilesInDoubt, NorIsOneWhereRemovingCollects) {
+  use_hot_folders(Collected::kOnceRemoved);
+  ASSERT_EQ(run(), "");
+  stage_again(false);
+  fs::remove(inbox_.own / "000000000001-a");
+  EXPECT_THAT(run(), HasSubstr("may have had 000000000001-a already"));
+  EXPECT_THAT(contents_of(inbox_.view), IsEmpty());
+  EXPECT_EQ(gateway_.collected, 0);
+}
+
+TEST_F(FilesInDoubt, AGatewayThatAwaitsBatchesIsNotToldOfThoseThatAreOnlyStaged) {
+  kill_at_second_file(Moment::kAfterItsLine);
+  gateway_.awaited = 3;
+  ASSERT_NE(run(), "");
+  EXPECT_EQ(gateway_.collected, 1);
+}
+
+TEST_F(FilesInDoubt, AFileInTheFolderIsNoRecordThatItsPathWasPrinted) {
+  kill_at_second_file(Moment::kBeforeItsLine);
+  fs::remove_all(inbox_.own);
+  EXPECT_THAT(run(), HasSubstr("may have had 000000000001-a and 1 more"));
+  EXPECT_EQ(gateway_.collected, 0);
+  settle(1, Settlement::kDone);
+  settle(2, Settlement::kAgain);
+  ASSERT_EQ(run(), "");
+  EXPECT_THAT(announced_, ElementsAre("a", "b", "c"));
+}
+
+TEST_F(FilesInDoubt, AStagedFileFromABackupIsNotShownUnderALaterCursor) {
+  use_hot_folders(Collected::kOnceDone);
+  ASSERT_EQ(run(), "");
+  fs::copy(inbox_.view / "000000000002-b", inbox_.own);
+  EXPECT_THAT(run(), HasSubstr("may have had 000000000002-b already"));
+  EXPECT_THAT(contents_of(inbox_.view), ::testing::SizeIs(3));
+}
+
+TEST_F(FilesInDoubt, ABacklogInWhichTheLastReleaseStoppedGoesOnWithNoDoubt) {
+  fs::create_directories(inbox_.own);
+  std::ofstream(inbox_.cursor()) << R"({"version":1,"seq":3,"chain":"first3","in_doubt":[],"others_through":0})";
+  std::ofstream(inbox_.view / "000000000001-a") << "one";
+  std::ofstream(inbox_.view / "000000000002-b") << "two";
+  std::ofstream(inbox_.own / "000000000002^b").flush();
+  std::ofstream(inbox_.own / "000000000003-c") << "three";
+  ASSERT_EQ(run(), "");
+  EXPECT_THAT(announced_, ElementsAre("b", "c"));
   EXPECT_EQ(gateway_.collected, 3);
+}
+
+TEST_F(FilesInDoubt, AMoveThatFailsAfterItHasHadItsEffectLosesAndDoublesNothing) {
+  const FlakyShare share({.fails_move_to = inbox_.view / "000000000002-b"});
+  ASSERT_EQ(run(), "");
+  EXPECT_THAT(announced_, ElementsAre("a", "b", "c"));
+}
+
+TEST_F(FilesInDoubt, AFileWhoseWriteWasLostIsNotShown) {
+  {
+    const FlakyShare share({.loses_write_of = "000000000002_"});
+    EXPECT_THAT(run(), HasSubstr("cannot write"));
+  }
+  EXPECT_LT(gateway_.collected, 2);
+  ASSERT_EQ(run(), "");
+  EXPECT_THAT(announced_, ElementsAre("a", "b", "c"));
+  EXPECT_EQ(fs::file_size(inbox_.view / "000000000002-b"), 3);
 }
 
 TEST_F(FilesInDoubt, AKillBeforeALineLeavesNoDoubt) {

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <gtest/gtest.h>
+
 #include <fstream>
 #include <map>
 
+#include "bank/client/cursor.h"
 #include "bank/client/local_files.h"
 #include "base/files.h"
 
@@ -17,6 +20,13 @@ inline Contents contents_of(const std::filesystem::path& folder) {
     contents[name] = as_text(read_file(folder / name, 4096).value());
   }
   return contents;
+}
+
+/// Makes the cursor what it was between saving these batches and handing them over.
+inline void mark_unshown(const std::filesystem::path& path, const SeqSet& batches) {
+  Cursor cursor = load_cursor(path).value().value_or(Cursor());
+  cursor.unshown = batches;
+  ASSERT_TRUE(save_cursor(path, cursor));
 }
 
 /// Beside the file, as `sha256sum` writes it of an original with that text.

@@ -10,6 +10,7 @@
 #include <cstdio>
 #include <cstring>
 
+#include "bank/flaky_share.h"
 #include "bank/power_cuts.h"
 
 namespace {
@@ -54,8 +55,9 @@ int name_to_handle_at(int folder, const char* path, file_handle* handle, int* mo
 
 int renameat2(int from_folder, const char* from, int to_folder, const char* to, unsigned flags) noexcept {
   if (is_poor && std::strchr(to, ':') != nullptr) return refuse(ENOENT);
-  return relaymesh::bank::PowerCuts::around(
+  const int result = relaymesh::bank::PowerCuts::around(
       [&] { return ::syscall(SYS_renameat2, from_folder, from, to_folder, to, flags); });
+  return relaymesh::bank::FlakyShare::fails_move(to) ? refuse(ENOENT) : result;
 }
 
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

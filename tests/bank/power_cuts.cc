@@ -8,6 +8,7 @@
 #include <atomic>
 #include <fstream>
 
+#include "bank/flaky_share.h"
 #include "base/files.h"
 
 namespace relaymesh::bank {
@@ -126,6 +127,10 @@ void PowerCuts::note_sync(int descriptor) {
 using relaymesh::bank::PowerCuts;
 
 int fsync(int file) {
+  if (relaymesh::bank::FlakyShare::fails_sync(file)) {
+    errno = EIO;
+    return -1;
+  }
   return PowerCuts::around([&] { return ::syscall(SYS_fsync, file); }, file);
 }
 

@@ -791,6 +791,20 @@ TEST_F(SendingFaults, AFileThatAnOldBackupHasAsUntriedIsHeldIfItsIdMayBeForgotte
   EXPECT_EQ(gateway_.outbox.size(), 3);
 }
 
+TEST_F(SendingFaults, AFileThatIsRestoredToSendingWithoutThePrivateFolderIsHeld) {
+  gateway_.receipted = 99;
+  for (const char* name : {"a", "b", "c"}) {
+    drop(name, name);
+    ASSERT_TRUE(step());
+  }
+  gateway_.forgotten = 1;
+  std::ofstream(at("sending/peer/000000000001-a")) << "a";
+  restart();
+  ASSERT_TRUE(step());
+  EXPECT_EQ(gateway_.outbox.size(), 3);
+  EXPECT_THAT(in("reasons")["a.txt"], HasSubstr("may have been sent already"));
+}
+
 TEST_F(SendingFaults, AnOldFileInABackupOfFoldersThatNotedNoTimeIsHeld) {
   gateway_.outbox = {{"a", "a"}};
   gateway_.forgotten = 1;

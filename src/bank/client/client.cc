@@ -216,7 +216,7 @@ Result<Downloaded> Client::download(Download download) {
   Result<io::HttpResponse> response = members_.call(request);
   // A later batch's fault must not hold back the first.
   const bool may_come_alone =
-      response ? is_turned_down(response) || response->status == 507 : written && arrival->saved.empty();
+      response ? is_turned_down(response) || response->status == 507 : written && !arrival->has_whole_batch();
   if (may_come_alone && std::exchange(download.most_batches, 1) > 1) response = members_.call(request);
   // A proxy or a poor line may end every answer early, so it goes on while each gets further.
   const auto is_cut_short = [&] { return written && (!response || response->status / 100 != 2); };
@@ -232,7 +232,8 @@ Result<Downloaded> Client::download(Download download) {
   if (written && response && response->status / 100 == 2 && response->status != 204)
     written = arrival->finish(*response);
   gateway_is_away_ = false;
-  if (!arrival->saved.empty()) return Downloaded{{200}, std::move(arrival->saved)};
+  RM_ASSIGN(std::vector<SavedBatch> saved, arrival->take_saved());
+  if (!saved.empty()) return Downloaded{{200}, std::move(saved)};
   RM_TRY(written);
   return answer_from(response).map([](Answer answer) { return Downloaded{std::move(answer)}; });
 }

@@ -37,14 +37,17 @@ void Turn::restamp(uint64_t at_gateway) {
   next_stamp = 1 + Random::from_system().below(kStampsDrawnFrom);
 }
 
-uint64_t Cursor::first_held_back() const {
-  const SeqSet held_back = in_doubt + missing;
-  return held_back.empty() ? UINT64_MAX : icl::first(held_back);
+void Cursor::fetch_again(const SeqSet& batches) {
+  missing += batches;
+  unshown -= batches;
+  unread -= batches;
 }
+
+uint64_t Cursor::first_held_back() const { return icl::first(in_doubt + missing + (seq + 1)); }
 
 uint64_t Cursor::done_through() const {
   uint64_t through = seq;
-  for (const SeqSet* set : {&unread, &missing, &in_doubt}) {
+  for (const SeqSet* set : {&unshown, &unread, &missing, &in_doubt}) {
     if (!set->empty()) through = std::min(through, icl::first(*set) - 1);
   }
   return through;
@@ -62,12 +65,13 @@ Result<std::optional<Cursor>> load_cursor(const std::filesystem::path& path) {
   }
   Cursor cursor{.seq = count_at(saved, "/seq"),
                 .chain = text_at(saved, "/chain"),
+                .unshown = from_ranges(list_at(saved, "/unshown")),
+                .lists_unshown = has(saved, "/unshown"),
                 .unread = from_ranges(list_at(saved, "/unread")),
                 .folder = text_at(saved, "/folder"),
                 .missing = from_ranges(list_at(saved, "/missing")),
                 .unseen = from_ranges(list_at(saved, "/doubted")),
                 .in_doubt = from_ranges(list_at(saved, "/in_doubt")),
-                .others_through = count_at(saved, "/others_through"),
                 .turn = {.collector = text_at(saved, "/turn/collector"),
                          .others_stamp = count_at(saved, "/turn/others_stamp"),
                          .last_stamp = count_at(saved, "/turn/last_stamp"),
@@ -89,12 +93,12 @@ Status save_cursor(const std::filesystem::path& path, const Cursor& cursor) {
   const json::value saved{{"version", kVersion},
                           {"seq", cursor.seq},
                           {"chain", cursor.chain},
+                          {"unshown", to_ranges(cursor.unshown)},
                           {"unread", to_ranges(cursor.unread)},
                           {"folder", cursor.folder},
                           {"missing", to_ranges(cursor.missing)},
                           {"doubted", to_ranges(cursor.unseen)},
                           {"in_doubt", to_ranges(cursor.in_doubt)},
-                          {"others_through", cursor.others_through},
                           {"turn",
                            {{"collector", cursor.turn.collector},
                             {"others_stamp", cursor.turn.others_stamp},

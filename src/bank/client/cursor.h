@@ -40,6 +40,10 @@ struct Cursor {
   uint64_t seq = 0;
   /// Empty only if that batch was collected before this cursor came to it.
   std::string chain;
+  /// Staged, with no record yet that they were handed over. None of them is collected.
+  SeqSet unshown;
+  /// False for a cursor of 0.7.0 or earlier, which did not list those.
+  bool lists_unshown = true;
   /// Staged or shown, and the bank is not known to be done with them.
   SeqSet unread;
   /// The identity of the folder that they were shown in.
@@ -50,8 +54,6 @@ struct Cursor {
   SeqSet unseen;
   /// The bank may or may not have had them: see `Doubts`. They may lie past `seq`.
   SeqSet in_doubt;
-  /// Other collectors may have handed over the batches through this one, and `in_doubt` has had those that matter.
-  uint64_t others_through = 0;
   Turn turn;
   /// The rule by which the folders last looked. Under it a file that leaves the folder is read, unless it is `unseen`.
   bool removing_collects = false;
@@ -63,6 +65,8 @@ struct Cursor {
   bool operator==(const Cursor&) const = default;
 
   [[nodiscard]] bool wants(uint64_t batch) const { return batch > seq || boost::icl::contains(missing, batch); }
+  /// They are then neither staged nor shown, until they have been fetched.
+  void fetch_again(const SeqSet& batches);
   /// The bank may be handed the staged batches before this one.
   [[nodiscard]] uint64_t first_held_back() const;
   /// The bank is done with every batch up to this one.

@@ -48,8 +48,10 @@ Result<FolderLock> FolderLock::take(fs::path folder) {
   return lock;
 }
 
+bool FolderLock::is_in_place() const { return is_at(on_folder_, folder_); }
+
 Result<bool> FolderLock::keep() {
-  const bool is_other = !is_at(on_folder_, folder_);
+  const bool is_other = !is_in_place();
   if (is_other) {
     if (!is_mount_point(mount_point_)) {
       return fail("the volume at {} has gone: mount it again, or restart this process to go on without it",

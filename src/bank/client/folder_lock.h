@@ -16,6 +16,8 @@ class FolderLock {
   /// Says whether the folder has been removed or replaced since the last call, and then locks the one that has its
   /// name. It fails while the folder's volume is not mounted, and makes nothing on the bare mount point.
   Result<bool> keep();
+  /// Whether the folder of that name is still the one that is locked.
+  [[nodiscard]] bool is_in_place() const;
 
  private:
   explicit FolderLock(std::filesystem::path folder) : folder_(std::move(folder)) {}

@@ -136,6 +136,12 @@ Result<bool> Lease::claim(uint64_t through, uint64_t stamp) {
   return held_.number == 0 ? Result<bool>(false) : answer->refusal();
 }
 
+void Lease::restamp(uint64_t stamp) {
+  if (held_.number == 0 || std::exchange(held_.stamp, stamp) == stamp) return;
+  if (const Result<Answer> answer = held_.tell(client_, HeldLease::Act::kClaim); answer && answer->succeeded())
+    stamp_at_gateway_ = stamp;
+}
+
 void Lease::take_back_after(uint64_t seq) { held_.through = std::min(held_.through, std::max(handed_before_, seq)); }
 
 void Lease::end_hand_over() {
@@ -147,6 +153,13 @@ void Lease::release() {
   keeper_.forget(held_.peer);
   std::ignore = held_.tell(client_, HeldLease::Act::kRelease);
   held_.number = 0;
+}
+
+void Lease::start_afresh() {
+  release();
+  held_ = {.peer = held_.peer};
+  grant_.reset();
+  next_try_ = {};
 }
 
 void Lease::quote(boost::json::object& body) const {

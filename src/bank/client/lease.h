@@ -36,6 +36,8 @@ class Lease {
   [[nodiscard]] uint64_t stamp() const { return stamp_at_gateway_; }
   /// False if the lease has ended.
   Result<bool> claim(uint64_t through, uint64_t stamp);
+  /// Repeats the last claim under another stamp, if the gateway can be told.
+  void restamp(uint64_t stamp);
   /// Takes back the last claim beyond this batch, which was the last to be handed over.
   void take_back_after(uint64_t seq);
   /// Follows each claim, once the gateway has been told what is collected. A signal that stops the process waits for
@@ -43,6 +45,8 @@ class Lease {
   void end_hand_over();
   /// Lets another collector begin at once.
   void release();
+  /// Another private folder has taken the place of this one's, with a name and a history of its own.
+  void start_afresh();
 
   /// Adds the fence to a collection.
   void quote(boost::json::object& body) const;

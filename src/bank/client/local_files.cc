@@ -15,6 +15,7 @@
 #include <csignal>
 #include <future>
 
+#include "bank/client/volume.h"
 #include "store/checksum.h"
 
 namespace relaymesh::bank {
@@ -48,6 +49,23 @@ Descriptor open_in_place(const fs::path& path) { return open_for_reading(path, O
 Status sync_file(const fs::path& path) {
   const Descriptor file = open_in_place(path);
   if (file.valid() ? ::fsync(file.get()) != 0 : errno != ENOENT) return cannot("sync", path);
+  return {};
+}
+
+/// Calls `sync` for each number below `count`, from several threads.
+Status sync_side_by_side(size_t count, const std::function<Status(size_t)>& sync) {
+  std::atomic<size_t> next = 0;
+  const auto sync_some = [&]() -> Status {
+    for (size_t i = next++; i < count; i = next++) RM_TRY(sync(i));
+    return {};
+  };
+  std::vector<std::future<Status>> helpers;
+  while (helpers.size() < std::min(kMostSyncThreads, count / kFilesForAThread)) {
+    // Deferred only if no thread can be had.
+    helpers.push_back(std::async(std::launch::async | std::launch::deferred, sync_some));
+  }
+  RM_TRY(sync_some());
+  for (std::future<Status>& helper : helpers) RM_TRY(helper.get());
   return {};
 }
 
@@ -126,7 +144,7 @@ Result<Descriptor> open_to_write(const fs::path& path) {
 
 Status write_text(const fs::path& path, const std::string& text) {
   RM_ASSIGN(const Descriptor file, open_to_write(path));
-  return write_all(file, as_bytes(text + "\n")) ? Status() : cannot("write", path);
+  return write_all(file, as_bytes(text + "\n")) ? check_written(file, path) : cannot("write", path);
 }
 
 Status remove_file(const fs::path& path) {
@@ -265,19 +283,24 @@ Status move_file(const fs::path& from, const fs::path& to) {
 Status sync_files(const std::vector<fs::path>& paths) {
   // Their bytes then reach the disk together, and not only as many files at a time as there are threads.
   for (const fs::path& path : paths) ::sync_file_range(open_in_place(path).get(), 0, 0, SYNC_FILE_RANGE_WRITE);
-  std::atomic<size_t> next = 0;
-  const auto sync_some = [&]() -> Status {
-    for (size_t i = next++; i < paths.size(); i = next++) RM_TRY(sync_file(paths[i]));
-    return {};
-  };
-  std::vector<std::future<Status>> helpers;
-  while (helpers.size() < std::min(kMostSyncThreads, paths.size() / kFilesForAThread)) {
-    // Deferred only if no thread can be had.
-    helpers.push_back(std::async(std::launch::async | std::launch::deferred, sync_some));
-  }
-  RM_TRY(sync_some());
-  for (std::future<Status>& helper : helpers) RM_TRY(helper.get());
-  return {};
+  return sync_side_by_side(paths.size(), [&](size_t place) { return sync_file(paths[place]); });
+}
+
+Status check_written(const Descriptor& file, const fs::path& path) {
+  // The kernel flushes at the close of each duplicate.
+  const int duplicate = ::fcntl(file.get(), F_DUPFD_CLOEXEC, 0);
+  return duplicate >= 0 && ::close(duplicate) == 0 ? Status() : cannot("write", path);
+}
+
+void WrittenFiles::add(Descriptor file, fs::path path) { files_.emplace_back(std::move(file), std::move(path)); }
+
+Status WrittenFiles::sync() {
+  const auto files = std::exchange(files_, {});
+  for (const auto& [file, path] : files) ::sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+  return sync_side_by_side(files.size(), [&](size_t place) {
+    const auto& [file, path] = files[place];
+    return ::fsync(file.get()) == 0 ? check_written(file, path) : cannot("write", path);
+  });
 }
 
 Status sync_moves(const fs::path& from, const fs::path& to) {
@@ -285,11 +308,6 @@ Status sync_moves(const fs::path& from, const fs::path& to) {
   const auto [first, second] = is_on_btrfs(from) ? std::pair(from, to) : std::pair(to, from);
   RM_TRY(sync_folder(first));
   return sync_folder(second);
-}
-
-bool is_on_btrfs(const fs::path& path) {
-  struct statfs system {};
-  return ::statfs(path.c_str(), &system) == 0 && static_cast<uint32_t>(system.f_type) == BTRFS_SUPER_MAGIC;
 }
 
 }  // namespace relaymesh::bank

@@ -98,12 +98,27 @@ std::filesystem::path free_path(const std::filesystem::path& folder, const std::
 /// Never replaces a file. If it fails, `errno` says why: EEXIST for a name that is taken.
 Status move_file(const std::filesystem::path& from, const std::filesystem::path& to);
 
-/// Makes the files' bytes durable, side by side, so that they share the disk's flushes. One that is gone is left out.
+/// Files that this process has written, and keeps open until they are synced. A share, or a disk that has failed, may
+/// report a lost write only to the descriptor that made it.
+class WrittenFiles {
+ public:
+  /// So many share the disk's flushes well enough, and leave a hub's other inboxes some descriptors.
+  static constexpr size_t kMostOpen = 128;
+
+  void add(Descriptor file, std::filesystem::path path);
+  [[nodiscard]] size_t size() const { return files_.size(); }
+  /// Makes their bytes durable, side by side, and closes them. After a failure, any of them may lack bytes.
+  Status sync();
+
+ private:
+  std::vector<std::pair<Descriptor, std::filesystem::path>> files_;
+};
+
+/// Fails as closing the file would, which is when a share reports a write that it has lost.
+Status check_written(const Descriptor& file, const std::filesystem::path& path);
+/// Syncs files that others wrote, side by side, so that they share the disk's flushes. One that is gone is left out.
 Status sync_files(const std::vector<std::filesystem::path>& paths);
 /// Makes the moves from one folder to another durable.
 Status sync_moves(const std::filesystem::path& from, const std::filesystem::path& to);
-/// There, a sync of the folder that a file has left stores its whole move. One of the other may store only the new
-/// name.
-bool is_on_btrfs(const std::filesystem::path& path);
 
 }  // namespace relaymesh::bank

@@ -141,7 +141,7 @@ void IncomingFiles::drop_partial() {
 }
 
 uint64_t IncomingFiles::partial_bytes() const {
-  return saved.empty() && written_bytes_ != batch_.bytes ? written_bytes_ : 0;
+  return saved_.empty() && written_bytes_ != batch_.bytes ? written_bytes_ : 0;
 }
 
 void IncomingFiles::ask_for_rest(io::HttpHeaders& request) {
@@ -173,7 +173,7 @@ Status IncomingFiles::add(const io::HttpResponse& head, ByteView piece) {
 Status IncomingFiles::finish(const io::HttpResponse& head) {
   RM_TRY(add(head, {}));
   RM_TRY(parts_ ? parts_->finish() : end_batch());
-  return saved.empty() ? not_the_batch(download_.seq, download_.peer) : Status();
+  return saved_.empty() ? not_the_batch(download_.seq, download_.peer) : Status();
 }
 
 Status IncomingFiles::begin_batch(const io::HttpHeaders& headers) {
@@ -181,18 +181,19 @@ Status IncomingFiles::begin_batch(const io::HttpHeaders& headers) {
     return io::percent_decode(headers.find(name).value_or("")).value_or("");
   };
   drop_partial();
-  const uint64_t seq = download_.seq + saved.size();
+  if (unsynced_.size() == WrittenFiles::kMostOpen) RM_TRY(sync_saved());
+  const uint64_t seq = download_.seq + saved_.size();
   const uint64_t bytes = std::strtoull(header("Content-Length").c_str(), nullptr, 10);
   batch_ = {{seq, header("Batch-Id"), header("Batch-Name"), bytes, header("Batch-Sha256"), header("Chain")},
             download_.new_file(seq)};
   if (batch_.name.empty()) batch_.name = batch_.id;
   if (batch_.id.empty() || batch_.chain.empty() || header("Batch-Seq") != std::to_string(seq) ||
-      saved.size() == download_.most_batches) {
+      saved_.size() == download_.most_batches) {
     return not_the_batch(seq, download_.peer);
   }
   RM_ASSIGN(file_, open_to_write(batch_.file));
   // Each try would otherwise fill the disk that the bank's other programs use. A later batch leaves them some room.
-  if (lacks_room(file_, saved.empty() ? bytes : 2 * bytes + saved_bytes_))
+  if (lacks_room(file_, saved_.empty() ? bytes : 2 * bytes + saved_bytes_))
     return fail("No space left in {} for the {} bytes of batch {}", batch_.file.parent_path().string(), bytes, seq);
   return {};
 }
@@ -214,10 +215,22 @@ Status IncomingFiles::end_batch() {
   hash_.add(Buffer::copy_of(block_));
   block_.clear();
   if (to_hex(hash_.finish()) != batch_.sha256) return not_the_batch(batch_.seq, download_.peer);
-  file_ = Descriptor();
+  unsynced_.add(std::move(file_), batch_.file);
   saved_bytes_ += written_bytes_;
-  saved.push_back(batch_);
+  saved_.push_back(batch_);
   return {};
+}
+
+Status IncomingFiles::sync_saved() {
+  const size_t sound = saved_.size() - unsynced_.size();
+  Status synced = unsynced_.sync();
+  for (; !synced && saved_.size() > sound; saved_.pop_back()) ::unlink(saved_.back().file.c_str());
+  return synced;
+}
+
+Result<std::vector<SavedBatch>> IncomingFiles::take_saved() {
+  if (const Status synced = sync_saved(); saved_.empty()) RM_TRY(synced);
+  return std::exchange(saved_, {});
 }
 
 }  // namespace relaymesh::bank

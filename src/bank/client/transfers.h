@@ -90,7 +90,7 @@ struct Download {
   Progress progress;
 };
 
-/// Its file has exactly its bytes, not yet synced.
+/// Its file has exactly its bytes, and they are synced.
 struct SavedBatch : Batch {
   std::filesystem::path file;
 };
@@ -111,8 +111,9 @@ class IncomingFiles {
 
   Status add(const io::HttpResponse& head, ByteView piece);
   Status finish(const io::HttpResponse& head);
-
-  std::vector<SavedBatch> saved;
+  [[nodiscard]] bool has_whole_batch() const { return !saved_.empty(); }
+  /// Syncs the whole batches, and gives those that are sound. Fails if that leaves none of them.
+  Result<std::vector<SavedBatch>> take_saved();
 
  private:
   Status begin_answer(const io::HttpResponse& head);
@@ -120,10 +121,15 @@ class IncomingFiles {
   Status write(ByteView piece);
   Status end_batch();
   void drop_partial();
+  /// Drops those that it cannot vouch for.
+  Status sync_saved();
 
   const Download& download_;
   bool has_begun_ = false;
   std::optional<io::MultipartReader> parts_;
+  std::vector<SavedBatch> saved_;
+  /// The files of the last of those.
+  WrittenFiles unsynced_;
   SavedBatch batch_;
   Descriptor file_;
   HashAlongside hash_;

@@ -74,7 +74,7 @@ Result<std::vector<fs::path>> Collector::collect(Duration wait, const Progress& 
     const Result<Answer> answer = fetch(wait, progress, most_files, group);
     RM_ASSIGN(const bool is_other_folder, keep_lock());
     if (is_other_folder) continue;
-    if (!group.files.empty() && cursor_.in_doubt.empty()) {
+    if (!group.batches.empty() && cursor_.in_doubt.empty()) {
       Cursor before = cursor_;
       const Status taken = take_lease();
       if (!taken) std::ignore = staging_.discard(cursor_);
@@ -82,12 +82,12 @@ Result<std::vector<fs::path>> Collector::collect(Duration wait, const Progress& 
       group.next.turn = before.turn = cursor_.turn;
       if (cursor_ != before) continue;
     }
-    RM_ASSIGN(const bool is_outdated, group.files.empty() ? false : learns_of_later_mark());
+    RM_ASSIGN(const bool is_outdated, group.batches.empty() ? false : learns_of_later_mark());
     if (is_outdated) continue;
     // A download that filled the disk has left no room for the cursor.
     RM_TRY(staging_.discard(group.next));
     if (group.next != cursor_) {
-      const size_t files = group.files.size();
+      const size_t files = icl::length(group.batches);
       if (files > 0 && lease_ && lease_->is_held()) group.next.turn.restamp(lease_->stamp());
       if (const Status committed = commit(std::move(group)); !committed) {
         // It gives back the room of the files, unless the cursor has passed them after all.
@@ -131,21 +131,24 @@ Status Collector::prepare(std::vector<fs::path>& shown) {
   if (!knows_cursor_) {
     RM_TRY(staging_.recover());
     RM_ASSIGN(cursor_, starting_cursor());
+    RM_TRY(staging_.forget_hand_overs(cursor_));
     knows_cursor_ = true;
   }
   RM_TRY(staging_.discard(cursor_));
   RM_TRY(doubts_.review(cursor_, [this](Cursor next) {
-    unshown_ -= cursor_.in_doubt + next.missing;
+    unmoved_ -= cursor_.in_doubt + next.missing;
     return commit({std::move(next)}).and_then([this] { return staging_.discard(cursor_); });
   }));
-  if (!stamp_of(path)) RM_TRY(save_cursor(path, cursor_));
+  RM_ASSIGN(const std::optional<FileStamp> on_disk, look_at(path));
+  if (!on_disk) RM_TRY(save_cursor(path, cursor_));
+  // A full disk must still be able to show what it has staged. The fault comes up again after that.
+  std::ignore = record_hand_overs();
   shown_ahead_.follow(cursor_);
   return show_under_lease(shown);
 }
 
 Status Collector::check_doubts() {
-  if (!cursor_.in_doubt.empty() && icl::first(cursor_.in_doubt) <= cursor_.others_through)
-    std::ignore = pass_others_collection();
+  if (!cursor_.in_doubt.empty()) std::ignore = pass_others_collection();
   Status passed = doubts_.check(cursor_, peer_);
   if (passed) return {};
   if (cursor_.done_through() > reported_seq_) std::ignore = report_collected();
@@ -171,12 +174,18 @@ Status Collector::find_done_ahead(const Cursor& cursor) {
 
 Result<bool> Collector::keep_lock() {
   RM_ASSIGN(const bool is_other_folder, lock_.keep());
-  // A volume that is mounted late brings the cursor that belongs with its files.
-  if (is_other_folder && stamp_of(inbox_.cursor())) {
+  if (has_new_folder_ |= is_other_folder; !has_new_folder_) return false;
+  // A volume that is mounted late brings the cursor that belongs with its files. Only a new lease compares that with
+  // what has been handed over since.
+  RM_ASSIGN(const std::optional<FileStamp> brought, look_at(inbox_.cursor()));
+  if (brought) {
     knows_cursor_ = false;
-    unshown_.clear();
+    unmoved_.clear();
+    heard_mark_.reset();
+    if (lease_) lease_->start_afresh();
   }
-  return is_other_folder;
+  has_new_folder_ = false;
+  return true;
 }
 
 Result<Cursor> Collector::starting_cursor() {
@@ -185,6 +194,10 @@ Result<Cursor> Collector::starting_cursor() {
   if (when_ != Collected::kOnceSaved) RM_TRY(shown_ahead_.look());
   RM_ASSIGN(std::optional<Cursor> saved, load_cursor(path));
   if (!saved) RM_TRY(make_folder(inbox_.view));
+  if (saved && !std::exchange(saved->lists_unshown, true)) {
+    RM_ASSIGN(const SeqSet waiting, staging_.waiting());
+    saved->unshown = (waiting - saved->missing) & SeqSet::interval_type::closed(0, saved->seq);
+  }
   RM_TRY(find_done_ahead(saved.value_or(Cursor())));
   if (saved && (saved->seq == 0 || !saved->chain.empty())) return *saved;
   if (!saved) cursor_ = {};
@@ -213,16 +226,15 @@ Result<Cursor> Collector::gateways_mark() {
     RM_ASSIGN(const boost::json::value answer, client_.get(peer_path("inbox", peer_, "/collected"), "/chain"));
     Cursor mark{.seq = count_at(answer, "/through"), .chain = text_at(answer, "/chain")};
     const uint64_t awaited = count_at(answer, "/awaited_through");
-    // `receive` has no status that would keep naming a held file, so what it has not handed over is in doubt instead.
-    const uint64_t to_hold = when_ == Collected::kOnceSaved ? std::min(awaited, cursor_.done_through()) : awaited;
+    // The rest are collected as any others are, and are in doubt if this cursor has yet to fetch them.
+    const uint64_t to_hold = std::min(awaited, cursor_.done_through());
     if (to_hold <= mark.seq) {
       heard_mark_ = mark.seq;
       awaited_through_ = awaited;
       return mark;
     }
     // What this cursor has seen done needs no second look by the staff.
-    const bool knows_more = knows_cursor_ && cursor_.done_through() > mark.seq;
-    if (knows_more && !std::exchange(has_reported, true) && report_collected()) continue;
+    if (!std::exchange(has_reported, true) && report_collected()) continue;
     RM_TRY(hold(std::move(mark), to_hold));
   }
 }
@@ -246,14 +258,13 @@ Status Collector::hold(Cursor from, uint64_t through) {
   for (const SavedBatch& batch : done.batches) {
     RM_ASSIGN(fs::path file, staging_.hold(batch));
     from = {.seq = batch.seq, .chain = batch.chain};
-    if (knows_cursor_ && !cursor_.wants(batch.seq) && staging_.is_with_bank(batch, file)) {
+    if (staging_.is_with_bank(batch, file)) {
       RM_TRY(remove_file(file));
     } else {
       files.push_back(std::move(file));
     }
   }
   if (files.empty()) return post_collection(from);
-  RM_TRY(sync_files(files));
   RM_TRY(sync_folder(folder));
   RM_TRY(sync_folder(inbox_.own));
   io::log_error("batches_held",
@@ -286,7 +297,7 @@ Result<Answer> Collector::fetch(Duration wait, const Progress& progress, size_t 
     RM_TRY(pass_collected(download.seq, page, next));
     if (is_gone || next != cursor_) return done.answer;
   }
-  for (const SavedBatch& batch : done.batches) RM_TRY(stage(batch, group));
+  for (const SavedBatch& batch : done.batches) RM_TRY(stage(batch, page.collected_through, group));
   pass_stopped(done.answer, page, next);
 
   // A later fault ends the group early, and comes up again at the start of the next.
@@ -299,7 +310,7 @@ Result<Answer> Collector::fetch(Duration wait, const Progress& progress, size_t 
     if (listed.seq != next.seq + 1) continue;
     done =
         client_.download({peer_, listed.seq, next.chain, end - listed.seq, staging_.drafts()}).value_or(Downloaded());
-    for (const SavedBatch& batch : done.batches) RM_TRY(stage(batch, group));
+    for (const SavedBatch& batch : done.batches) RM_TRY(stage(batch, page.collected_through, group));
     pass_stopped(done.answer, page, next);
   }
   return Answer{200};
@@ -327,7 +338,7 @@ void Collector::pass_stopped(const Answer& answer, const Page& page, Cursor& nex
     if (!next.wants(batch.seq)) continue;
     io::log_warning("stopped_batch_passed",
                     {{"peer", peer_.label()}, {"seq", batch.seq}, {"id", batch.id}, {"outcome", batch.outcome}});
-    for (SeqSet* set : {&next.missing, &next.in_doubt}) *set -= batch.seq;
+    for (SeqSet* set : {&next.unshown, &next.missing, &next.in_doubt}) *set -= batch.seq;
     if (batch.seq > next.seq) std::tie(next.seq, next.chain) = std::pair(batch.seq, batch.chain);
   }
 }
@@ -338,15 +349,17 @@ void Collector::pass_through(const Cursor& mark, uint64_t first, Cursor& next) c
                    {"first", first},
                    {"last", mark.seq},
                    {"reason", "they were collected by another collector, or after this folder's backup was made"}});
-  for (SeqSet* set : {&next.missing, &next.in_doubt}) *set -= SeqSet::interval_type::closed(0, mark.seq);
+  for (SeqSet* set : {&next.unshown, &next.missing, &next.in_doubt}) *set -= SeqSet::interval_type::closed(0, mark.seq);
   if (mark.seq > next.seq) std::tie(next.seq, next.chain) = std::pair(mark.seq, mark.chain);
 }
 
-Status Collector::stage(const SavedBatch& batch, Group& group) {
+Status Collector::stage(const SavedBatch& batch, uint64_t collected, Group& group) {
   Cursor& next = group.next;
-  RM_ASSIGN(fs::path file, staging_.stage(batch));
+  RM_ASSIGN(const fs::path file, staging_.stage(batch));
+  // `receive` hands over by printing, of which a file in the folder is no record.
+  const bool needs_print = when_ == Collected::kOnceSaved && batch.seq > collected;
   // `done` comes last, since the bank may be moving the file there.
-  RM_ASSIGN(const bool has_twin, staging_.has_twin(batch, file));
+  RM_ASSIGN(const bool has_twin, staging_.has_twin(batch, file, !needs_print));
   const Result<bool> sifted = sift_done(batch, done_ahead_);
   const bool is_done = sifted.value_or(false);
   const ShownAhead::Verdict shown = shown_ahead_.was_shown(batch, file.filename());
@@ -354,12 +367,16 @@ Status Collector::stage(const SavedBatch& batch, Group& group) {
   const bool is_unsure = !is_done && (!sifted || shown == ShownAhead::Verdict::kUnsure);
   if (is_unsure) next.unseen += batch.seq;
   if (batch.seq > next.seq && batch.seq <= awaited_through_) next.in_doubt += batch.seq;
-  if (has_twin || is_done || is_unsure || shown == ShownAhead::Verdict::kYes) {
+  if (has_twin && needs_print) {
+    RM_ASSIGN(const bool is_unannounced, staging_.adopt_twin(batch.seq, file));
+    if (!is_unannounced) next.in_doubt += batch.seq;
+    next.unshown += batch.seq;
+  } else if (has_twin || is_done || is_unsure || shown == ShownAhead::Verdict::kYes) {
     RM_TRY(remove_file(file));
     next.in_doubt -= batch.seq;
   } else {
-    group.files.push_back(std::move(file));
     group.batches += batch.seq;
+    next.unshown += batch.seq;
   }
   if (!is_done && when_ != Collected::kOnceSaved) next.unread += batch.seq;
   next.missing -= batch.seq;
@@ -368,7 +385,7 @@ Status Collector::stage(const SavedBatch& batch, Group& group) {
 }
 
 Status Collector::commit(Group group) {
-  RM_TRY(sync_files(group.files));
+  if (!lock_.is_in_place()) return fail("{} was replaced while it was in use", inbox_.own.string());
   RM_TRY(sync_folder(inbox_.own));
   group.next.unseen &= group.next.unread;
   has_failed_to_save_ = true;
@@ -376,35 +393,55 @@ Status Collector::commit(Group group) {
   has_failed_to_save_ = false;
   cursor_ = std::move(group.next);
   knows_cursor_ = true;
-  unshown_ += group.batches;
+  unmoved_ += group.batches;
   return {};
+}
+
+Status Collector::record_hand_overs() {
+  if (cursor_.unshown.empty()) return {};
+  RM_ASSIGN(const SeqSet waiting, staging_.waiting());
+  RM_ASSIGN(const SeqSet handed_over, staging_.handed_over());
+  Cursor next = cursor_;
+  next.unshown -= handed_over;
+  next.in_doubt -= handed_over & cursor_.unshown;
+  // A backup of the cursor from before these hand-overs must not pass for the latest.
+  if (next != cursor_ && lease_ && lease_->is_held()) next.turn.restamp(lease_->stamp());
+  // The private folder was tidied with them in it. Nothing says whether an earlier run had shown them.
+  const SeqSet gone = next.unshown - waiting - next.in_doubt;
+  next.fetch_again(gone);
+  next.in_doubt += gone - unmoved_;
+  if (next == cursor_) return {};
+  RM_TRY(commit({std::move(next)}));
+  if (!(gone - unmoved_).empty()) RM_TRY(find_done_ahead(cursor_));
+  unmoved_ -= gone;
+  return staging_.forget_hand_overs(cursor_);
 }
 
 Status Collector::show_staged(std::vector<fs::path>& shown) {
   RM_TRY(follow_folder());
-  const uint64_t end = cursor_.first_held_back();
-  RM_TRY(staging_.show(end, shown, unshown_));
-  const SeqSet lost = unshown_ & SeqSet::interval_type::right_open(0, end);
-  if (lost.empty()) return {};
-  // The private folder was tidied away with them in it.
-  Cursor next = cursor_;
-  next.missing += lost;
-  next.unread -= lost;
-  RM_TRY(commit({std::move(next)}));
-  unshown_ -= lost;
-  return {};
+  const SeqSet due = cursor_.unshown & SeqSet::interval_type::right_open(0, cursor_.first_held_back());
+  if (due.empty()) return staging_.show(due, shown, unmoved_);
+  RM_ASSIGN(const SeqSet handed_over, staging_.handed_over());
+  const Status ended = staging_.show(due - handed_over, shown, unmoved_);
+  // Even after a failure, so that the next collector has no doubt about those that were shown.
+  const Status recorded = record_hand_overs();
+  return ended ? recorded : ended;
 }
 
 Status Collector::follow_folder() {
-  const std::string identity = identity_of_folder(inbox_.view).value_or("");
+  // A tag is worth its place in the bank's folder only where a file's absence collects it.
+  const bool needs_tag = when_ == Collected::kOnceRemoved;
+  const auto identify = [&] { return needs_tag ? inbox_.identity() : identity_of_folder(inbox_.view); };
+  const std::string identity = identify().value_or("");
   if (!identity.empty() && identity == cursor_.folder) return {};
   Cursor next = cursor_;
   // The cursor of 0.3.0 lacks the handle at the end of an identity.
-  if (!identity.starts_with(cursor_.folder + '-')) next.unseen += next.unread - unshown_;
+  if (!identity.starts_with(cursor_.folder + '-')) next.unseen += next.unread - unmoved_;
   // This is saved first, since some file systems give a new folder the old one's identity.
   if (next != cursor_) RM_TRY(commit({next}));
   RM_TRY(make_folder(inbox_.view));
-  RM_ASSIGN(next.folder, identity_of_folder(inbox_.view));
+  if (needs_tag) RM_TRY(inbox_.tag());
+  RM_ASSIGN(next.folder, identify());
   return commit({std::move(next)});
 }
 
@@ -422,7 +459,7 @@ Result<InboxFolders::Survey> Collector::look(std::time_t now) {
   // Those that the gateway cannot be asked about wait for the next look.
   std::ignore = check_done(survey, next.unread);
   next.in_doubt -= cursor_.unread - next.unread;
-  survey.absent -= next.in_doubt;
+  survey.absent -= next.in_doubt + next.unshown;
   // This cursor is from a backup, and they were collected since.
   next.unread -= survey.absent & SeqSet::interval_type::closed(0, heard_mark_.value_or(0));
   for (const NumberedFile& request : requests) {

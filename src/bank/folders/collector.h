@@ -16,8 +16,8 @@ enum class Collected { kOnceSaved, kOnceDone, kOnceRemoved };
 /// crashes and whenever its reader removes it. It is announced before it is collected.
 ///
 /// Batches are synced in a private folder, then the cursor moves past them, and only then are they renamed into
-/// view. So after a crash, a staged file that the cursor no longer wants has not been shown, and any other is fetched
-/// again.
+/// view. The cursor has them as unshown until `Staging` has a record of each hand-over. Only that record, or the
+/// staff's word, lets a batch be collected: an unshown batch that has left no trace is in doubt.
 ///
 /// A file that is gone without being collected has vanished. The bank may have had it, so it comes again only if asked.
 /// One that the bank may have had before it was shown or announced is in doubt, and stops the channel: see `Doubts`.
@@ -47,7 +47,7 @@ class Collector {
   /// What one round has fetched, and the cursor that has passed it.
   struct Group {
     Cursor next;
-    std::vector<std::filesystem::path> files;
+    /// Those that it has staged.
     SeqSet batches;
   };
 
@@ -63,7 +63,8 @@ class Collector {
   Result<Cursor> gateways_mark();
   /// Asks for that once, before the first file is handed over. Some of those files may be collected or awaited.
   Result<bool> learns_of_later_mark();
-  /// Saves and collects some batches of a disk that is too old for anyone to check its chain.
+  /// Collects again some batches that this cursor is done with, on a disk that is too old for anyone to check its
+  /// chain. It keeps a copy of those that it cannot match with the bank's files.
   Status hold(Cursor from, uint64_t through);
 
   /// Those that are missing, or else new ones. Gives the answer about the first.
@@ -73,8 +74,11 @@ class Collector {
   /// Moves past the batch that the answer says was stopped, and those of the page that follow it and were too.
   void pass_stopped(const Answer& answer, const Page& page, Cursor& next) const;
   void pass_through(const Cursor& mark, uint64_t first, Cursor& next) const;
-  Status stage(const SavedBatch& batch, Group& group);
+  /// The gateway has the batches through `collected` as such.
+  Status stage(const SavedBatch& batch, uint64_t collected, Group& group);
   Status commit(Group group);
+  /// Brings the cursor's unshown batches up to date with the private folder.
+  Status record_hand_overs();
   Status show_staged(std::vector<std::filesystem::path>& shown);
   /// Makes it if need be. If it is a new one, the unread files are unseen.
   Status follow_folder();
@@ -113,8 +117,10 @@ class Collector {
   /// The gateway may be from a backup, and the bank may have had the uncollected batches through this one.
   uint64_t awaited_through_ = 0;
   uint64_t reported_seq_ = 0;
-  /// Staged by this process, and yet to be shown.
-  SeqSet unshown_;
+  /// The private folder is another than before, and has yet to be searched for a cursor.
+  bool has_new_folder_ = false;
+  /// Staged by this process, which has not tried to move them. If one is gone, the bank cannot have had it.
+  SeqSet unmoved_;
   /// Where in `done` the files are, or will be, that the bank had past the cursor when that was loaded or made.
   std::vector<NumberedFile> done_ahead_;
   ShownAhead shown_ahead_{inbox_};

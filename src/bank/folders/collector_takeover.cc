@@ -18,7 +18,9 @@ void Collector::use_lease(LeaseKeeper& keeper, Leasing leasing) {
 
 Status Collector::take_lease() {
   if (!lease_) return {};
-  SeqSet with_bank = cursor_.unread - cursor_.in_doubt;
+  // Those that the bank is done with count too, while an earlier one keeps them uncollected.
+  SeqSet with_bank =
+      batches_through(cursor_.seq) - batches_through(cursor_.done_through()) - cursor_.in_doubt - cursor_.missing;
   if (!lease_->stands() && !with_bank.empty()) {
     RM_ASSIGN(const SeqSet staged, staging_.waiting());
     with_bank -= staged;
@@ -49,7 +51,6 @@ Status Collector::take_over(const Lease::Grant& grant) {
     RM_TRY(staging_.doubt_announcements(doubted));
     RM_TRY(doubts_.reopen(doubted));
     next.in_doubt += doubted;
-    next.others_through = std::max(next.others_through, others);
     RM_TRY(commit({std::move(next)}));
   } else if (next != cursor_) {
     // A full disk must still be able to show what it has staged.
@@ -86,7 +87,7 @@ Status Collector::pass_others_collection() {
   const SeqSet passed = (staged + next.in_doubt + next.missing) & batches_through(mark.seq);
   if (passed.empty() && mark.seq <= next.seq) return {};
   RM_TRY(staging_.drop_through(mark.seq));
-  unshown_ -= passed;
+  unmoved_ -= passed;
   next.unread -= passed;
   pass_through(mark, passed.empty() ? next.seq + 1 : boost::icl::first(passed), next);
   return commit({std::move(next)});
@@ -107,16 +108,12 @@ Status Collector::show_under_lease(std::vector<std::filesystem::path>& shown) {
     if (is_claimed) break;
   }
   Status ended = StopGuard::is_stop_asked() ? fail("stopped") : show_staged(shown);
+  // The hot folders' files stay uncollected for now, so only a new stamp shows that they were handed over.
+  if (when_ != Collected::kOnceSaved) lease_->restamp(cursor_.turn.next_stamp);
   // The next collector is to have no doubt about those that were shown, nor about those that were not.
-  Cursor reached = cursor_;
-  const Result<SeqSet> unannounced = ended ? SeqSet() : staging_.waiting();
-  const Result<SeqSet> unmoved = ended ? SeqSet() : staging_.waiting(false);
-  if (unannounced && unmoved) {
-    if (!unmoved->empty()) lease_->take_back_after(boost::icl::first(*unmoved + unshown_) - 1);
-    reached.missing += *unannounced + unshown_;
-    if (reached.done_through() > reported_seq_ && !reached.chain.empty() && post_collection(reached))
-      reported_seq_ = reached.done_through();
-  }
+  if (const Result<SeqSet> staged = ended ? SeqSet() : staging_.waiting(false); staged && !staged->empty())
+    lease_->take_back_after(boost::icl::first(*staged + unmoved_) - 1);
+  if (cursor_.done_through() > reported_seq_) std::ignore = report_collected();
   lease_->end_hand_over();
   return ended;
 }

@@ -163,6 +163,7 @@ Status Dispatcher::send_group(size_t first) {
       continue;
     }
     parcel.found_since = 0;
+    parcel.is_unrecorded = false;
     parcel.is_found = false;
     // The position starts again once the files before it are filed.
     if (first + i > 0 && unsent.empty() && is_put_back(parcel)) break;
@@ -208,6 +209,11 @@ Dispatcher::Verdict Dispatcher::judge(const Parcel& parcel, const Page& page, co
       lacks_witness || is_among(position_.tried) || (may_outlive_its_id(parcel, page) && !has_bytes_of(parcel, twin));
   if (may_have_gone && page.forgotten_through > position_.after)
     return in_doubt("it may have been sent already: it was on its way for longer than the gateway remembers ids");
+  if (parcel.is_unrecorded && page.forgotten_through > 0 && !has_bytes_of(parcel, twin)) {
+    return in_doubt(
+        "it may have been sent already: these folders have no record of taking it, so it may be from a backup that is "
+        "older than the ids that the gateway remembers");
+  }
   if (is_among(position_.doubted)) {
     return in_doubt(
         "the gateway may have lost it, and no gateway that has run since can rule out a fork: `relaymesh fork resolve` "

@@ -16,8 +16,9 @@ std::string_view word_for(Settlement settlement) { return settlement == Settleme
 
 struct Doubts::Traces {
   std::optional<NumberedFile> staged;
-  bool is_unannounced = false;
-  std::optional<NumberedFile> maybe_announced;
+  /// Its separator says how far the announcement had come.
+  std::optional<NumberedFile> stand_in;
+  std::optional<NumberedFile> handed_over;
   std::optional<NumberedFile> maybe_shown;
   std::vector<NumberedFile> settlements;
 };
@@ -27,8 +28,9 @@ Result<std::map<uint64_t, Doubts::Traces>> Doubts::list_traces() const {
   std::map<uint64_t, Traces> traces;
   for (const NumberedFile& file : files) {
     if (file.separator == kStaged) traces[file.number].staged = file;
-    if (file.separator == kUnannounced) traces[file.number].is_unannounced = true;
-    if (file.separator == kMaybeAnnounced) traces[file.number].maybe_announced = file;
+    if (file.separator == kMaybeAnnounced || (file.separator == kUnannounced && !traces[file.number].stand_in))
+      traces[file.number].stand_in = file;
+    if (file.separator == kHandedOver) traces[file.number].handed_over = file;
     if (file.separator == kMaybeShown) traces[file.number].maybe_shown = file;
     if (file.separator == kSettlementMark) traces[file.number].settlements.push_back(file);
   }
@@ -41,18 +43,14 @@ Status Doubts::review(const Cursor& cursor, const std::function<Status(Cursor)>&
   // These go only once the cursor no longer needs them.
   std::vector<fs::path> spent;
   for (auto& [seq, traces] : all) {
-    if (const std::optional<NumberedFile> stand_in = traces.maybe_announced) {
-      RM_ASSIGN(const auto in_view, look_at(inbox_.view / numbered_name(seq, stand_in->name)));
-      // A file that never moved was not announced, and one that has left the folder was taken.
-      if (in_view && !traces.staged) {
-        next.in_doubt += seq;
-      } else {
-        if (!traces.staged) next.in_doubt -= seq;
-        spent.push_back(stand_in->path);
-        traces.maybe_announced.reset();
-      }
+    // A file that is still staged has not moved, and so was not announced.
+    for (std::optional<NumberedFile>* marker : {&traces.stand_in, &traces.handed_over}) {
+      if (traces.staged && *marker) RM_TRY(remove_file(std::exchange(*marker, std::nullopt)->path));
     }
-    if (traces.maybe_shown) next.in_doubt += seq;
+    RM_ASSIGN(const bool is_doubted, raises_doubt(seq, traces, cursor));
+    if (is_doubted) next.in_doubt += seq;
+    // Once that is saved, the batch's next hand-over must not find this record.
+    if (traces.handed_over && cursor.wants(seq)) spent.push_back(traces.handed_over->path);
     if (icl::contains(next.in_doubt, seq)) {
       // Or a restored cursor that has passed this batch would take its file for one that is yet to be shown.
       if (traces.staged && !traces.maybe_shown && traces.settlements.empty())
@@ -66,8 +64,7 @@ Status Doubts::review(const Cursor& cursor, const std::function<Status(Cursor)>&
   for (const auto& [seq, traces] : all) {
     if (next.in_doubt.empty() || seq < icl::first(next.in_doubt) || icl::contains(next.in_doubt, seq)) continue;
     if (!traces.staged || is_absent(traces.staged->path)) continue;
-    next.missing += seq;
-    next.unread -= seq;
+    next.fetch_again(SeqSet(seq));
   }
   if (next != cursor) RM_TRY(save(std::move(next)));
   for (const fs::path& path : spent) RM_TRY(remove_file(path));
@@ -75,23 +72,43 @@ Status Doubts::review(const Cursor& cursor, const std::function<Status(Cursor)>&
   return spent.empty() ? Status() : sync_folder(inbox_.own);
 }
 
-Status Doubts::carry_out(uint64_t seq, const Traces& traces, Cursor& next) {
+Result<bool> Doubts::raises_doubt(uint64_t seq, const Traces& traces, const Cursor& cursor) const {
+  if (traces.maybe_shown) return true;
+  // The cursor has gone back, so the record may be of another chain's batch.
+  if (traces.handed_over) return cursor.wants(seq);
+  // By the cursor it was handed over, so its file is from a backup.
+  if ((traces.staged || traces.stand_in) && !cursor.wants(seq) && !icl::contains(cursor.unshown, seq)) return true;
+  if (!traces.stand_in) return false;
+  if (traces.stand_in->separator == kMaybeAnnounced) return true;
+  // An importer may have taken it, or a clean-up.
+  return is_in_view(*traces.stand_in).map(std::logical_not());
+}
+
+Result<bool> Doubts::is_in_view(const NumberedFile& stand_in) const {
+  RM_ASSIGN(const auto found, look_at(inbox_.view / numbered_name(stand_in.number, stand_in.name)));
+  return found.has_value();
+}
+
+Status Doubts::carry_out(uint64_t seq, const Traces& traces, Cursor& next) const {
   // Of two members of the staff who disagree, neither is followed.
   if (traces.settlements.size() > 1) return {};
   next.in_doubt -= seq;
   if (traces.maybe_shown) RM_TRY(remove_file(traces.maybe_shown->path));
+  const std::optional<NumberedFile>& file = traces.staged ? traces.staged : traces.stand_in;
   if (traces.settlements[0].name == word_for(Settlement::kDone)) {
+    next.unshown -= seq;
     next.unread -= seq;
-    if (traces.maybe_announced) RM_TRY(remove_file(traces.maybe_announced->path));
-    return traces.staged ? remove_file(traces.staged->path) : Status();
+    return file ? remove_file(file->path) : Status();
   }
-  if (const std::optional<NumberedFile>& stand_in = traces.maybe_announced)
-    return move_file(stand_in->path, with_separator(*stand_in, kUnannounced));
-  if (!traces.staged && !traces.is_unannounced) {
-    next.missing += seq;
-    next.unread -= seq;
+  RM_ASSIGN(const bool is_here, traces.stand_in ? is_in_view(*traces.stand_in) : traces.staged.has_value());
+  if (!file || !is_here) {
+    next.fetch_again(SeqSet(seq));
+    return file ? remove_file(file->path) : Status();
   }
-  return {};
+  next.unshown += seq;
+  if (file->separator != kMaybeAnnounced) return {};
+  RM_TRY(remove_file(with_separator(*file, kUnannounced)));
+  return move_file(file->path, with_separator(*file, kUnannounced));
 }
 
 Status Doubts::reopen(const SeqSet& batches) const {
@@ -132,7 +149,7 @@ std::vector<std::string> Doubts::names_of(const SeqSet& batches, size_t most) co
   std::vector<std::string> names;
   for (auto seq = icl::elements_begin(batches); seq != icl::elements_end(batches) && names.size() < most; ++seq) {
     const Traces& traces = all[*seq];
-    const std::optional<NumberedFile>& file = traces.staged ? traces.staged : traces.maybe_announced;
+    const std::optional<NumberedFile>& file = traces.staged ? traces.staged : traces.stand_in;
     names.push_back(numbered_name(*seq, file ? file->name : ""));
   }
   return names;

@@ -14,7 +14,7 @@ enum class Settlement : uint8_t {
 
 /// The batches of an inbox that the bank may or may not have had. No system call both hands over a file and records
 /// that, so a kill or a loss of power can leave one, and so can another collector. Neither it nor a later batch is
-/// shown, announced or collected until the staff settle it.
+/// shown, announced or collected until the staff settle it, or another collector collects it.
 ///
 /// The cursor lists them. Each waits as a staged file, unless it was in view already. A settlement is an empty
 /// `SEQ!done` or `SEQ!again` in the private folder, so it needs neither a gateway nor a running collector.
@@ -41,7 +41,9 @@ class Doubts {
   struct Traces;
 
   [[nodiscard]] Result<std::map<uint64_t, Traces>> list_traces() const;
-  static Status carry_out(uint64_t seq, const Traces& traces, Cursor& next);
+  [[nodiscard]] Result<bool> raises_doubt(uint64_t seq, const Traces& traces, const Cursor& cursor) const;
+  [[nodiscard]] Result<bool> is_in_view(const NumberedFile& stand_in) const;
+  Status carry_out(uint64_t seq, const Traces& traces, Cursor& next) const;
 
   InboxFolders inbox_;
 };

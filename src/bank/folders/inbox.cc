@@ -1,8 +1,11 @@
 #include "bank/folders/inbox.h"
 
+#include <fmt/ranges.h>
+
 #include <set>
 
 #include "bank/client/file_names.h"
+#include "bank/client/volume.h"
 #include "bank/folders/sending_folder.h"
 
 namespace relaymesh::bank {
@@ -10,6 +13,8 @@ namespace {
 
 namespace fs = std::filesystem;
 namespace icl = boost::icl;
+
+constexpr std::string_view kTagPrefix = ".relaymesh-inbox-";
 
 /// Or what `free_path` makes of it.
 bool has_name(std::string_view file, const std::string& name) {
@@ -34,6 +39,23 @@ InboxFolders InboxFolders::of_hot_folders(const fs::path& root, const PeerChanne
 InboxFolders InboxFolders::of_receive(const fs::path& folder, const PeerChannel& peer) {
   const std::string name = PeerChannel(io::percent_encode(peer.peer), peer.channel).label();
   return {folder, folder / fmt::format("{}{}", kCollectorPrefix, name)};
+}
+
+Result<std::string> InboxFolders::identity() const {
+  if (is_absent(view)) return "";
+  if (has_lasting_identity(view)) return identity_of_folder(view);
+  // By a listing, as the files are found, since a share may answer for one name from an older cache.
+  RM_ASSIGN(auto tags, list_names(view));
+  std::erase_if(tags, [](const std::string& name) { return !name.starts_with(kTagPrefix); });
+  std::ranges::sort(tags);
+  return fmt::format("{}", fmt::join(tags, "/"));
+}
+
+Status InboxFolders::tag() const {
+  RM_ASSIGN(const std::string present, identity());
+  if (!present.empty()) return {};
+  RM_TRY(make_folder(view / fmt::format("{}{}", kTagPrefix, to_hex(Random::from_system().array<8>()))));
+  return sync_folder(view);
 }
 
 Result<InboxFolders::Survey> InboxFolders::survey(const SeqSet& unread) const {

@@ -38,6 +38,11 @@ struct InboxFolders {
   [[nodiscard]] std::filesystem::path cursor() const { return own / "cursor.json"; }
   /// For batches that the bank may have had, which are neither shown nor dropped.
   [[nodiscard]] std::filesystem::path held() const { return own / "held"; }
+  /// Tells the view from any other folder that takes its name. Where the file system cannot, a *tag* does: an empty
+  /// hidden folder in it. Empty if there is no view, or it needs a tag and has none.
+  [[nodiscard]] Result<std::string> identity() const;
+  /// Gives the view a tag if it needs one.
+  [[nodiscard]] Status tag() const;
   [[nodiscard]] Result<Survey> survey(const SeqSet& unread) const;
   /// Notes that the batches up to `collected` are so now, and deletes from `done` those that were a day ago.
   Status tidy(Cursor& cursor, uint64_t collected, std::time_t now) const;

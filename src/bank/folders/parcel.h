@@ -20,6 +20,8 @@ struct Parcel : NumberedFile {
   /// The earliest Unix time at which an earlier run may have taken it, until this one has judged it. Such a file may be
   /// from a backup, and have been sent since. Otherwise zero.
   uint64_t found_since = 0;
+  /// The private folder does not know of its taking, so the position says nothing of it. It has yet to be judged.
+  bool is_unrecorded = false;
   /// It was in `sending` or the outbox when this run began, and has yet to be judged.
   bool is_found = false;
   bool is_accepted = false;

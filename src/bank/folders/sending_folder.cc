@@ -229,7 +229,10 @@ Result<std::vector<Parcel>> SendingFolder::update(std::vector<Parcel>& queue) {
       queue.push_back(std::move(*known));
     } else if (std::error_code gone; fs::is_regular_file(fs::symlink_status(file.path, gone)) || gone) {
       Parcel& parcel = queue.emplace_back(Parcel{std::move(file)});
-      if (!taken.contains(parcel.number)) parcel.found_since = earliest_taking(parcel.path, busy_note());
+      if (!taken.contains(parcel.number)) {
+        parcel.found_since = earliest_taking(parcel.path, busy_note());
+        parcel.is_unrecorded = is_absent(checksum_of(parcel)) && is_absent(old_note_of(parcel));
+      }
       parcel.is_found = !taken.contains(parcel.number) || taken[parcel.number].is_found;
       parcel.content = taken[parcel.number].content;
     }
@@ -246,11 +249,15 @@ fs::path SendingFolder::checksum_of(const NumberedFile& file) const {
   return private_folder() / numbered_name(file.number, file.name, kChecksum);
 }
 
+fs::path SendingFolder::old_note_of(const NumberedFile& file) const {
+  return private_folder() / numbered_name(file.number, "taken");
+}
+
 Status SendingFolder::read_again(Parcel& parcel) const {
   RM_ASSIGN(const Content content, hash_file(parcel.path));
   RM_ASSIGN(const std::string noted, noted_hash(checksum_of(parcel), parcel.name));
   if (noted.empty()) {
-    const fs::path path = private_folder() / numbered_name(parcel.number, "taken");
+    const fs::path path = old_note_of(parcel);
     RM_ASSIGN(const Bytes note, is_absent(path) ? Bytes() : read_file(path, kMostSmallFileBytes));
     parcel.is_rewritten |= was_written_since(std::string(as_text(note)), parcel.name, content.stamp) ||
                            (parcel.content.stamp != FileStamp() && parcel.content.sha256 != content.sha256);
@@ -283,14 +290,18 @@ void SendingFolder::check_sent(Instant now) {
 Result<bool> SendingFolder::file_as_sent(std::span<const Parcel> files, std::span<const Answer> receipts) const {
   std::vector<fs::path> drafts;
   std::vector<std::string> names;
+  WrittenFiles written;
   for (size_t i = 0; i < receipts.size(); ++i) {
     std::string name = numbered_name(count_at(receipts[i].body, "/seq"), files[i].name + ".json");
     if (is_same_batch(folder("receipts") / name, receipts[i].body)) continue;
     names.push_back(std::move(name));
     const fs::path& path = drafts.emplace_back(private_folder() / fmt::format("receipt-{}", drafts.size()));
-    RM_TRY(write_text(path, json::serialize(receipts[i].body)));
+    RM_ASSIGN(Descriptor draft, open_to_write(path));
+    if (!write_all(draft, as_bytes(json::serialize(receipts[i].body) + "\n"))) return cannot("write", path);
+    written.add(std::move(draft), path);
+    if (written.size() == WrittenFiles::kMostOpen) RM_TRY(written.sync());
   }
-  RM_TRY(sync_files(drafts));
+  RM_TRY(written.sync());
   for (size_t i = 0; i < drafts.size(); ++i) RM_TRY(move_file(drafts[i], free_path(folder("receipts"), names[i])));
   RM_TRY(sync_folder(folder("receipts")));
   for (size_t i = 0; i < receipts.size(); ++i) {

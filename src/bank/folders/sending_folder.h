@@ -73,6 +73,8 @@ class SendingFolder {
   /// Has the Unix time at which `sending/PEER` was last empty.
   [[nodiscard]] std::filesystem::path busy_note() const { return private_folder() / "busy-since"; }
   [[nodiscard]] std::filesystem::path checksum_of(const NumberedFile& file) const;
+  /// What 0.3.3 kept in place of that.
+  [[nodiscard]] std::filesystem::path old_note_of(const NumberedFile& file) const;
 
   std::filesystem::path root_;
   std::string peer_;

@@ -19,7 +19,7 @@ Status ShownAhead::look() {
   RM_TRY(load());
   if (is_absent(inbox_.view)) return {};
   const Cursor cursor = load_cursor(inbox_.cursor()).value_or(std::nullopt).value_or(Cursor());
-  RM_ASSIGN(const std::string folder, identity_of_folder(inbox_.view));
+  RM_ASSIGN(const std::string folder, inbox_.identity());
   RM_ASSIGN(auto files, list_numbered(inbox_.view));
   std::erase_if(files, [&](const NumberedFile& file) {
     const auto note = notes_.find(file.path.filename());
@@ -46,7 +46,7 @@ ShownAhead::Verdict ShownAhead::was_shown(const Batch& batch, const std::string&
   const Note& note = found->second;
   if (note.sha256.empty()) return is_absent(inbox_.view / file_name) ? Verdict::kUnsure : Verdict::kNo;
   if (note.sha256 != batch.sha256) return Verdict::kNo;
-  return identity_of_folder(inbox_.view) == note.folder ? Verdict::kYes : Verdict::kUnsure;
+  return !note.folder.empty() && inbox_.identity() == note.folder ? Verdict::kYes : Verdict::kUnsure;
 }
 
 void ShownAhead::follow(const Cursor& cursor) {

@@ -4,10 +4,9 @@
 #include <sys/file.h>
 #include <unistd.h>
 
-#include <fstream>
-
 #include "bank/client/file_names.h"
 #include "bank/client/stop_guard.h"
+#include "bank/client/volume.h"
 
 namespace relaymesh::bank {
 namespace {
@@ -15,7 +14,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr char kDraft = '_';
-/// With the boot, it names the note of a group on the move.
+/// With the mounting, it names the note of a group on the move.
 constexpr std::string_view kMovingNote = "moving-in-boot-";
 /// The same file between groups, so that a disk with no room for another file can still be emptied.
 constexpr std::string_view kRestingNote = "resting";
@@ -41,15 +40,7 @@ Result<Descriptor> await_turn(const fs::path& folder) {
   return turn;
 }
 
-/// If the kernel does not name its boot, each process counts as another.
-const std::string& note_of_this_boot() {
-  static const std::string name = [] {
-    std::string boot = to_hex(Random::from_system().array<16>());
-    std::ifstream("/proc/sys/kernel/random/boot_id") >> boot;
-    return std::string(kMovingNote) + boot;
-  }();
-  return name;
-}
+std::string moving_note_in(const fs::path& folder) { return std::string(kMovingNote) + mounting_of(folder); }
 
 Status rename_note(const fs::path& from, const fs::path& to) {
   if (::rename(from.c_str(), to.c_str()) == 0) return {};
@@ -83,14 +74,22 @@ Result<fs::path> Staging::hold(const SavedBatch& batch) const {
   });
 }
 
-Result<bool> Staging::has_twin(const Batch& batch, const fs::path& staged) const {
-  RM_ASSIGN(const Likeness held, compare_bytes(batch, inbox_.held() / staged.filename()));
+Result<bool> Staging::has_twin(const Batch& batch, const fs::path& staged, bool or_held) const {
+  RM_ASSIGN(const Likeness held, or_held ? compare_bytes(batch, inbox_.held() / staged.filename()) : Likeness::kAbsent);
   if (held == Likeness::kSame) return true;
   const Result<Likeness> in_view = compare_bytes(batch, inbox_.view / staged.filename());
   // Another peer's twin is another batch.
   if (in_view == Likeness::kAbsent || is_shared()) return false;
   RM_TRY(in_view);
   return in_view == Likeness::kSame;
+}
+
+Result<bool> Staging::adopt_twin(uint64_t seq, const fs::path& staged) const {
+  const NumberedFile file{seq, kStaged, staged.filename().string().substr(numbered_name(seq, "").size()), staged};
+  RM_ASSIGN(const auto unannounced, look_at(with_separator(file, kUnannounced)));
+  if (!unannounced) RM_TRY(open_to_write(with_separator(file, kMaybeAnnounced)));
+  RM_TRY(remove_file(staged));
+  return unannounced.has_value();
 }
 
 bool Staging::is_with_bank(const Batch& batch, const fs::path& file) const {
@@ -118,6 +117,26 @@ Result<SeqSet> Staging::waiting(bool with_unannounced) const {
   return batches;
 }
 
+Result<SeqSet> Staging::handed_over() const {
+  RM_ASSIGN(const auto files, list_numbered(inbox_.own));
+  SeqSet marked;
+  SeqSet staged;
+  for (const NumberedFile& file : files) {
+    if (file.separator == kHandedOver) marked += file.number;
+    if (file.separator == kStaged) staged += file.number;
+  }
+  return marked - staged;
+}
+
+Status Staging::forget_hand_overs(const Cursor& saved) const {
+  RM_ASSIGN(const auto files, list_numbered(inbox_.own));
+  for (const NumberedFile& file : files) {
+    if (file.separator == kHandedOver && !boost::icl::contains(saved.unshown, file.number) && !saved.wants(file.number))
+      RM_TRY(remove_file(file.path));
+  }
+  return {};
+}
+
 Status Staging::doubt_announcements(const SeqSet& batches) const {
   RM_ASSIGN(const auto files, list_numbered(inbox_.own));
   for (const NumberedFile& file : files) {
@@ -140,7 +159,7 @@ Status Staging::recover() const {
   RM_ASSIGN(auto notes, list_names(inbox_.own));
   std::erase_if(notes, [](const std::string& name) { return !name.starts_with(kMovingNote); });
   if (notes.empty()) std::ignore = open_to_write(inbox_.own / kRestingNote);
-  std::erase(notes, note_of_this_boot());
+  std::erase(notes, moving_note_in(inbox_.own));
   if (notes.empty()) return {};
 
   RM_ASSIGN(const auto files, list_numbered(inbox_.own));
@@ -170,57 +189,55 @@ SeqSet Staging::mend_half_moves() const {
         continue;
       // No file is announced until its move is whole on the disk, so that one is undone.
       const bool undoes = announce_ && to == inbox_.view;
+      if (!undoes && from == inbox_.own && file.separator == kStaged)
+        std::ignore = open_to_write(with_separator(file, kHandedOver));
       if (::unlink((undoes ? moved : file.path).c_str()) == 0 && undoes) undone += file.number;
     }
   }
   return undone;
 }
 
-Status Staging::show(uint64_t end, std::vector<fs::path>& shown, SeqSet& unshown) const {
-  RM_ASSIGN(auto files, list_numbered(inbox_.own));
-  std::erase_if(files, [&](const NumberedFile& file) {
-    return file.number >= end || (file.separator != kStaged && file.separator != kUnannounced);
-  });
-  const fs::path note = inbox_.own / note_of_this_boot();
+Status Staging::show(const SeqSet& due, std::vector<fs::path>& shown, SeqSet& unmoved) const {
+  RM_ASSIGN(auto listed, list_numbered(inbox_.own));
+  std::map<uint64_t, NumberedFile> waiting;
+  for (NumberedFile& file : listed) {
+    if (file.separator == kStaged || (file.separator == kUnannounced && !waiting.contains(file.number)))
+      waiting[file.number] = std::move(file);
+  }
+  std::vector<NumberedFile> files;
+  for (auto seq = boost::icl::elements_begin(due); seq != boost::icl::elements_end(due) && waiting.contains(*seq);
+       ++seq)
+    files.push_back(std::move(waiting[*seq]));
+  if (files.empty() && !is_absent(inbox_.own / kRestingNote)) return {};
+  const fs::path note = inbox_.own / moving_note_in(inbox_.own);
   if (files.empty() && is_absent(note)) return {};
 
-  const bool is_btrfs = is_on_btrfs(inbox_.own);
-  std::optional<StopGuard> guard;
-  if (announce_ || is_btrfs) {
-    guard.emplace();
-    RM_TRY(rename_note(inbox_.own / kRestingNote, note));
-    // Elsewhere it need only be stored before the first announcement, and is.
-    if (is_btrfs) RM_TRY(sync_folder(inbox_.own));
-  }
-  Status moved = show_each(files, shown, unshown);
+  const StopGuard guard;
+  RM_TRY(rename_note(inbox_.own / kRestingNote, note));
+  // Elsewhere it need only be stored before the first announcement, and is.
+  if (is_on_btrfs(inbox_.own)) RM_TRY(sync_folder(inbox_.own));
+  Status moved = show_each(files, note, shown, unmoved);
   const Status synced = sync_moves(inbox_.own, inbox_.view);
   const Status ended = synced && !is_absent(note) ? rename_note(note, inbox_.own / kRestingNote) : synced;
   return moved ? ended : moved;
 }
 
-Status Staging::show_each(const std::vector<NumberedFile>& files, std::vector<fs::path>& shown, SeqSet& unshown) const {
-  std::vector<NumberedFile> staged;
-  std::ranges::copy_if(files, std::back_inserter(staged), [](const auto& file) { return file.separator == kStaged; });
-  for (const NumberedFile& stand_in : files) {
-    if (stand_in.separator != kUnannounced) continue;
-    RM_ASSIGN(const auto in_view, look_at(inbox_.view / numbered_name(stand_in.number, stand_in.name)));
-    const bool is_due = announce_ && in_view && std::ranges::count(staged, stand_in.number, &NumberedFile::number) == 0;
-    RM_TRY(is_due ? announce({&stand_in, 1}, shown) : remove_file(stand_in.path));
-  }
+Status Staging::show_each(std::span<const NumberedFile> files, const fs::path& note, std::vector<fs::path>& shown,
+                          SeqSet& unmoved) const {
   const bool shared = is_shared();
-  for (std::span<const NumberedFile> rest = staged; !rest.empty();) {
+  while (!files.empty()) {
     if (StopGuard::is_stop_asked()) return fail("stopped");
+    const size_t length = run_length(files);
     std::vector<NumberedFile> run;
     Status moved;
-    for (const size_t length = run_length(rest); moved && run.size() < length;) {
-      moved = move_into_view(rest[run.size()], shared).map([&](NumberedFile stand_in) {
-        unshown -= stand_in.number;
-        run.push_back(std::move(stand_in));
-      });
+    while (moved && run.size() < length) {
+      const NumberedFile& file = files[run.size()];
+      moved = (file.separator == kStaged ? move_into_view(file, shared, note, unmoved) : find_in_view(file))
+                  .map([&](NumberedFile marker) { run.push_back(std::move(marker)); });
     }
     if (!run.empty()) RM_TRY(announce(run, shown));
     RM_TRY(moved);
-    rest = rest.subspan(run.size());
+    files = files.subspan(run.size());
   }
   return {};
 }
@@ -228,7 +245,7 @@ Status Staging::show_each(const std::vector<NumberedFile>& files, std::vector<fs
 size_t Staging::run_length(std::span<const NumberedFile> staged) const {
   // On btrfs, `recover` counts on one move at a time.
   if (!room_ || staged.size() == 1 || is_on_btrfs(inbox_.own)) return 1;
-  // A file that waited in view for a stalled reader would be in doubt at the next collector, even after a clean stop.
+  // The files that wait in view for a stalled reader would be in doubt after a loss of power.
   const size_t room = room_();
   size_t length = 0;
   for (size_t bytes = 0; length < std::min(staged.size(), kMostFilesInRun); ++length) {
@@ -247,36 +264,53 @@ bool Staging::is_shared() const {
   return !names || std::ranges::any_of(*names, is_another);
 }
 
-Result<NumberedFile> Staging::move_into_view(const NumberedFile& file, bool shared) const {
+Result<NumberedFile> Staging::find_in_view(const NumberedFile& stand_in) const {
+  const fs::path path = inbox_.view / numbered_name(stand_in.number, stand_in.name);
+  RM_ASSIGN(const auto found, look_at(path));
+  if (!found) return fail("{} went away before its path was printed", path.string());
+  return stand_in;
+}
+
+Result<NumberedFile> Staging::move_into_view(const NumberedFile& file, bool shared, const fs::path& note,
+                                             SeqSet& unmoved) const {
   RM_ASSIGN(const Descriptor turn, shared ? await_turn(inbox_.view) : Descriptor());
   const size_t number_bytes = numbered_name(file.number, "").size();
   while (true) {
+    RM_ASSIGN(const auto before, look_at(file.path));
+    if (!before) return fail("{} went away before it was shown", file.path.string());
     const fs::path free = free_path(inbox_.view, file.path.filename());
-    NumberedFile stand_in{file.number, kUnannounced, free.filename().string().substr(number_bytes)};
-    stand_in.path = inbox_.own / numbered_name(file.number, stand_in.name, kUnannounced);
+    NumberedFile marker{file.number, announce_ ? kUnannounced : kHandedOver,
+                        free.filename().string().substr(number_bytes)};
+    marker.path = inbox_.own / numbered_name(file.number, marker.name, marker.separator);
     // A further name of the note costs far less than a new file, where the file system allows one.
-    if (announce_ && ::link((inbox_.own / note_of_this_boot()).c_str(), stand_in.path.c_str()) != 0)
-      RM_TRY(open_to_write(stand_in.path));
+    if (::link(note.c_str(), marker.path.c_str()) != 0) RM_TRY(open_to_write(marker.path));
+    unmoved -= file.number;
     const Status moved = move_file(file.path, free);
-    if (moved) return stand_in;
-    const bool was_taken = errno == EEXIST;
-    RM_TRY(remove_file(stand_in.path));
-    if (!was_taken) return tl::unexpected(moved.error());
+    const bool was_taken = !moved && errno == EEXIST;
+    // On NFS, a move that fails may have had its effect. If both names are gone, the batch is left with no record.
+    if (moved || (is_absent(file.path) && stamp_of(free))) return marker;
+    RM_TRY(remove_file(marker.path));
+    if (!was_taken || is_absent(file.path)) return tl::unexpected(moved.error());
   }
 }
 
 Status Staging::announce(std::span<const NumberedFile> stand_ins, std::vector<fs::path>& shown) const {
   // Or a loss of power could stage them again, with all before them, and they would be announced as new.
   if (announce_) RM_TRY(sync_moves(inbox_.own, inbox_.view));
-  for (const NumberedFile& stand_in : stand_ins) {
-    const fs::path& path = shown.emplace_back(inbox_.view / numbered_name(stand_in.number, stand_in.name));
+  const auto in_view = [this](const NumberedFile& file) { return inbox_.view / numbered_name(file.number, file.name); };
+  for (; !stand_ins.empty(); stand_ins = stand_ins.subspan(1)) {
+    const NumberedFile& stand_in = stand_ins.front();
+    const fs::path& path = shown.emplace_back(in_view(stand_in));
     if (!announce_) continue;
     const fs::path begun = with_separator(stand_in, kMaybeAnnounced);
     if (Status announced = announce_(path, [&] { return rename_note(stand_in.path, begun); }); !announced) {
       std::ignore = move_file(begun, stand_in.path);
+      // Left in view, they would be in doubt as soon as an importer or a clean-up took them.
+      for (const NumberedFile& untold : stand_ins)
+        std::ignore = move_file(in_view(untold), with_separator(untold, kStaged));
       return announced;
     }
-    RM_TRY(remove_file(begun));
+    RM_TRY(rename_note(begun, with_separator(stand_in, kHandedOver)));
   }
   return {};
 }

@@ -1,0 +1,52 @@
+# A record of each hand-over
+
+## The problem
+
+Testers made `receive` and the hot folders lose or double files in 14 ways. In most, the collector took something for proof of a hand-over that was none:
+a staged file that was gone, a twin in the folder, or a mark at the gateway that it had set itself. What was only staged was known only in memory.
+
+## The design
+
+A batch is collected only on a record that it was handed over, or on the staff's word.
+
+```
+ cursor: unshown                                                          cursor: handed over
+ SEQ-NAME (staged) ──► SEQ^NAME (in view) ──► SEQ=NAME (printing) ──► SEQ@NAME ──► marker removed
+```
+
+The cursor lists the staged batches, and collection stops at the first. Each hand-over leaves a marker, `SEQ@NAME`, which lasts until the next save of the cursor.
+The hot folders print nothing, so they make that marker just before the move, and it counts once the staged file is gone.
+
+| The cursor says | The private folder has | So the batch is |
+|---|---|---|
+| Unshown | The staged file, or a stand-in whose file is in view | Still to be handed over |
+| Unshown | The marker | Handed over |
+| Unshown | Nothing | In doubt, unless this process staged it and never moved it |
+| Handed over | A staged file | In doubt: the file is from a backup |
+
+A cursor of 0.7.0 has no such list, and takes it from the private folder. 0.7.0 ignores the list and the markers, and behaves as it did.
+
+| Option | Verdict |
+|---|---|
+| Save the cursor after each file | Three syncs for each file |
+| The list, with no markers | Every kill doubts a group of up to 1,000 |
+| Markers for `receive` alone | Under `--collect removed`, every kill would doubt the files that a quick importer had taken |
+| Put the staged files back to "missing" at a clean stop | It would spare the doubt after a clean-up, and fetch up to 16 GiB again after every stop |
+| Delete `held/` altogether | A cursor that is past the end of an old disk has no chain that the gateway can check, and needs it |
+
+## Telling a kill from a failed volume
+
+After a kill the markers are exact, and one file is in doubt at most. After lost writes they are an earlier state, which looks exactly like an earlier kill. So the witness must lie outside the volume.
+
+| Witness | Verdict |
+|---|---|
+| `boot_id` | It misses a volume that fails and is mounted again |
+| None: always doubt the run | Every kill would doubt up to 64 |
+| A file in `/dev/shm` | It is litter, and each container has its own |
+| The mount's id | It changes with each container and each start of a sandboxed unit. It is the fallback |
+| The inode number of the file system's entry in sysfs | Chosen. The entry is made when the kernel first mounts the volume, and is the same in every namespace |
+
+sshfs cannot sync a folder. A loss of power at its server, under a client that reconnects, is therefore unseen, and was not tried.
+
+## Measured
+
