@@ -66,6 +66,7 @@ final class Hub {
       case "depth" -> broker.getDestination(queue).getDestinationStatistics().getMessages().getCount();
       case "consumers" -> broker.getDestination(queue).getConsumers().size();
       case "held" -> broker.getDestination(queue).getConsumers().stream().mapToInt(one -> one.getInFlightSize()).sum();
+      case "dispatched" -> broker.getDestination(queue).getDestinationStatistics().getDispatched().getCount();
       case "remove" -> ((Queue) broker.getRegionBroker().getDestinationMap().get(queue))
           .removeMessage(call.get("id").asText());
       case "begin_to_stop" -> beginToStop();

@@ -72,13 +72,17 @@ class BrokerTest(TwoBanks):
         urls = f"tcp://127.0.0.1:{free_port()},{first.url},{second.url}"
         bridge = Bridge(self, "in", self.b, hub, lease_seconds=3600,
                         broker=f"failover:({urls})?randomize=false&nested.soTimeout=0&jms.clientID=hub")
-        for number, line in enumerate((first, second), 1):
-            self.send(f"pay-{number}", b"")
-            eventually(lambda: self.collected() == number, "it was delivered")
-            if line is second:
-                Bridge(self, "in", self.b, hub).says("lease")
-            line.cut()
+        self.send("pay-1", b"")
+        eventually(lambda: self.collected() == 1, "the first was delivered")
+        first.cut()
+        self.send("pay-2", b"")
+        eventually(lambda: self.collected() == 2, "the second was delivered")
+        Bridge(self, "in", self.b, hub).says("lease")
+        swallowed = second.swallow()
         self.send("pay-3", b"")
+        eventually(lambda: b"mark" in swallowed, "the bridge was waiting for the broker")
+        second.cut()
+        eventually(lambda: self.collected() == 3, "the spare had taken over")
         self.assertEqual([one["properties"]["relaymesh_seq"] for one in hub.take("payments", 3)], [1, 2, 3])
         self.assertIsNone(bridge.process.poll())
 
@@ -94,6 +98,7 @@ class BrokerTest(TwoBanks):
         hub.begin_to_stop()
         first.kill()
         spare.says("starting again")
+        self.assertEqual(hub.dispatched("payments"), 2100)
         hub.crash()
         self.check_arrive_in_order(hub, ids)
 

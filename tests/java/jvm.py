@@ -95,6 +95,10 @@ class Hub:
         """By the queue's consumers."""
         return int(self._driver.call("held", queue=queue))
 
+    def dispatched(self, queue: str) -> int:
+        """To all consumers, since the broker's start."""
+        return int(self._driver.call("dispatched", queue=queue))
+
     def consumers(self, queue: str) -> int:
         return int(self._driver.call("consumers", queue=queue))
 
@@ -145,6 +149,7 @@ class Line:
 
     def __init__(self, test: unittest.TestCase, hub: Hub) -> None:
         self._port = hub.port
+        self._swallowed: bytearray | None = None
         self._ends: list[socket.socket] = []
         self._listener = test.enterContext(socket.create_server(("127.0.0.1", 0)))
         self.url = f"tcp://127.0.0.1:{self._listener.getsockname()[1]}"
@@ -154,6 +159,11 @@ class Line:
     def reset(self) -> None:
         ends, self._ends = self._ends, []
         self._end(*ends)
+
+    def swallow(self) -> bytearray:
+        """From now on nothing passes. Gives what would have."""
+        self._swallowed = bytearray()
+        return self._swallowed
 
     def cut(self) -> None:
         """New connections are refused too."""
@@ -177,7 +187,10 @@ class Line:
         with contextlib.suppress(OSError):
             sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             while piece := source.recv(1 << 16):
-                sink.sendall(piece)
+                if self._swallowed is None:
+                    sink.sendall(piece)
+                else:
+                    self._swallowed.extend(piece)
         self._end(source, sink)
 
     @staticmethod
