@@ -12,9 +12,9 @@ from fixture import PROGRAM, ROOT, Lab
 LAB = "relaymesh-lab"
 
 
-def released_program() -> Path:
-    """Builds the last release if need be. A checkout that lacks its commit ends the test, as skipped."""
-    done = subprocess.run([ROOT / "scripts" / "build-released"], stdout=subprocess.PIPE, text=True)
+def released_program(release: str = "") -> Path:
+    """Builds that release, or the last, if need be. A checkout that lacks its commit ends the test, as skipped."""
+    done = subprocess.run([ROOT / "scripts" / "build-released", release], stdout=subprocess.PIPE, text=True)
     if done.returncode != 0:
         sys.exit(done.returncode)
     return Path(done.stdout.strip())
