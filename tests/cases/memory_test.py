@@ -1,0 +1,53 @@
+"""docs/limits.md: a busy gateway's memory is bounded."""
+
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPException
+from pathlib import Path
+
+from fixture import PROGRAM
+from known_bug import known_bug
+from plain_mesh import CaseTest, star
+
+SLOW_DISK = Path(os.environ.get("RELAYMESH_SLOW_DISK", Path(PROGRAM).with_name("libslow_disk.so")))
+
+
+class MemoryTest(CaseTest):
+    @known_bug("the gateway has grown to")
+    def test_names_do_not_pile_up_in_memory_behind_slow_syncs(self) -> None:
+        """Only the newest 65,536 should be whole in memory. Each has 1 KiB of properties, and a sync takes 0.1 s."""
+        most_mib, thousands = 400, 400
+        mesh, slow_disks = self.mesh(), self.folder()
+        a, to_b = mesh["a"], mesh["a"].channel("b")
+        a.environment = {"LD_PRELOAD": str(SLOW_DISK), "SLOW_DISKS": str(slow_disks)}
+        mesh.start()
+        to_b.deliver("first")
+        mesh["b"].stop()
+        assert a.process is not None
+        (slow_disks / str(a.process.pid)).write_bytes(bytes(100))
+        properties, end = {"Batch-Properties": "p=" + "v" * 1024}, time.monotonic() + 60
+
+        def submit(thousand: int) -> None:
+            if a.memory_mib("VmHWM") <= most_mib and time.monotonic() < end:
+                to_b.submit_many((f"batch-{thousand}-{number}", b"x", properties) for number in range(1000))
+
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(submit, range(thousands)))
+        self.assertLessEqual(a.memory_mib("VmHWM"), most_mib, "the gateway has grown to over 400 MiB")
+
+    @known_bug("bad_alloc")
+    def test_a_gateway_runs_under_a_data_limit_of_several_times_its_memory(self) -> None:
+        """The limit counts what is mapped, used or not. Workers map it at once, as threads for HTTP do under load."""
+        self.use_two_processors()
+        mesh = self.mesh(star("abcde"))
+        a = mesh["a"]
+        a.configure(workers=4)
+        a.wrapper = ["prlimit", "--data=500000000", "--core=0"]
+        try:
+            mesh.start()
+            for thousand in range(100):
+                a.channel("bcde"[thousand % 4]).submit_many(
+                    (f"batch-{thousand}-{number}", bytes(100), {}) for number in range(1000))
+        except (OSError, HTTPException) as failure:
+            self.fail(f"{failure!r}, and the log ends:\n{a.log()[-500:]}")

@@ -1,0 +1,48 @@
+"""docs/banks/auditing.md: a bank can export its receipts, however many of its payments were void."""
+
+from channel import PAYMENT, Channel, expiring_in
+from known_bug import known_bug
+from nodes import Node, run
+from plain_mesh import STOPPABLE, CaseTest
+
+
+def submit_payments(pay: Channel, thousands: int, void_one_in: int) -> None:
+    late, in_time = expiring_in(-1), expiring_in(3600)
+    for thousand in range(thousands):
+        pay.submit_many((f"payment-{thousand}-{number}", PAYMENT, in_time if number % void_one_in else late)
+                        for number in range(1000))
+
+
+class ReceiptExportsTest(CaseTest):
+    def assert_exports(self, gateway: Node) -> None:
+        exported = gateway.command("bundle", "export", "--peer", "b", "-o", self.folder() / "a.bundle")
+        print("DBG", gateway.memory_mib("VmHWM"), len(gateway.channel("b", "pay").look_up("payment-0-1").body))
+        self.assertEqual(exported.returncode, 0, exported.stderr)
+
+    @known_bug("the answer is longer than")
+    def test_receipts_can_be_exported_after_an_outage_in_which_many_payments_expired(self) -> None:
+        """Each receipt lists the void batches between it and a signed head, and few heads are heard in a backlog."""
+        mesh = self.mesh(terms=STOPPABLE).start()
+        pay = mesh["a"].channel("b", "pay")
+        pay.deliver("first")
+        mesh["b"].stop()
+        submit_payments(pay, 16, void_one_in=2)
+        mesh["b"].start()
+        pay.deliver("last")
+        self.assert_exports(mesh["a"])
+
+    @known_bug("the answer is longer than")
+    def test_receipts_can_be_exported_after_the_peers_key_is_revoked(self) -> None:
+        """Each older receipt is then proved under the newest head, past every void batch that came after it."""
+        mesh = self.mesh(terms=STOPPABLE).start()
+        pay, enrolment = mesh["a"].channel("b", "pay"), mesh.enrolments["b"]
+        pay.deliver("first")
+        submit_payments(pay, 8, void_one_in=2)
+        pay.deliver("before")
+        old, new = enrolment[1], run("key", "new", mesh["b"].key, check=True).stdout.split()[-1]
+        mesh["b"].restart()
+        for keys in ([f"{old} {new}", ""], [new, old]):
+            enrolment[1:] = keys
+            mesh.publish()
+        pay.deliver("last")
+        self.assert_exports(mesh["a"])
