@@ -29,7 +29,8 @@ constexpr int kBackgroundNiceness = 19;
 constexpr int kRoundsInATurn = 8;
 /// How long a busy loop that gathers its input sleeps, unless a timer is due.
 constexpr Duration kGatherTime = 1ms;
-/// Descriptors that are still to be served after this wait for the next turn, so that timers and links go between.
+/// Descriptors, or timers, that are still to be served after this wait for the next turn, so that the others go
+/// between.
 constexpr Duration kLongestServing = 10ms;
 /// A loop that keeps up has shorter turns than this.
 constexpr Duration kLeastLag = 5 * kLongestServing;
@@ -126,8 +127,10 @@ struct EventLoop::State {
 
   void turn() {
     poll();
-    for (int round = 0; round < kRoundsInATurn; ++round) {
-      const bool fired = timers.run_due(loop.now());
+    Instant time = loop.now();
+    const Instant until = time + kLongestServing;
+    for (int round = 0; round < kRoundsInATurn && time <= until; ++round, time = loop.now()) {
+      const bool fired = timers.run_due(time, [&] { return loop.now() > until; });
       const bool ran = run_posted();
       if (!run_compute_jobs() && !fired && !ran) break;
     }

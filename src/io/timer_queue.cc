@@ -62,7 +62,7 @@ TimerQueue::Heap* TimerQueue::first() {
   return nullptr;
 }
 
-bool TimerQueue::run_due(Instant now) {
+bool TimerQueue::run_due(Instant now, const std::function<bool()>& must_yield) {
   last_run_ = now;
   const uint64_t first_new = next_order_;
   bool ran = false;
@@ -72,6 +72,7 @@ bool TimerQueue::run_due(Instant now) {
     pop(*heap);
     task();
     ran = true;
+    if (must_yield && must_yield()) break;
   }
   return ran;
 }

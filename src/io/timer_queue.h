@@ -16,8 +16,9 @@ class TimerQueue {
   void cancel_all();
 
   std::optional<Instant> next();
-  /// Runs the tasks that are due, but none that they add. Returns whether there were any.
-  bool run_due(Instant now);
+  /// Runs the tasks that are due, but none that they add. After any of them it stops if it `must_yield`, and the rest
+  /// keep their places. Returns whether there were any.
+  bool run_due(Instant now, const std::function<bool()>& must_yield = {});
 
  private:
   struct Entry {

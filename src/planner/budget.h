@@ -14,7 +14,10 @@ class Budget {
  public:
   explicit Budget(int64_t steps) : left_(steps) {}
 
-  void spend(uint64_t steps) { left_ -= static_cast<int64_t>(steps); }
+  void spend(uint64_t steps) {
+    steps_on_this_thread += steps;
+    left_ -= static_cast<int64_t>(steps);
+  }
   void leave_at_most(int64_t steps) { left_ = std::min(left_, steps); }
   [[nodiscard]] bool spent() const { return left_ <= 0; }
 

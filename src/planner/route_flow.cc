@@ -49,8 +49,8 @@ RouteFlow::RouteFlow(const PricedGraph& graph, NodeId from, NodeId to, FlowLimit
 }
 
 void RouteFlow::spend(size_t steps) const {
+  if (limits_.budget != nullptr) return limits_.budget->spend(steps);
   steps_on_this_thread += steps;
-  if (limits_.budget != nullptr) limits_.budget->spend(steps);
 }
 
 void RouteFlow::close(NodeId relay) { labels_[exit_of(relay)].from_sender = kUnreachable; }

@@ -13,6 +13,7 @@ constexpr int64_t kStepsForPrice = 400'000;
 std::vector<Stripe> apart_by_relay(const PricedGraph& graph, const RouteQuery& query) {
   RouteFlow flow(graph, query.from, query.to, {});
   if (query.avoiding != nullptr) {
+    steps_on_this_thread += query.avoiding->closed_relays.size() + query.avoiding->closed_links.size();
     for (NodeId relay : query.avoiding->closed_relays) flow.close(relay);
     for (LinkId link : query.avoiding->closed_links) flow.close(link);
   }

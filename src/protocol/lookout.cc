@@ -93,7 +93,7 @@ void Lookout::merge_wanted() {
   bool is_urgent = false;
   for (const auto& [worker, wish] : wanted_) {
     for (const auto& [link, want] : wish.first) {
-      if (health_.is_in_service(link) && !all[link].is_in_reach) all[link] = want;
+      if (health_.is_in_service(link)) all.try_emplace(link, want).first->second.merge(want);
     }
     is_urgent = is_urgent || wish.second;
   }

@@ -79,6 +79,25 @@ TEST(EventLoop, AnUrgentWatchIsReadInEveryTurnHoweverManyOthersAreReadyOrSlow) {
   EXPECT_LE(longest_wait, 6);
 }
 
+TEST(EventLoop, ReadsItsInputBetweenSlowTimersThatAreAllDue) {
+  EventLoop loop;
+  const Descriptor ready(eventfd(1, 0));
+  int fired = 0;
+  int unread_for = 0;
+  int longest_wait = 0;
+  Watch watch(loop, ready.get(), [&](bool, bool) { unread_for = 0; });
+  watch.want(true, false);
+  for (int i = 0; i < 50; ++i) {
+    loop.schedule(loop.now(), [&] {
+      ++fired;
+      longest_wait = std::max(longest_wait, ++unread_for);
+      std::this_thread::sleep_for(2ms);
+    });
+  }
+  ASSERT_TRUE(run_until(loop, [&] { return fired == 50; }));
+  EXPECT_LE(longest_wait, 6);
+}
+
 TEST(EventLoop, AWatchThatIsDestroyedGetsNoEventThatWasAlreadyReady) {
   EventLoop loop;
   const std::array<Descriptor, 2> events = {Descriptor(eventfd(1, 0)), Descriptor(eventfd(1, 0))};

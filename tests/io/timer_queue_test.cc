@@ -32,5 +32,17 @@ TEST(TimerQueue, RunsNearAndFarTasksInTheOrderOfASortedList) {
   }
 }
 
+TEST(TimerQueue, KeepsTheOrderOfTheTasksThatAYieldLeaves) {
+  TimerQueue queue;
+  std::vector<int> ran;
+  const Instant now(1h);
+  for (const int task : {0, 1, 2}) queue.add(now - 1s, [&ran, task] { ran.push_back(task); });
+  EXPECT_TRUE(queue.run_due(now, [] { return true; }));
+  EXPECT_EQ(ran, std::vector{0});
+  queue.add(now - 2s, [&ran] { ran.push_back(3); });
+  queue.run_due(now);
+  EXPECT_EQ(ran, (std::vector{0, 1, 2, 3}));
+}
+
 }  // namespace
 }  // namespace relaymesh::io

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "protocol/detours.h"
+
 namespace relaymesh::protocol {
 namespace {
 
@@ -123,22 +125,30 @@ bool Auditor::trace_routes(NodeId peer, std::span<const wire::Route> routes, boo
                            const Listener& late_listener, bool probes) {
   if (!has_room(is_urgent) || (health_.is_congested() && !is_urgent)) return false;
   for (const wire::Route& route : routes) {
-    if (probes && route.back() == peer) {
-      audit_probe({{.peer = peer, .listener = counted(listener), .late_listener = late_listener, .is_of_a_round = true},
-                   send_probe(peer, route, 1),
-                   route.size()});
-    } else {
-      knock(peer, route, counted(listener), late_listener);
-    }
+    launch_for_session({.peer = peer, .route = route, .listener = listener, .late_listener = late_listener}, probes);
   }
   return true;
 }
 
-bool Auditor::retest(NodeId peer, const wire::Route& route, const Listener& listener, const Listener& late_listener) {
+bool Auditor::trace_briskly(NodeId peer, const wire::Route& route, Duration lateness, bool probes,
+                            const Listener& listener, const Listener& late_listener) {
   if (!has_room(true)) return false;
-  launch_knock(
-      {.peer = peer, .route = route, .listener = counted(listener), .late_listener = late_listener, .is_retest = true});
+  launch_for_session({.peer = peer,
+                      .route = route,
+                      .listener = listener,
+                      .late_listener = late_listener,
+                      .brisk_slack = kHopSlack + 2 * lateness / static_cast<int>(route.size() - 1)},
+                     probes);
   return true;
+}
+
+void Auditor::launch_for_session(Inquiry inquiry, bool probes) {
+  inquiry.listener = counted(std::move(inquiry.listener));
+  if (!probes || inquiry.route.back() != inquiry.peer) return launch_knock(std::move(inquiry));
+  inquiry.is_of_a_round = true;
+  std::unique_ptr<LivePlan> plan = send_probe(inquiry.peer, inquiry.route, 1);
+  const size_t links = inquiry.route.size();
+  audit_probe({std::move(inquiry), std::move(plan), links});
 }
 
 void Auditor::probe(NodeId peer, const wire::Route& route, size_t links, const Listener& listener) {
@@ -195,15 +205,17 @@ void Auditor::launch(Inquiry inquiry, wire::TraceQuery query) {
   // A busy relay may borrow the slack of the hops after it, and keeps that when the trace stops there.
   if (exchange_.context.network().is_relay(inquiry.route.back())) inquiry.timeout = 3 * kHopSlack;
   // The lags of a congested mesh have a long tail, and each false silence costs a round of new plans.
-  inquiry.timeout += std::min((health_.is_congested() ? 5 : 2) * health_.heard_lag(), kCongestedPatience);
+  if (!inquiry.brisk_slack)
+    inquiry.timeout += std::min((health_.is_congested() ? 5 : 2) * health_.heard_lag(), kCongestedPatience);
   for (size_t hop = inquiry.links.size(); hop-- > 0;) {
     const LinkEnds link{inquiry.route[hop], inquiry.route[hop + 1]};
     inquiry.links[hop].allowed = time_across(exchange_, link);
     // The next hop answers at its own timeout at the latest, by its own clock.
     inquiry.timeout += std::min(inquiry.timeout / 5, kMostPatience);
-    inquiry.timeout += inquiry.links[hop].allowed + std::min(2 * health_.lag(link), kMostPatience);
-    if (inquiry.is_retest && hop + 1 == inquiry.links.size())
-      inquiry.timeout = std::min(inquiry.timeout, round_trips_across(exchange_, link) + kMostPatience);
+    inquiry.timeout +=
+        inquiry.brisk_slack
+            ? 2 * latency_of(exchange_.context.network(), std::array{link.from, link.to}) + *inquiry.brisk_slack
+            : inquiry.links[hop].allowed + std::min(2 * health_.lag(link), kMostPatience);
     query.timeouts_ms[hop] = std::min(inquiry.timeout, wire::kMaxWait) / 1ms;
   }
   const wire::Envelope envelope = exchange_.tracer.start(
@@ -226,6 +238,7 @@ void Auditor::weigh(const Inquiry& inquiry, const TraceResult& result) {
   for (size_t hop = 0; hop < verdicts.size(); ++hop) {
     const LinkEnds link{inquiry.route[hop], inquiry.route[hop + 1]};
     const Verdict& verdict = verdicts[hop];
+    if (inquiry.brisk_slack && verdict.fault == LinkFault::kSilent) break;
     // Only where the delay arose, or one relay could excuse every link behind it.
     if (verdict.lag > 0s) health_.answered_late(link, verdict.lag);
     if (verdict.fault == LinkFault::kSilent && verdict.congested) health_.backed_up(link);

@@ -28,8 +28,10 @@ class Auditor {
   bool trace_routes(NodeId peer, std::span<const wire::Route> routes, bool is_urgent = false,
                     const Listener& listener = {}, const Listener& late_listener = {}, bool probes = false);
 
-  /// For a session. The route's last link has failed already, so it gets no time for queues.
-  bool retest(NodeId peer, const wire::Route& route, const Listener& listener, const Listener& late_listener);
+  /// For a session's round. The hops wait little longer than the map's round trips and twice
+  /// `lateness`, so it shows soon where the route stops. A silence so short is no evidence against a link.
+  bool trace_briskly(NodeId peer, const wire::Route& route, Duration lateness, bool probes, const Listener& listener,
+                     const Listener& late_listener);
 
   /// These two are for the tester. The first sends a small generation, and asks about its first `links` links.
   void probe(NodeId peer, const wire::Route& route, size_t links, const Listener& listener);
@@ -47,7 +49,7 @@ class Auditor {
     std::vector<TracedLink> links;
     Duration timeout{};
     Listener late_listener;
-    bool is_retest = false;
+    std::optional<Duration> brisk_slack;  ///< For each link, if the trace is brisk.
     /// It leaves with its probe, which any relay can tell from a session's generation. So it can only show failures.
     bool is_of_a_round = false;
   };
@@ -66,6 +68,7 @@ class Auditor {
   std::unique_ptr<LivePlan> send_probe(NodeId peer, const wire::Route& route, size_t bytes);
   void audit_probe(Probe probe);
   void launch_knock(Inquiry inquiry);
+  void launch_for_session(Inquiry inquiry, bool probes);
   void launch(Inquiry inquiry, wire::TraceQuery query);
   void weigh(const Inquiry& inquiry, const TraceResult& result);
 

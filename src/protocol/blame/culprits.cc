@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "planner/failure_units.h"
-
 namespace relaymesh::protocol {
 namespace {
 
@@ -13,6 +11,9 @@ constexpr Duration kNameAfter = 2500ms;
 constexpr Duration kTogether = 700ms;
 /// Twice as long as a link waits for a silent neighbour.
 constexpr Duration kLongestExcuse = 1min;
+/// To weigh a failure takes time for every record, so beyond a few of those, failures are weighed together.
+constexpr size_t kFewRecords = 64;
+constexpr Duration kRestForEachRecord = 100us;
 
 /// What the links that count say against one relay.
 struct Charge {
@@ -96,15 +97,9 @@ std::set<NodeId> culprits(const network::Map& map, const LinkRecords& records, c
   }
 }
 
-void Suspects::on_new_map(const network::Network& network, NodeId self) {
-  network::FailureUnit unit = network::FailureUnit::kRelay;
-  for (const network::Session& session : network.sessions()) {
-    if (session.from == self) unit = std::max(unit, session.unit);
-  }
-  unit_of_ = planner::failure_unit_of(network, unit);
-}
-
 void Suspects::on_failure(const network::Map& map, const LinkRecords& records, uint32_t z, Instant now) {
+  if (now < rests_until_) return;
+  rests_until_ = now + static_cast<int>(std::max(records.size(), kFewRecords) - kFewRecords) * kRestForEachRecord;
   std::erase_if(implicated_, [&](const auto& entry) { return now - entry.second.last > 4 * kNameAfter; });
   const auto is_fresh = [&](LinkEnds, const LinkRecord& record) {
     // One late answer on an honest link, beside one bad neighbour, must not make a case.

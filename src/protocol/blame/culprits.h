@@ -30,8 +30,8 @@ std::set<NodeId> culprits(const network::Map& map, const LinkRecords& records, c
 /// a neighbour that has trouble with many others does not count.
 class Suspects {
  public:
-  /// If any of the gateway's sessions counts failures by carrier, a carrier's relays are one accuser.
-  void on_new_map(const network::Network& network, NodeId self);
+  /// The relays of one failure unit are one accuser.
+  void on_new_map(std::vector<NodeId> unit_of) { unit_of_ = std::move(unit_of); }
   /// Called on each failed test.
   void on_failure(const network::Map& map, const LinkRecords& records, uint32_t z, Instant now);
   /// An outage counts only since `awake_since`, when this gateway last caught up after a pause of its own.
@@ -48,6 +48,7 @@ class Suspects {
 
   std::map<NodeId, Implicated> implicated_;
   std::vector<NodeId> unit_of_;
+  Instant rests_until_;
 };
 
 }  // namespace relaymesh::protocol

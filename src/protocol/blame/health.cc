@@ -4,6 +4,7 @@
 #include <boost/range/iterator_range_core.hpp>
 #include <utility>
 
+#include "planner/failure_units.h"
 #include "protocol/blame/test_routes.h"
 
 namespace relaymesh::protocol {
@@ -38,6 +39,14 @@ double surcharge_of(const LinkRecord& record, Instant now) {
                                 : std::min(kLinkSurcharge * record.strikes(), kMostLinkSurcharge);
 }
 
+network::FailureUnit widest_unit(const network::Network& network, NodeId sender) {
+  network::FailureUnit unit = network::FailureUnit::kRelay;
+  for (const network::Session& session : network.sessions()) {
+    if (session.from == sender) unit = std::max(unit, session.unit);
+  }
+  return unit;
+}
+
 auto links_into(auto& records, NodeId node) {
   return boost::make_iterator_range(records.lower_bound({NodeId{0}, node}),
                                     records.upper_bound({NodeId{UINT16_MAX}, node}));
@@ -60,7 +69,8 @@ void Health::on_new_map() {
   most_bad_ = 1;
   for (const network::Session& session : keyring_.network().sessions()) most_bad_ = std::max(most_bad_, session.z);
   fates_.on_new_map(keyring_.network());
-  suspects_.on_new_map(keyring_.network(), keyring_.self());
+  unit_of_ = planner::failure_unit_of(keyring_.network(), widest_unit(keyring_.network(), keyring_.self()));
+  suspects_.on_new_map(unit_of_);
   boost::remove_erase_if(records_, [&](auto& entry) {
     return !is_in_service(entry.first) ||
            (entry.second.fails_tests() && !peer_that_may_test(keyring_.network(), keyring_.self(), entry.first));
@@ -228,15 +238,20 @@ Congestion::Lags Health::unexplained_lags(bool counts_banks) const {
     const Duration by = record.lag(now);
     if (by > 0s && (counts_banks || !keyring_.is_site(link.to) || !is_behind(link.to))) late.emplace_back(by, link);
   }
-  std::ranges::make_heap(late);
+  std::ranges::sort(late, std::greater());
+  std::vector<LinkId> latest_first;
+  latest_first.reserve(late.size());
+  for (const auto& [by, link] : late) latest_first.push_back(*keyring_.network().find_link(link.from, link.to));
+  const size_t explained = planner::links_within_z(keyring_.network(), unit_of_, latest_first, most_bad_);
+  if (explained == late.size()) return {};
+  const Duration most = late[explained].first;
   // Either end of a link can make it late, so only links that share no relay need a culprit each.
   std::set<NodeId> blamed;
   std::vector<Duration> lags;
-  for (; !late.empty() && lags.size() <= 2 * size_t{most_bad_}; late.pop_back()) {
-    std::ranges::pop_heap(late);
-    const auto& [by, link] = late.back();
+  for (const auto& [by, link] : late) {
+    if (lags.size() > 2 * size_t{most_bad_}) break;
     if (blamed.contains(link.from) || blamed.contains(link.to)) continue;
-    lags.push_back(by);
+    lags.push_back(std::min(by, most));
     for (const NodeId end : {link.from, link.to}) {
       if (!keyring_.is_site(end)) blamed.insert(end);
     }
@@ -336,16 +351,17 @@ std::vector<NodeId> Health::banks_to_hear_from() const {
   return banks;
 }
 
-Findings Health::breaks(Instant since, Instant answered_since) const {
+Findings Health::breaks(Instant answered_since) const {
   Findings findings;
   for (const auto& [link, record] : records_) {
-    if (record.broke() >= (record.is_broken() ? since : answered_since)) findings[link] = record.broke();
+    if (record.is_broken() || record.broke() >= answered_since)
+      findings.emplace_hint(findings.end(), link, record.broke());
   }
   return findings;
 }
 
 Findings Health::tested() const {
-  Findings findings = breaks(Instant::min());
+  Findings findings = breaks();
   std::erase_if(findings, [&](auto& entry) { return find(entry.first)->state(runtime_.now()) != LinkState::kClosed; });
   return findings;
 }

@@ -71,9 +71,9 @@ class Health {
   [[nodiscard]] const planner::Conditions& conditions() const { return digest().conditions; }
   /// Carriers and regions that may have failed as a whole.
   [[nodiscard]] const std::vector<SharedFates::Guess>& guesses() const { return digest().guesses; }
-  /// The links on which this gateway's traces have failed since `since`, and that nothing has shown to work. With them
-  /// go those that it has, if they failed since `answered_since`.
-  [[nodiscard]] Findings breaks(Instant since, Instant answered_since = Instant::max()) const;
+  /// The links on which this gateway's traces have failed, and that nothing has shown to work. With them go those that
+  /// it has, if they failed since `answered_since`.
+  [[nodiscard]] Findings breaks(Instant answered_since = Instant::max()) const;
   /// Those of them that are closed.
   [[nodiscard]] Findings tested() const;
   /// Those of these that are not merely slow.
@@ -158,6 +158,7 @@ class Health {
   Congestion relays_congestion_;  ///< The same, without what banks that are behind explain.
   Pulse pulse_;
   uint32_t most_bad_ = 1;
+  std::vector<NodeId> unit_of_;  ///< By carrier, if any of the gateway's sessions counts those.
   Duration leisure_{};
   uint64_t evidence_version_ = 0;
   mutable Digest digest_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "planner/budget.h"
 #include "planner/failure_units.h"
 #include "planner/routes.h"
 #include "planner/stripes.h"
@@ -10,99 +11,114 @@
 namespace relaymesh::protocol {
 namespace {
 
-/// The search for culprits takes up to two to this power steps.
-constexpr uint32_t kMostSearchedCulprits = 8;
+/// For a link that goes into a set or a map.
+constexpr uint64_t kStepsForEachLink = 16;
 
-/// Whether some `culprits` units between them have an end of every link.
-bool can_explain(const network::Network& network, const std::vector<NodeId>& unit_of, const std::set<LinkId>& links,
-                 uint32_t culprits) {
-  if (links.empty() || culprits == 0) return links.empty();
-  const network::Link& first = network.link(*links.begin());
-  return std::ranges::any_of(std::array{first.from, first.to}, [&](NodeId end) {
-    if (!network.is_relay(end)) return false;
-    const auto is_its = [&](NodeId node) {
-      return network.is_relay(node) && unit_of[index(node)] == unit_of[index(end)];
-    };
-    std::set<LinkId> rest = links;
-    std::erase_if(rest, [&](LinkId id) { return is_its(network.link(id).from) || is_its(network.link(id).to); });
-    return can_explain(network, unit_of, rest, culprits - 1);
-  });
-}
+void count_steps(size_t links) { planner::steps_on_this_thread += kStepsForEachLink * links; }
+
+/// The failures that one relay, or carrier, explains.
+struct Share {
+  std::vector<LinkId> links;
+  std::vector<NodeId> relays;
+};
 
 /// Splits the failures among few culprits, by giving closed relays their shares first, and then whichever explains
 /// most.
-std::vector<planner::Conditions> by_culprit(const network::Network& network, const std::vector<NodeId>& unit_of,
-                                            planner::Conditions failures) {
-  std::set<NodeId> closed_units;
-  for (NodeId relay : failures.closed_relays) closed_units.insert(unit_of[index(relay)]);
-  std::vector<planner::Conditions> shares;
-  while (!failures.closed_links.empty()) {
-    std::map<NodeId, planner::Conditions> explained;
-    for (LinkId id : failures.closed_links) {
-      for (NodeId end : {network.link(id).from, network.link(id).to}) {
-        if (network.is_relay(end)) explained[unit_of[index(end)]].closed_links.insert(id);
-      }
-    }
-    if (explained.empty()) break;
-    auto& [culprit, share] = *std::ranges::max_element(explained, {}, [&](auto& entry) {
-      return std::pair(closed_units.contains(entry.first), entry.second.closed_links.size());
+std::vector<Share> by_culprit(const network::Network& network, const std::vector<NodeId>& unit_of,
+                              const planner::Conditions& failures) {
+  struct Unit {
+    Share all;
+    size_t links_left = 0;
+  };
+  std::map<NodeId, Unit> units;
+  const auto for_each_end = [&](LinkId id, auto visit) {
+    const network::Link& link = network.link(id);
+    if (network.is_relay(link.from)) visit(unit_of[index(link.from)]);
+    if (network.is_relay(link.to) && unit_of[index(link.to)] != unit_of[index(link.from)])
+      visit(unit_of[index(link.to)]);
+  };
+  count_steps(4 * failures.closed_links.size());
+  for (const NodeId relay : failures.closed_relays) units[unit_of[index(relay)]].all.relays.push_back(relay);
+  for (const LinkId id : failures.closed_links) {
+    for_each_end(id, [&](NodeId unit) {
+      units[unit].all.links.push_back(id);
+      ++units[unit].links_left;
     });
-    for (LinkId id : share.closed_links) failures.closed_links.erase(id);
-    for (NodeId relay : failures.closed_relays) {
-      if (unit_of[index(relay)] == culprit) share.closed_relays.insert(relay);
+  }
+  const auto rank = [&](NodeId id) {
+    return std::tuple(units[id].all.relays.empty(), -static_cast<ptrdiff_t>(units[id].links_left), id);
+  };
+  // Ranks only worsen, so one that is out of date can wait to be mended until it comes first.
+  std::set<decltype(rank({}))> queue;
+  for (const auto& [id, unit] : units) queue.insert(rank(id));
+  std::vector<bool> is_taken(network.links().size());
+  std::vector<Share> shares;
+  while (!queue.empty()) {
+    const auto first = queue.extract(queue.begin()).value();
+    const NodeId culprit = std::get<NodeId>(first);
+    if (units[culprit].links_left == 0) continue;
+    if (first != rank(culprit)) {
+      queue.insert(rank(culprit));
+      continue;
     }
-    shares.push_back(std::move(share));
+    Share& share = shares.emplace_back(std::move(units[culprit].all));
+    std::erase_if(share.links, [&](LinkId id) { return is_taken[index(id)]; });
+    for (const LinkId id : share.links) {
+      is_taken[index(id)] = true;
+      for_each_end(id, [&](NodeId unit) { --units[unit].links_left; });
+    }
   }
   return shares;
 }
 
-planner::Conditions merged(std::span<const planner::Conditions> shares) {
-  planner::Conditions all;
-  for (const planner::Conditions& share : shares) {
-    all.closed_links.insert(share.closed_links.begin(), share.closed_links.end());
-    all.closed_relays.insert(share.closed_relays.begin(), share.closed_relays.end());
+void set_closed(planner::Conditions& conditions, std::span<const Share> shares, bool are_closed) {
+  for (const Share& share : shares) {
+    count_steps(share.links.size() + share.relays.size());
+    for (const LinkId id : share.links)
+      are_closed ? void(conditions.closed_links.insert(id)) : void(conditions.closed_links.erase(id));
+    for (const NodeId id : share.relays)
+      are_closed ? void(conditions.closed_relays.insert(id)) : void(conditions.closed_relays.erase(id));
   }
-  return all;
 }
 
-Shortfall shortfall_in(const planner::PricedGraph& whole, const network::Session& session,
-                       const planner::Conditions& failures) {
-  const planner::SessionGraph graph(whole, session.policy);
-  const auto cut_despite = [&](std::span<const planner::Conditions> shares, size_t most) {
-    return connectivity(*graph, session, merged(shares), most).units;
-  };
-  const std::vector<NodeId> unit_of = planner::failure_unit_of(whole.network(), session.unit);
-  std::vector<planner::Conditions> shares = by_culprit(whole.network(), unit_of, failures);
+/// `graph` has the session's policy already.
+Shortfall shortfall_in(const planner::PricedGraph& graph, const network::Session& session,
+                       planner::Conditions failures) {
+  const std::vector<NodeId> unit_of = planner::failure_unit_of(graph.network(), session.unit);
+  std::vector<Share> shares = by_culprit(graph.network(), unit_of, failures);
   if (shares.empty()) return {};
-  const planner::Connectivity left = connectivity(*graph, session, merged(shares), session.z + 1);
-  const size_t cut = left.units;
+  planner::Conditions needed;
+  set_closed(needed, shares, true);
+  const size_t cut = connectivity(graph, session, needed, session.z + 1).units;
   if (cut > session.z) return {};
 
   // Leave out each culprit that the shortfall does not need, many at a time at first.
   for (size_t step = std::bit_floor(shares.size()); step > 0; step /= 2) {
     for (size_t first = 0; first < shares.size();) {
-      std::vector<planner::Conditions> fewer = shares;
-      fewer.erase(fewer.begin() + first, fewer.begin() + std::min(first + step, shares.size()));
-      if (cut_despite(fewer, cut + 1) == cut) {
-        shares = std::move(fewer);
+      const std::span some = std::span(shares).subspan(first, std::min(step, shares.size() - first));
+      set_closed(needed, some, false);
+      if (connectivity(graph, session, needed, cut + 1).units == cut) {
+        shares.erase(shares.begin() + first, shares.begin() + first + some.size());
       } else {
+        set_closed(needed, some, true);
         first += step;
       }
     }
   }
-  Shortfall shortfall{merged(shares), false, cut, left.routes};
+  Shortfall shortfall{std::move(needed), false, cut};
   // The split is greedy, and attackers could choose links that mislead it.
+  const std::vector<LinkId> links(shortfall.failures.closed_links.begin(), shortfall.failures.closed_links.end());
   shortfall.exceeds_surplus =
-      shares.size() > session.z && !can_explain(whole.network(), unit_of, shortfall.failures.closed_links,
-                                                std::min(session.z, kMostSearchedCulprits));
+      shares.size() > session.z && planner::links_within_z(graph.network(), unit_of, links, session.z) < links.size();
   if (shares.empty()) return shortfall;
 
   // The other failures may break the cut elsewhere too, and z relays must not be able to hide that.
-  planner::Conditions others = failures;
-  std::erase_if(others.closed_links, [&](LinkId id) { return shortfall.failures.closed_links.contains(id); });
-  const Shortfall elsewhere = shortfall_in(whole, session, others);
-  return {merged(std::array{shortfall.failures, elsewhere.failures}),
-          shortfall.exceeds_surplus || elsewhere.exceeds_surplus, cut, left.routes};
+  for (const LinkId id : shortfall.failures.closed_links) failures.closed_links.erase(id);
+  Shortfall elsewhere = shortfall_in(graph, session, std::move(failures));
+  shortfall.failures.closed_links.merge(elsewhere.failures.closed_links);
+  shortfall.failures.closed_relays.merge(elsewhere.failures.closed_relays);
+  shortfall.exceeds_surplus = shortfall.exceeds_surplus || elsewhere.exceeds_surplus;
+  return shortfall;
 }
 
 planner::Conditions retired_relays(const planner::PricedGraph& whole, const network::Session& session,
@@ -121,50 +137,24 @@ planner::Conditions retired_relays(const planner::PricedGraph& whole, const netw
   return retired;
 }
 
-/// Adds the other links of each failure's likelier end, on the same side of that relay.
-planner::Conditions with_siblings(const network::Network& network, planner::Conditions failures) {
-  const std::set<LinkId> known = failures.closed_links;
-  const auto failing = [&](NodeId end, std::span<const LinkId> links) {
-    return network.is_relay(end) ? std::ranges::count_if(links, [&](LinkId id) { return known.contains(id); }) : 0;
-  };
-  for (const LinkId id : known) {
-    const network::Link& link = network.link(id);
-    const std::span<const LinkId> outputs = network.links_from(link.from);
-    const std::span<const LinkId> inputs = network.links_to(link.to);
-    const auto failing_outputs = failing(link.from, outputs);
-    const auto failing_inputs = failing(link.to, inputs);
-    if (failing_outputs >= std::max(failing_inputs, 1L)) failures.closed_links.insert(outputs.begin(), outputs.end());
-    if (failing_inputs >= std::max(failing_outputs, 1L)) failures.closed_links.insert(inputs.begin(), inputs.end());
-  }
-  return failures;
-}
-
 }  // namespace
 
 Shortfall find_shortfall(const planner::PricedGraph& whole, const network::Session& session,
                          const planner::Conditions& failures, const planner::Conditions& known) {
   const planner::Conditions retired = retired_relays(whole, session, failures, known);
-  if (retired.closed_relays.empty()) return shortfall_in(whole, session, failures);
+  const planner::SessionGraph allowed(whole, session.policy);
+  if (retired.closed_relays.empty()) return shortfall_in(*allowed, session, failures);
   planner::Conditions rest = failures;
   std::erase_if(rest.closed_links, [&](LinkId id) {
     const network::Link& link = whole.network().link(id);
     return retired.closed_relays.contains(link.from) || retired.closed_relays.contains(link.to);
   });
-  return shortfall_in(planner::PricedGraph(whole, retired), session, rest);
-}
-
-Shortfall likely_shortfall(const planner::PricedGraph& whole, const network::Session& session,
-                           const planner::Conditions& failures, const planner::Conditions& known) {
-  const network::Network& network = whole.network();
-  const planner::Conditions met = within_reach(network, session, failures, failures.closed_links);
-  Shortfall shown = find_shortfall(whole, session, met, known);
-  if (!shown.failures.closed_links.empty()) return shown;
-  const planner::Conditions feared = with_siblings(network, met);
-  return find_shortfall(whole, session, within_reach(network, session, feared, feared.closed_links), known);
+  return shortfall_in(planner::PricedGraph(*allowed, retired), session, std::move(rest));
 }
 
 planner::Conditions closures_of(const network::Network& network, const Findings& findings) {
   planner::Conditions closed;
+  count_steps(findings.size());
   for (const auto& [link, failed] : findings) {
     if (const std::optional<LinkId> id = network.find_link(link.from, link.to)) closed.closed_links.insert(*id);
   }
@@ -201,6 +191,7 @@ planner::Conditions within_reach(const network::Network& network, const network:
     if (may_leave && (link.to == session.to || may_enter(link.to)) && reaches(link.from))
       met.closed_links.insert(met.closed_links.end(), id);
   }
+  count_steps(links.size() + searched);
   return met;
 }
 

@@ -13,19 +13,12 @@ struct Shortfall {
   bool exceeds_surplus = false;
   /// How many disjoint routes are left, if the cut condition is broken.
   size_t routes_left = 0;
-  /// No fewer relays, or carriers, than that can break all of these.
-  std::vector<planner::Route> routes;
 };
 
 /// For a session whose map meets the cut condition. A relay that drains, and has a link among `failures` or `known`,
 /// has stopped. That is no failure, unless the session cannot do without it.
 Shortfall find_shortfall(const planner::PricedGraph& whole, const network::Session& session,
                          const planner::Conditions& failures, const planner::Conditions& known = {});
-
-/// The same of the failures that are within reach. If those break nothing yet, it is what they would break if the
-/// relays at their ends had failed on all their links. So it gives the links that are worth trying.
-Shortfall likely_shortfall(const planner::PricedGraph& whole, const network::Session& session,
-                           const planner::Conditions& failures, const planner::Conditions& known = {});
 
 planner::Conditions closures_of(const network::Network& network, const Findings& findings);
 

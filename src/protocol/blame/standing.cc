@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "planner/budget.h"
+
 namespace relaymesh::protocol {
 namespace {
 
@@ -9,6 +11,8 @@ namespace {
 constexpr Duration kLongTrial = kLongestBacklog;
 /// A refusal must end within 2 s of a repair, and a link's end may dial half a second later than its proof allows for.
 constexpr Duration kProofHoldsFor = 1500ms;
+constexpr uint64_t kStepsForEachProof = 32;
+constexpr uint64_t kStepsForMoments = 200'000;
 
 /// The failing links of the stripes, if they leave too few symbols. No z relays can do that.
 std::set<LinkId> links_that_break(const network::Network& network, const planner::Plan& plan,
@@ -157,8 +161,9 @@ class Assessor {
     const std::map<LinkEnds, Proof> proofs = health_.proved();
     const auto holding = [&](Instant from_before, Instant until_after) {
       Findings links;
+      planner::steps_on_this_thread += kStepsForEachProof * proofs.size();
       for (const auto& [link, proof] : proofs) {
-        if (proof.from <= from_before && proof.until >= until_after) links[link] = proof.until;
+        if (proof.from <= from_before && proof.until >= until_after) links.emplace_hint(links.end(), link, proof.until);
       }
       return since(std::move(links), Instant::min());
     };
@@ -167,11 +172,18 @@ class Assessor {
     standing.to_test.insert(sure.failures.closed_links.begin(), sure.failures.closed_links.end());
     std::set<Instant, std::greater<>> moments;
     for (const auto& [link, proof] : proofs) moments.insert(proof.from);
-    Findings later;
+    const uint64_t last_step = planner::steps_on_this_thread + kStepsForMoments;
+    Instant later = Instant::max();
     for (const Instant moment : moments) {
+      // Later tests bring the proofs together at the newest moment, so the rest can be left unknown.
+      if (planner::steps_on_this_thread > last_step) return;
+      const auto joins = [&](const auto& entry) {
+        return entry.second.from <= moment && entry.second.until >= moment && entry.second.until < later;
+      };
+      planner::steps_on_this_thread += proofs.size();
+      if (std::ranges::none_of(proofs, joins)) continue;
+      later = moment;
       const Findings together = holding(moment, moment);
-      if (std::ranges::includes(later, together)) continue;
-      later = together;
       const Shortfall shown = shown_by(together);
       if (!shown.exceeds_surplus) continue;
       standing.proof = {moment, now_};

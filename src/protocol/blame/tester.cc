@@ -11,6 +11,11 @@ constexpr size_t kMostOutstanding = 48;
 /// A test then takes most of a second. With fewer, sessions would pay for detours long after their links were back.
 constexpr size_t kMostIfCongested = 8;
 constexpr Duration kRound = 200ms;
+/// The links into a dark carrier may be hundreds, and a repair most often shows on many of them.
+constexpr size_t kMostSettledInARound = 32;
+/// To find the tests that are due takes time for every one that waits, so beyond a few, they leave together.
+constexpr size_t kFewTests = 128;
+constexpr Duration kRestForEachTest = 15us;
 /// The gap between a link's tests grows with the age of its failure.
 constexpr Duration kLeastTestGap = 400ms;
 constexpr Duration kLongestGap = 8s;
@@ -148,8 +153,23 @@ void Tester::hurry(LinkEnds link) {
 
 void Tester::set_wanted(std::map<LinkEnds, Want> wanted, bool is_urgent) {
   is_urgent_ = is_urgent;
-  wanted_ = std::move(wanted);
+  all_wanted_ = std::move(wanted);
+  choose_wanted();
   if (!wanted_.empty()) timer_.set_by(std::max(next_round_, context_.now() + 2ms));
+}
+
+void Tester::choose_wanted() {
+  wanted_.clear();
+  size_t settled = 0;
+  auto next = all_wanted_.upper_bound(turn_after_);
+  for (size_t left = all_wanted_.size(); left > 0; --left, ++next) {
+    if (next == all_wanted_.end()) next = all_wanted_.begin();
+    if (next->second.is_settled) {
+      if (++settled > kMostSettledInARound) continue;
+      turn_ends_at_ = next->first;
+    }
+    wanted_.insert(*next);
+  }
 }
 
 bool Tester::was_tested_lately(LinkEnds link) const {
@@ -162,6 +182,8 @@ bool Tester::was_tested_lately(LinkEnds link) const {
 
 void Tester::begin_round() {
   next_round_ = context_.now() + kRound;
+  turn_after_ = turn_ends_at_;
+  choose_wanted();
   // A congested mesh skips most rounds, except for links that an end sees to be out. That end answers for them at once.
   const bool is_whole = !health_.is_congested() || context_.now() >= last_round_ + kLongestGap / 4;
   if (is_whole) last_round_ = context_.now();
@@ -181,6 +203,8 @@ void Tester::begin_round() {
 
 void Tester::on_timer() {
   const Instant now = context_.now();
+  if (now < rests_until_) return timer_.set(rests_until_);
+  rests_until_ = now + static_cast<int>(std::max(tests_.size(), kFewTests) - kFewTests) * kRestForEachTest;
   if (!wanted_.empty() && now >= next_round_) begin_round();
   std::vector<std::tuple<bool, Instant, LinkEnds>> due;
   for (const auto& [link, test] : tests_) {
@@ -193,7 +217,7 @@ void Tester::on_timer() {
     const double cost = takes_a_probe(link, tests_.at(link)) ? 1 : kKnockInProbes;
     if (can_wait && is_needed(link) && !budget_.take(now, cost)) {
       timer_.set_within(kRound / 4);
-      continue;
+      break;
     }
     const auto haste = can_wait ? PlanningTurns::Haste::kIdle : PlanningTurns::Haste::kBusy;
     turns_.run_or_wait(timer_, haste, std::bind_front(&Tester::send, this, link, can_wait));

@@ -31,9 +31,16 @@ class Tester {
   struct Want {
     NodeId peer{};
     bool is_in_reach = false;
+    bool is_settled = false;  ///< Every session that wants it is refused already, and only waits for a repair.
+
+    /// Another session wants it too.
+    void merge(const Want& other) {
+      *this = {other.is_in_reach && !is_in_reach ? other.peer : peer, is_in_reach || other.is_in_reach,
+               is_settled && other.is_settled};
+    }
   };
   /// The links that sessions fall short for, each with one such peer. Those within reach are tested first, often, and
-  /// at the same moments, whatever their ends report.
+  /// at the same moments, whatever their ends report. Settled ones take turns, a few in each round.
   void set_wanted(std::map<LinkEnds, Want> wanted, bool is_urgent);
 
  private:
@@ -53,6 +60,7 @@ class Tester {
   [[nodiscard]] bool was_tested_lately(LinkEnds link) const;
   [[nodiscard]] bool takes_a_probe(LinkEnds link, const Test& test) const;
   [[nodiscard]] bool is_needed(LinkEnds link) const;
+  void choose_wanted();
   void begin_round();
   void schedule(LinkEnds link, const Test& test);
   void schedule_retest(LinkEnds link, NodeId peer);
@@ -74,13 +82,17 @@ class Tester {
   Auditor& auditor_;
   PlanningTurns& turns_;
   std::map<LinkEnds, Test> tests_;  ///< That are yet to be sent.
-  std::map<LinkEnds, Want> wanted_;
+  std::map<LinkEnds, Want> all_wanted_;
+  std::map<LinkEnds, Want> wanted_;  ///< Without the settled ones that await their turn.
+  LinkEnds turn_after_{};
+  LinkEnds turn_ends_at_{};
   std::map<NodeId, BackOff> explored_;
   size_t outstanding_ = 0;
   TokenBucket budget_;      ///< For links that no session falls short for.
   bool is_urgent_ = false;  ///< Some session holds or refuses batches, or is about to.
   Instant last_round_;
   Instant next_round_;
+  Instant rests_until_;
   /// Failing links that have answered a knock. One that answers only now and then would seldom answer the probe too.
   std::set<LinkEnds> answered_;
   Timer timer_;

@@ -26,13 +26,14 @@ class Lease {
     Instant answered;
     /// Only a round that the gateway ran all through can show that the routes are slow.
     bool is_timed = true;
-    /// When the oldest trace left whose failure excuses it.
-    Instant rests_on = Instant::max();
+    /// It had to wait for traces to stop, and so will the next.
+    bool is_short = false;
   };
 
   void on_round_passed(const Pass& round, Instant now) {
     if (round.is_timed || round.answered - round.sent < round_trip()) measure(round.sent, round.answered);
-    extend(std::min(round.sent, round.rests_on), term());
+    extend(round.sent, term());
+    wait_for_stops_ = round.is_short ? std::min(now - round.sent, term() / 2) : Duration{};
     released_until_ = now + kRelease;
   }
 
@@ -62,7 +63,9 @@ class Lease {
   [[nodiscard]] Duration term() const { return std::clamp(2 * round_trip(), kShortestTerm, kLongestTerm); }
   [[nodiscard]] Instant until() const { return is_troubled() ? std::min(until_, troubled_since_ + term()) : until_; }
   /// From then on, a session that is in use starts its next round.
-  [[nodiscard]] Instant renew_from() const { return until() - std::max(kLeastLead, 3 * round_trip() / 2); }
+  [[nodiscard]] Instant renew_from() const {
+    return until() - std::max(kLeastLead, 3 * std::max(round_trip(), wait_for_stops_) / 2);
+  }
 
   /// Relays can answer traces and drop data, so no round counts from when generations began to fail.
   [[nodiscard]] bool lets_accept(Instant now, Instant failing_since) const {
@@ -96,6 +99,7 @@ class Lease {
   Instant cleared_;
   Instant troubled_since_ = Instant::max();
   std::array<Duration, 3> round_trips_{};
+  Duration wait_for_stops_{};
   Instant measured_;
 };
 

@@ -78,13 +78,13 @@ void Reviewer::tell_tester() {
     };
     const bool is_at_leisure = found->second->leisure() > 0s;
     const auto can_wait = [&](LinkId id) { return is_at_leisure && ends_of(id).to == peer; };
-    for (const LinkId id : standing.to_restore.closed_links) {
-      if (!can_wait(id)) wanted.try_emplace(ends_of(id), Tester::Want{peer});
-    }
-    for (const LinkId id : standing.to_test) {
-      if (can_wait(id)) continue;
-      if (Tester::Want& want = wanted[ends_of(id)]; !want.is_in_reach) want = {peer, true};
-    }
+    const bool is_refused = standing.refuses(services_.health, context_.now());
+    const auto want = [&](LinkId id, bool is_in_reach) {
+      const Tester::Want own{peer, is_in_reach, is_refused};
+      if (!can_wait(id)) wanted.try_emplace(ends_of(id), own).first->second.merge(own);
+    };
+    for (const LinkId id : standing.to_restore.closed_links) want(id, false);
+    for (const LinkId id : standing.to_test) want(id, true);
     is_urgent = is_urgent || standing.exceeded_since;
   }
   lookout_.set_wanted(std::move(wanted), is_urgent);

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "protocol/blame/test_routes.h"
+#include "protocol/detours.h"
 
 namespace relaymesh::protocol {
 namespace {
@@ -14,17 +15,19 @@ constexpr Duration kLongestRoundGap = 600ms;
 constexpr Duration kWantedFor = 1s;
 /// A route that is this late may cross an attacker, and is not waited for if others answer.
 constexpr Duration kLateRoute = 40ms;
-/// A failure excuses the rounds that leave this soon after it. Their lease is that much shorter.
-constexpr Duration kExcusesFor = 1s;
+/// Brisk traces allow for no more lateness than this.
+constexpr Duration kMostLateness = 1s;
 /// A relay can answer tests and stop every round, so rounds keep off a link for this long though it has answered.
 constexpr Duration kAvoidedFor = 2s;
 
-bool has_answered(const wire::Route& route, std::span<const Verdict> verdicts, bool probes) {
-  const auto is_sound = [](const Verdict& link) { return link.fault.value_or(LinkFault::kSlow) == LinkFault::kSlow; };
-  if (verdicts.empty() || verdicts.size() + 1 != route.size() || !is_sound(verdicts.back())) return false;
+bool is_sound(const Verdict& link) { return link.fault.value_or(LinkFault::kSlow) == LinkFault::kSlow; }
+
+/// The first link that the trace, or its probe, did not cross. It is past the verdicts if those show none.
+size_t first_stop(std::span<const Verdict> verdicts, bool probes) {
   // A trace passes the queues, so on a full link it overtakes its probe.
   const auto stop = std::ranges::find(verdicts, false, &Verdict::carried);
-  return !probes || stop == verdicts.end() || (is_sound(*stop) && stop->congested);
+  if (probes && stop != verdicts.end() && !(is_sound(*stop) && stop->congested)) return stop - verdicts.begin();
+  return verdicts.size() - (verdicts.empty() || is_sound(verdicts.back()) ? 0 : 1);
 }
 
 }  // namespace
@@ -40,14 +43,22 @@ size_t RouteCheck::Round::most_answered() const {
   return most;
 }
 
-RouteCheck::RouteCheck(Outbound& session, Task review_routes)
+RouteCheck::RouteCheck(Outbound& session, PlanningTurns& turns, Task review_routes)
     : session_(session),
       health_(session.services.health),
+      turns_(turns),
       review_routes_(std::move(review_routes)),
       began_(session.context.now() - Lease::kShortestTerm),
       pulse_(session.context.runtime),
       timer_(session.context.runtime, [this] { on_timer(); }),
-      spares_timer_(session.context.runtime, [this] { try_spares(); }) {}
+      spares_timer_(session.context.runtime, [this] { in_turn(spares_timer_, &RouteCheck::try_spares); }),
+      detour_timer_(session.context.runtime, [this] { in_turn(detour_timer_, &RouteCheck::go_round_failures); }),
+      stops_timer_(session.context.runtime, [this] { in_turn(stops_timer_, &RouteCheck::weigh_stops); }) {}
+
+void RouteCheck::on_new_map() {
+  map_is_thin_.reset();
+  stopped_.clear();
+}
 
 void RouteCheck::renew() {
   const Instant now = session_.context.now();
@@ -84,7 +95,9 @@ void RouteCheck::on_timer() {
   // The first round goes even if a pause of the gateway has outlasted the request.
   if (now < session_.lease.renew_from() || (failures_ > 0 && now >= wanted_until_)) return stop_renewing();
   began_ = now;
-  review_routes_();
+  // The round does not wait for its turn, since the routes at hand may well do.
+  awaits_review_ = !turns_.is_free(PlanningTurns::Haste::kBusy);
+  if (!awaits_review_) turns_.run(review_routes_);
   begin_round();
 }
 
@@ -105,19 +118,19 @@ void RouteCheck::begin_round() {
     round.needs_them_all = !round.first_choice.empty();
     launch(round.first_choice);
   }
-  if (round.traces_out > 0 && round.meets_failures) {
-    widen(closures_of(session_.context.network(), health_.breaks(Instant::min(), now - kAvoidedFor)));
-    seek_excuse();
-  }
+  stops_timer_.cancel();
+  detour_timer_.cancel();
+  if (round.traces_out > 0 && round.meets_failures) in_turn(detour_timer_, &RouteCheck::go_round_failures);
   if (!is_renewing_) return;
   if (round.traces_out == 0) return try_again();
+  if (lateness_ < kLateRoute) launch_briskly(stopped_);
   lag_allowed_ = health_.heard_lag();
   spares_timer_.set_after(patience(health_.lag()));
 }
 
-Auditor::Listener RouteCheck::listener(bool is_late) {
-  return lifetime_.guard([this, round = newest_, is_late](const wire::Route& route, std::span<const Verdict> verdicts) {
-    on_result(*round, route, verdicts, is_late);
+Auditor::Listener RouteCheck::listener(Arrival arrival) {
+  return lifetime_.guard([this, round = newest_, arrival](const wire::Route& route, std::span<const Verdict> verdicts) {
+    on_result(*round, route, verdicts, arrival);
   });
 }
 
@@ -125,8 +138,8 @@ void RouteCheck::launch(Routes routes) {
   std::erase_if(routes, [&](const wire::Route& route) {
     return route.size() > wire::kMaxRouteNodes || newest_->traced.contains(route);
   });
-  if (!session_.services.auditor.trace_routes(session_.peer, routes, is_renewing_, listener(false), listener(true),
-                                              newest_->probes))
+  if (!session_.services.auditor.trace_routes(session_.peer, routes, is_renewing_, listener(Arrival::kInTime),
+                                              listener(Arrival::kLate), newest_->probes))
     return;
   newest_->traced.insert(routes.begin(), routes.end());
   newest_->traces_out += routes.size();
@@ -137,9 +150,39 @@ void RouteCheck::launch_disjoint(const Routes& routes) {
   launch(routes);
 }
 
+void RouteCheck::launch_briskly(const Routes& routes) {
+  Round& round = *newest_;
+  for (const wire::Route& route : routes) {
+    if (route.size() > wire::kMaxRouteNodes || round.answered.contains(route) || round.traced_briskly.contains(route))
+      continue;
+    if (!session_.services.auditor.trace_briskly(session_.peer, route, std::min(lateness_, kMostLateness), round.probes,
+                                                 listener(Arrival::kBrisk), listener(Arrival::kLate)))
+      return;
+    round.traced_briskly.insert(route);
+    ++round.traces_out;
+    ++round.brisk_traces_out;
+  }
+}
+
+void RouteCheck::in_turn(Timer& timer, void (RouteCheck::*search)()) {
+  if (newest_->has_passed) return;
+  const auto haste = is_renewing_ ? PlanningTurns::Haste::kBusy : PlanningTurns::Haste::kIdle;
+  turns_.run_or_wait(timer, haste, [this, search] {
+    (this->*search)();
+    fail_if_over();
+  });
+}
+
+void RouteCheck::go_round_failures() {
+  if (std::exchange(awaits_review_, false)) review_routes_();
+  widen(closures_of(session_.context.network(), health_.breaks(session_.context.now() - kAvoidedFor)));
+}
+
 void RouteCheck::try_spares() {
-  const Round& round = *newest_;
-  if (!is_renewing_ || round.traces_out == 0 || round.has_passed) return;
+  Round& round = *newest_;
+  if (!is_renewing_ || round.traces_out == 0) return;
+  round.is_short = true;
+  weigh_stops_soon();
   Routes answered;
   Routes late;
   for (const wire::Route& route : round.first_choice)
@@ -169,78 +212,133 @@ void RouteCheck::widen(const planner::Conditions& avoided) {
   if (open.size() <= terms().z) launch_disjoint(control_routes(graph, terms().policy, query));
 }
 
-void RouteCheck::seek_excuse() {
-  if (session_.standing.in_doubt_since) return;
+bool RouteCheck::map_is_thin() {
+  if (map_is_thin_) return *map_is_thin_;
+  const planner::PricedGraph& whole = session_.services.outlook.whole();
+  const planner::Conditions draining{{whole.draining().begin(), whole.draining().end()}};
+  const size_t enough = 2 * size_t{terms().z} + 1;
+  return map_is_thin_.emplace(
+      connectivity(*planner::SessionGraph(whole, terms().policy), terms(), draining, enough).units < enough);
+}
+
+void RouteCheck::weigh_stops_soon() {
+  const Round& round = *newest_;
+  if (round.is_short && round.brisk_traces_out == 0 && !round.answered.empty() && map_is_thin_.value_or(true))
+    stops_timer_.set_within(0s);
+}
+
+void RouteCheck::weigh_stops() {
+  Round& round = *newest_;
+  if (!is_renewing_ || round.brisk_traces_out > 0 || session_.standing.in_doubt_since || !map_is_thin()) return;
+  launch_briskly(std::exchange(stopped_, {}));
+  if (round.brisk_traces_out > 0) return;
   Outlook& outlook = session_.services.outlook;
-  const Findings breaks = health_.breaks(Instant::min());
-  const Shortfall shortfall =
-      likely_shortfall(outlook.whole(), terms(), closures_of(outlook.network(), breaks), health_.conditions());
-  const auto is_enough = [&](const Routes& routes) { return routes.size() >= shortfall.routes_left; };
-  if (newest_->disjoint_sets.size() < 2 || !is_enough(newest_->disjoint_sets[1])) launch(shortfall.routes);
-  for (const LinkId id : shortfall.failures.closed_links) {
-    const LinkEnds link{outlook.network().link(id).from, outlook.network().link(id).to};
-    if (breaks.contains(link) && breaks.at(link) >= newest_->sent - kExcusesFor) continue;
-    const std::optional<wire::Route> route = route_through(outlook, terms().from, terms().to, link);
-    if (route && breaks.contains(link) && !shortfall.exceeds_surplus) {
-      newest_->traces_out +=
-          session_.services.auditor.retest(terms().to, *route, listener(false), listener(true)) ? 1 : 0;
-    } else if (route) {
-      launch({*route});
+  const planner::Conditions failures = round.stops.failures(outlook.network(), terms());
+  const Shortfall shortfall = find_shortfall(outlook.whole(), terms(), failures, health_.conditions());
+  if (shortfall.exceeds_surplus) {
+    // Only ordinary traces can bring the cut into doubt.
+    launch(round.stops.routes_into(outlook.network(), shortfall.failures.closed_links));
+    if (!std::exchange(round.has_asked_blame, true)) launch_briskly(routes_to_blamed_links(failures));
+    // It may have met an attacker before and after a move. In an overload more rounds would only add to the load.
+    if (round.brisk_traces_out == 0 && !health_.is_congested()) try_again();
+    return;
+  }
+  const planner::SessionGraph hopeful(outlook.hopeful(session_.book->usual_cost()), terms().policy);
+  const auto left_by = [&](const planner::Conditions& closed) {
+    planner::Connectivity left = connectivity(*hopeful, terms(), closed, terms().z + 1);
+    if (left.routes.size() == left.units) round.disjoint_sets.push_back(left.routes);
+    return left;
+  };
+  planner::Connectivity left = left_by(failures);
+  const size_t answered = std::max(round.most_answered(), round.has_all(left.routes) ? left.units : 0);
+  if (answered < (shortfall.routes_left > 0 ? shortfall.routes_left : terms().z + 1)) {
+    if (round.stops.is_full(terms().z)) return;
+    // The same culprits may stop those routes too, so the ones that would come next leave with them.
+    planner::Conditions feared = failures;
+    for (size_t sets = 1;; ++sets) {
+      launch_briskly(left.routes);
+      const size_t before = feared.closed_links.size();
+      for (const wire::Route& route : left.routes) {
+        if (!round.answered.contains(route))
+          feared.closed_links.merge(round.stops.like_them(outlook.network(), terms(), route));
+      }
+      if (feared.closed_links.size() == before || sets == Stops::kEnough || turns_.has_run_long()) return;
+      left = left_by(feared);
     }
   }
+  stopped_ = round.stops.routes_into(outlook.network(), shortfall.failures.closed_links);
+  // No round can end before those would have answered, so the lease must last as it would if they had.
+  for (const wire::Route& route : stopped_)
+    round.last_answer = std::max(round.last_answer, round.sent + 2 * latency_of(outlook.network(), route));
+  pass(round);
 }
 
-std::optional<Instant> RouteCheck::excuse(const Round& round) const {
-  if (!round.meets_failures || round.answered.empty() || session_.standing.in_doubt_since) return std::nullopt;
+RouteCheck::Routes RouteCheck::routes_to_blamed_links(const planner::Conditions& tried) {
+  if (session_.standing.exceeded_since) return {};
   Outlook& outlook = session_.services.outlook;
-  const network::Network& network = outlook.network();
-  const Instant since = round.sent - kExcusesFor;
-  // A link that has answered since is most likely one that an attacker has left, so it counts only if it must.
-  for (const Instant answered_since : {Instant::max(), since}) {
-    const Findings breaks = health_.breaks(since, answered_since);
-    const Shortfall shortfall =
-        find_shortfall(outlook.whole(), terms(), closures_of(network, breaks), health_.conditions());
-    if (shortfall.failures.closed_links.empty() && shortfall.routes_left == 0) continue;
-    if (shortfall.exceeds_surplus || shortfall.routes_left == 0 ||
-        (round.most_answered() < shortfall.routes_left && !round.has_all(shortfall.routes)))
-      break;
-    Instant oldest = round.sent;
-    for (const LinkId id : shortfall.failures.closed_links)
-      oldest = std::min(oldest, breaks.at({network.link(id).from, network.link(id).to}));
-    return oldest;
+  Routes routes;
+  size_t searches_left = Stops::kEnough * terms().z;
+  for (const LinkId id : session_.standing.to_restore.closed_links) {
+    if (tried.closed_links.contains(id)) continue;
+    if (searches_left-- == 0) break;
+    const network::Link& link = outlook.network().link(id);
+    std::optional<wire::Route> route = route_through(outlook, terms().from, terms().to, {link.from, link.to});
+    if (!route) continue;
+    // Only a route to the peer has a probe.
+    const wire::Route rest = onward_to_a_peer(outlook, terms().to, *route);
+    if (!rest.empty() && rest.back() == terms().to) route->insert(route->end(), rest.begin(), rest.end());
+    routes.push_back(std::move(*route));
   }
-  return std::nullopt;
+  return routes;
 }
 
-void RouteCheck::on_result(Round& round, const wire::Route& route, std::span<const Verdict> verdicts, bool is_late) {
+void RouteCheck::on_result(Round& round, const wire::Route& route, std::span<const Verdict> verdicts, Arrival arrival) {
   const Instant now = session_.context.now();
   const bool is_awaited = is_renewing_ && &round == newest_.get();
-  round.traces_out -= is_late ? 0 : 1;
-  if (!has_answered(route, verdicts, round.probes)) {
-    round.meets_failures = true;
+  round.traces_out -= arrival == Arrival::kLate ? 0 : 1;
+  round.brisk_traces_out -= arrival == Arrival::kBrisk ? 1 : 0;
+  const bool is_to_peer = !route.empty() && route.back() == session_.peer;
+  const size_t stop = first_stop(verdicts, round.probes && is_to_peer);
+  if (stop + 1 != route.size()) {
+    round.meets_failures = round.is_short = true;
     if (!round.has_passed) session_.lease.on_trouble(round.sent);
-  } else if (route.back() == session_.peer && round.answered.insert(route).second) {
+    if (stop < verdicts.size() && arrival != Arrival::kLate && !round.answered.contains(route))
+      round.stops.add(route, stop);
+  } else if (is_to_peer && round.answered.insert(route).second) {
     ++session_.totals.answered_traces;
+    round.stops.withdraw(route);
     round.last_answer = now;
     round.is_late = round.is_late || std::ranges::any_of(verdicts, [](const Verdict& link) { return link.lag > 0s; });
+    if (&round == newest_.get() && round.answered.size() == 1)
+      lateness_ = std::max(now - round.sent - 2 * latency_of(session_.context.network(), route), Duration{});
     // A route of over twice the shortest's round trip is late too.
     if (is_awaited && spares_timer_.armed()) spares_timer_.set_by(now + (now - round.sent) + kLateRoute);
   }
   if (round.has_passed) return;
-  if (round.most_answered() > terms().z || (round.needs_them_all && round.has_all(round.first_choice)))
-    return pass(round, round.sent);
-  if (const std::optional<Instant> oldest = excuse(round)) return pass(round, *oldest);
-  if (!is_awaited || is_late || round.traces_out > 0) return;
+  if (round.most_answered() > terms().z || (round.needs_them_all && round.has_all(round.first_choice))) {
+    if (is_awaited) stopped_.clear();
+    return pass(round);
+  }
+  if (!is_awaited) return;
+  weigh_stops_soon();
+  fail_if_over();
+}
+
+void RouteCheck::fail_if_over() {
+  const Round& round = *newest_;
+  if (!is_renewing_ || round.has_passed || round.has_failed || round.traces_out > 0 || detour_timer_.armed() ||
+      stops_timer_.armed())
+    return;
   try_again();
   if (round.answered.empty()) on_unanswered();
 }
 
-void RouteCheck::pass(Round& round, Instant rests_on) {
+void RouteCheck::pass(Round& round) {
   round.has_passed = true;
   const bool is_timed = is_renewing_ && round.sent >= std::max(renewing_since_, pulse_.awake_since());
-  session_.lease.on_round_passed({round.sent, round.last_answer, is_timed, rests_on}, session_.context.now());
+  session_.lease.on_round_passed({round.sent, round.last_answer, is_timed, !stopped_.empty()}, session_.context.now());
   const bool accounts = round.probes || (round.is_late && !session_.standing.suspects_rewriting);
-  if (accounts) session_.lease.clear_trouble(rests_on);
+  if (accounts) session_.lease.clear_trouble(round.sent);
   was_prompt_ = !accounts && session_.lease.is_troubled();
   if (&round == newest_.get()) stop_renewing();
   on_passed();
@@ -248,6 +346,7 @@ void RouteCheck::pass(Round& round, Instant rests_on) {
 
 void RouteCheck::try_again() {
   lag_allowed_ = {};
+  if (std::exchange(newest_->has_failed, true)) return;
   // The gap runs from the sending, so a round that has waited for a timeout is followed at once.
   timer_.set_by(
       std::max(session_.context.now(), newest_->sent + doubled(kRoundGap, failures_++ / 3, kLongestRoundGap)));

@@ -20,6 +20,11 @@ constexpr Duration kWaitForLease = kLongestStall + 2s;
 constexpr Duration kAsksAgain = 1500ms;
 /// Batches wait this long for another thread to find their plan. The loop then searches itself.
 constexpr Duration kLongestSearch = 20ms;
+/// A session that is refused assesses its cut again after a rest, if that took many steps. A repair that gives it a
+/// plan ends the refusal at once.
+constexpr int64_t kCheapAssessment = 50'000;
+constexpr Duration kRestForEachStep = 2us;
+constexpr Duration kLongestRest = 800ms;
 /// A round trip that is too long to spend twice on one batch.
 constexpr Duration kFar = 160ms;
 
@@ -30,7 +35,7 @@ Sender::Sender(Services& services, PlanningTurns& turns, const network::Session&
       context_(session_.context),
       turns_(turns),
       caller_(services, session.to, session_.routes, turns, *this),
-      route_check_(session_, [this] { review_for_check(); }),
+      route_check_(session_, turns, [this] { review_for_check(); }),
       unasked_timer_(context_.runtime, [this] { lease_missed_since_.reset(); }),
       review_timer_(context_.runtime, [this] { review(learned_); }),
       peer_poll_timer_(context_.runtime,
@@ -66,6 +71,7 @@ void Sender::on_new_map(const network::Session& session) {
 /// Links are numbered afresh in each map. A refusal stands until the failures are assessed on this one.
 void Sender::leave_old_map() {
   end_search();
+  route_check_.on_new_map();
   session_.standing.to_restore = {};
   session_.standing.to_test = {};
   session_.standing.searched = {};
@@ -226,11 +232,16 @@ void Sender::review_standing() {
   if (!book().falls_short()) {
     set_standing(book().map_is_feasible() ? CutAssessment{} : CutAssessment{SessionState::kInfeasible});
     assessed_version_ = 0;
+  } else if (refuses() && assessed_version_ != 0 && context_.now() < assessment_rests_until_) {
+    return;
   } else if (std::exchange(assessed_version_, outlook.evidence_version()) != outlook.evidence_version()) {
+    const uint64_t first_step = planner::steps_on_this_thread;
     const bool was_broken = !session_.standing.to_restore.closed_links.empty();
     const Situation situation{book().session(), book().plainest(kMaxGenerationBytes).plan, caller_.misses_peer()};
     set_standing(assess(outlook.whole(), situation, outlook.health(), session_.standing, context_.now()));
     find_lost_relays();
+    const auto dear_steps = static_cast<int64_t>(planner::steps_on_this_thread - first_step) - kCheapAssessment;
+    assessment_rests_until_ = context_.now() + std::min<Duration>(dear_steps * kRestForEachStep, kLongestRest);
     if (!was_broken || !session_.standing.to_restore.closed_links.empty()) return;
     // The batches that were held must not leave on the plan that leant on the failures.
     session_.book->make_stale();

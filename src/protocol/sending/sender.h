@@ -125,6 +125,7 @@ class Sender final : private Caller::Listener {
   SessionState momentary_ = SessionState::kProtected;
   SessionState announced_ = SessionState::kProtected;
   uint64_t assessed_version_ = 0;
+  Instant assessment_rests_until_;
   Instant reviewed_;
   Instant checked_;
   Instant surveyed_;
