@@ -688,7 +688,11 @@ void Outbox::withdraw(const std::string& id, const Deadline& deadline, ReceiptRe
   if (context_.displaced) return reply(context_.refuse_catching_up(book_.label()));
   if (const Outcome<void> writable = context_.check_disk(); !writable) return reply(tl::unexpected(writable.error()));
   sender_.withdraw(seq);
-  context_.store->when_durable([=, this, reply = std::move(reply)] { receipt(id, deadline, reply); });
+  // The wish stands whatever follows, so only a failed disk may pass for a refusal.
+  const auto tell = [reply = std::move(reply)](const Verdict& verdict) {
+    verdict || verdict.error().code == Code::kDiskFailed ? reply(verdict) : reply(std::nullopt);
+  };
+  context_.store->when_durable([=, this] { receipt(id, deadline, tell); });
 }
 
 void Outbox::await_receipt(uint64_t seq, const Deadline& deadline, Task task) {

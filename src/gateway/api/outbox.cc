@@ -219,6 +219,11 @@ void withdraw_batch(const Call& call, const ChannelId& to, const std::string& id
   call.gateway().custody(to).withdraw(to, id, call.while_here(*wait), [call, to, id](const custody::Verdict& verdict) {
     if (!verdict) return call.refuse(session_to(to), verdict.error());
     const std::optional<custody::Receipt>& receipt = *verdict;
+    // A `202` would call it pending, though this disk may be from before its receipt.
+    if (const auto sent = receipt ? custody::SentBatch() : call.gateway().custody(to).find_sent(to, id); !sent) {
+      return call.refuse(504, "in_doubt", "the withdrawal is stored, but may be too late: " + sent.error().message, {},
+                         {{{"Retry-After", "1"}}});
+    }
     if (!receipt || receipt->fate() == custody::Fate::kInDoubt) return answer_with_receipt(call, to, id, receipt);
     if (receipt->fate() == custody::Fate::kVoid) return call.answer(200, Rejection::stopped(*receipt).details);
     call.refuse(409, "too_late", fmt::format("{} has stored batch {} already", receipt->to, receipt->seq),

@@ -96,7 +96,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
     refusal_.reset();
     was_lone_ = members_->is_lone();
     unanswered_ = members.size();
-    is_last_round_ = poll_ends_ && runtime_.now() + wait_of_round(*poll_ends_) + kPollGrace >= *poll_ends_;
+    is_last_round_ = poll_ends_ && runtime_.now() >= *poll_ends_;
     if (poll_ends_ && !was_lone_) after(wait_of_round(*poll_ends_) + kRoundGrace, &Gathering::end_round, round_);
     for (const group::MemberId member : members) {
       if (!finished_) ask(member);
@@ -268,7 +268,7 @@ class Gathering : public std::enable_shared_from_this<Gathering> {
   std::vector<std::weak_ptr<io::RelayedExchange>> asked_;
   uint64_t round_ = 0;
   bool is_patient_ = true;
-  /// The members were asked to wait until the poll ends. A slow one may make an earlier round end after that.
+  /// It began once the poll's wait was over. Owners are confirmed as a round begins, so no earlier one can deny news.
   bool is_last_round_ = false;
   size_t unanswered_ = 0;
   std::optional<Report> sum_;

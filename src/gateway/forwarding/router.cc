@@ -19,6 +19,11 @@ bool submits(const io::HttpRequest& request) {
 /// A 207 refuses some of its batches.
 bool refuses(const io::HttpResponse& head) { return head.status >= 400 || head.status == 207; }
 
+/// An owner may act on it at once, and not only at the end of its body.
+bool writes_without_body(const io::HttpRequest& request) {
+  return request.method == "DELETE" || (request.method == "POST" && !submits(request) && request.content_length == 0);
+}
+
 /// These refusals are given only for a batch that the store does not have.
 bool shows_batch_is_not_held(const io::HttpResponse& head) {
   return head.status == 412 || head.status == 422 ||
@@ -40,13 +45,28 @@ struct Router::Trip {
     return request.exchange->request().path.back() != "resolve" || request.exchange->request().method != "POST";
   }
 
+  /// Whether that refusal would be untrue if an earlier try has had its effect.
+  [[nodiscard]] bool doubts(const io::HttpResponse& head) const {
+    if (!is_in_doubt || !refuses(head)) return false;
+    // An owner's own answer to a withdrawal is about the batch, and stands whoever has stored the wish.
+    if (request.exchange->request().method == "DELETE") return head.status >= 500;
+    return may_yet_land || !shows_batch_is_not_held(head);
+  }
+
+  /// Whether its last try has waited to the end. That owner was confirmed only as the wait began.
+  [[nodiscard]] bool has_waited_in_vain(Instant now) const {
+    const io::HttpRequest& asked = request.exchange->request();
+    const Instant end = began + parse_wait(asked, 0s).value_or(0s);
+    return asked.method == "GET" && attempt_began < end && now >= end;
+  }
+
   /// With what is left of its `wait`, which for an upload begins at the end of its body.
   [[nodiscard]] io::HttpRequest as_of(Instant now) const {
     io::HttpRequest asked = request.exchange->request();
     const bool is_upload = submits(asked);
     const Duration waited = now - (is_upload ? body.first_gave_end_at().value_or(now) : began);
     const Duration wait = parse_wait(asked, is_upload ? kDefaultPutWait : 0s).value_or(0s);
-    if (wait > 0s && waited >= kRetryInterval)
+    if (wait > 0s && waited >= std::min(wait, kRetryInterval))
       asked.query["wait"] = fmt::format("{}", to_seconds(std::max<Duration>(wait - waited, 0s)));
     return asked;
   }
@@ -61,7 +81,7 @@ struct Router::Trip {
   group::MemberId target = 0;
   std::weak_ptr<io::RelayedExchange> attempt;
   bool client_is_gone = false;
-  /// An owner was lost after it had the whole body. No write has any effect before that.
+  /// An owner was lost after it had the whole request. No write has any effect before that.
   bool is_in_doubt = false;
   /// And that owner may still be at work on it.
   bool may_yet_land = false;
@@ -162,7 +182,8 @@ void Router::set_out(const TripPtr& trip) {
 
 void Router::on_answer(const TripPtr& trip, io::HttpResponse head, std::optional<io::StreamedBody> body) {
   trip->attempt.reset();
-  if (trip->body.gave_end() && (is_no_owner(head) || head.status == 500)) {
+  if ((trip->body.gave_end() || writes_without_body(trip->request.exchange->request())) &&
+      (is_no_owner(head) || head.status == 500)) {
     trip->is_in_doubt = true;
     trip->may_yet_land |= !is_owner_closed(head);
   }
@@ -174,6 +195,8 @@ void Router::on_answer(const TripPtr& trip, io::HttpResponse head, std::optional
     gateway_.runtime().schedule(now + kRetryInterval, lifetime_.guard([this, trip] { set_out(trip); }));
     return;
   }
+  if (group_ != nullptr && !body && head.status < 300 && !trip->client_is_gone && trip->has_waited_in_vain(now))
+    return set_out(trip);
   finish(trip, std::move(head), std::move(body));
 }
 
@@ -186,7 +209,7 @@ void Router::await_sound_copy(const TripPtr& trip, const io::HttpResponse& failu
 
 void Router::finish(const TripPtr& trip, io::HttpResponse head, std::optional<io::StreamedBody> body) {
   // A refusal promises that nothing has changed, which a later try cannot know of an earlier one.
-  if (trip->is_in_doubt && refuses(head) && (trip->may_yet_land || !shows_batch_is_not_held(head))) {
+  if (trip->doubts(head)) {
     trip->request.admission->detail = "in_doubt";
     head = io::HttpResponse::error(504, "in_doubt",
                                    "the peer's owner was lost under this request, which may have had its effect: "
