@@ -69,6 +69,8 @@ void HistoryLog::note(const Overview& overview) {
   }
   const Costs before = std::exchange(spent_, spent);
   std::string lines;
+  // The clock was set back, and the lines from here on must stand without those that are dated later.
+  if (time < std::exchange(last_time_, time)) written_.reset();
   const bool begins = !written_ || written_->day != day || written_->map_root != overview.map.root;
   if (begins) {
     add_line(lines, {time, written_ ? "map" : "start", overview.map.version});
@@ -153,14 +155,16 @@ void HistoryLog::note_parts(const Overview& overview, int64_t time, std::string&
     if (link.faults.contains(protocol::LinkFault::kDown))
       witnesses[std::minmax(ends.first, ends.second)].insert(link.reporters.begin(), link.reporters.end());
   }
+  std::set<Ends> lost_by_both;
   for (const auto& link : witnesses) {
     const auto attests = [&](NodeId end) {
       return link.second.contains(end) && overview.health.state(end) != NodeState::kDown;
     };
     const auto [one, other] = link.first;
-    if (attests(one) && attests(other))
-      note_part("link", "down", fmt::format("link between {} and {}", network.node(one).name, network.node(other).name),
-                {one, other});
+    if (!attests(one) || !attests(other)) continue;
+    lost_by_both.insert(link.first);
+    note_part("link", "down", fmt::format("link between {} and {}", network.node(one).name, network.node(other).name),
+              {one, other});
   }
   // One bank's traffic may be too little to make a suspect of a relay that drops or rewrites it.
   const auto runs = [&](NodeId id) {
@@ -168,7 +172,16 @@ void HistoryLog::note_parts(const Overview& overview, int64_t time, std::string&
   };
   auto failed_before = std::exchange(failing_since_, {});
   for (const auto& [ends, link] : overview.health.failing_links) {
-    if (link.faults == std::set{protocol::LinkFault::kDown} || !runs(ends.first) || !runs(ends.second)) continue;
+    // A relay does not report a member's link while it reaches another member of that bank.
+    const auto is_lost_by_a_member = [&, &reporters = link.reporters](NodeId end) {
+      const WatchedNode* bank = overview.board.current(end, overview.now);
+      return reporters.contains(end) && bank != nullptr && !bank->status.group.listed_members.empty();
+    };
+    const bool is_a_members = (is_lost_by_a_member(ends.first) || is_lost_by_a_member(ends.second)) &&
+                              !lost_by_both.contains(std::minmax(ends.first, ends.second));
+    if ((link.faults == std::set{protocol::LinkFault::kDown} && !is_a_members) || !runs(ends.first) ||
+        !runs(ends.second))
+      continue;
     const Instant since = failing_since_[ends] = failed_before.try_emplace(ends, overview.now).first->second;
     if (overview.now - since >= std::chrono::seconds(kFailingIsKeptAfter))
       note_part("link", "failing",

@@ -47,6 +47,7 @@ class HistoryLog {
   /// The links that fail their tests though both ends run, with since when.
   std::map<Ends, Instant> failing_since_;
   Costs spent_;
+  int64_t last_time_ = 0;
   bool is_writing_ = false;
   bool has_failed_ = false;
   Lifetime lifetime_;

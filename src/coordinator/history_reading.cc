@@ -26,21 +26,22 @@ class PastReader {
     const auto text = [&](size_t place) { return json::value_to<std::string>(line.at(place)); };
     const auto number = [&](size_t place) { return json::value_to<size_t>(line.at(place)); };
     const std::string kind = text(1);
-    // A clock that was set back must not put an end before its start.
-    const int64_t time = std::max<int64_t>(json::value_to<uint32_t>(line.at(0)), last_.value_or(0));
+    // After a clock was set back the log begins afresh. Up to 0.7.0 it did not, and no end may come before its start.
+    const bool begins = kind == "start" || kind == "map";
+    const int64_t time = std::max<int64_t>(json::value_to<uint32_t>(line.at(0)), begins ? 0 : last_.value_or(0));
+    if (time < last_) end_all(last_.value_or(time), false);
     if (kind == "start" || !last_ || time - *last_ > kLongestQuiet) {
       if (time > last_.value_or(period_.start)) past_.gaps.push_back({last_.value_or(period_.start), time});
-      if (kind == "start" || kind == "map") end_all(last_.value_or(time), false);
+      if (begins) end_all(last_.value_or(time), false);
     }
     last_ = time;
-    if (kind == "start" || kind == "map") {
+    if (begins) {
       end_all(time, true);
       if (version_ && version_ != number(2)) past_.new_maps.emplace_back(time, number(2));
       version_ = number(2);
     } else if (kind == "cost") {
-      total_.first += json::value_to<uint32_t>(line.at(2));
-      total_.second += json::value_to<uint32_t>(line.at(3));
-      past_.spent[time] = total_;
+      past_.spent[time].first += json::value_to<uint32_t>(line.at(2));
+      past_.spent[time].second += json::value_to<uint32_t>(line.at(3));
     } else if (kind == "bank" || kind == "member" || kind == "link") {
       Spell spell{{text(3) == "failing" ? time - kFailingIsKeptAfter : time}, text(2), text(3), kind + 's'};
       for (size_t at = 4; at < line.size(); at += 3) spell.ends.push_back({text(at), {text(at + 1), text(at + 2)}});
@@ -57,6 +58,10 @@ class PastReader {
     if (!last_ || period_.end - *last_ > kLongestQuiet)
       past_.gaps.push_back({last_.value_or(period_.start), period_.end});
     end_all(last_.value_or(0), false);
+    std::ranges::stable_sort(past_.spells, {}, &Spell::start);
+    std::ranges::stable_sort(past_.waits, {}, &Wait::start);
+    Past::Spending total;
+    for (auto& [time, spent] : past_.spent) spent = total = {total.first + spent.first, total.second + spent.second};
     std::multimap<std::string, TimeSpan> outages;
     for (const Spell& spell : past_.spells) {
       if (spell.state == "down") outages.emplace(spell.name, spell);
@@ -95,7 +100,10 @@ class PastReader {
     if (spell.state == "up") return;
     const auto [last, is_first] = last_spells_.try_emplace({spell.name, spell.state}, past_.spells.size());
     const int64_t respite = spell.state == "suspect" ? kSuspectsRespite : 0;
-    if (is_first || !past_.spells[last->second].has_ended || spell.start - past_.spells[last->second].end > respite) {
+    const auto goes_on = [&](const Spell& before) {
+      return before.has_ended && spell.start >= before.start && spell.start - before.end <= respite;
+    };
+    if (is_first || !goes_on(past_.spells[last->second])) {
       last->second = past_.spells.size();
       past_.spells.push_back(spell);
     }
@@ -122,7 +130,6 @@ class PastReader {
   Past past_;
   std::optional<int64_t> last_;
   std::optional<uint64_t> version_;
-  Past::Spending total_;
   std::map<std::string, uint32_t> banks_;
   // These give places in the lists of `past_`.
   std::map<std::string, size_t> open_spells_;

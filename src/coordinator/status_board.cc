@@ -36,6 +36,8 @@ void merge(node::NodeStatus& all, const node::NodeStatus& one) {
   all.newest_wire_version = std::min(all.newest_wire_version, one.newest_wire_version);
   all.program_version = std::min(all.program_version, one.program_version);
   all.uptime = std::max(all.uptime, one.uptime);
+  // One that has yet to join knows nothing of the group.
+  if (all.group.listed_members.empty() && !one.group.listed_members.empty()) all.group = one.group;
   all.stores_nothing = all.stores_nothing && one.stores_nothing;
   if (all.problem.empty() && !one.problem.empty())
     all.problem = fmt::format("member {}: {}", one.group.member, one.problem);

@@ -160,7 +160,7 @@ void BatchAudit::renumber(const std::string& path, Followed& followed, uint64_t 
 void BatchAudit::read_page(const std::string& path, Followed& followed) {
   const custody::Extent& extent = followed.extent;
   const node::AuditMark mark = log_.mark(path).value_or(node::AuditMark());
-  const auto list = [mark, checks = mark.fingerprint != 0 && mark != followed.checked](
+  const auto list = [mark, last = extent.last, checks = mark.fingerprint != 0 && mark != followed.checked](
                         const Gateway& gateway, const ChannelId& channel) -> Page {
     if (!gateway.stores().serves(channel.peer)) return {};
     const custody::Custody& custody = gateway.custody(channel);
@@ -168,7 +168,9 @@ void BatchAudit::read_page(const std::string& path, Followed& followed) {
       const auto from_mark = custody.list_synced(channel, mark.through - 1);
       if (!from_mark.empty() && mark_of(from_mark.front()) != mark) return {.has_other_chain = true};
     }
-    const auto batches = custody.list_synced(channel, mark.through);
+    auto batches = custody.list_synced(channel, mark.through);
+    // A worker has gone on since it told its extent, and a mark past that would mean that the store went back.
+    std::erase_if(batches, [last](const custody::BatchInfo& batch) { return batch.seq > last; });
     if (batches.empty()) return {.last = mark};
     return {.batches = batches.size(), .last = mark_of(batches.back()), .text = batches_member(batches)};
   };
