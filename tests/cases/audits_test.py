@@ -13,7 +13,6 @@ from waiting import awaited, day
 
 
 class AuditsTest(CaseTest):
-    @known_bug("the log says that the store went back")
     def test_the_audit_log_of_several_workers_has_each_batch_once_and_no_renumbering(self) -> None:
         """The workers must overtake the log's reader, so the load lasts until they have, or for 60,000 batches."""
         mesh = self.mesh(star("abc"))

@@ -27,7 +27,6 @@ class GroupChangesTest(CaseTest):
                          "the new group refuses an expiry")
         self.assertIn("accepted_at", a.channel("b").deliver("plain"))
 
-    @known_bug("the poll says that nothing came")
     def test_a_deposed_owner_ends_no_poll_with_nothing_newer(self) -> None:
         """The owner is paused until the poll's wait is over, and the batch gets its receipt meanwhile.
 

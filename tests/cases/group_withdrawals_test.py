@@ -37,7 +37,6 @@ class GroupWithdrawalsTest(CaseTest):
         self.b.start()
         self.assertEqual(pay.outcome("payment").status, 410)
 
-    @known_bug("a refused withdrawal stopped the payment")
     def test_a_member_that_is_cut_off_refuses_no_withdrawal_that_it_has_passed_on(self) -> None:
         """The request is waiting at the owner when the cut begins."""
         owner, second, asked = self.group.roles()

@@ -4,7 +4,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 from channel import insist
-from known_bug import known_bug
 from member_group import Group
 from nodes import WallClock
 from plain_mesh import CaseTest, Mesh
@@ -16,7 +15,6 @@ def history(mesh: Mesh, *options: str) -> str:
 
 
 class HistoryTest(CaseTest):
-    @known_bug("the history denies the outage")
     def test_the_history_has_an_outage_that_follows_a_correction_of_the_clock(self) -> None:
         """The coordinator's clock is set back, so the outage falls in a time that it has already recorded."""
         mesh = self.mesh()
@@ -39,7 +37,6 @@ class HistoryTest(CaseTest):
         self.assertTrue(within(15, lambda: history(mesh, *period).splitlines()[1:] != before, 0.5),
                         "the history denies the outage")
 
-    @known_bug("the history says that the link has returned")
     def test_the_history_ends_no_failure_of_a_members_link_that_lasts(self) -> None:
         """After 30 s the member calls the link down. The relay never does, since it hears the other members."""
         mesh = self.mesh()
@@ -54,7 +51,6 @@ class HistoryTest(CaseTest):
         has_ended = within(60, lambda: not any(" over " in row for row in rows()), 0.5)
         self.assertFalse(has_ended, "the history says that the link has returned")
 
-    @known_bug("every node is said to have it")
     def test_publish_waits_for_a_dead_member_whose_replacement_has_yet_to_join(self) -> None:
         """It matters which machine reported last. The replacement keeps restarting, and reports each time."""
         mesh = self.mesh()

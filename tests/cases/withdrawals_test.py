@@ -10,7 +10,6 @@ from waiting import awaited, moment_of
 
 
 class WithdrawalsTest(CaseTest):
-    @known_bug("a refused withdrawal stopped the payment")
     def test_a_refused_withdrawal_changes_nothing(self) -> None:
         """It is asked of a sender that has restarted while its peer is away."""
         mesh = self.mesh(terms=STOPPABLE).start()
