@@ -8,6 +8,8 @@ from typing import Any
 from urllib.parse import quote, urlsplit
 
 Part = tuple[dict[str, str], bytes]
+#: Beyond a request's own wait. A machine that loses its power closes no connection.
+PATIENCE_S = 30.0
 
 
 class Gateway:
@@ -21,10 +23,19 @@ class Gateway:
     def close(self) -> None:
         self._connection.close()
 
-    def _call(self, method: str, target: str, body: bytes | None, headers: dict[str, str]) -> tuple[Any, bytes]:
-        self._connection.request(method, target, body, {"Authorization": f"Bearer {self._token}", **headers})
-        answer = self._connection.getresponse()
-        content = answer.read()
+    def _call(self, method: str, target: str, body: bytes | None, headers: dict[str, str],
+              wait: float = 0) -> tuple[Any, bytes]:
+        self._connection.timeout = wait + PATIENCE_S
+        if self._connection.sock:
+            self._connection.sock.settimeout(self._connection.timeout)
+        try:
+            self._connection.request(method, target, body, {"Authorization": f"Bearer {self._token}", **headers})
+            answer = self._connection.getresponse()
+            content = answer.read()
+        except BaseException:
+            # The next call opens another. This one would refuse every further request.
+            self._connection.close()
+            raise
         if answer.status not in (200, 202, 204):
             try:
                 refusal = json.loads(content)
@@ -42,17 +53,17 @@ class Gateway:
             pieces += [head.encode(), content]
         pieces.append(f"\r\n--{boundary}--\r\n".encode())
         _, answer = self._call("POST", f"/v1/outbox/{self._peer}?wait={wait}", b"".join(pieces),
-                               {"Content-Type": f"multipart/mixed; boundary={boundary}"})
+                               {"Content-Type": f"multipart/mixed; boundary={boundary}"}, wait)
         return json.loads(answer)["batches"]
 
     def receipts(self, after: int, wait: float = 60) -> Any:
-        _, answer = self._call("GET", f"/v1/receipts/{self._peer}?after={after}&wait={wait}", None, {})
+        _, answer = self._call("GET", f"/v1/receipts/{self._peer}?after={after}&wait={wait}", None, {}, wait)
         return json.loads(answer)["receipts"]
 
     def read(self, seq: int, previous_chain: str = "", wait: float = 60) -> list[Part]:
         """Gives the headers and bytes of that batch and of those that follow it, or none if it has not come."""
         headers, body = self._call("GET", f"/v1/inbox/{self._peer}/{seq}/onward?wait={wait}", None,
-                                   {"Previous-Chain": previous_chain} if previous_chain else {})
+                                   {"Previous-Chain": previous_chain} if previous_chain else {}, wait)
         # The module email can parse this too, but slowly.
         opening = f"\r\n--{headers.get_boundary()}\r\n".encode()
         parts, at = [], 0

@@ -49,7 +49,6 @@ def main(peer: str, path: str, name: str, seconds: str = "30") -> None:
             import_for_ever(gateway, database, {"collector": name, "lease": taken["lease"]}, int(seconds))
         except (RuntimeError, OSError, http.client.HTTPException) as error:
             print(f"waiting: {error}", file=sys.stderr)
-            gateway.close()
             time.sleep(1)
 
 

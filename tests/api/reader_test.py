@@ -2,18 +2,22 @@
 
 import random
 import signal
+import socket
 import sqlite3
 import subprocess
 import sys
 import unittest
 from contextlib import closing
 from pathlib import Path
+from unittest import mock
 
 from banks import TwoBanks, multipart
 from fixture import ROOT, eventually
 from proxies_test import Proxy, ask
 
 READER = ROOT / "packaging" / "examples" / "reader.py"
+sys.path.insert(0, str(READER.parent))
+import many  # noqa: E402
 
 
 class ReaderTest(TwoBanks):
@@ -31,6 +35,20 @@ class ReaderTest(TwoBanks):
         eventually(lambda: reader.poll() or self.b.curl("GET", "/v1/inbox/bank-a/collected").json.get("through"),
                    "it had collected or died")
         self.assertIsNone(reader.poll())
+
+    def test_its_client_gives_up_a_silent_gateway_and_can_repeat_any_failed_call(self) -> None:
+        client = many.Gateway(self.b.api, self.b.token, "bank-a")
+        self.addCleanup(client.close)
+        self.send("pay", b"1")
+        self.b.kill()
+        self.assertRaises(OSError, client.read, 1)
+        self.b.start()
+        self.assertEqual(client.read(1)[0][1], b"1")
+
+        silent = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        client = many.Gateway(f"http://127.0.0.1:{silent.getsockname()[1]}", "", "bank-a")
+        with mock.patch("many.PATIENCE_S", 0.1):
+            self.assertRaises(TimeoutError, client.read, 1, wait=0)
 
     def test_two_copies_import_each_batch_once_through_kills_and_pauses(self) -> None:
         readers = {name: self.start_reader(name) for name in ("first", "second")}

@@ -57,9 +57,9 @@ class BridgeTest(TwoBanks):
     def test_a_text_that_cannot_be_decoded_is_set_aside_and_no_property_is_dropped(self) -> None:
         unreadable = ["\U00020bb7".encode().hex(), "Müller".encode("latin-1").hex()]
         properties = {"JMSXGroupSeq": -1, "JMSXAppID": "hub", "AMQ_SCHEDULED_REPEAT": 2}
-        grouped = {"JMSXGroupID": "g", **properties}
-        self.hub.put("out", [*({"raw_text": text, "properties": grouped} for text in unreadable),
-                             {"text": "last", "properties": grouped}])
+        grouped = properties | {"JMSXGroupID": "g"}
+        self.hub.put("out", [{"raw_text": text, "properties": grouped} for text in unreadable])
+        self.hub.put("out", [{"text": "last", "properties": grouped}])
         Bridge(self, "out", self.a, self.hub, queue="out")
         Bridge(self, "in", self.b, self.hub)
         (last,) = self.hub.take("payments", 1)

@@ -59,6 +59,7 @@ class BrokerTest(TwoBanks):
         hub = Hub(self)
         wrong: list[tuple[str, str, str]] = [
             ("queue", "payments,reports", "one queue"), ("queue", "payments.>", "one queue"),
+            ("gateway", self.a.api.replace("127.0.0.1", "0.0.0.0"), "in clear"),
             ("queue", "payments?consumer.selector=urgent", "consumer.selector"),
             ("failed_queue", "payments?consumer.exclusive=true", "must differ"),
             ("broker", f"fanout:(static:({hub.url}))", "fanout:"), ("broker", f"{hub.url}?soTimeuot=1", "soTimeuot")]

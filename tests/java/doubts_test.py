@@ -93,6 +93,22 @@ class ReaderTest(DoubtsTest):
             bridge.start()
             self.check_asks(bridge, "batches 2 to 2 from bank-a are not collected")
 
+    def test_a_gateway_that_restarts_while_the_sender_is_away_is_waited_for_and_raises_no_doubt(self) -> None:
+        bridge = Bridge(self, "in", self.b, self.hub)
+        self.deliver("first")
+        self.stop(bridge)
+        self.send("waiting", b"")
+        self.a.kill()
+        self.b.kill()
+        self.b.start()
+        spare = Bridge(self, "in", self.b, self.hub)
+        eventually(lambda: "trying again" in spare.log() or self.hub.depth("payments") == 2 or spare.process.poll(),
+                   "it had met the gateway")
+        self.a.start()
+        self.await_session()
+        self.deliver("last")
+        self.assertEqual(self.take_all(), ["first", "waiting", "last"])
+
     def test_a_position_of_0_7_0_goes_on_though_its_bridge_died_after_a_claim(self) -> None:
         chain = self.send("delivered", b"")["chain"]
         self.send("claimed", b"")

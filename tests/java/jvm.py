@@ -47,8 +47,8 @@ class Hub:
     def __init__(self, test: TwoBanks, extends_prefetch: bool = False, **settings: int) -> None:
         """Hub.java reads the settings: `queue_bytes`, `broker_bytes`, `refuses` and `steals`."""
         self._test, self.port, self._data = test, free_port(), test.folder() / "data"
-        options = (f"-D{name}={value}" for name, value in {"extends": extends_prefetch, **settings}.items())
-        self._words = (*options, "Hub", self.port, self._data)
+        options = (f"-D{name}={value}" for name, value in settings.items())
+        self._words = (*options, f"-Dextends={extends_prefetch}", "Hub", self.port, self._data)
         self.url = f"tcp://127.0.0.1:{self.port}"
         self.start()
 

@@ -28,6 +28,8 @@ public final class Outbox {
   /** Larger batches go alone, so that asking again for the receipt uploads nothing. */
   private static final int LARGEST_PART = 1 << 20;
   private static final Duration WAIT = Duration.ofSeconds(10);
+  private static final long FIRST_PROXY_SECONDS = 90;
+  private static final long SLOWEST_PROXY_BYTES_S = 20_000;
   private static final Set<String> WITHOUT_EFFECT =
       Set.of("infeasible", "spool_full", "catching_up", "checking_routes");
   private static final Outcome ANOTHER = new Outcome.Refused("id_conflict", "a batch with other bytes has this id");
@@ -129,6 +131,7 @@ public final class Outbox {
     /** What the gateway had at the last look-up, by id. */
     private Map<String, JsonNode> known = Map.of();
     private long sentBytes;
+    private long proxySeconds;
 
     Sending(List<Batch> batches, Map<Batch, Outcome> outcomes) {
       this.undecided = new ArrayList<>(batches);
@@ -288,10 +291,19 @@ public final class Outbox {
         String hash = Verdicts.batchIn(answer.json()).path("sha256").asText();
         if (hash.equals(batch.sha256()) || Gateway.mayPass(answer.status())) return answer;
       }
-      Answer answer = submit(put(batch, WAIT));
+      Request request = put(batch, WAIT).stillFor(Duration.ofSeconds(proxySeconds));
+      Answer answer = submit(request);
+      if (request.timedOutAfterItsBody()) allowForAProxy(batch);
       // The upload itself may have outlasted the patience.
       if (answer.status() == 202 && !known.containsKey(batch.id())) tries.gotFurther();
       return answer;
+    }
+
+    /** One that buffers says nothing while it passes the body on, and drops that if its client hangs up. */
+    private void allowForAProxy(Batch batch) {
+      long longer = Math.min(Math.max(4 * proxySeconds, FIRST_PROXY_SECONDS), batch.size() / SLOWEST_PROXY_BYTES_S);
+      if (longer > proxySeconds) tries.gotFurther();
+      proxySeconds = longer;
     }
 
     private Request put(Batch batch, Duration wait) throws IOException {

@@ -57,6 +57,7 @@ final class Request {
   private HttpRequest.BodyPublisher body = HttpRequest.BodyPublishers.noBody();
   private Duration stillness = STILLNESS;
   private Sink sink;
+  private boolean timedOutAfterItsBody;
 
   Request(String method, String path) {
     this.method = method;
@@ -72,6 +73,17 @@ final class Request {
   Request waiting(Duration wait) {
     stillness = STILLNESS.plus(wait);
     return query("wait", wait.toMillis() / 1000.0);
+  }
+
+  /** After {@link #waiting}. */
+  Request stillFor(Duration more) {
+    stillness = stillness.plus(more);
+    return this;
+  }
+
+  /** Whether the server took the whole body, and was then still for too long. */
+  boolean timedOutAfterItsBody() {
+    return timedOutAfterItsBody;
   }
 
   /** For a caller that would ask again anyway, so that the gateway need not ask its peer first. */
@@ -119,7 +131,9 @@ final class Request {
         } catch (TimeoutException e) {
           long movedAt = transfer.movedAt;
           Duration still = Duration.ofNanos(System.nanoTime() - movedAt);
-          boolean isSilent = still.compareTo(stillness) > 0 || (still.toSeconds() >= 1 && watch.givesUp());
+          boolean timedOut = still.compareTo(stillness) > 0;
+          timedOutAfterItsBody = timedOut && transfer.isSent;
+          boolean isSilent = timedOut || (still.toSeconds() >= 1 && watch.givesUp());
           if (isSilent && transfer.movedAt == movedAt && !coming.isDone()) return noAnswer(url + " is silent");
         } catch (ExecutionException e) {
           return noAnswer(url + ": " + e.getCause());
@@ -140,6 +154,7 @@ final class Request {
   private final class Transfer implements HttpRequest.BodyPublisher, HttpResponse.BodyHandler<Void> {
     final ByteArrayOutputStream gathered = new ByteArrayOutputStream();
     volatile long movedAt = System.nanoTime();
+    volatile boolean isSent;
     private OutputStream out;
     private IOException fault;
     private boolean ended;
@@ -170,6 +185,7 @@ final class Request {
 
         @Override
         public void onComplete() {
+          isSent = true;
           socket.onComplete();
         }
       });

@@ -20,9 +20,12 @@ public final class Bridge {
   private static final String ASK_AFRESH =
       "--again covers only what the last run without it named, once. Stop any spare, and run without it first.";
 
-  /** Runs on a new connection to the broker, until something fails. */
   interface Direction {
-    void run() throws IOException, InterruptedException, JMSException;
+    /** Waits for this bridge's turn. */
+    Link connect() throws IOException, InterruptedException, JMSException;
+
+    /** Until something fails. */
+    void run(Link link) throws IOException, InterruptedException, JMSException;
   }
 
   private Bridge() {}
@@ -51,8 +54,8 @@ public final class Bridge {
     Direction direction = settings.isOutbound() ? new Outbound(settings, again) : new Inbound(settings, again);
     while (true) {
       // Whether a failed commit took effect is not known, so everything is read afresh on a new connection.
-      try {
-        direction.run();
+      try (Link link = direction.connect()) {
+        link.use(() -> direction.run(link));
       } catch (JMSSecurityException e) {
         throw e;
       } catch (JMSException | GatewayException e) {

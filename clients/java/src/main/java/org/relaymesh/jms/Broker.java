@@ -1,5 +1,6 @@
 package org.relaymesh.jms;
 
+import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,14 +56,17 @@ final class Broker {
    * last one's work, and so not from its head. But it frees a client id only afterwards, which makes that the lock.
    * {@code what} names for the log all that goes with the queue.
    */
-  Link connectAsReaderOf(String queue, String what, Duration sendTimeout) throws JMSException, InterruptedException {
+  Link connectAsReaderOf(String queue, String what, Duration sendTimeout)
+      throws IOException, InterruptedException, JMSException {
     if (isActiveMq) checkClientIdsAreLocks(sendTimeout);
     Link reader = tryAsReaderOf(queue, sendTimeout);
     if (reader != null) return reader;
     try (Link standby = connect(null, sendTimeout)) {
       // So a spare that may not read the queue fails now and not in an outage, and the broker's console shows it.
-      Session session = standby.transacted();
-      session.createConsumer(session.createQueue(queue + ActiveMq.IDLE));
+      standby.use(() -> {
+        Session session = standby.transacted();
+        session.createConsumer(session.createQueue(queue + ActiveMq.IDLE));
+      });
       LOG.log(Level.INFO, () -> "standing by, since another connection has " + what);
       while (reader == null) {
         Thread.sleep(STANDBY_POLL_MS);

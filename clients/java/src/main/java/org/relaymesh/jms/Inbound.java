@@ -31,36 +31,39 @@ final class Inbound implements Bridge.Direction {
   }
 
   @Override
-  public void run() throws IOException, InterruptedException, JMSException {
-    try (Link link = settings.broker().connectAsReaderOf(settings.positionQueue(),
-        "the position in " + settings.positionQueue() + " and its lease", allowance.timeout())) {
-      again = again.after(link);
-      Session session = link.transacted();
-      MessageProducer queue = session.createProducer(session.createQueue(settings.queue()));
-      NoteQueue notes = new NoteQueue(link, session, settings.positionQueue());
-      Bookmark mark = new Bookmark(notes.take(), settings.name());
+  public Link connect() throws IOException, InterruptedException, JMSException {
+    return settings.broker().connectAsReaderOf(settings.positionQueue(),
+        "the position in " + settings.positionQueue() + " and its lease", allowance.timeout());
+  }
+
+  @Override
+  public void run(Link link) throws IOException, InterruptedException, JMSException {
+    again = again.after(link);
+    Session session = link.transacted();
+    MessageProducer queue = session.createProducer(session.createQueue(settings.queue()));
+    NoteQueue notes = new NoteQueue(link, session, settings.positionQueue());
+    Bookmark mark = new Bookmark(notes.take(), settings.name());
+    notes.commit(mark.toNote());
+    try (Lease lease = inbox.lease(mark.collector, settings.leaseTerm())) {
+      String doubt = settle(mark, lease);
+      // This fails if another bridge has had the position meanwhile, which would make the doubt a false one.
       notes.commit(mark.toNote());
-      try (Lease lease = inbox.lease(mark.collector, settings.leaseTerm())) {
-        String doubt = settle(mark, lease);
-        // This fails if another bridge has had the position meanwhile, which would make the doubt a false one.
-        notes.commit(mark.toNote());
-        again = again.spent();
-        if (doubt != null) throw new GatewayException(GatewayException.NEEDS_DECISION, doubt);
-        LOG.log(Level.INFO, "delivering to {0} after batch {1,number,#}", settings.queue(), mark.position.seq());
-        lease.collect(mark.position);
-        while (true) {
-          List<Delivery> read = inbox.read(mark.position, POLL, settings.maxBytes());
-          lease.check();
-          link.check();
-          while (!read.isEmpty()) {
-            allowance.begin();
-            List<Delivery> some = firstTransaction(read);
-            read = read.subList(some.size(), read.size());
-            claim(some.get(some.size() - 1).position(), mark, notes, lease);
-            notes.commit(mark.toNote(), () -> deliver(some, session, queue));
-            allowance.committed();
-            lease.collect(mark.position);
-          }
+      again = again.spent();
+      if (doubt != null) throw new GatewayException(GatewayException.NEEDS_DECISION, doubt);
+      LOG.log(Level.INFO, "delivering to {0} after batch {1,number,#}", settings.queue(), mark.position.seq());
+      lease.collect(mark.position);
+      while (true) {
+        List<Delivery> read = inbox.read(mark.position, POLL, settings.maxBytes());
+        lease.check();
+        link.check();
+        while (!read.isEmpty()) {
+          allowance.begin();
+          List<Delivery> some = firstTransaction(read);
+          read = read.subList(some.size(), read.size());
+          claim(some.get(some.size() - 1).position(), mark, notes, lease);
+          notes.commit(mark.toNote(), () -> deliver(some, session, queue));
+          allowance.committed();
+          lease.collect(mark.position);
         }
       }
     }

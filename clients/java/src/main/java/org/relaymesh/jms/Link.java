@@ -1,5 +1,6 @@
 package org.relaymesh.jms;
 
+import java.io.IOException;
 import java.lang.System.Logger.Level;
 import javax.jms.Connection;
 import javax.jms.JMSException;
@@ -46,6 +47,20 @@ final class Link implements AutoCloseable {
   /** Fails if the connection is known to be lost. It makes no request. */
   void check() throws JMSException {
     if (failure != null) throw failure;
+  }
+
+  interface Use {
+    void run() throws IOException, InterruptedException, JMSException;
+  }
+
+  /** ActiveMQ's client takes a lost connection's sessions apart while they are in use, and may then throw anything. */
+  void use(Use use) throws IOException, InterruptedException, JMSException {
+    try {
+      use.run();
+    } catch (RuntimeException e) {
+      check();
+      throw e;
+    }
   }
 
   @Override

@@ -41,26 +41,29 @@ final class Outbound implements Bridge.Direction {
   }
 
   @Override
-  public void run() throws IOException, InterruptedException, JMSException {
-    try (Link link = settings.broker().connectAsReaderOf(settings.queue(), settings.queue(), allowance.timeout())) {
-      earlier.begin(link);
-      Session session = link.transacted();
-      MessageConsumer queue = session.createConsumer(session.createQueue(settings.queue()));
-      LOG.log(Level.INFO, "sending from {0}", settings.queue());
-      while (true) {
-        Message first = queue.receive(1000);
-        link.check();
-        if (first == null) continue;
-        Round round = new Round(session);
-        round.gather(first, queue);
-        try {
-          round.send();
-        } catch (GatewayException e) {
-          if (e.code().equals(GatewayException.NEEDS_DECISION)) earlier.ask(link, e);
-          throw e;
-        }
-        round.commit();
+  public Link connect() throws IOException, InterruptedException, JMSException {
+    return settings.broker().connectAsReaderOf(settings.queue(), settings.queue(), allowance.timeout());
+  }
+
+  @Override
+  public void run(Link link) throws IOException, InterruptedException, JMSException {
+    earlier.begin(link);
+    Session session = link.transacted();
+    MessageConsumer queue = session.createConsumer(session.createQueue(settings.queue()));
+    LOG.log(Level.INFO, "sending from {0}", settings.queue());
+    while (true) {
+      Message first = queue.receive(1000);
+      link.check();
+      if (first == null) continue;
+      Round round = new Round(session);
+      round.gather(first, queue);
+      try {
+        round.send();
+      } catch (GatewayException e) {
+        if (e.code().equals(GatewayException.NEEDS_DECISION)) earlier.ask(link, e);
+        throw e;
       }
+      round.commit();
     }
   }
 

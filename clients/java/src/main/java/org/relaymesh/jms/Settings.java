@@ -3,14 +3,15 @@ package org.relaymesh.jms;
 import java.io.IOException;
 import java.io.Reader;
 import java.net.InetAddress;
+import java.net.URI;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Hashtable;
 import java.util.List;
 import java.util.Properties;
+import java.util.regex.Pattern;
 import javax.naming.NamingException;
 import org.relaymesh.Gateway;
 
@@ -18,12 +19,19 @@ import org.relaymesh.Gateway;
 record Settings(boolean isOutbound, Gateway gateway, String peer, String channel, String queue, String failedQueue,
                 String positionQueue, String name, Duration leaseTerm, int maxBytes, boolean stoppable,
                 Broker broker) {
+  private static final Pattern LOOPBACK = Pattern.compile("localhost|127(\\.\\d{1,3}){3}|\\[[0:]*:0*1]");
+
   static Settings read(Path path) throws IOException, NamingException {
     Keys keys = new Keys(path);
     boolean isOutbound = keys.choice("direction", null, "out", "in").equals("out");
     Path tokenFile = keys.path("token_file", "/etc/relaymesh/gateway.token");
-    String urls = keys.text("gateway", "http://127.0.0.1:7480");
-    Gateway gateway = new Gateway(Arrays.stream(urls.split(",")).map(String::strip).toList(), () -> secret(tokenFile));
+    List<String> urls = List.of(keys.text("gateway", "http://127.0.0.1:7480").split("\\s*,\\s*"));
+    Gateway gateway = new Gateway(urls, () -> secret(tokenFile));
+    for (String url : urls) {
+      if (url.startsWith("https:") || LOOPBACK.matcher(URI.create(url).getHost()).matches()) continue;
+      throw keys.wrong("gateway",
+          "has " + url + ", which is not on loopback, so the token would cross the network in clear: write https://");
+    }
     String peer = keys.text("peer", null);
     String channel = keys.text("channel", "");
     Broker broker = new Broker(keys.jndi(), keys.text("connection_factory", "ConnectionFactory"), keys.text("user", ""),
