@@ -24,7 +24,7 @@ The hot folders print nothing, so they make that marker just before the move, an
 | Unshown | Nothing | In doubt, unless this process staged it and never moved it |
 | Handed over | A staged file | In doubt: the file is from a backup |
 
-A cursor of 0.7.0 has no such list, and takes it from the private folder. 0.7.0 ignores the list and the markers, and behaves as it did.
+A cursor of 0.7.0 has no such list, and takes it from the private folder. While the list or the doubts are not empty, the cursor has a version that earlier releases refuse.
 
 | Option | Verdict |
 |---|---|
@@ -47,6 +47,3 @@ After a kill the markers are exact, and one file is in doubt at most. After lost
 | The inode number of the file system's entry in sysfs | Chosen. The entry is made when the kernel first mounts the volume, and is the same in every namespace |
 
 sshfs cannot sync a folder. A loss of power at its server, under a client that reconnects, is therefore unseen, and was not tried.
-
-## Measured
-

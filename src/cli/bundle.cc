@@ -1,6 +1,8 @@
 #include "custody/receipts/bundle.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -34,6 +36,20 @@ struct WrittenBundle {
   bool by_name = true;
 };
 
+/// Keeps other exports from this draft, for as long as the descriptor lasts.
+Result<Descriptor> lock_draft(const std::string& path) {
+  Descriptor draft(::open(path.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0666));
+  if (!draft.valid()) return cannot("write", path);
+  const bool is_taken = ::flock(draft.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+  // The other may have just ended, and given this file its final name.
+  const auto inode = [](const std::optional<bank::FileStamp>& stamp) {
+    return stamp.value_or(bank::FileStamp()).inode;
+  };
+  if (is_taken || inode(bank::stamp_of(draft)) != inode(bank::stamp_of(path)))
+    return fail("another export is writing {}: wait for it, or choose another file", path);
+  return draft;
+}
+
 Result<WrittenBundle> write_bundle(bank::Client& client, const custody::BundleHeader& header, const std::string& path) {
   RM_ASSIGN(const std::vector<std::string> peers, header.peers());
   RM_ASSIGN(const Descriptor file, bank::open_to_write(path));
@@ -61,6 +77,7 @@ Result<WrittenBundle> write_bundle(bank::Client& client, const custody::BundleHe
     }
   }
   if (::fsync(file.get()) != 0) return cannot("write", path);
+  RM_TRY(bank::check_written(file, path));
   return written;
 }
 
@@ -76,6 +93,7 @@ Status export_bundle(BundleOptions& options) {
   options.header.bank = bank::text_at(archive, "/bank");
   options.header.signed_map = from_base64(bank::text_at(archive, "/map")).value_or(Bytes());
   const std::string partial = options.file + ".partial";
+  RM_ASSIGN(const Descriptor lock, lock_draft(partial));
   options.header.by_name = !options.header.scope.id.empty();
   Result<WrittenBundle> written = write_bundle(client, options.header, partial);
   // Each seal covers the header, so one that claimed too much means starting again.

@@ -10,6 +10,7 @@
 #include "bank/folders/peer_keys.h"
 #include "bank/folders/sending_folder.h"
 #include "bank/folders/staging.h"
+#include "base/files.h"
 #include "cli/gateway_access.h"
 
 // These work from the disk, so they work whether or not the hot folders run, and from any machine.
@@ -91,6 +92,26 @@ Status list_vanished(const FilesOptions& options) {
   return {};
 }
 
+/// Another peer's or channel's file may have the same number, and only the gateway knows a vanished file's name. Gives
+/// the names that it could not be asked about, for the hot folders to check.
+Result<std::map<uint64_t, std::string>> check_names(const FilesOptions& options) {
+  std::map<uint64_t, std::string> unchecked;
+  Result<bank::Client> client = options.gateway.client();
+  for (const fs::path given : options.files) {
+    const std::optional<bank::NumberedFile> file = bank::parse_numbered(given.filename());
+    if (!file || file->name.empty()) continue;
+    const Result<bool> is_right = client && unchecked.empty()
+                                      ? bank::is_name_of(*client, options.peer, file->number, file->name)
+                                      : fail("no gateway");
+    if (!is_right) unchecked[file->number] = file->name;
+    if (!is_right.value_or(true)) {
+      return fail("{} is no file from {}, so nothing was done: see `relaymesh files vanished {} {}`",
+                  given.filename().string(), options.peer.label(), options.root, options.peer.arguments());
+    }
+  }
+  return unchecked;
+}
+
 Status settle_vanished(const FilesOptions& options, std::string_view request) {
   const fs::path own = options.inbox().own;
   RM_ASSIGN(GoneFiles gone, find_gone(options));
@@ -110,8 +131,13 @@ Status settle_vanished(const FilesOptions& options, std::string_view request) {
   };
   RM_ASSIGN(bank::SeqSet chosen, named_batches(options, gone.vanished, refuse));
   if (options.all) chosen = gone.vanished;
-  for (auto seq = icl::elements_begin(chosen); seq != icl::elements_end(chosen); ++seq)
-    RM_TRY(bank::open_to_write(own / bank::numbered_name(*seq, request, bank::kRequest)));
+  RM_ASSIGN(const auto names, check_names(options));
+  for (auto seq = icl::elements_begin(chosen); seq != icl::elements_end(chosen); ++seq) {
+    const fs::path path = own / bank::numbered_name(*seq, request, bank::kRequest);
+    const auto name = names.find(*seq);
+    RM_TRY(name != names.end() ? replace_file(path, as_bytes(name->second))
+                               : bank::open_to_write(path).map([](const Descriptor&) {}));
+  }
   RM_TRY(sync_folder(own));
   fmt::print("the hot folders will {} {} of {} vanished files\n", request == bank::kFetchAgain ? "fetch" : "collect",
              icl::length(chosen), icl::length(gone.vanished));
@@ -263,6 +289,7 @@ void add_files(CLI::App& app) {
     CLI::App& command = add(request, description, " 000000000007-close.xml");
     command.add_option("FILE", options->files, "As SEQ-NAME, or SEQ");
     command.add_flag("--all", options->all, "Every file that has vanished");
+    options->gateway.add_options(command);
     on_run(command, [options, request = request] { return settle_vanished(*options, request); });
   }
 

@@ -287,8 +287,8 @@ class Sender {
   void follow(std::span<const bank::Submission> group, const std::vector<uint64_t>& numbers) {
     if (!options_.after.empty() && predecessor_seq_ == 0) {
       const bank::Page named = client_.find_sent(options_.peer, {&options_.after, 1}).value_or(bank::Page());
-      if (named.batches.empty()) return;
-      predecessor_seq_ = named.batches.front().seq;
+      // If its number is not known, `choose_after` still names it until it is stored, and the files follow each other.
+      if (!named.batches.empty()) predecessor_seq_ = named.batches.front().seq;
     }
     for (size_t i = 0; i < numbers.size(); ++i) {
       if (numbers[i] == 0 || numbers[i] > predecessor_seq_) predecessor_ = group[i].id;

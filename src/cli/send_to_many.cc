@@ -182,15 +182,27 @@ class Circular {
 
   /// Comes before any submission, and notes a problem unless that is safe.
   void check_none_dropped(bank::Client& client, Recipient& one) const {
-    const Result<bank::Page> page =
-        client.find_sent(one.to, bank::ids_of(std::span(files_).first(std::max<size_t>(one.offered, 1))));
+    const Result<bank::Page> page = client.find_sent(one.to, bank::ids_of(files_));
     if (!page) {
-      if (one.offered <= one.accepted) return;
+      // For a gateway or token that allows no lookups, the submission says what else is wrong.
+      if (one.offered <= one.accepted && !client.gateway_is_away()) return;
       one.problem = page.error().message;
       one.is_refused = !client.gateway_is_away();
       return;
     }
     one.position.follow(*page);
+    // A script that runs this command again has not decided that a dropped file should go after all.
+    for (const bank::Submission& file : std::span(files_).subspan(one.accepted)) {
+      if (!page->names_as_dropped(to_hex(file.content.sha256)) ||
+          std::ranges::count(page->batches, file.id, &bank::Batch::id) > 0)
+        continue;
+      one.is_refused = true;
+      one.problem = fmt::format(
+          "`relaymesh fork resolve` has dropped {}. If the peer should have it, use `relaymesh "
+          "send {} FILE`",
+          file.id, one.to.arguments());
+      return;
+    }
     for (size_t place = one.accepted; place < one.offered && !one.is_refused; ++place) {
       const Status kept = bank::check_not_dropped(files_[place], *page, place < one.position.doubted);
       const std::string& id = files_[place].id;

@@ -25,7 +25,6 @@ struct WithdrawOptions {
 /// latest later batch whose file name is `options.id`, or an empty string if there is none.
 Result<std::string> find_later_namesake(bank::Client& client, const WithdrawOptions& options) {
   std::string latest;
-  if (options.exact) return latest;
   RM_ASSIGN(bank::Page page, client.find_sent(options.peer, {&options.id, 1}));
   while (!page.batches.empty() && page.batches.back().seq != page.accepted_through) {
     const std::string next = bank::peer_path("outbox", options.peer, fmt::format("?after={}", page.batches.back().seq));
@@ -37,9 +36,42 @@ Result<std::string> find_later_namesake(bank::Client& client, const WithdrawOpti
   return latest;
 }
 
+/// Fails unless the id is known to name the latest file of that name, if it names any.
+Status check_is_latest(bank::Client& client, const WithdrawOptions& options, Clock::time_point deadline) {
+  for (;; std::this_thread::sleep_for(500ms)) {
+    Result<std::string> later = find_later_namesake(client, options);
+    const bool catches_up = !later && client.gateway_catches_up();
+    // A token that may not trace has only the list.
+    const std::string target = bank::peer_path("trace", options.peer, "/" + io::percent_encode(options.id));
+    const boost::json::value trace = client.look(target).value_or(bank::Answer()).body;
+    // The disk's word will do. Any later file that an old disk lacks has reached the peer, behind the earlier batch.
+    if (const std::string latest = bank::text_at(trace, "/latest_id"); catches_up && !latest.empty())
+      later = latest == options.id ? "" : latest;
+    if (!later.value_or("").empty()) {
+      return fail(
+          "{0:?} is the id of an earlier batch. The latest file of that name has the id {1:?}: withdraw that, or "
+          "give --exact for the earlier one",
+          options.id, *later);
+    }
+    if (bank::flag_at(trace, "/later_file_waits")) {
+      return fail(
+          "{:?} is the id of an earlier batch, so nothing was withdrawn. A later file of that name is not known to be "
+          "accepted: take it out of the hot folders, or give --exact for the earlier one",
+          options.id);
+    }
+    if (later) return {};
+    if (!catches_up || Clock::now() >= deadline) {
+      return fail(
+          "{0} is not known to be void, and nothing was withdrawn, since a later file may have that name: {1}. If {0} "
+          "is the batch's own id, give --exact",
+          options.id, later.error().message);
+    }
+  }
+}
+
 /// The last answer, once it is final or the time is up.
-Result<bank::Answer> await_decision(bank::Client& client, const WithdrawOptions& options) {
-  for (const auto deadline = Clock::now() + from_seconds(options.wait_seconds);;) {
+Result<bank::Answer> await_decision(bank::Client& client, const WithdrawOptions& options, Clock::time_point deadline) {
+  while (true) {
     const auto left = std::chrono::duration_cast<Duration>(deadline - Clock::now());
     Result<bank::Answer> answer =
         client.withdraw(options.peer, options.id, std::clamp<Duration>(left, 0s, kLongestRequest));
@@ -53,18 +85,9 @@ Status withdraw(const WithdrawOptions& options) {
   RM_ASSIGN(bank::Client client, options.gateway.client());
   // The peer may be down, so accept the gateway's list of batches without waiting for the peer to confirm it.
   client.accept_stale_answers();
-  const auto refuse_namesake = [&](const std::string& later) -> Status {
-    if (later.empty()) return {};
-    return fail(
-        "{0:?} is the id of an earlier batch. The latest file of that name has the id {1:?}: withdraw that, or "
-        "give --exact for the earlier one",
-        options.id, later);
-  };
-  const Result<std::string> namesake = find_later_namesake(client, options);
-  RM_TRY(refuse_namesake(namesake.value_or("")));
-  RM_ASSIGN(const bank::Answer answer, await_decision(client, options));
-  // If the gateway was catching up, the first search failed. It can list its batches now, so search again.
-  if (!namesake && answer.status == 200) RM_TRY(find_later_namesake(client, options).and_then(refuse_namesake));
+  const Clock::time_point deadline = Clock::now() + from_seconds(options.wait_seconds);
+  if (!options.exact) RM_TRY(check_is_latest(client, options, deadline));
+  RM_ASSIGN(const bank::Answer answer, await_decision(client, options, deadline));
   if (options.json) fmt::print("{}\n", boost::json::serialize(answer.body));
   if (answer.status == 202) {
     return fail(

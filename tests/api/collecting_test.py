@@ -150,6 +150,15 @@ class CollectingTest(TwoBanks):
         self.b.start()
         self.assertIn("batches.settled_peers", Path(self.lab.nodes()["bank-b"]["log"]).read_text())
 
+    def test_hot_folders_stop_asking_for_an_inbox_that_has_left_the_map(self) -> None:
+        self.serve_folders(self.b)
+        eventually(lambda: self.b.lease("GET").json.get("held_for_ms"), "they had the lease")
+        self.change_map(lambda operator: setattr(operator.network, "sessions", [("bank-b", "bank-a", 1, 1)]))
+        eventually(lambda: self.b.lease("GET").json.get("held_for_ms", 0) == 0, "they let the lease go")
+        drop_file(self.files / "bank-b/outbox/stray", b"")
+        eventually(lambda: "outbox/stray waits" in self.b.command("status"), "they had reported again")
+        eventually(lambda: "receiving from" not in self.b.command("status"), "they had no fault")
+
     def test_hot_folders_doubt_what_an_old_disk_has_of_its_only_session_once_that_has_left(self) -> None:
         self.send("paid", b"1")
         self.b.back_up("old")

@@ -118,6 +118,14 @@ class LoneGatewayTest(Collectors):
         self.await_collected()
         self.assertEqual([numbers_in(self.files / name) for name in ("first", "second")], [[1, 4], [2, 3]])
 
+    def test_a_standbys_report_hides_no_vanished_file(self) -> None:
+        self.show_in_hot_folders("first", 1)
+        next(self.inbox("first").iterdir()).unlink()
+        eventually(lambda: "pay-0" in self.b.command("status"), "it was named")
+        self.run_collector("folders", self.files / "second")
+        eventually(lambda: all(text in said for said in [self.b.command("status")]
+                               for text in ("another collector", "pay-0")), "status had both reports")
+
     def test_a_killed_collector_resumes_at_once(self) -> None:
         self.show_in_hot_folders("first", 2).stop(signal.SIGKILL)
         again = self.run_collector("folders", self.files / "first")

@@ -98,6 +98,23 @@ class ReceivingDoubtsTest(TwoBanks):
         os.close(writing)
         self.assertEqual(self.b.command("receive", "bank-a", folder).split(), [str(folder / name) for name in names])
 
+    def test_a_vanished_file_is_not_settled_under_another_name(self) -> None:
+        [name], root = self.send_files(1), self.files / "bank-b"
+        self.serve_folders(self.b)
+        eventually((root / "inbox/bank-a" / name).exists, "it came")
+        (root / "inbox/bank-a" / name).unlink()
+        eventually(lambda: name in self.b.command("files", "vanished", root, "bank-a"), "it had vanished")
+        done = ("files", "done", root, "bank-a")
+        self.assertIn("nothing was done", self.b.command(*done, f"{1:012}-fees.xml", status=1))
+        self.b.kill()
+        self.b.command(*done, f"{1:012}-fees.xml")
+        self.b.start()
+        eventually(lambda: name in self.b.command("files", "vanished", root, "bank-a"), "the folders had refused it")
+        self.b.kill()
+        self.b.command(*done, name)
+        self.b.start()
+        eventually(lambda: self.b.curl("GET", "/v1/inbox/bank-a/collected").json.get("through"), "it was collected")
+
     def test_where_removing_collects_a_removed_file_is_fetched_only_by_its_name(self) -> None:
         names, root = self.send_files(2), self.files / "bank-b"
         inbox = root / "inbox/bank-a"

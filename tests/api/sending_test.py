@@ -152,6 +152,7 @@ class SendingTest(TwoBanks):
         self.send("next", b"2")
         waiting.send_signal(signal.SIGCONT)
         self.assertEqual(waiting.wait(PATIENCE_S), 1)
+        self.a.command("send", "--all", self.files / "pay", status=1)
         self.assertEqual(self.delivered(), ["next"])
 
     def test_a_send_whose_upload_got_no_sure_answer_does_not_resend_what_a_fork_dropped(self) -> None:
@@ -205,11 +206,12 @@ class SendingTest(TwoBanks):
         self.assertEqual(uploads, [b"1"])
         self.assertIn("may have dropped pay", said)
 
-    def test_a_new_command_sends_a_dropped_file_though_the_gateway_was_catching_up(self) -> None:
+    def test_only_a_command_for_its_peer_sends_a_dropped_file_though_the_gateway_was_catching_up(self) -> None:
         self.fork_with({"pay": b"1", "rates": b"2"})
         self.a.command("fork", "resolve", "bank-b", "--drop-all")
         self.await_session()
-        for to, file in (("bank-b", self.file("pay", b"1")), ("--all", self.file("rates", b"2"))):
+        for to, file, status in (("bank-b", self.file("pay", b"1"), 0), ("--all", self.file("rates", b"2"), 1),
+                                 ("--all", self.file("new", b"3"), 0)):
             for bank in (self.a, self.b):
                 bank.kill()
             self.a.start()
@@ -217,8 +219,25 @@ class SendingTest(TwoBanks):
             with self.assertRaises(subprocess.TimeoutExpired):
                 waiting.wait(3)
             self.b.start()
-            self.assertEqual(waiting.wait(PATIENCE_S), 0)
-        self.assertEqual(self.delivered()[-2:], ["pay", "rates"])
+            self.assertEqual(waiting.wait(PATIENCE_S), status)
+        self.assertEqual(self.delivered()[-2:], ["pay", "new"])
+
+    def test_a_command_goes_on_from_a_dead_members_proxy_to_the_next_member(self) -> None:
+        class BadGateway(BaseHTTPRequestHandler):
+            def answer(self) -> None:
+                self.rfile.read(int(self.headers["Content-Length"] or 0))
+                self.send_error(502)
+
+            do_GET = do_POST = do_PUT = answer
+
+        self.a.command("send", "bank-b", self.file("pay", b"1"), "--gateway", f"{serve(self, BadGateway)},{self.a.api}")
+        self.assertEqual(self.delivered(), ["pay"])
+
+    def test_an_export_leaves_the_draft_of_another_alone(self) -> None:
+        with open(self.file("quarter.partial", b"begun"), "rb") as draft:
+            fcntl.flock(draft, fcntl.LOCK_EX)
+            self.assertIn("another export", self.a.command("bundle", "export", "-o", self.files / "quarter", status=1))
+            self.assertEqual(draft.read(), b"begun")
 
     def test_a_closed_file_with_no_checksum_is_sent_as_it_is_when_it_is_named(self) -> None:
         pay = self.file("pay", b"half")

@@ -1,5 +1,6 @@
 """The receiving loop of docs/banks/sftp.md, in a plain shell, with OpenSSH's client and server joined by a pipe."""
 
+import os
 import re
 import subprocess
 import unittest
@@ -7,7 +8,7 @@ import unittest
 from fixture import PATIENCE_S, ROOT, MeshTest
 
 LOOP = re.findall(r"(?s)```sh\n(.*?)```", (ROOT / "docs/banks/sftp.md").read_text())[-1]
-FILES = {"0001-pay": b"large" * 100_000, "0002-pay": b"small"}
+FILES = {"0001-pay": b"large" * 100_000, "0002-müller 5%s.xml": b"odd", "0003-pay": b"small"}
 
 
 class SftpRecipeTest(MeshTest):
@@ -21,7 +22,8 @@ class SftpRecipeTest(MeshTest):
 
         def paste(most_kib: str = "unlimited") -> int:
             sftp = f"sftp() (ulimit -c 0 -f {most_kib}; command sftp -D '/usr/lib/openssh/sftp-server -d {drop}' -b -)"
-            return subprocess.run(["bash", "-c", f"{sftp}\n{LOOP}"], cwd=home, timeout=PATIENCE_S).returncode
+            return subprocess.run(["bash", "-c", f"{sftp}\n{LOOP}"], cwd=home, timeout=PATIENCE_S,
+                                  env={"PATH": os.defpath}).returncode
 
         status = paste(most_kib="100")
         self.assertEqual((home / "0001-pay").stat().st_size, 100 * 1024)
@@ -36,6 +38,19 @@ class SftpRecipeTest(MeshTest):
         self.assertEqual(paste(), 0)
         for folder in (done, home / "imported"):
             self.assertEqual({file.name: file.read_bytes() for file in folder.iterdir()}, FILES)
+
+    def test_a_file_that_a_listing_has_missed_is_not_passed(self) -> None:
+        drop, home = self.folder(), self.folder()
+        inbox = drop / "inbox/bank-b"
+        for folder in (inbox, drop / "done/bank-b"):
+            folder.mkdir(parents=True)
+        for path in (inbox / "0001-pay", drop / "0002-pay", inbox / "0003-pay"):
+            path.write_bytes(b"1")
+        # The second file shows only once the first listing has ended.
+        sftp = (f"sftp() {{ command sftp -D '/usr/lib/openssh/sftp-server -d {drop}' -b - || return\n"
+                f"[ ! -e {drop}/0002-pay ] || mv {drop}/0002-pay {inbox}; }}")
+        subprocess.run(["bash", "-c", f"{sftp}\n{LOOP}"], cwd=home, timeout=PATIENCE_S, check=True)
+        self.assertEqual(sorted(os.listdir(home / "imported")), ["0001-pay", "0002-pay", "0003-pay"])
 
 
 if __name__ == "__main__":

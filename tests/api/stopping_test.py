@@ -156,6 +156,33 @@ class StoppingTest(TwoBanks):
         self.assertIn('has the id "EOD.csv~2"', self.a.command(*words, status=1))
         self.assertIn("has not had batch 2", self.a.command(*words, "--exact"))
 
+    def test_the_command_stops_no_earlier_file_of_the_name_while_its_gateway_catches_up(self) -> None:
+        self.stop_receiver()
+        self.assertEqual(self.pay("EOD.csv", wait=0).status, 202)
+        self.assertEqual(self.pay("EOD.csv~2", "Batch-Name: EOD.csv", wait=0).status, 202)
+        self.a.kill()
+        self.a.start()
+        words = ("--channel", "pay", "--wait", "0")
+        self.assertIn('has the id "EOD.csv~2"', self.a.command("withdraw", "b", "EOD.csv", *words, status=1))
+        self.a.command("withdraw", "b", "EOD.csv~2", *words, status=1)
+        self.b.start()
+        self.assertEqual([self.ask("GET", each).status for each in ("EOD.csv", "EOD.csv~2")], [200, 410])
+
+    def test_the_command_stops_no_earlier_file_while_a_later_one_of_the_name_waits_in_the_hot_folders(self) -> None:
+        self.stop_receiver()
+        outbox = self.files / self.a.name / "outbox/b@pay"
+        self.serve_folders(self.a)
+        eventually(outbox.exists, "the outbox was made")
+        drop_file(outbox / "EOD.csv", b"good")
+        eventually(lambda: self.ask("GET", "EOD.csv", 0).status == 202, "it was accepted")
+        (outbox / "EOD.csv").write_bytes(b"mistaken")
+        eventually(lambda: self.a.curl("GET", "/v1/trace/b/EOD.csv?channel=pay").json.get("later_file_waits"),
+                   "the folders had reported it")
+        self.assertIn("nothing was withdrawn",
+                      self.a.command("withdraw", "b", "EOD.csv", "--channel", "pay", "--wait", "0", status=1))
+        self.b.start()
+        self.assertEqual(self.ask("GET", "EOD.csv").status, 200)
+
     def test_a_backlog_of_many_runs_that_never_left_is_void_and_not_in_doubt(self) -> None:
         self.stop_receiver()
         parts = multipart([(f"Batch-Id: {number}\r\n{PAST}", b"x") for number in range(1000)])

@@ -10,6 +10,7 @@
 
 #include "bank/client/file_names.h"
 #include "bank/fake_gateway.h"
+#include "bank/flaky_share.h"
 #include "bank/folder_contents.h"
 #include "bank/folders/collector.h"
 #include "bank/poor_file_system.h"
@@ -746,6 +747,47 @@ TEST_F(InboxGoes, WhereNothingButItsTagTellsItFromOneThatTheBankMakes) {
   restart();
   EXPECT_THAT(look(), ElementsAre(2, 3));
   EXPECT_EQ(gateway_.collected, 1);
+}
+
+TEST_F(InboxGoes, AtAnyMomentOfALookWhereRemovingCollects) {
+  when_ = Collected::kOnceRemoved;
+  show(0);
+  for (int moment = 0, calls = 1; calls > moment; ++moment) {
+    gateway_.inbox.push_back({"pay", "100"});
+    look();
+    look();
+    calls = 0;
+    {
+      const FlakyShare share({.meanwhile = [&] {
+        if (calls++ == moment) replace_inbox();
+      }});
+      std::ignore = collector_->look(now_);
+    }
+    const std::vector<uint64_t> vanished = look();
+    ASSERT_EQ(gateway_.collected, moment) << "at moment " << moment;
+    for (const uint64_t seq : vanished) ask(kMarkDone, seq);
+    look();
+  }
+  EXPECT_GT(gateway_.collected, 3);
+}
+
+TEST_F(InboxGoes, AndTheCollectorDiesAsItMakesAnotherThatLooksTheSame) {
+  when_ = Collected::kOnceRemoved;
+  const PoorFileSystem poor(PoorFileSystem::Handles::kNone);
+  show(2);
+  fs::remove_all(inbox_);
+  std::optional<std::string> cursor;
+  {
+    const FlakyShare share({.meanwhile = [&] {
+      if (!cursor && fs::is_directory(inbox_)) cursor = text_of(private_ / "cursor.json");
+    }});
+    look();
+  }
+  collector_.reset();
+  write(private_ / "cursor.json", cursor.value_or(""));
+  restart();
+  EXPECT_THAT(look(), ElementsAre(1, 2));
+  EXPECT_EQ(gateway_.collected, 0);
 }
 
 TEST_F(InboxGoes, NeverAndAGatewayThatAwaitsItsFilesGetsNoneThatIsUnread) {

@@ -20,5 +20,16 @@ TEST(CursorTest, OpensOneThatWasWrittenBy020) {
   EXPECT_TRUE(cursor.wants(5));
 }
 
+TEST(CursorTest, OnlyOneWithNoUnshownBatchAndNoDoubtHasTheVersionThatEarlierReleasesRead) {
+  const ScratchFolder folder;
+  const std::filesystem::path path = folder.path() / "cursor.json";
+  for (const Cursor& cursor :
+       {Cursor{.seq = 1}, Cursor{.seq = 1, .unshown = SeqSet(1)}, Cursor{.seq = 1, .in_doubt = SeqSet(1)}}) {
+    ASSERT_TRUE(save_cursor(path, cursor));
+    EXPECT_EQ(load_cursor(path).value(), cursor);
+    EXPECT_EQ(as_text(read_file(path, 4096).value()).starts_with(R"({"version":1,)"), cursor.done_through() == 1);
+  }
+}
+
 }  // namespace
 }  // namespace relaymesh::bank

@@ -30,3 +30,11 @@ bool FlakyShare::fails_sync(int file) {
 }
 
 }  // namespace relaymesh::bank
+
+// This takes the place of the C library's.
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+int access(const char* path, int mode) noexcept {
+  if (const auto* faults = relaymesh::bank::share_faults.load(); faults != nullptr && faults->meanwhile)
+    faults->meanwhile();
+  return ::faccessat(AT_FDCWD, path, mode, 0);
+}

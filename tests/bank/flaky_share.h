@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 
 namespace relaymesh::bank {
@@ -13,6 +14,8 @@ class FlakyShare {
     std::filesystem::path fails_move_to;
     /// A file with this in its path loses its bytes, and only the descriptor that wrote them is told.
     std::string loses_write_of;
+    /// What others do to the share, each time that this process asks whether a path exists.
+    std::function<void()> meanwhile;
   };
 
   explicit FlakyShare(Faults faults);

@@ -129,6 +129,26 @@ TEST_F(PowerLoss, ASentFileIsInNoOtherFolderWhereEachFolderReachesTheDiskAlone) 
   for (const char* folder : {"outbox", "failed", "reasons"}) EXPECT_THAT(in(folder), IsEmpty()) << folder;
 }
 
+TEST_F(PowerLoss, OnBtrfsNoSentFileIsCalledWithdrawn) {
+  gateway_.receipted = 99;
+  drop("a", "one");
+  ASSERT_TRUE(folder_->take_files({}));
+  disk_ = PowerCuts::Disk::kBtrfs;
+  const fs::path sent = root_.path() / "sent/peer/a";
+  // The thread that takes files may sync `sending` at any moment.
+  const auto sync_once_sent = [&, has_synced = false]() mutable -> uint64_t {
+    if (fs::exists(sent) && !std::exchange(has_synced, true)) std::ignore = sync_folder(root_.path() / "sending/peer");
+    return 0;
+  };
+  PowerCuts cuts(root_.path(), sync_once_sent, disk_);
+  ASSERT_TRUE(step());
+  for (const PowerCuts::Outcome& outcome : cuts.finish()) {
+    outcome.restore(root_.path());
+    restart();
+    ASSERT_FALSE(in("reasons").contains("a.withdrawn.txt")) << PrintToString(outcome.files);
+  }
+}
+
 TEST_F(PowerLoss, OnBtrfsAnImporterThatStartsFirstGetsNoFileTwiceAndNoneThatWasCollected) {
   const Btrfs btrfs;
   gateway_.inbox = {{"a", "one"}, {"b", "two"}};

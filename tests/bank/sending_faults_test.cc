@@ -805,6 +805,62 @@ TEST_F(SendingFaults, AFileThatIsRestoredToSendingWithoutThePrivateFolderIsHeld)
   EXPECT_THAT(in("reasons")["a.txt"], HasSubstr("may have been sent already"));
 }
 
+TEST_F(SendingFaults, AnotherPropertyDoesNotStandInForOneThatWasDropped) {
+  gateway_.receipted = 0;
+  std::ofstream(at("pay")) << "100";
+  Submission file{"pay", at("pay"), hash_file(at("pay")).value()};
+  file.properties = {{"uetr", "8a"}};
+  ASSERT_TRUE(client_.submit(PeerChannel("peer"), {&file, 1}).stop);
+  for (const std::string name : {"correlation-id", "uetr"}) {
+    gateway_.tamper = [&](const io::HttpRequest&, io::HttpResponse& answer) {
+      const std::string rest(answer.body_text().substr(1));
+      answer = io::HttpResponse::json(answer.status, fmt::format(R"({{"properties":{{"{}":"8a"}},{})", name, rest));
+    };
+    const auto answers = client_.receipts(PeerChannel("peer"), {&file, 1}, 0s);
+    EXPECT_THAT(answers ? "sound" : answers.error().message, HasSubstr(name == "uetr" ? "sound" : "its properties"));
+  }
+}
+
+TEST_F(SendingFaults, AMarkerThatAKillLeftBehindIsRemoved) {
+  rules_.rule_for = [](const std::string&) { return SendRule{SendRule::Kind::kMarker}; };
+  restart();
+  for (const char* name : {"a", "a.ready"}) std::ofstream(at("outbox/peer") / name).flush();
+  // The marker outlives the taking of its file, with its dates, in a folder that is set aside meanwhile.
+  fs::create_directory(at("aside"));
+  std::ofstream(at("aside/a.ready")).flush();
+  ASSERT_TRUE(folder_->take_files({}));
+  ASSERT_THAT(in("outbox"), IsEmpty());
+  fs::rename(at("aside"), at("outbox/peer"));
+  restart();
+  EXPECT_THAT(in("outbox"), IsEmpty());
+}
+
+TEST_F(SendingFaults, AMarkerInACopyOfTheOutboxThatKeptNoDatesCountsOnlyOnceItIsTouched) {
+  rules_.rule_for = [](const std::string&) { return SendRule{SendRule::Kind::kMarker}; };
+  for (const bool restarts : {true, false}) {
+    restart();
+    const std::string name = restarts ? "stopped" : "running";
+    const fs::path marker = at("outbox/peer") / (name + ".ready");
+    std::ofstream(at("outbox/peer") / name) << "half";
+    ASSERT_TRUE(step());
+    fs::rename(at("outbox/peer"), at(name));
+    fs::copy(at(name), at("outbox/peer"));
+    std::ofstream(marker).flush();
+    if (!restarts) {
+      ASSERT_TRUE(step());
+    }
+    for (int run = 0; run < 2; ++run) {
+      restart();
+      ASSERT_TRUE(step());
+    }
+    ASSERT_TRUE(in("outbox").contains(name));
+    const auto copied = fs::last_write_time(marker);
+    while (fs::last_write_time(marker) == copied) std::ofstream(marker) << "touched";
+    ASSERT_TRUE(step());
+    EXPECT_THAT(in("outbox"), IsEmpty());
+  }
+}
+
 TEST_F(SendingFaults, AnOldFileInABackupOfFoldersThatNotedNoTimeIsHeld) {
   gateway_.outbox = {{"a", "a"}};
   gateway_.forgotten = 1;

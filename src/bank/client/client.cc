@@ -51,10 +51,14 @@ bool is_about(const PeerChannel& peer, const Submission& file, const Answer& ans
          text_at(body, "/sha256") == to_hex(file.content.sha256);
 }
 
-/// A gateway of 0.6.0 or earlier ignores those headers.
+/// A gateway of 0.6.0 or earlier ignores those headers, and a proxy may drop them and add its own.
 bool lacks_details(const Submission& file, const json::value& batch) {
+  const auto is_lacking = [&](const auto& property) {
+    const std::string place = "/properties/" + property.first;
+    return !has(batch, place) || text_at(batch, place) != property.second;
+  };
   return has(batch, "/sha256") && has(batch, "/seq") &&
-         ((!file.properties.empty() && !has(batch, "/properties")) || (file.expires_at && !has(batch, "/expires_at")));
+         (std::ranges::any_of(file.properties, is_lacking) || (file.expires_at && !has(batch, "/expires_at")));
 }
 
 tl::unexpected<Error> not_a_receipt(const Submission& file) {
@@ -170,8 +174,8 @@ Result<std::vector<Answer>> Client::receipts(const PeerChannel& peer, std::span<
   if (answers[0].is_stopped() && !is_about(peer, files[0], answers[0])) return not_a_receipt(files[0]);
   if (answers[0].succeeded() && lacks_details(files[0], answers[0].body)) {
     return fail(
-        "{} was accepted without its properties or expiry: this gateway is too old for them, or it had that batch "
-        "already",
+        "{} was accepted without its properties or expiry: this gateway is too old for them, a proxy has dropped "
+        "them, or it had that batch already",
         files[0].id);
   }
   if (answers[0].status != 200 || files.size() == 1) return answers;
@@ -322,6 +326,10 @@ Result<Answer> Client::ask(const std::string& target, const json::value& body) {
   return answer_from(members_.call(
       {.make = [&](Duration /*wait*/) { return with_body("POST", target, body); },
        .is_enough = [](const io::HttpResponse& answer) { return answer.status != 404 && answer.status != 405; }}));
+}
+
+Result<Answer> Client::look(const std::string& target) {
+  return answer_from(call(perhaps_stale({.target = target}, accepts_stale_)));
 }
 
 Result<Answer> Client::offer(const std::string& target, const json::value& body, const std::string& method) {

@@ -65,6 +65,7 @@ class Client {
   Result<Answer> withdraw(const PeerChannel& peer, const std::string& id, Duration wait);
   /// If an answer is cut short, it asks for the rest.
   Result<Downloaded> download(Download download);
+  Result<Answer> look(const std::string& target);
   /// A `POST` that earlier releases do not know. If one member turns it down, the others are asked.
   Result<Answer> ask(const std::string& target, const boost::json::value& body);
   /// A success must be 204.

@@ -13,7 +13,9 @@ namespace {
 namespace icl = boost::icl;
 namespace json = boost::json;
 
-constexpr uint64_t kVersion = 1;
+constexpr uint64_t kPlainVersion = 1;
+/// While it has unshown batches or doubts. An earlier release would skip or repeat those, and refuses this version.
+constexpr uint64_t kBusyVersion = 2;
 constexpr size_t kMaxCursorBytes = 256 * 1024 * 1024;
 constexpr uint64_t kStampsDrawnFrom = uint64_t{1} << 52;
 
@@ -57,11 +59,11 @@ Result<std::optional<Cursor>> load_cursor(const std::filesystem::path& path) {
   if (std::error_code unreadable; !std::filesystem::exists(path, unreadable) && !unreadable) return std::nullopt;
   RM_ASSIGN(const Bytes text, read_file(path, kMaxCursorBytes));
   const json::value saved = parse_json(as_text(text));
-  if (count_at(saved, "/version") != kVersion) {
+  if (const uint64_t version = count_at(saved, "/version"); version != kPlainVersion && version != kBusyVersion) {
     return fail(
-        "{} is not a cursor of version {}: remove it to go on from the last batch that the gateway has as "
+        "{} is not a cursor of version {} or {}: remove it to go on from the last batch that the gateway has as "
         "collected",
-        path.string(), kVersion);
+        path.string(), kPlainVersion, kBusyVersion);
   }
   Cursor cursor{.seq = count_at(saved, "/seq"),
                 .chain = text_at(saved, "/chain"),
@@ -90,7 +92,8 @@ Result<std::optional<Cursor>> load_cursor(const std::filesystem::path& path) {
 }
 
 Status save_cursor(const std::filesystem::path& path, const Cursor& cursor) {
-  const json::value saved{{"version", kVersion},
+  const bool is_plain = cursor.unshown.empty() && cursor.in_doubt.empty();
+  const json::value saved{{"version", is_plain ? kPlainVersion : kBusyVersion},
                           {"seq", cursor.seq},
                           {"chain", cursor.chain},
                           {"unshown", to_ranges(cursor.unshown)},

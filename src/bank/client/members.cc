@@ -17,14 +17,16 @@ constexpr Duration kShunnedFor = 1min;
 /// A smaller upload is not worth a round trip to learn the owner first.
 constexpr uint64_t kLeastBytesToAskFirst = 4 << 20;
 
-bool is_answered(const Result<io::HttpResponse>& response) {
-  return response && response->status != 503 && response->status != 504;
-}
-
 /// As a proxy ends a request that has outlasted its limit: by hanging up, or with an error of its own.
 bool is_cut_off(const Result<io::HttpResponse>& response) {
   if (!response || response->status == 408 || response->status == 504) return true;
   return response->status >= 500 && text_at(parse_json(response->body_text()), "/error").empty();
+}
+
+/// By the member itself, and for good.
+bool is_answered(const Result<io::HttpResponse>& response) {
+  // A proxy's 501 turns down the request, whichever member is behind it.
+  return response && response->status != 503 && (response->status == 501 || !is_cut_off(response));
 }
 
 Duration longest_silence(const Members::Request& request) {

@@ -1,6 +1,7 @@
 #include "bank/folders/collector.h"
 
 #include "bank/client/fields.h"
+#include "base/files.h"
 #include "io/log.h"
 
 namespace relaymesh::bank {
@@ -11,6 +12,7 @@ namespace icl = boost::icl;
 
 /// A group shares its syncs, and none of it is shown until all of it has come.
 constexpr size_t kFilesCollectedAtOnce = 1000;
+constexpr size_t kMostRequestBytes = 4096;
 constexpr uint64_t kBytesCollectedAtOnce = 64 * 1024 * 1024;
 
 /// The bank's other programs, and the cursor, need some of the disk too.
@@ -152,7 +154,7 @@ Status Collector::check_doubts() {
   Status passed = doubts_.check(cursor_, peer_);
   if (passed) return {};
   if (cursor_.done_through() > reported_seq_) std::ignore = report_collected();
-  if (lease_) lease_->release();
+  release_lease();
   return passed;
 }
 
@@ -449,13 +451,15 @@ Result<InboxFolders::Survey> Collector::look(std::time_t now) {
   std::vector<fs::path> shown;
   RM_TRY(prepare(shown));
   RM_TRY(make_folder(inbox_.done));
-  RM_ASSIGN(auto requests, list_numbered(inbox_.own));
-  std::erase_if(requests, [](const NumberedFile& file) { return file.separator != kRequest; });
+  RM_ASSIGN(const auto requests, list_requests());
   RM_ASSIGN(InboxFolders::Survey survey, inbox_.survey(cursor_.unread));
+  const std::string surveyed = cursor_.folder;
   RM_TRY(follow_folder());
 
   Cursor next = cursor_;
-  next.unseen = next.unseen + survey.held - survey.in_view;
+  next.unseen += survey.held;
+  // If the folder has just been replaced, those files may have been in the old one.
+  if (next.folder == surveyed) next.unseen -= survey.in_view;
   // Those that the gateway cannot be asked about wait for the next look.
   std::ignore = check_done(survey, next.unread);
   next.in_doubt -= cursor_.unread - next.unread;
@@ -483,6 +487,27 @@ Result<InboxFolders::Survey> Collector::look(std::time_t now) {
   if (next != cursor_) RM_TRY(commit({std::move(next)}));
   for (const NumberedFile& request : requests) RM_TRY(remove_file(request.path));
   return survey;
+}
+
+Result<std::vector<NumberedFile>> Collector::list_requests() {
+  RM_ASSIGN(auto files, list_numbered(inbox_.own));
+  std::vector<NumberedFile> requests;
+  for (NumberedFile& file : files) {
+    if (file.separator != kRequest) continue;
+    RM_ASSIGN(const Bytes name, read_file(file.path, kMostRequestBytes));
+    const bool needs_check = !name.empty() && icl::contains(cursor_.unread, file.number);
+    const Result<bool> is_right = needs_check ? is_name_of(client_, peer_, file.number, as_text(name)) : true;
+    if (!is_right) continue;
+    if (*is_right) {
+      requests.push_back(std::move(file));
+      continue;
+    }
+    io::log_warning("request_refused", {{"peer", peer_.label()},
+                                        {"file", numbered_name(file.number, as_text(name))},
+                                        {"reason", "this inbox's batch of that number has another name"}});
+    RM_TRY(remove_file(file.path));
+  }
+  return requests;
 }
 
 Status Collector::check_done(InboxFolders::Survey& survey, SeqSet& unread) {

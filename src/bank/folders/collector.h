@@ -31,6 +31,10 @@ class Collector {
   enum class Leasing : uint8_t { kAtOnce, kForBatches };
   /// Comes before the first batch. Without it, nothing keeps this collector and another apart.
   void use_lease(LeaseKeeper& keeper, Leasing leasing);
+  /// Until it next needs one.
+  void release_lease() {
+    if (lease_) lease_->release();
+  }
   [[nodiscard]] Lease::Rival rival() const { return lease_ ? lease_->rival() : Lease::Rival::kNone; }
 
   /// Fetches some of what has arrived, or waits for one batch, and tells the gateway what is collected. Gives the new
@@ -82,6 +86,8 @@ class Collector {
   Status show_staged(std::vector<std::filesystem::path>& shown);
   /// Makes it if need be. If it is a new one, the unread files are unseen.
   Status follow_folder();
+  /// What the bank has asked for vanished files. A request by name waits until the gateway has confirmed that name.
+  Result<std::vector<NumberedFile>> list_requests();
   /// Takes from `unread` the batches whose own files are in `done`. The others that seemed to be there are absent.
   Status check_done(InboxFolders::Survey& survey, SeqSet& unread);
   /// After a good answer it reports what is collected. Any other is an error.

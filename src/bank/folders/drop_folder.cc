@@ -50,7 +50,8 @@ Descriptor watch(const fs::path& folder) {
 
 }  // namespace
 
-DropFolder::DropFolder(fs::path folder, DropRules rules) : folder_(std::move(folder)), rules_(std::move(rules)) {
+DropFolder::DropFolder(fs::path folder, DropRules rules, fs::path note)
+    : folder_(std::move(folder)), rules_(std::move(rules)), copied_(folder_, std::move(note)) {
   if (const auto names = is_absent(folder_) ? std::vector<std::string>() : list_names(folder_))
     names_at_start_.emplace(names->begin(), names->end());
 }
@@ -95,6 +96,8 @@ Status DropFolder::look(const ReadClock& clock) {
   ++looks_;
   RM_ASSIGN(auto names, list_names(folder_));
   std::ranges::sort(names);
+  // A bank that makes its outbox anew under running folders brings new files, and not those that waited.
+  RM_TRY(copied_.follow(names, [this](const std::string& name) { return !has_listed_ || seen_.contains(name); }));
   std::map<std::string, Sighting> seen;
   for (const std::string& name : names) {
     const auto stem = seen.find(name.substr(0, name.rfind('.')));
@@ -151,7 +154,7 @@ Result<bool> DropFolder::judge(const std::string& name, Sighting& file, const Re
   }
   if (rule.kind == kMarker) {
     RM_ASSIGN(const bool is_marked, file.marker.follows(path, stamp));
-    if (!is_marked)
+    if (!is_marked || copied_.has(name))
       return waits(fmt::format("it has no {}{} whose dates show that it came after the last write: touch that", name,
                                kMarkerSuffix));
   }

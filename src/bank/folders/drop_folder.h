@@ -3,7 +3,7 @@
 #include <set>
 
 #include "bank/client/local_files.h"
-#include "bank/folders/marker.h"
+#include "bank/folders/copied_markers.h"
 #include "bank/folders/notices.h"
 #include "base/time.h"
 
@@ -31,7 +31,8 @@ using ReadClock = std::function<Instant()>;
 /// A folder that other programs write files into. It finds those that are ready, and their order.
 class DropFolder {
  public:
-  DropFolder(std::filesystem::path folder, DropRules rules);
+  /// It keeps the `note` of its `CopiedMarkers` elsewhere.
+  DropFolder(std::filesystem::path folder, DropRules rules, std::filesystem::path note = {});
 
   /// In the order of their names. It leaves out no file that was ready before one with a higher name that it gives.
   /// A file that cannot be checked fails one call. If the fault lasts, that file alone waits.
@@ -83,6 +84,7 @@ class DropFolder {
 
   std::filesystem::path folder_;
   DropRules rules_;
+  CopiedMarkers copied_;
   Descriptor watch_;
   std::map<std::string, Sighting> seen_;
   uint64_t looks_ = 0;

@@ -1,6 +1,7 @@
 #include "bank/folders/hot_folders.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <future>
 
@@ -28,6 +29,7 @@ constexpr Duration kLookInterval = 1s;
 constexpr int kLooksBetweenLooks = 10;
 constexpr Duration kPeersInterval = 2s;
 constexpr size_t kMostReportedFiles = 20;
+constexpr size_t kMostRepeatedNames = 100;
 constexpr size_t kMostNamedFiles = 5;
 constexpr std::string_view kMainJob = "listing peers";
 constexpr std::string_view kHeldBatches =
@@ -35,6 +37,14 @@ constexpr std::string_view kHeldBatches =
     "them all to {}";
 
 Instant read_clock() { return std::chrono::time_point_cast<Duration>(Clock::now()); }
+
+/// Tells these folders' reports from a standby's, and outlasts a restart.
+std::string name_reporter(const fs::path& root) {
+  std::array<char, 65> host{};
+  ::gethostname(host.data(), host.size() - 1);
+  std::error_code unknown;
+  return to_hex(crypto::sha256(as_bytes(fmt::format("{}:{}", host.data(), fs::absolute(root, unknown).string()))));
+}
 
 struct Job {
   std::string action;
@@ -87,6 +97,7 @@ class HotFolders {
   Status follow_peers(Client& client) {
     RM_ASSIGN(const json::value peers, client.list_peers());
     leases_.expect(peers);
+    follow_inboxes(peers);
     for (const json::value& peer : list_at(peers, "/peers")) {
       const std::string name = text_at(peer, "/name");
       if (name.empty() || name.starts_with('.') || name.find('/') != std::string::npos) {
@@ -118,6 +129,22 @@ class HotFolders {
     uint64_t vanished_files = 0;
     std::string oldest_unread;
   };
+
+  /// To ask about an inbox that the gateway no longer lists would be refused, and logged, for ever.
+  void follow_inboxes(const json::value& peers) {
+    std::set<PeerChannel> listed;
+    for (const json::value& peer : list_at(peers, "/peers")) {
+      for (const PeerChannel& from : channels_of(peer, "inbound")) listed.insert(from);
+    }
+    const std::lock_guard lock(mutex_);
+    if (has_all_peers(peers)) inboxes_.clear();
+    inboxes_.merge(listed);
+  }
+
+  bool has_inbox(const PeerChannel& from) {
+    const std::lock_guard lock(mutex_);
+    return inboxes_.contains(from);
+  }
 
   /// One job's fault stops no other. A lasting one is logged once for each reason.
   void note(const Job& job, const Status& status) {
@@ -200,11 +227,17 @@ class HotFolders {
     return [this, client, collector, peer, first_look = first_looks_[peer.label()],
             next_look = std::make_shared<Clock::time_point>()]() -> Status {
       if (first_look.valid()) first_look.wait();
+      const bool has_ended = !has_inbox(peer);
+      if (has_ended) {
+        collector->release_lease();
+        std::this_thread::sleep_for(kRetryInterval);
+      }
       if (Clock::now() >= *next_look) {
         RM_ASSIGN(const InboxFolders::Survey survey, collector->look(std::time(nullptr)));
         *next_look = Clock::now() + std::max<Clock::duration>(kLookInterval, kLooksBetweenLooks * survey.listing_time);
         tally_inbox(peer, survey, name_files(*client, peer, survey.absent, kMostNamedFiles));
       }
+      if (has_ended) return {};
       RM_ASSIGN(const auto files, collector->collect(kLookInterval));
       for (const fs::path& file : files)
         io::log_info("file_received", {{"peer", peer.label()}, {"file", file.string()}});
@@ -246,6 +279,20 @@ class HotFolders {
     return {};
   }
 
+  /// So that `withdraw` does not take a pending file for a later one of its name, which the gateway has yet to see.
+  [[nodiscard]] json::array repeated_names(const std::string& peer) const {
+    std::multiset<std::string> names;
+    for (std::string& name : names_in(root_ / "outbox" / peer)) names.insert(std::move(name));
+    for (NumberedFile& file : list_numbered(root_ / "sending" / peer).value_or(std::vector<NumberedFile>()))
+      names.insert(std::move(file.name));
+    json::array repeated;
+    for (auto name = names.begin(); name != names.end() && repeated.size() < kMostRepeatedNames;
+         name = names.upper_bound(*name)) {
+      if (names.count(*name) > 1) repeated.emplace_back(as_utf8(*name));
+    }
+    return repeated;
+  }
+
   /// For the gateway's status and metrics, where the bank's monitoring looks.
   json::value report() {
     std::unique_lock lock(mutex_);
@@ -285,16 +332,20 @@ class HotFolders {
            {"failed_files", names_in(root_ / "failed" / peer).size()},
            {"unread_files", tally.unread_files},
            {"vanished_files", tally.vanished_files},
+           {"repeated_names", tally.sending_files > 0 ? repeated_names(peer) : json::array()},
            {"oldest_unread", as_utf8(tally.oldest_unread)}});
     }
-    return {
-        {"peers", std::move(peers)}, {"problems", std::move(problems)}, {"problem_peers", std::move(problem_peers)}};
+    return {{"reporter", reporter_},
+            {"peers", std::move(peers)},
+            {"problems", std::move(problems)},
+            {"problem_peers", std::move(problem_peers)}};
   }
 
   io::HttpClientOptions gateway_;
   LeaseKeeper& leases_;
   fs::path root_;
   FolderRules rules_;
+  std::string reporter_ = name_reporter(root_);
   Notices strays_{root_ / "reasons"};
   std::map<std::string, std::string> peer_keys_;
   std::map<std::string, std::unique_ptr<SendingFolder>> senders_;
@@ -308,6 +359,7 @@ class HotFolders {
   std::mutex mutex_;
   std::map<std::string, Tally> tallies_;
   std::map<Job, std::string> faults_;
+  std::set<PeerChannel> inboxes_;
 };
 
 }  // namespace

@@ -22,6 +22,10 @@ bool has_name(std::string_view file, const std::string& name) {
          (file.starts_with(name + '.') && file.find_first_not_of("0123456789", name.size() + 1) == std::string::npos);
 }
 
+bool is_named_after(const Batch& batch, std::string_view file) {
+  return has_name(file, file_name_for(batch.name)) || has_name(file, plain_file_name_for(batch.name));
+}
+
 bool has_namesake(const std::set<std::string>& names, const NumberedFile& file) {
   const std::string name = file.path.filename();
   // A slash follows a dot.
@@ -112,9 +116,15 @@ Result<Likeness> compare_bytes(const Batch& batch, const fs::path& file) {
 }
 
 Result<Likeness> compare(const Batch& batch, const NumberedFile& file) {
-  if (has_name(file.name, file_name_for(batch.name)) || has_name(file.name, plain_file_name_for(batch.name)))
-    return compare_bytes(batch, file.path);
+  if (is_named_after(batch, file.name)) return compare_bytes(batch, file.path);
   return is_absent(file.path) ? Likeness::kAbsent : Likeness::kOther;
+}
+
+Result<bool> is_name_of(Client& client, const PeerChannel& peer, uint64_t seq, std::string_view name) {
+  RM_ASSIGN(const Page page, client.list_received(peer, seq - 1));
+  const auto batch = std::ranges::find(page.batches, seq, &Batch::seq);
+  if (batch == page.batches.end()) return fail("the gateway does not list batch {}", seq);
+  return is_named_after(*batch, name);
 }
 
 std::vector<std::string> name_files(Client& client, const PeerChannel& peer, const SeqSet& batches, size_t most) {

@@ -8,7 +8,8 @@ namespace relaymesh::bank {
 /// With the peer, it names a private folder inside the folder itself, which other peers may share.
 inline constexpr std::string_view kCollectorPrefix = ".relaymesh-from-";
 
-/// What the bank may ask for a file that has vanished. It leaves an empty `SEQ+WORD` in the private folder.
+/// What the bank may ask for a file that has vanished. It leaves `SEQ+WORD` in the private folder. If it
+/// gave the file's name too, that is the text of the request.
 inline constexpr char kRequest = '+';
 inline constexpr std::string_view kFetchAgain = "fetch";
 inline constexpr std::string_view kMarkDone = "done";
@@ -61,6 +62,8 @@ Result<Likeness> compare_bytes(const Batch& batch, const std::filesystem::path& 
 /// By its name too.
 Result<Likeness> compare(const Batch& batch, const NumberedFile& file);
 
+/// Whether batch `seq` of this inbox has a file of that name, which is given without its number.
+Result<bool> is_name_of(Client& client, const PeerChannel& peer, uint64_t seq, std::string_view name);
 /// The names of the first of these batches' files. One that the gateway does not list has only its number.
 std::vector<std::string> name_files(Client& client, const PeerChannel& peer, const SeqSet& batches, size_t most);
 

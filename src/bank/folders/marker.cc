@@ -6,16 +6,12 @@
 #include "base/time.h"
 
 namespace relaymesh::bank {
-namespace {
 
-/// Zero if its file system does not say.
 int64_t born_ns(const std::filesystem::path& path) {
   struct statx facts {};
   ::statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW, STATX_BTIME, &facts);
   return (facts.stx_mask & STATX_BTIME) != 0 ? facts.stx_btime.tv_sec * (1s / 1ns) + facts.stx_btime.tv_nsec : 0;
 }
-
-}  // namespace
 
 Result<bool> Marker::follows(const std::filesystem::path& file, const FileStamp& stamp) {
   const std::filesystem::path path = file.string().append(kMarkerSuffix);

@@ -6,6 +6,9 @@ namespace relaymesh::bank {
 
 inline constexpr std::string_view kMarkerSuffix = ".ready";
 
+/// Zero if its file system does not say.
+int64_t born_ns(const std::filesystem::path& path);
+
 /// Watches one file's `NAME.ready`, which counts only if it is known to have been made or touched after the file's last
 /// write. Its birth or a plain `touch` shows that. Other times can mislead, since a `chmod` moves its time of change
 /// and its date may have been set ahead, so they count only together with what an earlier look saw.

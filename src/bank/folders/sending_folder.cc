@@ -74,14 +74,15 @@ uint64_t earliest_taking(const fs::path& file, const fs::path& note) {
 Result<std::unique_ptr<SendingFolder>> SendingFolder::open(fs::path root, std::string peer, DropRules rules) {
   std::unique_ptr<SendingFolder> opened(new SendingFolder(std::move(root), std::move(peer), std::move(rules)));
   RM_TRY(opened->make_folders());
-  RM_TRY(opened->list_sending());
+  RM_ASSIGN(const auto files, opened->list_sending());
+  RM_TRY(opened->remove_used_markers(files));
   return opened;
 }
 
 SendingFolder::SendingFolder(fs::path root, std::string peer, DropRules rules)
     : root_(std::move(root)),
       peer_(std::move(peer)),
-      outbox_(folder("outbox"), std::move(rules)),
+      outbox_(folder("outbox"), std::move(rules), private_folder() / "outbox.json"),
       notices_(folder("reasons")),
       places_(root_, peer_) {}
 
@@ -195,6 +196,16 @@ Status SendingFolder::clear_checksums(const std::vector<NumberedFile>& files) co
   return {};
 }
 
+Status SendingFolder::remove_used_markers(const std::vector<NumberedFile>& files) const {
+  for (const NumberedFile& file : files) {
+    const fs::path path = outbox_.path() / (file.name + std::string(kMarkerSuffix));
+    RM_ASSIGN(const auto marker, look_at(path));
+    RM_ASSIGN(const auto taken, marker ? look_at(checksum_of(file)) : std::nullopt);
+    if (marker && taken && marker->changed_ns <= taken->changed_ns) RM_TRY(remove_file(path));
+  }
+  return {};
+}
+
 Status SendingFolder::review_places(const std::vector<NumberedFile>& files) {
   RM_ASSIGN(auto noted, places_.load());
   std::vector<Parcel> kept;
@@ -304,11 +315,14 @@ Result<bool> SendingFolder::file_as_sent(std::span<const Parcel> files, std::spa
   RM_TRY(written.sync());
   for (size_t i = 0; i < drafts.size(); ++i) RM_TRY(move_file(drafts[i], free_path(folder("receipts"), names[i])));
   RM_TRY(sync_folder(folder("receipts")));
+  // These are gone for good first, since a checksum with no file in `sending` tells of a withdrawal.
+  for (size_t i = 0; i < receipts.size() && !is_absent(files[i].path); ++i) RM_TRY(remove_file(checksum_of(files[i])));
+  RM_TRY(sync_folders({private_folder()}));
   for (size_t i = 0; i < receipts.size(); ++i) {
     if (is_absent(files[i].path)) return false;
     RM_TRY(move_to_sent(files[i], count_at(receipts[i].body, "/seq")));
   }
-  RM_TRY(sync_folders({private_folder(), folder("sent"), folder("sending"), folder("failed")}));
+  RM_TRY(sync_folders({folder("sent"), folder("sending"), folder("failed")}));
   return true;
 }
 
@@ -326,7 +340,6 @@ Status SendingFolder::move_to_sent(const Parcel& file, uint64_t seq) const {
     const json::value sent{{"bytes", content.stamp.bytes}, {"seq", seq}, {"until", std::time(nullptr) + 24h / 1s}};
     RM_TRY(write_text(note, json::serialize(sent)));
   }
-  RM_TRY(remove_file(checksum_of(file)));
   RM_TRY(move_file(file.path, kept));
   if (file.path.parent_path() == folder("failed")) RM_TRY(remove_file(reason_of(file.path.filename())));
   io::log_info("file_sent", {{"peer", peer_}, {"file", file.name}, {"seq", seq}});

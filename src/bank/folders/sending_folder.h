@@ -62,6 +62,8 @@ class SendingFolder {
   /// Deals with the checksums that have none of these files.
   Status clear_checksums(const std::vector<NumberedFile>& files) const;
   Status review_places(const std::vector<NumberedFile>& files);
+  /// A run may have ended between taking a file and removing its marker, which must not vouch for the next.
+  Status remove_used_markers(const std::vector<NumberedFile>& files) const;
 
   Status move_to_failed(const NumberedFile& file, const std::filesystem::path& kept, std::string_view why) const;
   Status move_to_sent(const Parcel& file, uint64_t seq) const;

@@ -91,8 +91,9 @@ void take_folder_report(const Call& request) {
   request.read_object([](const Call& call, const boost::json::object& body) {
     Result<FolderReport> report = FolderReport::parse(body, call.gateway().runtime().now());
     if (!report) return call.refuse_as_invalid(report.error().message);
-    call.api().control.workers().tell_all([report = *report](Gateway& gateway) { gateway.api->folders = report; });
-    call.api().folders = std::move(*report);
+    call.api().control.workers().tell_all(
+        [report = *report](Gateway& gateway) { gateway.api->folders = report.added_to(gateway.api->folders); });
+    call.api().folders = report->added_to(call.api().folders);
     call.answer_no_content();
   });
 }

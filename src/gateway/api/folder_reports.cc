@@ -8,6 +8,7 @@ namespace {
 namespace json = boost::json;
 
 constexpr size_t kMostItems = 20'000;
+constexpr size_t kMostReporters = 8;
 constexpr size_t kMostTextBytes = 4096;
 
 /// It reaches a terminal, through `relaymesh status`.
@@ -24,6 +25,7 @@ std::string plain_text(const json::value& value) {
 Result<FolderReport> FolderReport::parse(const json::object& body, Instant now) {
   FolderReport report{.time = now};
   try {
+    if (const json::value* reporter = body.if_contains("reporter")) report.reporter = plain_text(*reporter);
     for (const json::value& given : body.at("peers").as_array()) {
       Peer& peer = report.peers[plain_text(given.at("peer"))];
       for (size_t i = 0; i < kCounts.size(); ++i) {
@@ -33,6 +35,9 @@ Result<FolderReport> FolderReport::parse(const json::object& body, Instant now) 
         peer.counts[i] = given.at(count).to_number<uint64_t>();
       }
       peer.oldest_unread = plain_text(given.at("oldest_unread"));
+      if (const json::value* names = given.as_object().if_contains("repeated_names")) {
+        for (const json::value& name : names->as_array()) peer.repeated_names.insert(plain_text(name));
+      }
     }
     for (const json::value& problem : body.at("problems").as_array())
       report.problems.push_back({.text = plain_text(problem)});
@@ -47,6 +52,26 @@ Result<FolderReport> FolderReport::parse(const json::object& body, Instant now) 
   if (report.peers.size() + report.problems.size() > kMostItems)
     return fail("a report has at most {} items", kMostItems);
   return report;
+}
+
+FolderReport FolderReport::added_to(const std::optional<FolderReport>& before) const {
+  FolderReport sum{.time = time};
+  if (before) sum.parts = before->parts;
+  std::erase_if(sum.parts,
+                [this](const auto& part) { return part->reporter == reporter || time - part->time > kLife; });
+  if (sum.parts.size() == kMostReporters) sum.parts.erase(sum.parts.begin());
+  sum.parts.push_back(std::make_shared<FolderReport>(*this));
+  for (const auto& part : sum.parts) {
+    for (const auto& [name, given] : part->peers) {
+      Peer& peer = sum.peers[name];
+      for (size_t i = 0; i < kCounts.size(); ++i) peer.counts[i] += given.counts[i];
+      peer.repeated_names.insert(given.repeated_names.begin(), given.repeated_names.end());
+      if (peer.oldest_unread.empty() || (!given.oldest_unread.empty() && given.oldest_unread < peer.oldest_unread))
+        peer.oldest_unread = given.oldest_unread;
+    }
+    sum.problems.insert(sum.problems.end(), part->problems.begin(), part->problems.end());
+  }
+  return sum;
 }
 
 FolderReport FolderReport::about(NodeId bank, const network::Network& network) const {

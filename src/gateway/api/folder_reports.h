@@ -2,6 +2,7 @@
 
 #include <boost/json/object.hpp>
 #include <map>
+#include <set>
 
 #include "base/result.h"
 #include "base/time.h"
@@ -25,6 +26,8 @@ struct FolderReport {
   struct Peer {
     std::array<uint64_t, kCounts.size()> counts{};
     std::string oldest_unread;
+    /// Of the files in `sending` that a later one of the same name follows, there or in the outbox.
+    std::set<std::string> repeated_names;
   };
 
   struct Problem {
@@ -36,8 +39,14 @@ struct FolderReport {
   Instant time;
   std::map<std::string, Peer> peers;
   std::vector<Problem> problems;
+  /// Tells a standby's reports from the others. Hot folders of 0.7.0 or earlier give none.
+  std::string reporter;
+  /// Of a sum: the latest report of each reporter, the oldest first.
+  std::vector<std::shared_ptr<const FolderReport>> parts;
 
   static Result<FolderReport> parse(const boost::json::object& body, Instant now);
+  /// The sum of this report and those of the other reporters in `before` that still run.
+  [[nodiscard]] FolderReport added_to(const std::optional<FolderReport>& before) const;
   /// Only what is known to be about that bank, since the caller may be limited to it.
   [[nodiscard]] FolderReport about(NodeId bank, const network::Network& network) const;
   [[nodiscard]] boost::json::object view(Instant now) const;

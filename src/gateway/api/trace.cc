@@ -108,6 +108,27 @@ std::vector<std::string> remarks_on(const Trace& trace, const json::array& shown
   return remarks;
 }
 
+/// Whether a file of that name follows the first on its way to the channel that was asked about, perhaps as no batch.
+bool later_file_waits(const Trace& trace) {
+  const auto has_upload = [&](const TraceFindings& side) {
+    return side.session.channel == trace.asked && side.has_later_upload;
+  };
+  if (std::ranges::any_of(trace.sides, has_upload)) return true;
+  const std::optional<FolderReport>& folders = trace.call.api().folders;
+  const std::string peer = trace.call.gateway().names_of(trace.asked).label();
+  return folders && folders->peers.contains(peer) && folders->peers.at(peer).repeated_names.contains(trace.sought.text);
+}
+
+/// What the disk has under that name in the outbox that was asked about, while the gateway catches up.
+json::object unconfirmed_sending(const Trace& trace) {
+  json::object known{{"later_file_waits", later_file_waits(trace)}};
+  for (const TraceFindings& side : trace.sides) {
+    if (side.session.channel == trace.asked && side.session.side == custody::Side::kOutbox && !side.latest_id.empty())
+      known["latest_id"] = side.latest_id;
+  }
+  return known;
+}
+
 /// For when no batch can be shown as the one that was asked for.
 void refuse_trace(const Trace& trace, const std::vector<const TraceFindings::Batch*>& others) {
   const Call& call = trace.call;
@@ -130,7 +151,8 @@ void refuse_trace(const Trace& trace, const std::vector<const TraceFindings::Bat
     if (!side.unsure || !trace.covers(side)) continue;
     // Until the chains have been compared, the disk may be an old one.
     if (side.unsure->code == custody::Refusal::Code::kCatchingUp)
-      return call.refuse(503, "catching_up", message + ". It has yet to compare chains with that bank");
+      return call.refuse(503, "catching_up", message + ". It has yet to compare chains with that bank",
+                         unconfirmed_sending(trace));
     return call.refuse(
         {side.unsure->code, fmt::format("this gateway cannot tell whether there is a {}{}", batch, remarks)});
   }
@@ -157,6 +179,7 @@ void answer_trace(const Trace& trace) {
   add_new(warnings, remarks_on(trace, shown));
   trace.call.answer(200, {{"peer", gateway.name_of(trace.asked.peer)},
                           {"batches", std::move(shown)},
+                          {"later_file_waits", later_file_waits(trace)},
                           {"warnings", json::array(warnings.begin(), warnings.end())}});
 }
 

@@ -38,6 +38,7 @@ class FindingsWriter {
   TraceFindings run(std::optional<custody::Refusal> doubt) && {
     findings_.unsure = doubt ? std::move(doubt) : doubt_about(gateway_, findings_.session, sought_);
     if (sought_.property.empty()) add_exact_match();
+    if (!found_.batches.empty()) findings_.latest_id = found_.batches.front().batch.id;
     for (const Namesake& one : found_.batches) {
       if (add(one)) continue;
       findings_.warnings.push_back(fmt::format("its disk has {}, which may have changed since", summary_of(one)));
@@ -149,6 +150,7 @@ class FindingsWriter {
     }
     for (const custody::RefusedUpload& upload : found_.refused) {
       if (latest_seq_ > upload.after) continue;
+      findings_.has_later_upload = true;
       findings_.warnings.push_back(fmt::format("a later upload {}, {:?}, was not accepted at {}: {}", way(), upload.id,
                                                custody::to_text(upload.at), upload.reason));
     }
@@ -158,6 +160,7 @@ class FindingsWriter {
           })) {
         continue;
       }
+      findings_.has_later_upload = true;
       findings_.warnings.push_back(
           fmt::format("a later upload {}, {:?}, is under way, and has not been accepted yet", way(), id));
     }

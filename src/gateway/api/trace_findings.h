@@ -20,6 +20,8 @@ struct TraceFindings {
   Session session;
   /// The latest first.
   std::vector<Batch> batches;
+  /// Of the latest on the disk, even if the gateway cannot vouch for it.
+  std::string latest_id;
   /// Why it cannot tell what it has, if it cannot.
   std::optional<custody::Refusal> unsure;
   /// The latest file of that name is in doubt, or was dropped, so no earlier one may stand in for it.
@@ -28,6 +30,8 @@ struct TraceFindings {
   custody::SigningTime lost_at = custody::SigningTime::max();
   /// Other files of that name that are no batches here, and what was not searched.
   std::vector<std::string> warnings;
+  /// One of those is a later upload, which was refused or is under way.
+  bool has_later_upload = false;
 };
 
 /// Why that side cannot tell what it has under the name, if it cannot.
